@@ -1,0 +1,105 @@
+// Package cluster holds the data types that nodes exchange about each other and
+// about matches. It does no I/O.
+package cluster
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// Role is a node's job.
+type Role string
+
+// Node roles.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleOrigin      Role = "origin"
+	RoleRelay       Role = "relay"
+	RoleArchive     Role = "archive"
+)
+
+// Node is one process of the cluster. Its URLs are http or https, without a path.
+type Node struct {
+	ID          string `json:"id"`
+	Role        Role   `json:"role"`
+	PublicURL   string `json:"public_url,omitempty"`
+	InternalURL string `json:"internal_url"`
+	AdminURL    string `json:"admin_url,omitempty"`
+	// Live is true while the coordinator hears the node's heartbeats.
+	Live     bool `json:"live"`
+	Draining bool `json:"draining,omitempty"`
+}
+
+// View is an immutable snapshot of the membership. It includes nodes that are
+// not live, with their last addresses.
+type View struct {
+	Nodes map[string]Node `json:"nodes"`
+	// RelayFanout is the number of children per relay.
+	RelayFanout int `json:"relay_fanout"`
+}
+
+// Assignment binds an epoch of a match to nodes. Signed, it is a publisher's
+// grant or a viewer's route.
+type Assignment struct {
+	Match         string                `json:"match"`
+	Epoch         uint32                `json:"epoch"`
+	TimestampBase protocol.Microseconds `json:"timestamp_base_us"`
+	Origins       []string              `json:"origins"`
+	Archives      []string              `json:"archives,omitempty"`
+}
+
+// MatchRecord is the coordinators' durable record of a match.
+type MatchRecord struct {
+	Assignment
+	State     protocol.MatchState `json:"state"`
+	StartedAt time.Time           `json:"started_at"`
+	EndedAt   time.Time           `json:"ended_at,omitzero"`
+}
+
+// Load is what a node reports about itself with each heartbeat.
+type Load struct {
+	// Utilization is the used fraction of the node's scarcest resource. At 1 it
+	// refuses new work.
+	Utilization  float64           `json:"utilization"`
+	CoreCount    int               `json:"core_count,omitempty"`
+	ViewerCount  int               `json:"viewer_count,omitempty"`
+	IngressBytes uint64            `json:"ingress_bytes,omitempty"`
+	EgressBytes  uint64            `json:"egress_bytes,omitempty"`
+	Drops        map[string]uint64 `json:"drops,omitempty"` // frames not sent, by reason
+	Matches      []MatchLoad       `json:"matches,omitempty"`
+	Archive      *ArchiveHealth    `json:"archive,omitempty"`
+}
+
+// MatchLoad is a relay's or origin's part in one match.
+type MatchLoad struct {
+	Match       string `json:"match"`
+	ViewerCount int    `json:"viewer_count,omitempty"`
+	// Parent is the node from which a relay last received a frame.
+	Parent string               `json:"parent,omitempty"`
+	State  protocol.SourceState `json:"state,omitempty"`
+	// Publishing is true on the origin that receives the match's frames.
+	Publishing bool `json:"publishing,omitempty"`
+}
+
+// ArchiveHealth is the state of an archive node's disk.
+type ArchiveHealth struct {
+	StoredBytes uint64 `json:"stored_bytes"`
+	FreeBytes   uint64 `json:"free_bytes"`
+	// RepairBacklog is the number of matches not yet reconciled with peers.
+	RepairBacklog int    `json:"repair_backlog"`
+	Error         string `json:"error,omitempty"`
+}
+
+// NodeStatus is a node with its last report.
+type NodeStatus struct {
+	Node
+	Ready bool `json:"ready"`
+	Load  Load `json:"load"`
+}
+
+// Status answers GET /v1/status.
+type Status struct {
+	HasQuorum bool         `json:"has_quorum"`
+	Nodes     []NodeStatus `json:"nodes"`
+}

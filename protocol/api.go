@@ -1,0 +1,60 @@
+package protocol
+
+import "time"
+
+// Bodies of the coordinator's HTTP API. An error response carries an Error.
+
+// Endpoint is a node and the WebSocket URL at which a client reaches it.
+type Endpoint struct {
+	Node string `json:"node"`
+	URL  string `json:"url"`
+}
+
+// Ticket answers POST /v1/matches/{match}/watch.
+type Ticket struct {
+	Match string `json:"match"`
+	// Route is opaque and signed. It lets a relay find the match's origins
+	// without a coordinator.
+	Route string `json:"route"`
+	// Relays are the candidates in the order in which to try them.
+	Relays []Endpoint `json:"relays"`
+}
+
+// Grant answers POST /v1/matches/{match}/publish.
+type Grant struct {
+	Match string `json:"match"`
+	Epoch uint32 `json:"epoch"`
+	// TimestampBase is the lowest timestamp that the epoch may use.
+	TimestampBase Microseconds `json:"timestamp_base_us"`
+	// Origins are in order of preference.
+	Origins []Endpoint `json:"origins"`
+	// Signed is opaque. It proves the grant to an origin without a coordinator.
+	Signed string `json:"signed"`
+}
+
+// MatchState is a match's position in its life cycle.
+type MatchState string
+
+// Match states.
+const (
+	MatchLive    MatchState = "live"
+	MatchEnded   MatchState = "ended"
+	MatchDeleted MatchState = "deleted"
+)
+
+// MatchInfo answers GET /v1/matches/{match}.
+type MatchInfo struct {
+	Match       string     `json:"match"`
+	State       MatchState `json:"state"`
+	Epoch       uint32     `json:"epoch"`
+	StartedAt   time.Time  `json:"started_at"`
+	EndedAt     time.Time  `json:"ended_at,omitzero"`
+	ViewerCount int        `json:"viewer_count"`
+}
+
+// MatchList answers GET /v1/matches?state=&limit=&after=.
+type MatchList struct {
+	Matches []MatchInfo `json:"matches"`
+	// Next is the value of after for the next page, or empty on the last page.
+	Next string `json:"next,omitempty"`
+}

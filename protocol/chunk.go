@@ -1,0 +1,121 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"iter"
+	"time"
+)
+
+const (
+	// ChunkHeaderSize is the size of a chunk message without its data.
+	ChunkHeaderSize = 38
+	// MaxChunkDataSize is the most payload in one chunk message.
+	MaxChunkDataSize = MaxMessageSize - ChunkHeaderSize
+	// maxWireTime keeps times exact in JavaScript, and their sums within time.Duration.
+	maxWireTime = 1 << 51
+)
+
+// Chunk carries the bytes of a frame's payload from Offset on. A frame's chunks
+// are sent in order. A chunk with Offset 0 abandons any incomplete frame.
+//
+//	type u8 | kind u8 | epoch u32 | sequence u32 | reference u32 |
+//	timestamp i64 | capture_time i64 | frame_size u32 | offset u32 | data
+type Chunk struct {
+	FrameHeader
+	FrameSize uint32
+	Offset    uint32
+	Data      []byte
+}
+
+// IsLast reports whether the chunk completes its frame.
+func (c *Chunk) IsLast() bool { return int(c.Offset)+len(c.Data) == int(c.FrameSize) }
+
+// SplitFrame yields the chunks of frame, each with at most dataSize bytes of payload.
+func SplitFrame(frame *Frame, dataSize int) iter.Seq[Chunk] {
+	return func(yield func(Chunk) bool) {
+		size := len(frame.Payload)
+		for offset := 0; offset < size; offset += dataSize {
+			data := frame.Payload[offset:min(offset+dataSize, size)]
+			if !yield(Chunk{FrameHeader: frame.FrameHeader, FrameSize: uint32(size), Offset: uint32(offset), Data: data}) {
+				return
+			}
+		}
+	}
+}
+
+// AppendChunk appends the message for chunk to buffer.
+func AppendChunk(buffer []byte, chunk *Chunk) []byte {
+	buffer = append(buffer, byte(TypeChunk), byte(chunk.Kind))
+	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Epoch)
+	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Sequence)
+	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Reference)
+	buffer = appendTime(buffer, chunk.Timestamp)
+	buffer = appendTime(buffer, chunk.CaptureTime)
+	buffer = binary.BigEndian.AppendUint32(buffer, chunk.FrameSize)
+	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Offset)
+	return append(buffer, chunk.Data...)
+}
+
+// ParseChunk decodes and validates a message of TypeChunk. Data aliases message.
+func ParseChunk(message []byte) (Chunk, error) {
+	if len(message) <= ChunkHeaderSize || len(message) > MaxMessageSize {
+		return Chunk{}, Errorf(CodeBadFrame, "chunk message has %d bytes; expected %d to %d",
+			len(message), ChunkHeaderSize+1, MaxMessageSize)
+	}
+	fields := fieldReader{data: message[2:]}
+	chunk := Chunk{Data: message[ChunkHeaderSize:]}
+	chunk.Kind = FrameKind(message[1])
+	chunk.FrameID, chunk.Reference = fields.readFrameID(), fields.readUint32()
+	chunk.Timestamp, chunk.CaptureTime = fields.readTime(), fields.readTime()
+	chunk.FrameSize, chunk.Offset = fields.readUint32(), fields.readUint32()
+	if fields.timeOutOfRange || chunk.Timestamp < 0 {
+		return Chunk{}, Errorf(CodeBadFrame, "frame %d has a timestamp or capture time out of range", chunk.Sequence)
+	}
+	return chunk, chunk.validate()
+}
+
+func (c *Chunk) validate() error {
+	switch {
+	case c.Kind > T1:
+		return Errorf(CodeBadFrame, "frame %d has unknown kind %d", c.Sequence, uint8(c.Kind))
+	case c.Epoch == 0 || c.Sequence == 0:
+		return Errorf(CodeBadFrame, "frame has epoch %d and sequence %d; both start at 1", c.Epoch, c.Sequence)
+	case (c.Kind == Keyframe) != (c.Reference == 0) || c.Reference >= c.Sequence:
+		return Errorf(CodeBadFrame, "frame %d of kind %v cannot have reference %d", c.Sequence, c.Kind, c.Reference)
+	case c.FrameSize > MaxFrameSize:
+		return Errorf(CodeBadFrame, "frame %d has %d bytes; the limit is %d", c.Sequence, c.FrameSize, MaxFrameSize)
+	case uint64(c.Offset)+uint64(len(c.Data)) > uint64(c.FrameSize):
+		return Errorf(CodeBadFrame, "chunk of %d bytes at offset %d exceeds frame_size %d", len(c.Data), c.Offset, c.FrameSize)
+	}
+	return nil
+}
+
+// Assembler joins the chunks of one connection into frames.
+type Assembler struct {
+	header    FrameHeader
+	frameSize uint32
+	payload   []byte
+}
+
+// Add consumes chunk, and returns its frame if the chunk completes it. The
+// payload aliases chunk.Data or a buffer that the next call reuses.
+func (a *Assembler) Add(chunk *Chunk) (frame Frame, complete bool, err error) {
+	if chunk.Offset == 0 {
+		a.header, a.frameSize, a.payload = chunk.FrameHeader, chunk.FrameSize, a.payload[:0]
+		if chunk.IsLast() {
+			return Frame{FrameHeader: a.header, Payload: chunk.Data}, true, nil
+		}
+	} else if chunk.FrameHeader != a.header || chunk.FrameSize != a.frameSize || int(chunk.Offset) != len(a.payload) {
+		return Frame{}, false, Errorf(CodeBadFrame, "chunk of frame %d at offset %d does not continue frame %d at offset %d",
+			chunk.Sequence, chunk.Offset, a.header.Sequence, len(a.payload))
+	}
+	a.payload = append(a.payload, chunk.Data...)
+	if !chunk.IsLast() {
+		return Frame{}, false, nil
+	}
+	return Frame{FrameHeader: a.header, Payload: a.payload}, true, nil
+}
+
+func appendTime(buffer []byte, value time.Duration) []byte {
+	return binary.BigEndian.AppendUint64(buffer, uint64(value.Microseconds()))
+}

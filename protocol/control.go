@@ -1,0 +1,176 @@
+package protocol
+
+import "regexp"
+
+// Subscribe is the first message of a viewer or child relay.
+type Subscribe struct {
+	Match string `json:"match"`
+	// Token is the viewer's watch token. Relays authenticate with mutual TLS.
+	Token string `json:"token,omitempty"`
+	// Route is Ticket.Route.
+	Route  string `json:"route"`
+	Cursor Cursor `json:"cursor,omitzero"`
+	// BaseLayerOnly excludes T1 frames.
+	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
+	// Paused withholds frames until Resume, so that a subscriber can test a
+	// server before it closes its current connection.
+	Paused     bool         `json:"paused,omitempty"`
+	ClientTime Microseconds `json:"client_time_us"`
+}
+
+// Accept answers Subscribe or Publish. Its two times are the first clock sample.
+type Accept struct {
+	Node       string       `json:"node"`
+	State      SourceState  `json:"state"`
+	ClientTime Microseconds `json:"client_time_us"`
+	ServerTime Microseconds `json:"server_time_us"`
+	// AckIntervalMillis is the least time between two Ack messages. A subscriber
+	// acknowledges as soon as it has new bytes and the interval has passed.
+	AckIntervalMillis int `json:"ack_interval_ms,omitempty"`
+	// Encoder is set by origins on the internal listener.
+	Encoder *EncoderStatus `json:"encoder,omitempty"`
+}
+
+// EncoderStatus is what an origin knows about a match's encoder.
+type EncoderStatus struct {
+	// Epoch is the highest epoch that the origin has seen.
+	Epoch uint32 `json:"epoch"`
+	// Publishing is true while that epoch's encoder is connected and not silent.
+	Publishing    bool         `json:"publishing"`
+	LastTimestamp Microseconds `json:"last_timestamp_us"`
+}
+
+// StreamConfig is an epoch's codec configuration. It precedes the epoch's first
+// chunk on each connection.
+type StreamConfig struct {
+	Epoch uint32 `json:"epoch"`
+	// Codec is a WebCodecs codec string, such as "vp8" or "avc1.42c01f" (Annex B).
+	Codec  string `json:"codec"`
+	Width  int    `json:"width"`
+	Height int    `json:"height"`
+	// BitrateKbps is the configured bitrate, and the ceiling of bitrate control.
+	// With 0 the encoder gets no Bitrate messages.
+	BitrateKbps int `json:"bitrate_kbps,omitempty"`
+	// KeyframeIntervalMillis is the periodic keyframe interval, or 0 if unknown.
+	KeyframeIntervalMillis int `json:"keyframe_interval_ms,omitempty"`
+}
+
+const (
+	// MaxBitrateKbps is the highest sustained bitrate of a match.
+	MaxBitrateKbps = 50_000
+	// MaxFrameRate is the highest sustained frame rate of a match, per second.
+	MaxFrameRate = 240
+
+	maxDimension              = 16384
+	maxKeyframeIntervalMillis = 3_600_000
+)
+
+var codecPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+// Validate returns a CodeBadRequest error that names the first illegal field.
+func (c *StreamConfig) Validate() error {
+	switch {
+	case !codecPattern.MatchString(c.Codec):
+		return Errorf(CodeBadRequest, "codec %.80q must be 1 to 64 letters, digits, '.', '_' or '-'", c.Codec)
+	case min(c.Width, c.Height) < 1 || max(c.Width, c.Height) > maxDimension:
+		return Errorf(CodeBadRequest, "width %d and height %d must be between 1 and %d", c.Width, c.Height, maxDimension)
+	case c.BitrateKbps < 0 || c.BitrateKbps > MaxBitrateKbps:
+		return Errorf(CodeBadRequest, "bitrate_kbps %d must be between 0 and %d", c.BitrateKbps, MaxBitrateKbps)
+	case c.KeyframeIntervalMillis < 0 || c.KeyframeIntervalMillis > maxKeyframeIntervalMillis:
+		return Errorf(CodeBadRequest, "keyframe_interval_ms %d must be between 0 and %d",
+			c.KeyframeIntervalMillis, maxKeyframeIntervalMillis)
+	}
+	return nil
+}
+
+// DeliveryLevel is how much of the stream a subscriber's link carries.
+type DeliveryLevel string
+
+// Delivery levels, from the most frames to the fewest.
+const (
+	LevelFull          DeliveryLevel = "full"
+	LevelSomeT1        DeliveryLevel = "some_t1"
+	LevelBaseLayer     DeliveryLevel = "base_layer"
+	LevelGOPStart      DeliveryLevel = "gop_start"
+	LevelKeyframes     DeliveryLevel = "keyframes"
+	LevelSomeKeyframes DeliveryLevel = "some_keyframes"
+	LevelTooSlow       DeliveryLevel = "too_slow" // one keyframe takes longer than MaxFrameAge
+)
+
+// Delivery tells a subscriber its level and acknowledgement interval when either
+// changes. A connection starts at LevelFull.
+type Delivery struct {
+	Level             DeliveryLevel `json:"level"`
+	AckIntervalMillis int           `json:"ack_interval_ms"`
+}
+
+// Pause stops frames. A paused subscriber gets a Heartbeat every second and when
+// the state changes, and is not part of the audience.
+type Pause struct{}
+
+// Resume starts or restarts delivery after Cursor.
+type Resume struct {
+	Cursor Cursor `json:"cursor"`
+}
+
+// Report flows from a relay to its parents.
+type Report struct {
+	// Audience has entries for the relay and its descendants. A large subtree is
+	// split over several reports.
+	Audience []Audience `json:"audience,omitempty"`
+	// Newest is the newest frame that the relay has received.
+	Newest FrameID `json:"newest"`
+	// Starved is true while the relay receives no frames, or receives them late.
+	Starved bool `json:"starved,omitempty"`
+}
+
+// Audience counts the viewers of one match on one relay.
+type Audience struct {
+	Relay string `json:"relay"`
+	// AgeMillis is the time since the relay counted. The youngest entry of a relay wins.
+	AgeMillis       int `json:"age_ms"`
+	ViewerCount     int `json:"viewers"`
+	StrugglingCount int `json:"struggling"`
+	// StrugglingRateKbps is the mean measured link rate of the struggling viewers.
+	StrugglingRateKbps int `json:"struggling_rate_kbps,omitempty"`
+}
+
+// End says that Last is the match's final frame. An origin echoes it to the
+// publisher once the end is durable.
+type End struct {
+	Last FrameID `json:"last"`
+}
+
+// Publish is an encoder's first message to each origin of its grant.
+type Publish struct {
+	Match string `json:"match"`
+	Token string `json:"token,omitempty"`
+	// Grant is Grant.Signed.
+	Grant      string       `json:"grant"`
+	Config     StreamConfig `json:"config"`
+	ClientTime Microseconds `json:"client_time_us"`
+}
+
+// Activate makes this connection the one that carries frames.
+type Activate struct {
+	// SavedThrough is the Last of the newest Saved message from any origin.
+	SavedThrough uint32 `json:"saved_through"`
+	// TargetKbps is the encoder's current target bitrate.
+	TargetKbps int `json:"target_kbps,omitempty"`
+}
+
+// Bitrate commands a new target bitrate.
+type Bitrate struct {
+	TargetKbps int `json:"target_kbps"`
+}
+
+// OriginStatus tells a publisher what it needs to choose between origins. It is
+// sent when it changes.
+type OriginStatus struct {
+	// RootsStarved is true if the origin hears from at least one relay and every
+	// one of them is starved. RootsNewest is then the newest frame that any has.
+	RootsStarved bool    `json:"roots_starved,omitempty"`
+	RootsNewest  FrameID `json:"roots_newest,omitzero"`
+	// SaveError says why this origin cannot save frames now, or is empty.
+	SaveError string `json:"save_error,omitempty"`
+}
