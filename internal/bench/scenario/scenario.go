@@ -1,0 +1,239 @@
+// Package scenario parses and validates the YAML files that describe a
+// benchmark run. docs/testing.md documents the format. In a parsed Scenario
+// every default has been applied and every reference resolves.
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// Scenario is one run. All instants are durations since run time 0.
+type Scenario struct {
+	Name     string          `yaml:"name"`
+	Seed     int64           `yaml:"seed"`
+	Duration time.Duration   `yaml:"duration"`
+	Warmup   time.Duration   `yaml:"warmup"`
+	TLS      bool            `yaml:"tls"`
+	Cluster  Cluster         `yaml:"cluster"`
+	Matches  []MatchGroup    `yaml:"matches"`
+	Links    map[string]Link `yaml:"links"`
+	Viewers  []ViewerGroup   `yaml:"viewers"`
+	Faults   []Fault         `yaml:"faults"`
+	// Expect maps a path into the report to its bounds.
+	Expect map[string]Bounds `yaml:"expect"`
+
+	// Source is the YAML text, from which another process parses the same scenario.
+	Source []byte
+	// lines maps a field path, such as "viewers[2].link", to its source line.
+	lines map[string]int
+}
+
+// Cluster gives the number of nodes of each role.
+type Cluster struct {
+	Coordinators int `yaml:"coordinators"`
+	Origins      int `yaml:"origins"`
+	Relays       int `yaml:"relays"`
+	Archives     int `yaml:"archives"`
+	// RelayCores is each relay's GOMAXPROCS.
+	RelayCores int `yaml:"relay_cores"`
+	// RelayFanout is the number of children per relay; 0 is the product's default.
+	RelayFanout int `yaml:"relay_fanout"`
+}
+
+// CountNodes returns the number of nodes with role, or 0 for an unknown role.
+func (c Cluster) CountNodes(role cluster.Role) int {
+	return map[cluster.Role]int{
+		cluster.RoleCoordinator: c.Coordinators,
+		cluster.RoleOrigin:      c.Origins,
+		cluster.RoleRelay:       c.Relays,
+		cluster.RoleArchive:     c.Archives,
+	}[role]
+}
+
+// Roles lists the node roles in the order in which a run numbers its nodes.
+var Roles = []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleArchive, cluster.RoleRelay}
+
+// MatchGroup is Count matches with the same encoder settings.
+type MatchGroup struct {
+	Name              string        `yaml:"name"`
+	Count             int           `yaml:"count"`
+	BitrateKbps       int           `yaml:"bitrate_kbps"`
+	KeyframeInterval  time.Duration `yaml:"keyframe_interval"`
+	KeyframeSizeRatio float64       `yaml:"keyframe_size_ratio"`
+	FrameSizeCV       float64       `yaml:"frame_size_cv"`
+	StartAt           time.Duration `yaml:"start_at"`
+	StartSpread       time.Duration `yaml:"start_spread"`
+	// Duration is 0 for the rest of the run. ListMatches resolves it.
+	Duration time.Duration `yaml:"duration"`
+}
+
+// Range is a number, or the interval from which each viewer draws one.
+type Range struct{ Low, High float64 }
+
+// Draw returns a uniformly distributed value of the range.
+func (r Range) Draw(random *rand.Rand) float64 {
+	return r.Low + random.Float64()*(r.High-r.Low)
+}
+
+// Link is a viewer's network link.
+type Link struct {
+	// RateKbps applies only if Schedule is empty.
+	RateKbps     Range  `yaml:"rate_kbps"`
+	RTTMs        Range  `yaml:"rtt_ms"`
+	QueueMs      Range  `yaml:"queue_ms"`
+	Synchronized bool   `yaml:"synchronized"`
+	Schedule     []Step `yaml:"schedule"`
+}
+
+// Step is one interval of a link's repeating schedule.
+type Step struct {
+	Duration time.Duration `yaml:"duration"`
+	RateKbps Range         `yaml:"rate_kbps"`
+}
+
+// Behavior is how a simulated viewer acts.
+type Behavior string
+
+// Viewer behaviors.
+const (
+	BehaviorNormal       Behavior = "normal"
+	BehaviorStalled      Behavior = "stalled"
+	BehaviorNoResume     Behavior = "no_resume"
+	BehaviorKeyframeSpam Behavior = "keyframe_spam"
+)
+
+// InitialRelay overrides the placement of first connections. The zero value
+// means normal placement.
+type InitialRelay struct {
+	IsSet bool
+	// All sends the viewers to every relay in turn; otherwise they go to Index.
+	All   bool
+	Index int
+}
+
+// ViewerGroup is Count concurrent viewers with the same link and behavior.
+type ViewerGroup struct {
+	Name  string `yaml:"name"`
+	Count int    `yaml:"count"`
+	// Matches is the name of a MatchGroup.
+	Matches      string  `yaml:"matches"`
+	ZipfExponent float64 `yaml:"zipf_exponent"`
+	// Link is a key of Scenario.Links.
+	Link       string        `yaml:"link"`
+	JoinAt     time.Duration `yaml:"join_at"`
+	JoinSpread time.Duration `yaml:"join_spread"`
+	// MeanSession is 0 if a viewer stays until its match ends.
+	MeanSession  time.Duration `yaml:"mean_session"`
+	Behavior     Behavior      `yaml:"behavior"`
+	InitialRelay InitialRelay  `yaml:"initial_relay"`
+}
+
+// Action is what a fault does to its target.
+type Action string
+
+// Fault actions.
+const (
+	ActionKill      Action = "kill"
+	ActionPause     Action = "pause"
+	ActionPartition Action = "partition"
+	ActionThrottle  Action = "throttle"
+	ActionWipe      Action = "wipe"
+	// ActionRestart sends SIGTERM, waits for the exit and then for the fault's
+	// duration, and starts the node again.
+	ActionRestart Action = "restart"
+)
+
+// RoleEncoder is the role of a target that names a match group.
+const RoleEncoder cluster.Role = "encoder"
+
+// Selectors that are resolved when a fault starts.
+const (
+	SelectBusiest  = "busiest"
+	SelectInterior = "interior"
+)
+
+// Target selects a node or a match group's encoders.
+type Target struct {
+	Role cluster.Role
+	// Selector is SelectBusiest, SelectInterior or a match group's name. If it is
+	// empty, Index applies.
+	Selector string
+	Index    int
+}
+
+// String returns the target as a scenario spells it.
+func (t Target) String() string {
+	if t.Selector != "" {
+		return fmt.Sprintf("%s:%s", t.Role, t.Selector)
+	}
+	return fmt.Sprintf("%s:%d", t.Role, t.Index)
+}
+
+// Fault is one injected failure.
+type Fault struct {
+	At     time.Duration `yaml:"at"`
+	Action Action        `yaml:"action"`
+	Target Target        `yaml:"target"`
+	// Peers limits a partition to one role; empty means every other node.
+	Peers    cluster.Role `yaml:"peers"`
+	RateKbps float64      `yaml:"rate_kbps"`
+	// Duration is 0 for a fault that lasts through the final replay.
+	Duration time.Duration `yaml:"duration"`
+}
+
+// Bounds are the inclusive limits of one report value. At least one is set.
+type Bounds struct {
+	Min *float64 `yaml:"min" json:"min,omitempty"`
+	Max *float64 `yaml:"max" json:"max,omitempty"`
+}
+
+// FindMatchGroup returns the match group called name, or nil.
+func (s *Scenario) FindMatchGroup(name string) *MatchGroup {
+	for index := range s.Matches {
+		if s.Matches[index].Name == name {
+			return &s.Matches[index]
+		}
+	}
+	return nil
+}
+
+// Match is one match of a group, with its random start resolved.
+type Match struct {
+	// ID is the match's identifier in the cluster: "GROUP-RANK".
+	ID    string
+	Group *MatchGroup
+	// Index is the position in the result of ListMatches.
+	Index int
+	// Rank is the zero-based position in Group; rank 0 is the most popular.
+	Rank int
+	// Frames are captured in [Start, End). End is at most the run's duration.
+	Start, End time.Duration
+}
+
+// ListMatches expands the match groups. The result depends only on the
+// scenario and its seed, so every process of a run computes the same list.
+func (s *Scenario) ListMatches() []Match {
+	var matches []Match
+	for groupIndex := range s.Matches {
+		group := &s.Matches[groupIndex]
+		random := rand.New(rand.NewPCG(uint64(s.Seed), uint64(groupIndex)))
+		for rank := range group.Count {
+			start := group.StartAt + time.Duration(random.Float64()*float64(group.StartSpread))
+			end := s.Duration
+			if group.Duration > 0 {
+				end = min(end, start+group.Duration)
+			}
+			matches = append(matches, Match{
+				ID: formatMatchID(group.Name, rank), Group: group,
+				Index: len(matches), Rank: rank, Start: start, End: end,
+			})
+		}
+	}
+	return matches
+}
+
+func formatMatchID(group string, rank int) string { return fmt.Sprintf("%s-%d", group, rank) }
