@@ -102,15 +102,18 @@ func (p *Ping) parse(message []byte) error {
 type Pong struct {
 	ClientTime time.Duration
 	ServerTime time.Duration
+	// Newest is as in Heartbeat. A relay that holds it was up to date at ClientTime.
+	Newest FrameID
 }
 
 func (p *Pong) appendTo(buffer []byte) []byte {
-	return appendTime(appendTime(append(buffer, byte(TypePong)), p.ClientTime), p.ServerTime)
+	buffer = appendTime(appendTime(append(buffer, byte(TypePong)), p.ClientTime), p.ServerTime)
+	return appendFrameID(buffer, p.Newest)
 }
 
 func (p *Pong) parse(message []byte) error {
 	fields := fieldReader{data: message[1:]}
-	*p = Pong{ClientTime: fields.readTime(), ServerTime: fields.readTime()}
+	*p = Pong{ClientTime: fields.readTime(), ServerTime: fields.readTime(), Newest: fields.readFrameID()}
 	return fields.finish(message)
 }
 

@@ -12,7 +12,7 @@ import (
 //
 //	subscriber -> server:  Subscribe, then Ack, Ping, Pause, Resume, KeyframeRequest, Report (relays only)
 //	server -> subscriber:  Accept, then StreamConfig, Chunk, Heartbeat, Pong, Delivery, End
-//	publisher -> origin:   Publish, then Activate, Chunk, Heartbeat, Ping, End
+//	publisher -> origin:   Publish, then Activate, Pause, Chunk, Heartbeat, Ping, End
 //	origin -> publisher:   Accept, then Heartbeat, Pong, Saved, KeyframeRequest, Bitrate, OriginStatus, End
 //
 // A server may send Error at any time, and then closes the connection.
