@@ -1,0 +1,78 @@
+package ring
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// A frame is split into about targetChunkCount chunks, so that a link that is
+	// slow for its stream yields rate samples within one frame at any bitrate.
+	targetChunkCount = 4
+	// minChunkDataSize keeps the 42 header bytes of a full chunk near 4%.
+	minChunkDataSize = 1024
+	// maxChunkDataSize takes 0.5 s at 64 kbit/s and costs 1% in headers.
+	maxChunkDataSize = 4096
+
+	// WebSocket framing of an unmasked binary message (RFC 6455, section 5.2).
+	finalBinaryFrame   = 0x82
+	maxShortLength     = 125
+	extendedLength     = 126
+	extendedHeaderSize = 4
+)
+
+// Frame is an immutable frame, serialized once for all subscribers.
+type Frame struct {
+	protocol.FrameHeader
+	// Config is the configuration of the frame's epoch.
+	Config *protocol.StreamConfig
+	// AppendTime is when the frame entered the ring.
+	AppendTime time.Duration
+	// Wire holds the chunks as consecutive unmasked WebSocket messages.
+	Wire []byte
+	// MessageBytes is the total length of the chunk messages without WebSocket
+	// headers, which is what protocol.Ack counts.
+	MessageBytes int
+	ChunkCount   int
+	// ChunkSize is the length of every chunk message but the last.
+	ChunkSize int
+}
+
+func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig) *Frame {
+	size := len(source.Payload)
+	dataSize := min(max((size+targetChunkCount-1)/targetChunkCount, minChunkDataSize), maxChunkDataSize)
+	chunkCount := (size + dataSize - 1) / dataSize
+	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
+	wire := make([]byte, 0, messageBytes+chunkCount*extendedHeaderSize)
+	for chunk := range protocol.SplitFrame(source, dataSize) {
+		wire = appendWebSocketHeader(wire, protocol.ChunkHeaderSize+len(chunk.Data))
+		wire = protocol.AppendChunk(wire, &chunk)
+	}
+	return &Frame{
+		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire,
+		MessageBytes: messageBytes, ChunkCount: chunkCount, ChunkSize: dataSize + protocol.ChunkHeaderSize,
+	}
+}
+
+func appendWebSocketHeader(wire []byte, length int) []byte {
+	if length <= maxShortLength {
+		return append(wire, finalBinaryFrame, byte(length))
+	}
+	return binary.BigEndian.AppendUint16(append(wire, finalBinaryFrame, extendedLength), uint16(length))
+}
+
+// GetChunks returns the part of Wire that holds the chunks with indexes in
+// [first, end), and the total length of their messages. It requires
+// 0 <= first < end <= ChunkCount.
+func (f *Frame) GetChunks(first, end int) (wire []byte, messageBytes int) {
+	stride := f.ChunkSize + extendedHeaderSize
+	if end == f.ChunkCount {
+		return f.Wire[first*stride:], f.MessageBytes - first*f.ChunkSize
+	}
+	return f.Wire[first*stride : end*stride], (end - first) * f.ChunkSize
+}
+
+// Deadline returns the time after which the frame must not be presented.
+func (f *Frame) Deadline() time.Duration { return f.CaptureTime + protocol.MaxFrameAge }

@@ -1,0 +1,26 @@
+package scheduler
+
+// DropReason says why a subscriber was not sent a frame.
+type DropReason uint8
+
+// Drop reasons.
+const (
+	DropLayerLimit       DropReason = iota // T1 frame of a subscriber that chose the base layer
+	DropCongestion                         // T1 frame shed so that base frames arrive in time
+	DropDeadline                           // could not arrive within protocol.MaxFrameAge
+	DropKeyframeSkip                       // passed over to reach a newer keyframe
+	DropMissingReference                   // its reference was dropped, or is a hole in the ring
+	DropEvicted                            // left the ring before its turn
+	DropReasonCount                        // the number of reasons
+)
+
+// String returns the reason as a metric label.
+func (r DropReason) String() string {
+	return [DropReasonCount]string{
+		"layer_limit", "congestion", "deadline", "keyframe_skip", "missing_reference", "evicted",
+	}[r]
+}
+
+// DropCounts counts dropped frames by DropReason. It is not synchronized: only
+// subscribers of one goroutine may share one.
+type DropCounts [DropReasonCount]uint64
