@@ -1,0 +1,58 @@
+package auth
+
+import (
+	"github.com/golang-jwt/jwt/v5"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Purpose separates the two uses of a signed assignment, so that a viewer's route
+// is not a publisher's grant.
+type Purpose string
+
+// Purposes.
+const (
+	PurposeGrant Purpose = "grant"
+	PurposeRoute Purpose = "route"
+)
+
+// Assignments do not expire: epochs supersede them, so no wall clock is involved.
+var assignmentParser = jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithoutClaimsValidation())
+
+type assignmentClaims struct {
+	jwt.RegisteredClaims
+	cluster.Assignment
+	Purpose Purpose `json:"purpose"`
+}
+
+// SignAssignment returns the same string for the same arguments. With
+// credentials, only a coordinator has the key.
+func (s *Security) SignAssignment(purpose Purpose, assignment cluster.Assignment) (string, error) {
+	if s.assignmentPrivateKey == nil {
+		return "", protocol.Errorf(protocol.CodeForbidden, "only a coordinator can sign a %s", purpose)
+	}
+	claims := assignmentClaims{Assignment: assignment, Purpose: purpose}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(s.assignmentPrivateKey)
+}
+
+// VerifyAssignment returns the assignment that a coordinator signed for purpose.
+// The caller must compare its Match with the requested match.
+func (s *Security) VerifyAssignment(purpose Purpose, signed string) (cluster.Assignment, error) {
+	if len(signed) > MaxTokenSize {
+		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnauthorized,
+			"%s has %d bytes; the limit is %d", purpose, len(signed), MaxTokenSize)
+	}
+	var claims assignmentClaims
+	_, err := assignmentParser.ParseWithClaims(signed, &claims, func(*jwt.Token) (any, error) {
+		return s.assignmentPublicKey, nil
+	})
+	if err != nil {
+		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnauthorized,
+			"%s is missing or was not signed by a coordinator of this cluster", purpose)
+	}
+	if claims.Purpose != purpose {
+		return cluster.Assignment{}, protocol.Errorf(protocol.CodeForbidden, "got a %s, expected a %s", claims.Purpose, purpose)
+	}
+	return claims.Assignment, nil
+}

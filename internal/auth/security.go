@@ -1,0 +1,147 @@
+// Package auth implements the trust model of docs/security.md: TLS certificates,
+// client tokens, signed assignments, and the loopback-only mode without credentials.
+package auth
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// InternalServerName is in every node certificate. Nodes verify it in place of the
+// dialed host, so a new host needs no new certificate for node-to-node traffic.
+const InternalServerName = "node.tuvalo.internal"
+
+// Security holds one node's credentials. It is safe for concurrent use.
+type Security struct {
+	directory         string // empty without credentials
+	authority         *x509.CertPool
+	nodeCertificate   *reloader[*tls.Certificate]
+	publicCertificate *reloader[*tls.Certificate]
+	tokenKeys         *reloader[[]*ecdsa.PublicKey]
+
+	assignmentPublicKey  ed25519.PublicKey
+	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
+}
+
+// Options locates a node's credentials.
+type Options struct {
+	// Directory is the subdirectory that CreateCredentials made for Role.
+	Directory string
+	Role      cluster.Role
+	// PublicCertFile replaces the node certificate on the public listener.
+	// PublicKeyFile defaults to the same file.
+	PublicCertFile, PublicKeyFile string
+	// Logger reports reloads. It may be nil.
+	Logger *slog.Logger
+}
+
+// NewInsecure returns the Security of a node without credentials: no TLS, no
+// tokens, and only requests from loopback hosts and origins.
+func NewInsecure() *Security {
+	// Every such node derives the same key, so assignments take the same code path.
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	return &Security{assignmentPrivateKey: key, assignmentPublicKey: key.Public().(ed25519.PublicKey)}
+}
+
+// Load reads a node's credentials. Certificates and token keys are read again
+// when their files change.
+func Load(options Options) (*Security, error) {
+	s := &Security{directory: options.Directory}
+	files := s.InternalFiles()
+	var err error
+	if s.authority, err = loadCertificatePool(files.CAFile); err != nil {
+		return nil, err
+	}
+	s.nodeCertificate, err = newReloader(options.Logger, func(contents [][]byte) (*tls.Certificate, error) {
+		return s.parseNodeCertificate(contents, options.Role)
+	}, files.CertFile, files.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	s.publicCertificate = s.nodeCertificate
+	if options.PublicCertFile != "" {
+		keyFile := cmp.Or(options.PublicKeyFile, options.PublicCertFile)
+		if s.publicCertificate, err = newReloader(options.Logger, parseKeyPair, options.PublicCertFile, keyFile); err != nil {
+			return nil, err
+		}
+	}
+	s.tokenKeys, err = newReloader(options.Logger, func(contents [][]byte) ([]*ecdsa.PublicKey, error) {
+		return parsePEM[*ecdsa.PublicKey](contents[0], publicKeyBlock, x509.ParsePKIXPublicKey)
+	}, filepath.Join(s.directory, tokenPublicKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	if err := s.loadAssignmentKeys(options.Role); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// LoadRole loads the credentials of role from a directory made by CreateCredentials.
+func LoadRole(directory string, role cluster.Role) (*Security, error) {
+	return Load(Options{Directory: filepath.Join(directory, string(role)), Role: role})
+}
+
+func (s *Security) loadAssignmentKeys(role cluster.Role) (err error) {
+	s.assignmentPublicKey, err = readPEM[ed25519.PublicKey](
+		filepath.Join(s.directory, assignmentPublicKeyFile), publicKeyBlock, x509.ParsePKIXPublicKey)
+	if err == nil && role == cluster.RoleCoordinator {
+		s.assignmentPrivateKey, err = readPrivateKey[ed25519.PrivateKey](filepath.Join(s.directory, assignmentKeyFile))
+	}
+	return err
+}
+
+func parseKeyPair(contents [][]byte) (*tls.Certificate, error) {
+	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	return &certificate, err
+}
+
+// parseNodeCertificate rejects a certificate that the other nodes would reject.
+func (s *Security) parseNodeCertificate(contents [][]byte, role cluster.Role) (*tls.Certificate, error) {
+	certificate, err := parseKeyPair(contents)
+	if err != nil {
+		return nil, err
+	}
+	if name := certificate.Leaf.Subject.CommonName; name != string(role) {
+		return nil, fmt.Errorf("certificate is for role %q, but this node's role is %q", name, role)
+	}
+	_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: s.authority, DNSName: InternalServerName})
+	return certificate, err
+}
+
+// HasCredentials reports whether TLS and tokens are in force.
+func (s *Security) HasCredentials() bool { return s.directory != "" }
+
+// Files locates the mutual TLS credentials for etcd, which reads them itself.
+type Files struct {
+	CertFile, KeyFile, CAFile string
+}
+
+// InternalFiles returns the zero value without credentials. The certificate's
+// common name is the node's role.
+func (s *Security) InternalFiles() Files {
+	if !s.HasCredentials() {
+		return Files{}
+	}
+	keyPair := filepath.Join(s.directory, nodeKeyPairFile)
+	return Files{CertFile: keyPair, KeyFile: keyPair, CAFile: filepath.Join(s.directory, CAFile)}
+}
+
+// CertificateExpiry returns the earlier expiry of the node and public
+// certificates. It requires credentials.
+func (s *Security) CertificateExpiry() time.Time {
+	node, public := s.nodeCertificate.get().Leaf.NotAfter, s.publicCertificate.get().Leaf.NotAfter
+	if public.Before(node) {
+		return public
+	}
+	return node
+}

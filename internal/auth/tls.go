@@ -1,0 +1,83 @@
+package auth
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+)
+
+// PublicServerTLS returns a new configuration for a listener that clients reach,
+// or nil without credentials.
+func (s *Security) PublicServerTLS() *tls.Config {
+	if !s.HasCredentials() {
+		return nil
+	}
+	config := newServerTLS(s.publicCertificate)
+	// The hybrid post-quantum exchange is left out: a relay crash causes thousands of
+	// handshakes at once, and tokens expire long before a recording could be
+	// decrypted. See journal/tls-handshakes.md.
+	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	return config
+}
+
+// InternalServerTLS returns a new configuration that admits only nodes of this
+// cluster, or nil without credentials.
+func (s *Security) InternalServerTLS() *tls.Config {
+	if !s.HasCredentials() {
+		return nil
+	}
+	config := newServerTLS(s.nodeCertificate)
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = s.authority
+	return config
+}
+
+func newServerTLS(certificate *reloader[*tls.Certificate]) *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.get(), nil },
+		// Clients key their sessions by server name, so a ticket cannot help a failover
+		// to another relay. See journal/tls-handshakes.md.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// InternalClientTLS returns a new configuration for dialing another node's
+// internal listener, or nil without credentials. Callers must keep its ServerName.
+func (s *Security) InternalClientTLS() *tls.Config {
+	if !s.HasCredentials() {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		RootCAs:    s.authority,
+		ServerName: InternalServerName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return s.nodeCertificate.get(), nil
+		},
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// LoadClientTLS returns a configuration for clients that trusts only the
+// certificate authorities in the PEM file caFile.
+func LoadClientTLS(caFile string) (*tls.Config, error) {
+	pool, err := loadCertificatePool(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: pool}, nil
+}
+
+func loadCertificatePool(path string) (*x509.CertPool, error) {
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s: no valid PEM block of type %q", path, certificateBlock)
+	}
+	return pool, nil
+}
