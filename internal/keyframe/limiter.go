@@ -1,0 +1,54 @@
+package keyframe
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// commandFrameCount is the number of frames within which an encoder is assumed
+// to obey a command. It counts frames, not time, because repeating a command to
+// a paused encoder could yield two adjacent keyframes.
+const commandFrameCount = 15
+
+// Limiter decides when a publisher commands its encoder to emit an extra
+// keyframe. It outlives origin connections, so the spacing holds across
+// failover. The zero value is ready to use.
+type Limiter struct {
+	newest          newestKeyframe
+	pending         bool // a request has had no keyframe yet
+	commanded       bool // the encoder was told of the pending request
+	remainingFrames int  // frames that may still result from the last command
+	nextCommandTime time.Duration
+}
+
+// Request asks for a keyframe later than after. It stays pending until any
+// keyframe is observed.
+func (l *Limiter) Request(now time.Duration, after protocol.FrameID) {
+	l.pending = l.pending || !l.newest.satisfiesRequest(now, after)
+}
+
+// ObserveFrame records a frame that the encoder emitted at now.
+func (l *Limiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader) {
+	if header.Kind == protocol.Keyframe {
+		// A periodic keyframe may precede the commanded one, so every keyframe
+		// soon after a command counts as extra.
+		if l.commanded || l.remainingFrames > 0 {
+			l.nextCommandTime = now + protocol.MinKeyframeSpacing
+		}
+		l.newest = newestKeyframe{id: header.FrameID, captureTime: now}
+		l.pending, l.commanded = false, false
+	}
+	l.remainingFrames = max(0, l.remainingFrames-1)
+}
+
+// Poll reports whether to command a keyframe now. Call it after Request and
+// after ObserveFrame.
+func (l *Limiter) Poll(now time.Duration) bool {
+	if !l.pending || now < l.nextCommandTime || l.commanded && l.remainingFrames > 0 {
+		return false
+	}
+	l.commanded, l.remainingFrames = true, commandFrameCount
+	l.nextCommandTime = now + protocol.MinKeyframeSpacing
+	return true
+}

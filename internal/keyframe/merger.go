@@ -1,0 +1,98 @@
+// Package keyframe merges and limits keyframe requests on their way to the
+// encoder. Its types do no I/O, take the time as an argument, and are not safe
+// for concurrent use. journal/keyframe-requests.md explains the constants.
+package keyframe
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxJoinAge is the age up to which a keyframe can still reach a joining
+	// viewer within protocol.MaxFrameAge.
+	maxJoinAge = protocol.MaxFrameAge - 500*time.Millisecond
+	// requestTimeout closes a request that nobody renews and the encoder ignores.
+	requestTimeout = 5 * time.Second
+	// burstKeyframeCount is how many requested keyframes may be unpaid at once.
+	burstKeyframeCount = 8
+	// urgentShare is the fraction of delta-frame bytes that pays for requested
+	// keyframes, and so the most that requests add to the bitrate in the long run.
+	urgentShare = 0.10
+	// nonUrgentShare admits a non-urgent request only when a keyframe would cost at
+	// most this fraction of the bytes since the last one. Every relay sees the same
+	// keyframes, so the limit holds for a whole tree and stays below urgentShare.
+	nonUrgentShare = 0.03
+)
+
+// newestKeyframe is the latest keyframe of a match. The zero value means none.
+type newestKeyframe struct {
+	id          protocol.FrameID
+	captureTime time.Duration
+}
+
+// satisfiesRequest reports whether a requester that knows only after can join from k.
+func (k newestKeyframe) satisfiesRequest(now time.Duration, after protocol.FrameID) bool {
+	return k.id.Compare(after) > 0 && now-k.captureTime < maxJoinAge
+}
+
+// Merger reduces the keyframe requests for one match at one node to at most one
+// open request. The zero value is ready to use.
+type Merger struct {
+	newest       newestKeyframe
+	keyframeSize int
+	deltaBytes   int     // observed since newest
+	debt         float64 // requested keyframes that urgentShare has not yet paid for
+
+	open         bool
+	sent         bool // the open request went upstream at least once
+	expiryTime   time.Duration
+	nextSendTime time.Duration
+}
+
+// Request asks for a keyframe later than after. urgent means that a viewer has
+// no picture until one arrives. after is never stored or forwarded, so a forged
+// value has no more effect than a true one.
+func (m *Merger) Request(now time.Duration, after protocol.FrameID, urgent bool) {
+	if m.newest.satisfiesRequest(now, after) {
+		return
+	}
+	if !urgent && (m.keyframeSize == 0 || float64(m.deltaBytes)*nonUrgentShare < float64(m.keyframeSize)) {
+		return
+	}
+	m.open, m.expiryTime = true, now+requestTimeout
+}
+
+// ObserveFrame records a new frame of size payload bytes, whose CaptureTime is on
+// the clock of now. A keyframe closes the open request.
+func (m *Merger) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
+	if header.Compare(m.newest.id) <= 0 {
+		return
+	}
+	if header.Kind != protocol.Keyframe {
+		m.deltaBytes += size
+		m.debt = max(0, m.debt-urgentShare*float64(size)/float64(max(1, m.keyframeSize)))
+		return
+	}
+	if m.sent {
+		m.debt++
+	}
+	m.newest = newestKeyframe{id: header.FrameID, captureTime: min(now, header.CaptureTime)}
+	m.keyframeSize, m.deltaBytes = size, 0
+	m.open, m.sent = false, false
+}
+
+// Poll reports whether to send KeyframeRequest{After: after} upstream now. Call
+// it after Request and periodically: it repeats the open request every
+// protocol.MinKeyframeSpacing, in case it was lost.
+func (m *Merger) Poll(now time.Duration) (after protocol.FrameID, send bool) {
+	if m.sent && now >= m.expiryTime {
+		m.open, m.sent = false, false
+	}
+	if !m.open || now < m.nextSendTime || m.debt > burstKeyframeCount-1 {
+		return protocol.FrameID{}, false
+	}
+	m.sent, m.nextSendTime = true, now+protocol.MinKeyframeSpacing
+	return m.newest.id, true
+}
