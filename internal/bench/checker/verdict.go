@@ -1,0 +1,74 @@
+package checker
+
+// Verdict holds the parts of the report that follow from the clients' records. A
+// nil figure, null in JSON, had no sample.
+type Verdict struct {
+	// InvalidReasons is empty if the load generator kept up and no record is missing.
+	InvalidReasons []string
+	// Violations has all ten counters.
+	Violations   map[Violation]int
+	Examples     map[Violation][]Example
+	ViewerGroups map[string]*ViewerGroupReport
+	MatchGroups  map[string]*MatchGroupReport
+	// Relays is keyed by node ID, and has the relays that served a fast viewer.
+	Relays        map[string]*RelayReport
+	LoadGenerator LoadGeneratorReport
+}
+
+// ViewerGroupReport is viewer_groups.NAME.
+type ViewerGroupReport struct {
+	// ViewerCount includes replacements.
+	ViewerCount       int      `json:"viewer_count"`
+	RefusedCount      int      `json:"refused_count"`
+	NoFrameCount      int      `json:"no_frame_count"`
+	FramesReceived    int      `json:"frames_received"`
+	BytesReceived     int64    `json:"bytes_received"`
+	FramesMissed      int      `json:"frames_missed"`
+	MeanFPS           float64  `json:"mean_fps"`
+	StaleArrivalRatio float64  `json:"stale_arrival_ratio"`
+	FrameAgeP50Ms     *float64 `json:"frame_age_p50_ms"`
+	FrameAgeP99Ms     *float64 `json:"frame_age_p99_ms"`
+	FrameAgeP999Ms    *float64 `json:"frame_age_p999_ms"`
+	FreezeP50Ms       *float64 `json:"freeze_p50_ms"` // the median viewer's longest freeze
+	FreezeMaxMs       *float64 `json:"freeze_max_ms"`
+	FirstFrameP50Ms   *float64 `json:"first_frame_p50_ms"`
+	FirstFrameP99Ms   *float64 `json:"first_frame_p99_ms"`
+	BaseEfficiency    *float64 `json:"base_efficiency"`
+	FrameEfficiency   *float64 `json:"frame_efficiency"`
+
+	ConnectionAttemptCount int            `json:"connection_attempt_count"`
+	ReconnectCount         int            `json:"reconnect_count"`
+	Errors                 map[string]int `json:"errors,omitempty"`
+	LongestFreeze          Example        `json:"longest_freeze,omitzero"`
+	// MissedFrameExamples covers fast viewers, whether or not the loss is a violation.
+	MissedFrameExamples []Example `json:"missed_frame_examples,omitempty"`
+}
+
+// MatchGroupReport is match_groups.NAME without relay_count_peak. Counts are sums
+// over the group's matches, and targets are the lowest of any match.
+type MatchGroupReport struct {
+	FramesEncoded          int      `json:"frames_encoded"`
+	FramesSaved            int      `json:"frames_saved"`
+	FramesReplayed         int      `json:"frames_replayed"`
+	SavedRatio             float64  `json:"saved_ratio"`
+	SaveLatencyP99Ms       *float64 `json:"save_latency_p99_ms"`
+	ExtraKeyframes         int      `json:"extra_keyframes"`
+	MeanBitrateKbps        float64  `json:"mean_bitrate_kbps"`
+	TargetBitrateMinKbps   int      `json:"target_bitrate_min_kbps"`
+	TargetBitrateFinalKbps int      `json:"target_bitrate_final_kbps"`
+}
+
+// RelayReport is what the fast viewers of one relay observed.
+type RelayReport struct {
+	FrameAgeP50Ms  *float64 `json:"frame_age_p50_ms"`
+	FrameAgeP99Ms  *float64 `json:"frame_age_p99_ms"`
+	FrameAgeP999Ms *float64 `json:"frame_age_p999_ms"`
+	// FramesMissed counts each gap at the relay that was in use when it began.
+	FramesMissed int `json:"frames_missed"`
+}
+
+// LoadGeneratorReport bounds the delay that the load generator added to frame ages.
+type LoadGeneratorReport struct {
+	PollIntervalP99Ms *float64 `json:"poll_interval_p99_ms"`
+	PollIntervalMaxMs *float64 `json:"poll_interval_max_ms"`
+}
