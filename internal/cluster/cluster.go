@@ -31,6 +31,9 @@ type Node struct {
 	Draining bool `json:"draining,omitempty"`
 }
 
+// IsAvailable reports whether the node may be given new work.
+func (n Node) IsAvailable() bool { return n.Live && !n.Draining }
+
 // View is an immutable snapshot of the membership. It includes nodes that are
 // not live, with their last addresses.
 type View struct {
@@ -55,6 +58,12 @@ type MatchRecord struct {
 	State     protocol.MatchState `json:"state"`
 	StartedAt time.Time           `json:"started_at"`
 	EndedAt   time.Time           `json:"ended_at,omitzero"`
+	// Abandoned marks a match that ended because its encoder did not return. It
+	// becomes live again if an encoder publishes it.
+	Abandoned bool `json:"abandoned,omitempty"`
+	// ReplacementArchives are the members of Archives that replaced a removed
+	// node. They lack the match's earlier frames until they have repaired it.
+	ReplacementArchives []string `json:"replacement_archives,omitempty"`
 }
 
 // Load is what a node reports about itself with each heartbeat.

@@ -1,0 +1,193 @@
+package membership
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// MaxNodeCount is several times the nodes of a cluster at ten times the target.
+	MaxNodeCount = 10_000
+	// deadRelayRetention bounds the registry when relay IDs are never reused.
+	deadRelayRetention = time.Hour
+	// isolationGap is the silence of all other nodes that makes a registry
+	// conclude that it was itself paused or partitioned.
+	isolationGap = 2 * HeartbeatInterval
+)
+
+// Report is a node's last heartbeat.
+type Report struct {
+	cluster.NodeStatus
+	ReceivedAt time.Duration
+}
+
+type registration struct {
+	Report
+	instance         uint64
+	replacedInstance uint64
+	revision         uint64 // of the last change to Node
+	drainRequested   bool
+}
+
+// Registry is one coordinator's record of heartbeats. It does no I/O, and is
+// safe for concurrent use. Nodes expire only while it hears other nodes, so its
+// own pause or partition makes no node dead.
+type Registry struct {
+	selfID      string
+	relayFanout int
+
+	mutex          sync.Mutex
+	nodes          map[string]*registration
+	version        Version
+	listeningSince time.Duration // start of the current period without an isolationGap
+	lastHeardAt    time.Duration
+	nextExpiryAt   time.Duration
+	complete       bool
+}
+
+// NewRegistry returns the empty registry of coordinator selfID. generation must
+// be random.
+func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanout int) *Registry {
+	return &Registry{
+		selfID: selfID, relayFanout: relayFanout, nodes: map[string]*registration{},
+		version: Version{Generation: generation}, listeningSince: now, lastHeardAt: now,
+	}
+}
+
+// HandleHeartbeat records heartbeat and returns what its sender does not know.
+// Of two processes with one ID, the later one wins and the earlier is refused.
+func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (HeartbeatReply, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry := r.nodes[heartbeat.ID]
+	switch {
+	case heartbeat.ID == "" || heartbeat.Role == "" || heartbeat.InternalURL == "" || heartbeat.Instance == 0:
+		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest, "heartbeat needs id, role, internal_url and instance")
+	case entry == nil && len(r.nodes) >= MaxNodeCount:
+		return HeartbeatReply{}, protocol.Errorf(protocol.CodeOverloaded, "cluster has the maximum of %d nodes", MaxNodeCount)
+	case entry == nil:
+		entry = &registration{}
+		r.nodes[heartbeat.ID] = entry
+	case entry.Live && heartbeat.Instance == entry.replacedInstance && now-entry.ReceivedAt < LivenessTimeout:
+		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest,
+			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
+	}
+	if entry.instance != heartbeat.Instance {
+		entry.replacedInstance, entry.instance, entry.drainRequested = entry.instance, heartbeat.Instance, false
+	}
+	node := heartbeat.Node
+	node.Draining = node.Draining || entry.drainRequested
+	r.setNode(entry, node)
+	entry.Ready, entry.Load, entry.ReceivedAt = heartbeat.Ready, heartbeat.Load, now
+	if heartbeat.ID != r.selfID {
+		r.expireNodes(now)
+	}
+	return HeartbeatReply{
+		Version: r.version, Nodes: r.listChanges(heartbeat.Known), Complete: r.complete,
+		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested,
+	}, nil
+}
+
+func (r *Registry) setNode(entry *registration, node cluster.Node) {
+	if entry.Node != node {
+		r.version.Revision++
+		entry.Node, entry.revision = node, r.version.Revision
+	}
+}
+
+func (r *Registry) listChanges(known Version) []cluster.Node {
+	if known == r.version {
+		return nil
+	}
+	var nodes []cluster.Node
+	for _, entry := range r.nodes {
+		if known.Generation != r.version.Generation || entry.revision > known.Revision {
+			nodes = append(nodes, entry.Node)
+		}
+	}
+	return nodes
+}
+
+func (r *Registry) expireNodes(now time.Duration) {
+	if now-r.lastHeardAt > isolationGap {
+		r.listeningSince = now
+	}
+	r.lastHeardAt = now
+	if now-r.listeningSince < LivenessTimeout || now < r.nextExpiryAt {
+		return
+	}
+	r.complete, r.nextExpiryAt = true, now+HeartbeatInterval/4
+	for id, entry := range r.nodes {
+		switch silence := now - entry.ReceivedAt; {
+		case entry.Live && silence > LivenessTimeout:
+			node := entry.Node
+			node.Live = false
+			r.setNode(entry, node)
+		case entry.Role == cluster.RoleRelay && silence > deadRelayRetention:
+			r.deleteNode(id)
+		}
+	}
+}
+
+func (r *Registry) deleteNode(id string) {
+	delete(r.nodes, id)
+	r.version.Generation++
+}
+
+// AddKnownNode lists node as not live, unless the registry already has its ID.
+func (r *Registry) AddKnownNode(node cluster.Node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nodes[node.ID] == nil {
+		node.Live = false
+		r.nodes[node.ID] = &registration{}
+		r.setNode(r.nodes[node.ID], node)
+	}
+}
+
+// RemoveDeadNode forgets node id if it is not live.
+func (r *Registry) RemoveDeadNode(id string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if entry := r.nodes[id]; entry != nil && !entry.Live {
+		r.deleteNode(id)
+	}
+}
+
+// RequestDrain tells the current process of node id to drain, in the reply to
+// its next heartbeat. It returns false if the node is not live.
+func (r *Registry) RequestDrain(id string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	entry := r.nodes[id]
+	if entry == nil || !entry.Live {
+		return false
+	}
+	entry.drainRequested = true
+	return true
+}
+
+// IsComplete reports whether every live node has had time to send a heartbeat.
+func (r *Registry) IsComplete() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.complete
+}
+
+// ListReports returns every node's last report, ordered by ID. Callers must not
+// modify the slices and maps of a Load.
+func (r *Registry) ListReports() []Report {
+	r.mutex.Lock()
+	reports := make([]Report, 0, len(r.nodes))
+	for _, entry := range r.nodes {
+		reports = append(reports, entry.Report)
+	}
+	r.mutex.Unlock()
+	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.ID, b.ID) })
+	return reports
+}

@@ -1,0 +1,71 @@
+// Package membership tells every node which other nodes exist and are live.
+//
+// Each node's Agent sends heartbeats to every coordinator's Registry, outside
+// consensus. The replies carry the changes to that registry, and the agent
+// merges them: a node is live if any coordinator that answers hears it.
+package membership
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+const (
+	// HeartbeatInterval is the time between a node's heartbeats to one coordinator.
+	HeartbeatInterval = time.Second
+	// LivenessTimeout tolerates two lost heartbeats. Failover does not wait for
+	// it, because subscribers detect silence themselves.
+	LivenessTimeout = 3500 * time.Millisecond
+)
+
+// Paths on a coordinator's internal listener.
+const (
+	HeartbeatPath = "/internal/v1/heartbeat"
+	MatchesPath   = "/internal/v1/matches"
+)
+
+// Version identifies a state of one registry. Revisions are comparable only
+// within a generation, which changes when the registry restarts or forgets a node.
+type Version struct {
+	Generation uint64 `json:"generation"`
+	Revision   uint64 `json:"revision"`
+}
+
+// Heartbeat is the body of POST HeartbeatPath.
+type Heartbeat struct {
+	// NodeStatus has Live false in the last heartbeat of a process.
+	cluster.NodeStatus
+	// Instance is random for each process.
+	Instance uint64 `json:"instance"`
+	// Known is the Version of the last reply from this coordinator.
+	Known Version `json:"known"`
+}
+
+// HeartbeatReply answers a Heartbeat.
+type HeartbeatReply struct {
+	Version Version `json:"version"`
+	// Nodes changed after Heartbeat.Known. For another generation they are all nodes.
+	Nodes []cluster.Node `json:"nodes,omitempty"`
+	// Complete is false until every live node has had time to reach the registry.
+	Complete       bool `json:"complete"`
+	RelayFanout    int  `json:"relay_fanout"`
+	DrainRequested bool `json:"drain_requested,omitempty"`
+}
+
+// MatchReply answers GET MatchesPath/{match}.
+type MatchReply struct {
+	Record cluster.MatchRecord `json:"record"`
+	Route  string              `json:"route"`
+}
+
+// EndRequest is the body of POST MatchesPath/{match}/end.
+type EndRequest struct {
+	Epoch uint32 `json:"epoch"`
+}
+
+// MatchPage answers GET MatchesPath?archive=&after=.
+type MatchPage struct {
+	Records []cluster.MatchRecord `json:"records"`
+	Next    string                `json:"next,omitempty"`
+}
