@@ -1,0 +1,158 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Limits of the HTTP listeners. docs/security.md lists them.
+const (
+	// requestTimeout applies to the TLS handshake, and again to reading a request.
+	requestTimeout = 10 * time.Second
+	idleTimeout    = time.Minute
+	// writeStallTimeout applies to each write, so that a long replay is not cut off.
+	writeStallTimeout    = time.Minute
+	maxHeaderSize        = 16 << 10
+	maxPublicConnections = 16384
+	// shutdownTimeout is how long requests in progress may run after a drain starts.
+	shutdownTimeout = 2 * time.Second
+	// preflightMaxAgeSeconds is the longest that Chromium accepts.
+	preflightMaxAgeSeconds = "7200"
+)
+
+// ServePublicHTTP serves handler on PublicListener until ctx is cancelled. It adds
+// TLS, limits, the Host and Origin checks and CORS; handler checks tokens.
+func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler) error {
+	server := rt.newClientFacingServer(rt.Security, allowCrossOrigin(handler), maxPublicConnections)
+	requestCount := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "tuvalo_http_requests_total", Help: "Requests to the public HTTP API, by status code.",
+	}, []string{"code"})
+	server.Handler = promhttp.InstrumentHandlerCounter(requestCount, server.Handler)
+	return serveHTTP(ctx, server, rt.PublicListener, rt.Security.PublicServerTLS())
+}
+
+// ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.
+func (rt *Runtime) ServeInternalHTTP(ctx context.Context, handler http.Handler) error {
+	return serveHTTP(ctx, rt.newServer(rt.Security, handler), rt.InternalListener, rt.Security.InternalServerTLS())
+}
+
+func (rt *Runtime) newServer(security *auth.Security, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           checkRequestSource(security, handler),
+		ReadHeaderTimeout: requestTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          log.New(serverLogWriter{rt.Logger}, "", 0),
+	}
+}
+
+// newClientFacingServer adds the limits for clients that are not nodes of the cluster.
+func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.Handler, maxConnections int) *http.Server {
+	server := rt.newServer(security, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(deadlineWriter{w}, request)
+	}))
+	server.ReadTimeout = requestTimeout
+	server.WriteTimeout = writeStallTimeout
+	server.ConnState = newConnectionLimiter(maxConnections).trackState
+	return server
+}
+
+// serveHTTP speaks only HTTP/1.1, because WebSocket handlers take over the connection.
+func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, tlsConfig *tls.Config) error {
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		server.Close()
+	}
+	return nil
+}
+
+func checkRequestSource(security *auth.Security, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		err := security.CheckRequest(request.Host, request.Header.Get("Origin"))
+		if err == nil && !security.HasCredentials() && isEmbeddedByOtherSite(request.Header) {
+			err = protocol.Errorf(protocol.CodeForbidden, "a cross-site request needs a loopback Origin header, because this node has no credentials")
+		}
+		if err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+}
+
+// isEmbeddedByOtherSite detects the requests that browsers send without an Origin
+// header: another site's iframe, script or video element. A link passes.
+func isEmbeddedByOtherSite(header http.Header) bool {
+	return header.Get("Origin") == "" && header.Get("Sec-Fetch-Site") == "cross-site" &&
+		header.Get("Sec-Fetch-Dest") != "document"
+}
+
+// allowCrossOrigin lets every origin that passed checkRequestSource read
+// responses. The API uses no cookies, so an origin gains only what its token permits.
+func allowCrossOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "*")
+		if request.Method != http.MethodOptions {
+			next.ServeHTTP(w, request)
+			return
+		}
+		header.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		header.Set("Access-Control-Max-Age", preflightMaxAgeSeconds)
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+// deadlineWriter extends the write deadline before each write.
+type deadlineWriter struct{ http.ResponseWriter }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeStallTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap gives http.ResponseController access to Flush and Hijack.
+func (w deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// serverLogWriter receives net/http's own messages. Any client can cause a failed
+// handshake, so those are logged at debug level; the rest are panics and accept errors.
+type serverLogWriter struct{ logger *slog.Logger }
+
+func (w serverLogWriter) Write(line []byte) (int, error) {
+	level := slog.LevelError
+	if bytes.HasPrefix(line, []byte("http: TLS handshake error")) {
+		level = slog.LevelDebug
+	}
+	w.logger.Log(context.Background(), level, "HTTP server error", "error", string(bytes.TrimSpace(line)))
+	return len(line), nil
+}

@@ -1,0 +1,192 @@
+// Package node is what all roles share: listeners, credentials, logging, metrics,
+// membership, the admin endpoints and the drain sequence.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/version"
+)
+
+// Runtime is a role's environment. Its exported fields do not change after New.
+type Runtime struct {
+	Self cluster.Node
+	// DataDirectory exists on coordinators and archive nodes.
+	DataDirectory string
+	// Coordinators holds internal URLs. It is empty on a coordinator that was given none.
+	Coordinators []string
+	Logger       *slog.Logger
+	Metrics      *prometheus.Registry
+	Security     *auth.Security
+	// The listeners are plain TCP. An archive node has no PublicListener.
+	PublicListener, InternalListener net.Listener
+	// Membership is nil on coordinators. It keeps running during a drain.
+	Membership *membership.Agent
+
+	adminListener net.Listener
+	drainTimeout  time.Duration
+	readiness     atomic.Pointer[func() error]
+	draining      atomic.Bool
+}
+
+// New validates config and opens the listeners. The caller must call Run or Close.
+func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error) {
+	id, err := config.resolveID(role)
+	if err != nil {
+		return nil, err
+	}
+	if config.DrainTimeout < 0 {
+		return nil, fmt.Errorf("--drain-timeout %v must not be negative", config.DrainTimeout)
+	}
+	rt := &Runtime{
+		Self:          cluster.Node{ID: id, Role: role, Live: true},
+		DataDirectory: cmp.Or(config.DataDirectory, filepath.Join("tuvalo-data", id)),
+		Logger:        logger.With("node", id),
+		drainTimeout:  cmp.Or(config.DrainTimeout, defaultDrainTimeout),
+	}
+	if rt.Security, err = config.loadSecurity(role, rt.Logger); err != nil {
+		return nil, err
+	}
+	if rt.Coordinators, err = config.resolveCoordinators(role, rt.Security); err != nil {
+		return nil, err
+	}
+	if err = rt.openListeners(&config); err == nil {
+		err = rt.createDataDirectory()
+	}
+	if err != nil {
+		rt.Close()
+		return nil, err
+	}
+	if role != cluster.RoleCoordinator {
+		rt.Membership = membership.New(membership.Config{
+			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(), Logger: rt.Logger,
+		})
+		rt.Membership.SetReadiness(rt.CheckReadiness)
+	}
+	rt.Metrics = rt.newRegistry()
+	return rt, nil
+}
+
+// createDataDirectory also syncs the parent of each directory that it creates, or
+// a power loss could drop the entry and everything saved below it.
+func (rt *Runtime) createDataDirectory() error {
+	if rt.Self.Role != cluster.RoleCoordinator && rt.Self.Role != cluster.RoleArchive {
+		return nil
+	}
+	if err := createSyncedDirectory(filepath.Clean(rt.DataDirectory)); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	return nil
+}
+
+func createSyncedDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := createSyncedDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// Close closes the listeners.
+func (rt *Runtime) Close() {
+	for _, listener := range []net.Listener{rt.PublicListener, rt.InternalListener, rt.adminListener} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+}
+
+// SetReadiness sets the role's readiness check, which must be safe for concurrent
+// use. Until it is set, the node is not ready.
+func (rt *Runtime) SetReadiness(check func() error) { rt.readiness.Store(&check) }
+
+// CheckReadiness returns why the node cannot take new work, or nil.
+func (rt *Runtime) CheckReadiness() error {
+	check := rt.readiness.Load()
+	switch {
+	case rt.draining.Load():
+		return errors.New("node is draining")
+	case check == nil:
+		return errors.New("node is starting")
+	}
+	return (*check)()
+}
+
+// Run calls runRole, and runs membership and the admin endpoints until it returns.
+// When ctx is cancelled or a coordinator requests a drain, the node is marked as
+// draining and runRole's context is cancelled. Run closes the listeners.
+func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) error) error {
+	defer rt.Close()
+	var services sync.WaitGroup
+	defer services.Wait()
+	serviceContext, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+
+	services.Go(func() {
+		if err := rt.serveAdminHTTP(serviceContext); err != nil {
+			rt.Logger.Error("admin listener failed", "error", err)
+		}
+	})
+	var drainRequested <-chan struct{}
+	if rt.Membership != nil {
+		drainRequested = rt.Membership.DrainRequested()
+		services.Go(func() { rt.Membership.Run(serviceContext) })
+	}
+	rt.Logger.Info("node started", "role", rt.Self.Role, "version", version.String(),
+		"public_url", rt.Self.PublicURL, "internal_url", rt.Self.InternalURL, "admin_url", rt.Self.AdminURL)
+
+	roleContext, stopRole := context.WithCancel(serviceContext)
+	defer stopRole()
+	result := make(chan error, 1)
+	go func() { result <- runRole(roleContext) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	case <-drainRequested:
+	}
+	return rt.drainRole(stopRole, result)
+}
+
+func (rt *Runtime) drainRole(stopRole context.CancelFunc, result <-chan error) error {
+	rt.Logger.Info("drain started")
+	rt.draining.Store(true)
+	if rt.Membership != nil {
+		rt.Membership.SetDraining()
+	}
+	stopRole()
+	select {
+	case err := <-result:
+		if err != nil && !errors.Is(err, context.Canceled) {
+			return err
+		}
+		rt.Logger.Info("drain finished")
+		return nil
+	case <-time.After(rt.drainTimeout):
+		return fmt.Errorf("drain exceeded --drain-timeout %v", rt.drainTimeout)
+	}
+}
