@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"io"
 	"os"
 	"os/signal"
 	"slices"
@@ -41,6 +42,21 @@ func registerCommand(group commandGroup, name, help string, flags command) {
 	commands = append(commands, commandEntry{group: group, name: name, help: help, flags: flags})
 }
 
+type globalFlags struct {
+	ExitOnStdinClose bool `hidden:"" help:"Exit when standard input closes. A parent process holds the pipe, so that no child outlives it."`
+}
+
+// AfterApply is a kong hook.
+func (f *globalFlags) AfterApply() error {
+	if f.ExitOnStdinClose {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin) // any outcome means that the pipe is closed
+			os.Exit(1)
+		}()
+	}
+	return nil
+}
+
 func newParser(ctx context.Context) *kong.Kong {
 	options := []kong.Option{
 		kong.Name("tuvalo"),
@@ -53,7 +69,7 @@ func newParser(ctx context.Context) *kong.Kong {
 	for _, entry := range commands {
 		options = append(options, kong.DynamicCommand(entry.name, entry.help, string(entry.group), entry.flags))
 	}
-	return kong.Must(&struct{}{}, options...)
+	return kong.Must(&globalFlags{}, options...)
 }
 
 func main() {

@@ -27,6 +27,21 @@ const (
 	tokenLifetime         = 24 * time.Hour
 )
 
+// Node is a member of a Cluster. It keeps its ports across restarts.
+type Node struct {
+	NodeSpec
+	*Process
+	// PublicURL is empty for an archive node.
+	PublicURL, InternalURL, AdminURL string
+	DataDirectory                    string
+}
+
+// Wipe kills the node and removes its data directory.
+func (n *Node) Wipe() error {
+	n.Kill()
+	return os.RemoveAll(n.DataDirectory)
+}
+
 // Cluster is a set of nodes with fixed addresses. It is safe for concurrent use.
 type Cluster struct {
 	// Spec has CredentialsDirectory filled in if TLS is set.
@@ -45,16 +60,13 @@ type Cluster struct {
 func New(spec Spec) (*Cluster, error) {
 	nodeSpecs := spec.listNodes()
 	c := &Cluster{Spec: spec, failures: make(chan error, len(nodeSpecs))}
-	logDirectory := filepath.Join(spec.Directory, "logs")
-	if err := os.MkdirAll(logDirectory, 0o755); err != nil {
+	if err := os.MkdirAll(c.LogDirectory(), 0o755); err != nil {
 		return nil, err
 	}
 	for _, nodeSpec := range nodeSpecs {
 		c.Nodes = append(c.Nodes, &Node{
 			NodeSpec:      nodeSpec,
 			DataDirectory: filepath.Join(spec.Directory, nodeSpec.ID),
-			LogPath:       filepath.Join(logDirectory, nodeSpec.ID+".log"),
-			failures:      c.failures,
 		})
 	}
 	if err := errors.Join(c.assignAddresses(), c.prepareCredentials()); err != nil {
@@ -62,9 +74,23 @@ func New(spec Spec) (*Cluster, error) {
 		return nil, err
 	}
 	for _, node := range c.Nodes {
-		node.commandLine = slices.Concat(node.CommandPrefix, []string{spec.Binary}, c.buildArguments(node), node.Arguments)
+		node.Process = c.NewProcess(node.ID, append(c.buildArguments(node), node.Arguments...)...)
+		node.commandLine = slices.Concat(node.CommandPrefix, node.commandLine)
+		node.environment, node.startCommand, node.failures = node.Environment, node.StartCommand, c.failures
 	}
 	return c, nil
+}
+
+// LogDirectory returns the directory of all log files.
+func (c *Cluster) LogDirectory() string { return filepath.Join(c.Spec.Directory, "logs") }
+
+// NewProcess prepares a tuvalo command that logs to name.log. The caller starts and stops it.
+func (c *Cluster) NewProcess(name string, arguments ...string) *Process {
+	return &Process{
+		LogPath:     filepath.Join(c.LogDirectory(), name+".log"),
+		name:        name,
+		commandLine: slices.Concat([]string{c.Spec.Binary}, arguments, []string{"--exit-on-stdin-close"}),
+	}
 }
 
 func (c *Cluster) assignAddresses() error {
@@ -134,7 +160,7 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		string(node.Role), "--id=" + node.ID, "--data-dir=" + node.DataDirectory, "--credentials=" + credentials,
 		"--public-listen=" + node.Public.String(), "--public-advertise=",
 		"--internal-listen=" + node.Internal.String(), "--internal-advertise=",
-		"--admin-listen=" + node.Admin.String(), "--exit-on-stdin-close",
+		"--admin-listen=" + node.Admin.String(),
 		"--coordinators=" + strings.Join(coordinatorURLs, ","),
 	}
 	if node.Role == cluster.RoleCoordinator && c.Spec.RelayFanout != 0 {
@@ -199,11 +225,11 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	for {
 		var expected []*Node
 		for _, node := range c.Nodes {
-			switch p := node.getProcess(); {
-			case node.Remote || p.isRunning():
+			switch run := node.getLatest(); {
+			case node.Remote || run.isRunning():
 				expected = append(expected, node)
-			case p != nil && p.exitError != nil && !p.exitRequested.Load():
-				return p.exitError
+			case run != nil && run.exitError != nil && !run.exitRequested.Load():
+				return run.exitError
 			}
 		}
 		err := c.checkReadiness(ctx, httpClient, expected)

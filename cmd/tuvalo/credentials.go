@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"tuvalo.example/spectator/internal/auth"
+)
+
+func init() {
+	registerCommand(groupOperate, "credentials", "Create a cluster's certificates and keys, or renew its node certificates.", &credentialsCommand{})
+}
+
+type credentialsCommand struct {
+	OutputDirectory string   `name:"output-dir" default:"tuvalo-credentials" help:"Directory to write. If it holds credentials, only the node certificates are replaced."`
+	Hosts           []string `placeholder:"HOST" help:"DNS names (wildcards too) and IP addresses of public and admin listeners. Loopback and earlier hosts are always included."`
+}
+
+func (c *credentialsCommand) Run(context.Context) error {
+	if err := auth.CreateCredentials(c.OutputDirectory, c.Hosts); err != nil {
+		return err
+	}
+	_, err := fmt.Printf(`Wrote %s. Node certificates are valid for one year; run this command again to renew them.
+
+  coordinator/ origin/ relay/ archive/   copy to that role's hosts, and pass as --credentials
+  ca.crt                                 public; pass to clients as --ca
+  token.key                              secret; signs tokens (game backend, 'tuvalo token')
+  ca.key                                 secret; keep it off the nodes
+`, c.OutputDirectory)
+	return err
+}
