@@ -45,11 +45,12 @@ type linkModel struct {
 	afterGap              bool
 	saturated             bool
 
-	roundTripBytes int
-	clockOffset    time.Duration
-	receiveTime    time.Duration
-	sampleTime     time.Duration
-	log            [sendLogSize]sendRecord
+	roundTripBytes                            int
+	recordSize, reportedBytes, logStartOffset uint64
+	clockOffset                               time.Duration
+	receiveTime                               time.Duration
+	sampleTime                                time.Duration
+	log                                       [sendLogSize]sendRecord
 }
 
 func (l *linkModel) getRecord(index uint8) *sendRecord { return &l.log[(l.logStart+index)%sendLogSize] }
@@ -110,13 +111,17 @@ func (l *linkModel) getQueueTime(now time.Duration) time.Duration {
 }
 
 func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
-	if ack.ByteCount > l.sentBytes || ack.ByteCount < l.ackedBytes {
+	if ack.ByteCount > l.sentBytes || ack.ByteCount < l.reportedBytes {
 		return protocol.Errorf(protocol.CodeBadAck, "acknowledgement has byte_count %d; expected %d (already acknowledged) to %d (sent)",
-			ack.ByteCount, l.ackedBytes, l.sentBytes)
+			ack.ByteCount, l.reportedBytes, l.sentBytes)
 	}
-	if ack.ByteCount == l.ackedBytes {
+	l.reportedBytes = ack.ByteCount
+	if ack.ByteCount <= l.ackedBytes {
+		l.lastAckTime = min(ack.ReceiveTime+ack.Delay+l.clockOffset, now)
+		l.predictDrainTime(l.receiveTime + l.clockOffset)
 		return nil
 	}
+	ack.ByteCount = l.roundUpToRecord(ack.ByteCount)
 	ack.Delay = max(ack.Delay, 0)
 	offset := now - ack.ReceiveTime - ack.Delay
 	if l.ackCount == 0 {
@@ -132,6 +137,7 @@ func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
 	l.updateRoundTrip(ack.ByteCount, arrival)
 	l.updateRate(ack.ByteCount, arrival)
 	for l.logLength > 0 && l.getRecord(0).endOffset <= ack.ByteCount {
+		l.logStartOffset = l.getRecord(0).endOffset
 		l.logStart, l.logLength = (l.logStart+1)%sendLogSize, l.logLength-1
 	}
 	l.ackedBytes, l.receiveTime, l.lastAckTime = ack.ByteCount, ack.ReceiveTime, arrival+ack.Delay
@@ -203,4 +209,15 @@ func (l *linkModel) predictDrainTime(arrival time.Duration) {
 		l.drainTime = max(l.drainTime+l.getTransferTime(int(record.endOffset-start)), l.lastAckTime)
 		start = record.endOffset
 	}
+}
+
+func (l *linkModel) roundUpToRecord(offset uint64) uint64 {
+	if l.recordSize == 0 {
+		return offset
+	}
+	index, start := uint8(0), l.logStartOffset
+	for ; l.getRecord(index).endOffset < offset; index++ {
+		start = l.getRecord(index).endOffset
+	}
+	return min(start+(offset-start+l.recordSize-1)/l.recordSize*l.recordSize, l.getRecord(index).endOffset)
 }

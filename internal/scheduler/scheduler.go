@@ -27,6 +27,9 @@ type Options struct {
 	Relay bool
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool
+	// RecordSize is the size of the records into which the transport splits each
+	// write, if the subscriber can read only whole records: 16384 for TLS, else 0.
+	RecordSize int
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 }
@@ -77,7 +80,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
 		weakTime: distantPast, probeTime: distantPast, history: newHistory(now),
-		link: linkModel{byteRate: maxByteRate, ackInterval: InitialAckInterval, lastAckTime: distantPast},
+		link: linkModel{recordSize: uint64(options.RecordSize), byteRate: maxByteRate, ackInterval: InitialAckInterval, lastAckTime: distantPast},
 	}
 	s.Resume(now, options.Cursor)
 }
