@@ -1,0 +1,73 @@
+// Package consensus gives a coordinator a client of etcd: of a member embedded
+// in the process, which rejoins its cluster by itself, or of an external cluster.
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// keepAliveInterval is the least that gRPC permits. It detects a partitioned endpoint.
+const keepAliveInterval = 10 * time.Second
+
+// ClientUser uses client until ctx is cancelled, and must not use it after returning.
+type ClientUser func(ctx context.Context, client *clientv3.Client)
+
+// ExternalConfig holds the flags for an external etcd cluster.
+type ExternalConfig struct {
+	Endpoints []string `help:"Client URLs of an external etcd cluster (default: etcd runs inside the coordinators)." placeholder:"URL"`
+	CA        string   `help:"PEM certificate authority of the external etcd (default: the system's)." placeholder:"FILE"`
+	Cert      string   `help:"PEM client certificate for the external etcd." placeholder:"FILE"`
+	Key       string   `help:"PEM private key of --etcd-cert." placeholder:"FILE"`
+}
+
+// RunExternal calls use with a client of the external cluster.
+func RunExternal(ctx context.Context, config ExternalConfig, use ClientUser) error {
+	clientConfig := clientv3.Config{
+		Endpoints: config.Endpoints, Logger: zap.NewNop(), // every failure is also returned to the caller
+		DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: peerTimeout,
+	}
+	if config.CA != "" || config.Cert != "" || config.Key != "" {
+		var err error
+		files := transport.TLSInfo{TrustedCAFile: config.CA, CertFile: config.Cert, KeyFile: config.Key}
+		if clientConfig.TLS, err = files.ClientConfig(); err != nil {
+			return fmt.Errorf("load --etcd-ca, --etcd-cert and --etcd-key: %w", err)
+		}
+	}
+	client, err := clientv3.New(clientConfig)
+	if err != nil {
+		return fmt.Errorf("--etcd-endpoints: %w", err)
+	}
+	defer client.Close()
+	use(ctx, client)
+	return nil
+}
+
+// newEtcdLogger forwards etcd's errors to logger. Its warnings repeat many times
+// a second while a peer is down, so they appear only at debug level.
+func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+	writer, level := logWriter{logger, slog.LevelWarn}, zapcore.ErrorLevel
+	if logger.Enabled(context.Background(), slog.LevelDebug) {
+		writer.level, level = slog.LevelDebug, zapcore.InfoLevel
+	}
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(writer), level))
+}
+
+type logWriter struct {
+	logger *slog.Logger
+	level  slog.Level
+}
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.logger.Log(context.Background(), w.level, "etcd message", "text", strings.TrimSpace(string(line)))
+	return len(line), nil
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/protocol"
+)
+
+// LiveMatch is one cached revision of a live match. Only Route may be modified.
+type LiveMatch struct {
+	Record Match
+	// SeenAt is the clock reading at which this process learned of the revision.
+	SeenAt time.Duration
+	// Witnessed is true if the revision arrived as a change, and false if it was
+	// loaded and so may be much older than SeenAt.
+	Witnessed bool
+	// Route caches the signed route.
+	Route atomic.Pointer[string]
+}
+
+// Cache holds the live matches and the stored nodes. Without a quorum it keeps
+// its last contents. It is safe for concurrent use.
+type Cache struct {
+	prefix string
+
+	mutex    sync.RWMutex
+	loaded   bool
+	revision int64 // every change up to this one has been applied
+	matches  map[string]*LiveMatch
+	sorted   []*LiveMatch // nil after a change
+	nodes    map[string]Node
+}
+
+func newCache(prefix string) *Cache {
+	return &Cache{prefix: prefix, matches: map[string]*LiveMatch{}, nodes: map[string]Node{}}
+}
+
+// IsLoaded reports whether the cache was ever filled, from etcd or from a snapshot.
+func (c *Cache) IsLoaded() bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.loaded
+}
+
+// GetLiveMatch returns nil if match id is not known to be live.
+func (c *Cache) GetLiveMatch(id string) *LiveMatch {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.matches[id]
+}
+
+// ListLiveMatches returns a shared slice, ordered by ID.
+func (c *Cache) ListLiveMatches() []*LiveMatch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sorted == nil {
+		c.sorted = slices.SortedFunc(maps.Values(c.matches), func(a, b *LiveMatch) int {
+			return cmp.Compare(a.Record.Match, b.Record.Match)
+		})
+	}
+	return c.sorted
+}
+
+// ListNodes returns a copy of the stored nodes, by ID.
+func (c *Cache) ListNodes() map[string]Node {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return maps.Clone(c.nodes)
+}
+
+func (c *Cache) getRevision() int64 {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.revision
+}
+
+func (c *Cache) replaceAll(revision int64, pairs []*mvccpb.KeyValue) error {
+	replacement := newCache(c.prefix)
+	for _, pair := range pairs {
+		if err := replacement.putPair(pair); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.loaded, c.revision, c.matches, c.sorted, c.nodes = true, revision, replacement.matches, nil, replacement.nodes
+	return nil
+}
+
+func (c *Cache) applyEvents(events []*clientv3.Event) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, event := range events {
+		if event.Type == clientv3.EventTypeDelete {
+			c.deleteKey(string(event.Kv.Key))
+		} else if err := c.putPair(event.Kv); err != nil {
+			return err
+		}
+		c.revision = event.Kv.ModRevision
+	}
+	return nil
+}
+
+// applyOwnWrite makes a write visible on this coordinator before its watch event arrives.
+func (c *Cache) applyOwnWrite(match Match) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if match.Revision > c.revision {
+		c.putMatch(match)
+	}
+}
+
+func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
+	switch key := string(pair.Key); {
+	case strings.HasPrefix(key, c.prefix+livePrefix):
+		match, err := decodeMatch(pair)
+		if err != nil {
+			return err
+		}
+		c.putMatch(match)
+	case strings.HasPrefix(key, c.prefix+nodePrefix):
+		node := Node{Revision: pair.ModRevision}
+		if err := decodeValue(pair, &node); err != nil {
+			return err
+		}
+		c.nodes[node.ID] = node
+	}
+	return nil
+}
+
+func (c *Cache) putMatch(match Match) {
+	if cached := c.matches[match.Match]; cached != nil && cached.Record.Revision >= match.Revision {
+		return
+	}
+	c.sorted = nil
+	if match.State == protocol.MatchLive {
+		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: clock.Now(), Witnessed: c.loaded}
+	} else {
+		delete(c.matches, match.Match)
+	}
+}
+
+func (c *Cache) deleteKey(key string) {
+	if id, ok := strings.CutPrefix(key, c.prefix+livePrefix); ok {
+		delete(c.matches, id)
+		c.sorted = nil
+	} else if id, ok := strings.CutPrefix(key, c.prefix+nodePrefix); ok {
+		delete(c.nodes, id)
+	}
+}

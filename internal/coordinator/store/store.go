@@ -1,0 +1,265 @@
+// Package store keeps match and node records in etcd, and a cache of the live
+// ones that stays readable without a quorum and across restarts.
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Key prefixes below Config.Prefix. Only currentPrefix is cached.
+const (
+	historyPrefix = "history/" // every match
+	currentPrefix = "current/"
+	livePrefix    = currentPrefix + "match/" // a copy of each live match's record
+	nodePrefix    = currentPrefix + "node/"  // origins and archive nodes
+)
+
+const (
+	// requestTimeout covers one leader election.
+	requestTimeout      = 2500 * time.Millisecond
+	quorumCheckInterval = 500 * time.Millisecond
+	retryInterval       = 100 * time.Millisecond
+)
+
+// ErrConflict means that a record changed after it was read.
+var ErrConflict = errors.New("record was changed concurrently")
+
+var errNoQuorum = protocol.Errorf(protocol.CodeUnavailable, "this coordinator is not part of an etcd quorum")
+
+// Match is a stored match record.
+type Match struct {
+	cluster.MatchRecord
+	// RequestID identifies the publish request that won the epoch.
+	RequestID string `json:"request_id,omitempty"`
+	// Revision is that of the last write, or 0 for a record that is not stored.
+	Revision int64 `json:"-"`
+}
+
+// Node is the stored address of an origin or archive node.
+type Node struct {
+	cluster.Node
+	// Removing is true until every match of a removed node has been reassigned.
+	Removing bool `json:"removing,omitempty"`
+	// Revision is as in Match.
+	Revision int64 `json:"-"`
+}
+
+// Config configures a Store.
+type Config struct {
+	// Prefix precedes every key.
+	Prefix string
+	// SnapshotPath is the file that holds a copy of the cache.
+	SnapshotPath string
+	Logger       *slog.Logger
+}
+
+// Store is safe for concurrent use. Its methods that take a context are
+// linearizable, and fail with CodeUnavailable without a quorum.
+type Store struct {
+	*Cache
+	config    Config
+	hasQuorum atomic.Bool
+
+	clientMutex sync.RWMutex // read-locked during a request
+	client      *clientv3.Client
+}
+
+// New returns a store whose cache holds the last snapshot, if there is one.
+func New(config Config) *Store {
+	store := &Store{Cache: newCache(config.Prefix), config: config}
+	if err := store.readSnapshot(config.SnapshotPath); err != nil {
+		config.Logger.Warn("ignoring the snapshot of live matches", "path", config.SnapshotPath, "error", err)
+	}
+	return store
+}
+
+// HasQuorum reports whether the last periodic linearizable read succeeded.
+func (s *Store) HasQuorum() bool { return s.hasQuorum.Load() }
+
+// UseClient serves requests and updates the cache through client until ctx is cancelled.
+func (s *Store) UseClient(ctx context.Context, client *clientv3.Client) {
+	s.setClient(client)
+	defer s.setClient(nil)
+	for ctx.Err() == nil {
+		if err := s.followChanges(ctx, client); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("cannot read live matches from etcd", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryInterval):
+		}
+	}
+}
+
+func (s *Store) setClient(client *clientv3.Client) {
+	s.clientMutex.Lock()
+	defer s.clientMutex.Unlock()
+	s.client = client
+}
+
+func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) error {
+	prefix := s.config.Prefix + currentPrefix
+	loadContext, cancelLoad := context.WithTimeout(ctx, 2*requestTimeout)
+	defer cancelLoad()
+	response, err := client.Get(loadContext, prefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
+	}
+	if err := s.replaceAll(response.Header.Revision, response.Kvs); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { s.monitorQuorum(ctx, client) })
+	group.Go(func() { s.writeSnapshots(ctx) })
+	for changes := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(response.Header.Revision+1)) {
+		if err := errors.Join(changes.Err(), s.applyEvents(changes.Events)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) monitorQuorum(ctx context.Context, client *clientv3.Client) {
+	s.hasQuorum.Store(true)
+	defer s.hasQuorum.Store(false)
+	for interval := quorumCheckInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := client.Get(readContext, s.config.Prefix+currentPrefix)
+		cancel()
+		if s.hasQuorum.Swap(err == nil) != (err == nil) && ctx.Err() == nil {
+			s.config.Logger.Warn("etcd quorum changed", "has_quorum", err == nil, "error", err)
+		}
+		if interval = quorumCheckInterval; err != nil {
+			interval = retryInterval
+		}
+	}
+}
+
+func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
+	s.clientMutex.RLock()
+	defer s.clientMutex.RUnlock()
+	if s.client == nil || !s.HasQuorum() {
+		return clientv3.OpResponse{}, errNoQuorum
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := s.client.Do(ctx, operation)
+	if err != nil {
+		return response, protocol.Errorf(protocol.CodeUnavailable, "etcd request failed: %v", err)
+	}
+	return response, nil
+}
+
+// compareAndSwap applies operations if key has expectedRevision, and returns the new revision.
+func (s *Store) compareAndSwap(ctx context.Context, key string, expectedRevision int64, operations ...clientv3.Op) (int64, error) {
+	unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", expectedRevision)
+	response, err := s.executeOperation(ctx, clientv3.OpTxn([]clientv3.Cmp{unchanged}, operations, nil))
+	if err != nil {
+		return 0, err
+	}
+	if !response.Txn().Succeeded {
+		return 0, ErrConflict
+	}
+	return response.Txn().Header.Revision, nil
+}
+
+// GetMatch returns the record of id, whose Revision is 0 if there is none.
+func (s *Store) GetMatch(ctx context.Context, id string) (Match, error) {
+	response, err := s.executeOperation(ctx, clientv3.OpGet(s.config.Prefix+historyPrefix+id))
+	if err != nil || len(response.Get().Kvs) == 0 {
+		return Match{}, err
+	}
+	return decodeMatch(response.Get().Kvs[0])
+}
+
+// PutMatch stores match, or returns ErrConflict if match.Revision is not current.
+func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
+	value, err := json.Marshal(match)
+	if err != nil {
+		return Match{}, err
+	}
+	historyKey, liveKey := s.config.Prefix+historyPrefix+match.Match, s.config.Prefix+livePrefix+match.Match
+	updateLive := clientv3.OpDelete(liveKey)
+	if match.State == protocol.MatchLive {
+		updateLive = clientv3.OpPut(liveKey, string(value))
+	}
+	match.Revision, err = s.compareAndSwap(ctx, historyKey, match.Revision, clientv3.OpPut(historyKey, string(value)), updateLive)
+	if err != nil {
+		return Match{}, err
+	}
+	s.applyOwnWrite(match)
+	return match, nil
+}
+
+// ScanMatches returns up to limit records in any state whose IDs follow after.
+// next is the last ID returned, or empty if no record follows it.
+func (s *Store) ScanMatches(ctx context.Context, after string, limit int) (matches []Match, next string, err error) {
+	prefix := s.config.Prefix + historyPrefix
+	response, err := s.executeOperation(ctx, clientv3.OpGet(prefix+after+"\x00",
+		clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(int64(limit))))
+	if err != nil {
+		return nil, "", err
+	}
+	matches = make([]Match, len(response.Get().Kvs))
+	for index, pair := range response.Get().Kvs {
+		if matches[index], err = decodeMatch(pair); err != nil {
+			return nil, "", err
+		}
+	}
+	if response.Get().More {
+		next = matches[len(matches)-1].Match
+	}
+	return matches, next, nil
+}
+
+// PutNode stores node, or returns ErrConflict if node.Revision is not current.
+func (s *Store) PutNode(ctx context.Context, node Node) error {
+	value, err := json.Marshal(node)
+	if err != nil {
+		return err
+	}
+	key := s.config.Prefix + nodePrefix + node.ID
+	_, err = s.compareAndSwap(ctx, key, node.Revision, clientv3.OpPut(key, string(value)))
+	return err
+}
+
+// DeleteNode deletes node, or returns ErrConflict if node.Revision is not current.
+func (s *Store) DeleteNode(ctx context.Context, node Node) error {
+	key := s.config.Prefix + nodePrefix + node.ID
+	_, err := s.compareAndSwap(ctx, key, node.Revision, clientv3.OpDelete(key))
+	return err
+}
+
+func decodeMatch(pair *mvccpb.KeyValue) (Match, error) {
+	match := Match{Revision: pair.ModRevision}
+	err := decodeValue(pair, &match)
+	return match, err
+}
+
+func decodeValue(pair *mvccpb.KeyValue, record any) error {
+	if err := json.Unmarshal(pair.Value, record); err != nil {
+		return fmt.Errorf("decode etcd key %q: %w", pair.Key, err)
+	}
+	return nil
+}
