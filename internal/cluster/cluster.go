@@ -50,6 +50,9 @@ type Assignment struct {
 	TimestampBase protocol.Microseconds `json:"timestamp_base_us"`
 	Origins       []string              `json:"origins"`
 	Archives      []string              `json:"archives,omitempty"`
+	// AddedArchives are the members of Archives that replaced a removed node, and so
+	// must copy the match before they vote on it or deny one of its frames.
+	AddedArchives []string `json:"added_archives,omitempty"`
 }
 
 // MatchRecord is the coordinators' durable record of a match.

@@ -1,0 +1,92 @@
+// Package nodeapi defines the internal HTTP API of an archive node, and its client.
+package nodeapi
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// Quorum is the number of a match's three nodes that must hold a saved record.
+	Quorum = 2
+
+	// AppendPath upgrades to AppendProtocol: the origin sends records, and the node
+	// sends one Receipt per line.
+	AppendPath = "/v1/archive/append"
+	// AppendProtocol is the value of the Upgrade header on AppendPath.
+	AppendProtocol = "tuvalo-archive.v1"
+	// ReplicasPath maps a list of ReplicaQuery to a list of Replica.
+	ReplicasPath = "/v1/archive/replicas"
+	// SealPath maps a SealRequest to the Replica as it is once the seal is durable.
+	SealPath = "/v1/archive/seal"
+	// KeyframePath maps a KeyframeQuery to a sequence, or to 0 if there is none.
+	KeyframePath = "/v1/archive/keyframe"
+	// FramesPath maps a FramesQuery to consecutive records. The response ends before
+	// the first frame that the node cannot read.
+	FramesPath = "/v1/archive/frames"
+
+	// ReceiptInterval is the longest that a node stays silent on AppendPath.
+	ReceiptInterval = 100 * time.Millisecond
+)
+
+// Receipt reports a node's progress on one connection.
+type Receipt struct {
+	// Node and Incarnation identify the voter and its disk in the first receipt.
+	Node        string `json:"node,omitempty"`
+	Incarnation string `json:"incarnation,omitempty"`
+	// Verdicts has one entry for each further record, in the order of arrival.
+	Verdicts []Verdict `json:"verdicts,omitempty"`
+	// Error says why the node cannot vote. The node then closes the connection.
+	Error string `json:"error,omitempty"`
+}
+
+// Verdict is a node's answer to one record.
+type Verdict uint8
+
+// Verdicts.
+const (
+	// VerdictSynced says that the record is durable. It is a vote if the record of
+	// the same epoch's start got this verdict earlier on the connection.
+	VerdictSynced Verdict = iota + 1
+	// VerdictCatchingUp answers the start of an epoch of a match with record.TrustNone.
+	VerdictCatchingUp
+	// VerdictFenced says that the epoch is sealed or the match is deleted.
+	VerdictFenced
+)
+
+// ReplicaQuery asks what a node holds of a match.
+type ReplicaQuery struct {
+	Match string `json:"match"`
+	// AddedArchives is the field of that name in the match's cluster.Assignment.
+	AddedArchives []string `json:"added_archives,omitempty"`
+}
+
+// Replica describes one node's copy of a match.
+type Replica struct {
+	Node    string         `json:"node"`
+	Trust   record.Trust   `json:"trust"`
+	Summary record.Summary `json:"summary"`
+}
+
+// SealRequest asks a node to store a record of record.TypeSeal.
+type SealRequest struct {
+	ReplicaQuery
+	Epoch          uint32                `json:"epoch"`
+	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
+}
+
+// KeyframeQuery asks for the last keyframe of an epoch at or before Timestamp.
+type KeyframeQuery struct {
+	Match     string                `json:"match"`
+	Epoch     uint32                `json:"epoch"`
+	Timestamp protocol.Microseconds `json:"timestamp_us"`
+}
+
+// FramesQuery asks for a range of frames.
+type FramesQuery struct {
+	Match string `json:"match"`
+	Epoch uint32 `json:"epoch"`
+	record.Range
+}

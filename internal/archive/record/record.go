@@ -1,0 +1,174 @@
+// Package record defines the archive's unit of data and the summary of a set of
+// records. A record has one encoding on the wire and on disk, so the checksum that
+// an origin computes protects a frame until it is replayed.
+package record
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// The encoding is big-endian. The CRC-32C covers every byte after it, and size
+// counts the whole record.
+//
+//	crc u32 | size u32 | type u8 | kind u8 | match_size u8 | epoch u32 |
+//	sequence u32 | reference u32 | timestamp_us i64 | match | payload
+const (
+	// HeaderSize is the size of a record without its match ID and payload.
+	HeaderSize = 31
+	// MaxSize is the size of the largest record.
+	MaxSize = HeaderSize + 255 + protocol.MaxFrameSize
+
+	checksumSize = 4
+)
+
+// ErrCorrupt is wrapped by every error about an invalid encoding.
+var ErrCorrupt = errors.New("corrupt record")
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Type says what a record states about its match.
+type Type uint8
+
+// Record types.
+const (
+	// TypeFrame is one frame.
+	TypeFrame Type = iota + 1
+	// TypeEpoch starts Epoch and seals all lower epochs. Its payload is a Descriptor.
+	TypeEpoch
+	// TypeEnd says that Sequence is the last frame of Epoch and of the match.
+	TypeEnd
+	// TypeSeal seals Epoch and all lower epochs. A Timestamp other than 0 says that
+	// all their acknowledged frames have lower timestamps.
+	TypeSeal
+	// TypeTombstone deletes the match permanently.
+	TypeTombstone
+)
+
+// Record is an immutable fact about a match. Fields that its type does not use are zero.
+type Record struct {
+	Type  Type
+	Match string
+	protocol.Frame
+}
+
+// Descriptor holds the constants of an epoch.
+type Descriptor struct {
+	Config        protocol.StreamConfig `json:"config"`
+	TimestampBase protocol.Microseconds `json:"timestamp_base_us"`
+	// AddedArchives is the field of that name in the epoch's cluster.Assignment.
+	AddedArchives []string `json:"added_archives,omitempty"`
+}
+
+// NewMarker returns a record without a payload.
+func NewMarker(recordType Type, match string, id protocol.FrameID) Record {
+	marker := Record{Type: recordType, Match: match}
+	marker.FrameID = id
+	return marker
+}
+
+// NewEpoch returns a record of TypeEpoch.
+func NewEpoch(match string, epoch uint32, descriptor *Descriptor) Record {
+	start := NewMarker(TypeEpoch, match, protocol.FrameID{Epoch: epoch})
+	start.Payload, _ = json.Marshal(descriptor) // strings and integers are always encodable
+	return start
+}
+
+// NewSeal returns a record of TypeSeal.
+func NewSeal(match string, epoch uint32, timestampLimit protocol.Microseconds) Record {
+	seal := NewMarker(TypeSeal, match, protocol.FrameID{Epoch: epoch})
+	seal.Timestamp = timestampLimit.Duration()
+	return seal
+}
+
+// ParseDescriptor decodes the payload of a record of TypeEpoch.
+func (r *Record) ParseDescriptor() (*Descriptor, error) {
+	var descriptor Descriptor
+	if err := json.Unmarshal(r.Payload, &descriptor); err != nil {
+		return nil, fmt.Errorf("%w: descriptor of epoch %d: %w", ErrCorrupt, r.Epoch, err)
+	}
+	return &descriptor, nil
+}
+
+// Size returns the length of the record's encoding.
+func (r *Record) Size() int { return HeaderSize + len(r.Match) + len(r.Payload) }
+
+// Append appends the record's encoding to buffer.
+func (r *Record) Append(buffer []byte) []byte { return append(r.AppendPrefix(buffer), r.Payload...) }
+
+// AppendPrefix appends the part of the encoding that precedes the payload.
+func (r *Record) AppendPrefix(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint32(buffer, 0)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.Size()))
+	buffer = append(buffer, byte(r.Type), byte(r.Kind), byte(len(r.Match)))
+	for _, field := range [...]uint32{r.Epoch, r.Sequence, r.Reference} {
+		buffer = binary.BigEndian.AppendUint32(buffer, field)
+	}
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.Timestamp.Microseconds()))
+	buffer = append(buffer, r.Match...)
+	checksum := crc32.Checksum(buffer[start+checksumSize:], checksumTable)
+	binary.BigEndian.PutUint32(buffer[start:], crc32.Update(checksum, checksumTable, r.Payload))
+	return buffer
+}
+
+// ParseSize returns the size of the record whose first HeaderSize bytes are header.
+func ParseSize(header []byte) (int, error) {
+	size := binary.BigEndian.Uint32(header[checksumSize:])
+	if size < HeaderSize || size > MaxSize {
+		return 0, fmt.Errorf("%w: size %d is not between %d and %d", ErrCorrupt, size, HeaderSize, MaxSize)
+	}
+	return int(size), nil
+}
+
+// Parse decodes and verifies exactly one record. Its payload aliases data.
+func Parse(data []byte) (Record, error) {
+	if len(data) < HeaderSize {
+		return Record{}, fmt.Errorf("%w: %d bytes are less than a header", ErrCorrupt, len(data))
+	}
+	payloadOffset := HeaderSize + int(data[10])
+	if size, err := ParseSize(data); err != nil || size != len(data) || payloadOffset > size {
+		return Record{}, fmt.Errorf("%w: size fields do not match the length of %d bytes", ErrCorrupt, len(data))
+	}
+	if binary.BigEndian.Uint32(data) != crc32.Checksum(data[checksumSize:], checksumTable) {
+		return Record{}, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
+	}
+	parsed := Record{Type: Type(data[8]), Match: string(data[HeaderSize:payloadOffset])}
+	parsed.Kind = protocol.FrameKind(data[9])
+	parsed.Epoch = binary.BigEndian.Uint32(data[11:])
+	parsed.Sequence = binary.BigEndian.Uint32(data[15:])
+	parsed.Reference = binary.BigEndian.Uint32(data[19:])
+	timestamp := protocol.Microseconds(binary.BigEndian.Uint64(data[23:]))
+	parsed.Timestamp, parsed.Payload = timestamp.Duration(), data[payloadOffset:]
+	if parsed.Type < TypeFrame || parsed.Type > TypeTombstone || protocol.ToMicroseconds(parsed.Timestamp) != timestamp {
+		return Record{}, fmt.Errorf("%w: type %d or timestamp %d is out of range", ErrCorrupt, parsed.Type, timestamp)
+	}
+	return parsed, nil
+}
+
+// Read returns the next record of a stream in newly allocated memory. It returns
+// io.EOF only at a record boundary.
+func Read(source *bufio.Reader) (Record, error) {
+	header, err := source.Peek(HeaderSize)
+	if errors.Is(err, io.EOF) && len(header) > 0 {
+		return Record{}, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return Record{}, err
+	}
+	size, err := ParseSize(header)
+	if err != nil {
+		return Record{}, err
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(source, data); err != nil {
+		return Record{}, err
+	}
+	return Parse(data)
+}

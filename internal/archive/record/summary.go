@@ -1,0 +1,167 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// Summary describes a set of records of one match. It does not depend on their
+// order or on duplicates, so replicas converge by set union.
+type Summary struct {
+	Deleted bool `json:"deleted,omitempty"`
+	// SealedEpoch is the highest epoch that gets no more votes.
+	SealedEpoch uint32 `json:"sealed_epoch,omitempty"`
+	// Epochs is in increasing order.
+	Epochs []EpochSummary `json:"epochs,omitempty"`
+}
+
+// EpochSummary describes the records of one epoch.
+type EpochSummary struct {
+	Epoch uint32 `json:"epoch"`
+	// Descriptor is immutable, and nil without a record of TypeEpoch.
+	Descriptor    *Descriptor           `json:"descriptor,omitempty"`
+	Frames        RangeSet              `json:"frames,omitempty"`
+	LastTimestamp protocol.Microseconds `json:"last_timestamp_us,omitempty"`
+	// TimestampLimit is the lowest nonzero timestamp of the epoch's seals, or 0.
+	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
+	Ended          bool                  `json:"ended,omitempty"`
+	EndSequence    uint32                `json:"end_sequence,omitempty"`
+}
+
+func (s *Summary) findEpoch(epoch uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(s.Epochs, epoch, func(summary EpochSummary, epoch uint32) int {
+		return cmp.Compare(summary.Epoch, epoch)
+	})
+}
+
+// GetEpoch returns the summary of epoch, which is empty if s has no record of it.
+func (s *Summary) GetEpoch(epoch uint32) EpochSummary {
+	if index, found := s.findEpoch(epoch); found {
+		return s.Epochs[index]
+	}
+	return EpochSummary{Epoch: epoch}
+}
+
+func (s *Summary) ensureEpoch(epoch uint32) *EpochSummary {
+	index, found := s.findEpoch(epoch)
+	if !found {
+		s.Epochs = slices.Insert(s.Epochs, index, EpochSummary{Epoch: epoch})
+	}
+	return &s.Epochs[index]
+}
+
+// Contains reports whether adding candidate would change nothing.
+func (s *Summary) Contains(candidate *Record) bool {
+	if s.Deleted {
+		return true
+	}
+	epoch := s.GetEpoch(candidate.Epoch)
+	switch candidate.Type {
+	case TypeFrame:
+		return epoch.Frames.Contains(candidate.Sequence)
+	case TypeEpoch:
+		return epoch.Descriptor != nil
+	case TypeEnd:
+		return epoch.Ended && epoch.EndSequence >= candidate.Sequence
+	case TypeSeal:
+		limit := protocol.ToMicroseconds(candidate.Timestamp)
+		return s.SealedEpoch >= candidate.Epoch && (limit == 0 || epoch.TimestampLimit != 0 && epoch.TimestampLimit <= limit)
+	default:
+		return false
+	}
+}
+
+// Add includes a record in the summary.
+func (s *Summary) Add(added *Record) {
+	if s.Contains(added) {
+		return
+	}
+	timestamp := protocol.ToMicroseconds(added.Timestamp)
+	switch added.Type {
+	case TypeFrame:
+		s.ensureEpoch(added.Epoch).addFrames(Range{added.Sequence, added.Sequence}, timestamp)
+	case TypeEpoch:
+		s.ensureEpoch(added.Epoch).Descriptor, _ = added.ParseDescriptor() // an invalid one counts as missing
+		s.SealedEpoch = max(s.SealedEpoch, max(added.Epoch, 1)-1)
+	case TypeEnd:
+		epoch := s.ensureEpoch(added.Epoch)
+		epoch.Ended, epoch.EndSequence = true, added.Sequence
+	case TypeSeal:
+		s.SealedEpoch = max(s.SealedEpoch, added.Epoch)
+		if timestamp != 0 {
+			s.ensureEpoch(added.Epoch).TimestampLimit = timestamp
+		}
+	case TypeTombstone:
+		*s = Summary{Deleted: true}
+	}
+}
+
+func (e *EpochSummary) addFrames(sequences Range, lastTimestamp protocol.Microseconds) {
+	e.Frames, e.LastTimestamp = e.Frames.Add(sequences), max(e.LastTimestamp, lastTimestamp)
+}
+
+// ListMarkers returns records that reproduce everything in s except its frames.
+func (s *Summary) ListMarkers(match string) []Record {
+	if s.Deleted {
+		return []Record{{Type: TypeTombstone, Match: match}}
+	}
+	var markers []Record
+	for _, epoch := range s.Epochs {
+		if epoch.Descriptor != nil {
+			markers = append(markers, NewEpoch(match, epoch.Epoch, epoch.Descriptor))
+		}
+		if epoch.TimestampLimit != 0 {
+			markers = append(markers, NewSeal(match, epoch.Epoch, epoch.TimestampLimit))
+		}
+		if epoch.Ended {
+			markers = append(markers, NewMarker(TypeEnd, match, protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}))
+		}
+	}
+	if s.SealedEpoch != 0 {
+		markers = append(markers, NewSeal(match, s.SealedEpoch, 0))
+	}
+	return markers
+}
+
+// Merge makes s the summary of the union of both sets.
+func (s *Summary) Merge(other *Summary) {
+	for _, marker := range other.ListMarkers("") {
+		s.Add(&marker)
+	}
+	if s.Deleted {
+		return
+	}
+	for _, epoch := range other.Epochs {
+		for _, sequences := range epoch.Frames {
+			s.ensureEpoch(epoch.Epoch).addFrames(sequences, epoch.LastTimestamp)
+		}
+	}
+}
+
+// Clone returns a copy that shares no mutable memory with s.
+func (s *Summary) Clone() Summary {
+	clone := *s
+	clone.Epochs = slices.Clone(s.Epochs)
+	for index := range clone.Epochs {
+		clone.Epochs[index].Frames = slices.Clone(clone.Epochs[index].Frames)
+	}
+	return clone
+}
+
+// Trust says how far a node's copy of a match can be relied on. At any level the
+// node serves the frames that it holds.
+type Trust uint8
+
+// Trust levels, in increasing order.
+const (
+	// TrustNone means that the match is older than the node's disk or assignment.
+	// The node neither votes nor denies that a frame exists.
+	TrustNone Trust = iota
+	// TrustVote means that the node has restarted or found corruption since it last
+	// reconciled the match. It votes, but does not deny.
+	TrustVote
+	// TrustFull means that the node holds every record for which it ever voted.
+	TrustFull
+)

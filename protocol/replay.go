@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+// The body of GET /v1/matches/{match}/replay is a sequence of messages, each
+// preceded by its length as a big-endian u32:
+//
+//	ReplayInfo, then StreamConfig, Chunk and ReplayGap, then ReplayEnd or Error
+//
+// A body that ends without ReplayEnd or Error was truncated.
+
+// Message types that occur only in a replay. They have a JSON body.
+const (
+	TypeReplayInfo MessageType = iota + 64
+	TypeReplayGap
+	TypeReplayEnd
+)
+
+const (
+	// ReplayContentType is the media type of a replay.
+	ReplayContentType = "application/vnd.tuvalo.replay.v1"
+	lengthPrefixSize  = 4
+)
+
+// ReplayInfo describes the whole stored match, whatever range was requested.
+type ReplayInfo struct {
+	Match string     `json:"match"`
+	State MatchState `json:"state"`
+	// Start and End bound the timestamps of the stored frames.
+	Start Microseconds `json:"start_us"`
+	End   Microseconds `json:"end_us"`
+}
+
+// ReplayGap says that the frames from First to Last inclusive were not saved.
+type ReplayGap struct {
+	Epoch uint32 `json:"epoch"`
+	First uint32 `json:"first"`
+	Last  uint32 `json:"last"`
+}
+
+// ReplayEnd says that the replay contained every saved frame of the requested range.
+type ReplayEnd struct {
+	FrameCount int `json:"frame_count"`
+}
+
+func (*ReplayInfo) messageType() MessageType { return TypeReplayInfo }
+func (*ReplayGap) messageType() MessageType  { return TypeReplayGap }
+func (*ReplayEnd) messageType() MessageType  { return TypeReplayEnd }
+
+func init() {
+	register[ReplayInfo]()
+	register[ReplayGap]()
+	register[ReplayEnd]()
+}
+
+// AppendPrefixed appends the length and the encoding of message to buffer.
+func AppendPrefixed(buffer []byte, message Message) []byte {
+	start := len(buffer)
+	buffer = Append(binary.BigEndian.AppendUint32(buffer, 0), message)
+	binary.BigEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-lengthPrefixSize))
+	return buffer
+}
+
+// ReadPrefixed reads one message of a replay. A Chunk aliases buffer. A replay
+// ends with a message, so the end of source is io.ErrUnexpectedEOF.
+func ReadPrefixed(source io.Reader, buffer *[MaxMessageSize]byte) (Message, error) {
+	data := buffer[:lengthPrefixSize]
+	_, err := io.ReadFull(source, data)
+	if err == nil {
+		size := binary.BigEndian.Uint32(data)
+		if size > MaxMessageSize {
+			return nil, Errorf(CodeBadRequest, "replay message has %d bytes; the limit is %d", size, MaxMessageSize)
+		}
+		data = buffer[:size]
+		_, err = io.ReadFull(source, data)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	return Parse(data)
+}
