@@ -11,7 +11,7 @@ const (
 	ChunkHeaderSize = 38
 	// MaxChunkDataSize is the most payload in one chunk message.
 	MaxChunkDataSize = MaxMessageSize - ChunkHeaderSize
-	// maxWireTime keeps times exact in JavaScript, and their sums within time.Duration.
+	// maxWireTime is MaxTime in microseconds.
 	maxWireTime = 1 << 51
 )
 

@@ -120,7 +120,7 @@ type Report struct {
 	Audience []Audience `json:"audience,omitempty"`
 	// Newest is the newest frame that the relay has received.
 	Newest FrameID `json:"newest"`
-	// Starved is true while the relay receives no frames, or receives them late.
+	// Starved is true while the relay receives no frames.
 	Starved bool `json:"starved,omitempty"`
 }
 
@@ -167,8 +167,10 @@ type Bitrate struct {
 // OriginStatus tells a publisher what it needs to choose between origins. It is
 // sent when it changes.
 type OriginStatus struct {
-	// RootsStarved is true if the origin hears from at least one relay and every
-	// one of them is starved. RootsNewest is then the newest frame that any has.
+	// HasRoots is true if the origin hears from at least one relay.
+	HasRoots bool `json:"has_roots,omitempty"`
+	// RootsStarved is true if there are such relays and every one of them is
+	// starved. RootsNewest is then the newest frame that any has.
 	RootsStarved bool    `json:"roots_starved,omitempty"`
 	RootsNewest  FrameID `json:"roots_newest,omitzero"`
 	// SaveError says why this origin cannot save frames now, or is empty.

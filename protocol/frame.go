@@ -22,6 +22,12 @@ const (
 	// HeartbeatInterval is the longest that a server stays silent on a connection
 	// that is not paused.
 	HeartbeatInterval = 100 * time.Millisecond
+	// StandbyHeartbeatInterval replaces HeartbeatInterval on a publisher's
+	// connection that is not active.
+	StandbyHeartbeatInterval = 500 * time.Millisecond
+	// MaxTime bounds every timestamp and clock reading. It keeps them exact in
+	// JavaScript, and their sums within time.Duration.
+	MaxTime = maxWireTime * time.Microsecond
 	// MinKeyframeSpacing is the least time between two requested keyframes of a match.
 	MinKeyframeSpacing = 500 * time.Millisecond
 	// MaxFrameSize is the largest frame payload in bytes.

@@ -144,6 +144,10 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
 	case *protocol.StreamConfig:
 		c.config = message
+	case *protocol.End:
+		if message.Last.Epoch < s.cursor.Epoch {
+			return protocol.Errorf(protocol.CodeUnavailable, "end of replaced epoch %d", message.Last.Epoch)
+		}
 	case *protocol.Error:
 		return s.receiveError(now, message)
 	}

@@ -121,6 +121,15 @@ func (c *Conn) ReadMessage() ([]byte, error) {
 	return c.message.Bytes(), nil
 }
 
+// Receive is ReadMessage followed by protocol.Parse.
+func (c *Conn) Receive() (protocol.Message, error) {
+	data, err := c.ReadMessage()
+	if err != nil {
+		return nil, err
+	}
+	return protocol.Parse(data)
+}
+
 func (c *Conn) handleControlFrame(header ws.Header, body io.Reader) error {
 	payload, err := io.ReadAll(body)
 	switch {

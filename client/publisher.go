@@ -1,0 +1,203 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/publication"
+	"tuvalo.example/spectator/internal/transport"
+	"tuvalo.example/spectator/protocol"
+)
+
+// connectTimeout is how long Publish waits for an origin to accept.
+const connectTimeout = 10 * time.Second
+
+var errFinished = protocol.Errorf(protocol.CodeMatchEnded, "the publisher has finished the match")
+
+// UnsavedError is returned by Finish if some frames were never acknowledged.
+type UnsavedError = publication.UnsavedError
+
+// PublishOptions configures a Publisher. Every callback is optional. Callbacks
+// run one at a time, must return promptly, and must not call the Publisher.
+type PublishOptions struct {
+	// Config describes the stream. Its Epoch is ignored.
+	Config protocol.StreamConfig
+	// OnKeyframeRequest asks the encoder to make its next frame a keyframe. Such
+	// keyframes are at least protocol.MinKeyframeSpacing apart.
+	OnKeyframeRequest func()
+	// OnBitrate gives the encoder a new target, at most Config.BitrateKbps.
+	OnBitrate func(targetKbps int)
+	// OnSaved reports each frame that two archive nodes hold, once and in order.
+	OnSaved func(saved protocol.Saved)
+	// OnGap reports sequences, inclusive, that will never be acknowledged because
+	// the archive was unavailable for longer than the resend buffer lasts.
+	OnGap func(first, last uint32)
+	// OnSaveError reports why saving has stopped, and "" when it continues.
+	OnSaveError func(reason string)
+}
+
+// EncodedFrame is an encoder's output for one picture.
+type EncodedFrame struct {
+	Kind protocol.FrameKind
+	// Timestamp is the presentation time since this publisher's first frame. It
+	// must increase by at least a microsecond.
+	Timestamp time.Duration
+	// CapturedAt starts the frame's age. The zero value means now.
+	CapturedAt time.Time
+	Payload    []byte
+}
+
+// Publisher sends one encoder's frames. It moves between origins by itself, and
+// is safe for concurrent use.
+type Publisher struct {
+	grant   protocol.Grant
+	driver  *transport.Driver
+	session *publication.Session // guarded by driver
+	handler *publisherHandler    // guarded by driver
+	// lifetime ends with the reason why no more frames can be written.
+	lifetime context.Context //nolint:containedctx // the publisher's own lifetime, not a caller's
+}
+
+// Publish obtains a new epoch of match, creating the match if needed, and returns
+// once an origin accepts frames. ctx bounds only this call.
+func (c *Client) Publish(ctx context.Context, match string, options PublishOptions) (*Publisher, error) {
+	if err := options.Config.Validate(); err != nil {
+		return nil, err
+	}
+	p := &Publisher{handler: &publisherHandler{options: options, refresher: newRefresher(), activated: make(chan struct{}, 1)}}
+	// With one request ID, asking a second coordinator after a lost response yields the same grant.
+	token, err := c.postAction(ctx, match, "publish?request_id="+cryptorand.Text(), &p.grant)
+	if err != nil {
+		return nil, err
+	}
+	p.lifetime, p.handler.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	p.driver = transport.NewDriver(c.options.TLS)
+	p.session = publication.New(publication.Config{Grant: p.grant, Stream: options.Config, Token: token, Seed: rand.Uint64()}, p.driver, p.handler)
+	p.driver.Start(p.session)
+	context.AfterFunc(p.lifetime, p.driver.Stop)
+	go p.handler.refresher.run(p.lifetime, token, func(bool) string {
+		fresh, err := c.getToken(p.lifetime, match)
+		if err == nil {
+			p.driver.Do(func(time.Duration) { p.session.SetToken(fresh) })
+		}
+		return fresh
+	})
+
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	select {
+	case <-p.handler.activated:
+		return p, nil
+	case <-p.lifetime.Done():
+		return nil, context.Cause(p.lifetime)
+	case <-ctx.Done():
+		return nil, p.abort("no origin accepted the match", ctx.Err())
+	}
+}
+
+// Grant returns the epoch, timestamp base and origins that the publisher holds.
+func (p *Publisher) Grant() protocol.Grant { return p.grant }
+
+// WriteFrame sends a copy of frame and returns the header that viewers get. It
+// does not wait for the network. A frame refused with protocol.CodeBadFrame
+// changes nothing; any other error is final.
+func (p *Publisher) WriteFrame(frame EncodedFrame) (header protocol.FrameHeader, err error) {
+	numbered := protocol.Frame{Payload: bytes.Clone(frame.Payload)}
+	numbered.Kind, numbered.Timestamp = frame.Kind, frame.Timestamp
+	numbered.CaptureTime = clock.FromTime(cmp.Or(frame.CapturedAt, time.Now()))
+	p.driver.Do(func(now time.Duration) { header, err = p.session.WriteFrame(now, numbered) })
+	return header, cmp.Or(context.Cause(p.lifetime), err)
+}
+
+// Finish ends the match and closes the publisher. It returns nil once every frame
+// is saved, and an *UnsavedError if the match ended with a gap.
+func (p *Publisher) Finish(ctx context.Context) error {
+	p.driver.Do(func(time.Duration) { p.session.End() })
+	select {
+	case <-ctx.Done():
+		return p.abort("the end of the match was not confirmed", ctx.Err())
+	case <-p.lifetime.Done():
+	}
+	if err := context.Cause(p.lifetime); !errors.Is(err, errFinished) {
+		return err
+	}
+	return nil
+}
+
+// Close disconnects without ending the match, which another encoder can continue.
+// No callback runs after it returns.
+func (p *Publisher) Close() {
+	p.handler.stop(ErrClosed)
+	p.driver.Stop()
+}
+
+// abort closes the publisher and explains what it was waiting for.
+func (p *Publisher) abort(summary string, cause error) error {
+	defer p.Close()
+	p.driver.Do(func(time.Duration) {
+		if p.handler.saveError != "" {
+			summary += " (" + p.handler.saveError + ")"
+		} else if err := p.session.LastError(); err != nil {
+			summary += " (" + err.Error() + ")"
+		}
+	})
+	return fmt.Errorf("%s: %w", summary, cause)
+}
+
+// publisherHandler passes the session's output to the caller's callbacks.
+type publisherHandler struct {
+	options   PublishOptions
+	refresher refresher
+	activated chan struct{}
+	saveError string
+	stop      context.CancelCauseFunc
+}
+
+func (h *publisherHandler) HandleActivate(protocol.Endpoint) {
+	select {
+	case h.activated <- struct{}{}:
+	default:
+	}
+}
+
+func (h *publisherHandler) HandleKeyframeRequest() {
+	if h.options.OnKeyframeRequest != nil {
+		h.options.OnKeyframeRequest()
+	}
+}
+
+func (h *publisherHandler) HandleBitrate(targetKbps int) {
+	if h.options.OnBitrate != nil {
+		h.options.OnBitrate(targetKbps)
+	}
+}
+
+func (h *publisherHandler) HandleSaved(saved protocol.Saved) {
+	if h.options.OnSaved != nil {
+		h.options.OnSaved(saved)
+	}
+}
+
+func (h *publisherHandler) HandleGap(first, last uint32) {
+	if h.options.OnGap != nil {
+		h.options.OnGap(first, last)
+	}
+}
+
+func (h *publisherHandler) HandleSaveError(reason string) {
+	h.saveError = reason
+	if h.options.OnSaveError != nil {
+		h.options.OnSaveError(reason)
+	}
+}
+
+func (h *publisherHandler) RequestToken() { h.refresher.trigger() }
+
+func (h *publisherHandler) HandleFinish(err error) { h.stop(cmp.Or(err, errFinished)) }

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	minRefreshInterval = time.Second
+	maxRefreshInterval = 10 * time.Minute
+)
+
+// StaticToken returns a TokenSource that always supplies token. Failover stops
+// working when that token expires.
+func StaticToken(token string) TokenSource {
+	return func(context.Context, string) (string, error) { return token, nil }
+}
+
+func (c *Client) getToken(ctx context.Context, match string) (string, error) {
+	if c.options.Token == nil {
+		return "", nil
+	}
+	token, err := c.options.Token(ctx, match)
+	if err != nil {
+		return "", fmt.Errorf("get token for match %q: %w", match, err)
+	}
+	return token, nil
+}
+
+// refresher keeps a session's token valid, so that a failover late in a match
+// waits for neither the token source nor a coordinator.
+type refresher chan struct{}
+
+func newRefresher() refresher { return make(refresher, 1) }
+
+// trigger asks for a refresh now.
+func (r refresher) trigger() {
+	select {
+	case r <- struct{}{}:
+	default:
+	}
+}
+
+// run calls refresh on each trigger, and at half of the token's remaining
+// lifetime, until ctx ends. refresh returns the new token, or "" if it got none.
+func (r refresher) run(ctx context.Context, token string, refresh func(triggered bool) string) {
+	for {
+		triggered := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-r:
+			triggered = true
+		case <-time.After(getRefreshInterval(token)):
+		}
+		if fresh := refresh(triggered); fresh != "" {
+			token = fresh
+		}
+	}
+}
+
+func getRefreshInterval(token string) time.Duration {
+	var claims jwt.RegisteredClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil || claims.ExpiresAt == nil {
+		return maxRefreshInterval
+	}
+	return min(max(time.Until(claims.ExpiresAt.Time)/2, minRefreshInterval), maxRefreshInterval)
+}

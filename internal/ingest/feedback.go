@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// TickInterval is how often the owner calls Tick.
+	TickInterval = 50 * time.Millisecond
+	// encoderTimeout is the silence after which an encoder no longer counts as
+	// publishing, so that a restarted one can take over.
+	encoderTimeout = 700 * time.Millisecond
+	// rootReportTimeout is the age at which a relay no longer counts as heard. Relays report twice a second.
+	rootReportTimeout = 800 * time.Millisecond
+	bitrateInterval   = 250 * time.Millisecond
+)
+
+type rootReport struct {
+	receivedAt time.Duration
+	newest     protocol.FrameID
+	starved    bool
+}
+
+// GetEncoderStatus returns what a coordinator needs to decide on a new epoch.
+func (m *Match) GetEncoderStatus(now time.Duration) protocol.EncoderStatus {
+	return protocol.EncoderStatus{
+		Epoch:         m.epoch,
+		Publishing:    m.encoder != nil && now < m.encoder.heardAt+encoderTimeout,
+		LastTimestamp: protocol.ToMicroseconds(m.lastTimestamp),
+	}
+}
+
+// HasEncoder reports whether an encoder is connected, as active or as standby.
+func (m *Match) HasEncoder() bool { return m.encoder != nil }
+
+// IsActive reports whether the encoder sends its frames to this origin.
+func (m *Match) IsActive() bool { return m.encoder != nil && m.encoder.active }
+
+// Drain asks the encoder to move to its other origin.
+func (m *Match) Drain() { m.draining = true }
+
+// RequestKeyframe merges a relay's request.
+func (m *Match) RequestKeyframe(now time.Duration, after protocol.FrameID, urgent bool) {
+	if m.IsActive() {
+		m.keyframes.Request(now, after, urgent)
+		m.Tick(now)
+	}
+}
+
+// HandleReport records the report of the relay on connection subscriberID.
+func (m *Match) HandleReport(now time.Duration, subscriberID uint64, report *protocol.Report) {
+	if m.roots == nil {
+		m.roots = map[uint64]rootReport{}
+	}
+	m.roots[subscriberID] = rootReport{receivedAt: now, newest: report.Newest, starved: report.Starved}
+	m.census.Update(now, report.Audience)
+	m.Tick(now)
+}
+
+// Tick sends the encoder whatever is due.
+func (m *Match) Tick(now time.Duration) {
+	if now >= m.advancedAt+encoderTimeout {
+		m.setStreamState(protocol.StateConnecting)
+	}
+	status := m.summarizeRoots(now)
+	if m.encoder == nil {
+		return
+	}
+	m.sendStatus(now, m.encoder, status)
+	if m.encoder.active {
+		m.sendCommands(now, m.encoder)
+	}
+}
+
+func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.OriginStatus) {
+	archiveError := encoder.peer.CheckArchive()
+	if archiveError != nil {
+		status.SaveError = archiveError.Error()
+	}
+	if status != encoder.sentStatus {
+		encoder.sentStatus = status
+		encoder.peer.Send(new(status))
+	}
+	interval := protocol.StandbyHeartbeatInterval
+	if encoder.active {
+		interval = protocol.HeartbeatInterval
+	}
+	if state := m.getOriginState(archiveError); state != encoder.sentState || now+TickInterval/2 >= encoder.peer.LastSendTime()+interval {
+		encoder.sentState = state
+		encoder.peer.Send(&protocol.Heartbeat{State: state, Newest: m.newest})
+	}
+}
+
+func (m *Match) sendCommands(now time.Duration, encoder *Encoder) {
+	if after, send := m.keyframes.Poll(now); send {
+		encoder.peer.Send(&protocol.KeyframeRequest{After: after})
+	}
+	if encoder.bitrate == nil || now < m.bitrateAt {
+		return
+	}
+	m.bitrateAt = now + bitrateInterval
+	if targetKbps, changed := encoder.bitrate.Update(now, m.census.GetEntries(now)); changed {
+		encoder.peer.Send(&protocol.Bitrate{TargetKbps: targetKbps})
+	}
+}
+
+// getOriginState returns the state that the encoder is told.
+func (m *Match) getOriginState(archiveError error) protocol.SourceState {
+	switch {
+	case m.draining:
+		return protocol.StateDraining
+	case archiveError != nil:
+		return protocol.StateStarved
+	}
+	return protocol.StateHealthy
+}
+
+// summarizeRoots discards expired reports and summarizes the rest.
+func (m *Match) summarizeRoots(now time.Duration) protocol.OriginStatus {
+	var newest protocol.FrameID
+	allStarved := true
+	for id, root := range m.roots {
+		if now >= root.receivedAt+rootReportTimeout {
+			delete(m.roots, id)
+			continue
+		}
+		allStarved = allStarved && root.starved
+		if root.newest.Compare(newest) > 0 {
+			newest = root.newest
+		}
+	}
+	if hasRoots := len(m.roots) > 0; !hasRoots || !allStarved {
+		return protocol.OriginStatus{HasRoots: hasRoots}
+	}
+	return protocol.OriginStatus{HasRoots: true, RootsStarved: true, RootsNewest: newest}
+}

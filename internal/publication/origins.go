@@ -1,0 +1,265 @@
+package publication
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/clocksync"
+	"tuvalo.example/spectator/internal/transport"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// heartbeatInterval is how often an origin that gets no frames hears the newest frame's identifier.
+	heartbeatInterval = 200 * time.Millisecond
+	firstPingInterval = 200 * time.Millisecond
+	maxPingInterval   = 5 * time.Second
+	// activeSilenceTimeout is the silence, beyond one round trip, that moves the frames to a standby.
+	activeSilenceTimeout = 300 * time.Millisecond
+	// standbySilenceTimeout is the silence after which a standby is not worth moving to.
+	standbySilenceTimeout = protocol.StandbyHeartbeatInterval + activeSilenceTimeout
+	// connectionTimeout is the silence after which a connection is dialed again.
+	connectionTimeout = 4 * time.Second
+	// preferenceTimeout is how long the first frames wait for a preferred origin that is still connecting.
+	preferenceTimeout = 300 * time.Millisecond
+	initialBackoff    = 100 * time.Millisecond
+	maxBackoff        = 500 * time.Millisecond
+	// rootLagLimit is the age of a frame that no starved root has, at which the active origin counts as cut off.
+	rootLagLimit = 200 * time.Millisecond
+	// starvedMoveInterval limits the moves when the roots' own links are the cause.
+	starvedMoveInterval = 2 * time.Second
+)
+
+// originLink is the session's relation to one origin.
+type originLink struct {
+	endpoint     protocol.Endpoint
+	failureCount int
+	dialAt       time.Duration // of the next connection, or of the open one
+	lastError    error
+	originConnection
+}
+
+// originConnection is the part of an originLink that a disconnection resets.
+type originConnection struct {
+	connected    bool // dialing or open
+	id           transport.ConnectionID
+	accepted     bool
+	state        protocol.SourceState
+	status       protocol.OriginStatus
+	clock        clocksync.Estimator
+	heardAt      time.Duration
+	heartbeatAt  time.Duration
+	pingAt       time.Duration
+	pingInterval time.Duration
+}
+
+// LastError returns why the connection to some origin last failed, or nil.
+func (s *Session) LastError() error {
+	for _, link := range s.origins {
+		if link.lastError != nil {
+			return fmt.Errorf("%s: %w", link.endpoint.Node, link.lastError)
+		}
+	}
+	return nil
+}
+
+func (s *Session) findLink(id transport.ConnectionID) *originLink {
+	for _, link := range s.origins {
+		if link.connected && link.id == id {
+			return link
+		}
+	}
+	return nil
+}
+
+// HandleOpen implements transport.Machine.
+func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
+	if link := s.findLink(id); link != nil {
+		s.send(link, &protocol.Publish{
+			Match: s.config.Grant.Match, Token: s.config.Token, Grant: s.config.Grant.Signed,
+			Config: s.config.Stream, ClientTime: protocol.ToMicroseconds(now),
+		})
+	}
+}
+
+// HandleMessage implements transport.Machine.
+func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, data []byte) {
+	link := s.findLink(id)
+	if link == nil {
+		return
+	}
+	s.discountOwnPause(now)
+	link.heardAt = now
+	message, err := protocol.Parse(data)
+	switch message := message.(type) {
+	case nil:
+		s.disconnect(now, link, err)
+	case *protocol.Accept:
+		link.accepted, link.state, link.failureCount, link.heartbeatAt = true, message.State, 0, now
+		link.clock.AddSample(message.ClientTime.Duration(), message.ServerTime.Duration(), now)
+	case *protocol.Heartbeat:
+		link.state = message.State
+	case *protocol.Pong:
+		link.clock.AddSample(message.ClientTime, message.ServerTime, now)
+	case *protocol.OriginStatus:
+		link.status = *message
+	case *protocol.Error:
+		s.receiveError(now, link, message)
+	default:
+		if link == s.active {
+			s.receiveCommand(now, message)
+		}
+	}
+	s.Tick(now)
+}
+
+func (s *Session) receiveError(now time.Duration, link *originLink, refusal *protocol.Error) {
+	s.disconnect(now, link, refusal)
+	if refusal.Code == protocol.CodeUnauthorized {
+		s.handler.RequestToken()
+	} else if !refusal.IsRetryable() || refusal.Code == protocol.CodeRateLimited {
+		s.finish(refusal) // the same stream would exceed the rate at any origin
+	}
+}
+
+// HandleClose implements transport.Machine.
+func (s *Session) HandleClose(now time.Duration, id transport.ConnectionID, err error) {
+	if link := s.findLink(id); link != nil {
+		s.disconnect(now, link, err)
+		s.Tick(now)
+	}
+}
+
+func (s *Session) disconnect(now time.Duration, link *originLink, err error) {
+	s.transport.Close(link.id)
+	link.originConnection, link.lastError = originConnection{}, err
+	link.dialAt = now + transport.GetBackoff(s.random, initialBackoff, maxBackoff, link.failureCount)
+	link.failureCount++
+	if link == s.active {
+		s.active = nil
+	}
+}
+
+// Tick implements transport.Machine.
+func (s *Session) Tick(now time.Duration) {
+	if s.finished {
+		return
+	}
+	s.discountOwnPause(now)
+	for _, link := range s.origins {
+		s.maintainLink(now, link)
+	}
+	if next := s.chooseOrigin(now); next != nil {
+		s.activate(now, next)
+	}
+	if s.active != nil && s.active.status.SaveError != s.saveError {
+		s.saveError = s.active.status.SaveError
+		s.handler.HandleSaveError(s.saveError)
+	}
+	if s.keyframes.Poll(now) {
+		s.handler.HandleKeyframeRequest()
+	}
+}
+
+// discountOwnPause restarts the silence timers if a heartbeat is overdue, because
+// this process was then not running and the origins' messages are still unread.
+func (s *Session) discountOwnPause(now time.Duration) {
+	for _, link := range s.origins {
+		if link.accepted && now > link.heartbeatAt+protocol.HeartbeatInterval {
+			link.heardAt = now
+		}
+	}
+}
+
+// Deadline implements transport.Machine. Frames and heartbeats provide the calls
+// that the remaining timers need.
+func (s *Session) Deadline() time.Duration {
+	deadline := transport.Never
+	for _, link := range s.origins {
+		switch {
+		case link.accepted:
+			deadline = min(deadline, link.heartbeatAt)
+		case link.connected:
+			deadline = min(deadline, link.heardAt+connectionTimeout)
+		default:
+			deadline = min(deadline, link.dialAt)
+		}
+	}
+	return deadline
+}
+
+func (s *Session) maintainLink(now time.Duration, link *originLink) {
+	if link.connected && now >= link.heardAt+connectionTimeout {
+		s.disconnect(now, link, fmt.Errorf("no message for %v", connectionTimeout))
+	}
+	if !link.connected && now >= link.dialAt {
+		link.connected, link.id, link.dialAt, link.heardAt = true, s.transport.Dial(link.endpoint), now, now
+	}
+	if link.accepted && now >= link.heartbeatAt {
+		link.heartbeatAt = now + heartbeatInterval
+		s.send(link, &protocol.Heartbeat{Newest: s.newest.FrameID})
+	}
+	if link.accepted && now >= link.pingAt {
+		link.pingInterval = min(max(2*link.pingInterval, firstPingInterval), maxPingInterval)
+		link.pingAt = now + link.pingInterval
+		s.send(link, &protocol.Ping{ClientTime: now})
+	}
+}
+
+// chooseOrigin returns the origin to move to, or nil to stay.
+func (s *Session) chooseOrigin(now time.Duration) *originLink {
+	for _, link := range s.origins {
+		if link.connected && !link.accepted && link.lastError == nil && now < link.dialAt+preferenceTimeout {
+			return nil
+		}
+		if link != s.active && link.accepted && now < link.heardAt+standbySilenceTimeout && s.isBetterThanActive(now, link) {
+			return link
+		}
+	}
+	return nil
+}
+
+func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) bool {
+	active := s.active
+	switch {
+	case active == nil || now >= active.heardAt+activeSilenceTimeout+active.clock.MinRTT():
+		return true
+	case active.state == protocol.StateDraining || standby.state == protocol.StateDraining:
+		return standby.state != protocol.StateDraining
+	case now < s.starvedMoveAt:
+		return false
+	case standby.status.RootsStarved && s.hasFrameOlderThan(standby.status.RootsNewest, now-rootLagLimit):
+		s.starvedMoveAt = now + starvedMoveInterval
+		return true
+	}
+	// Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
+	return active.state == protocol.StateStarved && standby.state == protocol.StateHealthy &&
+		(standby.status.HasRoots || !active.status.HasRoots)
+}
+
+// hasFrameOlderThan reports whether a frame after id was captured before limit.
+func (s *Session) hasFrameOlderThan(id protocol.FrameID, limit time.Duration) bool {
+	index, _ := slices.BinarySearchFunc(s.buffer.frames, id, func(frame protocol.Frame, id protocol.FrameID) int {
+		return cmp.Or(frame.Compare(id), -1)
+	})
+	return index < len(s.buffer.frames) && s.buffer.frames[index].CaptureTime < limit
+}
+
+func (s *Session) activate(now time.Duration, link *originLink) {
+	if s.active != nil {
+		s.send(s.active, &protocol.Pause{})
+		// The origin that was left must speak again before it can be chosen.
+		s.active.heardAt = min(s.active.heardAt, now-standbySilenceTimeout)
+	}
+	s.active, link.heardAt = link, now
+	s.send(link, &protocol.Activate{SavedThrough: s.savedThrough, TargetKbps: s.targetKbps})
+	for index := range s.buffer.frames {
+		s.sendFrame(now, &s.buffer.frames[index])
+	}
+	if s.ending {
+		s.send(link, &protocol.End{Last: s.newest.FrameID})
+	}
+	s.handler.HandleActivate(link.endpoint)
+}
