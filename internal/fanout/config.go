@@ -1,0 +1,116 @@
+package fanout
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// Values of Config.Driver.
+const (
+	DriverAuto      = "auto"
+	DriverEpoll     = "epoll"
+	DriverGoroutine = "goroutine"
+)
+
+const (
+	// defaultRingMemoryMiB holds the rings of 1,500 matches at 2.5 Mbit/s.
+	defaultRingMemoryMiB = 1024
+	// defaultSocketMemoryMiB holds a keyframe of 80 KiB for each of 3,000 slow sockets.
+	defaultSocketMemoryMiB = 256
+	// maxConfigValue keeps the conversions to bytes from overflowing.
+	maxConfigValue = 1 << 30
+)
+
+// Config holds the engine's flags. The zero value selects every default.
+type Config struct {
+	// The goroutine driver is portable and reads each message on arrival. It is off
+	// on Linux because it serves fewer viewers per core; select it there only to
+	// compare the two. See journal/event-loops.md.
+	Driver string `name:"fanout-driver" enum:"auto,epoll,goroutine" default:"auto" help:"Connection driver: epoll (Linux only), goroutine, or auto for the best available."`
+
+	MaxViewers int `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
+	// The egress limit is off by default because a process cannot learn the rate that
+	// its network sustains. Set it wherever the network is scarcer than the CPU. See
+	// journal/admission.md.
+	MaxEgressMbps   int `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0 there is no limit."`
+	RingMemoryMiB   int `name:"ring-memory-mib" default:"1024" help:"Memory in MiB for the last two seconds of all matches."`
+	SocketMemoryMiB int `name:"socket-memory-mib" default:"256" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset."`
+
+	// See journal/congestion-control.md.
+	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default: the system's."`
+}
+
+func (c *Config) applyDefaults() error {
+	for flag, value := range map[string]int{
+		"max-viewers": c.MaxViewers, "max-egress-mbps": c.MaxEgressMbps,
+		"ring-memory-mib": c.RingMemoryMiB, "socket-memory-mib": c.SocketMemoryMiB,
+	} {
+		if value < 0 || value > maxConfigValue {
+			return fmt.Errorf("--%s is %d; expected 0 to %d", flag, value, maxConfigValue)
+		}
+	}
+	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, defaultRingMemoryMiB)
+	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, defaultSocketMemoryMiB)
+	if c.Driver == "" || c.Driver == DriverAuto {
+		c.Driver = defaultDriver
+	}
+	return nil
+}
+
+// Environment is what the engine uses of its node. Logger and Metrics may be nil.
+type Environment struct {
+	NodeID  string
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Kind says who connects to a listener.
+type Kind uint8
+
+// Listener kinds.
+const (
+	Viewers Kind = iota
+	Relays
+	kindCount
+)
+
+// String returns the kind as a metric label.
+func (k Kind) String() string { return [kindCount]string{"viewer", "relay"}[k] }
+
+// ListenerConfig configures one call of Engine.Serve.
+type ListenerConfig struct {
+	Kind Kind
+	// TLS is nil for a plain listener.
+	TLS *tls.Config
+	// CheckRequest, if not nil, judges the Host and Origin headers.
+	CheckRequest func(host, origin string) error
+	// Admit authorizes a subscriber and returns its stream. It may set
+	// Accept.Encoder. It runs outside the event loops and may block. Its error is
+	// sent to the client through protocol.AsError.
+	Admit func(*protocol.Subscribe, *protocol.Accept) (*Stream, error)
+}
+
+// connectionLimits bounds what one connection may send and hold.
+type connectionLimits struct {
+	maxMessageSize int
+	// inputRate and inputBurst count input units per second: one for each WebSocket
+	// frame and one for each inputUnitSize bytes.
+	inputRate, inputBurst int
+	// maxUnsentBytes is the level at which the kernel accepts no more writes.
+	maxUnsentBytes int
+}
+
+const inputUnitSize = 512
+
+// limitsByKind allows four times the rate of a viewer with the shortest
+// acknowledgement interval. A burst is the backlog of a 10 s outage at that limit.
+var limitsByKind = [kindCount]connectionLimits{
+	Viewers: {maxMessageSize: protocol.MaxViewerMessageSize, inputRate: 100, inputBurst: 1000, maxUnsentBytes: 128 << 10},
+	Relays:  {maxMessageSize: protocol.MaxMessageSize, inputRate: 2000, inputBurst: 20_000, maxUnsentBytes: 512 << 10},
+}

@@ -1,0 +1,108 @@
+package fanout
+
+import (
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// sessionsPerLoopStep is the number of sessions for which one more loop is used.
+// A loop without sessions never wakes, so a nearly idle node runs few timers.
+const sessionsPerLoopStep = 16
+
+// epollDriver spreads sessions over one event loop per core.
+type epollDriver struct {
+	loops      []*loop
+	goroutines sync.WaitGroup
+}
+
+func newEpollDriver(engine *Engine) (driver, error) {
+	d := new(epollDriver)
+	for _, w := range engine.workspaces {
+		l, err := newLoop(w)
+		if err != nil {
+			d.stop()
+			return nil, err
+		}
+		d.loops = append(d.loops, l)
+		d.goroutines.Go(l.run)
+	}
+	return d, nil
+}
+
+// addSession gives s to the loop with the fewest sessions. That also spreads each
+// match over the loops, so all cores share the burst of its keyframe.
+func (d *epollDriver) addSession(s *session) error {
+	if err := s.socket.detachFromRuntime(); err != nil {
+		return err
+	}
+	loopCount := min(int(s.engine.admission.countSessions()/sessionsPerLoopStep)+1, len(d.loops))
+	target := d.loops[0]
+	for _, l := range d.loops[1:loopCount] {
+		if l.sessionCount.Load() < target.sessionCount.Load() {
+			target = l
+		}
+	}
+	target.sessionCount.Add(1)
+	target.updateInbox(func(inbox *loopInbox) { inbox.sessions = append(inbox.sessions, s) })
+	return nil
+}
+
+func (d *epollDriver) stop() {
+	for _, l := range d.loops {
+		l.updateInbox(func(inbox *loopInbox) { inbox.stopped = true })
+	}
+	d.goroutines.Wait()
+}
+
+// poller is an edge-triggered epoll instance that is polled and never waited on.
+// Waking for each acknowledgement would cost more than reading it.
+type poller struct {
+	descriptor int
+	events     [256]unix.EpollEvent
+}
+
+func newPoller() (*poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create an epoll instance: %w", err)
+	}
+	return &poller{descriptor: descriptor}, nil
+}
+
+// addSocket registers a socket until it is closed.
+func (p *poller) addSocket(descriptor int, index slotIndex) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(index)}
+	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event)
+}
+
+// pollEvents calls handleEvent for the sockets whose state has changed, and stops
+// after about socketCount of them.
+func (p *poller) pollEvents(socketCount int, handleEvent func(slotIndex, readiness)) {
+	for ; socketCount > 0; socketCount -= len(p.events) {
+		// With valid arguments and no timeout the call does not fail.
+		count, _ := unix.EpollWait(p.descriptor, p.events[:], 0)
+		for _, event := range p.events[:max(count, 0)] {
+			handleEvent(slotIndex(event.Fd), toReadiness(event.Events))
+		}
+		if count < len(p.events) {
+			return
+		}
+	}
+}
+
+func (p *poller) close() { _ = unix.Close(p.descriptor) }
+
+func toReadiness(events uint32) (ready readiness) {
+	if events&unix.EPOLLIN != 0 {
+		ready |= readable
+	}
+	if events&unix.EPOLLOUT != 0 {
+		ready |= writable
+	}
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		ready |= readable | mayBeClosed
+	}
+	return ready
+}

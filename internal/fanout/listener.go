@@ -1,0 +1,135 @@
+package fanout
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// maxPendingHandshakes is the size of the largest reconnection storm that one
+	// relay is designed for. Beyond it the oldest handshake is closed, so silent
+	// clients cannot keep others out.
+	maxPendingHandshakes = 8192
+	// acceptRetryDelay lets descriptors or memory become free after a failed accept.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Serve accepts subscribers from listener, which must yield *net.TCPConn values,
+// and closes it on return. It returns nil once the engine or the listener is closed.
+func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
+	defer listener.Close()
+	if config.Admit == nil || config.Kind >= kindCount {
+		return errors.New("ListenerConfig requires Admit, and a Kind of Viewers or Relays")
+	}
+	if name := e.config.CongestionControl; name != "" {
+		if err := setCongestionControl(listener, name); err != nil {
+			return fmt.Errorf("--congestion-control %q is not usable (see sysctl net.ipv4.tcp_allowed_congestion_control): %w", name, err)
+		}
+	}
+	if !e.addTask() {
+		return nil
+	}
+	defer e.tasks.Done()
+	defer context.AfterFunc(e.ctx, func() { _ = listener.Close() })()
+	for {
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		} else if err != nil {
+			e.logger.Warn("accept failed", "listener", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		tcpConnection, ok := connection.(*net.TCPConn)
+		if !ok {
+			_ = connection.Close()
+			return fmt.Errorf("listener returned a %T; expected a *net.TCPConn", connection)
+		}
+		entry := e.handshakes.add(tcpConnection, min(maxPendingHandshakes, e.admission.countSpareDescriptors()))
+		e.tasks.Go(func() { e.runHandshake(tcpConnection, entry, &config) })
+	}
+}
+
+// addTask increments e.tasks and returns true, unless the engine is closed.
+func (e *Engine) addTask() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isClosed() {
+		e.tasks.Add(1)
+	}
+	return !e.isClosed()
+}
+
+// handshakePool bounds the connections that are not sessions yet, and the cores
+// that their key exchanges use.
+type handshakePool struct {
+	// cpuTokens has one element for each key exchange in progress. No token is held
+	// while waiting for a client.
+	cpuTokens chan struct{}
+
+	mutex       sync.Mutex
+	connections list.List // of net.Conn, oldest first
+	closed      bool
+}
+
+// newHandshakePool gives key exchanges at most half of the cores.
+func newHandshakePool(coreCount int) *handshakePool {
+	return &handshakePool{cpuTokens: make(chan struct{}, (coreCount+1)/2)}
+}
+
+// add registers connection and closes the oldest connections beyond limit.
+func (p *handshakePool) add(connection net.Conn, limit int) *list.Element {
+	p.mutex.Lock()
+	entry := p.connections.PushBack(connection)
+	p.mutex.Unlock()
+	p.evictBeyond(limit)
+	return entry
+}
+
+// remove unregisters entry. It returns false if the pool has closed its connection.
+func (p *handshakePool) remove(entry *list.Element) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.connections.Remove(entry) != nil
+}
+
+func (p *handshakePool) countPending() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.connections.Len()
+}
+
+func (p *handshakePool) close() {
+	p.mutex.Lock()
+	p.closed = true
+	p.mutex.Unlock()
+	p.evictBeyond(0)
+}
+
+func (p *handshakePool) evictBeyond(limit int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.closed {
+		limit = 0
+	}
+	for p.connections.Len() > limit {
+		oldest := p.connections.Front()
+		_ = p.connections.Remove(oldest).(net.Conn).Close()
+		oldest.Value = nil
+	}
+}
+
+func (p *handshakePool) acquireCPU() {
+	p.cpuTokens <- struct{}{}
+	// A goroutine woken by a channel inherits its waker's time slice, so without
+	// this a queue of handshakes would keep a core for 10 ms at a time.
+	runtime.Gosched()
+}
+
+func (p *handshakePool) releaseCPU() { <-p.cpuTokens }

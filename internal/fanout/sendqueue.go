@@ -1,0 +1,117 @@
+package fanout
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/ring"
+	"tuvalo.example/spectator/internal/scheduler"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// deadlineMargin is how long before a frame's deadline it must have left the
+	// kernel. It covers a late timer.
+	deadlineMargin = 3 * timerResolution
+	maxMarkCount   = 16
+	// markSpan is the range of deadlines that share a mark, and so the most by which
+	// a reset can be premature.
+	markSpan = protocol.MaxFrameAge / (maxMarkCount - 1)
+	// ackSilenceLimit is the time without an Ack after which the send queue is measured.
+	ackSilenceLimit = 600 * time.Millisecond
+)
+
+// deadlineMark says that the output before endOffset must be transmitted by deadline.
+type deadlineMark struct {
+	deadline  time.Duration
+	endOffset int64
+}
+
+// sendQueue tracks the output that may still be in the backlog or in the kernel. It
+// relies on the kernel's count alone, so a false Ack cannot hide anything. A
+// connection that keeps up costs one measurement in two seconds.
+type sendQueue struct {
+	markCount int
+	// unsentBytes and transmittedBytes are the result of the measurement at measureTime.
+	unsentBytes, transmittedBytes int64
+	measureTime                   time.Duration
+	lastAckTime                   time.Duration
+	// marks[:markCount] increases in both fields.
+	marks [maxMarkCount]deadlineMark
+}
+
+// addFrame records a frame whose last byte precedes endOffset.
+func (q *sendQueue) addFrame(deadline time.Duration, endOffset int64) {
+	// Capture times are translated between clocks, so deadlines can decrease.
+	for q.markCount > 0 && q.marks[q.markCount-1].deadline > deadline {
+		q.markCount--
+	}
+	if q.markCount == 0 || q.markCount < maxMarkCount && deadline-q.marks[q.markCount-1].deadline > markSpan {
+		q.marks[q.markCount].deadline = deadline
+		q.markCount++
+	}
+	q.marks[q.markCount-1].endOffset = endOffset
+}
+
+// removeTransmitted forgets the frames that end at or before offset.
+func (q *sendQueue) removeTransmitted(offset int64) {
+	marks := q.marks[:q.markCount]
+	for len(marks) > 0 && marks[0].endOffset <= offset {
+		marks = marks[1:]
+	}
+	q.markCount, q.transmittedBytes = copy(q.marks[:], marks), offset
+}
+
+// getCheckTime returns when the oldest recorded frame must have been transmitted.
+func (q *sendQueue) getCheckTime() time.Duration {
+	if q.markCount == 0 {
+		return scheduler.Never
+	}
+	return q.marks[0].deadline - deadlineMargin
+}
+
+// enforceFrameDeadline resets the connection if the kernel could otherwise transmit
+// a frame after its deadline. It needs no workspace, so a driver may call it while
+// the session waits to run.
+func (s *session) enforceFrameDeadline(now time.Duration) {
+	if s.phase == phaseClosed || now < s.sendQueue.getCheckTime() {
+		return
+	}
+	if s.measureSendQueue(now); now >= s.sendQueue.getCheckTime() {
+		s.closeSocket(closedExpired)
+	}
+}
+
+// enforceMemoryBudget resets a viewer if the engine exceeds its budget of unsent
+// bytes, the viewer holds more than an equal share, and its socket has drained more
+// slowly than the stream grows. The last condition spares every fast viewer.
+func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot) {
+	q := &s.sendQueue
+	keepsUp := q.markCount == 0 || now-q.lastAckTime < ackSilenceLimit && s.class != classReduced
+	if keepsUp && q.unsentBytes == 0 && !s.socket.isBlocked() || now-q.measureTime < statusInterval {
+		return
+	}
+	wasBacklogged := q.unsentBytes > 0
+	expectedBytes := q.transmittedBytes + min(q.unsentBytes, int64((now-q.measureTime).Seconds()*snapshot.ByteRate))
+	s.measureSendQueue(now)
+	if s.kind == Viewers && wasBacklogged && q.transmittedBytes < expectedBytes && s.engine.admission.exceedsMemoryShare(q.unsentBytes) {
+		s.closeSocket(closedMemory)
+	}
+}
+
+func (s *session) measureSendQueue(now time.Duration) {
+	kernelBytes, err := countUnsentBytes(s.socket.descriptor)
+	if err != nil {
+		s.closeSocket(closedByPeer)
+		return
+	}
+	s.sendQueue.measureTime = now
+	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(kernelBytes))
+	s.setUnsentBytes(int64(kernelBytes + len(s.socket.backlog)))
+}
+
+func (s *session) setUnsentBytes(byteCount int64) {
+	if change := byteCount - s.sendQueue.unsentBytes; change != 0 {
+		s.engine.admission.unsentBytes.Add(change)
+		s.sendQueue.unsentBytes = byteCount
+	}
+}

@@ -1,0 +1,35 @@
+package fanout
+
+import (
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultDriver = DriverGoroutine
+	// sendBufferFactor leaves room for bytes in flight, which SO_SNDBUF counts too.
+	sendBufferFactor = 4
+)
+
+func newEpollDriver(*Engine) (driver, error) {
+	return nil, errors.New("--fanout-driver epoll requires Linux")
+}
+
+func receiveBytes(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
+
+func sendBytes(descriptor int, data []byte) (int, error) { return unix.Write(descriptor, data) }
+
+func limitSendQueue(descriptor, maxUnsentBytes int) error {
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferFactor*maxUnsentBytes)
+}
+
+// countUnsentBytes returns the length of the send buffer, bytes in flight included.
+func countUnsentBytes(descriptor int) (int, error) {
+	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+}
+
+func setCongestionControl(net.Listener, string) error {
+	return errors.New("the option requires Linux")
+}

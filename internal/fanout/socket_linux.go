@@ -1,0 +1,49 @@
+package fanout
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultDriver = DriverEpoll
+	// deadPeerTimeout closes a paused connection, which sends no Ack messages, once
+	// its peer has stopped acknowledging TCP segments.
+	deadPeerTimeout = 30 * time.Second
+)
+
+func receiveBytes(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
+
+func sendBytes(descriptor int, data []byte) (int, error) { return unix.Write(descriptor, data) }
+
+// limitSendQueue bounds only the unsent bytes. SO_SNDBUF would also bound the bytes
+// in flight, and so the rate of a fast link with a long round trip.
+func limitSendQueue(descriptor, maxUnsentBytes int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
+}
+
+// countUnsentBytes returns how many of the last bytes written the kernel may still
+// transmit: those never sent, and after a packet loss all unacknowledged ones.
+func countUnsentBytes(descriptor int) (int, error) {
+	unacknowledged, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+	if err != nil || unacknowledged == 0 {
+		return 0, err
+	}
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Lost > 0 {
+		return int(unacknowledged), err
+	}
+	return int(info.Notsent_bytes), nil
+}
+
+// setCongestionControl sets the algorithm that accepted sockets inherit.
+func setCongestionControl(listener net.Listener, name string) error {
+	return controlDescriptor(listener, func(descriptor int) error {
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
+	})
+}

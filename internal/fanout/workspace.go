@@ -1,0 +1,30 @@
+package fanout
+
+import (
+	"sync/atomic"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// inputBufferSize bounds the input that one run of a session processes.
+const inputBufferSize = 4096
+
+// workspace holds the buffers that a session needs only while it runs. There is one
+// per core, so they stay in the cache. One goroutine at a time owns it, except that
+// any may read the counters.
+type workspace struct {
+	// input is the unread part of inputBuffer, and output is what one system call will
+	// write. Both are ciphertext on a TLS connection.
+	input, output []byte
+	// message, heartbeat and pong are reused so that frequent messages do not allocate.
+	message   []byte
+	heartbeat protocol.Heartbeat
+	pong      protocol.Pong
+
+	readCount, writeCount, byteCount atomic.Uint64
+	// busyTime is the wall time spent running sessions, in nanoseconds.
+	busyTime  atomic.Int64
+	frameAges [deliveryClassCount]ageHistogram
+
+	inputBuffer, plaintextBuffer [inputBufferSize]byte
+}
