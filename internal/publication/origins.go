@@ -105,6 +105,11 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, da
 		link.clock.AddSample(message.ClientTime, message.ServerTime, now)
 	case *protocol.OriginStatus:
 		link.status = *message
+	case *protocol.Saved:
+		// An origin that was left may still acknowledge frames, but only the active one declares a gap.
+		if link == s.active || message.First <= s.savedThrough+1 {
+			s.recordSaved(*message)
+		}
 	case *protocol.Error:
 		s.receiveError(now, link, message)
 	default:

@@ -171,8 +171,6 @@ func (s *Session) send(link *originLink, message protocol.Message) {
 // receiveCommand handles the messages that count only from the active origin.
 func (s *Session) receiveCommand(now time.Duration, message protocol.Message) {
 	switch message := message.(type) {
-	case *protocol.Saved:
-		s.recordSaved(*message)
 	case *protocol.KeyframeRequest:
 		s.keyframes.Request(now, message.After)
 	case *protocol.Bitrate:
