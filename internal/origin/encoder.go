@@ -1,0 +1,139 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/publication"
+	"tuvalo.example/spectator/internal/wsconn"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// handshakeTimeout bounds the wait for Publish.
+	handshakeTimeout = 5 * time.Second
+	// idleTimeout closes the connection of an encoder that sends nothing.
+	idleTimeout = 30 * time.Second
+
+	// Each rate limit allows a burst of one whole resend buffer.
+	maxBytesPerSecond = protocol.MaxBitrateKbps * 1000 / 8
+	maxByteBurst      = publication.MaxBufferedBytes + maxBytesPerSecond
+	// A frame counts as one message, however many chunks it has.
+	maxControlRate       = 30
+	maxMessagesPerSecond = protocol.MaxFrameRate + maxControlRate
+	maxMessageBurst      = maxMessagesPerSecond * int(publication.MaxBufferedDuration/time.Second)
+	// minChunkCost is the least that a chunk counts toward the byte rate.
+	minChunkCost = 512
+)
+
+// serveEncoder runs one encoder connection until it fails or ctx ends.
+func (o *origin) serveEncoder(ctx context.Context, writer http.ResponseWriter, request *http.Request) {
+	if err := wsconn.CheckSubprotocol(request); err != nil {
+		httpapi.WriteError(writer, err)
+		return
+	}
+	socket, err := wsconn.Upgrade(writer, request)
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	defer context.AfterFunc(ctx, socket.Close)()
+	peer := &encoderPeer{origin: o, socket: socket}
+	if refusal, ok := errors.AsType[*protocol.Error](o.runEncoder(peer)); ok {
+		o.Logger.Warn("encoder refused", "match", peer.assignment.Match, "remote", request.RemoteAddr, "error", refusal)
+		socket.Send(refusal)
+	}
+}
+
+func (o *origin) runEncoder(peer *encoderPeer) error {
+	publish, err := o.readPublish(peer)
+	if err != nil {
+		return err
+	}
+	m := o.AcquireMatch(publish.Match)
+	peer.stream = m.stream
+	var encoder *ingest.Encoder
+	m.withState(func(now time.Duration, state *ingest.Match) {
+		encoder, err = state.Connect(now, peer, peer.assignment, publish)
+	})
+	if err != nil {
+		return err
+	}
+	defer m.withState(func(_ time.Duration, state *ingest.Match) { state.Disconnect(encoder) })
+
+	limiter := newEncoderLimiter()
+	for err == nil {
+		var message protocol.Message
+		if message, err = receiveWithin(peer.socket, idleTimeout); err != nil {
+			return err
+		}
+		if err := limiter.chargeMessage(message); err != nil {
+			return err
+		}
+		if chunk, ok := message.(*protocol.Chunk); ok {
+			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
+		}
+		m.withState(func(now time.Duration, state *ingest.Match) { err = state.HandleMessage(now, encoder, message) })
+	}
+	return err
+}
+
+// readPublish reads and authorizes the first message, and records it in peer.
+func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
+	message, err := receiveWithin(peer.socket, handshakeTimeout)
+	if err != nil {
+		return nil, err
+	}
+	publish, ok := message.(*protocol.Publish)
+	if !ok {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "the first message is %T; expected Publish", message)
+	}
+	if err := o.Security.VerifyToken(publish.Token, auth.ScopePublish, publish.Match); err != nil {
+		return nil, err
+	}
+	if peer.assignment, err = o.VerifyAssignment(auth.PurposeGrant, publish.Grant, publish.Match); err != nil {
+		return nil, err
+	}
+	publish.Config.Epoch = peer.assignment.Epoch
+	peer.config = publish.Config
+	return publish, publish.Config.Validate()
+}
+
+func receiveWithin(socket *wsconn.Conn, timeout time.Duration) (protocol.Message, error) {
+	if err := socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, err
+	}
+	return socket.Receive()
+}
+
+// encoderLimiter enforces the rate limits of one connection.
+type encoderLimiter struct {
+	bytes, messages *rate.Limiter
+}
+
+func newEncoderLimiter() encoderLimiter {
+	return encoderLimiter{
+		bytes:    rate.NewLimiter(maxBytesPerSecond, maxByteBurst),
+		messages: rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst),
+	}
+}
+
+func (l encoderLimiter) chargeMessage(message protocol.Message) error {
+	now := time.Now()
+	chunk, isChunk := message.(*protocol.Chunk)
+	if isChunk && !l.bytes.AllowN(now, max(len(chunk.Data), minChunkCost)) {
+		return protocol.Errorf(protocol.CodeRateLimited, "the stream exceeds %d kbit/s", protocol.MaxBitrateKbps)
+	}
+	if (!isChunk || chunk.Offset == 0) && !l.messages.AllowN(now, 1) {
+		return protocol.Errorf(protocol.CodeRateLimited, "the encoder exceeds %d frames and %d other messages per second",
+			protocol.MaxFrameRate, maxControlRate)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package origin is the origin role. It accepts encoders, saves their frames on
+// archive nodes, and serves the frames to root relays.
+package origin
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tuvalo.example/spectator/internal/archive/replicator"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/fanout"
+	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/streamhost"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// lingerPeriod is how long the origin remembers a match that has neither
+	// encoder nor subscriber.
+	lingerPeriod = 10 * time.Second
+	// maxSubscribersPerMatch bounds the copies that leave the origin when relays
+	// fall back to it. Two roots subscribe in normal operation.
+	maxSubscribersPerMatch = 16
+)
+
+// Config holds the origin's own flags.
+type Config struct {
+	Fanout fanout.Config `embed:""`
+}
+
+type origin struct {
+	*streamhost.Host[*match]
+	replicator *replicator.Replicator
+	commands   *prometheus.CounterVec
+}
+
+// Run serves until ctx ends, then moves its encoders to their standby origins and returns.
+func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
+	o := new(origin)
+	if o.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, o.createMatch); err != nil {
+		return err
+	}
+	o.replicator = replicator.New(replicator.Config{
+		View: o.Membership.View, TLS: o.Security.InternalClientTLS(), Logger: o.Logger, Metrics: o.Metrics,
+	})
+	defer o.replicator.Close()
+	o.commands = promauto.With(o.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "tuvalo_origin_encoder_commands_total", Help: "Keyframe and bitrate commands sent to encoders.",
+	}, []string{"command"})
+
+	// Encoders stay connected during the drain.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET "+protocol.PublishPath, func(writer http.ResponseWriter, request *http.Request) {
+		o.serveEncoder(serving, writer, request)
+	})
+	o.Go(func() error { return o.ServePublicHTTP(serving, routes) })
+	o.ServeRelays(o.admitSubscriber)
+
+	activeCount := 0
+	return o.Supervise(ctx, ingest.TickInterval,
+		func() { activeCount = o.tickMatches(ctx.Err() != nil) },
+		func() bool { return activeCount == 0 })
+}
+
+// tickMatches returns how many matches send their frames to this origin.
+func (o *origin) tickMatches(draining bool) (activeCount int) {
+	for _, m := range o.ListMatches() {
+		m.withState(func(now time.Duration, state *ingest.Match) {
+			if draining {
+				state.Drain()
+			}
+			if state.Tick(now); state.IsActive() {
+				activeCount++
+			}
+		})
+	}
+	return activeCount
+}
+
+// admitSubscriber admits a relay, or a coordinator's Probe. The route's epoch
+// fences older encoders before the status is read.
+func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol.Accept) (*fanout.Stream, error) {
+	assignment, err := o.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
+	if err != nil {
+		return nil, err
+	}
+	m := o.AcquireMatch(subscribe.Match)
+	m.withState(func(now time.Duration, state *ingest.Match) {
+		state.ObserveEpoch(assignment.Epoch)
+		accept.Encoder = new(state.GetEncoderStatus(now))
+	})
+	if !subscribe.Paused && m.stream.SubscriberCount() >= maxSubscribersPerMatch {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", maxSubscribersPerMatch)
+	}
+	return m.stream, nil
+}
+
+// match joins one match's ingest state to its local stream.
+type match struct {
+	id     string
+	stream *fanout.Stream
+
+	mutex sync.Mutex
+	state *ingest.Match // guarded by mutex
+}
+
+func (o *origin) createMatch(id string) *match {
+	m := &match{id: id}
+	m.stream = o.Engine.NewStream(id, fanout.StreamHooks{
+		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
+			m.withState(func(now time.Duration, state *ingest.Match) { state.RequestKeyframe(now, after, urgent) })
+		},
+		OnReport: func(subscriberID uint64, report *protocol.Report) {
+			m.withState(func(now time.Duration, state *ingest.Match) { state.HandleReport(now, subscriberID, report) })
+		},
+	})
+	m.state = ingest.NewMatch(o.Self.ID, m.stream)
+	return m
+}
+
+// withState calls action with exclusive access to the ingest state.
+func (m *match) withState(action func(now time.Duration, state *ingest.Match)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	action(clock.Now(), m.state)
+}
+
+func (m *match) IsInUse() (hasEncoder bool) {
+	m.withState(func(_ time.Duration, state *ingest.Match) { hasEncoder = state.HasEncoder() })
+	return hasEncoder || m.stream.SubscriberCount() > 0
+}
+
+func (m *match) GetLoad() cluster.MatchLoad {
+	load := cluster.MatchLoad{Match: m.id}
+	m.withState(func(_ time.Duration, state *ingest.Match) { load.Publishing = state.IsActive() })
+	return load
+}
+
+func (m *match) Close() { m.stream.Close() }
