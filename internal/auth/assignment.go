@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"slices"
+
 	"github.com/golang-jwt/jwt/v5"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -16,6 +18,9 @@ const (
 	PurposeGrant Purpose = "grant"
 	PurposeRoute Purpose = "route"
 )
+
+// maxCachedAssignments exceeds the matches on one relay, and takes about 3 MiB.
+const maxCachedAssignments = 4096
 
 // Assignments do not expire: epochs supersede them, so no wall clock is involved.
 var assignmentParser = jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithoutClaimsValidation())
@@ -43,10 +48,7 @@ func (s *Security) VerifyAssignment(purpose Purpose, signed string) (cluster.Ass
 		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnauthorized,
 			"%s has %d bytes; the limit is %d", purpose, len(signed), MaxTokenSize)
 	}
-	var claims assignmentClaims
-	_, err := assignmentParser.ParseWithClaims(signed, &claims, func(*jwt.Token) (any, error) {
-		return s.assignmentPublicKey, nil
-	})
+	claims, err := s.parseAssignment(signed)
 	if err != nil {
 		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnauthorized,
 			"%s is missing or was not signed by a coordinator of this cluster", purpose)
@@ -54,5 +56,27 @@ func (s *Security) VerifyAssignment(purpose Purpose, signed string) (cluster.Ass
 	if claims.Purpose != purpose {
 		return cluster.Assignment{}, protocol.Errorf(protocol.CodeForbidden, "got a %s, expected a %s", claims.Purpose, purpose)
 	}
-	return claims.Assignment, nil
+	assignment := claims.Assignment
+	assignment.Origins, assignment.Archives = slices.Clone(assignment.Origins), slices.Clone(assignment.Archives)
+	return assignment, nil
+}
+
+// parseAssignment caches valid signatures, because all viewers of a match present
+// the same route. See journal/tls-handshakes.md. The result is shared and read-only.
+func (s *Security) parseAssignment(signed string) (*assignmentClaims, error) {
+	if cached, found := s.verifiedAssignments.Load(signed); found {
+		return cached.(*assignmentClaims), nil
+	}
+	claims := &assignmentClaims{}
+	_, err := assignmentParser.ParseWithClaims(signed, claims, func(*jwt.Token) (any, error) {
+		return s.assignmentPublicKey, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if s.verifiedCount.Add(1)%maxCachedAssignments == 0 {
+		s.verifiedAssignments.Clear()
+	}
+	s.verifiedAssignments.Store(signed, claims)
+	return claims, nil
 }

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -30,6 +32,8 @@ type Security struct {
 
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
+	verifiedAssignments  sync.Map           // signed string to *assignmentClaims
+	verifiedCount        atomic.Uint64
 }
 
 // Options locates a node's credentials.
