@@ -259,7 +259,7 @@ func (c *Cluster) checkReadiness(ctx context.Context, httpClient *http.Client, e
 		if coordinator.Role != cluster.RoleCoordinator {
 			continue
 		}
-		status, err := c.fetchStatus(ctx, httpClient, coordinator)
+		status, err := c.fetchStatus(ctx, coordinator)
 		if err != nil {
 			return fmt.Errorf("%s: %w", coordinator.ID, err)
 		}
@@ -276,22 +276,14 @@ func (c *Cluster) checkReadiness(ctx context.Context, httpClient *http.Client, e
 	return nil
 }
 
-func (c *Cluster) fetchStatus(ctx context.Context, httpClient *http.Client, coordinator *Node) (*cluster.Status, error) {
-	token, err := c.MintToken(auth.ScopeAdmin, auth.AnyMatch)
+func (c *Cluster) fetchStatus(ctx context.Context, coordinator *Node) (*cluster.Status, error) {
+	adminClient, err := c.newClientFor(coordinator.PublicURL)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, coordinator.PublicURL+"/v1/status", nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
+	defer adminClient.Close()
 	var status cluster.Status
-	return &status, httpapi.ReadResponse(response, &status)
+	return &status, adminClient.Call(ctx, http.MethodGet, "/v1/status", auth.AnyMatch, &status)
 }
 
 // Stop drains all running nodes at once, and kills those that remain when ctx ends.

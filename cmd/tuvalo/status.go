@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"text/tabwriter"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+const bytesPerGibibyte = 1 << 30
+
+func init() {
+	registerCommand(groupOperate, "status", "Print every node's state and load.", &statusCommand{})
+}
+
+type statusCommand struct {
+	clientFlags
+	JSON bool `help:"Print JSON instead of a table."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	adminClient, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	status, err := fetchStatus(ctx, adminClient)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		return writeStatusTable(os.Stdout, status)
+	}
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(status)
+}
+
+func fetchStatus(ctx context.Context, adminClient *client.Client) (*cluster.Status, error) {
+	var status cluster.Status
+	return &status, adminClient.Call(ctx, http.MethodGet, "/v1/status", auth.AnyMatch, &status)
+}
+
+func writeStatusTable(output io.Writer, status *cluster.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tROLE\tSTATE\tLOAD\tMATCHES\tVIEWERS\tDETAILS")
+	viewerCount := 0
+	for _, node := range status.Nodes {
+		if !node.Live {
+			fmt.Fprintf(table, "%s\t%s\tdown\t-\t-\t-\t%s\n", node.ID, node.Role, node.PublicURL)
+			continue
+		}
+		viewerCount += node.Load.ViewerCount
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f%%\t%d\t%d\t%s\n", node.ID, node.Role, formatLiveState(node),
+			100*node.Load.Utilization, len(node.Load.Matches), node.Load.ViewerCount, formatNodeDetails(node))
+	}
+	quorum := "yes"
+	if !status.HasQuorum {
+		quorum = "NO (running matches continue; new ones cannot start)"
+	}
+	fmt.Fprintf(table, "\nNodes: %d   Viewers: %d   Coordinator quorum: %s\n", len(status.Nodes), viewerCount, quorum)
+	return table.Flush()
+}
+
+func formatLiveState(node cluster.NodeStatus) string {
+	switch {
+	case node.Draining:
+		return "draining"
+	case node.Ready:
+		return "ready"
+	}
+	return "unready"
+}
+
+func formatNodeDetails(node cluster.NodeStatus) string {
+	health := node.Load.Archive
+	if health == nil {
+		return node.PublicURL
+	}
+	details := fmt.Sprintf("%.2f GiB stored, %.1f GiB free, repair backlog %d",
+		float64(health.StoredBytes)/bytesPerGibibyte, float64(health.FreeBytes)/bytesPerGibibyte, health.RepairBacklog)
+	if health.Error != "" {
+		details += fmt.Sprintf(", error %q", health.Error)
+	}
+	return details
+}
