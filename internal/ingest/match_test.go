@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// recorder is both the Stream and a Peer.
+type recorder struct {
+	appended, saved []uint32
+	sent            []protocol.Message
+	refusal         error
+}
+
+func (*recorder) SetConfig(protocol.StreamConfig)   {}
+func (*recorder) SetState(protocol.SourceState)     {}
+func (*recorder) AnnounceNewest(protocol.FrameID)   {}
+func (*recorder) LastSendTime() time.Duration       { return 0 }
+func (*recorder) CheckArchive() error               { return nil }
+func (*recorder) StartSaving(uint32)                {}
+func (*recorder) StopSaving()                       {}
+func (*recorder) FinishMatch(protocol.End)          {}
+func (r *recorder) Send(message protocol.Message)   { r.sent = append(r.sent, message) }
+func (r *recorder) Refuse(err error)                { r.refusal = err }
+func (r *recorder) SaveFrame(frame *protocol.Frame) { r.saved = append(r.saved, frame.Sequence) }
+
+func (r *recorder) Append(frame *protocol.Frame) bool {
+	r.appended = append(r.appended, frame.Sequence)
+	return true
+}
+
+var testAssignment = cluster.Assignment{Epoch: 2, TimestampBase: 1_000_000}
+
+func newChunk(kind protocol.FrameKind, sequence, reference uint32) *protocol.Chunk {
+	return &protocol.Chunk{FrameSize: 1, Data: []byte{1}, FrameHeader: protocol.FrameHeader{
+		FrameID: protocol.FrameID{Epoch: 2, Sequence: sequence}, Kind: kind, Reference: reference, Timestamp: time.Duration(sequence) * time.Second,
+	}}
+}
+
+// activateMidGOP returns a match whose encoder has resent T1 frame 8, which was saved, and T0 frame 9.
+func activateMidGOP(t *testing.T) (*Match, *Encoder, *recorder) {
+	t.Helper()
+	r := new(recorder)
+	match := NewMatch("origin-0", r)
+	encoder, err := match.Connect(0, r, testAssignment, &protocol.Publish{})
+	for _, message := range []protocol.Message{&protocol.Activate{SavedThrough: 8}, newChunk(protocol.T1, 8, 7), newChunk(protocol.T0, 9, 7)} {
+		if err == nil {
+			err = match.HandleMessage(0, encoder, message)
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return match, encoder, r
+}
+
+func TestResentSavedFramesAreForwardedButNotSavedAgain(t *testing.T) {
+	if _, _, r := activateMidGOP(t); !slices.Equal(r.appended, []uint32{8, 9}) || !slices.Equal(r.saved, []uint32{9}) {
+		t.Errorf("appended %v and saved %v", r.appended, r.saved)
+	}
+}
+
+func TestFrameOutsideTheStructureIsRefused(t *testing.T) {
+	for expected, damage := range map[string]func(*protocol.Chunk){
+		"must be consecutive":    func(c *protocol.Chunk) { c.Sequence++ },
+		"latest base frame is 9": func(c *protocol.Chunk) { c.Reference = 8 },
+		"not after the previous": func(c *protocol.Chunk) { c.Timestamp = 9 * time.Second },
+		"below the grant's base": func(c *protocol.Chunk) { c.Timestamp = 0 },
+		"grant is for epoch 2":   func(c *protocol.Chunk) { c.Epoch = 3 },
+	} {
+		match, encoder, r := activateMidGOP(t)
+		chunk := newChunk(protocol.T1, 10, 9)
+		damage(chunk)
+		if err := match.HandleMessage(0, encoder, chunk); err == nil || !strings.Contains(err.Error(), expected) || len(r.appended) != 2 {
+			t.Errorf("error %v after appending %v; expected one containing %q", err, r.appended, expected)
+		}
+	}
+}
+
+func TestHigherEpochFencesTheEncoder(t *testing.T) {
+	match, encoder, r := activateMidGOP(t)
+	if !match.GetEncoderStatus(0).Publishing || match.GetEncoderStatus(encoderTimeout).Publishing {
+		t.Error("expected the encoder to count as publishing until encoderTimeout")
+	}
+	match.ObserveEpoch(3)
+	if r.refusal == nil || protocol.AsError(r.refusal).Code != protocol.CodeEncoderReplaced {
+		t.Errorf("refusal %v; expected encoder_replaced", r.refusal)
+	}
+	if err := match.HandleMessage(0, encoder, newChunk(protocol.T1, 10, 9)); err == nil {
+		t.Error("a frame of the replaced epoch was accepted")
+	}
+	if _, err := match.Connect(0, r, testAssignment, &protocol.Publish{}); err == nil {
+		t.Error("the replaced grant was accepted again")
+	}
+	if status := match.GetEncoderStatus(0); status != (protocol.EncoderStatus{Epoch: 3, LastTimestamp: 9_000_000}) {
+		t.Errorf("status %+v", status)
+	}
+}
+
+func TestRootsAreStarvedOnlyIfEveryRootHeardIs(t *testing.T) {
+	match, _, _ := activateMidGOP(t)
+	match.HandleReport(0, 1, &protocol.Report{})
+	match.HandleReport(time.Millisecond, 2, &protocol.Report{Starved: true})
+	if match.summarizeRoots(time.Millisecond).RootsStarved || !match.summarizeRoots(rootReportTimeout).RootsStarved {
+		t.Error("expected the healthy root to count until its report expires")
+	}
+}
