@@ -1,0 +1,144 @@
+// Package nal reads and writes the bit-level syntax of H.264 NAL units (ITU-T
+// H.264 sections 7.2, 7.3.1 and 9.1).
+package nal
+
+import (
+	"bytes"
+	"math/bits"
+)
+
+// StartCode precedes each NAL unit in an Annex B stream. Its first byte is optional.
+const StartCode = "\x00\x00\x00\x01"
+
+// NAL unit types, the low five bits of a unit's first byte.
+const (
+	TypeSlice     = 1
+	TypeIDRSlice  = 5
+	TypeSEI       = 6
+	TypeSPS       = 7
+	TypePPS       = 8
+	TypeDelimiter = 9
+)
+
+// AppendEscaped appends data with emulation prevention bytes. buffer must not end
+// in a zero byte.
+func AppendEscaped(buffer, data []byte) []byte {
+	for {
+		index := bytes.Index(data, []byte{0, 0})
+		if index < 0 || index+2 == len(data) {
+			return append(buffer, data...)
+		}
+		buffer, data = append(buffer, data[:index+2]...), data[index+2:]
+		if data[0] <= 3 {
+			buffer = append(buffer, 3)
+		}
+	}
+}
+
+// AppendUnescaped appends data without its emulation prevention bytes.
+func AppendUnescaped(buffer, data []byte) []byte {
+	for {
+		index := bytes.Index(data, []byte{0, 0, 3})
+		if index < 0 {
+			return append(buffer, data...)
+		}
+		buffer, data = append(buffer, data[:index+2]...), data[index+3:]
+	}
+}
+
+// Writer builds one NAL unit at a time. The zero value is ready to use.
+type Writer struct {
+	data         []byte
+	pending      uint64
+	pendingCount int // low bits of pending that are not in data yet
+}
+
+// WriteBits writes value, which must fit in bitCount bits (at most 56).
+func (w *Writer) WriteBits(value, bitCount int) {
+	w.pending, w.pendingCount = w.pending<<bitCount|uint64(value), w.pendingCount+bitCount
+	for w.pendingCount >= 8 {
+		w.pendingCount -= 8
+		w.data = append(w.data, byte(w.pending>>w.pendingCount))
+	}
+}
+
+// WriteUnsigned writes ue(v).
+func (w *Writer) WriteUnsigned(value int) { w.WriteBits(value+1, 2*bits.Len(uint(value+1))-1) }
+
+// WriteSigned writes se(v).
+func (w *Writer) WriteSigned(value int) { w.WriteUnsigned(max(2*value-1, -2*value)) }
+
+// WriteAligned writes zero bits up to a byte boundary, then data.
+func (w *Writer) WriteAligned(data []byte) {
+	w.WriteBits(0, -w.pendingCount&7)
+	w.data = append(w.data, data...)
+}
+
+// AppendUnit ends the unit, appends it to buffer in Annex B form, and resets w.
+func (w *Writer) AppendUnit(buffer []byte, referenceIDC, unitType byte) []byte {
+	w.WriteBits(1, 1) // rbsp_stop_one_bit
+	w.WriteAligned(nil)
+	buffer = append(append(buffer, StartCode...), referenceIDC<<5|unitType)
+	buffer, w.data = AppendEscaped(buffer, w.data), w.data[:0]
+	return buffer
+}
+
+// Reader reads the fields of one NAL unit. After a failure every field reads as 0.
+type Reader struct {
+	data      []byte
+	bitOffset int
+	failed    bool
+}
+
+// NewReader returns a Reader positioned after the first byte of unit.
+func NewReader(unit []byte) *Reader { return &Reader{data: AppendUnescaped(nil, unit), bitOffset: 8} }
+
+// HasFailed reports whether a field was truncated or out of range.
+func (r *Reader) HasFailed() bool { return r.failed }
+
+// ReadBits reads u(bitCount).
+func (r *Reader) ReadBits(bitCount int) (value int) {
+	if r.failed = r.failed || r.bitOffset+bitCount > 8*len(r.data); r.failed {
+		return 0
+	}
+	for range bitCount {
+		value = value<<1 | int(r.data[r.bitOffset/8]>>(7-r.bitOffset%8)&1)
+		r.bitOffset++
+	}
+	return value
+}
+
+// ReadFlag reads u(1).
+func (r *Reader) ReadFlag() bool { return r.ReadBits(1) == 1 }
+
+// MaxUnsigned is the largest value of ue(v).
+const MaxUnsigned = 1<<32 - 2
+
+// ReadUnsigned reads ue(v), and fails if it exceeds limit.
+func (r *Reader) ReadUnsigned(limit int) int {
+	zeroCount := 0
+	for zeroCount < 32 && !r.ReadFlag() {
+		zeroCount++
+	}
+	value := 1<<zeroCount - 1 + r.ReadBits(zeroCount)
+	if r.failed = r.failed || value > limit; r.failed {
+		return 0
+	}
+	return value
+}
+
+// ReadSigned reads se(v).
+func (r *Reader) ReadSigned() int {
+	code := r.ReadUnsigned(MaxUnsigned)
+	if code%2 == 0 {
+		return -code / 2
+	}
+	return (code + 1) / 2
+}
+
+// SkipCodes skips count fields of type ue(v) or se(v).
+func (r *Reader) SkipCodes(count int) {
+	for range count {
+		r.ReadUnsigned(MaxUnsigned)
+	}
+}

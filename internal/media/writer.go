@@ -1,0 +1,87 @@
+package media
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// ivfTicksPerSecond is the time base of written IVF files. ffmpeg takes a coarse
+// time base for the frame rate, and would then duplicate or drop pictures.
+const ivfTicksPerSecond = 1_000_000
+
+// getFourCC returns the IVF code of a WebCodecs codec string, or "" for H.264.
+func getFourCC(codec string) (string, error) {
+	switch family, _, _ := strings.Cut(codec, "."); family {
+	case "avc1", "avc3":
+		return "", nil
+	case "vp8":
+		return vp8FourCC, nil
+	case "vp09":
+		return "VP90", nil
+	case "av01":
+		return "AV01", nil
+	}
+	return "", protocol.Errorf(protocol.CodeBadRequest, "codec %q has no file format; H.264, VP8, VP9 and AV1 do", codec)
+}
+
+// GetFileType describes the files that Writer produces for codec. extension includes the dot.
+func GetFileType(codec string) (extension, contentType string, err error) {
+	switch fourCC, err := getFourCC(codec); {
+	case err != nil:
+		return "", "", err
+	case fourCC == "":
+		return ".h264", "video/h264", nil
+	}
+	return ".ivf", "video/x-ivf", nil
+}
+
+// Writer writes frames as an Annex B stream (H.264, which has no timestamps) or an
+// IVF file (other codecs, with timestamps from 0). It neither seeks nor buffers,
+// so the output is complete after every frame.
+type Writer struct {
+	output         io.Writer
+	isIVF          bool
+	started        bool
+	firstTimestamp time.Duration
+}
+
+// NewWriter writes the file header, if the format has one.
+func NewWriter(output io.Writer, config protocol.StreamConfig) (*Writer, error) {
+	fourCC, err := getFourCC(config.Codec)
+	if err != nil {
+		return nil, err
+	}
+	if fourCC != "" {
+		header := ivfFileHeader{
+			Signature: [4]byte([]byte(ivfSignature)), HeaderSize: ivfHeaderSize, FourCC: [4]byte([]byte(fourCC)),
+			Width: uint16(config.Width), Height: uint16(config.Height),
+			TimeBaseDenominator: ivfTicksPerSecond, TimeBaseNumerator: 1,
+		}
+		if err := binary.Write(output, binary.LittleEndian, &header); err != nil {
+			return nil, fmt.Errorf("write IVF header: %w", err)
+		}
+	}
+	return &Writer{output: output, isIVF: fourCC != ""}, nil
+}
+
+// WriteFrame appends frame, whose reference must have been written.
+func (w *Writer) WriteFrame(frame *protocol.Frame) error {
+	if !w.started {
+		w.started, w.firstTimestamp = true, frame.Timestamp
+	}
+	if w.isIVF {
+		header := ivfFrameHeader{Size: uint32(len(frame.Payload)), Ticks: (frame.Timestamp - w.firstTimestamp).Microseconds()}
+		if err := binary.Write(w.output, binary.LittleEndian, &header); err != nil {
+			return fmt.Errorf("write header of frame %d: %w", frame.Sequence, err)
+		}
+	}
+	if _, err := w.output.Write(frame.Payload); err != nil {
+		return fmt.Errorf("write frame %d: %w", frame.Sequence, err)
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+// Package synthetic stands in for a game's encoder. It emits valid Constrained
+// Baseline H.264 (Annex B) with two temporal layers: racers circling an arena,
+// tagged in an SEI message and padded to realistic sizes.
+// journal/synthetic-encoder.md explains the design.
+package synthetic
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/media/nal"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Frame rate and limits of Config.
+const (
+	FrameRate      = 30
+	MinBitrateKbps = 150
+	MaxBitrateKbps = 8000
+
+	minKeyframeInterval  = 100 * time.Millisecond
+	maxKeyframeInterval  = time.Hour
+	maxKeyframeSizeRatio = 100
+	maxFrameSizeCV       = 2
+)
+
+// Config describes one stream. Equal configurations yield equal streams.
+type Config struct {
+	Match       string
+	Seed        uint64
+	BitrateKbps int
+	// KeyframeInterval is the period of keyframes. Extra keyframes do not shift it.
+	KeyframeInterval time.Duration
+	// KeyframeSizeRatio is a keyframe's size over the mean frame size. A keyframe is
+	// never smaller than its picture (about 1.5 kB in the smallest arena).
+	KeyframeSizeRatio float64
+	// FrameSizeCV is the coefficient of variation of the sizes of each frame kind.
+	FrameSizeCV float64
+}
+
+// DefaultConfig returns the configuration of a typical match.
+func DefaultConfig(match string) Config {
+	return Config{Match: match, BitrateKbps: 2500, KeyframeInterval: 2 * time.Second, KeyframeSizeRatio: 8, FrameSizeCV: 0.3}
+}
+
+func (c *Config) validate() error {
+	isBetween := func(value, low, high float64) bool { return low <= value && value <= high } // false for NaN
+	switch {
+	case c.BitrateKbps < MinBitrateKbps || c.BitrateKbps > MaxBitrateKbps:
+		return fmt.Errorf("bitrate %d kbit/s must be between %d and %d", c.BitrateKbps, MinBitrateKbps, MaxBitrateKbps)
+	case c.KeyframeInterval < minKeyframeInterval || c.KeyframeInterval > maxKeyframeInterval:
+		return fmt.Errorf("keyframe interval %v must be between %v and %v", c.KeyframeInterval, minKeyframeInterval, maxKeyframeInterval)
+	case !isBetween(c.KeyframeSizeRatio, 1, maxKeyframeSizeRatio):
+		return fmt.Errorf("keyframe size ratio %v must be between 1 and %d", c.KeyframeSizeRatio, maxKeyframeSizeRatio)
+	case !isBetween(c.FrameSizeCV, 0, maxFrameSizeCV):
+		return fmt.Errorf("frame size CV %v must be between 0 and %d", c.FrameSizeCV, maxFrameSizeCV)
+	}
+	return nil
+}
+
+// GetFrameTime returns the time from an epoch's first frame to the frame with the
+// zero-based index, in whole microseconds.
+func GetFrameTime(index int) time.Duration {
+	return (time.Duration(index) * time.Second / FrameRate).Truncate(time.Microsecond)
+}
+
+// Frame is the result of Encode.
+type Frame struct {
+	Tag
+	// Elapsed is Timestamp without the epoch's timestamp base.
+	Elapsed time.Duration
+	// ExtraKeyframe is true for a keyframe that only RequestKeyframe caused.
+	ExtraKeyframe bool
+	// Payload is one access unit. The next Encode overwrites it.
+	Payload []byte
+}
+
+// Encoder produces one stream. Encode and StartEpoch belong to one goroutine; the
+// other methods are safe for concurrent use.
+type Encoder struct {
+	config    Config
+	gopLength int
+	scene     scene
+
+	bitrateKbps       atomic.Int64
+	keyframeRequested atomic.Bool
+
+	random        *rand.Rand
+	sizes         sizeModel
+	slices        sliceEncoder
+	timestampBase time.Duration
+	previous      Tag
+	baseSequence  uint32
+	deltaBuffers  frameBuffers
+}
+
+// frameBuffers is the memory in which one frame is built.
+type frameBuffers struct {
+	writer        nal.Writer
+	unit, payload []byte
+}
+
+// keyframeBuffers is shared, so that an encoder retains only what its delta frames need.
+var keyframeBuffers = sync.Pool{New: func() any { return new(frameBuffers) }}
+
+// selectBuffers releases the previous frame's buffers and returns those of the next.
+func (e *Encoder) selectBuffers(kind protocol.FrameKind) *frameBuffers {
+	if previous := e.slices.frameBuffers; previous != nil && previous != &e.deltaBuffers {
+		keyframeBuffers.Put(previous)
+	}
+	if kind == protocol.Keyframe {
+		return keyframeBuffers.Get().(*frameBuffers)
+	}
+	return &e.deltaBuffers
+}
+
+// NewEncoder returns an Encoder in epoch 1. The picture is 1280x720, 640x368 or
+// 320x192, whichever is the largest that the keyframe size allows.
+func NewEncoder(config Config) (*Encoder, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	matchHash := HashMatch(config.Match)
+	e := &Encoder{
+		config:    config,
+		gopLength: int((config.KeyframeInterval*FrameRate + time.Second/2) / time.Second),
+		random:    rand.New(rand.NewPCG(config.Seed, matchHash)),
+		previous:  Tag{MatchHash: matchHash},
+	}
+	e.sizes = newSizeModel(e.gopLength, config.KeyframeSizeRatio, config.FrameSizeCV)
+	e.scene = newScene(selectArena(e.sizes.getPictureBudget(config.BitrateKbps)), e.random)
+	e.SetBitrate(config.BitrateKbps)
+	e.StartEpoch(1, 0)
+	return e, nil
+}
+
+// StreamConfig returns the configuration to publish with. Its Epoch is 0.
+func (e *Encoder) StreamConfig() protocol.StreamConfig {
+	size := e.scene.getBounds().Size()
+	return protocol.StreamConfig{
+		Codec:                  codecString,
+		Width:                  size.X,
+		Height:                 size.Y,
+		BitrateKbps:            e.config.BitrateKbps,
+		KeyframeIntervalMillis: int(GetFrameTime(e.gopLength).Milliseconds()),
+	}
+}
+
+// StartEpoch makes the next frame a keyframe with sequence 1 and timestamp timestampBase.
+func (e *Encoder) StartEpoch(epoch uint32, timestampBase time.Duration) {
+	e.previous.FrameID, e.timestampBase = protocol.FrameID{Epoch: epoch}, timestampBase
+}
+
+// SetBitrate sets the bitrate of later frames, clamped to the legal range.
+func (e *Encoder) SetBitrate(kbps int) {
+	e.bitrateKbps.Store(int64(max(MinBitrateKbps, min(kbps, MaxBitrateKbps))))
+}
+
+// RequestKeyframe makes the next frame a keyframe. The encoder applies no rate
+// limit, and later frames do not compensate for the added bytes.
+func (e *Encoder) RequestKeyframe() { e.keyframeRequested.Store(true) }
+
+// Encode returns the next frame. captureTime, on any clock, is stored in the tag.
+func (e *Encoder) Encode(captureTime time.Duration) Frame {
+	index := int(e.previous.Sequence)
+	frame := Frame{Tag: e.previous, Elapsed: GetFrameTime(index)}
+	frame.Sequence++
+	frame.Reference, frame.Timestamp, frame.CaptureTime = e.baseSequence, e.timestampBase+frame.Elapsed, captureTime
+	periodic := index%e.gopLength == 0
+
+	switch {
+	case e.keyframeRequested.Swap(false) || periodic:
+		frame.Kind, frame.Reference, frame.ExtraKeyframe = protocol.Keyframe, 0, !periodic
+	case e.previous.Kind.IsBase():
+		frame.Kind = protocol.T1
+	default:
+		frame.Kind = protocol.T0
+	}
+	e.slices.frameBuffers = e.selectBuffers(frame.Kind)
+	payload := e.slices.payload[:0]
+	if frame.Kind == protocol.Keyframe {
+		payload = append(payload, e.scene.parameterSets...)
+	}
+	slice := e.slices.encodeSlice(&e.scene, frame.Kind, index)
+	size := e.sizes.drawSize(e.random, frame.Kind, int(e.bitrateKbps.Load()))
+	payload = appendTag(payload, &frame.Tag)
+	payload = appendPadding(payload, size-len(payload)-len(slice), e.random)
+	payload = append(payload, slice...)
+	e.sizes.recordSize(len(payload))
+
+	e.previous, e.slices.payload, frame.Payload = frame.Tag, payload, payload
+	if frame.Kind.IsBase() {
+		e.baseSequence = frame.Sequence
+	}
+	return frame
+}

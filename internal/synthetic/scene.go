@@ -1,0 +1,127 @@
+package synthetic
+
+import (
+	"image"
+	"image/color"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	maxRacerCount = 4
+	// A racer advances racerSpeed pixels per frame, and oscillates by surgeDistance
+	// pixels at surgeFrequency radians per frame. Racers never come within three
+	// tiles of each other.
+	racerSpeed     = 5
+	surgeDistance  = 100
+	surgeFrequency = 0.02
+	// maxRacerStep bounds a racer's progress from a reference, two frames earlier.
+	maxRacerStep = 2*(racerSpeed+surgeDistance*surgeFrequency) + 1
+	clockLength  = len("00:00")
+)
+
+// scene is one encoder's animation. It is immutable.
+type scene struct {
+	*arena
+	clockTiles image.Rectangle
+	phases     [maxRacerCount]float64
+}
+
+// sceneState is everything that differs between two pictures of a scene.
+type sceneState struct {
+	positions [maxRacerCount]image.Point
+	clock     [clockLength]byte
+}
+
+func newScene(arena *arena, random *rand.Rand) scene {
+	s := scene{arena: arena, clockTiles: arena.getTextTiles(clockLength, arena.clockRow)}
+	for racer := range s.phases {
+		s.phases[racer] = 2 * math.Pi * random.Float64()
+	}
+	return s
+}
+
+func (s *scene) computeState(frameIndex int) sceneState {
+	minutes, seconds := byte(frameIndex/FrameRate/60%100), byte(frameIndex/FrameRate%60)
+	state := sceneState{clock: [...]byte{'0' + minutes/10, '0' + minutes%10, ':', '0' + seconds/10, '0' + seconds%10}}
+	for racer := range s.racerCount {
+		surge := int(surgeDistance * (1 + math.Sin(s.phases[racer]+surgeFrequency*float64(frameIndex))))
+		state.positions[racer] = s.path[(racer*len(s.path)/s.racerCount+racerSpeed*frameIndex+surge)%len(s.path)]
+	}
+	return state
+}
+
+// getTileColor returns the color of tile without racers.
+func (s *scene) getTileColor(state *sceneState, tile image.Point) color.YCbCr {
+	if isTextTile(state.clock[:], s.clockTiles, tile) {
+		return clockColor
+	}
+	return s.tiles[tile.Y*s.columnCount+tile.X]
+}
+
+// tileSamples holds a tile's Y, Cb and Cr planes, in the order of an I_PCM macroblock.
+type tileSamples [tileSize * tileSize * 3 / 2]byte
+
+// drawTile draws tile into samples and returns them as an image at the tile's position.
+func (s *scene) drawTile(samples *tileSamples, state *sceneState, tile image.Point) image.YCbCr {
+	const lumaSize, chromaSize = tileSize * tileSize, tileSize * tileSize / 4
+	picture := image.YCbCr{
+		Y: samples[:lumaSize], Cb: samples[lumaSize : lumaSize+chromaSize], Cr: samples[lumaSize+chromaSize:],
+		YStride: tileSize, CStride: tileSize / 2, SubsampleRatio: image.YCbCrSubsampleRatio420,
+		Rect: image.Rect(0, 0, tileSize, tileSize).Add(tile.Mul(tileSize)),
+	}
+	background := s.getTileColor(state, tile)
+	for index := range lumaSize {
+		picture.Y[index] = background.Y
+	}
+	for index := range chromaSize {
+		picture.Cb[index], picture.Cr[index] = background.Cb, background.Cr
+	}
+	for racer, sprite := range s.sprites {
+		translated := *sprite
+		translated.Rect = sprite.Rect.Add(state.positions[racer])
+		copyOverlap(&picture, &translated)
+	}
+	return picture
+}
+
+// copyOverlap copies the intersection of two 4:2:0 images with even bounds.
+func copyOverlap(destination, source *image.YCbCr) {
+	overlap := destination.Rect.Intersect(source.Rect)
+	x, width := overlap.Min.X, overlap.Dx()
+	for y := overlap.Min.Y; y < overlap.Max.Y; y++ {
+		copy(destination.Y[destination.YOffset(x, y):], source.Y[source.YOffset(x, y):][:width])
+		if y%2 == 0 {
+			copy(destination.Cb[destination.COffset(x, y):], source.Cb[source.COffset(x, y):][:width/2])
+			copy(destination.Cr[destination.COffset(x, y):], source.Cr[source.COffset(x, y):][:width/2])
+		}
+	}
+}
+
+// RenderPicture returns exactly what a decoder outputs for the frame with the
+// given sequence, in I420 layout (the Y plane, then Cb, then Cr).
+func (e *Encoder) RenderPicture(sequence uint32) []byte {
+	state := e.scene.computeState(max(0, int(sequence)-1))
+	picture := image.NewYCbCr(e.scene.getBounds(), image.YCbCrSubsampleRatio420)
+	var samples tileSamples
+	for tile := range iteratePoints(image.Rect(0, 0, e.scene.columnCount, e.scene.rowCount)) {
+		tilePicture := e.scene.drawTile(&samples, &state, tile)
+		copyOverlap(picture, &tilePicture)
+	}
+	return slices.Concat(picture.Y, picture.Cb, picture.Cr)
+}
+
+// iteratePoints yields the points of bounds in raster order.
+func iteratePoints(bounds image.Rectangle) iter.Seq[image.Point] {
+	return func(yield func(image.Point) bool) {
+		for y := bounds.Min.Y; y < bounds.Max.Y; y++ {
+			for x := bounds.Min.X; x < bounds.Max.X; x++ {
+				if !yield(image.Pt(x, y)) {
+					return
+				}
+			}
+		}
+	}
+}
