@@ -43,6 +43,7 @@ type Viewer struct {
 	Match           *scenario.Match
 	Link            link.Profile
 	JoinAt, LeaveAt time.Duration
+	Warmup          time.Duration // the scenario's
 	// InitialRelay is the index of the first connection's relay, or NormalPlacement.
 	InitialRelay int
 	Seed         uint64
@@ -145,7 +146,7 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 		viewer := &Viewer{
 			ID:    ID{GroupIndex: groupIndex, Slot: slot, Session: len(sessions)},
 			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
-			JoinAt: max(arrival, match.Start), LeaveAt: match.End,
+			JoinAt: max(arrival, match.Start), LeaveAt: match.End, Warmup: p.Scenario.Warmup,
 			InitialRelay: NormalPlacement, Seed: random.Uint64(),
 		}
 		if group.MeanSession > 0 {

@@ -1,0 +1,108 @@
+package audience
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/url"
+	"syscall"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// maxLoopbackSegmentSize follows from the loopback interface's MTU.
+const maxLoopbackSegmentSize = 64 << 10
+
+// dialSocket performs the TCP, TLS and WebSocket handshakes. It blocks until they end or
+// ctx does, and returns a socket that the Go runtime no longer polls.
+func (w *worker) dialSocket(ctx context.Context, address string, receiveBufferBytes int) (*socket, error) {
+	target, err := url.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, receiveBufferBytes) })
+	}}
+	tcp, err := dialer.DialContext(ctx, "tcp", target.Host)
+	if err != nil {
+		return nil, err
+	}
+	defer tcp.Close()
+	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
+
+	s := &socket{Conn: slottedConn{Conn: tcp, slots: w.handshakeSlots}}
+	if err := w.upgradeSocket(s, target); err != nil {
+		return nil, err
+	}
+	raw, err := tcp.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	err = controlSocket(raw, func(descriptor int) (err error) {
+		s.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	if s.Conn = nil; err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func controlSocket(raw syscall.RawConn, operation func(descriptor int) error) (err error) {
+	controlError := raw.Control(func(descriptor uintptr) { err = operation(int(descriptor)) })
+	return cmp.Or(controlError, err)
+}
+
+func configureSocket(descriptor, receiveBufferBytes int) error {
+	err := errors.Join(
+		// Closing with a reset leaves no TIME_WAIT socket to exhaust the local ports.
+		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes/2)) // Linux doubles it
+	if err == nil && receiveBufferBytes < 2*maxLoopbackSegmentSize {
+		// A window of less than two segments stalls the sender until a timer fires.
+		err = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentSize)
+	}
+	return err
+}
+
+func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
+	w.handshakeSlots <- struct{}{}
+	defer func() { <-w.handshakeSlots }()
+	if target.Scheme == "wss" {
+		config := cmp.Or(w.TLS.Clone(), &tls.Config{})
+		config.ServerName = cmp.Or(config.ServerName, target.Hostname())
+		s.tls = tls.Client(s, config)
+	}
+	var upgrader ws.Dialer
+	if w.PeerURL == "" {
+		upgrader.Protocols = []string{protocol.Subprotocol}
+	}
+	_, _, err := upgrader.Upgrade(unbufferedStream{s.getStream()}, target)
+	return err
+}
+
+// unbufferedStream keeps the upgrade from reading past the HTTP response, because a
+// peer's first message may follow it at once.
+type unbufferedStream struct{ io.ReadWriter }
+
+func (s unbufferedStream) Read(buffer []byte) (int, error) {
+	return s.ReadWriter.Read(buffer[:min(len(buffer), 1)])
+}
+
+// slottedConn gives up its handshake slot while it waits for the server.
+type slottedConn struct {
+	net.Conn
+	slots chan struct{}
+}
+
+func (c slottedConn) Read(buffer []byte) (int, error) {
+	<-c.slots
+	defer func() { c.slots <- struct{}{} }()
+	return c.Conn.Read(buffer)
+}

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package audience
+
+import "errors"
+
+type poller struct{}
+
+func newPoller() (*poller, error) { return nil, errors.New("simulated viewers need Linux") }
+
+func (*poller) addSocket(int) error              { return errors.ErrUnsupported }
+func (*poller) removeSocket(int)                 {}
+func (*poller) pollSockets(int, func(int, bool)) {}
+func (*poller) close()                           {}
+
+func countUnreadBytes(int) int { return 0 }

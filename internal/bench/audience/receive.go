@@ -1,0 +1,160 @@
+package audience
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/bench/checker"
+	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/internal/wsframe"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// segmentSize is the TCP payload of one packet at MTU 1500.
+	segmentSize = 1448
+	// Below minReceiveBufferBytes the kernel drops segments that it had allowed.
+	minReceiveBufferBytes = 16 << 10
+	// maxReceiveBufferBytes holds a keyframe at 8 Mbit/s between two polls.
+	maxReceiveBufferBytes = 512 << 10
+	// minSimulatedQueue keeps the link busy from one poll to the next.
+	minSimulatedQueue = 10 * time.Millisecond
+)
+
+// queueLimits divides a link's bottleneck queue between the socket's real receive
+// buffer and the simulated queue behind it.
+type queueLimits struct {
+	receiveBufferBytes, simulatedBytes int
+	// minReadBytes is the room for which a full queue waits.
+	minReadBytes int
+}
+
+func getQueueLimits(profile *link.Profile) queueLimits {
+	shortest := link.NewConstant(profile.MeanRateKbps(), 0, minSimulatedQueue)
+	buffered := min(max(profile.QueueBytes()/2, minReceiveBufferBytes), maxReceiveBufferBytes)
+	simulated := max(profile.QueueBytes()-buffered, shortest.QueueBytes(), 2*segmentSize)
+	return queueLimits{receiveBufferBytes: buffered, simulatedBytes: simulated, minReadBytes: max(simulated/8, segmentSize)}
+}
+
+// delivery is something on its way to the viewer: an action, or else a message.
+type delivery struct {
+	action     action
+	connection *connection
+	// message is a long control message. Any other message is described by its size
+	// and prefix, which is all of it that the session reads.
+	message        []byte
+	size           int
+	prefix         [protocol.ChunkHeaderSize]byte
+	completesFrame bool
+	receipt        checker.Receipt
+}
+
+// offsetTime says that the socket's bytes before offset existed at a run time.
+type offsetTime struct {
+	offset int64
+	at     time.Duration
+}
+
+// handleReadable is called for each poll that finds new bytes in the receive buffer.
+func (c *connection) handleReadable(now time.Duration, hungUp bool) {
+	c.readable, c.hungUp = true, c.hungUp || hungUp
+	if now > c.viewer.stallAt {
+		c.viewer.loop.poller.removeSocket(c.socket.descriptor)
+		return
+	}
+	if c.readSocket(now); c.readable {
+		c.buffered = append(c.buffered, offsetTime{c.socket.wireOffset + int64(countUnreadBytes(c.socket.descriptor)), now})
+	}
+}
+
+// readSocket moves bytes from the receive buffer to the link while its queue has room.
+func (c *connection) readSocket(now time.Duration) {
+	v := c.viewer
+	for c.readable {
+		room := v.limits.simulatedBytes - v.link.GetBacklog(now)
+		if missing := v.limits.minReadBytes - room; missing > 0 {
+			v.readAt = min(v.readAt, max(v.link.GetFinishTime(now, missing), now+pollInterval))
+			return
+		}
+		limit, start := min(room, readBufferSize), c.socket.wireOffset
+		plaintext, records, readError := c.socket.readRecords(limit)
+		readCount := int(c.socket.wireOffset - start)
+		c.readable = readCount == limit || c.hungUp && readCount > 0
+		if err := cmp.Or(c.queueRecords(now, start, plaintext, records), readError); err != nil {
+			c.failConnection(now, "read", err)
+		}
+	}
+}
+
+// queueRecords puts the bytes that were read from wireOffset on onto the link. A
+// message arrives with the end of its last TLS record, as it does in a browser.
+func (c *connection) queueRecords(now time.Duration, wireOffset int64, plaintext []byte, records []recordEnd) error {
+	v := c.viewer
+	defer func() { v.link.SendDown(now, int(c.socket.wireOffset-wireOffset)) }()
+	c.decoder.AddInput(plaintext)
+	for {
+		opCode, payload, err := c.decoder.DecodeFrame()
+		switch {
+		case errors.Is(err, wsframe.ErrIncomplete):
+			c.decoder.RetainInput()
+			return nil
+		case err != nil:
+			return err
+		case opCode == ws.OpClose:
+			return io.EOF
+		case opCode == ws.OpContinuation:
+			return errors.New("the load generator does not time fragmented WebSocket messages")
+		case opCode == ws.OpPing:
+			c.sendFrame(ws.OpPong, payload)
+		}
+		c.messageEnd += int64(ws.HeaderSize(ws.Header{Length: int64(len(payload))}) + len(payload))
+		wireEnd := c.messageEnd
+		if c.socket.tls != nil {
+			for len(records) > 1 && records[0].plaintextOffset < c.messageEnd {
+				records = records[1:]
+			}
+			wireEnd = records[0].wireOffset
+		}
+		arrivesAt := v.link.SendDown(now, int(max(wireEnd-wireOffset, 0)))
+		if wireOffset = wireEnd; opCode == ws.OpBinary {
+			c.queueMessage(payload, c.getBufferedTime(wireEnd, now), arrivesAt)
+		}
+	}
+}
+
+// getBufferedTime returns when the bytes before wireOffset were first seen in the
+// receive buffer. Offsets must not decrease from call to call.
+func (c *connection) getBufferedTime(wireOffset int64, now time.Duration) time.Duration {
+	for ; len(c.buffered) > 0; c.buffered = c.buffered[1:] {
+		if c.buffered[0].offset >= wireOffset {
+			return c.buffered[0].at
+		}
+	}
+	return now
+}
+
+func (c *connection) queueMessage(message []byte, leftServerAt, arrivesAt time.Duration) {
+	v := c.viewer
+	queued := delivery{connection: c, size: min(len(message), protocol.MaxMessageSize)}
+	copy(queued.prefix[:], message)
+	switch {
+	case v.loop.PeerURL != "":
+		queued.receipt, queued.completesFrame = c.inspector.inspectPayload(message), true
+	case protocol.GetType(message) == protocol.TypeChunk:
+		queued.receipt, queued.completesFrame = c.inspector.inspectChunk(message)
+	case len(message) > len(queued.prefix):
+		queued.message = bytes.Clone(message)
+		if protocol.GetType(message) == protocol.TypeError {
+			if refusal, err := protocol.Parse(message); err == nil {
+				v.recordError("relay", refusal.(*protocol.Error))
+			}
+		}
+	}
+	queued.receipt.LeftServerAt, queued.receipt.BeforeFirstAck = leftServerAt, leftServerAt <= c.firstAckAt
+	v.downlink.push(arrivesAt, queued)
+}
