@@ -1,0 +1,151 @@
+package archive
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	appendBufferSize = 64 << 10
+	// receiptTimeout ends the connection of an origin that has stopped reading.
+	receiptTimeout = 30 * time.Second
+	// errorLinger lets an origin read a final error before the close resets the connection.
+	errorLinger = time.Second
+
+	upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + nodeapi.AppendProtocol + "\r\n\r\n"
+)
+
+// appendSession is one origin's connection. One goroutine submits its records to the
+// store, whose committer adds the verdicts, and another goroutine sends the receipts.
+type appendSession struct {
+	server        *server
+	verdictsReady chan struct{}
+
+	mutex    sync.Mutex
+	verdicts []nodeapi.Verdict // guarded by mutex
+	// diskError ends the session, because verdicts are matched to records by position.
+	diskError error // guarded by mutex
+}
+
+func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request *http.Request) {
+	if offered := request.Header.Get("Upgrade"); offered != nodeapi.AppendProtocol {
+		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnsupportedVersion, "Upgrade is %.80q; expected %s", offered, nodeapi.AppendProtocol))
+		return
+	}
+	connection, _, err := http.NewResponseController(w).Hijack() // an origin sends nothing before the first receipt
+	if err != nil {
+		httpapi.WriteError(w, err)
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	session := &appendSession{server: s, verdictsReady: make(chan struct{}, 1)}
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		defer cancel()
+		if err := session.submitRecords(ctx, connection); errors.Is(err, record.ErrCorrupt) {
+			s.logger.Error("received a corrupt record", "address", request.RemoteAddr, "error", err)
+		}
+	})
+	session.sendReceipts(ctx, connection)
+	cancel()
+	reader.Wait()
+}
+
+func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader) error {
+	source := bufio.NewReaderSize(connection, appendBufferSize)
+	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, err) }
+	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, err) }
+	for {
+		received, err := record.Read(source)
+		if err != nil {
+			return err
+		}
+		onResult := addSynced
+		if received.Type == record.TypeEpoch {
+			if trust, err := a.getTrust(&received); err != nil {
+				return err
+			} else if trust == record.TrustNone {
+				onResult = addCatchingUp
+			}
+		}
+		if err := a.server.store.Submit(ctx, &received, onResult); err != nil {
+			return err
+		}
+		if received.Type != record.TypeFrame {
+			// An origin repeats an epoch's start when it reconnects, so frames may be missing.
+			a.server.repairer.Request(received.Match)
+		}
+	}
+}
+
+func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
+	descriptor, err := start.ParseDescriptor()
+	if err != nil {
+		return record.TrustNone, err
+	}
+	return a.server.store.GetTrust(start.Match, slices.Contains(descriptor.AddedArchives, a.server.id))
+}
+
+func (a *appendSession) addVerdict(verdict nodeapi.Verdict, err error) {
+	if errors.Is(err, store.ErrFenced) {
+		verdict, err = nodeapi.VerdictFenced, nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.diskError = cmp.Or(a.diskError, err); a.diskError == nil {
+		a.verdicts = append(a.verdicts, verdict)
+	}
+	wait.Notify(a.verdictsReady)
+}
+
+func (a *appendSession) takeReceipt() nodeapi.Receipt {
+	a.mutex.Lock()
+	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts}, a.diskError
+	a.verdicts = nil
+	a.mutex.Unlock()
+	if err == nil && len(receipt.Verdicts) == 0 {
+		err = a.server.store.CheckWritable() // an idle origin must learn of a full disk too
+	}
+	if err != nil {
+		receipt.Error = err.Error()
+	}
+	return receipt
+}
+
+// sendReceipts returns when the connection must close.
+func (a *appendSession) sendReceipts(ctx context.Context, connection net.Conn) {
+	_, err := io.WriteString(connection, upgradeResponse)
+	encoder, heartbeat := json.NewEncoder(connection), time.NewTicker(nodeapi.ReceiptInterval)
+	defer heartbeat.Stop()
+	receipt := a.takeReceipt()
+	receipt.Node, receipt.Incarnation = a.server.id, a.server.store.Incarnation()
+	for ; err == nil && ctx.Err() == nil; receipt = a.takeReceipt() {
+		err = errors.Join(connection.SetWriteDeadline(time.Now().Add(receiptTimeout)), encoder.Encode(receipt))
+		if receipt.Error != "" {
+			_ = wait.Sleep(ctx, errorLinger)
+			return
+		}
+		select {
+		case <-a.verdictsReady:
+		case <-heartbeat.C:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxRequestSize exceeds a query for 1,000 matches with the longest IDs.
+	maxRequestSize     = 1 << 20
+	responseBufferSize = 32 << 10
+	// readerStallTimeout ends a response that its reader has stopped consuming. It
+	// exceeds the coordinators' timeout for a stalled replay.
+	readerStallTimeout = 5 * time.Minute
+)
+
+// newHandler returns the node's internal API. Its append connections end with ctx.
+func (s *server) newHandler(ctx context.Context) http.Handler {
+	mux := http.NewServeMux()
+	addRoute := func(pattern string, handler http.HandlerFunc, callers ...cluster.Role) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
+			if err := checkCaller(request, callers); err != nil {
+				httpapi.WriteError(w, err)
+			} else if !s.requestMutex.TryRLock() {
+				httpapi.WriteError(w, store.ErrClosed)
+			} else {
+				defer s.requestMutex.RUnlock()
+				handler(w, request)
+			}
+		})
+	}
+	addRoute("GET "+nodeapi.AppendPath, func(w http.ResponseWriter, request *http.Request) { s.serveAppend(ctx, w, request) }, cluster.RoleOrigin)
+	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas), cluster.RoleCoordinator, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleCoordinator, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.SealPath, newJSONHandler(s.sealEpoch), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleCoordinator)
+	return mux
+}
+
+// checkCaller relies on the common name of a node's certificate being its role.
+func checkCaller(request *http.Request, allowed []cluster.Role) error {
+	if request.TLS == nil {
+		return nil // the cluster has no credentials, and listens only on loopback
+	}
+	if role := cluster.Role(request.TLS.PeerCertificates[0].Subject.CommonName); !slices.Contains(allowed, role) {
+		return protocol.Errorf(protocol.CodeForbidden, "role %q may not call %s", role, request.URL.Path)
+	}
+	return nil
+}
+
+func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Output, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		var input Input
+		if err := httpapi.ReadJSON(request, maxRequestSize, &input); err != nil {
+			httpapi.WriteError(w, err)
+		} else if output, err := handle(request.Context(), input); err != nil {
+			httpapi.WriteError(w, err)
+		} else {
+			httpapi.WriteJSON(w, http.StatusOK, output)
+		}
+	}
+}
+
+// getReplica reads the trust on both sides of the summary, because repair raises it
+// after adding frames and corruption lowers it before removing one.
+func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error) {
+	isAdded := slices.Contains(query.AddedArchives, s.id)
+	trustBefore, errBefore := s.store.GetTrust(query.Match, isAdded)
+	summary, err := s.store.GetSummary(query.Match)
+	trustAfter, errAfter := s.store.GetTrust(query.Match, isAdded)
+	return nodeapi.Replica{Node: s.id, Trust: min(trustBefore, trustAfter), Summary: summary}, errors.Join(errBefore, err, errAfter)
+}
+
+func (s *server) listReplicas(_ context.Context, queries []nodeapi.ReplicaQuery) (replicas []nodeapi.Replica, err error) {
+	replicas = make([]nodeapi.Replica, len(queries))
+	for index := 0; index < len(queries) && err == nil; index++ {
+		replicas[index], err = s.getReplica(queries[index])
+	}
+	return replicas, err
+}
+
+func (s *server) sealEpoch(ctx context.Context, request nodeapi.SealRequest) (nodeapi.Replica, error) {
+	if err := protocol.ValidateMatchID(request.Match); err != nil {
+		return nodeapi.Replica{}, err
+	}
+	if err := s.store.Merge(ctx, record.NewSeal(request.Match, request.Epoch, request.TimestampLimit)); err != nil {
+		return nodeapi.Replica{}, err
+	}
+	return s.getReplica(request.ReplicaQuery)
+}
+
+func (s *server) findKeyframe(_ context.Context, query nodeapi.KeyframeQuery) (uint32, error) {
+	return s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
+}
+
+func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
+	var query nodeapi.FramesQuery
+	if err := httpapi.ReadJSON(request, maxRequestSize, &query); err != nil {
+		httpapi.WriteError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	output, controller := bufio.NewWriterSize(w, responseBufferSize), http.NewResponseController(w)
+	var writeError error
+	err := s.store.ReadFrames(request.Context(), query.Match, query.Epoch, query.Range, func(encoded []byte) error {
+		_ = controller.SetWriteDeadline(time.Now().Add(readerStallTimeout)) // the write reports a closed connection
+		_, writeError = output.Write(encoded)
+		return writeError
+	})
+	_ = output.Flush() // the caller notices a short response
+	if err != nil && writeError == nil && request.Context().Err() == nil && !errors.Is(err, store.ErrNotHeld) {
+		s.logger.Error("cannot read frames", "match", query.Match, "error", err)
+	}
+}

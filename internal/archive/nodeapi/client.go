@@ -1,0 +1,179 @@
+package nodeapi
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
+)
+
+const (
+	// ResponseTimeout bounds the wait for a JSON response, or for the next frame.
+	ResponseTimeout = 2 * time.Second
+	readBufferSize  = 32 << 10
+)
+
+var errStalled = fmt.Errorf("no frame within %v", ResponseTimeout)
+
+// Client calls archive nodes by ID. It is safe for concurrent use.
+type Client struct {
+	getView    func() *cluster.View
+	httpClient *http.Client
+}
+
+// NewClient returns a client that finds addresses with getView. tlsConfig may be nil.
+func NewClient(getView func() *cluster.View, tlsConfig *tls.Config) *Client {
+	return &Client{getView: getView, httpClient: httpapi.NewClient(tlsConfig)}
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+func (c *Client) getURL(node, path string) (string, error) {
+	member, isMember := c.getView().Nodes[node]
+	if !isMember {
+		return "", errors.New("not a member of the cluster")
+	}
+	return member.InternalURL + path, nil
+}
+
+// Response is one node's answer to CallNodes. Err names the node.
+type Response[T any] struct {
+	Node string
+	Body T
+	Err  error
+}
+
+// CallNodes posts request to all nodes concurrently. The channel receives one
+// response for each node, and need not be drained.
+func CallNodes[T any](ctx context.Context, c *Client, nodes []string, path string, request any) <-chan Response[T] {
+	responses := make(chan Response[T], len(nodes))
+	for _, node := range nodes {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, ResponseTimeout)
+			defer cancel()
+			response := Response[T]{Node: node}
+			url, err := c.getURL(node, path)
+			if err == nil {
+				err = httpapi.CallJSON(ctx, c.httpClient, http.MethodPost, url, request, &response.Body)
+			}
+			if err != nil {
+				response.Err = fmt.Errorf("%s: %w", node, err)
+			}
+			responses <- response
+		}()
+	}
+	return responses
+}
+
+// ReadFrames calls visit with each frame of query in order, and verifies each
+// checksum. It takes every frame from the first of replicas that holds it and has
+// not failed. A node that fails after some progress is tried again later. visit
+// owns the record.
+func (c *Client) ReadFrames(ctx context.Context, replicas []Replica, query FramesQuery, visit func(*record.Record) error) error {
+	var visitError error
+	failures := make([]error, len(replicas))
+	for next := uint64(query.First); next <= uint64(query.Last); {
+		query.First = uint32(next)
+		source := -1
+		for index := range replicas {
+			if failures[index] == nil && replicas[index].Summary.GetEpoch(query.Epoch).Frames.Contains(query.First) {
+				source = index
+				break
+			}
+		}
+		if source < 0 {
+			return &UnreadableError{Epoch: query.Epoch, Sequence: query.First, Cause: errors.Join(failures...)}
+		}
+		err := c.readFromNode(ctx, replicas[source].Node, query, func(frame *record.Record) error {
+			next, visitError = next+1, visit(frame)
+			return visitError
+		})
+		if visitError != nil || ctx.Err() != nil {
+			return cmp.Or(visitError, ctx.Err())
+		}
+		if next > uint64(query.First) {
+			clear(failures)
+		}
+		failures[source] = fmt.Errorf("%s: %w", replicas[source].Node, err)
+	}
+	return nil
+}
+
+// UnreadableError says that no node that holds a frame has returned it.
+type UnreadableError struct {
+	Epoch, Sequence uint32
+	Cause           error
+}
+
+func (e *UnreadableError) Error() string {
+	return fmt.Sprintf("read frame %d of epoch %d: %v", e.Sequence, e.Epoch, e.Cause)
+}
+
+// readFromNode returns io.EOF at the end of the response.
+func (c *Client) readFromNode(ctx context.Context, node string, query FramesQuery, visit func(*record.Record) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(ResponseTimeout, func() { cancel(errStalled) })
+	defer stallTimer.Stop()
+	body, err := c.requestFrames(ctx, node, query)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	source := bufio.NewReaderSize(body, readBufferSize)
+	for sequence := query.First; ; sequence++ {
+		stallTimer.Reset(ResponseTimeout)
+		frame, err := record.Read(source)
+		stallTimer.Stop()
+		if err != nil {
+			return err
+		}
+		if frame.Type != record.TypeFrame || frame.Match != query.Match || frame.Epoch != query.Epoch || frame.Sequence != sequence {
+			return fmt.Errorf("received frame %d of epoch %d; expected %d of epoch %d", frame.Sequence, frame.Epoch, sequence, query.Epoch)
+		}
+		if err := visit(&frame); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) requestFrames(ctx context.Context, node string, query FramesQuery) (io.ReadCloser, error) {
+	url, err := c.getURL(node, FramesPath)
+	if err != nil {
+		return nil, err
+	}
+	body, _ := json.Marshal(query) // strings and integers are always encodable
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := httpapi.ReadError(response); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+// MergeSummaries returns the summary of the union of replicas.
+func MergeSummaries(replicas []Replica) record.Summary {
+	var union record.Summary
+	for index := range replicas {
+		union.Merge(&replicas[index].Summary)
+	}
+	return union
+}

@@ -1,0 +1,192 @@
+// Package repair keeps one archive node's store equal to the union of its peers'
+// stores, for the matches that the coordinators assign to it. It also applies
+// deletions and retention. Each node only pulls, so nodes need not coordinate.
+package repair
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+const (
+	// retryInterval separates two attempts at the survey, and two rounds of requested repairs.
+	retryInterval = 250 * time.Millisecond
+	// sweepPausePerMatch lengthens the pause between sweeps on a large node, which so
+	// compares at most 1,000 matches per second on average.
+	sweepPausePerMatch = time.Millisecond
+	// maxRequestedMatches bounds the queue of Request. The sweep covers the rest.
+	maxRequestedMatches = 65536
+	catalogTimeout      = 10 * time.Second
+)
+
+// Catalog is the coordinators' record of matches. *membership.Agent implements it.
+type Catalog interface {
+	LookupMatch(ctx context.Context, match string) (found cluster.MatchRecord, route string, err error)
+	ListArchiveMatches(ctx context.Context, archiveID, after string) (page []cluster.MatchRecord, next string, err error)
+	DeleteMatch(ctx context.Context, match string) error
+}
+
+// Config configures a Repairer. Every field but Retention is required.
+type Config struct {
+	Node    string
+	Store   *store.Store
+	Catalog Catalog
+	Peers   *nodeapi.Client
+	Logger  *slog.Logger
+	// SweepInterval is the least pause between two comparisons of all matches.
+	SweepInterval  time.Duration
+	BytesPerSecond rate.Limit
+	Retention      Retention
+}
+
+// Repairer is safe for concurrent use.
+type Repairer struct {
+	Config
+	limiter       *rate.Limiter
+	backlog       atomic.Int64
+	copiedFrames  atomic.Int64
+	inProgress    sync.Map // match ID -> struct{}
+	requestsReady chan struct{}
+
+	mutex     sync.Mutex
+	requested map[string]struct{} // guarded by mutex
+}
+
+// New returns a Repairer that is idle until Run.
+func New(config Config) *Repairer {
+	return &Repairer{
+		Config: config, limiter: rate.NewLimiter(config.BytesPerSecond, record.MaxSize),
+		requestsReady: make(chan struct{}, 1), requested: map[string]struct{}{},
+	}
+}
+
+// Backlog returns the number of matches that are not reconciled with all peers.
+func (r *Repairer) Backlog() int { return int(max(r.backlog.Load(), 0)) }
+
+// CopiedFrameCount returns the number of frames copied from peers.
+func (r *Repairer) CopiedFrameCount() int64 { return r.copiedFrames.Load() }
+
+// Request repairs match without waiting for the sweep to reach it. It never blocks.
+func (r *Repairer) Request(match string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.requested) < maxRequestedMatches {
+		r.requested[match] = struct{}{}
+		wait.Notify(r.requestsReady)
+	}
+}
+
+// Run returns after ctx ends.
+func (r *Repairer) Run(ctx context.Context) {
+	occasionally := rate.Sometimes{Interval: time.Minute}
+	logError := func(message string, err error) {
+		if err != nil && ctx.Err() == nil {
+			occasionally.Do(func() { r.Logger.Warn(message, "error", err) })
+		}
+	}
+	for err := r.surveyMatches(ctx); err != nil; err = r.surveyMatches(ctx) {
+		logError("cannot survey the assigned matches yet", err)
+		if wait.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+	}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	requests.Go(func() { r.serveRequests(ctx) })
+	for ctx.Err() == nil {
+		matchCount, err := r.sweepMatches(ctx)
+		logError("repair sweep is incomplete", err)
+		_ = wait.Sleep(ctx, max(r.SweepInterval, time.Duration(matchCount)*sweepPausePerMatch))
+	}
+}
+
+func (r *Repairer) visitPages(ctx context.Context, visit func(page []cluster.MatchRecord) error) error {
+	for after := ""; ; {
+		listContext, cancel := context.WithTimeout(ctx, catalogTimeout)
+		page, next, err := r.Catalog.ListArchiveMatches(listContext, r.Node, after)
+		cancel()
+		if err == nil {
+			err = visit(page)
+		}
+		if after = next; err != nil || after == "" {
+			return err
+		}
+	}
+}
+
+// surveyMatches lowers the trust of every match that is older than this process,
+// because a restored snapshot looks like a restart.
+func (r *Repairer) surveyMatches(ctx context.Context) error {
+	r.backlog.Store(0)
+	err := r.visitPages(ctx, func(page []cluster.MatchRecord) error {
+		r.backlog.Add(int64(len(page)))
+		for index := range page {
+			if err := r.Store.LowerTrust(page[index].Match); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.Store.FinishSurvey()
+}
+
+// sweepMatches reconciles every assigned match, and then applies retention.
+func (r *Repairer) sweepMatches(ctx context.Context) (matchCount int, err error) {
+	current := r.newRound()
+	var oldest oldestMatches
+	err = r.visitPages(ctx, func(page []cluster.MatchRecord) error {
+		matchCount += len(page)
+		oldest.addEnded(page)
+		current.reconcilePage(ctx, page)
+		return r.deleteExpired(ctx, page)
+	})
+	if err == nil {
+		r.backlog.Store(int64(current.pendingCount))
+		err = r.deleteOldest(ctx, oldest)
+	}
+	return matchCount, errors.Join(err, current.firstError)
+}
+
+func (r *Repairer) serveRequests(ctx context.Context) {
+	for wait.Sleep(ctx, retryInterval) == nil {
+		select {
+		case <-r.requestsReady:
+		case <-ctx.Done():
+			return
+		}
+		r.mutex.Lock()
+		matches := slices.Collect(maps.Keys(r.requested))
+		r.requested = map[string]struct{}{}
+		r.mutex.Unlock()
+		r.newRound().reconcilePage(ctx, r.lookupMatches(ctx, matches))
+	}
+}
+
+// lookupMatches omits the matches that it cannot look up in time; the sweep covers them.
+func (r *Repairer) lookupMatches(ctx context.Context, matches []string) (page []cluster.MatchRecord) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	for _, match := range matches {
+		if found, _, err := r.Catalog.LookupMatch(ctx, match); err == nil && slices.Contains(found.Archives, r.Node) {
+			page = append(page, found)
+		}
+	}
+	return page
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// blockID identifies the frames of one block in one segment.
+type blockID struct{ epoch, block, segment uint32 }
+
+func (l location) getBlockID() blockID {
+	return blockID{l.Epoch, l.Sequence / blockFrameCount, l.segment}
+}
+
+// newKey returns the key of the block's locations. offset is that of the first one,
+// and distinguishes several checkpoints of one segment.
+func (b blockID) newKey(match string, offset uint32) []byte {
+	return newMatchKey(prefixFrames, match, b.epoch, b.block, b.segment, offset)
+}
+
+// writeCheckpoint adds a frozen table to the index atomically.
+func (x *index) writeCheckpoint(frozen *table) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	deletedBytes := map[uint32]int64{}
+	for id := range frozen.segments {
+		deletedBytes[id] = 0
+	}
+	for match, state := range frozen.matches {
+		err := writeJSON(batch, newMatchKey(prefixSummary, match), &state.summary, nil)
+		if state.summary.Deleted {
+			err = errors.Join(err, x.deleteLocations(batch, match, state, deletedBytes))
+		} else {
+			err = errors.Join(err, writeLocations(batch, match, state))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var storedChange, liveChange int64
+	for id, deleted := range deletedBytes {
+		var old segmentUsage
+		err := x.readJSON(newSegmentKey(id), &old)
+		added := frozen.segments[id]
+		usage := segmentUsage{max(old.Size, added.Size), old.FrameBytes + added.FrameBytes, old.DeletedBytes + deleted}
+		if err := errors.Join(err, writeJSON(batch, newSegmentKey(id), usage, nil)); err != nil {
+			return err
+		}
+		storedChange += usage.Size - old.Size
+		liveChange += added.FrameBytes - deleted
+	}
+	if frozen.recordCount > 0 {
+		x.end = frozen.end
+	}
+	frozen.isIndexed.Store(true)
+	return x.commitBatch(batch, storedChange, liveChange)
+}
+
+// commitBatch requires the mutex.
+func (x *index) commitBatch(batch *pebble.Batch, storedChange, liveChange int64) error {
+	current := checkpoint{End: x.end, StoredBytes: x.storedBytes.Add(storedChange), LiveBytes: x.liveBytes.Add(liveChange)}
+	if err := writeJSON(batch, []byte{prefixCheckpoint}, current, nil); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.Sync)
+}
+
+func writeLocations(batch *pebble.Batch, match string, state *matchState) (err error) {
+	blocks := map[blockID][]location{}
+	for _, added := range state.locations {
+		blocks[added.getBlockID()] = append(blocks[added.getBlockID()], added)
+	}
+	var value []byte
+	for id, locations := range blocks {
+		value = value[:0]
+		for _, added := range locations {
+			value = appendUint32s(value, added.Sequence, added.offset, added.size)
+		}
+		err = errors.Join(err, batch.Set(id.newKey(match, locations[0].offset), value, nil))
+	}
+	for _, added := range state.keyframes {
+		err = errors.Join(err, batch.Set(newKeyframeKey(match, added.Epoch, added.timestamp), appendUint32s(nil, added.Sequence), nil))
+	}
+	return err
+}
+
+// deleteLocations removes a deleted match from the index, and adds the size of its
+// frames to deletedBytes by segment.
+func (x *index) deleteLocations(batch *pebble.Batch, match string, state *matchState, deletedBytes map[uint32]int64) error {
+	for _, deleted := range state.locations {
+		deletedBytes[deleted.segment] += separatorSize + int64(deleted.size)
+	}
+	isIndexed := false
+	err := x.visitLocations(newMatchKey(prefixFrames, match), newMatchEndKey(prefixFrames, match), func(_ string, deleted location) {
+		deletedBytes[deleted.segment] += separatorSize + int64(deleted.size)
+		isIndexed = true
+	})
+	if isIndexed {
+		for _, prefix := range []byte{prefixFrames, prefixKeyframe} {
+			err = errors.Join(err, batch.DeleteRange(newMatchKey(prefix, match), newMatchEndKey(prefix, match), nil))
+		}
+	}
+	return err
+}
+
+// matchBlock is a block of a named match.
+type matchBlock struct {
+	match string
+	blockID
+}
+
+// deleteSegment removes a segment's usage and its blocks from the index.
+func (x *index) deleteSegment(id uint32, blocks map[matchBlock]struct{}) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	var usage segmentUsage
+	if err := errors.Join(x.readJSON(newSegmentKey(id), &usage), batch.Delete(newSegmentKey(id), nil)); err != nil {
+		return err
+	}
+	deleteKey := func(key, _ []byte) error { return batch.Delete(key, nil) }
+	for block := range blocks {
+		if err := x.visitKeys(block.newKey(block.match, 0), block.newKey(block.match, ^uint32(0)), deleteKey); err != nil {
+			return err
+		}
+	}
+	return x.commitBatch(batch, -usage.Size, usage.DeletedBytes-usage.FrameBytes)
+}

@@ -1,0 +1,276 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/clock"
+)
+
+const (
+	// minCommitInterval bounds the rate of syncs on a fast disk.
+	minCommitInterval = 4 * time.Millisecond
+	// failureBackoff is how long the store refuses writes after a disk error.
+	failureBackoff = time.Second
+	// submissionOverhead approximates the memory of a submission beyond its record.
+	submissionOverhead = 200
+)
+
+// operation says why a submission was made, and so which checks apply.
+type operation uint8
+
+const (
+	operationVote       operation = iota // a record from an origin; refused if its epoch is sealed
+	operationMerge                       // a record from a peer or a coordinator
+	operationRelocate                    // a record of a segment that will be removed; written although held
+	operationCheckpoint                  // no record: wait for a checkpoint
+	operationRotate                      // no record: close the segment, then as operationCheckpoint
+)
+
+type submission struct {
+	record      record.Record
+	operation   operation
+	onResult    func(error)
+	submittedAt time.Duration
+	// The committer sets these. offset is 0 if nothing was written.
+	offset int64
+	err    error
+}
+
+func (s *submission) getMemorySize() int64 { return int64(s.record.Size() + submissionOverhead) }
+
+// Submit queues a record from an origin, and blocks while the queue is full. Unless
+// it fails, onResult is called once, in the order of submission: with nil when the
+// record is durable, ErrFenced, or a disk error. onResult must not block.
+func (s *Store) Submit(ctx context.Context, submitted *record.Record, onResult func(error)) error {
+	return s.enqueue(ctx, submission{record: *submitted, operation: operationVote, onResult: onResult})
+}
+
+// Merge makes records durable regardless of seals. Frames yield to saving.
+func (s *Store) Merge(ctx context.Context, records ...record.Record) error {
+	return s.execute(ctx, operationMerge, records)
+}
+
+// rotateSegment closes the current segment and waits until the index covers it.
+func (s *Store) rotateSegment(ctx context.Context) error {
+	return s.execute(ctx, operationRotate, make([]record.Record, 1))
+}
+
+// awaitCheckpoint waits until the index covers every durable record.
+func (s *Store) awaitCheckpoint(ctx context.Context) error {
+	return s.execute(ctx, operationCheckpoint, make([]record.Record, 1))
+}
+
+func (s *Store) execute(ctx context.Context, operation operation, records []record.Record) error {
+	var pending sync.WaitGroup
+	var submitError, commitError error
+	onResult := func(err error) {
+		commitError = cmp.Or(commitError, err)
+		pending.Done()
+	}
+	for index := 0; index < len(records) && submitError == nil; index++ {
+		if records[index].Type == record.TypeFrame {
+			submitError = s.yieldToSaving(ctx, records[index].Size())
+		}
+		pending.Add(1)
+		if err := s.enqueue(ctx, submission{record: records[index], operation: operation, onResult: onResult}); err != nil {
+			submitError = err
+			pending.Done()
+		}
+	}
+	pending.Wait()
+	return cmp.Or(submitError, commitError)
+}
+
+func (s *Store) enqueue(ctx context.Context, queued submission) error {
+	queued.submittedAt = clock.Now()
+	if err := s.queueCapacity.Acquire(ctx, queued.getMemorySize()); err != nil {
+		return err
+	}
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	if s.isClosed {
+		s.queueCapacity.Release(queued.getMemorySize())
+		return ErrClosed
+	}
+	s.queue = append(s.queue, queued)
+	wait.Notify(s.queueReady)
+	return nil
+}
+
+// committer is the state of the one goroutine that writes segments.
+type committer struct {
+	store         *Store
+	segment       *segmentWriter // nil until a record needs one
+	lastSegmentID uint32
+	checkpointer  sync.WaitGroup
+}
+
+func (c *committer) run() {
+	var batch []submission
+	for range c.store.queueReady {
+		startedAt := clock.Now()
+		c.store.queueMutex.Lock()
+		batch, c.store.queue = c.store.queue, batch[:0]
+		c.store.queueMutex.Unlock()
+		if len(batch) > 0 {
+			c.commitBatch(batch)
+			clear(batch)
+			time.Sleep(startedAt + minCommitInterval - clock.Now())
+		}
+	}
+	c.closeSegment()
+}
+
+func (c *committer) commitBatch(batch []submission) {
+	s := c.store
+	diskError := c.writeBatch(batch)
+	if diskError != nil {
+		diskError = c.handleDiskError(diskError)
+	} else {
+		c.indexBatch(batch)
+	}
+	c.reportLatency(clock.Now() - batch[0].submittedAt)
+	var memorySize int64
+	for index := range batch {
+		finished := &batch[index]
+		if finished.operation >= operationCheckpoint && finished.err == nil {
+			if finished.operation == operationRotate {
+				c.closeSegment()
+			}
+			c.startCheckpoint()
+			c.checkpointer.Wait()
+			finished.err = context.Cause(s.index.health)
+		}
+		memorySize += finished.getMemorySize()
+		finished.onResult(cmp.Or(diskError, finished.err))
+	}
+	s.queueCapacity.Release(memorySize)
+	if c.segment != nil && c.segment.size >= s.options.SegmentBytes {
+		c.closeSegment()
+	} else if s.active.recordCount >= maxTableRecords {
+		c.startCheckpoint()
+	}
+}
+
+func (c *committer) reportLatency(latency time.Duration) {
+	if latency > congestedLatency {
+		c.store.congestedUntil.Store(int64(clock.Now() + congestionPeriod))
+	}
+	if c.store.options.OnCommit != nil {
+		c.store.options.OnCommit(latency)
+	}
+}
+
+// writeBatch writes and syncs the admitted records of batch.
+func (c *committer) writeBatch(batch []submission) (err error) {
+	frameError := c.store.CheckWritable()
+	var reserveError error
+	if frameError != nil {
+		reserveError = c.store.checkReserve()
+	}
+	for index := range batch {
+		next := &batch[index]
+		if next.err = reserveError; next.record.Type == record.TypeFrame && next.operation != operationRelocate {
+			next.err = frameError
+		}
+		if next.err != nil || next.operation >= operationCheckpoint || !c.admitRecord(next) {
+			continue
+		}
+		if c.segment == nil {
+			c.lastSegmentID++
+			if c.segment, err = c.store.segments.createSegment(c.lastSegmentID); err != nil {
+				return err
+			}
+		}
+		if next.offset, err = c.segment.appendRecord(&next.record); err != nil {
+			return err
+		}
+	}
+	if c.segment == nil || c.segment.size == c.segment.syncedSize {
+		return nil
+	}
+	return c.segment.sync()
+}
+
+// admitRecord reports whether a record must be written. If not, it is either
+// refused with next.err or already durable. A seal takes effect after its batch,
+// which readers see as a whole.
+func (c *committer) admitRecord(next *submission) bool {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	state, err := c.store.loadMatch(next.record.Match)
+	if next.err = err; err != nil {
+		return false
+	}
+	summary := &state.summary
+	switch {
+	case next.operation == operationVote && (summary.Deleted || next.record.Epoch <= summary.SealedEpoch):
+		next.err = ErrFenced
+		return false
+	case next.operation == operationRelocate:
+		return !summary.Deleted || next.record.Type == record.TypeTombstone
+	default:
+		return !summary.Contains(&next.record)
+	}
+}
+
+func (c *committer) indexBatch(batch []submission) {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	for index := range batch {
+		if written := &batch[index]; written.offset != 0 {
+			written.err = c.store.indexRecord(&written.record, c.segment.id, written.offset)
+		}
+	}
+}
+
+// handleDiskError abandons the segment: a sync that failed is never repeated. Origins
+// send the records again, and they go to a new segment.
+func (c *committer) handleDiskError(cause error) error {
+	err := fmt.Errorf("write to the archive disk: %w", cause)
+	if errors.Is(cause, syscall.ENOSPC) {
+		err = fmt.Errorf("%w: %w", ErrDiskFull, cause)
+	}
+	var discardError error
+	if c.segment != nil {
+		discardError = c.store.segments.discardUnsynced(c.segment)
+		c.segment = nil
+	}
+	c.store.options.Logger.Error("commit failed", "error", err, "discard_error", discardError)
+	c.store.failure.Store(&failure{err: err, until: clock.Now() + failureBackoff})
+	return err
+}
+
+func (c *committer) closeSegment() {
+	if c.segment != nil {
+		_ = c.segment.file.Close() // every byte is synced
+		c.segment = nil
+	}
+	c.startCheckpoint()
+}
+
+// startCheckpoint freezes the active table and writes it to the index in the background.
+func (c *committer) startCheckpoint() {
+	s := c.store
+	c.checkpointer.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.active.matches) == 0 || s.index.health.Err() != nil {
+		return
+	}
+	frozen := s.active
+	s.frozen, s.active = frozen, newTable()
+	c.checkpointer.Go(func() {
+		if err := s.index.writeCheckpoint(frozen); err != nil {
+			s.index.fail(fmt.Errorf("write an index checkpoint: %w", err))
+		}
+	})
+}

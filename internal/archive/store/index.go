@@ -1,0 +1,219 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// The first byte of an index key. Integers are big-endian, and a match ID ends with a zero byte.
+const (
+	prefixCheckpoint = 'c' // -> checkpoint
+	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset, size u32)...
+	prefixIdentity   = 'i' // -> identity
+	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32
+	prefixSummary    = 'm' // match -> record.Summary
+	prefixSegment    = 's' // segment u32 -> segmentUsage
+	prefixTrust      = 't' // match -> storedTrust
+)
+
+const (
+	// blockFrameCount is the number of consecutive sequences that share a key prefix.
+	blockFrameCount   = 256
+	framesKeyTailSize = 16
+	locationSize      = 12
+	indexCacheBytes   = 32 << 20
+	// rebuildMarkerName is a file that makes the next start discard the index.
+	rebuildMarkerName = "rebuild-index"
+)
+
+// position is an offset in a segment.
+type position struct {
+	Segment uint32 `json:"segment"`
+	Offset  int64  `json:"offset"`
+}
+
+// checkpoint says that the index covers all records before End.
+type checkpoint struct {
+	End         position `json:"end"`
+	StoredBytes int64    `json:"stored_bytes"`
+	LiveBytes   int64    `json:"live_bytes"`
+}
+
+// segmentUsage counts the bytes of a segment, of its frames, and of its deleted frames.
+type segmentUsage struct {
+	Size         int64 `json:"size"`
+	FrameBytes   int64 `json:"frame_bytes"`
+	DeletedBytes int64 `json:"deleted_bytes"`
+}
+
+// index is the on-disk index.
+type index struct {
+	database *pebble.DB
+	// health is cancelled by fail, with the error that makes the index unusable.
+	health context.Context
+	fail   context.CancelCauseFunc
+
+	// mutex serializes changes to the checkpoint and to segment usage.
+	mutex                  sync.Mutex
+	end                    position
+	storedBytes, liveBytes atomic.Int64
+}
+
+func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger) (*index, error) {
+	path, markerPath := fileSystem.PathJoin(directory, "index"), fileSystem.PathJoin(directory, rebuildMarkerName)
+	if _, err := fileSystem.Stat(markerPath); err == nil {
+		logger.Warn("discarding the archive index")
+		if err := fileSystem.RemoveAll(path); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(syncDirectory(fileSystem, directory), fileSystem.Remove(markerPath)); err != nil {
+			return nil, err
+		}
+	}
+	x := &index{}
+	var cancel context.CancelCauseFunc
+	x.health, cancel = context.WithCancelCause(context.Background())
+	x.fail = func(cause error) {
+		if pebble.IsCorruptionError(cause) {
+			if marker, err := fileSystem.Create(markerPath, vfs.WriteCategoryUnspecified); err == nil {
+				_ = marker.Close() // without the marker, the corruption is found again
+			}
+		}
+		cancel(cause)
+	}
+	var err error
+	x.database, err = pebble.Open(path, &pebble.Options{
+		FS: fileSystem, Logger: pebbleLogger{logger}, CacheSize: indexCacheBytes,
+		// From this version on, Pebble tells a corrupt log from a torn one.
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			x.fail(fmt.Errorf("the archive index is corrupt and will be rebuilt at the next start: %w", info.Details))
+		}},
+	})
+	if err != nil {
+		x.fail(err)
+		return nil, fmt.Errorf("open the index (remove %s to rebuild it): %w", path, err)
+	}
+	return x, nil
+}
+
+func (x *index) loadCheckpoint() error {
+	var loaded checkpoint
+	err := x.readJSON([]byte{prefixCheckpoint}, &loaded)
+	x.end = loaded.End
+	x.storedBytes.Store(loaded.StoredBytes)
+	x.liveBytes.Store(loaded.LiveBytes)
+	return err
+}
+
+func newMatchKey(prefix byte, match string, fields ...uint32) []byte {
+	key := append(make([]byte, 0, len(match)+2+framesKeyTailSize), prefix)
+	return appendUint32s(append(append(key, match...), 0), fields...)
+}
+
+// newMatchEndKey returns the exclusive upper bound of the keys of match.
+func newMatchEndKey(prefix byte, match string) []byte {
+	key := newMatchKey(prefix, match)
+	key[len(key)-1]++
+	return key
+}
+
+func newKeyframeKey(match string, epoch uint32, timestamp protocol.Microseconds) []byte {
+	return binary.BigEndian.AppendUint64(newMatchKey(prefixKeyframe, match, epoch), uint64(timestamp))
+}
+
+func newSegmentKey(id uint32) []byte { return appendUint32s([]byte{prefixSegment}, id) }
+
+func appendUint32s(buffer []byte, fields ...uint32) []byte {
+	for _, field := range fields {
+		buffer = binary.BigEndian.AppendUint32(buffer, field)
+	}
+	return buffer
+}
+
+// readJSON leaves value unchanged if key does not exist.
+func (x *index) readJSON(key []byte, value any) error {
+	data, closer, err := x.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(json.Unmarshal(data, value), closer.Close())
+}
+
+func writeJSON(writer pebble.Writer, key []byte, value any, options *pebble.WriteOptions) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return writer.Set(key, data, options)
+}
+
+// visitKeys calls visit for the keys from lower until before upper.
+func (x *index) visitKeys(lower, upper []byte, visit func(key, value []byte) error) error {
+	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// visitLocations decodes a range of keys with prefixFrames.
+func (x *index) visitLocations(lower, upper []byte, visit func(match string, found location)) error {
+	return x.visitKeys(lower, upper, func(key, value []byte) error {
+		tail := key[len(key)-framesKeyTailSize:]
+		match := string(key[1 : len(key)-len(tail)-1])
+		found := location{segment: binary.BigEndian.Uint32(tail[8:])}
+		found.Epoch = binary.BigEndian.Uint32(tail)
+		for ; len(value) >= locationSize; value = value[locationSize:] {
+			found.Sequence = binary.BigEndian.Uint32(value)
+			found.offset, found.size = binary.BigEndian.Uint32(value[4:]), binary.BigEndian.Uint32(value[8:])
+			visit(match, found)
+		}
+		return nil
+	})
+}
+
+// findKeyframe returns the last keyframe at or before timestamp, or 0.
+func (x *index) findKeyframe(match string, epoch uint32, timestamp protocol.Microseconds) (sequence uint32, err error) {
+	iterator, err := x.database.NewIter(&pebble.IterOptions{
+		LowerBound: newKeyframeKey(match, epoch, 0), UpperBound: append(newKeyframeKey(match, epoch, timestamp), 0),
+	})
+	if err != nil {
+		return 0, err
+	}
+	if iterator.Last() {
+		sequence = binary.BigEndian.Uint32(iterator.Value())
+	}
+	return sequence, iterator.Close()
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.logger.Debug("archive index", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error("archive index", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: Pebble calls it after a failed write to its log.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	panic("archive index: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/protocol"
+)
+
+// FindKeyframe returns the sequence of the epoch's last keyframe at or before
+// timestamp, or 0.
+func (s *Store) FindKeyframe(match string, epoch uint32, timestamp protocol.Microseconds) (uint32, error) {
+	if timestamp < 0 {
+		return 0, nil
+	}
+	var recent uint32
+	s.mutex.RLock()
+	for _, state := range s.listStates(match) {
+		for _, candidate := range state.keyframes {
+			if candidate.Epoch == epoch && candidate.timestamp <= timestamp {
+				recent = max(recent, candidate.Sequence)
+			}
+		}
+	}
+	s.mutex.RUnlock()
+	indexed, err := s.index.findKeyframe(match, epoch, timestamp)
+	return max(recent, indexed), err
+}
+
+// blockLocations holds the newest location of each frame of a block, or the zero location.
+type blockLocations [blockFrameCount]location
+
+// locateBlock returns the locations of the block that contains id.
+func (s *Store) locateBlock(match string, id protocol.FrameID) (*blockLocations, error) {
+	block, locations := id.Sequence/blockFrameCount, new(blockLocations)
+	addLocation := func(_ string, found location) {
+		current := &locations[found.Sequence%blockFrameCount]
+		if found.Epoch == id.Epoch && found.Sequence/blockFrameCount == block && found.isNewerThan(*current) {
+			*current = found
+		}
+	}
+	s.mutex.RLock()
+	for _, state := range s.listStates(match) {
+		for _, found := range state.locations {
+			addLocation(match, found)
+		}
+	}
+	s.mutex.RUnlock()
+	return locations, s.index.visitLocations(
+		newMatchKey(prefixFrames, match, id.Epoch, block), newMatchKey(prefixFrames, match, id.Epoch, block+1), addLocation)
+}
+
+// ReadFrames calls visit with the verified encoding of each frame of a range, in
+// order, and yields to saving. The bytes are valid during the call. It stops with
+// ErrNotHeld at a frame that is missing, or is corrupt and is therefore forgotten.
+func (s *Store) ReadFrames(ctx context.Context, match string, epoch uint32, sequences record.Range, visit func(encoded []byte) error) error {
+	summary, err := s.GetSummary(match)
+	if err != nil {
+		return err
+	}
+	held := summary.GetEpoch(epoch).Frames
+	reader := frameReader{store: s, match: match, locations: new(blockLocations)}
+	defer reader.closeFile()
+	for sequence := uint64(sequences.First); sequence <= uint64(sequences.Last); sequence++ {
+		if !held.Contains(uint32(sequence)) {
+			return ErrNotHeld
+		}
+		if err := reader.readFrame(protocol.FrameID{Epoch: epoch, Sequence: uint32(sequence)}); err != nil {
+			return err
+		}
+		if err := visit(reader.buffer); err != nil {
+			return err
+		}
+		if err := s.yieldToSaving(ctx, len(reader.buffer)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// frameReader caches one block's locations and one open segment.
+type frameReader struct {
+	store     *Store
+	match     string
+	locations *blockLocations
+	segment   uint32
+	file      vfs.File
+	buffer    []byte
+}
+
+func (r *frameReader) closeFile() {
+	if r.file != nil {
+		_ = r.file.Close()
+		r.file = nil
+	}
+}
+
+// readFrame fills the buffer. After a failure it consults the index again, because
+// compaction may have moved the frame.
+func (r *frameReader) readFrame(id protocol.FrameID) (err error) {
+	for {
+		tried, readError := r.locations[id.Sequence%blockFrameCount], ErrNotHeld
+		if tried.FrameID == id {
+			if readError = r.readLocation(tried); !isDataLoss(readError) {
+				return readError
+			}
+		}
+		if r.locations, err = r.store.locateBlock(r.match, id); err != nil {
+			return err
+		}
+		if r.locations[id.Sequence%blockFrameCount] != tried {
+			continue
+		}
+		if err := r.store.forgetFrame(r.match, id, fmt.Errorf("segment %d at offset %d: %w", tried.segment, tried.offset, readError)); err != nil {
+			return err
+		}
+		return ErrNotHeld
+	}
+}
+
+func (r *frameReader) readLocation(source location) error {
+	if r.file == nil || r.segment != source.segment {
+		r.closeFile()
+		file, err := r.store.options.FileSystem.Open(r.store.segments.getPath(source.segment))
+		if err != nil {
+			return err
+		}
+		r.file, r.segment = file, source.segment
+	}
+	r.buffer = slices.Grow(r.buffer[:0], int(source.size))[:source.size]
+	if size, err := r.file.ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
+		return err
+	}
+	found, err := record.Parse(r.buffer)
+	if err == nil && (found.Type != record.TypeFrame || found.Match != r.match || found.FrameID != source.FrameID) {
+		return fmt.Errorf("%w: the index names another frame", record.ErrCorrupt)
+	}
+	return err
+}
+
+// forgetFrame removes an unreadable frame from the summary, so that repair copies
+// it again. Until then the node denies no frame of the match.
+func (s *Store) forgetFrame(match string, id protocol.FrameID, cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state, err := s.loadMatch(match)
+	if err != nil {
+		return err
+	}
+	for index, epoch := range state.summary.Epochs {
+		if epoch.Epoch != id.Epoch || !epoch.Frames.Contains(id.Sequence) {
+			continue
+		}
+		if err := s.LowerTrust(match); err != nil {
+			return err
+		}
+		state.summary.Epochs[index].Frames = epoch.Frames.Subtract(record.RangeSet{{First: id.Sequence, Last: id.Sequence}})
+		s.options.Logger.Error("stored frame is unreadable", "match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
+		if s.options.OnCorruption != nil {
+			s.options.OnCorruption(match)
+		}
+	}
+	return nil
+}

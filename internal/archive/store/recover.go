@@ -1,0 +1,86 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tuvalo.example/spectator/internal/archive/record"
+)
+
+// recoverState opens the files and indexes the records after the last checkpoint.
+func (s *Store) recoverState() (err error) {
+	fileSystem, directory := s.options.FileSystem, s.options.Directory
+	if err := s.createDirectories(); err != nil {
+		return err
+	}
+	if s.directoryLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "lock")); err != nil {
+		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
+	}
+	if s.index, err = openIndex(fileSystem, directory, s.options.Logger); pebble.IsCorruptionError(err) {
+		s.index, err = openIndex(fileSystem, directory, s.options.Logger) // finds the rebuild marker
+	}
+	if err != nil {
+		return err
+	}
+	s.identity.Incarnation = rand.Text() // kept if none is stored
+	if err := errors.Join(s.index.loadCheckpoint(), s.index.readJSON([]byte{prefixIdentity}, &s.identity)); err != nil {
+		return err
+	}
+	ids, err := s.segments.listIDs()
+	if err != nil {
+		return err
+	}
+	indexed := s.index.end
+	s.committer.lastSegmentID = indexed.Segment
+	for _, id := range ids {
+		switch {
+		case id == indexed.Segment:
+			err = s.recoverSegment(id, indexed.Offset)
+		case id > indexed.Segment:
+			s.committer.lastSegmentID = id
+			err = s.recoverSegment(id, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.committer.checkpointer.Wait()
+	return context.Cause(s.index.health)
+}
+
+func (s *Store) createDirectories() error {
+	fileSystem, directory := s.options.FileSystem, s.options.Directory
+	if err := fileSystem.MkdirAll(s.segments.path, 0o700); err != nil {
+		return err
+	}
+	// The ancestors may be new too. One that this process cannot open was not created by it.
+	for path := directory; path != fileSystem.PathDir(path); path = fileSystem.PathDir(path) {
+		_ = syncDirectory(fileSystem, fileSystem.PathDir(path))
+	}
+	return errors.Join(syncDirectory(fileSystem, s.segments.path), syncDirectory(fileSystem, directory))
+}
+
+// recoverSegment never appends to the segment, so a torn tail needs no truncation.
+func (s *Store) recoverSegment(id uint32, start int64) error {
+	// A killed process leaves records in the page cache. They count as held only once synced.
+	file, err := s.options.FileSystem.OpenReadWrite(s.segments.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+		return err
+	}
+	_, err = s.segments.scanSegment(id, start, func(found *record.Record, offset int64) error {
+		return s.indexRecord(found, id, offset)
+	})
+	if err != nil {
+		return err
+	}
+	s.committer.startCheckpoint()
+	return nil
+}

@@ -1,0 +1,239 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tuvalo.example/spectator/internal/archive/record"
+)
+
+// A segment is a header, then a separator and a record any number of times.
+//
+//	"TUVALOSG" | version u32 | separator 8 bytes | CRC-32 (IEEE) of the preceding bytes
+//
+// The separator is random for each segment. A scan finds the next record after
+// damage by it, and cannot mistake a payload that contains an encoded record for one.
+const (
+	segmentMagic      = "TUVALOSG"
+	segmentVersion    = 1
+	separatorOffset   = len(segmentMagic) + 4
+	separatorSize     = 8
+	checksumOffset    = separatorOffset + separatorSize
+	segmentHeaderSize = checksumOffset + 4
+	segmentSuffix     = ".segment"
+
+	scanBufferSize = 2 * record.MaxSize
+	// searchWindowSize is the step of the search for a separator.
+	searchWindowSize = 64 << 10
+	// writeBufferSize is the amount after which a large commit starts the writeback, so
+	// that the disk works while the rest is copied.
+	writeBufferSize = 1 << 20
+)
+
+// segmentDirectory names, creates and scans segment files. IDs start at 1.
+type segmentDirectory struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func (d segmentDirectory) getPath(id uint32) string {
+	return d.fileSystem.PathJoin(d.path, fmt.Sprintf("%010d%s", id, segmentSuffix))
+}
+
+func (d segmentDirectory) listIDs() ([]uint32, error) {
+	names, err := d.fileSystem.List(d.path)
+	var ids []uint32
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if id, err := strconv.ParseUint(number, 10, 32); isSegment && err == nil {
+			ids = append(ids, uint32(id))
+		}
+	}
+	slices.Sort(ids)
+	return ids, err
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// segmentWriter appends to one segment. After any error it must be discarded.
+type segmentWriter struct {
+	id        uint32
+	file      vfs.File
+	separator [separatorSize]byte
+	buffer    []byte
+	// size includes the buffer. syncedSize is the size at the last successful sync.
+	size, syncedSize int64
+}
+
+func (d segmentDirectory) createSegment(id uint32) (*segmentWriter, error) {
+	file, err := d.fileSystem.Create(d.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(d.fileSystem, d.path); err != nil {
+		return nil, errors.Join(err, file.Close(), d.fileSystem.Remove(d.getPath(id)))
+	}
+	w := &segmentWriter{id: id, file: file, size: int64(segmentHeaderSize)}
+	_, _ = rand.Read(w.separator[:]) // documented never to fail
+	w.buffer = append(binary.BigEndian.AppendUint32([]byte(segmentMagic), segmentVersion), w.separator[:]...)
+	w.buffer = binary.BigEndian.AppendUint32(w.buffer, crc32.ChecksumIEEE(w.buffer))
+	return w, nil
+}
+
+// appendRecord returns the offset of the record, which follows its separator.
+func (w *segmentWriter) appendRecord(appended *record.Record) (offset int64, err error) {
+	offset = w.size + separatorSize
+	w.size = offset + int64(appended.Size())
+	w.buffer = appended.Append(append(w.buffer, w.separator[:]...))
+	if len(w.buffer) < writeBufferSize {
+		return offset, nil
+	}
+	if err = w.flush(); err == nil {
+		_, err = w.file.SyncTo(w.size)
+	}
+	return offset, err
+}
+
+func (w *segmentWriter) flush() error {
+	_, err := w.file.Write(w.buffer)
+	w.buffer = w.buffer[:0]
+	return err
+}
+
+func (w *segmentWriter) sync() error {
+	if err := w.flush(); err != nil {
+		return err
+	}
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	w.syncedSize = w.size
+	return nil
+}
+
+// discardUnsynced closes a segment after an error. After a failed sync the kernel
+// may keep pages that are marked clean and are not on the disk, so the unsynced
+// bytes are overwritten, or a restart would recover them and vote for them.
+func (d segmentDirectory) discardUnsynced(w *segmentWriter) error {
+	if w.syncedSize == 0 {
+		return errors.Join(w.file.Close(), d.fileSystem.Remove(d.getPath(w.id)))
+	}
+	info, err := w.file.Stat()
+	if err == nil && info.Size() > w.syncedSize {
+		_, err = w.file.WriteAt(make([]byte, info.Size()-w.syncedSize), w.syncedSize)
+	}
+	return errors.Join(err, w.file.Close())
+}
+
+// scanResult says where the last valid record of a segment ends, and whether
+// invalid bytes precede it. Invalid bytes after it are a torn tail.
+type scanResult struct {
+	end       int64
+	isDamaged bool
+}
+
+// scanSegment calls visit for every valid record that starts after offset start.
+// The payload is valid during the call.
+func (d segmentDirectory) scanSegment(id uint32, start int64, visit func(found *record.Record, offset int64) error) (scanResult, error) {
+	file, err := d.fileSystem.Open(d.getPath(id), vfs.SequentialReadsOption)
+	if err != nil {
+		return scanResult{}, err
+	}
+	defer file.Close()
+	separator, isHeaderValid, err := readSegmentHeader(file)
+	if err != nil {
+		return scanResult{}, fmt.Errorf("%s: %w", d.getPath(id), err)
+	}
+	position := max(start, int64(segmentHeaderSize))
+	result := scanResult{end: position, isDamaged: !isHeaderValid}
+	source := bufio.NewReaderSize(io.NewSectionReader(file, position, 1<<62), scanBufferSize)
+	for {
+		found, err := peekRecord(source)
+		size := separatorSize + found.Size()
+		switch {
+		case err == nil:
+			result = scanResult{end: position + int64(size), isDamaged: result.isDamaged || position != result.end}
+			if err := visit(&found, position+separatorSize); err != nil {
+				return result, err
+			}
+			_, err = source.Discard(size)
+		case errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF):
+			size, err = skipToSeparator(source, separator)
+		}
+		if errors.Is(err, io.EOF) {
+			return result, nil
+		} else if err != nil {
+			return result, err
+		}
+		position += int64(size)
+	}
+}
+
+// readSegmentHeader fails for an intact header of another version. A damaged
+// header is not an error, because the records have their own checksums.
+func readSegmentHeader(file io.ReaderAt) (separator []byte, isValid bool, err error) {
+	header := make([]byte, segmentHeaderSize)
+	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, false, err
+	}
+	isValid = crc32.ChecksumIEEE(header[:checksumOffset]) == binary.BigEndian.Uint32(header[checksumOffset:])
+	if version := binary.BigEndian.Uint32(header[len(segmentMagic):]); isValid && version != segmentVersion {
+		return nil, false, fmt.Errorf("segment format version is %d; this release reads version %d", version, segmentVersion)
+	}
+	return header[separatorOffset:checksumOffset], isValid, nil
+}
+
+func peekRecord(source *bufio.Reader) (record.Record, error) {
+	data, err := source.Peek(separatorSize + record.HeaderSize)
+	if err != nil {
+		return record.Record{}, err
+	}
+	size, err := record.ParseSize(data[separatorSize:])
+	if err != nil {
+		return record.Record{}, err
+	}
+	if data, err = source.Peek(separatorSize + size); err != nil {
+		return record.Record{}, err
+	}
+	return record.Parse(data[separatorSize:])
+}
+
+// skipToSeparator discards at least one byte, up to the next separator.
+func skipToSeparator(source *bufio.Reader, separator []byte) (skippedSize int, err error) {
+	for {
+		window, err := source.Peek(searchWindowSize)
+		index := bytes.Index(window[min(1, len(window)):], separator)
+		if index >= 0 {
+			size, err := source.Discard(1 + index)
+			return skippedSize + size, err
+		} else if err != nil {
+			return skippedSize, err
+		}
+		size, _ := source.Discard(len(window) - separatorSize) // these bytes are buffered
+		skippedSize += size
+	}
+}
+
+// isDataLoss distinguishes bytes that are gone from errors such as a lack of file descriptors.
+func isDataLoss(err error) bool {
+	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}

@@ -1,0 +1,210 @@
+// Package store keeps the records of all of a node's matches in shared append-only
+// segments, with group commit. The segments are the source of truth. A Pebble
+// index is checkpointed once per segment, and the records after the checkpoint are
+// indexed in memory, so neither memory nor restart time grows with the total stored.
+// docs/archive.md specifies the format.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/clock"
+)
+
+const (
+	// defaultSegmentBytes bounds a restart, which scans at most two segments.
+	defaultSegmentBytes = 128 << 20
+	// maxQueuedBytes bounds the records that wait for a commit.
+	maxQueuedBytes = 48 << 20
+	// congestedLatency is the commit latency above which other work yields for
+	// congestionPeriod. It is half the target for save latency.
+	congestedLatency = 50 * time.Millisecond
+	congestionPeriod = 500 * time.Millisecond
+	// congestedBytesPerSecond is what replay, repair and compaction then share. It is
+	// not 0, so that a loaded node still catches up.
+	congestedBytesPerSecond = 32 << 20
+	throttleBurstBytes      = 4 << 20
+)
+
+// Errors that callers distinguish.
+var (
+	ErrFenced   = errors.New("the epoch is sealed or the match is deleted")
+	ErrDiskFull = errors.New("the archive disk is full")
+	ErrClosed   = errors.New("the archive store is closed")
+	ErrNotHeld  = errors.New("the frame is not on this node")
+)
+
+// Options configures a Store. Only Directory is required.
+type Options struct {
+	Directory  string
+	FileSystem vfs.FS
+	Logger     *slog.Logger
+	// SegmentBytes is the size after which a segment is closed.
+	SegmentBytes int64
+	// ReserveBytes is the free space that frames may not use. It is left for the
+	// index, seals, deletion and compaction.
+	ReserveBytes uint64
+	// OnCorruption is called when a frame of match was found unreadable and forgotten.
+	// It must not block or call the store.
+	OnCorruption func(match string)
+	// OnCommit is called with the latency of the oldest record of each commit.
+	OnCommit func(latency time.Duration)
+}
+
+// Store is safe for concurrent use, except that nothing may be called during or
+// after Close.
+type Store struct {
+	options       Options
+	directoryLock io.Closer
+	segments      segmentDirectory
+	index         *index
+	committer     committer
+	goroutines    sync.WaitGroup
+
+	queueCapacity *semaphore.Weighted
+	queueReady    chan struct{}
+	queueMutex    sync.Mutex
+	queue         []submission // guarded by queueMutex
+	isClosed      bool         // guarded by queueMutex
+
+	// mutex guards the tables. It is never held during a sync.
+	mutex sync.RWMutex
+	// active indexes the records after the latest checkpoint. frozen is that
+	// checkpoint's table, which may not have reached the index yet.
+	active, frozen *table
+
+	trustMutex sync.Mutex
+	identity   identity // HasSurvey is guarded by trustMutex
+	isSurveyed atomic.Bool
+
+	failure        atomic.Pointer[failure]
+	congestedUntil atomic.Int64
+	throttle       *rate.Limiter
+	// maintenanceMutex lets one goroutine at a time remove segments.
+	maintenanceMutex sync.Mutex
+}
+
+// failure is a disk error that stops writes until a clock reading.
+type failure struct {
+	err   error
+	until time.Duration
+}
+
+// Open opens or creates the store in options.Directory. It rebuilds a missing or
+// corrupt index from the segments.
+func Open(options Options) (*Store, error) {
+	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	s := &Store{
+		options: options, active: newTable(), frozen: newTable(),
+		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},
+		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
+		throttle: rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
+	}
+	s.committer.store = s
+	if err := s.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the archive in %s: %w", options.Directory, err), s.closeFiles())
+	}
+	s.goroutines.Go(s.committer.run)
+	return s, nil
+}
+
+// Close commits the queued records and writes a checkpoint.
+func (s *Store) Close() error {
+	s.queueMutex.Lock()
+	s.isClosed = true
+	close(s.queueReady)
+	s.queueMutex.Unlock()
+	s.goroutines.Wait()
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() (err error) {
+	s.committer.checkpointer.Wait()
+	if s.index != nil {
+		err = s.index.database.Close()
+	}
+	if s.directoryLock != nil {
+		err = errors.Join(err, s.directoryLock.Close())
+	}
+	return err
+}
+
+// Incarnation identifies the disk. It changes when the disk is emptied or its index rebuilt.
+func (s *Store) Incarnation() string { return s.identity.Incarnation }
+
+// Usage is the use of the disk in bytes.
+type Usage struct {
+	// Stored is the size of all segments, and Live that of their frames that are not deleted.
+	Stored, Live int64
+	// Free excludes the reserve.
+	Free uint64
+}
+
+// GetUsage returns the current use of the disk. Live reflects a deletion after Reclaim.
+func (s *Store) GetUsage() Usage {
+	s.mutex.RLock()
+	usage := Usage{Stored: s.index.storedBytes.Load(), Live: s.index.liveBytes.Load()}
+	for _, unindexed := range []*table{s.active, s.frozen} {
+		if !unindexed.isIndexed.Load() {
+			usage.Stored += unindexed.frameBytes
+			usage.Live += unindexed.frameBytes
+		}
+	}
+	s.mutex.RUnlock()
+	disk, _ := s.options.FileSystem.GetDiskUsage(s.options.Directory) // 0 on error
+	usage.Free = disk.AvailBytes - min(disk.AvailBytes, s.options.ReserveBytes)
+	return usage
+}
+
+// CheckWritable returns why the store accepts no frames now, or nil.
+func (s *Store) CheckWritable() error { return s.checkDisk(s.options.ReserveBytes) }
+
+// checkReserve is CheckWritable for writes that may use most of the reserve. The
+// rest protects the index, because Pebble exits the process if its log cannot grow.
+func (s *Store) checkReserve() error { return s.checkDisk(s.options.ReserveBytes / 8) }
+
+func (s *Store) checkDisk(minFreeBytes uint64) error {
+	if current := s.failure.Load(); current != nil && clock.Now() < current.until {
+		return current.err
+	}
+	if err := context.Cause(s.index.health); err != nil {
+		return err
+	}
+	if disk, err := s.options.FileSystem.GetDiskUsage(s.options.Directory); err == nil && disk.AvailBytes < minFreeBytes {
+		return fmt.Errorf("%w: less than the reserve of %d MiB is free; delete matches or add archive nodes",
+			ErrDiskFull, s.options.ReserveBytes>>20)
+	}
+	return nil
+}
+
+// WaitForIndexFailure returns nil when ctx ends, or the error after which the store
+// must be opened again.
+func (s *Store) WaitForIndexFailure(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+	case <-s.index.health.Done():
+	}
+	return context.Cause(s.index.health)
+}
+
+// yieldToSaving delays size bytes of other disk work while commits are slow.
+func (s *Store) yieldToSaving(ctx context.Context, size int) error {
+	if int64(clock.Now()) >= s.congestedUntil.Load() {
+		return ctx.Err()
+	}
+	return s.throttle.WaitN(ctx, min(size, throttleBurstBytes))
+}

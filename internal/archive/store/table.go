@@ -1,0 +1,115 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/protocol"
+)
+
+// maxTableRecords bounds a table's memory, and a restart's work, when frames are small.
+const maxTableRecords = 200_000
+
+// location is the position of one copy of a frame's record.
+type location struct {
+	protocol.FrameID
+	segment, offset, size uint32
+}
+
+// isNewerThan orders copies by the time of writing. The newest is the valid one.
+func (l location) isNewerThan(other location) bool {
+	return l.segment > other.segment || l.segment == other.segment && l.offset > other.offset
+}
+
+type keyframe struct {
+	protocol.FrameID
+	timestamp protocol.Microseconds
+}
+
+// matchState holds a match's whole summary, and the frames added since a checkpoint.
+type matchState struct {
+	summary   record.Summary
+	locations []location
+	keyframes []keyframe
+}
+
+// table is the in-memory index of the records between two checkpoints.
+type table struct {
+	matches map[string]*matchState
+	// segments holds the sizes of the segments written to, and their added frame bytes.
+	segments     map[uint32]segmentUsage
+	end          position
+	recordCount  int
+	frameBytes   int64
+	hasTombstone bool
+	isIndexed    atomic.Bool
+}
+
+func newTable() *table {
+	return &table{matches: map[string]*matchState{}, segments: map[uint32]segmentUsage{}}
+}
+
+// loadMatch returns the match's state in the active table. It requires the write lock.
+func (s *Store) loadMatch(match string) (*matchState, error) {
+	if state := s.active.matches[match]; state != nil {
+		return state, nil
+	}
+	summary, err := s.readSummary(match)
+	if err != nil {
+		return nil, err
+	}
+	state := &matchState{summary: summary}
+	s.active.matches[match] = state
+	return state, nil
+}
+
+// indexRecord makes a durable record visible. It requires the write lock.
+func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64) error {
+	state, err := s.loadMatch(durable.Match)
+	if err != nil {
+		return err
+	}
+	state.summary.Add(durable)
+	active, size := s.active, int64(durable.Size())
+	usage := active.segments[segment]
+	if durable.Type == record.TypeFrame {
+		state.locations = append(state.locations, location{durable.FrameID, segment, uint32(offset), uint32(size)})
+		if durable.Kind == protocol.Keyframe {
+			state.keyframes = append(state.keyframes, keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp)})
+		}
+		usage.FrameBytes += separatorSize + size
+		active.frameBytes += separatorSize + size
+	}
+	usage.Size = offset + size
+	active.segments[segment], active.end = usage, position{segment, usage.Size}
+	active.recordCount++
+	active.hasTombstone = active.hasTombstone || durable.Type == record.TypeTombstone
+	return nil
+}
+
+// GetSummary returns the summary of the durable records of match.
+func (s *Store) GetSummary(match string) (record.Summary, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.readSummary(match)
+}
+
+func (s *Store) readSummary(match string) (summary record.Summary, err error) {
+	if states := s.listStates(match); len(states) > 0 {
+		return states[0].summary.Clone(), nil
+	}
+	err = s.index.readJSON(newMatchKey(prefixSummary, match), &summary)
+	return summary, err
+}
+
+// listStates returns the match's states, newest first. It requires the read lock.
+// Readers consult the tables before the index, so they miss nothing that moves.
+func (s *Store) listStates(match string) []*matchState {
+	var states []*matchState
+	for _, candidate := range []*table{s.active, s.frozen} {
+		if state := candidate.matches[match]; state != nil {
+			states = append(states, state)
+		}
+	}
+	return states
+}

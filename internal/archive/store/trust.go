@@ -1,0 +1,123 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tuvalo.example/spectator/internal/archive/record"
+)
+
+// After each start the node surveys the matches that are assigned to it, and stores
+// a lowered trust for each. A match without a stored trust therefore began while
+// this process was running, unless the node was added to it as a replacement.
+
+// identity is stored in the index, so a rebuilt index counts as a new disk.
+type identity struct {
+	Incarnation string `json:"incarnation"`
+	// HasSurvey is true once any process has finished a survey on this disk.
+	HasSurvey bool `json:"has_survey"`
+}
+
+// IsSurveyed reports whether FinishSurvey has succeeded since Open.
+func (s *Store) IsSurveyed() bool { return s.isSurveyed.Load() }
+
+// GetTrust returns the trust of match. isAdded says that this node replaced another in it.
+func (s *Store) GetTrust(match string, isAdded bool) (record.Trust, error) {
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	return s.readTrust(match, isAdded)
+}
+
+// storedTrust is the value of a key with prefixTrust.
+type storedTrust struct {
+	Limit record.Trust `json:"limit"`
+	// WasReconciled is true if the match was ever reconciled on this disk.
+	WasReconciled bool `json:"was_reconciled,omitempty"`
+}
+
+func (s *Store) readStoredTrust(match string) (storedTrust, error) {
+	stored := storedTrust{Limit: record.TrustFull}
+	err := s.index.readJSON(newMatchKey(prefixTrust, match), &stored)
+	return stored, err
+}
+
+func (s *Store) readTrust(match string, isAdded bool) (record.Trust, error) {
+	stored, err := s.readStoredTrust(match)
+	if err != nil || isAdded && !stored.WasReconciled {
+		return record.TrustNone, err
+	}
+	if !s.IsSurveyed() {
+		return min(stored.Limit, s.getLoweredTrust()), nil
+	}
+	return stored.Limit, nil
+}
+
+func (s *Store) getLoweredTrust() record.Trust {
+	if s.identity.HasSurvey {
+		return record.TrustVote
+	}
+	return record.TrustNone
+}
+
+// LowerTrust records that the node may have lost records of match.
+func (s *Store) LowerTrust(match string) error {
+	if err := s.checkReserve(); err != nil {
+		return err
+	}
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	stored, err := s.readStoredTrust(match)
+	if err != nil {
+		return err
+	}
+	stored.Limit = min(stored.Limit, s.getLoweredTrust())
+	// No sync is needed, because the survey after a crash lowers it again.
+	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), stored, pebble.NoSync)
+}
+
+// FinishSurvey records that LowerTrust was called for every match that was assigned
+// to the node before Open.
+func (s *Store) FinishSurvey() error {
+	if err := s.checkReserve(); err != nil {
+		return err
+	}
+	surveyed := identity{Incarnation: s.Incarnation(), HasSurvey: true}
+	if err := writeJSON(s.index.database, []byte{prefixIdentity}, surveyed, pebble.Sync); err != nil {
+		return err
+	}
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	s.identity.HasSurvey = true
+	s.isSurveyed.Store(true)
+	return nil
+}
+
+// RestoreTrust gives match record.TrustFull. peers is the union of the summaries that
+// all peers returned after the survey, and the caller has merged its records.
+func (s *Store) RestoreTrust(match string, peers *record.Summary) error {
+	if err := s.checkReserve(); err != nil {
+		return err
+	}
+	if err := s.writeFullTrust(match, peers); err != nil {
+		return err
+	}
+	return s.index.database.LogData(nil, pebble.Sync) // or a crash would take the node's vote away again
+}
+
+func (s *Store) writeFullTrust(match string, peers *record.Summary) error {
+	s.mutex.RLock() // excludes forgetFrame
+	defer s.mutex.RUnlock()
+	held, err := s.readSummary(match)
+	if err != nil {
+		return err
+	}
+	for _, epoch := range peers.Epochs {
+		if !held.Deleted && len(epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames)) > 0 {
+			return errors.New("a frame was lost during the repair")
+		}
+	}
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), storedTrust{record.TrustFull, true}, pebble.NoSync)
+}
