@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/url"
 	"os"
@@ -36,21 +35,6 @@ type Config struct {
 	PublicKey   string `help:"PEM private key of --public-cert (default: the same file)." placeholder:"FILE"`
 
 	DrainTimeout time.Duration `default:"30s" help:"Exit with an error if a drain takes longer."`
-}
-
-// LogConfig holds the logging flags.
-type LogConfig struct {
-	LogLevel  slog.Level `default:"info" help:"Least severe level to log: debug, info, warn or error."`
-	LogFormat string     `default:"json" enum:"json,text" help:"Log format: json or text."`
-}
-
-// NewLogger returns a logger that writes to output.
-func (c LogConfig) NewLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	if c.LogFormat == "text" {
-		return slog.New(slog.NewTextHandler(output, options))
-	}
-	return slog.New(slog.NewJSONHandler(output, options))
 }
 
 func (c *Config) resolveID(role cluster.Role) (string, error) {
