@@ -20,6 +20,15 @@ func (s *Security) PublicServerTLS() *tls.Config {
 	return config
 }
 
+// AdminServerTLS returns a new configuration with the node certificate that asks
+// for no client certificate, or nil without credentials.
+func (s *Security) AdminServerTLS() *tls.Config {
+	if !s.HasCredentials() {
+		return nil
+	}
+	return newServerTLS(s.nodeCertificate)
+}
+
 // InternalServerTLS returns a new configuration that admits only nodes of this
 // cluster, or nil without credentials.
 func (s *Security) InternalServerTLS() *tls.Config {

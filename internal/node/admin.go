@@ -53,7 +53,7 @@ func (rt *Runtime) serveAdminHTTP(ctx context.Context) error {
 		security = auth.NewInsecure()
 	}
 	server := rt.newClientFacingServer(security, rt.newAdminHandler(security), maxAdminConnections)
-	return serveHTTP(ctx, server, rt.adminListener, security.PublicServerTLS())
+	return serveHTTP(ctx, server, rt.adminListener, security.AdminServerTLS())
 }
 
 func (rt *Runtime) newAdminHandler(security *auth.Security) http.Handler {

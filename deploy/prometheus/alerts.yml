@@ -1,0 +1,97 @@
+groups:
+  - name: tuvalo
+    rules:
+      - alert: TuvaloNodeDown
+        expr: up{job="tuvalo"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer scrapes.
+
+      - alert: TuvaloNodeNotReady
+        expr: tuvalo_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node takes no new work. Its /readyz says why.
+
+      - alert: TuvaloCertificateExpiresSoon
+        expr: tuvalo_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate expires within 14 days. Renew it.
+
+      - alert: TuvaloCoordinatorQuorumLost
+        expr: tuvalo_coordinator_has_quorum == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The coordinator has no quorum, so it cannot start matches.
+
+      - alert: TuvaloFailoverHeadroomLow
+        expr: max without (resource) (tuvalo_fanout_utilization_ratio) > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has little room for a failed node's subscribers. Add nodes.
+
+      - alert: TuvaloSubscribersRefused
+        expr: sum without (resource) (rate(tuvalo_fanout_refusals_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node keeps refusing subscribers because a resource is exhausted.
+
+      - alert: TuvaloFrameAgeHigh
+        expr: histogram_quantile(0.99, sum without (class) (rate(tuvalo_fanout_frame_age_seconds_bucket{class="live"}[5m]))) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Frames for fast viewers leave the relay over 500 ms old at the 99th percentile.
+
+      - alert: TuvaloRelayStarved
+        expr: tuvalo_relay_starved_matches > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No parent delivers the whole stream of some matches. Check the relay's inbound link.
+
+      - alert: TuvaloSavingStopped
+        expr: tuvalo_replicator_unsaved_bytes > 0 and rate(tuvalo_replicator_saved_frames_total[2m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The origin holds unsaved frames and saves none. Check the archive nodes.
+
+      - alert: TuvaloFramesNotSaved
+        expr: increase(tuvalo_replicator_dropped_frames_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The origin discarded unsaved frames, so a recording has a gap.
+
+      - alert: TuvaloArchiveDiskFullSoon
+        expr: predict_linear(tuvalo_archive_free_bytes[6h], 24 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: At the recent rate, the archive disk is full within 24 hours.
+
+      - alert: TuvaloArchiveDiskError
+        expr: tuvalo_archive_disk_error == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The archive disk is full or failing, and this node saves nothing.
+
+      - alert: TuvaloArchiveRepairStalled
+        expr: tuvalo_archive_repair_backlog > 0 and rate(tuvalo_archive_repaired_frames_total[5m]) == 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: Matches are not reconciled with their other replicas, and repair copies nothing.
+
+      - alert: TuvaloArchiveCorruption
+        expr: increase(tuvalo_archive_corrupt_frames_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Stored frames failed their checksum. Check the disk.

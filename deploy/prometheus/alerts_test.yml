@@ -1,0 +1,180 @@
+# Each test has an instance that must raise the alert and one that must not.
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tuvalo",instance="faulty"}', values: '0+0x40'}
+      - {series: 'up{job="tuvalo",instance="healthy"}', values: '1x40'}
+    alert_rule_test:
+      - alertname: TuvaloNodeDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, job: tuvalo, severity: warning}
+            exp_annotations:
+              summary: The node does not answer scrapes.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_node_ready{instance="faulty"}', values: '0+0x40'}
+      - {series: 'tuvalo_node_ready{instance="healthy"}', values: '1x27 0+0x12'}
+    alert_rule_test:
+      - alertname: TuvaloNodeNotReady
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The node takes no new work. Its /readyz says why.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_certificate_expiry_timestamp_seconds{instance="faulty"}', values: '864000x40'}
+      - {series: 'tuvalo_certificate_expiry_timestamp_seconds{instance="healthy"}', values: '2592000x40'}
+    alert_rule_test:
+      - alertname: TuvaloCertificateExpiresSoon
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: A certificate expires within 14 days. Renew it.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_coordinator_has_quorum{instance="faulty"}', values: '0+0x40'}
+      - {series: 'tuvalo_coordinator_has_quorum{instance="healthy"}', values: '1x40'}
+    alert_rule_test:
+      - alertname: TuvaloCoordinatorQuorumLost
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: critical}
+            exp_annotations:
+              summary: The coordinator has no quorum, so it cannot start matches.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_fanout_utilization_ratio{resource="cpu",instance="faulty"}', values: '0.9x40'}
+      - {series: 'tuvalo_fanout_utilization_ratio{resource="cpu",instance="healthy"}', values: '0.7x40'}
+    alert_rule_test:
+      - alertname: TuvaloFailoverHeadroomLow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The node has little room for a failed node's subscribers. Add nodes.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_fanout_refusals_total{resource="cpu",instance="faulty"}', values: '0+60x40'}
+      - {series: 'tuvalo_fanout_refusals_total{resource="cpu",instance="healthy"}', values: '0+0x28 500x11'}
+    alert_rule_test:
+      - alertname: TuvaloSubscribersRefused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The node keeps refusing subscribers because a resource is exhausted.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_fanout_frame_age_seconds_bucket{class="live",le="0.4",instance="faulty"}', values: '0+50x40'}
+      - {series: 'tuvalo_fanout_frame_age_seconds_bucket{class="live",le="0.4",instance="healthy"}', values: '0+100x40'}
+      - {series: 'tuvalo_fanout_frame_age_seconds_bucket{class="live",le="0.8",instance="faulty"}', values: '0+100x40'}
+      - {series: 'tuvalo_fanout_frame_age_seconds_bucket{class="live",le="0.8",instance="healthy"}', values: '0+100x40'}
+      - {series: 'tuvalo_fanout_frame_age_seconds_bucket{class="live",le="+Inf",instance="faulty"}', values: '0+100x40'}
+      - {series: 'tuvalo_fanout_frame_age_seconds_bucket{class="live",le="+Inf",instance="healthy"}', values: '0+100x40'}
+    alert_rule_test:
+      - alertname: TuvaloFrameAgeHigh
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: Frames for fast viewers leave the relay over 500 ms old at the 99th percentile.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_relay_starved_matches{instance="faulty"}', values: '3x40'}
+      - {series: 'tuvalo_relay_starved_matches{instance="healthy"}', values: '0+0x40'}
+    alert_rule_test:
+      - alertname: TuvaloRelayStarved
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: No parent delivers the whole stream of some matches. Check the relay's inbound link.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_replicator_unsaved_bytes{instance="faulty"}', values: '90000x40'}
+      - {series: 'tuvalo_replicator_unsaved_bytes{instance="healthy"}', values: '90000x40'}
+      - {series: 'tuvalo_replicator_saved_frames_total{instance="faulty"}', values: '1800x40'}
+      - {series: 'tuvalo_replicator_saved_frames_total{instance="healthy"}', values: '0+1800x40'}
+    alert_rule_test:
+      - alertname: TuvaloSavingStopped
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: critical}
+            exp_annotations:
+              summary: The origin holds unsaved frames and saves none. Check the archive nodes.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_replicator_dropped_frames_total{instance="faulty"}', values: '0+0x25 30x14'}
+      - {series: 'tuvalo_replicator_dropped_frames_total{instance="healthy"}', values: '30x40'}
+    alert_rule_test:
+      - alertname: TuvaloFramesNotSaved
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: critical}
+            exp_annotations:
+              summary: The origin discarded unsaved frames, so a recording has a gap.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_archive_free_bytes{instance="faulty"}', values: '1200000-1000x40'}
+      - {series: 'tuvalo_archive_free_bytes{instance="healthy"}', values: '1800000-1000x40'}
+    alert_rule_test:
+      - alertname: TuvaloArchiveDiskFullSoon
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: At the recent rate, the archive disk is full within 24 hours.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_archive_disk_error{instance="faulty"}', values: '1x40'}
+      - {series: 'tuvalo_archive_disk_error{instance="healthy"}', values: '0+0x40'}
+    alert_rule_test:
+      - alertname: TuvaloArchiveDiskError
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: critical}
+            exp_annotations:
+              summary: The archive disk is full or failing, and this node saves nothing.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_archive_repair_backlog{instance="faulty"}', values: '5x40'}
+      - {series: 'tuvalo_archive_repair_backlog{instance="healthy"}', values: '5x40'}
+      - {series: 'tuvalo_archive_repaired_frames_total{instance="faulty"}', values: '0+0x40'}
+      - {series: 'tuvalo_archive_repaired_frames_total{instance="healthy"}', values: '0+900x40'}
+    alert_rule_test:
+      - alertname: TuvaloArchiveRepairStalled
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: Matches are not reconciled with their other replicas, and repair copies nothing.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_archive_corrupt_frames_total{instance="faulty"}', values: '0+0x25 1x14'}
+      - {series: 'tuvalo_archive_corrupt_frames_total{instance="healthy"}', values: '0+0x40'}
+    alert_rule_test:
+      - alertname: TuvaloArchiveCorruption
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: Stored frames failed their checksum. Check the disk.
