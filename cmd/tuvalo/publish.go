@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"tuvalo.example/spectator/internal/media/source"
+	"tuvalo.example/spectator/internal/synthetic"
+)
+
+func init() {
+	registerCommand(groupMatch, "publish", "Publish the synthetic encoder, a video file or a pipe.", &publishCommand{})
+}
+
+type publishCommand struct {
+	clientFlags
+	Match       string        `required:"" placeholder:"ID" help:"Match to create or continue."`
+	Input       string        `placeholder:"FILE" help:"VP8 IVF or H.264 Annex B file, or - for standard input. Default: the synthetic encoder."`
+	FrameRate   float64       `placeholder:"FPS" help:"Frame rate of H.264 input. Default: the rate in the stream, or else 30."`
+	Duration    time.Duration `help:"End the match after this much video. Default: at the end of the input, or on SIGINT or SIGTERM."`
+	SaveTimeout time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
+	AckLog      string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
+
+	BitrateKbps      *int           `placeholder:"2500" help:"Bitrate of the synthetic encoder, 150 to 8000."`
+	KeyframeInterval *time.Duration `placeholder:"2s" help:"Keyframe interval of the synthetic encoder."`
+	Seed             uint64         `help:"Seed of the synthetic encoder."`
+}
+
+func (c *publishCommand) Run(ctx context.Context) error {
+	if err := c.checkFlags(); err != nil {
+		return err
+	}
+	frames, err := c.openSource(ctx)
+	if err != nil {
+		return err
+	}
+	defer frames.Close()
+	log, err := createAckLog(c.AckLog)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.publishFrames(ctx, frames, log), log.Close())
+}
+
+func (c *publishCommand) checkFlags() error {
+	switch {
+	case c.Duration < 0:
+		return fmt.Errorf("--duration %v must not be negative", c.Duration)
+	case c.SaveTimeout <= 0:
+		return fmt.Errorf("--save-timeout %v must be positive", c.SaveTimeout)
+	case c.Input != "" && (c.BitrateKbps != nil || c.KeyframeInterval != nil || c.Seed != 0):
+		return errors.New("--bitrate-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; --input is never re-encoded")
+	case c.Input == "" && c.FrameRate != 0:
+		return errors.New("--frame-rate applies only to an H.264 --input")
+	}
+	return nil
+}
+
+func (c *publishCommand) openSource(ctx context.Context) (source.Source, error) {
+	if c.Input != "" {
+		return source.OpenFile(ctx, c.Input, c.FrameRate, printWarning)
+	}
+	config := synthetic.DefaultConfig(c.Match)
+	config.Seed = c.Seed
+	if c.BitrateKbps != nil {
+		config.BitrateKbps = *c.BitrateKbps
+	}
+	if c.KeyframeInterval != nil {
+		config.KeyframeInterval = *c.KeyframeInterval
+	}
+	return source.NewSynthetic(config)
+}
+
+// publishFrames ends the match and waits for saving even after an input error or a signal.
+func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source, log *ackLog) error {
+	clusterClient, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	defer clusterClient.Close()
+	options := frames.GetOptions()
+	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
+	options.OnSaveError = func(reason string) {
+		if reason == "" {
+			fmt.Fprintln(os.Stderr, "saving has resumed")
+		} else {
+			printWarning("frames are live but not being saved: " + reason)
+		}
+	}
+	publisher, err := clusterClient.Publish(ctx, c.Match, options)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("publishing match %s, epoch %d: %s %dx%d\n",
+		c.Match, publisher.Grant().Epoch, options.Config.Codec, options.Config.Width, options.Config.Height)
+	copyErr := source.CopyFrames(ctx, publisher, frames, c.Duration, log.recordFrame)
+
+	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
+	defer cancel()
+	finishErr := publisher.Finish(finishCtx)
+	publisher.Close()
+	fmt.Printf("published %d frames, saved %d\n", log.frameCount, log.savedCount)
+	switch {
+	case errors.Is(finishErr, context.DeadlineExceeded):
+		finishErr = fmt.Errorf("the match was not saved within --save-timeout %v: %w", c.SaveTimeout, finishErr)
+	case errors.Is(copyErr, finishErr):
+		finishErr = nil // both report the publisher's final error
+	}
+	return errors.Join(copyErr, finishErr)
+}
+
+func printWarning(message string) { fmt.Fprintln(os.Stderr, "warning:", message) }

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/media"
+	"tuvalo.example/spectator/protocol"
+)
+
+func init() {
+	registerCommand(groupMatch, "watch", "Watch a live match, print statistics, and optionally write a video file.", &watchCommand{})
+}
+
+// watchProgressInterval is the period of the statistics on standard error.
+const watchProgressInterval = 2 * time.Second
+
+type watchCommand struct {
+	clientFlags
+	Match    string        `required:"" placeholder:"ID" help:"Match to watch."`
+	MaxLayer int           `default:"1" enum:"0,1" help:"Highest temporal layer to receive. 0 halves the frame rate."`
+	Duration time.Duration `help:"Stop after this time. Default: at the end of the match, or on SIGINT or SIGTERM."`
+	Output   string        `placeholder:"FILE" help:"Write the frames to a file, or - for standard output: Annex B for H.264, otherwise IVF."`
+}
+
+func (c *watchCommand) Run(ctx context.Context) error {
+	if c.Duration < 0 {
+		return fmt.Errorf("--duration %v must not be negative", c.Duration)
+	}
+	clusterClient, err := c.newClient()
+	if err != nil {
+		return err
+	}
+	defer clusterClient.Close()
+	total := watchStatistics{startTime: time.Now()}
+	viewer, err := clusterClient.Watch(ctx, c.Match, client.WatchOptions{BaseLayerOnly: c.MaxLayer == 0})
+	if err != nil {
+		return err
+	}
+	defer viewer.Close()
+	if c.Duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.Duration)
+		defer cancel()
+	}
+
+	output := media.OutputFile{Path: c.Output}
+	err = errors.Join(receiveFrames(ctx, viewer, &output, &total), output.Close())
+	if total.frameCount == 0 {
+		if err != nil {
+			return err
+		}
+		return errors.Join(fmt.Errorf("received no frame of match %s", c.Match), viewer.Status().LastError)
+	}
+	summary := os.Stdout
+	if c.Output == "-" {
+		summary = os.Stderr
+	}
+	_, printErr := fmt.Fprintln(summary, "total:", total.formatLine(viewer.Status()))
+	return errors.Join(err, printErr)
+}
+
+// receiveFrames returns nil at the end of the match and when ctx ends.
+func receiveFrames(ctx context.Context, viewer *client.Viewer, output *media.OutputFile, total *watchStatistics) error {
+	recent := watchStatistics{startTime: time.Now()}
+	for ctx.Err() == nil {
+		readCtx, cancel := context.WithDeadline(ctx, recent.startTime.Add(watchProgressInterval))
+		frame, err := viewer.ReadFrame(readCtx)
+		intervalEnded := readCtx.Err() != nil
+		cancel()
+		switch {
+		case err == nil:
+			total.addFrame(&frame)
+			recent.addFrame(&frame)
+			// A stale frame is written too, because later frames may reference it.
+			if err := output.WriteFrame(frame.Config, &frame.Frame); err != nil {
+				return fmt.Errorf("--output: %w", err)
+			}
+		case errors.Is(err, io.EOF) || errors.Is(err, ctx.Err()):
+			return nil
+		case intervalEnded:
+			fmt.Fprintln(os.Stderr, recent.formatLine(viewer.Status()))
+			recent = watchStatistics{startTime: time.Now()}
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// watchStatistics summarizes the frames received since startTime.
+type watchStatistics struct {
+	startTime                         time.Time
+	frameCount, staleCount, byteCount int
+	countByKind                       [protocol.T1 + 1]int
+	ageSum, maxAge                    time.Duration
+}
+
+func (s *watchStatistics) addFrame(frame *client.Frame) {
+	age := time.Since(frame.CapturedAt)
+	s.frameCount++
+	s.countByKind[frame.Kind]++
+	s.byteCount += len(frame.Payload)
+	s.ageSum, s.maxAge = s.ageSum+age, max(s.maxAge, age)
+	if frame.Stale {
+		s.staleCount++
+	}
+}
+
+func (s *watchStatistics) formatLine(status client.ViewerStatus) string {
+	seconds := time.Since(s.startTime).Seconds()
+	line := fmt.Sprintf("%d frames (%d key, %d T0, %d T1, %d stale), %.1f fps, %.0f kbit/s, age mean %d ms max %d ms, relay %q, level %q",
+		s.frameCount, s.countByKind[protocol.Keyframe], s.countByKind[protocol.T0], s.countByKind[protocol.T1], s.staleCount,
+		float64(s.frameCount)/seconds, float64(s.byteCount)*8/1000/seconds,
+		s.ageSum.Milliseconds()/int64(max(1, s.frameCount)), s.maxAge.Milliseconds(), status.Relay, status.Level)
+	if status.ConnectionCount > 1 {
+		line += fmt.Sprintf(", %d connections", status.ConnectionCount)
+	}
+	if status.LastError != nil {
+		line += fmt.Sprintf(", reconnecting after %q", status.LastError)
+	}
+	return line
+}

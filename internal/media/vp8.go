@@ -1,0 +1,146 @@
+package media
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// The layout of a VP8 frame header is in RFC 6386, sections 9 and 19.2.
+const (
+	vp8TagSize         = 3
+	vp8KeyframeTagSize = 10
+	vp8StartCode       = "\x9d\x01\x2a"
+	vp8DimensionMask   = 0x3fff
+)
+
+// vp8Parser tracks the decoder state that decides whether a frame is droppable.
+type vp8Parser struct {
+	config       protocol.StreamConfig
+	filterDeltas [8]int // persist until the next keyframe
+}
+
+func (p *vp8Parser) getConfig() protocol.StreamConfig { return p.config }
+
+func isVP8FrameShown(payload []byte) bool { return payload[0]&0x10 != 0 }
+
+func (p *vp8Parser) classifyFrame(payload []byte) (protocol.FrameKind, error) {
+	if len(payload) < vp8TagSize {
+		return 0, fmt.Errorf("VP8 frame of %d bytes is shorter than its header", len(payload))
+	}
+	isKeyframe, tagSize := payload[0]&1 == 0, vp8TagSize
+	if isKeyframe {
+		tagSize = vp8KeyframeTagSize
+	}
+	partitionSize := (int(binary.LittleEndian.Uint16(payload)) | int(payload[2])<<16) >> 5
+	if partitionSize == 0 || tagSize+partitionSize > len(payload) {
+		return 0, fmt.Errorf("VP8 frame of %d bytes is corrupt: its first partition has %d bytes", len(payload), partitionSize)
+	}
+	if isKeyframe && string(payload[3:6]) != vp8StartCode {
+		return 0, errors.New("VP8 keyframe is corrupt: it lacks the start code 9d 01 2a")
+	}
+	header := newBoolDecoder(payload[tagSize:][:partitionSize])
+	if isKeyframe {
+		*p = vp8Parser{config: protocol.StreamConfig{
+			Codec:  "vp8",
+			Width:  int(binary.LittleEndian.Uint16(payload[6:]) & vp8DimensionMask),
+			Height: int(binary.LittleEndian.Uint16(payload[8:]) & vp8DimensionMask),
+		}}
+		header.readBits(2) // color_space, clamping_type
+	}
+	updatesSegments := readVP8Segmentation(header)
+	changesFilter := p.readLoopFilter(header)
+	switch {
+	case isKeyframe:
+		return protocol.Keyframe, nil
+	case updatesSegments || changesFilter || readVP8RefreshFlags(header):
+		return protocol.T0, nil
+	}
+	return protocol.T1, nil
+}
+
+// readVP8Segmentation reports whether the frame updates the persistent segment map or data.
+func readVP8Segmentation(header *boolDecoder) bool {
+	if !header.readFlag() { // segmentation_enabled
+		return false
+	}
+	updatesMap, updatesData := header.readFlag(), header.readFlag()
+	if updatesData {
+		header.readFlag()               // segment_feature_mode
+		header.skipOptionalFields(4, 8) // quantizers
+		header.skipOptionalFields(4, 7) // loop filter levels
+	}
+	if updatesMap {
+		header.skipOptionalFields(3, 8) // probabilities
+	}
+	return updatesMap || updatesData
+}
+
+// readLoopFilter reports whether the frame changes filterDeltas. An error-resilient
+// encoder repeats the same values in every frame.
+func (p *vp8Parser) readLoopFilter(header *boolDecoder) bool {
+	previous := p.filterDeltas
+	header.readBits(1 + 6 + 3) // filter_type, loop_filter_level, sharpness_level
+	if deltasEnabled := header.readFlag(); deltasEnabled && header.readFlag() {
+		for index := range p.filterDeltas {
+			if header.readFlag() {
+				p.filterDeltas[index] = header.readBits(7)
+			}
+		}
+	}
+	return p.filterDeltas != previous
+}
+
+// readVP8RefreshFlags reports whether an inter frame updates a reference buffer or
+// the persistent entropy probabilities.
+func readVP8RefreshFlags(header *boolDecoder) bool {
+	header.readBits(2 + 7)              // partition count, y_ac_qi
+	header.skipOptionalFields(5, 5)     // quantizer deltas
+	bufferUpdates := header.readBits(6) // refresh and copy_buffer fields of the golden and alternate frames
+	header.readBits(2)                  // sign biases
+	refreshFlags := header.readBits(2)  // refresh_entropy_probs, refresh_last
+	return bufferUpdates != 0 || refreshFlags != 0
+}
+
+// boolDecoder is the arithmetic decoder of RFC 6386 section 7 for the probability
+// 1/2, which all header fields use. It reads zeros beyond the end of data.
+type boolDecoder struct {
+	data             []byte
+	bitOffset        int
+	value, rangeSize int
+}
+
+func newBoolDecoder(data []byte) *boolDecoder {
+	return &boolDecoder{data: data, bitOffset: 8, value: int(data[0]), rangeSize: 255}
+}
+
+func (d *boolDecoder) readFlag() bool { return d.readBits(1) == 1 }
+
+func (d *boolDecoder) readBits(bitCount int) (result int) {
+	for range bitCount {
+		result <<= 1
+		if split := (d.rangeSize + 1) / 2; d.value >= split {
+			result, d.value, d.rangeSize = result|1, d.value-split, d.rangeSize-split
+		} else {
+			d.rangeSize = split
+		}
+		for ; d.rangeSize < 128; d.bitOffset++ {
+			d.value, d.rangeSize = d.value<<1, d.rangeSize<<1
+			if d.bitOffset/8 < len(d.data) {
+				d.value |= int(d.data[d.bitOffset/8] >> (7 - d.bitOffset%8) & 1)
+			}
+		}
+	}
+	return result
+}
+
+// skipOptionalFields skips count fields, each a flag and, if it is set, bitCount bits.
+func (d *boolDecoder) skipOptionalFields(count, bitCount int) {
+	for range count {
+		if d.readFlag() {
+			d.readBits(bitCount)
+		}
+	}
+}
