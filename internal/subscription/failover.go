@@ -80,7 +80,10 @@ type failover struct {
 
 // SetDegraded says whether the caller finds the current connection too slow. The
 // session then looks for another server as it does after silence.
-func (s *Session) SetDegraded(degraded bool) { s.degraded = degraded }
+func (s *Session) SetDegraded(now time.Duration, degraded bool) {
+	s.degraded = degraded
+	s.startAttempt(now)
+}
 
 // MoveToFirstCandidate moves to the ticket's first candidate if it is healthy and
 // has not failed recently.

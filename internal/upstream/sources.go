@@ -47,7 +47,7 @@ func (u *Upstream) updateLinks(now, lag time.Duration) {
 			u.parentUsable, u.parentChangedAt = usable, now
 		}
 		// A new parent needs time to send the backlog before its link is judged.
-		parent.session.SetDegraded(lag >= degradedLag && status.Connected && now >= parent.connectedAt+degradedLag)
+		parent.session.SetDegraded(now, lag >= degradedLag && status.Connected && now >= parent.connectedAt+degradedLag)
 		if elapsed := now - u.parentChangedAt; u.parentUsable && elapsed >= originReleaseDelay {
 			usesOrigins = false
 		} else if !u.parentUsable && elapsed >= originFallbackDelay {
