@@ -138,10 +138,10 @@ func (s *server) run(ctx context.Context, serve func(ctx context.Context) error)
 }
 
 func (s *server) repeatTask(ctx context.Context, name string, firstDelay, interval time.Duration, task func(context.Context) error) {
-	occasionally := rate.Sometimes{Interval: time.Minute}
+	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for delay := firstDelay; wait.Sleep(ctx, delay) == nil; delay = interval {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
-			occasionally.Do(func() { s.logger.Error("background task failed", "task", name, "error", err) })
+			logLimiter.Do(func() { s.logger.Error("background task failed", "task", name, "error", err) })
 		}
 	}
 }

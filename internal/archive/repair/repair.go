@@ -92,10 +92,10 @@ func (r *Repairer) Request(match string) {
 
 // Run returns after ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	occasionally := rate.Sometimes{Interval: time.Minute}
+	logLimiter := rate.Sometimes{Interval: time.Minute}
 	logError := func(message string, err error) {
 		if err != nil && ctx.Err() == nil {
-			occasionally.Do(func() { r.Logger.Warn(message, "error", err) })
+			logLimiter.Do(func() { r.Logger.Warn(message, "error", err) })
 		}
 	}
 	for err := r.surveyMatches(ctx); err != nil; err = r.surveyMatches(ctx) {
