@@ -9,7 +9,7 @@ import (
 // commandFrameCount is the number of frames within which an encoder is assumed
 // to obey a command. It counts frames, not time, because repeating a command to
 // a paused encoder could yield two adjacent keyframes.
-const commandFrameCount = 15
+const commandFrameCount = 10
 
 // Limiter decides when a publisher commands its encoder to emit an extra
 // keyframe. It outlives origin connections, so the spacing holds across
@@ -45,7 +45,7 @@ func (l *Limiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader) 
 // Poll reports whether to command a keyframe now. Call it after Request and
 // after ObserveFrame.
 func (l *Limiter) Poll(now time.Duration) bool {
-	if !l.pending || now < l.nextCommandTime || l.commanded && l.remainingFrames > 0 {
+	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 {
 		return false
 	}
 	l.commanded, l.remainingFrames = true, commandFrameCount

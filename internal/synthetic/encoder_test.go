@@ -206,11 +206,14 @@ func FuzzParseTag(f *testing.F) {
 	})
 }
 
-// BenchmarkEncode runs 2,000 encoders in turn. Use -benchtime 1200000x for whole GOPs.
+// BenchmarkEncode runs 2,000 staggered encoders in turn. Use -benchtime 600000x for whole GOPs.
 func BenchmarkEncode(b *testing.B) {
 	encoders := make([]*Encoder, 2000)
 	for index := range encoders {
 		encoders[index] = newTestEncoder(b, func(c *Config) { c.Seed = uint64(index) })
+		for range index % 60 {
+			encoders[index].Encode(0)
+		}
 	}
 	for index := 0; b.Loop(); index++ {
 		encoders[index%len(encoders)].Encode(0)

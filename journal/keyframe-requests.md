@@ -1,0 +1,36 @@
+# Keyframe requests: a byte budget on top of the 500 ms limit
+
+## Problem
+
+The 500 ms limit alone is too generous. With keyframes 8 times the size of other frames, one client that always asks
+gets two a second, which by arithmetic adds 2 x 7 / 30 = 47% to every viewer's bitrate. `keyframe_storm.yaml` allows 13%.
+A limit per viewer does not help against a client that reconnects.
+
+## Options
+
+| Option | Result |
+|---|---|
+| One token bucket for all requests | Not built: a playing viewer that keeps asking empties it, and real joins then wait |
+| A second, smaller bucket per relay for non-urgent requests | Not built: a forwarded request carries no urgency, so the buckets of 120 relays could add up at the origin |
+| Admit a non-urgent request only when the bytes since the last keyframe exceed 33 times its size | Chosen. All relays see the same keyframes, so they share one limit without communicating |
+
+Urgent requests have a burst of 8 keyframes, repaid by 10% of the delta-frame bytes. Non-urgent ones take at most 3%,
+so the burst is always available to joins.
+
+`go test -v -run Persistent ./internal/keyframe` sends a request on every frame through 120 relays for 10 minutes of virtual time:
+
+| GOP | Non-urgent: extra keyframes, added bytes | Urgent |
+|---|---|---|
+| 2 s | 0, 0% | 221, 8.6% |
+| 10 s | 60, 2.3% | 229, 8.9% |
+| 300 s | 66, 2.6% | 230, 8.9% |
+
+The cost: while urgent requests keep the budget empty, a keyframe is granted every 2.6 s, and a join that cannot use
+the cached keyframe waits for it.
+
+## A wrong first version
+
+The publisher's limiter first treated any keyframe as the end of its command. With a pipelined encoder, a periodic
+keyframe can come out just before the commanded one. After a pause, a second command could then overlap the first and
+give two adjacent extra keyframes. The limiter now counts every keyframe in the 10 frames after a command as extra, and
+issues no command in those frames. Below 20 fps this spaces commands by more than 500 ms.
