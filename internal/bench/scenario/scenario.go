@@ -147,6 +147,9 @@ const (
 	ActionRestart Action = "restart"
 )
 
+// NeedsPacketFilter reports whether the action applies to a node's traffic, not to its process.
+func (a Action) NeedsPacketFilter() bool { return a == ActionPartition || a == ActionThrottle }
+
 // RoleEncoder is the role of a target that names a match group.
 const RoleEncoder cluster.Role = "encoder"
 
@@ -199,6 +202,14 @@ func (s *Scenario) FindMatchGroup(name string) *MatchGroup {
 		}
 	}
 	return nil
+}
+
+// CountViewers returns the number of concurrent viewers in all groups.
+func (s *Scenario) CountViewers() (total int) {
+	for _, group := range s.Viewers {
+		total += group.Count
+	}
+	return total
 }
 
 // Match is one match of a group, with its random start resolved.

@@ -1,0 +1,163 @@
+// Package encoder publishes a scenario's matches, logs what each encoder did, and
+// replays the matches afterwards.
+//
+// Run executes in a worker process that a fault may kill or pause. It writes each
+// frame's log entry to the parent process before it sends the frame, so the log
+// covers every frame that anyone can have received.
+package encoder
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/bench/checker"
+	"tuvalo.example/spectator/internal/bench/runclock"
+	"tuvalo.example/spectator/internal/bench/scenario"
+	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// SaveTimeout is how long an encoder waits for its last acknowledgements.
+	SaveTimeout = 5 * time.Second
+	// connectLead is how long before its first frame an encoder connects, so that
+	// the first frame is on schedule.
+	connectLead = 500 * time.Millisecond
+	// maxLag is how far behind schedule an encoder still catches up. Beyond it the
+	// encoder skips frames, as a game does after a pause.
+	maxLag        = 500 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
+)
+
+// Config describes the work of one worker process.
+type Config struct {
+	Matches []scenario.Match
+	Seed    int64
+	Clock   runclock.Clock
+	Client  *client.Client
+	// Output receives one write per event, for Log.ReadEvents.
+	Output io.Writer
+}
+
+// Run publishes the matches, each from its start or from now, until they end. It
+// fails only if it cannot write to Output; other failures are logged there.
+func Run(ctx context.Context, config Config) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	output := gob.NewEncoder(config.Output)
+	var group sync.WaitGroup
+	for _, match := range config.Matches {
+		if config.Clock.Now() >= match.End {
+			continue
+		}
+		encoder := &matchEncoder{Config: &config, match: match, logEvent: func(entry event) {
+			entry.MatchIndex = match.Index
+			if err := output.Encode(&entry); err != nil {
+				cancel(fmt.Errorf("write the encoder log: %w", err))
+			}
+		}}
+		group.Go(func() {
+			if err := encoder.publishMatch(ctx); err != nil {
+				encoder.logEvent(event{Error: fmt.Sprintf("the encoder stopped at %v: %v", config.Clock.Now().Round(time.Millisecond), err)})
+			}
+		})
+	}
+	group.Wait()
+	return context.Cause(ctx)
+}
+
+// matchEncoder is one epoch of one match.
+type matchEncoder struct {
+	*Config
+	match     scenario.Match
+	logEvent  func(event) // safe for concurrent use
+	source    *synthetic.Encoder
+	publisher *client.Publisher
+}
+
+func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
+	group := e.match.Group
+	e.source, err = synthetic.NewEncoder(synthetic.Config{
+		Match: e.match.ID, Seed: uint64(e.Seed), BitrateKbps: group.BitrateKbps,
+		KeyframeInterval: group.KeyframeInterval, KeyframeSizeRatio: group.KeyframeSizeRatio, FrameSizeCV: group.FrameSizeCV,
+	})
+	if err != nil {
+		return err
+	}
+	e.Clock.SleepUntil(ctx, e.match.Start-connectLead)
+	if err := e.connectPublisher(ctx); err != nil {
+		return err
+	}
+	defer e.publisher.Close()
+	grant := e.publisher.Grant()
+	e.source.StartEpoch(grant.Epoch, grant.TimestampBase.Duration())
+	for _, origin := range grant.Origins {
+		e.logEvent(event{Origins: []string{origin.Node}})
+	}
+	if err := e.writeFrames(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, SaveTimeout)
+	defer cancel()
+	if err := e.publisher.Finish(ctx); err != nil {
+		e.logEvent(event{Warning: err.Error()})
+	}
+	return nil
+}
+
+// connectPublisher retries until the match's end, because a fault may have taken
+// the coordinators' quorum, and a killed predecessor counts as active for a moment.
+func (e *matchEncoder) connectPublisher(ctx context.Context) (err error) {
+	options := client.PublishOptions{
+		Config:            e.source.StreamConfig(),
+		OnKeyframeRequest: e.source.RequestKeyframe,
+		OnBitrate: func(targetKbps int) {
+			e.logEvent(event{Target: checker.Target{At: e.Clock.Now(), Kbps: targetKbps}})
+			e.source.SetBitrate(targetKbps)
+		},
+		OnSaved: func(saved protocol.Saved) { e.logEvent(event{Save: checker.SaveAck{At: e.Clock.Now(), Saved: saved}}) },
+	}
+	for attempt := 0; ; attempt++ {
+		if e.publisher, err = e.Client.Publish(ctx, e.match.ID, options); err == nil {
+			return nil
+		}
+		now := e.Clock.Now()
+		if now >= e.match.End || !e.Clock.SleepUntil(ctx, now+retryInterval) {
+			return err
+		}
+		if attempt == 0 {
+			e.logEvent(event{Warning: fmt.Sprintf("publish was retried at %v: %v", now.Round(time.Millisecond), err)})
+		}
+	}
+}
+
+func (e *matchEncoder) writeFrames(ctx context.Context) error {
+	start := e.match.Start
+	if now := e.Clock.Now(); now > start+maxLag {
+		start = now
+	}
+	for index := 0; ctx.Err() == nil; index++ {
+		due := start + synthetic.GetFrameTime(index)
+		if due >= e.match.End {
+			break
+		}
+		time.Sleep(due - e.Clock.Now())
+		now := e.Clock.Now().Truncate(time.Microsecond)
+		if now > due+maxLag {
+			e.logEvent(event{Stall: Stall{MatchGroup: e.match.Group.Name, From: due, Until: now}})
+			start, index = now, 0
+		}
+		frame := e.source.Encode(now)
+		e.logEvent(event{Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe})
+		encoded := client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Elapsed, CapturedAt: e.Clock.ToTime(now), Payload: frame.Payload}
+		if _, err := e.publisher.WriteFrame(encoded); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
