@@ -71,7 +71,7 @@ func NewAborted(source *scenario.Scenario, cause error) *Report {
 }
 
 func (r *Report) setOutcome(source *scenario.Scenario, invalidReasons []string) {
-	r.Valid, r.InvalidReason = len(invalidReasons) == 0, strings.Join(limitMessages(invalidReasons), "; ")
+	r.Valid, r.InvalidReason = len(invalidReasons) == 0, strings.Join(limitMessages(invalidReasons), "\n")
 	r.Errors, r.Warnings = limitMessages(r.Errors), limitMessages(r.Warnings)
 	r.Expectations = r.evaluateExpectations(source)
 	r.Passed = r.Valid && len(r.Errors) == 0 && r.countViolations() == 0 && r.countFailedExpectations() == 0
