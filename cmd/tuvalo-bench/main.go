@@ -16,11 +16,12 @@ import (
 )
 
 type commandLine struct {
-	Run    runCommand    `cmd:"" help:"Run a scenario on this machine and judge it."`
-	Check  checkCommand  `cmd:"" help:"Validate scenario files without running them."`
-	Shard  shardCommand  `cmd:"" help:"Run this host's part of a scenario that spans several hosts."`
-	Merge  mergeCommand  `cmd:"" help:"Judge a run by the shard files of all its hosts."`
-	Worker workerCommand `cmd:"" hidden:"" help:"Run one job for a parent tuvalo-bench process."`
+	Run      runCommand      `cmd:"" help:"Run a scenario on this machine and judge it."`
+	Check    checkCommand    `cmd:"" help:"Validate scenario files without running them."`
+	Shard    shardCommand    `cmd:"" help:"Run this host's part of a scenario that spans several hosts."`
+	Merge    mergeCommand    `cmd:"" help:"Judge a run by the shard files of all its hosts."`
+	Capacity capacityCommand `cmd:"" help:"Find the largest audience that two relay cores hold."`
+	Worker   workerCommand   `cmd:"" hidden:"" help:"Run one job for a parent tuvalo-bench process."`
 }
 
 type workerCommand struct {
