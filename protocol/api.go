@@ -50,6 +50,9 @@ type MatchInfo struct {
 	StartedAt   time.Time  `json:"started_at"`
 	EndedAt     time.Time  `json:"ended_at,omitzero"`
 	ViewerCount int        `json:"viewer_count"`
+	// Abandoned marks an ended match whose encoder did not return. Unlike other
+	// ended matches, it may be published again.
+	Abandoned bool `json:"abandoned,omitempty"`
 }
 
 // MatchList answers GET /v1/matches?state=&limit=&after=.

@@ -64,9 +64,6 @@ type MatchRecord struct {
 	// Abandoned marks a match that ended because its encoder did not return. It
 	// becomes live again if an encoder publishes it.
 	Abandoned bool `json:"abandoned,omitempty"`
-	// ReplacementArchives are the members of Archives that replaced a removed
-	// node. They lack the match's earlier frames until they have repaired it.
-	ReplacementArchives []string `json:"replacement_archives,omitempty"`
 }
 
 // Load is what a node reports about itself with each heartbeat.

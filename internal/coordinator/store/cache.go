@@ -13,16 +13,17 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
 // LiveMatch is one cached revision of a live match. Only Route may be modified.
 type LiveMatch struct {
 	Record Match
-	// SeenAt is the clock reading at which this process learned of the revision.
+	// SeenAt is the clock reading at which this process learned of the epoch.
 	SeenAt time.Duration
-	// Witnessed is true if the revision arrived as a change, and false if it was
-	// loaded and so may be much older than SeenAt.
+	// Witnessed is true if the epoch's grant arrived as a change, and false if the
+	// grant may be much older than SeenAt.
 	Witnessed bool
 	// Route caches the signed route.
 	Route atomic.Pointer[string]
@@ -76,6 +77,13 @@ func (c *Cache) ListNodes() map[string]Node {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return maps.Clone(c.nodes)
+}
+
+// IsRemovedArchive reports whether id belongs to an archive node that was removed.
+func (c *Cache) IsRemovedArchive(id string) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.nodes[id].Removed && c.nodes[id].Role == cluster.RoleArchive
 }
 
 func (c *Cache) getRevision() int64 {
@@ -139,14 +147,18 @@ func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
 }
 
 func (c *Cache) putMatch(match Match) {
-	if cached := c.matches[match.Match]; cached != nil && cached.Record.Revision >= match.Revision {
+	cached := c.matches[match.Match]
+	if cached != nil && cached.Record.Revision >= match.Revision {
 		return
 	}
 	c.sorted = nil
-	if match.State == protocol.MatchLive {
-		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: clock.Now(), Witnessed: c.loaded}
-	} else {
+	switch {
+	case match.State != protocol.MatchLive:
 		delete(c.matches, match.Match)
+	case cached != nil && cached.Record.Epoch == match.Epoch:
+		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: cached.SeenAt, Witnessed: cached.Witnessed}
+	default:
+		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: clock.Now(), Witnessed: c.loaded && match.RevivedEpoch != match.Epoch}
 	}
 }
 

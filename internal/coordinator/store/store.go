@@ -37,13 +37,16 @@ const (
 // ErrConflict means that a record changed after it was read.
 var ErrConflict = errors.New("record was changed concurrently")
 
-var errNoQuorum = protocol.Errorf(protocol.CodeUnavailable, "this coordinator is not part of an etcd quorum")
+// ErrNoQuorum means that a request needs etcd and etcd cannot answer.
+var ErrNoQuorum = protocol.Errorf(protocol.CodeUnavailable, "this coordinator is not part of an etcd quorum")
 
 // Match is a stored match record.
 type Match struct {
 	cluster.MatchRecord
 	// RequestID identifies the publish request that won the epoch.
 	RequestID string `json:"request_id,omitempty"`
+	// RevivedEpoch is the last epoch whose encoder returned after it was abandoned.
+	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
 }
@@ -51,8 +54,11 @@ type Match struct {
 // Node is the stored address of an origin or archive node.
 type Node struct {
 	cluster.Node
-	// Removing is true until every match of a removed node has been reassigned.
-	Removing bool `json:"removing,omitempty"`
+	// Removed is true once an operator has declared that the node will not return.
+	Removed bool `json:"removed,omitempty"`
+	// Reassigned is true once no match depends on a removed archive node. Its
+	// record stays, so that the ID is refused if it returns.
+	Reassigned bool `json:"reassigned,omitempty"`
 	// Revision is as in Match.
 	Revision int64 `json:"-"`
 }
@@ -160,7 +166,7 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 	s.clientMutex.RLock()
 	defer s.clientMutex.RUnlock()
 	if s.client == nil || !s.HasQuorum() {
-		return clientv3.OpResponse{}, errNoQuorum
+		return clientv3.OpResponse{}, ErrNoQuorum
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+const sweepInterval = time.Second
+
+// abandonSweeper ends matches that have had no encoder for the abandon timeout,
+// and revives them if the encoder returns with its grant. One goroutine owns it.
+type abandonSweeper struct {
+	server *server
+	// idleTimes counts sweeps, not elapsed time, so a paused coordinator ends nothing.
+	idleTimes map[*store.LiveMatch]time.Duration
+}
+
+func (a *abandonSweeper) sweepMatches(ctx context.Context) {
+	s, table := a.server, a.server.nodes.Load()
+	previous := a.idleTimes
+	a.idleTimes = map[*store.LiveMatch]time.Duration{}
+	if !s.store.HasQuorum() {
+		return
+	}
+	publishing := table.listPublishingMatches()
+	for _, live := range s.store.ListLiveMatches() {
+		// An origin that only other coordinators hear leaves the decision to them.
+		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
+		if !publishing[live.Record.Match] && !unheard {
+			if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
+				s.abandonMatch(ctx, live.Record)
+			}
+		}
+		delete(publishing, live.Record.Match)
+	}
+	for id := range publishing {
+		s.reviveMatch(ctx, id)
+	}
+}
+
+func (t *nodeTable) listPublishingMatches() map[string]bool {
+	publishing := map[string]bool{}
+	for _, origin := range t.byRole[cluster.RoleOrigin] {
+		if !isReportCurrent(t.reports[origin.ID]) {
+			continue
+		}
+		for _, load := range origin.Load.Matches {
+			if load.Publishing {
+				publishing[load.Match] = true
+			}
+		}
+	}
+	return publishing
+}
+
+func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
+	return t.reports[id].Live && !t.isolated && !isReportCurrent(t.reports[id])
+}
+
+func (s *server) abandonMatch(ctx context.Context, match store.Match) {
+	match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+	if _, err := s.store.PutMatch(ctx, match); err == nil {
+		s.metrics.abandonedMatches.Inc()
+		s.logger.Info("ended a match that has no encoder", "match", match.Match, "abandon_timeout", s.config.AbandonTimeout)
+	} else if !errors.Is(err, store.ErrConflict) {
+		s.logger.Debug("cannot end an abandoned match", "match", match.Match, "error", err)
+	}
+}
+
+func (s *server) reviveMatch(ctx context.Context, id string) {
+	err := s.updateMatch(ctx, id, func(match *store.Match) error {
+		if !match.Abandoned {
+			return errUnchanged
+		}
+		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
+		return nil
+	})
+	if err != nil {
+		s.logger.Debug("cannot revive a match", "match", id, "error", err)
+	}
+}

@@ -1,0 +1,214 @@
+// Package coordinator is the coordinator role: membership, epochs, placement and
+// the HTTP API. It is never on the frame path. See docs/coordinator.md.
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/archive/replay"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/consensus"
+	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/origin"
+	"tuvalo.example/spectator/internal/topology"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	defaultAbandonTimeout = 2 * time.Minute
+	// minAbandonTimeout lets an origin report a new match before it is abandoned.
+	minAbandonTimeout = 2 * membership.HeartbeatInterval
+	defaultEtcdPrefix = "/tuvalo/"
+)
+
+// Config holds the coordinator's flags. A zero field means its default.
+type Config struct {
+	RelayFanout    int           `default:"12" help:"Children per relay in a match's tree. Give all coordinators the same value."`
+	AbandonTimeout time.Duration `default:"2m" help:"Remove a match from the live list after this long without an encoder."`
+	ExpectedNodes  int           `help:"At startup, the public /readyz waits until this many nodes of all roles are ready." placeholder:"N"`
+	// ForceNewCluster recovers from the loss of two coordinators' disks. It is off
+	// because it discards writes that only those two had. See journal/coordinator-rejoin.md.
+	ForceNewCluster bool                     `help:"Make this coordinator's disk the only etcd member. Use once, after the other two disks are lost."`
+	Etcd            consensus.ExternalConfig `embed:"" prefix:"etcd-"`
+	EtcdPrefix      string                   `default:"/tuvalo/" help:"Prefix of all etcd keys."`
+}
+
+func (c *Config) applyDefaults() error {
+	c.RelayFanout = cmp.Or(c.RelayFanout, topology.DefaultFanout)
+	c.AbandonTimeout = cmp.Or(c.AbandonTimeout, defaultAbandonTimeout)
+	c.EtcdPrefix = cmp.Or(c.EtcdPrefix, defaultEtcdPrefix)
+	isExternal := len(c.Etcd.Endpoints) > 0
+	switch {
+	case c.RelayFanout < 1 || c.RelayFanout > membership.MaxNodeCount:
+		return fmt.Errorf("--relay-fanout %d must be between 1 and %d", c.RelayFanout, membership.MaxNodeCount)
+	case c.AbandonTimeout < minAbandonTimeout:
+		return fmt.Errorf("--abandon-timeout %v must be at least %v", c.AbandonTimeout, minAbandonTimeout)
+	case c.ExpectedNodes < 0:
+		return fmt.Errorf("--expected-nodes %d must not be negative", c.ExpectedNodes)
+	case isExternal && c.ForceNewCluster:
+		return errors.New("--force-new-cluster cannot be combined with --etcd-endpoints")
+	case !isExternal && c.Etcd.CA+c.Etcd.Cert+c.Etcd.Key != "":
+		return errors.New("--etcd-ca, --etcd-cert and --etcd-key require --etcd-endpoints")
+	}
+	return nil
+}
+
+// replayService reads matches from their archive nodes.
+type replayService interface {
+	ServeReplay(http.ResponseWriter, *http.Request, cluster.MatchRecord)
+	ServeRecording(http.ResponseWriter, *http.Request, cluster.MatchRecord)
+	SealEpoch(context.Context, cluster.MatchRecord) (last protocol.Microseconds, err error)
+}
+
+// probeFunc asks an origin about a match's encoder, and fences epochs below that of route.
+type probeFunc func(ctx context.Context, origin cluster.Node, match, route string) (protocol.EncoderStatus, error)
+
+type server struct {
+	runtime         *node.Runtime
+	config          Config
+	coordinatorURLs []string
+	security        *auth.Security
+	logger          *slog.Logger
+	metrics         metrics
+	registry        *membership.Registry
+	agent           *membership.Agent
+	store           *store.Store
+	replay          replayService
+	probeOrigin     probeFunc
+
+	nodes      atomic.Pointer[nodeTable] // replaced by refreshNodes
+	grantSlots chan struct{}
+
+	placerMutex sync.Mutex
+	placer      *topology.Placer
+
+	selectorMutex   sync.Mutex
+	selector        *grant.Selector
+	selectorBuiltAt time.Duration
+}
+
+// Run serves as a coordinator until ctx is cancelled.
+func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
+	s, err := newServer(runtime, config)
+	if err != nil {
+		return err
+	}
+	tlsConfig := runtime.Security.InternalClientTLS()
+	service := replay.NewService(replay.Config{View: s.agent.View, TLS: tlsConfig, Logger: runtime.Logger})
+	defer service.Close()
+	s.replay = service
+	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
+		return origin.Probe(ctx, tlsConfig, target, match, route)
+	}
+	return s.run(ctx)
+}
+
+func newServer(runtime *node.Runtime, config Config) (*server, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	urls := runtime.Coordinators
+	if len(urls) == 0 {
+		urls = []string{runtime.Self.InternalURL}
+	}
+	s := &server{
+		runtime: runtime, config: config, coordinatorURLs: urls, security: runtime.Security, logger: runtime.Logger,
+		registry: membership.NewRegistry(clock.Now(), runtime.Self.ID, rand.Uint64(), config.RelayFanout),
+		agent: membership.New(membership.Config{
+			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(), Logger: runtime.Logger,
+		}),
+		store: store.New(store.Config{
+			Prefix: config.EtcdPrefix, SnapshotPath: filepath.Join(runtime.DataDirectory, "live.json"), Logger: runtime.Logger,
+		}),
+		grantSlots: make(chan struct{}, maxConcurrentGrants),
+		placer:     topology.NewPlacer(len(urls), rand.Uint64()),
+	}
+	s.refreshNodes()
+	s.registerMetrics(runtime.Metrics)
+	runtime.SetReadiness(s.checkQuorum)
+	s.agent.SetReadiness(runtime.CheckReadiness)
+	return s, nil
+}
+
+func (s *server) run(ctx context.Context) error {
+	var member *consensus.Member
+	if len(s.config.Etcd.Endpoints) == 0 {
+		var err error
+		member, err = consensus.NewMember(consensus.MemberConfig{
+			Directory: s.runtime.DataDirectory, SelfURL: s.runtime.Self.InternalURL, URLs: s.coordinatorURLs,
+			ForceNewCluster: s.config.ForceNewCluster, Security: s.security, Logger: s.logger,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	// Public requests finish before etcd stops, and etcd transfers its leadership
+	// before the internal listener closes.
+	etcdContext, stopEtcd := context.WithCancel(context.WithoutCancel(ctx))
+	internalContext, stopInternal := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error {
+		defer stopEtcd()
+		return s.runtime.ServePublicHTTP(ctx, s.newPublicHandler())
+	})
+	group.Go(func() error {
+		defer stopInternal()
+		if member == nil {
+			return consensus.RunExternal(etcdContext, s.config.Etcd, s.store.UseClient)
+		}
+		return member.Run(etcdContext, s.store.UseClient)
+	})
+	group.Go(func() error { return s.runtime.ServeInternalHTTP(internalContext, s.newInternalHandler(member)) })
+
+	var tasks sync.WaitGroup
+	sweeper := &abandonSweeper{server: s}
+	tasks.Go(func() { s.agent.Run(ctx) })
+	tasks.Go(func() { repeatTask(ctx, refreshInterval, func(context.Context) { s.refreshNodes() }) })
+	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeRemovals) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, sweeper.sweepMatches) })
+	select {
+	case <-ctx.Done():
+	case <-s.agent.DrainRequested():
+		cancel()
+	}
+	tasks.Wait()
+	return group.Wait()
+}
+
+func repeatTask(ctx context.Context, interval time.Duration, task func(context.Context)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+			task(ctx)
+		}
+	}
+}
+
+func (s *server) checkQuorum() error {
+	if !s.store.HasQuorum() {
+		return store.ErrNoQuorum
+	}
+	return nil
+}

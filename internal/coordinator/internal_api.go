@@ -1,0 +1,88 @@
+package coordinator
+
+import (
+	"net/http"
+
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/consensus"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxHeartbeatSize holds the report of a node that serves 20,000 matches with the longest IDs.
+	maxHeartbeatSize  = 8 << 20
+	maxEndRequestSize = 1 << 10
+)
+
+// newInternalHandler serves package membership's calls, and etcd's peers unless member is nil.
+func (s *server) newInternalHandler(member *consensus.Member) http.Handler {
+	const matchPath = membership.MatchesPath + "/{match}"
+	mux := http.NewServeMux()
+	mux.Handle("POST "+membership.HeartbeatPath, jsonHandler(s.handleHeartbeat))
+	mux.Handle("GET "+matchPath, jsonHandler(s.handleLookupMatch))
+	mux.Handle("GET "+membership.MatchesPath, jsonHandler(func(request *http.Request, _ string) (any, error) {
+		query := request.URL.Query()
+		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"))
+	}))
+	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))
+	mux.Handle("DELETE "+matchPath, s.requireRole(cluster.RoleArchive, jsonHandler(s.handleDeleteMatch)))
+	if member != nil {
+		mux.Handle("/", s.requireRole(cluster.RoleCoordinator, member))
+	}
+	return mux
+}
+
+func (s *server) requireRole(role cluster.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if err := s.checkPeerRole(request, role); err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+}
+
+// checkPeerRole reads the role from the common name of the verified client certificate.
+func (s *server) checkPeerRole(request *http.Request, role cluster.Role) error {
+	if !s.security.HasCredentials() {
+		return nil
+	}
+	if name := request.TLS.PeerCertificates[0].Subject.CommonName; name != string(role) {
+		return protocol.Errorf(protocol.CodeForbidden, "client certificate has role %q, but %.40q is required", name, role)
+	}
+	return nil
+}
+
+func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
+	var heartbeat membership.Heartbeat
+	if err := httpapi.ReadJSON(request, maxHeartbeatSize, &heartbeat); err != nil {
+		return nil, err
+	}
+	if err := s.checkPeerRole(request, heartbeat.Role); err != nil {
+		return nil, err
+	}
+	if s.store.IsRemovedArchive(heartbeat.ID) {
+		return nil, protocol.Errorf(protocol.CodeForbidden, "archive node %q was removed; start it with a new --id and an empty --data-dir", heartbeat.ID)
+	}
+	return s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
+}
+
+func (s *server) handleLookupMatch(request *http.Request, match string) (any, error) {
+	record, err := s.findMatch(request.Context(), match)
+	if err != nil {
+		return nil, err
+	}
+	route, err := s.signRoute(record.Assignment)
+	return membership.MatchReply{Record: record, Route: route}, err
+}
+
+func (s *server) handleEndMatch(request *http.Request, match string) (any, error) {
+	var body membership.EndRequest
+	if err := httpapi.ReadJSON(request, maxEndRequestSize, &body); err != nil {
+		return nil, err
+	}
+	return nil, s.endMatch(request.Context(), match, body.Epoch)
+}

@@ -1,0 +1,208 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/protocol"
+)
+
+// scanPageSize is the most records that one request reads from etcd.
+const scanPageSize = 5000
+
+// errUnchanged tells updateMatch that there is nothing to write.
+var errUnchanged = errors.New("record is unchanged")
+
+func newUnknownMatchError(id string) error {
+	return protocol.Errorf(protocol.CodeUnknownMatch, "match %q does not exist", id)
+}
+
+// findMatch returns the record of id in any state. A live match needs no quorum.
+// Only a linearizable read may conclude that a match does not exist.
+func (s *server) findMatch(ctx context.Context, id string) (cluster.MatchRecord, error) {
+	if live := s.store.GetLiveMatch(id); live != nil {
+		return live.Record.MatchRecord, nil
+	}
+	match, err := s.readMatch(ctx, id)
+	return match.MatchRecord, err
+}
+
+// findCurrentMatch is findMatch without the cache's lag, while there is a quorum.
+func (s *server) findCurrentMatch(ctx context.Context, id string) (cluster.MatchRecord, error) {
+	match, err := s.readMatch(ctx, id)
+	if live := s.store.GetLiveMatch(id); err != nil && live != nil {
+		return live.Record.MatchRecord, nil
+	}
+	return match.MatchRecord, err
+}
+
+func (s *server) readMatch(ctx context.Context, id string) (store.Match, error) {
+	match, err := s.store.GetMatch(ctx, id)
+	if err == nil && match.Revision == 0 {
+		err = newUnknownMatchError(id)
+	}
+	return match, err
+}
+
+// updateMatch applies change to the record of id, again after each conflict.
+func (s *server) updateMatch(ctx context.Context, id string, change func(*store.Match) error) error {
+	for {
+		match, err := s.readMatch(ctx, id)
+		if err == nil {
+			err = change(&match)
+		}
+		if err == nil {
+			_, err = s.store.PutMatch(ctx, match)
+		}
+		if errors.Is(err, errUnchanged) {
+			return nil
+		} else if !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// signRoute signs once for each revision of a live match.
+func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
+	live := s.store.GetLiveMatch(assignment.Match)
+	if live == nil || live.Record.Epoch != assignment.Epoch {
+		return s.security.SignAssignment(auth.PurposeRoute, assignment)
+	}
+	if route := live.Route.Load(); route != nil {
+		return *route, nil
+	}
+	route, err := s.security.SignAssignment(auth.PurposeRoute, live.Record.Assignment)
+	if err == nil {
+		live.Route.Store(&route)
+	}
+	return route, err
+}
+
+func (s *server) issueTicket(ctx context.Context, id string) (protocol.Ticket, error) {
+	record, err := s.findMatch(ctx, id)
+	if err != nil {
+		return protocol.Ticket{}, err
+	}
+	if record.State != protocol.MatchLive {
+		return protocol.Ticket{}, protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s", id, record.State)
+	}
+	route, err := s.signRoute(record.Assignment)
+	if err != nil {
+		return protocol.Ticket{}, err
+	}
+	s.placerMutex.Lock()
+	relayIDs, table := s.placer.Place(id), s.nodes.Load()
+	s.placerMutex.Unlock()
+	if len(relayIDs) == 0 {
+		return protocol.Ticket{}, protocol.Errorf(protocol.CodeUnavailable, "no relay is ready")
+	}
+	s.metrics.tickets.Inc()
+	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath)}, nil
+}
+
+func (s *server) endMatch(ctx context.Context, id string, epoch uint32) error {
+	return s.updateMatch(ctx, id, func(match *store.Match) error {
+		if epoch < match.Epoch {
+			return protocol.Errorf(protocol.CodeEncoderReplaced, "epoch %d of match %q was replaced by epoch %d", epoch, id, match.Epoch)
+		}
+		if !isPublishable(match) {
+			return errUnchanged
+		}
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
+		return nil
+	})
+}
+
+func isPublishable(match *store.Match) bool {
+	return match.State == protocol.MatchLive || match.Abandoned
+}
+
+// deleteMatch writes a tombstone, which stays so that repair cannot restore the match.
+func (s *server) deleteMatch(ctx context.Context, id string) error {
+	return s.updateMatch(ctx, id, func(match *store.Match) error {
+		if match.State == protocol.MatchDeleted {
+			return errUnchanged
+		}
+		if isPublishable(match) {
+			if err := grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord)); err != nil {
+				return err
+			}
+			match.EndedAt = time.Now().UTC()
+		}
+		match.State, match.Abandoned = protocol.MatchDeleted, false
+		return nil
+	})
+}
+
+func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
+	info := protocol.MatchInfo{
+		Match: record.Match, State: record.State, Abandoned: record.Abandoned, Epoch: record.Epoch,
+		StartedAt: record.StartedAt, EndedAt: record.EndedAt,
+	}
+	if record.State == protocol.MatchLive {
+		s.placerMutex.Lock()
+		defer s.placerMutex.Unlock()
+		info.ViewerCount = s.placer.GetViewerCount(record.Match)
+	}
+	return info
+}
+
+func (s *server) listLiveMatches(after string, limit int) (protocol.MatchList, error) {
+	if !s.store.IsLoaded() {
+		return protocol.MatchList{}, store.ErrNoQuorum
+	}
+	matches := s.store.ListLiveMatches()
+	matches = matches[sort.Search(len(matches), func(index int) bool { return matches[index].Record.Match > after }):]
+	list := protocol.MatchList{Matches: []protocol.MatchInfo{}}
+	if len(matches) > limit {
+		matches, list.Next = matches[:limit], matches[limit-1].Record.Match
+	}
+	for _, match := range matches {
+		list.Matches = append(list.Matches, s.describeMatch(match.Record.MatchRecord))
+	}
+	return list, nil
+}
+
+// listStoredMatches reads pages of growing size. It returns fewer than limit
+// matches before the last page if a page of scanPageSize records did not fill the list.
+func (s *server) listStoredMatches(ctx context.Context, after string, limit int, states ...protocol.MatchState) (protocol.MatchList, error) {
+	list := protocol.MatchList{Matches: []protocol.MatchInfo{}, Next: after}
+	for pageSize := limit; ; pageSize = min(4*pageSize, scanPageSize) {
+		matches, next, err := s.store.ScanMatches(ctx, list.Next, pageSize)
+		if err != nil {
+			return protocol.MatchList{}, err
+		}
+		for _, match := range matches {
+			if !slices.Contains(states, match.State) {
+				continue
+			}
+			if len(list.Matches) == limit {
+				list.Next = list.Matches[limit-1].Match
+				return list, nil
+			}
+			list.Matches = append(list.Matches, s.describeMatch(match.MatchRecord))
+		}
+		if list.Next = next; next == "" || len(list.Matches) == limit || pageSize == scanPageSize {
+			return list, nil
+		}
+	}
+}
+
+func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error) {
+	matches, next, err := s.store.ScanMatches(ctx, after, scanPageSize)
+	page := membership.MatchPage{Next: next}
+	for _, match := range matches {
+		if slices.Contains(match.Archives, archiveID) {
+			page.Records = append(page.Records, match.MatchRecord)
+		}
+	}
+	return page, err
+}

@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+type metrics struct {
+	tickets, grants, abandonedMatches prometheus.Counter
+}
+
+func (s *server) registerMetrics(registerer prometheus.Registerer) {
+	factory := promauto.With(registerer)
+	addCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	s.metrics = metrics{
+		tickets:          addCounter("tuvalo_coordinator_tickets_total", "Tickets issued to viewers."),
+		grants:           addCounter("tuvalo_coordinator_grants_total", "Grants issued to encoders."),
+		abandonedMatches: addCounter("tuvalo_coordinator_abandoned_matches_total", "Matches ended because no encoder returned."),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_coordinator_has_quorum", Help: "1 while this coordinator can read from an etcd quorum.",
+	}, func() float64 {
+		if s.store.HasQuorum() {
+			return 1
+		}
+		return 0
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_coordinator_live_matches", Help: "Matches in the live list."},
+		func() float64 { return float64(len(s.store.ListLiveMatches())) })
+	for _, role := range []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive} {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "tuvalo_coordinator_ready_nodes", Help: "Nodes that are live, ready and not draining.",
+			ConstLabels: prometheus.Labels{"node_role": string(role)},
+		}, func() float64 { return float64(s.nodes.Load().readyCounts[role]) })
+	}
+}

@@ -1,0 +1,168 @@
+package coordinator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/topology"
+	"tuvalo.example/spectator/protocol"
+)
+
+// refreshInterval is the longest time before a heartbeat affects placement and status.
+const refreshInterval = 200 * time.Millisecond
+
+// nodeTable is an immutable snapshot of every node that any coordinator knows.
+// A node that only other coordinators hear is live, with its last load heard here.
+type nodeTable struct {
+	reports     map[string]membership.Report
+	sortedIDs   []string
+	byRole      map[cluster.Role][]cluster.NodeStatus
+	readyCounts map[cluster.Role]int
+	// complete is true once every live node has had time to appear.
+	complete bool
+	// isolated is true while this coordinator hears no other node. Live is then out of date.
+	isolated bool
+	// reachedExpectedNodes is true once Config.ExpectedNodes, if set, have been ready.
+	reachedExpectedNodes bool
+}
+
+func (s *server) refreshNodes() {
+	now, storedNodes := clock.Now(), s.store.ListNodes()
+	table := &nodeTable{
+		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{},
+		readyCounts: map[cluster.Role]int{}, complete: s.registry.IsComplete(), isolated: true,
+	}
+	for _, stored := range storedNodes {
+		if !stored.Removed {
+			s.registry.AddKnownNode(stored.Node)
+		}
+	}
+	for _, report := range s.registry.ListReports() {
+		table.reports[report.ID] = report
+		if report.Live && report.ID != s.runtime.Self.ID && now-report.ReceivedAt < membership.LivenessTimeout {
+			table.isolated = false
+		}
+	}
+	for id, node := range s.agent.View().Nodes {
+		if report := table.reports[id]; node.Live && !report.Live {
+			report.Node, report.Ready = node, report.Ready || report.ReceivedAt == 0
+			table.reports[id] = report
+		}
+	}
+	for id, report := range table.reports {
+		stored, isStored := storedNodes[id]
+		if !report.Live && (stored.Removed || !isStored && isAssignable(report.Role) && s.store.HasQuorum()) {
+			s.registry.RemoveDeadNode(id)
+			delete(table.reports, id)
+		}
+	}
+	readyCount, previous := table.buildIndexes(), s.nodes.Load()
+	table.reachedExpectedNodes = s.config.ExpectedNodes > 0 && readyCount >= s.config.ExpectedNodes ||
+		previous != nil && previous.reachedExpectedNodes
+	s.placerMutex.Lock()
+	defer s.placerMutex.Unlock()
+	s.nodes.Store(table)
+	s.placer.Update(now, table.listRelayReports())
+}
+
+func isAssignable(role cluster.Role) bool {
+	return role == cluster.RoleOrigin || role == cluster.RoleArchive
+}
+
+func (t *nodeTable) buildIndexes() (readyCount int) {
+	t.sortedIDs = slices.Sorted(maps.Keys(t.reports))
+	for _, id := range t.sortedIDs {
+		status := t.reports[id].NodeStatus
+		t.byRole[status.Role] = append(t.byRole[status.Role], status)
+		if status.IsAvailable() && status.Ready {
+			t.readyCounts[status.Role]++
+			readyCount++
+		}
+	}
+	return readyCount
+}
+
+// listRelayReports keeps silent relays usable if no relay is heard, because
+// viewers may reach relays that the coordinators cannot.
+func (t *nodeTable) listRelayReports() []topology.RelayReport {
+	relays, noneHeard := t.byRole[cluster.RoleRelay], t.readyCounts[cluster.RoleRelay] == 0
+	reports := make([]topology.RelayReport, len(relays))
+	for index, relay := range relays {
+		reports[index] = topology.RelayReport{
+			ID: relay.ID, Usable: relay.Ready && !relay.Draining && (relay.Live || noneHeard),
+			ReportedAt: t.reports[relay.ID].ReceivedAt, Load: relay.Load,
+		}
+	}
+	return reports
+}
+
+// listEndpoints returns the WebSocket URL with path of each known node in ids.
+func (t *nodeTable) listEndpoints(ids []string, path string) []protocol.Endpoint {
+	endpoints := make([]protocol.Endpoint, 0, len(ids))
+	for _, id := range ids {
+		if report, known := t.reports[id]; known {
+			endpoints = append(endpoints, protocol.NewEndpoint(id, report.PublicURL, path))
+		}
+	}
+	return endpoints
+}
+
+func (s *server) getStatus() cluster.Status {
+	table := s.nodes.Load()
+	status := cluster.Status{HasQuorum: s.store.HasQuorum(), Nodes: make([]cluster.NodeStatus, len(table.sortedIDs))}
+	for index, id := range table.sortedIDs {
+		node := table.reports[id].NodeStatus
+		node.Live = node.Live && (!table.isolated || id == s.runtime.Self.ID)
+		node.Ready = node.Ready && node.Live
+		if !node.Live {
+			node.Load = cluster.Load{}
+		}
+		status.Nodes[index] = node
+	}
+	return status
+}
+
+// checkClusterServes does not require a quorum: a load balancer must keep
+// sending viewers to a coordinator that can still issue tickets.
+func (s *server) checkClusterServes() error {
+	if !s.store.IsLoaded() {
+		return store.ErrNoQuorum
+	}
+	table := s.nodes.Load()
+	counts := table.readyCounts
+	if counts[cluster.RoleOrigin] == 0 || counts[cluster.RoleRelay] == 0 {
+		return protocol.Errorf(protocol.CodeUnavailable, "%d origins and %d relays are ready; at least 1 of each is required",
+			counts[cluster.RoleOrigin], counts[cluster.RoleRelay])
+	}
+	if s.config.ExpectedNodes > 0 && !table.reachedExpectedNodes {
+		return protocol.Errorf(protocol.CodeUnavailable, "fewer than the %d expected nodes are ready", s.config.ExpectedNodes)
+	}
+	return nil
+}
+
+// storeNodeAddresses lets coordinators that restart know the origins and archive
+// nodes that are down. A failed write is repeated by the next call.
+func (s *server) storeNodeAddresses(ctx context.Context) {
+	table, storedNodes := s.nodes.Load(), s.store.ListNodes()
+	for _, status := range slices.Concat(table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive]) {
+		stored, address := storedNodes[status.ID], status.Node
+		address.Live, address.Draining = false, false
+		if isReportCurrent(table.reports[status.ID]) && !stored.Removed && stored.Node != address {
+			stored.Node = address
+			if err := s.store.PutNode(ctx, stored); err != nil {
+				s.logger.Debug("cannot store a node's address", "id", status.ID, "error", err)
+			}
+		}
+	}
+}
+
+// isReportCurrent reports whether the node has missed no heartbeat to this coordinator.
+func isReportCurrent(report membership.Report) bool {
+	return report.Live && report.ReceivedAt > 0 && clock.Now()-report.ReceivedAt < membership.HeartbeatInterval*3/2
+}

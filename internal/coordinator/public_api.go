@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"net/http"
+	"strconv"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	defaultListLimit   = 100
+	maxListLimit       = 1000
+	maxRequestIDLength = 64
+)
+
+// jsonHandler returns the body of a successful response, or nil for 204 No Content.
+type jsonHandler func(request *http.Request, match string) (any, error)
+
+func (h jsonHandler) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	switch body, err := h(request, request.PathValue("match")); {
+	case err != nil:
+		httpapi.WriteError(w, err)
+	case body == nil:
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		httpapi.WriteJSON(w, http.StatusOK, body)
+	}
+}
+
+// newPublicHandler serves the API of docs/http-api.md.
+func (s *server) newPublicHandler() http.Handler {
+	mux := http.NewServeMux()
+	handle := func(pattern string, handler jsonHandler, scopes ...auth.Scope) {
+		mux.Handle(pattern, s.requireScope(handler, scopes...))
+	}
+	handle("GET /v1/matches", s.handleListMatches, auth.ScopeWatch, auth.ScopeReplay)
+	handle("GET /v1/matches/{match}", func(request *http.Request, match string) (any, error) {
+		record, err := s.findCurrentMatch(request.Context(), match)
+		return s.describeMatch(record), err
+	}, auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish)
+	handle("DELETE /v1/matches/{match}", s.handleDeleteMatch, auth.ScopeAdmin)
+	handle("POST /v1/matches/{match}/watch", func(request *http.Request, match string) (any, error) {
+		return s.issueTicket(request.Context(), match)
+	}, auth.ScopeWatch)
+	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
+	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
+		return s.findCurrentMatch(request.Context(), match)
+	}, auth.ScopeAdmin)
+	mux.Handle("GET /v1/matches/{match}/replay", s.newArchiveHandler(s.replay.ServeReplay))
+	mux.Handle("GET /v1/matches/{match}/recording", s.newArchiveHandler(s.replay.ServeRecording))
+	handle("GET /v1/status", func(*http.Request, string) (any, error) { return s.getStatus(), nil }, auth.ScopeAdmin)
+	handle("POST /v1/nodes/{id}/drain", func(request *http.Request, _ string) (any, error) {
+		return nil, s.drainNode(request.PathValue("id"))
+	}, auth.ScopeAdmin)
+	handle("DELETE /v1/nodes/{id}", func(request *http.Request, _ string) (any, error) {
+		return nil, s.removeNode(request.Context(), request.PathValue("id"))
+	}, auth.ScopeAdmin)
+	mux.Handle("/v1/", jsonHandler(func(request *http.Request, _ string) (any, error) {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "the API has no endpoint %.20s %.200q", request.Method, request.URL.Path)
+	}))
+	mux.Handle("GET /healthz", node.NewProbeHandler(func() error { return nil }))
+	mux.Handle("GET /readyz", node.NewProbeHandler(s.checkClusterServes))
+	return mux
+}
+
+// requireScope admits a token with any of scopes for the path's match, or for
+// all matches if the path names none.
+func (s *server) requireScope(next http.Handler, scopes ...auth.Scope) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if err := s.authorizeRequest(request, scopes); err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+}
+
+func (s *server) authorizeRequest(request *http.Request, scopes []auth.Scope) error {
+	match := request.PathValue("match")
+	if match == "" {
+		match = auth.AnyMatch
+	} else if err := protocol.ValidateMatchID(match); err != nil {
+		return err
+	}
+	var firstError error
+	for _, scope := range scopes {
+		err := s.security.VerifyToken(httpapi.BearerToken(request), scope, match)
+		if err == nil || protocol.AsError(err).Code != protocol.CodeForbidden {
+			return err
+		}
+		if firstError == nil {
+			firstError = err
+		}
+	}
+	return firstError
+}
+
+func (s *server) handleListMatches(request *http.Request, _ string) (any, error) {
+	query, limit := request.URL.Query(), defaultListLimit
+	if text := query.Get("limit"); text != "" {
+		var err error
+		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxListLimit {
+			return nil, protocol.Errorf(protocol.CodeBadRequest, "limit %.40q must be an integer between 1 and %d", text, maxListLimit)
+		}
+	}
+	after := query.Get("after")
+	switch state := protocol.MatchState(query.Get("state")); state {
+	case "", protocol.MatchLive:
+		return s.listLiveMatches(after, limit)
+	case protocol.MatchEnded, protocol.MatchDeleted:
+		return s.listStoredMatches(request.Context(), after, limit, state)
+	case "all":
+		return s.listStoredMatches(request.Context(), after, limit, protocol.MatchLive, protocol.MatchEnded)
+	default:
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "state %.40q must be live, ended, deleted or all", state)
+	}
+}
+
+func (s *server) handlePublish(request *http.Request, match string) (any, error) {
+	requestID := request.URL.Query().Get("request_id")
+	if len(requestID) > maxRequestIDLength {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "request_id has %d bytes; the limit is %d", len(requestID), maxRequestIDLength)
+	}
+	return s.issueGrant(request.Context(), match, requestID)
+}
+
+func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
+	return nil, s.deleteMatch(request.Context(), match)
+}
+
+func (s *server) newArchiveHandler(serve func(http.ResponseWriter, *http.Request, cluster.MatchRecord)) http.Handler {
+	return s.requireScope(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		record, err := s.findCurrentMatch(request.Context(), request.PathValue("match"))
+		if err == nil && record.State == protocol.MatchDeleted {
+			err = protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", record.Match)
+		}
+		if err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
+		serve(w, request, record)
+	}), auth.ScopeReplay)
+}

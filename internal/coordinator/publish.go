@@ -1,0 +1,198 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxConcurrentGrants stays below the 5,000 unapplied entries at which etcd refuses writes.
+	maxConcurrentGrants = 4096
+	// probeTimeout covers the TCP, TLS, WebSocket and subscribe round trips between distant sites.
+	probeTimeout = 700 * time.Millisecond
+	// deadProbeTimeout applies to an origin that no coordinator hears.
+	deadProbeTimeout = 150 * time.Millisecond
+	// selectorLifetime is how long a selector misses other coordinators' grants and ended matches.
+	selectorLifetime = time.Second
+)
+
+// issueGrant starts match id, or its next epoch. Repeating requestID returns the same grant.
+func (s *server) issueGrant(ctx context.Context, id, requestID string) (protocol.Grant, error) {
+	select {
+	case s.grantSlots <- struct{}{}:
+		defer func() { <-s.grantSlots }()
+	default:
+		return protocol.Grant{}, protocol.Errorf(protocol.CodeOverloaded, "%d publish requests are already in progress", maxConcurrentGrants)
+	}
+	match, err := s.acquireEpoch(ctx, id, requestID)
+	if err != nil {
+		return protocol.Grant{}, err
+	}
+	signed, err := s.security.SignAssignment(auth.PurposeGrant, match.Assignment)
+	if err != nil {
+		return protocol.Grant{}, err
+	}
+	s.metrics.grants.Inc()
+	return protocol.Grant{
+		Match: id, Epoch: match.Epoch, TimestampBase: match.TimestampBase, Signed: signed,
+		Origins: s.nodes.Load().listEndpoints(match.Origins, protocol.PublishPath),
+	}, nil
+}
+
+func (s *server) acquireEpoch(ctx context.Context, id, requestID string) (store.Match, error) {
+	var firstEpoch uint32
+	for attempt := 0; ; attempt++ {
+		match, err := s.store.GetMatch(ctx, id)
+		if attempt == 0 {
+			firstEpoch = match.Epoch
+		}
+		switch {
+		case err != nil:
+		case match.Revision == 0:
+			match, err = s.createMatch(ctx, id, requestID)
+		case !isPublishable(&match):
+			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s; publish under a new match ID", id, match.State)
+		case requestID != "" && requestID == match.RequestID && !match.Abandoned:
+		case match.Epoch != firstEpoch:
+			err = protocol.Errorf(protocol.CodeEncoderActive, "another encoder has just won epoch %d of match %q", match.Epoch, id)
+		default:
+			match.RequestID = requestID
+			match, err = s.replaceEncoder(ctx, match)
+		}
+		if !errors.Is(err, store.ErrConflict) {
+			return match, err
+		}
+	}
+}
+
+func (s *server) createMatch(ctx context.Context, id, requestID string) (store.Match, error) {
+	table := s.nodes.Load()
+	origins, archives := table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive]
+	switch {
+	case !table.complete && (len(origins) < grant.OriginCount || len(archives) < grant.ArchiveCount) && !table.reachedExpectedNodes:
+		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
+	case !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.IsAvailable() }):
+		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
+	case len(archives) > 0 && len(archives) < grant.ArchiveCount:
+		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable,
+			"the cluster has %d archive nodes; it needs at least %d, or none to run without saving", len(archives), grant.ArchiveCount)
+	}
+	match := store.Match{RequestID: requestID}
+	match.Match, match.Epoch, match.State, match.StartedAt = id, 1, protocol.MatchLive, time.Now().UTC()
+	s.useSelector(func(selector *grant.Selector) {
+		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
+	})
+	return s.store.PutMatch(ctx, match)
+}
+
+// replaceEncoder seals the old epoch on the archive nodes, commits the next one,
+// and fences the old one on the origins.
+func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.Match, error) {
+	evidence := s.gatherEvidence(ctx, match.MatchRecord)
+	if err := grant.CheckEncoderAbsent(match.Assignment, evidence); err != nil {
+		return store.Match{}, err
+	}
+	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
+	s.sealArchives(ctx, match.MatchRecord, &evidence)
+	for {
+		next, err := grant.PlanNextEpoch(match.Assignment, evidence)
+		if err != nil {
+			return store.Match{}, err
+		}
+		origins := s.nodes.Load().byRole[cluster.RoleOrigin]
+		s.useSelector(func(selector *grant.Selector) { next.Origins = selector.ChooseOrigins(origins, next.Origins) })
+		match.Assignment, match.State, match.Abandoned, match.EndedAt = next, protocol.MatchLive, false, time.Time{}
+		if match, err = s.store.PutMatch(ctx, match); err != nil {
+			return store.Match{}, err
+		}
+		// An origin that did not answer learns of the epoch from the archive nodes' seal.
+		var reachable []string
+		for _, origin := range evidence.Origins {
+			if origin.Status != nil {
+				reachable = append(reachable, origin.ID)
+			}
+		}
+		if evidence.Origins = s.probeOrigins(ctx, next, reachable); !grant.IsBaseOvertaken(next, evidence) {
+			s.logger.Info("granted a new epoch", "match", match.Match, "epoch", match.Epoch, "origins", match.Origins)
+			return match, nil
+		}
+	}
+}
+
+// sealArchives stops the acknowledgements of record's epoch, and adds its last saved timestamp to evidence.
+func (s *server) sealArchives(ctx context.Context, record cluster.MatchRecord, evidence *grant.Evidence) {
+	if len(record.Archives) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	last, err := s.replay.SealEpoch(ctx, record)
+	evidence.ArchivedTimestamp, evidence.ArchivesAnswered = last.Duration(), err == nil
+}
+
+func (s *server) gatherEvidence(ctx context.Context, record cluster.MatchRecord) grant.Evidence {
+	evidence := grant.Evidence{Origins: s.probeOrigins(ctx, record.Assignment, record.Origins)}
+	if live := s.store.GetLiveMatch(record.Match); live != nil && live.Record.Epoch == record.Epoch {
+		evidence.GrantAge, evidence.GrantAgeKnown = clock.Now()-live.SeenAt, live.Witnessed
+	} else {
+		evidence.GrantAgeKnown = !record.Abandoned // the grant is so new that it has not reached the cache
+	}
+	return evidence
+}
+
+// probeOrigins also fences the epochs below that of assignment.
+func (s *server) probeOrigins(ctx context.Context, assignment cluster.Assignment, ids []string) []grant.OriginEvidence {
+	table := s.nodes.Load()
+	route, signError := s.signRoute(assignment)
+	origins := make([]grant.OriginEvidence, len(ids))
+	var group sync.WaitGroup
+	for index, id := range ids {
+		report, known := table.reports[id]
+		origins[index] = grant.OriginEvidence{
+			ID: id, Live: report.Live,
+			ReportedPublishing: isReportCurrent(report) && slices.ContainsFunc(report.Load.Matches, func(load cluster.MatchLoad) bool {
+				return load.Match == assignment.Match && load.Publishing
+			}),
+		}
+		if !known || signError != nil {
+			continue
+		}
+		timeout := probeTimeout
+		if !report.Live {
+			timeout = deadProbeTimeout
+		}
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			if status, err := s.probeOrigin(ctx, report.Node, assignment.Match, route); err == nil {
+				origins[index].Status = &status
+			} else {
+				s.logger.Debug("origin did not answer a probe", "origin", id, "match", assignment.Match, "error", err)
+			}
+		})
+	}
+	group.Wait()
+	return origins
+}
+
+func (s *server) useSelector(use func(*grant.Selector)) {
+	s.selectorMutex.Lock()
+	defer s.selectorMutex.Unlock()
+	if now := clock.Now(); s.selector == nil || now-s.selectorBuiltAt > selectorLifetime {
+		s.selector, s.selectorBuiltAt = grant.NewSelector(), now
+		for _, match := range s.store.ListLiveMatches() {
+			s.selector.AddAssignment(match.Record.Assignment)
+		}
+	}
+	use(s.selector)
+}
