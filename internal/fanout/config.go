@@ -60,6 +60,9 @@ func (c *Config) applyDefaults() error {
 	if c.Driver == "" || c.Driver == DriverAuto {
 		c.Driver = defaultDriver
 	}
+	if c.CongestionControl != "" {
+		return checkCongestionControl(c.CongestionControl)
+	}
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -56,7 +57,7 @@ type fixture struct {
 // runVariants runs test concurrently for each driver, with and without TLS.
 func runVariants(t *testing.T, config Config, test func(*testing.T, *fixture)) {
 	var variants sync.WaitGroup
-	for driverName := range map[string]bool{DriverGoroutine: true, getDefaultDriver(): true} {
+	for _, driverName := range listDrivers() {
 		for _, secure := range []bool{false, true} {
 			variant := config
 			variant.Driver = driverName
@@ -68,7 +69,7 @@ func runVariants(t *testing.T, config Config, test func(*testing.T, *fixture)) {
 	variants.Wait()
 }
 
-func getDefaultDriver() string { return defaultDriver }
+func listDrivers() []string { return slices.Compact([]string{defaultDriver, DriverGoroutine}) }
 
 func newFixture(t *testing.T, config Config, secure bool) *fixture {
 	f := &fixture{
@@ -77,7 +78,7 @@ func newFixture(t *testing.T, config Config, secure bool) *fixture {
 	}
 	var err error
 	f.engine, err = New(config, Environment{NodeID: "relay-0", Metrics: f.registry})
-	requireNoError(t, err)
+	testenv.RequireNoError(t, err)
 	f.stream = f.engine.NewStream(testMatch, StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) { f.keyframeRequests <- keyframeRequest{after, urgent} },
 		OnReport:          func(_ uint64, report *protocol.Report) { f.reports <- report },
@@ -90,7 +91,7 @@ func newFixture(t *testing.T, config Config, secure bool) *fixture {
 	var listeners sync.WaitGroup
 	for kind := range kindCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		testenv.RequireNoError(t, err)
 		f.addresses[kind] = listener.Addr().String()
 		listeners.Go(func() {
 			err := f.engine.Serve(listener, ListenerConfig{Kind: kind, TLS: serverTLS, CheckRequest: checkTestOrigin, Admit: f.engine.findTestStream})
@@ -217,10 +218,15 @@ type testClient struct {
 // connect opens a connection without the WebSocket upgrade.
 func (f *fixture) connect(kind Kind) *testClient {
 	f.t.Helper()
-	connection, err := net.Dial("tcp", f.addresses[kind])
-	requireNoError(f.t, err)
+	return f.connectTo(f.addresses[kind])
+}
+
+func (f *fixture) connectTo(address string) *testClient {
+	f.t.Helper()
+	connection, err := net.Dial("tcp", address)
+	testenv.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
-	requireNoError(f.t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	testenv.RequireNoError(f.t, connection.SetDeadline(time.Now().Add(testTimeout)))
 	c := &testClient{t: f.t, Conn: connection, tcp: connection.(*net.TCPConn)}
 	if f.clientTLS != nil {
 		config := f.clientTLS.Clone()
@@ -238,8 +244,8 @@ func (f *fixture) openWebSocket(kind Kind) *testClient {
 		NetDial:   func(context.Context, string, string) (net.Conn, error) { return c.Conn, nil },
 	}
 	_, _, _, err := dialer.Dial(context.Background(), "ws://"+f.addresses[kind]+protocol.SubscribePath)
-	requireNoError(f.t, err)
-	requireNoError(f.t, c.SetDeadline(time.Now().Add(testTimeout)))
+	testenv.RequireNoError(f.t, err)
+	testenv.RequireNoError(f.t, c.SetDeadline(time.Now().Add(testTimeout)))
 	return c
 }
 
@@ -272,7 +278,7 @@ func encodeClientMessage(message protocol.Message) []byte {
 func (c *testClient) sendBytes(data []byte) {
 	c.t.Helper()
 	_, err := c.Write(data)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 }
 
 func (c *testClient) sendMessage(message protocol.Message) {
@@ -285,8 +291,8 @@ func (c *testClient) readWebSocketFrame(opCode ws.OpCode) []byte {
 	c.t.Helper()
 	for {
 		frame, err := ws.ReadFrame(c)
-		requireNoError(c.t, err)
-		requireNoError(c.t, ws.CheckHeader(frame.Header, ws.StateClientSide))
+		testenv.RequireNoError(c.t, err)
+		testenv.RequireNoError(c.t, ws.CheckHeader(frame.Header, ws.StateClientSide))
 		if frame.Header.OpCode == opCode {
 			return frame.Payload
 		}
@@ -297,7 +303,7 @@ func (c *testClient) readMessage() protocol.Message {
 	c.t.Helper()
 	data := c.readWebSocketFrame(ws.OpBinary)
 	message, err := protocol.Parse(data)
-	requireNoError(c.t, err)
+	testenv.RequireNoError(c.t, err)
 	switch message := message.(type) {
 	case *protocol.StreamConfig:
 		c.configEpoch = message.Epoch
@@ -332,7 +338,7 @@ func (c *testClient) readFrame() protocol.FrameHeader {
 	for {
 		chunk := readUntil[*protocol.Chunk](c)
 		frame, complete, err := c.assembler.Add(chunk)
-		requireNoError(c.t, err)
+		testenv.RequireNoError(c.t, err)
 		if complete || chunk.Kind == protocol.Keyframe {
 			c.sendMessage(&protocol.Ack{ByteCount: c.receivedBytes, ReceiveTime: clock.Now()})
 		}
@@ -390,13 +396,6 @@ func (c *testClient) expectEndOfInput() {
 }
 
 func isTimeout(err error) bool { return errors.Is(err, os.ErrDeadlineExceeded) }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
 	t.Helper()

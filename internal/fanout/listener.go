@@ -28,8 +28,10 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 		return errors.New("ListenerConfig requires Admit, and a Kind of Viewers or Relays")
 	}
 	if name := e.config.CongestionControl; name != "" {
-		if err := setCongestionControl(listener, name); err != nil {
-			return fmt.Errorf("--congestion-control %q is not usable (see sysctl net.ipv4.tcp_allowed_congestion_control): %w", name, err)
+		// Accepted sockets inherit the listener's algorithm.
+		err := controlDescriptor(listener, func(descriptor int) error { return setCongestionControl(descriptor, name) })
+		if err != nil {
+			return err
 		}
 	}
 	if !e.addTask() {

@@ -173,6 +173,7 @@ func (s *session) closeSocket(reason closeReason) {
 	if s.phase != phaseClosed {
 		s.phase = phaseClosed
 		_ = s.socket.Close()
+		s.setUnsentBytes(0)
 	}
 }
 
@@ -181,7 +182,6 @@ func (s *session) finish() {
 	s.publishDrops()
 	s.setAudienceShare(scheduler.Status{})
 	s.setReservedRate(0)
-	s.setUnsentBytes(0)
 	s.engine.counters.closes[s.closeReason].Add(1)
 	s.engine.admission.sessionCounts[s.kind].Add(-1)
 	s.stream.subscriberCount.Add(-1)

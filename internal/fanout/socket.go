@@ -197,6 +197,16 @@ func controlDescriptor(owner any, operation func(descriptor int) error) error {
 	return cmp.Or(controlError, err)
 }
 
+// checkCongestionControl tries the algorithm on an unconnected socket.
+func checkCongestionControl(name string) error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return fmt.Errorf("create a socket: %w", err)
+	}
+	defer unix.Close(descriptor)
+	return setCongestionControl(descriptor, name)
+}
+
 func getDescriptorLimit() (int, error) {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {

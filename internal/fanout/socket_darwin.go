@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"errors"
-	"net"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,6 +29,6 @@ func countUnsentBytes(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
-func setCongestionControl(net.Listener, string) error {
-	return errors.New("the option requires Linux")
+func setCongestionControl(int, string) error {
+	return errors.New("--congestion-control requires Linux")
 }

@@ -2,7 +2,7 @@ package fanout
 
 import (
 	"errors"
-	"net"
+	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,9 +41,9 @@ func countUnsentBytes(descriptor int) (int, error) {
 	return int(info.Notsent_bytes), nil
 }
 
-// setCongestionControl sets the algorithm that accepted sockets inherit.
-func setCongestionControl(listener net.Listener, name string) error {
-	return controlDescriptor(listener, func(descriptor int) error {
-		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
-	})
+func setCongestionControl(descriptor int, name string) error {
+	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name); err != nil {
+		return fmt.Errorf("--congestion-control %q is not usable (see sysctl net.ipv4.tcp_allowed_congestion_control): %w", name, err)
+	}
+	return nil
 }
