@@ -100,6 +100,7 @@ func (t *Tree) PollStatus(ctx context.Context, clock runclock.Clock, coordinator
 func (t *Tree) AddSample(now time.Duration, nodes []cluster.NodeStatus) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.history.SampleCount++
 	t.extendEdges(now, nodes)
 	t.positions = map[string]*Position{}
 	isOrigin := map[string]bool{}

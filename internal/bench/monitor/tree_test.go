@@ -40,8 +40,8 @@ func TestTreeFollowsParentChangesAndRestarts(t *testing.T) {
 		{Match: "final", Node: "leaf", Parent: "middle", Until: time.Second},
 		{Match: "final", Node: "leaf", Parent: "origin", From: 2 * time.Second, Until: 2 * time.Second},
 	}
-	if !slices.Equal(history.Edges, expectedEdges) {
-		t.Errorf("edges = %+v", history.Edges)
+	if history.SampleCount != 3 || !slices.Equal(history.Edges, expectedEdges) {
+		t.Errorf("%d samples with edges %+v", history.SampleCount, history.Edges)
 	}
 	if leaf := history.Relays["leaf"]; leaf.DepthMax != 3 || leaf.Egress.Total != 1030 || history.RelayCountPeaks["final"] != 3 {
 		t.Errorf("leaf = %+v, relay counts = %v", leaf, history.RelayCountPeaks)
