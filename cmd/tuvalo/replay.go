@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/archive/replay"
+	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -38,46 +37,28 @@ func (c *replayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer reader.Close()
-	// The output is created after the first frame, so that a refusal leaves an existing file intact.
-	first, err := reader.ReadFrame()
-	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("match %s has no saved frame in the requested range", c.Match)
-	} else if err != nil {
-		return err
-	}
-	output, summaryOutput := os.Stdout, os.Stderr
-	if c.Output != "-" {
-		if output, err = os.Create(c.Output); err != nil {
-			return fmt.Errorf("--output: %w", err)
-		}
-		summaryOutput = os.Stdout
-	}
-	buffered := bufio.NewWriter(output)
-	frameCount, last, err := exportFrames(reader, first, buffered)
-	if err := errors.Join(err, buffered.Flush(), output.Close()); err != nil {
-		return fmt.Errorf("--output %s is incomplete, with %d frames: %w", c.Output, frameCount, err)
-	}
-	_, err = fmt.Fprintf(summaryOutput, "Replayed %d frames of %s, from %v to %v.\n",
-		frameCount, c.Match, first.Timestamp.Round(time.Millisecond), last.Timestamp.Round(time.Millisecond))
-	return err
+	return c.exportFrames(reader)
 }
 
-// exportFrames writes frame and the rest of the replay.
-func exportFrames(reader *client.ReplayReader, frame protocol.Frame, output io.Writer) (frameCount int, last protocol.FrameHeader, err error) {
-	writer := replay.NewFileWriter(output)
+func (c *replayCommand) exportFrames(reader *client.ReplayReader) error {
+	output := media.OutputFile{Path: c.Output}
+	frame, err := reader.ReadFrame()
+	frameCount, first, last := 0, frame.Timestamp, frame.Timestamp
 	for ; err == nil; frame, err = reader.ReadFrame() {
-		if frame.Epoch != last.Epoch {
-			if err := writer.WriteConfig(reader.Config()); err != nil {
-				return frameCount, last, err
-			}
+		if err = output.WriteFrame(reader.Config(), &frame); err != nil {
+			break
 		}
-		if err := writer.WriteFrame(&frame); err != nil {
-			return frameCount, last, err
-		}
-		frameCount, last = frameCount+1, frame.FrameHeader
+		frameCount, last = frameCount+1, frame.Timestamp
 	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return frameCount, last, err
+	if err = errors.Join(err, output.Close()); err != nil {
+		return fmt.Errorf("--output %s is incomplete, with %d frames: %w", c.Output, frameCount, err)
+	} else if frameCount == 0 {
+		return fmt.Errorf("match %s has no saved frame in the requested range", c.Match)
+	}
+	_, err = fmt.Fprintf(os.Stderr, "Replayed %d frames of %s, from %v to %v.\n",
+		frameCount, c.Match, first.Round(time.Millisecond), last.Round(time.Millisecond))
+	return err
 }

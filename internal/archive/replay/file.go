@@ -9,31 +9,23 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// FileWriter writes the epochs of a replay as one video file.
-type FileWriter struct {
+// fileWriter is the sink for one video file. checkFile must have accepted the plan.
+type fileWriter struct {
 	output io.Writer
 	writer *media.Writer
-	codec  string
 }
 
-// NewFileWriter returns a FileWriter, whose first call must be WriteConfig.
-func NewFileWriter(output io.Writer) *FileWriter { return &FileWriter{output: output} }
-
-// WriteConfig starts an epoch. All epochs must have the same codec.
-func (f *FileWriter) WriteConfig(config protocol.StreamConfig) (err error) {
-	if f.writer != nil {
-		return checkSameCodec(f.codec, config)
+func (f *fileWriter) writeConfig(config protocol.StreamConfig) (err error) {
+	if f.writer == nil {
+		f.writer, err = media.NewWriter(f.output, config)
 	}
-	f.codec = config.Codec
-	f.writer, err = media.NewWriter(f.output, config)
 	return err
 }
 
-// WriteFrame appends a frame of the current epoch.
-func (f *FileWriter) WriteFrame(frame *protocol.Frame) error { return f.writer.WriteFrame(frame) }
+func (f *fileWriter) writeFrame(frame *protocol.Frame) error { return f.writer.WriteFrame(frame) }
 
-// writeGap writes nothing: the file continues with a keyframe.
-func (*FileWriter) writeGap(protocol.ReplayGap) error { return nil }
+// writeGap writes nothing: the file continues with the next decodable frame.
+func (*fileWriter) writeGap(protocol.ReplayGap) error { return nil }
 
 func checkSameCodec(codec string, config protocol.StreamConfig) error {
 	if config.Codec == codec {

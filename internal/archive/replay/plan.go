@@ -227,11 +227,11 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 		return cmp.Or(err, errRangeComplete)
 	}
 	if s.cursor.Epoch == 0 {
-		if err := s.output.WriteConfig(s.epoch.Descriptor.Config); err != nil {
+		if err := s.output.writeConfig(s.epoch.Descriptor.Config); err != nil {
 			return err
 		}
 	}
 	s.cursor.Advance(&frame.FrameHeader)
 	s.nextSequence = frame.Sequence + 1
-	return s.output.WriteFrame(frame)
+	return s.output.writeFrame(frame)
 }

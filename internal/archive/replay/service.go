@@ -112,8 +112,8 @@ func parseInterval(query url.Values) (interval, error) {
 
 // sink consumes a replay.
 type sink interface {
-	WriteConfig(config protocol.StreamConfig) error
-	WriteFrame(frame *protocol.Frame) error
+	writeConfig(config protocol.StreamConfig) error
+	writeFrame(frame *protocol.Frame) error
 	writeGap(gap protocol.ReplayGap) error
 }
 
@@ -130,13 +130,13 @@ func (m *messageWriter) writeMessage(message protocol.Message) error {
 	return err
 }
 
-func (m *messageWriter) WriteConfig(config protocol.StreamConfig) error {
+func (m *messageWriter) writeConfig(config protocol.StreamConfig) error {
 	return m.writeMessage(&config)
 }
 
 func (m *messageWriter) writeGap(gap protocol.ReplayGap) error { return m.writeMessage(&gap) }
 
-func (m *messageWriter) WriteFrame(frame *protocol.Frame) error {
+func (m *messageWriter) writeFrame(frame *protocol.Frame) error {
 	m.frameCount++
 	for chunk := range protocol.SplitFrame(frame, protocol.MaxChunkDataSize) {
 		if err := m.writeMessage(&chunk); err != nil {
@@ -174,7 +174,7 @@ func (s *Service) writeFile(ctx context.Context, w http.ResponseWriter, planned 
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": planned.info.Match + extension}))
 	output := bufio.NewWriterSize(w, outputBufferSize)
-	if err := planned.streamEpochs(ctx, NewFileWriter(output)); err != nil {
+	if err := planned.streamEpochs(ctx, &fileWriter{output: output}); err != nil {
 		if ctx.Err() == nil {
 			s.logger.Warn("recording aborted", "match", planned.info.Match, "error", err)
 		}

@@ -135,7 +135,7 @@ func (s *Store) compactSegment(ctx context.Context, id uint32) error {
 	blocks, isDamaged, err := s.relocateRecords(ctx, indexedSegment{id, usage})
 	if err == nil && isDamaged {
 		s.options.Logger.Error("segment is damaged", "path", s.segments.getPath(id))
-		err = s.forgetRemainingFrames(id, blocks)
+		err = s.forgetRemainingFrames(ctx, id, blocks)
 	}
 	if err != nil {
 		return err
@@ -183,7 +183,7 @@ func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (bl
 
 // forgetRemainingFrames forgets the frames whose newest copy is still in a damaged
 // segment, and adds their blocks to blocks. Damage is rare, so it reads the whole index.
-func (s *Store) forgetRemainingFrames(id uint32, blocks map[matchBlock]struct{}) error {
+func (s *Store) forgetRemainingFrames(ctx context.Context, id uint32, blocks map[matchBlock]struct{}) error {
 	err := s.index.visitLocations([]byte{prefixFrames}, []byte{prefixFrames + 1}, func(match string, found location) {
 		if found.segment == id {
 			blocks[matchBlock{match, found.getBlockID()}] = struct{}{}
@@ -204,5 +204,5 @@ func (s *Store) forgetRemainingFrames(id uint32, blocks map[matchBlock]struct{})
 			return err
 		}
 	}
-	return nil
+	return s.awaitCheckpoint(ctx) // without the segment, no scrub would find the loss again
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -21,10 +20,7 @@ func (s *Store) recoverState() (err error) {
 	if s.directoryLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "lock")); err != nil {
 		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
-	if s.index, err = openIndex(fileSystem, directory, s.options.Logger); pebble.IsCorruptionError(err) {
-		s.index, err = openIndex(fileSystem, directory, s.options.Logger) // finds the rebuild marker
-	}
-	if err != nil {
+	if s.index, err = openIndex(fileSystem, directory, s.options.Logger); err != nil {
 		return err
 	}
 	s.identity.Incarnation = rand.Text() // kept if none is stored

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -108,6 +109,14 @@ func Open(options Options) (*Store, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	s, err := openOnce(options)
+	if pebble.IsCorruptionError(err) {
+		return openOnce(options) // finds the rebuild marker
+	}
+	return s, err
+}
+
+func openOnce(options Options) (*Store, error) {
 	s := &Store{
 		options: options, active: newTable(), frozen: newTable(),
 		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},

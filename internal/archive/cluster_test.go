@@ -1,0 +1,212 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/archive/replay"
+	"tuvalo.example/spectator/internal/archive/replicator"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+const testTimeout = 30 * time.Second
+
+var (
+	nodeIDs       = []string{"a", "b", "c"}
+	discardLogger = slog.New(slog.DiscardHandler)
+)
+
+// testCluster runs real nodes, a replicator and a replay service over loopback. It
+// stands in for the coordinators' catalog and membership.
+type testCluster struct {
+	t          testing.TB
+	config     Config
+	nodes      map[string]*testNode
+	replicator *replicator.Replicator
+	service    *replay.Service
+	client     *client.Client
+
+	mutex   sync.Mutex
+	members map[string]cluster.Node
+	matches map[string]cluster.MatchRecord
+}
+
+type testNode struct {
+	*server
+	disk *archivetest.Disk
+	stop func()
+}
+
+func startCluster(t testing.TB, config Config) *testCluster {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
+	config.SweepInterval = cmp.Or(config.SweepInterval, 100*time.Millisecond)
+	c := &testCluster{
+		t: t, config: config, nodes: map[string]*testNode{}, members: map[string]cluster.Node{}, matches: map[string]cluster.MatchRecord{},
+	}
+	for _, id := range nodeIDs {
+		c.startNode(id, archivetest.NewDisk())
+	}
+	c.startReplicator(0)
+	c.service = replay.NewService(replay.Config{View: c.getView, Logger: discardLogger})
+	t.Cleanup(c.service.Close)
+	mux := http.NewServeMux()
+	for name, serve := range map[string]func(http.ResponseWriter, *http.Request, cluster.MatchRecord){
+		"replay": c.service.ServeReplay, "recording": c.service.ServeRecording,
+	} {
+		mux.HandleFunc("/v1/matches/{match}/"+name, func(w http.ResponseWriter, request *http.Request) {
+			serve(w, request, c.getMatch(request.PathValue("match")))
+		})
+	}
+	coordinator := httptest.NewServer(mux)
+	t.Cleanup(coordinator.Close)
+	c.client = testenv.Must(client.New(client.Options{Coordinators: []string{coordinator.URL}}))(t)
+	return c
+}
+
+// startReplicator makes later writers use a new origin.
+func (c *testCluster) startReplicator(budgetBytes int64) {
+	c.replicator = replicator.New(replicator.Config{View: c.getView, Logger: discardLogger, BudgetBytes: budgetBytes})
+	c.t.Cleanup(c.replicator.Close)
+}
+
+func (c *testCluster) startNode(id string, disk *archivetest.Disk) {
+	c.startServer(environment{id: id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 64 << 10}).disk = disk
+}
+
+func (c *testCluster) startServer(env environment) *testNode {
+	env.catalog, env.peers, env.logger = c, nodeapi.NewClient(c.getView, nil), discardLogger
+	s := testenv.Must(openServer(c.config, env))(c.t)
+	ctx, cancel := context.WithCancel(context.Background())
+	listener := httptest.NewServer(s.newHandler(ctx))
+	result := make(chan error, 1)
+	go func() {
+		result <- s.run(ctx, func(ctx context.Context) error {
+			<-ctx.Done()
+			return listener.Config.Close()
+		})
+	}()
+	node := &testNode{server: s, stop: sync.OnceFunc(func() {
+		c.setAddress(env.id, "") // or a parallel test's node could be reached at the old port
+		cancel()
+		testenv.RequireNoError(c.t, <-result)
+		env.peers.Close()
+	})}
+	c.t.Cleanup(node.stop)
+	c.setAddress(env.id, listener.URL)
+	c.nodes[env.id] = node
+	testenv.WaitUntil(c.t, testTimeout, s.checkReadiness)
+	return node
+}
+
+func (c *testCluster) setAddress(id, url string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.members[id] = cluster.Node{ID: id, Role: cluster.RoleArchive, InternalURL: url}
+}
+
+// cutPower stops nodes, and leaves each with only the synced part of its disk.
+func (c *testCluster) cutPower(ids ...string) {
+	for _, id := range ids {
+		node := c.nodes[id]
+		node.disk.SyncMutex.Lock()
+		survivor := node.disk.CloneAfterPowerLoss(nil)
+		node.disk.FailWrites.Store(true)
+		node.disk.FailNextSync.Store(true)
+		node.disk.SyncMutex.Unlock()
+		node.stop()
+		node.disk = survivor
+	}
+}
+
+func (c *testCluster) restorePower(ids ...string) {
+	for _, id := range ids {
+		c.startNode(id, c.nodes[id].disk)
+	}
+}
+
+// waitForRepair waits until nodes can deny frames of match, and hold its first epoch through last.
+func (c *testCluster) waitForRepair(match string, last uint32, ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		testenv.WaitUntil(c.t, testTimeout, func() error {
+			replica, err := c.nodes[id].getReplica(nodeapi.ReplicaQuery{Match: match, AddedArchives: c.getMatch(match).AddedArchives})
+			if frames := replica.Summary.GetEpoch(1).Frames; replica.Trust != record.TrustFull || len(frames) == 0 || frames[0].First > 1 || frames[0].Last < last {
+				return fmt.Errorf("replica is %+v", replica)
+			}
+			return err
+		})
+	}
+}
+
+func (c *testCluster) waitForQuorumError(expected string) {
+	c.t.Helper()
+	testenv.WaitUntil(c.t, testTimeout, func() error {
+		if actual := fmt.Sprint(c.replicator.CheckQuorum(nodeIDs)); !strings.Contains(actual, expected) {
+			return errors.New("CheckQuorum returned " + actual)
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) getView() *cluster.View {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &cluster.View{Nodes: maps.Clone(c.members)}
+}
+
+func (c *testCluster) updateMatch(id string, update func(*cluster.MatchRecord)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	match := c.matches[id]
+	update(&match)
+	c.matches[id] = match
+}
+
+func (c *testCluster) getMatch(id string) cluster.MatchRecord {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.matches[id]
+}
+
+func (c *testCluster) LookupMatch(_ context.Context, id string) (cluster.MatchRecord, string, error) {
+	return c.getMatch(id), "", nil
+}
+
+// ListArchiveMatches returns an empty page first, as a coordinator may.
+func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) (page []cluster.MatchRecord, next string, err error) {
+	if after == "" {
+		return nil, "-", nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, match := range c.matches {
+		if slices.Contains(match.Archives, node) {
+			page = append(page, match)
+		}
+	}
+	return page, "", nil
+}
+
+func (c *testCluster) DeleteMatch(_ context.Context, id string) error {
+	c.updateMatch(id, func(match *cluster.MatchRecord) { match.State = protocol.MatchDeleted })
+	return nil
+}

@@ -1,0 +1,152 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/archive/replicator"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// observationPeriod is how long a test watches for an acknowledgement that must not come.
+const observationPeriod = 700 * time.Millisecond
+
+var testConfig = protocol.StreamConfig{Codec: "vp8", Width: 64, Height: 48}
+
+// testWriter records what a writer reports.
+type testWriter struct {
+	*replicator.Writer
+	cluster    *testCluster
+	assignment cluster.Assignment
+
+	mutex    sync.Mutex
+	saved    record.RangeSet
+	isFenced bool
+}
+
+// startEpoch creates match or replaces its epoch.
+func (c *testCluster) startEpoch(match string, timestampBase time.Duration) *testWriter {
+	c.updateMatch(match, func(updated *cluster.MatchRecord) {
+		updated.Match, updated.State, updated.TimestampBase = match, protocol.MatchLive, protocol.ToMicroseconds(timestampBase)
+		if updated.Epoch++; updated.Epoch == 1 {
+			updated.Archives = nodeIDs
+		}
+	})
+	return c.openWriter(c.getMatch(match).Assignment, 0)
+}
+
+func (c *testCluster) openWriter(assignment cluster.Assignment, savedThrough uint32) *testWriter {
+	w := &testWriter{cluster: c, assignment: assignment}
+	w.Writer = c.replicator.Open(assignment, testConfig, savedThrough, replicator.Hooks{
+		OnSaved: func(saved protocol.Saved) {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			if saved.First <= savedThrough || saved.Epoch != assignment.Epoch {
+				c.t.Errorf("received %+v after frame %d of epoch %d", saved, savedThrough, assignment.Epoch)
+			}
+			w.saved, savedThrough = w.saved.Add(record.Range{First: saved.First, Last: saved.Last}), saved.Last
+		},
+		OnFenced: func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.isFenced = true
+		},
+	})
+	return w
+}
+
+func (w *testWriter) appendFrames(first, last uint32) *testWriter {
+	for sequence := first; sequence <= last; sequence++ {
+		frame := archivetest.NewFrame(w.assignment.Match, w.assignment.Epoch, sequence)
+		frame.Timestamp += w.assignment.TimestampBase.Duration()
+		w.Append(&frame)
+	}
+	return w
+}
+
+// formatState returns, for example, "[{1 5} {11 20}] fenced".
+func (w *testWriter) formatState() string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isFenced {
+		return fmt.Sprint(w.saved, " fenced")
+	}
+	return fmt.Sprint(w.saved)
+}
+
+func (w *testWriter) checkState(expected string) error {
+	if actual := w.formatState(); actual != expected {
+		return fmt.Errorf("saved frames are %s; expected %s", actual, expected)
+	}
+	return nil
+}
+
+func (w *testWriter) waitForState(expected string) *testWriter {
+	w.cluster.t.Helper()
+	testenv.WaitUntil(w.cluster.t, testTimeout, func() error { return w.checkState(expected) })
+	return w
+}
+
+func (w *testWriter) requireUnchangedState(expected string) {
+	w.cluster.t.Helper()
+	time.Sleep(observationPeriod)
+	testenv.RequireNoError(w.cluster.t, w.checkState(expected))
+}
+
+func (w *testWriter) finishMatch(last uint32) {
+	w.cluster.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+	defer cancel()
+	testenv.RequireNoError(w.cluster.t, w.Finish(ctx, protocol.FrameID{Epoch: w.assignment.Epoch, Sequence: last}))
+	w.cluster.updateMatch(w.assignment.Match, func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, time.Now() })
+}
+
+// formatReplay verifies the content and order of a replay, and returns its frames
+// by epoch, its gaps and its result, for example "map[1:[{1 5}]] [{1 6 9}] complete".
+func (c *testCluster) formatReplay(match string, options client.ReplayOptions) string {
+	frames, gaps := map[uint32]record.RangeSet{}, []protocol.ReplayGap{}
+	options.OnGap = func(gap protocol.ReplayGap) { gaps = append(gaps, gap) }
+	reader, err := c.client.Replay(c.t.Context(), match, options)
+	if err != nil {
+		return string(protocol.AsError(err).Code)
+	}
+	defer reader.Close()
+	var cursor protocol.Cursor
+	for {
+		frame, err := reader.ReadFrame()
+		if errors.Is(err, io.EOF) {
+			return fmt.Sprint(frames, gaps, " complete")
+		} else if err != nil {
+			return fmt.Sprint(frames, gaps, " ", protocol.AsError(err).Code)
+		}
+		expected := archivetest.NewFrame(match, frame.Epoch, frame.Sequence)
+		if !bytes.Equal(frame.Payload, expected.Payload) || reader.Config().Epoch != frame.Epoch ||
+			!cursor.Precedes(&frame.FrameHeader) || !cursor.CanDecode(&frame.FrameHeader) || frame.Timestamp > reader.Info().End.Duration() {
+			c.t.Errorf("frame %+v after %+v has the wrong payload, configuration, timestamp or reference", frame.FrameHeader, cursor)
+		}
+		cursor.Advance(&frame.FrameHeader)
+		frames[frame.Epoch] = frames[frame.Epoch].Add(record.Range{First: frame.Sequence, Last: frame.Sequence})
+	}
+}
+
+func (c *testCluster) requireRange(match string, from, to time.Duration, expected string) {
+	c.t.Helper()
+	if actual := c.formatReplay(match, client.ReplayOptions{From: from, To: to}); actual != expected {
+		c.t.Fatalf("replay of %s from %v to %v is %q; expected %q", match, from, to, actual, expected)
+	}
+}
+
+func (c *testCluster) requireReplay(match, expected string) {
+	c.t.Helper()
+	c.requireRange(match, 0, 0, expected)
+}

@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/media"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestSeekStartsAtThePrecedingKeyframe(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 600).waitForState("[{1 600}]")
+	c.startEpoch("m", 100*time.Second).appendFrames(1, 30).waitForState("[{1 30}]")
+	c.requireRange("m", 30*time.Second, 31*time.Second, "map[1:[{301 311}]] [] complete")
+	c.requireRange("m", 29999*time.Millisecond, 30*time.Second, "map[1:[{291 301}]] [] complete")
+	c.requireRange("m", 80*time.Second, 100*time.Second, "map[1:[{591 600}] 2:[{1 1}]] [] complete")
+	c.requireRange("m", 101500*time.Millisecond, 0, "map[2:[{11 30}]] [] complete")
+	c.requireRange("m", 103*time.Second, 0, "bad_request")
+	c.requireRange("m", -time.Second, 0, "bad_request")
+	c.requireRange("m", 2*time.Second, time.Second, "bad_request")
+}
+
+func TestSealedEpochIsFencedAndItsUnacknowledgedFramesAreOmitted(t *testing.T) {
+	c := startCluster(t, Config{})
+	old := c.startEpoch("m", 0).appendFrames(1, 15).waitForState("[{1 15}]")
+	last := testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t).Duration()
+	if last != 14*archivetest.FrameInterval {
+		t.Fatalf("SealEpoch returned %v; expected the timestamp of frame 15", last)
+	}
+	// A node that missed the seal could have stored this frame.
+	testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, 16)}))
+	c.waitForRepair("m", 16, nodeIDs...)
+	old.appendFrames(16, 20).waitForState("[{1 15}] fenced")
+	c.startEpoch("m", last+time.Millisecond).appendFrames(1, 5).finishMatch(5)
+	c.requireReplay("m", "map[1:[{1 15}] 2:[{1 5}]] [] complete")
+}
+
+func TestEpochGrantedWithoutQuorumKeepsOverlappingSavedFrames(t *testing.T) {
+	c := startCluster(t, Config{})
+	old := c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]")
+	c.cutPower(nodeIDs...)
+	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
+	testenv.RequireErrorContains(t, err, "only 0 archive nodes")
+	c.requireReplay("m", "unavailable")
+	c.restorePower(nodeIDs...)
+	c.startEpoch("m", time.Second).appendFrames(1, 30).finishMatch(30)
+	old.appendFrames(26, 27).waitForState("[{1 25}] fenced")
+	c.requireRange("m", 0, 2400*time.Millisecond, "map[1:[{1 25}]] [] complete")
+	c.requireRange("m", 4*time.Second, 0, "map[2:[{11 30}]] [] complete")
+}
+
+func TestRecordingIsWholeOrFails(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("live", 0).appendFrames(1, 5)
+	c.startEpoch("m", 0).appendFrames(1, 900).finishMatch(900)
+	c.waitForRepair("live", 5, "a")
+	c.waitForRepair("m", 900, nodeIDs...)
+	var expected bytes.Buffer
+	writer := testenv.Must(media.NewWriter(&expected, testConfig))(t)
+	for sequence := range uint32(900) {
+		testenv.RequireNoError(t, writer.WriteFrame(new(archivetest.NewFrame("m", 1, sequence+1))))
+	}
+	downloadFile := func(match string) ([]byte, error) {
+		response, err := c.client.Do(t.Context(), http.MethodGet, "/v1/matches/"+match+"/recording", match)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		return io.ReadAll(response.Body)
+	}
+	if actual := testenv.Must(downloadFile("m"))(t); !bytes.Equal(actual, expected.Bytes()) {
+		t.Fatalf("the recording of %d bytes differs from the expected %d bytes", len(actual), expected.Len())
+	}
+	for _, node := range c.nodes {
+		node.disk.FlipBit(t, archivetest.NewFrame("m", 1, 899).Payload, 0)
+	}
+	_, err := downloadFile("m")
+	testenv.RequireErrorContains(t, err, io.ErrUnexpectedEOF.Error())
+	c.cutPower("b", "c")
+	_, err = downloadFile("live")
+	testenv.RequireErrorContains(t, err, "too few archive nodes")
+}

@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/testenv"
+)
+
+func TestOneStalledNodeDoesNotDelaySavingAndTwoStopIt(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.nodes["a"].disk.SyncMutex.Lock()
+	defer c.nodes["a"].disk.SyncMutex.Unlock()
+	w := c.startEpoch("m", 0).appendFrames(1, 20).waitForState("[{1 20}]")
+	func() {
+		c.nodes["b"].disk.SyncMutex.Lock()
+		defer c.nodes["b"].disk.SyncMutex.Unlock()
+		w.appendFrames(21, 40).requireUnchangedState("[{1 20}]")
+	}()
+	w.finishMatch(40)
+	testenv.RequireNoError(t, w.checkState("[{1 40}]"))
+	c.requireReplay("m", "map[1:[{1 40}]] [] complete")
+}
+
+func TestPendingVoteIsVoidAfterADisconnect(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.cutPower("b", "c")
+	w.appendFrames(6, 9)
+	c.waitForRepair("m", 9, "a")
+	c.cutPower("a")
+	c.waitForQuorumError("0 of 3")
+	c.restorePower("b")
+	c.waitForQuorumError("1 of 3")
+	w.requireUnchangedState("[{1 5}]")
+	c.restorePower("c") // restarted nodes vote without reconciling
+	w.waitForState("[{1 9}]")
+}
+
+func TestEmptyDiskCatchesUpBeforeItVotesOrDenies(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 15)
+	c.waitForRepair("m", 15, nodeIDs...)
+	w.waitForState("[{1 15}]")
+	c.cutPower("a", "b")
+	c.startNode("a", archivetest.NewDisk())
+	c.startEpoch("newer-than-the-disk", 0).appendFrames(1, 3).waitForState("[{1 3}]")
+	w.appendFrames(16, 20).requireUnchangedState("[{1 15}]")
+	c.waitForRepair("m", 20, "c")
+	c.requireReplay("m", "map[1:[{1 20}]] [] unavailable")
+	c.restorePower("b")
+	c.waitForRepair("m", 20, "a", "b")
+	c.cutPower("c")
+	w.appendFrames(21, 25).waitForState("[{1 25}]")
+	c.requireReplay("m", "map[1:[{1 25}]] [] complete")
+}
+
+func TestSecondOriginContinuesFromTheMiddleOfAGOP(t *testing.T) {
+	c := startCluster(t, Config{})
+	first := c.startEpoch("m", 0).appendFrames(1, 17).waitForState("[{1 17}]")
+	c.replicator.Close()
+	c.startReplicator(0)
+	c.openWriter(first.assignment, 13).appendFrames(8, 30).waitForState("[{14 30}]").finishMatch(30)
+	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
+}
+
+func TestPublisherGapIsNeverAcknowledged(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 5).appendFrames(14, 25).waitForState("[{1 5} {21 25}]").finishMatch(28)
+	c.requireReplay("m", "map[1:[{1 5} {21 25}]] [{1 6 20} {1 26 28}] complete")
+}
+
+func TestExhaustedBudgetMakesAGapUntilAKeyframe(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower("a", "b")
+	c.startReplicator(int64(len(archivetest.NewFrame("m", 1, 1).Payload)) + 400)
+	w := c.startEpoch("m", 0).appendFrames(1, 14)
+	c.restorePower("a", "b")
+	w.waitForState("[{1 1}]").appendFrames(15, 30).waitForState("[{1 1} {21 30}]")
+	c.requireReplay("m", "map[1:[{1 1} {21 30}]] [{1 2 20}] complete")
+}
+
+func TestFullDisksStopSavingWithAnErrorUntilSpaceIsFree(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.nodes["a"].disk.FreeBytes.Store(0)
+	c.nodes["b"].disk.FreeBytes.Store(0)
+	c.waitForQuorumError("disk is full")
+	c.requireReplay("m", "map[1:[{1 5}]] [] complete")
+	w.appendFrames(6, 20).requireUnchangedState("[{1 5}]")
+	if load := c.nodes["a"].getLoad(); load.Utilization != 1 || load.Archive.Error == "" {
+		t.Errorf("a full node reports utilization %v and %+v", load.Utilization, load.Archive)
+	}
+	c.nodes["b"].disk.FreeBytes.Store(1 << 40)
+	w.waitForState("[{1 20}]")
+}
+
+func TestFailedSyncIsNotAVote(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower("c")
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.nodes["a"].disk.FailNextSync.Store(true)
+	w.appendFrames(6, 20).finishMatch(20)
+	c.cutPower("a", "b")
+	c.restorePower("a")
+	c.requireReplay("m", "map[1:[{1 20}]] [] complete")
+}
+
+func TestRandomPowerLossesAndWipesLoseNoFrame(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { runRandomFaults(t, rand.New(rand.NewPCG(seed, 0))) })
+	}
+}
+
+func runRandomFaults(t *testing.T, random *rand.Rand) {
+	c := startCluster(t, Config{})
+	writers := []*testWriter{c.startEpoch("m0", 0), c.startEpoch("m1", 0), c.startEpoch("m2", 0)}
+	var last atomic.Uint32
+	ctx, stopPublishing := context.WithCancel(t.Context())
+	var publisher sync.WaitGroup
+	publisher.Go(func() {
+		for sequence := uint32(1); wait.Sleep(ctx, 5*time.Millisecond) == nil; sequence++ {
+			for _, w := range writers {
+				w.appendFrames(sequence, sequence)
+			}
+			last.Store(sequence)
+		}
+	})
+	for range 8 {
+		time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
+		id := nodeIDs[random.IntN(len(nodeIDs))]
+		if fault := random.IntN(3); fault < 2 {
+			targets := [][]string{{id}, nodeIDs}[fault]
+			c.cutPower(targets...)
+			c.restorePower(targets...)
+			continue
+		}
+		c.cutPower(id)
+		c.startNode(id, archivetest.NewDisk())
+		for _, w := range writers {
+			c.waitForRepair(w.assignment.Match, last.Load(), id)
+		}
+	}
+	stopPublishing()
+	publisher.Wait()
+	for _, w := range writers {
+		w.waitForState(fmt.Sprintf("[{1 %d}]", last.Load())).finishMatch(last.Load())
+	}
+	c.cutPower(nodeIDs...)
+	c.restorePower(nodeIDs[random.IntN(2):][:2]...)
+	for _, w := range writers {
+		c.requireReplay(w.assignment.Match, fmt.Sprintf("map[1:[{1 %d}]] [] complete", last.Load()))
+	}
+}

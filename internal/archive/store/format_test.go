@@ -1,0 +1,56 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"testing"
+
+	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// The fixture was written by format version 1. Never regenerate it: add one per version.
+const (
+	fixturePath      = "testdata/format-v1/segments/0000000001.segment"
+	firstSegmentPath = archivetest.SegmentDirectory + "/0000000001.segment"
+)
+
+func TestOpensFormatVersion1(t *testing.T) {
+	disk := archivetest.NewDisk()
+	disk.WriteFile(t, firstSegmentPath, testenv.Must(os.ReadFile(fixturePath))(t))
+	s := openStore(t, disk)
+	newDescriptor := func(epoch uint32, base protocol.Microseconds) *record.Descriptor {
+		return &record.Descriptor{Config: protocol.StreamConfig{Epoch: epoch, Codec: "vp8", Width: 64, Height: 48}, TimestampBase: base}
+	}
+	requireEqual(t, "summary", testenv.Must(s.GetSummary("final"))(t), record.Summary{SealedEpoch: 1, Epochs: []record.EpochSummary{
+		{Epoch: 1, Descriptor: newDescriptor(1, 0), Frames: record.RangeSet{{First: 11, Last: 13}}, LastTimestamp: 1_200_000, TimestampLimit: 1_200_001},
+		{Epoch: 2, Descriptor: newDescriptor(2, 2_000_000), Ended: true},
+	}})
+	requireEqual(t, "readable frames", s.countReadable("final", 11), 3)
+	requireEqual(t, "keyframe", testenv.Must(s.FindKeyframe("final", 1, 1_100_000))(t), 11)
+	requireEqual(t, "deleted match", testenv.Must(s.GetSummary("deleted"))(t), record.Summary{Deleted: true})
+}
+
+func TestRefusesALaterFormatVersion(t *testing.T) {
+	disk, content := archivetest.NewDisk(), testenv.Must(os.ReadFile(fixturePath))(t)
+	binary.BigEndian.PutUint32(content[len(segmentMagic):], 2)
+	binary.BigEndian.PutUint32(content[checksumOffset:], crc32.ChecksumIEEE(content[:checksumOffset]))
+	disk.WriteFile(t, firstSegmentPath, content)
+	_, err := Open(newOptions(disk))
+	testenv.RequireErrorContains(t, err, "format version is 2")
+}
+
+func FuzzScanSegment(f *testing.F) {
+	f.Add(testenv.Must(os.ReadFile(fixturePath))(f))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		disk := archivetest.NewDisk()
+		disk.WriteFile(t, firstSegmentPath, content)
+		_, _ = segmentDirectory{disk, archivetest.SegmentDirectory}.scanSegment(1, 0, func(found *record.Record, offset int64) error {
+			requireEqual(t, "bytes at the record's offset", content[offset:][:found.Size()], found.Append(nil))
+			return nil
+		})
+	})
+}

@@ -1,0 +1,252 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"reflect"
+	"sync"
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	testSegmentBytes = 64 << 10
+	testReserveBytes = 8 << 20
+)
+
+type testStore struct {
+	*Store
+	t         *testing.T
+	disk      *archivetest.Disk
+	closeOnce func() error
+}
+
+func newOptions(disk *archivetest.Disk) Options {
+	return Options{
+		Directory: archivetest.Directory, FileSystem: disk, Logger: slog.New(slog.DiscardHandler),
+		SegmentBytes: testSegmentBytes, ReserveBytes: testReserveBytes,
+	}
+}
+
+func openStore(t *testing.T, disk *archivetest.Disk) *testStore {
+	t.Helper()
+	opened := testenv.Must(Open(newOptions(disk)))(t)
+	s := &testStore{Store: opened, t: t, disk: disk, closeOnce: sync.OnceValue(opened.Close)}
+	t.Cleanup(func() { testenv.RequireNoError(t, s.closeOnce()) })
+	return s
+}
+
+func (s *testStore) restart() *testStore {
+	testenv.RequireNoError(s.t, s.closeOnce())
+	return openStore(s.t, s.disk)
+}
+
+func (s *testStore) cutPower() *testStore { return openStore(s.t, s.disk.CloneAfterPowerLoss(nil)) }
+
+func newFrameRecord(match string, sequence uint32) record.Record {
+	return record.Record{Type: record.TypeFrame, Match: match, Frame: archivetest.NewFrame(match, 1, sequence)}
+}
+
+func (s *testStore) submitRecords(records ...record.Record) (err error) {
+	results := make(chan error, len(records))
+	for index := range records {
+		if err := s.Submit(s.t.Context(), &records[index], func(err error) { results <- err }); err != nil {
+			return err
+		}
+	}
+	for range records {
+		err = errors.Join(err, <-results)
+	}
+	return err
+}
+
+// saveFrames interleaves the frames of matches, in several commits.
+func (s *testStore) saveFrames(first, last uint32, matches ...string) {
+	s.t.Helper()
+	var records []record.Record
+	for sequence := first; sequence <= last; sequence++ {
+		for _, match := range matches {
+			records = append(records, newFrameRecord(match, sequence))
+		}
+		if sequence%40 == 0 || sequence == last {
+			testenv.RequireNoError(s.t, s.submitRecords(records...))
+			records = nil
+		}
+	}
+}
+
+// countReadable verifies the frames from first on, until one is not held.
+func (s *testStore) countReadable(match string, first uint32) (count uint32) {
+	s.t.Helper()
+	err := s.ReadFrames(s.t.Context(), match, 1, record.Range{First: first, Last: ^uint32(0)}, func(encoded []byte) error {
+		parsed, err := record.Parse(encoded)
+		if expected := newFrameRecord(match, first+count); !reflect.DeepEqual(parsed, expected) {
+			s.t.Errorf("read %+v of %s; expected %+v with its payload", parsed.FrameHeader, parsed.Match, expected.FrameHeader)
+		}
+		count++
+		return err
+	})
+	if !errors.Is(err, ErrNotHeld) {
+		s.t.Errorf("ReadFrames returned %v; expected ErrNotHeld", err)
+	}
+	return count
+}
+
+func (s *testStore) listFrames(match string) record.RangeSet {
+	summary := testenv.Must(s.GetSummary(match))(s.t)
+	return summary.GetEpoch(1).Frames
+}
+
+// requireFrames checks that match has exactly the frames from 1 to last, except missing.
+func (s *testStore) requireFrames(match string, last uint32, missing ...uint32) {
+	s.t.Helper()
+	expected := record.RangeSet{{First: 1, Last: last}}
+	for _, sequence := range missing {
+		expected = expected.Subtract(record.RangeSet{{First: sequence, Last: sequence}})
+	}
+	requireEqual(s.t, "frames of "+match, s.listFrames(match), expected)
+	for _, sequences := range expected {
+		requireEqual(s.t, "readable frames of "+match, s.countReadable(match, sequences.First), sequences.Last-sequences.First+1)
+	}
+}
+
+func (s *testStore) requireTrust(match string, isAdded bool, expected record.Trust) {
+	s.t.Helper()
+	requireEqual(s.t, "trust of "+match, testenv.Must(s.GetTrust(match, isAdded))(s.t), expected)
+}
+
+func requireEqual[T any](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s: %+v; expected %+v", name, actual, expected)
+	}
+}
+
+func requireErrorIs(t *testing.T, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v; expected %v", err, expected)
+	}
+}
+
+func (s *testStore) deleteMatch(match string) {
+	s.t.Helper()
+	testenv.RequireNoError(s.t, s.Merge(s.t.Context(), record.Record{Type: record.TypeTombstone, Match: match}))
+	testenv.RequireNoError(s.t, s.Reclaim(s.t.Context()))
+}
+
+func (s *testStore) rebuildIndex() *testStore {
+	testenv.RequireNoError(s.t, errors.Join(s.closeOnce(), s.disk.RemoveAll(archivetest.Directory+"/index")))
+	return openStore(s.t, s.disk)
+}
+
+func TestFramesAndKeyframesSurviveEveryKindOfRestart(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(301, 600, "a", "ab")
+	s.saveFrames(1, 320, "a", "ab") // out of order, with duplicates
+	requireEqual(t, "copies of a duplicate", s.disk.CountCopies(t, newFrameRecord("a", 310).Payload), 1)
+	keepRunning := func(s *testStore) *testStore { return s }
+	for _, reopen := range []func(*testStore) *testStore{keepRunning, (*testStore).cutPower, (*testStore).restart, (*testStore).rebuildIndex} {
+		s = reopen(s)
+		s.requireFrames("a", 600)
+		s.requireFrames("ab", 600)
+		for sequence, expected := range map[uint32]uint32{1: 1, 10: 1, 11: 11, 295: 291, 9999: 591} {
+			timestamp := protocol.ToMicroseconds(newFrameRecord("a", sequence).Timestamp)
+			requireEqual(t, "keyframe", testenv.Must(s.FindKeyframe("a", 1, timestamp))(t), expected)
+		}
+	}
+}
+
+func TestMemoryAndRestartCoverOnlyTheLastSegments(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 3000, "a")
+	s.mutex.RLock()
+	recordCount := s.active.recordCount + s.frozen.recordCount
+	s.mutex.RUnlock()
+	if recordCount > 700 {
+		t.Fatalf("%d records are indexed in memory; two segments hold fewer than 700", recordCount)
+	}
+	// A restart that scanned the first segment would find this damage.
+	s.disk.FlipBit(t, newFrameRecord("a", 5).Payload, 0)
+	requireEqual(t, "frames", s.restart().listFrames("a"), record.RangeSet{{First: 1, Last: 3000}})
+}
+
+func TestSealRefusesVotesButNotRepair(t *testing.T) {
+	for _, seal := range []record.Record{record.NewSeal("a", 1, 0), record.NewEpoch("a", 2, &record.Descriptor{})} {
+		s := openStore(t, archivetest.NewDisk())
+		s.saveFrames(1, 5, "a")
+		testenv.RequireNoError(t, s.Merge(t.Context(), seal))
+		s = s.cutPower()
+		requireErrorIs(t, s.submitRecords(newFrameRecord("a", 6)), ErrFenced)
+		testenv.RequireNoError(t, s.Merge(t.Context(), newFrameRecord("a", 6)))
+		requireErrorIs(t, s.submitRecords(newFrameRecord("a", 6)), ErrFenced)
+		s.requireFrames("a", 6)
+	}
+}
+
+func TestTrustFollowsTheDiskAndTheProcess(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	incarnation := s.Incarnation()
+	s.requireTrust("new", false, record.TrustNone)
+	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("repaired"), s.FinishSurvey()))
+	s.requireTrust("new", false, record.TrustFull)
+	s.requireTrust("new", true, record.TrustNone)
+	testenv.RequireNoError(t, s.RestoreTrust("repaired", &record.Summary{}))
+	s.requireTrust("repaired", true, record.TrustFull)
+	unmerged := record.Summary{Epochs: []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 1}}}}}
+	testenv.RequireErrorContains(t, s.RestoreTrust("old", &unmerged), "lost")
+
+	s = s.cutPower()
+	requireEqual(t, "incarnation", s.Incarnation(), incarnation)
+	s.requireTrust("repaired", true, record.TrustVote)
+	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("new"), s.FinishSurvey()))
+	s.requireTrust("old", false, record.TrustNone)
+	s.requireTrust("new", false, record.TrustVote)
+
+	s = s.rebuildIndex()
+	requireEqual(t, "has a new incarnation", s.Incarnation() != incarnation, true)
+	s.requireTrust("repaired", false, record.TrustNone)
+}
+
+func TestDeletionFreesSegmentsAndIsPermanent(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 500, "a", "b", "c")
+	before := s.GetUsage()
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for range 20 {
+			if count := s.countReadable("c", 1); count != 500 {
+				t.Errorf("read %d frames during compaction; expected 500", count)
+			}
+		}
+	})
+	s.deleteMatch("a")
+	s.deleteMatch("b")
+	reader.Wait()
+	if after := s.GetUsage(); after.Live != before.Live/3 || after.Stored > before.Stored/2 {
+		t.Fatalf("usage went from %+v to %+v; expected a third", before, after)
+	}
+	requireEqual(t, "copies of a deleted frame", s.disk.CountCopies(t, newFrameRecord("a", 250).Payload), 0)
+	s = s.cutPower()
+	s.requireFrames("c", 500)
+
+	s.deleteMatch("c")
+	s = s.rebuildIndex()
+	if usage := s.GetUsage(); usage.Live != 0 || usage.Stored > 1000 {
+		t.Fatalf("usage is %+v; expected only tombstones", usage)
+	}
+	requireErrorIs(t, s.submitRecords(newFrameRecord("a", 1)), ErrFenced)
+	testenv.RequireNoError(t, errors.Join(s.Merge(t.Context(), newFrameRecord("a", 1)), s.Scrub(t.Context(), rate.Inf)))
+	requireEqual(t, "summary", testenv.Must(s.GetSummary("a"))(t), record.Summary{Deleted: true})
+}
+
+func TestSecondOpenOfADirectoryFails(t *testing.T) {
+	_, err := Open(newOptions(openStore(t, archivetest.NewDisk()).disk))
+	testenv.RequireErrorContains(t, err, "another process")
+}
