@@ -290,11 +290,14 @@ func (c *testClient) sendMessage(message protocol.Message) {
 func (c *testClient) readWebSocketFrame(opCode ws.OpCode) []byte {
 	c.t.Helper()
 	for {
-		frame, err := ws.ReadFrame(c)
+		header, err := ws.ReadHeader(c)
 		testenv.RequireNoError(c.t, err)
-		testenv.RequireNoError(c.t, ws.CheckHeader(frame.Header, ws.StateClientSide))
-		if frame.Header.OpCode == opCode {
-			return frame.Payload
+		testenv.RequireNoError(c.t, ws.CheckHeader(header, ws.StateClientSide))
+		payload := make([]byte, min(header.Length, protocol.MaxMessageSize+1))
+		_, err = io.ReadFull(c, payload)
+		testenv.RequireNoError(c.t, err)
+		if header.OpCode == opCode {
+			return payload
 		}
 	}
 }

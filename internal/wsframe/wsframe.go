@@ -151,6 +151,7 @@ func insertHeader(buffer []byte, start int, opCode ws.OpCode) []byte {
 	return slices.Insert(buffer, start, finalBit|byte(opCode), length16Marker, byte(length>>8), byte(length))
 }
 
+// AppendClose appends a close frame.
 func AppendClose(buffer []byte, status ws.StatusCode) []byte {
 	return AppendFrame(buffer, ws.OpClose, ws.NewCloseFrameBody(status, ""))
 }
