@@ -11,7 +11,6 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 func TestSeekStartsAtThePrecedingKeyframe(t *testing.T) {
