@@ -21,16 +21,6 @@ const (
 	// maxFrameCount is twice Retention at protocol.MaxFrameRate. It bounds the
 	// cost of a snapshot.
 	maxFrameCount = 1024
-
-	// rateWindow is the time constant of Snapshot.ByteRate. With a keyframe of 8
-	// mean frames every 2 s the estimate ripples by about 4%.
-	rateWindow = 4 * time.Second
-	// maxFrameInterval keeps an encoder's pause out of Snapshot.ByteRate.
-	maxFrameInterval = 250 * time.Millisecond
-	// defaultBitrateKbps seeds Snapshot.ByteRate if StreamConfig has no bitrate.
-	defaultBitrateKbps = 2500
-	// BytesPerKilobit converts kbit/s to bytes per second.
-	BytesPerKilobit = 125
 )
 
 // Snapshot is an immutable view of a ring. Do not keep one across a wait: it
@@ -48,6 +38,13 @@ type Snapshot struct {
 	KeyframeIndex int64
 	// ByteRate is the stream's recent mean in message bytes per second.
 	ByteRate float64
+	// T0ByteRate is the part of ByteRate in T0 frames.
+	T0ByteRate float64
+	// MeanT1Bytes is the recent mean of MessageBytes in T1 frames.
+	MeanT1Bytes float64
+	// KeyframeInterval is the configured period of keyframes. Without one it is the
+	// longest recent GOP, or 0 before the second keyframe.
+	KeyframeInterval time.Duration
 }
 
 // EndIndex returns the index that the next appended frame gets.
@@ -81,9 +78,7 @@ type Ring struct {
 	// config belongs to the newest frame's epoch, and nextConfig to the highest
 	// epoch announced.
 	config, nextConfig *protocol.StreamConfig
-	lastTimestamp      time.Duration
-	// rateBytes and rateSeconds are exponentially decayed sums.
-	rateBytes, rateSeconds float64
+	statistics         statistics
 }
 
 // New returns an empty ring.
@@ -122,7 +117,7 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 		return false
 	}
 	frame := newFrame(now, source, r.config)
-	next.ByteRate = r.updateRate(frame, source.Epoch != next.Newest.Epoch)
+	r.statistics.updateSnapshot(&next, frame)
 	next.Newest = source.FrameID
 	if source.Kind == protocol.Keyframe {
 		next.Keyframe, next.KeyframeIndex = source.FrameHeader, next.EndIndex()
@@ -176,27 +171,4 @@ func (r *Ring) evictFrames(now time.Duration, next *Snapshot, exemptCount int) (
 func (r *Ring) resize(delta int) {
 	r.budget.recordResize(r.byteCount, r.byteCount+delta)
 	r.byteCount += delta
-}
-
-// updateRate returns the stream's byte rate including frame. It divides by
-// timestamps, not arrival times, so a backfill does not look like a burst.
-func (r *Ring) updateRate(frame *Frame, startsEpoch bool) float64 {
-	interval := min(max(frame.Timestamp-r.lastTimestamp, time.Millisecond), maxFrameInterval)
-	r.lastTimestamp = frame.Timestamp
-	switch {
-	case !startsEpoch:
-		decay := 1 - float64(interval)/float64(rateWindow)
-		r.rateBytes = r.rateBytes*decay + float64(frame.MessageBytes)
-		r.rateSeconds = r.rateSeconds*decay + interval.Seconds()
-	case frame.Config.BitrateKbps > 0:
-		r.seedRate(frame.Config.BitrateKbps, rateWindow)
-	default:
-		r.seedRate(defaultBitrateKbps, time.Millisecond)
-	}
-	return r.rateBytes / r.rateSeconds
-}
-
-func (r *Ring) seedRate(kbps int, weight time.Duration) {
-	r.rateSeconds = weight.Seconds()
-	r.rateBytes = float64(kbps) * BytesPerKilobit * r.rateSeconds
 }

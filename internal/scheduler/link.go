@@ -6,108 +6,97 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-const sendLogSize = 32
-
-var (
-	rateTimeConstant = 150 * time.Millisecond
-	timingNoise      = 2 * time.Millisecond
-	minSaturatedTime = 40 * time.Millisecond
-	outageGap        = 500 * time.Millisecond
-)
-
 const (
-	minByteRate = 1000.0
-	maxByteRate = 1e10
-	// clockDriftDivisor allows two clocks to diverge by 500 ppm.
+	// clockDriftDivisor allows the subscriber's clock to drift by 500 ppm.
 	clockDriftDivisor = 2000
-	maxDriverDelay    = 300 * time.Millisecond
+	// maxDriverDelay bounds the lateness of the driver that is compensated.
+	maxDriverDelay = 300 * time.Millisecond
+	// peakDecayDivisor halves a remembered peak in 11 samples.
+	peakDecayDivisor = 16
+	// roundTripWindow is how soon a longer route is recognized as such.
+	roundTripWindow = 2 * time.Second
 )
 
-// sendRecord is a run of bytes handed to the driver at one time.
-type sendRecord struct {
-	endOffset uint64
-	sendTime  time.Duration
-}
-
-// linkModel estimates a connection's path as one FIFO queue with a rate and a
-// round-trip time.
+// linkModel estimates a connection's path as one first-in, first-out queue with
+// a rate and a round-trip time.
+//
+// The arrival time of a byte is defined on the server's clock, as the time at
+// which an immediate acknowledgement of it would be back. That needs no
+// synchronized clocks, and it is the time that a viewer compares with the deadline.
 type linkModel struct {
 	sentBytes, ackedBytes uint64
-	byteRate              float64
-	roundTrip             time.Duration
-	drainTime             time.Duration
-	ackDueTime            time.Duration
-	ackInterval           time.Duration
-	ackReadDelay          time.Duration
-	lastAckTime           time.Duration
-	logStart, logLength   uint8
-	ackCount              uint8
-	afterGap              bool
-	saturated             bool
+	rate                  rateEstimator
+	// roundTrip is the least time from a send to its arrival. It includes the
+	// transfer of roundTripBytes, which took at most roundTripTransfer.
+	roundTrip, roundTripTransfer time.Duration
+	// drainTime is the predicted arrival time of the last byte sent.
+	drainTime time.Duration
+	// ackDueTime is when the driver should have read the next acknowledgement.
+	ackDueTime  time.Duration
+	ackInterval time.Duration
+	// ackReadDelay is the recent peak of an acknowledgement's extra delay, on the
+	// uplink or in the driver.
+	ackReadDelay time.Duration
+	// lastAckTime is when the latest acknowledgement arrived, less its extra delay.
+	lastAckTime time.Duration
+	// queueDelay is how long the latest acknowledged byte was queued.
+	queueDelay time.Duration
+	// idleOffset is where the latest write begins that found nothing in flight.
+	idleOffset uint64
 
-	roundTripBytes                            int
-	recordSize, reportedBytes, logStartOffset uint64
-	clockOffset                               time.Duration
-	receiveTime                               time.Duration
-	sampleTime                                time.Duration
-	log                                       [sendLogSize]sendRecord
-}
+	// The remaining fields are used only when an acknowledgement arrives.
+	recordSize uint64
+	// reportedBytes is ackedBytes before rounding up to a record.
+	reportedBytes uint64
+	// clockOffset translates the subscriber's clock into arrival times.
+	clockOffset time.Duration
+	// receiveTime is the subscriber's clock when it received ackedBytes.
+	receiveTime    time.Duration
+	roundTripBytes int
+	roundTripTime  time.Duration
+	idleSample     roundTripSample
 
-func (l *linkModel) getRecord(index uint8) *sendRecord { return &l.log[(l.logStart+index)%sendLogSize] }
-
-func (l *linkModel) getTransferTime(byteCount int) time.Duration {
-	return time.Duration(float64(byteCount) * float64(time.Second) / l.byteRate)
+	log sendLog
 }
 
 func (l *linkModel) countBytesInFlight() int { return int(l.sentBytes - l.ackedBytes) }
 
-func (l *linkModel) recordSend(now time.Duration, byteCount int) {
-	if l.logLength == 0 {
-		l.drainTime = now + l.roundTrip
-		l.setAckDueTime(l.drainTime, byteCount)
-	}
-	l.sentBytes += uint64(byteCount)
-	l.drainTime = max(l.drainTime, now+l.roundTrip) + l.getTransferTime(byteCount)
-	if l.logLength > 0 && l.getRecord(l.logLength-1).sendTime == now {
-		l.logLength--
-	} else if l.logLength == sendLogSize {
-		l.compactLog()
-	}
-	*l.getRecord(l.logLength) = sendRecord{endOffset: l.sentBytes, sendTime: now}
-	l.logLength++
+// getPropagationTime returns the round trip of a message of no size.
+func (l *linkModel) getPropagationTime() time.Duration {
+	return min(l.roundTrip-l.roundTripTransfer, time.Second)
 }
 
-// compactLog merges the two neighbouring records that are closest in time.
-func (l *linkModel) compactLog() {
-	closest, closestGap := uint8(0), Never
-	for index := range l.logLength - 1 {
-		if gap := l.getRecord(index+1).sendTime - l.getRecord(index).sendTime; gap < closestGap {
-			closest, closestGap = index, gap
-		}
-	}
-	l.getRecord(closest + 1).sendTime = l.getRecord(closest).sendTime
-	l.logLength--
-	for index := closest; index < l.logLength; index++ {
-		*l.getRecord(index) = *l.getRecord(index + 1)
-	}
+// getQueueTime returns how long a byte sent now is predicted to wait for the link.
+func (l *linkModel) getQueueTime(now time.Duration) time.Duration {
+	return max(l.drainTime-now-l.getPropagationTime(), 0)
 }
 
-func (l *linkModel) setAckDueTime(start time.Duration, byteCount int) {
-	l.ackDueTime = max(start+l.getTransferTime(min(byteCount, protocol.MaxMessageSize)), l.lastAckTime+l.ackInterval) + l.ackReadDelay
-}
-
+// getOverdueTime returns by how much the next acknowledgement is late.
 func (l *linkModel) getOverdueTime(now time.Duration) time.Duration {
-	if l.logLength == 0 {
+	if l.sentBytes == l.ackedBytes {
 		return 0
 	}
 	return max(now-l.ackDueTime, 0)
 }
 
-func (l *linkModel) getQueueTime(now time.Duration) time.Duration {
-	if l.logLength == 0 {
-		return 0
+func (l *linkModel) recordSend(now time.Duration, byteCount int) {
+	l.predictArrival(now, byteCount, l.sentBytes == l.ackedBytes)
+	if l.sentBytes == l.ackedBytes {
+		l.idleOffset = l.sentBytes
 	}
-	return max(l.drainTime-now-l.roundTrip, 0)
+	l.sentBytes += uint64(byteCount)
+	l.log.appendWrite(now, l.sentBytes)
+}
+
+// predictArrival advances drainTime by one write. The oldest write in flight also
+// determines when an acknowledgement is due.
+func (l *linkModel) predictArrival(sendTime time.Duration, byteCount int, oldest bool) {
+	start := max(l.drainTime, sendTime+l.getPropagationTime())
+	if oldest {
+		firstRecord := start + l.rate.getTransferTime(min(byteCount, protocol.MaxMessageSize))
+		l.ackDueTime = max(firstRecord, l.lastAckTime+l.ackInterval) + l.ackReadDelay
+	}
+	l.drainTime = start + l.rate.getTransferTime(byteCount)
 }
 
 func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
@@ -115,109 +104,123 @@ func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
 		return protocol.Errorf(protocol.CodeBadAck, "acknowledgement has byte_count %d; expected %d (already acknowledged) to %d (sent)",
 			ack.ByteCount, l.reportedBytes, l.sentBytes)
 	}
-	l.reportedBytes = ack.ByteCount
-	if ack.ByteCount <= l.ackedBytes {
-		l.lastAckTime = min(ack.ReceiveTime+ack.Delay+l.clockOffset, now)
-		l.predictDrainTime(l.receiveTime + l.clockOffset)
+	if ack.ByteCount == l.reportedBytes {
 		return nil
 	}
-	ack.ByteCount = l.roundUpToRecord(ack.ByteCount)
-	ack.Delay = max(ack.Delay, 0)
-	offset := now - ack.ReceiveTime - ack.Delay
-	if l.ackCount == 0 {
-		l.clockOffset = offset
+	l.reportedBytes = ack.ByteCount
+	l.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
+	if ack.ByteCount > l.ackedBytes {
+		l.recordArrival(now, ack)
 	}
-	previousOffset := l.clockOffset
-	l.clockOffset = min(offset, l.clockOffset+max(now-l.lastAckTime, 0)/clockDriftDivisor)
-	if l.ackCount < 255 {
-		l.roundTrip = max(l.roundTrip+l.clockOffset-previousOffset, 0)
+	l.drainTime = min(l.receiveTime+l.clockOffset, now)
+	for index, start := 0, l.ackedBytes; index < l.log.length; index++ {
+		pending := l.log.getWrite(index)
+		l.predictArrival(pending.sendTime, int(pending.endOffset-start), index == 0)
+		start = pending.endOffset
 	}
-	l.ackReadDelay = trackPeak(l.ackReadDelay, offset-l.clockOffset)
-	arrival := ack.ReceiveTime + l.clockOffset
-	l.updateRoundTrip(ack.ByteCount, arrival)
-	l.updateRate(ack.ByteCount, arrival)
-	for l.logLength > 0 && l.getRecord(0).endOffset <= ack.ByteCount {
-		l.logStartOffset = l.getRecord(0).endOffset
-		l.logStart, l.logLength = (l.logStart+1)%sendLogSize, l.logLength-1
-	}
-	l.ackedBytes, l.receiveTime, l.lastAckTime = ack.ByteCount, ack.ReceiveTime, arrival+ack.Delay
-	l.ackCount = min(l.ackCount, 254) + 1
-	l.predictDrainTime(arrival)
 	return nil
 }
 
+// updateClockOffset takes the fastest acknowledgement as the one without extra
+// delay. sendTime is on the subscriber's clock.
+func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
+	sample := now - sendTime
+	if l.ackedBytes == 0 {
+		l.clockOffset = sample
+	}
+	offset := min(sample, l.clockOffset+max(now-l.lastAckTime, 0)/clockDriftDivisor)
+	if correction := l.clockOffset - offset; correction > timingNoise {
+		// Every earlier acknowledgement was delayed, and its round trip overstated.
+		l.roundTrip = max(l.roundTrip-correction, 0)
+		l.roundTripTransfer = min(l.roundTripTransfer, l.roundTrip)
+	}
+	l.clockOffset, l.lastAckTime = offset, sendTime+offset
+	l.ackReadDelay = trackPeak(l.ackReadDelay, sample-offset)
+}
+
 func trackPeak(peak, sample time.Duration) time.Duration {
-	return min(max(sample, peak-peak/16), maxDriverDelay)
+	return min(max(sample, peak-peak/peakDecayDivisor), maxDriverDelay)
 }
 
-func (l *linkModel) updateRoundTrip(ackedBytes uint64, arrival time.Duration) {
-	index, start := uint8(0), l.ackedBytes
-	for ; l.getRecord(index).endOffset < ackedBytes; index++ {
-		start = l.getRecord(index).endOffset
+func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
+	last, start := l.log.findWrite(ack.ByteCount)
+	end := ack.ByteCount
+	if l.recordSize > 0 {
+		// A subscriber that read one message of a record has received all of it.
+		end = min(start+(end-start+l.recordSize-1)/l.recordSize*l.recordSize, last.endOffset)
 	}
-	if sample := max(arrival-l.getRecord(index).sendTime, 0); l.ackCount == 0 || sample < l.roundTrip {
-		l.roundTrip, l.roundTripBytes = sample, int(ackedBytes-start)
-	}
-}
-
-func (l *linkModel) updateRate(ackedBytes uint64, arrival time.Duration) {
-	previousArrival := l.receiveTime + l.clockOffset
-	padding := min(l.getTransferTime(l.roundTripBytes), l.roundTrip)
-	if l.ackCount == 0 {
-		previousArrival, padding = l.getRecord(0).sendTime, l.roundTrip
-	}
-	var sample float64
-	var busyTime time.Duration
-	var backlogged bool
-	for index, start := uint8(0), l.ackedBytes; start < ackedBytes; index++ {
-		record := l.getRecord(index)
-		duration := max(arrival-max(previousArrival, record.sendTime+l.roundTrip-padding-timingNoise), timingNoise)
-		if rate := float64(ackedBytes-start) / duration.Seconds(); rate > sample {
-			sample, busyTime, backlogged = rate, duration, record.sendTime+l.roundTrip <= previousArrival+timingNoise
+	arrival := max(ack.ReceiveTime+l.clockOffset, last.sendTime)
+	l.updateRoundTrip(now, roundTripSample{arrival - last.sendTime, int(end - start)}, l.ackedBytes == l.idleOffset)
+	l.queueDelay = arrival - last.sendTime - l.roundTrip
+	if l.ackedBytes == 0 {
+		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
+	} else {
+		if l.rate.sampledTime == 0 {
+			l.refineRoundTripTransfer(end, arrival)
 		}
-		start = record.endOffset
+		l.rate.addSample(l.measureRate(end, arrival))
 	}
-	l.saturated = backlogged || busyTime-padding > minSaturatedTime
-	elapsed := max(arrival-previousArrival, timingNoise)
-	isGap := busyTime > outageGap && sample < l.byteRate/3 && !l.afterGap && l.ackCount > 1
-	l.afterGap = isGap
+	l.roundTripTransfer = min(l.roundTripTransfer, l.rate.getTransferTime(l.roundTripBytes))
+	l.log.removeWrites(end)
+	l.ackedBytes, l.receiveTime = end, ack.ReceiveTime
+}
+
+type roundTripSample struct {
+	duration  time.Duration
+	byteCount int
+}
+
+func (l *linkModel) updateRoundTrip(now time.Duration, sample roundTripSample, wasIdle bool) {
+	previousIdle := l.idleSample
+	if wasIdle {
+		l.idleSample = sample
+	}
 	switch {
-	case l.ackCount == 0:
-		l.byteRate = sample
-	case isGap:
-		l.byteRate *= 0.7
-	case l.saturated || sample > l.byteRate:
-		weight := float64(elapsed) / float64(elapsed+l.sampleTime)
-		if l.saturated && busyTime > minSaturatedTime {
-			l.byteRate = min(l.byteRate, 2*sample)
+	case l.ackedBytes == 0:
+		l.roundTrip, l.roundTripTransfer, l.roundTripBytes, l.roundTripTime = sample.duration, sample.duration, sample.byteCount, now
+		return
+	case sample.duration < l.roundTrip:
+		if l.rate.sampledTime > 0 {
+			sample.byteCount = max(sample.byteCount, l.roundTripBytes-int((l.roundTrip-sample.duration).Seconds()*l.rate.current))
 		}
-		l.byteRate += weight * (sample - l.byteRate)
-		l.sampleTime = min(l.sampleTime+elapsed, rateTimeConstant)
+	case !wasIdle || now-l.roundTripTime < roundTripWindow:
+		return
+	default:
+		if previousIdle.duration < sample.duration {
+			sample = previousIdle
+		}
+		if sample.duration-l.rate.getTransferTime(sample.byteCount) < l.roundTrip+minRoundTripRise {
+			return
+		}
 	}
-	l.byteRate = min(max(l.byteRate, minByteRate), maxByteRate)
+	l.roundTrip, l.roundTripBytes, l.roundTripTime = sample.duration, sample.byteCount, now
+	l.roundTripTransfer = min(sample.duration, l.rate.getTransferTime(sample.byteCount))
 }
 
-func (l *linkModel) predictDrainTime(arrival time.Duration) {
-	l.drainTime = arrival
-	start := l.ackedBytes
-	for index := range l.logLength {
-		record := l.getRecord(index)
-		l.drainTime = max(l.drainTime, record.sendTime+l.roundTrip)
-		if index == 0 {
-			l.setAckDueTime(l.drainTime, int(record.endOffset-start))
+// measureRate returns the least rate at which the queue model delivers the bytes
+// up to endOffset by arrival. Each write bounds it: the bytes from that write on
+// could start neither before it was sent nor before the previous arrival.
+func (l *linkModel) measureRate(endOffset uint64, arrival time.Duration) rateSample {
+	previousArrival := l.receiveTime + l.clockOffset
+	sample := rateSample{elapsed: max(arrival-previousArrival, timingNoise)}
+	for index, start := 0, l.ackedBytes; start < endOffset; index++ {
+		sent, byteCount := l.log.getWrite(index), float64(endOffset-start)
+		delay := arrival - sent.sendTime - l.roundTrip + timingNoise
+		busyTime := min(max(delay, timingNoise), sample.elapsed)
+		if rate := byteCount / min(busyTime+l.roundTripTransfer, sample.elapsed).Seconds(); rate > sample.byteRate {
+			sample.byteRate, sample.busyTime = rate, busyTime
 		}
-		l.drainTime = max(l.drainTime+l.getTransferTime(int(record.endOffset-start)), l.lastAckTime)
-		start = record.endOffset
+		sample.upperBound = max(sample.upperBound, byteCount/busyTime.Seconds())
+		start = sent.endOffset
 	}
+	return sample
 }
 
-func (l *linkModel) roundUpToRecord(offset uint64) uint64 {
-	if l.recordSize == 0 {
-		return offset
+// refineRoundTripTransfer solves for the first rate sample and roundTripTransfer,
+// which depend on each other. The iteration approaches the rate from below.
+func (l *linkModel) refineRoundTripTransfer(endOffset uint64, arrival time.Duration) {
+	const iterationCount = 3
+	for range iterationCount {
+		l.roundTripTransfer = min(l.roundTripTransfer, divideByRate(l.roundTripBytes, l.measureRate(endOffset, arrival).byteRate))
 	}
-	index, start := uint8(0), l.logStartOffset
-	for ; l.getRecord(index).endOffset < offset; index++ {
-		start = l.getRecord(index).endOffset
-	}
-	return min(start+(offset-start+l.recordSize-1)/l.recordSize*l.recordSize, l.getRecord(index).endOffset)
 }

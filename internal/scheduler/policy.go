@@ -8,51 +8,56 @@ import (
 )
 
 var (
-	fastRateRatio     = 1.5
-	weakRateRatio     = 1.15
-	weakMemory        = 15 * time.Second
-	weakLag           = 500 * time.Millisecond
-	maxT1Lag          = 300 * time.Millisecond
-	relayT1Age        = 1400 * time.Millisecond
-	deadlineMargin    = 40 * time.Millisecond
-	weakMargin        = 100 * time.Millisecond
-	joinMargin        = 250 * time.Millisecond
-	keyframeMargin    = 200 * time.Millisecond
-	transferMargin    = 0.15
-	maxJoinAge        = 1500 * time.Millisecond
-	initialWindow     = 400 * time.Millisecond
-	fastQueueTime     = 400 * time.Millisecond
-	weakQueueTime     = 100 * time.Millisecond
-	fastOverdueLimit  = 400 * time.Millisecond
-	weakOverdueLimit  = 30 * time.Millisecond
-	probeInterval     = 1500 * time.Millisecond
-	probeChunkCount   = 3
-	speculationFactor = 2.0
+	fastRateRatio    = 1.5
+	weakMemory       = 15 * time.Second
+	weakLag          = 500 * time.Millisecond
+	maxT1Lag         = 300 * time.Millisecond
+	steadyT1Lag      = 600 * time.Millisecond
+	relayT1Slack     = 600 * time.Millisecond
+	deadlineMargin   = 20 * time.Millisecond
+	weakMargin       = 80 * time.Millisecond
+	joinMargin       = 250 * time.Millisecond
+	keyframeMargin   = 300 * time.Millisecond
+	transferMargin   = 0.1
+	meanWeight       = 0.7
+	maxJoinAge       = 1500 * time.Millisecond
+	initialWindow    = 400 * time.Millisecond
+	fastQueueTime    = 400 * time.Millisecond
+	weakQueueTime    = 100 * time.Millisecond
+	refillTime       = 50 * time.Millisecond
+	fastOverdueLimit = 400 * time.Millisecond
+	weakOverdueLimit = 30 * time.Millisecond
+	probeInterval    = 1500 * time.Millisecond
+	probeChunkCount  = 2
+	optimismRatio    = 1.3
+	dipRatio         = 0.6
+	skipRatio        = 0.8
+	dipSkipRatio     = 0.3
+	deficitFactor    = 1.0
+	sizeRateLimit    = 1.1
+	t1RateLag        = 1000 * time.Millisecond
+	t1SizeLag        = 1000 * time.Millisecond
+	minT1Lag         = 30 * time.Millisecond
+	overdueFactor    = 1.0
 )
 
 func (s *Subscriber) isWeak(now time.Duration) bool { return now-s.weakTime < weakMemory }
 
 func (s *Subscriber) isJoining() bool { return !s.relay && s.cursor.BaseSequence == 0 }
 
-func (s *Subscriber) isLinkSlow(snapshot *ring.Snapshot) bool {
-	return s.link.sampleTime > 0 && s.link.byteRate < weakRateRatio*snapshot.ByteRate
-}
-
 func (s *Subscriber) selectChunks(now time.Duration, snapshot *ring.Snapshot) (*ring.Frame, int) {
 	if s.index < snapshot.FirstIndex {
 		s.countDrops(DropEvicted, snapshot.FirstIndex-s.index)
-		s.index, s.chunkIndex, s.sheddingGOP = snapshot.FirstIndex, 0, s.started
+		s.index, s.chunkIndex, s.sheddingGOP = snapshot.FirstIndex, 0, s.started && s.isWeak(now)
 	}
+	s.link.rate.streamRate = snapshot.ByteRate
 	for {
 		frame := snapshot.GetFrame(s.index)
 		if frame == nil {
 			return nil, 0
 		}
 		if s.link.sentBytes == 0 {
-			s.link.byteRate, s.burstTime = fastRateRatio*snapshot.ByteRate, now
-			if s.relay {
-				s.link.byteRate *= 4
-			}
+			s.link.rate.setRate(fastRateRatio * snapshot.ByteRate)
 		}
 		if frame.Compare(s.cursor.FrameID) <= 0 || !s.relay && !s.cursor.Precedes(&frame.FrameHeader) {
 			s.index++
@@ -63,12 +68,10 @@ func (s *Subscriber) selectChunks(now time.Duration, snapshot *ring.Snapshot) (*
 			return frame, s.findEndChunk(now, snapshot, frame)
 		}
 		s.countDrops(reason, 1)
-		if reason != DropLayerLimit && (reason != DropMissingReference || s.sheddingGOP) {
-			s.sheddingGOP = s.sheddingGOP || frame.Kind.IsBase() && s.started && s.isWeak(now)
-			if s.isWeak(now) {
-				s.history.shed[frame.Kind]++
-				s.history.shedTime = now
-			}
+		if reason != DropLayerLimit && (reason != DropMissingReference || s.sheddingGOP) && s.isWeak(now) {
+			s.sheddingGOP = s.sheddingGOP || frame.Kind.IsBase()
+			s.history.shed[frame.Kind]++
+			s.history.shedTime = now
 		}
 		s.index, s.chunkIndex = s.index+1, 0
 	}
@@ -84,97 +87,152 @@ func (s *Subscriber) countRemainingBytes(frame *ring.Frame) int {
 	return frame.MessageBytes - s.chunkIndex*frame.ChunkSize
 }
 
-// getSlack returns how long before frame's deadline byteCount more bytes would arrive.
-func (s *Subscriber) getSlack(now time.Duration, frame *ring.Frame, byteCount int) time.Duration {
-	transfer := s.link.getQueueTime(now) + s.link.getTransferTime(byteCount)
-	slack := frame.Deadline() - now - s.link.roundTrip - transfer
-	if s.relay {
-		return slack
-	}
+func (s *Subscriber) getSlack(now time.Duration, frame *ring.Frame, byteCount int, byteRate float64) time.Duration {
+	return frame.Deadline() - now - s.link.getPropagationTime() - s.link.getQueueTime(now) - divideByRate(byteCount, byteRate)
+}
+
+func (s *Subscriber) canComplete(now time.Duration, frame *ring.Frame) bool {
+	remaining := s.countRemainingBytes(frame)
+	slack := s.getSlack(now, frame, remaining, s.link.rate.current)
+	margin := deadlineMargin + time.Duration(transferMargin*float64(frame.Deadline()-now-slack-s.link.getPropagationTime()))
 	if s.isWeak(now) {
-		slack -= weakMargin + s.link.getOverdueTime(now)
+		margin += weakMargin + time.Duration(overdueFactor*float64(s.link.getOverdueTime(now)))
 	} else if s.isJoining() {
-		slack -= joinMargin
+		margin += joinMargin
 	}
-	return slack - deadlineMargin - time.Duration(transferMargin*float64(transfer))
+	return slack >= margin
+}
+
+func (s *Subscriber) getExpectedRate() float64 {
+	rate := &s.link.rate
+	return rate.current + meanWeight*max(rate.mean-rate.current, 0)
 }
 
 func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) (DropReason, bool) {
+	rate := &s.link.rate
+	wait := now - max(frame.AppendTime, s.startTime)
+	if rate.isSlow() && (wait+s.link.queueDelay > weakLag || s.isWeak(now) || s.isJoining() && rate.current < rate.streamRate/2) {
+		s.weakTime = now
+		if rate.current < dipRatio*rate.mean {
+			s.dipTime = now
+		}
+	}
 	switch {
 	case frame.Kind == protocol.T1 && s.baseOnly:
 		return DropLayerLimit, true
 	case s.relay && s.sheddingGOP && frame.Kind != protocol.Keyframe, !s.relay && !s.cursor.CanDecode(&frame.FrameHeader):
 		return DropMissingReference, true
-	case s.isJoining() && s.chunkIndex == 0 && s.index < snapshot.KeyframeIndex:
+	case s.isJoining() && s.index < snapshot.KeyframeIndex && (s.chunkIndex == 0 || s.link.rate.sampledTime > 0 && !s.canComplete(now, frame)):
 		return DropKeyframeSkip, true
 	case s.isJoining() && s.chunkIndex == 0 && now-frame.CaptureTime > maxJoinAge:
 		return DropDeadline, true
-	}
-	remaining := s.countRemainingBytes(frame)
-	lag := now - max(frame.AppendTime, s.startTime) + s.link.getQueueTime(now)
-	slow := s.isLinkSlow(snapshot)
-	if slow && (lag > weakLag || s.isWeak(now)) {
-		s.weakTime = now
-	}
-	if now+s.link.roundTrip+deadlineMargin > frame.Deadline() {
+	case now+s.link.getPropagationTime()+deadlineMargin >= frame.Deadline():
 		return DropDeadline, true
-	}
-	if !s.isWeak(now) {
+	case !s.isWeak(now):
 		return 0, false
 	}
-	slack := s.getSlack(now, frame, remaining)
+	remaining := s.countRemainingBytes(frame)
 	if frame.Kind == protocol.T1 {
 		if s.relay {
-			return DropCongestion, slow && slack < protocol.MaxFrameAge-relayT1Age
+			return DropCongestion, rate.isSlow() && s.getSlack(now, frame, remaining, rate.current) < relayT1Slack
 		}
-		return DropCongestion, slack < 0 || now-frame.AppendTime+s.link.getQueueTime(now) > maxT1Lag && s.link.byteRate < 2*snapshot.ByteRate
+		limit := steadyT1Lag
+		if now-s.dipTime < weakMemory {
+			limit = maxT1Lag
+		}
+		limit += time.Duration(float64(t1RateLag) * (rate.current/rate.streamRate - 0.7))
+		limit += time.Duration(float64(t1SizeLag) * (1 - float64(frame.MessageBytes)/snapshot.MeanT1Bytes) * min(1, max(0, (sizeRateLimit-rate.current/rate.streamRate)*4)))
+		return DropCongestion, !s.canComplete(now, frame) || s.chunkIndex == 0 && now-frame.AppendTime+s.link.getQueueTime(now) > max(limit, minT1Lag)
 	}
 	if s.index < snapshot.KeyframeIndex {
-		keyframe := snapshot.GetFrame(snapshot.KeyframeIndex)
-		lastChance := s.getSlack(now, keyframe, remaining+keyframe.MessageBytes) < keyframeMargin && s.getSlack(now, keyframe, keyframe.MessageBytes) > 0
-		return DropKeyframeSkip, slack < 0 || lastChance && s.chunkIndex == 0
+		keyframe, expectedRate := snapshot.GetFrame(snapshot.KeyframeIndex), s.getExpectedRate()
+		if !s.canComplete(now, frame) {
+			return DropKeyframeSkip, true
+		}
+		if s.chunkIndex > 0 {
+			return 0, false
+		}
+		gop := snapshot.KeyframeInterval
+		load := snapshot.T0ByteRate / expectedRate
+		deficit := time.Duration(float64(gop) * max(load-1, 0) * deficitFactor)
+		if s.getSlack(now, keyframe, remaining+keyframe.MessageBytes, expectedRate) > keyframeMargin+deficit {
+			return 0, false
+		}
+		if s.getSlack(now, keyframe, keyframe.MessageBytes, expectedRate) < weakMargin+deadlineMargin {
+			return 0, false
+		}
+		if frame.Kind == protocol.Keyframe {
+			return DropKeyframeSkip, true
+		}
+		media := float64(keyframe.CaptureTime - frame.CaptureTime)
+		if load > 1 {
+			media = min(media, float64(s.getSlack(now, frame, 0, expectedRate)-weakMargin-deadlineMargin)/(load-1))
+		}
+		idle := keyframe.CaptureTime + gop - now - s.link.getQueueTime(now) - time.Duration(media*load)
+		threshold := skipRatio
+		if now-s.dipTime < weakMemory {
+			threshold = dipSkipRatio
+		}
+		return DropKeyframeSkip, float64(idle) > threshold*float64(divideByRate(keyframe.MessageBytes, expectedRate))
 	}
 	return 0, false
 }
 
 func (s *Subscriber) findEndChunk(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) int {
 	link := &s.link
-	if link.ackCount == 0 && !s.relay {
+	s.wakeTime = frame.Deadline()
+	weak := s.isWeak(now)
+	if s.probing && now == s.probeTime {
+		s.wakeTime = now + 1
+		return 0
+	}
+	probing := s.probing
+	s.probing = false
+	if link.ackedBytes == 0 {
 		room := int(snapshot.ByteRate*initialWindow.Seconds()) - link.countBytesInFlight()
 		end := frame.ChunkCount
-		if end > 1 && (s.isJoining() || s.getSlack(now, frame, s.countRemainingBytes(frame)) < 0) {
+		if end > 1 && !s.relay && (s.isJoining() || !s.canComplete(now, frame)) {
 			end--
+		}
+		if link.sentBytes == 0 && room < 4*int(link.recordSize) {
+			s.probing, s.probeTime = true, now
+			return 1
 		}
 		return min(end, s.chunkIndex+(room+frame.ChunkSize-1)/frame.ChunkSize)
 	}
+	if probing {
+		return min(frame.ChunkCount-1, s.chunkIndex+probeChunkCount)
+	}
 	queueLimit, overdueLimit := fastQueueTime, fastOverdueLimit
-	if s.isWeak(now) && !s.relay {
+	if weak && !s.relay {
 		queueLimit, overdueLimit = weakQueueTime+s.wakeDelay, weakOverdueLimit
 	}
-	s.wakeTime = frame.Deadline()
 	if link.getOverdueTime(now) > overdueLimit {
 		return 0
 	}
 	queue := link.getQueueTime(now)
-	if excess := queue - queueLimit + weakQueueTime/2; excess > 0 {
+	if excess := queue - queueLimit + refillTime; excess > 0 {
 		s.wakeTime = now + excess
 		return 0
 	}
 	end := frame.ChunkCount
 	remaining := s.countRemainingBytes(frame)
-	if slack := s.getSlack(now, frame, remaining); slack < 0 && (!s.relay || s.isWeak(now)) {
+	if (weak || !s.relay) && !s.canComplete(now, frame) {
 		end--
-		if float64(-slack) > float64(link.getTransferTime(remaining))*(1-1/speculationFactor) {
-			if now-s.probeTime < probeInterval || link.logLength > 0 {
+		if weak && s.getSlack(now, frame, remaining, optimismRatio*s.getExpectedRate()) < weakMargin {
+			if now-s.probeTime < probeInterval || link.countBytesInFlight() > 0 {
 				return 0
 			}
-			s.probeTime = now
-			return min(end, s.chunkIndex+probeChunkCount)
+			if end-s.chunkIndex < 2 {
+				return end
+			}
+			s.probing, s.probeTime = true, now
+			return s.chunkIndex + 1
 		}
 	}
-	room := int((queueLimit - queue).Seconds() * link.byteRate)
+	room := int((queueLimit - queue).Seconds() * link.rate.current)
 	if room >= remaining {
 		return end
 	}
-	return min(end, s.chunkIndex+max(room/frame.ChunkSize+1, 2))
+	return min(end, s.chunkIndex+room/frame.ChunkSize+1)
 }

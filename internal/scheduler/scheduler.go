@@ -63,13 +63,14 @@ type Subscriber struct {
 	started bool
 	// sheddingGOP is true from a dropped base frame until the next keyframe.
 	sheddingGOP bool
+	probing     bool
 	drops       *DropCounts
 
 	startTime    time.Duration
 	weakTime     time.Duration
 	wakeDelay    time.Duration
 	completeTime time.Duration
-	burstTime    time.Duration
+	dipTime      time.Duration
 	probeTime    time.Duration
 	history      history
 	link         linkModel
@@ -79,8 +80,8 @@ type Subscriber struct {
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
-		weakTime: distantPast, probeTime: distantPast, history: newHistory(now),
-		link: linkModel{recordSize: uint64(options.RecordSize), byteRate: maxByteRate, ackInterval: InitialAckInterval, lastAckTime: distantPast},
+		weakTime: distantPast, dipTime: distantPast, probeTime: distantPast, history: newHistory(now),
+		link: linkModel{recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval, lastAckTime: distantPast},
 	}
 	s.Resume(now, options.Cursor)
 }

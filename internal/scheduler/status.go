@@ -60,7 +60,7 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	if now-s.history.windowStart >= levelWindow {
 		level = s.history.closeWindow(now)
 	}
-	if s.isWeak(now) || s.isLinkSlow(snapshot) {
+	if s.isWeak(now) || s.link.rate.isSlow() {
 		interval = weakAckInterval
 	} else if s.started && now-s.startTime > startupTime && s.IsCaughtUp(snapshot) {
 		interval = fastAckInterval
@@ -69,11 +69,11 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	status := Status{
 		Delivery:        protocol.Delivery{Level: level, AckIntervalMillis: int(interval.Milliseconds())},
 		DeliveryChanged: level != s.history.level || interval != s.link.ackInterval,
-		Struggling:      overdue > time.Second || s.isLinkSlow(snapshot) && now-s.history.shedTime < strugglingMemory,
+		Struggling:      overdue > time.Second || s.link.rate.isSlow() && now-s.history.shedTime < strugglingMemory,
 		Stalled:         overdue > StallTimeout,
 	}
-	if s.link.ackCount > 0 {
-		status.RateKbps = int(s.link.byteRate / ring.BytesPerKilobit)
+	if s.link.ackedBytes > 0 {
+		status.RateKbps = int(s.link.rate.current / ring.BytesPerKilobit)
 	}
 	s.history.level, s.link.ackInterval = level, interval
 	return status
@@ -103,7 +103,7 @@ func (h *history) closeWindow(now time.Duration) protocol.DeliveryLevel {
 // snapshot.Keyframe.FrameID, urgently. It is cheap: call it whenever Next has
 // returned false. It stays true until a keyframe arrives.
 func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) bool {
-	if !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) || s.isLinkSlow(snapshot) || s.link.getOverdueTime(now) > 0 {
+	if !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) || s.link.rate.isSlow() || s.link.getOverdueTime(now) > 0 {
 		return false
 	}
 	if now-snapshot.Frames[0].AppendTime < backfillTime {
