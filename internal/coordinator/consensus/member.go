@@ -35,6 +35,9 @@ const (
 	// exclusionCheckCount is the number of consecutive checks, a second apart, in
 	// which only the peers have a leader before this member rejoins.
 	exclusionCheckCount = 5
+	// leaderTransferTimeout replaces etcd's 7 s, which a leader waits in full when
+	// all coordinators stop together.
+	leaderTransferTimeout = 500 * time.Millisecond
 	// databaseQuota is the largest size that etcd recommends.
 	databaseQuota = 8 << 30
 	// retainedRevisionCount lets a watch resume after a short interruption.
@@ -100,7 +103,9 @@ func (m *Member) Run(ctx context.Context, use ClientUser) error {
 		etcd, err := m.startWhenSafe(ctx)
 		if err == nil {
 			m.serveClient(ctx, etcd.Server, use)
+			hardStop := time.AfterFunc(leaderTransferTimeout, etcd.Server.HardStop)
 			etcd.Close()
+			hardStop.Stop()
 		} else if ctx.Err() == nil {
 			return fmt.Errorf("start etcd in %s: %w", m.getEtcdDirectory(), err)
 		}
@@ -199,14 +204,32 @@ func (m *Member) serveClient(ctx context.Context, server *etcdserver.EtcdServer,
 	defer client.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	group.Go(func() { use(ctx, client) })
+	group.Go(func() {
+		if !waitForLeader(ctx, server) {
+			return
+		}
+		if err := m.markJoined(); err != nil {
+			m.config.Logger.Error("cannot mark the data directory as joined", "error", err)
+		}
+		use(ctx, client)
+	})
 	m.waitUntilExcluded(ctx, server)
 	cancel()
 	group.Wait()
 }
 
+func waitForLeader(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	for changed := server.LeaderChangedNotify(); server.Leader() == 0; changed = server.LeaderChangedNotify() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-changed:
+		}
+	}
+	return true
+}
+
 func (m *Member) waitUntilExcluded(ctx context.Context, server *etcdserver.EtcdServer) {
-	ready := server.ReadyNotify()
 	for excludedCount := 0; excludedCount < exclusionCheckCount; {
 		select {
 		case <-ctx.Done():
@@ -214,11 +237,6 @@ func (m *Member) waitUntilExcluded(ctx context.Context, server *etcdserver.EtcdS
 		case <-server.StoppingNotify():
 			m.config.Logger.Warn("etcd stopped; rejoining the cluster")
 			return
-		case <-ready:
-			ready = nil
-			if err := m.markJoined(); err != nil {
-				m.config.Logger.Error("cannot mark the data directory as joined", "error", err)
-			}
 		case <-time.After(time.Second):
 			excludedCount++
 			if server.Leader() != 0 || !slices.ContainsFunc(m.fetchPeerStates(ctx), func(peer memberState) bool { return peer.HasLeader }) {

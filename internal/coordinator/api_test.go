@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+var secureSpec = localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, TLS: true}
+
+func TestEveryEndpointChecksItsToken(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, secureSpec, Config{})
+	watch, replay, publish := auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish
+	for _, endpoint := range []struct {
+		method, path string
+		scopes       []auth.Scope
+	}{
+		{http.MethodPost, "/v1/matches/a/publish", []auth.Scope{publish}},
+		{http.MethodGet, "/v1/matches", []auth.Scope{watch, replay}},
+		{http.MethodGet, "/v1/matches/a", []auth.Scope{watch, replay, publish}},
+		{http.MethodPost, "/v1/matches/a/watch", []auth.Scope{watch}},
+		{http.MethodGet, "/v1/matches/a/replay", []auth.Scope{replay}},
+		{http.MethodGet, "/v1/matches/a/recording", []auth.Scope{replay}},
+		{http.MethodGet, "/v1/matches/a/assignment", nil},
+		{http.MethodDelete, "/v1/matches/a", nil},
+		{http.MethodGet, "/v1/status", nil},
+		{http.MethodPost, "/v1/nodes/relay-0/drain", nil},
+		{http.MethodDelete, "/v1/nodes/relay-0", nil},
+	} {
+		requireResult := func(scope auth.Scope, match string, ttl time.Duration, expected protocol.ErrorCode) {
+			t.Helper()
+			token := testenv.Must(f.layout.Minter.Mint(scope, match, ttl))(t)
+			testenv.RequireCode(t, f.callWithToken(0, token, endpoint.method, endpoint.path, nil), expected)
+		}
+		t.Log(endpoint.method, endpoint.path)
+		testenv.RequireCode(t, f.callWithToken(0, "", endpoint.method, endpoint.path, nil), protocol.CodeUnauthorized)
+		requireResult(auth.ScopeAdmin, auth.AnyMatch, -time.Hour, protocol.CodeUnauthorized)
+		requireResult(auth.ScopeAdmin, "other", time.Hour, protocol.CodeForbidden)
+		for _, scope := range []auth.Scope{watch, replay, publish} {
+			expected := protocol.CodeForbidden
+			if slices.Contains(endpoint.scopes, scope) {
+				expected = ""
+			}
+			requireResult(scope, auth.AnyMatch, time.Hour, expected)
+		}
+	}
+}
+
+func TestRelayCertificateCannotActAsAnotherRole(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, secureSpec, Config{})
+	f.startMatch(0, "a")
+	testenv.RequireCode(t, f.agents["relay-0"].EndMatch(t.Context(), "a", 1), protocol.CodeForbidden)
+	testenv.RequireCode(t, f.agents["relay-0"].DeleteMatch(t.Context(), "a"), protocol.CodeForbidden)
+	relayClient := httpapi.NewClient(f.loadSecurity(cluster.RoleRelay).InternalClientTLS())
+	defer relayClient.CloseIdleConnections()
+	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "origin-9", Role: cluster.RoleOrigin}}}
+	for _, path := range []string{"/raft", "/members", "/internal/v1/etcd/replace", membership.HeartbeatPath} {
+		err := httpapi.CallJSON(t.Context(), relayClient, http.MethodPost, f.internalURLs[0]+path, heartbeat, nil)
+		testenv.RequireCode(t, err, protocol.CodeForbidden)
+	}
+}
+
+func TestBadRequestsGetSpecificErrors(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	for _, test := range []struct{ method, path, expected string }{
+		{http.MethodGet, "/v1/matches?limit=0", `limit "0"`},
+		{http.MethodGet, "/v1/matches?limit=1001", "between 1 and 1000"},
+		{http.MethodGet, "/v1/matches?state=paused", `state "paused"`},
+		{http.MethodPost, "/v1/matches/a%2Fb/publish", `match ID "a/b"`},
+		{http.MethodPost, "/v1/matches/a/watch", "unknown_match"},
+		{http.MethodDelete, "/v1/matches/a", "unknown_match"},
+		{http.MethodGet, "/v1/matches/a/watch", "no endpoint GET"},
+		{http.MethodPost, "/v1/nodes/relay-9/drain", `no node with ID "relay-9"`},
+	} {
+		testenv.RequireErrorContains(t, f.callAPI(0, test.method, test.path, nil), test.expected)
+	}
+	for expected, config := range map[string]Config{
+		"--relay-fanout -1": {RelayFanout: -1}, "--abandon-timeout 1s": {AbandonTimeout: time.Second}, "--expected-nodes -1": {ExpectedNodes: -1},
+	} {
+		testenv.RequireErrorContains(t, config.applyDefaults(), expected)
+	}
+}
+
+func TestDrainedRelayLeavesTickets(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	f.startMatch(0, "a")
+	getRelays := func() []protocol.Endpoint {
+		return testenv.Must(fetchReply[protocol.Ticket](f, 0, http.MethodPost, "/v1/matches/a/watch"))(t).Relays
+	}
+	requireEqual(t, "candidate count", len(getRelays()), 2)
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, "/v1/nodes/relay-0/drain", nil))
+	select {
+	case <-f.agents["relay-0"].DrainRequested():
+	case <-time.After(testTimeout):
+		t.Fatal("relay-0 was not told to drain")
+	}
+	expected := []protocol.Endpoint{{Node: "relay-1", URL: "ws://" + f.layout.FindNode("relay-1").Public.String() + protocol.SubscribePath}}
+	f.waitForCondition("tickets name only relay-1", func() bool { return slices.Equal(getRelays(), expected) })
+}
+
+const benchmarkMatchCount = 2000
+
+var benchmarkSpec = localcluster.Spec{Coordinators: 3, Origins: 12, Relays: 120, Archives: 18, TLS: true}
+
+// startMatchesConcurrently requests benchmarkMatchCount grants at once.
+func (f *fixture) startMatchesConcurrently(batchIndex int) {
+	var group errgroup.Group
+	for index := range benchmarkMatchCount {
+		group.Go(func() error {
+			return f.callAPI(index%3, http.MethodPost, fmt.Sprintf("/v1/matches/m-%d-%d/publish", batchIndex, index), nil)
+		})
+	}
+	testenv.RequireNoError(f.t, group.Wait())
+}
+
+// BenchmarkGrantBurst times 2,000 simultaneous grants over HTTPS.
+func BenchmarkGrantBurst(b *testing.B) {
+	f := startFixture(b, benchmarkSpec, Config{})
+	for batchIndex := 0; b.Loop(); batchIndex++ {
+		f.startMatchesConcurrently(batchIndex)
+	}
+}
+
+// BenchmarkJoin requests tickets over HTTPS with tokens. The clients share the
+// process, and so the cores, with the three coordinators.
+func BenchmarkJoin(b *testing.B) {
+	f := startFixture(b, benchmarkSpec, Config{})
+	f.startMatchesConcurrently(0)
+	for _, reconnect := range []bool{false, true} {
+		b.Run(fmt.Sprint("reconnect=", reconnect), func(b *testing.B) {
+			f.httpClient.Transport.(*http.Transport).DisableKeepAlives = reconnect
+			var counter atomic.Int64
+			b.SetParallelism(8)
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					index := int(counter.Add(1))
+					if err := f.callAPI(index%3, http.MethodPost, fmt.Sprintf("/v1/matches/m-0-%d/watch", index%benchmarkMatchCount), nil); err != nil {
+						b.Error(err)
+						return
+					}
+				}
+			})
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "joins/s")
+		})
+	}
+}

@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+var singleSpec = localcluster.Spec{Coordinators: 1, Origins: 2, Relays: 2, Archives: 3}
+
+func (f *fixture) setEncoderStatus(origin string, status protocol.EncoderStatus) {
+	f.withState(func() { f.encoderStatus[origin] = status })
+}
+
+func (f *fixture) reportPublishing(origin string, matches ...string) {
+	var load cluster.Load
+	for _, match := range matches {
+		load.Matches = append(load.Matches, cluster.MatchLoad{Match: match, Publishing: true})
+	}
+	f.agents[origin].SetLoadSource(func() cluster.Load { return load })
+}
+
+func TestRestartedEncoderGetsFencedEpochDespitePartitionedOrigin(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	first := f.startMatch(0, "a")
+	active, standby := first.Origins[0].Node, first.Origins[1].Node
+	requireEqual(t, "grant of a repeated request", f.startMatch(0, "a"), first)
+
+	f.setEncoderStatus(standby, protocol.EncoderStatus{Epoch: 1, Publishing: true, LastTimestamp: 5e6})
+	_, err := f.requestGrant("a")
+	testenv.RequireCode(t, err, protocol.CodeEncoderActive)
+	testenv.RequireCode(t, f.callAPI(0, http.MethodDelete, "/v1/matches/a", nil), protocol.CodeEncoderActive)
+	f.withState(func() { requireEqual(t, "sealed epoch after a refusal", f.sealedEpoch, 0) })
+
+	f.setEncoderStatus(standby, protocol.EncoderStatus{Epoch: 1, LastTimestamp: 5e6})
+	f.withState(func() { f.partitionedOrigin, f.savedTimestamp = active, 90e6 })
+	second := testenv.Must(f.requestGrant("a"))(t)
+	requireEqual(t, "epoch", second.Epoch, 2)
+	requireEqual(t, "origins", second.Origins, []protocol.Endpoint{first.Origins[1], first.Origins[0]})
+	requireEqual(t, "timestamp base", second.TimestampBase.Duration().Truncate(time.Second), 91*time.Second)
+	f.withState(func() {
+		requireEqual(t, "sealed epoch", f.sealedEpoch, 1)
+		requireEqual(t, "epoch at the reachable origin", f.encoderStatus[standby].Epoch, 2)
+	})
+	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), "a", 1), protocol.CodeEncoderReplaced)
+}
+
+func TestNewEpochReplacesOnlyDeadOrigins(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 3, Relays: 1, Archives: 4}, Config{})
+	f.startMatch(0, "a")
+	before := f.getRecord(0, "a")
+	f.stopAndWaitUntilDead(before.Origins[0])
+	f.setEncoderStatus(before.Origins[1], protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
+	testenv.Must(f.requestGrant("a"))(t)
+	after := f.getRecord(0, "a")
+	requireEqual(t, "origins", after.Origins, []string{before.Origins[1], "origin-2"})
+	requireEqual(t, "archives", after.Archives, before.Archives)
+}
+
+func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	for _, match := range []string{"a", "b", "c", "d", "e"} {
+		f.startMatch(0, match)
+	}
+	for _, match := range []string{"b", "b", "c", "e"} {
+		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), match, 1))
+	}
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/matches/c", nil))
+	testenv.RequireNoError(t, f.agents["archive-0"].DeleteMatch(t.Context(), "c"))
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "c", 1))
+	f.stopNodes("coordinator-0")
+	f.startNodes("coordinator-0")
+
+	requireEqual(t, "all matches", f.listMatchIDs(0, "state=all&limit=3"), []string{"a", "b", "d", "e"})
+	requireEqual(t, "live matches", f.listMatchIDs(0, "limit=1"), []string{"a", "d"})
+	requireEqual(t, "ended matches", f.listMatchIDs(0, "state=ended&limit=1"), []string{"b", "e"})
+	for _, path := range []string{"b/watch", "b/publish", "c/watch", "c/publish"} {
+		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/"+path, nil), protocol.CodeMatchEnded)
+	}
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodGet, "/v1/matches/b/replay", nil))
+	testenv.RequireCode(t, f.callAPI(0, http.MethodGet, "/v1/matches/c/replay", nil), protocol.CodeUnknownMatch)
+	records, _, err := f.agents["archive-1"].ListArchiveMatches(t.Context(), "archive-1", "b")
+	testenv.RequireNoError(t, err)
+	requireEqual(t, "record count", len(records), 3)
+	requireEqual(t, "state of the tombstone", records[0].State, protocol.MatchDeleted)
+}
+
+func TestMatchWithoutEncoderIsAbandonedAndCanReturn(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: minAbandonTimeout})
+	f.reportPublishing("origin-0", "published")
+	for _, match := range []string{"published", "restarted", "resumed"} {
+		f.startMatch(0, match)
+	}
+	f.waitForCondition("only the published match is live", func() bool { return slices.Equal(f.listMatchIDs(0, ""), []string{"published"}) })
+	requireEqual(t, "abandoned", f.getRecord(0, "resumed").Abandoned, true)
+
+	requireEqual(t, "epoch", testenv.Must(f.requestGrant("restarted"))(t).Epoch, 2)
+	f.reportPublishing("origin-0", "published", "restarted", "resumed")
+	f.waitForCondition("all matches are live", func() bool { return len(f.listMatchIDs(0, "")) == 3 })
+	requireEqual(t, "epoch", f.getRecord(0, "resumed").Epoch, 1)
+}
+
+func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 4}, Config{})
+	var before []cluster.MatchRecord
+	for index := range 8 {
+		before = append(before, f.getRecord(0, f.startMatch(0, fmt.Sprint("match-", index)).Match))
+	}
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "match-0", 1))
+	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "is live")
+	f.stopAndWaitUntilDead("archive-0")
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil))
+
+	for _, old := range before {
+		f.waitForCondition(old.Match+" is reassigned", func() bool { return !slices.Contains(f.getRecord(0, old.Match).Archives, "archive-0") })
+		record := f.getRecord(0, old.Match)
+		requireEqual(t, "archives", slices.Sorted(slices.Values(record.Archives)), []string{"archive-1", "archive-2", "archive-3"})
+		for _, id := range record.Archives {
+			requireEqual(t, id+" is marked as added", slices.Contains(record.AddedArchives, id), !slices.Contains(old.Archives, id))
+		}
+	}
+	f.waitForCondition("the node has left the views", func() bool { return f.agents["relay-0"].View().Nodes["archive-0"].ID == "" })
+	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "archive-0"}}}
+	err := httpapi.CallJSON(t.Context(), f.httpClient, http.MethodPost, f.internalURLs[0]+membership.HeartbeatPath, heartbeat, nil)
+	testenv.RequireErrorContains(t, err, "was removed")
+
+	f.stopAndWaitUntilDead("archive-1")
+	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-1", nil), "start its replacement first")
+	f.stopNodes("coordinator-0")
+	f.startNodes("coordinator-0")
+	f.startMatch(0, "late")
+	requireEqual(t, "third archive node while it is down", f.getRecord(0, "late").Archives[2], "archive-1")
+}

@@ -1,0 +1,164 @@
+package coordinator
+
+import (
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"tuvalo.example/spectator/internal/coordinator/consensus"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+var (
+	replicatedSpec  = localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 2, Archives: 3, TLS: true}
+	allCoordinators = []string{"coordinator-0", "coordinator-1", "coordinator-2"}
+)
+
+// backUpDisk returns a function that restores a coordinator's data directory to its present state.
+func (f *fixture) backUpDisk(coordinatorIndex int) (restore func()) {
+	directory, backup := f.coordinators[coordinatorIndex].DataDirectory, f.t.TempDir()
+	testenv.RequireNoError(f.t, os.CopyFS(backup, os.DirFS(directory)))
+	return func() {
+		f.wipeDisk(coordinatorIndex)
+		testenv.RequireNoError(f.t, os.CopyFS(directory, os.DirFS(backup)))
+	}
+}
+
+func (f *fixture) wipeDisk(coordinatorIndex int) {
+	testenv.RequireNoError(f.t, os.RemoveAll(f.coordinators[coordinatorIndex].DataDirectory))
+}
+
+func (f *fixture) requireMatchesEverywhere(expected ...string) {
+	f.t.Helper()
+	for index := range f.coordinators {
+		requireEqual(f.t, "stored matches", f.listMatchIDs(index, "state=all"), expected)
+	}
+}
+
+func TestCoordinatorRejoinsWithOldOrEmptyDisk(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.startMatch(0, "a")
+	restoreDisk := f.backUpDisk(0)
+	f.startMatch(0, "b")
+
+	f.stopNodes("coordinator-0")
+	restoreDisk()
+	f.startNodes("coordinator-0")
+	f.requireMatchesEverywhere("a", "b")
+
+	f.stopNodes("coordinator-1")
+	f.wipeDisk(1)
+	f.startMatch(0, "c")
+	f.startNodes("coordinator-1")
+	f.requireMatchesEverywhere("a", "b", "c")
+
+	// The two that rejoined are now the only quorum.
+	f.stopNodes("coordinator-2")
+	f.startMatch(1, "d")
+	requireEqual(t, "stored matches", f.listMatchIDs(0, "state=all"), []string{"a", "b", "c", "d"})
+}
+
+// Match "b" is only on disks 0 and 1, and disk 0 then forgets it. Coordinators 0
+// and 2 must not form a quorum that loses it.
+func TestClusterRestartWithOneOldDiskLosesNoMatch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.startMatch(0, "a")
+	f.stopNodes("coordinator-2")
+	restoreDisk := f.backUpDisk(0)
+	f.startMatch(0, "b")
+	f.stopNodes("coordinator-0", "coordinator-1")
+	restoreDisk()
+	f.startNodes("coordinator-0", "coordinator-2", "coordinator-1")
+	f.requireMatchesEverywhere("a", "b")
+}
+
+func TestLiveMatchesAreServedWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.startMatch(1, "a")
+	f.waitForCondition("the snapshot has the match", func() bool { return f.hasSnapshotOf(0, "a") })
+	requireService := func() {
+		f.waitForQuorum(0, false)
+		ticket := testenv.Must(fetchReply[protocol.Ticket](f, 0, http.MethodPost, "/v1/matches/a/watch"))(t)
+		requireEqual(t, "live matches", f.listMatchIDs(0, ""), []string{"a"})
+		_, route, err := f.agents["relay-0"].LookupMatch(t.Context(), "a")
+		testenv.RequireNoError(t, err)
+		requireEqual(t, "route", route, ticket.Route)
+		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/b/watch", nil), protocol.CodeUnavailable)
+		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/b/publish", nil), protocol.CodeUnavailable)
+	}
+	f.stopNodes("coordinator-1", "coordinator-2")
+	requireService()
+	f.stopNodes("coordinator-0")
+	f.startNodes("coordinator-0")
+	requireService()
+
+	f.startNodes("coordinator-1")
+	f.startMatch(0, "b")
+}
+
+func TestTwoEmptyDisksNeedForceNewCluster(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.startMatch(0, "a")
+	f.stopNodes(allCoordinators...)
+	f.wipeDisk(1)
+	f.wipeDisk(2)
+	f.startNodes(allCoordinators...)
+	f.waitForCondition("a relay has registered", func() bool { return f.findNodeStatus("relay-0").Live })
+	testenv.RequireCode(t, f.callAPI(1, http.MethodGet, "/v1/matches", nil), protocol.CodeUnavailable)
+
+	f.stopNodes("coordinator-0")
+	f.config.ForceNewCluster = true
+	f.startNodes("coordinator-0")
+	f.requireMatchesEverywhere("a")
+}
+
+func TestConcurrentEncodersGetOneGrant(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	for index := range f.coordinators {
+		f.waitForQuorum(index, true)
+	}
+	var grantCount atomic.Int32
+	var group sync.WaitGroup
+	for index := range 12 {
+		group.Go(func() {
+			if f.callAPI(index%3, http.MethodPost, "/v1/matches/a/publish", nil) == nil {
+				grantCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	requireEqual(t, "grant count", grantCount.Load(), 1)
+	requireEqual(t, "epoch", f.getRecord(2, "a").Epoch, 1)
+}
+
+func TestExternalEtcdHoldsTheRecords(t *testing.T) {
+	t.Parallel()
+	config := embed.NewConfig()
+	config.Dir, config.LogLevel = filepath.Join(t.TempDir(), "etcd"), "fatal"
+	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	etcd := testenv.Must(embed.StartEtcd(config))(t)
+	t.Cleanup(etcd.Close)
+
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1},
+		Config{Etcd: consensus.ExternalConfig{Endpoints: []string{"http://" + etcd.Clients[0].Addr().String()}}})
+	f.startMatch(0, "a")
+	f.stopNodes("coordinator-0")
+	f.wipeDisk(0)
+	f.startNodes("coordinator-0")
+	record := f.getRecord(0, "a")
+	requireEqual(t, "origins", record.Origins, []string{"origin-0"})
+	requireEqual(t, "archives", record.Archives, nil)
+}
