@@ -21,6 +21,7 @@ import (
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/bench/checker"
+	"tuvalo.example/spectator/internal/bench/kernellink"
 	"tuvalo.example/spectator/internal/bench/population"
 	"tuvalo.example/spectator/internal/bench/scenario"
 	"tuvalo.example/spectator/internal/clock"
@@ -51,8 +52,9 @@ type Config struct {
 // worker is what the loops of one Run share.
 type worker struct {
 	Config
-	client  *client.Client // nil with PeerURL
-	digests *checker.Digests
+	client      *client.Client // nil with PeerURL
+	digests     *checker.Digests
+	kernelLinks *kernellink.Network // nil unless a viewer has kernel_link
 	// handshakeSlots bounds the handshakes that are runnable at once, so that a
 	// preempted loop does not queue behind a reconnection storm.
 	handshakeSlots chan struct{}
@@ -84,7 +86,25 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 		}
 		defer w.client.Close()
 	}
+	kernelViewers := slices.DeleteFunc(slices.Clone(viewers), func(viewer *population.Viewer) bool { return !viewer.Group.KernelLink })
+	if len(kernelViewers) > 0 {
+		return w.runWithKernelLinks(ctx, viewers, kernelViewers)
+	}
 	return w.runLoops(ctx, viewers)
+}
+
+func (w *worker) runWithKernelLinks(ctx context.Context, viewers, kernelViewers []*population.Viewer) (result *checker.Result, err error) {
+	if w.WorkerCount > 1 {
+		return nil, fmt.Errorf("kernel_link needs one viewer worker, but the run has %d; use fewer viewers", w.WorkerCount)
+	}
+	if w.kernelLinks, err = kernellink.Create(kernelViewers, w.getRunTime); err != nil {
+		return nil, err
+	}
+	result, err = w.runLoops(ctx, viewers)
+	if linkError := w.kernelLinks.Close(); linkError != nil && err == nil {
+		result.InvalidReasons = append(result.InvalidReasons, "kernel links: "+linkError.Error())
+	}
+	return result, err
 }
 
 func (w *worker) runLoops(ctx context.Context, viewers []*population.Viewer) (*checker.Result, error) {

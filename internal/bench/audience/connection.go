@@ -58,7 +58,7 @@ func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	}
 	v.connections = append(v.connections, c)
 	handshake := func() action {
-		opened, err := v.loop.dialSocket(ctx, endpoint.URL, v.limits.receiveBufferBytes)
+		opened, err := v.loop.dialSocket(ctx, v.plan, endpoint.URL)
 		return func(now time.Duration) { c.completeDial(now, opened, err) }
 	}
 	v.simulateRoundTrip(synAckSize, func(time.Duration) {

@@ -13,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/bench/population"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -21,15 +22,12 @@ const maxLoopbackSegmentSize = 64 << 10
 
 // dialSocket performs the TCP, TLS and WebSocket handshakes. It blocks until they end or
 // ctx does, and returns a socket that the Go runtime no longer polls.
-func (w *worker) dialSocket(ctx context.Context, address string, receiveBufferBytes int) (*socket, error) {
+func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, address string) (*socket, error) {
 	target, err := url.Parse(address)
 	if err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
-		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, receiveBufferBytes) })
-	}}
-	tcp, err := dialer.DialContext(ctx, "tcp", target.Host)
+	tcp, err := w.dialTCP(ctx, plan, target.Host)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +50,17 @@ func (w *worker) dialSocket(ctx context.Context, address string, receiveBufferBy
 		return nil, err
 	}
 	return s, nil
+}
+
+func (w *worker) dialTCP(ctx context.Context, plan *population.Viewer, address string) (net.Conn, error) {
+	if plan.Group.KernelLink {
+		return w.kernelLinks.Dial(ctx, plan.ID, address)
+	}
+	receiveBufferBytes := getQueueLimits(&plan.Link).receiveBufferBytes
+	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, receiveBufferBytes) })
+	}}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 func controlSocket(raw syscall.RawConn, operation func(descriptor int) error) (err error) {

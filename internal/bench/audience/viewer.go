@@ -23,6 +23,8 @@ const (
 	ticketResponseSize = 1000
 	// matchStartTimeout after a match's scheduled start, unknown_match is an error.
 	matchStartTimeout = time.Second
+	// unshapedRateKbps makes the simulated link transparent behind a kernel link.
+	unshapedRateKbps = 10_000_000
 )
 
 // session is the part of subscription.Session that a viewer drives.
@@ -68,9 +70,13 @@ type viewer struct {
 }
 
 func newViewer(l *loop, plan *population.Viewer) *viewer {
+	profile := plan.Link
+	if plan.Group.KernelLink {
+		profile = link.NewConstant(unshapedRateKbps, 0, 0)
+	}
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
-		link: link.Link{Profile: plan.Link}, limits: getQueueLimits(&plan.Link),
+		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile),
 		now: plan.JoinAt, ticketAt: plan.JoinAt,
 		sessionAt: link.Never, readAt: link.Never, spamAt: link.Never, stallAt: link.Never,
 	}

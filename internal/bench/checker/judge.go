@@ -3,6 +3,7 @@ package checker
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -112,6 +113,17 @@ func (j *judge) judgeViewers() {
 	}
 	j.requireNone(missing, "viewers have no record")
 	j.reportEfficiency(samples)
+	j.reportModelGaps()
+}
+
+func (j *judge) reportModelGaps() {
+	groups := j.population.Scenario.Viewers
+	for index, group := range groups {
+		kernel, model := j.verdict.ViewerGroups[group.Name], j.verdict.ViewerGroups[groups[j.population.FindModelGroup(index)].Name]
+		if kernel != model && kernel.BaseEfficiency != nil && model.BaseEfficiency != nil {
+			kernel.ModelGap = new(max(math.Abs(*kernel.BaseEfficiency-*model.BaseEfficiency), math.Abs(*kernel.FrameEfficiency-*model.FrameEfficiency)))
+		}
+	}
 }
 
 func (j *judge) checkDigest(digest *Digest) {

@@ -145,6 +145,7 @@ func (r *Recorder) checkAge(receipt *Receipt) {
 	switch {
 	case receipt.Presented:
 		r.addViolation(Late, receipt, "was presented late")
+	case r.viewer.Group.KernelLink: // a viewer cannot see when a byte entered a real queue
 	case receipt.LeftServerAt-receipt.CapturedAt > maxFrameAge:
 		r.addViolation(Late, receipt, "left the relay's kernel late")
 	case receipt.BeforeFirstAck || r.viewer.Link.HasSlowed(receipt.CapturedAt-excuseLead, receipt.ArrivedAt):

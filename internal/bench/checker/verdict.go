@@ -35,6 +35,9 @@ type ViewerGroupReport struct {
 	FirstFrameP99Ms   *float64 `json:"first_frame_p99_ms"`
 	BaseEfficiency    *float64 `json:"base_efficiency"`
 	FrameEfficiency   *float64 `json:"frame_efficiency"`
+	// ModelGap is set for a group with kernel_link: the larger absolute difference of
+	// the two efficiencies from those of the same viewers on the simulated link.
+	ModelGap *float64 `json:"model_gap"`
 
 	ConnectionAttemptCount int            `json:"connection_attempt_count"`
 	ReconnectCount         int            `json:"reconnect_count"`

@@ -1,6 +1,6 @@
 // Package link models a viewer's network link: a first-in, first-out bottleneck
 // with a repeating rate schedule, followed by half a round trip of propagation.
-// It does no I/O, and its caller supplies the time.
+// Rates count TCP payload. It does no I/O, and its caller supplies the time.
 package link
 
 import (

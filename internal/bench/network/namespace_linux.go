@@ -69,13 +69,22 @@ func CreateNamespaces(count int) ([]*Namespace, error) {
 	return namespaces, nil
 }
 
-func (n *Namespace) create(deviceName string) error {
-	err := runOnThread(func() error {
+// NewNamespace returns a namespace that has only a loopback device.
+func NewNamespace() (*Namespace, error) {
+	namespace := &Namespace{}
+	return namespace, namespace.allocate()
+}
+
+func (n *Namespace) allocate() error {
+	return runOnThread(func() error {
 		handle, err := netns.New()
 		n.descriptor = int(handle)
 		return err
 	}, configureLoopback)
-	if err != nil {
+}
+
+func (n *Namespace) create(deviceName string) error {
+	if err := n.allocate(); err != nil {
 		return err
 	}
 	attributes := netlink.NewLinkAttrs()

@@ -133,9 +133,22 @@ func (p *Population) ListSampledMatches() map[string]bool {
 	return sampled
 }
 
+// FindModelGroup returns the index of the group whose viewers a group with
+// kernel_link repeats, so that the two differ in nothing else: the first with the
+// same link and without kernel_link. If there is none, it returns groupIndex.
+func (p *Population) FindModelGroup(groupIndex int) int {
+	group := &p.Scenario.Viewers[groupIndex]
+	for index := range p.Scenario.Viewers {
+		if other := &p.Scenario.Viewers[index]; group.KernelLink && !other.KernelLink && other.Link == group.Link {
+			return index
+		}
+	}
+	return groupIndex
+}
+
 func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 	group := &p.Scenario.Viewers[groupIndex]
-	random := rand.New(rand.NewPCG(uint64(p.Scenario.Seed), uint64(groupIndex+1)<<32|uint64(slot)))
+	random := rand.New(rand.NewPCG(uint64(p.Scenario.Seed), uint64(p.FindModelGroup(groupIndex)+1)<<32|uint64(slot)))
 	arrival := group.JoinAt + time.Duration(random.Float64()*float64(group.JoinSpread))
 	var sessions []*Viewer
 	for {

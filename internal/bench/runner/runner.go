@@ -69,10 +69,14 @@ func RunShard(ctx context.Context, source *scenario.Scenario, layout *Layout, op
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	if layout == nil && needsPacketFilter(source) && !network.IsIsolated() {
+	if layout == nil && needsNamespaces(source) && !network.IsIsolated() {
 		return runIsolated(ctx, source, options, directory)
 	}
 	return (&shardRun{scenario: source, layout: layout, options: options, directory: directory}).execute(ctx)
+}
+
+func needsNamespaces(source *scenario.Scenario) bool {
+	return needsPacketFilter(source) || source.HasKernelLinks()
 }
 
 func needsPacketFilter(source *scenario.Scenario) bool {
@@ -114,7 +118,7 @@ func runIsolated(ctx context.Context, source *scenario.Scenario, options Options
 	runtime.LockOSThread() // The child gets SIGTERM when this thread exits.
 	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("partition and throttle faults need root, or permission to create user namespaces: %w", err)
+		return nil, fmt.Errorf("kernel_link, partition and throttle need root, or permission to create user namespaces: %w", err)
 	}
 	if err := command.Wait(); err != nil {
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("the run in its network namespace failed: %w", err))

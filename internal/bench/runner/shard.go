@@ -97,7 +97,7 @@ func (r *shardRun) initializeShard() {
 	networkKind := networkHost
 	if r.layout == nil {
 		r.layout, networkKind = newLocalLayout(), networkLoopback
-		if needsPacketFilter(r.scenario) {
+		if needsNamespaces(r.scenario) {
 			networkKind = networkNamespaces
 		}
 	}

@@ -6,6 +6,7 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -130,6 +131,12 @@ type ViewerGroup struct {
 	MeanSession  time.Duration `yaml:"mean_session"`
 	Behavior     Behavior      `yaml:"behavior"`
 	InitialRelay InitialRelay  `yaml:"initial_relay"`
+	// KernelLink replaces the simulated link with a real queue, on which the relay's
+	// TCP stack meets delay and LossPercent of packet loss each way. It is off by
+	// default because it costs far more CPU and needs network namespaces. Use it to
+	// check the model or to compare TCP settings; see journal/link-model.md.
+	KernelLink  bool    `yaml:"kernel_link"`
+	LossPercent float64 `yaml:"loss_percent"`
 }
 
 // Action is what a fault does to its target.
@@ -192,6 +199,11 @@ type Fault struct {
 type Bounds struct {
 	Min *float64 `yaml:"min" json:"min,omitempty"`
 	Max *float64 `yaml:"max" json:"max,omitempty"`
+}
+
+// HasKernelLinks reports whether any viewer group has kernel_link.
+func (s *Scenario) HasKernelLinks() bool {
+	return slices.ContainsFunc(s.Viewers, func(group ViewerGroup) bool { return group.KernelLink })
 }
 
 // FindMatchGroup returns the match group called name, or nil.

@@ -150,6 +150,8 @@ func (v *validator) validateViewers() {
 		requireBetween(v, path+".mean_session", group.MeanSession, 0, maxDuration)
 		requireOneOf(v, path+".behavior", group.Behavior, BehaviorNormal, BehaviorStalled, BehaviorNoResume, BehaviorKeyframeSpam)
 		requireBetween(v, path+".initial_relay", group.InitialRelay.Index, 0, max(0, v.Cluster.Relays-1))
+		requireBetween(v, path+".loss_percent", group.LossPercent, 0, 100)
+		v.require(group.LossPercent == 0 || group.KernelLink, path+".loss_percent", "applies only with kernel_link: true")
 	}
 }
 
