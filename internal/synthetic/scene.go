@@ -73,12 +73,9 @@ func (s *scene) drawTile(samples *tileSamples, state *sceneState, tile image.Poi
 		Rect: image.Rect(0, 0, tileSize, tileSize).Add(tile.Mul(tileSize)),
 	}
 	background := s.getTileColor(state, tile)
-	for index := range lumaSize {
-		picture.Y[index] = background.Y
-	}
-	for index := range chromaSize {
-		picture.Cb[index], picture.Cr[index] = background.Cb, background.Cr
-	}
+	fillPlane(picture.Y, background.Y)
+	fillPlane(picture.Cb, background.Cb)
+	fillPlane(picture.Cr, background.Cr)
 	for racer, sprite := range s.sprites {
 		translated := *sprite
 		translated.Rect = sprite.Rect.Add(state.positions[racer])
@@ -87,16 +84,29 @@ func (s *scene) drawTile(samples *tileSamples, state *sceneState, tile image.Poi
 	return picture
 }
 
+func fillPlane(plane []byte, value byte) {
+	plane[0] = value
+	for length := 1; length < len(plane); length *= 2 {
+		copy(plane[length:], plane[:length])
+	}
+}
+
 // copyOverlap copies the intersection of two 4:2:0 images with even bounds.
 func copyOverlap(destination, source *image.YCbCr) {
 	overlap := destination.Rect.Intersect(source.Rect)
-	x, width := overlap.Min.X, overlap.Dx()
-	for y := overlap.Min.Y; y < overlap.Max.Y; y++ {
-		copy(destination.Y[destination.YOffset(x, y):], source.Y[source.YOffset(x, y):][:width])
-		if y%2 == 0 {
-			copy(destination.Cb[destination.COffset(x, y):], source.Cb[source.COffset(x, y):][:width/2])
-			copy(destination.Cr[destination.COffset(x, y):], source.Cr[source.COffset(x, y):][:width/2])
-		}
+	if overlap.Empty() {
+		return
+	}
+	x, y, size := overlap.Min.X, overlap.Min.Y, overlap.Size()
+	copyRows(destination.Y[destination.YOffset(x, y):], source.Y[source.YOffset(x, y):], destination.YStride, source.YStride, size)
+	destinationOffset, sourceOffset := destination.COffset(x, y), source.COffset(x, y)
+	copyRows(destination.Cb[destinationOffset:], source.Cb[sourceOffset:], destination.CStride, source.CStride, size.Div(2))
+	copyRows(destination.Cr[destinationOffset:], source.Cr[sourceOffset:], destination.CStride, source.CStride, size.Div(2))
+}
+
+func copyRows(destination, source []byte, destinationStride, sourceStride int, size image.Point) {
+	for row := range size.Y {
+		copy(destination[row*destinationStride:], source[row*sourceStride:][:size.X])
 	}
 }
 
