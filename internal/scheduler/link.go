@@ -8,7 +8,7 @@ import (
 
 const (
 	// clockDriftDivisor allows the subscriber's clock to drift by 500 ppm.
-	clockDriftDivisor = 2000
+	clockDriftDivisor = 5000
 	// maxDriverDelay bounds the lateness of the driver that is compensated.
 	maxDriverDelay = 300 * time.Millisecond
 	// peakDecayDivisor halves a remembered peak in 11 samples.
@@ -42,7 +42,8 @@ type linkModel struct {
 	// queueDelay is how long the latest acknowledged byte was queued.
 	queueDelay time.Duration
 	// idleOffset is where the latest write begins that found nothing in flight.
-	idleOffset uint64
+	idleOffset          uint64
+	idleTime, idleQueue time.Duration
 
 	// The remaining fields are used only when an acknowledgement arrives.
 	recordSize uint64
@@ -82,7 +83,7 @@ func (l *linkModel) getOverdueTime(now time.Duration) time.Duration {
 func (l *linkModel) recordSend(now time.Duration, byteCount int) {
 	l.predictArrival(now, byteCount, l.sentBytes == l.ackedBytes)
 	if l.sentBytes == l.ackedBytes {
-		l.idleOffset = l.sentBytes
+		l.idleOffset, l.idleTime, l.idleQueue = l.sentBytes, now, 0
 	}
 	l.sentBytes += uint64(byteCount)
 	l.log.appendWrite(now, l.sentBytes)
@@ -129,6 +130,9 @@ func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 		l.clockOffset = sample
 	}
 	offset := min(sample, l.clockOffset+max(now-l.lastAckTime, 0)/clockDriftDivisor)
+	if l.ackedBytes > 0 && !l.rate.isSlow() {
+		l.roundTrip += max(now-l.lastAckTime, 0) / clockDriftDivisor
+	}
 	if correction := l.clockOffset - offset; correction > timingNoise {
 		// Every earlier acknowledgement was delayed, and its round trip overstated.
 		l.roundTrip = max(l.roundTrip-correction, 0)
@@ -150,7 +154,7 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 		end = min(start+(end-start+l.recordSize-1)/l.recordSize*l.recordSize, last.endOffset)
 	}
 	arrival := max(ack.ReceiveTime+l.clockOffset, last.sendTime)
-	l.updateRoundTrip(now, roundTripSample{arrival - last.sendTime, int(end - start)}, l.ackedBytes == l.idleOffset)
+	l.updateRoundTrip(now, roundTripSample{arrival - last.sendTime, int(end - start)}, l.ackedBytes <= l.idleOffset && start == l.idleOffset && l.idleQueue < minRoundTripRise)
 	l.queueDelay = arrival - last.sendTime - l.roundTrip
 	if l.ackedBytes == 0 {
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)

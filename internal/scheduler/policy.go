@@ -21,7 +21,7 @@ var (
 	transferMargin   = 0.1
 	meanWeight       = 0.7
 	maxJoinAge       = 1500 * time.Millisecond
-	initialWindow    = 400 * time.Millisecond
+	initialWindow    = 300 * time.Millisecond
 	fastQueueTime    = 400 * time.Millisecond
 	weakQueueTime    = 100 * time.Millisecond
 	refillTime       = 50 * time.Millisecond
@@ -38,6 +38,9 @@ var (
 	t1RateLag        = 1000 * time.Millisecond
 	t1SizeLag        = 1000 * time.Millisecond
 	minT1Lag         = 30 * time.Millisecond
+	weakEvidence     = 300 * time.Millisecond
+	fastLinkEvidence = 800 * time.Millisecond
+	drainInterval    = 700 * time.Millisecond
 	overdueFactor    = 1.0
 )
 
@@ -95,7 +98,10 @@ func (s *Subscriber) canComplete(now time.Duration, frame *ring.Frame) bool {
 	remaining := s.countRemainingBytes(frame)
 	slack := s.getSlack(now, frame, remaining, s.link.rate.current)
 	margin := deadlineMargin + time.Duration(transferMargin*float64(frame.Deadline()-now-slack-s.link.getPropagationTime()))
-	if s.isWeak(now) {
+	if s.isWeak(now) || s.link.rate.isSlow() {
+		if s.link.countBytesInFlight() > 0 {
+			slack = min(slack, frame.Deadline()-s.link.receiveTime-s.link.clockOffset-divideByRate(s.link.countBytesInFlight()+remaining, s.link.rate.sustained))
+		}
 		margin += weakMargin + time.Duration(overdueFactor*float64(s.link.getOverdueTime(now)))
 	} else if s.isJoining() {
 		margin += joinMargin
@@ -111,7 +117,14 @@ func (s *Subscriber) getExpectedRate() float64 {
 func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) (DropReason, bool) {
 	rate := &s.link.rate
 	wait := now - max(frame.AppendTime, s.startTime)
-	if rate.isSlow() && (wait+s.link.queueDelay > weakLag || s.isWeak(now) || s.isJoining() && rate.current < rate.streamRate/2) {
+	evidence, lag := weakEvidence, wait+s.link.queueDelay
+	if now-s.fastTime < weakMemory {
+		evidence, lag = fastLinkEvidence, wait
+	}
+	if rate.mean > slowRateRatio*rate.streamRate {
+		s.fastTime = now
+	}
+	if rate.isSlow() && s.isWeak(now) || rate.slowTime >= evidence && lag > weakLag {
 		s.weakTime = now
 		if rate.current < dipRatio*rate.mean {
 			s.dipTime = now
@@ -211,7 +224,11 @@ func (s *Subscriber) findEndChunk(now time.Duration, snapshot *ring.Snapshot, fr
 		return 0
 	}
 	queue := link.getQueueTime(now)
-	if excess := queue - queueLimit + refillTime; excess > 0 {
+	excess := queue - queueLimit + refillTime
+	if weak && now-link.idleTime > drainInterval {
+		excess = queue - s.wakeDelay
+	}
+	if excess > 0 {
 		s.wakeTime = now + excess
 		return 0
 	}
@@ -229,6 +246,9 @@ func (s *Subscriber) findEndChunk(now time.Duration, snapshot *ring.Snapshot, fr
 			s.probing, s.probeTime = true, now
 			return s.chunkIndex + 1
 		}
+	}
+	if weak && now-link.idleTime > drainInterval {
+		link.idleTime, link.idleOffset, link.idleQueue = now, link.sentBytes, queue
 	}
 	room := int((queueLimit - queue).Seconds() * link.rate.current)
 	if room >= remaining {

@@ -11,15 +11,17 @@ const (
 )
 
 var (
-	rateTimeConstant = 150 * time.Millisecond
-	meanTimeConstant = 4 * time.Second
-	minBusyTime      = 30 * time.Millisecond
-	minRoundTripRise = 20 * time.Millisecond
-	riseTimeConstant = 20 * time.Millisecond
-	minSlowTime      = 100 * time.Millisecond
-	outlierRatio     = 4.0
-	maxRateExcess    = 2.0
-	slowRateRatio    = 1.1
+	rateTimeConstant      = 150 * time.Millisecond
+	meanTimeConstant      = 4 * time.Second
+	minBusyTime           = 30 * time.Millisecond
+	minRoundTripRise      = 20 * time.Millisecond
+	riseTimeConstant      = 20 * time.Millisecond
+	maxRiseRatio          = 2.0
+	sustainedTimeConstant = 400 * time.Millisecond
+	minSlowTime           = 100 * time.Millisecond
+	outlierRatio          = 3.0
+	maxRateExcess         = 2.0
+	slowRateRatio         = 1.1
 )
 
 // rateSample is what one acknowledgement says about a link's rate.
@@ -40,7 +42,7 @@ type rateEstimator struct {
 	// slowTime is for how long consecutive samples proved the link slower than the stream.
 	slowTime time.Duration
 	// mean predicts the next few seconds.
-	mean float64
+	mean, sustained float64
 	// sampledTime is the time that the samples cover, up to meanTimeConstant.
 	sampledTime time.Duration
 	// afterSlow and afterOutlier describe the previous sample.
@@ -66,7 +68,7 @@ func (r *rateEstimator) setRate(byteRate float64) {
 // time and propagation time cannot be told apart.
 func (r *rateEstimator) setLowerBound(byteCount int, elapsed time.Duration) {
 	r.setRate(float64(byteCount) / max(elapsed, timingNoise).Seconds())
-	r.mean, r.afterSlow = r.current, r.current < r.streamRate
+	r.mean, r.sustained, r.afterSlow = r.current, r.current, r.current < r.streamRate
 }
 
 func (r *rateEstimator) addSample(sample rateSample) {
@@ -82,7 +84,15 @@ func (r *rateEstimator) addSample(sample rateSample) {
 		r.afterSlow = true
 	}
 	if sample.busyTime < minBusyTime && sample.busyTime < sample.elapsed && sample.byteRate < r.current {
-		return // the link had too little to send to show its rate
+		if r.sampledTime == 0 {
+			return
+		}
+		sample.byteRate = r.current // the link had too little to send to show its rate
+	}
+	if r.afterOutlier {
+		sample.byteRate = min(sample.byteRate, r.current)
+	} else if r.sampledTime > rateTimeConstant {
+		sample.byteRate = min(sample.byteRate, maxRiseRatio*r.current)
 	}
 	if r.afterOutlier = !r.afterOutlier && sample.byteRate*outlierRatio < r.current; r.afterOutlier {
 		return
@@ -96,6 +106,7 @@ func (r *rateEstimator) addSample(sample rateSample) {
 		previous = min(previous, maxRateExcess*sample.byteRate)
 	}
 	r.setRate(previous + weight*(sample.byteRate-previous))
+	r.sustained += (min(r.current, 4*r.streamRate) - r.sustained) * float64(sample.elapsed) / float64(sample.elapsed+min(r.sampledTime, sustainedTimeConstant))
 	r.mean += (min(r.current, fastRateRatio*r.streamRate) - r.mean) * float64(sample.elapsed) / float64(sample.elapsed+r.sampledTime)
 	r.sampledTime = min(r.sampledTime+sample.elapsed, meanTimeConstant)
 }

@@ -71,6 +71,7 @@ type Subscriber struct {
 	wakeDelay    time.Duration
 	completeTime time.Duration
 	dipTime      time.Duration
+	fastTime     time.Duration
 	probeTime    time.Duration
 	history      history
 	link         linkModel
@@ -80,7 +81,7 @@ type Subscriber struct {
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
-		weakTime: distantPast, dipTime: distantPast, probeTime: distantPast, history: newHistory(now),
+		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, history: newHistory(now),
 		link: linkModel{recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval, lastAckTime: distantPast},
 	}
 	s.Resume(now, options.Cursor)

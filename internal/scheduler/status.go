@@ -20,7 +20,7 @@ const (
 	levelWindow      = 4 * time.Second
 	strugglingMemory = 2 * time.Second
 	keyframeDueSoon  = 700 * time.Millisecond
-	backfillTime     = 100 * time.Millisecond
+	maxLiveEdgeAge   = 500 * time.Millisecond
 )
 
 var weakAckInterval = 80 * time.Millisecond
@@ -106,10 +106,17 @@ func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) b
 	if !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) || s.link.rate.isSlow() || s.link.getOverdueTime(now) > 0 {
 		return false
 	}
-	if now-snapshot.Frames[0].AppendTime < backfillTime {
+	// While a ring is being backfilled, a usable keyframe may be on its way.
+	oldest, newest := snapshot.Frames[0], snapshot.Frames[len(snapshot.Frames)-1]
+	if now-newest.CaptureTime > maxLiveEdgeAge {
 		return false
 	}
-	interval := time.Duration(snapshot.Frames[len(snapshot.Frames)-1].Config.KeyframeIntervalMillis) * time.Millisecond
-	wait := snapshot.Keyframe.CaptureTime + interval - now
-	return snapshot.KeyframeIndex < 0 || interval == 0 || wait.Abs() > keyframeDueSoon
+	interval, lastKeyframeTime := snapshot.KeyframeInterval, oldest.CaptureTime
+	if snapshot.KeyframeIndex >= 0 {
+		lastKeyframeTime = snapshot.Keyframe.CaptureTime
+	}
+	if interval > 0 && interval <= maxJoinAge+keyframeDueSoon {
+		return false
+	}
+	return interval == 0 || (lastKeyframeTime+interval-newest.CaptureTime).Abs() > keyframeDueSoon
 }
