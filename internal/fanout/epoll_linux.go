@@ -3,6 +3,7 @@ package fanout
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,14 +14,15 @@ const sessionsPerLoopStep = 16
 
 // epollDriver spreads sessions over one event loop per core.
 type epollDriver struct {
-	loops      []*loop
-	goroutines sync.WaitGroup
+	loops         []*loop
+	idleLoopCount atomic.Int64
+	goroutines    sync.WaitGroup
 }
 
 func newEpollDriver(engine *Engine) (driver, error) {
 	d := new(epollDriver)
 	for _, w := range engine.workspaces {
-		l, err := newLoop(w)
+		l, err := newLoop(w, &d.idleLoopCount)
 		if err != nil {
 			d.stop()
 			return nil, err

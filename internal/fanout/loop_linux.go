@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,15 +50,18 @@ type loopInbox struct {
 
 // loop runs its sessions one at a time, in the order of its run queue.
 type loop struct {
-	sessionCount atomic.Int64
-	inboxChanged signal
-	inboxMutex   sync.Mutex
-	inbox        loopInbox
+	// idleLoopCount is shared by all loops. While it is not 0, other goroutines have a core.
+	idleLoopCount *atomic.Int64
+	sessionCount  atomic.Int64
+	inboxChanged  signal
+	inboxMutex    sync.Mutex
+	inbox         loopInbox
 
 	// The loop's goroutine owns the remaining fields.
 	spareInbox   loopInbox
 	workspace    *workspace
 	poller       *poller
+	yielder      *yielder
 	slots        []slot
 	freeSlots    []slotIndex
 	groups       map[*Stream]*streamGroup
@@ -67,12 +69,19 @@ type loop struct {
 	nextTickTime time.Duration
 }
 
-func newLoop(w *workspace) (*loop, error) {
+func newLoop(w *workspace, idleLoopCount *atomic.Int64) (*loop, error) {
 	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	return &loop{inboxChanged: newSignal(), workspace: w, poller: p, groups: map[*Stream]*streamGroup{}}, nil
+	y, err := newYielder()
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return &loop{
+		idleLoopCount: idleLoopCount, inboxChanged: newSignal(), workspace: w, poller: p, yielder: y, groups: map[*Stream]*streamGroup{},
+	}, nil
 }
 
 func (l *loop) updateInbox(update func(*loopInbox)) {
@@ -84,6 +93,7 @@ func (l *loop) updateInbox(update func(*loopInbox)) {
 
 func (l *loop) run() {
 	defer l.poller.close()
+	defer l.yielder.close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -96,13 +106,15 @@ func (l *loop) run() {
 		}
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
-		} else {
-			runtime.Gosched()
+		} else if l.idleLoopCount.Load() == 0 {
+			l.yielder.yield()
 		}
 	}
 }
 
 func (l *loop) waitForWork(timer *time.Timer) {
+	l.idleLoopCount.Add(1)
+	defer l.idleLoopCount.Add(-1)
 	if len(l.groups) == 0 {
 		<-l.inboxChanged
 		return
