@@ -19,11 +19,12 @@ type slot struct {
 	session  *session // nil if the slot is free
 	wakeTime time.Duration
 	// memberIndex is the slot's position in streamGroup.members.
-	memberIndex int32
-	events      readiness
-	priority    priority
-	queued      bool
-	paused      bool
+	memberIndex  int32
+	events       readiness
+	priority     priority
+	queued       bool
+	paused       bool
+	inputCanWait bool
 }
 
 // streamGroup is the sessions of one stream on one loop.
@@ -155,7 +156,9 @@ func (l *loop) runTick(now time.Duration) {
 		// A closed socket stays registered while a forked child holds its descriptor.
 		if slot := &l.slots[index]; slot.session != nil {
 			slot.events |= events
-			l.enqueueSlot(now, index)
+			if !slot.inputCanWait || events&mayBeClosed != 0 {
+				l.enqueueSlot(now, index)
+			}
 		}
 	})
 	for index := range l.slots {
@@ -197,7 +200,7 @@ func (l *loop) runSession(now time.Duration, index slotIndex) {
 		l.removeSession(index)
 		return
 	}
-	slot.events, slot.queued = 0, false
+	slot.events, slot.queued, slot.inputCanWait = 0, false, s.canDeferInput()
 	slot.wakeTime, slot.priority, slot.paused = s.getWakeTime(), getPriority(s), s.phase != phasePlaying
 	if s.hasPendingWork() {
 		l.enqueueSlot(now, index)
