@@ -100,15 +100,20 @@ func (a *admission) findScarcestResource() (scarcest resource, highest float64) 
 	return scarcest, highest
 }
 
-// checkCapacity returns a CodeOverloaded error if a new session does not fit. A child
+// findExhaustedResource reports whether a new session does not fit, and why. A child
 // relay takes load off this node, so only descriptors limit relays.
-func (a *admission) checkCapacity(kind Kind) error {
+func (a *admission) findExhaustedResource(kind Kind) (r resource, exhausted bool) {
 	if kind == Relays {
-		if float64(a.countSessions()) >= relayDescriptorShare*a.descriptorLimit {
-			return a.recordRefusal(resourceDescriptors)
-		}
-	} else if scarcest, utilization := a.findScarcestResource(); utilization >= 1 {
-		return a.recordRefusal(scarcest)
+		return resourceDescriptors, float64(a.countSessions()) >= relayDescriptorShare*a.descriptorLimit
+	}
+	scarcest, utilization := a.findScarcestResource()
+	return scarcest, utilization >= 1
+}
+
+// checkCapacity returns a CodeOverloaded error if a new session does not fit.
+func (a *admission) checkCapacity(kind Kind) error {
+	if r, exhausted := a.findExhaustedResource(kind); exhausted {
+		return a.recordRefusal(r)
 	}
 	return nil
 }

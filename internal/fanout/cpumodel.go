@@ -9,9 +9,9 @@ import (
 // Nominal CPU costs in seconds, measured over TLS on loopback. Only their ratios
 // matter once the model is calibrated. See journal/admission.md.
 const (
-	writeCost     = 9e-6
-	readCost      = 3e-6
-	byteCost      = 0.45e-9
+	writeCost     = 14e-6
+	readCost      = 4e-6
+	byteCost      = 0.38e-9
 	handshakeCost = 400e-6
 
 	// A session on a full node makes this many system calls per second. At 30 frames

@@ -161,6 +161,13 @@ func (e *Engine) Stats() Stats {
 	return stats
 }
 
+func (e *Engine) getQueueDelay() (longest time.Duration) {
+	for _, w := range e.workspaces {
+		longest = max(longest, time.Duration(w.queueDelay.Load()))
+	}
+	return longest
+}
+
 func (e *Engine) isClosed() bool { return e.ctx.Err() != nil }
 
 func (e *Engine) listStreams() []*Stream {

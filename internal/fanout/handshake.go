@@ -95,7 +95,10 @@ func (h *handshake) exchangeKeys() error {
 	socket := &h.session.socket
 	socket.tls = tls.Server(socket, h.config.TLS)
 	h.R, h.Writer = socket.tls, socket.tls
-	gated := &gatedConnection{Conn: socket.Conn, pool: h.engine.handshakes}
+	if h.config.Kind == Relays {
+		return socket.tls.Handshake() // a relay's failover must not wait behind viewers
+	}
+	gated := &gatedConnection{Conn: socket.Conn, engine: h.engine}
 	socket.Conn = gated
 	err := socket.tls.Handshake()
 	gated.releaseCPU()
@@ -108,7 +111,7 @@ func (h *handshake) exchangeKeys() error {
 // The later steps are cheap and do not queue again.
 type gatedConnection struct {
 	net.Conn
-	pool               *handshakePool
+	engine             *Engine
 	holdsCPU, answered bool
 }
 
@@ -120,7 +123,7 @@ func (g *gatedConnection) Read(buffer []byte) (int, error) {
 	g.releaseCPU()
 	count, err := g.Conn.Read(buffer)
 	if err == nil && !g.answered {
-		g.pool.acquireCPU()
+		g.engine.handshakes.acquireCPU(g.engine.getQueueDelay)
 		g.holdsCPU = true
 	}
 	return count, err
@@ -135,7 +138,7 @@ func (g *gatedConnection) Write(data []byte) (int, error) {
 func (g *gatedConnection) releaseCPU() {
 	if g.holdsCPU {
 		g.holdsCPU = false
-		g.pool.releaseCPU()
+		g.engine.handshakes.releaseCPU()
 	}
 }
 

@@ -189,6 +189,7 @@ func (l *loop) runSessions(start time.Duration) (drained bool) {
 		l.runSession(now, index)
 	}
 	l.workspace.busyTime.Add(int64(now - start))
+	l.workspace.queueDelay.Store(int64(l.queue.getLiveDelay(now)))
 	return drained
 }
 

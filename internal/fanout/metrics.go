@@ -114,6 +114,7 @@ var (
 	egressMetric      = describeMetric("egress_bytes_total", "Bytes written to subscribers' sockets.")
 	writesMetric      = describeMetric("writes_total", "Write system calls on subscribers' sockets.")
 	readsMetric       = describeMetric("reads_total", "Read system calls on subscribers' sockets.")
+	queueDelayMetric  = describeMetric("queue_delay_seconds", "Time that viewers at the live edge now wait for their event loop.")
 	unsentMetric      = describeMetric("unsent_bytes", "Bytes that wait for slow sockets, in the kernel and in the process.")
 	ringMetric        = describeMetric("ring_bytes", "Bytes of frames in all rings.")
 	frameAgeMetric    = describeMetric("frame_age_seconds", "Time from capture until a frame's last byte is written.", "class")
@@ -158,6 +159,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(readsMetric, totals.readCount)
 	emitCounter(ignoredMetric, e.counters.ignoredKeyframeRequests.Load())
 	emitGauge(pendingMetric, float64(e.handshakes.countPending()))
+	emitGauge(queueDelayMetric, e.getQueueDelay().Seconds())
 	emitGauge(unsentMetric, float64(e.admission.unsentBytes.Load()))
 	emitGauge(ringMetric, float64(e.ringBudget.UsedBytes()))
 	for class := range deliveryClassCount {

@@ -50,6 +50,14 @@ func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
 	r[p].push(queueEntry{index: index, rank: now})
 }
 
+// getLiveDelay returns how long the first viewer at the live edge has waited.
+func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
+	if q := &r[priorityLive]; !q.isEmpty() {
+		return now - q.entries[q.head].rank
+	}
+	return 0
+}
+
 func (r *runQueue) pop() (index slotIndex, ok bool) {
 	best := &r[priorityRelay]
 	if best.isEmpty() {

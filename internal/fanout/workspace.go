@@ -23,8 +23,10 @@ type workspace struct {
 
 	readCount, writeCount, byteCount atomic.Uint64
 	// busyTime is the wall time spent running sessions, in nanoseconds.
-	busyTime  atomic.Int64
-	frameAges [deliveryClassCount]ageHistogram
+	busyTime atomic.Int64
+	// queueDelay is how long live viewers now wait for their loop, in nanoseconds.
+	queueDelay atomic.Int64
+	frameAges  [deliveryClassCount]ageHistogram
 
 	inputBuffer, plaintextBuffer [inputBufferSize]byte
 }
