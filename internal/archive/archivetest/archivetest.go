@@ -20,9 +20,11 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+// Layout of a Disk and structure of the test stream.
 const (
-	// Directory is the data directory on a Disk, and SegmentDirectory holds its segments.
-	Directory        = "/data"
+	// Directory is the data directory on a Disk.
+	Directory = "/data"
+	// SegmentDirectory holds its segments.
 	SegmentDirectory = Directory + "/segments"
 	// FrameInterval and GOPFrameCount describe the stream of NewFrame.
 	FrameInterval = 100 * time.Millisecond

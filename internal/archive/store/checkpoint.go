@@ -56,7 +56,11 @@ func (x *index) writeCheckpoint(frozen *table) error {
 		x.end = frozen.end
 	}
 	frozen.isIndexed.Store(true)
-	return x.commitBatch(batch, storedChange, liveChange)
+	err := x.commitBatch(batch, storedChange, liveChange)
+	if frozen.hasTombstone {
+		x.isReclaimed.Store(false)
+	}
+	return err
 }
 
 // commitBatch requires the mutex.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -83,10 +84,15 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	divisor := int64(2)
 	if errors.Is(s.CheckWritable(), ErrDiskFull) {
 		divisor = 16
+	} else if s.index.isReclaimed.Swap(true) {
+		return nil
 	}
 	segments, err := s.listSegments(func(usage segmentUsage) bool { return usage.DeletedBytes >= usage.Size/divisor })
 	for index := 0; index < len(segments) && err == nil; index++ {
 		err = s.compactSegment(ctx, segments[index].id)
+	}
+	if err != nil {
+		s.index.isReclaimed.Store(false)
 	}
 	return err
 }
@@ -99,7 +105,9 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond rate.Limit) error {
 	}
 	limiter := rate.NewLimiter(bytesPerSecond, record.MaxSize)
 	segments, firstError := s.listSegments(func(segmentUsage) bool { return true })
-	for _, segment := range segments {
+	// In random order, a node that restarts before a scrub ends still covers every segment over time.
+	for _, index := range rand.Perm(len(segments)) {
+		segment := segments[index]
 		result, err := s.segments.scanSegment(segment.id, 0, func(found *record.Record, _ int64) error {
 			return limiter.WaitN(ctx, found.Size())
 		})

@@ -68,6 +68,8 @@ type index struct {
 	mutex                  sync.Mutex
 	end                    position
 	storedBytes, liveBytes atomic.Int64
+	// isReclaimed is true if nothing was deleted since Reclaim last succeeded.
+	isReclaimed atomic.Bool
 }
 
 func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger) (*index, error) {
