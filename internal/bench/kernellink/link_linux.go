@@ -26,8 +26,9 @@ const (
 	outageBytesPerSecond = 10
 	// burstTime at the link's rate is added to the bucket's one packet, so that a
 	// late timer loses no tokens.
-	burstTime   = 2 * time.Millisecond
-	discardPort = 9
+	burstTime      = 2 * time.Millisecond
+	peakRateFactor = 10
+	discardPort    = 9
 )
 
 type delayedPacket struct {
@@ -116,6 +117,10 @@ func (l *shapedLink) setRate(rateKbps float64) error {
 		Rate:       uint64(bytesPerSecond),
 		Buffer:     netlink.Xmittime(uint64(bytesPerSecond), mtu+1+uint32(bytesPerSecond*burstTime.Seconds())),
 		Limit:      uint32(max(float64(l.model.QueueBytes())*headerFactor, 2*mtu)),
+		// The peak bucket makes TBF split every segmentation offload packet. One that
+		// was queued whole would block the queue once the rate and bucket shrink.
+		Peakrate: uint64(peakRateFactor * bytesPerSecond),
+		Minburst: mtu + 1,
 	})
 	if err != nil {
 		return fmt.Errorf("set the rate of %s to %.0f kbit/s: %w", l.device.Name, rateKbps, err)
