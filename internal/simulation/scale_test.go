@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+var scaleFactor = flag.Int("scale", 1, "multiple of the target size for TestPlacementAtScale")
+
+func requireAtMost(t *testing.T, name string, actual, limit float64) {
+	t.Helper()
+	if t.Logf("%s: %.4g", name, actual); actual > limit {
+		t.Errorf("%s is %.4g, expected at most %.4g", name, actual, limit)
+	}
+}
+
+// summarizeCounts returns the mean of counts over nodeCount nodes, and the maximum.
+func summarizeCounts(counts map[string]int, nodeCount int) (mean, maximum float64) {
+	for _, count := range counts {
+		mean, maximum = mean+float64(count)/float64(nodeCount), max(maximum, float64(count))
+	}
+	return mean, maximum
+}
+
+func (m *scaleModel) checkBalance(t *testing.T, name string, role cluster.Role, counts map[string]int, maxRatio float64) {
+	t.Helper()
+	mean, maximum := summarizeCounts(counts, len(m.byRole[role]))
+	if t.Logf("%s per %s: mean %.1f, maximum %.0f (%.2f times)", name, role, mean, maximum, maximum/mean); maximum > maxRatio*mean {
+		t.Errorf("%s per %s exceed %.2f times the mean", name, role, maxRatio)
+	}
+}
+
+func TestPlacementAtScale(t *testing.T) {
+	m := newScaleModel(*scaleFactor)
+	m.joinAudience(*scaleFactor)
+	requireAtMost(t, "connections to a full relay", float64(m.retriedCount), 0)
+	m.checkAssignments(t)
+	m.checkTrees(t)
+	m.checkFailures(t)
+	m.checkControlTraffic(t)
+}
+
+// No report arrives during the burst, so each placer has only its own tickets to go by.
+func TestFlashCrowdOverloadsNoRelay(t *testing.T) {
+	m := newScaleModel(1)
+	m.joinViewers("match-0", targetHeadlineCount)
+	viewerCounts := map[string]int{}
+	for _, relay := range m.byRole[cluster.RoleRelay] {
+		viewerCounts[relay.ID] = relay.viewerCount
+	}
+	m.checkBalance(t, "viewers", cluster.RoleRelay, viewerCounts, 1.2)
+}
+
+func (m *scaleModel) checkAssignments(t *testing.T) {
+	activeCounts, archivedCounts := map[string]int{}, map[string]int{}
+	for _, assignment := range m.assignments {
+		activeCounts[assignment.Origins[0]]++
+		for _, id := range assignment.Archives {
+			archivedCounts[id]++
+		}
+	}
+	m.checkBalance(t, "matches", cluster.RoleOrigin, activeCounts, 1.05)
+	m.checkBalance(t, "matches", cluster.RoleArchive, archivedCounts, 1.05)
+}
+
+func (m *scaleModel) countSubscriptions() (count int) {
+	for _, relay := range m.byRole[cluster.RoleRelay] {
+		count += len(relay.subscriptions)
+	}
+	return count
+}
+
+func (m *scaleModel) checkTrees(t *testing.T) {
+	viewerCounts, copyCounts, childCounts := map[string]int{}, map[string]int{}, map[string]int{}
+	maxDepth, maxMatchViewers := 0, 0
+	for _, relay := range m.byRole[cluster.RoleRelay] {
+		viewerCounts[relay.ID] = relay.viewerCount
+		for match, subscription := range relay.subscriptions {
+			depth := 1
+			for parent := subscription.parent; parent != ""; parent = m.nodes[parent].subscriptions[match].parent {
+				depth++
+			}
+			maxDepth, maxMatchViewers = max(maxDepth, depth), max(maxMatchViewers, len(subscription.tickets))
+			if depth == 1 {
+				copyCounts[m.assignments[match].Origins[0]]++
+			} else {
+				childCounts[match+" "+subscription.parent]++
+			}
+		}
+	}
+	// A third of the viewers are weak, and are assumed to take half of the bitrate.
+	egress := float64(*scaleFactor*targetViewerCount) * (2.0/3 + 1.0/3/2)
+	_, maxChildCount := summarizeCounts(childCounts, 1)
+	depthLimit := 3
+	if *scaleFactor > 2 {
+		depthLimit++
+	}
+	t.Logf("relay subscriptions: %d", m.countSubscriptions())
+	requireAtMost(t, "relay ingress as a percentage of viewer egress", 100*float64(m.countSubscriptions())/egress, 5)
+	requireAtMost(t, "tree depth", float64(maxDepth), float64(depthLimit))
+	requireAtMost(t, "children of one relay in one match", maxChildCount, 12)
+	requireAtMost(t, "viewers of one match on one relay", float64(maxMatchViewers), relayCapacity/3)
+	m.checkBalance(t, "viewers", cluster.RoleRelay, viewerCounts, 1.3)
+	m.checkBalance(t, "outgoing copies", cluster.RoleOrigin, copyCounts, 1.2)
+}
+
+// checkFailures kills the busiest relay several times over, and reports the worst of each figure.
+func (m *scaleModel) checkFailures(t *testing.T) {
+	const failureCount = 5
+	var maxMoved, maxCreated, maxShare float64
+	for range failureCount {
+		failed := slices.MaxFunc(m.byRole[cluster.RoleRelay], func(a, b *scaleNode) int { return a.viewerCount - b.viewerCount })
+		lost, lostViewerCount := failed.subscriptions, failed.viewerCount
+		failed.Live, failed.viewerCount, failed.subscriptions = false, 0, nil
+		countBefore, movedCount, gains := m.countSubscriptions(), 0, map[string]int{}
+		for _, match := range slices.Sorted(maps.Keys(lost)) {
+			for _, relay := range m.byRole[cluster.RoleRelay] {
+				if child := relay.subscriptions[match]; child != nil && child.parent == failed.ID {
+					child.parent = m.connectParent(relay, match)
+					movedCount++
+				}
+			}
+			for _, ticket := range lost[match].tickets {
+				if relay := m.connectViewer(match, ticket); relay != nil {
+					gains[relay.ID]++
+				}
+			}
+		}
+		_, maxGain := summarizeCounts(gains, 1)
+		maxMoved, maxCreated = max(maxMoved, float64(movedCount)), max(maxCreated, float64(m.countSubscriptions()-countBefore))
+		maxShare = max(maxShare, 100*maxGain/float64(lostViewerCount))
+	}
+	requireAtMost(t, "subscriptions that change parent per failure", maxMoved, 100)
+	requireAtMost(t, "subscriptions created per failure", maxCreated, 100)
+	requireAtMost(t, "percentage of a failed relay's viewers that one relay gets", maxShare, 10)
+	requireAtMost(t, "viewers with no usable candidate", float64(m.refusedCount), 0)
+}
+
+// checkControlTraffic measures a period that includes the announcement of the failures.
+func (m *scaleModel) checkControlTraffic(t *testing.T) {
+	const period = 10 * time.Second
+	for _, node := range m.nodes {
+		node.controlBytes = 0
+	}
+	m.advanceTime(period)
+	total := 0.0
+	for _, role := range []cluster.Role{cluster.RoleRelay, cluster.RoleOrigin} {
+		maximum := 0.0
+		for _, node := range m.byRole[role] {
+			rate := float64(node.controlBytes) / 1000 / period.Seconds()
+			maximum, total = max(maximum, rate), total+rate
+		}
+		requireAtMost(t, "control kB/s of the busiest "+string(role), maximum, 50)
+	}
+	t.Logf("control kB/s per coordinator: %.0f", total/coordinatorCount)
+}
