@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,6 +35,11 @@ type Config struct {
 	// compare the two. See journal/event-loops.md.
 	Driver string `name:"fanout-driver" enum:"auto,epoll,goroutine" default:"auto" help:"Connection driver: epoll (Linux only), goroutine, or auto for the best available."`
 
+	// A fixed delay puts several frames in each write at any load, which saves CPU on a
+	// node that is not full. It is off because it adds latency and no capacity: a busy
+	// loop coalesces by itself. Set it where CPU time is billed. See journal/coalescing.md.
+	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for viewers at the live edge this long, up to 100ms, to save CPU (epoll driver only)."`
+
 	MaxViewers int `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
 	// The egress limit is off by default because a process cannot learn the rate that
 	// its network sustains. Set it wherever the network is scarcer than the CPU. See
@@ -55,10 +61,16 @@ func (c *Config) applyDefaults() error {
 			return fmt.Errorf("--%s is %d; expected 0 to %d", flag, value, maxConfigValue)
 		}
 	}
+	if c.CoalesceDelay < 0 || c.CoalesceDelay > protocol.HeartbeatInterval {
+		return fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", c.CoalesceDelay, protocol.HeartbeatInterval)
+	}
 	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, defaultRingMemoryMiB)
 	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, defaultSocketMemoryMiB)
 	if c.Driver == "" || c.Driver == DriverAuto {
 		c.Driver = defaultDriver
+	}
+	if c.CoalesceDelay > 0 && c.Driver == DriverGoroutine {
+		return fmt.Errorf("--coalesce-delay requires --fanout-driver %s", DriverEpoll)
 	}
 	if c.CongestionControl != "" {
 		return checkCongestionControl(c.CongestionControl)

@@ -15,14 +15,16 @@ const sessionsPerLoopStep = 16
 // epollDriver spreads sessions over one event loop per core.
 type epollDriver struct {
 	loops         []*loop
+	coalesceDelay time.Duration
+	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
 	idleLoopCount atomic.Int64
 	goroutines    sync.WaitGroup
 }
 
 func newEpollDriver(engine *Engine) (driver, error) {
-	d := new(epollDriver)
+	d := &epollDriver{coalesceDelay: engine.config.CoalesceDelay}
 	for _, w := range engine.workspaces {
-		l, err := newLoop(w, &d.idleLoopCount)
+		l, err := newLoop(d, w)
 		if err != nil {
 			d.stop()
 			return nil, err

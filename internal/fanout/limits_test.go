@@ -169,7 +169,8 @@ func TestOldestHandshakeIsEvictedAtTheLimit(t *testing.T) {
 func TestInvalidConfigurationNamesTheFlag(t *testing.T) {
 	for flag, config := range map[string]Config{
 		"--max-viewers": {MaxViewers: -1}, "--socket-memory-mib": {SocketMemoryMiB: 1 << 40},
-		"--fanout-driver": {Driver: "threads"}, "--congestion-control": {CongestionControl: "absent"},
+		"--coalesce-delay": {CoalesceDelay: time.Second},
+		"--fanout-driver":  {Driver: "threads"}, "--congestion-control": {CongestionControl: "absent"},
 	} {
 		if _, err := New(config, Environment{}); err == nil || !strings.Contains(err.Error(), flag) {
 			t.Errorf("New(%+v) returned %v; expected an error that names %s", config, err, flag)

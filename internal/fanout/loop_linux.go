@@ -51,12 +51,11 @@ type loopInbox struct {
 
 // loop runs its sessions one at a time, in the order of its run queue.
 type loop struct {
-	// idleLoopCount is shared by all loops. While it is not 0, other goroutines have a core.
-	idleLoopCount *atomic.Int64
-	sessionCount  atomic.Int64
-	inboxChanged  signal
-	inboxMutex    sync.Mutex
-	inbox         loopInbox
+	driver       *epollDriver
+	sessionCount atomic.Int64
+	inboxChanged signal
+	inboxMutex   sync.Mutex
+	inbox        loopInbox
 
 	// The loop's goroutine owns the remaining fields.
 	spareInbox   loopInbox
@@ -70,7 +69,7 @@ type loop struct {
 	nextTickTime time.Duration
 }
 
-func newLoop(w *workspace, idleLoopCount *atomic.Int64) (*loop, error) {
+func newLoop(driver *epollDriver, w *workspace) (*loop, error) {
 	p, err := newPoller()
 	if err != nil {
 		return nil, err
@@ -81,7 +80,7 @@ func newLoop(w *workspace, idleLoopCount *atomic.Int64) (*loop, error) {
 		return nil, err
 	}
 	return &loop{
-		idleLoopCount: idleLoopCount, inboxChanged: newSignal(), workspace: w, poller: p, yielder: y, groups: map[*Stream]*streamGroup{},
+		driver: driver, inboxChanged: newSignal(), workspace: w, poller: p, yielder: y, groups: map[*Stream]*streamGroup{},
 	}, nil
 }
 
@@ -107,15 +106,15 @@ func (l *loop) run() {
 		}
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
-		} else if l.idleLoopCount.Load() == 0 {
+		} else if l.driver.idleLoopCount.Load() == 0 {
 			l.yielder.yield()
 		}
 	}
 }
 
 func (l *loop) waitForWork(timer *time.Timer) {
-	l.idleLoopCount.Add(1)
-	defer l.idleLoopCount.Add(-1)
+	l.driver.idleLoopCount.Add(1)
+	defer l.driver.idleLoopCount.Add(-1)
 	if len(l.groups) == 0 {
 		<-l.inboxChanged
 		return
@@ -138,15 +137,25 @@ func (l *loop) readInbox(now time.Duration) (stopped bool) {
 	for _, group := range inbox.groups {
 		changes := streamChange(group.changes.Swap(0))
 		for _, index := range group.members {
-			if changes&statusChanged != 0 || !l.slots[index].paused {
-				l.enqueueSlot(now, index)
-			}
+			l.handleChange(now, index, changes)
 		}
 	}
 	clear(inbox.sessions)
 	clear(inbox.groups)
 	l.spareInbox = loopInbox{sessions: inbox.sessions[:0], groups: inbox.groups[:0]}
 	return inbox.stopped
+}
+
+// handleChange enqueues a session whose stream has changed. Frames that arrive while
+// it waits leave in the same write, so writes grow with the load and only then.
+func (l *loop) handleChange(now time.Duration, index slotIndex, changes streamChange) {
+	switch slot := &l.slots[index]; {
+	case changes == frameAppended && slot.paused:
+	case changes == frameAppended && slot.inputCanWait && l.driver.coalesceDelay > 0:
+		slot.wakeTime = min(slot.wakeTime, now+l.driver.coalesceDelay)
+	default:
+		l.enqueueSlot(now, index)
+	}
 }
 
 // runTick enqueues the sessions that have socket events or expired timers.
