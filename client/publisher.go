@@ -16,8 +16,13 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// connectTimeout is how long Publish waits for an origin to accept.
-const connectTimeout = 10 * time.Second
+const (
+	// grantRetryDuration outlasts a cluster's start or the election of a coordinator.
+	grantRetryDuration = 5 * time.Second
+	grantRetryInterval = 250 * time.Millisecond
+	// connectTimeout is how long Publish waits for an origin to accept.
+	connectTimeout = 10 * time.Second
+)
 
 var errFinished = protocol.Errorf(protocol.CodeMatchEnded, "the publisher has finished the match")
 
@@ -72,8 +77,7 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 		return nil, err
 	}
 	p := &Publisher{handler: &publisherHandler{options: options, refresher: newRefresher(), activated: make(chan struct{}, 1)}}
-	// With one request ID, asking a second coordinator after a lost response yields the same grant.
-	token, err := c.postAction(ctx, match, "publish?request_id="+cryptorand.Text(), &p.grant)
+	token, err := c.requestGrant(ctx, match, &p.grant)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +103,23 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 		return nil, context.Cause(p.lifetime)
 	case <-ctx.Done():
 		return nil, p.abort("no origin accepted the match", ctx.Err())
+	}
+}
+
+// requestGrant fills grant and returns the token that it used. Every attempt has
+// the same request ID, so a retry after a lost response yields the same grant.
+func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol.Grant) (string, error) {
+	action, deadline := "publish?request_id="+cryptorand.Text(), time.Now().Add(grantRetryDuration)
+	for {
+		token, err := c.postAction(ctx, match, action, grant)
+		if err == nil || isFinal(err) || time.Now().After(deadline) {
+			return token, err
+		}
+		select {
+		case <-ctx.Done():
+			return token, err
+		case <-time.After(grantRetryInterval):
+		}
 	}
 }
 

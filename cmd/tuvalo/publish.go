@@ -7,10 +7,8 @@ import (
 	"os"
 	"time"
 
-	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/synthetic"
-	"tuvalo.example/spectator/protocol"
 )
 
 func init() {
@@ -92,7 +90,7 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 			printWarning("frames are live but not being saved: " + reason)
 		}
 	}
-	publisher, err := c.connectPublisher(ctx, clusterClient, options)
+	publisher, err := clusterClient.Publish(ctx, c.Match, options)
 	if err != nil {
 		return err
 	}
@@ -112,23 +110,6 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 		finishErr = nil // both report the publisher's final error
 	}
 	return errors.Join(copyErr, finishErr)
-}
-
-// connectPublisher retries for long enough to outlast a cluster's start or a leader election.
-func (c *publishCommand) connectPublisher(ctx context.Context, clusterClient *client.Client, options client.PublishOptions) (*client.Publisher, error) {
-	const retryDuration, retryInterval = 5 * time.Second, 250 * time.Millisecond
-	deadline := time.Now().Add(retryDuration)
-	for {
-		publisher, err := clusterClient.Publish(ctx, c.Match, options)
-		if err == nil || !protocol.AsError(err).IsRetryable() || time.Now().After(deadline) {
-			return publisher, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, err
-		case <-time.After(retryInterval):
-		}
-	}
 }
 
 func printWarning(message string) { fmt.Fprintln(os.Stderr, "warning:", message) }
