@@ -17,6 +17,11 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 )
 
+// inodeScanInterval is the number of samples between two scans of a node's
+// descriptors. A scan costs a system call per viewer, and is needed only to find
+// the few long-lived sockets that the node dialed.
+const inodeScanInterval = 5
+
 // Node is a node on this host.
 type Node struct {
 	*localcluster.Node
@@ -41,9 +46,14 @@ type Usage struct {
 	rssBytes       uint64
 }
 
-// Kernel samples the nodes of this host. It is safe for concurrent use.
+// Kernel samples the nodes of this host. Its methods other than SampleAll are safe
+// for concurrent use.
 type Kernel struct {
 	nodes []Node
+	// inodes holds each node's sockets as of the last scan. It and roundCount belong
+	// to the goroutine that calls SampleAll.
+	inodes     map[string][]uint32
+	roundCount int
 
 	mutex    sync.Mutex
 	usages   map[string]Usage
@@ -52,7 +62,7 @@ type Kernel struct {
 
 // NewKernel returns a monitor that counts CPU time from now on.
 func NewKernel(nodes []Node) *Kernel {
-	k := &Kernel{nodes: nodes, usages: map[string]Usage{}, isWarmup: true}
+	k := &Kernel{nodes: nodes, inodes: map[string][]uint32{}, usages: map[string]Usage{}, isWarmup: true}
 	for _, node := range nodes {
 		k.SampleProcess(node)
 		usage := k.usages[node.ID]
@@ -103,8 +113,12 @@ func (k *Kernel) SampleProcess(node Node) {
 // SampleAll reads every node's process and sockets at run time now.
 func (k *Kernel) SampleAll(now time.Duration) (err error) {
 	tables := map[*network.Namespace]*socketTable{}
-	for _, node := range k.nodes {
+	k.roundCount++
+	for index, node := range k.nodes {
 		k.SampleProcess(node)
+		if k.inodes[node.ID] == nil || (k.roundCount+index)%inodeScanInterval == 0 {
+			k.inodes[node.ID] = listSocketInodes(node.PID())
+		}
 		if tables[node.Namespace] == nil {
 			sockets, listErr := node.Namespace.ListSockets()
 			tables[node.Namespace], err = newSocketTable(sockets), errors.Join(err, listErr)
@@ -117,7 +131,7 @@ func (k *Kernel) SampleAll(now time.Duration) (err error) {
 func (k *Kernel) recordSockets(node Node, table *socketTable, minute int) {
 	public, internal := toAddrPort(node.Public), toAddrPort(node.Internal)
 	memoryBytes := table.byAddress[public].memoryBytes + table.byAddress[internal].memoryBytes
-	for _, inode := range listSocketInodes(node.PID()) {
+	for _, inode := range k.inodes[node.ID] {
 		if socket := table.byInode[inode]; socket.Local != public && socket.Local != internal {
 			memoryBytes += socket.MemoryBytes
 		}

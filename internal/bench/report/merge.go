@@ -104,7 +104,9 @@ func (m *merger) addShard(shard *Shard) {
 	m.evidence.Matches = append(m.evidence.Matches, shard.Matches...)
 	m.stalls = append(m.stalls, shard.Stalls...)
 	for _, record := range shard.Faults {
-		m.records, m.evidence.Faults = append(m.records, record), append(m.evidence.Faults, record.Fault)
+		if m.records = append(m.records, record); record.Error == "" {
+			m.evidence.Faults = append(m.evidence.Faults, record.Fault)
+		}
 	}
 	for group, captureTimes := range shard.ExtraKeyframes {
 		for _, capturedAt := range captureTimes {

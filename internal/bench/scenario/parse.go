@@ -44,7 +44,7 @@ func Parse(source []byte) (*Scenario, error) {
 	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("the scenario is empty")
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("invalid YAML (tabs and non-breaking spaces are common causes): %w", err)
 	}
 	if err := decoder.Decode(&extra); err == nil && !isNull(extra.Content[0]) {
 		return nil, fmt.Errorf("line %d: a scenario file holds one YAML document, found a second", extra.Line)
@@ -115,11 +115,11 @@ func (s *Scenario) decodeValue(node *yaml.Node, value reflect.Value, path string
 	if len(s.lines) > maxValueCount {
 		return s.NewError(path, "the scenario has more than %d values", maxValueCount)
 	}
-	if element, ok := value.Addr().Interface().(defaulter); ok {
+	if element, ok := reflect.TypeAssert[defaulter](value.Addr()); ok {
 		element.setDefaults()
 	}
 	node = resolveAlias(node)
-	_, isScalar := value.Addr().Interface().(yaml.Unmarshaler)
+	_, isScalar := reflect.TypeAssert[yaml.Unmarshaler](value.Addr())
 	switch {
 	case isNull(node):
 		return nil
@@ -234,9 +234,11 @@ func describeNode(node *yaml.Node) string {
 		return fmt.Sprintf("a list of %d values", len(node.Content))
 	case yaml.MappingNode:
 		return "a mapping"
-	default:
-		return fmt.Sprintf("%.60q", node.Value)
 	}
+	if node.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 {
+		return fmt.Sprintf("the quoted string %.60q", node.Value)
+	}
+	return fmt.Sprintf("%.60q", node.Value)
 }
 
 // errSyntax is replaced by decodeValue with the expected syntax and the line.
