@@ -58,7 +58,6 @@ func (c *Config) parseListen() (localcluster.Address, error) {
 
 // buildSpec puts every public listener on the host of listen, and all others on loopback.
 func (c *Config) buildSpec(binary string, listen localcluster.Address) localcluster.Spec {
-	nodeCount := coordinatorCount + originCount + archiveCount + c.Relays
 	return localcluster.Spec{
 		Binary: binary, Directory: c.DataDirectory,
 		Coordinators: coordinatorCount, Origins: originCount, Relays: c.Relays, Archives: archiveCount,
@@ -67,7 +66,6 @@ func (c *Config) buildSpec(binary string, listen localcluster.Address) localclus
 			spec.Public.IP = listen.IP
 			if spec.Role == cluster.RoleCoordinator {
 				spec.Public.Port = listen.Port
-				spec.Arguments = []string{"--expected-nodes=" + strconv.Itoa(nodeCount)}
 			}
 		},
 	}

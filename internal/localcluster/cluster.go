@@ -163,10 +163,13 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		"--admin-listen=" + node.Admin.String(),
 		"--coordinators=" + strings.Join(coordinatorURLs, ","),
 	}
-	if node.Role == cluster.RoleCoordinator && c.Spec.RelayFanout != 0 {
+	if node.Role != cluster.RoleCoordinator {
+		return arguments
+	}
+	if c.Spec.RelayFanout != 0 {
 		arguments = append(arguments, "--relay-fanout="+strconv.Itoa(c.Spec.RelayFanout))
 	}
-	return arguments
+	return append(arguments, "--expected-nodes="+strconv.Itoa(len(c.Nodes)))
 }
 
 // FindNode returns the node with id, or nil.

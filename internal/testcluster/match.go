@@ -18,6 +18,9 @@ func (c *Cluster) StartMatch(t testing.TB, match string, arguments ...string) *l
 	publisher := testenv.Must(c.StartClient("publish-"+match, append([]string{"publish", "--match=" + match}, arguments...)...))(t)
 	t.Cleanup(publisher.Kill)
 	testenv.WaitUntil(t, Timeout, func() error {
+		if publisher.PID() == 0 {
+			t.Fatalf("tuvalo publish exited early: %v", publisher.Wait(t.Context()))
+		}
 		_, err := c.Client.GetTicket(t.Context(), match)
 		return err
 	})
