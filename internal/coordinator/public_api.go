@@ -9,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
+	"tuvalo.example/spectator/web"
 )
 
 const (
@@ -64,6 +65,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}))
 	mux.Handle("GET /healthz", node.NewProbeHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", node.NewProbeHandler(s.checkClusterServes))
+	mux.Handle("/", web.Handler())
 	return mux
 }
 

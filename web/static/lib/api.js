@@ -1,0 +1,124 @@
+// The coordinators' HTTP API, and token refresh.
+
+import { TuvaloError, toTuvaloError } from './protocol.js';
+
+/** How long one coordinator may take to start its response before the next is asked. */
+const RESPONSE_TIMEOUT_MS = 5000;
+const MIN_REFRESH_INTERVAL_MS = 1000;
+const MAX_REFRESH_INTERVAL_MS = 600_000;
+
+/** @typedef {string | ((match: string) => string | Promise<string>)} TokenSource */
+
+/** @param {TokenSource | undefined} source @param {string} match */
+export async function resolveToken(source, match) {
+  const token = (typeof source === 'function' ? await source(match) : source) ?? '';
+  if (typeof token !== 'string' || !/^[\w.-]*$/.test(token.trim())) {
+    throw new TuvaloError('unauthorized', 'token must be a string that holds one JWT');
+  }
+  return token.trim();
+}
+
+/** Returns the API path of `match`, or throws if it is not a match ID. @param {string} match */
+export function getMatchPath(match) {
+  if (!/^[A-Za-z0-9][\w.-]{0,127}$/.test(match ?? '')) {
+    throw new TuvaloError('bad_request', `match ID ${JSON.stringify(match?.slice(0, 140))} must be 1 to 128 letters, ` +
+      "digits, '.', '_' or '-', starting with a letter or digit");
+  }
+  return `/v1/matches/${match}`;
+}
+
+export class CoordinatorClient {
+  #urls;
+  /** The index of the coordinator that answered last. */
+  #preferredIndex;
+
+  /** @param {string[]} urls */
+  constructor(urls) {
+    if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
+      throw new TuvaloError('bad_request', `coordinator URLs ${JSON.stringify(urls)} must be one or more http or https URLs`);
+    }
+    this.#urls = urls.map((url) => url.replace(/\/+$/, ''));
+    this.#preferredIndex = Math.floor(Math.random() * urls.length);
+  }
+
+  /**
+   * Asks each coordinator in turn, and returns a 2xx response or throws a TuvaloError.
+   * @param {string} method @param {string} path @param {string} token
+   */
+  async sendRequest(method, path, token) {
+    const firstIndex = this.#preferredIndex;
+    for (let offset = 0; ; offset++) {
+      this.#preferredIndex = (firstIndex + offset) % this.#urls.length;
+      try {
+        return await fetchResponse(method, this.#urls[this.#preferredIndex], path, token);
+      } catch (error) {
+        if (!toTuvaloError(error).isRetryable || offset === this.#urls.length - 1) throw error;
+      }
+    }
+  }
+
+  /** @param {string} method @param {string} path @param {string} token */
+  async fetchJSON(method, path, token) {
+    return (await this.sendRequest(method, path, token)).json();
+  }
+}
+
+/** @param {string} method @param {string} url @param {string} path @param {string} token */
+async function fetchResponse(method, url, path, token) {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(), RESPONSE_TIMEOUT_MS);
+  const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
+  try {
+    const response = await fetch(url + path, { method, headers, signal: controller.signal, cache: 'no-store' }).catch(() => {
+      throw new TuvaloError('unavailable', `coordinator ${url} is unreachable, or refuses this web origin`);
+    });
+    if (response.ok) return response;
+    const body = await response.json().catch(() => undefined);
+    throw new TuvaloError(body?.code ?? 'unavailable', body?.message ?? `coordinator ${url} answered HTTP ${response.status}`);
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** Returns half of the token's remaining lifetime in milliseconds, within limits. @param {string} token */
+export function getRefreshInterval(token) {
+  try {
+    const claims = JSON.parse(atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/')));
+    const remaining = claims.exp * 1000 - Date.now();
+    // A device's wall clock can be wrong by hours. The whole lifetime does not depend on it.
+    const lifetime = (claims.exp - claims.iat) * 1000 || remaining;
+    const interval = (remaining > 0 ? Math.min(remaining, lifetime) : lifetime) / 2;
+    return Math.min(Math.max(interval, MIN_REFRESH_INTERVAL_MS), MAX_REFRESH_INTERVAL_MS) || MAX_REFRESH_INTERVAL_MS;
+  } catch {
+    return MAX_REFRESH_INTERVAL_MS;
+  }
+}
+
+/** Keeps a token valid, so that a late failover waits for neither the token source nor a coordinator. */
+export class TokenRefresher {
+  token = '';
+  #fetchToken;
+  #timer = 0;
+  #stopped = false;
+
+  /** @param {() => Promise<string>} fetchToken */
+  constructor(fetchToken) {
+    this.#fetchToken = fetchToken;
+  }
+
+  /** Gets a token now, and schedules the next refresh. A failure keeps the previous token. */
+  async refresh() {
+    try {
+      this.token = await this.#fetchToken();
+      return this.token;
+    } finally {
+      clearTimeout(this.#timer);
+      if (!this.#stopped) this.#timer = setTimeout(() => this.refresh().catch(() => {}), getRefreshInterval(this.token));
+    }
+  }
+
+  stop() {
+    this.#stopped = true;
+    clearTimeout(this.#timer);
+  }
+}

@@ -1,0 +1,168 @@
+import { CoordinatorClient, TokenRefresher, getMatchPath } from './api.js';
+import { readClock } from './clock.js';
+import { FrameDecoder } from './decoder.js';
+import { Driver, getBackoff, sleep } from './driver.js';
+import { SimulatedLink } from './link.js';
+import { FrameAssembler, MAX_FRAME_AGE, SECOND, toTuvaloError } from './protocol.js';
+import { Subscription } from './subscription.js';
+
+/**
+ * @import {Chunk, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
+ * @import {Controls, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
+ */
+
+const INITIAL_TICKET_BACKOFF = SECOND / 2;
+const MAX_TICKET_BACKOFF = 8 * SECOND;
+/** A relay ignores some keyframe requests, so a decoder that still needs one asks again. */
+const KEYFRAME_REQUEST_INTERVAL = SECOND;
+/** A failover that is faster than this is not shown to the viewer. */
+const RECONNECTING_DELAY = SECOND;
+/** Exceeds the gaps of a link that carries only the keyframes of a 2 s GOP. */
+const WAITING_DELAY = 3 * SECOND;
+
+/** Receives and decodes a live match. It implements Source, and runs until its worker ends. */
+export class LiveSource {
+  #options;
+  #output;
+  #coordinators;
+  #tokens;
+  #decoder;
+  #subscription;
+  #link = new SimulatedLink();
+  #driver = new Driver((size, callback) => this.#link.deliver(size, callback));
+  #assembler = new FrameAssembler();
+  /** Chunks that wait for the decoder. The relay bounds them, because they are not acknowledged. */
+  #decodeQueue = Promise.resolve();
+  /** @type {StreamConfig | undefined} */
+  #config;
+  #relay = '';
+  #level = 'full';
+  #connectionCount = 0;
+  #paused = false;
+  #isFetchingTicket = false;
+  #ticketError = '';
+  #pictureAt = -Infinity;
+  #startedAt = readClock();
+  #nextKeyframeRequestAt = 0;
+
+  /** @param {SourceOptions} options @param {SourceOutput} output */
+  constructor(options, output) {
+    this.#options = options;
+    this.#output = output;
+    this.#coordinators = new CoordinatorClient(options.coordinators);
+    this.#tokens = new TokenRefresher(output.fetchToken);
+    this.#decoder = new FrameDecoder({
+      handlePicture: (picture, header) => this.#handlePicture(picture, header),
+      handleFailure: output.finish,
+    });
+    this.#subscription = new Subscription(this.#driver, {
+      getToken: () => this.#tokens.token,
+      handleConnect: ({ node }) => {
+        this.#relay = node;
+        this.#level = 'full';
+        this.#connectionCount++;
+      },
+      handleChunk: (chunk, markConsumed) => this.#handleChunk(chunk, markConsumed),
+      handleControl: (message) => this.#handleControl(message),
+      requestTicket: () => this.#fetchTicket(),
+      handleFinish: (error) => this.#finish(error),
+    }, options);
+    this.#driver.start(this.#subscription);
+    this.#fetchTicket();
+  }
+
+  /** @param {Controls} controls */
+  setControls({ paused, linkKbps }) {
+    if (this.#paused && !paused) this.#startedAt = readClock();
+    this.#paused = paused;
+    this.#link.rateKbps = linkKbps;
+    this.#driver.run((now) => this.#subscription.setPaused(now, paused));
+  }
+
+  /** @returns {SourceStatus} */
+  getStatus() {
+    return {
+      state: this.#getState(readClock()),
+      detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
+      relay: this.#relay, level: this.#level, connectionCount: this.#connectionCount,
+      codec: this.#config?.codec ?? '', decoderErrorCount: this.#decoder.errorCount,
+    };
+  }
+
+  /** @param {number} now */
+  #getState(now) {
+    if (this.#paused) return 'paused';
+    if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
+      return this.#connectionCount === 0 ? 'connecting' : 'reconnecting';
+    }
+    if (this.#level === 'too_slow') return 'too_slow';
+    if (now - this.#pictureAt < WAITING_DELAY) return 'playing';
+    return now - this.#startedAt < WAITING_DELAY ? 'connecting' : 'waiting';
+  }
+
+  /** Retries until it has a ticket, a connection or a final refusal. */
+  async #fetchTicket() {
+    if (this.#isFetchingTicket) return;
+    this.#isFetchingTicket = true;
+    for (let failureCount = 0; ; failureCount++) {
+      try {
+        const path = `${getMatchPath(this.#options.match)}/watch`;
+        const ticket = await this.#coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+        this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
+        break;
+      } catch (cause) {
+        const error = toTuvaloError(cause);
+        if (this.#subscription.isConnected) break;
+        if (!error.isRetryable) {
+          this.#finish(error);
+          return;
+        }
+        this.#ticketError = error.message;
+      }
+      await sleep(getBackoff(INITIAL_TICKET_BACKOFF, MAX_TICKET_BACKOFF, failureCount));
+    }
+    this.#ticketError = '';
+    this.#isFetchingTicket = false;
+  }
+
+  /** @param {Chunk} chunk @param {(now: number) => void} markConsumed */
+  #handleChunk(chunk, markConsumed) {
+    const config = this.#config;
+    if (config?.epoch !== chunk.epoch) throw new Error(`chunk of epoch ${chunk.epoch} precedes its StreamConfig`);
+    const frame = this.#assembler.addChunk(chunk);
+    this.#output.countBytes(chunk.data.length);
+    this.#decodeQueue = this.#decodeQueue.then(async () => {
+      await this.#decoder.waitForCapacity();
+      const needsKeyframe = frame && !this.#decoder.decodeFrame(frame, config);
+      this.#driver.run((now) => {
+        markConsumed(now);
+        if (needsKeyframe && now >= this.#nextKeyframeRequestAt) {
+          this.#nextKeyframeRequestAt = now + KEYFRAME_REQUEST_INTERVAL;
+          this.#subscription.requestKeyframe();
+        }
+        this.#subscription.tick(now);
+      });
+    });
+  }
+
+  /** @param {Message} message */
+  #handleControl({ type, ...fields }) {
+    if (type === 'StreamConfig') this.#config = /** @type {StreamConfig} */ (fields);
+    if (type === 'Delivery') this.#level = fields.level;
+  }
+
+  /** @param {VideoFrame} picture @param {FrameHeader} header */
+  #handlePicture(picture, header) {
+    const now = readClock();
+    if (now - header.capture_time < MAX_FRAME_AGE) this.#pictureAt = now;
+    this.#output.presentPicture(picture, header);
+  }
+
+  /** @param {TuvaloError} [error] */
+  async #finish(error) {
+    this.#driver.stop();
+    await this.#decodeQueue;
+    await this.#decoder.flush();
+    this.#output.finish(error?.code === 'match_ended' ? undefined : error);
+  }
+}

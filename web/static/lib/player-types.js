@@ -1,0 +1,43 @@
+// Types shared by the player element and its worker. No browser loads this file.
+
+/**
+ * @import {FrameHeader, TuvaloError} from './protocol.js'
+ *
+ * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
+ * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean}} SourceOptions
+ * @typedef {{paused: boolean, linkKbps: number}} Controls
+ *
+ * @typedef {object} SourceStatus
+ * @property {PlayerState} state
+ * @property {string} detail The technical cause of a state other than "playing", if one is known.
+ * @property {string} codec
+ * @property {number} decoderErrorCount
+ * @property {string} [relay] Live only: the node of the latest connection.
+ * @property {string} [level] Live only: the delivery level of docs/protocol.md.
+ * @property {number} [connectionCount] Live only.
+ * @property {number} [startSeconds] Replay only: the first stored timestamp.
+ * @property {number} [endSeconds] Replay only: the last stored timestamp.
+ *
+ * @typedef {object} Source
+ * @property {(controls: Controls) => void} setControls
+ * @property {() => SourceStatus} getStatus
+ * @property {(timestamp: number) => void} [seek]
+ *
+ * @typedef {object} SourceOutput
+ * @property {() => Promise<string>} fetchToken
+ * @property {(size: number) => void} countBytes
+ * @property {(picture: VideoFrame, header: FrameHeader) => void} presentPicture Takes ownership of `picture`.
+ * @property {(error?: TuvaloError) => void} finish Ends the worker.
+ *
+ * @typedef {SourceStatus & {frameRate: number, bitrateKbps: number, delayMs: number | undefined, byteCount: number,
+ *   presentedCount: number, staleCount: number, width: number, height: number}} PlayerStatistics
+ *
+ * @typedef {object} PresentedFrame
+ * @property {VideoFrame} picture Valid during the event; `clone()` keeps it.
+ * @property {number} epoch
+ * @property {number} sequence
+ * @property {number} layer 0 for a base frame, 1 for T1.
+ * @property {number | undefined} delayMs Live only: an upper bound of the time since capture.
+ */
+
+export {};

@@ -1,0 +1,197 @@
+// The wire format of docs/protocol.md. Message fields keep their wire names, and
+// every time is in microseconds.
+
+export const SUBPROTOCOL = 'tuvalo.v1';
+export const MILLISECOND = 1000;
+export const SECOND = 1000 * MILLISECOND;
+export const MAX_FRAME_AGE = 2 * SECOND;
+export const HEARTBEAT_INTERVAL = 100 * MILLISECOND;
+export const MAX_FRAME_SIZE = 2 << 20;
+export const MAX_MESSAGE_SIZE = 16380;
+const CHUNK_HEADER_SIZE = 38;
+const MAX_TIME = 2 ** 51;
+
+export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2 });
+export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2, DRAINING: 3 });
+
+/**
+ * @typedef {Uint8Array<ArrayBuffer>} Bytes
+ * @typedef {{type: string} & Record<string, any>} Message `type` is the message's name, or "Unknown".
+ * @typedef {{epoch: number, sequence: number}} FrameID
+ * @typedef {FrameID & {kind: number, reference: number, timestamp: number, capture_time: number}} FrameHeader
+ * @typedef {FrameHeader & {payload: Bytes}} Frame
+ * @typedef {FrameHeader & {type: string, frame_size: number, offset: number, data: Bytes}} Chunk
+ * @typedef {FrameID & {base_sequence: number, timestamp_us: number}} Cursor
+ * @typedef {{epoch: number, codec: string, width: number, height: number,
+ *   bitrate_kbps?: number, keyframe_interval_ms?: number}} StreamConfig
+ * @typedef {{node: string, url: string}} Endpoint
+ * @typedef {{match: string, route: string, relays: Endpoint[]}} Ticket
+ * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string}} Grant
+ */
+
+/** An error with one of the codes of docs/protocol.md or docs/browser.md. */
+export class TuvaloError extends Error {
+  /** @param {string} code @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.name = 'TuvaloError';
+    this.code = code;
+  }
+
+  /** Whether the same request may succeed later or on another node. */
+  get isRetryable() {
+    return ['overloaded', 'unavailable', 'rate_limited'].includes(this.code);
+  }
+}
+
+/** Gives any other error the code "unavailable". @param {unknown} error */
+export function toTuvaloError(error) {
+  if (error instanceof TuvaloError) return error;
+  return new TuvaloError('unavailable', error instanceof Error ? error.message : String(error));
+}
+
+/** @type {Record<string, number>} */
+const TYPE_NUMBERS = {
+  Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7,
+  Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, End: 39, Error: 40,
+  Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
+};
+const TYPE_NAMES = new Map(Object.entries(TYPE_NUMBERS).map(([name, number]) => [number, name]));
+
+/** Field sizes in bytes of the binary messages, in wire order. @type {Record<string, Record<string, number>>} */
+const LAYOUTS = {
+  Chunk: { kind: 1, epoch: 4, sequence: 4, reference: 4, timestamp: 8, capture_time: 8, frame_size: 4, offset: 4 },
+  Ack: { byte_count: 8, receive_time: 8, delay: 8 },
+  Heartbeat: { state: 1, epoch: 4, sequence: 4 },
+  Ping: { client_time: 8 },
+  Pong: { client_time: 8, server_time: 8, epoch: 4, sequence: 4 },
+  Saved: { epoch: 4, first: 4, last: 4 },
+  KeyframeRequest: { epoch: 4, sequence: 4 },
+};
+
+/** @param {Record<string, number>} layout */
+function getLayoutSize(layout) {
+  return Object.values(layout).reduce((total, size) => total + size, 1);
+}
+
+/** @param {Message} message @returns {Bytes} */
+export function encodeMessage({ type, ...fields }) {
+  const layout = LAYOUTS[type] ?? {};
+  const body = type in LAYOUTS ? (fields.data ?? []) : new TextEncoder().encode(JSON.stringify(fields));
+  const bytes = new Uint8Array(getLayoutSize(layout) + body.length);
+  const view = new DataView(bytes.buffer);
+  bytes[0] = TYPE_NUMBERS[type];
+  let offset = 1;
+  for (const [name, size] of Object.entries(layout)) {
+    if (size === 8) view.setBigInt64(offset, BigInt(fields[name]));
+    else if (size === 4) view.setUint32(offset, fields[name]);
+    else bytes[offset] = fields[name];
+    offset += size;
+  }
+  bytes.set(body, offset);
+  return bytes;
+}
+
+/** Decodes and validates a message. A chunk's data aliases `bytes`. @param {Bytes} bytes @returns {Message} */
+export function parseMessage(bytes) {
+  if (bytes.length === 0) throw new TuvaloError('bad_request', 'message is empty');
+  const type = TYPE_NAMES.get(bytes[0]);
+  if (!type) return { type: 'Unknown' };
+  if (type in LAYOUTS) return parseBinaryMessage(type, bytes);
+  try {
+    return { ...JSON.parse(new TextDecoder().decode(bytes.subarray(1))), type };
+  } catch {
+    throw new TuvaloError('bad_request', `${type} message has an invalid JSON body`);
+  }
+}
+
+/** @param {string} type @param {Bytes} bytes @returns {Message} */
+function parseBinaryMessage(type, bytes) {
+  const isChunk = type === 'Chunk';
+  const code = isChunk ? 'bad_frame' : 'bad_request';
+  const dataSize = bytes.length - getLayoutSize(LAYOUTS[type]);
+  if (isChunk ? dataSize < 1 || bytes.length > MAX_MESSAGE_SIZE : dataSize !== 0) {
+    throw new TuvaloError(code, `${type} message has the wrong length, ${bytes.length} bytes`);
+  }
+  const view = new DataView(bytes.buffer, bytes.byteOffset);
+  /** @type {Message} */
+  const message = { type };
+  let offset = 1;
+  for (const [name, size] of Object.entries(LAYOUTS[type])) {
+    if (size === 8) message[name] = Number(view.getBigInt64(offset));
+    else message[name] = size === 4 ? view.getUint32(offset) : bytes[offset];
+    if (Math.abs(message[name]) > MAX_TIME) throw new TuvaloError(code, `${type} message has ${name} beyond 2^51`);
+    offset += size;
+  }
+  if (isChunk) {
+    message.data = bytes.subarray(offset);
+    validateChunk(/** @type {Chunk} */ (message));
+  }
+  return message;
+}
+
+/** @param {Chunk} chunk */
+function validateChunk({ data, ...header }) {
+  const { kind, epoch, sequence, reference, timestamp, frame_size: frameSize, offset } = header;
+  const hasValidIdentity = kind <= FrameKind.T1 && epoch > 0 && timestamp >= 0;
+  const hasValidReference = (kind === FrameKind.KEYFRAME) === (reference === 0) && reference < sequence;
+  const hasValidSize = frameSize <= MAX_FRAME_SIZE && offset + data.length <= frameSize;
+  if (!hasValidIdentity || !hasValidReference || !hasValidSize) {
+    throw new TuvaloError('bad_frame', `chunk of ${data.length} bytes has the invalid header ${JSON.stringify(header)}`);
+  }
+}
+
+/** Yields the chunk messages of a frame. @param {Frame} frame @returns {Generator<Chunk>} */
+export function* splitFrame({ payload, ...header }) {
+  const dataSize = MAX_MESSAGE_SIZE - CHUNK_HEADER_SIZE;
+  for (let offset = 0; offset < payload.length; offset += dataSize) {
+    yield { ...header, type: 'Chunk', frame_size: payload.length, offset, data: payload.subarray(offset, offset + dataSize) };
+  }
+}
+
+/** @param {Chunk} chunk */
+export function isLastChunk(chunk) {
+  return chunk.offset + chunk.data.length === chunk.frame_size;
+}
+
+/** Joins chunks into frames. */
+export class FrameAssembler {
+  /** @type {Frame | undefined} */
+  #frame;
+  #size = 0;
+
+  /** Returns the frame if `chunk` completes it. @param {Chunk} chunk @returns {Frame | undefined} */
+  addChunk(chunk) {
+    if (chunk.offset === 0) {
+      this.#frame = { ...chunk, payload: new Uint8Array(chunk.frame_size) };
+      this.#size = 0;
+    }
+    const frame = this.#frame;
+    if (frame?.payload.length !== chunk.frame_size || compareFrameIDs(chunk, frame) !== 0 || chunk.offset !== this.#size) {
+      throw new TuvaloError('bad_frame', `chunk of frame ${chunk.sequence} at offset ${chunk.offset} continues no frame`);
+    }
+    frame.payload.set(chunk.data, chunk.offset);
+    this.#size += chunk.data.length;
+    return isLastChunk(chunk) ? frame : undefined;
+  }
+}
+
+/** @param {FrameID} first @param {FrameID} second */
+export function compareFrameIDs(first, second) {
+  return first.epoch - second.epoch || first.sequence - second.sequence;
+}
+
+/** @type {Cursor} */
+export const EMPTY_CURSOR = Object.freeze({ epoch: 0, sequence: 0, base_sequence: 0, timestamp_us: 0 });
+
+/** Whether `header` is later than `cursor` and a decoder there holds its reference. @param {Cursor} cursor @param {FrameHeader} header */
+export function canFollowCursor(cursor, header) {
+  const isLater = cursor.epoch === 0 || (compareFrameIDs(header, cursor) > 0 && header.timestamp > cursor.timestamp_us);
+  const hasReference = header.epoch === cursor.epoch && header.reference === cursor.base_sequence;
+  return isLater && (header.kind === FrameKind.KEYFRAME || hasReference);
+}
+
+/** @param {FrameHeader} header @returns {Cursor} */
+export function getCursorAfter({ epoch, sequence, kind, reference, timestamp }) {
+  return { epoch, sequence, base_sequence: kind === FrameKind.T1 ? reference : sequence, timestamp_us: timestamp };
+}
