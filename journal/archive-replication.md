@@ -1,0 +1,41 @@
+# Archive replication: what a node may vote on and deny
+
+These decisions were made by counterexample, not by measurement. Each has a test in `internal/archive`.
+
+## Trust is per match
+
+A node with an empty disk must not vote until it has caught up. With one flag per node, a new disk would save nothing
+until terabytes were copied, and nothing at all while one peer is down. Instead the node lists its matches once after
+each start and lowers the trust of those. A match that is absent from the list began later, so the node has lost nothing of it.
+
+That inference is wrong for a node that replaces another, because it gains an old match while it runs. Inferring this from
+the epoch number of the first record would block a match whose first epoch never sent a frame. So the assignment
+names the added nodes.
+
+## Reconciling needs both peers
+
+Reconciling with one peer, a majority, looked sufficient. It is not: frames saved on A and B, A restored from a snapshot,
+B down. A and C agree, and would deny saved frames. The cost is that after a restart of the whole cluster with one node still
+down, an unfinished match ends its replay with an error. A finished match with one epoch and no gap needs no denial,
+because its end record says which frames exist.
+
+## Overlapping epochs
+
+An origin that is cut off from the coordinators can still acknowledge frames after a coordinator has read the archives'
+last timestamp. Cutting the old epoch at the new timestamp base, the first plan, would then hide acknowledged frames.
+
+The coordinator therefore seals first and reads the timestamp in the same request. Any acknowledged frame reached one of
+the two sealing nodes before its seal. A second request stores the result as a limit, and only that limit lets a replay
+omit a frame. It is stored only if the answering nodes could deny. Without a limit, the replay keeps all frames and
+shifts the new epoch.
+
+## Pending votes
+
+Disk incarnations could be compared on reconnection, to keep the votes of a node that only lost its connection. But a
+restored snapshot has the same incarnation. A vote therefore lives as long as its connection, which one process with one
+disk serves. Resending costs little, because a node answers a frame that it holds without writing it.
+
+## A slow third node
+
+A queue bounded by bytes would hold seconds of already saved frames ahead of unsaved ones, just when another node fails
+and the slow one is needed. The queue instead drops saved frames after 1 s and never drops unsaved ones.
