@@ -18,9 +18,11 @@ import (
 const (
 	// segmentSize is the TCP payload of one packet at MTU 1500.
 	segmentSize = 1448
-	// Below minReceiveBufferBytes the kernel drops segments that it had allowed.
-	minReceiveBufferBytes = 16 << 10
-	// maxReceiveBufferBytes holds a keyframe at 8 Mbit/s between two polls.
+	// The receive buffer holds receiveBufferTime at the link's mean rate, within
+	// these limits. It is small because the kernel reopens a closed window late, so
+	// its share of the queue is less exact than the simulated share.
+	receiveBufferTime     = 25 * time.Millisecond
+	minReceiveBufferBytes = 24 << 10
 	maxReceiveBufferBytes = 512 << 10
 	// minSimulatedQueue keeps the link busy from one poll to the next.
 	minSimulatedQueue = 10 * time.Millisecond
@@ -35,9 +37,9 @@ type queueLimits struct {
 }
 
 func getQueueLimits(profile *link.Profile) queueLimits {
-	shortest := link.NewConstant(profile.MeanRateKbps(), 0, minSimulatedQueue)
-	buffered := min(max(profile.QueueBytes()/2, minReceiveBufferBytes), maxReceiveBufferBytes)
-	simulated := max(profile.QueueBytes()-buffered, shortest.QueueBytes(), 2*segmentSize)
+	mean := link.NewConstant(profile.MeanRateKbps(), 0, 0)
+	buffered := min(max(mean.CountBytes(0, receiveBufferTime), minReceiveBufferBytes), maxReceiveBufferBytes)
+	simulated := max(profile.QueueBytes()-buffered, mean.CountBytes(0, minSimulatedQueue), 2*segmentSize)
 	return queueLimits{receiveBufferBytes: buffered, simulatedBytes: simulated, minReadBytes: max(simulated/8, segmentSize)}
 }
 
