@@ -49,6 +49,19 @@ func (m *Match) RequestKeyframe(now time.Duration, after protocol.FrameID, urgen
 	}
 }
 
+// checkReferenceAge requests a keyframe when fresh frames depend on one that no
+// viewer can get, as after a stall of the encoder or of its link.
+func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeader) {
+	switch age := now - header.CaptureTime; {
+	case age >= protocol.MaxFrameAge:
+		m.referenceExpired = m.referenceExpired || header.Kind.IsBase()
+	case header.Kind == protocol.Keyframe:
+		m.referenceExpired = false
+	case m.referenceExpired && age < encoderTimeout:
+		m.RequestKeyframe(now, header.FrameID, true)
+	}
+}
+
 // HandleReport records the report of the relay on connection subscriberID.
 func (m *Match) HandleReport(now time.Duration, subscriberID uint64, report *protocol.Report) {
 	if m.roots == nil {

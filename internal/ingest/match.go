@@ -73,6 +73,9 @@ type Match struct {
 	lastTimestamp time.Duration
 	streamState   protocol.SourceState
 
+	// referenceExpired is true from a base frame that came too late for viewers until the next timely keyframe.
+	referenceExpired bool
+
 	keyframes keyframe.Merger
 	census    bitrate.Census
 	roots     map[uint64]rootReport
@@ -174,7 +177,9 @@ func (m *Match) receiveChunk(now time.Duration, encoder *Encoder, chunk *protoco
 	if m.stream.Append(&frame) {
 		m.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	}
-	m.advance(now, frame.FrameID)
+	if m.advance(now, frame.FrameID) {
+		m.checkReferenceAge(now, &frame.FrameHeader)
+	}
 	if frame.Sequence > encoder.savedThrough {
 		encoder.peer.SaveFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: bytes.Clone(frame.Payload)})
 	}

@@ -110,3 +110,22 @@ func TestRootsAreStarvedOnlyIfEveryRootHeardIs(t *testing.T) {
 		t.Error("expected the healthy root to count until its report expires")
 	}
 }
+
+func TestExpiredReferenceCausesOneKeyframeRequest(t *testing.T) {
+	match, encoder, r := activateMidGOP(t)
+	const now = 3 * time.Second
+	for sequence, captureTime := range []time.Duration{0, now, now} {
+		chunk := newChunk(protocol.T0, uint32(10+sequence), uint32(9+sequence))
+		chunk.CaptureTime = captureTime
+		if err := match.HandleMessage(now, encoder, chunk); err != nil {
+			t.Fatal(err)
+		}
+		requests := slices.DeleteFunc(slices.Clone(r.sent), func(message protocol.Message) bool {
+			_, isRequest := message.(*protocol.KeyframeRequest)
+			return !isRequest
+		})
+		if len(requests) != min(sequence, 1) {
+			t.Errorf("%d keyframe requests after frame %d", len(requests), chunk.Sequence)
+		}
+	}
+}
