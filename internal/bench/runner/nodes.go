@@ -115,6 +115,10 @@ func setAddresses(node *localcluster.NodeSpec, address netip.Addr, internalPort 
 }
 
 func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *network.Namespace) {
+	if counts := r.scenario.Cluster; node.Role == cluster.RoleCoordinator {
+		// Without the count, the coordinators of a small cluster wait some seconds for more nodes.
+		node.Arguments = []string{fmt.Sprint("--expected-nodes=", counts.Coordinators+counts.Origins+counts.Relays+counts.Archives)}
+	}
 	cores := r.cores.others
 	if node.Role == cluster.RoleRelay {
 		node.Environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", r.scenario.Cluster.RelayCores)}, r.options.RelayEnvironment...)
