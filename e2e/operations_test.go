@@ -18,6 +18,7 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testcluster"
 	"tuvalo.example/spectator/internal/testenv"
@@ -86,6 +87,9 @@ func TestRollingRestartLosesNoFrame(t *testing.T) {
 			testenv.RequireNoError(t, node.Stop(testcluster.NewContext(t)))
 		} else {
 			testenv.Must(c.RunCommand(t, "drain", "--node="+node.ID))(t)
+			if httpapi.CallJSON(t.Context(), httpapi.NewClient(nil), http.MethodGet, node.AdminURL+"/readyz", nil, nil) == nil {
+				t.Errorf("tuvalo drain returned while %s was still ready", node.ID)
+			}
 			testenv.RequireNoError(t, node.Wait(testcluster.NewContext(t)))
 		}
 		viewer.RequireEveryFrame(t, 5)

@@ -11,9 +11,10 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/membership"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+const drainPollInterval = 100 * time.Millisecond
 
 func init() {
 	registerCommand(groupOperate, "drain", "Move a node's work to other nodes, and wait until it exits.", &drainCommand{})
@@ -49,21 +50,33 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A node that its supervisor has already restarted is live, but no longer draining.
-	isDraining := func(node cluster.NodeStatus) bool { return node.ID == c.Node && node.Live && node.Draining }
+	if err := waitForNodeExit(ctx, adminClient, c.Node); err != nil {
+		return fmt.Errorf("node %s was told to drain, but its exit is unconfirmed: %w", c.Node, err)
+	}
+	_, err = fmt.Printf("Drained %s.\n", c.Node)
+	return err
+}
+
+// waitForNodeExit returns once the node is down, or has been restarted and so no
+// longer drains. The status shows a drain only from the node's next heartbeat.
+func waitForNodeExit(ctx context.Context, adminClient *client.Client, id string) error {
+	requestedAt, sawDraining := time.Now(), false
 	for {
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("node %s is still draining: %w", c.Node, context.Cause(ctx))
-		case <-time.After(drainPollInterval):
-		}
 		status, err := fetchStatus(ctx, adminClient)
 		if err != nil {
-			return fmt.Errorf("drain of node %s was requested, but its result is unknown: %w", c.Node, err)
+			return fmt.Errorf("no --coordinator answers: %w", err)
 		}
-		if !slices.ContainsFunc(status.Nodes, isDraining) {
-			_, err := fmt.Printf("Drained %s.\n", c.Node)
-			return err
+		index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.ID == id && node.Live })
+		switch {
+		case index >= 0 && status.Nodes[index].Draining:
+			sawDraining = true
+		case index < 0 || sawDraining || time.Since(requestedAt) > membership.LivenessTimeout:
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(drainPollInterval):
 		}
 	}
 }
