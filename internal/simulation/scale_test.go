@@ -105,7 +105,7 @@ func (m *scaleModel) checkTrees(t *testing.T) {
 	requireAtMost(t, "tree depth", float64(maxDepth), float64(depthLimit))
 	requireAtMost(t, "children of one relay in one match", maxChildCount, 12)
 	requireAtMost(t, "viewers of one match on one relay", float64(maxMatchViewers), relayCapacity/3)
-	m.checkBalance(t, "viewers", cluster.RoleRelay, viewerCounts, 1.3)
+	m.checkBalance(t, "viewers", cluster.RoleRelay, viewerCounts, 1.2)
 	m.checkBalance(t, "outgoing copies", cluster.RoleOrigin, copyCounts, 1.2)
 }
 

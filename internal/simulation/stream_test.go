@@ -64,6 +64,9 @@ func (s *stream) Append(frame *protocol.Frame) bool {
 }
 
 func (s *stream) SetState(state protocol.SourceState) {
+	if s.state == protocol.StateDraining {
+		return
+	}
 	s.state, s.changed = state, true
 	s.world.logEvent("%s is %v", s.id, state)
 }

@@ -16,6 +16,8 @@ const (
 	ticketDelay          = 50 * time.Millisecond
 	// maxFreeze is the acceptance scenarios' limit for origin faults and congested links.
 	maxFreeze = 1500 * time.Millisecond
+	// faultExemption is how long after a fault a marginal viewer may get fewer than 29 of 30 frames.
+	faultExemption = 5 * time.Second
 	// clockRoundingError is the truncation of capture times to microseconds over all hops.
 	clockRoundingError = 20 * time.Microsecond
 )
@@ -23,9 +25,11 @@ const (
 // viewer runs the real subscription.Session, and judges every frame by the encoders' logs.
 type viewer struct {
 	connector
-	session   *subscription.Session
-	isFast    bool
-	assembler protocol.Assembler
+	session *subscription.Session
+	isFast  bool
+	// isMarginal marks the slowest link that counts as fast, with an RTT of up to 400 ms.
+	isMarginal bool
+	assembler  protocol.Assembler
 
 	configEpoch uint32
 	presentedAt time.Duration
@@ -38,10 +42,15 @@ func (w *world) startViewer(index int) {
 	v := &viewer{isFast: index >= w.weakViewerCount, received: map[protocol.FrameID]bool{}}
 	id, bitrate := fmt.Sprint("viewer-", index), float64(w.bitrateKbps)
 	config := subscription.Config{Timing: subscription.ViewerTiming, Seed: w.random.Uint64()}
-	if v.isFast {
+	switch {
+	case index == w.viewerCount-1:
+		v.isMarginal = true
+		v.process = w.startProcess(id, roleViewer, w.drawDuration(5*time.Millisecond, 200*time.Millisecond))
+		v.downlink = &link.Link{Profile: link.NewConstant(bitrate*1.5, 0, 0)}
+	case v.isFast:
 		v.process = w.startProcess(id, roleViewer, w.drawDuration(5*time.Millisecond, 25*time.Millisecond))
 		v.downlink = &link.Link{Profile: link.NewConstant(bitrate*(20+40*w.random.Float64()), 0, 0)}
-	} else {
+	default:
 		v.process = w.startProcess(id, roleViewer, w.drawDuration(30*time.Millisecond, 80*time.Millisecond))
 		v.downlink = &link.Link{Profile: link.Profile{Phase: w.drawDuration(0, 5*time.Second), Steps: []link.Step{
 			{Duration: w.drawDuration(3*time.Second, 6*time.Second), RateKbps: bitrate * (0.6 + 0.6*w.random.Float64())},
@@ -126,10 +135,11 @@ func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
 	v.last, v.received[frame.FrameID] = encoded.FrameHeader, presented
 }
 
-// checkFreeze does not count the time in which no encoder captured a frame.
+// checkFreeze does not count the time in which no encoder captured a frame. It
+// skips a marginal viewer, whose reconnection alone takes up to 1.6 s.
 func (v *viewer) checkFreeze(next *protocol.Frame) {
 	w := v.world
-	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && len(v.received) > 0 && freeze > maxFreeze {
+	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && !v.isMarginal && w.hasIsolatedFaults && len(v.received) > 0 && freeze > maxFreeze {
 		w.reportViolation(violationFreeze, "%s waited %v for frame %v", v.id, freeze, next.FrameID)
 	}
 	v.presentedAt = w.now
@@ -154,11 +164,23 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 		if successor := w.encoders[assignment.Epoch+1]; successor != nil {
 			end = min(end, successor.startedAt-w.encoders[assignment.Epoch].delay-w.maxNodeDelay)
 		}
-		for _, frame := range frames {
-			if frame.CaptureTime >= start && frame.CaptureTime < end && !v.received[frame.FrameID] {
-				w.reportViolation(violationFastFrameLoss, "%s missed frame %v (%v), captured at %v", v.id, frame.FrameID, frame.Kind, frame.CaptureTime)
-				return
+		previousMissIndex := -frameRate
+		for index, frame := range frames {
+			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isMarginal && w.isExempt(frame.CaptureTime) {
+				continue
 			}
+			if !v.isMarginal || index-previousMissIndex < frameRate {
+				w.reportViolation(violationFastFrameLoss, "%s (RTT %v) missed frame %v (%v), captured at %v",
+					v.id, 2*v.delay, frame.FrameID, frame.Kind, frame.CaptureTime)
+			}
+			previousMissIndex = index
 		}
 	}
+}
+
+// isExempt reports whether a frame captured at captureTime was deliverable during the first faultExemption of a fault.
+func (w *world) isExempt(captureTime time.Duration) bool {
+	return slices.ContainsFunc(w.faults, func(fault faultInterval) bool {
+		return captureTime+protocol.MaxFrameAge >= fault.start && captureTime < fault.start+faultExemption
+	})
 }

@@ -124,7 +124,7 @@ func newWorld(seed uint64) *world {
 	w := &world{
 		random: random, match: fmt.Sprint("match-", seed), hasIsolatedFaults: seed%2 == 0,
 		bitrateKbps: drawItem(random, 250, 800, 2500), gopLength: frameRate * drawItem(random, 1, 2, 2, 10),
-		relayFanout: drawItem(random, 1, 2, 2, 12), maxNodeDelay: drawItem[time.Duration](random, 1, 1, 5) * time.Millisecond,
+		relayFanout: drawItem(random, 1, 2, 2, 12), maxNodeDelay: drawItem[time.Duration](random, 1, 1, 5, 20) * time.Millisecond,
 		viewerCount: 6, weakViewerCount: drawItem(random, 2, 2, 2, 5),
 		processes: map[string]*process{}, partitions: map[string]partition{}, relays: map[string]*relay{},
 		origins: map[string]*origin{}, encoders: map[uint32]*encoder{}, placer: topology.NewPlacer(1, seed),
@@ -195,19 +195,24 @@ func (w *world) scheduleFault(start time.Duration) (end time.Duration) {
 
 var actionsByRole = map[role][]string{
 	roleEncoder: {"kill", "pause"},
-	roleOrigin:  {"kill", "pause", "partition", "partition from relays"},
-	roleRelay:   {"kill", "pause", "partition", "partition from relays", "throttle"},
+	roleOrigin:  {"kill", "pause", "partition", "partition from relays", "drain"},
+	roleRelay:   {"kill", "pause", "partition", "partition from relays", "drain", "throttle"},
 }
 
 func (w *world) injectFault(target *process) (action string, undo func()) {
 	switch action = drawItem(w.random, actionsByRole[target.role]...); action {
 	case "kill":
 		target.killProcess()
-		return action, func() {
-			if restart := map[role]func(string){roleRelay: w.startRelay, roleOrigin: w.startOrigin}[target.role]; restart != nil {
-				restart(target.id)
+		return action, func() { w.restartNode(target) }
+	case "drain":
+		target.runAction(func() {
+			if target.role == roleOrigin {
+				w.origins[target.id].match.Drain()
+			} else {
+				w.relays[target.id].stream.SetState(protocol.StateDraining)
 			}
-		}
+		})
+		return action, func() { w.restartNode(target) }
 	case "pause":
 		target.paused = true
 		return action, target.resumeProcess
@@ -220,6 +225,14 @@ func (w *world) injectFault(target *process) (action string, undo func()) {
 		w.partitions[target.id] = partitionFromRelays
 	}
 	return action, func() { delete(w.partitions, target.id) }
+}
+
+// restartNode does nothing for an encoder, whose competitor takes over, or if target was already replaced.
+func (w *world) restartNode(target *process) {
+	if start := map[role]func(string){roleRelay: w.startRelay, roleOrigin: w.startOrigin}[target.role]; start != nil && w.processes[target.id] == target {
+		target.killProcess()
+		start(target.id)
+	}
 }
 
 func (w *world) isNearFault() bool {

@@ -16,8 +16,8 @@ const (
 	// carrierLoadRatio times the mean utilization, and of another match up to
 	// newMatchLoadRatio times. utilizationSlack is added to both, so that noise
 	// in an idle cluster does not scatter matches.
-	carrierLoadRatio  = 1.15
-	newMatchLoadRatio = 1.1
+	carrierLoadRatio  = 1.05
+	newMatchLoadRatio = 1.0
 	utilizationSlack  = 0.05
 	// maxUtilization leaves room for reports that lag.
 	maxUtilization = 0.9
