@@ -16,6 +16,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/membership"
@@ -38,6 +39,7 @@ type fixture struct {
 	internalURLs []string
 	agents       map[string]*membership.Agent
 	stopByID     map[string]func()
+	lastStore    *store.Store // of the coordinator that started last
 
 	mutex             sync.Mutex
 	encoderStatus     map[string]protocol.EncoderStatus // by origin
@@ -127,7 +129,7 @@ func (f *fixture) prepareCoordinator(member *localcluster.Node) func(context.Con
 	}
 	runtime := testenv.Must(node.New(member.Role, config, logger))(f.t)
 	s := testenv.Must(newServer(runtime, f.config))(f.t)
-	s.replay, s.probeOrigin = f, f.answerProbe
+	s.replay, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
 	return func(ctx context.Context) {
 		if err := runtime.Run(ctx, s.run); err != nil {
 			f.t.Errorf("%s failed: %v", member.ID, err)

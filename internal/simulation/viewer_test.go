@@ -121,11 +121,12 @@ func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
 	if encoded.Kind != protocol.Keyframe && !hasReference || frame.Epoch != v.configEpoch {
 		w.reportViolation(violationUndecodable, "%s got frame %v without frame %d or the codec configuration", v.id, frame.FrameID, encoded.Reference)
 	}
-	if len(v.received) == 0 {
+	switch {
+	case len(v.received) == 0:
 		v.first = encoded.FrameHeader
-	} else if frame.Timestamp <= v.last.Timestamp {
+	case frame.Timestamp <= v.last.Timestamp:
 		w.reportViolation(violationOutOfOrder, "%s got frame %v after %v", v.id, frame.FrameID, v.last.FrameID)
-	} else if frame.Epoch < v.last.Epoch {
+	case frame.Epoch < v.last.Epoch:
 		w.reportViolation(violationDuplicateEncode, "%s got epoch %d after %d", v.id, frame.Epoch, v.last.Epoch)
 	}
 	if presented {

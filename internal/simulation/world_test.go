@@ -124,7 +124,7 @@ func newWorld(seed uint64) *world {
 	w := &world{
 		random: random, match: fmt.Sprint("match-", seed), hasIsolatedFaults: seed%2 == 0,
 		bitrateKbps: drawItem(random, 250, 800, 2500), gopLength: frameRate * drawItem(random, 1, 2, 2, 10),
-		relayFanout: drawItem(random, 1, 2, 2, 12), maxNodeDelay: drawItem[time.Duration](random, 1, 1, 5, 20) * time.Millisecond,
+		relayFanout: drawItem(random, 1, 2, 2, 12), maxNodeDelay: time.Duration(drawItem(random, 1, 1, 5, 20)) * time.Millisecond,
 		viewerCount: 6, weakViewerCount: drawItem(random, 2, 2, 2, 5),
 		processes: map[string]*process{}, partitions: map[string]partition{}, relays: map[string]*relay{},
 		origins: map[string]*origin{}, encoders: map[uint32]*encoder{}, placer: topology.NewPlacer(1, seed),

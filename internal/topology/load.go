@@ -173,7 +173,7 @@ func (r *relayState) applyReport(report *RelayReport) {
 		}
 	}
 	for _, entry := range load.Matches {
-		viewers[entry.Match] = viewerEstimate{reported: entry.ViewerCount, pending: viewers[entry.Match].pending}
+		viewers[entry.Match] = viewerEstimate{reported: max(entry.ViewerCount, 0), pending: viewers[entry.Match].pending}
 	}
 	r.viewers, r.utilization = viewers, load.Utilization+float64(pendingCount)*r.viewerCost
 }

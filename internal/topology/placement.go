@@ -127,7 +127,7 @@ func (p *Placer) listCandidates(match *matchState, first *relayState) []*relaySt
 		}
 	}
 	backupWidth := min(int(match.viewers.getTotal())/viewersPerBackup, maxBackupWidth)
-	window := min(1+max(p.estimateWidth(match), backupWidth), len(p.relays))
+	window := min(1+max(p.estimateWidth(match), backupWidth, 1), len(p.relays))
 	meanFreeCores := (p.coreCount - p.usedCoreCount) / float64(p.usableCount)
 	for range 3 * CandidateCount {
 		relay := p.getRelayAtRank(match, p.random.IntN(window))

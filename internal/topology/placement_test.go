@@ -37,17 +37,17 @@ func countFirstCandidates(placer *Placer, matchCount, viewersPerMatch int) map[s
 func TestTicketsHoldDistinctUsableRelays(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		placer := NewPlacer(3, 1)
-		for round := range time.Duration(3) {
+		for _, now := range []time.Duration{0, time.Minute, 2 * time.Minute} {
 			reports, usable := buildReports(rapid.IntRange(0, 40).Draw(t, "relayCount")), map[string]bool{}
 			for index := range reports {
 				report := &reports[index]
-				report.ReportedAt = round*time.Minute - time.Duration(rapid.IntRange(0, 3).Draw(t, "age"))*time.Second
+				report.ReportedAt = now - time.Duration(rapid.IntRange(0, 3).Draw(t, "age"))*time.Second
 				report.Load = cluster.Load{Utilization: rapid.Float64Range(0, 2).Draw(t, "utilization"), CoreCount: rapid.IntRange(0, 8).Draw(t, "cores")}
 				if report.Usable = rapid.Bool().Draw(t, "usable"); report.Usable {
 					usable[report.ID] = true
 				}
 			}
-			placer.Update(round*time.Minute, reports)
+			placer.Update(now, reports)
 			for range 100 {
 				ids := placer.Place("final")
 				distinct := slices.Compact(slices.Sorted(slices.Values(ids)))
