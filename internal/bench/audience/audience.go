@@ -55,9 +55,7 @@ type worker struct {
 	client      *client.Client // nil with PeerURL
 	digests     *checker.Digests
 	kernelLinks *kernellink.Network // nil unless a viewer has kernel_link
-	// handshakeSlots bounds the handshakes that are runnable at once, so that a
-	// preempted loop does not queue behind a reconnection storm.
-	handshakeSlots chan struct{}
+	slots       handshakeSlots
 }
 
 func (w *worker) getRunTime() time.Duration { return clock.Now() - w.Start }
@@ -77,7 +75,7 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 	}
 	w := &worker{
 		Config: config, digests: checker.NewDigests(len(everyone.Matches)),
-		handshakeSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		slots: handshakeSlots{tokens: make(chan struct{}, runtime.GOMAXPROCS(0))},
 	}
 	if config.PeerURL == "" {
 		var err error

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/gobwas/ws"
@@ -27,6 +29,8 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	if err != nil {
 		return nil, err
 	}
+	w.slots.acquireFirst()
+	w.slots.release() // connecting may block
 	tcp, err := w.dialTCP(ctx, plan, target.Host)
 	if err != nil {
 		return nil, err
@@ -34,7 +38,7 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	defer tcp.Close()
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
-	s := &socket{Conn: slottedConn{Conn: tcp, slots: w.handshakeSlots}}
+	s := &socket{Conn: slottedConn{Conn: tcp, slots: &w.slots}}
 	if err := w.upgradeSocket(s, target); err != nil {
 		return nil, err
 	}
@@ -81,8 +85,8 @@ func configureSocket(descriptor, receiveBufferBytes int) error {
 }
 
 func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
-	w.handshakeSlots <- struct{}{}
-	defer func() { <-w.handshakeSlots }()
+	w.slots.acquireAgain()
+	defer w.slots.release()
 	if target.Scheme == "wss" {
 		config := cmp.Or(w.TLS.Clone(), &tls.Config{})
 		config.ServerName = cmp.Or(config.ServerName, target.Hostname())
@@ -104,14 +108,39 @@ func (s unbufferedStream) Read(buffer []byte) (int, error) {
 	return s.ReadWriter.Read(buffer[:min(len(buffer), 1)])
 }
 
+// handshakeSlots bounds the handshakes that are runnable at once, so that a loop
+// never queues behind a whole reconnection storm.
+type handshakeSlots struct {
+	tokens chan struct{}
+	// starting lets only one new handshake wait for a slot, which gives priority to
+	// those in progress.
+	starting sync.Mutex
+}
+
+func (h *handshakeSlots) acquireFirst() {
+	h.starting.Lock()
+	h.tokens <- struct{}{}
+	h.starting.Unlock()
+	runtime.Gosched()
+}
+
+// acquireAgain yields because a goroutine that a channel wakes runs next, ahead of
+// any preempted loop.
+func (h *handshakeSlots) acquireAgain() {
+	h.tokens <- struct{}{}
+	runtime.Gosched()
+}
+
+func (h *handshakeSlots) release() { <-h.tokens }
+
 // slottedConn gives up its handshake slot while it waits for the server.
 type slottedConn struct {
 	net.Conn
-	slots chan struct{}
+	slots *handshakeSlots
 }
 
 func (c slottedConn) Read(buffer []byte) (int, error) {
-	<-c.slots
-	defer func() { c.slots <- struct{}{} }()
+	c.slots.release()
+	defer c.slots.acquireAgain()
 	return c.Conn.Read(buffer)
 }

@@ -15,6 +15,7 @@ import (
 const (
 	// readBufferSize takes a typical keyframe in one system call.
 	readBufferSize      = 128 << 10
+	handshakeReadSize   = 3 << 10
 	tlsRecordHeaderSize = 5
 	maxTLSPlaintextSize = 16 << 10
 )
@@ -55,16 +56,18 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	if s.tls == nil {
 		return s.Conn.Read(buffer)
 	}
-	buffer = buffer[:min(len(buffer), s.getRecordSize()-s.recordOffset)]
-	switch {
-	case s.Conn != nil:
-		count, err = s.Conn.Read(buffer)
-	case len(s.input) == 0:
-		return 0, unix.EAGAIN
-	default:
-		count = copy(buffer, s.input)
-		s.input = s.input[count:]
+	if len(s.input) == 0 {
+		if s.Conn == nil {
+			return 0, unix.EAGAIN
+		}
+		flight := make([]byte, handshakeReadSize)
+		if count, err = s.Conn.Read(flight); err != nil {
+			return 0, err
+		}
+		s.input = flight[:count]
 	}
+	count = copy(buffer, s.input[:min(len(s.input), s.getRecordSize()-s.recordOffset)])
+	s.input = s.input[count:]
 	copy(s.recordHeader[min(s.recordOffset, tlsRecordHeaderSize):], buffer[:count])
 	if s.recordOffset += count; s.recordOffset == s.getRecordSize() {
 		s.recordOffset = 0
@@ -104,7 +107,12 @@ func (s *socket) readRecords(limit int) (plaintext []byte, records []recordEnd, 
 		return nil, nil, io.EOF
 	}
 	s.wireOffset += int64(count)
-	if s.input = s.buffers.wire[:count]; s.tls == nil {
+	if len(s.input) > 0 {
+		s.input = append(s.input, s.buffers.wire[:count]...) // the handshake read past its end
+	} else {
+		s.input = s.buffers.wire[:count]
+	}
+	if s.tls == nil {
 		return s.input, nil, nil
 	}
 	length, records := 0, s.buffers.records[:0]
