@@ -106,14 +106,13 @@ func (s *socket) readRecords(limit int) (plaintext []byte, records []recordEnd, 
 	case count == 0:
 		return nil, nil, io.EOF
 	}
-	s.wireOffset += int64(count)
+	if s.wireOffset += int64(count); s.tls == nil {
+		return s.buffers.wire[:count], nil, nil
+	}
 	if len(s.input) > 0 {
 		s.input = append(s.input, s.buffers.wire[:count]...) // the handshake read past its end
 	} else {
 		s.input = s.buffers.wire[:count]
-	}
-	if s.tls == nil {
-		return s.input, nil, nil
 	}
 	length, records := 0, s.buffers.records[:0]
 	for len(s.input) > 0 && err == nil {
