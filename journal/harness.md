@@ -35,6 +35,16 @@ A frame must be in the log before it is sent, so the write is part of every fram
 The capture time is the instant of encoding, not the scheduled one, so a late timer is not charged to the product. An
 encoder more than 500 ms behind skips frames, and that invalidates the run unless a pause fault explains it.
 
+CPU time of the encoder workers for 500 matches at 150 kbit/s, 250 per process, one run each on a busy machine:
+
+| Variant | Per frame | Outcome |
+|---|---|---|
+| `GOMAXPROCS=2` | 110 µs | |
+| `GOMAXPROCS=1` | 81 µs | Chosen, with 125 matches per process for headroom |
+| Also aligning all matches to 8 phases per frame interval | 74 µs | Rejected. It also cut the origins' CPU time by 16%, which independent encoders would not do |
+
+The guess had been that the log would dominate. The profile is flat: context switches and the publisher's socket calls.
+
 ## Clocks
 
 Only the first coordinator's host reads its wall clock. The others take the minimum-RTT sample of 32 UDP probes. The

@@ -28,9 +28,10 @@ import (
 const (
 	// maxViewersPerWorker leaves each viewer five of a process's 20,000 descriptors.
 	maxViewersPerWorker = 4000
-	// maxMatchesPerWorker matches at the highest bitrate fit on encoderCoreCount cores.
-	maxMatchesPerWorker = 250
-	encoderCoreCount    = 2
+	// maxMatchesPerWorker matches need under half of encoderCoreCount cores. A second
+	// core would add a third to the CPU time per frame.
+	maxMatchesPerWorker = 125
+	encoderCoreCount    = 1
 	// encoderExitTimeout counts from the run's end. Only a paused worker reaches it.
 	encoderExitTimeout  = encoder.SaveTimeout + 2*time.Second
 	audienceExitTimeout = time.Minute
