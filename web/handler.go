@@ -6,14 +6,19 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"embed"
+	"errors"
 	"fmt"
+	"html/template"
+	"io/fs"
 	"net/http"
 	"path"
+	"slices"
+	"strings"
 	"time"
 )
 
-//go:embed static
-var staticFiles embed.FS
+//go:embed static templates
+var files embed.FS
 
 // contentSecurityPolicy allows no inline or third-party code. WebSockets may go to
 // any host, because relays and origins join the cluster after a page has loaded.
@@ -28,32 +33,68 @@ var contentTypes = map[string]string{
 	".svg":  "image/svg+xml",
 }
 
-// Handler serves the embedded files. A path without an extension names a page.
+// page is rendered from templates/NAME.html and run by static/pages/NAME.js.
+type page struct{ Path, Name, Title string }
+
+var (
+	navigationPages = []page{
+		{"/", "matches", "Matches"},
+		{"/compare", "compare", "Slow link"},
+		{"/publish", "publish", "Publish"},
+		{"/cluster", "cluster", "Cluster"},
+	}
+	matchPages = []page{{"/watch", "watch", "Watch"}, {"/replay", "replay", "Replay"}}
+)
+
+// Handler serves the pages and the files under static. No response depends on the
+// request's query or credentials.
 func Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /", serveFile)
+	if err := errors.Join(registerPages(mux), registerStaticFiles(mux)); err != nil {
+		panic(fmt.Sprintf("web: embedded files are invalid: %v", err))
+	}
 	return mux
 }
 
-func serveFile(w http.ResponseWriter, request *http.Request) {
-	name := request.URL.Path
-	if name == "/" {
-		name = "/index"
+func registerPages(mux *http.ServeMux) error {
+	for _, current := range slices.Concat(navigationPages, matchPages) {
+		layout, err := template.ParseFS(files, "templates/layout.html", "templates/"+current.Name+".html")
+		if err != nil {
+			return err
+		}
+		var content bytes.Buffer
+		if err := layout.Execute(&content, map[string]any{"Name": current.Name, "Title": current.Title, "Navigation": navigationPages}); err != nil {
+			return err
+		}
+		pattern := "GET " + current.Path
+		if current.Path == "/" {
+			pattern += "{$}"
+		}
+		mux.Handle(pattern, newFileHandler(".html", content.Bytes()))
 	}
-	if path.Ext(name) == "" {
-		name += ".html"
+	return nil
+}
+
+func registerStaticFiles(mux *http.ServeMux) error {
+	return fs.WalkDir(files, "static", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := files.ReadFile(name)
+		mux.Handle("GET "+strings.TrimPrefix(name, "static"), newFileHandler(path.Ext(name), content))
+		return err
+	})
+}
+
+func newFileHandler(extension string, content []byte) http.HandlerFunc {
+	entityTag := fmt.Sprintf(`"%.12x"`, sha256.Sum256(content))
+	return func(w http.ResponseWriter, request *http.Request) {
+		header := w.Header()
+		header.Set("Content-Type", contentTypes[extension])
+		header.Set("Content-Security-Policy", contentSecurityPolicy)
+		// Browsers revalidate each file, so an upgrade leaves no old module in their caches.
+		header.Set("Cache-Control", "no-cache")
+		header.Set("ETag", entityTag)
+		http.ServeContent(w, request, "", time.Time{}, bytes.NewReader(content))
 	}
-	content, err := staticFiles.ReadFile("static" + name)
-	if err != nil {
-		http.NotFound(w, request)
-		return
-	}
-	header := w.Header()
-	header.Set("Content-Type", contentTypes[path.Ext(name)])
-	header.Set("Content-Security-Policy", contentSecurityPolicy)
-	header.Set("Referrer-Policy", "same-origin")
-	// Browsers revalidate each file, so an upgrade leaves no old module in their caches.
-	header.Set("Cache-Control", "no-cache")
-	header.Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(content)))
-	http.ServeContent(w, request, name, time.Time{}, bytes.NewReader(content))
 }

@@ -6,6 +6,8 @@ import { TuvaloError, toTuvaloError } from './protocol.js';
 const RESPONSE_TIMEOUT_MS = 5000;
 const MIN_REFRESH_INTERVAL_MS = 1000;
 const MAX_REFRESH_INTERVAL_MS = 600_000;
+/** On a device whose wall clock is ahead, every token looks expired. It must not ask for one each second. */
+const EXPIRED_REFRESH_INTERVAL_MS = 30_000;
 
 /** @typedef {string | ((match: string) => string | Promise<string>)} TokenSource */
 
@@ -85,10 +87,8 @@ export function getRefreshInterval(token) {
   try {
     const claims = JSON.parse(atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/')));
     const remaining = claims.exp * 1000 - Date.now();
-    // A device's wall clock can be wrong by hours. The whole lifetime does not depend on it.
-    const lifetime = (claims.exp - claims.iat) * 1000 || remaining;
-    const interval = (remaining > 0 ? Math.min(remaining, lifetime) : lifetime) / 2;
-    return Math.min(Math.max(interval, MIN_REFRESH_INTERVAL_MS), MAX_REFRESH_INTERVAL_MS) || MAX_REFRESH_INTERVAL_MS;
+    if (remaining < 0) return EXPIRED_REFRESH_INTERVAL_MS;
+    return Math.min(Math.max(remaining / 2, MIN_REFRESH_INTERVAL_MS), MAX_REFRESH_INTERVAL_MS) || MAX_REFRESH_INTERVAL_MS;
   } catch {
     return MAX_REFRESH_INTERVAL_MS;
   }

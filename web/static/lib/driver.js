@@ -24,7 +24,8 @@ import { MILLISECOND, SUBPROTOCOL, encodeMessage } from './protocol.js';
  * @param {number} initial @param {number} limit @param {number} exponent
  */
 export function getBackoff(initial, limit, exponent) {
-  return Math.round(Math.min(initial * 2 ** exponent, limit) * (1 - Math.random() / 2));
+  const delay = Math.min(initial * 2 ** exponent, limit);
+  return delay - Math.floor(Math.random() * delay / 2);
 }
 
 /** @param {number} duration in microseconds */
@@ -104,6 +105,11 @@ export class Driver {
   send(id, message) {
     const socket = this.#sockets.get(id);
     if (socket?.readyState === WebSocket.OPEN) socket.send(encodeMessage(message));
+  }
+
+  /** Returns the bytes that the browser has not yet passed to the network. @param {number} id */
+  getUnsentSize(id) {
+    return this.#sockets.get(id)?.bufferedAmount ?? 0;
   }
 
   /** Does not wait for the close event, which takes 60 s if the server is paused. @param {number} id */

@@ -1,0 +1,136 @@
+import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
+import { requireWebCodecs } from './support.js';
+
+/**
+ * @import {Frame} from './protocol.js'
+ *
+ * @typedef {object} EncoderSettings
+ * @property {string} [codec] A WebCodecs codec string. The default is H.264, or VP8 if that is unsupported.
+ * @property {number} width
+ * @property {number} height
+ * @property {number} bitrateKbps
+ * @property {number} frameRate
+ * @property {number} keyframeIntervalMs
+ *
+ * @typedef {object} EncoderHandler
+ * @property {(frame: Pick<Frame, 'kind' | 'timestamp' | 'capture_time' | 'payload'>) => void} handleFrame
+ * @property {(error: TuvaloError) => void} handleFailure
+ */
+
+/** H.264 Constrained Baseline at levels 3.1 (720p30) and 4.2 (1080p60) comes first, because phones decode it in hardware. */
+const DEFAULT_CODECS = ['avc1.42e01f', 'avc1.42e02a', 'vp8'];
+/** The inclusive range of each numeric setting, within the limits of docs/protocol.md. */
+const SETTING_RANGES = {
+  width: [2, 16384], height: [2, 16384], bitrateKbps: [1, 50_000], frameRate: [1, 240], keyframeIntervalMs: [500, 3_600_000],
+};
+/** A longer queue only adds delay, so pictures are skipped before they are encoded. */
+const MAX_QUEUE_SIZE = 2;
+const MAX_CONSECUTIVE_ERROR_COUNT = 3;
+
+/** Validates `settings` and returns a configuration that this browser supports. @param {EncoderSettings} settings */
+export async function chooseEncoderConfig(settings) {
+  requireWebCodecs('VideoEncoder');
+  for (const [name, [minimum, maximum]] of Object.entries(SETTING_RANGES)) {
+    const value = Reflect.get(settings, name);
+    if (!Number.isInteger(value) || value < minimum || value > maximum) {
+      throw new TuvaloError('bad_request', `${name} ${value} must be an integer between ${minimum} and ${maximum}`);
+    }
+  }
+  const { width, height } = settings;
+  const codecs = settings.codec ? [settings.codec] : DEFAULT_CODECS;
+  for (const codec of codecs) {
+    /** @type {VideoEncoderConfig} */
+    const config = {
+      codec, width, height, bitrate: settings.bitrateKbps * 1000, framerate: settings.frameRate,
+      latencyMode: 'realtime', scalabilityMode: 'L1T2', avc: codec.startsWith('avc') ? { format: 'annexb' } : undefined,
+    };
+    if ((await VideoEncoder.isConfigSupported(config)).supported) return config;
+  }
+  throw new TuvaloError('unsupported_codec', `this browser cannot encode ${codecs.join(' or ')} with L1T2 at ${width}x${height}`);
+}
+
+/** Encodes a canvas into two temporal layers, at no more than the configured frame rate. */
+export class CanvasEncoder {
+  #config;
+  #handler;
+  #frameInterval;
+  #keyframeInterval;
+  /** Undefined until a capture starts it. @type {VideoEncoder | undefined} */
+  #encoder;
+  #consecutiveErrorCount = 0;
+  /** @type {number | undefined} */
+  #startedAt;
+  #nextFrameAt = 0;
+  #nextKeyframeTimestamp = 0;
+  #isKeyframeRequested = false;
+
+  /** @param {VideoEncoderConfig} config @param {EncoderSettings} settings @param {EncoderHandler} handler */
+  constructor(config, settings, handler) {
+    this.#config = config;
+    this.#handler = handler;
+    this.#frameInterval = SECOND / settings.frameRate;
+    this.#keyframeInterval = settings.keyframeIntervalMs * MILLISECOND;
+  }
+
+  /** Returns false if no frame is due or the encoder is busy. @param {number} now @param {HTMLCanvasElement | OffscreenCanvas} canvas */
+  captureFrame(now, canvas) {
+    // The tolerance keeps a 60 Hz caller's jitter from turning every second call into every third.
+    if (now < this.#nextFrameAt - this.#frameInterval / 4) return false;
+    const encoder = this.#encoder ??= this.#createEncoder();
+    if (encoder.state === 'closed' || encoder.encodeQueueSize >= MAX_QUEUE_SIZE) return false;
+    this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
+    const timestamp = now - (this.#startedAt ??= now);
+    const picture = new VideoFrame(canvas, { timestamp, alpha: 'discard' });
+    encoder.encode(picture, { keyFrame: this.#isKeyframeRequested || timestamp >= this.#nextKeyframeTimestamp });
+    picture.close();
+    this.#isKeyframeRequested = false;
+    this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
+    return true;
+  }
+
+  requestKeyframe() {
+    this.#isKeyframeRequested = true;
+  }
+
+  /** @param {number} targetKbps */
+  setBitrate(targetKbps) {
+    this.#config = { ...this.#config, bitrate: targetKbps * 1000 };
+    if (this.#encoder?.state === 'configured') this.#encoder.configure(this.#config);
+  }
+
+  /** Resolves when every picture has been output, or the encoder has failed. */
+  async flush() {
+    await this.#encoder?.flush().catch(() => {});
+  }
+
+  close() {
+    if (this.#encoder?.state === 'configured') this.#encoder.close();
+  }
+
+  #createEncoder() {
+    const encoder = new VideoEncoder({
+      output: (chunk, metadata) => this.#handleOutput(chunk, metadata),
+      // A browser may reclaim the encoder of a hidden tab. The next capture starts another, with a keyframe.
+      error: ({ message }) => {
+        this.#encoder = undefined;
+        if (++this.#consecutiveErrorCount < MAX_CONSECUTIVE_ERROR_COUNT) return;
+        this.#handler.handleFailure(new TuvaloError('encode_failed', `${MAX_CONSECUTIVE_ERROR_COUNT} encoder errors in a row: ${message}`));
+      },
+    });
+    encoder.configure(this.#config);
+    return encoder;
+  }
+
+  /** @param {EncodedVideoChunk} chunk @param {EncodedVideoChunkMetadata & {svc?: {temporalLayerId?: number}}} [metadata] */
+  #handleOutput(chunk, metadata) {
+    this.#consecutiveErrorCount = 0;
+    const payload = new Uint8Array(chunk.byteLength);
+    chunk.copyTo(payload);
+    // A frame without a layer ID may be a reference, so it is T0.
+    const deltaKind = metadata?.svc?.temporalLayerId === 1 ? FrameKind.T1 : FrameKind.T0;
+    this.#handler.handleFrame({
+      kind: chunk.type === 'key' ? FrameKind.KEYFRAME : deltaKind,
+      timestamp: chunk.timestamp, capture_time: (this.#startedAt ?? 0) + chunk.timestamp, payload,
+    });
+  }
+}

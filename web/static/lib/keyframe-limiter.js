@@ -1,0 +1,43 @@
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, compareFrameIDs } from './protocol.js';
+
+/** @import {FrameHeader, FrameID} from './protocol.js' */
+
+const MIN_KEYFRAME_SPACING = 500 * MILLISECOND;
+/** The age up to which a keyframe can still reach a joining viewer in time. */
+const MAX_JOIN_AGE = MAX_FRAME_AGE - 500 * MILLISECOND;
+/** The number of frames within which an encoder is assumed to obey a command. */
+const COMMAND_FRAME_COUNT = 10;
+
+/** Decides when the encoder emits an extra keyframe, like keyframe.Limiter in Go. */
+export class KeyframeLimiter {
+  #newest = { epoch: 0, sequence: 0, observedAt: 0 };
+  #pending = false;
+  #commanded = false;
+  #remainingFrames = 0;
+  #nextCommandAt = 0;
+
+  /** Asks for a keyframe later than `after`. @param {number} now @param {FrameID} after */
+  addRequest(now, after) {
+    this.#pending ||= compareFrameIDs(this.#newest, after) <= 0 || now - this.#newest.observedAt >= MAX_JOIN_AGE;
+  }
+
+  /** @param {number} now @param {FrameHeader} header */
+  observeFrame(now, { kind, epoch, sequence }) {
+    if (kind === FrameKind.KEYFRAME) {
+      // A periodic keyframe may precede the commanded one, so every keyframe soon after a command counts as extra.
+      if (this.#commanded || this.#remainingFrames > 0) this.#nextCommandAt = now + MIN_KEYFRAME_SPACING;
+      this.#newest = { epoch, sequence, observedAt: now };
+      this.#pending = this.#commanded = false;
+    }
+    this.#remainingFrames = Math.max(this.#remainingFrames - 1, 0);
+  }
+
+  /** Returns whether to command a keyframe now. @param {number} now */
+  pollCommand(now) {
+    if (!this.#pending || now < this.#nextCommandAt || this.#remainingFrames > 0) return false;
+    this.#commanded = true;
+    this.#remainingFrames = COMMAND_FRAME_COUNT;
+    this.#nextCommandAt = now + MIN_KEYFRAME_SPACING;
+    return true;
+  }
+}

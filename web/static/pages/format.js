@@ -1,0 +1,32 @@
+/** @param {number} value */
+export function formatNumber(value) {
+  return Math.round(value).toLocaleString('en');
+}
+
+/** @param {number} count @param {string} singular */
+export function formatCount(count, singular, plural = `${singular}s`) {
+  return `${formatNumber(count)} ${count === 1 ? singular : plural}`;
+}
+
+/** @param {number} value @param {string[]} units in steps of 1,000 */
+function formatScaled(value, units) {
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(value, 1)) / 3), units.length - 1);
+  return `${(value / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${units[exponent]}`;
+}
+
+/** @param {number} kbps */
+export function formatBitrate(kbps) {
+  return formatScaled(kbps, ['kbit/s', 'Mbit/s', 'Gbit/s', 'Tbit/s']);
+}
+
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  return formatScaled(byteCount, ['B', 'kB', 'MB', 'GB', 'TB', 'PB']);
+}
+
+/** Returns M:SS or H:MM:SS. @param {number} totalSeconds */
+export function formatDuration(totalSeconds) {
+  const [hours, minutes, seconds] = [totalSeconds / 3600, totalSeconds / 60 % 60, totalSeconds % 60].map((part) => Math.floor(Math.max(part, 0)));
+  const parts = hours > 0 ? [hours, minutes, seconds] : [minutes, seconds];
+  return parts.map((part, index) => String(part).padStart(index === 0 ? 1 : 2, '0')).join(':');
+}

@@ -1,0 +1,56 @@
+import { createElement } from './dom.js';
+import { formatCount } from './format.js';
+import { getMatchURL } from './site.js';
+
+/**
+ * @typedef {{match: string, viewer_count?: number, parent?: string, state?: number, publishing?: boolean}} MatchLoad
+ * @typedef {{stored_bytes: number, free_bytes: number, repair_backlog: number, error?: string}} ArchiveHealth
+ * @typedef {{utilization: number, viewer_count?: number, egress_bytes?: number, drops?: Record<string, number>,
+ *   matches?: MatchLoad[], archive?: ArchiveHealth}} Load
+ * @typedef {{id: string, role: string, live: boolean, ready: boolean, draining?: boolean, load: Load}} NodeStatus
+ * @typedef {MatchLoad & {node: NodeStatus}} Member
+ * @typedef {{match: string, viewerCount: number, members: Member[]}} MatchTree
+ */
+
+/** By SourceState. A healthy relay has no label. */
+const STATE_LABELS = ['', 'Connecting', 'Starved', 'Draining'];
+
+/** Groups the live nodes by match, the most watched match first. @param {NodeStatus[]} nodes */
+export function groupByMatch(nodes) {
+  /** @type {Map<string, MatchTree>} */
+  const trees = new Map();
+  for (const node of nodes.filter(({ live }) => live)) {
+    for (const load of node.load.matches ?? []) {
+      const tree = trees.get(load.match) ?? { match: load.match, viewerCount: 0, members: [] };
+      if (node.role === 'relay') tree.viewerCount += load.viewer_count ?? 0;
+      tree.members.push({ ...load, node });
+      trees.set(load.match, tree);
+    }
+  }
+  return [...trees.values()].sort((first, second) => second.viewerCount - first.viewerCount || first.match.localeCompare(second.match));
+}
+
+/** @param {Member} member */
+function createNodeLabel({ node, viewer_count: viewerCount = 0, state = 0, publishing }) {
+  const isRelay = node.role === 'relay';
+  const originRole = publishing ? 'active' : 'standby';
+  return createElement('div', `tree-node ${node.role}`,
+    createElement('strong', '', node.id),
+    createElement('span', 'muted', isRelay ? formatCount(viewerCount, 'viewer') : originRole),
+    isRelay && STATE_LABELS[state] ? createElement('span', 'badge warning', STATE_LABELS[state]) : '');
+}
+
+/** @param {MatchTree} tree */
+export function createTree({ match, viewerCount, members }) {
+  const rootList = createElement('ul', '');
+  const childLists = new Map(members.map(({ node }) => [node.id, createElement('ul', '')]));
+  for (const member of members) {
+    const item = createElement('li', '', createNodeLabel(member), childLists.get(member.node.id) ?? '');
+    const parentList = childLists.get(member.parent ?? '');
+    // Reports have different ages, so a parent may be missing or may close a cycle.
+    (parentList && !item.contains(parentList) ? parentList : rootList).append(item);
+  }
+  const link = Object.assign(createElement('a', '', match), { href: getMatchURL('/watch', match) });
+  const heading = createElement('div', 'toolbar', createElement('h3', '', link), createElement('span', 'muted', formatCount(viewerCount, 'viewer')));
+  return createElement('div', 'tree', heading, rootList);
+}

@@ -1,0 +1,178 @@
+// Publishes a canvas as a match. docs/browser.md lists the options and events.
+
+import { CoordinatorClient, TokenRefresher, getMatchPath, resolveToken } from './lib/api.js';
+import { CanvasEncoder, chooseEncoderConfig } from './lib/canvas-encoder.js';
+import { readClock } from './lib/clock.js';
+import { Driver, sleep } from './lib/driver.js';
+import { MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
+import { Publication } from './lib/publication.js';
+
+/**
+ * @import {TokenSource} from './lib/api.js'
+ * @import {EncoderSettings} from './lib/canvas-encoder.js'
+ * @import {Grant} from './lib/protocol.js'
+ *
+ * @typedef {{match: string, token?: TokenSource, coordinators?: string[]} & Partial<EncoderSettings>} PublisherOptions
+ */
+
+/** Outlasts a cluster's start or the election of a coordinator. */
+const GRANT_RETRY_DURATION = 5 * SECOND;
+const GRANT_RETRY_INTERVAL = 250 * MILLISECOND;
+const CONNECT_TIMEOUT_MS = 10_000;
+/** The time for which the resend buffer keeps an unsaved frame. */
+const FINISH_TIMEOUT_MS = 30_000;
+/** With more video than this waiting for the uplink, pictures are skipped before they are encoded. */
+const MAX_UNSENT_MS = 250;
+
+export class CanvasPublisher extends EventTarget {
+  /** Counters since `start`. */
+  statistics = { codec: '', origin: '', targetKbps: 0, frameCount: 0, savedCount: 0 };
+
+  #canvas;
+  #options;
+  #tokens;
+  #driver = new Driver();
+  /** @type {Publication | undefined} */
+  #publication;
+  /** @type {CanvasEncoder | undefined} */
+  #encoder;
+  /** @type {'new' | 'starting' | 'publishing' | 'finishing' | 'closed'} */
+  #state = 'new';
+  /** @type {(error?: TuvaloError) => void} */
+  #resolveClosed = () => {};
+  /** @type {Promise<TuvaloError | undefined>} */
+  #closed = new Promise((resolve) => { this.#resolveClosed = resolve; });
+
+  /** @param {HTMLCanvasElement | OffscreenCanvas} canvas @param {PublisherOptions} options */
+  constructor(canvas, options) {
+    super();
+    this.#canvas = canvas;
+    this.#options = options;
+    this.#tokens = new TokenRefresher(() => resolveToken(options.token, options.match));
+  }
+
+  /** Creates the match or starts its next epoch, and resolves once an origin accepts frames. */
+  async start() {
+    if (this.#state !== 'new') throw new TuvaloError('bad_request', `start was called on a publisher that is ${this.#state}`);
+    this.#state = 'starting';
+    const {
+      codec, bitrateKbps = 2500, frameRate = 30, keyframeIntervalMs = 2000,
+      // 4:2:0 video needs even dimensions.
+      width = this.#canvas.width & ~1, height = this.#canvas.height & ~1,
+    } = this.#options;
+    const settings = { codec, width, height, bitrateKbps, frameRate, keyframeIntervalMs };
+    try {
+      const config = await chooseEncoderConfig(settings);
+      const grant = await this.#requestGrant();
+      if (this.#state === 'starting') this.#startPublication(grant, config, settings);
+    } catch (error) {
+      this.#stop(toTuvaloError(error));
+    }
+    const activated = new Promise((resolve) => { this.addEventListener('origin', () => resolve(undefined), { once: true }); });
+    await this.#waitForResult(Promise.race([activated, this.#closed]), CONNECT_TIMEOUT_MS, 'no origin accepted the match');
+    if (this.#state === 'starting') this.#state = 'publishing';
+  }
+
+  /**
+   * Encodes the canvas if a frame is due, and returns whether it did. Call it after
+   * each drawing and in the same task, while a WebGL canvas still holds the picture.
+   */
+  captureFrame() {
+    if (this.#state !== 'publishing' || !this.#encoder || this.#canvas.width * this.#canvas.height === 0) return false;
+    const unsentMs = this.#driver.getUnsentSize(this.#publication?.activeID ?? 0) * 8 / this.statistics.targetKbps;
+    return unsentMs <= MAX_UNSENT_MS && this.#encoder.captureFrame(readClock(), this.#canvas);
+  }
+
+  /** Ends the match. It resolves once every frame is saved, and rejects with the code "unsaved" after a gap. */
+  async finish() {
+    if (this.#state === 'new' || this.#state === 'starting') throw new TuvaloError('bad_request', 'finish was called before start resolved');
+    if (this.#state === 'publishing') {
+      this.#state = 'finishing';
+      await this.#encoder?.flush();
+      this.#driver.run(() => this.#publication?.endMatch());
+    }
+    await this.#waitForResult(this.#closed, FINISH_TIMEOUT_MS, 'the end of the match was not confirmed');
+  }
+
+  /** Disconnects without ending the match, which another encoder can continue. */
+  close() {
+    this.#stop(new TuvaloError('closed', 'the publisher was closed by the caller'));
+  }
+
+  /** Every attempt has the same request ID, so a retry after a lost response yields the same grant. @returns {Promise<Grant>} */
+  async #requestGrant() {
+    const coordinators = new CoordinatorClient(this.#options.coordinators ?? [new URL(import.meta.url).origin]);
+    const path = `${getMatchPath(this.#options.match)}/publish?request_id=${crypto.randomUUID()}`;
+    for (const deadline = readClock() + GRANT_RETRY_DURATION; ; await sleep(GRANT_RETRY_INTERVAL)) {
+      try {
+        return await coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+      } catch (error) {
+        if (!toTuvaloError(error).isRetryable || readClock() > deadline || this.#state === 'closed') throw error;
+      }
+    }
+  }
+
+  /** @param {Grant} grant @param {VideoEncoderConfig} config @param {EncoderSettings} settings */
+  #startPublication(grant, config, settings) {
+    const { codec, width, height } = config;
+    const streamConfig = { codec, width, height, bitrate_kbps: settings.bitrateKbps, keyframe_interval_ms: settings.keyframeIntervalMs };
+    const publication = new Publication(grant, streamConfig, this.#driver, {
+      getToken: () => this.#tokens.token,
+      requestToken: () => this.#tokens.refresh().catch(() => {}),
+      handleEvent: (type, detail) => this.#handleEvent(type, detail),
+      handleFinish: (error) => this.#stop(error),
+    });
+    this.#encoder = new CanvasEncoder(config, settings, {
+      handleFrame: (frame) => {
+        try {
+          this.#driver.run((now) => publication.writeFrame(now, frame));
+          this.statistics.frameCount++;
+        } catch (error) {
+          this.#stop(toTuvaloError(error));
+        }
+      },
+      handleFailure: (error) => this.#stop(error),
+    });
+    Object.assign(this.statistics, { codec, targetKbps: settings.bitrateKbps });
+    this.#publication = publication;
+    this.#driver.start(publication);
+  }
+
+  /** @param {string} type @param {Record<string, any>} detail */
+  #handleEvent(type, detail) {
+    if (type === 'keyframerequest') this.#encoder?.requestKeyframe();
+    if (type === 'origin') this.statistics.origin = detail.node;
+    if (type === 'saved') this.statistics.savedCount += detail.last - detail.first + 1;
+    if (type === 'bitrate') {
+      this.statistics.targetKbps = detail.targetKbps;
+      this.#encoder?.setBitrate(detail.targetKbps);
+    }
+    this.#emitEvent(type, detail);
+  }
+
+  /** Listeners run after the state machine has returned, so they may call any method. @param {string} type @param {unknown} detail */
+  #emitEvent(type, detail) {
+    queueMicrotask(() => this.dispatchEvent(new CustomEvent(type, { detail })));
+  }
+
+  /** Throws the error that `result` yields. A timeout closes the publisher. @param {Promise<unknown>} result @param {number} timeoutMs @param {string} summary */
+  async #waitForResult(result, timeoutMs, summary) {
+    const timer = setTimeout(() => {
+      const cause = this.#publication?.saveError || this.#publication?.lastError || 'no response';
+      this.#stop(new TuvaloError('unavailable', `${summary} within ${timeoutMs} ms: ${cause}`));
+    }, timeoutMs);
+    const error = await result;
+    clearTimeout(timer);
+    if (error) throw error;
+  }
+
+  /** @param {TuvaloError} [error] */
+  #stop(error) {
+    if (error && error.code !== 'closed' && this.#state === 'publishing') this.#emitEvent('error', error);
+    this.#state = 'closed';
+    this.#driver.stop();
+    this.#tokens.stop();
+    this.#encoder?.close();
+    this.#resolveClosed(error);
+  }
+}
