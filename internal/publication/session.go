@@ -97,6 +97,7 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	if err := s.validateFrame(&frame); err != nil {
 		return protocol.FrameHeader{}, err
 	}
+	s.discountOwnPause(now)
 	s.newest.Advance(&frame.FrameHeader)
 	s.keyframes.ObserveFrame(now, &frame.FrameHeader)
 	s.buffer.append(frame)

@@ -83,7 +83,13 @@ func TestReasonsToMove(t *testing.T) {
 		}, false},
 		"roots lack frames": {func(f *fixture) { f.standby.Send(newStarvedStatus(49)) }, true},
 		"roots have all":    {func(f *fixture) { f.standby.Send(newStarvedStatus(50)) }, false},
-		"own pause":         {func(f *fixture) { f.Now += 10 * time.Second }, false},
+		"own pause, then a frame": {func(f *fixture) {
+			f.Now += time.Second
+			f.active.Silent = true
+			f.writeFrames(1)
+			f.active.Silent = false
+		}, false},
+		"own pause": {func(f *fixture) { f.Now += 10 * time.Second }, false},
 	} {
 		f := startPublishing(t)
 		testCase.inject(f)

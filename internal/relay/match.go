@@ -48,11 +48,13 @@ func (r *relay) createMatch(id string) *match {
 }
 
 // offerRoute adopts a verified route if its epoch is the highest so far. It
-// returns false if the stream has ended and a new epoch continues the match.
+// returns false if the stream has ended and its last frames have expired: an
+// encoder can continue a match that the coordinators ended as abandoned.
 func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable bool) {
 	m.driver.Do(func(now time.Duration) {
-		isNewer := assignment.Epoch > m.assignment.Epoch
-		if usable = !isNewer || !m.upstream.Status().Ended; usable && isNewer {
+		status := m.upstream.Status()
+		usable = !status.Ended || now < status.LastFrameAt+protocol.MaxFrameAge
+		if usable && assignment.Epoch > m.assignment.Epoch {
 			m.assignment, m.route = assignment, route
 			m.updateSources(now)
 		}
