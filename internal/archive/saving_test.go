@@ -71,6 +71,13 @@ func TestSecondOriginContinuesFromTheMiddleOfAGOP(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
 }
 
+func TestSecondGrantOfAStoredEpochIsNeverAcknowledged(t *testing.T) {
+	c := startCluster(t, Config{})
+	assignment := c.startEpoch("m", 0).appendFrames(1, 9).waitForState("[{1 9}]").assignment
+	assignment.Nonce++
+	c.openWriter(assignment, 0).appendFrames(1, 5).waitForState("[] fenced")
+}
+
 func TestPublisherGapIsNeverAcknowledged(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 5).appendFrames(14, 25).waitForState("[{1 5} {21 25}]").finishMatch(28)

@@ -53,6 +53,9 @@ type Assignment struct {
 	// AddedArchives are the members of Archives that replaced a removed node, and so
 	// must copy the match before they vote on it or deny one of its frames.
 	AddedArchives []string `json:"added_archives,omitempty"`
+	// Nonce is random for each epoch. If the coordinators lose their data and grant an
+	// epoch twice, archive nodes refuse the second grant by it.
+	Nonce uint32 `json:"nonce,omitempty"`
 }
 
 // MatchRecord is the coordinators' durable record of a match.

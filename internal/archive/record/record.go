@@ -63,8 +63,9 @@ type Record struct {
 type Descriptor struct {
 	Config        protocol.StreamConfig `json:"config"`
 	TimestampBase protocol.Microseconds `json:"timestamp_base_us"`
-	// AddedArchives is the field of that name in the epoch's cluster.Assignment.
+	// AddedArchives and Nonce are those of the epoch's cluster.Assignment.
 	AddedArchives []string `json:"added_archives,omitempty"`
+	Nonce         uint32   `json:"nonce,omitempty"`
 }
 
 // NewMarker returns a record without a payload.

@@ -73,6 +73,19 @@ func (s *Summary) Contains(candidate *Record) bool {
 	}
 }
 
+// IsFenced reports whether candidate must get no vote. That includes the start of a
+// stored epoch under another grant, whose frames would pass for duplicates.
+func (s *Summary) IsFenced(candidate *Record) bool {
+	if s.Deleted || candidate.Epoch <= s.SealedEpoch {
+		return true
+	} else if candidate.Type != TypeEpoch {
+		return false
+	}
+	stored := s.GetEpoch(candidate.Epoch).Descriptor
+	offered, err := candidate.ParseDescriptor()
+	return err != nil || stored != nil && stored.Nonce != offered.Nonce
+}
+
 // Add includes a record in the summary.
 func (s *Summary) Add(added *Record) {
 	if s.Contains(added) {

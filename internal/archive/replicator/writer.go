@@ -87,7 +87,9 @@ type Writer struct {
 // writer of the epoch has reported saved.
 func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamConfig, savedThrough uint32, hooks Hooks) *Writer {
 	config.Epoch = assignment.Epoch
-	descriptor := record.Descriptor{Config: config, TimestampBase: assignment.TimestampBase, AddedArchives: assignment.AddedArchives}
+	descriptor := record.Descriptor{
+		Config: config, TimestampBase: assignment.TimestampBase, AddedArchives: assignment.AddedArchives, Nonce: assignment.Nonce,
+	}
 	w := &Writer{
 		replicator: r, assignment: assignment, hooks: hooks, done: make(chan struct{}),
 		start:        newEntry(record.NewEpoch(assignment.Match, assignment.Epoch, &descriptor)),

@@ -212,7 +212,7 @@ func (c *committer) admitRecord(next *submission) bool {
 	}
 	summary := &state.summary
 	switch {
-	case next.operation == operationVote && (summary.Deleted || next.record.Epoch <= summary.SealedEpoch):
+	case next.operation == operationVote && summary.IsFenced(&next.record):
 		next.err = ErrFenced
 		return false
 	case next.operation == operationRelocate:
