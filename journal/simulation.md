@@ -1,0 +1,29 @@
+# Deterministic simulation
+
+## Problem
+
+A real-process fault scenario takes a minute and tries one ordering. Failover bugs hide in the other orderings.
+
+## Design
+
+Every role's decisions are pure state machines, so the simulation supplies only sockets, clocks and process states, and
+passes real protocol bytes between them. Running the real event loops under `testing/synctest` was rejected without a
+trial: they use epoll, and goroutine order would not repeat from a seed. The cost is about 200 lines that mirror the
+fan-out session.
+
+Even seeds inject two faults apart and require that fast viewers miss nothing. Odd seeds overlap three to eight and
+require recovery. Safety checks apply to both. A second encoder asks for the match every 300 ms throughout, each clock is
+offset by up to ten minutes, and each relay's view lists a fifth of the live relays as dead. Nine deliberate defects prove
+that the checks can fail.
+
+## Findings
+
+- With broadband fast viewers only, 6,000 seeds gave two failures, both the checker's. It demanded a frame that was
+  still on the wire when its encoder was fenced. It now exempts exactly the encoder's one-way delay.
+- Adding one viewer at the edge of "fast" (1.5 times the bitrate, up to 400 ms RTT) found a real bug in 3 of 1,500 seeds.
+  Its reconnection outlasted its next base frame, and the scheduler requested keyframes only for viewers that had never
+  had one. With a 10 s GOP it froze until the periodic keyframe.
+- The same viewer exceeded a 1.5 s freeze in 16 seeds. Four round trips of handshake take up to 1.6 s on its link, so that
+  check, which is a target for broadband viewers, does not apply to it.
+- An event log showed that an encoder waking from its own pause moved to the standby origin for no reason. No check
+  failed, because the move loses nothing.
