@@ -51,12 +51,14 @@ type fakeCluster struct {
 // fakeConnection is a relay's side of an accepted subscription.
 type fakeConnection struct {
 	*wsconn.Conn
-	cluster      *fakeCluster
-	index        int
-	relay        string
-	subscribe    *protocol.Subscribe
-	subscribedAt time.Duration
-	messages     []protocol.Message // guarded by cluster.mutex
+	cluster        *fakeCluster
+	index          int
+	relay          string
+	subscribe      *protocol.Subscribe
+	subscribedAt   time.Duration
+	sentBytes      uint64
+	closeWhenAcked bool
+	messages       []protocol.Message // guarded by cluster.mutex
 }
 
 func (c *fakeCluster) getEndpoint(relay string) protocol.Endpoint {
@@ -95,6 +97,10 @@ func (c *fakeConnection) serve(ctx context.Context) {
 	c.cluster.script(c)
 	for ; ctx.Err() == nil; time.Sleep(protocol.HeartbeatInterval / 2) {
 		c.Send(&protocol.Heartbeat{})
+		acks := listMessages[*protocol.Ack](c)
+		if c.closeWhenAcked && len(acks) > 0 && acks[len(acks)-1].ByteCount == c.sentBytes {
+			c.Close()
+		}
 	}
 }
 
@@ -109,6 +115,7 @@ func (c *fakeConnection) sendFrames(editChunk func(*protocol.Chunk) bool) {
 		frame := encoder.Encode(now)
 		for chunk := range protocol.SplitFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: frame.Payload}, 1500) {
 			if editChunk == nil || editChunk(&chunk) {
+				c.sentBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
 				c.Send(&chunk)
 			}
 		}
@@ -224,8 +231,7 @@ func checkBrokenFrames(t *testing.T, result *checker.Result, _ []*fakeConnection
 
 func closeFirstConnection(c *fakeConnection) {
 	if c.sendFrames(func(*protocol.Chunk) bool { return c.index == 0 }); c.index == 0 {
-		time.Sleep(2 * testRTT) // closing with unread input would discard unsent frames
-		c.Close()
+		c.closeWhenAcked = true
 	}
 }
 

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// A late poll only makes frames look older, so lag never hides a violation. These
-// limits mark the lag from which the figures describe the load generator.
+// A late poll delays acknowledgements, and gives all frames in a receive buffer the
+// receive time of the last. It can only make frames look older, so it hides no
+// violation. These limits mark the lag from which figures describe the load generator.
 const (
 	// Polls further apart than slowPollInterval for more than maxSlowShare of the
 	// time would alone put the p99 frame age near its 100 ms target.

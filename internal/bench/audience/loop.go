@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// pollInterval adds half of itself to the mean frame age.
+	// pollInterval is the resolution with which viewers write to their sockets.
 	pollInterval = time.Millisecond
 	// completionQueueSize only needs to cover one tick; further senders wait.
 	completionQueueSize = 1024

@@ -11,6 +11,7 @@ import (
 
 	"tuvalo.example/spectator/internal/bench/checker"
 	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/wsframe"
 	"tuvalo.example/spectator/protocol"
 )
@@ -87,10 +88,20 @@ func (c *connection) readSocket(now time.Duration) {
 		plaintext, records, readError := c.socket.readRecords(limit)
 		readCount := int(c.socket.wireOffset - start)
 		c.readable = readCount == limit || c.hungUp && readCount > 0
-		if err := cmp.Or(c.queueRecords(now, start, plaintext, records), readError); err != nil {
+		if err := cmp.Or(c.queueRecords(c.getReceiveTime(now), start, plaintext, records), readError); err != nil {
 			c.failConnection(now, "read", err)
 		}
 	}
+}
+
+// getReceiveTime returns when the bytes just read reached the socket. Using that
+// time, and not now, keeps the wait for a busy loop out of the frame age.
+func (c *connection) getReceiveTime(now time.Duration) time.Duration {
+	if c.socket.receivedAt.IsZero() {
+		return now
+	}
+	current := time.Now() // the timestamp is on the wall clock
+	return min(now, clock.FromTime(current)-c.viewer.loop.Start-current.Sub(c.socket.receivedAt))
 }
 
 // queueRecords puts the bytes that were read from wireOffset on onto the link. A
@@ -134,7 +145,7 @@ func (c *connection) queueRecords(now time.Duration, wireOffset int64, plaintext
 func (c *connection) getBufferedTime(wireOffset int64, now time.Duration) time.Duration {
 	for ; len(c.buffered) > 0; c.buffered = c.buffered[1:] {
 		if c.buffered[0].offset >= wireOffset {
-			return c.buffered[0].at
+			return min(now, c.buffered[0].at)
 		}
 	}
 	return now

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ type buffers struct {
 	// plaintext also holds the record that an earlier read left incomplete.
 	plaintext [readBufferSize + 2*maxTLSPlaintextSize]byte
 	records   []recordEnd
+	receiver  receiver
 	output    bytes.Buffer
 }
 
@@ -43,6 +45,8 @@ type socket struct {
 	buffers    *buffers
 
 	wireOffset, plaintextOffset int64
+	// receivedAt is when the kernel received the last byte read, or zero if unknown.
+	receivedAt time.Time
 	// input was read from the kernel, and not yet by the tls.Conn.
 	input []byte
 	// recordHeader and recordOffset follow the TLS record that input continues.
@@ -97,8 +101,8 @@ func (s *socket) Write(data []byte) (int, error) {
 // readRecords reads at most limit bytes from the kernel. It returns the plaintext
 // and ends of the records that they complete, valid until the loop's next read.
 func (s *socket) readRecords(limit int) (plaintext []byte, records []recordEnd, err error) {
-	count, err := unix.Read(s.descriptor, s.buffers.wire[:limit])
-	switch {
+	var count int
+	switch count, s.receivedAt, err = s.buffers.receiver.receiveBytes(s.descriptor, s.buffers.wire[:limit]); {
 	case errors.Is(err, unix.EAGAIN):
 		return nil, nil, nil
 	case err != nil:
