@@ -8,21 +8,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
-
-// responseTimeout is how long one coordinator may take to start its response
-// before the next is asked.
-const responseTimeout = 5 * time.Second
 
 // TokenSource returns a token for match, or for the whole cluster if match is
 // "*". The client calls it for each request, and before a token in use expires.
@@ -123,54 +117,6 @@ func (c *Client) postAction(ctx context.Context, match, action string, result an
 		return token, err
 	}
 	return token, httpapi.ReadResponse(response, result)
-}
-
-func (c *Client) sendToAny(ctx context.Context, method, path, token string) (response *http.Response, err error) {
-	first, count := int(c.preferred.Load()), len(c.options.Coordinators)
-	for offset := range count {
-		index := (first + offset) % count
-		response, err = c.sendRequest(ctx, method, c.options.Coordinators[index]+path, token)
-		if err == nil || isFinal(err) || ctx.Err() != nil {
-			c.preferred.Store(int64(index))
-			break
-		}
-	}
-	return response, err
-}
-
-func (c *Client) sendRequest(ctx context.Context, method, address, token string) (*http.Response, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timeout := time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("no response within %v", responseTimeout)) })
-	defer timeout.Stop()
-	request, err := http.NewRequestWithContext(ctx, method, address, http.NoBody)
-	var response *http.Response
-	if err == nil {
-		if token != "" {
-			request.Header.Set("Authorization", "Bearer "+token)
-		}
-		response, err = c.httpClient.Do(request)
-	}
-	if err != nil {
-		cancel(nil)
-		return nil, err
-	}
-	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
-	if err := httpapi.ReadError(response); err != nil {
-		_ = response.Body.Close()
-		return nil, err
-	}
-	return response, nil
-}
-
-// cancelingBody releases a request's context when its response is closed.
-type cancelingBody struct {
-	io.ReadCloser
-	cancel context.CancelCauseFunc
-}
-
-func (b cancelingBody) Close() error {
-	defer b.cancel(nil)
-	return b.ReadCloser.Close()
 }
 
 // isFinal reports whether err is a refusal that no other node or retry would change.

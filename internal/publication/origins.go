@@ -28,8 +28,12 @@ const (
 	maxBackoff        = 500 * time.Millisecond
 	// rootLagLimit is the age of a frame that no starved root has, at which the active origin counts as cut off.
 	rootLagLimit = 200 * time.Millisecond
-	// starvedMoveInterval limits the moves when the roots' own links are the cause.
-	starvedMoveInterval = 2 * time.Second
+	// Each move resends the buffer, so moves between two overloaded origins would
+	// feed the overload. The least time between two moves therefore doubles from
+	// initialMoveBackoff, until stablePeriod passes beyond it without a move.
+	initialMoveBackoff = time.Second
+	maxMoveBackoff     = 8 * time.Second
+	stablePeriod       = 2 * time.Second
 )
 
 // originLink is the session's relation to one origin.
@@ -229,14 +233,15 @@ func (s *Session) chooseOrigin(now time.Duration) *originLink {
 func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) bool {
 	active := s.active
 	switch {
-	case active == nil || now >= active.heardAt+activeSilenceTimeout+active.clock.MinRTT():
+	case active == nil || active.state == protocol.StateDraining && standby.state != protocol.StateDraining:
 		return true
-	case active.state == protocol.StateDraining || standby.state == protocol.StateDraining:
-		return standby.state != protocol.StateDraining
-	case now < s.starvedMoveAt:
+	case now < s.nextMoveAt:
+		return false
+	case now >= active.heardAt+activeSilenceTimeout+active.clock.MinRTT():
+		return true
+	case standby.state == protocol.StateDraining:
 		return false
 	case standby.status.RootsStarved && s.hasFrameOlderThan(standby.status.RootsNewest, now-rootLagLimit):
-		s.starvedMoveAt = now + starvedMoveInterval
 		return true
 	}
 	// Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
@@ -254,6 +259,11 @@ func (s *Session) hasFrameOlderThan(id protocol.FrameID, limit time.Duration) bo
 
 func (s *Session) activate(now time.Duration, link *originLink) {
 	if s.active != nil {
+		if now >= s.nextMoveAt+stablePeriod {
+			s.moveCount = 0
+		}
+		s.nextMoveAt = now + transport.GetBackoff(s.random, initialMoveBackoff, maxMoveBackoff, s.moveCount)
+		s.moveCount++
 		s.send(s.active, &protocol.Pause{})
 		// The origin that was left must speak again before it can be chosen.
 		s.active.heardAt = min(s.active.heardAt, now-standbySilenceTimeout)

@@ -61,9 +61,10 @@ type Session struct {
 
 	origins []*originLink
 	active  *originLink // nil while no origin is usable
-	// starvedMoveAt is the earliest next move that starved roots can cause.
-	starvedMoveAt time.Duration
-	scratch       []byte
+	// nextMoveAt is the earliest move away from an origin that is still connected.
+	nextMoveAt time.Duration
+	moveCount  int
+	scratch    []byte
 }
 
 // New returns a session that connects at its first Tick.

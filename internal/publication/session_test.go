@@ -161,3 +161,14 @@ func TestInvalidFrameChangesNothing(t *testing.T) {
 		t.Errorf("%d chunks were sent; expected 51", len(chunks))
 	}
 }
+
+func TestMovesBetweenTwoFailingOriginsBackOff(t *testing.T) {
+	f := startPublishing(t)
+	for _, origin := range f.Connections {
+		origin.Send(&protocol.OriginStatus{HasRoots: true, RootsStarved: true})
+	}
+	f.writeFrames(600)
+	if count := len(transporttest.ListReceived[*protocol.Activate](f.standby)); count < 4 || count > 9 {
+		t.Errorf("the second origin was activated %d times in a minute", count)
+	}
+}

@@ -3,6 +3,7 @@ package transporttest
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,8 +73,8 @@ func (n *Network) Advance(duration time.Duration) {
 // FindOpen returns the newest connection to node that is not closed, and fails the test if there is none.
 func (n *Network) FindOpen(node string) *Connection {
 	n.T.Helper()
-	for index := len(n.Connections) - 1; index >= 0; index-- {
-		if c := n.Connections[index]; c.Node == node && !c.Closed {
+	for _, c := range slices.Backward(n.Connections) {
+		if c.Node == node && !c.Closed {
 			return c
 		}
 	}
