@@ -66,6 +66,7 @@ func TestNewEpochReplacesOnlyDeadOrigins(t *testing.T) {
 	after := f.getRecord(0, "a")
 	requireEqual(t, "origins", after.Origins, []string{before.Origins[1], "origin-2"})
 	requireEqual(t, "archives", after.Archives, before.Archives)
+	requireEqual(t, "each epoch has its own nonce", before.Nonce != 0 && after.Nonce != before.Nonce, true)
 }
 
 func TestMatchLifeCycleSurvivesRestart(t *testing.T) {

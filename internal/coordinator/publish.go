@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -88,7 +89,8 @@ func (s *server) createMatch(ctx context.Context, id, requestID string) (store.M
 			"the cluster has %d archive nodes; it needs at least %d, or none to run without saving", len(archives), grant.ArchiveCount)
 	}
 	match := store.Match{RequestID: requestID}
-	match.Match, match.Epoch, match.State, match.StartedAt = id, 1, protocol.MatchLive, time.Now().UTC()
+	match.Assignment = cluster.Assignment{Match: id, Epoch: 1, Nonce: rand.Uint32()}
+	match.State, match.StartedAt = protocol.MatchLive, time.Now().UTC()
 	s.useSelector(func(selector *grant.Selector) {
 		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
 	})
@@ -109,6 +111,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 		if err != nil {
 			return store.Match{}, err
 		}
+		next.Nonce = rand.Uint32()
 		origins := s.nodes.Load().byRole[cluster.RoleOrigin]
 		s.useSelector(func(selector *grant.Selector) { next.Origins = selector.ChooseOrigins(origins, next.Origins) })
 		match.Assignment, match.State, match.Abandoned, match.EndedAt = next, protocol.MatchLive, false, time.Time{}

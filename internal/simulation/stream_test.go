@@ -102,11 +102,8 @@ func (s *stream) addSubscriber(connection *socket, request *protocol.Subscribe) 
 		socket: connection, id: s.lastID, isRelay: connection.peer.owner.role == roleRelay, isPaused: request.Paused,
 		sentState: s.state, sentAt: now, statusAt: now + statusInterval,
 	}
-	if s.world.defect == defectIgnoreCursor {
-		request.Cursor = protocol.Cursor{}
-	}
 	added.scheduler.Init(now, scheduler.Options{
-		Cursor: request.Cursor, Relay: added.isRelay || s.world.defect == defectIgnoreReferences, BaseLayerOnly: request.BaseLayerOnly,
+		Cursor: s.chooseCursor(request.Cursor), Relay: added.isRelay || s.world.defect == defectIgnoreReferences, BaseLayerOnly: request.BaseLayerOnly,
 	})
 	s.subscribers = append(s.subscribers, added)
 	connection.onMessage = func(data []byte) { s.handleMessage(added, parseMessage(data)) }
@@ -114,6 +111,13 @@ func (s *stream) addSubscriber(connection *socket, request *protocol.Subscribe) 
 		Node: s.id, State: s.state, ClientTime: request.ClientTime, ServerTime: protocol.ToMicroseconds(now),
 		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
 	})
+}
+
+func (s *stream) chooseCursor(requested protocol.Cursor) protocol.Cursor {
+	if s.world.defect == defectIgnoreCursor {
+		return protocol.Cursor{}
+	}
+	return requested
 }
 
 func (s *stream) handleMessage(sender *subscriber, message protocol.Message) {
@@ -128,7 +132,7 @@ func (s *stream) handleMessage(sender *subscriber, message protocol.Message) {
 		sender.sendControl(&protocol.Pong{ClientTime: message.ClientTime, ServerTime: now, Newest: s.newest})
 	case *protocol.Resume:
 		sender.isPaused, sender.statusAt = false, now+statusInterval
-		sender.scheduler.Resume(now, message.Cursor)
+		sender.scheduler.Resume(now, s.chooseCursor(message.Cursor))
 	case *protocol.KeyframeRequest:
 		s.onKeyframeRequest(now, message.After, sender.isRelay)
 	case *protocol.Report:

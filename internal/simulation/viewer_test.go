@@ -140,6 +140,9 @@ func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
 // skips a marginal viewer, whose reconnection alone takes up to 1.6 s.
 func (v *viewer) checkFreeze(next *protocol.Frame) {
 	w := v.world
+	if next.Epoch == v.last.Epoch && next.Sequence > v.last.Sequence {
+		next = w.getEncodedFrame(protocol.FrameID{Epoch: next.Epoch, Sequence: v.last.Sequence + 1})
+	}
 	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && !v.isMarginal && w.hasIsolatedFaults && len(v.received) > 0 && freeze > maxFreeze {
 		w.reportViolation(violationFreeze, "%s waited %v for frame %v", v.id, freeze, next.FrameID)
 	}
