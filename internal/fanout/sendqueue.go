@@ -13,9 +13,11 @@ const (
 	// kernel. It covers a late timer.
 	deadlineMargin = 3 * timerResolution
 	maxMarkCount   = 16
-	// markSpan is the range of deadlines that share a mark, and so the most by which
-	// a reset can be premature.
-	markSpan = protocol.MaxFrameAge / (maxMarkCount - 1)
+	// Frames written at less than maxSharedMarkAge share a mark if their deadlines are
+	// within markSpan. A reset for them is at most that premature, after a stall of a
+	// second. Older frames get their own marks.
+	maxSharedMarkAge = 700 * time.Millisecond
+	markSpan         = protocol.MaxFrameAge / (maxMarkCount / 2)
 	// ackSilenceLimit is the time without an Ack after which the send queue is measured.
 	ackSilenceLimit = 600 * time.Millisecond
 )
@@ -40,12 +42,13 @@ type sendQueue struct {
 }
 
 // addFrame records a frame whose last byte precedes endOffset.
-func (q *sendQueue) addFrame(deadline time.Duration, endOffset int64) {
+func (q *sendQueue) addFrame(now, deadline time.Duration, endOffset int64) {
 	// Capture times are translated between clocks, so deadlines can decrease.
 	for q.markCount > 0 && q.marks[q.markCount-1].deadline > deadline {
 		q.markCount--
 	}
-	if q.markCount == 0 || q.markCount < maxMarkCount && deadline-q.marks[q.markCount-1].deadline > markSpan {
+	isOld := deadline-now < protocol.MaxFrameAge-maxSharedMarkAge
+	if q.markCount == 0 || q.markCount < maxMarkCount && (isOld || deadline-q.marks[q.markCount-1].deadline > markSpan) {
 		q.marks[q.markCount].deadline = deadline
 		q.markCount++
 	}
@@ -67,6 +70,14 @@ func (q *sendQueue) getCheckTime() time.Duration {
 		return scheduler.Never
 	}
 	return q.marks[0].deadline - deadlineMargin
+}
+
+// recordFrameEnd notes that the output so far ends a frame.
+func (s *session) recordFrameEnd(now, deadline time.Duration) {
+	if s.sendQueue.markCount == maxMarkCount && s.sendQueue.measureTime != now {
+		s.measureSendQueue(now)
+	}
+	s.sendQueue.addFrame(now, deadline, s.socket.getOutputOffset())
 }
 
 // enforceFrameDeadline resets the connection if the kernel could otherwise transmit
@@ -99,12 +110,12 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 }
 
 func (s *session) measureSendQueue(now time.Duration) {
+	s.sendQueue.measureTime = now
 	kernelBytes, err := countUnsentBytes(s.socket.descriptor)
 	if err != nil {
 		s.closeSocket(closedByPeer)
 		return
 	}
-	s.sendQueue.measureTime = now
 	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(kernelBytes))
 	s.setUnsentBytes(int64(kernelBytes + len(s.socket.backlog)))
 }

@@ -25,7 +25,7 @@ func TestCheckTimeIsNeverLaterThanAnUntransmittedFrameRequires(t *testing.T) {
 				next.deadline += time.Duration(rapid.IntRange(-50, 300).Draw(t, "deadline step")) * time.Millisecond
 				next.endOffset += rapid.Int64Range(1, 1000).Draw(t, "size")
 				frames = append(frames, next)
-				queue.addFrame(next.deadline, next.endOffset)
+				queue.addFrame(next.deadline-time.Duration(rapid.IntRange(0, 2).Draw(t, "seconds left"))*time.Second, next.deadline, next.endOffset)
 			} else {
 				queue.removeTransmitted(rapid.Int64Range(queue.transmittedBytes, next.endOffset).Draw(t, "offset"))
 			}
@@ -42,11 +42,20 @@ func TestCheckTimeIsNeverLaterThanAnUntransmittedFrameRequires(t *testing.T) {
 	})
 }
 
+func TestTransmittedOldFrameDoesNotShortenTheNextDeadline(t *testing.T) {
+	var queue sendQueue
+	const deadline = 200 * time.Millisecond
+	queue.addFrame(0, deadline, 100)
+	queue.addFrame(0, deadline+testFrameInterval, 200)
+	queue.removeTransmitted(100)
+	requireEqual(t, "check time", queue.getCheckTime(), deadline+testFrameInterval-deadlineMargin)
+}
+
 // fillSendQueue writes frames that are due at deadline until the kernel accepts no more.
 func (m *manualSession) fillSendQueue(deadline time.Duration) {
 	for !m.socket.isBlocked() {
 		m.socket.writePlaintext(getPayload(uint32(m.socket.getOutputOffset()%251), 64<<10))
-		m.sendQueue.addFrame(deadline, m.socket.getOutputOffset())
+		m.sendQueue.addFrame(0, deadline, m.socket.getOutputOffset())
 		testenv.RequireNoError(m.t, m.socket.flushOutput())
 		m.socket.workspace.output = nil
 	}

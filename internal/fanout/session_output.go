@@ -72,7 +72,7 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 		}
 		s.socket.writePlaintext(send.Data)
 		if send.Complete {
-			s.sendQueue.addFrame(send.Frame.Deadline(), s.socket.getOutputOffset())
+			s.recordFrameEnd(now, send.Frame.Deadline())
 			w.frameAges[s.class].observeAge(now - send.Frame.CaptureTime)
 		}
 		s.outputTruncated = len(w.output) >= maxWriteSize
