@@ -9,14 +9,14 @@ import (
 // Nominal CPU costs in seconds, measured over TLS on loopback. Only their ratios
 // matter once the model is calibrated. See journal/admission.md.
 const (
-	writeCost     = 14e-6
+	writeCost     = 10e-6
 	readCost      = 4e-6
-	byteCost      = 0.38e-9
-	handshakeCost = 400e-6
+	byteCost      = 0.4e-9
+	handshakeCost = 500e-6
 
 	// A session on a full node makes this many system calls per second. At 30 frames
 	// per second, fewer writes would delay frames by more than 100 ms.
-	fullLoadWriteRate = 11
+	fullLoadWriteRate = 12
 	fullLoadReadRate  = 4
 )
 

@@ -25,7 +25,7 @@ const (
 	// exchange first waits for 1/pacingDivisor of the excess, up to maxPacingDelay.
 	// See journal/admission.md.
 	pacingThreshold = 40 * time.Millisecond
-	pacingDivisor   = 40
+	pacingDivisor   = 100
 	maxPacingDelay  = 5 * time.Millisecond
 	// refusalHandshakeRate is how many handshakes per second and core a full node
 	// spends on sending CodeOverloaded, about 1% of its CPU. It resets other connections.
