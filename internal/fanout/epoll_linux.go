@@ -19,6 +19,7 @@ type epollDriver struct {
 	coalesceDelay time.Duration
 	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
 	idleLoopCount atomic.Int64
+	yieldMutex    sync.Mutex
 	goroutines    sync.WaitGroup
 }
 

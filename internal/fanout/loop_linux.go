@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,8 +108,19 @@ func (l *loop) run() {
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
 		} else if l.driver.idleLoopCount.Load() == 0 {
-			l.yielder.yield()
+			l.yieldCore()
 		}
+	}
+}
+
+// yieldCore lets other goroutines run. One loop at a time yields to the network:
+// with two, one thread would take both events and the other would go to sleep.
+func (l *loop) yieldCore() {
+	if l.driver.yieldMutex.TryLock() {
+		l.yielder.yield()
+		l.driver.yieldMutex.Unlock()
+	} else {
+		runtime.Gosched()
 	}
 }
 
