@@ -110,7 +110,9 @@ func TestShardedRunMergesThreeHosts(t *testing.T) {
 	prefix := fmt.Sprintf("127.%d.%d.", 2+rand.IntN(250), rand.IntN(256))
 	first, second, third := prefix+"1", prefix+"2", prefix+"3"
 	testenv.RequireNoError(t, newBenchCommand(t, "check", "testdata/sharded.yaml").Run())
-	startAt := time.Now().Add(15 * time.Second).Unix()
+	startAt := time.Now().Add(15 * time.Second)
+	// A wrong start time has the same effect on a host as a wrong wall clock.
+	clockErrors := map[string]time.Duration{second: 7 * time.Minute, third: -4 * time.Minute}
 
 	var hosts errgroup.Group
 	mergeArguments := []string{"merge"}
@@ -118,7 +120,7 @@ func TestShardedRunMergesThreeHosts(t *testing.T) {
 		shardPath := filepath.Join(directory, host+".shard")
 		mergeArguments = append(mergeArguments, shardPath)
 		command := newBenchCommand(t, "shard", "testdata/sharded.yaml", "--no-pin", "--host="+host, "--output="+shardPath,
-			"--credentials="+credentials, fmt.Sprint("--start-at=", startAt),
+			"--credentials="+credentials, fmt.Sprint("--start-at=", startAt.Add(clockErrors[host]).Unix()),
 			"--hosts=coordinator="+first, "--hosts=origin="+first, "--hosts=archive="+first+","+second,
 			"--hosts=relay="+second+","+third, "--hosts=encoder="+first+","+third, "--hosts=viewer="+first+","+third)
 		hosts.Go(func() error {

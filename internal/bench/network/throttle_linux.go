@@ -91,7 +91,7 @@ func (t *throttle) addQueue(bytesPerSecond float64, packetSize int) error {
 		return fmt.Errorf("add IFB device %s: %w", t.queue.Name, err)
 	}
 	t.addUndoStep(func() error { return netlink.LinkDel(t.queue) })
-	burstSize := uint32(max(2*float64(packetSize), bytesPerSecond*burstSeconds))
+	burstSize := uint32(max(float64(packetSize+nodeMTU), bytesPerSecond*burstSeconds))
 	return errors.Join(netlink.LinkSetUp(t.queue), netlink.QdiscAdd(&netlink.Tbf{
 		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: t.queue.Index, Parent: netlink.HANDLE_ROOT},
 		Rate:       uint64(bytesPerSecond),

@@ -43,7 +43,7 @@ func Merge(shards []*Shard) (*Report, error) {
 	source.Name, source.Seed = first.ScenarioName, first.Seed
 	m := &merger{Report: newReport(source), scenario: source, evidence: checker.Evidence{Scenario: source}}
 	for _, shard := range shards {
-		if shard.RunID != first.RunID {
+		if shard.RunID != first.RunID || !shard.StartedAt.Equal(first.StartedAt) {
 			return nil, fmt.Errorf("hosts %s and %s ran with different scenarios, seeds, hosts or start times", first.HostName, shard.HostName)
 		}
 		if _, isDuplicate := m.Hosts[shard.HostName]; isDuplicate {

@@ -66,7 +66,7 @@ func TestMergeCombinesHosts(t *testing.T) {
 	if _, err := Merge([]*Shard{first, second, second}); err == nil {
 		t.Error("Merge accepted a shard twice")
 	}
-	second.RunID++
+	second.StartedAt = time.Unix(1, 0)
 	if _, err := Merge([]*Shard{first, second}); err == nil {
 		t.Error("Merge accepted shards of different runs")
 	}

@@ -17,8 +17,10 @@ import (
 
 // Shard is everything that one host recorded. A local run has one shard.
 type Shard struct {
-	// RunID is equal on hosts that were given the same scenario, seed, hosts and start time.
-	RunID          uint64
+	// RunID is equal on hosts that were given the same scenario, seed and hosts.
+	RunID uint64
+	// StartedAt is run time 0 on the reference host's wall clock.
+	StartedAt      time.Time
 	ScenarioName   string
 	ScenarioSource []byte
 	Seed           int64

@@ -19,11 +19,13 @@ const (
 
 // packet is both the request and the reply, so a reply is never the larger.
 type packet struct {
-	// RunID keeps the hosts of different runs apart.
+	// RunID keeps apart hosts that were given different scenarios or hosts.
 	RunID uint64
 	// SentAt is the client's run time, which the server echoes.
 	SentAt     time.Duration
 	ServerTime time.Duration
+	// StartedAt is run time 0 on the server's wall clock, in Unix nanoseconds.
+	StartedAt  int64
 	IsReply    bool
 	IsFinished bool
 }
@@ -47,7 +49,7 @@ func StartServer(address netip.AddrPort, runID uint64, clock Clock) (*Server, er
 }
 
 func (s *Server) serve(runID uint64, clock Clock) {
-	buffer := make([]byte, binary.Size(packet{}))
+	buffer, startedAt := make([]byte, binary.Size(packet{})), clock.ToTime(0).UnixNano()
 	for {
 		size, client, err := s.connection.ReadFromUDPAddrPort(buffer)
 		if err != nil {
@@ -57,7 +59,8 @@ func (s *Server) serve(runID uint64, clock Clock) {
 		if _, err := binary.Decode(buffer[:size], binary.BigEndian, &message); err != nil || message.RunID != runID || message.IsReply {
 			continue
 		}
-		message.ServerTime, message.IsReply, message.IsFinished = clock.Now(), true, s.isFinished.Load()
+		message.ServerTime, message.StartedAt = clock.Now(), startedAt
+		message.IsReply, message.IsFinished = true, s.isFinished.Load()
 		_, _ = binary.Encode(buffer, binary.BigEndian, message)
 		_, _ = s.connection.WriteToUDPAddrPort(buffer, client) // The client repeats a lost probe.
 	}
@@ -74,7 +77,9 @@ type Measurement struct {
 	// Offset is the server's run time less the local one.
 	Offset time.Duration
 	// MaxError bounds the error of Offset: it is half of the round trip.
-	MaxError   time.Duration
+	MaxError time.Duration
+	// StartedAt is run time 0 on the server's wall clock.
+	StartedAt  time.Time
 	IsFinished bool
 }
 
@@ -115,7 +120,10 @@ func sendProbe(connection *net.UDPConn, runID uint64, clock Clock) (Measurement,
 		}
 		if reply.SentAt == request.SentAt { // Any other reply answers a probe that timed out.
 			halfTrip := (clock.Now() - request.SentAt) / 2
-			return Measurement{Offset: reply.ServerTime - request.SentAt - halfTrip, MaxError: halfTrip, IsFinished: reply.IsFinished}, nil
+			return Measurement{
+				Offset: reply.ServerTime - request.SentAt - halfTrip, MaxError: halfTrip,
+				StartedAt: time.Unix(0, reply.StartedAt), IsFinished: reply.IsFinished,
+			}, nil
 		}
 	}
 }

@@ -38,6 +38,7 @@ func (r *shardRun) joinHosts(ctx context.Context) (err error) {
 		return fmt.Errorf("host %s has a loopback address, which cannot be partitioned or throttled; use 'tuvalo-bench run'", r.layout.Host)
 	}
 	r.clock = runclock.StartAt(r.layout.StartAt)
+	r.shard.StartedAt = r.clock.ToTime(0)
 	if r.layout.Host != r.layout.getReferenceHost() {
 		if err := r.synchronizeClock(ctx); err != nil {
 			return err
@@ -64,11 +65,12 @@ func (r *shardRun) synchronizeClock(ctx context.Context) error {
 		}
 		if err == nil {
 			r.clock = r.clock.Adjust(measurement.Offset)
-			r.shard.Host.WallClockOffsetMs, r.shard.Host.ClockErrorMs = convertToMs(-measurement.Offset), convertToMs(measurement.MaxError)
+			r.shard.StartedAt, r.shard.Host.ClockErrorMs = measurement.StartedAt, convertToMs(measurement.MaxError)
+			r.shard.Host.WallClockOffsetMs = convertToMs(r.clock.ToTime(0).Sub(measurement.StartedAt))
 			return nil
 		}
 		if !r.clock.SleepUntil(ctx, r.clock.Now()+hostPollInterval) {
-			return errors.Join(err, errors.New("the first coordinator's host must run with the same scenario, --seed, --hosts and --start-at"))
+			return errors.Join(err, errors.New("the first coordinator's host must run with the same scenario, --seed and --hosts"))
 		}
 	}
 }

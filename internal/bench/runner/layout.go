@@ -28,7 +28,7 @@ const (
 var hostRoles = slices.Concat(scenario.Roles, []cluster.Role{scenario.RoleEncoder, roleViewer})
 
 // Layout distributes a run over hosts. Every host must be given the same Layout,
-// except for Host.
+// except for Host and StartAt.
 type Layout struct {
 	// Hosts lists the hosts of each node role, of "encoder" and of "viewer". Nodes,
 	// matches and viewers are assigned to the entries of their list in turn. A host
@@ -37,7 +37,7 @@ type Layout struct {
 	// Host is the name of this host in those lists.
 	Host string
 	// StartAt is run time 0 on the wall clock of the reference host, which is the
-	// first coordinator's.
+	// first coordinator's. The other hosts adopt that host's run time.
 	StartAt  time.Time
 	BasePort int
 	// CredentialsDirectory is the output of "tuvalo credentials".

@@ -102,7 +102,7 @@ func (r *shardRun) initializeShard() {
 		}
 	}
 	r.shard = report.Shard{
-		RunID:        xxhash.Sum64String(fmt.Sprintln(string(r.scenario.Source), r.scenario.Seed, r.layout.Hosts, r.layout.StartAt.UnixMicro())),
+		RunID:        xxhash.Sum64String(fmt.Sprintln(string(r.scenario.Source), r.scenario.Seed, r.layout.Hosts)),
 		ScenarioName: r.scenario.Name, ScenarioSource: r.scenario.Source, Seed: r.scenario.Seed,
 		HostName: r.layout.Host, HostNames: r.layout.listHosts(),
 		Host:        report.Host{CoreCount: runtime.NumCPU(), Network: networkKind},
