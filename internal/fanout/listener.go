@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -39,12 +40,8 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 	if config.Admit == nil || config.Kind >= kindCount {
 		return errors.New("ListenerConfig requires Admit, and a Kind of Viewers or Relays")
 	}
-	if name := e.config.CongestionControl; name != "" {
-		// Accepted sockets inherit the listener's algorithm.
-		err := controlDescriptor(listener, func(descriptor int) error { return setCongestionControl(descriptor, name) })
-		if err != nil {
-			return err
-		}
+	if err := e.selectCongestionControl(listener, config.Kind); err != nil {
+		return err
 	}
 	if !e.addTask() {
 		return nil
@@ -74,6 +71,22 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 		entry := e.handshakes.add(tcpConnection, min(maxPendingHandshakes, e.admission.countSpareDescriptors()))
 		e.tasks.Go(func() { e.runHandshake(tcpConnection, entry, &config) })
 	}
+}
+
+// selectCongestionControl sets the algorithm that accepted sockets inherit.
+func (e *Engine) selectCongestionControl(listener net.Listener, kind Kind) error {
+	configured := e.config.CongestionControl
+	if configured == "" && (kind == Relays || viewerCongestionControl == "") {
+		return nil
+	}
+	err := controlDescriptor(listener, func(descriptor int) error {
+		return setCongestionControl(descriptor, cmp.Or(configured, viewerCongestionControl))
+	})
+	if err != nil && configured == "" {
+		e.logger.Info("using the system's congestion control; viewers on lossy links get fewer frames", "error", err)
+		return nil
+	}
+	return err
 }
 
 // addTask increments e.tasks and returns true, unless the engine is closed.

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	defaultDriver = DriverGoroutine
+	defaultDriver           = DriverGoroutine
+	viewerCongestionControl = ""
 	// sendBufferFactor leaves room for bytes in flight, which SO_SNDBUF counts too.
 	sendBufferFactor = 4
 )

@@ -11,6 +11,9 @@ import (
 
 const (
 	defaultDriver = DriverEpoll
+	// viewerCongestionControl delivers two to three times the frames of cubic at 3% packet
+	// loss. See journal/congestion-control.md.
+	viewerCongestionControl = "bbr"
 	// deadPeerTimeout closes a paused connection, which sends no Ack messages, once
 	// its peer has stopped acknowledging TCP segments.
 	deadPeerTimeout = 30 * time.Second
