@@ -2,6 +2,8 @@ package auth
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -19,8 +21,12 @@ const (
 	PurposeRoute Purpose = "route"
 )
 
-// maxCachedAssignments exceeds the matches on one relay, and takes about 3 MiB.
-const maxCachedAssignments = 4096
+const (
+	// maxCachedAssignments exceeds the matches on one relay.
+	maxCachedAssignments = 4096
+	// assignmentCacheLifetime outlasts a reconnection storm.
+	assignmentCacheLifetime = 10 * time.Second
+)
 
 // Assignments do not expire: epochs supersede them, so no wall clock is involved.
 var assignmentParser = jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA"}), jwt.WithoutClaimsValidation())
@@ -64,8 +70,8 @@ func (s *Security) VerifyAssignment(purpose Purpose, signed string) (cluster.Ass
 // parseAssignment caches valid signatures, because all viewers of a match present
 // the same route. See journal/tls-handshakes.md. The result is shared and read-only.
 func (s *Security) parseAssignment(signed string) (*assignmentClaims, error) {
-	if cached, found := s.verifiedAssignments.Load(signed); found {
-		return cached.(*assignmentClaims), nil
+	if cached := s.verifiedAssignments.get(signed); cached != nil {
+		return cached, nil
 	}
 	claims := &assignmentClaims{}
 	_, err := assignmentParser.ParseWithClaims(signed, claims, func(*jwt.Token) (any, error) {
@@ -74,9 +80,35 @@ func (s *Security) parseAssignment(signed string) (*assignmentClaims, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.verifiedCount.Add(1)%maxCachedAssignments == 0 {
-		s.verifiedAssignments.Clear()
-	}
-	s.verifiedAssignments.Store(signed, claims)
+	s.verifiedAssignments.put(signed, claims)
 	return claims, nil
+}
+
+// assignmentCache is emptied when it is full, and assignmentCacheLifetime after its first entry.
+type assignmentCache struct {
+	mutex   sync.Mutex
+	entries map[string]*assignmentClaims // nil while no timer is pending
+}
+
+func (c *assignmentCache) get(signed string) *assignmentClaims {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.entries[signed]
+}
+
+func (c *assignmentCache) put(signed string, claims *assignmentClaims) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries == nil {
+		c.entries = map[string]*assignmentClaims{}
+		time.AfterFunc(assignmentCacheLifetime, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.entries = nil
+		})
+	}
+	if len(c.entries) == maxCachedAssignments {
+		clear(c.entries)
+	}
+	c.entries[signed] = claims
 }

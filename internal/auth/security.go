@@ -11,8 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -32,8 +30,7 @@ type Security struct {
 
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
-	verifiedAssignments  sync.Map           // signed string to *assignmentClaims
-	verifiedCount        atomic.Uint64
+	verifiedAssignments  assignmentCache
 }
 
 // Options locates a node's credentials.
