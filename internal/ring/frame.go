@@ -8,13 +8,14 @@ import (
 )
 
 const (
-	// A frame is split into about targetChunkCount chunks, so that a link that is
-	// slow for its stream yields rate samples within one frame at any bitrate.
-	targetChunkCount = 4
-	// minChunkDataSize keeps the 42 header bytes of a full chunk near 4%.
-	minChunkDataSize = 1024
-	// maxChunkDataSize takes 0.5 s at 64 kbit/s and costs 1% in headers.
-	maxChunkDataSize = 4096
+	// maxChunkDataSize puts two chunks in one TLS record. A full chunk takes 1 s at
+	// 64 kbit/s and costs 0.5% in headers (journal/chunked-or-whole-frames.md).
+	maxChunkDataSize = 8150
+	// minKeyframeChunkCount lets a link be measured within one keyframe at any bitrate.
+	minKeyframeChunkCount = 4
+	// minChunkDataSize keeps a tiny keyframe from becoming mostly headers. It also
+	// gives every chunk but the last an extended WebSocket header.
+	minChunkDataSize = 256
 
 	// WebSocket framing of an unmasked binary message (RFC 6455, section 5.2).
 	finalBinaryFrame   = 0x82
@@ -38,12 +39,14 @@ type Frame struct {
 	ChunkCount   int
 	// ChunkSize is the length of every chunk message but the last.
 	ChunkSize int
+	// T0Offset is the sum of MessageBytes over the T0 frames appended before this one.
+	T0Offset int64
 }
 
 func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig) *Frame {
 	size := len(source.Payload)
-	dataSize := min(max((size+targetChunkCount-1)/targetChunkCount, minChunkDataSize), maxChunkDataSize)
-	chunkCount := (size + dataSize - 1) / dataSize
+	dataSize := chooseChunkDataSize(source.Kind, size)
+	chunkCount := divideRoundingUp(size, dataSize)
 	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
 	wire := make([]byte, 0, messageBytes+chunkCount*extendedHeaderSize)
 	for chunk := range protocol.SplitFrame(source, dataSize) {
@@ -54,6 +57,17 @@ func newFrame(now time.Duration, source *protocol.Frame, config *protocol.Stream
 		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire,
 		MessageBytes: messageBytes, ChunkCount: chunkCount, ChunkSize: dataSize + protocol.ChunkHeaderSize,
 	}
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// chooseChunkDataSize splits a payload of size bytes into nearly equal chunks.
+func chooseChunkDataSize(kind protocol.FrameKind, size int) int {
+	chunkCount := divideRoundingUp(size, maxChunkDataSize)
+	if kind == protocol.Keyframe {
+		chunkCount = max(chunkCount, minKeyframeChunkCount)
+	}
+	return max(divideRoundingUp(size, chunkCount), minChunkDataSize)
 }
 
 func appendWebSocketHeader(wire []byte, length int) []byte {

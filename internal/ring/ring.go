@@ -74,6 +74,7 @@ type Ring struct {
 	maxBytes  int
 	budget    *Budget
 	byteCount int
+	t0Offset  int64
 	closed    bool
 	// config belongs to the newest frame's epoch, and nextConfig to the highest
 	// epoch announced.
@@ -117,6 +118,9 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 		return false
 	}
 	frame := newFrame(now, source, r.config)
+	if frame.T0Offset = r.t0Offset; frame.Kind == protocol.T0 {
+		r.t0Offset += int64(frame.MessageBytes)
+	}
 	r.statistics.updateSnapshot(&next, frame)
 	next.Newest = source.FrameID
 	if source.Kind == protocol.Keyframe {

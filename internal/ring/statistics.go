@@ -39,6 +39,7 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 	}
 	next.ByteRate, next.T0ByteRate = s.totalBytes/s.seconds, s.t0Bytes/s.seconds
 	if frame.Kind == protocol.T1 {
+		s.t1Bytes, s.t1Count = s.t1Bytes+float64(frame.MessageBytes), s.t1Count+1
 		next.MeanT1Bytes = s.t1Bytes / s.t1Count
 	}
 	if frame.Kind == protocol.Keyframe && frame.Config.KeyframeIntervalMillis == 0 && frame.Epoch == next.Keyframe.Epoch {
@@ -66,8 +67,5 @@ func (s *statistics) addFrame(frame *Frame) {
 	s.lastTimestamp, s.seconds, s.totalBytes = frame.Timestamp, s.seconds+interval.Seconds(), s.totalBytes+size
 	if frame.Kind == protocol.T0 {
 		s.t0Bytes += size
-	}
-	if frame.Kind == protocol.T1 {
-		s.t1Bytes, s.t1Count = s.t1Bytes+size, s.t1Count+1
 	}
 }

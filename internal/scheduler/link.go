@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// clockDriftDivisor allows the subscriber's clock to drift by 500 ppm.
+	// clockDriftDivisor allows the subscriber's clock to drift by 200 ppm.
 	clockDriftDivisor = 5000
 	// maxDriverDelay bounds the lateness of the driver that is compensated.
 	maxDriverDelay = 300 * time.Millisecond
 	// peakDecayDivisor halves a remembered peak in 11 samples.
 	peakDecayDivisor = 16
-	// roundTripWindow is how soon a longer route is recognized as such.
-	roundTripWindow = 2 * time.Second
+	// firstSampleIterations suffices if the second write is three times the first.
+	firstSampleIterations = 3
 )
 
 // linkModel estimates a connection's path as one first-in, first-out queue with
@@ -25,10 +25,6 @@ const (
 // synchronized clocks, and it is the time that a viewer compares with the deadline.
 type linkModel struct {
 	sentBytes, ackedBytes uint64
-	rate                  rateEstimator
-	// roundTrip is the least time from a send to its arrival. It includes the
-	// transfer of roundTripBytes, which took at most roundTripTransfer.
-	roundTrip, roundTripTransfer time.Duration
 	// drainTime is the predicted arrival time of the last byte sent.
 	drainTime time.Duration
 	// ackDueTime is when the driver should have read the next acknowledgement.
@@ -39,37 +35,35 @@ type linkModel struct {
 	ackReadDelay time.Duration
 	// lastAckTime is when the latest acknowledgement arrived, less its extra delay.
 	lastAckTime time.Duration
-	// queueDelay is how long the latest acknowledged byte was queued.
-	queueDelay time.Duration
-	// idleOffset is where the latest write begins that found nothing in flight.
-	idleOffset          uint64
-	idleTime, idleQueue time.Duration
+	recordSize  uint64
+	rate        rateEstimator
+	roundTrip   roundTripEstimator
+	// unqueuedOffset and unqueuedTime identify the latest write that is a probe of
+	// the round-trip time.
+	unqueuedOffset uint64
+	unqueuedTime   time.Duration
 
-	// The remaining fields are used only when an acknowledgement arrives.
-	recordSize uint64
 	// reportedBytes is ackedBytes before rounding up to a record.
 	reportedBytes uint64
 	// clockOffset translates the subscriber's clock into arrival times.
 	clockOffset time.Duration
 	// receiveTime is the subscriber's clock when it received ackedBytes.
-	receiveTime    time.Duration
-	roundTripBytes int
-	roundTripTime  time.Duration
-	idleSample     roundTripSample
+	receiveTime time.Duration
 
 	log sendLog
 }
 
+func trackPeak(peak, sample time.Duration) time.Duration {
+	return max(sample, peak-peak/peakDecayDivisor)
+}
+
 func (l *linkModel) countBytesInFlight() int { return int(l.sentBytes - l.ackedBytes) }
 
-// getPropagationTime returns the round trip of a message of no size.
-func (l *linkModel) getPropagationTime() time.Duration {
-	return min(l.roundTrip-l.roundTripTransfer, time.Second)
-}
+func (l *linkModel) getLastArrivalTime() time.Duration { return l.receiveTime + l.clockOffset }
 
 // getQueueTime returns how long a byte sent now is predicted to wait for the link.
 func (l *linkModel) getQueueTime(now time.Duration) time.Duration {
-	return max(l.drainTime-now-l.getPropagationTime(), 0)
+	return max(l.drainTime-now-l.roundTrip.getPropagationTime(), 0)
 }
 
 // getOverdueTime returns by how much the next acknowledgement is late.
@@ -80,24 +74,26 @@ func (l *linkModel) getOverdueTime(now time.Duration) time.Duration {
 	return max(now-l.ackDueTime, 0)
 }
 
+// predictArrival returns the arrival time of byteCount more bytes, sent at
+// sendTime and transferred at byteRate.
+func (l *linkModel) predictArrival(sendTime time.Duration, byteCount int, byteRate float64) time.Duration {
+	return max(l.drainTime, sendTime+l.roundTrip.getPropagationTime()) + divideByRate(byteCount, byteRate)
+}
+
 func (l *linkModel) recordSend(now time.Duration, byteCount int) {
-	l.predictArrival(now, byteCount, l.sentBytes == l.ackedBytes)
 	if l.sentBytes == l.ackedBytes {
-		l.idleOffset, l.idleTime, l.idleQueue = l.sentBytes, now, 0
+		l.unqueuedOffset, l.unqueuedTime = l.sentBytes, now
+		l.setAckDueTime(now, byteCount)
 	}
+	l.drainTime = l.predictArrival(now, byteCount, l.rate.current)
 	l.sentBytes += uint64(byteCount)
 	l.log.appendWrite(now, l.sentBytes)
 }
 
-// predictArrival advances drainTime by one write. The oldest write in flight also
-// determines when an acknowledgement is due.
-func (l *linkModel) predictArrival(sendTime time.Duration, byteCount int, oldest bool) {
-	start := max(l.drainTime, sendTime+l.getPropagationTime())
-	if oldest {
-		firstRecord := start + l.rate.getTransferTime(min(byteCount, protocol.MaxMessageSize))
-		l.ackDueTime = max(firstRecord, l.lastAckTime+l.ackInterval) + l.ackReadDelay
-	}
-	l.drainTime = start + l.rate.getTransferTime(byteCount)
+// setAckDueTime is given the oldest write in flight, before drainTime includes it.
+func (l *linkModel) setAckDueTime(sendTime time.Duration, byteCount int) {
+	firstRecordTime := l.predictArrival(sendTime, min(byteCount, protocol.MaxMessageSize), l.rate.current)
+	l.ackDueTime = max(firstRecordTime, l.lastAckTime+l.ackInterval) + l.ackReadDelay
 }
 
 func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
@@ -113,11 +109,13 @@ func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
 	if ack.ByteCount > l.ackedBytes {
 		l.recordArrival(now, ack)
 	}
-	l.drainTime = min(l.receiveTime+l.clockOffset, now)
+	l.drainTime = min(l.getLastArrivalTime(), now)
 	for index, start := 0, l.ackedBytes; index < l.log.length; index++ {
 		pending := l.log.getWrite(index)
-		l.predictArrival(pending.sendTime, int(pending.endOffset-start), index == 0)
-		start = pending.endOffset
+		if index == 0 {
+			l.setAckDueTime(pending.sendTime, int(pending.endOffset-start))
+		}
+		l.drainTime, start = l.predictArrival(pending.sendTime, int(pending.endOffset-start), l.rate.current), pending.endOffset
 	}
 	return nil
 }
@@ -127,23 +125,21 @@ func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
 func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 	sample := now - sendTime
 	if l.ackedBytes == 0 {
-		l.clockOffset = sample
+		l.clockOffset, l.lastAckTime = sample, now
+		return
 	}
-	offset := min(sample, l.clockOffset+max(now-l.lastAckTime, 0)/clockDriftDivisor)
-	if l.ackedBytes > 0 && !l.rate.isSlow() {
-		l.roundTrip += max(now-l.lastAckTime, 0) / clockDriftDivisor
-	}
-	if correction := l.clockOffset - offset; correction > timingNoise {
+	maxDrift := max(now-l.lastAckTime, 0) / clockDriftDivisor
+	offset := min(sample, l.clockOffset+maxDrift)
+	if change := offset - l.clockOffset; change < -timingNoise {
 		// Every earlier acknowledgement was delayed, and its round trip overstated.
-		l.roundTrip = max(l.roundTrip-correction, 0)
-		l.roundTripTransfer = min(l.roundTripTransfer, l.roundTrip)
+		l.roundTrip.adjustLeast(change)
+	} else if !l.rate.isSlow() {
+		// An offset that rose without real drift must not look like a queue. This
+		// link has unqueued samples that undo the adjustment.
+		l.roundTrip.adjustLeast(maxDrift)
 	}
 	l.clockOffset, l.lastAckTime = offset, sendTime+offset
-	l.ackReadDelay = trackPeak(l.ackReadDelay, sample-offset)
-}
-
-func trackPeak(peak, sample time.Duration) time.Duration {
-	return min(max(sample, peak-peak/peakDecayDivisor), maxDriverDelay)
+	l.ackReadDelay = trackPeak(l.ackReadDelay, min(sample-offset, maxDriverDelay))
 }
 
 func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
@@ -154,77 +150,37 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 		end = min(start+(end-start+l.recordSize-1)/l.recordSize*l.recordSize, last.endOffset)
 	}
 	arrival := max(ack.ReceiveTime+l.clockOffset, last.sendTime)
-	l.updateRoundTrip(now, roundTripSample{arrival - last.sendTime, int(end - start)}, l.ackedBytes <= l.idleOffset && start == l.idleOffset && l.idleQueue < minRoundTripRise)
-	l.queueDelay = arrival - last.sendTime - l.roundTrip
+	sample := roundTripSample{duration: arrival - last.sendTime, byteCount: int(end - start)}
 	if l.ackedBytes == 0 {
+		l.roundTrip.setLeast(now, sample)
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
 	} else {
-		if l.rate.sampledTime == 0 {
-			l.refineRoundTripTransfer(end, arrival)
+		l.roundTrip.addSample(now, sample, start == l.unqueuedOffset && start >= l.ackedBytes, &l.rate)
+		// The first rate sample and the round trip's transfer time depend on each
+		// other. The iteration approaches the rate from below.
+		for iteration := 0; iteration < firstSampleIterations && !l.rate.isMeasured(); iteration++ {
+			l.roundTrip.limitTransferTime(l.measureRate(end, arrival).byteRate)
 		}
 		l.rate.addSample(l.measureRate(end, arrival))
 	}
-	l.roundTripTransfer = min(l.roundTripTransfer, l.rate.getTransferTime(l.roundTripBytes))
+	l.roundTrip.limitTransferTime(l.rate.current)
 	l.log.removeWrites(end)
 	l.ackedBytes, l.receiveTime = end, ack.ReceiveTime
-}
-
-type roundTripSample struct {
-	duration  time.Duration
-	byteCount int
-}
-
-func (l *linkModel) updateRoundTrip(now time.Duration, sample roundTripSample, wasIdle bool) {
-	previousIdle := l.idleSample
-	if wasIdle {
-		l.idleSample = sample
-	}
-	switch {
-	case l.ackedBytes == 0:
-		l.roundTrip, l.roundTripTransfer, l.roundTripBytes, l.roundTripTime = sample.duration, sample.duration, sample.byteCount, now
-		return
-	case sample.duration < l.roundTrip:
-		if l.rate.sampledTime > 0 {
-			sample.byteCount = max(sample.byteCount, l.roundTripBytes-int((l.roundTrip-sample.duration).Seconds()*l.rate.current))
-		}
-	case !wasIdle || now-l.roundTripTime < roundTripWindow:
-		return
-	default:
-		if previousIdle.duration < sample.duration {
-			sample = previousIdle
-		}
-		if sample.duration-l.rate.getTransferTime(sample.byteCount) < l.roundTrip+minRoundTripRise {
-			return
-		}
-	}
-	l.roundTrip, l.roundTripBytes, l.roundTripTime = sample.duration, sample.byteCount, now
-	l.roundTripTransfer = min(sample.duration, l.rate.getTransferTime(sample.byteCount))
 }
 
 // measureRate returns the least rate at which the queue model delivers the bytes
 // up to endOffset by arrival. Each write bounds it: the bytes from that write on
 // could start neither before it was sent nor before the previous arrival.
 func (l *linkModel) measureRate(endOffset uint64, arrival time.Duration) rateSample {
-	previousArrival := l.receiveTime + l.clockOffset
-	sample := rateSample{elapsed: max(arrival-previousArrival, timingNoise)}
+	sample := rateSample{elapsed: max(arrival-l.getLastArrivalTime(), timingNoise)}
 	for index, start := 0, l.ackedBytes; start < endOffset; index++ {
 		sent, byteCount := l.log.getWrite(index), float64(endOffset-start)
-		delay := arrival - sent.sendTime - l.roundTrip + timingNoise
-		busyTime := min(max(delay, timingNoise), sample.elapsed)
-		if rate := byteCount / min(busyTime+l.roundTripTransfer, sample.elapsed).Seconds(); rate > sample.byteRate {
+		busyTime := min(max(arrival-sent.sendTime-l.roundTrip.least.duration, 0)+timingNoise, sample.elapsed)
+		if rate := byteCount / min(busyTime+l.roundTrip.transferTime, sample.elapsed).Seconds(); rate > sample.byteRate {
 			sample.byteRate, sample.busyTime = rate, busyTime
 		}
 		sample.upperBound = max(sample.upperBound, byteCount/busyTime.Seconds())
 		start = sent.endOffset
 	}
 	return sample
-}
-
-// refineRoundTripTransfer solves for the first rate sample and roundTripTransfer,
-// which depend on each other. The iteration approaches the rate from below.
-func (l *linkModel) refineRoundTripTransfer(endOffset uint64, arrival time.Duration) {
-	const iterationCount = 3
-	for range iterationCount {
-		l.roundTripTransfer = min(l.roundTripTransfer, divideByRate(l.roundTripBytes, l.measureRate(endOffset, arrival).byteRate))
-	}
 }

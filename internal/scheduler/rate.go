@@ -11,17 +11,30 @@ const (
 )
 
 var (
-	rateTimeConstant      = 150 * time.Millisecond
+	// fastRateRatio is the least ratio of link rate to stream rate at which a
+	// viewer is promised every frame. An unmeasured link is assumed to have it.
+	fastRateRatio = 1.5
+	// slowRateRatio is the ratio below which a sample is evidence of a slow link.
+	slowRateRatio = 1.1
+	// minSlowTime is the least such evidence that counts.
+	minSlowTime = 100 * time.Millisecond
+	// minBusyTime separates a queue from jitter: a shorter one cannot lower the estimate.
+	minBusyTime = 30 * time.Millisecond
+	// outlierRatio is how far below the estimate a sample needs a second one.
+	outlierRatio = 2.0
+	// minOutageTime is the least wait for one sample that counts as an outage.
+	minOutageTime = 600 * time.Millisecond
+	// maxRiseRatio bounds the effect of one sample of data that arrived in a burst.
+	maxRiseRatio = 4.0
+
+	// Time constants of rateEstimator's fields. current rises without delay.
+	currentTimeConstant   = 150 * time.Millisecond
+	sustainedTimeConstant = 800 * time.Millisecond
 	meanTimeConstant      = 4 * time.Second
-	minBusyTime           = 30 * time.Millisecond
-	minRoundTripRise      = 20 * time.Millisecond
-	riseTimeConstant      = 20 * time.Millisecond
-	maxRiseRatio          = 2.0
-	sustainedTimeConstant = 400 * time.Millisecond
-	minSlowTime           = 100 * time.Millisecond
-	outlierRatio          = 3.0
-	maxRateExcess         = 2.0
-	slowRateRatio         = 1.1
+	// maxSampleWeight keeps an outage from dominating sustained once it has ended.
+	maxSampleWeight = 300 * time.Millisecond
+	// maxJitter keeps a change of rate from counting wholly as jitter.
+	maxJitter = 80 * time.Millisecond
 )
 
 // rateSample is what one acknowledgement says about a link's rate.
@@ -35,45 +48,92 @@ type rateSample struct {
 
 // rateEstimator filters rate samples. All rates are in bytes per second.
 type rateEstimator struct {
-	// current predicts the next few hundred milliseconds.
+	// current paces the writes. It follows a faster link at once, so it is biased upward.
 	current float64
-	// streamRate is the rate that the link must exceed to be adequate.
+	// streamRate is the stream's rate, with which the link is compared.
 	streamRate float64
-	// slowTime is for how long consecutive samples proved the link slower than the stream.
+	// slowTime is for how long consecutive samples were below slowRateRatio.
 	slowTime time.Duration
-	// mean predicts the next few seconds.
-	mean, sustained float64
+	// jitter is the recent peak of how much longer a transfer took than predicted.
+	jitter time.Duration
+	// sustained is unbiased. It decides whether a frame can arrive in time.
+	sustained float64
+	// mean is the rate to expect after a dip, capped at fastRateRatio.
+	mean float64
 	// sampledTime is the time that the samples cover, up to meanTimeConstant.
 	sampledTime time.Duration
-	// afterSlow and afterOutlier describe the previous sample.
-	afterSlow, afterOutlier bool
+	// The flags describe the latest sample.
+	afterSlow, afterOutlier, afterOutage bool
 }
 
 func divideByRate(byteCount int, byteRate float64) time.Duration {
 	return time.Duration(float64(byteCount) * float64(time.Second) / byteRate)
 }
 
+func clampRate(byteRate float64) float64 { return min(max(byteRate, minByteRate), maxByteRate) }
+
+// blendRates returns the mean of two rates, weighted by the times that they cover.
+func blendRates(previous float64, previousTime time.Duration, sample float64, sampleTime time.Duration) float64 {
+	return clampRate(previous + (sample-previous)*float64(sampleTime)/float64(sampleTime+previousTime))
+}
+
 func (r *rateEstimator) getTransferTime(byteCount int) time.Duration {
 	return divideByRate(byteCount, r.current)
 }
 
-// isSlow reports whether the link is proven slower than the stream now.
+// countBytes returns how many bytes the link transfers in duration.
+func (r *rateEstimator) countBytes(duration time.Duration) int {
+	return int(float64(duration) * r.current * (1 / float64(time.Second)))
+}
+
+// isSlow reports whether the latest samples prove the link slow for the stream.
 func (r *rateEstimator) isSlow() bool { return r.slowTime >= minSlowTime }
 
-func (r *rateEstimator) setRate(byteRate float64) {
-	r.current = min(max(byteRate, minByteRate), maxByteRate)
-}
+// isMeasured reports whether current is more than a guess or a lower bound.
+func (r *rateEstimator) isMeasured() bool { return r.sampledTime > 0 }
 
 // setLowerBound consumes a connection's first acknowledgement, in which transfer
 // time and propagation time cannot be told apart.
 func (r *rateEstimator) setLowerBound(byteCount int, elapsed time.Duration) {
-	r.setRate(float64(byteCount) / max(elapsed, timingNoise).Seconds())
-	r.mean, r.sustained, r.afterSlow = r.current, r.current, r.current < r.streamRate
+	r.current = clampRate(float64(byteCount) / max(elapsed, timingNoise).Seconds())
+	r.sustained, r.mean, r.afterSlow = r.current, r.current, r.current < r.streamRate
 }
 
 func (r *rateEstimator) addSample(sample rateSample) {
-	// One sample proves nothing: a pause of the subscriber's process, a
-	// retransmission and an outage that has ended all produce one.
+	r.updateSlowTime(sample)
+	sustainedSample := sample.byteRate
+	if sample.busyTime < min(minBusyTime, sample.elapsed) && sample.byteRate < r.current {
+		// The link had too little to send to show its rate.
+		if !r.isMeasured() {
+			return
+		}
+		sample.byteRate, sustainedSample = r.current, max(sample.byteRate, r.sustained)
+	}
+	// The cap lets sustained fall quickly when a very fast link becomes slow.
+	r.sustained = blendRates(r.sustained, min(r.sampledTime, sustainedTimeConstant),
+		min(sustainedSample, maxRiseRatio*r.streamRate), min(sample.elapsed, maxSampleWeight))
+
+	// A pause of the subscriber's process, a retransmission and an outage that has
+	// ended each give one very low sample, and then a burst.
+	outlier := sample.byteRate*outlierRatio < r.current
+	if outlier && !r.afterOutlier {
+		r.afterOutlier, r.afterOutage = true, sample.busyTime > minOutageTime
+		return
+	}
+	if r.afterOutlier {
+		sample.byteRate = min(sample.byteRate, r.current)
+	}
+	if outlier && sample.busyTime > minBusyTime {
+		r.current = clampRate(sample.byteRate)
+	}
+	r.afterOutlier, r.afterOutage = false, false
+	r.updateCurrent(sample)
+	r.mean = blendRates(r.mean, r.sampledTime, min(r.current, fastRateRatio*r.streamRate), sample.elapsed)
+	r.sampledTime = min(r.sampledTime+sample.elapsed, meanTimeConstant)
+}
+
+// updateSlowTime does not count the first slow sample, which may be a pause.
+func (r *rateEstimator) updateSlowTime(sample rateSample) {
 	threshold := slowRateRatio * r.streamRate
 	if sample.byteRate > threshold {
 		r.slowTime, r.afterSlow = 0, false
@@ -83,30 +143,17 @@ func (r *rateEstimator) addSample(sample rateSample) {
 		}
 		r.afterSlow = true
 	}
-	if sample.busyTime < minBusyTime && sample.busyTime < sample.elapsed && sample.byteRate < r.current {
-		if r.sampledTime == 0 {
-			return
-		}
-		sample.byteRate = r.current // the link had too little to send to show its rate
+}
+
+func (r *rateEstimator) updateCurrent(sample rateSample) {
+	excessTime := time.Duration(float64(sample.busyTime) * max(1-sample.byteRate/r.current, 0))
+	r.jitter = trackPeak(r.jitter, min(excessTime, maxJitter))
+	switch {
+	case sample.byteRate < r.current:
+		r.current = blendRates(r.current, min(r.sampledTime, currentTimeConstant), sample.byteRate, sample.elapsed)
+	case r.sampledTime > currentTimeConstant:
+		r.current = blendRates(r.current, r.jitter, min(sample.byteRate, maxRiseRatio*r.current), sample.elapsed)
+	default:
+		r.current = clampRate(sample.byteRate)
 	}
-	if r.afterOutlier {
-		sample.byteRate = min(sample.byteRate, r.current)
-	} else if r.sampledTime > rateTimeConstant {
-		sample.byteRate = min(sample.byteRate, maxRiseRatio*r.current)
-	}
-	if r.afterOutlier = !r.afterOutlier && sample.byteRate*outlierRatio < r.current; r.afterOutlier {
-		return
-	}
-	weight := float64(sample.elapsed) / float64(sample.elapsed+min(r.sampledTime, rateTimeConstant))
-	if sample.byteRate > r.current {
-		weight = float64(sample.elapsed) / float64(sample.elapsed+min(r.sampledTime, riseTimeConstant))
-	}
-	previous := r.current
-	if sample.busyTime >= minBusyTime {
-		previous = min(previous, maxRateExcess*sample.byteRate)
-	}
-	r.setRate(previous + weight*(sample.byteRate-previous))
-	r.sustained += (min(r.current, 4*r.streamRate) - r.sustained) * float64(sample.elapsed) / float64(sample.elapsed+min(r.sampledTime, sustainedTimeConstant))
-	r.mean += (min(r.current, fastRateRatio*r.streamRate) - r.mean) * float64(sample.elapsed) / float64(sample.elapsed+r.sampledTime)
-	r.sampledTime = min(r.sampledTime+sample.elapsed, meanTimeConstant)
 }

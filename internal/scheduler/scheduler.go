@@ -50,6 +50,7 @@ type Send struct {
 // Subscriber is the scheduling state of one connection. One goroutine owns it.
 // It refers to no frame. Call Init before any other method.
 type Subscriber struct {
+	// cursor is the last frame sent whole.
 	cursor protocol.Cursor
 	// index is the ring index of the next frame to consider, and chunkIndex the
 	// number of its chunks already sent.
@@ -61,28 +62,35 @@ type Subscriber struct {
 	baseOnly    bool
 	// started is true once a frame was completed since Init or Resume.
 	started bool
-	// sheddingGOP is true from a dropped base frame until the next keyframe.
-	sheddingGOP bool
-	probing     bool
-	drops       *DropCounts
+	// referenceLost is true from a dropped base frame until the next whole frame.
+	// sheddingGOP is true if the link was the cause.
+	referenceLost, sheddingGOP bool
+	// probing is true between the two writes of the probe that began at probeTime.
+	probing bool
+	// limitedWrite bounds the write that completes a frame close to its deadline.
+	limitedWrite write
+	// The times of the latest evidence that the link is weak, fast or unsteady.
+	weakTime, fastTime, dipTime time.Duration
+	history                     deliveryHistory
 
-	startTime    time.Duration
-	weakTime     time.Duration
-	wakeDelay    time.Duration
-	completeTime time.Duration
-	dipTime      time.Duration
-	fastTime     time.Duration
-	probeTime    time.Duration
-	history      history
-	link         linkModel
+	startTime, weakStartTime, probeTime time.Duration
+	// wakeDelay is the recent peak of how late the driver called after WakeTime.
+	wakeDelay time.Duration
+	drops     *DropCounts
+	link      linkModel
 }
 
 // Init starts a connection. Send InitialAckInterval in its Accept message.
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
-		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, history: newHistory(now),
-		link: linkModel{recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval, lastAckTime: distantPast},
+		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast,
+		limitedWrite: write{sendTime: distantPast},
+		history:      deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
+		link: linkModel{
+			recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval,
+			lastAckTime: distantPast, drainTime: distantPast,
+		},
 	}
 	s.Resume(now, options.Cursor)
 }
@@ -90,12 +98,15 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 // Resume restarts delivery after cursor and keeps the link's estimates. To pause
 // a subscriber, stop calling Next but keep calling HandleAck.
 func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
-	// Frames in flight when the subscriber wrote cursor must not be sent twice.
 	if cursor.Compare(s.cursor.FrameID) >= 0 || s.link.sentBytes == 0 {
 		s.cursor = cursor
+	} else if cursor.Epoch != s.cursor.Epoch || cursor.BaseSequence != s.cursor.BaseSequence {
+		// Frames after cursor were already sent. They must not be sent twice, and
+		// the subscriber may have discarded them, so it continues at a keyframe.
+		s.cursor.BaseSequence = 0
 	}
-	s.index, s.chunkIndex, s.started, s.sheddingGOP = 0, 0, false, false
-	s.startTime, s.completeTime, s.wakeTime = now, now, Never
+	s.index, s.chunkIndex, s.startTime, s.wakeTime = 0, 0, now, Never
+	s.started, s.referenceLost, s.sheddingGOP = false, false, false
 }
 
 // HandleAck consumes an acknowledgement read at now. It returns a CodeBadAck
@@ -109,28 +120,29 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 // to send until a frame is appended, an acknowledgement arrives or WakeTime passes.
 func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot, maxBytes int) (send Send, ok bool) {
 	if now >= s.wakeTime {
-		s.wakeDelay = trackPeak(s.wakeDelay, now-s.wakeTime)
+		s.wakeDelay = trackPeak(s.wakeDelay, min(now-s.wakeTime, maxDriverDelay))
 	}
-	s.wakeTime = Never
-	frame, endChunk := s.selectChunks(now, snapshot)
-	if frame == nil || endChunk <= s.chunkIndex {
+	frame := s.selectFrame(now, snapshot)
+	if frame == nil {
+		s.wakeTime = Never
 		return Send{}, false
 	}
-	data, messageBytes := frame.GetChunks(s.chunkIndex, endChunk)
-	if len(data) > maxBytes {
-		first, _ := frame.GetChunks(0, 1)
-		endChunk = s.chunkIndex + max(maxBytes/len(first), 1)
-		data, messageBytes = frame.GetChunks(s.chunkIndex, endChunk)
+	s.wakeTime = s.getExpiryTime(frame)
+	count := s.countChunksToSend(now, frame, maxBytes)
+	if count == 0 {
+		return Send{}, false
 	}
-	send = Send{Data: data, Frame: frame, Complete: endChunk == frame.ChunkCount}
+	data, messageBytes := frame.GetChunks(s.chunkIndex, s.chunkIndex+count)
+	s.link.recordSend(now, messageBytes)
+	s.chunkIndex += count
+	send = Send{Data: data, Frame: frame, Complete: s.chunkIndex == frame.ChunkCount}
 	if frame.Epoch != s.configEpoch {
 		send.Config, s.configEpoch = frame.Config, frame.Epoch
 	}
-	s.link.recordSend(now, messageBytes)
-	s.chunkIndex = endChunk
 	if send.Complete {
 		s.cursor.Advance(&frame.FrameHeader)
-		s.index, s.chunkIndex, s.started, s.sheddingGOP, s.completeTime = s.index+1, 0, true, false, now
+		s.index, s.chunkIndex = s.index+1, 0
+		s.started, s.referenceLost, s.sheddingGOP = true, false, false
 		s.history.sent[frame.Kind]++
 	}
 	return send, true

@@ -11,32 +11,32 @@ const (
 	// InitialAckInterval is the acknowledgement interval of a new connection. It
 	// is short because the first keyframe waits for a rate sample.
 	InitialAckInterval = 40 * time.Millisecond
+	weakAckInterval    = 80 * time.Millisecond
+	fastAckInterval    = 250 * time.Millisecond
+	// startupTime is the least time that a connection keeps InitialAckInterval.
+	startupTime = 500 * time.Millisecond
+
 	// StallTimeout is how long an acknowledgement is overdue on a stalled
 	// connection. It exceeds the usual outage of a phone.
 	StallTimeout = 5 * time.Second
+	// strugglingOverdueTime exceeds any delay that a busy driver adds.
+	strugglingOverdueTime = time.Second
+	// strugglingMemory exceeds the time for which a deferred keyframe delays drops.
+	strugglingMemory = 2500 * time.Millisecond
+	// strugglingRateRatio bounds a struggling link by the configured bitrate, which
+	// a stream with many extra keyframes exceeds.
+	strugglingRateRatio = 1.2
 
-	fastAckInterval  = 250 * time.Millisecond
-	startupTime      = 500 * time.Millisecond
-	levelWindow      = 4 * time.Second
-	strugglingMemory = 2 * time.Second
-	keyframeDueSoon  = 700 * time.Millisecond
-	maxLiveEdgeAge   = 500 * time.Millisecond
+	// keyframeDueSoon is how long a joiner waits for a periodic keyframe. With
+	// maxJoinAge, a GOP of up to 2.2 s never needs a request.
+	keyframeDueSoon = 700 * time.Millisecond
+	// resumerKeyframeDueSoon is longer, because it is mostly slow viewers that
+	// resume without a reference, and their links are not measured yet.
+	resumerKeyframeDueSoon = 3 * time.Second
+	// A ring whose newest frame is older than maxLiveEdgeAge is being backfilled
+	// or has no source, so a request would not help.
+	maxLiveEdgeAge = 500 * time.Millisecond
 )
-
-var weakAckInterval = 80 * time.Millisecond
-
-// history is what the delivery level and the struggling verdict are derived from.
-type history struct {
-	// sent and shed count frames by kind since windowStart.
-	sent, shed  [protocol.T1 + 1]uint32
-	windowStart time.Duration
-	shedTime    time.Duration
-	level       protocol.DeliveryLevel
-}
-
-func newHistory(now time.Duration) history {
-	return history{windowStart: now, shedTime: distantPast, level: protocol.LevelFull}
-}
 
 // Status is the scheduler's verdict on a subscriber.
 type Status struct {
@@ -46,7 +46,8 @@ type Status struct {
 	// Struggling is true if the link is measurably slower than the stream and
 	// loses frames for it, or if acknowledgements have stopped.
 	Struggling bool
-	// RateKbps is the measured link rate, or 0 if there is no measurement.
+	// RateKbps is the measured link rate, or 0 if there is no measurement. It
+	// understates a link that is several times faster than the stream.
 	RateKbps int
 	// Stalled is true if an acknowledgement is overdue by StallTimeout. The driver
 	// should close the connection.
@@ -54,69 +55,47 @@ type Status struct {
 }
 
 // PollStatus returns the current verdicts. Call it every 100 to 250 ms for each
-// subscriber that is not paused.
+// subscriber that is not paused, after reading its acknowledgements.
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
-	level, interval := s.history.level, s.link.ackInterval
-	if now-s.history.windowStart >= levelWindow {
-		level = s.history.closeWindow(now)
-	}
-	if s.isWeak(now) || s.link.rate.isSlow() {
-		interval = weakAckInterval
+	link, previousLevel, previousInterval := &s.link, s.history.level, s.link.ackInterval
+	s.history.updateLevel(now, link)
+	if s.isWeak(now) || link.rate.isSlow() {
+		link.ackInterval = weakAckInterval
 	} else if s.started && now-s.startTime > startupTime && s.IsCaughtUp(snapshot) {
-		interval = fastAckInterval
+		link.ackInterval = fastAckInterval
 	}
-	overdue := s.link.getOverdueTime(now)
-	status := Status{
-		Delivery:        protocol.Delivery{Level: level, AckIntervalMillis: int(interval.Milliseconds())},
-		DeliveryChanged: level != s.history.level || interval != s.link.ackInterval,
-		Struggling:      overdue > time.Second || s.link.rate.isSlow() && now-s.history.shedTime < strugglingMemory,
+	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
+	shedding := link.rate.isSlow() && now-s.history.shedTime < strugglingMemory &&
+		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
+	return Status{
+		Delivery:        protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(link.ackInterval.Milliseconds())},
+		DeliveryChanged: s.history.level != previousLevel || link.ackInterval != previousInterval,
+		Struggling:      shedding || overdue > strugglingOverdueTime,
+		RateKbps:        rateKbps,
 		Stalled:         overdue > StallTimeout,
 	}
-	if s.link.ackedBytes > 0 {
-		status.RateKbps = int(s.link.rate.current / ring.BytesPerKilobit)
-	}
-	s.history.level, s.link.ackInterval = level, interval
-	return status
-}
-
-func (h *history) closeWindow(now time.Duration) protocol.DeliveryLevel {
-	sent, shed := h.sent, h.shed
-	h.sent, h.shed, h.windowStart = [3]uint32{}, [3]uint32{}, now
-	switch {
-	case shed == [3]uint32{}:
-		return protocol.LevelFull
-	case sent == [3]uint32{}:
-		return protocol.LevelTooSlow
-	case shed[protocol.Keyframe]+shed[protocol.T0] == 0 && sent[protocol.T1] > 0:
-		return protocol.LevelSomeT1
-	case shed[protocol.Keyframe]+shed[protocol.T0] == 0:
-		return protocol.LevelBaseLayer
-	case sent[protocol.T0] > 0:
-		return protocol.LevelGOPStart
-	case shed[protocol.Keyframe] == 0:
-		return protocol.LevelKeyframes
-	}
-	return protocol.LevelSomeKeyframes
 }
 
 // NeedsKeyframe reports whether the driver should request a keyframe later than
 // snapshot.Keyframe.FrameID, urgently. It is cheap: call it whenever Next has
-// returned false. It stays true until a keyframe arrives.
+// returned false. It stays true until a keyframe arrives or is due soon. A link
+// that is known to be slow never needs one.
 func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) bool {
-	if !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) || s.link.rate.isSlow() || s.link.getOverdueTime(now) > 0 {
+	if s.relay || !s.referenceLost && !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) {
 		return false
 	}
-	// While a ring is being backfilled, a usable keyframe may be on its way.
-	oldest, newest := snapshot.Frames[0], snapshot.Frames[len(snapshot.Frames)-1]
-	if now-newest.CaptureTime > maxLiveEdgeAge {
+	newest := snapshot.Frames[len(snapshot.Frames)-1]
+	if s.isWeak(now) || s.link.rate.isSlow() || s.link.countBytesInFlight() > 0 || now-newest.CaptureTime > maxLiveEdgeAge {
 		return false
 	}
-	interval, lastKeyframeTime := snapshot.KeyframeInterval, oldest.CaptureTime
-	if snapshot.KeyframeIndex >= 0 {
-		lastKeyframeTime = snapshot.Keyframe.CaptureTime
+	interval := snapshot.KeyframeInterval
+	if interval <= maxJoinAge+keyframeDueSoon {
+		return interval == 0
 	}
-	if interval > 0 && interval <= maxJoinAge+keyframeDueSoon {
-		return false
+	maxWait := keyframeDueSoon
+	if !s.isJoining() && !s.started {
+		maxWait = resumerKeyframeDueSoon
 	}
-	return interval == 0 || (lastKeyframeTime+interval-newest.CaptureTime).Abs() > keyframeDueSoon
+	// A keyframe that is long overdue is not due soon either.
+	return snapshot.KeyframeIndex < 0 || (snapshot.Keyframe.CaptureTime+interval-newest.CaptureTime).Abs() > maxWait
 }

@@ -1,0 +1,206 @@
+package scheduler
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/ring"
+	"tuvalo.example/spectator/protocol"
+)
+
+// journal/weak-link-policy.md has the measurements behind these constants.
+var (
+	// A frame's last chunk is sent only if it is predicted to arrive deadlineMargin
+	// before the viewer would discard it, and to reach the viewer receiptMargin
+	// before the deadline. The uplink's delay counts toward the second.
+	deadlineMargin = 10 * time.Millisecond
+	receiptMargin  = 90 * time.Millisecond
+	// joinMargin lets the frames after a viewer's first arrive in time too.
+	joinMargin = 250 * time.Millisecond
+	// forwardingMargin is what a weak child relay needs to reach its viewers.
+	forwardingMargin = 150 * time.Millisecond
+
+	// initialWindow is how much of the stream is sent before the first acknowledgement.
+	initialWindow = 300 * time.Millisecond
+	// An initial window of fewer than minWindowRecordCount records starts with a
+	// probe, because a single record yields a single acknowledgement and no rate.
+	minWindowRecordCount = 4
+
+	// The queue times bound the bytes in flight beyond one round trip. A write
+	// waits until refillTime of that bound is free.
+	fastQueueTime = 400 * time.Millisecond
+	weakQueueTime = 100 * time.Millisecond
+	refillTime    = 50 * time.Millisecond
+	// keyframeQueueTime is added for all chunks of a keyframe but the last. They
+	// cannot make a frame stale, and they use a rising rate before it is measured.
+	keyframeQueueTime = 300 * time.Millisecond
+	// Sending stops while an acknowledgement is later than the overdue limit.
+	fastOverdueLimit = 400 * time.Millisecond
+	weakOverdueLimit = 30 * time.Millisecond
+	// drainInterval is how often a weak link's queue empties for a round-trip sample.
+	drainInterval = 1000 * time.Millisecond
+
+	// A probe is one chunk and then probeChunkCount more in a separate write. The
+	// gap between their arrivals is the rate, whatever the round-trip time.
+	probeChunkCount = 1
+	probeInterval   = 1500 * time.Millisecond
+)
+
+// nextWrite is added to the current time to continue in a separate write.
+const nextWrite = time.Nanosecond
+
+func (s *Subscriber) countRemainingBytes(frame *ring.Frame) int {
+	return frame.MessageBytes - s.chunkIndex*frame.ChunkSize
+}
+
+// getExpiryTime returns the time from which frame is late at any rate.
+func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
+	return frame.Deadline() - s.link.roundTrip.getPropagationTime() - deadlineMargin
+}
+
+// getDeadline returns the latest useful arrival time of frame.
+func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Duration {
+	switch weak := s.isWeak(now); {
+	case weak && s.relay:
+		return frame.Deadline() - forwardingMargin
+	case !weak && s.isJoining():
+		return frame.Deadline() - joinMargin
+	}
+	return frame.Deadline()
+}
+
+// getSafeSlack returns how much later the rest of frame could be sent and still
+// arrive in time, with every margin. The frame may be completed only if that is
+// not negative.
+func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Duration {
+	link, remaining := &s.link, s.countRemainingBytes(frame)
+	arrival := link.predictArrival(now, remaining, link.rate.current)
+	if link.ackedBytes == 0 {
+		arrival = now + link.rate.getTransferTime(link.countBytesInFlight()+remaining)
+	} else if s.isWeak(now) || link.rate.isSlow() {
+		start := now
+		if link.log.length > 0 {
+			start = link.log.getWrite(0).sendTime
+		}
+		start = max(start+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
+		arrival = max(arrival, start+divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained))
+	}
+	margin := max(deadlineMargin, receiptMargin-link.roundTrip.getPropagationTime()/2) + link.rate.jitter
+	return s.getDeadline(now, frame) - arrival - margin
+}
+
+// countChunksToSend returns how many chunks of frame to send now, and may bring
+// the wake time forward.
+func (s *Subscriber) countChunksToSend(now time.Duration, frame *ring.Frame, maxBytes int) int {
+	count, remaining, slack := frame.ChunkCount-s.chunkIndex, s.countRemainingBytes(frame), s.getSafeSlack(now, frame)
+	window := s.getWindow(now, frame, slack)
+	if window < remaining {
+		count = min(count, (window+frame.ChunkSize-1)/frame.ChunkSize)
+	}
+	if len(frame.Wire) > maxBytes {
+		firstChunk, _ := frame.GetChunks(0, 1)
+		count = min(count, max(maxBytes/len(firstChunk), 1))
+	}
+	if s.shouldWithholdLastChunk(now, frame, slack) {
+		count = min(count, frame.ChunkCount-1-s.chunkIndex)
+	}
+	if count <= 0 {
+		return 0
+	}
+	// A frame arrives with the end of its record, so later bytes of the same write
+	// delay it.
+	endOffset := s.link.sentBytes + uint64(min(count*frame.ChunkSize, remaining))
+	if now == s.limitedWrite.sendTime && endOffset > s.limitedWrite.endOffset {
+		s.wakeTime = now + nextWrite
+		return 0
+	}
+	spareBytes := uint64(s.link.rate.countBytes(max(slack, 0)))
+	if s.chunkIndex+count == frame.ChunkCount && spareBytes < s.link.recordSize && !s.relay &&
+		(now != s.limitedWrite.sendTime || endOffset+spareBytes < s.limitedWrite.endOffset) {
+		s.limitedWrite = write{endOffset: endOffset + spareBytes, sendTime: now}
+	}
+	return count
+}
+
+// shouldWithholdLastChunk keeps a frame incomplete, so that it can be abandoned
+// without being received late. A joiner's keyframe waits for the first
+// acknowledgement: once the viewer has it, every later frame is owed too.
+func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Frame, slack time.Duration) bool {
+	if s.relay {
+		return slack < 0 && s.isWeak(now)
+	}
+	return slack < 0 || s.isJoining() && s.link.ackedBytes == 0 && frame.ChunkCount > 1
+}
+
+// getWindow returns how many bytes of frame the link may be given now. The caller
+// rounds up to whole chunks.
+func (s *Subscriber) getWindow(now time.Duration, frame *ring.Frame, slack time.Duration) int {
+	if s.probing && now == s.probeTime {
+		s.wakeTime = now + nextWrite
+		return 0
+	}
+	link, wasProbing := &s.link, s.probing
+	s.probing = false
+	switch {
+	case link.ackedBytes == 0:
+		window := max(int(link.rate.streamRate*initialWindow.Seconds()), 1)
+		if link.sentBytes == 0 && window < minWindowRecordCount*int(link.recordSize) {
+			return s.startProbe(now)
+		}
+		return window - link.countBytesInFlight()
+	case wasProbing:
+		return probeChunkCount * frame.ChunkSize
+	case slack < 0 && s.isWeak(now) &&
+		link.predictArrival(now, s.countRemainingBytes(frame), s.getExpectedRate()) > s.getDeadline(now, frame):
+		// The frame is not expected to arrive in time, so its chunks serve only as probes.
+		if now-s.probeTime < probeInterval || link.countBytesInFlight() > 0 || frame.ChunkCount-s.chunkIndex <= 1+probeChunkCount {
+			return 0
+		}
+		return s.startProbe(now)
+	case link.rate.afterOutage && link.countBytesInFlight() > 0 && !link.rate.isSlow():
+		return 0 // the link may have returned at any rate, and the next sample will tell
+	}
+	return s.getQueueWindow(now, frame)
+}
+
+// getQueueWindow returns the bytes that fill the link's queue up to its bound.
+func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
+	link, weak := &s.link, s.isWeak(now)
+	limit, overdueLimit, maxBytes := fastQueueTime, fastOverdueLimit, frame.MessageBytes
+	if weak && !s.relay {
+		limit, overdueLimit = weakQueueTime+s.wakeDelay, weakOverdueLimit
+		if leadingCount := frame.ChunkCount - 1 - s.chunkIndex; frame.Kind == protocol.Keyframe && leadingCount > 0 {
+			limit, maxBytes = limit+keyframeQueueTime, leadingCount*frame.ChunkSize
+		}
+	}
+	threshold := limit - refillTime
+	draining := (weak || link.rate.isSlow()) && now-link.unqueuedTime > drainInterval
+	if draining {
+		threshold = s.wakeDelay
+	}
+	if link.getOverdueTime(now) > overdueLimit || s.waitForQueue(now, threshold) {
+		return 0
+	}
+	queueTime := link.getQueueTime(now)
+	if draining {
+		if link.unqueuedTime = now; queueTime < minRoundTripRise {
+			link.unqueuedOffset = link.sentBytes
+		}
+	}
+	return min(link.rate.countBytes(limit-queueTime), maxBytes)
+}
+
+// waitForQueue reports whether the link's queue exceeds threshold, and if so sets
+// the wake time to when it will not.
+func (s *Subscriber) waitForQueue(now, threshold time.Duration) bool {
+	excess := s.link.getQueueTime(now) - threshold
+	if excess > 0 {
+		s.wakeTime = min(s.wakeTime, now+excess)
+	}
+	return excess > 0
+}
+
+// startProbe returns the window for a probe's first chunk.
+func (s *Subscriber) startProbe(now time.Duration) int {
+	s.probing, s.probeTime = true, now
+	return 1
+}

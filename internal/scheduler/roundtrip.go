@@ -1,0 +1,77 @@
+package scheduler
+
+import "time"
+
+const (
+	// roundTripLifetime is how long a least sample stays the estimate at least.
+	roundTripLifetime = 2 * time.Second
+	// minRoundTripRise is the least increase that counts as a longer route.
+	minRoundTripRise = 20 * time.Millisecond
+	// maxPropagationTime leaves a new keyframe time to be probed, so that a wrong
+	// estimate can always be corrected.
+	maxPropagationTime = time.Second
+)
+
+// roundTripSample is the time from a write to the arrival of its first byteCount bytes.
+type roundTripSample struct {
+	duration  time.Duration
+	byteCount int
+}
+
+// roundTripEstimator keeps the least sample, and splits it into propagation and
+// transfer. At 64 kbit/s the transfer of one chunk is most of a round trip.
+type roundTripEstimator struct {
+	least roundTripSample
+	// transferTime is the part of least.duration that its bytes took. It only falls
+	// for a given sample, because a later dip says nothing about that time.
+	transferTime time.Duration
+	updateTime   time.Duration
+	// unqueued is the latest sample of a write that was predicted to find no queue.
+	unqueued roundTripSample
+}
+
+// getPropagationTime returns the round trip of a message of no size.
+func (r *roundTripEstimator) getPropagationTime() time.Duration {
+	return min(r.least.duration-r.transferTime, maxPropagationTime)
+}
+
+func (r *roundTripEstimator) setLeast(now time.Duration, sample roundTripSample) {
+	r.least, r.transferTime, r.updateTime = sample, sample.duration, now
+}
+
+// limitTransferTime applies the knowledge that the link has reached byteRate.
+func (r *roundTripEstimator) limitTransferTime(byteRate float64) {
+	r.transferTime = min(r.transferTime, divideByRate(r.least.byteCount, clampRate(byteRate)))
+}
+
+func (r *roundTripEstimator) adjustLeast(delta time.Duration) {
+	r.least.duration = max(r.least.duration+delta, 0)
+	r.transferTime = min(r.transferTime, r.least.duration)
+}
+
+// addSample raises the estimate only on two unqueued samples in a row. Otherwise
+// a standing queue would count as distance, and the link would look faster than it is.
+func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample, unqueued bool, rate *rateEstimator) {
+	previous := r.unqueued
+	if unqueued {
+		r.unqueued = sample
+	}
+	switch {
+	case sample.duration < r.least.duration:
+		if rate.isMeasured() {
+			// A small write that was queued must not raise the propagation time.
+			sample.byteCount = max(sample.byteCount, r.least.byteCount-rate.countBytes(r.least.duration-sample.duration))
+		}
+	case unqueued && now-r.updateTime >= roundTripLifetime:
+		if previous.duration < sample.duration {
+			sample = previous
+		}
+		if sample.duration-rate.getTransferTime(sample.byteCount) < r.least.duration+minRoundTripRise {
+			return
+		}
+	default:
+		return
+	}
+	r.setLeast(now, sample)
+	r.limitTransferTime(rate.current)
+}
