@@ -1,0 +1,45 @@
+# Failover without loss or duplicates
+
+## Problem
+
+A fast viewer must lose no frame when a relay or origin crashes, pauses, is cut off or is throttled, and must never
+receive a frame twice. Rings hold 2 s, so detection, reconnection and catch-up together have to fit in that.
+
+## Switching connections
+
+| Option | Outcome |
+|---|---|
+| Receive on both connections and deduplicate in the client | Not built. It doubles the load on a weak link during the switch, and the promise of no duplicates would rest on every client's filter |
+| Close the old connection when the new handshake completes | Not built. If the new relay refuses or is starved too, the viewer has given up a connection that still carried something |
+| Subscribe paused, and resume once the new relay is healthy | Chosen. It costs one round trip, and only when the old connection is still open |
+
+The same state field then serves as stall report, redirect and drain notice, so there is no redirect message.
+
+## What makes a relay starved
+
+The first idea was the age of arriving frames. It is wrong: an encoder on a slow uplink makes frames old at every relay,
+and every viewer would search for a better one forever. Ping round trips fail the other way, because the parent's
+scheduler keeps the backlog in its ring, where a ping does not see it. A pong that names the parent's newest frame
+measures exactly what this link withholds. An origin's standby knows the newest frame from the encoder's heartbeats, so
+the same rule finds a root that alone is cut off from the active origin.
+
+With a twelfth of each scenario's viewers, the first version lost no fast viewer's frame:
+
+| Scenario | Worst freeze of a fast viewer |
+|---|---|
+| `relay_failover` | 765 ms |
+| `congested_link` | 834 ms |
+| `origin_faults`, stable encoders | 408 ms |
+
+## What went wrong
+
+- **A paused encoder froze viewers for 3,522 ms instead of 2,500.** The frame captured just before the pause arrived
+  expired, and the fresh frames after it depended on it. Nobody asked for a keyframe, because slow viewers must not.
+  The origin now asks when a new base frame arrives expired.
+- **An encoder that woke from its own pause changed origin.** Its timers ran before its sockets were read. A silence
+  check that is itself late now grants one more heartbeat interval. The simulation found that writing a frame hid the
+  lateness.
+- **Two overloaded origins never recovered.** With 2,000 matches on a saturated machine, encoders alternated between
+  them and resent their whole buffer each time: 2 GiB of RSS and 1 GiB of unread sockets per origin. Moves now back off.
+- **A paused coordinator delayed a join by 5 s**, the whole response timeout. The client now asks the next one in
+  parallel after 1 s.
