@@ -106,6 +106,7 @@ func startWeakLink(t *testing.T, ticket protocol.Ticket) string {
 	t.Cleanup(proxy.Close)
 	ticket.Relays = []protocol.Endpoint{protocol.NewEndpoint(ticket.Relays[0].Node, proxy.URL, protocol.SubscribePath)}
 	coordinator := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Access-Control-Allow-Origin", "*")
 		if err := json.NewEncoder(response).Encode(ticket); err != nil {
 			t.Error(err)
 		}

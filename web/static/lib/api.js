@@ -2,7 +2,9 @@
 
 import { TuvaloError, toTuvaloError } from './protocol.js';
 
-/** How long one coordinator may take to start its response before the next is asked. */
+/** How long a request runs before the next coordinator is asked as well. */
+const HEDGE_DELAY_MS = 1000;
+/** How long a coordinator may take to start its response. */
 const RESPONSE_TIMEOUT_MS = 5000;
 const MIN_REFRESH_INTERVAL_MS = 1000;
 const MAX_REFRESH_INTERVAL_MS = 600_000;
@@ -44,19 +46,35 @@ export class CoordinatorClient {
   }
 
   /**
-   * Asks each coordinator in turn, and returns a 2xx response or throws a TuvaloError.
+   * Returns a 2xx response or throws a TuvaloError. The next coordinator is asked when one
+   * fails or is slow, so the request must be idempotent.
    * @param {string} method @param {string} path @param {string} token
+   * @returns {Promise<Response>}
    */
-  async sendRequest(method, path, token) {
-    const firstIndex = this.#preferredIndex;
-    for (let offset = 0; ; offset++) {
-      this.#preferredIndex = (firstIndex + offset) % this.#urls.length;
-      try {
-        return await fetchResponse(method, this.#urls[this.#preferredIndex], path, token);
-      } catch (error) {
-        if (!toTuvaloError(error).isRetryable || offset === this.#urls.length - 1) throw error;
-      }
-    }
+  sendRequest(method, path, token) {
+    const indexes = this.#urls.map((_, offset) => (this.#preferredIndex + offset) % this.#urls.length);
+    let remainingCount = indexes.length;
+    return new Promise((resolve, reject) => {
+      const askNext = async () => {
+        const index = indexes.shift();
+        if (index === undefined || remainingCount <= 0) return;
+        const hedgeTimer = setTimeout(askNext, HEDGE_DELAY_MS);
+        const result = await fetchResponse(method, this.#urls[index], path, token).catch(toTuvaloError);
+        clearTimeout(hedgeTimer);
+        const isError = result instanceof TuvaloError;
+        if (--remainingCount < 0) {
+          if (!isError) result.body?.cancel();
+        } else if (isError && result.isRetryable && remainingCount > 0) {
+          askNext();
+        } else {
+          remainingCount = 0;
+          this.#preferredIndex = index;
+          if (isError) reject(result);
+          else resolve(result);
+        }
+      };
+      askNext();
+    });
   }
 
   /** @param {string} method @param {string} path @param {string} token */

@@ -8,6 +8,11 @@ export function readClock() {
   return Math.round(performance.now() * MILLISECOND);
 }
 
+/** Rounds to whole microseconds, ignoring floating-point error below 0.1 ns. @param {number} time */
+function roundDown(time) {
+  return Math.floor(time + 1e-4);
+}
+
 /**
  * Bounds the offset to a server's clock, like internal/clocksync. Both translations
  * use the bound that makes a time earlier, so a computed age is never too low.
@@ -36,16 +41,16 @@ export class ClockEstimator {
 
   /** @param {number} now @param {number} serverTime */
   toLocal(now, serverTime) {
-    return serverTime - this.#upper - this.#getDrift(now);
+    return roundDown(serverTime - this.#upper - this.#getDrift(now));
   }
 
   /** @param {number} now @param {number} localTime */
   toServer(now, localTime) {
-    return localTime + this.#lower - this.#getDrift(now);
+    return roundDown(localTime + this.#lower - this.#getDrift(now));
   }
 
   /** @param {number} now */
   #getDrift(now) {
-    return Math.ceil((now - this.#updatedAt) / DRIFT_DIVISOR);
+    return (now - this.#updatedAt) / DRIFT_DIVISOR;
   }
 }

@@ -3,11 +3,12 @@ import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { Driver, getBackoff, sleep } from './driver.js';
 import { SimulatedLink } from './link.js';
-import { FrameAssembler, MAX_FRAME_AGE, SECOND, toTuvaloError } from './protocol.js';
+import { FramePacer } from './pacer.js';
+import { FrameAssembler, MAX_FRAME_AGE, MILLISECOND, SECOND, toTuvaloError } from './protocol.js';
 import { Subscription } from './subscription.js';
 
 /**
- * @import {Chunk, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
+ * @import {Chunk, Frame, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
  * @import {Controls, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
  */
 
@@ -33,6 +34,9 @@ export class LiveSource {
   #assembler = new FrameAssembler();
   /** Chunks that wait for the decoder. The relay bounds them, because they are not acknowledged. */
   #decodeQueue = Promise.resolve();
+  /** @type {FramePacer<{frame: Frame, config: StreamConfig}>} */
+  #pacer = new FramePacer();
+  #pacerTimer = 0;
   /** @type {StreamConfig | undefined} */
   #config;
   #relay = '';
@@ -133,16 +137,25 @@ export class LiveSource {
     this.#output.countBytes(chunk.data.length);
     this.#decodeQueue = this.#decodeQueue.then(async () => {
       await this.#decoder.waitForCapacity();
-      const needsKeyframe = frame && !this.#decoder.decodeFrame(frame, config);
-      this.#driver.run((now) => {
-        markConsumed(now);
-        if (needsKeyframe && now >= this.#nextKeyframeRequestAt) {
-          this.#nextKeyframeRequestAt = now + KEYFRAME_REQUEST_INTERVAL;
-          this.#subscription.requestKeyframe();
-        }
-        this.#subscription.tick(now);
-      });
+      const now = readClock();
+      markConsumed(now);
+      this.#driver.run((tickAt) => this.#subscription.tick(tickAt));
+      if (!frame) return;
+      this.#pacer.addFrame(now, frame.capture_time, { frame, config });
+      this.#decodeDueFrames(now);
     });
+  }
+
+  /** @param {number} now */
+  #decodeDueFrames(now) {
+    for (const { frame, config } of this.#pacer.takeDueFrames(now)) {
+      if (this.#decoder.decodeFrame(frame, config) || now < this.#nextKeyframeRequestAt) continue;
+      this.#nextKeyframeRequestAt = now + KEYFRAME_REQUEST_INTERVAL;
+      this.#subscription.requestKeyframe();
+    }
+    clearTimeout(this.#pacerTimer);
+    const waitMs = Math.ceil((this.#pacer.getDeadline() - now) / MILLISECOND);
+    if (Number.isFinite(waitMs)) this.#pacerTimer = setTimeout(() => this.#decodeDueFrames(readClock()), waitMs);
   }
 
   /** @param {Message} message */
@@ -162,6 +175,7 @@ export class LiveSource {
   async #finish(error) {
     this.#driver.stop();
     await this.#decodeQueue;
+    this.#decodeDueFrames(Infinity);
     await this.#decoder.flush();
     this.#output.finish(error?.code === 'match_ended' ? undefined : error);
   }

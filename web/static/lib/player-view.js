@@ -16,11 +16,12 @@ const MESSAGES = {
 };
 
 const STYLE = `
-  :host { display: block; position: relative; aspect-ratio: 16 / 9; overflow: hidden; background: #05070c; color: #fff; }
+  :host { display: block; position: relative; width: 100%; container-type: inline-size;
+    aspect-ratio: 16 / 9; overflow: hidden; background: #05070c; color: #fff; }
   :host([hidden]), [hidden] { display: none; }
   canvas { position: absolute; width: 100%; height: 100%; object-fit: contain; }
-  div { position: absolute; inset: 0; display: grid; place-content: center; gap: 6px; padding: 24px; text-align: center;
-    font: 600 16px/1.4 system-ui, sans-serif; background: #05070cb8; overflow-wrap: anywhere; animation: appear .2s .3s backwards; }
+  div { position: absolute; inset: 0; display: grid; place-content: center; gap: 6px; padding: 4%; text-align: center;
+    font: 600 clamp(11px, 4cqw, 16px)/1.4 system-ui, sans-serif; background: #05070cb8; overflow-wrap: anywhere; animation: appear .2s .3s backwards; }
   small { font-weight: 400; opacity: .75; }
   @keyframes appear { from { opacity: 0; } }`;
 

@@ -12,7 +12,7 @@ const MAX_TREE_COUNT = 6;
 const WARNING_UTILIZATION = 0.8;
 /** @type {Record<string, string>} */
 const DROP_LABELS = {
-  congestion: 'Enhancement layer on a slow link',
+  congestion: 'Upper layer on a slow link',
   deadline: 'Could not arrive within 2 s',
   keyframe_skip: 'Skipped to a newer keyframe',
   missing_reference: 'Reference frame was dropped',

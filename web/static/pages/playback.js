@@ -8,7 +8,7 @@ import { getToken, requestedMatch, setMatchLinks } from './site.js';
 /** @type {Record<string, string>} */
 const LEVEL_LABELS = {
   full: 'Both layers',
-  some_t1: 'Base + some T1',
+  some_t1: 'Partial upper',
   base_layer: 'Base layer',
   gop_start: 'Partial base',
   keyframes: 'Keyframes',

@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testcluster"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestBrowserPublishesCanvasThatPlaysAndReplays(t *testing.T) {
+	game, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3})
+	viewer, coordinatorURL := game.openTab(), c.CoordinatorURLs()[0]
+	game.openGame(coordinatorURL, http.NewServeMux())
+	viewer.openGame(coordinatorURL, http.NewServeMux())
+
+	// The only periodic keyframe has expired when the viewer joins, so it plays only if the encoder obeys a request.
+	game.runScript("await publishGame(%q, {match: 'canvas', bitrateKbps: 1000, keyframeIntervalMs: 3600000})", coordinatorURL)
+	game.waitUntil("publisher.statistics.savedCount > 70")
+	viewer.runScript("await embedPlayer(%q, {match: 'canvas', 'max-layer': 0})", coordinatorURL)
+	viewer.waitForPictures(10)
+
+	origin := testenv.Must(evaluateScript[string](game, "publisher.statistics.origin"))(t)
+	c.FindNode(origin).Kill()
+	game.waitUntil("publisher.statistics.origin !== %q", origin)
+	viewer.waitForPictures(20)
+	game.runScript("await publisher.finish()")
+	viewer.waitUntil("player.state === 'ended'")
+	live := viewer.takePictures()
+
+	counts := countReplayedFrames(t, c, "canvas")
+	frameCount := counts[protocol.Keyframe] + counts[protocol.T0] + counts[protocol.T1]
+	game.waitUntil("publisher.statistics.frameCount === %d && publisher.statistics.savedCount === %[1]d", frameCount)
+	if counts[protocol.T1] < frameCount/3 {
+		t.Errorf("frame counts by kind are %v; expected about half in T1", counts)
+	}
+
+	viewer.runScript("player.toggleAttribute('replay'); player.seek(%f)", live[0].Timestamp.Duration().Seconds())
+	viewer.waitUntil("player.state === 'ended' && records.length > 0")
+	compareWithReplay(t, live, viewer.takePictures())
+}
+
+func countReplayedFrames(t *testing.T, c *testcluster.Cluster, match string) map[protocol.FrameKind]int {
+	reader := testenv.Must(c.Client.Replay(testcluster.NewContext(t), match, client.ReplayOptions{}))(t)
+	defer reader.Close()
+	counts := map[protocol.FrameKind]int{}
+	for {
+		frame, err := reader.ReadFrame()
+		if errors.Is(err, io.EOF) {
+			return counts
+		}
+		testenv.RequireNoError(t, err)
+		counts[frame.Kind]++
+	}
+}
+
+// compareWithReplay requires that the base layer alone shows the game's counter, and
+// the same pixels as a decode of both layers.
+func compareWithReplay(t *testing.T, live, replayed []drawnPicture) {
+	replayedByTimestamp := map[protocol.Microseconds]drawnPicture{}
+	for _, picture := range replayed {
+		replayedByTimestamp[picture.Timestamp] = picture
+	}
+	previousCounter, comparedCount := 0, 0
+	for _, picture := range live {
+		if picture.Counter <= previousCounter {
+			t.Fatalf("the picture at %d shows counter %d after %d", picture.Timestamp, picture.Counter, previousCounter)
+		}
+		previousCounter = picture.Counter
+		if other, ok := replayedByTimestamp[picture.Timestamp]; ok {
+			if comparedCount++; other.Hash != picture.Hash {
+				t.Fatalf("the live and replayed pictures at %d differ", picture.Timestamp)
+			}
+		}
+	}
+	if comparedCount == 0 {
+		t.Errorf("none of %d live pictures is among the %d replayed", len(live), len(replayed))
+	}
+}
+
+func TestBrowserPublisherLowersBitrateForStrugglingAudience(t *testing.T) {
+	game, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{})
+	coordinatorURL := c.CoordinatorURLs()[0]
+	game.openGame(coordinatorURL, http.NewServeMux())
+	game.runScript(`await publishGame(%q, {match: 'canvas', codec: 'vp8', bitrateKbps: 1000});
+		await embedPlayer(%[1]q, {match: 'canvas', 'simulate-kbps': 400})`, coordinatorURL)
+	game.waitUntil("encoderBitrate < 1000000 && encoderBitrate === publisher.statistics.targetKbps * 1000")
+	game.waitForPictures(5)
+}

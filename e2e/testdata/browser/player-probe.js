@@ -1,0 +1,52 @@
+// Embeds a player as a game would, and records every picture that is drawn on a canvas.
+
+import { readCounter } from './game.js';
+
+const records = [];
+const { drawImage } = CanvasRenderingContext2D.prototype;
+
+async function describePicture(picture, fields) {
+  const pixels = new Uint8Array(picture.allocationSize());
+  await picture.copyTo(pixels);
+  picture.close();
+  return { ...fields, hash: [...new Uint8Array(await crypto.subtle.digest('SHA-256', pixels))] };
+}
+
+// The wall clock is independent of the player, which uses only monotonic clocks.
+CanvasRenderingContext2D.prototype.drawImage = function recordDrawing(picture, ...position) {
+  const drawnAtMillis = Date.now();
+  drawImage.call(this, picture, ...position);
+  records.push(describePicture(picture.clone(), { drawnAtMillis, timestamp: picture.timestamp, counter: readCounter(this) }));
+};
+
+Object.assign(window, {
+  records,
+  states: [],
+
+  // The element exists before its module loads, as it does in a page's markup.
+  async embedPlayer(coordinatorURL, attributes, token) {
+    const player = Object.assign(document.createElement('tuvalo-player'), { token });
+    for (const [name, value] of Object.entries(attributes)) player.setAttribute(name, value);
+    player.addEventListener('statechange', ({ detail }) => window.states.push(detail.state));
+    player.addEventListener('error', ({ detail }) => { window.errorCode = detail.code; });
+    document.body.replaceChildren(player);
+    window.player = player;
+    await import(`${coordinatorURL}/player.js`);
+  },
+
+  getMessage: () => window.player.shadowRoot.querySelector('[role=status]').textContent,
+
+  blockPage(durationMs) {
+    for (const end = Date.now() + durationMs; Date.now() < end;);
+  },
+
+  // Later workers run the module at path before their own code.
+  preloadInWorkers(path) {
+    window.Worker = class extends Worker {
+      constructor(url, options) {
+        const source = `import "${location.origin}${path}"; import "${url}";`;
+        super(URL.createObjectURL(new Blob([source], { type: 'text/javascript' })), options);
+      }
+    };
+  },
+});

@@ -1,0 +1,228 @@
+package web
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/publication"
+	"tuvalo.example/spectator/internal/subscription"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/transport"
+	"tuvalo.example/spectator/internal/transport/transporttest"
+	"tuvalo.example/spectator/protocol"
+)
+
+// randomNumberCount exceeds the number of backoffs in any session of these tests.
+const randomNumberCount = 1000
+
+// bridge is a Node.js process that runs test/bridge.js.
+type bridge struct {
+	input  *json.Encoder
+	output *json.Decoder
+}
+
+type bridgeResult struct {
+	// An effect without Text sends Data on a connection, or closes it if Data is nil.
+	Effects []struct {
+		Text string
+		ID   transport.ConnectionID
+		Data []byte
+	}
+	// Deadline is in microseconds, or nil for never.
+	Deadline *float64
+}
+
+func startBridge(t *testing.T) *bridge {
+	command := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "node"), "test/bridge.js")
+	command.Stderr = os.Stderr
+	input, output := testenv.Must(command.StdinPipe())(t), testenv.Must(command.StdoutPipe())(t)
+	testenv.RequireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // the end of the test kills it
+	return &bridge{input: json.NewEncoder(input), output: json.NewDecoder(output)}
+}
+
+// pair gives every input to a Go session and to its JavaScript counterpart, and stops the
+// test when their effects or deadlines differ. It is the Go session's transport and handler.
+type pair struct {
+	*transporttest.Network
+	bridge    *bridge
+	seed      uint64
+	session   transport.Machine
+	viewer    *subscription.Session
+	publisher *publication.Session
+	cursor    protocol.Cursor // after the last frame received or written
+	effects   []string
+}
+
+func newPair(t *testing.T, b *bridge, seed uint64) *pair {
+	p := &pair{Network: &transporttest.Network{T: t, Now: 100 * time.Second}, bridge: b, seed: seed}
+	p.Machine = p
+	// Both sessions draw the same jitter, because Int64N scales one Uint64 to its range.
+	source, fractions := rand.NewPCG(seed, 0), make([]float64, randomNumberCount)
+	for index := range fractions {
+		fractions[index] = float64(source.Uint64()) / (1 << 64)
+	}
+	p.callJavaScript("reset", 0, fractions)
+	return p
+}
+
+func (p *pair) callJavaScript(method string, id transport.ConnectionID, value any) (effects []string, deadline time.Duration) {
+	var result bridgeResult
+	testenv.RequireNoError(p.T, p.bridge.input.Encode(map[string]any{"method": method, "now": p.Now.Microseconds(), "id": id, "value": value}))
+	testenv.RequireNoError(p.T, p.bridge.output.Decode(&result))
+	for _, effect := range result.Effects {
+		if effect.Text == "" {
+			effect.Text = p.describeOutput(effect.ID, effect.Data)
+		}
+		effects = append(effects, effect.Text)
+	}
+	if result.Deadline == nil {
+		return effects, transport.Never
+	}
+	return effects, time.Duration(math.Round(*result.Deadline * float64(time.Microsecond)))
+}
+
+func (p *pair) callBoth(method string, id transport.ConnectionID, value any, callGo func()) {
+	start := len(p.effects)
+	callGo()
+	effects, deadline := p.callJavaScript(method, id, value)
+	if !slices.Equal(effects, p.effects[start:]) || (deadline-p.Deadline()).Abs() > time.Microsecond {
+		p.T.Fatalf("%s at %v differs\nGo: deadline %v, effects %q\nJavaScript: deadline %v, effects %q\nearlier effects:\n%s",
+			method, p.Now, p.Deadline(), p.effects[start:], deadline, effects, strings.Join(p.effects[max(0, start-20):start], "\n"))
+	}
+}
+
+func (p *pair) describeOutput(id transport.ConnectionID, data []byte) string {
+	node := p.Connections[id].Node
+	if data == nil {
+		return "close " + node
+	}
+	message := testenv.Must(protocol.Parse(data))(p.T)
+	return fmt.Sprintf("%s %s %s", node, reflect.TypeOf(message).Elem().Name(), testenv.Must(json.Marshal(message))(p.T))
+}
+
+func (p *pair) startViewer(relays []protocol.Endpoint) {
+	p.viewer = subscription.New(subscription.Config{Timing: subscription.ViewerTiming, Seed: p.seed}, p, p)
+	p.viewer.SetToken("token")
+	p.session = p.viewer
+	ticket := protocol.Ticket{Match: "final", Route: "route", Relays: relays}
+	p.callBoth("startViewer", 0, ticket, func() { p.viewer.SetTicket(p.Now, ticket) })
+}
+
+func (p *pair) startPublisher(origins []protocol.Endpoint) {
+	config := publication.Config{
+		Grant:  protocol.Grant{Match: "final", Epoch: 1, TimestampBase: 7, Origins: origins, Signed: "grant"},
+		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500},
+		Token:  "token", Seed: p.seed,
+	}
+	p.publisher = publication.New(config, p, p)
+	p.session = p.publisher
+	p.callBoth("startPublisher", 0, config, func() { p.publisher.Tick(p.Now) })
+}
+
+func (p *pair) writeFrame(kind protocol.FrameKind, size int) {
+	frame := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: kind, Timestamp: p.Now, CaptureTime: p.Now}, Payload: make([]byte, size)}
+	p.callBoth("writeFrame", 0, map[string]any{"kind": kind, "size": size}, func() {
+		header := testenv.Must(p.publisher.WriteFrame(p.Now, frame))(p.T)
+		p.cursor.Advance(&header)
+	})
+}
+
+// newChunk returns a whole frame that follows the viewer's cursor.
+func (p *pair) newChunk(kind protocol.FrameKind, age time.Duration) *protocol.Chunk {
+	header := protocol.FrameHeader{Kind: protocol.Keyframe, CaptureTime: p.Now - age}
+	header.FrameID = protocol.FrameID{Epoch: 1, Sequence: p.cursor.Sequence + 1}
+	header.Timestamp = time.Duration(header.Sequence) * time.Millisecond
+	if kind != protocol.Keyframe && p.cursor.BaseSequence != 0 {
+		header.Kind, header.Reference = kind, p.cursor.BaseSequence
+	}
+	const payloadSize = 100 - protocol.ChunkHeaderSize
+	return &protocol.Chunk{FrameHeader: header, FrameSize: payloadSize, Data: make([]byte, payloadSize)}
+}
+
+func (p *pair) recordEffect(words ...any) {
+	p.effects = append(p.effects, strings.TrimSuffix(fmt.Sprintln(words...), "\n"))
+}
+
+// transport.Machine
+
+func (p *pair) HandleOpen(now time.Duration, id transport.ConnectionID) {
+	p.callBoth("handleOpen", id, nil, func() { p.session.HandleOpen(now, id) })
+}
+
+func (p *pair) HandleMessage(now time.Duration, id transport.ConnectionID, message []byte) {
+	p.callBoth("handleMessage", id, message, func() { p.session.HandleMessage(now, id, message) })
+}
+
+func (p *pair) HandleClose(now time.Duration, id transport.ConnectionID, err error) {
+	p.callBoth("handleClose", id, nil, func() { p.session.HandleClose(now, id, err) })
+}
+
+func (p *pair) Tick(now time.Duration)  { p.callBoth("tick", 0, nil, func() { p.session.Tick(now) }) }
+func (p *pair) Deadline() time.Duration { return p.session.Deadline() }
+
+// transport.Transport
+
+func (p *pair) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
+	p.recordEffect("dial", endpoint.Node)
+	return p.Network.Dial(endpoint)
+}
+
+func (p *pair) Send(id transport.ConnectionID, message []byte) {
+	p.recordEffect(p.describeOutput(id, message))
+	p.Network.Send(id, message)
+}
+
+func (p *pair) Close(id transport.ConnectionID) {
+	p.recordEffect(p.describeOutput(id, nil))
+	p.Network.Close(id)
+}
+
+// subscription.Handler and publication.Handler
+
+func (p *pair) HandleConnect(_ time.Duration, relay protocol.Endpoint) {
+	p.recordEffect("connect", relay.Node)
+}
+func (p *pair) RequestTicket()                          { p.recordEffect("request ticket") }
+func (p *pair) RequestToken()                           { p.recordEffect("request token") }
+func (p *pair) HandleActivate(origin protocol.Endpoint) { p.recordEffect("origin", origin.Node) }
+func (p *pair) HandleKeyframeRequest()                  { p.recordEffect("keyframerequest") }
+func (p *pair) HandleBitrate(targetKbps int)            { p.recordEffect("bitrate", targetKbps) }
+func (p *pair) HandleSaved(saved protocol.Saved)        { p.recordEffect("saved", saved.First, saved.Last) }
+func (p *pair) HandleGap(first, last uint32)            { p.recordEffect("gap", first, last) }
+func (p *pair) HandleSaveError(reason string)           { p.recordEffect("saveerror", reason) }
+
+func (p *pair) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
+	p.recordEffect("chunk", chunk.Sequence, "age", now.Microseconds()-chunk.CaptureTime.Microseconds())
+	if chunk.IsLast() {
+		p.cursor.Advance(&chunk.FrameHeader)
+	}
+	return nil
+}
+
+func (p *pair) HandleControl(_ time.Duration, message protocol.Message) {
+	if config, ok := message.(*protocol.StreamConfig); ok {
+		p.recordEffect("config", config.Epoch)
+	}
+}
+
+func (p *pair) HandleFinish(err error) {
+	switch _, isUnsaved := errors.AsType[*publication.UnsavedError](err); {
+	case err == nil:
+		p.recordEffect("finish ok")
+	case isUnsaved:
+		p.recordEffect("finish unsaved")
+	default:
+		p.recordEffect("finish", protocol.AsError(err).Code)
+	}
+}

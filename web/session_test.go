@@ -1,0 +1,182 @@
+package web
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/transport/transporttest"
+	"tuvalo.example/spectator/protocol"
+)
+
+var (
+	statesByName = map[string]protocol.SourceState{
+		"healthy": protocol.StateHealthy, "connecting": protocol.StateConnecting,
+		"starved": protocol.StateStarved, "draining": protocol.StateDraining,
+	}
+	kindsByName = map[string]protocol.FrameKind{"keyframe": protocol.Keyframe, "T0": protocol.T0, "T1": protocol.T1}
+	// Scripts omit periodic messages. The pair still compares them.
+	periodicEffectPattern = regexp.MustCompile(`^\S+ (Ping|Heartbeat) `)
+)
+
+func listEndpoints(nodes ...string) (endpoints []protocol.Endpoint) {
+	for _, node := range nodes {
+		endpoints = append(endpoints, protocol.Endpoint{Node: node, URL: "ws://" + node})
+	}
+	return endpoints
+}
+
+// In a script, each command of runCommand is followed by all its effects, each
+// after "> ". An asterisk in an effect stands for any text.
+func TestGoAndJavaScriptFollowSessionScripts(t *testing.T) {
+	b := startBridge(t)
+	for _, entry := range testenv.Must(os.ReadDir("testdata/sessions"))(t) {
+		t.Run(entry.Name(), func(t *testing.T) {
+			newPair(t, b, 1).runScript(string(testenv.Must(os.ReadFile(filepath.Join("testdata/sessions", entry.Name())))(t)))
+		})
+	}
+}
+
+func (p *pair) runScript(script string) {
+	for index, line := range strings.Split(script+"\n", "\n") {
+		p.effects = slices.DeleteFunc(p.effects, periodicEffectPattern.MatchString)
+		switch expected, isEffect := strings.CutPrefix(line, "> "); {
+		case isEffect:
+			pattern := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(expected), `\*`, ".*") + "$")
+			if len(p.effects) == 0 || !pattern.MatchString(p.effects[0]) {
+				p.T.Fatalf("line %d: expected %s; the remaining effects are %q", index+1, expected, p.effects)
+			}
+			p.effects = p.effects[1:]
+		case len(p.effects) > 0:
+			p.T.Fatalf("line %d: unexpected effects %q", index+1, p.effects)
+		case line != "" && !strings.HasPrefix(line, "#"):
+			words := strings.Fields(line)
+			p.runCommand(words[0], words[1:])
+		}
+	}
+}
+
+func (p *pair) runCommand(command string, arguments []string) {
+	switch command {
+	case "watch": // NODE...
+		p.startViewer(listEndpoints(arguments...))
+	case "publish": // NODE...
+		p.startPublisher(listEndpoints(arguments...))
+	case "advance": // DURATION
+		p.Advance(testenv.Must(time.ParseDuration(arguments[0]))(p.T))
+	case "accept": // NODE STATE
+		p.FindOpen(arguments[0]).Accept(statesByName[arguments[1]])
+	case "report": // NODE STATE
+		connection := p.FindOpen(arguments[0])
+		connection.State, connection.Silent = statesByName[arguments[1]], false
+		connection.Send(&protocol.Heartbeat{State: connection.State})
+	case "silence": // NODE
+		p.FindOpen(arguments[0]).Silent = true
+	case "reset": // NODE
+		p.FindOpen(arguments[0]).Reset()
+	case "deliver": // NODE KIND AGE, as one message of 100 bytes
+		p.FindOpen(arguments[0]).Send(p.newChunk(kindsByName[arguments[1]], testenv.Must(time.ParseDuration(arguments[2]))(p.T)))
+	case "receive": // NODE TYPE JSON
+		message := map[string]protocol.Message{
+			"Bitrate": &protocol.Bitrate{}, "Delivery": &protocol.Delivery{}, "End": &protocol.End{}, "Error": &protocol.Error{},
+			"KeyframeRequest": &protocol.KeyframeRequest{}, "OriginStatus": &protocol.OriginStatus{}, "Saved": &protocol.Saved{},
+		}[arguments[1]]
+		testenv.RequireNoError(p.T, json.Unmarshal([]byte(arguments[2]), message))
+		p.FindOpen(arguments[0]).Send(message)
+	case "request-keyframe":
+		p.callBoth("requestKeyframe", 0, nil, p.viewer.RequestKeyframe)
+	case "write": // KIND, after 1 ms
+		p.Advance(time.Millisecond)
+		p.writeFrame(kindsByName[arguments[0]], 1)
+	case "end":
+		p.callBoth("endMatch", 0, nil, p.publisher.End)
+	default:
+		p.T.Fatalf("unknown command %q", command)
+	}
+}
+
+func TestGoAndJavaScriptAgreeOnRandomSessions(t *testing.T) {
+	const seedCount, stepCount = 16, 400
+	b := startBridge(t)
+	for seed := range uint64(seedCount) {
+		command := []string{"watch", "publish"}[seed%2]
+		t.Run(fmt.Sprint(command, " seed ", seed), func(t *testing.T) {
+			p, random := newPair(t, b, seed), rand.New(rand.NewPCG(seed, 1))
+			p.runCommand(command, []string{"a", "b", "c"}[:1+seed%3])
+			for range stepCount {
+				p.runRandomStep(random)
+			}
+			if p.cursor.Sequence == 0 || len(p.Connections) < 4 {
+				t.Errorf("the session had only %d frames and %d connections", p.cursor.Sequence, len(p.Connections))
+			}
+		})
+	}
+}
+
+func drawDuration(random *rand.Rand, maxMillis int) time.Duration {
+	return time.Duration(1+random.IntN(maxMillis)) * time.Millisecond
+}
+
+func (p *pair) runRandomStep(random *rand.Rand) {
+	switch random.IntN(50) {
+	case 0:
+		p.Now += drawDuration(random, 2000) // the process was not running
+	case 1:
+		p.Advance(drawDuration(random, 12000))
+	}
+	p.Advance(drawDuration(random, 150))
+	if p.publisher != nil && random.IntN(4) == 0 {
+		kind, size := protocol.FrameKind(random.IntN(3)), 1
+		if p.cursor.Sequence == 0 {
+			kind, size = protocol.Keyframe, protocol.MaxChunkDataSize+1
+		}
+		p.writeFrame(kind, size)
+	}
+	open := slices.DeleteFunc(slices.Clone(p.Connections), func(c *transporttest.Connection) bool { return c.Closed })
+	if len(open) == 0 {
+		return
+	}
+	connection, state := open[random.IntN(len(open))], protocol.SourceState(max(0, random.IntN(7)-3))
+	switch choice := random.IntN(30); {
+	case choice == 0:
+		connection.Reset()
+	case len(connection.Received) == 0:
+		if choice < 10 {
+			connection.Accept(state)
+		}
+	case choice < 5:
+		connection.State, connection.Silent = state, choice == 1
+	case !connection.Silent:
+		connection.Send(p.drawMessage(random))
+	}
+}
+
+func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
+	if random.IntN(40) == 0 {
+		return &protocol.Error{Code: []protocol.ErrorCode{protocol.CodeOverloaded, protocol.CodeUnauthorized}[random.IntN(2)]}
+	}
+	recent := protocol.FrameID{Epoch: 1, Sequence: p.cursor.Sequence - min(p.cursor.Sequence, random.Uint32N(6))}
+	messages := []protocol.Message{&protocol.Pong{ClientTime: p.Now - drawDuration(random, 200), ServerTime: p.Now - drawDuration(random, 100)}}
+	if p.viewer != nil {
+		abandoned := p.newChunk(protocol.Keyframe, 0)
+		abandoned.FrameSize++
+		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(3)), drawDuration(random, 3000)),
+			&protocol.StreamConfig{Epoch: 1}, &protocol.Delivery{AckIntervalMillis: random.IntN(300)})
+	} else {
+		messages = append(messages, &protocol.KeyframeRequest{After: recent}, &protocol.Bitrate{TargetKbps: 1000 + 500*random.IntN(3)},
+			&protocol.Saved{Epoch: 1, First: recent.Sequence, Last: recent.Sequence + random.Uint32N(4)},
+			&protocol.OriginStatus{
+				HasRoots: random.IntN(2) == 0, RootsStarved: random.IntN(3) == 0, RootsNewest: recent,
+				SaveError: []string{"", "disk full"}[random.IntN(2)],
+			})
+	}
+	return messages[random.IntN(len(messages))]
+}

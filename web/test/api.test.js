@@ -1,0 +1,48 @@
+import assert from 'node:assert/strict';
+import { Buffer } from 'node:buffer';
+import { test } from 'node:test';
+import { CoordinatorClient, getMatchPath, getRefreshInterval, resolveToken } from '../static/lib/api.js';
+
+test('requests move to the next coordinator until one gives a final answer', async (t) => {
+  const hosts = [];
+  t.mock.method(Math, 'random', () => 0);
+  t.mock.method(globalThis, 'fetch', async (url, { headers }) => {
+    const { host, pathname } = new URL(url);
+    hosts.push(host);
+    if (host === 'down') throw new TypeError('Failed to fetch');
+    if (host === 'proxy') return new Response('<h1>Bad gateway</h1>', { status: 502 });
+    if (pathname === '/missing') return Response.json({ code: 'unknown_match', message: '' }, { status: 404 });
+    return Response.json(headers.get('Authorization'));
+  });
+  const client = new CoordinatorClient(['http://down', 'http://proxy', 'http://up/']);
+  assert.equal(await client.fetchJSON('GET', '/found', 'a.b.c'), 'Bearer a.b.c');
+  await assert.rejects(client.fetchJSON('GET', '/missing', ''), { code: 'unknown_match' });
+  assert.deepEqual(hosts, ['down', 'proxy', 'up', 'up']);
+});
+
+test('a second coordinator is asked while the first is silent', async (t) => {
+  const pendingResponses = [];
+  t.mock.method(globalThis, 'fetch', () => new Promise((resolve) => {
+    if (pendingResponses.push(resolve) === 2) resolve(Response.json('second'));
+  }));
+  assert.equal(await new CoordinatorClient(['http://a', 'http://b', 'http://c']).fetchJSON('GET', '/', ''), 'second');
+  pendingResponses[0](Response.json('first'));
+  assert.equal(pendingResponses.length, 2);
+});
+
+test('invalid match IDs, coordinator URLs and tokens are refused', async () => {
+  for (const match of ['', '..', 'a/b', 'a?b', '_a', 'a'.repeat(129), undefined]) {
+    assert.throws(() => getMatchPath(match), { code: 'bad_request' });
+  }
+  for (const urls of [[], ['localhost:8080']]) assert.throws(() => new CoordinatorClient(urls), { code: 'bad_request' });
+  for (const token of ['<html>', { token: 'a.b.c' }]) await assert.rejects(resolveToken(() => token, 'final'), { code: 'unauthorized' });
+  assert.equal(await resolveToken(async (match) => `\uFEFF${match}.b.c\r\n`, 'final'), 'final.b.c');
+});
+
+test('a token is refreshed at half of its remaining lifetime', (t) => {
+  t.mock.method(Date, 'now', () => 1000_000);
+  for (const [exp, expected] of [[1060, 30_000], [1001, 1000], [99_999, 600_000], [5, 30_000], [undefined, 600_000]]) {
+    assert.equal(getRefreshInterval(`a.${Buffer.from(JSON.stringify({ exp, sub: '???>>>' })).toString('base64url')}.c`), expected);
+  }
+  assert.equal(getRefreshInterval(''), 600_000);
+});

@@ -1,0 +1,69 @@
+// Runs a JavaScript state machine for the Go tests in web/. Each input line is one
+// call, and each output line holds its effects and the machine's next deadline.
+
+import { Buffer } from 'node:buffer';
+import { stdin, stdout } from 'node:process';
+import { createInterface } from 'node:readline';
+import { encodeMessage } from '../static/lib/protocol.js';
+import { Publication } from '../static/lib/publication.js';
+import { Subscription } from '../static/lib/subscription.js';
+
+let machine, effects, connectionCount, now;
+
+function recordEffect(...words) {
+  effects.push({ text: words.join(' ') });
+}
+
+const transport = {
+  dial({ node }) {
+    recordEffect('dial', node);
+    return connectionCount++;
+  },
+  send: (id, message) => effects.push({ id, data: Buffer.from(encodeMessage(message)).toString('base64') }),
+  close: (id) => effects.push({ id }),
+};
+
+const handler = {
+  getToken: () => 'token',
+  handleConnect: ({ node }) => recordEffect('connect', node),
+  handleChunk(chunk, markConsumed) {
+    recordEffect('chunk', chunk.sequence, 'age', now - chunk.capture_time);
+    markConsumed(now);
+  },
+  handleControl: ({ type, epoch }) => type === 'StreamConfig' && recordEffect('config', epoch),
+  handleEvent: (type, detail) => recordEffect(type, ...Object.values(detail)),
+  requestTicket: () => recordEffect('request ticket'),
+  requestToken: () => recordEffect('request token'),
+  handleFinish: (error) => recordEffect('finish', error?.code ?? 'ok'),
+};
+
+const methods = {
+  startViewer({ value: ticket }) {
+    machine = new Subscription(transport, handler);
+    machine.setTicket(now, ticket);
+  },
+  startPublisher({ value: { Grant: grant, Stream: config } }) {
+    machine = new Publication(grant, config, transport, handler);
+    machine.tick(now);
+  },
+  reset({ value: randomNumbers }) {
+    machine = undefined;
+    connectionCount = 0;
+    Math.random = () => randomNumbers.shift();
+  },
+  handleOpen: ({ id }) => machine.handleOpen(now, id),
+  handleMessage: ({ id, value }) => machine.handleMessage(now, id, Buffer.from(value, 'base64')),
+  handleClose: ({ id }) => machine.handleClose(now, id, 'reset'),
+  tick: () => machine.tick(now),
+  requestKeyframe: () => machine.requestKeyframe(),
+  writeFrame: ({ value: { kind, size } }) => machine.writeFrame(now, { kind, timestamp: now, capture_time: now, payload: new Uint8Array(size) }),
+  endMatch: () => machine.endMatch(),
+};
+
+for await (const line of createInterface({ input: stdin })) {
+  const call = JSON.parse(line);
+  effects = [];
+  now = call.now;
+  methods[call.method](call);
+  stdout.write(`${JSON.stringify({ effects, deadline: machine?.getDeadline() })}\n`);
+}

@@ -1,0 +1,88 @@
+// Behaviour that the Go client does not have: pausing, deferred acknowledgements and pacing.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { FramePacer } from '../static/lib/pacer.js';
+import { MILLISECOND, SECOND, encodeMessage } from '../static/lib/protocol.js';
+import { Subscription } from '../static/lib/subscription.js';
+
+const KEYFRAME = { type: 'Chunk', kind: 0, epoch: 1, sequence: 1, reference: 0, timestamp: 5, capture_time: 0, frame_size: 2, offset: 0, data: [1, 2] };
+const CURSOR = { epoch: 1, sequence: 1, base_sequence: 1, timestamp_us: 5 };
+const FRAME_INTERVAL = 33 * MILLISECOND;
+
+/** Returns a subscription to relay "a" that has received KEYFRAME and not consumed it. */
+function startSubscription() {
+  const effects = [];
+  const consumers = [];
+  const subscription = new Subscription({
+    dial: ({ node }) => effects.push(`dial ${node}`) && node,
+    send: (_id, message) => message.type !== 'Ping' && effects.push(message),
+    close: (id) => effects.push(`close ${id}`),
+  }, { getToken: () => '', handleConnect() {}, handleControl() {}, handleChunk: (_chunk, markConsumed) => consumers.push(markConsumed) });
+  subscription.setTicket(0, { relays: ['a', 'b'].map((node) => ({ node, url: node })) });
+  subscription.handleOpen(0, 'a');
+  for (const message of [{ type: 'Accept' }, KEYFRAME]) subscription.handleMessage(0, 'a', encodeMessage(message));
+  assert.deepEqual(effects.splice(0).map((effect) => effect.type ?? effect), ['dial a', 'Subscribe']);
+  return { subscription, effects, consumers };
+}
+
+test('a chunk is acknowledged with the time at which the decoder took it', () => {
+  const { subscription, effects, consumers } = startSubscription();
+  consumers[0](70);
+  subscription.tick(90);
+  assert.deepEqual(effects, [{ type: 'Ack', byte_count: 40, receive_time: 70, delay: 20 }]);
+});
+
+test('a paused subscription tolerates silence and resumes from its cursor', () => {
+  const { subscription, effects } = startSubscription();
+  subscription.setPaused(0, true);
+  assert.equal(subscription.getDeadline(), Infinity);
+  subscription.setPaused(60 * SECOND, false);
+  assert.deepEqual(effects.splice(0), [{ type: 'Pause' }, { type: 'Resume', cursor: CURSOR }]);
+  assert.ok(subscription.getDeadline() < 61 * SECOND);
+  subscription.tick(subscription.getDeadline());
+  assert.deepEqual(effects, ['dial b']);
+});
+
+test('a connection lost during a pause is replaced only on resume', () => {
+  const { subscription, effects } = startSubscription();
+  subscription.setPaused(0, true);
+  subscription.handleClose(0, 'a', 'reset');
+  subscription.tick(SECOND);
+  assert.deepEqual(effects.splice(0), [{ type: 'Pause' }, 'close a']);
+  subscription.setPaused(SECOND, false);
+  subscription.handleOpen(SECOND, 'b');
+  assert.deepEqual([effects[0], effects[1].cursor], ['dial b', CURSOR]);
+});
+
+test('a repeated or undecodable frame fails the connection and never reaches the decoder', () => {
+  for (const chunk of [KEYFRAME, { ...KEYFRAME, sequence: 2 }, { ...KEYFRAME, kind: 1, sequence: 5, reference: 3, timestamp: 9 }]) {
+    const { subscription, effects, consumers } = startSubscription();
+    subscription.handleMessage(0, 'a', encodeMessage(chunk));
+    assert.deepEqual([effects, consumers.length], [['close a'], 1]);
+  }
+});
+
+/** Returns the age at which each of 300 frames leaves a pacer. */
+function measurePacedAges(getArrivalTime) {
+  const pacer = new FramePacer();
+  const ages = [];
+  for (let now = 0, index = 0; ages.length < 300; now += MILLISECOND) {
+    for (; getArrivalTime(index) <= now; index++) pacer.addFrame(now, index * FRAME_INTERVAL, index);
+    for (const frame of pacer.takeDueFrames(now)) {
+      assert.equal(frame, ages.length);
+      ages.push(now - frame * FRAME_INTERVAL);
+    }
+  }
+  return ages;
+}
+
+test('the pacer adds no delay without jitter, also soon after a join', () => {
+  assert.deepEqual(new Set(measurePacedAges((index) => index * FRAME_INTERVAL)), new Set([0]));
+  assert.deepEqual(new Set(measurePacedAges((index) => Math.max(index * FRAME_INTERVAL, SECOND)).slice(120)), new Set([0]));
+});
+
+test('the pacer spreads bursts of three frames evenly', () => {
+  const ages = measurePacedAges((index) => (index - index % 3 + 2) * FRAME_INTERVAL);
+  assert.deepEqual(new Set(ages), new Set([2 * FRAME_INTERVAL]));
+});
