@@ -6,7 +6,6 @@ package deps
 import (
 	_ "github.com/alecthomas/kong"
 	_ "github.com/cespare/xxhash/v2"
-	_ "github.com/chromedp/chromedp"
 	_ "github.com/cockroachdb/pebble/v2"
 	_ "github.com/gobwas/ws"
 	_ "github.com/golang-jwt/jwt/v5"
