@@ -33,7 +33,7 @@ cluster: {coordinators: 1, origins: 1, relays: 2, archives: 3}
 matches: [{name: ranked, count: 1}]
 links:
   broadband: {rate_kbps: 50000, rtt_ms: 100, queue_ms: 100}
-  slow: {rate_kbps: 400, rtt_ms: 100, queue_ms: 100}
+  slow: {rate_kbps: 400, rtt_ms: 100, queue_ms: 1500}
 viewers: [{name: crowd, count: 1, matches: ranked, %s}]
 `
 )
@@ -201,7 +201,8 @@ func checkEveryFrame(minSubscribeTime time.Duration) func(*testing.T, *checker.R
 	}
 }
 
-// checkBackpressure relies on the frames' 260 kB taking over 5 s on the slow link.
+// checkBackpressure relies on the frames' 260 kB taking over 5 s on the slow link,
+// whose queue holds 1.5 s of them.
 func checkBackpressure(t *testing.T, result *checker.Result, _ []*fakeConnection) {
 	counters := result.Groups[0]
 	if counters.BytesReceived > 5*400_000/8 || counters.StaleArrivals == 0 || counters.FramesPresented+counters.StaleArrivals > counters.FramesReceived {
@@ -211,7 +212,7 @@ func checkBackpressure(t *testing.T, result *checker.Result, _ []*fakeConnection
 		t.Errorf("no frame was held back in the sender's kernel: %+v", examples)
 	}
 	if len(result.LateReceipts) == 0 {
-		t.Error("no late frame was seen to wait in the receive buffer")
+		t.Error("no late frame had entered the link in time")
 	}
 }
 

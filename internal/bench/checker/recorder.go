@@ -23,6 +23,8 @@ const (
 	lateReceiptResolution = 10 * time.Millisecond
 	// lateReceiptSearchDepth recent entries are searched for one with equal times.
 	lateReceiptSearchDepth = 64
+	// maxDetailedLateReceipts keeps the Result of a badly failing run small.
+	maxDetailedLateReceipts = 200
 )
 
 // Receipt is one frame received whole, before any client-side filter.
@@ -164,10 +166,12 @@ func (r *Recorder) deferLateReceipt(receipt *Receipt) {
 			return
 		}
 	}
-	r.result.LateReceipts = append(r.result.LateReceipts, LateReceipts{
-		CapturedAt: capturedAt, ArrivedAt: arrivedAt, Count: 1,
-		Example: r.describeReceipt(receipt, "arrived late on a link that had not slowed"),
-	})
+	const problem = "arrived late on a link that had not slowed"
+	example := Example{AtSeconds: arrivedAt.Seconds(), Match: r.viewer.Match.ID, Relay: r.connection.Relay, Detail: problem}
+	if len(entries) < maxDetailedLateReceipts {
+		example = r.describeReceipt(receipt, problem)
+	}
+	r.result.LateReceipts = append(r.result.LateReceipts, LateReceipts{CapturedAt: capturedAt, ArrivedAt: arrivedAt, Count: 1, Example: example})
 }
 
 func (r *Recorder) recordPresentation(receipt *Receipt) {

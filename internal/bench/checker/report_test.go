@@ -107,11 +107,30 @@ func BenchmarkPeakWorker(b *testing.B) {
 			recorder.Finish()
 		}
 		result.Digests = digests.List()
-		var compressed bytes.Buffer
-		writer := gzip.NewWriter(&compressed)
-		testenv.RequireNoError(b, gob.NewEncoder(writer).Encode(result))
-		testenv.RequireNoError(b, writer.Close())
-		b.ReportMetric(float64(workerCount*compressed.Len())/1e6, "MB/run")
+		b.ReportMetric(workerCount*getCompressedSize(b, result)/1e6, "MB/run")
 		b.ReportMetric(float64(receiptCount), "receipts/op")
 	}
+}
+
+// BenchmarkSummarize reports the compressed size of a summary whose captures jitter
+// by 2 ms and whose save latencies range from 10 to 50 ms.
+func BenchmarkSummarize(b *testing.B) {
+	const frameCount = 4500
+	log, random := newTestRun(encodeEpoch(1, 0, frameCount)).log, rand.New(rand.NewPCG(1, 0))
+	for index := range log.Frames {
+		log.Frames[index].CapturedAt += time.Duration(random.Int64N(2e6))
+		log.Saves[index].At += time.Duration(random.Int64N(40e6) - 20e6)
+	}
+	for b.Loop() {
+		summary := testenv.Must(new(Summarizer).Summarize(&log))(b)
+		b.ReportMetric(getCompressedSize(b, summary)/frameCount, "B/frame")
+	}
+}
+
+func getCompressedSize(b *testing.B, value any) float64 {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	testenv.RequireNoError(b, gob.NewEncoder(writer).Encode(value))
+	testenv.RequireNoError(b, writer.Close())
+	return float64(compressed.Len())
 }

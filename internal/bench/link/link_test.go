@@ -38,7 +38,7 @@ func TestLinkQueuesAcrossAnOutage(t *testing.T) {
 func TestDeadLinkNeverDelivers(t *testing.T) {
 	for _, profile := range []Profile{NewConstant(0, 0, 0), {Steps: []Step{{time.Second, 0}, {time.Second, 0}}}} {
 		link := Link{Profile: profile}
-		if link.SendDown(0, 1) < Never || link.SendDown(0, 1) < Never || link.SendUp(0) < Never || link.GetBacklog(0) == 0 {
+		if link.SendDown(0, 1) < Never || link.SendDown(time.Hour, 1) < Never || link.SendUp(0) < Never || link.GetBacklog(0) == 0 {
 			t.Errorf("%+v delivered something", profile)
 		}
 	}
