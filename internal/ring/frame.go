@@ -13,9 +13,9 @@ const (
 	maxChunkDataSize = 8150
 	// minKeyframeChunkCount lets a link be measured within one keyframe at any bitrate.
 	minKeyframeChunkCount = 4
-	// minChunkDataSize keeps a tiny keyframe from becoming mostly headers. It also
+	// minChunkDataSize keeps the headers of a small keyframe near 4%. It also
 	// gives every chunk but the last an extended WebSocket header.
-	minChunkDataSize = 256
+	minChunkDataSize = 1024
 
 	// WebSocket framing of an unmasked binary message (RFC 6455, section 5.2).
 	finalBinaryFrame   = 0x82

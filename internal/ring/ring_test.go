@@ -21,6 +21,7 @@ func makeFrame(epoch, sequence uint32, size int) *protocol.Frame {
 	return &protocol.Frame{
 		FrameHeader: protocol.FrameHeader{
 			FrameID: protocol.FrameID{Epoch: epoch, Sequence: sequence}, Timestamp: timestamp, CaptureTime: timestamp,
+			Kind: protocol.T0, Reference: sequence - 1,
 		},
 		Payload: make([]byte, size),
 	}
@@ -44,6 +45,9 @@ func TestChunksAreWebSocketMessagesThatReassemble(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.OneOf(rapid.IntRange(1, 200), rapid.IntRange(1000, 1200), rapid.IntRange(1, 200_000)).Draw(t, "size")
 		source := makeFrame(1, 3, size)
+		if rapid.Bool().Draw(t, "keyframe") {
+			source.Kind, source.Reference = protocol.Keyframe, 0
+		}
 		for index := range source.Payload {
 			source.Payload[index] = byte(index % 251)
 		}
@@ -99,8 +103,8 @@ func TestAppendAcceptsOnlyLaterFramesOfConfiguredEpochs(t *testing.T) {
 			t.Errorf("frame %d has codec %q; expected %q", index, actual, expected)
 		}
 	}
-	if snapshot.KeyframeIndex != 3 || snapshot.GetFrame(4) != nil || snapshot.GetFrame(-1) != nil {
-		t.Errorf("snapshot = %+v; expected indexes 0 to 3 and KeyframeIndex 3", snapshot)
+	if snapshot.KeyframeIndex != -1 || snapshot.GetFrame(4) != nil || snapshot.GetFrame(-1) != nil {
+		t.Errorf("snapshot = %+v; expected indexes 0 to 3 and no keyframe", snapshot)
 	}
 }
 

@@ -17,6 +17,14 @@ const (
 	firstSampleIterations = 3
 )
 
+var (
+	// A pause is remembered for pauseMemoryFactor times its length, counting at most
+	// maxPause. A new connection starts as if it had paused for initialPause.
+	pauseMemoryFactor = 100
+	maxPause          = 400 * time.Millisecond
+	initialPause      = 150 * time.Millisecond
+)
+
 // linkModel estimates a connection's path as one first-in, first-out queue with
 // a rate and a round-trip time.
 //
@@ -35,9 +43,11 @@ type linkModel struct {
 	ackReadDelay time.Duration
 	// lastAckTime is when the latest acknowledgement arrived, less its extra delay.
 	lastAckTime time.Duration
-	recordSize  uint64
-	rate        rateEstimator
-	roundTrip   roundTripEstimator
+	// pauseExpiryTime is when the longest recent pause is forgotten.
+	pauseExpiryTime time.Duration
+	recordSize      uint64
+	rate            rateEstimator
+	roundTrip       roundTripEstimator
 	// unqueuedOffset and unqueuedTime identify the latest write that is a probe of
 	// the round-trip time.
 	unqueuedOffset uint64
@@ -61,6 +71,14 @@ func (l *linkModel) countBytesInFlight() int { return int(l.sentBytes - l.ackedB
 
 func (l *linkModel) getLastArrivalTime() time.Duration { return l.receiveTime + l.clockOffset }
 
+// getOldestSendTime returns when the oldest byte in flight was sent, or now if there is none.
+func (l *linkModel) getOldestSendTime(now time.Duration) time.Duration {
+	if l.log.length == 0 {
+		return now
+	}
+	return l.log.getWrite(0).sendTime
+}
+
 // getQueueTime returns how long a byte sent now is predicted to wait for the link.
 func (l *linkModel) getQueueTime(now time.Duration) time.Duration {
 	return max(l.drainTime-now-l.roundTrip.getPropagationTime(), 0)
@@ -72,6 +90,16 @@ func (l *linkModel) getOverdueTime(now time.Duration) time.Duration {
 		return 0
 	}
 	return max(now-l.ackDueTime, 0)
+}
+
+// recordPause remembers that the path, the subscriber or the driver stopped for duration.
+func (l *linkModel) recordPause(now, duration time.Duration) {
+	l.pauseExpiryTime = max(l.pauseExpiryTime, now+time.Duration(pauseMemoryFactor)*min(duration, maxPause))
+}
+
+// getExpectedPause returns the longest recent pause, reduced by its age.
+func (l *linkModel) getExpectedPause(now time.Duration) time.Duration {
+	return max(l.pauseExpiryTime-now, 0) / time.Duration(pauseMemoryFactor)
 }
 
 // predictArrival returns the arrival time of byteCount more bytes, sent at
@@ -126,6 +154,7 @@ func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 	sample := now - sendTime
 	if l.ackedBytes == 0 {
 		l.clockOffset, l.lastAckTime = sample, now
+		l.recordPause(now, initialPause)
 		return
 	}
 	maxDrift := max(now-l.lastAckTime, 0) / clockDriftDivisor
@@ -139,6 +168,7 @@ func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 		l.roundTrip.adjustLeast(maxDrift)
 	}
 	l.clockOffset, l.lastAckTime = offset, sendTime+offset
+	l.recordPause(now, sample-offset)
 	l.ackReadDelay = trackPeak(l.ackReadDelay, min(sample-offset, maxDriverDelay))
 }
 
@@ -161,7 +191,7 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 		for iteration := 0; iteration < firstSampleIterations && !l.rate.isMeasured(); iteration++ {
 			l.roundTrip.limitTransferTime(l.measureRate(end, arrival).byteRate)
 		}
-		l.rate.addSample(l.measureRate(end, arrival))
+		l.recordPause(now, l.rate.addSample(l.measureRate(end, arrival)))
 	}
 	l.roundTrip.limitTransferTime(l.rate.current)
 	l.log.removeWrites(end)

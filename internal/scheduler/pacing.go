@@ -13,7 +13,11 @@ var (
 	// before the viewer would discard it, and to reach the viewer receiptMargin
 	// before the deadline. The uplink's delay counts toward the second.
 	deadlineMargin = 10 * time.Millisecond
-	receiptMargin  = 90 * time.Millisecond
+	receiptMargin  = 70 * time.Millisecond
+	// On a slow link, the margin also covers its recent pauses, and marginBytes of
+	// retransmissions and control messages, up to maxBytesMargin.
+	marginBytes    = 3000
+	maxBytesMargin = 200 * time.Millisecond
 	// joinMargin lets the frames after a viewer's first arrive in time too.
 	joinMargin = 250 * time.Millisecond
 	// forwardingMargin is what a weak child relay needs to reach its viewers.
@@ -33,8 +37,10 @@ var (
 	// keyframeQueueTime is added for all chunks of a keyframe but the last. They
 	// cannot make a frame stale, and they use a rising rate before it is measured.
 	keyframeQueueTime = 300 * time.Millisecond
-	// Sending stops while an acknowledgement is later than the overdue limit.
-	fastOverdueLimit = 400 * time.Millisecond
+	// Sending stops while a write is unacknowledged for a round trip plus
+	// maxUnackedTime, which covers fastAckInterval and maxDriverDelay. On a weak
+	// link it stops once an acknowledgement is weakOverdueLimit late.
+	maxUnackedTime   = 700 * time.Millisecond
 	weakOverdueLimit = 30 * time.Millisecond
 	// drainInterval is how often a weak link's queue empties for a round-trip sample.
 	drainInterval = 1000 * time.Millisecond
@@ -77,12 +83,9 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	if link.ackedBytes == 0 {
 		arrival = now + link.rate.getTransferTime(link.countBytesInFlight()+remaining)
 	} else if s.isWeak(now) || link.rate.isSlow() {
-		start := now
-		if link.log.length > 0 {
-			start = link.log.getWrite(0).sendTime
-		}
-		start = max(start+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
+		start := max(link.getOldestSendTime(now)+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
 		arrival = max(arrival, start+divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained))
+		arrival += link.getExpectedPause(now) + min(link.rate.getTransferTime(marginBytes), maxBytesMargin)
 	}
 	margin := max(deadlineMargin, receiptMargin-link.roundTrip.getPropagationTime()/2) + link.rate.jitter
 	return s.getDeadline(now, frame) - arrival - margin
@@ -156,8 +159,6 @@ func (s *Subscriber) getWindow(now time.Duration, frame *ring.Frame, slack time.
 			return 0
 		}
 		return s.startProbe(now)
-	case link.rate.afterOutage && link.countBytesInFlight() > 0 && !link.rate.isSlow():
-		return 0 // the link may have returned at any rate, and the next sample will tell
 	}
 	return s.getQueueWindow(now, frame)
 }
@@ -165,9 +166,10 @@ func (s *Subscriber) getWindow(now time.Duration, frame *ring.Frame, slack time.
 // getQueueWindow returns the bytes that fill the link's queue up to its bound.
 func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 	link, weak := &s.link, s.isWeak(now)
-	limit, overdueLimit, maxBytes := fastQueueTime, fastOverdueLimit, frame.MessageBytes
+	limit, maxBytes := fastQueueTime, frame.MessageBytes
+	overdue := now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > maxUnackedTime
 	if weak && !s.relay {
-		limit, overdueLimit = weakQueueTime+s.wakeDelay, weakOverdueLimit
+		limit, overdue = weakQueueTime+s.wakeDelay, link.getOverdueTime(now) > weakOverdueLimit
 		if leadingCount := frame.ChunkCount - 1 - s.chunkIndex; frame.Kind == protocol.Keyframe && leadingCount > 0 {
 			limit, maxBytes = limit+keyframeQueueTime, leadingCount*frame.ChunkSize
 		}
@@ -177,7 +179,7 @@ func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 	if draining {
 		threshold = s.wakeDelay
 	}
-	if link.getOverdueTime(now) > overdueLimit || s.waitForQueue(now, threshold) {
+	if overdue || s.waitForQueue(now, threshold) {
 		return 0
 	}
 	queueTime := link.getQueueTime(now)

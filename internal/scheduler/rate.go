@@ -22,8 +22,7 @@ var (
 	minBusyTime = 30 * time.Millisecond
 	// outlierRatio is how far below the estimate a sample needs a second one.
 	outlierRatio = 2.0
-	// minOutageTime is the least wait for one sample that counts as an outage.
-	minOutageTime = 600 * time.Millisecond
+	rttMeanRatio = 0.8
 	// maxRiseRatio bounds the effect of one sample of data that arrived in a burst.
 	maxRiseRatio = 4.0
 
@@ -62,8 +61,10 @@ type rateEstimator struct {
 	mean float64
 	// sampledTime is the time that the samples cover, up to meanTimeConstant.
 	sampledTime time.Duration
-	// The flags describe the latest sample.
-	afterSlow, afterOutlier, afterOutage bool
+	// outlierDelay is the excess time of the latest sample if it was an outlier, or 0.
+	outlierDelay time.Duration
+	// afterSlow is true if the latest conclusive sample was slow.
+	afterSlow bool
 }
 
 func divideByRate(byteCount int, byteRate float64) time.Duration {
@@ -99,13 +100,14 @@ func (r *rateEstimator) setLowerBound(byteCount int, elapsed time.Duration) {
 	r.sustained, r.mean, r.afterSlow = r.current, r.current, r.current < r.streamRate
 }
 
-func (r *rateEstimator) addSample(sample rateSample) {
+// addSample returns the length of the pause that sample shows to have ended, or 0.
+func (r *rateEstimator) addSample(sample rateSample) (pause time.Duration) {
 	r.updateSlowTime(sample)
 	sustainedSample := sample.byteRate
 	if sample.busyTime < min(minBusyTime, sample.elapsed) && sample.byteRate < r.current {
 		// The link had too little to send to show its rate.
 		if !r.isMeasured() {
-			return
+			return 0
 		}
 		sample.byteRate, sustainedSample = r.current, max(sample.byteRate, r.sustained)
 	}
@@ -116,20 +118,25 @@ func (r *rateEstimator) addSample(sample rateSample) {
 	// A pause of the subscriber's process, a retransmission and an outage that has
 	// ended each give one very low sample, and then a burst.
 	outlier := sample.byteRate*outlierRatio < r.current
-	if outlier && !r.afterOutlier {
-		r.afterOutlier, r.afterOutage = true, sample.busyTime > minOutageTime
-		return
-	}
-	if r.afterOutlier {
-		sample.byteRate = min(sample.byteRate, r.current)
-	}
-	if outlier && sample.busyTime > minBusyTime {
+	switch {
+	case r.outlierDelay == 0 && outlier:
+		r.outlierDelay = r.getExcessTime(sample)
+		return 0
+	case outlier && sample.busyTime > minBusyTime:
 		r.current = clampRate(sample.byteRate)
+	case r.outlierDelay > 0:
+		pause, sample.byteRate = r.outlierDelay, min(sample.byteRate, r.current)
 	}
-	r.afterOutlier, r.afterOutage = false, false
+	r.outlierDelay = 0
 	r.updateCurrent(sample)
 	r.mean = blendRates(r.mean, r.sampledTime, min(r.current, fastRateRatio*r.streamRate), sample.elapsed)
 	r.sampledTime = min(r.sampledTime+sample.elapsed, meanTimeConstant)
+	return pause
+}
+
+// getExcessTime returns how much longer sample took than the current rate predicts.
+func (r *rateEstimator) getExcessTime(sample rateSample) time.Duration {
+	return time.Duration(float64(sample.busyTime) * max(1-sample.byteRate/r.current, 0))
 }
 
 // updateSlowTime does not count the first slow sample, which may be a pause.
@@ -146,8 +153,7 @@ func (r *rateEstimator) updateSlowTime(sample rateSample) {
 }
 
 func (r *rateEstimator) updateCurrent(sample rateSample) {
-	excessTime := time.Duration(float64(sample.busyTime) * max(1-sample.byteRate/r.current, 0))
-	r.jitter = trackPeak(r.jitter, min(excessTime, maxJitter))
+	r.jitter = trackPeak(r.jitter, min(r.getExcessTime(sample), maxJitter))
 	switch {
 	case sample.byteRate < r.current:
 		r.current = blendRates(r.current, min(r.sampledTime, currentTimeConstant), sample.byteRate, sample.elapsed)

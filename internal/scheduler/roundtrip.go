@@ -3,8 +3,8 @@ package scheduler
 import "time"
 
 const (
-	// roundTripLifetime is how long a least sample stays the estimate at least.
-	roundTripLifetime = 2 * time.Second
+	// roundTripLifetime is how long the estimate cannot rise after a sample confirmed it.
+	roundTripLifetime = 1500 * time.Millisecond
 	// minRoundTripRise is the least increase that counts as a longer route.
 	minRoundTripRise = 20 * time.Millisecond
 	// maxPropagationTime leaves a new keyframe time to be probed, so that a wrong
@@ -25,9 +25,10 @@ type roundTripEstimator struct {
 	// transferTime is the part of least.duration that its bytes took. It only falls
 	// for a given sample, because a later dip says nothing about that time.
 	transferTime time.Duration
-	updateTime   time.Duration
-	// unqueued is the latest sample of a write that was predicted to find no queue.
-	unqueued roundTripSample
+	// confirmTime is when a sample last agreed with least.
+	confirmTime time.Duration
+	// longer is the latest unqueued sample, if it suggested a longer route.
+	longer roundTripSample
 }
 
 // getPropagationTime returns the round trip of a message of no size.
@@ -36,7 +37,7 @@ func (r *roundTripEstimator) getPropagationTime() time.Duration {
 }
 
 func (r *roundTripEstimator) setLeast(now time.Duration, sample roundTripSample) {
-	r.least, r.transferTime, r.updateTime = sample, sample.duration, now
+	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now}
 }
 
 // limitTransferTime applies the knowledge that the link has reached byteRate.
@@ -49,12 +50,14 @@ func (r *roundTripEstimator) adjustLeast(delta time.Duration) {
 	r.transferTime = min(r.transferTime, r.least.duration)
 }
 
-// addSample raises the estimate only on two unqueued samples in a row. Otherwise
-// a standing queue would count as distance, and the link would look faster than it is.
+// addSample raises the estimate only on two long samples in a row of writes that
+// were predicted to be unqueued. Otherwise a standing queue would count as
+// distance, and the link would look faster than it is.
 func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample, unqueued bool, rate *rateEstimator) {
-	previous := r.unqueued
-	if unqueued {
-		r.unqueued = sample
+	// A longer route depresses the current rate, which would then explain the delay.
+	byteRate := rate.current
+	if rate.mean > rttMeanRatio*rate.streamRate {
+		byteRate = max(byteRate, rate.mean)
 	}
 	switch {
 	case sample.duration < r.least.duration:
@@ -62,15 +65,16 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 			// A small write that was queued must not raise the propagation time.
 			sample.byteCount = max(sample.byteCount, r.least.byteCount-rate.countBytes(r.least.duration-sample.duration))
 		}
-	case unqueued && now-r.updateTime >= roundTripLifetime:
-		if previous.duration < sample.duration {
-			sample = previous
-		}
-		if sample.duration-rate.getTransferTime(sample.byteCount) < r.least.duration+minRoundTripRise {
-			return
-		}
-	default:
+	case sample.duration-divideByRate(sample.byteCount, byteRate) < r.least.duration+minRoundTripRise:
+		r.longer, r.confirmTime = roundTripSample{}, now
 		return
+	case !unqueued:
+		return
+	case r.longer.duration == 0 || now-r.confirmTime < roundTripLifetime:
+		r.longer = sample
+		return
+	case r.longer.duration < sample.duration:
+		sample = r.longer
 	}
 	r.setLeast(now, sample)
 	r.limitTransferTime(rate.current)

@@ -89,7 +89,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 		history:      deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
 			recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval,
-			lastAckTime: distantPast, drainTime: distantPast,
+			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast,
 		},
 	}
 	s.Resume(now, options.Cursor)
@@ -121,6 +121,7 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot, maxBytes int) (send Send, ok bool) {
 	if now >= s.wakeTime {
 		s.wakeDelay = trackPeak(s.wakeDelay, min(now-s.wakeTime, maxDriverDelay))
+		s.link.recordPause(now, now-s.wakeTime)
 	}
 	frame := s.selectFrame(now, snapshot)
 	if frame == nil {

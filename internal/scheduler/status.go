@@ -23,6 +23,8 @@ const (
 	strugglingOverdueTime = time.Second
 	// strugglingMemory exceeds the time for which a deferred keyframe delays drops.
 	strugglingMemory = 2500 * time.Millisecond
+	// maxSampleAge ends the verdict on an idle link, which may have recovered.
+	maxSampleAge = 1500 * time.Millisecond
 	// strugglingRateRatio bounds a struggling link by the configured bitrate, which
 	// a stream with many extra keyframes exceeds.
 	strugglingRateRatio = 1.2
@@ -65,7 +67,7 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 		link.ackInterval = fastAckInterval
 	}
 	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
-	shedding := link.rate.isSlow() && now-s.history.shedTime < strugglingMemory &&
+	shedding := link.rate.isSlow() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&
 		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
 	return Status{
 		Delivery:        protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(link.ackInterval.Milliseconds())},
