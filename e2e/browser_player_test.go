@@ -43,6 +43,8 @@ func TestBrowserPlaysThroughRelayKillAndPause(t *testing.T) {
 	m.waitUntil("records.length === 1")
 	m.runScript("player.seek(1.49)")
 	m.waitUntil("records.length === 2 && player.currentTime === 1.5")
+	m.runScript("player.seek(9999)")
+	m.waitUntil("player.state === 'ended' && player.currentTime === player.statistics.endSeconds")
 	for _, picture := range m.takePictures() {
 		m.requireExactPixels(picture)
 	}

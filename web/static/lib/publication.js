@@ -1,9 +1,9 @@
 // The encoder's side of the protocol as a pure state machine. It behaves like
 // internal/publication, as the session tests in web/ check.
 
-import { ClockEstimator } from './clock.js';
 import { getBackoff } from './driver.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
+import { CONNECTION_TIMEOUT, OriginConnection, OriginLink } from './origin-link.js';
 import {
   EMPTY_CURSOR, FrameKind, HEARTBEAT_INTERVAL, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
   canFollowCursor, compareFrameIDs, getCursorAfter, parseMessage, splitFrame, toTuvaloError,
@@ -11,7 +11,7 @@ import {
 
 /**
  * @import {Transport} from './driver.js'
- * @import {Bytes, Endpoint, Frame, Grant, Message, StreamConfig} from './protocol.js'
+ * @import {Bytes, Frame, Grant, Message, StreamConfig} from './protocol.js'
  *
  * @typedef {object} PublicationHandler Its methods must not call the publication.
  * @property {() => string} getToken
@@ -28,53 +28,18 @@ const MAX_PING_INTERVAL = 5 * SECOND;
 const ACTIVE_SILENCE_TIMEOUT = 300 * MILLISECOND;
 /** The silence after which a standby, which speaks every 500 ms, is not worth moving to. */
 const STANDBY_SILENCE_TIMEOUT = 500 * MILLISECOND + ACTIVE_SILENCE_TIMEOUT;
-/** The silence after which a connection is dialed again. */
-const CONNECTION_TIMEOUT = 4 * SECOND;
 /** How long the first frames wait for a preferred origin that is still connecting. */
 const PREFERENCE_TIMEOUT = 300 * MILLISECOND;
 const INITIAL_BACKOFF = 100 * MILLISECOND;
 const MAX_BACKOFF = 500 * MILLISECOND;
 /** The age of a frame that no starved root has, at which the active origin counts as cut off. */
 const ROOT_LAG_LIMIT = 200 * MILLISECOND;
-/** Limits the moves when the roots' own links are the cause. */
-const STARVED_MOVE_INTERVAL = 2 * SECOND;
+/** Each move resends the buffer, so the least time between moves doubles, until STABLE_PERIOD passes beyond it. */
+const INITIAL_MOVE_BACKOFF = SECOND;
+const MAX_MOVE_BACKOFF = 8 * SECOND;
+const STABLE_PERIOD = 2 * SECOND;
 const MAX_BUFFERED_DURATION = 30 * SECOND;
 const MAX_BUFFERED_BYTES = 64 << 20;
-
-/** The part of an OriginLink that a disconnection resets. */
-class OriginConnection {
-  /** Dialing or open. */
-  connected = false;
-  id = 0;
-  accepted = false;
-  /** @type {number} */
-  state = SourceState.HEALTHY;
-  /** @type {Message} */
-  status = { type: 'OriginStatus' };
-  clock = new ClockEstimator();
-  heardAt = 0;
-  heartbeatAt = 0;
-  pingAt = 0;
-  pingInterval = 0;
-}
-
-class OriginLink extends OriginConnection {
-  failureCount = 0;
-  /** Of the next connection, or of the open one. */
-  dialAt = 0;
-  lastError = '';
-
-  /** @param {Endpoint} endpoint */
-  constructor(endpoint) {
-    super();
-    this.endpoint = endpoint;
-  }
-
-  getDeadline() {
-    if (this.accepted) return this.heartbeatAt;
-    return this.connected ? this.heardAt + CONNECTION_TIMEOUT : this.dialAt;
-  }
-}
 
 /** Publishes one epoch of a match. It implements Machine. */
 export class Publication {
@@ -96,7 +61,9 @@ export class Publication {
   #savedThrough = 0;
   #gapCount = 0;
   #keyframes = new KeyframeLimiter();
-  #starvedMoveAt = 0;
+  /** The earliest move away from an origin that is still connected. */
+  #nextMoveAt = 0;
+  #moveCount = 0;
   #ending = false;
   #finished = false;
 
@@ -138,6 +105,7 @@ export class Publication {
     if (!canFollowCursor(frame.sequence === 1 ? EMPTY_CURSOR : this.#newest, frame)) {
       throw new TuvaloError('bad_frame', `frame ${frame.sequence} has no reference, or its timestamp ${frame.timestamp} does not increase`);
     }
+    this.#discountOwnPause(now);
     this.#newest = getCursorAfter(frame);
     this.#keyframes.observeFrame(now, frame);
     this.#bufferFrame(now, frame);
@@ -331,15 +299,13 @@ export class Publication {
   /** @param {number} now @param {OriginLink} standby */
   #isBetterThanActive(now, standby) {
     const active = this.#active;
-    if (!active || now >= active.heardAt + ACTIVE_SILENCE_TIMEOUT + active.clock.minRTT) return true;
-    if (active.state === SourceState.DRAINING || standby.state === SourceState.DRAINING) return standby.state !== SourceState.DRAINING;
-    if (now < this.#starvedMoveAt) return false;
+    if (!active || (active.state === SourceState.DRAINING && standby.state !== SourceState.DRAINING)) return true;
+    if (now < this.#nextMoveAt) return false;
+    if (now >= active.heardAt + ACTIVE_SILENCE_TIMEOUT + active.clock.minRTT) return true;
+    if (standby.state === SourceState.DRAINING) return false;
     const { roots_starved: rootsStarved, roots_newest: rootsNewest = EMPTY_CURSOR } = standby.status;
     const missingFrame = rootsStarved && this.#frames.find((frame) => compareFrameIDs(frame, rootsNewest) > 0);
-    if (missingFrame && missingFrame.capture_time < now - ROOT_LAG_LIMIT) {
-      this.#starvedMoveAt = now + STARVED_MOVE_INTERVAL;
-      return true;
-    }
+    if (missingFrame && missingFrame.capture_time < now - ROOT_LAG_LIMIT) return true;
     // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
     return active.state === SourceState.STARVED && standby.state === SourceState.HEALTHY &&
       (standby.status.has_roots || !active.status.has_roots);
@@ -348,6 +314,8 @@ export class Publication {
   /** @param {number} now @param {OriginLink} link */
   #activateOrigin(now, link) {
     if (this.#active) {
+      if (now >= this.#nextMoveAt + STABLE_PERIOD) this.#moveCount = 0;
+      this.#nextMoveAt = now + getBackoff(INITIAL_MOVE_BACKOFF, MAX_MOVE_BACKOFF, this.#moveCount++);
       this.#transport.send(this.#active.id, { type: 'Pause' });
       // The origin that was left must speak again before it can be chosen.
       this.#active.heardAt = Math.min(this.#active.heardAt, now - STANDBY_SILENCE_TIMEOUT);

@@ -31,7 +31,8 @@ export class ReplaySource {
   #state = 'connecting';
   #detail = '';
   #codec = '';
-  #extent = { startSeconds: 0, endSeconds: 0 };
+  /** The first and last stored timestamps, as of the latest response. */
+  #extent = { start: 0, end: 0 };
   #paused = false;
   #notifyControls = () => {};
   /** Earlier frames are decoded as references, and not presented. */
@@ -69,7 +70,8 @@ export class ReplaySource {
   getStatus() {
     return {
       state: this.#paused && this.#state === 'playing' ? 'paused' : this.#state, detail: this.#detail,
-      codec: this.#codec, decoderErrorCount: this.#decoder.errorCount, ...this.#extent,
+      codec: this.#codec, decoderErrorCount: this.#decoder.errorCount,
+      startSeconds: this.#extent.start / SECOND, endSeconds: this.#extent.end / SECOND,
     };
   }
 
@@ -114,7 +116,9 @@ export class ReplaySource {
   async #playResponse(signal) {
     const token = await this.#output.fetchToken();
     signal.throwIfAborted();
-    const { body } = await this.#coordinators.sendRequest('GET', `${this.#path}?from=${this.#position}us`, token);
+    // The archive refuses a start beyond its end.
+    const from = Math.min(this.#position, this.#extent.end);
+    const { body } = await this.#coordinators.sendRequest('GET', `${this.#path}?from=${from}us`, token);
     const assembler = new FrameAssembler();
     let config;
     let isLive = false;
@@ -122,8 +126,12 @@ export class ReplaySource {
       signal.throwIfAborted();
       if (type === 'ReplayInfo') {
         isLive = fields.state === 'live';
-        this.#extent = { startSeconds: fields.start_us / SECOND, endSeconds: fields.end_us / SECOND };
+        this.#extent = { start: fields.start_us, end: fields.end_us };
         this.#detail = '';
+        if (this.#previous) continue;
+        // A seek can precede the first response, or exceed the end that was known.
+        this.#position = Math.min(this.#position, fields.end_us);
+        if (this.#position > from) return this.#playResponse(signal);
       } else if (type === 'StreamConfig') {
         config = /** @type {StreamConfig} */ (fields);
         this.#codec = config.codec;
