@@ -193,7 +193,7 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 		}
 		l.recordPause(now, l.rate.addSample(l.measureRate(end, arrival)))
 	}
-	l.roundTrip.limitTransferTime(l.rate.current)
+	l.roundTrip.limitTransferTime(min(l.rate.current, l.rate.sustained))
 	l.log.removeWrites(end)
 	l.ackedBytes, l.receiveTime = end, ack.ReceiveTime
 }

@@ -82,9 +82,11 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	arrival := link.predictArrival(now, remaining, link.rate.current)
 	if link.ackedBytes == 0 {
 		arrival = now + link.rate.getTransferTime(link.countBytesInFlight()+remaining)
-	} else if s.isWeak(now) || link.rate.isSlow() {
+	} else {
 		start := max(link.getOldestSendTime(now)+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
 		arrival = max(arrival, start+divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained))
+	}
+	if s.isWeak(now) || link.rate.isSlow() {
 		arrival += link.getExpectedPause(now) + min(link.rate.getTransferTime(marginBytes), maxBytesMargin)
 	}
 	margin := max(deadlineMargin, receiptMargin-link.roundTrip.getPropagationTime()/2) + link.rate.jitter
@@ -166,16 +168,20 @@ func (s *Subscriber) getWindow(now time.Duration, frame *ring.Frame, slack time.
 // getQueueWindow returns the bytes that fill the link's queue up to its bound.
 func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 	link, weak := &s.link, s.isWeak(now)
+	slow := weak || link.rate.isSlow()
 	limit, maxBytes := fastQueueTime, frame.MessageBytes
 	overdue := now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > maxUnackedTime
+	if !s.relay && (weak || slow && now-s.fastTime >= linkMemory) {
+		overdue = link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
+	}
 	if weak && !s.relay {
-		limit, overdue = weakQueueTime+s.wakeDelay, link.getOverdueTime(now) > weakOverdueLimit
+		limit = weakQueueTime + s.wakeDelay
 		if leadingCount := frame.ChunkCount - 1 - s.chunkIndex; frame.Kind == protocol.Keyframe && leadingCount > 0 {
 			limit, maxBytes = limit+keyframeQueueTime, leadingCount*frame.ChunkSize
 		}
 	}
 	threshold := limit - refillTime
-	draining := (weak || link.rate.isSlow()) && now-link.unqueuedTime > drainInterval
+	draining := slow && now-link.unqueuedTime > drainInterval
 	if draining {
 		threshold = s.wakeDelay
 	}

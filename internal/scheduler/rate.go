@@ -126,6 +126,7 @@ func (r *rateEstimator) addSample(sample rateSample) (pause time.Duration) {
 		r.current = clampRate(sample.byteRate)
 	case r.outlierDelay > 0:
 		pause, sample.byteRate = r.outlierDelay, min(sample.byteRate, r.current)
+		r.jitter = max(r.jitter, min(pause, maxJitter))
 	}
 	r.outlierDelay = 0
 	r.updateCurrent(sample)

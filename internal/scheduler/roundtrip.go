@@ -7,6 +7,8 @@ const (
 	roundTripLifetime = 1500 * time.Millisecond
 	// minRoundTripRise is the least increase that counts as a longer route.
 	minRoundTripRise = 20 * time.Millisecond
+	// minUnqueuedCount unqueued samples show that the estimate includes no queue.
+	minUnqueuedCount = 3
 	// maxPropagationTime leaves a new keyframe time to be probed, so that a wrong
 	// estimate can always be corrected.
 	maxPropagationTime = time.Second
@@ -29,6 +31,8 @@ type roundTripEstimator struct {
 	confirmTime time.Duration
 	// longer is the latest unqueued sample, if it suggested a longer route.
 	longer roundTripSample
+	// unqueuedCount counts unqueued samples up to minUnqueuedCount.
+	unqueuedCount int
 }
 
 // getPropagationTime returns the round trip of a message of no size.
@@ -37,7 +41,7 @@ func (r *roundTripEstimator) getPropagationTime() time.Duration {
 }
 
 func (r *roundTripEstimator) setLeast(now time.Duration, sample roundTripSample) {
-	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now}
+	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now, unqueuedCount: r.unqueuedCount}
 }
 
 // limitTransferTime applies the knowledge that the link has reached byteRate.
@@ -59,7 +63,14 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 	if rate.mean > rttMeanRatio*rate.streamRate {
 		byteRate = max(byteRate, rate.mean)
 	}
+	verified := r.unqueuedCount >= minUnqueuedCount
+	if unqueued && rate.isMeasured() && !verified {
+		r.unqueuedCount++
+	}
 	switch {
+	case !verified && rate.isMeasured() && sample.duration-rate.getTransferTime(sample.byteCount) < r.getPropagationTime():
+		// The first samples may have queued behind an earlier connection's bytes. A
+		// faster one then means a shorter route, not a faster link.
 	case sample.duration < r.least.duration:
 		if rate.isMeasured() {
 			// A small write that was queued must not raise the propagation time.
