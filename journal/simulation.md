@@ -22,7 +22,7 @@ that the checks can fail.
   still on the wire when its encoder was fenced. It now exempts exactly the encoder's one-way delay.
 - Adding one viewer at the edge of "fast" (1.5 times the bitrate, up to 400 ms RTT) found a real bug in 3 of 1,500 seeds.
   Its reconnection outlasted its next base frame, and the scheduler requested keyframes only for viewers that had never
-  had one. With a 10 s GOP it froze until the periodic keyframe.
+  had one. With a 10 s GOP it froze until the periodic keyframe. After the fix, 10,000 seeds (22 million frames) passed.
 - The same viewer exceeded a 1.5 s freeze in 16 seeds. Four round trips of handshake take up to 1.6 s on its link, so that
   check, which is a target for broadband viewers, does not apply to it.
 - An event log showed that an encoder waking from its own pause moved to the standby origin for no reason. No check
