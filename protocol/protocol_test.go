@@ -39,6 +39,9 @@ func listSampleMessages() []Message {
 		&Publish{Match: "final", Grant: "g"},
 		&Activate{SavedThrough: 8},
 		&Bitrate{TargetKbps: 900},
+		&ReplayInfo{},
+		&ReplayGap{},
+		&ReplayEnd{},
 		&OriginStatus{HasRoots: true, RootsStarved: true, RootsNewest: id},
 	}
 }
