@@ -115,7 +115,7 @@ func (l *linkModel) recordSend(now time.Duration, byteCount int) {
 	}
 	l.drainTime = l.predictArrival(now, byteCount, l.rate.current)
 	l.sentBytes += uint64(byteCount)
-	l.log.appendWrite(now, l.sentBytes)
+	l.log.appendWrite(now, l.sentBytes, byteCount)
 }
 
 // setAckDueTime is given the oldest write in flight, before drainTime includes it.
@@ -175,17 +175,18 @@ func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 	last, start := l.log.findWrite(ack.ByteCount)
 	end := ack.ByteCount
-	if l.recordSize > 0 {
+	if l.recordSize > 0 && !last.merged {
 		// A subscriber that read one message of a record has received all of it.
 		end = min(start+(end-start+l.recordSize-1)/l.recordSize*l.recordSize, last.endOffset)
 	}
 	arrival := max(ack.ReceiveTime+l.clockOffset, last.sendTime)
-	sample := roundTripSample{duration: arrival - last.sendTime, byteCount: int(end - start)}
+	burstOffset := last.endOffset - uint64(last.burstBytes)
+	sample := roundTripSample{duration: arrival - last.sendTime, byteCount: int(end - burstOffset)}
 	if l.ackedBytes == 0 {
 		l.roundTrip.setLeast(now, sample)
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
 	} else {
-		l.roundTrip.addSample(now, sample, start == l.unqueuedOffset && start >= l.ackedBytes, &l.rate)
+		l.roundTrip.addSample(now, sample, burstOffset == l.unqueuedOffset && burstOffset >= l.ackedBytes, &l.rate)
 		// The first rate sample and the round trip's transfer time depend on each
 		// other. The iteration approaches the rate from below.
 		for iteration := 0; iteration < firstSampleIterations && !l.rate.isMeasured(); iteration++ {

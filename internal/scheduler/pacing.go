@@ -108,22 +108,7 @@ func (s *Subscriber) countChunksToSend(now time.Duration, frame *ring.Frame, max
 	if s.shouldWithholdLastChunk(now, frame, slack) {
 		count = min(count, frame.ChunkCount-1-s.chunkIndex)
 	}
-	if count <= 0 {
-		return 0
-	}
-	// A frame arrives with the end of its record, so later bytes of the same write
-	// delay it.
-	endOffset := s.link.sentBytes + uint64(min(count*frame.ChunkSize, remaining))
-	if now == s.limitedWrite.sendTime && endOffset > s.limitedWrite.endOffset {
-		s.wakeTime = now + nextWrite
-		return 0
-	}
-	spareBytes := uint64(s.link.rate.countBytes(max(slack, 0)))
-	if s.chunkIndex+count == frame.ChunkCount && spareBytes < s.link.recordSize && !s.relay &&
-		(now != s.limitedWrite.sendTime || endOffset+spareBytes < s.limitedWrite.endOffset) {
-		s.limitedWrite = write{endOffset: endOffset + spareBytes, sendTime: now}
-	}
-	return count
+	return max(count, 0)
 }
 
 // shouldWithholdLastChunk keeps a frame incomplete, so that it can be abandoned

@@ -28,7 +28,8 @@ type Options struct {
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool
 	// RecordSize is the size of the records into which the transport splits each
-	// write, if the subscriber can read only whole records: 16384 for TLS, else 0.
+	// Send, if the subscriber can read only whole records: 16384 for TLS, else 0.
+	// Two Sends must not share a record, because the second would delay the first.
 	RecordSize int
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
@@ -67,8 +68,6 @@ type Subscriber struct {
 	referenceLost, sheddingGOP bool
 	// probing is true between the two writes of the probe that began at probeTime.
 	probing bool
-	// limitedWrite bounds the write that completes a frame close to its deadline.
-	limitedWrite write
 	// The times of the latest evidence that the link is weak, fast or unsteady.
 	weakTime, fastTime, dipTime time.Duration
 	history                     deliveryHistory
@@ -85,8 +84,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
 		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast,
-		limitedWrite: write{sendTime: distantPast},
-		history:      deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
+		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
 			recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval,
 			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast,
