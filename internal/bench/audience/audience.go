@@ -60,7 +60,8 @@ type worker struct {
 
 func (w *worker) getRunTime() time.Duration { return clock.Now() - w.Start }
 
-// Run returns once the worker's last viewer has left, or with the error of ctx.
+// Run returns once the worker's last viewer has left. If ctx ends first, it returns
+// the error of ctx with the counters so far.
 func Run(ctx context.Context, config Config) (*checker.Result, error) {
 	if config.WorkerIndex < 0 || config.WorkerIndex >= config.WorkerCount {
 		return nil, fmt.Errorf("WorkerIndex %d must be at least 0 and below WorkerCount %d", config.WorkerIndex, config.WorkerCount)
@@ -115,9 +116,7 @@ func (w *worker) runLoops(ctx context.Context, viewers []*population.Viewer) (*c
 	for index := range loops {
 		group.Go(func() error { return loops[index].run(ctx, w) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
+	err := group.Wait()
 	result := &checker.Result{Digests: w.digests.List()}
 	var lag lagMeter
 	for index := range loops {
@@ -131,7 +130,7 @@ func (w *worker) runLoops(ctx context.Context, viewers []*population.Viewer) (*c
 	for index, reason := range result.InvalidReasons {
 		result.InvalidReasons[index] = fmt.Sprintf("viewer worker %d %s", w.WorkerIndex, reason)
 	}
-	return result, nil
+	return result, err
 }
 
 // fetchTicket returns a ticket and a watch token for match.

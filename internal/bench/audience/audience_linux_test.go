@@ -28,7 +28,7 @@ const (
 	testRTT        = 100 * time.Millisecond
 	testScenario   = `
 name: test
-duration: 5s
+duration: 60s
 cluster: {coordinators: 1, origins: 1, relays: 2, archives: 3}
 matches: [{name: ranked, count: 1}]
 links:
@@ -40,9 +40,10 @@ viewers: [{name: crowd, count: 1, matches: ranked, %s}]
 
 // fakeCluster is a coordinator whose tickets name relay-0, and relays that run a script.
 type fakeCluster struct {
-	server *httptest.Server
-	start  time.Duration
-	script func(*fakeConnection)
+	server  *httptest.Server
+	start   time.Duration
+	test    *viewerCase
+	stopRun context.CancelFunc
 
 	mutex       sync.Mutex
 	connections []*fakeConnection
@@ -57,6 +58,7 @@ type fakeConnection struct {
 	subscribe      *protocol.Subscribe
 	subscribedAt   time.Duration
 	sentBytes      uint64
+	heartbeatCount int
 	closeWhenAcked bool
 	messages       []protocol.Message // guarded by cluster.mutex
 }
@@ -64,6 +66,8 @@ type fakeConnection struct {
 func (c *fakeCluster) getEndpoint(relay string) protocol.Endpoint {
 	return protocol.NewEndpoint(relay, c.server.URL, "/"+relay)
 }
+
+func (c *fakeCluster) getSeconds() float64 { return (clock.Now() - c.start).Seconds() }
 
 func (c *fakeCluster) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method == http.MethodPost {
@@ -94,15 +98,32 @@ func (c *fakeCluster) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 }
 
 func (c *fakeConnection) serve(ctx context.Context) {
-	c.cluster.script(c)
+	c.cluster.test.script(c)
 	for ; ctx.Err() == nil; time.Sleep(protocol.HeartbeatInterval / 2) {
 		c.Send(&protocol.Heartbeat{})
-		acks := listMessages[*protocol.Ack](c)
-		if c.closeWhenAcked && len(acks) > 0 && acks[len(acks)-1].ByteCount == c.sentBytes {
+		if c.heartbeatCount++; c.cluster.test.isDone(c) {
+			c.cluster.stopRun()
+		} else if c.closeWhenAcked && isAllAcked(c) {
 			c.Close()
 		}
 	}
 }
+
+func isAllAcked(c *fakeConnection) bool {
+	acks := listMessages[*protocol.Ack](c)
+	return len(acks) > 0 && acks[len(acks)-1].ByteCount == c.sentBytes
+}
+
+// hasReconnected relies on a session's first Ping following its keyframe request.
+func hasReconnected(c *fakeConnection) bool {
+	return c.index == 1 && len(listMessages[*protocol.Ping](c)) > 0
+}
+
+func hasWaitedOneSecond(c *fakeConnection) bool { return c.heartbeatCount > 20 }
+
+func hasSpammed(c *fakeConnection) bool { return len(listMessages[*protocol.KeyframeRequest](c)) >= 40 }
+
+func isThirdAttempt(c *fakeConnection) bool { return c.index >= 2 }
 
 // sendFrames accepts the subscription and sends testFrameCount frames, all captured
 // now. editChunk, if not nil, may change a chunk or return false to omit it.
@@ -140,44 +161,48 @@ type viewerCase struct {
 	name, viewerFields string
 	withoutTLS         bool
 	script             func(*fakeConnection)
-	checkResult        func(*testing.T, *checker.Result, []*fakeConnection)
+	// isDone ends the run. It is called with the latest connection.
+	isDone      func(*fakeConnection) bool
+	checkResult func(*testing.T, *checker.Result, []*fakeConnection)
 }
 
 func (test *viewerCase) run(t *testing.T) {
-	cluster := &fakeCluster{script: test.script, start: clock.Now()}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	cluster := &fakeCluster{test: test, start: clock.Now(), stopRun: cancel}
 	if cluster.server = httptest.NewUnstartedServer(cluster); test.withoutTLS {
 		cluster.server.Start()
 	} else {
 		cluster.server.StartTLS()
 	}
 	defer cluster.server.Close()
-	result := testenv.Must(Run(t.Context(), Config{
+	result, err := Run(ctx, Config{
 		Scenario: testenv.Must(scenario.Parse(fmt.Appendf(nil, testScenario, test.viewerFields)))(t), WorkerCount: 1, Start: cluster.start,
 		Coordinators: []string{cluster.server.URL}, Relays: []protocol.Endpoint{cluster.getEndpoint("relay-0"), cluster.getEndpoint("relay-1")},
 		TLS:   cluster.server.Client().Transport.(*http.Transport).TLSClientConfig,
 		Token: func(_ context.Context, match string) (string, error) { return "token-" + match, nil },
-	}))(t)
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatalf("Run returned %v before the case was done; result: %+v", err, result)
+	}
 	cluster.mutex.Lock()
 	connections := slices.Clone(cluster.connections)
 	cluster.mutex.Unlock()
-	if len(connections) == 0 {
-		t.Fatalf("the viewer never subscribed: %v", result.Groups[0].Errors)
-	}
 	test.checkResult(t, result, connections)
 }
 
 func TestViewers(t *testing.T) {
 	var group sync.WaitGroup
 	for _, test := range []viewerCase{
-		{"TLS", "link: broadband", false, sendAllFrames, checkEveryFrame(9 * testRTT / 2)},
-		{"plain", "link: broadband", true, sendAllFrames, checkEveryFrame(7 * testRTT / 2)},
-		{"slow link", "link: slow", false, sendAllFrames, checkBackpressure},
-		{"lost reference and lost chunk", "link: broadband", false, sendBrokenFrames, checkBrokenFrames},
-		{"resume", "link: broadband, initial_relay: 1", false, closeFirstConnection, checkReconnection(testFrameCount-1, 0)},
-		{"no_resume", "link: broadband, initial_relay: 1, behavior: no_resume", false, closeFirstConnection, checkReconnection(0, 1)},
-		{"stalled", "link: broadband, behavior: stalled", false, sendAfterStall, checkStall},
-		{"keyframe_spam", "link: broadband, behavior: keyframe_spam", false, sendAllFrames, checkSpam},
-		{"refused", "link: broadband", false, refuseViewer, checkRefusal},
+		{"TLS", "link: broadband", false, sendAllFrames, isAllAcked, checkEveryFrame(9 * testRTT / 2)},
+		{"plain", "link: broadband", true, sendAllFrames, isAllAcked, checkEveryFrame(7 * testRTT / 2)},
+		{"slow link", "link: slow", false, sendAllFrames, isAllAcked, checkBackpressure},
+		{"lost reference and lost chunk", "link: broadband", false, sendBrokenFrames, isAllAcked, checkBrokenFrames},
+		{"resume", "link: broadband, initial_relay: 1", false, closeFirstConnection, hasReconnected, checkReconnection(testFrameCount-1, 0)},
+		{"no_resume", "link: broadband, initial_relay: 1, behavior: no_resume", false, closeFirstConnection, hasReconnected, checkReconnection(0, 1)},
+		{"stalled", "link: broadband, behavior: stalled", false, sendAfterStall, hasWaitedOneSecond, checkStall},
+		{"keyframe_spam", "link: broadband, behavior: keyframe_spam", false, sendAllFrames, hasSpammed, checkSpam},
+		{"refused", "link: broadband", false, refuseViewer, isThirdAttempt, checkRefusal},
 	} {
 		group.Go(func() { t.Run(test.name, test.run) })
 	}
@@ -203,9 +228,10 @@ func checkEveryFrame(minSubscribeTime time.Duration) func(*testing.T, *checker.R
 
 // checkBackpressure relies on the frames' 260 kB taking over 5 s on the slow link,
 // whose queue holds 1.5 s of them.
-func checkBackpressure(t *testing.T, result *checker.Result, _ []*fakeConnection) {
+func checkBackpressure(t *testing.T, result *checker.Result, connections []*fakeConnection) {
 	counters := result.Groups[0]
-	if counters.BytesReceived > 5*400_000/8 || counters.StaleArrivals == 0 || counters.FramesPresented+counters.StaleArrivals > counters.FramesReceived {
+	if float64(counters.BytesReceived) > 400_000/8*connections[0].cluster.getSeconds() ||
+		counters.StaleArrivals == 0 || counters.FramesPresented+counters.StaleArrivals > counters.FramesReceived {
 		t.Errorf("%d bytes in %d frames, %d stale and %d presented", counters.BytesReceived, counters.FramesReceived, counters.StaleArrivals, counters.FramesPresented)
 	}
 	if examples := result.Findings.Examples[checker.Late]; len(examples) == 0 || !strings.Contains(examples[0].Detail, "left the relay's kernel late") {
@@ -260,8 +286,8 @@ func checkStall(t *testing.T, result *checker.Result, connections []*fakeConnect
 }
 
 func checkSpam(t *testing.T, _ *checker.Result, connections []*fakeConnection) {
-	if count := len(listMessages[*protocol.KeyframeRequest](connections[0])); count < 20 || count > 100 {
-		t.Errorf("%d keyframe requests; expected 20 a second for under 5 s", count)
+	if count := len(listMessages[*protocol.KeyframeRequest](connections[0])); float64(count) > 20*connections[0].cluster.getSeconds() {
+		t.Errorf("%d keyframe requests; expected at most 20 a second", count)
 	}
 }
 
@@ -272,17 +298,6 @@ func refuseViewer(c *fakeConnection) {
 func checkRefusal(t *testing.T, result *checker.Result, _ []*fakeConnection) {
 	if counters := result.Groups[0]; counters.RefusedCount != 1 || counters.Errors["relay: overloaded"] < 2 {
 		t.Errorf("refused_count is %d with errors %v; expected 1 after several attempts", counters.RefusedCount, counters.Errors)
-	}
-}
-
-func TestRunStopsWithItsContext(t *testing.T) {
-	server := httptest.NewServer(http.NotFoundHandler())
-	defer server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testRTT)
-	defer cancel()
-	source := testenv.Must(scenario.Parse(fmt.Appendf(nil, testScenario, "link: broadband")))(t)
-	if _, err := Run(ctx, Config{Scenario: source, WorkerCount: 1, Start: clock.Now(), Coordinators: []string{server.URL}}); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Run returned %v", err)
 	}
 }
 
