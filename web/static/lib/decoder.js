@@ -8,8 +8,8 @@ import { FrameKind, TuvaloError } from './protocol.js';
  * @property {(error: TuvaloError) => void} handleFailure Reports that this browser cannot decode the stream.
  */
 
-/** Keeps the decoder busy, yet hides only about 100 ms of backlog from the relay. */
-const MAX_QUEUE_SIZE = 3;
+/** Keeps the decoder busy, yet hides little backlog from the relay. */
+const MAX_QUEUE_SIZE = 2;
 /** Errors without a picture between them, after which a software decoder is tried. */
 const SOFTWARE_FALLBACK_ERROR_COUNT = 2;
 const MAX_CONSECUTIVE_ERROR_COUNT = 5;

@@ -2,6 +2,8 @@ import { MILLISECOND } from './protocol.js';
 
 /** Covers frames that a busy relay coalesces into one write, and ordinary Wi-Fi jitter. */
 const MAX_WAIT = 100 * MILLISECOND;
+/** An older frame never waits, because it could become stale. */
+const MAX_TARGET_AGE = 1500 * MILLISECOND;
 /** Waiting frames are already acknowledged, so more of them would hide a slow decoder from the relay. */
 const MAX_WAITING_COUNT = 3;
 /** The target age shrinks by 50 ms in every second. */
@@ -22,7 +24,7 @@ export class FramePacer {
   addFrame(now, captureTime, frame) {
     const age = now - captureTime;
     const decayedAge = this.#targetAge - (now - this.#updatedAt) / DECAY_DIVISOR;
-    this.#targetAge = Math.min(Math.max(age, decayedAge), age + MAX_WAIT);
+    this.#targetAge = Math.min(Math.max(age, decayedAge), age + MAX_WAIT, MAX_TARGET_AGE);
     this.#updatedAt = now;
     this.#waiting.push({ dueAt: captureTime + this.#targetAge, frame });
   }

@@ -112,7 +112,10 @@ export class ReplaySource {
     }
   }
 
-  /** Plays one response from the current position, and returns whether the match was live. @param {AbortSignal} signal */
+  /**
+   * Plays one response from the current position, and returns whether the match was live.
+   * @param {AbortSignal} signal @returns {Promise<boolean>}
+   */
   async #playResponse(signal) {
     const token = await this.#output.fetchToken();
     signal.throwIfAborted();

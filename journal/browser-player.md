@@ -1,0 +1,41 @@
+# Browser player
+
+## Where pictures are drawn
+
+The WebSocket and the decoder run in a worker, because Chromium stops reading a socket whose thread is blocked, and
+the relay would take a busy game for a slow link. Two places to draw were considered; only the second was built.
+
+| Option | For | Against |
+|---|---|---|
+| `OffscreenCanvas` in the worker | Video continues while the page is blocked | A canvas can be transferred once, so each restart needs a new one, and the page never sees a picture |
+| Transfer each `VideoFrame` to the page | The age check directly precedes the drawing, and a game can use the picture as a texture | A blocked page skips pictures |
+
+At most two pictures are in flight and one waits, so a blocked page cannot exhaust a decoder's output buffers. The
+page and the worker have different clock origins. The worker bounds the offset with the estimator that it uses for
+relays, so the age that the page computes is still never too low.
+
+## Slow decoders
+
+A chunk is acknowledged when the decoder's queue has room. With a decoder limited to 10 frames per second and no
+bound on the queue, the relay still sent all 2.5 Mbit/s after 60 s, and every picture was stale. With the bound, it
+sheds frames and pictures keep being drawn.
+
+The relay's deadline applies to the acknowledgement, and the frames queued after that point still take time. The
+first version queued three frames, and its pacer could add 100 ms to a frame that was already near the deadline. The
+queue now holds two, and a frame older than 1.5 s is not paced. Such a viewer stays close to the 2 s limit.
+
+## Agreement with the Go client
+
+Scripted sessions cover only the cases that someone thought of. The tests therefore also drive both state machines
+with the same random inputs and the same jitter, and compare every message and deadline. The first run found that
+JavaScript rounded the clock drift at each sample and Go did not, a difference of 1 µs. When the Go publisher gained its
+backoff between origin changes, the comparison failed until JavaScript had it too.
+
+## The Chromium tests
+
+The tests wrap `drawImage` instead of trusting the player's events, and read the wall clock, which the player does not
+use for ages. Three deliberate defects each failed a test: no age check, an unbounded decoder queue, and one base
+frame per GOP withheld from the decoder.
+
+A wrong guess: that the archive clamps a replay's start. It refuses a start beyond its end, so a seek past the end
+stopped the player with an error. The player now clamps to the extent of the latest response.
