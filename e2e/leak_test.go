@@ -96,7 +96,9 @@ func runShortMatch(ctx context.Context, adminClient *client.Client, match string
 }
 
 func TestNodesReleaseResourcesAfterChurn(t *testing.T) {
-	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Relays: 2, Archives: 3, TLS: true})
+	// The runtime keeps caches per processor, so the heap's idle size would depend on the machine.
+	limitCores := func(node *localcluster.NodeSpec) { node.Environment = []string{"GOMAXPROCS=2"} }
+	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Relays: 2, Archives: 3, TLS: true, ConfigureNode: limitCores})
 	initial := map[string]resourceUsage{}
 	for _, node := range c.Nodes {
 		initial[node.ID] = measureResources(t, node)
