@@ -20,7 +20,7 @@ const (
 var (
 	// A pause is remembered for pauseMemoryFactor times its length, counting at most
 	// maxPause. A new connection starts as if it had paused for initialPause.
-	pauseMemoryFactor = 100
+	pauseMemoryFactor = 80
 	maxPause          = 400 * time.Millisecond
 	initialPause      = 150 * time.Millisecond
 )

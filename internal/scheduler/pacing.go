@@ -18,8 +18,10 @@ var (
 	// retransmissions and control messages, up to maxBytesMargin.
 	marginBytes    = 3000
 	maxBytesMargin = 200 * time.Millisecond
-	// joinMargin lets the frames after a viewer's first arrive in time too.
-	joinMargin = 250 * time.Millisecond
+	// A joiner's keyframe needs a margin of two round trips, within these bounds, so
+	// that the next frames arrive in time although TCP is still accelerating.
+	minJoinMargin = 250 * time.Millisecond
+	maxJoinMargin = 600 * time.Millisecond
 	// forwardingMargin is what a weak child relay needs to reach its viewers.
 	forwardingMargin = 150 * time.Millisecond
 
@@ -63,34 +65,32 @@ func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
 	return frame.Deadline() - s.link.roundTrip.getPropagationTime() - deadlineMargin
 }
 
-// getDeadline returns the latest useful arrival time of frame.
+// getDeadline returns the latest acceptable prediction of frame's arrival time.
 func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Duration {
-	switch weak := s.isWeak(now); {
-	case weak && s.relay:
-		return frame.Deadline() - forwardingMargin
-	case !weak && s.isJoining():
-		return frame.Deadline() - joinMargin
+	link, weak := &s.link, s.isWeak(now)
+	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
+	if weak || link.rate.isSlow() {
+		margin = max(margin, receiptMargin/2+link.getExpectedPause(now)+min(link.rate.getTransferTime(marginBytes), maxBytesMargin))
 	}
-	return frame.Deadline()
+	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
+	if weak && s.relay {
+		margin += forwardingMargin
+	} else if !weak && s.isJoining() {
+		margin += min(max(2*propagation, minJoinMargin), maxJoinMargin)
+	}
+	return frame.Deadline() - margin
 }
 
 // getSafeSlack returns how much later the rest of frame could be sent and still
-// arrive in time, with every margin. The frame may be completed only if that is
-// not negative.
+// meet getDeadline. The frame may be completed only if that is not negative.
 func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Duration {
 	link, remaining := &s.link, s.countRemainingBytes(frame)
-	arrival := link.predictArrival(now, remaining, link.rate.current)
 	if link.ackedBytes == 0 {
-		arrival = now + link.rate.getTransferTime(link.countBytesInFlight()+remaining)
-	} else {
-		start := max(link.getOldestSendTime(now)+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
-		arrival = max(arrival, start+divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained))
+		return s.getDeadline(now, frame) - now - link.rate.getTransferTime(link.countBytesInFlight()+remaining)
 	}
-	if s.isWeak(now) || link.rate.isSlow() {
-		arrival += link.getExpectedPause(now) + min(link.rate.getTransferTime(marginBytes), maxBytesMargin)
-	}
-	margin := max(deadlineMargin, receiptMargin-link.roundTrip.getPropagationTime()/2) + link.rate.jitter
-	return s.getDeadline(now, frame) - arrival - margin
+	start := max(link.getOldestSendTime(now)+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
+	sustainedArrival := start + divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained)
+	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival)
 }
 
 // countChunksToSend returns how many chunks of frame to send now, and may bring
@@ -156,7 +156,7 @@ func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 	slow := weak || link.rate.isSlow()
 	limit, maxBytes := fastQueueTime, frame.MessageBytes
 	overdue := now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > maxUnackedTime
-	if !s.relay && (weak || slow && now-s.fastTime >= linkMemory) {
+	if !s.relay && (weak || slow && now-s.fastTime >= fastMemory) {
 		overdue = link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
 	}
 	if weak && !s.relay {

@@ -68,7 +68,8 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 		r.unqueuedCount++
 	}
 	switch {
-	case !verified && rate.isMeasured() && sample.duration-rate.getTransferTime(sample.byteCount) < r.getPropagationTime():
+	case !verified && rate.isMeasured() && (unqueued || sample.duration < r.least.duration) &&
+		sample.duration-rate.getTransferTime(sample.byteCount) < r.getPropagationTime():
 		// The first samples may have queued behind an earlier connection's bytes. A
 		// faster one then means a shorter route, not a faster link.
 	case sample.duration < r.least.duration:

@@ -10,13 +10,21 @@ import (
 
 // journal/weak-link-policy.md has the measurements behind these constants.
 var (
-	// A link becomes weak when a frame is weakLag behind and the samples have been
-	// slow for weakEvidence. If it was fast within linkMemory it takes
-	// fastLinkEvidence, which outlasts a garbage collection or an overloaded host.
-	weakLag          = 500 * time.Millisecond
+	// A link becomes weak when its samples have been slow for weakEvidence, and a
+	// frame is weakLag behind or has less than weakSlack. A link that kept up for
+	// minFastTime until fastMemory ago needs fastLinkEvidence, which outlasts a
+	// garbage collection or an overloaded host.
 	weakEvidence     = 300 * time.Millisecond
+	weakLag          = 500 * time.Millisecond
+	weakSlack        = 250 * time.Millisecond
+	minFastTime      = time.Second
+	fastMemory       = 5 * time.Second
 	fastLinkEvidence = 800 * time.Millisecond
-	// linkMemory is how long a link stays weak, fast or unsteady without new evidence.
+	// TCP's slow start delivers about 900 kB in slowStartRoundTrips, and
+	// convergenceRoundTrips adds two of BBR's probing cycles.
+	slowStartRoundTrips   = 6
+	convergenceRoundTrips = 20
+	// linkMemory is how long a link stays weak or unsteady without new evidence.
 	linkMemory = 15 * time.Second
 	// A link is unsteady after its rate falls below dipRatio of its mean.
 	dipRatio = 0.6
@@ -35,10 +43,10 @@ var (
 	// A weak link switches to a newer keyframe when its GOP could still arrive with
 	// keyframeSlack to spare. An unsteady link keeps enough to outlast a dip, which
 	// would otherwise cost the whole GOP.
-	keyframeSlack         = 200 * time.Millisecond
-	unsteadyKeyframeSlack = 900 * time.Millisecond
-	// planningSlack approximates the margins of getSafeSlack for frames not yet due.
-	planningSlack = 100 * time.Millisecond
+	keyframeSlack         = 100 * time.Millisecond
+	unsteadyKeyframeSlack = 800 * time.Millisecond
+	// planningSlack allows for the variation of frame sizes within a GOP.
+	planningSlack = 110 * time.Millisecond
 	// minOmissionGain is the link time that omitting a keyframe must save, because
 	// the next keyframe then cannot be omitted.
 	minOmissionGain = 200 * time.Millisecond
@@ -92,25 +100,39 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 	if rate.streamRate = snapshot.ByteRate; s.link.ackedBytes == 0 {
 		rate.current = clampRate(fastRateRatio * rate.streamRate)
 	}
-	if rate.mean > slowRateRatio*rate.streamRate {
-		s.fastTime = now
-	}
-	if !rate.isSlow() {
+	weak := s.isWeak(now)
+	switch {
+	case !rate.isSlow():
+		if !weak && rate.sampledTime >= minFastTime {
+			s.fastTime = now
+		}
 		return
-	}
-	if !s.isWeak(now) {
-		evidence, lag := fastLinkEvidence, now-max(frame.AppendTime, s.startTime)
-		if now-s.fastTime >= linkMemory {
-			evidence, lag = weakEvidence, lag+s.link.getQueueTime(now)
-		}
-		if rate.slowTime < evidence || lag <= weakLag {
-			return
-		}
+	case weak:
+	case s.isProvenWeak(now, frame):
 		s.weakStartTime = now
+	default:
+		return
 	}
 	if s.weakTime = now; rate.current < dipRatio*rate.mean {
 		s.dipTime = now
 	}
+}
+
+// isProvenWeak is asked about a link whose samples are slow. If the link was fast
+// before, or if TCP may still be finding its rate, frames are deferred until the
+// deadline is close.
+func (s *Subscriber) isProvenWeak(now time.Duration, frame *ring.Frame) bool {
+	link, wasFast := &s.link, now-s.fastTime < fastMemory
+	roundTripCount := int((now - s.startTime) / max(link.roundTrip.getPropagationTime(), timingNoise))
+	if roundTripCount < slowStartRoundTrips || link.rate.slowTime < weakEvidence || wasFast && link.rate.slowTime < fastLinkEvidence {
+		return false
+	}
+	if s.getSafeSlack(now, frame) < weakSlack {
+		return true
+	}
+	converging := roundTripCount < convergenceRoundTrips
+	return (!converging && !wasFast || link.rate.sustained < dipRatio*link.rate.streamRate) &&
+		now-max(frame.AppendTime, s.startTime)+link.getQueueTime(now) > weakLag
 }
 
 func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) (reason DropReason, drop bool) {
@@ -159,7 +181,7 @@ func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snap
 	}
 	keyframe, byteRate := snapshot.GetFrame(snapshot.KeyframeIndex), s.getExpectedRate()
 	slack := s.getDeadline(now, keyframe) - s.link.predictArrival(now, keyframe.MessageBytes, byteRate)
-	if slack < planningSlack {
+	if slack < 0 {
 		return false
 	}
 	slack -= divideByRate(frame.MessageBytes, byteRate)
