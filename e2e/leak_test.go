@@ -24,6 +24,9 @@ const (
 	churnMatchCount      = 2000
 	churnViewersPerMatch = 2
 	churnConcurrency     = 48
+	// churnInterval bounds the number of matches that linger at once, and with it the
+	// capacity of the nodes' maps, however fast the machine is.
+	churnInterval = 12 * time.Millisecond
 	// idleResourceCount allows for pooled connections and periodic work. It is 1% of
 	// what a leak of one goroutine or descriptor per match would add.
 	idleResourceCount = churnMatchCount / 100
@@ -107,6 +110,7 @@ func TestNodesReleaseResourcesAfterChurn(t *testing.T) {
 	matches.SetLimit(churnConcurrency)
 	for index := range churnMatchCount {
 		matches.Go(func() error { return runShortMatch(ctx, c.Client, fmt.Sprint("churn-", index)) })
+		time.Sleep(churnInterval)
 	}
 	testenv.RequireNoError(t, matches.Wait())
 	c.Client.Close()
