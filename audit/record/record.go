@@ -1,0 +1,168 @@
+// Package record holds what the audit's clients sent and received. All times are on one process's monotonic clock.
+package record
+
+import (
+	"strings"
+	"sync"
+	"time"
+)
+
+// Frame kinds, as on the wire.
+const (
+	Keyframe = iota
+	T0
+	T1
+)
+
+// FrameID identifies a frame within a match.
+type FrameID struct {
+	Epoch    uint32 `json:"epoch"`
+	Sequence uint32 `json:"sequence"`
+}
+
+// Frame describes one complete frame.
+type Frame struct {
+	FrameID
+	Kind      byte
+	Reference uint32
+	Timestamp int64 // Microseconds.
+	Size      int
+	Checksum  uint32    // CRC-32 of the payload.
+	Time      time.Time // Capture time at an encoder, arrival time at a viewer.
+	Node      string    // The relay that delivered it.
+}
+
+// Range is an inclusive range of sequences from a Saved or ReplayGap message.
+type Range struct {
+	Epoch, First, Last uint32
+	Time               time.Time
+}
+
+// Contains reports whether id is in the range.
+func (r Range) Contains(id FrameID) bool {
+	return id.Epoch == r.Epoch && r.First <= id.Sequence && id.Sequence <= r.Last
+}
+
+// Command is a KeyframeRequest or Bitrate message that an encoder received.
+type Command struct {
+	Time       time.Time
+	Node       string
+	TargetKbps int
+}
+
+// Encoder is the history of one grant.
+type Encoder struct {
+	Match            string
+	Epoch            uint32
+	TimestampBase    int64
+	BitrateKbps      int
+	Granted, Stopped time.Time
+	Frames           []Frame // Frames[i] has sequence i+1.
+	Saved            []Range
+	KeyframeRequests []Command
+	Bitrates         []Command
+	ExtraBytes       int  // What requested keyframes added to the frames that they replaced.
+	IsPartitioned    bool // It was cut off and replaced, so viewers need not get its frames.
+	IsDeleted        bool // Its match was deleted.
+	EndSent          time.Time
+	EndConfirmed     time.Time
+	Errors           []string // "code: message" of each Error.
+}
+
+// Class is a viewer's behavior.
+type Class string
+
+// The viewer classes.
+const (
+	Fast      Class = "fast"       // Reads continuously.
+	Slow      Class = "slow"       // Reads at a constant rate below the bitrate.
+	Shaped    Class = "shaped"     // Reads continuously from a link with a constant rate below the bitrate.
+	Pausing   Class = "pausing"    // Reads as Slow does, and sends Pause and Resume while chunks are in flight.
+	Stalled   Class = "stalled"    // Stops reading for seconds at a time.
+	BaseLayer Class = "base_layer" // Subscribes with base_layer_only.
+	Requester Class = "requester"  // Sends KeyframeRequest continuously.
+	Resetting Class = "resetting"  // Reconnects with base_sequence 0, as after a decoder error.
+)
+
+// Viewer is the history of one viewer over all its connections.
+type Viewer struct {
+	Match            string
+	Class            Class
+	Started, Stopped time.Time
+	Frames           []Frame
+	ResetIndexes     []int    // The decoder was reset before these indexes of Frames.
+	End              *FrameID // The End message, if one arrived.
+	SawMatchEnded    bool     // It stopped on match_ended.
+	ConnectionCount  int
+	Errors           []string
+	Events           []Event
+}
+
+// Event is a connection event, kept to diagnose violations.
+type Event struct {
+	Time time.Time
+	Text string
+}
+
+// Replay is one replay request and its response.
+type Replay struct {
+	Match       string
+	Started     time.Time
+	From, To    int64 // Microseconds; 0 if absent.
+	Frames      []Frame
+	Gaps        []Range
+	Failure     string // Empty if the body ended with ReplayEnd.
+	FrameCount  int    // From ReplayEnd.
+	MustSucceed bool
+}
+
+// DiskScan counts the archive disks that held each frame while all archive nodes were stopped.
+type DiskScan struct {
+	Time       time.Time
+	CopyCounts map[string]map[StoredFrame]int // By match.
+}
+
+// StoredFrame identifies a frame's contents on a disk.
+type StoredFrame struct {
+	FrameID
+	Checksum uint32
+}
+
+// Probe is one request with a documented set of results.
+type Probe struct {
+	Name, Actual string
+	Expected     []string
+	Time         time.Time
+	IsTimed      bool // The expected result depends on timely scheduling.
+}
+
+// Interval is a period of time.
+type Interval struct{ Start, End time.Time }
+
+// Record is the history of one scenario. Clients add their history when they stop.
+type Record struct {
+	mutex      sync.Mutex
+	Started    time.Time
+	FaultCount int
+	Encoders   []*Encoder
+	Viewers    []*Viewer
+	Replays    []*Replay
+	Scans      []DiskScan
+	Probes     []Probe
+	Stalls     []Interval // The audit itself was not scheduled.
+	Degraded   []Interval // The faults exceeded what the fast-viewer guarantee covers.
+	NoQuorum   []Interval // At most one archive node ran.
+}
+
+// Update runs change with exclusive access to the record.
+func (r *Record) Update(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change()
+}
+
+// GetErrorCode returns the code of a "code: message" text.
+func GetErrorCode(text string) string {
+	code, _, _ := strings.Cut(text, ":")
+	return code
+}

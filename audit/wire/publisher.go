@@ -1,0 +1,222 @@
+package wire
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/audit/record"
+)
+
+const minMoveDelay = 500 * time.Millisecond
+
+// origin is a publisher's view of one origin. Its connection is nil between attempts.
+type origin struct {
+	*connection
+	endpoint           Endpoint
+	clockOffset        int64 // Lower bound. Both ends share one clock source, so it needs no widening for drift.
+	status             fields
+	lastSent, lastPing time.Time
+	nextDial           time.Time
+}
+
+func (o *origin) isUsable() bool {
+	return o.connection != nil && o.isAccepted && o.state != stateDraining && time.Since(o.lastHeard) < 800*time.Millisecond
+}
+
+type publisher struct {
+	encoder
+	client       *Client
+	grant        Grant
+	options      StreamOptions
+	events       chan event
+	origins      []*origin
+	active       *origin
+	savedThrough uint32
+	lastMove     time.Time
+	moveDelay    time.Duration
+	isStopped    bool
+}
+
+// StreamOptions describes an encode.
+type StreamOptions struct {
+	BitrateKbps      int
+	KeyframeInterval time.Duration
+}
+
+// EncodePublish returns the Publish message for grant.
+func (c *Client) EncodePublish(grant Grant, options StreamOptions) []byte {
+	return EncodeJSON(TypePublish, Object{
+		"match": grant.Match, "token": c.Token, "grant": grant.Signed, "client_time_us": toClock(time.Now()),
+		"config": Object{"epoch": grant.Epoch, "codec": "vp8", "width": 640, "height": 360, "bitrate_kbps": options.BitrateKbps, "keyframe_interval_ms": options.KeyframeInterval.Milliseconds()},
+	})
+}
+
+// PublishMatch encodes until end is closed, and then ends the match. Canceling ctx is an encoder crash.
+func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOptions, end <-chan struct{}) *record.Encoder {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	history := &record.Encoder{Match: grant.Match, Epoch: grant.Epoch, TimestampBase: grant.TimestampBase, BitrateKbps: options.BitrateKbps, Granted: time.Now()}
+	p := publisher{encoder: encoder{history: history, targetKbps: options.BitrateKbps}, client: c, options: options, grant: grant, events: make(chan event, 64)}
+	p.framesPerGOP = uint32(options.KeyframeInterval / frameInterval)
+	for _, endpoint := range grant.Origins {
+		p.origins = append(p.origins, &origin{endpoint: endpoint})
+	}
+	ticker := time.NewTicker(frameInterval)
+	for ctx.Err() == nil && !p.isStopped {
+		p.maintainConnections(ctx)
+		if len(p.events) == 0 {
+			p.selectOrigin()
+		}
+		select {
+		case e := <-p.events:
+			p.handleEvent(e)
+		case <-end:
+			end, history.EndSent = nil, time.Now()
+			p.sendEnd()
+		case <-ticker.C:
+			if history.EndSent.IsZero() {
+				p.encodeFrame(time.Now())
+				p.sendFrame(len(history.Frames) - 1)
+			}
+		}
+	}
+	history.Stopped = time.Now()
+	return history
+}
+
+func (p *publisher) sendEnd() {
+	if p.active != nil && !p.history.EndSent.IsZero() {
+		p.active.send(EncodeJSON(TypeEnd, Object{"last": p.getNewestID()}))
+	}
+}
+
+func (p *publisher) sendFrame(index int) {
+	if p.active == nil {
+		return
+	}
+	frame, payload := p.history.Frames[index], p.payloads[index]
+	for offset := 0; offset < len(payload); offset += maxChunkPayload {
+		part := payload[offset:min(offset+maxChunkPayload, len(payload))]
+		p.active.send(EncodeChunk(frame, toClock(frame.Time)+p.active.clockOffset, offset, part))
+	}
+	p.active.lastSent = time.Now()
+}
+
+func (p *publisher) maintainConnections(ctx context.Context) {
+	now := time.Now()
+	for _, o := range p.origins {
+		if o.connection == nil && now.After(o.nextDial) {
+			o.connection = p.client.connect(ctx, o.endpoint, p.events, nil)
+		}
+		if o.connection == nil {
+			continue
+		}
+		if now.Sub(o.dialed) > 3*time.Second && now.Sub(o.lastHeard) > 3*time.Second {
+			o.close()
+		}
+		if o.isAccepted && now.Sub(o.lastSent) > 200*time.Millisecond-frameInterval {
+			o.send(EncodeBinary(TypeHeartbeat, byte(stateHealthy), p.getNewestID()))
+			o.lastSent = now
+		}
+		if o.isAccepted && now.Sub(o.lastPing) > time.Second {
+			o.send(EncodeBinary(TypePing, toClock(now)))
+			o.lastPing = now
+		}
+	}
+}
+
+func (p *publisher) selectOrigin() {
+	for index, standby := range p.origins {
+		isAwaitingFirst := index > 0 && p.lastMove.IsZero() && time.Since(p.history.Granted) < silenceTimeout
+		if standby != p.active && standby.isUsable() && !isAwaitingFirst && p.shouldMoveTo(standby) {
+			p.activateOrigin(standby)
+			return
+		}
+	}
+}
+
+func (p *publisher) shouldMoveTo(standby *origin) bool {
+	if p.active == nil || p.active.state == stateDraining {
+		return true
+	}
+	if time.Since(p.lastMove) < p.moveDelay {
+		return false
+	}
+	nextIndex := 0
+	if standby.status.RootsNewest.Epoch == p.grant.Epoch {
+		nextIndex = int(standby.status.RootsNewest.Sequence)
+	}
+	frames := p.history.Frames
+	return time.Since(p.active.lastHeard) > silenceTimeout ||
+		p.active.state == stateStarved && standby.state == stateHealthy && (standby.status.HasRoots || !p.active.status.HasRoots) ||
+		standby.status.RootsStarved && nextIndex < len(frames) && time.Since(frames[nextIndex].Time) > 200*time.Millisecond
+}
+
+func (p *publisher) activateOrigin(next *origin) {
+	if time.Since(p.lastMove) > 2*p.moveDelay+time.Second {
+		p.moveDelay = 0
+	}
+	if p.active != nil {
+		p.active.send(EncodeJSON(TypePause, Object{}))
+		p.moveDelay = min(max(2*p.moveDelay, minMoveDelay), 8*time.Second)
+	}
+	p.active, p.lastMove, next.lastHeard = next, time.Now(), time.Now()
+	next.send(EncodeJSON(TypeActivate, Object{"saved_through": p.savedThrough, "target_kbps": p.targetKbps}))
+	for index, frame := range p.history.Frames {
+		if age := time.Since(frame.Time); age < 2*time.Second || frame.Sequence > p.savedThrough && age < 30*time.Second {
+			p.sendFrame(index)
+		}
+	}
+	p.sendEnd()
+}
+
+func (p *publisher) handleEvent(e event) {
+	index := slices.IndexFunc(p.origins, func(o *origin) bool { return o.connection == e.source })
+	o := p.origins[index]
+	o.lastHeard = e.time
+	switch {
+	case e.isOpened:
+		o.send(p.client.EncodePublish(p.grant, p.options))
+	case e.isClosed:
+		*o = origin{endpoint: o.endpoint, nextDial: e.time.Add(250 * time.Millisecond)}
+		if p.active == o {
+			p.active = nil
+		}
+	default:
+		p.handleMessage(o, e)
+	}
+}
+
+func (p *publisher) handleMessage(o *origin, e event) {
+	history := p.history
+	switch messageType, body := decodeMessage(e.message); messageType {
+	case TypeAccept:
+		o.isAccepted, o.state, o.clockOffset = true, body.State, body.ServerTime-toClock(e.time)
+	case TypePong:
+		o.clockOffset = max(o.clockOffset, int64(bigEndian.Uint64(e.message[9:]))-toClock(e.time))
+	case TypeHeartbeat:
+		o.state = e.message[1]
+	case TypeOriginStatus:
+		o.status = body
+	case TypeSaved:
+		first, last := decodeFrameID(e.message[1:]), bigEndian.Uint32(e.message[9:])
+		history.Saved = append(history.Saved, record.Range{Epoch: first.Epoch, First: first.Sequence, Last: last, Time: e.time})
+		p.savedThrough = max(p.savedThrough, last)
+	case TypeKeyframeRequest:
+		history.KeyframeRequests = append(history.KeyframeRequests, record.Command{Time: e.time, Node: o.node})
+		if o == p.active && decodeFrameID(e.message[1:]).Sequence >= p.keyframe {
+			p.hasKeyframeRequest = true
+		}
+	case TypeBitrate:
+		history.Bitrates = append(history.Bitrates, record.Command{Time: e.time, Node: o.node, TargetKbps: body.TargetKbps})
+		if o == p.active {
+			p.targetKbps = body.TargetKbps
+		}
+	case TypeEnd:
+		history.EndConfirmed, p.isStopped = e.time, true
+	case TypeError:
+		history.Errors = append(history.Errors, body.Code+": "+body.Message)
+		p.isStopped = body.Code != "unavailable" && body.Code != "overloaded"
+	}
+}
