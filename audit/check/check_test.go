@@ -1,0 +1,173 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/audit/record"
+)
+
+const frameCount = 1800
+
+// fixture is a valid record of a match of 60 s, with direct access to its parts.
+type fixture struct {
+	*record.Record
+	encoder *record.Encoder
+	viewer  *record.Viewer
+	replay  *record.Replay
+}
+
+func getTime(seconds float64) time.Time {
+	return time.Unix(1000, 0).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+func newFixture() fixture {
+	encoder := &record.Encoder{Match: "m", Epoch: 1, BitrateKbps: 800, Granted: getTime(0), EndSent: getTime(60), EndConfirmed: getTime(60.5), Stopped: getTime(61)}
+	viewer := &record.Viewer{Match: "m", Class: record.Fast, Started: getTime(0), Stopped: getTime(61), End: &record.FrameID{Epoch: 1, Sequence: frameCount}}
+	copyCounts := map[record.StoredFrame]int{}
+	for index := range uint32(frameCount) {
+		frame := record.Frame{FrameID: record.FrameID{Epoch: 1, Sequence: index + 1}, Timestamp: int64(index) * 33_333, Checksum: index, Time: getTime(float64(index) / 30)}
+		if index%2 == 1 {
+			frame.Kind, frame.Reference = record.T1, index
+		} else if index%60 != 0 {
+			frame.Kind, frame.Reference = record.T0, index-1
+		}
+		encoder.Frames = append(encoder.Frames, frame)
+		frame.Time = frame.Time.Add(10 * time.Millisecond)
+		viewer.Frames = append(viewer.Frames, frame)
+		encoder.Saved = append(encoder.Saved, record.Range{Epoch: 1, First: index + 1, Last: index + 1, Time: frame.Time})
+		copyCounts[record.StoredFrame{FrameID: frame.FrameID, Checksum: index}] = 2
+	}
+	replay := &record.Replay{Match: "m", Started: getTime(62), Frames: slices.Clone(encoder.Frames), FrameCount: frameCount}
+	return fixture{&record.Record{
+		Started: getTime(0), Encoders: []*record.Encoder{encoder}, Viewers: []*record.Viewer{viewer}, Replays: []*record.Replay{replay},
+		Scans:  []record.DiskScan{{Time: getTime(62), CopyCounts: map[string]map[record.StoredFrame]int{"m": copyCounts}}},
+		Probes: []record.Probe{{Actual: "ok", Expected: []string{"ok"}}},
+	}, encoder, viewer, replay}
+}
+
+func (f fixture) dropViewerFrames(sequences ...uint32) {
+	f.viewer.Frames = slices.DeleteFunc(f.viewer.Frames, func(frame record.Frame) bool { return slices.Contains(sequences, frame.Sequence) })
+}
+
+func (f fixture) dropReplayFrames(startIndex, endIndex int) {
+	f.replay.Frames = slices.Delete(f.replay.Frames, startIndex, endIndex)
+	f.replay.FrameCount = len(f.replay.Frames)
+}
+
+// defects maps each check to changes that it must detect.
+var defects = map[string]map[string]func(fixture){
+	"exact_bytes": {
+		"changed payload":          func(f fixture) { f.viewer.Frames[5].Checksum++ },
+		"changed replay timestamp": func(f fixture) { f.replay.Frames[5].Timestamp++ },
+		"unpublished frame":        func(f fixture) { f.viewer.Frames[5].Epoch++ },
+	},
+	"decodable": {
+		"missing reference":       func(f fixture) { f.dropViewerFrames(3) },
+		"missing keyframe":        func(f fixture) { f.dropReplayFrames(0, 1) },
+		"no keyframe after reset": func(f fixture) { f.viewer.ResetIndexes = []int{7} },
+	},
+	"ordered": {
+		"duplicate":       func(f fixture) { f.viewer.Frames[6] = f.viewer.Frames[5] },
+		"lower epoch":     func(f fixture) { f.viewer.Frames[0].Epoch = 2 },
+		"lower timestamp": func(f fixture) { f.viewer.Frames[6].Timestamp = 0 },
+	},
+	"frame_age":        {"late frame": func(f fixture) { f.viewer.Frames[0].Time = getTime(2.01) }},
+	"slow_frame_age":   {"late frame": func(f fixture) { f.viewer.Class, f.viewer.Frames[30].Time = record.Slow, getTime(3.01) }},
+	"shaped_frame_age": {"late frame": func(f fixture) { f.viewer.Class, f.viewer.Frames[30].Time = record.Shaped, getTime(3.01) }},
+	"fast_viewer": {
+		"two losses in 30": func(f fixture) { f.dropViewerFrames(200, 229) },
+		"no frames":        func(f fixture) { f.viewer.Frames = nil },
+		"End without tail": func(f fixture) { f.dropViewerFrames(frameCount-1, frameCount) },
+	},
+	"slow_progress": {"one frame": func(f fixture) { f.viewer.Class, f.viewer.Frames = record.Slow, f.viewer.Frames[:1] }},
+	"base_layer":    {"T1 frames": func(f fixture) { f.viewer.Class = record.BaseLayer }},
+	"match_end": {
+		"wrong last frame": func(f fixture) { f.viewer.End.Sequence-- },
+		"live match":       func(f fixture) { f.encoder.EndSent = time.Time{} },
+		"no End":           func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
+	},
+	"client_errors": {
+		"bad_ack":              func(f fixture) { f.viewer.Errors = []string{"bad_ack: text"} },
+		"no successor encoder": func(f fixture) { f.encoder.Errors = []string{"encoder_replaced: text"} },
+	},
+	"bitrate": {"half of the viewers are slow": func(f fixture) {
+		f.Viewers = append(f.Viewers, &record.Viewer{Match: "m", Class: record.Slow, Stopped: getTime(61)})
+		f.encoder.Bitrates = []record.Command{{Time: getTime(9), TargetKbps: 700}}
+	}},
+	"keyframe_spacing": {"300 ms": func(f fixture) {
+		f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.3)}}
+	}},
+	"keyframe_cause": {"fast viewer": func(f fixture) { f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}} }},
+	"keyframe_cost":  {"11%": func(f fixture) { f.encoder.ExtraBytes = 660_000 }},
+	"one_encode": {
+		"repeated epoch": func(f fixture) { f.Encoders = append(f.Encoders, &record.Encoder{Match: "m", Epoch: 1}) },
+		"unfenced epoch": func(f fixture) {
+			f.Encoders = append(f.Encoders, &record.Encoder{Match: "m", Epoch: 2, Saved: []record.Range{{Time: getTime(30)}}})
+		},
+	},
+	"saved_ranges": {
+		"unsent frame": func(f fixture) { f.encoder.Saved[0].Last = frameCount + 1 },
+		"no quorum":    func(f fixture) { f.NoQuorum = []record.Interval{{Start: getTime(5), End: getTime(6)}} },
+	},
+	"saved_gaps": {
+		"early gap": func(f fixture) { f.encoder.Saved = slices.Delete(f.encoder.Saved, 9, 60) },
+		"early End": func(f fixture) { f.encoder.Saved, f.encoder.EndConfirmed = f.encoder.Saved[:9], getTime(5) },
+	},
+	"saved_on_disks": {"one copy": func(f fixture) {
+		f.Scans[0].CopyCounts["m"][record.StoredFrame{FrameID: record.FrameID{Epoch: 1, Sequence: 1}}] = 1
+	}},
+	"replay_complete": {
+		"missing tail":   func(f fixture) { f.dropReplayFrames(frameCount-1, frameCount) },
+		"unreported gap": func(f fixture) { f.encoder.Saved = nil; f.dropReplayFrames(60, 120) },
+		"saved frame in gap": func(f fixture) {
+			f.replay.Failure, f.replay.Gaps = "truncated", []record.Range{{Epoch: 1, First: 9, Last: 9}}
+		},
+		"wrong frame_count":  func(f fixture) { f.replay.FrameCount++ },
+		"frames after to":    func(f fixture) { f.replay.To = 1e6 },
+		"frames before from": func(f fixture) { f.replay.From = 9e6 },
+	},
+	"replay_available": {
+		"required replay fails":  func(f fixture) { f.replay.Failure, f.replay.MustSucceed = "unavailable", true },
+		"saved match is unknown": func(f fixture) { f.replay.Failure = "unknown_match" },
+	},
+	"responses": {"unexpected result": func(f fixture) { f.Probes[0].Actual = "forbidden" }},
+}
+
+func TestValidRecordPasses(t *testing.T) {
+	f := newFixture()
+	f.dropViewerFrames(200, 230)
+	if report, violationCount := FormatReport(f.Record); violationCount != 0 {
+		t.Fatal(report)
+	}
+}
+
+func TestEachCheckDetectsItsDefects(t *testing.T) {
+	for _, check := range checks {
+		if len(defects[check.name]) == 0 {
+			t.Errorf("defects has no entry for check %s", check.name)
+		}
+		for name, applyDefect := range defects[check.name] {
+			t.Run(check.name+"/"+name, func(t *testing.T) {
+				f := newFixture()
+				applyDefect(f)
+				if len(evaluateCheck(f.Record, check.evaluate).violations) == 0 {
+					t.Error("got no violation")
+				}
+			})
+		}
+	}
+}
+
+func TestStallInvalidatesOnlyNearbyTimingChecks(t *testing.T) {
+	f := newFixture()
+	f.Stalls = []record.Interval{{Start: getTime(6), End: getTime(7)}}
+	f.dropViewerFrames(201, 202, 1200, 1202)
+	if r := evaluateCheck(f.Record, (*checker).checkFastViewers); r.invalidCount != 1 || len(r.violations) != 1 {
+		t.Errorf("fast_viewer: got %+v, expected 1 invalid subject and 1 violation", r)
+	}
+	if r := evaluateCheck(f.Record, (*checker).checkDecodability); len(r.violations) != 1 {
+		t.Errorf("decodable: got %+v, expected 1 violation", r)
+	}
+}

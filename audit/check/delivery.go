@@ -1,0 +1,210 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tuvalo.example/spectator/audit/record"
+)
+
+const (
+	// EndTimeout is how long a viewer may take to learn of a confirmed End. It exceeds the longest client backoff.
+	EndTimeout = 12 * time.Second
+	// joinTime is one keyframe interval plus the time to connect.
+	joinTime   = 3 * time.Second
+	windowSize = 30
+)
+
+// listStreams returns all viewers, and each replay in the form of a viewer.
+func (c *checker) listStreams() []*record.Viewer {
+	streams := slices.Clone(c.Viewers)
+	for _, replay := range c.Replays {
+		streams = append(streams, &record.Viewer{Match: replay.Match, Class: "replay", Started: replay.Started, Frames: replay.Frames})
+	}
+	return streams
+}
+
+// describeViewer includes the viewer's connection events around at.
+func (c *checker) describeViewer(viewer *record.Viewer, at time.Time) string {
+	var events []string
+	for _, event := range viewer.Events {
+		if event.Time.Sub(at).Abs() < 3*time.Second && len(events) < 14 {
+			events = append(events, fmt.Sprintf("%.2f %s", event.Time.Sub(c.Started).Seconds(), event.Text))
+		}
+	}
+	return fmt.Sprintf("%s viewer of %s [%s]", viewer.Class, viewer.Match, strings.Join(events, "; "))
+}
+
+func (c *checker) checkBytes() {
+	for _, stream := range c.listStreams() {
+		for _, frame := range stream.Frames {
+			c.checkedCount++
+			source := c.findSourceFrame(stream.Match, frame.FrameID)
+			if source != nil {
+				frame.Time, frame.Node = source.Time, source.Node
+				if stream.Class == "replay" && frame.Epoch > 1 { // A replay may add an offset to a later epoch.
+					frame.Timestamp = min(frame.Timestamp, source.Timestamp)
+				}
+			}
+			if source == nil || frame != *source {
+				c.addViolation(stream.Started, "%s stream of %s has %+v, expected %+v", stream.Class, stream.Match, frame, source)
+			}
+		}
+	}
+}
+
+func (c *checker) checkDecodability() {
+	for _, stream := range c.listStreams() {
+		var base record.FrameID
+		for index, frame := range stream.Frames {
+			c.checkedCount++
+			if slices.Contains(stream.ResetIndexes, index) {
+				base = record.FrameID{}
+			}
+			if frame.Kind != record.Keyframe && base != (record.FrameID{Epoch: frame.Epoch, Sequence: frame.Reference}) {
+				c.addViolation(stream.Started, "%v references %d, decoder holds %v: %s", frame.FrameID, frame.Reference, base, c.describeViewer(stream, frame.Time))
+			}
+			if frame.Kind != record.T1 {
+				base = frame.FrameID
+			}
+		}
+	}
+}
+
+func (c *checker) checkOrder() {
+	for _, stream := range c.listStreams() {
+		for index := 1; index < len(stream.Frames); index++ {
+			c.checkedCount++
+			previous, frame := stream.Frames[index-1], stream.Frames[index]
+			if frame.Timestamp <= previous.Timestamp || frame.Epoch < previous.Epoch || frame.Epoch == previous.Epoch && frame.Sequence <= previous.Sequence {
+				c.addViolation(stream.Started, "%v at %d us follows %v at %d us: %s",
+					frame.FrameID, frame.Timestamp, previous.FrameID, previous.Timestamp, c.describeViewer(stream, frame.Time))
+			}
+		}
+	}
+}
+
+func (c *checker) checkFastFrameAge() {
+	c.checkFrameAge(record.Fast, record.BaseLayer, record.Requester, record.Resetting)
+}
+
+// checkSlowFrameAge applies because a slow viewer's rate is constant: its link never slows after a frame was sent.
+func (c *checker) checkSlowFrameAge() { c.checkFrameAge(record.Slow) }
+
+func (c *checker) checkShapedFrameAge() { c.checkFrameAge(record.Shaped) }
+
+func (c *checker) checkFrameAge(classes ...record.Class) {
+	for _, viewer := range c.listViewers(classes...) {
+		for _, frame := range viewer.Frames {
+			c.checkedCount++
+			if source := c.findSourceFrame(viewer.Match, frame.FrameID); source != nil && frame.Time.Sub(source.Time) > maxFrameAge {
+				c.addTimingViolation(frame.Time, "%v (kind %d, %d bytes) from %s has age %v: %s", frame.FrameID, frame.Kind, frame.Size,
+					frame.Node, frame.Time.Sub(source.Time).Round(time.Millisecond), c.describeViewer(viewer, frame.Time))
+			}
+		}
+	}
+}
+
+func (c *checker) listViewers(classes ...record.Class) []*record.Viewer {
+	return slices.DeleteFunc(slices.Clone(c.Viewers), func(v *record.Viewer) bool { return !slices.Contains(classes, v.Class) })
+}
+
+func indexFrames(frames []record.Frame) map[record.FrameID]bool {
+	index := make(map[record.FrameID]bool, len(frames))
+	for _, frame := range frames {
+		index[frame.FrameID] = true
+	}
+	return index
+}
+
+func (c *checker) checkFastViewers() {
+	for _, viewer := range c.listViewers(record.Fast, record.Requester) {
+		received := indexFrames(viewer.Frames)
+		for _, encoder := range c.encodersByMatch[viewer.Match] {
+			c.checkWindows(viewer, encoder, received)
+		}
+	}
+}
+
+// checkWindows examines the window of 30 frames that ends at each due frame. It reports each run of losses once.
+func (c *checker) checkWindows(viewer *record.Viewer, encoder *record.Encoder, received map[record.FrameID]bool) {
+	start, end := viewer.Started.Add(joinTime), viewer.Stopped
+	if len(viewer.Frames) > 0 && viewer.Frames[0].Time.Before(start) {
+		start = viewer.Frames[0].Time
+	}
+	if viewer.End == nil {
+		end = end.Add(-maxFrameAge)
+	}
+	var losses []record.Frame
+	reportLosses := func() {
+		if len(losses) > 1 {
+			c.addTimingViolation(losses[0].Time, "%d frames lost from %v to %v: %s",
+				len(losses), losses[0].FrameID, losses[len(losses)-1].FrameID, c.describeViewer(viewer, losses[0].Time))
+		}
+		losses = nil
+	}
+	for _, frame := range encoder.Frames {
+		if frame.Time.Before(start) || frame.Time.After(end) || overlapsAny(c.Degraded, frame.Time.Add(-maxFrameAge), frame.Time.Add(maxFrameAge)) {
+			continue
+		}
+		c.checkedCount++
+		if len(losses) > 0 && frame.Sequence-losses[len(losses)-1].Sequence >= windowSize {
+			reportLosses()
+		}
+		if !received[frame.FrameID] {
+			losses = append(losses, frame)
+		}
+	}
+	reportLosses()
+}
+
+// checkSlowProgress requires that a slow viewer gets fewer frames, not none: at least one per 4 s on average.
+func (c *checker) checkSlowProgress() {
+	for _, viewer := range c.listViewers(record.Slow, record.Shaped, record.BaseLayer, record.Stalled, record.Resetting) {
+		if duration := viewer.Stopped.Sub(viewer.Started); duration > 30*time.Second {
+			c.checkedCount++
+			if len(viewer.Frames) < int(duration/(4*time.Second)) {
+				c.addViolation(viewer.Started, "%d frames in %v: %s", len(viewer.Frames), duration, c.describeViewer(viewer, viewer.Started))
+			}
+		}
+	}
+}
+
+func (c *checker) checkBaseLayer() {
+	for _, viewer := range c.listViewers(record.BaseLayer) {
+		for _, frame := range viewer.Frames {
+			c.checkedCount++
+			if frame.Kind == record.T1 {
+				c.addViolation(frame.Time, "T1 frame %v: %s", frame.FrameID, c.describeViewer(viewer, frame.Time))
+			}
+		}
+	}
+}
+
+func (c *checker) checkMatchEnd() {
+	for _, viewer := range c.Viewers {
+		encoders := c.encodersByMatch[viewer.Match]
+		if len(encoders) == 0 {
+			continue
+		}
+		c.checkedCount++
+		encoder := encoders[len(encoders)-1]
+		last := record.FrameID{Epoch: encoder.Epoch, Sequence: uint32(len(encoder.Frames))}
+		sawEnd, waitStart := viewer.End != nil || viewer.SawMatchEnded, viewer.Stopped.Add(-EndTimeout)
+		switch {
+		case sawEnd && (encoder.EndSent.IsZero() || viewer.Stopped.Before(encoder.EndSent)):
+			c.addViolation(viewer.Stopped, "end of a live match: %s", c.describeViewer(viewer, viewer.Stopped))
+		case viewer.End != nil && *viewer.End != last:
+			c.addViolation(viewer.Stopped, "End names %v, expected %v: %s", *viewer.End, last, c.describeViewer(viewer, viewer.Stopped))
+		case !encoder.EndConfirmed.IsZero() && encoder.EndConfirmed.Before(waitStart) && !overlapsAny(c.Degraded, waitStart, viewer.Stopped):
+			lastEvent := viewer.Stopped
+			if count := len(viewer.Events); count > 0 {
+				lastEvent = viewer.Events[count-1].Time
+			}
+			c.addViolation(encoder.EndConfirmed, "no end for %v after its confirmation (learned later: %t): %s",
+				viewer.Stopped.Sub(encoder.EndConfirmed).Round(time.Second), sawEnd, c.describeViewer(viewer, lastEvent))
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/audit/record"
+)
+
+// checkBitrate permits a decrease only if more than half of the match's viewers are slow or stalled.
+func (c *checker) checkBitrate() {
+	for _, encoder := range c.Encoders {
+		previousKbps := encoder.BitrateKbps
+		for _, command := range encoder.Bitrates {
+			c.checkedCount++
+			slowCount, viewerCount := c.countAudience(encoder.Match, command.Time)
+			if command.TargetKbps < previousKbps && 2*slowCount <= viewerCount {
+				c.addTimingViolation(command.Time, "%s lowered %s from %d to %d kbit/s with %d slow viewers of %d",
+					command.Node, encoder.Match, previousKbps, command.TargetKbps, slowCount, viewerCount)
+			}
+			previousKbps = command.TargetKbps
+		}
+	}
+}
+
+func (c *checker) countAudience(match string, at time.Time) (slowCount, viewerCount int) {
+	for _, viewer := range c.Viewers {
+		if viewer.Match == match && viewer.Started.Before(at) && viewer.Stopped.After(at) {
+			viewerCount++
+			if slices.Contains([]record.Class{record.Slow, record.Shaped, record.Pausing, record.Stalled}, viewer.Class) {
+				slowCount++
+			}
+		}
+	}
+	return slowCount, viewerCount
+}
+
+// checkKeyframeSpacing measures each origin's requests on arrival, so it allows the jitter of an undetected stall.
+func (c *checker) checkKeyframeSpacing() {
+	const spacing, jitter = 500 * time.Millisecond, 100 * time.Millisecond
+	for _, encoder := range c.Encoders {
+		previous := map[string]time.Time{}
+		for _, request := range encoder.KeyframeRequests {
+			gap := request.Time.Sub(previous[request.Node])
+			previous[request.Node] = request.Time
+			if overlapsAny(c.Degraded, request.Time, request.Time) {
+				continue // A healed partition delivers delayed requests together.
+			}
+			c.checkedCount++
+			if gap < spacing-jitter {
+				c.addTimingViolation(request.Time, "%s sent two keyframe requests for %s within %v", request.Node, encoder.Match, gap)
+			}
+		}
+	}
+}
+
+// checkKeyframeCause permits no request in a match whose viewers are all fast or slow and joined in its first second.
+func (c *checker) checkKeyframeCause() {
+	for _, encoder := range c.Encoders {
+		if slices.ContainsFunc(c.Viewers, func(v *record.Viewer) bool {
+			return v.Match == encoder.Match && (v.Class != record.Fast && v.Class != record.Slow || v.Started.Sub(encoder.Granted) > time.Second)
+		}) {
+			continue
+		}
+		c.checkedCount++
+		for _, request := range encoder.KeyframeRequests {
+			if !overlapsAny(c.Degraded, request.Time.Add(-maxFrameAge), request.Time) {
+				c.addTimingViolation(request.Time, "%s requested a keyframe for %s, whose viewers need none", request.Node, encoder.Match)
+			}
+		}
+	}
+}
+
+// checkKeyframeCost takes one minute or more as "the long run".
+func (c *checker) checkKeyframeCost() {
+	for _, encoder := range c.Encoders {
+		if seconds := len(encoder.Frames) / 30; seconds >= 60 {
+			c.checkedCount++
+			if ratio := float64(encoder.ExtraBytes) / float64(seconds*encoder.BitrateKbps*1000/8); ratio > 0.1 {
+				c.addViolation(encoder.Stopped, "requested keyframes added %.2f%% to %s over %d s", 100*ratio, encoder.Match, seconds)
+			}
+		}
+	}
+}
+
+func (c *checker) checkEpochs() {
+	for _, encoders := range c.encodersByMatch {
+		for index, successor := range encoders {
+			for _, old := range encoders[:index] {
+				c.checkSuccession(old, successor)
+			}
+		}
+	}
+}
+
+func (c *checker) checkSuccession(old, successor *record.Encoder) {
+	c.checkedCount++
+	if old.Epoch == successor.Epoch {
+		c.addViolation(successor.Granted, "epoch %d of %s was granted twice", old.Epoch, old.Match)
+	}
+	saved := listSavedFrames(old, old.Stopped)
+	if len(saved) == 0 || len(successor.Saved) == 0 {
+		return
+	}
+	if last := saved[len(saved)-1]; last.Time.After(successor.Saved[0].Time) {
+		c.addViolation(last.Time, "%v of %s was captured and saved after a frame of epoch %d was saved", last.FrameID, old.Match, successor.Epoch)
+	}
+}
