@@ -1,0 +1,96 @@
+//go:build linux
+
+package main
+
+import (
+	"syscall"
+
+	"tuvalo.example/spectator/audit/cluster"
+)
+
+type fault string
+
+const (
+	faultKill           fault = "kill"
+	faultPause          fault = "pause"
+	faultDrain          fault = "drain"
+	faultWipe           fault = "wipe"
+	faultRestore        fault = "restore the old disk of"
+	faultCorrupt        fault = "corrupt the segments of"
+	faultRemoveIndex    fault = "remove the index of"
+	faultIsolate        fault = "isolate"
+	faultPartitionNodes fault = "partition all nodes from"
+	faultPartitionRelay fault = "partition the relays from"
+	faultPartitionStore fault = "partition the archive nodes from"
+	faultDropOutbound   fault = "drop packets to nodes from"
+	faultCongest        fault = "congest the link to"
+)
+
+func (r *run) injectFault(kind fault, node *cluster.Node) (heal func()) {
+	r.logStep("%s %s", kind, node.ID)
+	r.record.Update(func() { r.record.FaultCount++ })
+	address := cluster.GetAddresses(node)
+	switch kind {
+	case faultPause:
+		return cluster.Pause(node)
+	case faultDrain:
+		cluster.Stop(syscall.SIGTERM, node)
+		return node.Start
+	case faultIsolate:
+		return r.Isolate(node.Address)
+	case faultPartitionNodes:
+		return r.Partition(address, cluster.GetAddresses(r.Nodes...))
+	case faultPartitionRelay:
+		return r.Partition(address, cluster.GetAddresses(r.Relays...))
+	case faultPartitionStore:
+		return r.Partition(address, cluster.GetAddresses(r.Archives...))
+	case faultDropOutbound:
+		return r.DropPackets(address, cluster.GetAddresses(r.Nodes...))
+	case faultCongest:
+		return node.LimitIngress(500)
+	}
+	restart := cluster.Kill(node)
+	switch kind {
+	case faultWipe:
+		node.WipeDisk()
+	case faultRestore:
+		node.RestoreDisk()
+	case faultCorrupt:
+		node.CorruptSegments(300_007)
+	case faultRemoveIndex:
+		node.RemoveIndex()
+	}
+	return restart
+}
+
+// injectFaults applies one kind of fault to several nodes.
+func (r *run) injectFaults(kind fault, nodes ...*cluster.Node) (heal func()) {
+	var heals []func()
+	for _, node := range nodes {
+		heals = append(heals, r.injectFault(kind, node))
+	}
+	return func() {
+		for _, healNode := range heals {
+			healNode()
+		}
+	}
+}
+
+func (r *run) snapshotDisks(nodes ...*cluster.Node) {
+	restart := r.injectFaults(faultKill, nodes...)
+	for _, node := range nodes {
+		node.SnapshotDisk()
+	}
+	restart()
+	r.waitUntilRecovered("disk snapshots")
+}
+
+// crashCluster kills all nodes at once, scans the archive disks, and starts the nodes again.
+func (r *run) crashCluster() {
+	r.logStep("kill all nodes")
+	restart := cluster.Kill(r.Nodes...)
+	scan := cluster.ScanDisks(r.Archives)
+	r.record.Update(func() { r.record.Scans = append(r.record.Scans, scan); r.record.FaultCount++ })
+	restart()
+	r.waitUntilRecovered("kill of all nodes")
+}

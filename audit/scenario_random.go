@@ -1,0 +1,75 @@
+//go:build linux
+
+package main
+
+import (
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/audit/cluster"
+)
+
+// reconnectTime exceeds the longest documented client backoff.
+const reconnectTime = 9 * time.Second
+
+// runRandomScenario overlaps seeded faults. Only one archive node and one coordinator ever lose data.
+func runRandomScenario(r *run) {
+	steady := r.startMatch("steady", defaultStream, mixedAudience)
+	restarting := r.startMatch("restarting", defaultStream, mixedAudience)
+	lossyArchive, lossyCoordinator := r.Archives[r.random.IntN(len(r.Archives))], r.Coordinators[r.random.IntN(3)]
+	time.Sleep(2 * time.Second)
+	r.snapshotDisks(lossyArchive)
+	stopChurn, stopReplays, stopShortMatches := r.startChurn("steady"), r.startReplays(), r.startShortMatches()
+	endDegraded := r.beginInterval(&r.record.Degraded)
+
+	const duration = 100 * time.Second
+	start := time.Now()
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		for time.Since(start) < duration {
+			time.Sleep(4 * time.Second)
+			restarting.crash()
+			restarting = r.startMatch("restarting", defaultStream, nil)
+		}
+	})
+	busyUntil, locks := map[*cluster.Node]time.Duration{}, map[*cluster.Node]*sync.Mutex{}
+	for _, node := range r.Nodes {
+		locks[node] = new(sync.Mutex)
+	}
+	for offset := time.Duration(0); offset < duration; offset += time.Duration(r.random.IntN(1600)) * time.Millisecond {
+		role := [][]*cluster.Node{r.Coordinators, r.Origins, r.Relays, r.Archives}[r.random.IntN(4)]
+		node := role[r.random.IntN(len(role))]
+		kinds := []fault{faultKill, faultKill, faultPause, faultPause, faultIsolate, faultPartitionNodes, faultPartitionStore, faultDropOutbound, faultCongest}
+		switch node {
+		case lossyArchive:
+			kinds = append(kinds[:3], faultWipe, faultWipe, faultRestore, faultRestore, faultCorrupt, faultRemoveIndex)
+		case lossyCoordinator:
+			kinds = append(kinds, faultWipe, faultWipe, faultWipe)
+		}
+		kind, length := kinds[r.random.IntN(len(kinds))], time.Duration(200+r.random.IntN(5000))*time.Millisecond
+		if offset < busyUntil[node] {
+			continue
+		}
+		busyUntil[node] = offset + length + 300*time.Millisecond
+		time.Sleep(time.Until(start.Add(offset)))
+		faults.Go(func() {
+			locks[node].Lock()
+			defer locks[node].Unlock()
+			heal := r.injectFault(kind, node)
+			time.Sleep(length)
+			heal()
+			r.logStep("heal %s", node.ID)
+		})
+	}
+	faults.Wait()
+	r.waitUntilRecovered("random faults")
+	time.Sleep(reconnectTime)
+	endDegraded()
+	stopShortMatches()
+	time.Sleep(6 * time.Second)
+	stopChurn()
+	stopReplays()
+	r.finishScenario(steady, restarting)
+	r.crashCluster()
+	r.replayAllMatches()
+}

@@ -1,0 +1,85 @@
+//go:build linux
+
+package main
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/audit/cluster"
+	"tuvalo.example/spectator/audit/record"
+)
+
+// runRecoveryScenario overflows the resend buffer, and follows the recovery procedures of docs/operations.md.
+func runRecoveryScenario(r *run) {
+	steady := r.startMatch("steady", defaultStream, audience{record.Fast: 4})
+	stopReplays := r.repeatInBackground(time.Second, func(int) { r.replayMatch("steady", 0, 0, false) })
+	r.overflowResendBuffer(steady)
+	r.removeArchiveNode()
+
+	restart := r.injectFaults(faultWipe, r.Coordinators[1:]...)
+	time.Sleep(2 * time.Second)
+	r.injectFault(faultKill, r.Coordinators[0])()
+	r.waitUntil("ticket from one restarted coordinator", "ok", func() string {
+		_, code := r.client.RequestTicket("steady")
+		return code
+	})
+	time.Sleep(3 * time.Second)
+	r.startViewers(r.ctx, "steady", defaultStream, audience{record.Fast: 2})
+	r.replayMatch("steady", 0, 0, true)
+	_, code := r.client.RequestGrant("without-quorum")
+	r.expectResult("grant without a quorum", code, "unavailable")
+	r.injectFault(faultKill, r.Coordinators[0])
+	r.Coordinators[0].StartWithFlags("--force-new-cluster")
+	restart()
+	r.waitUntilRecovered("--force-new-cluster")
+	later := r.startMatch("later", defaultStream, audience{record.Fast: 2})
+	time.Sleep(4 * time.Second)
+	stopReplays()
+	r.finishScenario(steady, later)
+	r.crashCluster()
+	for _, node := range r.Archives {
+		restart := r.injectFault(faultWipe, node)
+		r.replayAllMatches()
+		restart()
+		r.waitUntilRecovered("wipe of " + node.ID)
+	}
+}
+
+// overflowResendBuffer stops the archive for 38 s and restarts each origin, so that the oldest unsaved frames are lost.
+func (r *run) overflowResendBuffer(steady *publication) {
+	endsEarly := r.startMatch("ends-early", defaultStream, nil)
+	endsLate := r.startMatch("ends-late", defaultStream, audience{record.Fast: 2})
+	time.Sleep(3 * time.Second)
+	restart := r.injectFaults(faultKill, r.Archives[1:]...)
+	endNoQuorum := r.beginInterval(&r.record.NoQuorum)
+	time.Sleep(10 * time.Second)
+	endsEarly.end()
+	time.Sleep(22 * time.Second)
+	for _, origin := range steady.grant.Origins {
+		r.injectFault(faultKill, r.GetNode(origin.Node))()
+		time.Sleep(3 * time.Second)
+	}
+	endsLate.end()
+	endNoQuorum()
+	restart()
+	r.endMatches(endsEarly, endsLate)
+	r.waitUntilRecovered("archive outage")
+	r.replayAllMatches()
+}
+
+func (r *run) removeArchiveNode() {
+	var assignment struct{ Archives []string }
+	code := r.client.CallAPI(http.MethodGet, "/v1/matches/steady/assignment", &assignment)
+	if r.expectResult("assignment", code, "ok"); code != "ok" {
+		return
+	}
+	removed := r.GetNode(assignment.Archives[r.random.IntN(len(assignment.Archives))])
+	r.injectFault(faultWipe, removed)
+	r.waitUntil("removal of "+removed.ID, "ok", func() string { return r.client.CallAPI(http.MethodDelete, "/v1/nodes/"+removed.ID, nil) })
+	isRemoved := func(node *cluster.Node) bool { return node == removed }
+	r.Nodes, r.Archives = slices.DeleteFunc(r.Nodes, isRemoved), slices.DeleteFunc(r.Archives, isRemoved)
+	r.waitUntilRecovered("removal of " + removed.ID)
+	r.replayAllMatches()
+}
