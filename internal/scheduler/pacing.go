@@ -18,6 +18,9 @@ var (
 	// retransmissions and control messages, up to maxBytesMargin.
 	marginBytes    = 3000
 	maxBytesMargin = 200 * time.Millisecond
+	// unverifiedMargin covers the error of rate samples while the round-trip time
+	// may still include a queue.
+	unverifiedMargin = 200 * time.Millisecond
 	// A joiner's keyframe needs a margin of two round trips, within these bounds, so
 	// that the next frames arrive in time although TCP is still accelerating.
 	minJoinMargin = 250 * time.Millisecond
@@ -27,9 +30,13 @@ var (
 
 	// initialWindow is how much of the stream is sent before the first acknowledgement.
 	initialWindow = 300 * time.Millisecond
-	// An initial window of fewer than minWindowRecordCount records starts with a
+	// Frames up to maxUnmeasuredAge have time to wait for a rate sample. Only
+	// newFrameWindow of the initial window may complete them.
+	maxUnmeasuredAge = 600 * time.Millisecond
+	newFrameWindow   = 60 * time.Millisecond
+	// A first flight of fewer than minWindowRecordCount records starts with a
 	// probe, because a single record yields a single acknowledgement and no rate.
-	minWindowRecordCount = 4
+	minWindowRecordCount = 3
 
 	// The queue times bound the bytes in flight beyond one round trip. A write
 	// waits until refillTime of that bound is free.
@@ -46,6 +53,8 @@ var (
 	weakOverdueLimit = 30 * time.Millisecond
 	// drainInterval is how often a weak link's queue empties for a round-trip sample.
 	drainInterval = 1000 * time.Millisecond
+	// A late driver leaves the drained link idle, for at most 1/drainCostFactor of the time.
+	drainCostFactor = time.Duration(30)
 
 	// A probe is one chunk and then probeChunkCount more in a separate write. The
 	// gap between their arrivals is the rate, whatever the round-trip time.
@@ -71,6 +80,9 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
 	if weak || link.rate.isSlow() {
 		margin = max(margin, receiptMargin/2+link.getExpectedPause(now)+min(link.rate.getTransferTime(marginBytes), maxBytesMargin))
+		if !link.roundTrip.isVerified() && !s.isJoining() && link.rate.sustained < t1RateRatio*link.rate.streamRate {
+			margin += unverifiedMargin
+		}
 	}
 	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
 	if weak && s.relay {
@@ -112,13 +124,22 @@ func (s *Subscriber) countChunksToSend(now time.Duration, frame *ring.Frame, max
 }
 
 // shouldWithholdLastChunk keeps a frame incomplete, so that it can be abandoned
-// without being received late. A joiner's keyframe waits for the first
-// acknowledgement: once the viewer has it, every later frame is owed too.
+// without being received late.
 func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Frame, slack time.Duration) bool {
-	if s.relay {
+	link, old := &s.link, now-frame.CaptureTime > maxUnmeasuredAge
+	switch {
+	case s.relay:
 		return slack < 0 && s.isWeak(now)
+	case slack < 0 || link.rate.isMeasured():
+		return slack < 0
+	case !s.isJoining():
+		// A resumer's old frames cannot wait for an acknowledgement, but its new ones can.
+		return link.ackedBytes == 0 && !old && float64(link.sentBytes) > link.rate.streamRate*newFrameWindow.Seconds()
+	case link.ackedBytes == 0:
+		return frame.ChunkCount > 1
 	}
-	return slack < 0 || s.isJoining() && s.link.ackedBytes == 0 && frame.ChunkCount > 1
+	// Once a joiner has its keyframe, it is owed every later frame.
+	return old && link.rate.current < link.rate.streamRate
 }
 
 // getWindow returns how many bytes of frame the link may be given now. The caller
@@ -133,7 +154,8 @@ func (s *Subscriber) getWindow(now time.Duration, frame *ring.Frame, slack time.
 	switch {
 	case link.ackedBytes == 0:
 		window := max(int(link.rate.streamRate*initialWindow.Seconds()), 1)
-		if link.sentBytes == 0 && window < minWindowRecordCount*int(link.recordSize) {
+		minBytes := minWindowRecordCount * int(link.recordSize)
+		if link.sentBytes == 0 && (window < minBytes || s.isJoining() && frame.MessageBytes < minBytes) {
 			return s.startProbe(now)
 		}
 		return window - link.countBytesInFlight()
@@ -166,20 +188,17 @@ func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 		}
 	}
 	threshold := limit - refillTime
-	draining := slow && now-link.unqueuedTime > drainInterval
+	draining := slow && now-link.unqueuedTime > drainInterval+drainCostFactor*s.wakeDelay
 	if draining {
-		threshold = s.wakeDelay
+		threshold = 0
 	}
 	if overdue || s.waitForQueue(now, threshold) {
 		return 0
 	}
-	queueTime := link.getQueueTime(now)
 	if draining {
-		if link.unqueuedTime = now; queueTime < minRoundTripRise {
-			link.unqueuedOffset = link.sentBytes
-		}
+		link.unqueuedOffset, link.unqueuedTime = link.sentBytes, now
 	}
-	return min(link.rate.countBytes(limit-queueTime), maxBytes)
+	return min(link.rate.countBytes(limit-link.getQueueTime(now)), maxBytes)
 }
 
 // waitForQueue reports whether the link's queue exceeds threshold, and if so sets

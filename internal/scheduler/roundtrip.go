@@ -40,6 +40,8 @@ func (r *roundTripEstimator) getPropagationTime() time.Duration {
 	return min(r.least.duration-r.transferTime, maxPropagationTime)
 }
 
+func (r *roundTripEstimator) isVerified() bool { return r.unqueuedCount >= minUnqueuedCount }
+
 func (r *roundTripEstimator) setLeast(now time.Duration, sample roundTripSample) {
 	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now, unqueuedCount: r.unqueuedCount}
 }
@@ -63,13 +65,13 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 	if rate.mean > rttMeanRatio*rate.streamRate {
 		byteRate = max(byteRate, rate.mean)
 	}
-	verified := r.unqueuedCount >= minUnqueuedCount
+	verified := r.isVerified()
 	if unqueued && rate.isMeasured() && !verified {
 		r.unqueuedCount++
 	}
 	switch {
-	case !verified && rate.isMeasured() && (unqueued || sample.duration < r.least.duration) &&
-		sample.duration-rate.getTransferTime(sample.byteCount) < r.getPropagationTime():
+	case rate.isMeasured() && (unqueued || !verified && sample.duration < r.least.duration) &&
+		sample.duration-rate.getTransferTime(sample.byteCount) < r.getPropagationTime()-timingNoise:
 		// The first samples may have queued behind an earlier connection's bytes. A
 		// faster one then means a shorter route, not a faster link.
 	case sample.duration < r.least.duration:
@@ -78,7 +80,9 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 			sample.byteCount = max(sample.byteCount, r.least.byteCount-rate.countBytes(r.least.duration-sample.duration))
 		}
 	case sample.duration-divideByRate(sample.byteCount, byteRate) < r.least.duration+minRoundTripRise:
-		r.longer, r.confirmTime = roundTripSample{}, now
+		if unqueued || sample.duration < r.least.duration+minRoundTripRise {
+			r.longer, r.confirmTime = roundTripSample{}, now
+		}
 		return
 	case !unqueued:
 		return

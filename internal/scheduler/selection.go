@@ -123,14 +123,20 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 // deadline is close.
 func (s *Subscriber) isProvenWeak(now time.Duration, frame *ring.Frame) bool {
 	link, wasFast := &s.link, now-s.fastTime < fastMemory
-	roundTripCount := int((now - s.startTime) / max(link.roundTrip.getPropagationTime(), timingNoise))
-	if roundTripCount < slowStartRoundTrips || link.rate.slowTime < weakEvidence || wasFast && link.rate.slowTime < fastLinkEvidence {
+	evidence, propagation := weakEvidence, link.roundTrip.getPropagationTime()
+	converging := now-s.startTime < time.Duration(convergenceRoundTrips)*propagation
+	if wasFast {
+		evidence = fastLinkEvidence
+	}
+	if converging {
+		evidence = max(evidence, time.Duration(slowStartRoundTrips)*propagation)
+	}
+	if link.rate.slowTime < evidence {
 		return false
 	}
 	if s.getSafeSlack(now, frame) < weakSlack {
 		return true
 	}
-	converging := roundTripCount < convergenceRoundTrips
 	return (!converging && !wasFast || link.rate.sustained < dipRatio*link.rate.streamRate) &&
 		now-max(frame.AppendTime, s.startTime)+link.getQueueTime(now) > weakLag
 }
