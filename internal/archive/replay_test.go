@@ -26,6 +26,13 @@ func TestSeekStartsAtThePrecedingKeyframe(t *testing.T) {
 	c.requireRange("m", 2*time.Second, time.Second, "bad_request")
 }
 
+func TestSealReportsAnEndedEpoch(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 15).finishMatch(15)
+	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
+	testenv.RequireErrorContains(t, err, "match_ended")
+}
+
 func TestSealedEpochIsFencedAndItsUnacknowledgedFramesAreOmitted(t *testing.T) {
 	c := startCluster(t, Config{})
 	old := c.startEpoch("m", 0).appendFrames(1, 15).waitForState("[{1 15}]")

@@ -45,6 +45,7 @@ type fixture struct {
 	encoderStatus     map[string]protocol.EncoderStatus // by origin
 	partitionedOrigin string
 	savedTimestamp    protocol.Microseconds
+	sealError         error
 	sealedEpoch       uint32
 }
 
@@ -162,8 +163,8 @@ func (f *fixture) withState(action func()) {
 }
 
 func (f *fixture) SealEpoch(_ context.Context, record cluster.MatchRecord) (last protocol.Microseconds, err error) {
-	f.withState(func() { f.sealedEpoch, last = record.Epoch, f.savedTimestamp })
-	return last, nil
+	f.withState(func() { f.sealedEpoch, last, err = record.Epoch, f.savedTimestamp, f.sealError })
+	return last, err
 }
 
 func (f *fixture) ServeReplay(w http.ResponseWriter, _ *http.Request, record cluster.MatchRecord) {

@@ -55,6 +55,17 @@ func TestRestartedEncoderGetsFencedEpochDespitePartitionedOrigin(t *testing.T) {
 	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), "a", 1), protocol.CodeEncoderReplaced)
 }
 
+func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	f.setEncoderStatus(f.startMatch(0, "a").Origins[0].Node, protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
+	for _, sealError := range []error{protocol.Errorf(protocol.CodeMatchEnded, "ended"), nil} {
+		f.withState(func() { f.sealError = sealError })
+		_, err := f.requestGrant("a")
+		testenv.RequireCode(t, err, protocol.CodeMatchEnded)
+	}
+}
+
 func TestNewEpochReplacesOnlyDeadOrigins(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 3, Relays: 1, Archives: 4}, Config{})

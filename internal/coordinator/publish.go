@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -105,7 +106,9 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 		return store.Match{}, err
 	}
 	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
-	s.sealArchives(ctx, match.MatchRecord, &evidence)
+	if err := s.sealArchives(ctx, match.MatchRecord, &evidence); err != nil {
+		return store.Match{}, err
+	}
 	for {
 		next, err := grant.PlanNextEpoch(match.Assignment, evidence)
 		if err != nil {
@@ -133,14 +136,19 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 }
 
 // sealArchives stops the acknowledgements of record's epoch, and adds its last saved timestamp to evidence.
-func (s *server) sealArchives(ctx context.Context, record cluster.MatchRecord, evidence *grant.Evidence) {
+// It fails only if they hold an end that the origin could not report, which it then records.
+func (s *server) sealArchives(ctx context.Context, record cluster.MatchRecord, evidence *grant.Evidence) error {
 	if len(record.Archives) == 0 {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	sealing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	last, err := s.replay.SealEpoch(ctx, record)
+	last, err := s.replay.SealEpoch(sealing, record)
+	if err != nil && protocol.AsError(err).Code == protocol.CodeMatchEnded {
+		return cmp.Or(s.endMatch(ctx, record.Match, record.Epoch), err)
+	}
 	evidence.ArchivedTimestamp, evidence.ArchivesAnswered = last.Duration(), err == nil
+	return nil
 }
 
 func (s *server) gatherEvidence(ctx context.Context, record cluster.MatchRecord) grant.Evidence {

@@ -79,15 +79,20 @@ func (s *Service) queryReplicas(ctx context.Context, match *cluster.MatchRecord)
 
 // SealEpoch stops the acknowledgements of match.Epoch, and returns a timestamp that
 // no acknowledged frame exceeds. After an error, last is the highest that is known,
-// and the next epoch's origin seals before it acknowledges a frame.
+// and the next epoch's origin seals before it acknowledges a frame. The error is
+// CodeMatchEnded if the archive holds the epoch's end.
 func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (last protocol.Microseconds, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
 	request := nodeapi.SealRequest{Epoch: match.Epoch}
 	request.Match, request.AddedArchives = match.Match, match.AddedArchives
 	answers := s.sendSeal(ctx, match.Archives, request)
-	for _, epoch := range nodeapi.MergeSummaries(answers.replicas).Epochs {
+	union := nodeapi.MergeSummaries(answers.replicas)
+	for _, epoch := range union.Epochs {
 		last = max(last, epoch.LastTimestamp)
+	}
+	if union.GetEpoch(match.Epoch).Ended {
+		return last, protocol.Errorf(protocol.CodeMatchEnded, "the encoder of epoch %d ended match %q", match.Epoch, match.Match)
 	}
 	if answers.canDeny() {
 		// The third node may hold later frames. The limit tells replays that they were not saved.
