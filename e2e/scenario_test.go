@@ -59,6 +59,7 @@ func requirePass(t *testing.T, result report.Report) {
 		}
 		return
 	}
+	t.Log("the machine was overloaded: late, fast_frame_loss, bitrate_decrease and the expectations are not checked")
 	for violation, count := range result.Violations {
 		if count > 0 && !slices.Contains([]checker.Violation{checker.Late, checker.FastFrameLoss, checker.BitrateDecrease}, violation) {
 			t.Errorf("%d violations of %s", count, violation)
