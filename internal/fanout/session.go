@@ -144,9 +144,8 @@ func (s *session) run(now time.Duration, w *workspace, events readiness) {
 // hasPendingWork reports whether the last run stopped only to let other sessions run.
 func (s *session) hasPendingWork() bool { return s.outputTruncated || s.ready&readable != 0 }
 
-// canDeferInput reports whether input may wait for the next frame or heartbeat. The
-// read then shares its cache misses with a write.
-func (s *session) canDeferInput() bool {
+// isAtLiveEdge reports whether the session is a viewer that gets every frame on arrival.
+func (s *session) isAtLiveEdge() bool {
 	return s.class == classLive && s.caughtUp && !s.socket.isBlocked()
 }
 
