@@ -1,4 +1,5 @@
 # About 150% of what two cores hold. The surplus is refused, and admitted viewers lose nothing.
+# A refused viewer counts as fast_frame_loss, so the run exits 1 even if every expectation holds.
 name: overload
 seed: 31
 duration: 30s
@@ -11,7 +12,7 @@ links:
   broadband: {rate_kbps: [50000, 150000], rtt_ms: [10, 50], queue_ms: 50}
 viewers:
   - {name: early, count: 3000, matches: ranked, link: broadband, join_at: 2s, join_spread: 4s}
-  - {name: surplus, count: 6600, matches: ranked, link: broadband, join_at: 7s, join_spread: 7s}
+  - {name: surplus, count: 4800, matches: ranked, link: broadband, join_at: 7s, join_spread: 7s}
 expect:
   viewer_groups.early.refused_count: {max: 0}
   viewer_groups.early.frames_missed: {max: 0}

@@ -1,8 +1,12 @@
 package fanout
 
 import (
+	"crypto/tls"
+	"errors"
 	"math"
+	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +25,22 @@ func TestFullNodeRefusesViewersButNotRelays(t *testing.T) {
 		f.waitForCloses(closedByPeer, 1)
 		f.subscribe(Viewers, protocol.Subscribe{})
 	})
+}
+
+func TestFullNodeResetsConnectionsThatItCannotAffordToAnswer(t *testing.T) {
+	f := newFixture(t, Config{MaxViewers: 1}, true)
+	acceptedEarlier := f.connect(Viewers)
+	f.subscribe(Viewers, protocol.Subscribe{})
+	f.engine.gate.refusalLimiter.SetBurst(0)
+	if err := acceptedEarlier.Conn.(*tls.Conn).Handshake(); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("the handshake returned %v; expected a reset", err)
+	}
+	// The reset can arrive before Dial returns.
+	if connection, err := net.Dial("tcp", f.addresses[Viewers]); err == nil {
+		defer connection.Close()
+	}
+	waitForValue(t, "refusals", 2, f.engine.admission.refusals[resourceViewers].Load)
+	requireEqual(t, "key exchanges", f.engine.counters.keyExchanges.Load(), 1)
 }
 
 func TestLongPauseReleasesTheReservationAndResumeNeedsANewOne(t *testing.T) {

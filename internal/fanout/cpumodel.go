@@ -96,8 +96,6 @@ func (e *Engine) sumWork() (totals workTotals) {
 		totals.byteCount += w.byteCount.Load()
 		totals.busyTime += time.Duration(w.busyTime.Load())
 	}
-	for result := range e.counters.handshakes {
-		totals.handshakeCount += e.counters.handshakes[result].Load()
-	}
+	totals.handshakeCount = e.counters.keyExchanges.Load()
 	return totals
 }

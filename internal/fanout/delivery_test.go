@@ -123,6 +123,17 @@ func TestFragmentsControlFramesAndPipelinedMessages(t *testing.T) {
 	})
 }
 
+func TestCoalesceDelayLosesNoFrame(t *testing.T) {
+	t.Parallel()
+	if defaultDriver != DriverEpoll {
+		t.Skip("--coalesce-delay requires the epoll driver")
+	}
+	f := newFixture(t, Config{CoalesceDelay: protocol.HeartbeatInterval}, false)
+	c := f.subscribe(Viewers, protocol.Subscribe{})
+	f.startPublishing(500, 1000)
+	c.expectFrames(1, 100) // the delay applies from about frame 60
+}
+
 func TestDrainRedirectsSubscribersAndKeepsServingThem(t *testing.T) {
 	t.Parallel()
 	runVariants(t, Config{}, func(_ *testing.T, f *fixture) {

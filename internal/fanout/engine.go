@@ -44,7 +44,8 @@ type Engine struct {
 	workspaces []*workspace
 	ringBudget *ring.Budget
 	admission  *admission
-	handshakes *handshakePool
+	handshakes handshakePool
+	gate       *keyExchangeGate
 	counters   engineCounters
 
 	lastSessionID atomic.Uint64
@@ -76,9 +77,9 @@ func New(config Config, environment Environment) (*Engine, error) {
 		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
 		ringBudget: ring.NewBudget(int64(config.RingMemoryMiB) << 20),
 		admission:  newAdmission(config, coreCount, descriptorLimit),
-		handshakes: newHandshakePool(coreCount),
 		streams:    map[*Stream]struct{}{},
 	}
+	e.gate = newKeyExchangeGate(coreCount, e.admission, e.getQueueDelay)
 	e.drainTime.Store(int64(scheduler.Never))
 	for range coreCount {
 		e.workspaces = append(e.workspaces, new(workspace))

@@ -129,7 +129,7 @@ func (f *fixture) checkTotalsAreZero() {
 	for name, total := range map[string]int64{
 		"sessions": a.countSessions(), "reservations": a.reservationCount.Load(), "reserved rate": a.reservedRate.Load(),
 		"unsent bytes": a.unsentBytes.Load(), "ring bytes": f.engine.ringBudget.UsedBytes(),
-		"handshakes": int64(f.engine.handshakes.countPending()), "CPU tokens": int64(len(f.engine.handshakes.cpuTokens)),
+		"handshakes": int64(f.engine.handshakes.countPending()), "CPU tokens": int64(len(f.engine.gate.cpuTokens)),
 		"watchers": int64(len(f.stream.watchers)), "viewers": int64(f.stream.audience.viewerCount),
 		"struggling viewers": int64(f.stream.audience.strugglingCount),
 	} {

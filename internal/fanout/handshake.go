@@ -45,7 +45,7 @@ func (e *Engine) runHandshake(connection *net.TCPConn, entry *list.Element, conf
 	s := newSession(e, config.Kind, connection)
 	h := &handshake{engine: e, config: config, session: s}
 	err := h.negotiate()
-	if err != nil {
+	if err != nil && !errors.Is(err, errRefusedEarly) {
 		// A reset could overtake the response, so the client closes first.
 		_ = connection.CloseWrite()
 		_ = connection.SetDeadline(time.Now().Add(closeTimeout))
@@ -79,6 +79,7 @@ func (h *handshake) negotiate() error {
 		if err := h.exchangeKeys(); err != nil {
 			return err
 		}
+		h.engine.counters.keyExchanges.Add(1)
 	}
 	if err := h.upgradeToWebSocket(); err != nil {
 		return err
@@ -98,48 +99,12 @@ func (h *handshake) exchangeKeys() error {
 	if h.config.Kind == Relays {
 		return socket.tls.Handshake() // a relay's failover must not wait behind viewers
 	}
-	gated := &gatedConnection{Conn: socket.Conn, engine: h.engine}
+	gated := &gatedConnection{Conn: socket.Conn, gate: h.engine.gate}
 	socket.Conn = gated
 	err := socket.tls.Handshake()
 	gated.releaseCPU()
 	socket.Conn = gated.Conn
 	return err
-}
-
-// gatedConnection holds a CPU token from the arrival of ClientHello bytes until
-// the server answers, which is when crypto/tls computes the shared key and signs.
-// The later steps are cheap and do not queue again.
-type gatedConnection struct {
-	net.Conn
-	engine             *Engine
-	holdsCPU, answered bool
-}
-
-// maxRetryRequestSize exceeds a HelloRetryRequest, after which the key exchange is
-// still to come, and is less than an answer with a certificate.
-const maxRetryRequestSize = 200
-
-func (g *gatedConnection) Read(buffer []byte) (int, error) {
-	g.releaseCPU()
-	count, err := g.Conn.Read(buffer)
-	if err == nil && !g.answered {
-		g.engine.handshakes.acquireCPU(g.engine.getQueueDelay)
-		g.holdsCPU = true
-	}
-	return count, err
-}
-
-func (g *gatedConnection) Write(data []byte) (int, error) {
-	g.releaseCPU()
-	g.answered = g.answered || len(data) > maxRetryRequestSize
-	return g.Conn.Write(data)
-}
-
-func (g *gatedConnection) releaseCPU() {
-	if g.holdsCPU {
-		g.holdsCPU = false
-		g.engine.handshakes.releaseCPU()
-	}
 }
 
 func (h *handshake) upgradeToWebSocket() error {

@@ -137,14 +137,14 @@ func TestJoiningViewersShareKeyframeRequests(t *testing.T) {
 
 func TestSilentClientsDoNotBlockHandshakes(t *testing.T) {
 	f := newFixture(t, Config{}, true)
-	for range cap(f.engine.handshakes.cpuTokens) + 1 {
+	for range cap(f.engine.gate.cpuTokens) + 1 {
 		f.connect(Viewers)
 		_, err := f.connect(Viewers).tcp.Write([]byte{22, 3, 1, 1, 0, 1}) // the start of a ClientHello
 		testenv.RequireNoError(t, err)
 		f.openWebSocket(Viewers)
 	}
 	f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
-	requireEqual(t, "pending handshakes", f.engine.handshakes.countPending(), 3*(cap(f.engine.handshakes.cpuTokens)+1))
+	requireEqual(t, "pending handshakes", f.engine.handshakes.countPending(), 3*(cap(f.engine.gate.cpuTokens)+1))
 }
 
 func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {
@@ -156,7 +156,7 @@ func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {
 }
 
 func TestOldestHandshakeIsEvictedAtTheLimit(t *testing.T) {
-	pool := newHandshakePool(1)
+	var pool handshakePool
 	oldest, oldestPeer := net.Pipe()
 	newest, _ := net.Pipe()
 	oldestEntry, newestEntry := pool.add(oldest, 1), pool.add(newest, 1)

@@ -7,11 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -21,16 +18,6 @@ const (
 	maxPendingHandshakes = 8192
 	// acceptRetryDelay lets descriptors or memory become free after a failed accept.
 	acceptRetryDelay = 100 * time.Millisecond
-
-	// Once live viewers wait longer than pacingThreshold for their loop, each key
-	// exchange first waits for 1/pacingDivisor of the excess, up to maxPacingDelay.
-	// See journal/admission.md.
-	pacingThreshold = 40 * time.Millisecond
-	pacingDivisor   = 100
-	maxPacingDelay  = 5 * time.Millisecond
-	// refusalHandshakeRate is how many handshakes per second and core a full node
-	// spends on sending CodeOverloaded, about 1% of its CPU. It resets other connections.
-	refusalHandshakeRate = 20
 )
 
 // Serve accepts subscribers from listener, which must yield *net.TCPConn values,
@@ -62,8 +49,7 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 			_ = connection.Close()
 			return fmt.Errorf("listener returned a %T; expected a *net.TCPConn", connection)
 		}
-		if r, exhausted := e.admission.findExhaustedResource(config.Kind); exhausted && !e.handshakes.refusalLimiter.Allow() {
-			e.admission.refusals[r].Add(1)
+		if config.Kind == Viewers && e.gate.refuseAtAccept() {
 			_ = tcpConnection.SetLinger(0)
 			_ = tcpConnection.Close()
 			continue
@@ -99,24 +85,11 @@ func (e *Engine) addTask() bool {
 	return !e.isClosed()
 }
 
-// handshakePool bounds the connections that are not sessions yet, and the cores
-// that their key exchanges use.
+// handshakePool bounds the connections that are not sessions yet.
 type handshakePool struct {
-	// cpuTokens has one element for each key exchange in progress. No token is held
-	// while waiting for a client.
-	cpuTokens      chan struct{}
-	refusalLimiter *rate.Limiter
-
 	mutex       sync.Mutex
 	connections list.List // of net.Conn, oldest first
 	closed      bool
-}
-
-func newHandshakePool(coreCount int) *handshakePool {
-	return &handshakePool{
-		cpuTokens:      make(chan struct{}, coreCount),
-		refusalLimiter: rate.NewLimiter(rate.Limit(coreCount*refusalHandshakeRate), coreCount*refusalHandshakeRate),
-	}
 }
 
 // add registers connection and closes the oldest connections beyond limit.
@@ -160,17 +133,3 @@ func (p *handshakePool) evictBeyond(limit int) {
 		oldest.Value = nil
 	}
 }
-
-// acquireCPU waits for a token, and then for as long as the loops need their cores.
-func (p *handshakePool) acquireCPU(getQueueDelay func() time.Duration) {
-	p.cpuTokens <- struct{}{}
-	if excess := getQueueDelay() - pacingThreshold; excess > 0 {
-		time.Sleep(min(excess/pacingDivisor, maxPacingDelay))
-		return
-	}
-	// A goroutine woken by a channel inherits its waker's time slice, so without
-	// this a queue of handshakes would keep a core for 10 ms at a time.
-	runtime.Gosched()
-}
-
-func (p *handshakePool) releaseCPU() { <-p.cpuTokens }

@@ -47,7 +47,7 @@ func classifyHandshake(err error) handshakeResult {
 	switch {
 	case err == nil:
 		return handshakeAccepted
-	case refused || rejected:
+	case refused || rejected || errors.Is(err, errRefusedEarly):
 		return handshakeRefused
 	}
 	return handshakeFailed
@@ -72,6 +72,7 @@ type engineCounters struct {
 	drops                   [scheduler.DropReasonCount]atomic.Uint64
 	closes                  [closeReasonCount]atomic.Uint64
 	handshakes              [handshakeResultCount]atomic.Uint64
+	keyExchanges            atomic.Uint64
 	ignoredKeyframeRequests atomic.Uint64
 }
 

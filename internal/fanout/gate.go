@@ -1,0 +1,122 @@
+package fanout
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A key exchange first waits if live viewers wait for their loop. The delay grows
+	// quadratically from 0 at pacingStart to maxPacingDelay at pacingEnd, which is short
+	// of the silence at which viewers fail over. See journal/admission.md.
+	pacingStart    = 40 * time.Millisecond
+	pacingEnd      = 280 * time.Millisecond
+	maxPacingDelay = 8 * time.Millisecond
+	// refusalHandshakeRate is how many key exchanges per second and core a full node
+	// spends on sending CodeOverloaded, about 1% of its CPU. It resets other connections.
+	refusalHandshakeRate = 20
+)
+
+var errRefusedEarly = errors.New("the node is full, so the connection was reset before the key exchange")
+
+// keyExchangeGate bounds the CPU that viewers' TLS handshakes take from the sessions.
+// It is safe for concurrent use.
+type keyExchangeGate struct {
+	// cpuTokens has one element for each key exchange in progress. No token is held
+	// while waiting for a client.
+	cpuTokens      chan struct{}
+	refusalLimiter *rate.Limiter
+	admission      *admission
+	getQueueDelay  func() time.Duration
+}
+
+func newKeyExchangeGate(coreCount int, a *admission, getQueueDelay func() time.Duration) *keyExchangeGate {
+	refusalRate := coreCount * refusalHandshakeRate
+	return &keyExchangeGate{
+		cpuTokens: make(chan struct{}, coreCount), refusalLimiter: rate.NewLimiter(rate.Limit(refusalRate), refusalRate),
+		admission: a, getQueueDelay: getQueueDelay,
+	}
+}
+
+// refuseAtAccept reports whether acquireCPU would fail now. It saves the goroutine.
+func (g *keyExchangeGate) refuseAtAccept() bool {
+	return g.refuseEarly(func() bool { return g.refusalLimiter.Tokens() >= 1 })
+}
+
+// refuseEarly counts a refusal and returns true if the node is full and cannot afford
+// to say so.
+func (g *keyExchangeGate) refuseEarly(canAffordHandshake func() bool) bool {
+	r, exhausted := g.admission.findExhaustedResource(Viewers)
+	if !exhausted || canAffordHandshake() {
+		return false
+	}
+	g.admission.refusals[r].Add(1)
+	return true
+}
+
+// acquireCPU waits for a token, and then for as long as the loops need their cores.
+// It returns errRefusedEarly, and holds no token, if the node has filled up meanwhile.
+func (g *keyExchangeGate) acquireCPU() error {
+	g.cpuTokens <- struct{}{}
+	if g.refuseEarly(g.refusalLimiter.Allow) {
+		g.releaseCPU()
+		return errRefusedEarly
+	}
+	if delay := getPacingDelay(g.getQueueDelay()); delay > 0 {
+		time.Sleep(delay)
+	} else {
+		// A goroutine woken by a channel inherits its waker's time slice, so without
+		// this a queue of handshakes would keep a core for 10 ms at a time.
+		runtime.Gosched()
+	}
+	return nil
+}
+
+func (g *keyExchangeGate) releaseCPU() { <-g.cpuTokens }
+
+func getPacingDelay(queueDelay time.Duration) time.Duration {
+	pressure := min(max(float64(queueDelay-pacingStart)/float64(pacingEnd-pacingStart), 0), 1)
+	return time.Duration(pressure * pressure * float64(maxPacingDelay))
+}
+
+// gatedConnection holds a CPU token from the arrival of ClientHello bytes until
+// the server answers, which is when crypto/tls computes the shared key and signs.
+// The later steps are cheap and do not queue again.
+type gatedConnection struct {
+	net.Conn
+	gate               *keyExchangeGate
+	holdsCPU, answered bool
+}
+
+// maxRetryRequestSize exceeds a HelloRetryRequest, after which the key exchange is
+// still to come, and is less than an answer with a certificate.
+const maxRetryRequestSize = 200
+
+func (g *gatedConnection) Read(buffer []byte) (int, error) {
+	g.releaseCPU()
+	count, err := g.Conn.Read(buffer)
+	if err == nil && !g.answered {
+		if err := g.gate.acquireCPU(); err != nil {
+			return 0, err
+		}
+		g.holdsCPU = true
+	}
+	return count, err
+}
+
+func (g *gatedConnection) Write(data []byte) (int, error) {
+	g.releaseCPU()
+	g.answered = g.answered || len(data) > maxRetryRequestSize
+	return g.Conn.Write(data)
+}
+
+func (g *gatedConnection) releaseCPU() {
+	if g.holdsCPU {
+		g.holdsCPU = false
+		g.gate.releaseCPU()
+	}
+}
