@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/bench/network"
 	"tuvalo.example/spectator/internal/bench/population"
@@ -139,10 +140,21 @@ func (n *Network) writePackets(line <-chan delayedPacket, destination *os.File) 
 		if n.packetCount.Add(1); n.getRunTime() > packet.dueAt+maxLateness {
 			n.lateCount.Add(1)
 		}
-		if _, err := destination.Write(packet.data); err != nil {
+		if err := writePacket(destination, packet.data); err != nil {
 			n.stop(fmt.Errorf("write to a TUN device: %w", err))
 		}
 	}
+}
+
+// writePacket avoids the lock of File.Write, which would serialize the TCP input
+// processing of all viewers.
+func writePacket(destination *os.File, packet []byte) error {
+	raw, err := destination.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlError := raw.Control(func(descriptor uintptr) { _, err = unix.Write(int(descriptor), packet) })
+	return errors.Join(controlError, err)
 }
 
 // Dial opens a TCP connection through the link of viewer.
