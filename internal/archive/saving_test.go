@@ -12,6 +12,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/archivetest"
 	"tuvalo.example/spectator/internal/archive/wait"
 	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestOneStalledNodeDoesNotDelaySavingAndTwoStopIt(t *testing.T) {
@@ -32,6 +33,7 @@ func TestOneStalledNodeDoesNotDelaySavingAndTwoStopIt(t *testing.T) {
 func TestPendingVoteIsVoidAfterADisconnect(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.waitForRepair("m", 5, "a") // the two others may have saved these frames
 	c.cutPower("b", "c")
 	w.appendFrames(6, 9)
 	c.waitForRepair("m", 9, "a")
@@ -92,6 +94,27 @@ func TestExhaustedBudgetMakesAGapUntilAKeyframe(t *testing.T) {
 	c.restorePower("a", "b")
 	w.waitForState("[{1 1}]").appendFrames(15, 30).waitForState("[{1 1} {21 30}]")
 	c.requireReplay("m", "map[1:[{1 1} {21 30}]] [{1 2 20}] complete")
+}
+
+func TestBacklogOfAnOutageIsPaced(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower(nodeIDs...)
+	w := c.startEpoch("m", 0)
+	frame := protocol.Frame{Payload: make([]byte, 1<<20)}
+	for frame.Epoch, frame.Sequence = 1, 1; frame.Sequence <= 40; frame.Sequence++ {
+		w.Append(&frame)
+	}
+	time.Sleep(2 * time.Second)
+	start := time.Now()
+	for _, node := range c.nodes {
+		node.disk.DiscardWrites.Store(true)
+	}
+	c.restorePower("a", "b")
+	w.waitForState("[{1 40}]")
+	// The limit is at most 2*20 + 4 + 8 MiB/s.
+	if elapsed := time.Since(start); elapsed < 600*time.Millisecond {
+		t.Fatalf("a backlog of 40 MiB was saved in %v", elapsed)
+	}
 }
 
 func TestFullDisksStopSavingWithAnErrorUntilSpaceIsFree(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/wait"
 	"tuvalo.example/spectator/internal/clock"
@@ -29,6 +31,13 @@ const (
 	// maxReleasedAge bounds the queue of a slow node. Older frames that the two
 	// other nodes have saved are left to repair.
 	maxReleasedAge = time.Second
+
+	// Entries older than backlogAge are paced, so that the backlog of an outage does not
+	// take the origin's network and CPU from live delivery. Their rate is twice that of
+	// new entries, plus the backlog over backlogDrainTime, plus minBacklogBytesPerSecond.
+	backlogAge               = time.Second
+	backlogDrainTime         = 10 * time.Second
+	minBacklogBytesPerSecond = 8 << 20
 )
 
 var (
@@ -45,10 +54,11 @@ type transmission struct {
 
 // link is the connection to one archive node, shared by all writers.
 type link struct {
-	replicator *Replicator
-	node       string
-	cancel     context.CancelFunc
-	queueReady chan struct{}
+	replicator     *Replicator
+	node           string
+	cancel         context.CancelFunc
+	queueReady     chan struct{}
+	backlogLimiter *rate.Limiter
 
 	// The remaining fields are guarded by replicator.mutex.
 	replicas   map[*replica]struct{}
@@ -56,6 +66,7 @@ type link struct {
 	disconnect context.CancelCauseFunc // ends the current connection
 	heardAt    time.Duration
 	trimmedAt  time.Duration
+	addedBytes int64          // appended by writers since trimmedAt
 	queue      []transmission // not yet written
 	inFlight   []transmission // written, and without a verdict
 	refused    []*replica     // to be asked again whether the node has caught up
@@ -89,7 +100,9 @@ func (l *link) maintain(now time.Duration, isMember bool) {
 	}
 	l.refused = nil
 	if now-l.trimmedAt > maxReleasedAge/2 {
-		l.trimmedAt = now
+		l.backlogLimiter.SetLimit(rate.Limit(2*float64(l.addedBytes)/(now-l.trimmedAt).Seconds() +
+			float64(l.replicator.unsavedBytes)/backlogDrainTime.Seconds() + minBacklogBytesPerSecond))
+		l.trimmedAt, l.addedBytes = now, 0
 		l.queue = slices.DeleteFunc(l.queue, func(queued transmission) bool {
 			return queued.entry.isReleased && now-queued.entry.createdAt > maxReleasedAge
 		})
@@ -222,16 +235,27 @@ func (l *link) sendQueue(ctx context.Context, connection io.Writer) error {
 		for hasMore := true; hasMore; {
 			var batch []transmission
 			batch, hasMore = l.takeBatch()
-			for _, sent := range batch {
-				_, _ = output.Write(sent.entry.prefix) // Flush returns the first error
-				_, _ = output.Write(sent.entry.payload)
-			}
-			if err := output.Flush(); err != nil {
+			if err := l.writeBatch(ctx, output, batch); err != nil {
 				return err
 			}
 		}
 		time.Sleep(flushInterval)
 	}
+}
+
+func (l *link) writeBatch(ctx context.Context, output *bufio.Writer, batch []transmission) error {
+	now, backlogBytes := clock.Now(), 0
+	for _, sent := range batch {
+		_, _ = output.Write(sent.entry.prefix) // Flush returns the first error
+		_, _ = output.Write(sent.entry.payload)
+		if now-sent.entry.createdAt > backlogAge {
+			backlogBytes += len(sent.entry.payload)
+		}
+	}
+	if err := output.Flush(); err != nil || backlogBytes == 0 {
+		return err
+	}
+	return l.backlogLimiter.WaitN(ctx, backlogBytes)
 }
 
 // takeBatch moves the head of the queue to inFlight and returns a copy of it.

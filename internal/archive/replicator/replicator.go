@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/wait"
@@ -135,6 +136,7 @@ func (r *Replicator) ensureLink(node string) *link {
 	created := &link{
 		replicator: r, node: node, cancel: cancel, failure: errNotConnected,
 		queueReady: make(chan struct{}, 1), replicas: map[*replica]struct{}{},
+		backlogLimiter: rate.NewLimiter(minBacklogBytesPerSecond, batchBytes+protocol.MaxFrameSize),
 	}
 	r.links[node] = created
 	if ctx.Err() == nil {

@@ -139,6 +139,7 @@ func (w *Writer) addEntry(added *entry) {
 	w.unsavedBytes += added.getMemorySize()
 	w.replicator.unsavedBytes += added.getMemorySize()
 	for _, target := range w.replicas {
+		target.link.addedBytes += added.getMemorySize()
 		target.link.enqueue(target, added)
 	}
 }
