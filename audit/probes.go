@@ -104,8 +104,10 @@ func (r *run) probeViewerMessages(grant wire.Grant, ticket wire.Ticket) {
 		"an excessive Ack":     {wire.EncodeBinary(wire.TypeAck, uint64(1<<40), int64(0), int64(0)), 1, "bad_ack"},
 		"1,500 Pings":          {wire.EncodeBinary(wire.TypePing, int64(0)), 1500, "rate_limited"},
 	} {
-		actual := client.ProbeSocket(ticket.Relays[0], subscribe, func(int64) [][]byte { return slices.Repeat([][]byte{test.message}, test.count) })
-		r.expectResult("viewer sends "+name, actual, test.expected)
+		for range 10 { // The Error races with the close.
+			actual := client.ProbeSocket(ticket.Relays[0], subscribe, func(int64) [][]byte { return slices.Repeat([][]byte{test.message}, test.count) })
+			r.expectResult("viewer sends "+name, actual, test.expected)
+		}
 	}
 }
 

@@ -49,7 +49,10 @@ func runArchiveScenario(r *run) {
 	for _, step := range []struct {
 		kind fault
 		node *cluster.Node
-	}{{faultRestore, coordinator}, {faultWipe, coordinator}, {faultWipe, third}, {faultRemoveIndex, second}, {faultWipe, first}} {
+	}{
+		{faultRestore, coordinator}, {faultWipe, coordinator}, {faultDrain, r.Coordinators[0]}, {faultDrain, r.Coordinators[1]},
+		{faultDrain, first}, {faultWipe, third}, {faultRemoveIndex, second}, {faultWipe, first},
+	} {
 		restart := r.injectFault(step.kind, step.node)
 		if step.node.Role == "archive" {
 			r.replayAllMatches()

@@ -128,8 +128,13 @@ func (r *run) endWithoutCoordinators(match string, restartedOrigins []*cluster.N
 	}
 	heal()
 	for range 10 {
-		_, code := r.client.RequestGrant(match)
+		grant, code := r.client.RequestGrant(match)
 		r.expectResult("grant after the confirmed End of "+match, code, "match_ended", "encoder_active", "unavailable")
+		if code == "ok" { // Even frames saved under a wrong grant must be replayable.
+			r.startEncoder(grant, defaultStream, cluster.ClientAddress)
+			time.Sleep(2 * time.Second)
+			r.replayMatch(match, 0, 0, true)
+		}
 		time.Sleep(200 * time.Millisecond)
 	}
 	r.waitUntilRecovered("end of " + match)

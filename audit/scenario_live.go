@@ -15,11 +15,12 @@ func runLiveScenario(r *run) {
 		r.startMatch("fast-only", defaultStream, audience{record.Fast: 10}),
 		r.startMatch("headline", highBitrateStream, audience{record.Fast: 44, record.Slow: 8, record.Shaped: 12, record.Pausing: 4, record.Stalled: 10, record.BaseLayer: 4, record.Resetting: 2}),
 		r.startMatch("storm", longGOPStream, audience{record.Fast: 4, record.Requester: 8, record.Resetting: 8}),
+		r.startMatch("idle", idleStream, audience{record.Fast: 8}),
 		r.startMatch("slow-majority", highBitrateStream, audience{record.Fast: 3, record.Slow: 12}),
 		r.startMatch("slow-minority", defaultStream, audience{record.Fast: 8, record.Slow: 7}),
 	}
 	time.Sleep(6 * time.Second)
-	stopChurn := r.startChurn("headline")
+	stopChurn, stopShortMatches := r.startChurn("headline"), r.startShortMatches()
 	stopCompetitor := r.repeatInBackground(400*time.Millisecond, func(int) {
 		_, code := r.client.RequestGrant("headline")
 		r.addProbe(record.Probe{Name: "second encoder of headline", Actual: code, Expected: []string{"encoder_active", "unavailable"}, IsTimed: true})
@@ -35,6 +36,7 @@ func runLiveScenario(r *run) {
 	for index, kind := range []fault{faultKill, faultPause, faultIsolate, faultPartitionNodes, faultPartitionRelay, faultPartitionStore, faultDrain} {
 		r.applySingleFault(kind, r.Origins[index%2])
 	}
+	stopShortMatches()
 	for _, kind := range []fault{faultKill, faultPause, faultIsolate} {
 		heal := r.injectFault(kind, r.Archives[r.random.IntN(len(r.Archives))])
 		r.replayAllMatches()

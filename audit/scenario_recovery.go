@@ -3,18 +3,22 @@
 package main
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
 
 	"tuvalo.example/spectator/audit/cluster"
 	"tuvalo.example/spectator/audit/record"
+	"tuvalo.example/spectator/audit/wire"
 )
 
 // runRecoveryScenario overflows the resend buffer, and follows the recovery procedures of docs/operations.md.
 func runRecoveryScenario(r *run) {
 	steady := r.startMatch("steady", defaultStream, audience{record.Fast: 4})
 	stopReplays := r.repeatInBackground(time.Second, func(int) { r.replayMatch("steady", 0, 0, false) })
+	r.watchWithExpiringToken("steady")
+	r.publishAtMaxBitrate()
 	r.overflowResendBuffer(steady)
 	r.removeArchiveNode()
 
@@ -52,7 +56,7 @@ func (r *run) overflowResendBuffer(steady *publication) {
 	endsEarly := r.startMatch("ends-early", defaultStream, nil)
 	endsLate := r.startMatch("ends-late", defaultStream, audience{record.Fast: 2})
 	time.Sleep(3 * time.Second)
-	restart := r.injectFaults(faultKill, r.Archives[1:]...)
+	restart := r.injectFaults(faultKill, r.Archives...)
 	endNoQuorum := r.beginInterval(&r.record.NoQuorum)
 	time.Sleep(10 * time.Second)
 	endsEarly.end()
@@ -82,4 +86,22 @@ func (r *run) removeArchiveNode() {
 	r.Nodes, r.Archives = slices.DeleteFunc(r.Nodes, isRemoved), slices.DeleteFunc(r.Archives, isRemoved)
 	r.waitUntilRecovered("removal of " + removed.ID)
 	r.replayAllMatches()
+}
+
+func (r *run) watchWithExpiringToken(match string) {
+	client := *r.client
+	client.Token = r.SignToken("watch", match, 3*time.Second)
+	ctx, cancel := context.WithTimeout(r.ctx, 8*time.Second)
+	defer cancel()
+	history := client.WatchMatch(ctx, match, wire.ViewerOptions{Class: record.Fast})
+	r.record.Update(func() { r.record.Viewers = append(r.record.Viewers, history) })
+}
+
+func (r *run) publishAtMaxBitrate() {
+	p := r.startMatch("max-bitrate", maxBitrateStream, audience{record.Fast: 2})
+	time.Sleep(3 * time.Second)
+	r.injectFault(faultKill, r.GetNode(p.grant.Origins[0].Node))()
+	time.Sleep(2 * time.Second)
+	r.endMatches(p)
+	r.waitUntilRecovered("origin failover at the maximum bitrate")
 }

@@ -20,6 +20,8 @@ import (
 var (
 	defaultStream     = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 2 * time.Second}
 	highBitrateStream = wire.StreamOptions{BitrateKbps: 1500, KeyframeInterval: 2 * time.Second}
+	idleStream        = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 2 * time.Second, IdleDuration: 3100 * time.Millisecond}
+	maxBitrateStream  = wire.StreamOptions{BitrateKbps: 48_000, KeyframeInterval: 2 * time.Second}
 	longGOPStream     = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 20 * time.Second}
 )
 

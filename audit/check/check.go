@@ -12,7 +12,7 @@ import (
 
 const (
 	maxFrameAge     = 2 * time.Second
-	maxExampleCount = 8
+	maxExampleCount = 6
 )
 
 // result counts the subjects of one check. An invalid subject failed a timing check during a scheduling stall.
@@ -68,12 +68,15 @@ func evaluateCheck(history *record.Record, evaluate func(*checker)) result {
 // FormatReport runs all checks on the record of a finished scenario.
 func FormatReport(history *record.Record) (report string, violationCount int) {
 	var text strings.Builder
-	connectionCount := 0
+	connectionCount, gapCount := 0, 0
+	for _, replay := range history.Replays {
+		gapCount += len(replay.Gaps)
+	}
 	for _, viewer := range history.Viewers {
 		connectionCount += viewer.ConnectionCount
 	}
-	fmt.Fprintf(&text, "%d node faults, %d encoders, %d viewers on %d connections, %d replays, %d scheduling stalls\n",
-		history.FaultCount, len(history.Encoders), len(history.Viewers), connectionCount, len(history.Replays), len(history.Stalls))
+	fmt.Fprintf(&text, "%d node faults, %d encoders, %d viewers on %d connections, %d replays with %d gaps, %d scheduling stalls\n",
+		history.FaultCount, len(history.Encoders), len(history.Viewers), connectionCount, len(history.Replays), gapCount, len(history.Stalls))
 	for _, check := range checks {
 		r := evaluateCheck(history, check.evaluate)
 		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d invalid\n", check.name, r.checkedCount, check.unit, len(r.violations), r.invalidCount)

@@ -123,7 +123,9 @@ func (c *checker) checkFastViewers() {
 	for _, viewer := range c.listViewers(record.Fast, record.Requester) {
 		received := indexFrames(viewer.Frames)
 		for _, encoder := range c.encodersByMatch[viewer.Match] {
-			c.checkWindows(viewer, encoder, received)
+			if !encoder.IsPartitioned {
+				c.checkWindows(viewer, encoder, received)
+			}
 		}
 	}
 }

@@ -42,6 +42,7 @@ type publisher struct {
 type StreamOptions struct {
 	BitrateKbps      int
 	KeyframeInterval time.Duration
+	IdleDuration     time.Duration // The encoder alternates between this long with frames and this long without.
 }
 
 // EncodePublish returns the Publish message for grant.
@@ -75,7 +76,8 @@ func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOp
 			end, history.EndSent = nil, time.Now()
 			p.sendEnd()
 		case <-ticker.C:
-			if history.EndSent.IsZero() {
+			isIdle := options.IdleDuration > 0 && time.Since(history.Granted)/options.IdleDuration%2 == 1
+			if history.EndSent.IsZero() && !isIdle {
 				p.encodeFrame(time.Now())
 				p.sendFrame(len(history.Frames) - 1)
 			}
