@@ -54,12 +54,22 @@ func (m *Match) RequestKeyframe(now time.Duration, after protocol.FrameID, urgen
 func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeader) {
 	switch age := now - header.CaptureTime; {
 	case age >= protocol.MaxFrameAge:
-		m.referenceExpired = m.referenceExpired || header.Kind.IsBase()
+		// Frames that an encoder resends are old too, but the roots already have them.
+		m.referenceExpired = m.referenceExpired || header.Kind.IsBase() && m.isMissingAtRoots(header.FrameID)
 	case header.Kind == protocol.Keyframe:
 		m.referenceExpired = false
 	case m.referenceExpired && age < encoderTimeout:
 		m.RequestKeyframe(now, header.FrameID, true)
 	}
+}
+
+func (m *Match) isMissingAtRoots(id protocol.FrameID) bool {
+	for _, root := range m.roots {
+		if root.newest.Compare(id) >= 0 {
+			return false
+		}
+	}
+	return len(m.roots) > 0
 }
 
 // HandleReport records the report of the relay on connection subscriberID.

@@ -176,10 +176,9 @@ func (m *Match) receiveChunk(now time.Duration, encoder *Encoder, chunk *protoco
 	m.lastTimestamp = max(m.lastTimestamp, frame.Timestamp)
 	if m.stream.Append(&frame) {
 		m.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
-	}
-	if m.advance(now, frame.FrameID) {
 		m.checkReferenceAge(now, &frame.FrameHeader)
 	}
+	m.advance(now, frame.FrameID)
 	if frame.Sequence > encoder.savedThrough {
 		encoder.peer.SaveFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: bytes.Clone(frame.Payload)})
 	}

@@ -111,21 +111,24 @@ func TestRootsAreStarvedOnlyIfEveryRootHeardIs(t *testing.T) {
 	}
 }
 
-func TestExpiredReferenceCausesOneKeyframeRequest(t *testing.T) {
-	match, encoder, r := activateMidGOP(t)
+func TestExpiredReferenceCausesAKeyframeRequestUnlessARootHasIt(t *testing.T) {
 	const now = 3 * time.Second
-	for sequence, captureTime := range []time.Duration{0, now, now} {
-		chunk := newChunk(protocol.T0, uint32(10+sequence), uint32(9+sequence))
-		chunk.CaptureTime = captureTime
-		if err := match.HandleMessage(now, encoder, chunk); err != nil {
-			t.Fatal(err)
+	for rootSequence, expectedCount := range map[uint32]int{9: 1, 10: 0} {
+		match, encoder, r := activateMidGOP(t)
+		match.HandleReport(now, 1, &protocol.Report{Newest: protocol.FrameID{Epoch: 2, Sequence: rootSequence}})
+		for index, captureTime := range []time.Duration{0, now, now} {
+			chunk := newChunk(protocol.T0, uint32(10+index), uint32(9+index))
+			chunk.CaptureTime = captureTime
+			if err := match.HandleMessage(now, encoder, chunk); err != nil {
+				t.Fatal(err)
+			}
 		}
-		requests := slices.DeleteFunc(slices.Clone(r.sent), func(message protocol.Message) bool {
+		requests := slices.DeleteFunc(r.sent, func(message protocol.Message) bool {
 			_, isRequest := message.(*protocol.KeyframeRequest)
 			return !isRequest
 		})
-		if len(requests) != min(sequence, 1) {
-			t.Errorf("%d keyframe requests after frame %d", len(requests), chunk.Sequence)
+		if len(requests) != expectedCount {
+			t.Errorf("%d keyframe requests with a root at frame %d; expected %d", len(requests), rootSequence, expectedCount)
 		}
 	}
 }
