@@ -13,6 +13,8 @@ const (
 	maxDriverDelay = 300 * time.Millisecond
 	// peakDecayDivisor halves a remembered peak in 11 samples.
 	peakDecayDivisor = 16
+	// maxUnverifiedRise is within the noise of rate samples.
+	maxUnverifiedRise = 1.25
 	// firstSampleIterations suffices if the second write is three times the first.
 	firstSampleIterations = 3
 )
@@ -52,6 +54,8 @@ type linkModel struct {
 	// the round-trip time.
 	unqueuedOffset uint64
 	unqueuedTime   time.Duration
+	// wasIdle is true if that write found nothing in flight. needsIdle asks for such a write.
+	wasIdle, needsIdle bool
 
 	// reportedBytes is ackedBytes before rounding up to a record.
 	reportedBytes uint64
@@ -110,7 +114,7 @@ func (l *linkModel) predictArrival(sendTime time.Duration, byteCount int, byteRa
 
 func (l *linkModel) recordSend(now time.Duration, byteCount int) {
 	if l.sentBytes == l.ackedBytes {
-		l.unqueuedOffset, l.unqueuedTime = l.sentBytes, now
+		l.unqueuedOffset, l.unqueuedTime, l.wasIdle, l.needsIdle = l.sentBytes, now, true, false
 		l.setAckDueTime(now, byteCount)
 	}
 	l.drainTime = l.predictArrival(now, byteCount, l.rate.current)
@@ -136,6 +140,8 @@ func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
 	l.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
 	if ack.ByteCount > l.ackedBytes {
 		l.recordArrival(now, ack)
+	} else if ack.ReceiveTime-l.receiveTime > minBusyTime && l.rate.isSlow() {
+		l.recordSize = 0 // the rest of a record arrived later, so a proxy splits records
 	}
 	l.drainTime = min(l.getLastArrivalTime(), now)
 	for index, start := 0, l.ackedBytes; index < l.log.length; index++ {
@@ -186,17 +192,38 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 		l.roundTrip.setLeast(now, sample)
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
 	} else {
-		l.roundTrip.addSample(now, sample, burstOffset == l.unqueuedOffset && burstOffset >= l.ackedBytes, &l.rate)
-		// The first rate sample and the round trip's transfer time depend on each
-		// other. The iteration approaches the rate from below.
-		for iteration := 0; iteration < firstSampleIterations && !l.rate.isMeasured(); iteration++ {
-			l.roundTrip.limitTransferTime(l.measureRate(end, arrival).byteRate)
-		}
-		l.recordPause(now, l.rate.addSample(l.measureRate(end, arrival)))
+		unqueued := burstOffset == l.unqueuedOffset && burstOffset >= l.ackedBytes
+		l.roundTrip.addSample(now, sample, unqueued, &l.rate)
+		l.roundTrip.verified = l.roundTrip.verified || l.wasIdle && l.unqueuedOffset > 0 && end > l.unqueuedOffset
+		l.updateRate(now, end, arrival)
 	}
 	l.roundTrip.limitTransferTime(min(l.rate.current, l.rate.sustained))
 	l.log.removeWrites(end)
 	l.ackedBytes, l.receiveTime = end, ack.ReceiveTime
+}
+
+func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time.Duration) {
+	sample := l.measureRate(endOffset, arrival)
+	if !l.rate.isMeasured() {
+		// A gap between the first two writes looks like an idle link even if the first
+		// was queued behind an earlier connection. The next sample has no such gap.
+		if sample.elapsed-sample.busyTime > minBusyTime && endOffset < l.sentBytes {
+			l.rate.setLowerBound(int(endOffset-l.ackedBytes), sample.elapsed)
+			return
+		}
+		// The first sample and the round trip's transfer time depend on each other.
+		// The iteration approaches the rate from below.
+		for range firstSampleIterations {
+			l.roundTrip.limitTransferTime(sample.byteRate)
+			sample = l.measureRate(endOffset, arrival)
+		}
+	}
+	// Without an idle link, a sudden rise cannot be told from an overstated round trip.
+	provenRate := max(l.rate.current, float64(endOffset-l.ackedBytes)/sample.elapsed.Seconds())
+	if !l.roundTrip.verified && l.rate.isSlow() && sample.byteRate > maxUnverifiedRise*provenRate {
+		sample.byteRate, l.needsIdle = provenRate, !l.wasIdle || l.unqueuedOffset == 0
+	}
+	l.recordPause(now, l.rate.addSample(sample))
 }
 
 // measureRate returns the least rate at which the queue model delivers the bytes

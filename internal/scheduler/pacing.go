@@ -18,9 +18,6 @@ var (
 	// retransmissions and control messages, up to maxBytesMargin.
 	marginBytes    = 3000
 	maxBytesMargin = 200 * time.Millisecond
-	// unverifiedMargin covers the error of rate samples while the round-trip time
-	// may still include a queue.
-	unverifiedMargin = 200 * time.Millisecond
 	// A joiner's keyframe needs a margin of two round trips, within these bounds, so
 	// that the next frames arrive in time although TCP is still accelerating.
 	minJoinMargin = 250 * time.Millisecond
@@ -46,10 +43,10 @@ var (
 	// keyframeQueueTime is added for all chunks of a keyframe but the last. They
 	// cannot make a frame stale, and they use a rising rate before it is measured.
 	keyframeQueueTime = 300 * time.Millisecond
-	// Sending stops while a write is unacknowledged for a round trip plus
-	// maxUnackedTime, which covers fastAckInterval and maxDriverDelay. On a weak
-	// link it stops once an acknowledgement is weakOverdueLimit late.
-	maxUnackedTime   = 700 * time.Millisecond
+	// Sending stops while a write is unacknowledged for a round trip, the
+	// acknowledgement interval and maxUnackedTime, which exceeds maxDriverDelay.
+	// On a weak link it stops once an acknowledgement is weakOverdueLimit late.
+	maxUnackedTime   = 450 * time.Millisecond
 	weakOverdueLimit = 30 * time.Millisecond
 	// drainInterval is how often a weak link's queue empties for a round-trip sample.
 	drainInterval = 1000 * time.Millisecond
@@ -80,9 +77,6 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
 	if weak || link.rate.isSlow() {
 		margin = max(margin, receiptMargin/2+link.getExpectedPause(now)+min(link.rate.getTransferTime(marginBytes), maxBytesMargin))
-		if !link.roundTrip.isVerified() && !s.isJoining() && link.rate.sustained < t1RateRatio*link.rate.streamRate {
-			margin += unverifiedMargin
-		}
 	}
 	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
 	if weak && s.relay {
@@ -177,7 +171,7 @@ func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 	link, weak := &s.link, s.isWeak(now)
 	slow := weak || link.rate.isSlow()
 	limit, maxBytes := fastQueueTime, frame.MessageBytes
-	overdue := now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > maxUnackedTime
+	overdue := now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > link.ackInterval+maxUnackedTime
 	if !s.relay && (weak || slow && now-s.fastTime >= fastMemory) {
 		overdue = link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
 	}
@@ -192,11 +186,11 @@ func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
 	if draining {
 		threshold = 0
 	}
-	if overdue || s.waitForQueue(now, threshold) {
+	if overdue || link.needsIdle && link.countBytesInFlight() > 0 || s.waitForQueue(now, threshold) {
 		return 0
 	}
 	if draining {
-		link.unqueuedOffset, link.unqueuedTime = link.sentBytes, now
+		link.unqueuedOffset, link.unqueuedTime, link.wasIdle = link.sentBytes, now, false
 	}
 	return min(link.rate.countBytes(limit-link.getQueueTime(now)), maxBytes)
 }

@@ -7,8 +7,6 @@ const (
 	roundTripLifetime = 1500 * time.Millisecond
 	// minRoundTripRise is the least increase that counts as a longer route.
 	minRoundTripRise = 20 * time.Millisecond
-	// minUnqueuedCount unqueued samples show that the estimate includes no queue.
-	minUnqueuedCount = 3
 	// maxPropagationTime leaves a new keyframe time to be probed, so that a wrong
 	// estimate can always be corrected.
 	maxPropagationTime = time.Second
@@ -31,8 +29,9 @@ type roundTripEstimator struct {
 	confirmTime time.Duration
 	// longer is the latest unqueued sample, if it suggested a longer route.
 	longer roundTripSample
-	// unqueuedCount counts unqueued samples up to minUnqueuedCount.
-	unqueuedCount int
+	// verified is true after a sample of a write that found nothing in flight. The
+	// first write does not count: it may queue behind an earlier connection's bytes.
+	verified bool
 }
 
 // getPropagationTime returns the round trip of a message of no size.
@@ -40,10 +39,8 @@ func (r *roundTripEstimator) getPropagationTime() time.Duration {
 	return min(r.least.duration-r.transferTime, maxPropagationTime)
 }
 
-func (r *roundTripEstimator) isVerified() bool { return r.unqueuedCount >= minUnqueuedCount }
-
 func (r *roundTripEstimator) setLeast(now time.Duration, sample roundTripSample) {
-	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now, unqueuedCount: r.unqueuedCount}
+	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now, verified: r.verified}
 }
 
 // limitTransferTime applies the knowledge that the link has reached byteRate.
@@ -65,15 +62,10 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 	if rate.mean > rttMeanRatio*rate.streamRate {
 		byteRate = max(byteRate, rate.mean)
 	}
-	verified := r.isVerified()
-	if unqueued && rate.isMeasured() && !verified {
-		r.unqueuedCount++
-	}
 	switch {
-	case rate.isMeasured() && (unqueued || !verified && sample.duration < r.least.duration) &&
+	case rate.isMeasured() && (unqueued || !r.verified && sample.duration < r.least.duration) &&
 		sample.duration-rate.getTransferTime(sample.byteCount) < r.getPropagationTime()-timingNoise:
-		// The first samples may have queued behind an earlier connection's bytes. A
-		// faster one then means a shorter route, not a faster link.
+		// A shorter route and a faster link both explain this; the first is safer.
 	case sample.duration < r.least.duration:
 		if rate.isMeasured() {
 			// A small write that was queued must not raise the propagation time.
