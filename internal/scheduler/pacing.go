@@ -19,7 +19,8 @@ var (
 	marginBytes    = 3000
 	maxBytesMargin = 200 * time.Millisecond
 	// A joiner's keyframe needs a margin of two round trips, within these bounds, so
-	// that the next frames arrive in time although TCP is still accelerating.
+	// that the next frames arrive in time although TCP is still accelerating. Later
+	// keyframes are tried when new, so there is nothing better to wait for.
 	minJoinMargin = 250 * time.Millisecond
 	maxJoinMargin = 600 * time.Millisecond
 	// forwardingMargin is what a weak child relay needs to reach its viewers.
@@ -81,7 +82,7 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
 	if weak && s.relay {
 		margin += forwardingMargin
-	} else if !weak && s.isJoining() {
+	} else if !weak && s.isJoining() && frame.AppendTime-s.startTime < protocol.MaxFrameAge {
 		margin += min(max(2*propagation, minJoinMargin), maxJoinMargin)
 	}
 	return frame.Deadline() - margin

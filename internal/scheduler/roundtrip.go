@@ -71,8 +71,8 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 			// A small write that was queued must not raise the propagation time.
 			sample.byteCount = max(sample.byteCount, r.least.byteCount-rate.countBytes(r.least.duration-sample.duration))
 		}
-	case sample.duration-divideByRate(sample.byteCount, byteRate) < r.least.duration+minRoundTripRise:
-		if unqueued || sample.duration < r.least.duration+minRoundTripRise {
+	case sample.duration-divideByRate(sample.byteCount, byteRate) < r.getPropagationTime()+minRoundTripRise:
+		if unqueued || sample.duration < r.getPropagationTime()+minRoundTripRise {
 			r.longer, r.confirmTime = roundTripSample{}, now
 		}
 		return

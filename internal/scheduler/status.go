@@ -13,7 +13,7 @@ const (
 	InitialAckInterval = 40 * time.Millisecond
 	weakAckInterval    = 80 * time.Millisecond
 	fastAckInterval    = 250 * time.Millisecond
-	// startupTime is the least time that a connection keeps InitialAckInterval.
+	// A connection keeps InitialAckInterval until it has acknowledged startupTime of the stream.
 	startupTime = 500 * time.Millisecond
 
 	// StallTimeout is how long an acknowledgement is overdue on a stalled
@@ -63,7 +63,7 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	s.history.updateLevel(now, link)
 	if s.isWeak(now) || link.rate.isSlow() {
 		link.ackInterval = weakAckInterval
-	} else if s.started && now-s.startTime > startupTime && s.IsCaughtUp(snapshot) {
+	} else if s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot) {
 		link.ackInterval = fastAckInterval
 	}
 	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
