@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// maxChunkDataSize puts two chunks in one TLS record. A full chunk takes 1 s at
-	// 64 kbit/s and costs 0.5% in headers (journal/chunked-or-whole-frames.md).
-	maxChunkDataSize = 8150
+	// maxKeyframeChunkDataSize puts two chunks in one TLS record. One takes 1 s at
+	// 64 kbit/s. Other frames go only to links that carried a keyframe in time, so
+	// their chunks are as large as possible (journal/chunked-or-whole-frames.md).
+	maxKeyframeChunkDataSize = 8150
 	// minKeyframeChunkCount lets a link be measured within one keyframe at any bitrate.
 	minKeyframeChunkCount = 4
 	// minChunkDataSize keeps the headers of a small keyframe near 4%. It also
@@ -63,9 +64,9 @@ func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 
 
 // chooseChunkDataSize splits a payload of size bytes into nearly equal chunks.
 func chooseChunkDataSize(kind protocol.FrameKind, size int) int {
-	chunkCount := divideRoundingUp(size, maxChunkDataSize)
+	chunkCount := divideRoundingUp(size, protocol.MaxChunkDataSize)
 	if kind == protocol.Keyframe {
-		chunkCount = max(chunkCount, minKeyframeChunkCount)
+		chunkCount = max(divideRoundingUp(size, maxKeyframeChunkDataSize), minKeyframeChunkCount)
 	}
 	return max(divideRoundingUp(size, chunkCount), minChunkDataSize)
 }

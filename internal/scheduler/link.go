@@ -17,9 +17,7 @@ const (
 	maxUnverifiedRise = 1.25
 	// firstSampleIterations suffices if the second write is three times the first.
 	firstSampleIterations = 3
-)
 
-var (
 	// A pause is remembered for pauseMemoryFactor times its length, counting at most
 	// maxPause. A new connection starts as if it had paused for initialPause.
 	pauseMemoryFactor = 80
@@ -98,12 +96,12 @@ func (l *linkModel) getOverdueTime(now time.Duration) time.Duration {
 
 // recordPause remembers that the path, the subscriber or the driver stopped for duration.
 func (l *linkModel) recordPause(now, duration time.Duration) {
-	l.pauseExpiryTime = max(l.pauseExpiryTime, now+time.Duration(pauseMemoryFactor)*min(duration, maxPause))
+	l.pauseExpiryTime = max(l.pauseExpiryTime, now+pauseMemoryFactor*min(duration, maxPause))
 }
 
 // getExpectedPause returns the longest recent pause, reduced by its age.
 func (l *linkModel) getExpectedPause(now time.Duration) time.Duration {
-	return max(l.pauseExpiryTime-now, 0) / time.Duration(pauseMemoryFactor)
+	return max(l.pauseExpiryTime-now, 0) / pauseMemoryFactor
 }
 
 // predictArrival returns the arrival time of byteCount more bytes, sent at

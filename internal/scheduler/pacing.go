@@ -8,13 +8,13 @@ import (
 )
 
 // journal/weak-link-policy.md has the measurements behind these constants.
-var (
+const (
 	// A frame's last chunk is sent only if it is predicted to arrive deadlineMargin
 	// before the viewer would discard it, and to reach the viewer receiptMargin
 	// before the deadline. The uplink's delay counts toward the second.
 	deadlineMargin = 10 * time.Millisecond
 	receiptMargin  = 70 * time.Millisecond
-	// On a slow link, the margin also covers its recent pauses, and marginBytes of
+	// On a slow link, the second also covers its recent pauses, and marginBytes of
 	// retransmissions and control messages, up to maxBytesMargin.
 	marginBytes    = 3000
 	maxBytesMargin = 200 * time.Millisecond
@@ -40,7 +40,7 @@ var (
 	// waits until refillTime of that bound is free.
 	fastQueueTime = 400 * time.Millisecond
 	weakQueueTime = 100 * time.Millisecond
-	refillTime    = 50 * time.Millisecond
+	refillTime    = 60 * time.Millisecond
 	// keyframeQueueTime is added for all chunks of a keyframe but the last. They
 	// cannot make a frame stale, and they use a rising rate before it is measured.
 	keyframeQueueTime = 300 * time.Millisecond
@@ -50,9 +50,9 @@ var (
 	maxUnackedTime   = 450 * time.Millisecond
 	weakOverdueLimit = 30 * time.Millisecond
 	// drainInterval is how often a weak link's queue empties for a round-trip sample.
-	drainInterval = 1000 * time.Millisecond
+	drainInterval = 1500 * time.Millisecond
 	// A late driver leaves the drained link idle, for at most 1/drainCostFactor of the time.
-	drainCostFactor = time.Duration(30)
+	drainCostFactor = 30
 
 	// A probe is one chunk and then probeChunkCount more in a separate write. The
 	// gap between their arrivals is the rate, whatever the round-trip time.

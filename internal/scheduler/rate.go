@@ -8,9 +8,7 @@ const (
 	maxByteRate = 1e10
 	// timingNoise is the least interval that two clock readings can resolve.
 	timingNoise = 2 * time.Millisecond
-)
 
-var (
 	// fastRateRatio is the least ratio of link rate to stream rate at which a
 	// viewer is promised every frame. An unmeasured link is assumed to have it.
 	fastRateRatio = 1.5
@@ -22,11 +20,11 @@ var (
 	minBusyTime = 30 * time.Millisecond
 	// outlierRatio is how far below the estimate a sample needs a second one.
 	outlierRatio = 2.0
-	rttMeanRatio = 0.8
 	// maxRiseRatio bounds the effect of one sample of data that arrived in a burst.
 	maxRiseRatio = 4.0
 
-	// Time constants of rateEstimator's fields. current rises without delay.
+	// Time constants of rateEstimator's fields. That of current is for a fall; for a
+	// rise it is the jitter.
 	currentTimeConstant   = 150 * time.Millisecond
 	sustainedTimeConstant = 800 * time.Millisecond
 	meanTimeConstant      = 4 * time.Second

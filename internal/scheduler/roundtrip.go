@@ -7,6 +7,9 @@ const (
 	roundTripLifetime = 1500 * time.Millisecond
 	// minRoundTripRise is the least increase that counts as a longer route.
 	minRoundTripRise = 20 * time.Millisecond
+	// adequateRateRatio of the stream's rate is about what a fast link appears to
+	// have after its route became longer.
+	adequateRateRatio = 0.8
 	// maxPropagationTime leaves a new keyframe time to be probed, so that a wrong
 	// estimate can always be corrected.
 	maxPropagationTime = time.Second
@@ -59,7 +62,7 @@ func (r *roundTripEstimator) adjustLeast(delta time.Duration) {
 func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample, unqueued bool, rate *rateEstimator) {
 	// A longer route depresses the current rate, which would then explain the delay.
 	byteRate := rate.current
-	if rate.mean > rttMeanRatio*rate.streamRate {
+	if rate.mean > adequateRateRatio*rate.streamRate {
 		byteRate = max(byteRate, rate.mean)
 	}
 	switch {

@@ -156,6 +156,3 @@ func (s *Subscriber) WakeTime() time.Duration { return s.wakeTime }
 func (s *Subscriber) IsCaughtUp(snapshot *ring.Snapshot) bool {
 	return max(s.index, snapshot.FirstIndex) >= snapshot.EndIndex()
 }
-
-// BytesInFlight returns the message bytes sent and not acknowledged.
-func (s *Subscriber) BytesInFlight() int { return s.link.countBytesInFlight() }

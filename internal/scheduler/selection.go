@@ -9,7 +9,7 @@ import (
 )
 
 // journal/weak-link-policy.md has the measurements behind these constants.
-var (
+const (
 	// A link becomes weak when its samples have been slow for weakEvidence, and a
 	// frame is weakLag behind or has less than weakSlack. A link that kept up for
 	// minFastTime until fastMemory ago needs fastLinkEvidence, which outlasts a
@@ -49,7 +49,7 @@ var (
 	planningSlack = 110 * time.Millisecond
 	// minOmissionGain is the link time that omitting a keyframe must save, because
 	// the next keyframe then cannot be omitted.
-	minOmissionGain = 200 * time.Millisecond
+	minOmissionGain = 170 * time.Millisecond
 
 	// maxJoinAge is the oldest keyframe that a join tries. It leaves time for the
 	// round trip of a rate sample.
@@ -124,12 +124,12 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 func (s *Subscriber) isProvenWeak(now time.Duration, frame *ring.Frame) bool {
 	link, wasFast := &s.link, now-s.fastTime < fastMemory
 	evidence, propagation := weakEvidence, link.roundTrip.getPropagationTime()
-	converging := now-s.startTime < time.Duration(convergenceRoundTrips)*propagation
+	converging := now-s.startTime < convergenceRoundTrips*propagation
 	if wasFast {
 		evidence = fastLinkEvidence
 	}
 	if converging {
-		evidence = max(evidence, time.Duration(slowStartRoundTrips)*propagation)
+		evidence = max(evidence, slowStartRoundTrips*propagation)
 	}
 	if link.rate.slowTime < evidence {
 		return false

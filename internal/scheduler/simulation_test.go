@@ -1,0 +1,298 @@
+package scheduler
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/internal/ring"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	tlsRecordSize     = 16384
+	tlsRecordOverhead = 22
+	tcpInitialWindow  = 14600
+	maxWriteSize      = 64 << 10
+	statusInterval    = 100 * millisecond
+	// viewerClockOffset makes the viewer's clock unrelated to the server's.
+	viewerClockOffset = 77 * time.Hour
+)
+
+// conditions describes one simulated viewer and the driver that serves it.
+type conditions struct {
+	link     link.Profile
+	seed     uint64
+	joinTime time.Duration
+	options  Options
+	// plaintext delivers each message by itself, not in TLS records.
+	plaintext bool
+	// driverTick, if not 0, is the period at which a busy driver runs at all.
+	// ackReadTick is the same for reading the acknowledgements of a subscriber
+	// that is caught up.
+	driverTick, ackReadTick time.Duration
+	// jitter is the upper bound of a uniform extra delay of each record.
+	jitter time.Duration
+	// slowStart limits a new connection to 10 packets in its first round trip, and
+	// doubles the limit with each one.
+	slowStart bool
+	// extraDelay is added to the path from extraDelayTime on.
+	extraDelay, extraDelayTime time.Duration
+	// disconnections end the connection; the viewer resumes at each one's end.
+	// readPauses stop the viewer's process.
+	disconnections, readPauses []interval
+	// kernelFeedback replaces the viewer's acknowledgements with the count of
+	// bytes that the link's queue has accepted, as TCP reports behind a proxy.
+	kernelFeedback bool
+}
+
+// receipt is a frame that the viewer received whole.
+type receipt struct {
+	protocol.FrameHeader
+	arrivalTime time.Duration
+	// beforeFirstAck is true if it was sent before an acknowledgement reached the server.
+	beforeFirstAck bool
+}
+
+// outcome is what one simulated viewer and its driver observed.
+type outcome struct {
+	receipts []receipt
+	// err is the first malformed, undecodable or reordered frame, or refused acknowledgement.
+	err                 error
+	sentBytes           int
+	writeCount          int
+	ackCount            int
+	keyframeRequestTime time.Duration // of the first request, or 0
+	strugglingTimes     []time.Duration
+	status              Status // the last one
+	drops               DropCounts
+}
+
+// event is a message in transit.
+type event struct {
+	sendTime, arrivalTime time.Duration
+	message               []byte // a chunk, if not nil
+	ackInterval           time.Duration
+	ack                   protocol.Ack
+}
+
+// simulation runs one Subscriber against one viewer on virtual time.
+type simulation struct {
+	conditions
+	outcome
+	stream      *recordedStream
+	appendCount int
+	path        link.Link
+	random      *rand.Rand
+
+	subscriber                     Subscriber
+	downlink, uplink               []event
+	wakeTime, statusTime           time.Duration
+	connectionBytes                int
+	firstSendTime                  time.Duration
+	waitsForLink                   bool
+	cursor                         protocol.Cursor
+	chunkOffset                    uint32
+	pendingAck                     protocol.Ack
+	ackTime, lastAckTime           time.Duration
+	firstAckTime, viewerAckSpacing time.Duration
+}
+
+func simulateViewer(stream *recordedStream, viewer conditions) *outcome {
+	s := &simulation{conditions: viewer, stream: stream, path: link.Link{Profile: viewer.link}, random: rand.New(rand.NewPCG(viewer.seed, 1))}
+	start := viewer.joinTime
+	for _, gap := range viewer.disconnections {
+		s.runConnection(start, gap.start)
+		start = max(start, gap.end)
+	}
+	s.runConnection(start, stream.duration+2*protocol.MaxFrameAge)
+	return &s.outcome
+}
+
+func roundUp(instant, period time.Duration) time.Duration {
+	if period == 0 || instant >= link.Never {
+		return instant
+	}
+	return (instant + period - 1) / period * period
+}
+
+func getArrivalTime(queue []event) time.Duration {
+	if len(queue) == 0 {
+		return Never
+	}
+	return queue[0].arrivalTime
+}
+
+func (s *simulation) runConnection(now, end time.Duration) {
+	options := s.options
+	options.Cursor, options.Drops = s.cursor, &s.drops
+	if !s.plaintext && !s.kernelFeedback {
+		options.RecordSize = tlsRecordSize
+	}
+	s.subscriber.Init(now, options)
+	s.downlink, s.uplink, s.pendingAck = nil, nil, protocol.Ack{}
+	s.connectionBytes, s.firstSendTime = 0, Never
+	s.wakeTime, s.statusTime = now, now+statusInterval
+	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, distantPast, InitialAckInterval
+	for s.err == nil {
+		serverTime := min(s.wakeTime, s.statusTime, s.getAckReadTime())
+		if s.appendCount < len(s.stream.appendTimes) {
+			serverTime = min(serverTime, s.stream.appendTimes[s.appendCount])
+		}
+		serverTime = roundUp(max(serverTime, now), s.driverTick)
+		receiveTime := deferPast(getArrivalTime(s.downlink), s.readPauses)
+		now = max(now, min(serverTime, receiveTime, deferPast(s.ackTime, s.readPauses)))
+		switch {
+		case now >= end:
+			return
+		case now >= receiveTime:
+			s.receiveMessage(now)
+		case now >= serverTime:
+			s.runDriver(now)
+		default:
+			s.sendAck(now)
+		}
+	}
+}
+
+func (s *simulation) getAckReadTime() time.Duration {
+	if s.waitsForLink {
+		return getArrivalTime(s.uplink)
+	}
+	return roundUp(getArrivalTime(s.uplink), s.ackReadTick)
+}
+
+func (s *simulation) runDriver(now time.Duration) {
+	for s.appendCount < len(s.stream.appendTimes) && s.stream.appendTimes[s.appendCount] <= now {
+		s.appendCount++
+	}
+	snapshot := s.stream.snapshots[s.appendCount]
+	for s.getAckReadTime() <= now && s.err == nil {
+		s.err, s.uplink = s.subscriber.HandleAck(now, s.uplink[0].ack), s.uplink[1:]
+	}
+	previousBytes := s.sentBytes
+	for {
+		send, ok := s.subscriber.Next(now, snapshot, maxWriteSize)
+		if !ok {
+			break
+		}
+		s.writeMessages(now, splitMessages(send.Data))
+	}
+	s.writeCount += min(s.sentBytes-previousBytes, 1)
+	if s.wakeTime = s.subscriber.WakeTime(); s.wakeTime <= now {
+		s.err = fmt.Errorf("WakeTime %v is not after now, %v", s.wakeTime, now)
+	}
+	s.waitsForLink = !s.subscriber.IsCaughtUp(snapshot)
+	if now < s.stream.duration && s.keyframeRequestTime == 0 && s.subscriber.NeedsKeyframe(now, snapshot) {
+		s.keyframeRequestTime = now
+	}
+	if now >= s.statusTime {
+		s.pollStatus(now, snapshot)
+	}
+}
+
+func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
+	if s.statusTime = now + statusInterval; s.statusTime > s.stream.duration {
+		s.statusTime = Never
+	}
+	s.status = s.subscriber.PollStatus(now, snapshot)
+	if s.status.Struggling {
+		s.strugglingTimes = append(s.strugglingTimes, now)
+	}
+	if s.status.DeliveryChanged {
+		spacing := time.Duration(s.status.Delivery.AckIntervalMillis) * millisecond
+		s.downlink = append(s.downlink, event{arrivalTime: s.transmitRecord(now, 50), ackInterval: spacing})
+	}
+}
+
+// splitMessages returns the payloads of the WebSocket messages in wire.
+func splitMessages(wire []byte) (messages [][]byte) {
+	for len(wire) > 0 {
+		headerSize, length := 2, int(wire[1])
+		if length == 126 {
+			headerSize, length = 4, int(binary.BigEndian.Uint16(wire[2:]))
+		}
+		messages, wire = append(messages, wire[headerSize:headerSize+length]), wire[headerSize+length:]
+	}
+	return messages
+}
+
+// writeMessages transmits one Send. A message arrives with the record that holds its last byte.
+func (s *simulation) writeMessages(now time.Duration, messages [][]byte) {
+	const headerSize = 4
+	unsentBytes, surplusBytes := 0, 0
+	for _, message := range messages {
+		unsentBytes += headerSize + len(message)
+	}
+	s.sentBytes += unsentBytes
+	var arrivalTime time.Duration
+	for _, message := range messages {
+		if surplusBytes -= headerSize + len(message); surplusBytes < 0 {
+			size := min(unsentBytes, tlsRecordSize)
+			if s.plaintext {
+				size = -surplusBytes
+			}
+			arrivalTime, unsentBytes, surplusBytes = s.transmitRecord(now, size), unsentBytes-size, surplusBytes+size
+		}
+		s.downlink = append(s.downlink, event{sendTime: now, arrivalTime: arrivalTime, message: message})
+		if s.kernelFeedback {
+			acceptTime := max(now, s.link.GetFinishTime(now, max(s.path.GetBacklog(now)-s.link.QueueBytes(), 0)))
+			s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(message)), ReceiveTime: acceptTime}
+			s.uplink, s.firstAckTime = append(s.uplink, event{arrivalTime: acceptTime + millisecond, ack: s.pendingAck}), min(s.firstAckTime, arrivalTime)
+		}
+	}
+}
+
+func (s *simulation) transmitRecord(now time.Duration, size int) time.Duration {
+	s.connectionBytes += size
+	if s.slowStart {
+		s.firstSendTime = min(s.firstSendTime, now)
+		roundTripCount := bits.Len(uint(s.connectionBytes/tcpInitialWindow+1)) - 1
+		now = max(now, s.firstSendTime+time.Duration(roundTripCount)*s.link.RTT)
+	}
+	arrivalTime := s.path.SendDown(now, size+tlsRecordOverhead) + time.Duration(s.random.Int64N(int64(s.jitter)+1))
+	if now >= s.extraDelayTime {
+		arrivalTime += s.extraDelay
+	}
+	return arrivalTime
+}
+
+func (s *simulation) receiveMessage(now time.Duration) {
+	received := s.downlink[0]
+	s.downlink = s.downlink[1:]
+	if received.message == nil {
+		s.viewerAckSpacing = received.ackInterval
+		return
+	}
+	chunk, err := protocol.ParseChunk(received.message)
+	switch {
+	case err != nil:
+		s.err = err
+	case chunk.Offset != 0 && chunk.Offset != s.chunkOffset:
+		s.err = fmt.Errorf("frame %d continues at offset %d; expected %d", chunk.Sequence, chunk.Offset, s.chunkOffset)
+	case !chunk.IsLast():
+	case !s.cursor.Precedes(&chunk.FrameHeader) || !s.options.Relay && !s.cursor.CanDecode(&chunk.FrameHeader):
+		s.err = fmt.Errorf("frame %+v is out of order or undecodable at cursor %+v", chunk.FrameHeader, s.cursor)
+	default:
+		s.cursor.Advance(&chunk.FrameHeader)
+		s.receipts = append(s.receipts, receipt{FrameHeader: chunk.FrameHeader, arrivalTime: now, beforeFirstAck: received.sendTime < s.firstAckTime})
+	}
+	s.chunkOffset = chunk.Offset + uint32(len(chunk.Data))
+	if s.kernelFeedback {
+		return
+	}
+	s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(received.message)), ReceiveTime: now + viewerClockOffset}
+	if s.ackTime = s.lastAckTime + s.viewerAckSpacing; now >= s.ackTime {
+		s.sendAck(now)
+	}
+}
+
+func (s *simulation) sendAck(now time.Duration) {
+	s.pendingAck.Delay = now + viewerClockOffset - s.pendingAck.ReceiveTime
+	s.uplink = append(s.uplink, event{arrivalTime: s.path.SendUp(now), ack: s.pendingAck})
+	s.ackTime, s.lastAckTime, s.firstAckTime = Never, now, min(s.firstAckTime, s.path.SendUp(now))
+	s.ackCount++
+}
