@@ -56,13 +56,12 @@ func TestChunksAreWebSocketMessagesThatReassemble(t *testing.T) {
 		totalBytes := 0
 		for index := range frame.ChunkCount {
 			wire, messageBytes := frame.GetChunks(index, index+1)
-			reader := bytes.NewReader(wire)
-			message, err := ws.ReadFrame(reader)
+			header, err := ws.ReadHeader(bytes.NewReader(wire))
 			expectedHeader := ws.Header{Fin: true, OpCode: ws.OpBinary, Length: int64(messageBytes)}
-			if err != nil || message.Header != expectedHeader || len(wire) != ws.HeaderSize(expectedHeader)+messageBytes {
-				t.Fatalf("chunk %d has header %+v in %d bytes, error %v; expected %+v", index, message.Header, len(wire), err, expectedHeader)
+			if err != nil || header != expectedHeader || len(wire) != ws.HeaderSize(header)+messageBytes {
+				t.Fatalf("chunk %d has header %+v in %d bytes, error %v; expected %+v", index, header, len(wire), err, expectedHeader)
 			}
-			chunk, err := protocol.ParseChunk(message.Payload)
+			chunk, err := protocol.ParseChunk(wire[ws.HeaderSize(header):])
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -88,6 +88,9 @@ func (r *rateEstimator) countBytes(duration time.Duration) int {
 // isSlow reports whether the latest samples prove the link slow for the stream.
 func (r *rateEstimator) isSlow() bool { return r.slowTime >= minSlowTime }
 
+// isSlowOnAverage is the same for about the last second, without proof.
+func (r *rateEstimator) isSlowOnAverage() bool { return r.sustained < slowRateRatio*r.streamRate }
+
 // isMeasured reports whether current is more than a guess or a lower bound.
 func (r *rateEstimator) isMeasured() bool { return r.sampledTime > 0 }
 

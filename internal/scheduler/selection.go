@@ -107,8 +107,8 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 			s.fastTime = now
 		}
 		return
-	case weak:
-	case s.isProvenWeak(now, frame):
+	case weak && rate.isSlowOnAverage():
+	case !weak && s.isProvenWeak(now, frame):
 		s.weakStartTime = now
 	default:
 		return

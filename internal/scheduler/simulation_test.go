@@ -116,7 +116,7 @@ func roundUp(instant, period time.Duration) time.Duration {
 	if period == 0 || instant >= link.Never {
 		return instant
 	}
-	return (instant + period - 1) / period * period
+	return (instant + period - 1).Truncate(period)
 }
 
 func getArrivalTime(queue []event) time.Duration {

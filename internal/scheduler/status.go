@@ -67,7 +67,7 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 		link.ackInterval = fastAckInterval
 	}
 	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
-	shedding := link.rate.isSlow() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&
+	shedding := link.rate.isSlowOnAverage() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&
 		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
 	return Status{
 		Delivery:        protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(link.ackInterval.Milliseconds())},
