@@ -28,7 +28,8 @@ func countAllocationsPerFrame(f *fixture, events readiness) uint64 {
 	m := f.newManualSession()
 	counts := make([]uint64, 51)
 	for index := range counts {
-		id := f.appendFrame(getFrameKind(index, 60), 1000)
+		// All frames together fit in the window that the scheduler allows before an Ack.
+		id := f.appendFrame(getFrameKind(index, 60), 100)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		m.run(clock.Now(), m.socket.workspace, events)
