@@ -77,7 +77,7 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 	link, weak := &s.link, s.isWeak(now)
 	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
 	if weak || link.rate.isSlow() {
-		margin = max(margin, receiptMargin/2+link.getExpectedPause(now)+min(link.rate.getTransferTime(marginBytes), maxBytesMargin))
+		margin = max(margin, link.getExpectedPause(now)+min(link.rate.getTransferTime(marginBytes), maxBytesMargin))
 	}
 	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
 	if weak && s.relay {

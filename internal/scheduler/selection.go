@@ -174,7 +174,20 @@ func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, fr
 	}
 	limit := t1Lag + time.Duration(float64(t1LagPerRate)*(rate.current/rate.streamRate-t1RateRatio)-
 		float64(t1LagPerSize)*(float64(frame.MessageBytes)/snapshot.MeanT1Bytes-1))
-	return now-frame.AppendTime+s.link.getQueueTime(now) > max(limit, minT1Lag)
+	return now-frame.AppendTime+s.link.getQueueTime(now) > max(limit, minT1Lag) && !s.fitsInIdleTime(now, snapshot, frame)
+}
+
+// fitsInIdleTime reports whether the T1 frame costs no base frame, because the
+// newest keyframe cannot arrive in time anyway and this GOP has slack to spare.
+func (s *Subscriber) fitsInIdleTime(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
+	if s.index > snapshot.KeyframeIndex || now-s.dipTime < linkMemory {
+		return false
+	}
+	keyframe, byteRate := snapshot.GetFrame(snapshot.KeyframeIndex), s.getExpectedRate()
+	endTime := s.link.predictArrival(now, frame.MessageBytes+int(keyframe.T0Offset-frame.T0Offset), s.link.rate.sustained)
+	deadline := s.getDeadline(now, keyframe)
+	return s.link.predictArrival(now, keyframe.MessageBytes, byteRate) > deadline &&
+		endTime+planningSlack < min(deadline, keyframe.CaptureTime+snapshot.KeyframeInterval)
 }
 
 // shouldSkipToKeyframe decides between the base frame and the ring's newest
