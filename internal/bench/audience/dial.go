@@ -60,9 +60,9 @@ func (w *worker) dialTCP(ctx context.Context, plan *population.Viewer, address s
 	if plan.Group.KernelLink {
 		return w.kernelLinks.Dial(ctx, plan.ID, address)
 	}
-	receiveBufferBytes := getQueueLimits(&plan.Link).receiveBufferBytes
+	limits := getQueueLimits(&plan.Link)
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
-		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, receiveBufferBytes) })
+		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, limits) })
 	}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
@@ -72,14 +72,14 @@ func controlSocket(raw syscall.RawConn, operation func(descriptor int) error) (e
 	return cmp.Or(controlError, err)
 }
 
-func configureSocket(descriptor, receiveBufferBytes int) error {
+func configureSocket(descriptor int, limits queueLimits) error {
 	err := errors.Join(
 		// Closing with a reset leaves no TIME_WAIT socket to exhaust the local ports.
 		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes/2)) // Linux doubles it
-	if err == nil && receiveBufferBytes < 2*maxLoopbackSegmentSize {
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, limits.receiveBufferBytes/2)) // Linux doubles it
+	if err == nil && limits.receiveBufferBytes < 2*maxLoopbackSegmentSize {
 		// A window of less than two segments stalls the sender until a timer fires.
-		err = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentSize)
+		err = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG, limits.segmentBytes)
 	}
 	return err
 }

@@ -25,6 +25,10 @@ const (
 	receiveBufferTime     = 25 * time.Millisecond
 	minReceiveBufferBytes = 24 << 10
 	maxReceiveBufferBytes = 512 << 10
+	// A fast link uses segments above segmentSize, as segmentation offload would. Hosts
+	// without it otherwise reach their packet rate limit first.
+	maxSegmentTime       = 8 * time.Millisecond
+	minSegmentsPerBuffer = 5
 	// minSimulatedQueue keeps the link busy from one poll to the next.
 	minSimulatedQueue = 10 * time.Millisecond
 )
@@ -35,13 +39,18 @@ type queueLimits struct {
 	receiveBufferBytes, simulatedBytes int
 	// minReadBytes is the room for which a full queue waits.
 	minReadBytes int
+	// segmentBytes is the largest TCP segment if the receive buffer is small.
+	segmentBytes int
 }
 
 func getQueueLimits(profile *link.Profile) queueLimits {
 	mean := link.NewConstant(profile.MeanRateKbps(), 0, 0)
 	buffered := min(max(mean.CountBytes(0, receiveBufferTime), minReceiveBufferBytes), maxReceiveBufferBytes)
 	simulated := max(profile.QueueBytes()-buffered, mean.CountBytes(0, minSimulatedQueue), 2*segmentSize)
-	return queueLimits{receiveBufferBytes: buffered, simulatedBytes: simulated, minReadBytes: max(simulated/8, segmentSize)}
+	return queueLimits{
+		receiveBufferBytes: buffered, simulatedBytes: simulated, minReadBytes: max(simulated/8, segmentSize),
+		segmentBytes: max(min(mean.CountBytes(0, maxSegmentTime), buffered/minSegmentsPerBuffer), segmentSize),
+	}
 }
 
 // delivery is something on its way to the viewer: an action, or else a message.
