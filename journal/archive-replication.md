@@ -39,3 +39,16 @@ disk serves. Resending costs little, because a node answers a frame that it hold
 
 A queue bounded by bytes would hold seconds of already saved frames ahead of unsaved ones, just when another node fails
 and the slow one is needed. The queue instead drops saved frames after 1 s and never drops unsaved ones.
+
+## The end of an outage
+
+In `archive_quorum_loss`, viewers' longest freeze exceeded the limit of 300 ms: 303 ms, and 1,717 ms in an invalid run on one
+8-core machine, where the load generator stalled just as the quorum returned. The origins then send 10 s of frames to two
+nodes at once, so the first guess was that burst, and the backlog is now paced. Alone that gained nothing (435 ms), and
+the backlog was still saved within 1 s, which the pacing should have prevented.
+
+The explanation is in the publisher's failover rule. The two origins reconnect up to 200 ms apart, and a publisher whose
+standby recovers first moves to it. It then resends its 10 s ahead of its live frames, and the new origin does not pace
+frames that it has only just received. With publishers that wait 3 s for a standby that was itself starved, the backlog
+drained at the paced rate, and two seeds gave 144 and 313 ms. A run without faults gave 261 ms, so these single runs on
+shared machines do not isolate the gain of either change.
