@@ -98,7 +98,6 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
-		RecordSize: s.socket.getRecordSize(),
 	})
 	s.sentState, s.lastOutputTime = s.getSourceState(now, stream.status.Load()), now
 	s.ready = readable // the handshake may have buffered input

@@ -62,7 +62,7 @@ func (s *session) produceOutput(now time.Duration) {
 func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 	w := s.socket.workspace
 	for !s.outputTruncated {
-		send, ok := s.subscriber.Next(now, snapshot, maxWriteSize-len(w.output))
+		send, ok := s.subscriber.Next(now, snapshot)
 		if !ok {
 			s.nextSendTime = s.subscriber.WakeTime()
 			break

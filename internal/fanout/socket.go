@@ -15,8 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxTLSRecordSize = 16384
-
 // errWouldBlock is a temporary net.Error, which is the only kind of read error
 // after which a tls.Conn remains usable.
 var errWouldBlock error = unix.EAGAIN
@@ -132,14 +130,6 @@ func (s *socket) writePlaintext(data []byte) {
 	} else {
 		_, _ = s.Write(data)
 	}
-}
-
-// getRecordSize returns the most bytes that the peer must receive before it can read any.
-func (s *socket) getRecordSize() int {
-	if s.tls == nil {
-		return 0
-	}
-	return maxTLSRecordSize
 }
 
 func (s *socket) isBlocked() bool { return len(s.backlog) > 0 }

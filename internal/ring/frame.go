@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxKeyframeChunkDataSize puts two chunks in one TLS record. One takes 1 s at
+	// maxKeyframeChunkDataSize is half of a TLS record, which takes 1 s at
 	// 64 kbit/s. Other frames go only to links that carried a keyframe in time, so
 	// their chunks are as large as possible (journal/chunked-or-whole-frames.md).
 	maxKeyframeChunkDataSize = 8150
@@ -78,15 +78,14 @@ func appendWebSocketHeader(wire []byte, length int) []byte {
 	return binary.BigEndian.AppendUint16(append(wire, finalBinaryFrame, extendedLength), uint16(length))
 }
 
-// GetChunks returns the part of Wire that holds the chunks with indexes in
-// [first, end), and the total length of their messages. It requires
-// 0 <= first < end <= ChunkCount.
-func (f *Frame) GetChunks(first, end int) (wire []byte, messageBytes int) {
+// GetChunk returns the part of Wire that holds the chunk at index, and the length
+// of its message.
+func (f *Frame) GetChunk(index int) (wire []byte, messageBytes int) {
 	stride := f.ChunkSize + extendedHeaderSize
-	if end == f.ChunkCount {
-		return f.Wire[first*stride:], f.MessageBytes - first*f.ChunkSize
+	if index == f.ChunkCount-1 {
+		return f.Wire[index*stride:], f.MessageBytes - index*f.ChunkSize
 	}
-	return f.Wire[first*stride : end*stride], (end - first) * f.ChunkSize
+	return f.Wire[index*stride:][:stride], f.ChunkSize
 }
 
 // Deadline returns the time after which the frame must not be presented.

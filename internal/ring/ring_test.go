@@ -55,7 +55,7 @@ func TestChunksAreWebSocketMessagesThatReassemble(t *testing.T) {
 		var assembler protocol.Assembler
 		totalBytes := 0
 		for index := range frame.ChunkCount {
-			wire, messageBytes := frame.GetChunks(index, index+1)
+			wire, messageBytes := frame.GetChunk(index)
 			header, err := ws.ReadHeader(bytes.NewReader(wire))
 			expectedHeader := ws.Header{Fin: true, OpCode: ws.OpBinary, Length: int64(messageBytes)}
 			if err != nil || header != expectedHeader || len(wire) != ws.HeaderSize(header)+messageBytes {

@@ -45,7 +45,6 @@ type linkModel struct {
 	lastAckTime time.Duration
 	// pauseExpiryTime is when the longest recent pause is forgotten.
 	pauseExpiryTime time.Duration
-	recordSize      uint64
 	rate            rateEstimator
 	roundTrip       roundTripEstimator
 	// unqueuedOffset and unqueuedTime identify the latest write that is a probe of
@@ -55,8 +54,6 @@ type linkModel struct {
 	// wasIdle is true if that write found nothing in flight. needsIdle asks for such a write.
 	wasIdle, needsIdle bool
 
-	// reportedBytes is ackedBytes before rounding up to a record.
-	reportedBytes uint64
 	// clockOffset translates the subscriber's clock into arrival times.
 	clockOffset time.Duration
 	// receiveTime is the subscriber's clock when it received ackedBytes.
@@ -117,7 +114,7 @@ func (l *linkModel) recordSend(now time.Duration, byteCount int) {
 	}
 	l.drainTime = l.predictArrival(now, byteCount, l.rate.current)
 	l.sentBytes += uint64(byteCount)
-	l.log.appendWrite(now, l.sentBytes, byteCount)
+	l.log.appendWrite(now, l.sentBytes)
 }
 
 // setAckDueTime is given the oldest write in flight, before drainTime includes it.
@@ -127,20 +124,15 @@ func (l *linkModel) setAckDueTime(sendTime time.Duration, byteCount int) {
 }
 
 func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
-	if ack.ByteCount > l.sentBytes || ack.ByteCount < l.reportedBytes {
+	if ack.ByteCount > l.sentBytes || ack.ByteCount < l.ackedBytes {
 		return protocol.Errorf(protocol.CodeBadAck, "acknowledgement has byte_count %d; expected %d (already acknowledged) to %d (sent)",
-			ack.ByteCount, l.reportedBytes, l.sentBytes)
+			ack.ByteCount, l.ackedBytes, l.sentBytes)
 	}
-	if ack.ByteCount == l.reportedBytes {
+	if ack.ByteCount == l.ackedBytes {
 		return nil
 	}
-	l.reportedBytes = ack.ByteCount
 	l.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
-	if ack.ByteCount > l.ackedBytes {
-		l.recordArrival(now, ack)
-	} else if ack.ReceiveTime-l.receiveTime > minBusyTime && l.rate.isSlow() {
-		l.recordSize = 0 // the rest of a record arrived later, so a proxy splits records
-	}
+	l.recordArrival(now, ack)
 	l.drainTime = min(l.getLastArrivalTime(), now)
 	for index, start := 0, l.ackedBytes; index < l.log.length; index++ {
 		pending := l.log.getWrite(index)
@@ -179,18 +171,13 @@ func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 	last, start := l.log.findWrite(ack.ByteCount)
 	end := ack.ByteCount
-	if l.recordSize > 0 && !last.merged {
-		// A subscriber that read one message of a record has received all of it.
-		end = min(start+(end-start+l.recordSize-1)/l.recordSize*l.recordSize, last.endOffset)
-	}
 	arrival := max(ack.ReceiveTime+l.clockOffset, last.sendTime)
-	burstOffset := last.endOffset - uint64(last.burstBytes)
-	sample := roundTripSample{duration: arrival - last.sendTime, byteCount: int(end - burstOffset)}
+	sample := roundTripSample{duration: arrival - last.sendTime, byteCount: int(end - start)}
 	if l.ackedBytes == 0 {
 		l.roundTrip.setLeast(now, sample)
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
 	} else {
-		unqueued := burstOffset == l.unqueuedOffset && burstOffset >= l.ackedBytes
+		unqueued := start == l.unqueuedOffset && start >= l.ackedBytes
 		l.roundTrip.addSample(now, sample, unqueued, &l.rate)
 		l.roundTrip.verified = l.roundTrip.verified || l.wasIdle && l.unqueuedOffset > 0 && end > l.unqueuedOffset
 		l.updateRate(now, end, arrival)

@@ -32,9 +32,6 @@ const (
 	// newFrameWindow of the initial window may complete them.
 	maxUnmeasuredAge = 600 * time.Millisecond
 	newFrameWindow   = 60 * time.Millisecond
-	// A first flight of fewer than minWindowRecordCount records starts with a
-	// probe, because a single record yields a single acknowledgement and no rate.
-	minWindowRecordCount = 3
 
 	// The queue times bound the bytes in flight beyond one round trip. A write
 	// waits until refillTime of that bound is free.
@@ -54,14 +51,11 @@ const (
 	// A late driver leaves the drained link idle, for at most 1/drainCostFactor of the time.
 	drainCostFactor = 30
 
-	// A probe is one chunk and then probeChunkCount more in a separate write. The
-	// gap between their arrivals is the rate, whatever the round-trip time.
-	probeChunkCount = 1
+	// A link that is too slow gets a probe of two chunks. The gap between their
+	// arrivals is its rate, whatever the round-trip time.
+	probeChunkCount = 2
 	probeInterval   = 1500 * time.Millisecond
 )
-
-// nextWrite is added to the current time to continue in a separate write.
-const nextWrite = time.Nanosecond
 
 func (s *Subscriber) countRemainingBytes(frame *ring.Frame) int {
 	return frame.MessageBytes - s.chunkIndex*frame.ChunkSize
@@ -100,22 +94,34 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival)
 }
 
-// countChunksToSend returns how many chunks of frame to send now, and may bring
-// the wake time forward.
-func (s *Subscriber) countChunksToSend(now time.Duration, frame *ring.Frame, maxBytes int) int {
-	count, remaining, slack := frame.ChunkCount-s.chunkIndex, s.countRemainingBytes(frame), s.getSafeSlack(now, frame)
-	window := s.getWindow(now, frame, slack)
-	if window < remaining {
-		count = min(count, (window+frame.ChunkSize-1)/frame.ChunkSize)
+// canSendChunk reports whether the next chunk of frame may be sent now. It may
+// bring the wake time forward.
+func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
+	link, slack := &s.link, s.getSafeSlack(now, frame)
+	switch {
+	case s.chunkIndex == frame.ChunkCount-1 && s.shouldWithholdLastChunk(now, frame, slack), s.isStartupWindowFull():
+		return false
+	case link.ackedBytes == 0:
+		return true
+	case slack < 0 && s.isWeak(now) &&
+		link.predictArrival(now, s.countRemainingBytes(frame), s.getExpectedRate()) > s.getDeadline(now, frame):
+		// The frame is not expected to arrive in time, so its chunks serve only as probes.
+		if now-s.probeTime >= probeInterval && link.countBytesInFlight() == 0 && frame.Kind == protocol.Keyframe {
+			s.probeTime = now
+		}
+		return now == s.probeTime && link.countBytesInFlight() < probeChunkCount*frame.ChunkSize
 	}
-	if len(frame.Wire) > maxBytes {
-		firstChunk, _ := frame.GetChunks(0, 1)
-		count = min(count, max(maxBytes/len(firstChunk), 1))
+	return s.hasQueueRoom(now, frame)
+}
+
+// isStartupWindowFull lets a new viewer's bytes in flight at most double with each
+// round trip, because a token bucket passes a first burst at any speed.
+func (s *Subscriber) isStartupWindowFull() bool {
+	link := &s.link
+	if link.rate.sampledTime >= minFastTime || s.relay && link.ackedBytes > 0 {
+		return false
 	}
-	if s.shouldWithholdLastChunk(now, frame, slack) {
-		count = min(count, frame.ChunkCount-1-s.chunkIndex)
-	}
-	return max(count, 0)
+	return float64(link.countBytesInFlight()) > link.rate.streamRate*initialWindow.Seconds()+float64(link.ackedBytes)
 }
 
 // shouldWithholdLastChunk keeps a frame incomplete, so that it can be abandoned
@@ -137,77 +143,46 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	return old && link.rate.current < link.rate.streamRate
 }
 
-// getWindow returns how many bytes of frame the link may be given now. The caller
-// rounds up to whole chunks.
-func (s *Subscriber) getWindow(now time.Duration, frame *ring.Frame, slack time.Duration) int {
-	if s.probing && now == s.probeTime {
-		s.wakeTime = now + nextWrite
-		return 0
+// isAckOverdue reports whether the link may be in an outage.
+func (s *Subscriber) isAckOverdue(now time.Duration) bool {
+	link := &s.link
+	if !s.relay && (s.isWeak(now) || link.rate.isSlow() && now-s.fastTime >= fastMemory) {
+		return link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
 	}
-	link, wasProbing := &s.link, s.probing
-	s.probing = false
-	switch {
-	case link.ackedBytes == 0:
-		window := max(int(link.rate.streamRate*initialWindow.Seconds()), 1)
-		minBytes := minWindowRecordCount * int(link.recordSize)
-		if link.sentBytes == 0 && (window < minBytes || s.isJoining() && frame.MessageBytes < minBytes) {
-			return s.startProbe(now)
-		}
-		return window - link.countBytesInFlight()
-	case wasProbing:
-		return probeChunkCount * frame.ChunkSize
-	case slack < 0 && s.isWeak(now) &&
-		link.predictArrival(now, s.countRemainingBytes(frame), s.getExpectedRate()) > s.getDeadline(now, frame):
-		// The frame is not expected to arrive in time, so its chunks serve only as probes.
-		if now-s.probeTime < probeInterval || link.countBytesInFlight() > 0 || frame.ChunkCount-s.chunkIndex <= 1+probeChunkCount {
-			return 0
-		}
-		return s.startProbe(now)
-	}
-	return s.getQueueWindow(now, frame)
+	return now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > link.ackInterval+maxUnackedTime
 }
 
-// getQueueWindow returns the bytes that fill the link's queue up to its bound.
-func (s *Subscriber) getQueueWindow(now time.Duration, frame *ring.Frame) int {
+// hasQueueRoom reports whether the link's queue is below its bound. If it is not,
+// the wake time becomes the time at which it will be.
+func (s *Subscriber) hasQueueRoom(now time.Duration, frame *ring.Frame) bool {
 	link, weak := &s.link, s.isWeak(now)
-	slow := weak || link.rate.isSlow()
-	limit, maxBytes := fastQueueTime, frame.MessageBytes
-	overdue := now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > link.ackInterval+maxUnackedTime
-	if !s.relay && (weak || slow && now-s.fastTime >= fastMemory) {
-		overdue = link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
+	if s.isAckOverdue(now) || link.needsIdle && link.countBytesInFlight() > 0 {
+		return false
 	}
+	limit := fastQueueTime
 	if weak && !s.relay {
 		limit = weakQueueTime + s.wakeDelay
-		if leadingCount := frame.ChunkCount - 1 - s.chunkIndex; frame.Kind == protocol.Keyframe && leadingCount > 0 {
-			limit, maxBytes = limit+keyframeQueueTime, leadingCount*frame.ChunkSize
+		if frame.Kind == protocol.Keyframe && s.chunkIndex < frame.ChunkCount-1 {
+			limit += keyframeQueueTime
 		}
 	}
-	threshold := limit - refillTime
-	draining := slow && now-link.unqueuedTime > drainInterval+drainCostFactor*s.wakeDelay
-	if draining {
-		threshold = 0
+	draining := false
+	if now != s.lastSendTime {
+		limit -= refillTime
+		draining = (weak || link.rate.isSlow()) && now-link.unqueuedTime > drainInterval+drainCostFactor*s.wakeDelay
 	}
-	if overdue || link.needsIdle && link.countBytesInFlight() > 0 || s.waitForQueue(now, threshold) {
-		return 0
+	if draining {
+		limit = 0
+	}
+	if excess := link.getQueueTime(now) - limit; excess > 0 {
+		if now == s.lastSendTime {
+			excess += refillTime
+		}
+		s.wakeTime = min(s.wakeTime, now+excess)
+		return false
 	}
 	if draining {
 		link.unqueuedOffset, link.unqueuedTime, link.wasIdle = link.sentBytes, now, false
 	}
-	return min(link.rate.countBytes(limit-link.getQueueTime(now)), maxBytes)
-}
-
-// waitForQueue reports whether the link's queue exceeds threshold, and if so sets
-// the wake time to when it will not.
-func (s *Subscriber) waitForQueue(now, threshold time.Duration) bool {
-	excess := s.link.getQueueTime(now) - threshold
-	if excess > 0 {
-		s.wakeTime = min(s.wakeTime, now+excess)
-	}
-	return excess > 0
-}
-
-// startProbe returns the window for a probe's first chunk.
-func (s *Subscriber) startProbe(now time.Duration) int {
-	s.probing, s.probeTime = true, now
-	return 1
+	return true
 }

@@ -47,7 +47,6 @@ func (g generator) drawViewer(stream *recordedStream, minRatio, maxRatio float64
 		link:        link.NewConstant(g.drawLogUniform(minRatio, maxRatio)*float64(stream.bitrateKbps), g.drawMillis(1, 400), time.Second),
 		seed:        g.Uint64(),
 		joinTime:    g.drawMillis(0, 4000),
-		plaintext:   g.IntN(4) == 0,
 		driverTick:  drawOneOf(g, 0, 10*millisecond, 33*millisecond, 100*millisecond),
 		ackReadTick: drawOneOf(g, 0, 200*millisecond),
 		jitter:      g.drawMillis(0, 10),

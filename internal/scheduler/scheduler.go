@@ -27,24 +27,21 @@ type Options struct {
 	Relay bool
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool
-	// RecordSize is the size of the records into which the transport splits each
-	// Send, if the subscriber can read only whole records: 16384 for TLS, else 0.
-	// Two Sends must not share a record, because the second would delay the first.
-	RecordSize int
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 }
 
-// Send is a run of whole chunks of one frame. The driver must write all of Data,
-// in order, or close the connection. It must copy what it cannot write at once,
-// because Data and Frame pin the frame.
+// Send is one chunk. The driver must write all of Data, in order, or close the
+// connection. It must copy what it cannot write at once, because Data and Frame
+// pin the frame. Each Send must end a TLS record: a subscriber reads only whole
+// records, so later bytes would delay the chunk and distort the rate samples.
 type Send struct {
 	// Config, if not nil, must be sent before Data.
 	Config *protocol.StreamConfig
-	// Data is unmasked WebSocket messages. It is shared and read-only.
+	// Data is an unmasked WebSocket message. It is shared and read-only.
 	Data  []byte
 	Frame *ring.Frame
-	// Complete is true if Data ends with the frame's last chunk.
+	// Complete is true if Data is the frame's last chunk.
 	Complete bool
 }
 
@@ -66,8 +63,7 @@ type Subscriber struct {
 	// referenceLost is true from a dropped base frame until the next whole frame.
 	// sheddingGOP is true if the link was the cause.
 	referenceLost, sheddingGOP bool
-	// probing is true between the two writes of the probe that began at probeTime.
-	probing bool
+	lastSendTime               time.Duration
 	// The times of the latest evidence that the link is weak, fast or unsteady.
 	weakTime, fastTime, dipTime time.Duration
 	history                     deliveryHistory
@@ -83,10 +79,10 @@ type Subscriber struct {
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
-		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast,
+		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, lastSendTime: distantPast,
 		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
-			recordSize: uint64(options.RecordSize), ackInterval: InitialAckInterval,
+			ackInterval: InitialAckInterval,
 			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast,
 		},
 	}
@@ -113,10 +109,10 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 	return s.link.handleAck(now, ack)
 }
 
-// Next returns the next bytes to write and records them as sent at now. Data has
-// at most maxBytes bytes, but at least one chunk. If ok is false there is nothing
-// to send until a frame is appended, an acknowledgement arrives or WakeTime passes.
-func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot, maxBytes int) (send Send, ok bool) {
+// Next returns the next chunk and records it as sent at now, which must be the same
+// for all chunks of one write. If ok is false there is nothing to send until a
+// frame is appended, an acknowledgement arrives or WakeTime passes.
+func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send, ok bool) {
 	if now >= s.wakeTime {
 		s.wakeDelay = trackPeak(s.wakeDelay, min(now-s.wakeTime, maxDriverDelay))
 		s.link.recordPause(now, now-s.wakeTime)
@@ -127,13 +123,12 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot, maxBytes i
 		return Send{}, false
 	}
 	s.wakeTime = s.getExpiryTime(frame)
-	count := s.countChunksToSend(now, frame, maxBytes)
-	if count == 0 {
+	if !s.canSendChunk(now, frame) {
 		return Send{}, false
 	}
-	data, messageBytes := frame.GetChunks(s.chunkIndex, s.chunkIndex+count)
+	data, messageBytes := frame.GetChunk(s.chunkIndex)
 	s.link.recordSend(now, messageBytes)
-	s.chunkIndex += count
+	s.chunkIndex, s.lastSendTime = s.chunkIndex+1, now
 	send = Send{Data: data, Frame: frame, Complete: s.chunkIndex == frame.ChunkCount}
 	if frame.Epoch != s.configEpoch {
 		send.Config, s.configEpoch = frame.Config, frame.Epoch

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -65,7 +66,7 @@ func (f *fixture) requireDelivery(t testing.TB, expected ...string) {
 	t.Helper()
 	var actual []string
 	for range 10 {
-		for send, ok := f.Next(f.now, f.ring.Snapshot(), maxWriteSize); ok; send, ok = f.Next(f.now, f.ring.Snapshot(), maxWriteSize) {
+		for send, ok := f.Next(f.now, f.ring.Snapshot()); ok; send, ok = f.Next(f.now, f.ring.Snapshot()) {
 			if send.Config != nil {
 				actual = append(actual, fmt.Sprintf("config %d", send.Config.Epoch))
 			}
@@ -148,17 +149,6 @@ func TestFramesEvictedWhileTheDriverIsBlockedAreCounted(t *testing.T) {
 	}
 }
 
-func TestNextRespectsMaxBytesButSendsAtLeastOneChunk(t *testing.T) {
-	const chunkWireSize = 8000 + protocol.ChunkHeaderSize + 4
-	f := newFixture(Options{Relay: true})
-	f.appendFrames("K", 0)
-	for maxBytes, expectedCount := range map[int]int{0: 1, 3*chunkWireSize - 1: 2, 3 * chunkWireSize: 3} {
-		if send, _ := f.Next(0, f.ring.Snapshot(), maxBytes); len(send.Data) != expectedCount*chunkWireSize {
-			t.Errorf("Next(maxBytes %d) returned %d bytes; expected %d chunks", maxBytes, len(send.Data), expectedCount)
-		}
-	}
-}
-
 func TestFalseByteCountsAreRefused(t *testing.T) {
 	f := newFixture(Options{})
 	f.appendFrames("K", 0)
@@ -172,11 +162,11 @@ func TestFalseAckTimesBreakNeitherDecodabilityNorTheDriver(t *testing.T) {
 	const maxWireTime = int64(1<<51) * int64(time.Microsecond)
 	times := rapid.OneOf(rapid.Int64Range(-maxWireTime, maxWireTime), rapid.Int64Range(0, int64(5*time.Second)))
 	rapid.Check(t, func(t *rapid.T) {
-		f := newFixture(Options{RecordSize: tlsRecordSize})
+		f := newFixture(Options{})
 		var cursor protocol.Cursor
 		for range 60 {
 			f.appendFrames(rapid.SampledFrom([]string{"K", "10", "10", "1010", ""}).Draw(t, "frames"), 0)
-			for send, ok := f.Next(f.now, f.ring.Snapshot(), maxWriteSize); ok; send, ok = f.Next(f.now, f.ring.Snapshot(), maxWriteSize) {
+			for send, ok := f.Next(f.now, f.ring.Snapshot()); ok; send, ok = f.Next(f.now, f.ring.Snapshot()) {
 				if header := &send.Frame.FrameHeader; !cursor.Precedes(header) || !cursor.CanDecode(header) || f.now > send.Frame.Deadline() {
 					t.Fatalf("sent %+v at %v to cursor %+v", *header, f.now, cursor)
 				} else if send.Complete {
@@ -188,7 +178,7 @@ func TestFalseAckTimesBreakNeitherDecodabilityNorTheDriver(t *testing.T) {
 			}
 			f.now += time.Duration(rapid.IntRange(0, 300).Draw(t, "delay")) * millisecond
 			if err := f.HandleAck(f.now, protocol.Ack{
-				ByteCount:   rapid.Uint64Range(f.link.reportedBytes, f.link.sentBytes).Draw(t, "byteCount"),
+				ByteCount:   rapid.Uint64Range(f.link.ackedBytes, f.link.sentBytes).Draw(t, "byteCount"),
 				ReceiveTime: time.Duration(times.Draw(t, "receiveTime")), Delay: time.Duration(times.Draw(t, "ackDelay")),
 			}); err != nil {
 				t.Fatal(err)
@@ -204,7 +194,7 @@ func TestClockDriftIsNotTakenForAQueue(t *testing.T) {
 		f.requireDelivery(t, "config 1", "1.1")
 		for f.now < 2*time.Hour {
 			f.appendFrames("0", 0)
-			send, _ := f.Next(f.now, f.ring.Snapshot(), maxWriteSize)
+			send, _ := f.Next(f.now, f.ring.Snapshot())
 			f.now += millisecond
 			testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.sentBytes, ReceiveTime: f.now + f.now/driftDivisor}))
 			if f.now += time.Second; !send.Complete || f.link.rate.current < 1e6 {
@@ -224,7 +214,7 @@ func newFrameLoop(t testing.TB, stream *recordedStream, viewerCount int) (serveF
 		frameIndex, s := callCount/viewerCount%len(stream.frames), &subscribers[callCount%viewerCount]
 		now, snapshot := stream.appendTimes[frameIndex], stream.snapshots[frameIndex+1]
 		if callCount++; frameIndex == 0 {
-			s.Init(now, Options{RecordSize: tlsRecordSize})
+			s.Init(now, Options{})
 		} else if frameIndex < framesPerAck || frameIndex%framesPerAck == 0 {
 			ack := protocol.Ack{ByteCount: s.link.sentBytes, ReceiveTime: now - frameInterval + 10*millisecond, Delay: 20 * millisecond}
 			if s.HandleAck(now, ack) != nil || s.PollStatus(now, snapshot).Struggling {
@@ -232,7 +222,7 @@ func newFrameLoop(t testing.TB, stream *recordedStream, viewerCount int) (serveF
 			}
 		}
 		for ok := true; ok; {
-			_, ok = s.Next(now, snapshot, maxWriteSize)
+			_, ok = s.Next(now, snapshot)
 		}
 		if s.NeedsKeyframe(now, snapshot) || frameIndex > framesPerAck && s.cursor.FrameID != snapshot.Newest {
 			t.Fatalf("frame %d was not sent at once", frameIndex)
@@ -258,4 +248,19 @@ func BenchmarkViewerFrame(b *testing.B) {
 		serveFrame()
 	}
 	b.ReportMetric(float64(unsafe.Sizeof(Subscriber{})), "bytes/subscriber")
+}
+
+func TestOneFastBurstDoesNotReleaseTheWholeBacklog(t *testing.T) {
+	f := newFixture(Options{Cursor: protocol.Cursor{FrameID: protocol.FrameID{Epoch: 1, Sequence: 1}, BaseSequence: 1}})
+	f.appendFrames("K"+strings.Repeat("10", 29), time.Second)
+	for range 3 {
+		for ok := true; ok; {
+			_, ok = f.Next(f.now, f.ring.Snapshot())
+		}
+		f.now += millisecond
+		testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.ackedBytes + 9038, ReceiveTime: f.now}))
+	}
+	if sentCount := f.cursor.Sequence - 1; sentCount < 10 || sentCount > 16 {
+		t.Errorf("sent %d of 58 frames after 2 were acknowledged; expected 10 to 16", sentCount)
+	}
 }

@@ -5,14 +5,10 @@ import "time"
 // sendLogSize holds one second of writes at 30 frames per second.
 const sendLogSize = 32
 
-// write is the bytes of one Send.
+// write is the bytes handed to the driver at one time.
 type write struct {
 	endOffset uint64
 	sendTime  time.Duration
-	// burstBytes counts the bytes sent at sendTime, up to endOffset.
-	burstBytes uint32
-	// merged is true if the entry stands for several writes.
-	merged bool
 }
 
 // sendLog is a fixed-size queue of the writes that are not wholly acknowledged.
@@ -26,16 +22,14 @@ type sendLog struct {
 
 func (l *sendLog) getWrite(index int) *write { return &l.writes[uint(l.head+index)%sendLogSize] }
 
-// appendWrite records that the byteCount bytes before endOffset were sent at now.
-func (l *sendLog) appendWrite(now time.Duration, endOffset uint64, byteCount int) {
-	entry := write{endOffset: endOffset, sendTime: now, burstBytes: uint32(byteCount)}
-	if previous := l.getWrite(l.length + sendLogSize - 1); l.length > 0 && previous.sendTime == now {
-		entry.burstBytes += previous.burstBytes
-	}
-	if l.length == sendLogSize {
+// appendWrite records that the bytes up to endOffset were sent at now.
+func (l *sendLog) appendWrite(now time.Duration, endOffset uint64) {
+	if l.length > 0 && l.getWrite(l.length-1).sendTime == now {
+		l.length--
+	} else if l.length == sendLogSize {
 		l.mergeClosestWrites()
 	}
-	*l.getWrite(l.length) = entry
+	*l.getWrite(l.length) = write{endOffset: endOffset, sendTime: now}
 	l.length++
 }
 
@@ -48,8 +42,7 @@ func (l *sendLog) mergeClosestWrites() {
 		}
 	}
 	// The earlier time cannot make the round trip look shorter than it is.
-	first, second := l.getWrite(closest), l.getWrite(closest+1)
-	second.sendTime, second.burstBytes, second.merged = first.sendTime, first.burstBytes+uint32(second.endOffset-first.endOffset), true
+	l.getWrite(closest + 1).sendTime = l.getWrite(closest).sendTime
 	l.length--
 	for index := closest; index < l.length; index++ {
 		*l.getWrite(index) = *l.getWrite(index + 1)

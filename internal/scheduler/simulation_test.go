@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
@@ -13,10 +12,8 @@ import (
 )
 
 const (
-	tlsRecordSize     = 16384
 	tlsRecordOverhead = 22
 	tcpInitialWindow  = 14600
-	maxWriteSize      = 64 << 10
 	statusInterval    = 100 * millisecond
 	// viewerClockOffset makes the viewer's clock unrelated to the server's.
 	viewerClockOffset = 77 * time.Hour
@@ -28,8 +25,6 @@ type conditions struct {
 	seed     uint64
 	joinTime time.Duration
 	options  Options
-	// plaintext delivers each message by itself, not in TLS records.
-	plaintext bool
 	// driverTick, if not 0, is the period at which a busy driver runs at all.
 	// ackReadTick is the same for reading the acknowledgements of a subscriber
 	// that is caught up.
@@ -129,9 +124,6 @@ func getArrivalTime(queue []event) time.Duration {
 func (s *simulation) runConnection(now, end time.Duration) {
 	options := s.options
 	options.Cursor, options.Drops = s.cursor, &s.drops
-	if !s.plaintext && !s.kernelFeedback {
-		options.RecordSize = tlsRecordSize
-	}
 	s.subscriber.Init(now, options)
 	s.downlink, s.uplink, s.pendingAck = nil, nil, protocol.Ack{}
 	s.connectionBytes, s.firstSendTime = 0, Never
@@ -175,11 +167,11 @@ func (s *simulation) runDriver(now time.Duration) {
 	}
 	previousBytes := s.sentBytes
 	for {
-		send, ok := s.subscriber.Next(now, snapshot, maxWriteSize)
+		send, ok := s.subscriber.Next(now, snapshot)
 		if !ok {
 			break
 		}
-		s.writeMessages(now, splitMessages(send.Data))
+		s.writeChunk(now, send.Data)
 	}
 	s.writeCount += min(s.sentBytes-previousBytes, 1)
 	if s.wakeTime = s.subscriber.WakeTime(); s.wakeTime <= now {
@@ -208,41 +200,20 @@ func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 }
 
-// splitMessages returns the payloads of the WebSocket messages in wire.
-func splitMessages(wire []byte) (messages [][]byte) {
-	for len(wire) > 0 {
-		headerSize, length := 2, int(wire[1])
-		if length == 126 {
-			headerSize, length = 4, int(binary.BigEndian.Uint16(wire[2:]))
-		}
-		messages, wire = append(messages, wire[headerSize:headerSize+length]), wire[headerSize+length:]
+func (s *simulation) writeChunk(now time.Duration, wire []byte) {
+	const extendedLength = 126
+	message := wire[2:]
+	if wire[1] == extendedLength {
+		message = wire[4:]
 	}
-	return messages
-}
-
-// writeMessages transmits one Send. A message arrives with the record that holds its last byte.
-func (s *simulation) writeMessages(now time.Duration, messages [][]byte) {
-	const headerSize = 4
-	unsentBytes, surplusBytes := 0, 0
-	for _, message := range messages {
-		unsentBytes += headerSize + len(message)
-	}
-	s.sentBytes += unsentBytes
-	var arrivalTime time.Duration
-	for _, message := range messages {
-		if surplusBytes -= headerSize + len(message); surplusBytes < 0 {
-			size := min(unsentBytes, tlsRecordSize)
-			if s.plaintext {
-				size = -surplusBytes
-			}
-			arrivalTime, unsentBytes, surplusBytes = s.transmitRecord(now, size), unsentBytes-size, surplusBytes+size
-		}
-		s.downlink = append(s.downlink, event{sendTime: now, arrivalTime: arrivalTime, message: message})
-		if s.kernelFeedback {
-			acceptTime := max(now, s.link.GetFinishTime(now, max(s.path.GetBacklog(now)-s.link.QueueBytes(), 0)))
-			s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(message)), ReceiveTime: acceptTime}
-			s.uplink, s.firstAckTime = append(s.uplink, event{arrivalTime: acceptTime + millisecond, ack: s.pendingAck}), min(s.firstAckTime, arrivalTime)
-		}
+	arrivalTime := s.transmitRecord(now, len(wire))
+	s.downlink = append(s.downlink, event{sendTime: now, arrivalTime: arrivalTime, message: message})
+	s.sentBytes += len(wire)
+	if s.kernelFeedback {
+		acceptTime := s.link.GetFinishTime(now, max(s.path.GetBacklog(now)-s.link.QueueBytes(), 0))
+		s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(message)), ReceiveTime: acceptTime}
+		s.uplink = append(s.uplink, event{arrivalTime: acceptTime + millisecond, ack: s.pendingAck})
+		s.firstAckTime = min(s.firstAckTime, arrivalTime)
 	}
 }
 

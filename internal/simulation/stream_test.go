@@ -173,7 +173,7 @@ func (s *stream) serveSubscriber(now time.Duration, target *subscriber) {
 func (s *stream) sendFrames(now time.Duration, target *subscriber) {
 	snapshot := s.ring.Snapshot()
 	for {
-		send, ok := target.scheduler.Next(now, snapshot, protocol.MaxFrameSize)
+		send, ok := target.scheduler.Next(now, snapshot)
 		if !ok {
 			break
 		}
