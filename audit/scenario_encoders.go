@@ -54,11 +54,7 @@ func runEncoderScenario(r *run) {
 	for _, origin := range firstGrant.Origins {
 		r.expectResult("Publish with a replaced grant", r.client.ProbeSocket(origin, r.client.EncodePublish(firstGrant, defaultStream), nil), "encoder_replaced")
 	}
-	for index, kind := range []fault{faultKill, faultPause, faultPartitionStore, faultPartitionRelay} {
-		r.endDuringFault("ending-"+strconv.Itoa(index), kind)
-	}
-	r.endWithoutCoordinators("unreported-end", nil)
-	r.endWithoutCoordinators("forgotten-end", r.Origins)
+	r.endMatchesDuringFaults()
 	stopReplays()
 	r.finishScenario(current)
 }
@@ -101,41 +97,4 @@ func (r *run) replaceEncoder(partition func(wire.Grant) (heal func()), inject fu
 	r.expectResult("state of the new encoder", successor.getOutcome(), "running")
 	old.crash()
 	successor.crash()
-}
-
-func (r *run) endDuringFault(match string, kind fault) {
-	p := r.startMatch(match, defaultStream, audience{record.Fast: 4, record.Slow: 1})
-	time.Sleep(2 * time.Second)
-	heal := r.injectFault(kind, r.GetNode(p.grant.Origins[0].Node))
-	r.endMatches(p)
-	r.replayMatch(match, 0, 0, true)
-	time.Sleep(2 * time.Second)
-	heal()
-	r.waitUntilRecovered("end of " + match)
-}
-
-// endWithoutCoordinators ends a match while no origin reaches a coordinator, and then restarts restartedOrigins.
-func (r *run) endWithoutCoordinators(match string, restartedOrigins []*cluster.Node) {
-	p := r.startMatch(match, defaultStream, audience{record.Fast: 2})
-	time.Sleep(2500 * time.Millisecond)
-	heal := r.Partition(cluster.GetAddresses(r.Coordinators...), cluster.GetAddresses(r.Origins...))
-	p.end()
-	r.waitUntil("End of "+match, "ended", p.getOutcome)
-	time.Sleep(2 * time.Second)
-	if len(restartedOrigins) > 0 {
-		defer r.beginInterval(&r.record.Degraded)()
-		r.injectFaults(faultKill, restartedOrigins...)()
-	}
-	heal()
-	for range 10 {
-		grant, code := r.client.RequestGrant(match)
-		r.expectResult("grant after the confirmed End of "+match, code, "match_ended", "encoder_active", "unavailable")
-		if code == "ok" { // Even frames saved under a wrong grant must be replayable.
-			r.startEncoder(grant, defaultStream, cluster.ClientAddress)
-			time.Sleep(2 * time.Second)
-			r.replayMatch(match, 0, 0, true)
-		}
-		time.Sleep(200 * time.Millisecond)
-	}
-	r.waitUntilRecovered("end of " + match)
 }

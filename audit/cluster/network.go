@@ -48,15 +48,15 @@ func (n *Node) createNamespace() {
 	var threadID int
 	n.runInNamespace(func() { threadID = unix.Gettid() })
 	runProgram(fmt.Sprintf("link add %[1]s type veth peer name eth0 address 02:00:00:00:00:%02[2]x netns %[3]d\n"+
-		"link set %[1]s master hub up\nneigh add %[4]s lladdr 02:00:00:00:00:%02[2]x dev hub\n",
+		"link set %[1]s master hub up\nneigh replace %[4]s lladdr 02:00:00:00:00:%02[2]x dev hub\n",
 		n.ID, n.hostNumber, threadID, n.Address), "ip", "-batch", "-")
 	var script strings.Builder
 	fmt.Fprintf(&script, "link set lo up\naddr add %s/24 dev eth0\nlink set eth0 up\n", n.Address)
 	for _, address := range []string{ClientAddress, SecondClientAddress} {
-		fmt.Fprintf(&script, "neigh add %s lladdr 02:00:00:00:00:01 dev eth0\n", address)
+		fmt.Fprintf(&script, "neigh replace %s lladdr 02:00:00:00:00:01 dev eth0\n", address)
 	}
 	for i := range maxHostCount {
-		fmt.Fprintf(&script, "neigh add 10.77.0.%[1]d lladdr 02:00:00:00:00:%02[1]x dev eth0\n", firstHostNumber+i)
+		fmt.Fprintf(&script, "neigh replace 10.77.0.%[1]d lladdr 02:00:00:00:00:%02[1]x dev eth0\n", firstHostNumber+i)
 	}
 	n.runInNamespace(func() { runProgram(script.String(), "ip", "-batch", "-") })
 }
