@@ -47,7 +47,9 @@ const (
 	maxUnackedTime   = 450 * time.Millisecond
 	weakOverdueLimit = 30 * time.Millisecond
 	// drainInterval is how often a weak link's queue empties for a round-trip sample.
-	drainInterval = 1500 * time.Millisecond
+	drainInterval       = 1500 * time.Millisecond
+	steadyDrainInterval = 5 * time.Second
+	steadyRateRatio     = 0.97
 	// A late driver leaves the drained link idle, for at most 1/drainCostFactor of the time.
 	drainCostFactor = 30
 
@@ -169,7 +171,7 @@ func (s *Subscriber) hasQueueRoom(now time.Duration, frame *ring.Frame) bool {
 	draining := false
 	if now != s.lastSendTime {
 		limit -= refillTime
-		draining = (weak || link.rate.isSlow()) && now-link.unqueuedTime > drainInterval+drainCostFactor*s.wakeDelay
+		draining = (weak || link.rate.isSlow()) && now-link.unqueuedTime > s.getDrainInterval()
 	}
 	if draining {
 		limit = 0
@@ -185,4 +187,14 @@ func (s *Subscriber) hasQueueRoom(now time.Duration, frame *ring.Frame) bool {
 		link.unqueuedOffset, link.unqueuedTime, link.wasIdle = link.sentBytes, now, false
 	}
 	return true
+}
+
+// getDrainInterval is longer while the last sample confirms the round trip and the
+// rate is not falling, as it would on a longer route.
+func (s *Subscriber) getDrainInterval() time.Duration {
+	interval, link := drainInterval, &s.link
+	if link.roundTrip.confirmTime > link.unqueuedTime && link.rate.sustained > steadyRateRatio*link.rate.mean {
+		interval = steadyDrainInterval
+	}
+	return interval + drainCostFactor*s.wakeDelay
 }

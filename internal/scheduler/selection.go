@@ -174,6 +174,10 @@ func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, fr
 	}
 	limit := t1Lag + time.Duration(float64(t1LagPerRate)*(rate.current/rate.streamRate-t1RateRatio)-
 		float64(t1LagPerSize)*(float64(frame.MessageBytes)/snapshot.MeanT1Bytes-1))
+	if snapshot.KeyframeInterval > protocol.MaxFrameAge && now-s.dipTime < linkMemory {
+		// Lag risks the rest of the GOP in the next dip, which costs more in a long one.
+		limit = time.Duration(float64(limit) * float64(protocol.MaxFrameAge) / float64(snapshot.KeyframeInterval))
+	}
 	return now-frame.AppendTime+s.link.getQueueTime(now) > max(limit, minT1Lag) && !s.fitsInIdleTime(now, snapshot, frame)
 }
 
