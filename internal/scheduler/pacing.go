@@ -47,6 +47,7 @@ const (
 	maxUnackedTime   = 450 * time.Millisecond
 	weakOverdueLimit = 30 * time.Millisecond
 	// drainInterval is how often a weak link's queue empties for a round-trip sample.
+	// getDrainInterval says when steadyDrainInterval applies instead.
 	drainInterval       = 1500 * time.Millisecond
 	steadyDrainInterval = 5 * time.Second
 	steadyRateRatio     = 0.97
