@@ -64,6 +64,7 @@ Nearly every late frame came from an overestimated rate, not from the policy.
 | The route does not change | A longer route looked like a queue, and pacing throttled itself: 78.6 on `below_base` | Let the queue drain periodically: 88.5, for 0.3 points on an unchanged route. Steady links now drain every 5 s |
 | Low outliers can be ignored | With 60 ms of jitter the estimate was biased upward, and 13% of frames were stale | A second, unbiased rate decides the deadline |
 | 300 ms of slow samples prove a slow link | A host's pause, and real TCP's slow start at a 300 ms round trip, cost fast viewers T1 frames | 800 ms on a link that was fast; six round trips of samples on a new one |
+| A resumer can be sent 300 ms of old frames unmeasured | With a reconnection every 11 s, 3.0% of `below_base` frames were stale, and on kernel-shaped links each reset caused the next | 60 ms: 0.35% stale, and fast viewers still lose nothing |
 | Slow start ends after six round trips of time | A joiner that idles until the next keyframe has not grown its window | Count only time with slow samples |
 
 Other changes that gained nothing: a two-GOP lookahead for the omission (0.905 to 0.910 against 0.912 for a constant),

@@ -28,10 +28,12 @@ const (
 
 	// initialWindow is how much of the stream is sent before the first acknowledgement.
 	initialWindow = 300 * time.Millisecond
-	// Frames up to maxUnmeasuredAge have time to wait for a rate sample. Only
-	// newFrameWindow of the initial window may complete them.
+	// A resumer's frames are completed only in the first resumeWindow of it, which is
+	// about what TCP's initial window carries. They may be late if its link is slow.
+	resumeWindow = 60 * time.Millisecond
+	// A joiner's keyframe of up to maxUnmeasuredAge leaves the frames after it time
+	// to wait for a rate sample.
 	maxUnmeasuredAge = 600 * time.Millisecond
-	newFrameWindow   = 60 * time.Millisecond
 
 	// The queue times bound the bytes in flight beyond one round trip. A write
 	// waits until refillTime of that bound is free.
@@ -130,20 +132,19 @@ func (s *Subscriber) isStartupWindowFull() bool {
 // shouldWithholdLastChunk keeps a frame incomplete, so that it can be abandoned
 // without being received late.
 func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Frame, slack time.Duration) bool {
-	link, old := &s.link, now-frame.CaptureTime > maxUnmeasuredAge
+	link := &s.link
 	switch {
 	case s.relay:
 		return slack < 0 && s.isWeak(now)
 	case slack < 0 || link.rate.isMeasured():
 		return slack < 0
 	case !s.isJoining():
-		// A resumer's old frames cannot wait for an acknowledgement, but its new ones can.
-		return link.ackedBytes == 0 && !old && float64(link.sentBytes) > link.rate.streamRate*newFrameWindow.Seconds()
+		return link.ackedBytes == 0 && float64(link.sentBytes) > link.rate.streamRate*resumeWindow.Seconds()
 	case link.ackedBytes == 0:
 		return frame.ChunkCount > 1
 	}
 	// Once a joiner has its keyframe, it is owed every later frame.
-	return old && link.rate.current < link.rate.streamRate
+	return now-frame.CaptureTime > maxUnmeasuredAge && link.rate.current < link.rate.streamRate
 }
 
 // isAckOverdue reports whether the link may be in an outage.
