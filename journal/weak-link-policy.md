@@ -12,7 +12,7 @@ late frames to 160 viewers on 64-500 kbit/s links, and cost fast viewers of a 25
 `BenchmarkLinks` runs the real ring and scheduler on virtual time against the harness's link model and optimum: five
 streams of 70 s, 100 viewers per group. `experiments/scheduler/compare.sh` removes one rule at a time. With the same
 streams and links, three real-process runs were 0.4 to 0.8 points below it on `below_base`. The tables were measured
-just before the last three changes: one chunk per TLS record, rarer drains, and the long-GOP rule.
+just before the last four changes: one chunk per TLS record, rarer drains, the long-GOP rule and the resumer's window.
 
 ## What each rule gains by itself
 
@@ -70,6 +70,10 @@ Nearly every late frame came from an overestimated rate, not from the policy.
 Other changes that gained nothing: a two-GOP lookahead for the omission (0.905 to 0.910 against 0.912 for a constant),
 a threshold that depends on the rate, a queue bound that grows with the frame's slack, and adding the overdue time of
 an acknowledgement to the prediction.
+
+One fault remains: 3 of 6,000 random viewers, all with a route that grew by 160 to 290 ms, still lose frames over 20 s
+after their link recovered. In the one traced, a low rate estimate explains the longer round trip and so confirms itself.
+Draining such links too, and bounding the transfer time by the current rate, did not remove it.
 
 ## Links not tuned to
 
