@@ -43,3 +43,8 @@ With a twelfth of each scenario's viewers, the first version lost no fast viewer
   them and resent their whole buffer each time: 2 GiB of RSS and 1 GiB of unread sockets per origin. Moves now back off.
 - **A paused coordinator delayed a join by 5 s**, the whole response timeout. The client now asks the next one in
   parallel after 1 s.
+- **A second attempt after 700 ms enlarged reconnection storms.** On a saturated machine, 8,000 viewers made 15,400
+  handshakes, and with relays at 77% load 2,000 made 3,000. The delay is now 1.1 s, the longest at which a viewer whose
+  next candidate also hangs can still resume without loss.
+- **Encoders changed origin when an archive outage ended**, because the standby noticed up to 200 ms earlier. They then
+  resent 10 s ahead of live frames (freezes of 303 and 435 ms). A standby must now have been healthy for 3 s.

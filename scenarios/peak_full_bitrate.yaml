@@ -4,7 +4,7 @@ seed: 10
 duration: 150s
 warmup: 70s
 tls: true
-cluster: {coordinators: 3, origins: 4, relays: 24, archives: 9, relay_cores: 8}
+cluster: {coordinators: 3, origins: 12, relays: 120, archives: 18, relay_cores: 4}
 matches:
   - {name: headline, count: 1}
   - {name: ranked, count: 199, start_spread: 10s}
@@ -37,4 +37,4 @@ expect:
   viewer_groups.ranked_fast.refused_count: {max: 0}
   viewer_groups.headline_weak.base_efficiency: {min: 0.80}
   match_groups.ranked.saved_ratio: {min: 1}
-  match_groups.headline.relay_count_peak: {min: 24}
+  match_groups.headline.relay_count_peak: {min: 120}

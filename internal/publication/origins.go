@@ -34,6 +34,9 @@ const (
 	initialMoveBackoff = time.Second
 	maxMoveBackoff     = 8 * time.Second
 	stablePeriod       = 2 * time.Second
+	// recoveryPeriod is how long a standby that was starved must be healthy to replace a
+	// starved origin. After an archive outage both recover, but not at the same instant.
+	recoveryPeriod = 3 * time.Second
 )
 
 // originLink is the session's relation to one origin.
@@ -42,6 +45,7 @@ type originLink struct {
 	failureCount int
 	dialAt       time.Duration // of the next connection, or of the open one
 	lastError    error
+	recoveredAt  time.Duration // recoveryPeriod after it was last starved
 	originConnection
 }
 
@@ -206,6 +210,9 @@ func (s *Session) maintainLink(now time.Duration, link *originLink) {
 	if !link.connected && now >= link.dialAt {
 		link.connected, link.id, link.dialAt, link.heardAt = true, s.transport.Dial(link.endpoint), now, now
 	}
+	if link.state == protocol.StateStarved {
+		link.recoveredAt = now + recoveryPeriod
+	}
 	if link.accepted && now >= link.heartbeatAt {
 		link.heartbeatAt = now + heartbeatInterval
 		s.send(link, &protocol.Heartbeat{Newest: s.newest.FrameID})
@@ -245,7 +252,7 @@ func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) boo
 		return true
 	}
 	// Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-	return active.state == protocol.StateStarved && standby.state == protocol.StateHealthy &&
+	return active.state == protocol.StateStarved && standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
 		(standby.status.HasRoots || !active.status.HasRoots)
 }
 

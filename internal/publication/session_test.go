@@ -83,6 +83,11 @@ func TestReasonsToMove(t *testing.T) {
 		}, false},
 		"roots lack frames": {func(f *fixture) { f.standby.Send(newStarvedStatus(49)) }, true},
 		"roots have all":    {func(f *fixture) { f.standby.Send(newStarvedStatus(50)) }, false},
+		"archive returns": {func(f *fixture) {
+			f.standby.State = protocol.StateStarved
+			f.Advance(frameInterval)
+			f.active.State, f.standby.State = protocol.StateStarved, protocol.StateHealthy
+		}, false},
 		"own pause, then a frame": {func(f *fixture) {
 			f.Now += time.Second
 			f.active.Silent = true

@@ -27,7 +27,7 @@ type Timing struct {
 // queue of a reconnection storm, so that hedging does not double the storm.
 var ViewerTiming = &Timing{
 	SilenceTimeout: 300 * time.Millisecond,
-	HedgeDelay:     700 * time.Millisecond,
+	HedgeDelay:     1100 * time.Millisecond,
 	AttemptTimeout: 8 * time.Second,
 	MaxBackoff:     8 * time.Second,
 	PingInterval:   5 * time.Second,

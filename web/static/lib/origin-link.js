@@ -26,6 +26,7 @@ export class OriginConnection {
 /** A publication's relation to one origin. */
 export class OriginLink extends OriginConnection {
   failureCount = 0;
+  recoveredAt = 0;
   /** Of the next connection, or of the open one. */
   dialAt = 0;
   lastError = '';

@@ -38,6 +38,8 @@ const ROOT_LAG_LIMIT = 200 * MILLISECOND;
 const INITIAL_MOVE_BACKOFF = SECOND;
 const MAX_MOVE_BACKOFF = 8 * SECOND;
 const STABLE_PERIOD = 2 * SECOND;
+/** How long a standby that was starved must be healthy to replace a starved origin. */
+const RECOVERY_PERIOD = 3 * SECOND;
 const MAX_BUFFERED_DURATION = 30 * SECOND;
 const MAX_BUFFERED_BYTES = 64 << 20;
 
@@ -266,6 +268,7 @@ export class Publication {
     if (!link.connected && now >= link.dialAt) {
       Object.assign(link, { connected: true, id: this.#transport.dial(link.endpoint), dialAt: now, heardAt: now });
     }
+    if (link.state === SourceState.STARVED) link.recoveredAt = now + RECOVERY_PERIOD;
     if (link.accepted && now >= link.heartbeatAt) {
       link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
       this.#transport.send(link.id, { type: 'Heartbeat', state: SourceState.HEALTHY, ...this.#newest });
@@ -307,7 +310,7 @@ export class Publication {
     const missingFrame = rootsStarved && this.#frames.find((frame) => compareFrameIDs(frame, rootsNewest) > 0);
     if (missingFrame && missingFrame.capture_time < now - ROOT_LAG_LIMIT) return true;
     // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-    return active.state === SourceState.STARVED && standby.state === SourceState.HEALTHY &&
+    return active.state === SourceState.STARVED && standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
       (standby.status.has_roots || !active.status.has_roots);
   }
 

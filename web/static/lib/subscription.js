@@ -24,7 +24,7 @@ import { RelayConnection } from './relay-connection.js';
  */
 
 /** How long an attempt runs before a second one starts beside it. */
-const HEDGE_DELAY = 700 * MILLISECOND;
+const HEDGE_DELAY = 1100 * MILLISECOND;
 const ATTEMPT_TIMEOUT = 8 * SECOND;
 const MAX_CONCURRENT_ATTEMPTS = 2;
 /** This many attempts in a row have only jitter. Later ones back off, because Chromium delays WebSockets after 8 failures. */
