@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"errors"
+	"math"
 	"net"
 	"runtime"
 	"time"
@@ -10,9 +11,10 @@ import (
 )
 
 const (
-	// A key exchange first waits if live viewers wait for their loop. The delay grows
-	// quadratically from 0 at pacingStart to maxPacingDelay at pacingEnd, which is short
-	// of the silence at which viewers fail over. See journal/admission.md.
+	// A key exchange first waits if live viewers wait for their loop. The delay is 0 at
+	// pacingStart and stays small, because a viewer that waits 2 s loses frames. It rises
+	// to maxPacingDelay at pacingEnd, just short of the silence at which current viewers
+	// fail over. See journal/admission.md.
 	pacingStart    = 40 * time.Millisecond
 	pacingEnd      = 280 * time.Millisecond
 	maxPacingDelay = 8 * time.Millisecond
@@ -76,11 +78,13 @@ func (g *keyExchangeGate) acquireCPU() error {
 	return nil
 }
 
+func (g *keyExchangeGate) isSaturated() bool { return len(g.cpuTokens) == cap(g.cpuTokens) }
+
 func (g *keyExchangeGate) releaseCPU() { <-g.cpuTokens }
 
 func getPacingDelay(queueDelay time.Duration) time.Duration {
 	pressure := min(max(float64(queueDelay-pacingStart)/float64(pacingEnd-pacingStart), 0), 1)
-	return time.Duration(pressure * pressure * float64(maxPacingDelay))
+	return time.Duration(math.Pow(pressure, 4) * float64(maxPacingDelay))
 }
 
 // gatedConnection holds a CPU token from the arrival of ClientHello bytes until
