@@ -42,6 +42,9 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		s.writeMessage(new(status.Delivery))
 	}
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
+	if s.class == classReduced && s.engine.config.CongestionControl == "" {
+		s.socket.congestion.adaptAlgorithm(s.socket.descriptor)
+	}
 	s.publishDrops()
 	s.setAudienceShare(status)
 	byteRate := s.engine.admission.estimateByteRate(snapshot)

@@ -30,6 +30,7 @@ type socket struct {
 	workspace  *workspace
 	tls        *tls.Conn // nil on a plain listener
 	descriptor int
+	congestion congestionSelector
 	// writtenBytes counts the bytes that flushOutput has given to the kernel.
 	writtenBytes int64
 	// backlog is a copy of the output that the kernel did not accept.

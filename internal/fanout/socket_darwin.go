@@ -30,6 +30,10 @@ func countUnsentBytes(descriptor int) (int, error) {
 	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
+type congestionSelector struct{}
+
+func (*congestionSelector) adaptAlgorithm(int) {}
+
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")
 }

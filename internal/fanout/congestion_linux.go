@@ -1,0 +1,44 @@
+package fanout
+
+import "golang.org/x/sys/unix"
+
+const (
+	// losslessCongestionControl keeps a weak link's queue from running empty, which
+	// bbr does on purpose. See journal/congestion-control.md.
+	losslessCongestionControl = "cubic"
+	// A path with 1% loss delivers losslessSegmentCount segments in a row once in 150 times.
+	losslessSegmentCount = 500
+	// lossySegmentCount allows for retransmissions not yet reported as spurious.
+	lossySegmentCount = 3
+)
+
+// congestionSelector moves a weak viewer whose path has lost no packet to
+// losslessCongestionControl, and back for good once it loses some.
+type congestionSelector struct{ isLossless, isFinal bool }
+
+// adaptAlgorithm leaves the algorithm unchanged if the system refuses the other.
+func (c *congestionSelector) adaptAlgorithm(descriptor int) {
+	if c.isFinal {
+		return
+	}
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return
+	}
+	if name := c.selectAlgorithm(info); name != "" && setCongestionControl(descriptor, name) != nil {
+		c.isFinal = true
+	}
+}
+
+// selectAlgorithm returns the algorithm to change to, or "".
+func (c *congestionSelector) selectAlgorithm(info *unix.TCPInfo) string {
+	c.isFinal = info.Total_retrans >= info.Dsack_dups+lossySegmentCount
+	switch {
+	case c.isFinal && c.isLossless:
+		return viewerCongestionControl
+	case !c.isLossless && info.Total_retrans <= info.Dsack_dups && info.Data_segs_out >= losslessSegmentCount:
+		c.isLossless = true
+		return losslessCongestionControl
+	}
+	return ""
+}

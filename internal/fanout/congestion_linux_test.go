@@ -1,0 +1,26 @@
+package fanout
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestCongestionControlFollowsPacketLoss(t *testing.T) {
+	type sample struct {
+		sent, retransmitted, spurious uint32
+		expected                      string
+	}
+	for name, samples := range map[string][]sample{
+		"lossless, then lossy": {{499, 0, 0, ""}, {500, 4, 4, "cubic"}, {900, 6, 4, ""}, {1000, 7, 4, "bbr"}},
+		"lossy from the start": {{600, 1, 0, ""}, {900, 3, 0, ""}},
+	} {
+		var selector congestionSelector
+		for index, next := range samples {
+			actual := selector.selectAlgorithm(&unix.TCPInfo{Data_segs_out: next.sent, Total_retrans: next.retransmitted, Dsack_dups: next.spurious})
+			if actual != next.expected || selector.isFinal != (index == len(samples)-1) {
+				t.Errorf("%s: %+v selected %q in state %+v", name, next, actual, selector)
+			}
+		}
+	}
+}
