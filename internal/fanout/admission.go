@@ -32,6 +32,9 @@ const (
 	relayDescriptorShare  = 0.90
 	engineDescriptorShare = 0.95
 
+	// resumingCPULimit corresponds to about four frames per write at 2.5 Mbit/s.
+	resumingCPULimit = 1.2
+
 	bytesPerMegabit = 1000 * ring.BytesPerKilobit
 	// defaultByteRate is assumed while no stream has a frame.
 	defaultByteRate = 2500 * ring.BytesPerKilobit
@@ -91,28 +94,55 @@ func (a *admission) getUtilization(r resource) float64 {
 	return float64(used) / float64(limit)
 }
 
-func (a *admission) findScarcestResource() (scarcest resource, highest float64) {
+func (a *admission) getHighestUtilization() (highest float64) {
 	for r := range resourceCount {
-		if utilization := a.getUtilization(r); utilization > highest {
-			scarcest, highest = r, utilization
-		}
+		highest = max(highest, a.getUtilization(r))
 	}
-	return scarcest, highest
+	return highest
 }
 
-// findExhaustedResource reports whether a new session does not fit, and why. A child
-// relay takes load off this node, so only descriptors limit relays.
-func (a *admission) findExhaustedResource(kind Kind) (r resource, exhausted bool) {
-	if kind == Relays {
+// admissionClass selects the limits that apply to a new session.
+type admissionClass uint8
+
+const (
+	newViewer admissionClass = iota
+	// A resumingViewer comes from another connection. Refusing it loses frames, so it
+	// may use the CPU up to resumingCPULimit, which only delays them.
+	resumingViewer
+	// A childRelay takes load off this node, so only descriptors limit it.
+	childRelay
+)
+
+func classifyAdmission(kind Kind, subscribe *protocol.Subscribe) admissionClass {
+	switch {
+	case kind == Relays:
+		return childRelay
+	case subscribe.Paused || subscribe.Cursor.Epoch != 0:
+		return resumingViewer
+	}
+	return newViewer
+}
+
+// findExhaustedResource reports whether a new session does not fit, and why.
+func (a *admission) findExhaustedResource(class admissionClass) (_ resource, exhausted bool) {
+	if class == childRelay {
 		return resourceDescriptors, float64(a.countSessions()) >= relayDescriptorShare*a.descriptorLimit
 	}
-	scarcest, utilization := a.findScarcestResource()
-	return scarcest, utilization >= 1
+	for r := range resourceCount {
+		limit := 1.0
+		if r == resourceCPU && class == resumingViewer {
+			limit = resumingCPULimit
+		}
+		if a.getUtilization(r) >= limit {
+			return r, true
+		}
+	}
+	return 0, false
 }
 
 // checkCapacity returns a CodeOverloaded error if a new session does not fit.
-func (a *admission) checkCapacity(kind Kind) error {
-	if r, exhausted := a.findExhaustedResource(kind); exhausted {
+func (a *admission) checkCapacity(class admissionClass) error {
+	if r, exhausted := a.findExhaustedResource(class); exhausted {
 		return a.recordRefusal(r)
 	}
 	return nil
@@ -134,10 +164,10 @@ func (a *admission) recordRefusal(r resource) error {
 }
 
 // admitSession counts a session that receives byteRate bytes per second, if it fits.
-func (a *admission) admitSession(kind Kind, byteRate int64) error {
+func (a *admission) admitSession(kind Kind, subscribe *protocol.Subscribe, byteRate int64) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if err := a.checkCapacity(kind); err != nil {
+	if err := a.checkCapacity(classifyAdmission(kind, subscribe)); err != nil {
 		return err
 	}
 	a.sessionCounts[kind].Add(1)

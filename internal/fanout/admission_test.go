@@ -63,7 +63,7 @@ func TestLongPauseReleasesTheReservationAndResumeNeedsANewOne(t *testing.T) {
 func admitUntilRefused(t *testing.T, a *admission, expected resource) (admittedCount int) {
 	t.Helper()
 	for ; ; admittedCount++ {
-		if err := a.admitSession(Viewers, defaultByteRate); err != nil {
+		if err := a.admitSession(Viewers, &protocol.Subscribe{}, defaultByteRate); err != nil {
 			requireEqual(t, "the error "+err.Error()+" names the resource", strings.Contains(err.Error(), expected.String()), true)
 			return admittedCount
 		}
@@ -75,7 +75,20 @@ func TestBurstIsAdmittedUpToEachLimit(t *testing.T) {
 	a := newAdmission(Config{}, 8, 1000)
 	requireEqual(t, "viewers in 1,000 descriptors", admitUntilRefused(t, a, resourceDescriptors), 850)
 	requireEqual(t, "spare descriptors", a.countSpareDescriptors(), 100)
-	testenv.RequireNoError(t, a.admitSession(Relays, defaultByteRate))
+	testenv.RequireNoError(t, a.admitSession(Relays, &protocol.Subscribe{}, defaultByteRate))
+}
+
+func TestOnlyResumingViewersUseTheCPUHeadroom(t *testing.T) {
+	a := newAdmission(Config{}, 2, 1<<20)
+	admitUntilRefused(t, a, resourceCPU)
+	testenv.RequireNoError(t, a.admitSession(Viewers, &protocol.Subscribe{Paused: true}, defaultByteRate))
+	resuming := &protocol.Subscribe{Cursor: protocol.Cursor{FrameID: protocol.FrameID{Epoch: 1, Sequence: 1}}}
+	for a.admitSession(Viewers, resuming, defaultByteRate) == nil {
+		continue
+	}
+	if utilization := a.getHighestUtilization(); math.Abs(utilization-resumingCPULimit) > 0.001 {
+		t.Fatalf("resuming viewers were refused at utilization %.3f; expected %v", utilization, resumingCPULimit)
+	}
 }
 
 // simulateLoad calibrates m on a machine whose costs are costFactor times the nominal ones.

@@ -151,9 +151,9 @@ func (e *Engine) Stats() Stats {
 		ViewerCount: int(e.admission.sessionCounts[Viewers].Load()),
 		RelayCount:  int(e.admission.sessionCounts[Relays].Load()),
 		EgressBytes: e.sumWork().byteCount,
+		Utilization: e.admission.getHighestUtilization(),
 		Drops:       map[string]uint64{},
 	}
-	_, stats.Utilization = e.admission.findScarcestResource()
 	for reason := range scheduler.DropReasonCount {
 		if count := e.counters.drops[reason].Load(); count > 0 {
 			stats.Drops[reason.String()] = count

@@ -44,16 +44,15 @@ func newKeyExchangeGate(coreCount int, a *admission, getQueueDelay func() time.D
 	}
 }
 
-// refuseAtAccept reports whether acquireCPU would fail now. It saves the goroutine.
-func (g *keyExchangeGate) refuseAtAccept() bool {
-	return g.refuseEarly(func() bool { return g.refusalLimiter.Tokens() >= 1 })
-}
+// recordWastedHandshake counts a handshake that ended in CodeOverloaded. A burst of
+// resuming viewers that fits wastes none, so none of them is refused early.
+func (g *keyExchangeGate) recordWastedHandshake() { g.refusalLimiter.Reserve() }
 
 // refuseEarly counts a refusal and returns true if the node is full and cannot afford
 // to say so.
-func (g *keyExchangeGate) refuseEarly(canAffordHandshake func() bool) bool {
-	r, exhausted := g.admission.findExhaustedResource(Viewers)
-	if !exhausted || canAffordHandshake() {
+func (g *keyExchangeGate) refuseEarly() bool {
+	r, exhausted := g.admission.findExhaustedResource(newViewer)
+	if !exhausted || g.refusalLimiter.Tokens() >= 1 {
 		return false
 	}
 	g.admission.refusals[r].Add(1)
@@ -64,7 +63,7 @@ func (g *keyExchangeGate) refuseEarly(canAffordHandshake func() bool) bool {
 // It returns errRefusedEarly, and holds no token, if the node has filled up meanwhile.
 func (g *keyExchangeGate) acquireCPU() error {
 	g.cpuTokens <- struct{}{}
-	if g.refuseEarly(g.refusalLimiter.Allow) {
+	if g.refuseEarly() {
 		g.releaseCPU()
 		return errRefusedEarly
 	}

@@ -86,6 +86,9 @@ func (h *handshake) negotiate() error {
 	}
 	err := h.acceptSubscription()
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+		if refusal.Code == protocol.CodeOverloaded {
+			h.engine.gate.recordWastedHandshake()
+		}
 		_ = socket.SetDeadline(time.Now().Add(closeTimeout))
 		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
 	}
@@ -175,7 +178,7 @@ func (h *handshake) acceptSubscription() error {
 		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
 	}
 	// Checked before Admit too, so that a refused viewer starts no upstream subscription.
-	if err := h.checkAvailability(); err != nil {
+	if err := h.checkAvailability(subscribe); err != nil {
 		return err
 	}
 	stream, err := h.config.Admit(subscribe, accept)
@@ -192,11 +195,11 @@ func (h *handshake) acceptSubscription() error {
 	return s.socket.SetDeadline(time.Time{})
 }
 
-func (h *handshake) checkAvailability() error {
+func (h *handshake) checkAvailability(subscribe *protocol.Subscribe) error {
 	if h.engine.drainTime.Load() != int64(scheduler.Never) {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is draining", h.engine.nodeID)
 	}
-	return h.engine.admission.checkCapacity(h.config.Kind)
+	return h.engine.admission.checkCapacity(classifyAdmission(h.config.Kind, subscribe))
 }
 
 // readSubscribe leaves any later input in the session's decoder.

@@ -49,7 +49,7 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 			_ = connection.Close()
 			return fmt.Errorf("listener returned a %T; expected a *net.TCPConn", connection)
 		}
-		if config.Kind == Viewers && e.gate.refuseAtAccept() {
+		if config.Kind == Viewers && e.gate.refuseEarly() {
 			_ = tcpConnection.SetLinger(0)
 			_ = tcpConnection.Close()
 			continue

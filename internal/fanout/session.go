@@ -90,7 +90,7 @@ func (s *session) getLimits() *connectionLimits { return &limitsByKind[s.kind] }
 // start admits the session to stream. Unless it returns an error, finish must follow.
 func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe) error {
 	byteRate := s.engine.admission.estimateByteRate(stream.ring.Snapshot())
-	if err := s.engine.admission.admitSession(s.kind, byteRate); err != nil {
+	if err := s.engine.admission.admitSession(s.kind, subscribe, byteRate); err != nil {
 		return err
 	}
 	s.engine.tasks.Add(1)
