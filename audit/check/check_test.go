@@ -27,7 +27,7 @@ func newFixture() fixture {
 	viewer := &record.Viewer{Match: "m", Class: record.Fast, Started: getTime(0), Stopped: getTime(61), End: &record.FrameID{Epoch: 1, Sequence: frameCount}}
 	copyCounts := map[record.StoredFrame]int{}
 	for index := range uint32(frameCount) {
-		frame := record.Frame{FrameID: record.FrameID{Epoch: 1, Sequence: index + 1}, Timestamp: int64(index) * 33_333, Checksum: index, Time: getTime(float64(index) / 30)}
+		frame := record.Frame{FrameID: record.FrameID{Epoch: 1, Sequence: index + 1}, Timestamp: int64(index) * 33_333, Size: 4000, Checksum: index, Time: getTime(float64(index) / 30)}
 		if index%2 == 1 {
 			frame.Kind, frame.Reference = record.T1, index
 		} else if index%60 != 0 {
@@ -100,7 +100,7 @@ var defects = map[string]map[string]func(fixture){
 		f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.3)}}
 	}},
 	"keyframe_cause": {"fast viewer": func(f fixture) { f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}} }},
-	"keyframe_cost":  {"11%": func(f fixture) { f.encoder.ExtraBytes = 660_000 }},
+	"keyframe_cost":  {"11%": func(f fixture) { f.encoder.ExtraBytes = 720_000 }},
 	"one_encode": {
 		"repeated epoch": func(f fixture) { f.Encoders = append(f.Encoders, &record.Encoder{Match: "m", Epoch: 1}) },
 		"unfenced epoch": func(f fixture) {

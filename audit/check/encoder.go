@@ -71,14 +71,20 @@ func (c *checker) checkKeyframeCause() {
 	}
 }
 
-// checkKeyframeCost takes one minute or more as "the long run".
+// checkKeyframeCost permits the documented burst of eight keyframes, and then 10% of the other bytes.
 func (c *checker) checkKeyframeCost() {
+	const burstCount = 8
 	for _, encoder := range c.Encoders {
-		if seconds := len(encoder.Frames) / 30; seconds >= 60 {
-			c.checkedCount++
-			if ratio := float64(encoder.ExtraBytes) / float64(seconds*encoder.BitrateKbps*1000/8); ratio > 0.1 {
-				c.addViolation(encoder.Stopped, "requested keyframes added %.2f%% to %s over %d s", 100*ratio, encoder.Match, seconds)
-			}
+		if encoder.ExtraBytes == 0 {
+			continue
+		}
+		c.checkedCount++
+		otherBytes, keyframeSize := -encoder.ExtraBytes, encoder.Frames[0].Size
+		for _, frame := range encoder.Frames {
+			otherBytes += frame.Size
+		}
+		if encoder.ExtraBytes > burstCount*keyframeSize+otherBytes/10 {
+			c.addViolation(encoder.Stopped, "requested keyframes added %d bytes to the %d of %s", encoder.ExtraBytes, otherBytes, encoder.Match)
 		}
 	}
 }
