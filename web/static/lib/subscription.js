@@ -25,6 +25,8 @@ import { RelayConnection } from './relay-connection.js';
 
 /** How long an attempt runs before a second one starts beside it. */
 const HEDGE_DELAY = 1100 * MILLISECOND;
+/** How long a relay may take to answer Resume. */
+const RESUME_SILENCE_TIMEOUT = 700 * MILLISECOND;
 const ATTEMPT_TIMEOUT = 8 * SECOND;
 const MAX_CONCURRENT_ATTEMPTS = 2;
 /** This many attempts in a row have only jitter. Later ones back off, because Chromium delays WebSockets after 8 failures. */
@@ -89,7 +91,7 @@ export class Subscription {
   setPaused(now, paused) {
     if (this.#paused && !paused && this.#current) {
       // The heartbeat gaps of a paused connection say nothing about the link.
-      Object.assign(this.#current, { heardAt: now, peakGap: HEDGE_DELAY / 2 });
+      Object.assign(this.#current, { heardAt: now, peakGap: RESUME_SILENCE_TIMEOUT / 2 });
       this.#current.restartPings();
     }
     this.#paused = paused;
