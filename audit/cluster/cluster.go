@@ -80,7 +80,7 @@ func (c *Cluster) addNodes(config Config, role string, count int) (nodes []*Node
 	for index := range count {
 		id, hostNumber := fmt.Sprintf("%s-%d", role, index), firstHostNumber+len(c.Nodes)
 		node := &Node{
-			ID: id, Role: role, Address: fmt.Sprintf("10.77.0.%d", hostNumber), hostNumber: hostNumber,
+			ID: id, Role: role, Address: fmt.Sprintf("10.201.0.%d", hostNumber), hostNumber: hostNumber,
 			dataDirectory: filepath.Join(config.Directory, id), reportExit: config.ReportExit,
 		}
 		nodes, c.Nodes = append(nodes, node), append(c.Nodes, node)

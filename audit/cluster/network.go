@@ -16,8 +16,8 @@ import (
 
 // Client addresses on the bridge. The second exists so that one client can be partitioned alone.
 const (
-	ClientAddress       = "10.77.0.1"
-	SecondClientAddress = "10.77.0.2"
+	ClientAddress       = "10.201.0.1"
+	SecondClientAddress = "10.201.0.2"
 )
 
 // runProgram panics on failure, because a scenario whose fault was not applied is void.
@@ -56,7 +56,7 @@ func (n *Node) createNamespace() {
 		fmt.Fprintf(&script, "neigh replace %s lladdr 02:00:00:00:00:01 dev eth0\n", address)
 	}
 	for i := range maxHostCount {
-		fmt.Fprintf(&script, "neigh replace 10.77.0.%[1]d lladdr 02:00:00:00:00:%02[1]x dev eth0\n", firstHostNumber+i)
+		fmt.Fprintf(&script, "neigh replace 10.201.0.%[1]d lladdr 02:00:00:00:00:%02[1]x dev eth0\n", firstHostNumber+i)
 	}
 	n.runInNamespace(func() { runProgram(script.String(), "ip", "-batch", "-") })
 }
@@ -88,7 +88,7 @@ func (c *Cluster) Partition(left, right []string) (heal func()) {
 
 // Isolate partitions addresses from all nodes and clients.
 func (c *Cluster) Isolate(addresses ...string) (heal func()) {
-	return c.Partition(addresses, []string{"10.77.0.0/24"})
+	return c.Partition(addresses, []string{"10.201.0.0/24"})
 }
 
 func formatDropRule(sources, destinations []string) string {
@@ -111,7 +111,7 @@ func (n *Node) LimitIngress(rateKbps int) (heal func()) {
 // CreateShapedLink returns a dialer in a new namespace whose downlink has rateKbps and a queue of 200 ms.
 func (c *Cluster) CreateShapedLink(rateKbps int) func(ctx context.Context, network, address string) (net.Conn, error) {
 	hostNumber := firstHostNumber + maxHostCount - int(c.linkCount.Add(1))
-	host := &Node{ID: fmt.Sprintf("viewer-%d", hostNumber), Address: fmt.Sprintf("10.77.0.%d", hostNumber), hostNumber: hostNumber}
+	host := &Node{ID: fmt.Sprintf("viewer-%d", hostNumber), Address: fmt.Sprintf("10.201.0.%d", hostNumber), hostNumber: hostNumber}
 	host.createNamespace()
 	host.LimitIngress(rateKbps)
 	var namespace *os.File
