@@ -18,6 +18,7 @@ import (
 )
 
 func TestVP8ReplaysIdenticallyAfterAKillOfTheWholeCluster(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	const frameCount = 100
 	source, sourcePath := mediatest.EncodePattern(t, frameCount, mediatest.TwoLayerVP8), filepath.Join(t.TempDir(), "source.ivf")
 	testenv.RequireNoError(t, os.WriteFile(sourcePath, source, 0o600))
@@ -45,6 +46,7 @@ func TestVP8ReplaysIdenticallyAfterAKillOfTheWholeCluster(t *testing.T) {
 }
 
 func TestReplacementArchiveServesAMatchUntilItIsDeleted(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	c := testcluster.Start(t, localcluster.Spec{Archives: 4, TLS: true})
 	testenv.Must(c.RunCommand(t, "publish", "--match=final", "--duration=1s"))(t)
 	replayMatch := func() (string, error) { return c.RunCommand(t, "replay", "--match=final", "--output=-") }

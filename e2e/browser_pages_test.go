@@ -19,6 +19,7 @@ func (b *browserTab) waitForText(id, text string) {
 }
 
 func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{Archives: 3, TLS: true}, smallMatchKbps)
 	token := testenv.Must(m.cluster.MintToken(auth.ScopeAdmin, auth.AnyMatch))(t)
 	openPage := func(path string) { m.runActions(chromedp.Navigate(m.coordinatorURL + path)) }

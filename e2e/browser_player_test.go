@@ -23,6 +23,7 @@ const (
 )
 
 func TestBrowserPlaysThroughRelayKillAndPause(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{Relays: 3, Archives: 3}, smallMatchKbps)
 	m.embedPlayer()
 	for _, injectFault := range []func(*localcluster.Node){
@@ -51,6 +52,7 @@ func TestBrowserPlaysThroughRelayKillAndPause(t *testing.T) {
 }
 
 func TestBrowserPlaysOverThrottledLink(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{}, fullMatchKbps)
 	weakCoordinator := startWeakLink(t, testenv.Must(m.cluster.Client.GetTicket(t.Context(), "final"))(t))
 	m.runScript("await embedPlayer(%q, {match: 'final', coordinators: %q})", m.coordinatorURL, weakCoordinator)
@@ -62,6 +64,7 @@ func TestBrowserPlaysOverThrottledLink(t *testing.T) {
 }
 
 func TestBrowserReportsTooSlowLinkAndRecovers(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{}, fullMatchKbps)
 	m.runScript("await embedPlayer(%q, {match: 'final', 'simulate-kbps': 100})", m.coordinatorURL)
 	m.waitUntil("player.state === 'too_slow' && getMessage().includes('too slow')")
@@ -71,6 +74,7 @@ func TestBrowserReportsTooSlowLinkAndRecovers(t *testing.T) {
 }
 
 func TestBrowserWithSlowDecoderIsSentFewerFrames(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{}, fullMatchKbps)
 	m.runScript("preloadInWorkers('/slow-decoder.js')")
 	m.embedPlayer()
@@ -81,6 +85,7 @@ func TestBrowserWithSlowDecoderIsSentFewerFrames(t *testing.T) {
 }
 
 func TestBrowserDrawsNothingStaleAfterBlockedOrHiddenPage(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{}, smallMatchKbps)
 	m.embedPlayer()
 	m.runScript("blockPage(3000)")
@@ -95,6 +100,7 @@ func TestBrowserDrawsNothingStaleAfterBlockedOrHiddenPage(t *testing.T) {
 }
 
 func TestBrowserRecoversFromDecoderErrors(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{}, smallMatchKbps)
 	m.runScript("preloadInWorkers('/failing-decoder.js')")
 	m.embedPlayer()
@@ -104,6 +110,7 @@ func TestBrowserRecoversFromDecoderErrors(t *testing.T) {
 }
 
 func TestBrowserRefreshesTokensAndExplainsRefusals(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	const tokenLifetime = 4 * time.Second
 	m := startBrowserMatch(t, localcluster.Spec{Relays: 2, TLS: true}, smallMatchKbps)
 	var tokenCount atomic.Int64

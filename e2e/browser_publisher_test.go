@@ -14,6 +14,7 @@ import (
 )
 
 func TestBrowserPublishesCanvasThatPlaysAndReplays(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	game, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3})
 	viewer, coordinatorURL := game.openTab(), c.CoordinatorURLs()[0]
 	game.openGame(coordinatorURL, http.NewServeMux())
@@ -84,6 +85,7 @@ func compareWithReplay(t *testing.T, live, replayed []drawnPicture) {
 }
 
 func TestBrowserPublisherLowersBitrateForStrugglingAudience(t *testing.T) {
+	runInParallel(t, browserCoreCount)
 	game, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{})
 	coordinatorURL := c.CoordinatorURLs()[0]
 	game.openGame(coordinatorURL, http.NewServeMux())

@@ -51,6 +51,7 @@ func (l *grantLog) waitForGrants(t *testing.T) {
 }
 
 func TestCoordinatorFaultsLoseNoGrantAndNoFrame(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	c := testcluster.Start(t, localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 2, Archives: 3, TLS: true})
 	coordinators := c.ListNodes(cluster.RoleCoordinator)
 	c.StartMatch(t, "final")

@@ -8,6 +8,6 @@ import (
 
 func TestKernelLinksShapeAndLosePackets(t *testing.T) {
 	testenv.RequireRoot(t)
-	t.Parallel()
-	requirePass(t, runBench(t, "run", "--no-pin", "testdata/kernel_links.yaml"))
+	runInParallel(t, scenarioCoreCount)
+	requireScenarioPass(t, "testdata/kernel_links.yaml")
 }

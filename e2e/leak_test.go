@@ -98,6 +98,8 @@ func runShortMatch(ctx context.Context, adminClient *client.Client, match string
 	return publisher.Finish(ctx)
 }
 
+// This test is sequential, so it precedes the parallel ones. It depends on no frame's
+// deadline, and outlasts most of the packages that go test runs beside this one.
 func TestNodesReleaseResourcesAfterChurn(t *testing.T) {
 	// The runtime keeps caches per processor, so the heap's idle size would depend on the machine.
 	limitCores := func(node *localcluster.NodeSpec) { node.Environment = []string{"GOMAXPROCS=2"} }

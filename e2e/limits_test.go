@@ -37,6 +37,7 @@ func (v limitViolation) requireRefusal(t *testing.T, conn *wsconn.Conn) {
 }
 
 func TestLimitsHarmOnlyTheClientThatExceedsThem(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	const maxViewers = 6
 	f := startSecureFixture(t, localcluster.Spec{ConfigureNode: func(node *localcluster.NodeSpec) {
 		if node.Role == cluster.RoleRelay {

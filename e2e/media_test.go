@@ -49,6 +49,7 @@ func writeVideoInput(t *testing.T, content []byte) string {
 }
 
 func TestVP8PicturesAreIdentical(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	content := mediatest.EncodePattern(t, 180, mediatest.TwoLayerVP8)
 	frames, pictures := readVideoFrames(t, content), mediatest.DecodePictures(t, content)
 	cluster := testcluster.Start(t, localcluster.Spec{Archives: 3, TLS: true})
@@ -116,6 +117,7 @@ func startWeakLink(t *testing.T, ticket protocol.Ticket) string {
 }
 
 func TestSyntheticPicturesAreIdenticalOverWeakLink(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	testenv.RequireProgram(t, "ffmpeg")
 	cluster := testcluster.Start(t, localcluster.Spec{Archives: 3})
 	publisher := cluster.StartMatch(t, "weak")
@@ -144,6 +146,7 @@ func TestSyntheticPicturesAreIdenticalOverWeakLink(t *testing.T) {
 }
 
 func TestFramesBeforeBadInputAreSaved(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	content := mediatest.EncodePattern(t, 20, mediatest.TwoLayerVP8)
 	cluster := testcluster.Start(t, localcluster.Spec{Archives: 3})
 	logPath := filepath.Join(t.TempDir(), "acks.jsonl")

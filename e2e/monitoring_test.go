@@ -39,6 +39,7 @@ func TestAlertRulesPassPromtool(t *testing.T) {
 }
 
 func TestNodesExportTheMetricsOfAlertsAndDocs(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	f := startSecureFixture(t, localcluster.Spec{Archives: 3})
 	var exposition strings.Builder
 	for _, node := range f.Nodes {

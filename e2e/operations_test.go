@@ -52,6 +52,7 @@ func TestInvalidArgumentsGetSpecificErrors(t *testing.T) {
 }
 
 func TestTokenAndStatusCommands(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	c := testcluster.Start(t, localcluster.Spec{TLS: true, Archives: 3})
 	credentials := c.Spec.CredentialsDirectory
 	token := testenv.Must(testcluster.RunBinary(t, []string{"TUVALO_TOKEN_KEY=" + filepath.Join(credentials, auth.TokenKeyFile)},
@@ -79,6 +80,7 @@ func TestTokenAndStatusCommands(t *testing.T) {
 }
 
 func TestRollingRestartLosesNoFrame(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	c := testcluster.Start(t, localcluster.Spec{TLS: true, Origins: 2, Relays: 2, Archives: 3})
 	c.StartMatch(t, "final")
 	viewer := testcluster.StartViewer(t, c.Client, "final")
@@ -102,6 +104,7 @@ func TestRollingRestartLosesNoFrame(t *testing.T) {
 }
 
 func TestCertificateRenewalKeepsViewersConnected(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	f := startSecureFixture(t, localcluster.Spec{})
 	testenv.Must(testcluster.RunBinary(t, nil, "credentials", "--output-dir="+f.Spec.CredentialsDirectory, "--hosts=renewed.example"))(t)
 	renewedOnly := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleRelay))(t).InternalClientTLS()
@@ -125,6 +128,7 @@ func TestCertificateRenewalKeepsViewersConnected(t *testing.T) {
 }
 
 func TestFailoverAfterFirstTokenExpiresNeedsNoCoordinator(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	const tokenLifetime = 5 * time.Second
 	c := testcluster.Start(t, localcluster.Spec{TLS: true, Relays: 2})
 	c.StartMatch(t, "final")
@@ -141,6 +145,7 @@ func TestFailoverAfterFirstTokenExpiresNeedsNoCoordinator(t *testing.T) {
 }
 
 func TestWebSocketsWithoutCredentialsRefuseOtherSites(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	c := testcluster.Start(t, localcluster.Spec{})
 	for id, path := range map[string]string{"relay-0": protocol.SubscribePath, "origin-0": protocol.PublishPath} {
 		dialAs := func(host, origin string) error {

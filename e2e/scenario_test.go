@@ -47,19 +47,33 @@ func runBench(t *testing.T, arguments ...string) (result report.Report) {
 	return result
 }
 
-// requirePass fails unless the run passed. If the machine was too busy for the load
-// generator, the run says nothing about deadlines, so only the promises that depend
-// on no clock are checked.
-func requirePass(t *testing.T, result report.Report) {
+// requirePass fails unless the report of runScenario passed. A run whose load
+// generator fell behind proves nothing about deadlines, so only the promises that
+// depend on no clock are checked in it. With CI=true and no race detector, such a run
+// is repeated, and one of maxRunCount runs must be valid. A failure is never repeated.
+func requirePass(t *testing.T, runScenario func() report.Report) {
 	t.Helper()
+	const maxRunCount = 4
 	isOtherReason := func(reason string) bool { return !strings.Contains(reason, "fell behind") }
-	if slices.ContainsFunc(strings.Split(result.InvalidReason, "\n"), isOtherReason) {
-		if !result.Passed {
-			t.Error("the run did not pass")
+	for range maxRunCount {
+		result := runScenario()
+		if slices.ContainsFunc(strings.Split(result.InvalidReason, "\n"), isOtherReason) {
+			if !result.Passed {
+				t.Error("the run did not pass")
+			}
+			return
 		}
-		return
+		t.Log("the machine was overloaded: this run's late, fast_frame_loss, bitrate_decrease and expectations are not checked")
+		checkClockIndependentPromises(t, result)
+		if t.Failed() || !testenv.IsCI() || testenv.IsRaceEnabled() {
+			return
+		}
 	}
-	t.Log("the machine was overloaded: late, fast_frame_loss, bitrate_decrease and the expectations are not checked")
+	t.Errorf("the load generator fell behind in all %d runs", maxRunCount)
+}
+
+func checkClockIndependentPromises(t *testing.T, result report.Report) {
+	t.Helper()
 	for violation, count := range result.Violations {
 		if count > 0 && !slices.Contains([]checker.Violation{checker.Late, checker.FastFrameLoss, checker.BitrateDecrease}, violation) {
 			t.Errorf("%d violations of %s", count, violation)
@@ -70,21 +84,26 @@ func requirePass(t *testing.T, result report.Report) {
 	}
 }
 
+func requireScenarioPass(t *testing.T, path string) {
+	t.Helper()
+	requirePass(t, func() report.Report { return runBench(t, "run", "--no-pin", path) })
+}
+
 func TestFaultScenarios(t *testing.T) {
 	for _, entry := range testenv.Must(os.ReadDir("testdata/scenarios"))(t) {
 		t.Run(strings.TrimSuffix(entry.Name(), ".yaml"), func(t *testing.T) {
-			t.Parallel()
+			runInParallel(t, scenarioCoreCount)
 			if strings.HasPrefix(entry.Name(), "network") {
 				testenv.RequireRoot(t)
 			}
-			requirePass(t, runBench(t, "run", "--no-pin", filepath.Join("testdata/scenarios", entry.Name())))
+			requireScenarioPass(t, filepath.Join("testdata/scenarios", entry.Name()))
 		})
 	}
 }
 
 // The second kill finds its target dead, and the viewers have no other relay.
 func TestBenchReportsAFailingRun(t *testing.T) {
-	t.Parallel()
+	runInParallel(t, scenarioCoreCount)
 	path := filepath.Join(t.TempDir(), "failing.yaml")
 	testenv.RequireNoError(t, os.WriteFile(path, []byte(`duration: 11s
 cluster: {coordinators: 1, origins: 1, relays: 1, archives: 0}
@@ -103,7 +122,11 @@ expect: {viewer_groups.fast.frames_missed: {max: 0}}`), 0o644))
 }
 
 func TestShardedRunMergesThreeHosts(t *testing.T) {
-	t.Parallel()
+	runInParallel(t, scenarioCoreCount)
+	requirePass(t, func() report.Report { return runOnThreeHosts(t) })
+}
+
+func runOnThreeHosts(t *testing.T) report.Report {
 	directory := t.TempDir()
 	credentials := filepath.Join(directory, "credentials")
 	testenv.RequireNoError(t, auth.CreateCredentials(credentials, nil))
@@ -132,8 +155,8 @@ func TestShardedRunMergesThreeHosts(t *testing.T) {
 	}
 	testenv.RequireNoError(t, hosts.Wait())
 	result := runBench(t, mergeArguments...)
-	requirePass(t, result)
 	if len(result.Hosts) != 3 || result.Hosts[second].ClockErrorMs == 0 || result.Nodes["relay:1"].Host != third {
 		t.Errorf("hosts %+v; relay:1 ran on %s", result.Hosts, result.Nodes["relay:1"].Host)
 	}
+	return result
 }

@@ -125,6 +125,7 @@ func (f *secureFixture) sendFromGameOrigin(t *testing.T, method, path, token str
 }
 
 func TestCredentialsAreEnforced(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	f := startSecureFixture(t, localcluster.Spec{Coordinators: 3, Archives: 3, ConfigureNode: func(node *localcluster.NodeSpec) {
 		node.Arguments = []string{"--log-level=debug"}
 	}})

@@ -82,6 +82,7 @@ func (up *upProcess) stopWithSignal(t *testing.T, signal syscall.Signal) error {
 }
 
 func TestUpServesDemoMatchesUntilInterrupted(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	dataDirectory := t.TempDir()
 	up := startUp(t, testenv.BuildBinary(t, "tuvalo"), dataDirectory, "--relays=2", "--matches=2")
 	if count := len(up.status.Nodes); count != 8 {
@@ -96,6 +97,7 @@ func TestUpServesDemoMatchesUntilInterrupted(t *testing.T) {
 }
 
 func TestUpDeletesOnlyItsOwnMatchesAndKeepsTheArchiveAfterSIGKILL(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
 	const userMatch = "demo-1-00000000" // the form of a demo match's ID
 	binary, dataDirectory := testenv.BuildBinary(t, "tuvalo"), t.TempDir()
 	up := startUp(t, binary, dataDirectory, "--relays=1", "--matches=1", "--match-duration=1s")

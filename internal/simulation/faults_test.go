@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/testenv"
 )
 
 const (
@@ -28,7 +30,7 @@ func getSeedCount() int {
 		return *seedCount
 	}
 	count := seedsPerCore * runtime.GOMAXPROCS(0)
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if testenv.IsRaceEnabled() {
 		count /= raceSlowdown
 	}
 	return count

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +17,15 @@ import (
 )
 
 const pollInterval = 20 * time.Millisecond
+
+// IsCI reports whether the environment has CI=true.
+func IsCI() bool { return os.Getenv("CI") == "true" }
+
+// IsRaceEnabled reports whether this binary was built with the race detector.
+func IsRaceEnabled() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
 
 // RequireProgram returns the path of the program name. If it is not on PATH, the
 // test is skipped, or fails if CI=true.
@@ -37,7 +48,7 @@ func RequireRoot(t testing.TB) {
 
 func skipOrFail(t testing.TB, reason string) {
 	t.Helper()
-	if os.Getenv("CI") == "true" {
+	if IsCI() {
 		t.Fatal(reason + ", and CI=true forbids skipping")
 	}
 	t.Skip(reason)

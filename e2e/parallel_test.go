@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"runtime"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"tuvalo.example/spectator/internal/testenv"
+)
+
+// Core counts for runInParallel. They cover a test's peaks, because frames expire in
+// real time: a process that waits for a core loses frames that the test requires.
+const (
+	scenarioCoreCount = 2
+	clusterCoreCount  = 3
+	browserCoreCount  = 5
+	// raceCoreFactor applies when the nodes run under the race detector.
+	raceCoreFactor = 2
+)
+
+var (
+	totalCoreCount = int64(runtime.GOMAXPROCS(0))
+	freeCores      = semaphore.NewWeighted(totalCoreCount)
+)
+
+// runInParallel calls t.Parallel, and waits until other tests leave coreCount cores
+// free. On a machine with fewer cores, the test runs alone.
+func runInParallel(t *testing.T, coreCount int64) {
+	t.Parallel()
+	if testenv.IsRaceEnabled() {
+		coreCount *= raceCoreFactor
+	}
+	coreCount = min(coreCount, totalCoreCount)
+	testenv.RequireNoError(t, freeCores.Acquire(t.Context(), coreCount))
+	t.Cleanup(func() { freeCores.Release(coreCount) })
+}
