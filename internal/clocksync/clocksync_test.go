@@ -11,7 +11,9 @@ func TestTranslationNeverMakesATimeLater(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
 		offset, driftPPM := drawDuration(2*time.Hour)-time.Hour, random.Int64N(300)-150
-		toServer := func(local time.Duration) time.Duration { return local + offset + time.Duration(int64(local)*driftPPM/1_000_000) }
+		toServer := func(local time.Duration) time.Duration {
+			return local + offset + time.Duration(int64(local)*driftPPM/1_000_000)
+		}
 
 		var estimator Estimator
 		for now := time.Duration(0); now < 10*time.Minute; {

@@ -16,7 +16,7 @@ const (
 	ticketDelay          = 50 * time.Millisecond
 	// maxFreeze is the acceptance scenarios' limit for origin faults and congested links.
 	maxFreeze = 1500 * time.Millisecond
-	// faultExemption is how long after a fault a marginal viewer may get fewer than 29 of 30 frames.
+	// faultExemption is how long after a fault on its path a marginal viewer may get fewer than 29 of 30 frames.
 	faultExemption = 5 * time.Second
 	// clockRoundingError is the truncation of capture times to microseconds over all hops.
 	clockRoundingError = 20 * time.Microsecond
@@ -30,6 +30,9 @@ type viewer struct {
 	// isMarginal marks the slowest link that counts as fast, with an RTT of up to 400 ms.
 	isMarginal bool
 	assembler  protocol.Assembler
+
+	relayID         string
+	pathFaultStarts []time.Duration
 
 	configEpoch uint32
 	presentedAt time.Duration
@@ -82,6 +85,7 @@ func (v *viewer) requestKeyframe() {
 }
 
 func (v *viewer) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {
+	v.relayID = endpoint.Node
 	v.world.totals["viewer connections"]++
 	v.world.logEvent("%s uses %s after frame %v", v.id, endpoint.Node, v.last.FrameID)
 }
@@ -136,15 +140,19 @@ func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
 	v.last, v.received[frame.FrameID] = encoded.FrameHeader, presented
 }
 
-// checkFreeze does not count the time in which no encoder captured a frame. It
-// skips a marginal viewer, whose reconnection alone takes up to 1.6 s.
+// checkFreeze does not count the time in which no encoder captured a frame. A
+// marginal viewer is allowed faultExemption, because its reconnection alone takes up to 2 s.
 func (v *viewer) checkFreeze(next *protocol.Frame) {
 	w := v.world
 	if next.Epoch == v.last.Epoch && next.Sequence > v.last.Sequence {
 		next = w.getEncodedFrame(protocol.FrameID{Epoch: next.Epoch, Sequence: v.last.Sequence + 1})
 	}
-	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && !v.isMarginal && w.hasIsolatedFaults && len(v.received) > 0 && freeze > maxFreeze {
-		w.reportViolation(violationFreeze, "%s waited %v for frame %v", v.id, freeze, next.FrameID)
+	limit := maxFreeze
+	if v.isMarginal {
+		limit = faultExemption
+	}
+	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && len(v.received) > 0 && freeze > limit {
+		w.reportViolation(violationFreeze, "%s (RTT %v) waited %v for frame %v", v.id, 2*v.delay, freeze, next.FrameID)
 	}
 	v.presentedAt = w.now
 }
@@ -170,7 +178,7 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 		}
 		previousMissIndex := -frameRate
 		for index, frame := range frames {
-			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isMarginal && w.isExempt(frame.CaptureTime) {
+			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isMarginal && v.isExempt(frame.CaptureTime) {
 				continue
 			}
 			if !v.isMarginal || index-previousMissIndex < frameRate {
@@ -182,9 +190,18 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 	}
 }
 
-// isExempt reports whether a frame captured at captureTime was deliverable during the first faultExemption of a fault.
-func (w *world) isExempt(captureTime time.Duration) bool {
-	return slices.ContainsFunc(w.faults, func(fault faultInterval) bool {
-		return captureTime+protocol.MaxFrameAge >= fault.start && captureTime < fault.start+faultExemption
+// isExempt reports whether a frame captured at captureTime was deliverable during the first
+// faultExemption of a fault on this viewer's path.
+func (v *viewer) isExempt(captureTime time.Duration) bool {
+	return slices.ContainsFunc(v.pathFaultStarts, func(start time.Duration) bool {
+		return captureTime+protocol.MaxFrameAge >= start && captureTime < start+faultExemption
 	})
+}
+
+// recordFault is called when a fault of target begins.
+func (v *viewer) recordFault(target *process) {
+	w := v.world
+	if target.role != roleRelay || target.id == v.relayID || w.relays[target.id].hasDescendant(v.relayID, len(w.relays)) {
+		v.pathFaultStarts = append(v.pathFaultStarts, w.now)
+	}
 }

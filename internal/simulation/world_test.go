@@ -185,6 +185,9 @@ func (w *world) scheduleFault(start time.Duration) (end time.Duration) {
 		if !target.isRunning() {
 			return
 		}
+		for _, v := range w.viewers {
+			v.recordFault(target)
+		}
 		action, undo := w.injectFault(target)
 		w.totals[fmt.Sprintf("faults: %s %s", action, target.role)]++
 		w.logEvent("FAULT: %s %s until %v", action, target.id, end)

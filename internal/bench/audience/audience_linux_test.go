@@ -23,10 +23,11 @@ import (
 )
 
 const (
-	testMatch      = "ranked-0"
-	testFrameCount = 20
-	testRTT        = 100 * time.Millisecond
-	testScenario   = `
+	testMatch        = "ranked-0"
+	testFrameCount   = 20
+	testRequestCount = 40
+	testRTT          = 100 * time.Millisecond
+	testScenario     = `
 name: test
 duration: 60s
 cluster: {coordinators: 1, origins: 1, relays: 2, archives: 3}
@@ -114,14 +115,18 @@ func isAllAcked(c *fakeConnection) bool {
 	return len(acks) > 0 && acks[len(acks)-1].ByteCount == c.sentBytes
 }
 
-// hasReconnected relies on a session's first Ping following its keyframe request.
+// hasReconnected relies on a session's first Ping following its keyframe request. The
+// additional second exposes a repeated request or reconnection.
 func hasReconnected(c *fakeConnection) bool {
-	return c.index == 1 && len(listMessages[*protocol.Ping](c)) > 0
+	return c.index == 1 && len(listMessages[*protocol.Ping](c)) > 0 && hasWaitedOneSecond(c)
 }
 
 func hasWaitedOneSecond(c *fakeConnection) bool { return c.heartbeatCount > 20 }
 
-func hasSpammed(c *fakeConnection) bool { return len(listMessages[*protocol.KeyframeRequest](c)) >= 40 }
+// hasSpammed allows five times the time that testRequestCount requests should take.
+func hasSpammed(c *fakeConnection) bool {
+	return len(listMessages[*protocol.KeyframeRequest](c)) >= testRequestCount || c.heartbeatCount > 5*testRequestCount
+}
 
 func isThirdAttempt(c *fakeConnection) bool { return c.index >= 2 }
 
@@ -286,8 +291,9 @@ func checkStall(t *testing.T, result *checker.Result, connections []*fakeConnect
 }
 
 func checkSpam(t *testing.T, _ *checker.Result, connections []*fakeConnection) {
-	if count := len(listMessages[*protocol.KeyframeRequest](connections[0])); float64(count) > 20*connections[0].cluster.getSeconds() {
-		t.Errorf("%d keyframe requests; expected at most 20 a second", count)
+	count, seconds := len(listMessages[*protocol.KeyframeRequest](connections[0])), connections[0].cluster.getSeconds()
+	if count < testRequestCount || float64(count) > 20*seconds {
+		t.Errorf("%d keyframe requests in %.1f s; expected 20 a second", count, seconds)
 	}
 }
 
