@@ -1,0 +1,47 @@
+# Checking every frame of every viewer
+
+The load generator shares a machine with the relays, and at the peak its hosts cannot talk to each other. It still has to
+judge each frame that each of 300,000 viewers receives.
+
+## What a worker keeps
+
+| Option | Outcome |
+|---|---|
+| A record per receipt, judged at the merge | Rejected on paper: about 800 million receipts at the peak |
+| Regenerate each payload at the viewer | Rejected on paper: payloads depend on bitrate and keyframe commands that the worker never sees |
+| Judge on arrival, and send digests | Chosen |
+
+A frame's tag says what it claims to be, so order, references and age are judged on arrival. The tag is then verified with
+the payload: against the worker's first copy, and through a bitmap and a sum against the encoder's log. Viewers are a pure
+function of the scenario and seed, so nothing about links, sessions or who struggled when has to be sent.
+
+`BenchmarkPeakWorker` simulates one of 130 workers at 25 frames a second: all results compress to 20 MB, and recording costs
+under 170 ns per receipt. `BenchmarkSummarize` gives 2.9 bytes per encoded frame, or 26 MB for the peak's 9 million. Two
+of those bytes are the fingerprint, which is why it has only 16 bits.
+
+The optimum is exact dynamic programming over Pareto fronts of frame count and link finish time. It takes 2.6 ms for a
+minute of one viewer, and a test compares it with exhaustive search.
+
+## Cost
+
+Payloads are hashed when they are read, and only their description waits in the simulated link. 8,000 viewers at 1.5 Mbit/s
+used 4.9 cores and 690 MiB in two workers: 20 µs per frame, of which 18% is the read, 22% TLS and 9% acknowledgements.
+
+## Reconnection storms
+
+A relay with 8,000 resuming viewers was killed. One run each on a shared machine, whose load also differed.
+
+| Handshake code | CPU in handshakes | Longest time between polls | Longest freeze |
+|---|---|---|---|
+| A semaphore, released around each read of half a TLS record | 15 s, about 15,400 connections | 316 ms; invalid | 5.0 s |
+| One read per flight; handshakes in progress go first; a yield after each acquisition | 5.5 s, 8,468 attempts | 91 ms | 1.16 s |
+
+In the first, every handshake queued about a dozen times behind all the others, so none ended before the clients' second
+attempts began and doubled the storm. The three changes were not measured separately. A handshake now costs 0.65 ms.
+Offering only X25519 would be cheaper, but would also spare the relay work that real browsers cause.
+
+## Receive times
+
+The time of the read was the first choice. A loop decrypts one keyframe for hundreds of viewers in turn, so its own queue
+counted as frame age, and a late poll could not tell a frame that left the relay at 1.99 s from one that left at 2.003 s.
+`SO_TIMESTAMPNS` gives the kernel's receive time of the last byte read, which is still an upper bound for earlier bytes.
