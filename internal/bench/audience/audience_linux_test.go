@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	testMatch        = "ranked-0"
-	testFrameCount   = 20
+	testMatch = "ranked-0"
+	// testFrameCount frames fit in the 256 KiB write queue of wsconn, whose overflow closes the connection.
+	testFrameCount   = 18
 	testRequestCount = 40
 	testRTT          = 100 * time.Millisecond
 	testScenario     = `
@@ -231,7 +232,7 @@ func checkEveryFrame(minSubscribeTime time.Duration) func(*testing.T, *checker.R
 	}
 }
 
-// checkBackpressure relies on the frames' 260 kB taking over 5 s on the slow link,
+// checkBackpressure relies on the frames' 240 kB taking almost 5 s on the slow link,
 // whose queue holds 1.5 s of them.
 func checkBackpressure(t *testing.T, result *checker.Result, connections []*fakeConnection) {
 	counters := result.Groups[0]
