@@ -35,7 +35,7 @@ cluster: {coordinators: 1, origins: 1, relays: 2, archives: 3}
 matches: [{name: ranked, count: 1}]
 links:
   broadband: {rate_kbps: 50000, rtt_ms: 100, queue_ms: 100}
-  slow: {rate_kbps: 400, rtt_ms: 100, queue_ms: 1500}
+  slow: {rate_kbps: 400, rtt_ms: 100, queue_ms: 2000}
 viewers: [{name: crowd, count: 1, matches: ranked, %s}]
 `
 )
@@ -134,10 +134,10 @@ func isThirdAttempt(c *fakeConnection) bool { return c.index >= 2 }
 // sendFrames accepts the subscription and sends testFrameCount frames, all captured
 // now. editChunk, if not nil, may change a chunk or return false to omit it.
 func (c *fakeConnection) sendFrames(editChunk func(*protocol.Chunk) bool) {
-	now := (clock.Now() - c.cluster.start).Truncate(time.Microsecond)
-	c.Send(&protocol.Accept{ClientTime: c.subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(now), AckIntervalMillis: 100})
 	encoder, _ := synthetic.NewEncoder(synthetic.DefaultConfig(testMatch))
 	encoder.StartEpoch(1, 0)
+	now := (clock.Now() - c.cluster.start).Truncate(time.Microsecond)
+	c.Send(&protocol.Accept{ClientTime: c.subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(now), AckIntervalMillis: 100})
 	for range testFrameCount {
 		frame := encoder.Encode(now)
 		for chunk := range protocol.SplitFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: frame.Payload}, 1500) {
@@ -233,7 +233,7 @@ func checkEveryFrame(minSubscribeTime time.Duration) func(*testing.T, *checker.R
 }
 
 // checkBackpressure relies on the frames' 240 kB taking almost 5 s on the slow link,
-// whose queue holds 1.5 s of them.
+// whose queue holds 2 s of them.
 func checkBackpressure(t *testing.T, result *checker.Result, connections []*fakeConnection) {
 	counters := result.Groups[0]
 	if float64(counters.BytesReceived) > 400_000/8*connections[0].cluster.getSeconds() ||
