@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,8 @@ type origin struct {
 	*streamhost.Host[*match]
 	replicator *replicator.Replicator
 	commands   *prometheus.CounterVec
+	// activeCount is the number of matches that send their frames to this origin.
+	activeCount atomic.Int64
 }
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.
@@ -66,14 +69,13 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	o.Go(func() error { return o.ServePublicHTTP(serving, routes) })
 	o.ServeRelays(o.admitSubscriber)
 
-	activeCount := 0
 	return o.Supervise(ctx, ingest.TickInterval,
-		func() { activeCount = o.tickMatches(ctx.Err() != nil) },
-		func() bool { return activeCount == 0 })
+		func() { o.activeCount.Store(o.tickMatches(ctx.Err() != nil)) },
+		func() bool { return o.activeCount.Load() == 0 })
 }
 
-// tickMatches returns how many matches send their frames to this origin.
-func (o *origin) tickMatches(draining bool) (activeCount int) {
+// tickMatches runs every ingest.TickInterval.
+func (o *origin) tickMatches(draining bool) (activeCount int64) {
 	for _, m := range o.ListMatches() {
 		m.withState(func(now time.Duration, state *ingest.Match) {
 			if draining {
