@@ -131,16 +131,35 @@ func hasSpammed(c *fakeConnection) bool {
 
 func isThirdAttempt(c *fakeConnection) bool { return c.index >= 2 }
 
+// encodeFrames returns testFrameCount frames at their common capture time, so that
+// slow encoding on a busy machine does not use up their deadline.
+func (c *fakeCluster) encodeFrames() []protocol.Frame {
+	frames := make([]protocol.Frame, testFrameCount)
+	for lead := testRTT; ; {
+		capturedAt := (clock.Now() - c.start + lead).Truncate(time.Microsecond)
+		encoder, _ := synthetic.NewEncoder(synthetic.DefaultConfig(testMatch))
+		encoder.StartEpoch(1, 0)
+		for index := range frames {
+			frame := encoder.Encode(capturedAt)
+			frames[index] = protocol.Frame{FrameHeader: frame.FrameHeader, Payload: slices.Clone(frame.Payload)}
+		}
+		remaining := c.start + capturedAt - clock.Now()
+		if remaining >= 0 {
+			time.Sleep(remaining)
+			return frames
+		}
+		lead *= 2
+	}
+}
+
 // sendFrames accepts the subscription and sends testFrameCount frames, all captured
 // now. editChunk, if not nil, may change a chunk or return false to omit it.
 func (c *fakeConnection) sendFrames(editChunk func(*protocol.Chunk) bool) {
-	encoder, _ := synthetic.NewEncoder(synthetic.DefaultConfig(testMatch))
-	encoder.StartEpoch(1, 0)
-	now := (clock.Now() - c.cluster.start).Truncate(time.Microsecond)
+	frames := c.cluster.encodeFrames()
+	now := clock.Now() - c.cluster.start
 	c.Send(&protocol.Accept{ClientTime: c.subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(now), AckIntervalMillis: 100})
-	for range testFrameCount {
-		frame := encoder.Encode(now)
-		for chunk := range protocol.SplitFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: frame.Payload}, 1500) {
+	for _, frame := range frames {
+		for chunk := range protocol.SplitFrame(&frame, 1500) {
 			if editChunk == nil || editChunk(&chunk) {
 				c.sentBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
 				c.Send(&chunk)
