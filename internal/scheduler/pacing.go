@@ -15,14 +15,23 @@ const (
 	deadlineMargin = 10 * time.Millisecond
 	receiptMargin  = 70 * time.Millisecond
 	// On a slow link, the second also covers its recent pauses, and marginBytes of
-	// retransmissions and control messages, up to maxBytesMargin.
-	marginBytes    = 3000
-	maxBytesMargin = 200 * time.Millisecond
+	// retransmissions and control messages, up to maxSlowLinkMargin.
+	marginBytes       = 5500
+	maxSlowLinkMargin = 420 * time.Millisecond
+	// One pause can make a connection's first samples several times too high. Until
+	// they cover settlingTime, or fastSettlingTime on a link that appears fast, the
+	// margin includes the time of up to startupMarginBytes of the bytes in flight.
+	startupMarginBytes = 16000
+	settlingTime       = 1500 * time.Millisecond
+	fastSettlingTime   = 600 * time.Millisecond
 	// A joiner's keyframe needs a margin of two round trips, within these bounds, so
 	// that the next frames arrive in time although TCP is still accelerating. Later
 	// keyframes are tried when new, so there is nothing better to wait for.
 	minJoinMargin = 250 * time.Millisecond
 	maxJoinMargin = 600 * time.Millisecond
+	// A slow link that delivered nothing for maxIdleTime before a frame's capture may
+	// be in an outage, so the frame's last chunk waits for an acknowledgement.
+	maxIdleTime = 700 * time.Millisecond
 	// forwardingMargin is what a weak child relay needs to reach its viewers.
 	forwardingMargin = 150 * time.Millisecond
 
@@ -75,8 +84,8 @@ func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
 func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Duration {
 	link, weak := &s.link, s.isWeak(now)
 	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
-	if weak || link.rate.isSlow() {
-		margin = max(margin, link.getExpectedPause(now)+min(link.rate.getTransferTime(marginBytes), maxBytesMargin))
+	if weak || link.rate.isSlow() || link.rate.isMeasured() && link.rate.isSlowOnAverage() {
+		margin = max(margin, min(link.getExpectedPause(now)+divideByRate(marginBytes, min(link.rate.current, link.rate.sustained)), maxSlowLinkMargin))
 	}
 	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
 	if weak && s.relay {
@@ -96,6 +105,9 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	}
 	start := max(link.getOldestSendTime(now)+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
 	sustainedArrival := start + divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained)
+	if rate := &link.rate; rate.isMeasured() && (rate.sampledTime < fastSettlingTime || rate.sampledTime < settlingTime && rate.isSlowOnAverage()) {
+		sustainedArrival += receiptMargin/2 + divideByRate(min(link.countBytesInFlight()+remaining, startupMarginBytes), rate.sustained)
+	}
 	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival)
 }
 
@@ -126,7 +138,12 @@ func (s *Subscriber) isStartupWindowFull() bool {
 	if link.rate.sampledTime >= minFastTime || s.relay && link.ackedBytes > 0 {
 		return false
 	}
-	return float64(link.countBytesInFlight()) > link.rate.streamRate*initialWindow.Seconds()+float64(link.ackedBytes)
+	window := link.rate.streamRate * initialWindow.Seconds()
+	if link.ackedBytes > 0 && !s.isJoining() {
+		// On a narrow link, a few kilobytes too many are a second of delay.
+		window = max(window-startupMarginBytes, 2*link.rate.streamRate*resumeWindow.Seconds())
+	}
+	return float64(link.countBytesInFlight()) > window+float64(link.ackedBytes)
 }
 
 // shouldWithholdLastChunk keeps a frame incomplete, so that it can be abandoned
@@ -136,8 +153,12 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	switch {
 	case s.relay:
 		return slack < 0 && s.isWeak(now)
-	case slack < 0 || link.rate.isMeasured():
-		return slack < 0
+	case slack < 0:
+		return true
+	case link.ackedBytes > 0 && link.rate.isSlowOnAverage() && frame.CaptureTime-link.getLastArrivalTime() > maxIdleTime:
+		return link.countBytesInFlight() > 0
+	case link.rate.isMeasured():
+		return false
 	case !s.isJoining():
 		return link.ackedBytes == 0 && float64(link.sentBytes) > link.rate.streamRate*resumeWindow.Seconds()
 	case link.ackedBytes == 0:

@@ -112,9 +112,14 @@ func (r *rateEstimator) addSample(sample rateSample) (pause time.Duration) {
 		}
 		sample.byteRate, sustainedSample = r.current, max(sample.byteRate, r.sustained)
 	}
-	// The cap lets sustained fall quickly when a very fast link becomes slow.
+	// The cap lets sustained fall quickly when a very fast link becomes slow. It is
+	// lower at first, because a pause during the first flight looks like such a link.
+	maxRatio := maxRiseRatio
+	if r.sampledTime < settlingTime {
+		maxRatio = fastRateRatio
+	}
 	r.sustained = blendRates(r.sustained, min(r.sampledTime, sustainedTimeConstant),
-		min(sustainedSample, maxRiseRatio*r.streamRate), min(sample.elapsed, maxSampleWeight))
+		min(sustainedSample, maxRatio*r.streamRate), min(sample.elapsed, maxSampleWeight))
 
 	// A pause of the subscriber's process, a retransmission and an outage that has
 	// ended each give one very low sample, and then a burst.

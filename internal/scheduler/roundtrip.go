@@ -3,8 +3,8 @@ package scheduler
 import "time"
 
 const (
-	// roundTripLifetime is how long the estimate cannot rise after a sample confirmed it.
-	roundTripLifetime = 1500 * time.Millisecond
+	// minLongerCount exceeds what a dip followed by a pause produces.
+	minLongerCount = 3
 	// minRoundTripRise is the least increase that counts as a longer route.
 	minRoundTripRise = 20 * time.Millisecond
 	// adequateRateRatio of the stream's rate is about what a fast link appears to
@@ -30,8 +30,10 @@ type roundTripEstimator struct {
 	transferTime time.Duration
 	// confirmTime is when a sample last agreed with least.
 	confirmTime time.Duration
-	// longer is the latest unqueued sample, if it suggested a longer route.
-	longer roundTripSample
+	// longer is the least of the last longerCount unqueued samples, which all
+	// suggested a longer route.
+	longer      roundTripSample
+	longerCount int
 	// verified is true after a sample of a write that found nothing in flight. The
 	// first write does not count: it may queue behind an earlier connection's bytes.
 	verified bool
@@ -56,7 +58,7 @@ func (r *roundTripEstimator) adjustLeast(delta time.Duration) {
 	r.transferTime = min(r.transferTime, r.least.duration)
 }
 
-// addSample raises the estimate only on two long samples in a row of writes that
+// addSample raises the estimate only on several long samples in a row of writes that
 // were predicted to be unqueued. Otherwise a standing queue would count as
 // distance, and the link would look faster than it is.
 func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample, unqueued bool, rate *rateEstimator) {
@@ -76,15 +78,18 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 		}
 	case sample.duration-divideByRate(sample.byteCount, byteRate) < r.getPropagationTime()+minRoundTripRise:
 		if unqueued || sample.duration < r.getPropagationTime()+minRoundTripRise {
-			r.longer, r.confirmTime = roundTripSample{}, now
+			r.longerCount, r.confirmTime = 0, now
 		}
 		return
 	case !unqueued:
 		return
-	case r.longer.duration == 0 || now-r.confirmTime < roundTripLifetime:
-		r.longer = sample
-		return
-	case r.longer.duration < sample.duration:
+	default:
+		if r.longerCount++; r.longerCount == 1 || sample.duration < r.longer.duration {
+			r.longer = sample
+		}
+		if r.longerCount < minLongerCount {
+			return
+		}
 		sample = r.longer
 	}
 	r.setLeast(now, sample)
