@@ -12,7 +12,8 @@ late frames to 160 viewers on 64-500 kbit/s links, and cost fast viewers of a 25
 `BenchmarkLinks` runs the real ring and scheduler on virtual time against the harness's link model and optimum: five
 streams of 70 s, 100 viewers per group. `experiments/scheduler/compare.sh` removes one rule at a time. With the same
 streams and links, three real-process runs were 0.4 to 0.8 points below it on `below_base`. The tables were measured
-just before the last four changes: one chunk per TLS record, rarer drains, the long-GOP rule and the resumer's window.
+before these later changes: one chunk per TLS record, rarer drains, the long-GOP rule, the resumer's window, and those
+under "100,000 narrow links".
 
 ## What each rule gains by itself
 
@@ -71,9 +72,26 @@ Other changes that gained nothing: a two-GOP lookahead for the omission (0.905 t
 a threshold that depends on the rate, a queue bound that grows with the frame's slack, and adding the overdue time of
 an acknowledgement to the prediction.
 
-One fault remains: 3 of 6,000 random viewers, all with a route that grew by 160 to 290 ms, still lose frames over 20 s
-after their link recovered. In the one traced, a low rate estimate explains the longer round trip and so confirms itself.
-Draining such links too, and bounding the transfer time by the current rate, did not remove it.
+One fault remains: 3 of 3,000 viewers under arbitrary conditions still lose frames over 20 s after their link recovered.
+In those traced, the route had grown, and a low rate estimate explained the longer round trip and so confirmed itself.
+Comparing writes of different sizes reduced it from 5. Draining such links too did not help.
+
+## 100,000 narrow links
+
+A rehearsal on real machines had 13 late frames among 1,600 weak viewers of 250 kbit/s streams.
+`BenchmarkLateFramesAtScale` runs 100,000 of them for 100 s, with failovers and pauses of 100 to 200 ms. Changes are
+cumulative; the first two rows are scaled from 12,000 and 50,000 viewers.
+
+| Change | Viewers with a late frame | Base efficiency |
+|---|---|---|
+| None | 50 | 0.843 |
+| A margin in bytes, wider in a connection's first second; 420 ms at most otherwise | 18 | 0.849 |
+| A link that was idle must acknowledge before a frame completes; three samples to raise the round trip | 8 | 0.849 |
+| The first samples count as at most 1.5 times the stream's rate | 7 | 0.849 |
+| A smaller second flight on narrow streams | 4 | 0.849 |
+
+The four have 14 late frames, the first of each by 8 to 26 ms. Each paused during its connection's first rate samples,
+so the flight was acknowledged in one burst, as on a fast, distant link.
 
 ## Links not tuned to
 

@@ -62,6 +62,11 @@ func (r *roundTripEstimator) adjustLeast(delta time.Duration) {
 // were predicted to be unqueued. Otherwise a standing queue would count as
 // distance, and the link would look faster than it is.
 func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample, unqueued bool, rate *rateEstimator) {
+	if extraBytes := sample.byteCount - r.least.byteCount; r.verified && extraBytes > r.least.byteCount/2 {
+		// A larger write that took hardly longer shows that the transfer was short. This
+		// does not use the rate estimate, so it corrects one that is too low.
+		r.limitTransferTime(float64(extraBytes) / (max(sample.duration-r.least.duration, 0) + minRoundTripRise).Seconds())
+	}
 	// A longer route depresses the current rate, which would then explain the delay.
 	byteRate := rate.current
 	if rate.mean > adequateRateRatio*rate.streamRate {
