@@ -155,10 +155,9 @@ func (c *fakeCluster) encodeFrames() []protocol.Frame {
 // sendFrames accepts the subscription and sends testFrameCount frames, all captured
 // now. editChunk, if not nil, may change a chunk or return false to omit it.
 func (c *fakeConnection) sendFrames(editChunk func(*protocol.Chunk) bool) {
-	frames := c.cluster.encodeFrames()
 	now := clock.Now() - c.cluster.start
 	c.Send(&protocol.Accept{ClientTime: c.subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(now), AckIntervalMillis: 100})
-	for _, frame := range frames {
+	for _, frame := range c.cluster.encodeFrames() {
 		for chunk := range protocol.SplitFrame(&frame, 1500) {
 			if editChunk == nil || editChunk(&chunk) {
 				c.sentBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
