@@ -44,9 +44,9 @@ func TestClustersNeverReserveTheSamePort(t *testing.T) {
 }
 
 func TestOnlyUnrequestedExitsAreFailures(t *testing.T) {
-	scripts := []string{"exec sleep 60", `echo "$REASON"; exit 3`}
+	scripts := []string{"exec /bin/sleep 60", `echo "$REASON"; exit 3`}
 	c := newTestCluster(t, Spec{Relays: 2, ConfigureNode: func(node *NodeSpec) {
-		node.CommandPrefix, node.Environment = []string{"sh", "-c", scripts[node.Index]}, []string{"REASON=disk is full"}
+		node.CommandPrefix, node.Environment = []string{"/bin/sh", "-c", scripts[node.Index]}, []string{"REASON=disk is full"}
 	}})
 	testenv.RequireErrorContains(t, c.Start(t.Context()), "disk is full")
 	testenv.RequireErrorContains(t, <-c.Failures(), "relay-1: exit status 3")
