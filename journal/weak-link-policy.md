@@ -76,6 +76,9 @@ One fault remains: 3 of 3,000 viewers under arbitrary conditions still lose fram
 In those traced, the route had grown, and a low rate estimate explained the longer round trip and so confirmed itself.
 Comparing writes of different sizes reduced it from 5. Draining such links too did not help.
 
+On real TCP with BBR, 3 of 25 fast viewers at round trips near 340 ms still lose frames in their first GOP. A wider
+margin for cached keyframes changed nothing (71 windows against 73): these viewers start from a new keyframe.
+
 ## 100,000 narrow links
 
 A rehearsal on real machines had 13 late frames among 1,600 weak viewers of 250 kbit/s streams.
