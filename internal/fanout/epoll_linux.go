@@ -16,7 +16,6 @@ const sessionsPerLoopStep = 16
 // epollDriver spreads sessions over one event loop per core.
 type epollDriver struct {
 	loops         []*loop
-	gate          *keyExchangeGate
 	coalesceDelay time.Duration
 	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
 	idleLoopCount atomic.Int64
@@ -25,7 +24,7 @@ type epollDriver struct {
 }
 
 func newEpollDriver(engine *Engine) (driver, error) {
-	d := &epollDriver{gate: engine.gate, coalesceDelay: engine.config.CoalesceDelay}
+	d := &epollDriver{coalesceDelay: engine.config.CoalesceDelay}
 	for _, w := range engine.workspaces {
 		l, err := newLoop(d, w)
 		if err != nil {

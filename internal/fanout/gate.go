@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"crypto/tls"
 	"errors"
 	"math"
 	"net"
@@ -16,7 +17,7 @@ const (
 	// to maxPacingDelay at pacingEnd, just short of the silence at which current viewers
 	// fail over. See journal/admission.md.
 	pacingStart    = 40 * time.Millisecond
-	pacingEnd      = 280 * time.Millisecond
+	pacingEnd      = 240 * time.Millisecond
 	maxPacingDelay = 8 * time.Millisecond
 	// refusalHandshakeRate is how many key exchanges per second and core a full node
 	// spends on sending CodeOverloaded, about 1% of its CPU. It resets other connections.
@@ -77,8 +78,6 @@ func (g *keyExchangeGate) acquireCPU() error {
 	return nil
 }
 
-func (g *keyExchangeGate) isSaturated() bool { return len(g.cpuTokens) == cap(g.cpuTokens) }
-
 func (g *keyExchangeGate) releaseCPU() { <-g.cpuTokens }
 
 func getPacingDelay(queueDelay time.Duration) time.Duration {
@@ -86,13 +85,27 @@ func getPacingDelay(queueDelay time.Duration) time.Duration {
 	return time.Duration(math.Pow(pressure, 4) * float64(maxPacingDelay))
 }
 
-// gatedConnection holds a CPU token from the arrival of ClientHello bytes until
-// the server answers, which is when crypto/tls computes the shared key and signs.
-// The later steps are cheap and do not queue again.
+// addGate returns a copy of config whose handshakes wait at the gate once the whole
+// ClientHello has arrived. Their sockets must wrap a gatedConnection.
+func addGate(config *tls.Config) *tls.Config {
+	gated := config.Clone()
+	gated.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		err := hello.Conn.(*socket).Conn.(*gatedConnection).acquireCPU()
+		if err != nil || config.GetConfigForClient == nil {
+			return nil, err
+		}
+		return config.GetConfigForClient(hello)
+	}
+	return gated
+}
+
+// gatedConnection holds a CPU token from the ClientHello until its next I/O, which is
+// when crypto/tls computes the shared key and signs. Later steps do not queue again.
 type gatedConnection struct {
 	net.Conn
-	gate               *keyExchangeGate
-	holdsCPU, answered bool
+	gate         *keyExchangeGate
+	holdsCPU     bool
+	writtenBytes int
 }
 
 // maxRetryRequestSize exceeds a HelloRetryRequest, after which the key exchange is
@@ -102,19 +115,22 @@ const maxRetryRequestSize = 200
 func (g *gatedConnection) Read(buffer []byte) (int, error) {
 	g.releaseCPU()
 	count, err := g.Conn.Read(buffer)
-	if err == nil && !g.answered {
-		if err := g.gate.acquireCPU(); err != nil {
-			return 0, err
-		}
-		g.holdsCPU = true
+	if err == nil && g.writtenBytes > 0 && g.writtenBytes <= maxRetryRequestSize {
+		err = g.acquireCPU()
 	}
 	return count, err
 }
 
 func (g *gatedConnection) Write(data []byte) (int, error) {
 	g.releaseCPU()
-	g.answered = g.answered || len(data) > maxRetryRequestSize
+	g.writtenBytes += len(data)
 	return g.Conn.Write(data)
+}
+
+func (g *gatedConnection) acquireCPU() error {
+	err := g.gate.acquireCPU()
+	g.holdsCPU = err == nil
+	return err
 }
 
 func (g *gatedConnection) releaseCPU() {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,6 +146,18 @@ func TestSilentClientsDoNotBlockHandshakes(t *testing.T) {
 	}
 	f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
 	requireEqual(t, "pending handshakes", f.engine.handshakes.countPending(), 3*(cap(f.engine.gate.cpuTokens)+1))
+}
+
+func TestHandshakeWaitsAtTheGateOnce(t *testing.T) {
+	f := newFixture(t, Config{}, true)
+	var waitCount atomic.Int64
+	f.engine.gate.getQueueDelay = func() time.Duration {
+		waitCount.Add(1)
+		return pacingEnd
+	}
+	f.subscribe(Viewers, protocol.Subscribe{})
+	f.subscribe(Relays, protocol.Subscribe{})
+	requireEqual(t, "waits of one viewer and one relay", waitCount.Load(), 1)
 }
 
 func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {

@@ -30,6 +30,9 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 	if err := e.selectCongestionControl(listener, config.Kind); err != nil {
 		return err
 	}
+	if config.Kind == Viewers && config.TLS != nil {
+		config.TLS = addGate(config.TLS)
+	}
 	if !e.addTask() {
 		return nil
 	}

@@ -11,8 +11,7 @@ import (
 )
 
 // timeSlice is how long a loop runs sessions before it looks for new work and lets
-// other goroutines use its core. While handshakes queue it is halved, which gives
-// them up to half of the core.
+// other goroutines use its core.
 const timeSlice = time.Millisecond
 
 // slot is what a loop needs to schedule a session. Slots are contiguous, so a tick
@@ -201,11 +200,7 @@ func (l *loop) enqueueSlot(now time.Duration, index slotIndex) {
 // runSessions runs queued sessions for one time slice, and reports whether it ran all.
 func (l *loop) runSessions(start time.Duration) (drained bool) {
 	now := clock.Now()
-	end := now + timeSlice
-	if l.driver.gate.isSaturated() {
-		end -= timeSlice / 2
-	}
-	for ; now < end; now = clock.Now() {
+	for end := now + timeSlice; now < end; now = clock.Now() {
 		index, ok := l.queue.pop()
 		if drained = !ok; drained {
 			break
