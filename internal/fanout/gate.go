@@ -129,7 +129,9 @@ func (g *gatedConnection) Write(data []byte) (int, error) {
 
 func (g *gatedConnection) acquireCPU() error {
 	err := g.gate.acquireCPU()
-	g.holdsCPU = err == nil
+	if g.holdsCPU = err == nil; !g.holdsCPU {
+		_ = g.Close() // or crypto/tls would send a misleading "internal error" alert
+	}
 	return err
 }
 
