@@ -17,6 +17,11 @@ const viewerKeyframeInterval = 10 * time.Second
 
 // readInput handles the messages of one read from the socket.
 func (s *session) readInput(now time.Duration) {
+	if s.phase == phaseClosing && s.closeReason == closedRateLimited {
+		// More input would exceed the limit again, and the reset would discard the unsent Error.
+		s.ready = 0
+		return
+	}
 	byteCount, err := s.socket.receiveInput()
 	if byteCount == 0 || byteCount < inputBufferSize && s.ready&mayBeClosed == 0 {
 		s.ready = 0

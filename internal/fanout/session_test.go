@@ -52,6 +52,21 @@ func (f *fixture) newManualSession() *manualSession {
 	return &manualSession{t: f.t, session: s, client: client}
 }
 
+func TestFloodingViewerHasCloseTimeoutToReadItsError(t *testing.T) {
+	s, now := newFixture(t, Config{}, false).newManualSession(), clock.Now()
+	s.client.sendBytes(slices.Repeat(encodeClientMessage(&protocol.Ack{}), 1500))
+	waitForValue(t, "phase", phaseClosing, func() phase {
+		s.run(now, s.socket.workspace, readable)
+		return s.phase
+	})
+	s.client.sendBytes(make([]byte, 4*inputUnitSize))
+	s.client.expectError(protocol.CodeRateLimited, "100 messages")
+	s.run(now, s.socket.workspace, readable)
+	requireEqual(t, "phase after more input", s.phase, phaseClosing)
+	s.run(now+closeTimeout, s.socket.workspace, 0)
+	requireEqual(t, "phase after closeTimeout", s.phase, phaseClosed)
+}
+
 func countDescriptors(t *testing.T) int {
 	entries, err := os.ReadDir("/dev/fd")
 	testenv.RequireNoError(t, err)
