@@ -49,7 +49,7 @@ type Config struct {
 	SocketMemoryMiB int `name:"socket-memory-mib" default:"256" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset."`
 
 	// See journal/congestion-control.md.
-	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: bbr, and cubic on weak links that lose no packets."`
+	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: bbr, and cubic on short paths and on weak links that lose no packets."`
 }
 
 func (c *Config) applyDefaults() error {

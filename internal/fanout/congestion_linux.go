@@ -10,11 +10,22 @@ const (
 	losslessSegmentCount = 500
 	// lossySegmentCount allows for retransmissions not yet reported as spurious.
 	lossySegmentCount = 3
+	// Within maxUnpacedRTTMicros cubic carries 8 Mbit/s even at 3% loss. Such a viewer starts
+	// on cubic, because the pacing timers of bbr cost CPU.
+	maxUnpacedRTTMicros = 10_000
 )
 
 // congestionSelector moves a weak viewer whose path has lost no packet to
 // losslessCongestionControl, and back for good once it loses some.
 type congestionSelector struct{ isLossless, isFinal bool }
+
+// selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
+func (c *congestionSelector) selectInitialAlgorithm(descriptor int) {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if c.isLossless = err == nil && info.Min_rtt <= maxUnpacedRTTMicros; !c.isLossless {
+		c.isFinal = setCongestionControl(descriptor, viewerCongestionControl) != nil
+	}
+}
 
 // adaptAlgorithm leaves the algorithm unchanged if the system refuses the other.
 func (c *congestionSelector) adaptAlgorithm(descriptor int) {

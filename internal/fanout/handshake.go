@@ -73,6 +73,13 @@ func (h *handshake) negotiate() error {
 	if err := socket.configure(h.session.getLimits().maxUnsentBytes); err != nil {
 		return err
 	}
+	if h.session.adaptsCongestionControl() {
+		// The handshake pool may close the connection at any time.
+		_ = controlDescriptor(socket.Conn, func(descriptor int) error {
+			socket.congestion.selectInitialAlgorithm(descriptor)
+			return nil
+		})
+	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the next read does
 	h.R, h.N, h.Writer = socket, maxHandshakeBytes, socket
 	if h.config.TLS != nil {

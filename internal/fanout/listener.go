@@ -69,7 +69,11 @@ func (e *Engine) selectCongestionControl(listener net.Listener, kind Kind) error
 		return nil
 	}
 	err := controlDescriptor(listener, func(descriptor int) error {
-		return setCongestionControl(descriptor, cmp.Or(configured, viewerCongestionControl))
+		err := setCongestionControl(descriptor, cmp.Or(configured, viewerCongestionControl))
+		if err == nil && configured == "" {
+			_ = setCongestionControl(descriptor, losslessCongestionControl) // if refused, every viewer uses bbr
+		}
+		return err
 	})
 	if err != nil && configured == "" {
 		e.logger.Info("using the system's congestion control; viewers on lossy links get fewer frames", "error", err)

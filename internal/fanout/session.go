@@ -87,6 +87,10 @@ func newSession(engine *Engine, kind Kind, connection net.Conn) *session {
 
 func (s *session) getLimits() *connectionLimits { return &limitsByKind[s.kind] }
 
+func (s *session) adaptsCongestionControl() bool {
+	return s.kind == Viewers && s.engine.config.CongestionControl == ""
+}
+
 // start admits the session to stream. Unless it returns an error, finish must follow.
 func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe) error {
 	byteRate := s.engine.admission.estimateByteRate(stream.ring.Snapshot())

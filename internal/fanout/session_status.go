@@ -42,7 +42,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		s.writeMessage(new(status.Delivery))
 	}
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
-	if s.class == classReduced && s.engine.config.CongestionControl == "" {
+	if s.class == classReduced && s.adaptsCongestionControl() {
 		s.socket.congestion.adaptAlgorithm(s.socket.descriptor)
 	}
 	s.publishDrops()

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	defaultDriver           = DriverGoroutine
-	viewerCongestionControl = ""
+	defaultDriver             = DriverGoroutine
+	viewerCongestionControl   = ""
+	losslessCongestionControl = ""
 	// sendBufferFactor leaves room for bytes in flight, which SO_SNDBUF counts too.
 	sendBufferFactor = 4
 )
@@ -32,7 +33,8 @@ func countUnsentBytes(descriptor int) (int, error) {
 
 type congestionSelector struct{}
 
-func (*congestionSelector) adaptAlgorithm(int) {}
+func (*congestionSelector) selectInitialAlgorithm(int) {}
+func (*congestionSelector) adaptAlgorithm(int)         {}
 
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")
