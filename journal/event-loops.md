@@ -1,0 +1,58 @@
+# Event loops or goroutines
+
+A relay's cost is per write and per byte, and both drivers run the same session code, so they can be compared directly.
+Unless stated otherwise, figures are from `tuvalo-bench capacity --viewers N` on 2 pinned cores of a 32-core AMD EPYC
+(family 25) virtual machine, three runs each. Speed varied by 10% or more between runs.
+
+| Driver | 2,000 viewers: µs per viewer-frame | RSS, MiB | 4,000 viewers: p99, ms |
+|---|---|---|---|
+| epoll | 22.5 / 20.6 / 23.6 | 116-118 | 51 / 72 / 51 |
+| goroutine | 28.7 / 27.2 / 24.6 | 138-142 | 343 / 399 / 1,260 |
+
+Loops won. Their queue also gives priorities and a direct measure of load. Goroutines stay for macOS.
+
+## Single changes
+
+Separate runs could not resolve small gains. So one run gave each session a random combination of variants and
+summed the run time by variant. Cells are µs per viewer-frame at 4,000 viewers.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Raw `sendto` and `recvfrom` for `write` and `read` | 16.05 / 16.10 / 16.15 | 15.61 / 15.62 / 15.63 | Yes, 3%. One run at 2,000 viewers showed no gain |
+| Read a live viewer's Ack only with its next write | 15.84 / 15.88 / 15.87 | 15.82 / 15.84 / 15.90 | No. The guess was fewer cache misses, but on a busy loop the session is queued anyway |
+| Acks every 500 ms for 250 ms | 16.13 / 16.25 / 16.18 | 15.52 / 15.47 / 15.60 | No. A fast link that collapses would be sent over 1 s of frames |
+
+**Yielding through the network poller.** With every loop busy, `runtime.Gosched` leaves incoming frames to the runtime's
+10 ms background poll. A loop now waits on an eventfd that it has just signaled. When all loops did so, CPU use fell from 100%
+to 94-98%; with one at a time it is 99%. The gain is within the noise: at 5,000 viewers p50 is 34 / 32 / 33 ms against
+35 / 43 / 34, and p99 86 / 76 / 100 against 79 / 106 / 78.
+
+**Huge pages for the heap** changed nothing measurable, in runs that were overloaded.
+
+**Garbage collection.** With one seed, `GOGC=50` saved 23 MiB at no cost and became the default. Three seeds at 5,200
+viewers reversed that. The rings are most of the steady allocation, so reusing their buffers should gain the last row's latency
+without its memory. That was not built.
+
+| `GOGC` | p99, ms | RSS, MiB |
+|---|---|---|
+| 50 | 182 / 115 / 238 | 145-157 |
+| 100 | 97 / 155 / 118 | 165-177 |
+| 800 | 86 / 99 / 114 | 322-333 |
+
+**Pacing.** With a mixed audience, bbr's pacing timers were about 8% of a profile. At 4,600 mixed viewers:
+
+| Congestion control | p50, ms | p99, ms |
+|---|---|---|
+| bbr | 53 / 52 / 54 | 137 / 128 / 145, with refusals |
+| bbr, then cubic for lossless weak viewers | 53 / 55 / 53 | 166 / 141 / 143, with refusals |
+| cubic | 29 / 32 / 29 | 74 / 119 / 88 |
+| cubic within an RTT of 10 ms, else as in the second row (family 26, shared machine) | 40 / 33 / 32 | 113 / 114 / 105 |
+
+Changing to cubic later recovers nothing, presumably because the socket keeps pacing. Starting everybody on cubic
+(`experiments/fanout`) cost distant fast viewers 54 frames at 1% loss where bbr lost none. So only short paths start on
+cubic. Every simulated link is such a path, so the benchmarks omit a cost that distant viewers have.
+
+## What remains
+
+The profile at 4,000 viewers: AES-GCM 26%, the send system call 46% (half of it the receiver's TCP input on loopback),
+the rest of `crypto/tls` and copies 10%, acknowledgements 7%, ingest 2%. Go's AES-GCM does not use VAES.
