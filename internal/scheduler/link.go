@@ -17,6 +17,10 @@ const (
 	maxUnverifiedRise = 1.25
 	// firstSampleIterations suffices if the second write is three times the first.
 	firstSampleIterations = 3
+	// fastLinkDelayTolerance is the extra delay below which a sample cannot lower a fast link's rate.
+	fastLinkDelayTolerance = 300 * time.Millisecond
+	// initialCongestionWindow is TCP's first flight of 10 segments, in bytes.
+	initialCongestionWindow = 14600
 
 	// A pause is remembered for pauseMemoryFactor times its length, counting at most
 	// maxPause. A new connection starts as if it had paused for initialPause.
@@ -81,6 +85,16 @@ func (l *linkModel) getOldestSendTime(now time.Duration) time.Duration {
 // getQueueTime returns how long a byte sent now is predicted to wait for the link.
 func (l *linkModel) getQueueTime(now time.Duration) time.Duration {
 	return max(l.drainTime-now-l.roundTrip.getPropagationTime(), 0)
+}
+
+// getSlowStartRoundTrip returns the period at which TCP may be doubling its window.
+// While the window limits the samples, the wait for the next flight counts as
+// transfer time, and the propagation time is understated.
+func (l *linkModel) getSlowStartRoundTrip() time.Duration {
+	if l.sentBytes > initialCongestionWindow && l.rate.sampledTime < settlingTime {
+		return l.roundTrip.least.duration
+	}
+	return l.roundTrip.getPropagationTime()
 }
 
 // getOverdueTime returns by how much the next acknowledgement is late.
@@ -203,8 +217,15 @@ func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time
 			sample = l.measureRate(endOffset, arrival)
 		}
 	}
+	// A link that keeps up delivers at the stream's rate, whatever its own. Jitter or
+	// a longer route would make that rate look like the link's limit.
+	last, _ := l.log.findWrite(endOffset)
+	if l.ackInterval == fastAckInterval && sample.deliveryRate > dipRatio*l.rate.streamRate &&
+		arrival-last.sendTime-l.roundTrip.least.duration < fastLinkDelayTolerance {
+		sample.busyTime, sample.upperBound = 0, maxByteRate
+	}
 	// Without an idle link, a sudden rise cannot be told from an overstated round trip.
-	provenRate := max(l.rate.current, float64(endOffset-l.ackedBytes)/sample.elapsed.Seconds())
+	provenRate := max(l.rate.current, sample.deliveryRate)
 	if !l.roundTrip.verified && l.rate.isSlow() && sample.byteRate > maxUnverifiedRise*provenRate {
 		sample.byteRate, l.needsIdle = provenRate, !l.wasIdle || l.unqueuedOffset == 0
 	}
@@ -216,6 +237,7 @@ func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time
 // could start neither before it was sent nor before the previous arrival.
 func (l *linkModel) measureRate(endOffset uint64, arrival time.Duration) rateSample {
 	sample := rateSample{elapsed: max(arrival-l.getLastArrivalTime(), timingNoise)}
+	sample.deliveryRate = float64(endOffset-l.ackedBytes) / sample.elapsed.Seconds()
 	for index, start := 0, l.ackedBytes; start < endOffset; index++ {
 		sent, byteCount := l.log.getWrite(index), float64(endOffset-start)
 		busyTime := min(max(arrival-sent.sendTime-l.roundTrip.least.duration, 0)+timingNoise, sample.elapsed)

@@ -21,6 +21,8 @@ const (
 	// One pause can make a connection's first samples several times too high. Until
 	// they cover settlingTime, or fastSettlingTime on a link that appears fast, the
 	// margin includes the time of up to startupMarginBytes of the bytes in flight.
+	// It also applies after an outage: the rate may have changed, and the viewer's
+	// handshakes with other relays share the link.
 	startupMarginBytes = 16000
 	settlingTime       = 1500 * time.Millisecond
 	fastSettlingTime   = 600 * time.Millisecond
@@ -91,7 +93,7 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 	if weak && s.relay {
 		margin += forwardingMargin
 	} else if !weak && s.isJoining() && frame.AppendTime-s.startTime < protocol.MaxFrameAge {
-		margin += min(max(2*propagation, minJoinMargin), maxJoinMargin)
+		margin += min(max(2*link.getSlowStartRoundTrip(), minJoinMargin), maxJoinMargin)
 	}
 	return frame.Deadline() - margin
 }
@@ -105,7 +107,7 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	}
 	start := max(link.getOldestSendTime(now)+link.roundTrip.getPropagationTime(), link.getLastArrivalTime())
 	sustainedArrival := start + divideByRate(link.countBytesInFlight()+remaining, link.rate.sustained)
-	if rate := &link.rate; rate.isMeasured() && (rate.sampledTime < fastSettlingTime || rate.sampledTime < settlingTime && rate.isSlowOnAverage()) {
+	if rate := &link.rate; rate.isMeasured() && rate.isUnsettled(s.isWeak(now)) {
 		sustainedArrival += receiptMargin/2 + divideByRate(min(link.countBytesInFlight()+remaining, startupMarginBytes), rate.sustained)
 	}
 	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival)
@@ -154,7 +156,7 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	case s.relay:
 		return slack < 0 && s.isWeak(now)
 	case slack < 0:
-		return true
+		return !s.canProbeWithFrame(now, frame)
 	case link.ackedBytes > 0 && link.rate.isSlowOnAverage() && frame.CaptureTime-link.getLastArrivalTime() > maxIdleTime:
 		return link.countBytesInFlight() > 0
 	case link.rate.isMeasured():
@@ -166,6 +168,21 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	}
 	// Once a joiner has its keyframe, it is owed every later frame.
 	return now-frame.CaptureTime > maxUnmeasuredAge && link.rate.current < link.rate.streamRate
+}
+
+// canProbeWithFrame reports whether frame may be completed without the margins of
+// a slow link. An idle link yields no sample, so one low estimate would otherwise
+// withhold the frame until it expires, and a fast viewer would lose its GOP.
+func (s *Subscriber) canProbeWithFrame(now time.Duration, frame *ring.Frame) bool {
+	link := &s.link
+	if s.isJoining() || s.isWeak(now) || link.rate.isSlow() || !link.rate.isMeasured() {
+		return false
+	}
+	if link.countBytesInFlight() > 0 && (link.rate.afterSlow || link.rate.current <= fastRateRatio*link.rate.streamRate) {
+		return false
+	}
+	transferTime := divideByRate(link.countBytesInFlight()+s.countRemainingBytes(frame), min(link.rate.current, link.rate.sustained))
+	return now+transferTime+receiptMargin+link.rate.jitter < s.getExpiryTime(frame)
 }
 
 // isAckOverdue reports whether the link may be in an outage.

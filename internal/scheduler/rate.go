@@ -30,6 +30,8 @@ const (
 	meanTimeConstant      = 4 * time.Second
 	// maxSampleWeight keeps an outage from dominating sustained once it has ended.
 	maxSampleWeight = 300 * time.Millisecond
+	// minOutageTime is the least delay after which a link may have a different rate.
+	minOutageTime = 700 * time.Millisecond
 	// maxJitter keeps a change of rate from counting wholly as jitter.
 	maxJitter = 80 * time.Millisecond
 )
@@ -38,6 +40,8 @@ const (
 type rateSample struct {
 	// byteRate is the best estimate, and upperBound what the link cannot have exceeded.
 	byteRate, upperBound float64
+	// deliveryRate is the acknowledged bytes divided by elapsed.
+	deliveryRate float64
 	// elapsed is the time since the previous sample, and busyTime the part of it
 	// in which the link was certainly transmitting.
 	elapsed, busyTime time.Duration
@@ -55,6 +59,10 @@ type rateEstimator struct {
 	jitter time.Duration
 	// sustained is unbiased. It decides whether a frame can arrive in time.
 	sustained float64
+	// previousSustained is sustained before the latest sample.
+	previousSustained float64
+	// unsettledTime is how much more time the samples must cover after an outage.
+	unsettledTime time.Duration
 	// mean is the rate to expect after a dip, capped at fastRateRatio.
 	mean float64
 	// sampledTime is the time that the samples cover, up to meanTimeConstant.
@@ -94,6 +102,12 @@ func (r *rateEstimator) isSlowOnAverage() bool { return r.sustained < slowRateRa
 // isMeasured reports whether current is more than a guess or a lower bound.
 func (r *rateEstimator) isMeasured() bool { return r.sampledTime > 0 }
 
+// isUnsettled reports whether the rates rest on few samples, since the connection's
+// start or since an outage.
+func (r *rateEstimator) isUnsettled(weak bool) bool {
+	return r.sampledTime < fastSettlingTime || (r.sampledTime < settlingTime || weak && r.unsettledTime > 0) && r.isSlowOnAverage()
+}
+
 // setLowerBound consumes a connection's first acknowledgement, in which transfer
 // time and propagation time cannot be told apart.
 func (r *rateEstimator) setLowerBound(byteCount int, elapsed time.Duration) {
@@ -112,14 +126,7 @@ func (r *rateEstimator) addSample(sample rateSample) (pause time.Duration) {
 		}
 		sample.byteRate, sustainedSample = r.current, max(sample.byteRate, r.sustained)
 	}
-	// The cap lets sustained fall quickly when a very fast link becomes slow. It is
-	// lower at first, because a pause during the first flight looks like such a link.
-	maxRatio := maxRiseRatio
-	if r.sampledTime < settlingTime {
-		maxRatio = fastRateRatio
-	}
-	r.sustained = blendRates(r.sustained, min(r.sampledTime, sustainedTimeConstant),
-		min(sustainedSample, maxRatio*r.streamRate), min(sample.elapsed, maxSampleWeight))
+	r.updateSustained(sample, sustainedSample)
 
 	// A pause of the subscriber's process, a retransmission and an outage that has
 	// ended each give one very low sample, and then a burst.
@@ -139,6 +146,25 @@ func (r *rateEstimator) addSample(sample rateSample) (pause time.Duration) {
 	r.mean = blendRates(r.mean, r.sampledTime, min(r.current, fastRateRatio*r.streamRate), sample.elapsed)
 	r.sampledTime = min(r.sampledTime+sample.elapsed, meanTimeConstant)
 	return pause
+}
+
+// updateSustained blends in byteRate with the weight of sample.
+func (r *rateEstimator) updateSustained(sample rateSample, byteRate float64) {
+	// The cap lets sustained fall quickly when a very fast link becomes slow. It is
+	// lower at first, because a pause during the first flight looks like such a link.
+	maxRatio := maxRiseRatio
+	if r.sampledTime < settlingTime {
+		maxRatio = fastRateRatio
+	}
+	previousTime, weight := min(r.sampledTime, sustainedTimeConstant), min(sample.elapsed, maxSampleWeight)
+	capped := blendRates(r.sustained, previousTime, min(byteRate, maxRatio*r.streamRate), weight)
+	// The burst after a pause is exempt from the cap, as far as it undoes the pause's sample.
+	restored := min(blendRates(r.sustained, previousTime, sample.deliveryRate, weight), r.previousSustained)
+	r.previousSustained, r.sustained = r.sustained, max(capped, restored)
+
+	if r.unsettledTime = max(r.unsettledTime-weight, 0); r.getExcessTime(sample) > minOutageTime {
+		r.unsettledTime = sustainedTimeConstant
+	}
 }
 
 // getExcessTime returns how much longer sample took than the current rate predicts.

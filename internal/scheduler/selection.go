@@ -11,7 +11,8 @@ import (
 // journal/weak-link-policy.md has the measurements behind these constants.
 const (
 	// A link becomes weak when its samples have been slow for weakEvidence, and a
-	// frame is weakLag behind or has less than weakSlack. A link that kept up for
+	// frame has waited for weakLag; isProvenWeak says when it must also have less
+	// than weakSlack. A link that kept up for
 	// minFastTime until fastMemory ago needs fastLinkEvidence, which outlasts a
 	// garbage collection or an overloaded host.
 	weakEvidence     = 300 * time.Millisecond
@@ -20,6 +21,8 @@ const (
 	minFastTime      = time.Second
 	fastMemory       = 5 * time.Second
 	fastLinkEvidence = 800 * time.Millisecond
+	// For provisionalWeakTime after that, T1 frames are shed only while the samples stay slow.
+	provisionalWeakTime = 3 * time.Second
 	// TCP's slow start delivers about 900 kB in slowStartRoundTrips, and
 	// convergenceRoundTrips adds two of BBR's probing cycles.
 	slowStartRoundTrips   = 6
@@ -63,6 +66,12 @@ const (
 
 // isWeak reports whether the link may be sent fewer frames than could arrive in time.
 func (s *Subscriber) isWeak(now time.Duration) bool { return now-s.weakTime < linkMemory }
+
+// mayHaveRecovered reports whether a weak link has steadily carried the stream's
+// rate. Its samples may then be limited by the sender, not by the link.
+func (s *Subscriber) mayHaveRecovered(now time.Duration) bool {
+	return s.link.rate.mean > s.link.rate.streamRate && now-s.dipTime >= linkMemory
+}
 
 func (s *Subscriber) isJoining() bool { return !s.relay && s.cursor.BaseSequence == 0 }
 
@@ -123,15 +132,16 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 // deadline is close.
 func (s *Subscriber) isProvenWeak(now time.Duration, frame *ring.Frame) bool {
 	link, wasFast := &s.link, now-s.fastTime < fastMemory
-	evidence, propagation := weakEvidence, link.roundTrip.getPropagationTime()
-	converging := now-s.startTime < convergenceRoundTrips*propagation
+	evidence, minWait, roundTrip := weakEvidence, weakLag, link.getSlowStartRoundTrip()
+	converging := now-s.startTime < convergenceRoundTrips*roundTrip
 	if wasFast {
-		evidence = fastLinkEvidence
+		evidence, minWait = fastLinkEvidence, fastLinkEvidence
 	}
 	if converging {
-		evidence = max(evidence, slowStartRoundTrips*propagation)
+		evidence = max(evidence, slowStartRoundTrips*roundTrip)
 	}
-	if link.rate.slowTime < evidence {
+	// The slack and the queue time are predictions from the same samples; the wait is observed.
+	if link.rate.slowTime < evidence || !s.relay && now-frame.AppendTime < minWait {
 		return false
 	}
 	if s.getSafeSlack(now, frame) < weakSlack {
@@ -167,7 +177,7 @@ func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, fr
 	switch {
 	case slack < 0 || s.chunkIndex > 0:
 		return slack < 0
-	case s.relay && !rate.isSlow():
+	case !rate.isSlow() && (s.relay || now-s.weakStartTime < provisionalWeakTime):
 		return false
 	case s.isInGracePeriod(now):
 		return slack < relaySlack
@@ -177,6 +187,9 @@ func (s *Subscriber) shouldShedT1(now time.Duration, snapshot *ring.Snapshot, fr
 	if snapshot.KeyframeInterval > protocol.MaxFrameAge && now-s.dipTime < linkMemory {
 		// Lag risks the rest of the GOP in the next dip, which costs more in a long one.
 		limit = time.Duration(float64(limit) * float64(protocol.MaxFrameAge) / float64(snapshot.KeyframeInterval))
+	}
+	if s.mayHaveRecovered(now) {
+		limit = max(limit, weakLag)
 	}
 	return now-frame.AppendTime+s.link.getQueueTime(now) > max(limit, minT1Lag) && !s.fitsInIdleTime(now, snapshot, frame)
 }

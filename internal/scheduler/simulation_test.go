@@ -29,8 +29,9 @@ type conditions struct {
 	// ackReadTick is the same for reading the acknowledgements of a subscriber
 	// that is caught up.
 	driverTick, ackReadTick time.Duration
-	// jitter is the upper bound of a uniform extra delay of each record.
-	jitter time.Duration
+	// jitter is the upper bound of a uniform extra delay of each record, and
+	// uplinkJitter that of each acknowledgement.
+	jitter, uplinkJitter time.Duration
 	// slowStart limits a new connection to 10 packets in its first round trip, and
 	// doubles the limit with each one.
 	slowStart bool
@@ -39,6 +40,9 @@ type conditions struct {
 	// disconnections end the connection; the viewer resumes at each one's end.
 	// readPauses stop the viewer's process.
 	disconnections, readPauses []interval
+	// recoveryBytes of other traffic, such as the handshakes of a viewer that tries
+	// other relays, enter the link at the end of each outage.
+	recoveryBytes int
 	// kernelFeedback replaces the viewer's acknowledgements with the count of
 	// bytes that the link's queue has accepted, as TCP reports behind a proxy.
 	kernelFeedback bool
@@ -88,7 +92,7 @@ type simulation struct {
 	wakeTime, statusTime           time.Duration
 	connectionBytes                int
 	firstSendTime                  time.Duration
-	waitsForLink                   bool
+	waitsForLink, wasInOutage      bool
 	cursor                         protocol.Cursor
 	chunkOffset                    uint32
 	pendingAck                     protocol.Ack
@@ -190,6 +194,11 @@ func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	if s.statusTime = now + statusInterval; s.statusTime > s.stream.duration {
 		s.statusTime = Never
 	}
+	rateKbps, _ := s.link.GetRate(now)
+	if s.wasInOutage && rateKbps > 0 && s.recoveryBytes > 0 {
+		s.path.SendDown(now, s.recoveryBytes)
+	}
+	s.wasInOutage = rateKbps == 0
 	s.status = s.subscriber.PollStatus(now, snapshot)
 	if s.status.Struggling {
 		s.strugglingTimes = append(s.strugglingTimes, now)
@@ -263,7 +272,11 @@ func (s *simulation) receiveMessage(now time.Duration) {
 
 func (s *simulation) sendAck(now time.Duration) {
 	s.pendingAck.Delay = now + viewerClockOffset - s.pendingAck.ReceiveTime
-	s.uplink = append(s.uplink, event{arrivalTime: s.path.SendUp(now), ack: s.pendingAck})
-	s.ackTime, s.lastAckTime, s.firstAckTime = Never, now, min(s.firstAckTime, s.path.SendUp(now))
+	arrivalTime := s.path.SendUp(now)
+	if s.uplinkJitter > 0 {
+		arrivalTime += time.Duration(s.random.Int64N(int64(s.uplinkJitter)))
+	}
+	s.uplink = append(s.uplink, event{arrivalTime: arrivalTime, ack: s.pendingAck})
+	s.ackTime, s.lastAckTime, s.firstAckTime = Never, now, min(s.firstAckTime, arrivalTime)
 	s.ackCount++
 }
