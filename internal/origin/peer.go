@@ -9,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/fanout"
+	"tuvalo.example/spectator/internal/ingest"
 	"tuvalo.example/spectator/internal/wsconn"
 	"tuvalo.example/spectator/protocol"
 )
@@ -18,6 +19,8 @@ const (
 	endAttemptTimeout = 2 * time.Second
 	// endAttemptCount attempts outlast the time after which coordinators end a match without an encoder.
 	endAttemptCount = 60
+	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root hears.
+	endDeliveryTimeout = time.Second
 )
 
 var (
@@ -106,11 +109,27 @@ func (p *encoderPeer) FinishMatch(end protocol.End) {
 		}
 		if err == nil {
 			p.stream.End(end)
+			err = waitForSubscribersToLeave(ctx, p.stream)
+		}
+		if err == nil {
 			p.Send(&end)
 		} else if ctx.Err() == nil {
 			p.Refuse(err)
 		}
 	}(p.writer)
+}
+
+// waitForSubscribersToLeave returns once every root has taken the End. If they are
+// cut off, the wait lets the encoder deliver its last frames through the standby.
+func waitForSubscribersToLeave(ctx context.Context, stream interface{ SubscriberCount() int }) error {
+	for deadline := clock.Now() + endDeliveryTimeout; stream.SubscriberCount() > 0 && clock.Now() < deadline; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(ingest.TickInterval):
+		}
+	}
+	return nil
 }
 
 // recordEnd fails only if the coordinators know a higher epoch. Without their
