@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/protocol"
 )
 
 // drawJitteryViewer returns a broadband viewer of an overloaded host.
@@ -87,5 +88,27 @@ func TestDelaysRarelyCauseViolations(t *testing.T) {
 				t.Errorf("%d of %d viewers had a violation; expected at most %d", count, streamCount*viewerCount, test.maxCount)
 			}
 		})
+	}
+}
+
+func TestResumeFromAnOldCursorDeliversNoStaleFrame(t *testing.T) {
+	t.Parallel()
+	stream := recordStream(streamOptions{seed: 1, duration: 12 * time.Second})
+	g := generator{rand.New(rand.NewPCG(1, 4))}
+	for range 400 {
+		start := g.drawMillis(5000, 9000)
+		end := start + g.drawMillis(400, 1000)
+		viewer := conditions{
+			seed: g.Uint64(), link: link.NewConstant(g.drawLogUniform(750, 1900), 2*millisecond, 200*millisecond),
+			disconnections: []interval{{start, end}},
+		}
+		var previousArrival time.Duration
+		for _, frame := range simulateViewer(stream, viewer).receipts {
+			// The first frame is exempt: if it has one chunk, no acknowledgement can precede it.
+			if previousArrival > end && frame.getAge() > protocol.MaxFrameAge {
+				t.Errorf("frame %d arrived at age %v; viewer %+v", frame.Sequence, frame.getAge(), viewer)
+			}
+			previousArrival = frame.arrivalTime
+		}
 	}
 }

@@ -40,8 +40,10 @@ const (
 	// initialWindow is how much of the stream is sent before the first acknowledgement.
 	initialWindow = 300 * time.Millisecond
 	// A resumer's frames are completed only in the first resumeWindow of it, which is
-	// about what TCP's initial window carries. They may be late if its link is slow.
-	resumeWindow = 60 * time.Millisecond
+	// about what TCP's initial window carries. They must also arrive in time at
+	// resumeRateRatio of the stream's rate.
+	resumeWindow    = 60 * time.Millisecond
+	resumeRateRatio = 0.25
 	// A joiner's keyframe of up to maxUnmeasuredAge leaves the frames after it time
 	// to wait for a rate sample.
 	maxUnmeasuredAge = 600 * time.Millisecond
@@ -162,12 +164,19 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	case link.rate.isMeasured():
 		return false
 	case !s.isJoining():
-		return link.ackedBytes == 0 && float64(link.sentBytes) > link.rate.streamRate*resumeWindow.Seconds()
+		return link.ackedBytes == 0 && link.sentBytes > 0 && !s.fitsInResumeWindow(now, frame)
 	case link.ackedBytes == 0:
 		return frame.ChunkCount > 1
 	}
 	// Once a joiner has its keyframe, it is owed every later frame.
 	return now-frame.CaptureTime > maxUnmeasuredAge && link.rate.current < link.rate.streamRate
+}
+
+// fitsInResumeWindow reports whether frame may be completed before a resumer's first acknowledgement.
+func (s *Subscriber) fitsInResumeWindow(now time.Duration, frame *ring.Frame) bool {
+	sentBytes, streamRate := s.link.countBytesInFlight(), s.link.rate.streamRate
+	return float64(sentBytes) <= streamRate*resumeWindow.Seconds() &&
+		now+divideByRate(sentBytes+s.countRemainingBytes(frame), clampRate(resumeRateRatio*streamRate)) < s.getDeadline(now, frame)
 }
 
 // canProbeWithFrame reports whether frame may be completed without the margins of

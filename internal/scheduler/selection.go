@@ -31,6 +31,8 @@ const (
 	linkMemory = 15 * time.Second
 	// A link is unsteady after its rate falls below dipRatio of its mean.
 	dipRatio = 0.6
+	// recoveredRateRatio is the share of the stream that remains when a few T1 frames are shed.
+	recoveredRateRatio = 0.93
 
 	// On a weak link, a T1 frame is sent if it is at most a limit behind. The limit
 	// is t1Lag for a frame of mean size at t1RateRatio of the stream's rate, which is
@@ -67,10 +69,10 @@ const (
 // isWeak reports whether the link may be sent fewer frames than could arrive in time.
 func (s *Subscriber) isWeak(now time.Duration) bool { return now-s.weakTime < linkMemory }
 
-// mayHaveRecovered reports whether a weak link has steadily carried the stream's
+// mayHaveRecovered reports whether a weak link has steadily carried nearly the stream's
 // rate. Its samples may then be limited by the sender, not by the link.
 func (s *Subscriber) mayHaveRecovered(now time.Duration) bool {
-	return s.link.rate.mean > s.link.rate.streamRate && now-s.dipTime >= linkMemory
+	return s.link.rate.mean > recoveredRateRatio*s.link.rate.streamRate && now-s.dipTime > meanTimeConstant
 }
 
 func (s *Subscriber) isJoining() bool { return !s.relay && s.cursor.BaseSequence == 0 }
