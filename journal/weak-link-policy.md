@@ -72,12 +72,7 @@ Other changes that gained nothing: a two-GOP lookahead for the omission (0.905 t
 a threshold that depends on the rate, a queue bound that grows with the frame's slack, and adding the overdue time of
 an acknowledgement to the prediction.
 
-One fault remains: 3 of 3,000 viewers under arbitrary conditions still lose frames over 20 s after their link recovered.
-In those traced, the route had grown, and a low rate estimate explained the longer round trip and so confirmed itself.
-Comparing writes of different sizes reduced it from 5. Draining such links too did not help.
-
-On real TCP with BBR, 3 of 25 fast viewers at round trips near 340 ms still lose frames in their first GOP. A wider
-margin for cached keyframes changed nothing (71 windows against 73): these viewers start from a new keyframe.
+[delay-or-slow-link.md](delay-or-slow-link.md) covers the opposite error, an underestimated rate.
 
 ## 100,000 narrow links
 
