@@ -37,6 +37,7 @@ frame rose from 2.7 to 3.2 s. That of nearby fast viewers did not change.
 | 150 ms more margin for a joiner's keyframe | 21 to 14 in the first row, for 160 ms more p99 time to the first frame |
 | A deeper queue on fast links | No gain |
 | Forget brief evidence of weakness sooner | 4 to 2 in the third row; not worth the rule |
+| Drain steady weak links every 10 s, not 5 | 0.1 points on `below_base`, 0.6 with a busy driver; but 5.6 late frames instead of 4.0 per 100 viewers whose route grew |
 
 ## Recovery and resumes
 
