@@ -139,11 +139,12 @@ func TestStalledViewersAreClosedWhileAnotherGetsEveryFrame(t *testing.T) {
 	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
 		const stalledCount = 10
 		fast := f.subscribe(Viewers, protocol.Subscribe{})
-		f.startPublishing(5000, 30)
-		sequence := fast.readFrame().Sequence
+		// Frames follow the handshakes, during which the fast viewer acknowledges nothing.
 		for range stalledCount {
 			f.subscribe(Viewers, protocol.Subscribe{})
 		}
+		f.startPublishing(5000, 30)
+		sequence := fast.readFrame().Sequence
 		mostStruggling := 0
 		for f.stream.SubscriberCount() > 1 {
 			sequence++

@@ -1,0 +1,34 @@
+# Real-time tests in CI
+
+## Problem
+
+Frames expire after 2 s, so a test process that waits for a core fails checks that the product did not break. The fault
+scenarios therefore accepted a run whose load generator fell behind, without checking `late`, `fast_frame_loss` or the
+expectations. CI ran them only under the race detector, and in one run on 12 shared cores all five were invalid. CI could
+pass without checking any deadline.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sequential tests, then all scenarios at once | 442 s for `e2e` under the race detector on 12 shared cores, which leaves no time for a second pass |
+| Plain `t.Parallel` everywhere | Not tried. It starts one test per core, and a browser test runs about ten processes |
+| `t.Parallel` with a core budget per test | 113 s, and 208 s under the race detector, on 32 shared cores. Chosen |
+
+With `CI=true` and no race detector, an invalid run is repeated, and the test fails if four runs are invalid. A valid run
+that fails is never repeated. In 48 scenario runs on 10 to 12 shared cores, one was repeated.
+
+## Failures that looked like overload
+
+Many concurrent copies of a test binary on a few cores reproduce in seconds what CI shows rarely.
+
+- `TestViewers` had been changed to end on counts instead of after 5 s, on the guess that the machine was too slow. It
+  still failed in 40 of 40 concurrent copies. Its fake relay queued 265,000 bytes at once, and `wsconn` closes a
+  connection whose queue exceeds 256 KiB. With two frames fewer, 40 of 40 passed.
+- A flooding viewer sometimes got a reset instead of `rate_limited`. This was a product bug: its next input exceeded the
+  limit again, and the immediate reset discarded the unsent error. The relay now stops reading that connection.
+- A fan-out test's fast viewer lost frames because the test performed ten TLS handshakes on the goroutine that reads for
+  it. The relay was right to treat it as stalled.
+
+At over ten runnable threads per core, coordinator and archive tests still fail, on the product's own timeouts for the
+etcd quorum check and for sealing an epoch.
