@@ -16,7 +16,7 @@ pass without checking any deadline.
 | `t.Parallel` with a core budget per test | 113 s, and 208 s under the race detector, on 32 shared cores. Chosen |
 
 With `CI=true` and no race detector, an invalid run is repeated, and the test fails if four runs are invalid. A valid run
-that fails is never repeated. In 48 scenario runs on 10 to 12 shared cores, one was repeated.
+that fails is never repeated. In 42 scenario runs on 10 to 12 shared cores, one was repeated.
 
 ## Failures that looked like overload
 

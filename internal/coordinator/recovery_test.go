@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,10 +24,18 @@ var (
 	allCoordinators = []string{"coordinator-0", "coordinator-1", "coordinator-2"}
 )
 
+// durableFiles hides the temporary files that a running coordinator may rename during a copy.
+type durableFiles struct{ fs.FS }
+
+func (d durableFiles) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(d.FS, name)
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == ".tmp" }), err
+}
+
 // backUpDisk returns a function that restores a coordinator's data directory to its present state.
 func (f *fixture) backUpDisk(coordinatorIndex int) (restore func()) {
 	directory, backup := f.coordinators[coordinatorIndex].DataDirectory, f.t.TempDir()
-	testenv.RequireNoError(f.t, os.CopyFS(backup, os.DirFS(directory)))
+	testenv.RequireNoError(f.t, os.CopyFS(backup, durableFiles{os.DirFS(directory)}))
 	return func() {
 		f.wipeDisk(coordinatorIndex)
 		testenv.RequireNoError(f.t, os.CopyFS(directory, os.DirFS(backup)))
