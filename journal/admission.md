@@ -32,3 +32,5 @@ The 10 s freezes were refusals, hence the headroom. The tuning itself was a wron
 and `crypto/tls` reads a ClientHello in two. A storm first slept through the queue and then did all its work at once.
 The gate now follows the whole ClientHello, and handshakes no longer get half of the CPU. On a family 26 machine that
 lowered p99.9 from 399 to 271 ms, but the freeze rose from 1.7 to 2.1 s and 922 frames were missed against none (one run each).
+Three runs of that version on family 25 gave freezes of 2.2 / 1.6 / 1.7 s, a p99.9 of 307 / 274 / 253 ms, and 685 / 0 / 512
+missed frames, with no refusal.
