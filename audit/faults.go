@@ -4,8 +4,10 @@ package main
 
 import (
 	"syscall"
+	"time"
 
 	"tuvalo.example/spectator/audit/cluster"
+	"tuvalo.example/spectator/audit/record"
 )
 
 type fault string
@@ -26,9 +28,42 @@ const (
 	faultCongest        fault = "congest the link to"
 )
 
+func (kind fault) getEffect() record.Effect {
+	switch kind {
+	case faultPause, faultIsolate, faultPartitionNodes, faultDropOutbound:
+		return record.Unreachable
+	case faultPartitionRelay:
+		return record.NoRelays
+	case faultPartitionStore:
+		return record.NoArchive
+	case faultCongest:
+		return record.Congested
+	}
+	return record.Stopped
+}
+
+// recordFault calls apply, and returns the function that heals the fault and records it for each of nodes.
+func (r *run) recordFault(effect record.Effect, nodes []*cluster.Node, apply func() (heal func())) (heal func()) {
+	start := time.Now()
+	healFault := apply()
+	return func() {
+		healFault()
+		interval := record.Interval{Start: start, End: time.Now()}
+		r.record.Update(func() {
+			for _, node := range nodes {
+				r.record.Faults = append(r.record.Faults, record.Fault{Interval: interval, Node: node.ID, Role: node.Role, Effect: effect})
+			}
+		})
+	}
+}
+
 func (r *run) injectFault(kind fault, node *cluster.Node) (heal func()) {
 	r.logStep("%s %s", kind, node.ID)
 	r.record.Update(func() { r.record.FaultCount++ })
+	return r.recordFault(kind.getEffect(), []*cluster.Node{node}, func() func() { return r.applyFault(kind, node) })
+}
+
+func (r *run) applyFault(kind fault, node *cluster.Node) (heal func()) {
 	address := cluster.GetAddresses(node)
 	switch kind {
 	case faultPause:

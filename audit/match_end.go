@@ -6,27 +6,62 @@ import (
 	"strconv"
 	"time"
 
+	"tuvalo.example/spectator/audit/check"
 	"tuvalo.example/spectator/audit/cluster"
 	"tuvalo.example/spectator/audit/record"
+	"tuvalo.example/spectator/audit/wire"
 )
 
 func (r *run) endMatchesDuringFaults() {
 	for index, kind := range []fault{faultKill, faultPause, faultPartitionStore, faultPartitionRelay} {
 		r.endDuringFault("ending-"+strconv.Itoa(index), kind)
 	}
-	r.endWithoutCoordinators("unreported-end", nil)
-	r.probeEndedMatch("unreported-end")
-	r.endWithoutCoordinators("archived-end", r.Origins)
-	r.probeEndedMatch("archived-end")
+	r.probeEndedMatch(r.endWithoutCoordinators("unreported-end", nil))
+	r.probeEndedMatch(r.endWithoutCoordinators("archived-end", r.Origins))
 
-	heal := r.Partition(cluster.GetAddresses(r.Coordinators...), cluster.GetAddresses(r.Archives...))
-	r.endWithoutCoordinators("unreachable-end", r.Origins)
-	r.probeEndedMatch("unreachable-end")
+	heal := r.partitionCoordinators(record.NoArchive, r.Archives)
+	r.probeEndedMatch(r.endWithoutCoordinators("unreachable-end", r.Origins))
 	heal()
 	r.waitUntilRecovered("partition of coordinators from archive nodes")
+}
 
-	// No publish request makes the coordinators look for this End.
-	r.endMatches(r.endWithoutCoordinators("unqueried-end", r.Origins))
+// runAbandonmentScenario loses an End that no publish request makes the coordinators look for. The match must end by
+// the abandon timeout, and unlike other abandoned matches must then get no grant.
+func runAbandonmentScenario(r *run) {
+	p := r.endWithoutCoordinators("unqueried-end", r.Origins)
+	r.replayAllMatches()
+	r.endMatches(p)
+	r.logStep("stop requesting tickets")
+	r.probeEndedMatch(p)
+	r.replayAllMatches()
+}
+
+func (r *run) partitionCoordinators(effect record.Effect, peers []*cluster.Node) (heal func()) {
+	return r.recordFault(effect, r.Coordinators, func() func() {
+		return r.Partition(cluster.GetAddresses(r.Coordinators...), cluster.GetAddresses(peers...))
+	})
+}
+
+func (r *run) addEndQuery(p *publication, start time.Time, query record.EndQuery) {
+	query.Match, query.Epoch, query.Interval = p.grant.Match, p.grant.Epoch, record.Interval{Start: start, End: time.Now()}
+	r.record.Update(func() { r.record.EndQueries = append(r.record.EndQueries, query) })
+}
+
+func (r *run) requestGrantAfterEnd(p *publication) (wire.Grant, string) {
+	start := time.Now()
+	grant, code := r.client.RequestGrant(p.grant.Match)
+	r.addEndQuery(p, start, record.EndQuery{IsPublish: true, Code: code})
+	return grant, code
+}
+
+// waitUntilTicketIsRefused polls until it gets match_ended or check.AbandonTimeout has passed.
+func (r *run) waitUntilTicketIsRefused(p *publication) {
+	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
+		if _, code := r.client.RequestTicket(p.grant.Match); code == "match_ended" || time.Since(start) > check.AbandonTimeout {
+			r.addEndQuery(p, start, record.EndQuery{Code: code})
+			return
+		}
+	}
 }
 
 func (r *run) endDuringFault(match string, kind fault) {
@@ -45,7 +80,7 @@ func (r *run) endWithoutCoordinators(match string, restartedOrigins []*cluster.N
 	p := r.startMatch(match, defaultStream, nil)
 	time.Sleep(2500 * time.Millisecond)
 	r.logStep("end %s without coordinators", match)
-	heal := r.Partition(cluster.GetAddresses(r.Coordinators...), cluster.GetAddresses(r.Origins...))
+	heal := r.partitionCoordinators(record.NoOrigins, r.Origins)
 	p.end()
 	r.waitUntil("End of "+match, "ended", p.getOutcome)
 	time.Sleep(2 * time.Second)
@@ -58,10 +93,9 @@ func (r *run) endWithoutCoordinators(match string, restartedOrigins []*cluster.N
 }
 
 // probeEndedMatch publishes with a wrong grant if it gets one, because frames saved under it must be replayable too.
-func (r *run) probeEndedMatch(match string) {
+func (r *run) probeEndedMatch(ended *publication) {
 	for range 15 {
-		grant, code := r.client.RequestGrant(match)
-		r.expectResult("grant after the confirmed End of "+match, code, "match_ended", "encoder_active", "unavailable")
+		grant, code := r.requestGrantAfterEnd(ended)
 		if code == "ok" {
 			p := r.startEncoder(grant, defaultStream, cluster.ClientAddress)
 			time.Sleep(2 * time.Second)

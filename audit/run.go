@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	recoveryTimeout = 40 * time.Second
+	recoveryTimeout = check.RecoveryTimeout
 	stallThreshold  = 100 * time.Millisecond
 )
 

@@ -24,7 +24,8 @@ func runArchiveScenario(r *run) {
 	r.endMatches(deleted)
 	deleted.crash()
 	<-deleted.stopped
-	deleted.history.IsDeleted = true
+	r.replayMatch("deleted", 0, 0, true)
+	deleted.history.Deleted = time.Now()
 	restart := r.injectFault(faultKill, third)
 	r.expectResult("deletion of an ended match", r.client.CallAPI(http.MethodDelete, "/v1/matches/deleted", nil), "ok")
 	r.record.Update(func() {

@@ -84,6 +84,7 @@ func (r *run) replaceEncoder(partition func(wire.Grant) (heal func()), inject fu
 	old := r.startEncoder(r.acquireGrant(contestedMatch), defaultStream, cluster.SecondClientAddress)
 	time.Sleep(2500 * time.Millisecond)
 	r.logStep("partition the encoder of epoch %d", old.grant.Epoch)
+	partitioned := time.Now()
 	healEncoder, heal := partition(old.grant), inject()
 	var healing sync.WaitGroup
 	healing.Go(func() { time.Sleep(3 * time.Second); heal() })
@@ -97,4 +98,6 @@ func (r *run) replaceEncoder(partition func(wire.Grant) (heal func()), inject fu
 	r.expectResult("state of the new encoder", successor.getOutcome(), "running")
 	old.crash()
 	successor.crash()
+	<-old.stopped
+	old.history.Partitioned = partitioned
 }

@@ -19,7 +19,8 @@ func runRecoveryScenario(r *run) {
 	stopReplays := r.repeatInBackground(time.Second, func(int) { r.replayMatch("steady", 0, 0, false) })
 	r.watchWithExpiringToken("steady")
 	r.publishAtMaxBitrate()
-	r.overflowResendBuffer(steady)
+	r.overflowResendBuffer(steady, "one-node", r.Archives[1:])
+	r.overflowResendBuffer(steady, "no-node", r.Archives)
 	r.removeArchiveNode()
 
 	restart := r.injectFaults(faultWipe, r.Coordinators[1:]...)
@@ -51,12 +52,13 @@ func runRecoveryScenario(r *run) {
 	}
 }
 
-// overflowResendBuffer stops the archive for 38 s and restarts each origin, so that the oldest unsaved frames are lost.
-func (r *run) overflowResendBuffer(steady *publication) {
-	endsEarly := r.startMatch("ends-early", defaultStream, nil)
-	endsLate := r.startMatch("ends-late", defaultStream, audience{record.Fast: 2})
+// overflowResendBuffer stops archives for 38 s and restarts each origin, so that the oldest unsaved frames can be lost.
+// The IDs of its matches start with prefix.
+func (r *run) overflowResendBuffer(steady *publication, prefix string, archives []*cluster.Node) {
+	endsEarly := r.startMatch(prefix+"-ends-early", defaultStream, nil)
+	endsLate := r.startMatch(prefix+"-ends-late", defaultStream, audience{record.Fast: 2})
 	time.Sleep(3 * time.Second)
-	restart := r.injectFaults(faultKill, r.Archives...)
+	restart := r.injectFaults(faultKill, archives...)
 	endNoQuorum := r.beginInterval(&r.record.NoQuorum)
 	time.Sleep(10 * time.Second)
 	endsEarly.end()

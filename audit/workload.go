@@ -65,7 +65,6 @@ func (r *run) startEncoder(grant wire.Grant, stream wire.StreamOptions, sourceAd
 	})
 	r.clients.Go(func() {
 		p.history = client.PublishMatch(ctx, grant, stream, end)
-		p.history.IsPartitioned = sourceAddress == cluster.SecondClientAddress
 		r.record.Update(func() { r.record.Encoders = append(r.record.Encoders, p.history) })
 		close(p.stopped)
 	})
@@ -126,10 +125,7 @@ func (r *run) endMatches(publications ...*publication) {
 				}
 				return "ended" // The echo was lost with its connection.
 			})
-			r.waitUntil("ticket for the ended "+match, "match_ended", func() string {
-				_, code := r.client.RequestTicket(match)
-				return code
-			})
+			r.waitUntilTicketIsRefused(p)
 		})
 	}
 	group.Wait()
@@ -174,8 +170,7 @@ func (r *run) startShortMatches() (stop func()) {
 		p.end()
 		select {
 		case <-p.stopped:
-			_, code = r.client.RequestGrant(match)
-			r.expectResult("grant just after the End of "+match, code, "match_ended", "encoder_active", "unavailable")
+			r.requestGrantAfterEnd(p)
 		case <-time.After(recoveryTimeout):
 		}
 		r.endMatches(p)

@@ -61,7 +61,7 @@ func (c *checker) checkSavedGaps() {
 func (c *checker) checkDisks() {
 	for _, scan := range c.Scans {
 		for _, encoder := range c.Encoders {
-			if encoder.IsDeleted {
+			if !encoder.Deleted.IsZero() && scan.Time.After(encoder.Deleted) {
 				continue
 			}
 			for _, frame := range listSavedFrames(encoder, scan.Time) {

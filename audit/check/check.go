@@ -12,13 +12,14 @@ import (
 
 const (
 	maxFrameAge     = 2 * time.Second
-	maxExampleCount = 6
+	maxExampleCount = 60
 )
 
 // result counts the subjects of one check. An invalid subject failed a timing check during a scheduling stall.
+// An excused subject is within a documented limit of the promise.
 type result struct {
-	checkedCount, invalidCount int
-	violations                 []string
+	checkedCount, excusedCount int
+	violations, invalid        []string
 }
 
 var checks = []struct {
@@ -35,11 +36,12 @@ var checks = []struct {
 	{"slow_progress", "viewers", (*checker).checkSlowProgress},
 	{"base_layer", "frames", (*checker).checkBaseLayer},
 	{"match_end", "viewers", (*checker).checkMatchEnd},
+	{"ended_match", "queries", (*checker).checkEndQueries},
 	{"client_errors", "clients", (*checker).checkClientErrors},
 	{"bitrate", "commands", (*checker).checkBitrate},
 	{"keyframe_spacing", "requests", (*checker).checkKeyframeSpacing},
 	{"keyframe_cause", "encoders", (*checker).checkKeyframeCause},
-	{"keyframe_cost", "encoders", (*checker).checkKeyframeCost},
+	{"keyframe_cost", "keyframes", (*checker).checkKeyframeCost},
 	{"one_encode", "grant pairs", (*checker).checkEpochs},
 	{"saved_ranges", "messages", (*checker).checkSavedRanges},
 	{"saved_gaps", "encoders", (*checker).checkSavedGaps},
@@ -73,31 +75,45 @@ func FormatReport(history *record.Record) (report string, violationCount int) {
 		gapCount += len(replay.Gaps)
 	}
 	for _, viewer := range history.Viewers {
-		connectionCount += viewer.ConnectionCount
+		connectionCount += len(viewer.Connections)
 	}
 	fmt.Fprintf(&text, "%d node faults, %d encoders, %d viewers on %d connections, %d replays with %d gaps, %d scheduling stalls\n",
 		history.FaultCount, len(history.Encoders), len(history.Viewers), connectionCount, len(history.Replays), gapCount, len(history.Stalls))
 	for _, check := range checks {
 		r := evaluateCheck(history, check.evaluate)
-		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d invalid\n", check.name, r.checkedCount, check.unit, len(r.violations), r.invalidCount)
-		exampleCount := min(len(r.violations), maxExampleCount)
-		for index := range exampleCount {
-			fmt.Fprintf(&text, "    %s\n", r.violations[index*len(r.violations)/exampleCount])
-		}
+		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d excused %6d invalid\n",
+			check.name, r.checkedCount, check.unit, len(r.violations), r.excusedCount, len(r.invalid))
+		writeExamples(&text, "violation", r.violations)
+		writeExamples(&text, "invalid", r.invalid)
 		violationCount += len(r.violations)
 	}
 	return text.String(), violationCount
 }
 
+func writeExamples(text *strings.Builder, label string, subjects []string) {
+	exampleCount := min(len(subjects), maxExampleCount)
+	for index := range exampleCount {
+		fmt.Fprintf(text, "    %s %s\n", label, subjects[index*len(subjects)/exampleCount])
+	}
+}
+
+func (c *checker) formatSubject(at time.Time, format string, arguments ...any) string {
+	return fmt.Sprintf("%.2fs ", at.Sub(c.Started).Seconds()) + fmt.Sprintf(format, arguments...)
+}
+
 func (c *checker) addViolation(at time.Time, format string, arguments ...any) {
-	c.violations = append(c.violations, fmt.Sprintf("%.2fs ", at.Sub(c.Started).Seconds())+fmt.Sprintf(format, arguments...))
+	c.violations = append(c.violations, c.formatSubject(at, format, arguments...))
+}
+
+func (c *checker) addInvalid(at time.Time, format string, arguments ...any) {
+	c.invalid = append(c.invalid, c.formatSubject(at, format, arguments...))
 }
 
 // addTimingViolation counts the subject as invalid instead if a stall could have caused it. A stall affects the frames
 // in flight, and those up to the keyframe after the recovery.
 func (c *checker) addTimingViolation(at time.Time, format string, arguments ...any) {
 	if overlapsAny(c.Stalls, at.Add(-2*maxFrameAge), at.Add(maxFrameAge)) {
-		c.invalidCount++
+		c.addInvalid(at, format, arguments...)
 		return
 	}
 	c.addViolation(at, format, arguments...)

@@ -73,20 +73,29 @@ var defects = map[string]map[string]func(fixture){
 		"lower epoch":     func(f fixture) { f.viewer.Frames[0].Epoch = 2 },
 		"lower timestamp": func(f fixture) { f.viewer.Frames[6].Timestamp = 0 },
 	},
-	"frame_age":        {"late frame": func(f fixture) { f.viewer.Frames[0].Time = getTime(2.01) }},
+	"frame_age": {
+		"late frame": func(f fixture) { f.viewer.Frames[0].Time = getTime(2.01) },
+		"stall after the arrival": func(f fixture) {
+			f.viewer.Frames[0].Time, f.Stalls = getTime(2.01), []record.Interval{getInterval(2.1, 2.3)}
+		},
+	},
 	"slow_frame_age":   {"late frame": func(f fixture) { f.viewer.Class, f.viewer.Frames[30].Time = record.Slow, getTime(3.01) }},
 	"shaped_frame_age": {"late frame": func(f fixture) { f.viewer.Class, f.viewer.Frames[30].Time = record.Shaped, getTime(3.01) }},
 	"fast_viewer": {
-		"two losses in 30": func(f fixture) { f.dropViewerFrames(200, 229) },
-		"no frames":        func(f fixture) { f.viewer.Frames = nil },
-		"End without tail": func(f fixture) { f.dropViewerFrames(frameCount-1, frameCount) },
+		"two losses in 30":                    func(f fixture) { f.dropViewerFrames(200, 229) },
+		"no frames":                           func(f fixture) { f.viewer.Frames = nil },
+		"loss before the encoder's partition": func(f fixture) { f.encoder.Partitioned = getTime(8); f.dropViewerFrames(200, 202) },
+		"End without tail":                    func(f fixture) { f.dropViewerFrames(frameCount-1, frameCount) },
 	},
 	"slow_progress": {"one frame": func(f fixture) { f.viewer.Class, f.viewer.Frames = record.Slow, f.viewer.Frames[:1] }},
 	"base_layer":    {"T1 frames": func(f fixture) { f.viewer.Class = record.BaseLayer }},
 	"match_end": {
-		"wrong last frame": func(f fixture) { f.viewer.End.Sequence-- },
-		"live match":       func(f fixture) { f.encoder.EndSent = time.Time{} },
-		"no End":           func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
+		"wrong last frame":               func(f fixture) { f.viewer.End.Sequence-- },
+		"short End with one lost origin": func(f fixture) { f.shortenEnd("origin-0") },
+		"End before a delivered frame":   func(f fixture) { f.shortenEnd("origin-0", "origin-1"); f.viewer.End.Sequence-- },
+		"End after the last frame":       func(f fixture) { f.shortenEnd("origin-0", "origin-1"); f.viewer.End.Sequence = frameCount + 1 },
+		"live match":                     func(f fixture) { f.encoder.EndSent = time.Time{} },
+		"no End":                         func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
 	},
 	"client_errors": {
 		"bad_ack":              func(f fixture) { f.viewer.Errors = []string{"bad_ack: text"} },
@@ -100,7 +109,21 @@ var defects = map[string]map[string]func(fixture){
 		f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.3)}}
 	}},
 	"keyframe_cause": {"fast viewer": func(f fixture) { f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}} }},
-	"keyframe_cost":  {"11%": func(f fixture) { f.encoder.ExtraBytes = 720_000 }},
+	"keyframe_cost": {
+		"11%": func(f fixture) { f.addExtraKeyframes(2, 15, 119, 6500) },
+		"burst of ten after a long time without requests": func(f fixture) { f.addExtraKeyframes(1500, 15, 10, 28_000) },
+		"failover outside the burst": func(f fixture) {
+			f.addExtraKeyframes(1500, 15, 16, 28_000)
+			f.encoder.Activations = []record.Command{{Time: getTime(20)}}
+		},
+	},
+	"ended_match": {
+		"grant with a reachable archive":    func(f fixture) { f.loseEnd(61.5); f.addGrantQuery() },
+		"grant with a running origin":       func(f fixture) { f.partitionArchive(); f.addGrantQuery() },
+		"grant after match_ended":           func(f fixture) { f.loseEnd(61.5); f.partitionArchive(); f.addTicketQuery(1); f.addGrantQuery() },
+		"tickets after a reported End":      func(f fixture) { f.loseEnd(63); f.addTicketQuery(120) },
+		"tickets after the abandon timeout": func(f fixture) { f.loseEnd(61.5); f.addTicketQuery(126) },
+	},
 	"one_encode": {
 		"repeated epoch": func(f fixture) { f.Encoders = append(f.Encoders, &record.Encoder{Match: "m", Epoch: 1}) },
 		"unfenced epoch": func(f fixture) {
@@ -164,7 +187,7 @@ func TestStallInvalidatesOnlyNearbyTimingChecks(t *testing.T) {
 	f := newFixture()
 	f.Stalls = []record.Interval{{Start: getTime(6), End: getTime(7)}}
 	f.dropViewerFrames(201, 202, 1200, 1202)
-	if r := evaluateCheck(f.Record, (*checker).checkFastViewers); r.invalidCount != 1 || len(r.violations) != 1 {
+	if r := evaluateCheck(f.Record, (*checker).checkFastViewers); len(r.invalid) != 1 || len(r.violations) != 1 {
 		t.Errorf("fast_viewer: got %+v, expected 1 invalid subject and 1 violation", r)
 	}
 	if r := evaluateCheck(f.Record, (*checker).checkDecodability); len(r.violations) != 1 {

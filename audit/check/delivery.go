@@ -95,16 +95,32 @@ func (c *checker) checkSlowFrameAge() { c.checkFrameAge(record.Slow) }
 
 func (c *checker) checkShapedFrameAge() { c.checkFrameAge(record.Shaped) }
 
+// checkFrameAge counts a late frame as invalid only if a stall lay between its capture and its arrival.
 func (c *checker) checkFrameAge(classes ...record.Class) {
 	for _, viewer := range c.listViewers(classes...) {
-		for _, frame := range viewer.Frames {
+		for index, frame := range viewer.Frames {
 			c.checkedCount++
 			if source := c.findSourceFrame(viewer.Match, frame.FrameID); source != nil && frame.Time.Sub(source.Time) > maxFrameAge {
-				c.addTimingViolation(frame.Time, "%v (kind %d, %d bytes) from %s has age %v: %s", frame.FrameID, frame.Kind, frame.Size,
-					frame.Node, frame.Time.Sub(source.Time).Round(time.Millisecond), c.describeViewer(viewer, frame.Time))
+				add := c.addViolation
+				if overlapsAny(c.Stalls, source.Time, frame.Time) {
+					add = c.addInvalid
+				}
+				add(frame.Time, "%v (kind %d, %d bytes) has age %v, %s: %s", frame.FrameID, frame.Kind, frame.Size,
+					frame.Time.Sub(source.Time).Round(time.Millisecond), describeConnection(viewer, index), c.describeViewer(viewer, frame.Time))
 			}
 		}
 	}
+}
+
+// describeConnection locates viewer.Frames[frameIndex] within the connection that delivered it.
+func describeConnection(viewer *record.Viewer, frameIndex int) string {
+	for _, connection := range slices.Backward(viewer.Connections) {
+		if connection.FirstFrameIndex <= frameIndex {
+			return fmt.Sprintf("frame %d after %v on %s, rate %d kbit/s", frameIndex-connection.FirstFrameIndex+1,
+				viewer.Frames[frameIndex].Time.Sub(connection.Started).Round(time.Millisecond), connection.Node, viewer.RateKbps)
+		}
+	}
+	return "no connection"
 }
 
 func (c *checker) listViewers(classes ...record.Class) []*record.Viewer {
@@ -123,9 +139,7 @@ func (c *checker) checkFastViewers() {
 	for _, viewer := range c.listViewers(record.Fast, record.Requester) {
 		received := indexFrames(viewer.Frames)
 		for _, encoder := range c.encodersByMatch[viewer.Match] {
-			if !encoder.IsPartitioned {
-				c.checkWindows(viewer, encoder, received)
-			}
+			c.checkWindows(viewer, encoder, received)
 		}
 	}
 }
@@ -138,6 +152,9 @@ func (c *checker) checkWindows(viewer *record.Viewer, encoder *record.Encoder, r
 	}
 	if viewer.End == nil {
 		end = end.Add(-maxFrameAge)
+	}
+	if !encoder.Partitioned.IsZero() && encoder.Partitioned.Before(end) {
+		end = encoder.Partitioned
 	}
 	var losses []record.Frame
 	reportLosses := func() {
@@ -195,10 +212,11 @@ func (c *checker) checkMatchEnd() {
 		encoder := encoders[len(encoders)-1]
 		last := record.FrameID{Epoch: encoder.Epoch, Sequence: uint32(len(encoder.Frames))}
 		sawEnd, waitStart := viewer.End != nil || viewer.SawMatchEnded, viewer.Stopped.Add(-EndTimeout)
+		isShort := viewer.End != nil && *viewer.End != last
 		switch {
 		case sawEnd && (encoder.EndSent.IsZero() || viewer.Stopped.Before(encoder.EndSent)):
 			c.addViolation(viewer.Stopped, "end of a live match: %s", c.describeViewer(viewer, viewer.Stopped))
-		case viewer.End != nil && *viewer.End != last:
+		case isShort && !c.permitsShortEnd(viewer, encoder):
 			c.addViolation(viewer.Stopped, "End names %v, expected %v: %s", *viewer.End, last, c.describeViewer(viewer, viewer.Stopped))
 		case !encoder.EndConfirmed.IsZero() && encoder.EndConfirmed.Before(waitStart) && !overlapsAny(c.Degraded, waitStart, viewer.Stopped):
 			lastEvent := viewer.Stopped
@@ -207,6 +225,8 @@ func (c *checker) checkMatchEnd() {
 			}
 			c.addViolation(encoder.EndConfirmed, "no end for %v after its confirmation (learned later: %t): %s",
 				viewer.Stopped.Sub(encoder.EndConfirmed).Round(time.Second), sawEnd, c.describeViewer(viewer, lastEvent))
+		case isShort:
+			c.excusedCount++
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"tuvalo.example/spectator/audit/record"
 )
 
+const keyframeBurstCount = 8
+
 // checkBitrate permits a decrease only if more than half of the match's viewers are slow or stalled.
 func (c *checker) checkBitrate() {
 	for _, encoder := range c.Encoders {
@@ -71,22 +73,48 @@ func (c *checker) checkKeyframeCause() {
 	}
 }
 
-// checkKeyframeCost permits the documented burst of eight keyframes, and then 10% of the other bytes.
+// checkKeyframeCost applies the budget to every interval that ends at a requested keyframe. A keyframe that is within
+// it only with a further burst for each origin failover in the interval is excused.
 func (c *checker) checkKeyframeCost() {
-	const burstCount = 8
 	for _, encoder := range c.Encoders {
-		if encoder.ExtraBytes == 0 {
-			continue
-		}
-		c.checkedCount++
-		otherBytes, keyframeSize := -encoder.ExtraBytes, encoder.Frames[0].Size
-		for _, frame := range encoder.Frames {
-			otherBytes += frame.Size
-		}
-		if encoder.ExtraBytes > burstCount*keyframeSize+otherBytes/10 {
-			c.addViolation(encoder.Stopped, "requested keyframes added %d bytes to the %d of %s", encoder.ExtraBytes, otherBytes, encoder.Match)
+		for lastIndex, last := range encoder.ExtraKeyframes {
+			c.checkedCount++
+			keyframes := encoder.ExtraKeyframes[:lastIndex+1]
+			if excessBytes, first := findBudgetExcess(encoder, keyframes, keyframeBurstCount); excessBytes > 0 {
+				c.addViolation(encoder.Frames[last.Sequence-1].Time, "requested keyframes from sequence %d to %d of %s exceed the budget by %d bytes",
+					first, last.Sequence, encoder.Match, excessBytes)
+			} else if excessBytes, _ = findBudgetExcess(encoder, keyframes, 0); excessBytes > 0 {
+				c.excusedCount++
+			}
 		}
 	}
+}
+
+// findBudgetExcess returns the largest excess of any suffix of keyframes over a burst plus 10% of the other bytes, and
+// the sequence at which that suffix starts. Each origin failover enlarges the burst by countPerFailover.
+func findBudgetExcess(encoder *record.Encoder, keyframes []record.ExtraKeyframe, countPerFailover int) (excessBytes int, firstSequence uint32) {
+	for firstIndex, first := range keyframes {
+		frames := encoder.Frames[first.Sequence-1 : keyframes[len(keyframes)-1].Sequence]
+		burstCount, addedBytes, otherBytes := keyframeBurstCount, 0, 0
+		for _, activation := range encoder.Activations {
+			if activation.Time.After(frames[0].Time) && activation.Time.Before(frames[len(frames)-1].Time) {
+				burstCount += countPerFailover
+			}
+		}
+		for _, frame := range frames {
+			otherBytes += frame.Size
+		}
+		for index, keyframe := range keyframes[firstIndex:] {
+			otherBytes -= keyframe.AddedBytes
+			if index >= burstCount {
+				addedBytes += keyframe.AddedBytes
+			}
+		}
+		if excess := addedBytes - otherBytes/10; excess > excessBytes {
+			excessBytes, firstSequence = excess, first.Sequence
+		}
+	}
+	return excessBytes, firstSequence
 }
 
 func (c *checker) checkEpochs() {

@@ -43,11 +43,17 @@ func (r Range) Contains(id FrameID) bool {
 	return id.Epoch == r.Epoch && r.First <= id.Sequence && id.Sequence <= r.Last
 }
 
-// Command is a KeyframeRequest or Bitrate message that an encoder received.
+// Command is a KeyframeRequest or Bitrate message that an encoder received, or an Activate that it sent.
 type Command struct {
 	Time       time.Time
 	Node       string
 	TargetKbps int
+}
+
+// ExtraKeyframe is a keyframe that a KeyframeRequest caused.
+type ExtraKeyframe struct {
+	Sequence   uint32
+	AddedBytes int // Its size minus that of the frame that it replaced.
 }
 
 // Encoder is the history of one grant.
@@ -61,9 +67,10 @@ type Encoder struct {
 	Saved            []Range
 	KeyframeRequests []Command
 	Bitrates         []Command
-	ExtraBytes       int  // What requested keyframes added to the frames that they replaced.
-	IsPartitioned    bool // It was cut off and replaced, so viewers need not get its frames.
-	IsDeleted        bool // Its match was deleted.
+	Activations      []Command
+	ExtraKeyframes   []ExtraKeyframe
+	Partitioned      time.Time // When it was cut off in order to be replaced; zero if never.
+	Deleted          time.Time // When the deletion of its match was requested; zero if never.
 	EndSent          time.Time
 	EndConfirmed     time.Time
 	Errors           []string // "code: message" of each Error.
@@ -93,9 +100,17 @@ type Viewer struct {
 	ResetIndexes     []int    // The decoder was reset before these indexes of Frames.
 	End              *FrameID // The End message, if one arrived.
 	SawMatchEnded    bool     // It stopped on match_ended.
-	ConnectionCount  int
+	Connections      []Connection
+	RateKbps         int // The read or link rate of the classes that have one.
 	Errors           []string
 	Events           []Event
+}
+
+// Connection is a connection that a viewer used for frames.
+type Connection struct {
+	Node            string
+	Started         time.Time
+	FirstFrameIndex int // In Viewer.Frames.
 }
 
 // Event is a connection event, kept to diagnose violations.
@@ -139,6 +154,35 @@ type Probe struct {
 // Interval is a period of time.
 type Interval struct{ Start, End time.Time }
 
+// EndQuery is a publish request, or a series of watch requests, for a match whose encoder has ended it.
+type EndQuery struct {
+	Interval
+	Match     string
+	Epoch     uint32 // Of the encoder that sent End.
+	IsPublish bool
+	Code      string // Of the last response.
+}
+
+// Effect is what a fault does to its node.
+type Effect int
+
+// The effects of faults.
+const (
+	Stopped     Effect = iota // The process exited.
+	Unreachable               // It is paused, or partitioned from all other nodes.
+	NoOrigins                 // It is partitioned from the origins.
+	NoRelays                  // It is partitioned from the relays.
+	NoArchive                 // It is partitioned from the archive nodes.
+	Congested
+)
+
+// Fault is one fault of one node.
+type Fault struct {
+	Interval
+	Node, Role string
+	Effect     Effect
+}
+
 // Record is the history of one scenario. Clients add their history when they stop.
 type Record struct {
 	mutex      sync.Mutex
@@ -149,6 +193,8 @@ type Record struct {
 	Replays    []*Replay
 	Scans      []DiskScan
 	Probes     []Probe
+	EndQueries []EndQuery
+	Faults     []Fault    // Those that were healed.
 	Stalls     []Interval // The audit itself was not scheduled.
 	Degraded   []Interval // The faults exceeded what the fast-viewer guarantee covers.
 	NoQuorum   []Interval // At most one archive node ran.

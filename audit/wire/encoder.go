@@ -41,7 +41,7 @@ func (e *encoder) encodeFrame(now time.Time) {
 	if isPeriodic || e.hasKeyframeRequest && now.Sub(e.lastExtraKeyframe) >= keyframeSpacing {
 		if !isPeriodic {
 			e.lastExtraKeyframe = now
-			history.ExtraBytes += meanSize*keyframeRatio - frame.Size
+			history.ExtraKeyframes = append(history.ExtraKeyframes, record.ExtraKeyframe{Sequence: sequence, AddedBytes: meanSize*keyframeRatio - frame.Size})
 		}
 		frame.Kind, frame.Reference, frame.Size = record.Keyframe, 0, meanSize*keyframeRatio
 		e.keyframe, e.hasKeyframeRequest = sequence, false

@@ -164,6 +164,7 @@ func (p *publisher) activateOrigin(next *origin) {
 		p.moveDelay = min(max(2*p.moveDelay, minMoveDelay), 8*time.Second)
 	}
 	p.active, p.lastMove, next.lastHeard = next, time.Now(), time.Now()
+	p.history.Activations = append(p.history.Activations, record.Command{Time: p.lastMove, Node: next.node})
 	next.send(EncodeJSON(TypeActivate, Object{"saved_through": p.savedThrough, "target_kbps": p.targetKbps}))
 	for index, frame := range p.history.Frames {
 		if age := time.Since(frame.Time); age < 2*time.Second || frame.Sequence > p.savedThrough && age < 30*time.Second {

@@ -64,7 +64,7 @@ type ViewerOptions struct {
 func (c *Client) WatchMatch(ctx context.Context, match string, options ViewerOptions) *record.Viewer {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	history := &record.Viewer{Match: match, Class: options.Class, Started: time.Now()}
+	history := &record.Viewer{Match: match, Class: options.Class, RateKbps: options.RateKbps, Started: time.Now()}
 	v := viewer{client: c, history: history, options: options, events: make(chan event), tickets: make(chan Ticket, 1)}
 	v.stallDuration = time.Second + rand.N(6*time.Second)
 	ticker := time.NewTicker(40 * time.Millisecond)
@@ -198,7 +198,7 @@ func (v *viewer) activateConnection(conn *connection) {
 	}
 	v.attempts = slices.DeleteFunc(v.attempts, func(other *connection) bool { return other == conn })
 	v.active, v.reception, conn.lastHeard = conn, reception{}, time.Now()
-	v.history.ConnectionCount++
+	v.history.Connections = append(v.history.Connections, record.Connection{Node: conn.node, Started: time.Now(), FirstFrameIndex: len(v.history.Frames)})
 	v.logEvent("use %s", conn.node)
 }
 
