@@ -1,5 +1,5 @@
-# peak.yaml with half of its viewers, and with bitrates and link rates divided by 10. It needs many hosts.
-name: peak_half_viewers
+# peak.yaml with a quarter of its viewers (all 40,000 of the headline match), and with bitrates and link rates divided by 10. It needs many hosts.
+name: peak_quarter_viewers
 seed: 10
 duration: 150s
 warmup: 70s
@@ -21,8 +21,8 @@ links:
 viewers:
   - {name: headline_fast, count: 26700, matches: headline, link: broadband, join_at: 40s, join_spread: 20s, initial_relay: all}
   - {name: headline_weak, count: 13300, matches: headline, link: phone, join_at: 41s, join_spread: 20s}
-  - {name: ranked_fast, count: 73300, matches: ranked, link: broadband, join_at: 10s, join_spread: 50s, mean_session: 600s}
-  - {name: ranked_weak, count: 36700, matches: ranked, link: phone, join_at: 12s, join_spread: 50s, mean_session: 300s}
+  - {name: ranked_fast, count: 23300, matches: ranked, link: broadband, join_at: 10s, join_spread: 50s, mean_session: 600s}
+  - {name: ranked_weak, count: 11700, matches: ranked, link: phone, join_at: 12s, join_spread: 50s, mean_session: 300s}
 faults:
   - {at: 80s, action: kill, target: "relay:0", duration: 10s}
   - {at: 95s, action: pause, target: "relay:1", duration: 5s}
