@@ -47,3 +47,12 @@ a threshold of 1.0 with a longer wait after dips left 3.
 
 Before its first acknowledgement, a resumer was assumed to have 1.5 times the stream's rate. For 400 slow resumers, 12
 frames after the first were stale. Assuming 0.25 times left none.
+
+## Token buckets
+
+The audit's `shaped_frame_age` still fails, and its count varies widely on a loaded host. Over all scenarios it had 37
+late frames before the resumer's change and 6 after it, in one run each.
+
+Withholding the allowances for delay from links below half the stream's rate showed no gain: 9 late frames in one run
+of `random`, against 0 with the allowances and 1 before any of these changes. It raised the first row's count from
+12 to 19, so it was not kept.
