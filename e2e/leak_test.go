@@ -50,16 +50,17 @@ func fetchAdminPage(t *testing.T, node *localcluster.Node, path string) string {
 
 func measureResources(t *testing.T, node *localcluster.Node) (usage resourceUsage) {
 	t.Helper()
+	parseValue := func(page, label string) (value float64) {
+		_, text, _ := strings.Cut(page, "\n"+label+" ")
+		testenv.Must(fmt.Sscan(text, &value))(t)
+		return value
+	}
 	for range 2 { // A sync.Pool releases its objects in the second collection.
-		fetchAdminPage(t, node, "/debug/pprof/heap?gc=1")
+		// Unlike the metric, this figure excludes the garbage from writing the profile.
+		usage.heapBytes = parseValue(fetchAdminPage(t, node, "/debug/pprof/heap?gc=1&debug=1"), "# HeapAlloc =")
 	}
 	metrics := fetchAdminPage(t, node, "/metrics")
-	for name, value := range map[string]*float64{
-		"go_goroutines": &usage.goroutineCount, "process_open_fds": &usage.descriptorCount, "go_memstats_heap_alloc_bytes": &usage.heapBytes,
-	} {
-		_, text, _ := strings.Cut(metrics, "\n"+name+" ")
-		testenv.Must(fmt.Sscan(text, value))(t)
-	}
+	usage.goroutineCount, usage.descriptorCount = parseValue(metrics, "go_goroutines"), parseValue(metrics, "process_open_fds")
 	return usage
 }
 

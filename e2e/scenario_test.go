@@ -54,7 +54,10 @@ func runBench(t *testing.T, arguments ...string) (result report.Report) {
 func requirePass(t *testing.T, runScenario func() report.Report) {
 	t.Helper()
 	const maxRunCount = 4
-	isOtherReason := func(reason string) bool { return !strings.Contains(reason, "fell behind") }
+	isOtherReason := func(reason string) bool {
+		// The second text is the lag of the load generator's delay line for kernel links.
+		return !strings.Contains(reason, "fell behind") && !strings.Contains(reason, "packets were delayed")
+	}
 	for range maxRunCount {
 		result := runScenario()
 		if slices.ContainsFunc(strings.Split(result.InvalidReason, "\n"), isOtherReason) {

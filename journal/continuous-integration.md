@@ -29,6 +29,9 @@ Many concurrent copies of a test binary on a few cores reproduce in seconds what
   limit again, and the immediate reset discarded the unsent error. The relay now stops reading that connection.
 - A fan-out test's fast viewer lost frames because the test performed ten TLS handshakes on the goroutine that reads for
   it. The relay was right to treat it as stalled.
+- The leak test's relays and origins ended 0.7 to 0.8 MB above their starting heap, close to its 1 MiB limit. Heap
+  profiles after 6,000 matches showed no product allocation site above 56 kB. The test had read the heap size after
+  writing a profile, so it counted that garbage. It now reads the size directly after the collection.
 
 At over ten runnable threads per core, coordinator and archive tests still fail, on the product's own timeouts for the
 etcd quorum check and for sealing an epoch.
