@@ -1,19 +1,61 @@
 # Audit findings
 
-The audit is model-written from the documents alone. It ran seven times, each on the newest commit, with seeds 1 to 4.
+The audit is model-written from the documents alone. It first ran seven times up to `32e85f5`, each on the newest commit,
+with seeds 1 to 4. A second, independent audit, also model-written, then reviewed its checks and ran four times.
 Causes below are guesses, because the audit does not read the source.
+
+## Runs of the second audit
+
+The host's load average was 44 to 121 on 32 cores. No run was repeated.
+
+| Commit | Seed | Checks | Violations | Excused | Invalid |
+|---|---|---|---|---|---|
+| `f6f4301` | 1 | Unchanged | 43: F2 40, F4 1, F6 1, F7 1 | | 15 late frames, 7 `fast_viewer` |
+| `03491aa` | 1 | Revised, with the old stall rule | 6: F2 | F4 40, F6 1, F7 1 | 37 late frames |
+| `fab7db7` | 1 | Revised | 30: F2 19, F3 2, F9 9 | F4 30, F6 1, F7 1 | 10 late frames |
+| `fab7db7` | 2 | Revised | 33: F2 32, F8 1 | F4 43, F6 1, F7 1 | 21 late frames, 1 `keyframe_spacing` |
 
 ## Product
 
-| | Finding | Scenario and check | First seen | At `32e85f5` |
+| | Finding | Scenario and check | First seen | At `fab7db7` |
 |---|---|---|---|---|
 | F1 | A match whose End was confirmed got a new grant if no coordinator had heard of the End | `encoders`, `responses` | `1dcf44a` | Not seen since `55ff113` |
-| F2 | Viewers with a constant rate of 30% to 75% of the bitrate got frames up to at least 3.0 s old, mostly after a failover or an encoder gap. Shaped viewers were also closed by several relays in a row | `slow_frame_age`, `shaped_frame_age` | `1dcf44a` | Open. Slow readers fell from 407 late frames to 2; shaped links have 47 |
-| F3 | Origin failover by partition requested a keyframe for matches with only fast viewers | `live`, `keyframe_cause` | `2b4fad3` | Not seen since `8213057` |
-| F4 | Requested keyframes added 11% over 134 s. The guarantee then gained a burst of eight | `live`, `keyframe_cost` | `2b4fad3` | Open: 1,140,875 bytes against a limit of 1,118,112. Each origin change may start a new burst |
-| F5 | A viewer's End named an earlier frame than the publisher's End (9 of 38, 0 of 62), so it cannot detect a missed tail | `random` and `encoders`, `match_end`; intermittent | `55ff113` | Open. One partition of an origin from the relays suffices |
-| F6 | If the origins restart after confirming End and before reporting it, tickets are still issued 40 s later | `encoders`, match `unqueried-end` | `544248e` | Open |
-| F7 | As F6, with coordinators also cut off from the archive: the ended match gets a new epoch. Its frames are saved and replayable | `encoders`, match `unreachable-end` | `a09c786` | Open |
+| F2 | Viewers with a constant rate of 30% to 75% of the bitrate got frames up to at least 3.0 s old, mostly after a failover or an encoder gap. Shaped viewers were also closed by several relays in a row | `slow_frame_age`, `shaped_frame_age` | `1dcf44a` | Open, see below. Slow readers fell from 407 late frames to 2 at `32e85f5`, where shaped links had 47 |
+| F3 | Origin failover by partition requested a keyframe for matches with only fast viewers | `live`, `keyframe_cause` | `2b4fad3` | Open. Absent from `8213057` on, then two requests for the match whose encoder pauses for 3.1 s, when its origin was isolated |
+| F4 | Requested keyframes added 11% over 134 s. The guarantee then gained a burst of eight | `live`, `keyframe_cost` | `2b4fad3` | Documented limit: each origin change may start a new burst. They added 12.3% at `f6f4301` |
+| F5 | A viewer's End named an earlier frame than the publisher's End (9 of 38, 0 of 62), so it cannot detect a missed tail | `random` and `encoders`, `match_end`; intermittent | `55ff113` | Not seen since `f6f4301`. At `32e85f5`, one partition of an origin from the relays sufficed |
+| F6 | If the origins restart after confirming End and before reporting it, tickets are still issued 40 s later | `abandonment`, match `unqueried-end` | `544248e` | Documented limit. Tickets stop after about 120 s, but see F8 |
+| F7 | As F6, with coordinators also cut off from the archive: the ended match gets a new epoch. Its frames are saved and replayable | `encoders`, match `unreachable-end` | `a09c786` | Documented limit |
+| F8 | An ended match still got tickets after 125 s. Coordinators accepted heartbeats after the End, but regained quorum only 0.7 s before an origin was killed. Later coordinator faults may have restarted the abandon timeout. The documented limit covers neither | `random`, seed 2, `ended_match` | `fab7db7` | Open |
+| F9 | Nine fast viewers missed the last four frames of a crashed encoder. No archive disk has them, and they were not saved. The audit's crash discards unwritten messages, and the record does not show whether these were written | `encoders`, seed 1, `fast_viewer` | `fab7db7` | Open. May be an error of the audit |
+
+F2 at `fab7db7` is 50 of 49,535 frames on shaped links and 1 of 141,370 at slow readers, up to 2.48 s old. Of these, 44
+arrived 2.3 to 3.5 s into a connection with 30% or 45% of the bitrate, six on older connections, and one was a
+connection's first frame. Many arrived together, as after a retransmission. The brief says that such frames are dropped
+rather than sent late, so none is excused, not even one sent before the first acknowledgement.
+
+## Documented limits against the brief
+
+| Limit | Verdict |
+|---|---|
+| The keyframe budget restarts on failover | Compatible. The brief promises only the 500 ms spacing |
+| An End that no coordinator heard of | Compatible: the encodes do not overlap, and both epochs replay. The further grant is still a wrong answer caused by faults, where `unavailable` would be a right one |
+| End names the relay's own last frame after the origins were lost | Compatible. The brief promises nothing about End, and a single fault is never excused. No run needed this limit |
+
+## Review of the changed checks
+
+The changes are those under [Errors of the audit](#errors-of-the-audit).
+
+| Change | Verdict |
+|---|---|
+| `setsid`; periodic stalls | Sound. Neither changes what is required |
+| `saved_on_disks` skips a deleted match | Too wide: its frames were never checked. It is now replayed before its deletion, and skipped only in later scans |
+| `fast_viewer` skips a partitioned encoder | Too wide. Its frames from before the partition are due again |
+| The long outage stops all archive nodes | Weaker: an origin that settles for one copy after a timeout would pass. Both outages now run |
+| `keyframe_cost` allows a burst | Right, but a total over the match hid local excess. The budget now applies to every interval |
+
+A stall also invalidated every late frame from 2 s before to 4 s after it, which hid 37 of 43 in one run. It must now lie
+between capture and arrival, and invalid cases are printed.
 
 ## Documents
 
