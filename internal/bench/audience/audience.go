@@ -56,6 +56,7 @@ type worker struct {
 	digests     *checker.Digests
 	kernelLinks *kernellink.Network // nil unless a viewer has kernel_link
 	slots       handshakeSlots
+	verifier    chainVerifier
 }
 
 func (w *worker) getRunTime() time.Duration { return clock.Now() - w.Start }

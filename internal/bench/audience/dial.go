@@ -90,6 +90,7 @@ func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
 	if target.Scheme == "wss" {
 		config := cmp.Or(w.TLS.Clone(), &tls.Config{})
 		config.ServerName = cmp.Or(config.ServerName, target.Hostname())
+		w.verifier.configureClient(config)
 		s.tls = tls.Client(s, config)
 	}
 	var upgrader ws.Dialer

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -106,6 +107,9 @@ func RunJob(ctx context.Context, path string) error {
 	case work.Encoder != nil:
 		return work.runEncoders(ctx, source)
 	case work.Audience != nil:
+		// At the default, a reconnection storm starts collections that take the relays' cores.
+		const audienceGCPercent = 400
+		debug.SetGCPercent(audienceGCPercent)
 		output, err = work.runAudience(ctx, source)
 	default:
 		work.Shard.Progress = os.Stderr
