@@ -55,10 +55,12 @@ func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeade
 	switch age := now - header.CaptureTime; {
 	case age >= protocol.MaxFrameAge:
 		// Frames that an encoder resends are old too, but the roots already have them.
-		m.referenceExpired = m.referenceExpired || header.Kind.IsBase() && m.isMissingAtRoots(header.FrameID)
+		if header.Kind.IsBase() && m.isMissingAtRoots(header.FrameID) {
+			m.expiredReference = header.FrameID
+		}
 	case header.Kind == protocol.Keyframe:
-		m.referenceExpired = false
-	case m.referenceExpired && age < encoderTimeout:
+		m.expiredReference = protocol.FrameID{}
+	case m.expiredReference != (protocol.FrameID{}) && age < encoderTimeout:
 		m.RequestKeyframe(now, header.FrameID, true)
 	}
 }

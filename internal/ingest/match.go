@@ -73,8 +73,8 @@ type Match struct {
 	lastTimestamp time.Duration
 	streamState   protocol.SourceState
 
-	// referenceExpired is true from a base frame that came too late for viewers until the next timely keyframe.
-	referenceExpired bool
+	// expiredReference is the latest base frame that came too late for viewers. The next timely keyframe zeroes it.
+	expiredReference protocol.FrameID
 
 	keyframes keyframe.Merger
 	census    bitrate.Census
@@ -150,6 +150,10 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 		encoder.peer.Send(&protocol.Pong{ClientTime: message.ClientTime, ServerTime: now, Newest: m.newest})
 	case *protocol.Activate:
 		encoder.activate(message)
+		// Roots that passed expiredReference while this origin was inactive got their frames from the other origin.
+		if !m.isMissingAtRoots(m.expiredReference) {
+			m.expiredReference = protocol.FrameID{}
+		}
 	case *protocol.Pause:
 		encoder.deactivate()
 	case *protocol.End:

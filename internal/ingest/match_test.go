@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -32,6 +33,15 @@ func (r *recorder) SaveFrame(frame *protocol.Frame) { r.saved = append(r.saved, 
 func (r *recorder) Append(frame *protocol.Frame) bool {
 	r.appended = append(r.appended, frame.Sequence)
 	return true
+}
+
+func (r *recorder) countKeyframeRequests() (count int) {
+	for _, message := range r.sent {
+		if _, isRequest := message.(*protocol.KeyframeRequest); isRequest {
+			count++
+		}
+	}
+	return count
 }
 
 var testAssignment = cluster.Assignment{Epoch: 2, TimestampBase: 1_000_000}
@@ -123,12 +133,28 @@ func TestExpiredReferenceCausesAKeyframeRequestUnlessARootHasIt(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		requests := slices.DeleteFunc(r.sent, func(message protocol.Message) bool {
-			_, isRequest := message.(*protocol.KeyframeRequest)
-			return !isRequest
-		})
-		if len(requests) != expectedCount {
-			t.Errorf("%d keyframe requests with a root at frame %d; expected %d", len(requests), rootSequence, expectedCount)
+		if count := r.countKeyframeRequests(); count != expectedCount {
+			t.Errorf("%d keyframe requests with a root at frame %d; expected %d", count, rootSequence, expectedCount)
+		}
+	}
+}
+
+// A suspended origin reads expired frames, and then the Pause of an encoder that has moved to the other origin.
+func TestReactivationKeepsAnExpiredReferenceOnlyIfRootsLackIt(t *testing.T) {
+	const resumeTime, reactivationTime = 3 * time.Second, 7 * time.Second
+	for rootSequence, expectedCount := range map[uint32]int{9: 1, 200: 0} {
+		match, encoder, r := activateMidGOP(t)
+		match.HandleReport(0, 1, &protocol.Report{Newest: protocol.FrameID{Epoch: 2, Sequence: 9}})
+		testenv.RequireNoError(t, match.HandleMessage(resumeTime, encoder, newChunk(protocol.T0, 10, 9)))
+		testenv.RequireNoError(t, match.HandleMessage(resumeTime, encoder, &protocol.Pause{}))
+
+		match.HandleReport(reactivationTime, 1, &protocol.Report{Newest: protocol.FrameID{Epoch: 2, Sequence: rootSequence}})
+		testenv.RequireNoError(t, match.HandleMessage(reactivationTime, encoder, &protocol.Activate{SavedThrough: 200}))
+		chunk := newChunk(protocol.T0, 201, 199)
+		chunk.CaptureTime = reactivationTime
+		testenv.RequireNoError(t, match.HandleMessage(reactivationTime, encoder, chunk))
+		if count := r.countKeyframeRequests(); count != expectedCount {
+			t.Errorf("%d keyframe requests with a root at frame %d; expected %d", count, rootSequence, expectedCount)
 		}
 	}
 }
