@@ -25,19 +25,22 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	s, table := a.server, a.server.nodes.Load()
 	previous := a.idleTimes
 	a.idleTimes = map[*store.LiveMatch]time.Duration{}
-	if !s.store.HasQuorum() {
-		return
-	}
-	publishing := table.listPublishingMatches()
+	hasQuorum, publishing := s.store.HasQuorum(), table.listPublishingMatches()
 	for _, live := range s.store.ListLiveMatches() {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
 		if !publishing[live.Record.Match] && !unheard {
-			if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
+			if !hasQuorum {
+				// This coordinator may be partitioned from the origins, so the idle time does not advance.
+				a.idleTimes[live] = previous[live]
+			} else if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
 				s.abandonMatch(ctx, live.Record)
 			}
 		}
 		delete(publishing, live.Record.Match)
+	}
+	if !hasQuorum {
+		return
 	}
 	for id := range publishing {
 		s.reviveMatch(ctx, id)

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestQuorumLossSuspendsTheAbandonTimeout(t *testing.T) {
+	var matches []store.Match
+	for _, id := range []string{"idle", "published"} {
+		var match store.Match
+		match.Match, match.State = id, protocol.MatchLive
+		matches = append(matches, match)
+	}
+	snapshotPath := filepath.Join(t.TempDir(), "live.json")
+	snapshot := testenv.Must(json.Marshal(map[string]any{"matches": matches}))(t)
+	testenv.RequireNoError(t, os.WriteFile(snapshotPath, snapshot, 0o600))
+	// A store without an etcd client has no quorum.
+	s := &server{store: store.New(store.Config{SnapshotPath: snapshotPath})}
+	var origin cluster.NodeStatus
+	origin.ID, origin.Load.Matches = "origin-0", []cluster.MatchLoad{{Match: "published", Publishing: true}}
+	var report membership.Report
+	report.Live, report.ReceivedAt = true, clock.Now()+time.Hour // current for the whole test
+	s.nodes.Store(&nodeTable{
+		byRole:  map[cluster.Role][]cluster.NodeStatus{cluster.RoleOrigin: {origin}},
+		reports: map[string]membership.Report{origin.ID: report},
+	})
+
+	idle, published := s.store.GetLiveMatch("idle"), s.store.GetLiveMatch("published")
+	sweeper := abandonSweeper{server: s, idleTimes: map[*store.LiveMatch]time.Duration{idle: time.Minute, published: time.Minute}}
+	sweeper.sweepMatches(t.Context())
+	requireEqual(t, "idle time without an encoder", sweeper.idleTimes[idle], time.Minute)
+	requireEqual(t, "idle time with an encoder", sweeper.idleTimes[published], 0)
+}
