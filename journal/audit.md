@@ -2,7 +2,7 @@
 
 The audit is model-written from the documents alone. It first ran seven times up to `32e85f5`, each on the newest commit,
 with seeds 1 to 4. A second, independent audit, also model-written, then reviewed its checks and ran four times.
-Causes below are guesses, because the audit does not read the source.
+The audit does not read the source, so the causes in its tables are guesses. [Causes](#causes) has those found in the source.
 
 ## Runs of the second audit
 
@@ -33,6 +33,64 @@ F2 at `fab7db7` is 50 of 49,535 frames on shaped links and 1 of 141,370 at slow 
 arrived 2.3 to 3.5 s into a connection with 30% or 45% of the bitrate, six on older connections, and one was a
 connection's first frame. Many arrived together, as after a retransmission. The brief says that such frames are dropped
 rather than sent late, so none is excused, not even one sent before the first acknowledgement.
+
+## Causes
+
+### F2: the scheduler overestimates the rate after a tail drop (open)
+
+A connection's first flight overflows the link's queue. TCP holds back what follows the lost segment, and the viewer then
+acknowledges it all at once. With few earlier samples, that burst dominates the estimate: on a link of 180 kbit/s, one
+acknowledgement raised the sustained rate from 50 to 873 kbit/s. The scheduler then completes frames up to 1.7 s old, which
+often overflow the queue again.
+
+An instrumented build reproduced this with the audit's clients and no fault: 100 sessions of 6 s on links of 180 and
+270 kbit/s, a stream of 600 kbit/s, and about 3,300 frames a run.
+
+| Variant | Late frames | `expired` resets |
+|---|---|---|
+| Unchanged, three runs | 48, 86, 33 | 14, 19, 13 |
+| A queue of 5 s instead of 200 ms | 0 | 0 |
+| The estimates capped at the link's true rate | 0 | 0 |
+| The reset counts every unacknowledged byte | 33 | 19 |
+
+- In the unchanged runs, all 167 late frames were written after a retransmission, and 159 with a sustained rate above
+  1.25 times the link's.
+- CPU starvation is not needed. The audit recorded no stall, and the relay's deadline checks ran at most 14 ms late.
+- The reset cannot prevent it: its margin is 30 ms, and the link's queue holds about 300 ms. It also forgets a frame that
+  was transmitted before its loss was detected, so the kernel can retransmit that frame after its deadline. The last
+  variant closes this gap, and frames were still late.
+- The one late frame of a slow reader (2.023 s, 41 s into its connection) is unexplained.
+
+### F3: stale state on an origin that had been suspended (main cause fixed)
+
+The origin that sent the requests had been paused 7 s earlier. On resuming, an origin reads frames that are over 2 s old
+and can record an expired reference, although the other origin delivered them. That state survived until its next
+activation. The second request was the repetition after 500 ms. Activation now clears the state if a root has passed
+the frame.
+
+With 120 intermittently idle encoders and nine origin faults, 73 activations found such state, and 71 cleared it. One
+match still got unneeded requests: its encoder returned to an origin whose partition had just ended, and whose reports
+from the roots were out of date.
+
+### F8: every quorum loss restarted the abandon timeout (fixed)
+
+The coordinators had no quorum for about 5 s after the End, and the origin was killed 0.7 s after it returned, so this
+began as F6. Each sweep without a quorum then discarded all idle times. Every coordinator lost its quorum or restarted
+as late as 99 s into the run. The timeout is now suspended instead. It still excludes time without a quorum and restarts
+with the process, so such a run can still exceed the audit's 125 s.
+
+### F9: probably an error of the audit (not proven)
+
+The four frames were captured in the last 70 ms before the crash, which is below the audit's stall threshold. The crash
+discards messages that the audit's writer goroutine has not yet written. An origin reads what was written: 30 crashes
+lost no frame, 20 of them at the end of a 150 ms suspension of both origins.
+
+### Backoff delays a failover after repeated origin faults (open)
+
+With an origin fault every 6 to 8 s, fast viewers lost 28 to 41 frames four times, in 2 of 360 matches. The audit's
+publisher stayed on a silent origin for about 2 s, in two cases until exactly 8 s after its previous move. That is the
+protocol's longest wait between moves, which exempts only an origin that closes or drains. The product's publisher has the
+same rule but resets the wait sooner, and was not tested.
 
 ## Documented limits against the brief
 
