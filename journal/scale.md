@@ -50,3 +50,18 @@ dropped packets in the tunnel's queue. In the first, the checker counted the vie
 which probably explains the bitrate decreases of small matches. Its other violations were the scheduler's: about one fast
 joiner in 3,000 started from the cached keyframe and then skipped to the next one
 ([weak-link-policy.md](weak-link-policy.md)).
+
+## 256 machines
+
+Starting 147 machines and adding 109 worked. With one relay per machine and the scheduler's fixes, both runs were valid;
+[docs/performance.md](../docs/performance.md) has the figures. What remained was concentrated on single machines:
+
+- At a tenth of the bitrate, `late` fell to 0. All ten examples of lost frames were viewers on two of the 109 viewer
+  machines, between 53 and 62 s, on ten different relays. A stall of those machines' tunnels is the likely cause, but
+  was not shown.
+- At the full bitrate, every missed frame was on one relay, whose machine lost 45% of its CPU time to its host. The relay
+  kept its viewers, because its lag behind its parent stayed small. A relay that redirects viewers when most of its
+  formerly fast ones slow down together would cover both this and a saturated network. That is not built.
+
+300,000 viewers were not run. Machines with 690 viewers were already at 78% CPU, 2,048 cores would have put about 1,250 on
+each, and the smaller run was not clean.
