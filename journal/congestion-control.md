@@ -42,8 +42,17 @@ and none presented a broken, reordered or stale frame.
 | cubic | Best without loss. At 3% loss weak viewers get about a third of what bbr delivers |
 | bbr | Loses 4 to 5 points on a lossless link below the base layer, where it also caused 15 reconnections against none. The likely cause is that bbr keeps waiting bytes in the relay's kernel, where they expire, and not in the bottleneck's queue |
 | cubic, then bbr after 3 lost segments | The first guess at having both. Weak viewers got the better of the two (seed 1: 0.89 lossless, 0.70 at 3% on `below_base`). But distant fast viewers at 1% loss missed 1,468 frames in a run in which bbr missed none |
-| bbr, then cubic if lossless | Chosen. A viewer that gets a reduced stream moves to cubic after 500 segments without loss, and back for good after 3 losses. Fast viewers never move. It gains 5 points on `below_base` and 2 to 3 on `varying`, and used 4 to 6% more relay CPU than bbr in these runs |
+| bbr, then cubic if lossless | Chosen for an RTT above 10 ms. A viewer that gets a reduced stream moves to cubic after 500 segments without loss, and back for good after 3 losses. Fast viewers never move. It gains 5 points on `below_base` and 2 to 3 on `varying`, and used 4 to 6% more relay CPU than bbr in these runs |
 
 Two costs remain. Distant fast viewers on lossless paths have four times cubic's p99 frame age. With 1% loss they still miss
 some frames, and `fast_frame_loss` counts that. Linux lets an unprivileged process select only the algorithms in
 `net.ipv4.tcp_allowed_congestion_control`, so a relay gets both only if both are listed there.
+
+## Short paths start on cubic
+
+A viewer whose minimum RTT is at most 10 ms when the relay accepts it starts on cubic, and moves to bbr for good after 3 losses.
+Every other viewer starts on bbr. The reason is CPU: bbr's pacing timers were about 8% of a profile with a mixed audience, and
+changing to cubic later recovered none of it ("Pacing" in [event-loops.md](event-loops.md)). Starting every viewer on cubic cost
+distant fast viewers 54 frames at 1% loss, where bbr lost none.
+
+Simulated links run over loopback and so start on cubic. The capacity figures therefore omit the pacing cost of distant viewers.
