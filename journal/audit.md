@@ -138,3 +138,11 @@ These were met at `fcc002d`.
 - With one archive node left running, a 38 s outage made no gap, presumably because repair copied its frames. The
   scenario now stops all of them.
 - `keyframe_cost` first allowed no burst. It follows the changed guarantee.
+
+## Strictness of the exemptions
+
+A second model read the changes to the checks. The stall rule, the deleted-match and partitioned-encoder cases, the archive
+outages and the per-interval keyframe budget became stricter. But F4, F6 and F7 were turned into documented limits rather than
+fixed, and four exemptions are broader than those limits: `findBudgetExcess` credits every origin activation,
+`isEndUnreported` counts one coordinator's fault despite a quorum, and `permitsShortEnd` and `isArchiveUnreachable` do not
+require their two faults to overlap. They are not yet narrowed.

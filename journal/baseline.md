@@ -15,5 +15,7 @@ One run (seed 1) on a shared 32-core AMD EPYC virtual machine: 6,000 viewers on 
 | Fast viewers' frame age, p50 / p99 | 3.4 / 14.9 ms on the headline match, 2.2 / 12.8 ms on the others |
 | Weak viewers' frame rate | 14.5 to 14.8 per second |
 
+Two of its tests were unreliable and were fixed later: `TestViewers` failed 3 of 6 runs, and one test needed `sh` on the path.
+
 The runs before it failed only on `late`, with 1 to 181 frames, or on a saturated machine.
 [weak-link-policy.md](weak-link-policy.md) has the cause, and [docs/performance.md](../docs/performance.md) compares capacity.

@@ -65,3 +65,10 @@ Starting 147 machines and adding 109 worked. With one relay per machine and the 
 
 300,000 viewers were not run. Machines with 690 viewers were already at 78% CPU, 2,048 cores would have put about 1,250 on
 each, and the smaller run was not clean.
+
+## 120 relays on one machine
+
+No run of `wide_tree` was valid: the load generator fell behind for 1.3% to 33% of the time, against a limit of 1%. The last
+three had a p99 frame age of 124, 338 and 253 ms, and the first and third of them no violation. Each origin needs 2.7
+cores for 1,000 matches. Merging save acknowledgements was meant to lower that, but the origins' CPU time did not fall
+(160 s before, 167 s after, one run each on a saturated machine).
