@@ -45,10 +45,10 @@ func (o *origin) serveEncoder(ctx context.Context, writer http.ResponseWriter, r
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, socket.Close)()
-	peer := &encoderPeer{origin: o, socket: socket, outbox: outbox{send: socket.Send}}
+	peer := &encoderPeer{origin: o, socket: socket}
 	if refusal, ok := errors.AsType[*protocol.Error](o.runEncoder(peer)); ok {
 		o.Logger.Warn("encoder refused", "match", peer.assignment.Match, "remote", request.RemoteAddr, "error", refusal)
-		peer.Send(refusal)
+		socket.Send(refusal)
 	}
 }
 

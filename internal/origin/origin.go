@@ -6,7 +6,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,8 +40,6 @@ type origin struct {
 	*streamhost.Host[*match]
 	replicator *replicator.Replicator
 	commands   *prometheus.CounterVec
-	// activeCount is the number of matches that send their frames to this origin.
-	activeCount atomic.Int64
 }
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.
@@ -69,13 +66,14 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	o.Go(func() error { return o.ServePublicHTTP(serving, routes) })
 	o.ServeRelays(o.admitSubscriber)
 
+	activeCount := 0
 	return o.Supervise(ctx, ingest.TickInterval,
-		func() { o.activeCount.Store(o.tickMatches(ctx.Err() != nil)) },
-		func() bool { return o.activeCount.Load() == 0 })
+		func() { activeCount = o.tickMatches(ctx.Err() != nil) },
+		func() bool { return activeCount == 0 })
 }
 
-// tickMatches runs every ingest.TickInterval.
-func (o *origin) tickMatches(draining bool) (activeCount int64) {
+// tickMatches returns how many matches send their frames to this origin.
+func (o *origin) tickMatches(draining bool) (activeCount int) {
 	for _, m := range o.ListMatches() {
 		m.withState(func(now time.Duration, state *ingest.Match) {
 			if draining {

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/replicator"
@@ -35,7 +36,7 @@ type encoderPeer struct {
 	stream     *fanout.Stream
 	assignment cluster.Assignment
 	config     protocol.StreamConfig
-	outbox     outbox
+	sentAt     atomic.Int64
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer       *replicator.Writer
@@ -50,13 +51,14 @@ func (p *encoderPeer) Send(message protocol.Message) {
 		p.origin.commands.WithLabelValues("bitrate").Inc()
 		p.origin.Logger.Info("target bitrate changed", "match", p.assignment.Match, "target_kbps", message.TargetKbps)
 	}
-	p.outbox.sendMessage(clock.Now(), message)
+	p.sentAt.Store(int64(clock.Now()))
+	p.socket.Send(message)
 }
 
-func (p *encoderPeer) LastSendTime() time.Duration { return p.outbox.getLastSendTime() }
+func (p *encoderPeer) LastSendTime() time.Duration { return time.Duration(p.sentAt.Load()) }
 
 func (p *encoderPeer) Refuse(err error) {
-	p.Send(protocol.AsError(err))
+	p.socket.Send(protocol.AsError(err))
 	p.socket.Close()
 }
 
@@ -70,9 +72,7 @@ func (p *encoderPeer) CheckArchive() error {
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
 	if len(p.assignment.Archives) > 0 {
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, savedThrough, replicator.Hooks{
-			OnSaved: func(saved protocol.Saved) {
-				p.outbox.addSaved(clock.Now(), saved, time.Duration(p.origin.activeCount.Load())*savedIntervalPerMatch)
-			},
+			OnSaved:  func(saved protocol.Saved) { p.Send(&saved) },
 			OnFenced: func() { p.Refuse(errFenced) },
 		})
 	}
