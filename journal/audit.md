@@ -146,3 +146,8 @@ outages and the per-interval keyframe budget became stricter. But F4, F6 and F7 
 fixed, and four exemptions are broader than those limits: `findBudgetExcess` credits every origin activation,
 `isEndUnreported` counts one coordinator's fault despite a quorum, and `permitsShortEnd` and `isArchiveUnreachable` do not
 require their two faults to overlap. They are not yet narrowed.
+
+## After the fixes for F3 and F8
+
+Commit `1a74122`, seed 1, on an idle machine with no scheduling stall: 49 of 23,414 frames on shaped links were late, by up
+to 0.38 s (F2). No other check had a violation.

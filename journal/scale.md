@@ -70,5 +70,6 @@ each, and the smaller run was not clean.
 
 No run of `wide_tree` was valid: the load generator fell behind for 1.3% to 33% of the time, against a limit of 1%. The last
 three had a p99 frame age of 124, 338 and 253 ms, and the first and third of them no violation. Each origin needs 2.7
-cores for 1,000 matches. Merging save acknowledgements was meant to lower that, but the origins' CPU time did not fall
-(160 s before, 167 s after, one run each on a saturated machine).
+cores for 1,000 matches. Merging each encoder's save acknowledgements over 80 ms was meant to lower that by a fifth. In alternating
+runs without viewers it gave 4.94 / 4.96 / 4.91 cores against 5.17 / 5.18 / 5.20 per origin, and raised p99 save latency from
+28 / 54 / 24 ms to 113 / 110 / 110 ms. It was removed.
