@@ -38,6 +38,12 @@ type EncoderStatus struct {
 	// Publishing is true while that epoch's encoder is connected and not silent.
 	Publishing    bool         `json:"publishing"`
 	LastTimestamp Microseconds `json:"last_timestamp_us"`
+	// ConnectedEpoch is the highest epoch whose encoder is known to have connected to this process.
+	ConnectedEpoch uint32 `json:"connected_epoch,omitempty"`
+	// EndedEpoch is the epoch of an End that this process accepted and no coordinator has recorded.
+	EndedEpoch uint32 `json:"ended_epoch,omitempty"`
+	// Instance identifies the process, as in its heartbeats.
+	Instance uint64 `json:"instance,omitempty"`
 }
 
 // StreamConfig is an epoch's codec configuration. It precedes the epoch's first

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/archivetest"
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/testenv"
 )
@@ -31,6 +33,35 @@ func TestSealReportsAnEndedEpoch(t *testing.T) {
 	c.startEpoch("m", 0).appendFrames(1, 15).finishMatch(15)
 	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
 	testenv.RequireErrorContains(t, err, "match_ended")
+}
+
+func TestRestoredDiskCannotDenyAnEnd(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower("c")
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	snapshot := c.nodes["a"].disk.CloneAfterPowerLoss(nil)
+	w.finishMatch(5)
+	c.cutPower("a", "b")
+	c.startNode("a", snapshot)
+	c.restorePower("c")
+	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
+	testenv.RequireErrorContains(t, err, "not reconciled")
+}
+
+func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower("c")
+	ended, live := c.startEpoch("ended", 0).appendFrames(1, 5), c.startEpoch("live", 0).appendFrames(1, 5)
+	ended.finishMatch(5)
+	c.cutPower("b")
+	successor := ended.assignment
+	successor.Epoch++
+	matches := append(slices.Repeat([]cluster.Assignment{live.assignment}, 2500), ended.assignment, successor) // several requests
+	if found := c.service.FindEndedMatches(t.Context(), matches); len(found) != 1 || found[0].Match != "ended" || found[0].Epoch != 1 {
+		t.Errorf("found %+v; expected epoch 1 of the ended match", found)
+	}
+	c.restorePower("b")
+	live.appendFrames(6, 9).waitForState("[{1 9}]")
 }
 
 func TestSealedEpochIsFencedAndItsUnacknowledgedFramesAreOmitted(t *testing.T) {

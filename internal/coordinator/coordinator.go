@@ -75,6 +75,7 @@ type replayService interface {
 	ServeReplay(http.ResponseWriter, *http.Request, cluster.MatchRecord)
 	ServeRecording(http.ResponseWriter, *http.Request, cluster.MatchRecord)
 	SealEpoch(context.Context, cluster.MatchRecord) (last protocol.Microseconds, err error)
+	FindEndedMatches(context.Context, []cluster.Assignment) []cluster.Assignment
 }
 
 // probeFunc asks an origin about a match's encoder, and fences epochs below that of route.
@@ -186,6 +187,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeRemovals) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, sweeper.sweepMatches) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
 	select {
 	case <-ctx.Done():
 	case <-s.agent.DrainRequested():

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -47,6 +48,8 @@ type fixture struct {
 	savedTimestamp    protocol.Microseconds
 	sealError         error
 	sealedEpoch       uint32
+	archivedEnds      []string // match IDs
+	onFence           func(*protocol.EncoderStatus)
 }
 
 func startFixture(t testing.TB, spec localcluster.Spec, config Config) *fixture {
@@ -146,6 +149,9 @@ func (f *fixture) answerProbe(ctx context.Context, origin cluster.Node, _, route
 		status, partitioned = f.encoderStatus[origin.ID], origin.ID == f.partitionedOrigin
 		if !partitioned && assignment.Epoch > status.Epoch {
 			status.Epoch, status.Publishing = assignment.Epoch, false
+			if f.onFence != nil {
+				f.onFence(&status)
+			}
 			f.encoderStatus[origin.ID] = status
 		}
 	})
@@ -165,6 +171,13 @@ func (f *fixture) withState(action func()) {
 func (f *fixture) SealEpoch(_ context.Context, record cluster.MatchRecord) (last protocol.Microseconds, err error) {
 	f.withState(func() { f.sealedEpoch, last, err = record.Epoch, f.savedTimestamp, f.sealError })
 	return last, err
+}
+
+func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignment) (ended []cluster.Assignment) {
+	f.withState(func() {
+		ended = slices.DeleteFunc(matches, func(match cluster.Assignment) bool { return !slices.Contains(f.archivedEnds, match.Match) })
+	})
+	return ended
 }
 
 func (f *fixture) ServeReplay(w http.ResponseWriter, _ *http.Request, record cluster.MatchRecord) {

@@ -117,6 +117,7 @@ func (s *server) endMatch(ctx context.Context, id string, epoch uint32) error {
 			return errUnchanged
 		}
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
+		match.OriginInstances = nil // the record is kept forever
 		return nil
 	})
 }

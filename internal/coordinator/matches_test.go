@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -64,6 +65,55 @@ func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
 		_, err := f.requestGrant("a")
 		testenv.RequireCode(t, err, protocol.CodeMatchEnded)
 	}
+}
+
+func TestNewEpochDuringAnArchiveOutageNeedsEveryOriginToDenyAnEnd(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	instance := f.agents["origin-0"].Instance()
+	for match, test := range map[string]struct {
+		status        protocol.EncoderStatus
+		partitionedID string
+		onFence       func(*protocol.EncoderStatus)
+		expectedCode  protocol.ErrorCode
+		expectedEpoch uint32 // at origin-1
+	}{
+		"same-process":        {status: protocol.EncoderStatus{Instance: instance}, expectedEpoch: 2},
+		"encoder-reconnected": {status: protocol.EncoderStatus{Instance: instance + 1, ConnectedEpoch: 1}, expectedEpoch: 2},
+		"restarted":           {status: protocol.EncoderStatus{Instance: instance + 1}, expectedCode: protocol.CodeUnavailable, expectedEpoch: 1},
+		"earlier-release":     {expectedCode: protocol.CodeUnavailable, expectedEpoch: 1},
+		"unreachable": {
+			status: protocol.EncoderStatus{Instance: instance}, partitionedID: "origin-0", expectedCode: protocol.CodeUnavailable, expectedEpoch: 1,
+		},
+		"ended": {status: protocol.EncoderStatus{Instance: instance, EndedEpoch: 1}, expectedCode: protocol.CodeMatchEnded, expectedEpoch: 1},
+		"ended-after-the-first-probe": {
+			status: protocol.EncoderStatus{Instance: instance}, onFence: func(status *protocol.EncoderStatus) { status.EndedEpoch = 1 },
+			expectedCode: protocol.CodeMatchEnded, expectedEpoch: 2,
+		},
+	} {
+		t.Log("match", match)
+		f.startMatch(0, match)
+		test.status.Epoch = 1
+		f.setEncoderStatus("origin-0", test.status)
+		f.setEncoderStatus("origin-1", protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, LastTimestamp: 1})
+		f.withState(func() {
+			f.sealError, f.partitionedOrigin, f.onFence = errors.New("no quorum"), test.partitionedID, test.onFence
+		})
+		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/"+match+"/publish", nil), test.expectedCode)
+		requireEqual(t, "match has ended", f.getRecord(0, match).State == protocol.MatchEnded, test.expectedCode == protocol.CodeMatchEnded)
+		f.withState(func() { requireEqual(t, "epoch at origin-1", f.encoderStatus["origin-1"].Epoch, test.expectedEpoch) })
+	}
+}
+
+func TestEndThatOnlyTheArchiveHoldsStopsTickets(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
+	f.startMatch(0, "ended")
+	f.startMatch(0, "idle")
+	f.withState(func() { f.archivedEnds = []string{"ended"} })
+	f.waitForCondition("only the idle match is live", func() bool { return slices.Equal(f.listMatchIDs(0, ""), []string{"idle"}) })
+	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/ended/watch", nil), protocol.CodeMatchEnded)
+	requireEqual(t, "abandoned", f.getRecord(0, "ended").Abandoned, false)
 }
 
 func TestNewEpochReplacesOnlyDeadOrigins(t *testing.T) {

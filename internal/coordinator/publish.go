@@ -95,10 +95,18 @@ func (s *server) createMatch(ctx context.Context, id, requestID string) (store.M
 	s.useSelector(func(selector *grant.Selector) {
 		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
 	})
+	return s.commitEpoch(ctx, match)
+}
+
+func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Match, error) {
+	match.OriginInstances = nil
+	for _, id := range match.Origins {
+		match.OriginInstances = append(match.OriginInstances, s.nodes.Load().reports[id].Instance)
+	}
 	return s.store.PutMatch(ctx, match)
 }
 
-// replaceEncoder seals the old epoch on the archive nodes, commits the next one,
+// replaceEncoder closes the old epoch, commits the next one,
 // and fences the old one on the origins.
 func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.Match, error) {
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
@@ -106,7 +114,10 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 		return store.Match{}, err
 	}
 	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
-	if err := s.sealArchives(ctx, match.MatchRecord, &evidence); err != nil {
+	if err := s.closeEpoch(ctx, match, &evidence); err != nil {
+		if protocol.AsError(err).Code == protocol.CodeMatchEnded {
+			err = cmp.Or(s.endMatch(ctx, match.Match, match.Epoch), err)
+		}
 		return store.Match{}, err
 	}
 	for {
@@ -118,7 +129,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 		origins := s.nodes.Load().byRole[cluster.RoleOrigin]
 		s.useSelector(func(selector *grant.Selector) { next.Origins = selector.ChooseOrigins(origins, next.Origins) })
 		match.Assignment, match.State, match.Abandoned, match.EndedAt = next, protocol.MatchLive, false, time.Time{}
-		if match, err = s.store.PutMatch(ctx, match); err != nil {
+		if match, err = s.commitEpoch(ctx, match); err != nil {
 			return store.Match{}, err
 		}
 		// An origin that did not answer learns of the epoch from the archive nodes' seal.
@@ -135,20 +146,31 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 	}
 }
 
-// sealArchives stops the acknowledgements of record's epoch, and adds its last saved timestamp to evidence.
-// It fails only if they hold an end that the origin could not report, which it then records.
-func (s *server) sealArchives(ctx context.Context, record cluster.MatchRecord, evidence *grant.Evidence) error {
-	if len(record.Archives) == 0 {
-		return nil
+// closeEpoch returns nil once no End of match's epoch has been confirmed and none can
+// be. The archive's seal proves that, or else a fence on every origin does. It adds the
+// last saved timestamp to evidence. The error is CodeMatchEnded if it finds an End.
+func (s *server) closeEpoch(ctx context.Context, match store.Match, evidence *grant.Evidence) error {
+	originError := grant.CheckEndAbsent(match.Assignment, match.OriginInstances, evidence.Origins)
+	if originError != nil && protocol.AsError(originError).Code == protocol.CodeMatchEnded {
+		return originError
+	}
+	if len(match.Archives) == 0 {
+		return nil // an origin then confirms only an End that etcd holds
 	}
 	sealing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	last, err := s.replay.SealEpoch(sealing, record)
-	if err != nil && protocol.AsError(err).Code == protocol.CodeMatchEnded {
-		return cmp.Or(s.endMatch(ctx, record.Match, record.Epoch), err)
-	}
+	last, err := s.replay.SealEpoch(sealing, match.MatchRecord)
 	evidence.ArchivedTimestamp, evidence.ArchivesAnswered = last.Duration(), err == nil
-	return nil
+	if err == nil || protocol.AsError(err).Code == protocol.CodeMatchEnded {
+		return err
+	}
+	if originError != nil {
+		return originError // without a fence, because no encoder would succeed the old one
+	}
+	// A higher fence could stop the encoder to which a concurrent request grants the next epoch.
+	fence := match.Assignment
+	fence.Epoch++
+	return grant.CheckEndAbsent(match.Assignment, match.OriginInstances, s.probeOrigins(ctx, fence, match.Origins))
 }
 
 func (s *server) gatherEvidence(ctx context.Context, record cluster.MatchRecord) grant.Evidence {

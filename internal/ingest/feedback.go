@@ -26,9 +26,10 @@ type rootReport struct {
 // GetEncoderStatus returns what a coordinator needs to decide on a new epoch.
 func (m *Match) GetEncoderStatus(now time.Duration) protocol.EncoderStatus {
 	return protocol.EncoderStatus{
-		Epoch:         m.epoch,
-		Publishing:    m.encoder != nil && now < m.encoder.heardAt+encoderTimeout,
-		LastTimestamp: protocol.ToMicroseconds(m.lastTimestamp),
+		Epoch:          m.epoch,
+		Publishing:     m.encoder != nil && now < m.encoder.heardAt+encoderTimeout,
+		LastTimestamp:  protocol.ToMicroseconds(m.lastTimestamp),
+		ConnectedEpoch: m.connectedEpoch,
 	}
 }
 

@@ -64,9 +64,10 @@ type Match struct {
 	nodeID string
 	stream Stream
 
-	epoch    uint32   // the highest seen
-	encoder  *Encoder // nil if none is connected
-	draining bool
+	epoch          uint32   // the highest seen
+	connectedEpoch uint32   // of the latest encoder
+	encoder        *Encoder // nil if none is connected
+	draining       bool
 
 	newest        protocol.FrameID // received, or announced by the encoder
 	advancedAt    time.Duration    // when newest last changed
@@ -105,7 +106,7 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
 	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, heardAt: now}
 	encoder.sentState = m.getOriginState(peer.CheckArchive())
-	m.encoder = encoder
+	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
 	m.stream.SetConfig(publish.Config)
 	peer.Send(&protocol.Accept{
 		Node: m.nodeID, State: encoder.sentState, ClientTime: publish.ClientTime, ServerTime: protocol.ToMicroseconds(now),

@@ -107,7 +107,7 @@ func TestHigherEpochFencesTheEncoder(t *testing.T) {
 	if _, err := match.Connect(0, r, testAssignment, &protocol.Publish{}); err == nil {
 		t.Error("the replaced grant was accepted again")
 	}
-	if status := match.GetEncoderStatus(0); status != (protocol.EncoderStatus{Epoch: 3, LastTimestamp: 9_000_000}) {
+	if status := match.GetEncoderStatus(0); status != (protocol.EncoderStatus{Epoch: 3, LastTimestamp: 9_000_000, ConnectedEpoch: 2}) {
 		t.Errorf("status %+v", status)
 	}
 }

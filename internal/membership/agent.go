@@ -205,3 +205,6 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	a.view.Store(a.merger.view)
 	return nil
 }
+
+// Instance returns the random number by which heartbeats identify this process.
+func (a *Agent) Instance() uint64 { return a.instance }

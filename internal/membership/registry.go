@@ -24,11 +24,12 @@ const (
 type Report struct {
 	cluster.NodeStatus
 	ReceivedAt time.Duration
+	// Instance is that of the latest Heartbeat, or 0 if there was none.
+	Instance uint64
 }
 
 type registration struct {
 	Report
-	instance         uint64
 	replacedInstance uint64
 	revision         uint64 // of the last change to Node
 	drainRequested   bool
@@ -77,8 +78,8 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest,
 			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
 	}
-	if entry.instance != heartbeat.Instance {
-		entry.replacedInstance, entry.instance, entry.drainRequested = entry.instance, heartbeat.Instance, false
+	if entry.Instance != heartbeat.Instance {
+		entry.replacedInstance, entry.Instance, entry.drainRequested = entry.Instance, heartbeat.Instance, false
 	}
 	node := heartbeat.Node
 	node.Draining = node.Draining || entry.drainRequested

@@ -58,7 +58,7 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 		return err
 	}
 	m := o.AcquireMatch(publish.Match)
-	peer.stream = m.stream
+	peer.match = m
 	var encoder *ingest.Encoder
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		encoder, err = state.Connect(now, peer, peer.assignment, publish)

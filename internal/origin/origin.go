@@ -39,6 +39,7 @@ type Config struct {
 type origin struct {
 	*streamhost.Host[*match]
 	replicator *replicator.Replicator
+	ends       *endReporter
 	commands   *prometheus.CounterVec
 }
 
@@ -59,6 +60,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	// Encoders stay connected during the drain.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
+	o.ends = &endReporter{ctx: serving, endMatch: o.Membership.EndMatch}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+protocol.PublishPath, func(writer http.ResponseWriter, request *http.Request) {
 		o.serveEncoder(serving, writer, request)
@@ -98,6 +100,7 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
+		accept.Encoder.EndedEpoch, accept.Encoder.Instance = o.ends.getEndedEpoch(m.id), o.Membership.Instance()
 	})
 	if !subscribe.Paused && m.stream.SubscriberCount() >= maxSubscribersPerMatch {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", maxSubscribersPerMatch)

@@ -9,19 +9,8 @@ import (
 	"tuvalo.example/spectator/internal/archive/replicator"
 	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/fanout"
-	"tuvalo.example/spectator/internal/ingest"
 	"tuvalo.example/spectator/internal/wsconn"
 	"tuvalo.example/spectator/protocol"
-)
-
-const (
-	// endAttemptTimeout bounds one attempt to record a match's end at the coordinators.
-	endAttemptTimeout = 2 * time.Second
-	// endAttemptCount attempts outlast the time after which coordinators end a match without an encoder.
-	endAttemptCount = 60
-	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root hears.
-	endDeliveryTimeout = time.Second
 )
 
 var (
@@ -33,7 +22,7 @@ var (
 type encoderPeer struct {
 	origin     *origin
 	socket     *wsconn.Conn
-	stream     *fanout.Stream
+	match      *match
 	assignment cluster.Assignment
 	config     protocol.StreamConfig
 	sentAt     atomic.Int64
@@ -92,57 +81,4 @@ func (p *encoderPeer) StopSaving() {
 		p.writer.Close()
 	}
 	p.writer, p.cancelFinish = nil, nil
-}
-
-// FinishMatch tells viewers of the end only after the archive and the coordinators
-// had the chance to refuse it, because a replaced encoder must not end a match.
-func (p *encoderPeer) FinishMatch(end protocol.End) {
-	ctx, cancel := context.WithCancel(context.Background())
-	p.cancelFinish = cancel
-	go func(writer *replicator.Writer) {
-		var err error
-		if writer != nil {
-			err = writer.Finish(ctx, end.Last)
-		}
-		if err == nil {
-			err = p.recordEnd(context.WithoutCancel(ctx), endAttemptCount)
-		}
-		if err == nil {
-			p.stream.End(end)
-			err = waitForSubscribersToLeave(ctx, p.stream)
-		}
-		if err == nil {
-			p.Send(&end)
-		} else if ctx.Err() == nil {
-			p.Refuse(err)
-		}
-	}(p.writer)
-}
-
-// waitForSubscribersToLeave returns once every root has taken the End. If they are
-// cut off, the wait lets the encoder deliver its last frames through the standby.
-func waitForSubscribersToLeave(ctx context.Context, stream interface{ SubscriberCount() int }) error {
-	for deadline := clock.Now() + endDeliveryTimeout; stream.SubscriberCount() > 0 && clock.Now() < deadline; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(ingest.TickInterval):
-		}
-	}
-	return nil
-}
-
-// recordEnd fails only if the coordinators know a higher epoch. Without their
-// quorum it succeeds, and repeats the attempt in the background.
-func (p *encoderPeer) recordEnd(ctx context.Context, attemptCount int) error {
-	attempt, cancel := context.WithTimeout(ctx, endAttemptTimeout)
-	defer cancel()
-	err := p.origin.Membership.EndMatch(attempt, p.assignment.Match, p.assignment.Epoch)
-	if err == nil || protocol.AsError(err).Code == protocol.CodeEncoderReplaced {
-		return err
-	}
-	if protocol.AsError(err).IsRetryable() && attemptCount > 1 {
-		time.AfterFunc(endAttemptTimeout, func() { _ = p.recordEnd(ctx, attemptCount-1) })
-	}
-	return nil
 }

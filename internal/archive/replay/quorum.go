@@ -80,7 +80,7 @@ func (s *Service) queryReplicas(ctx context.Context, match *cluster.MatchRecord)
 // SealEpoch stops the acknowledgements of match.Epoch, and returns a timestamp that
 // no acknowledged frame exceeds. After an error, last is the highest that is known,
 // and the next epoch's origin seals before it acknowledges a frame. The error is
-// CodeMatchEnded if the archive holds the epoch's end.
+// CodeMatchEnded if the archive holds the epoch's end, and nil proves that it does not.
 func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (last protocol.Microseconds, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
@@ -94,15 +94,13 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 	if union.GetEpoch(match.Epoch).Ended {
 		return last, protocol.Errorf(protocol.CodeMatchEnded, "the encoder of epoch %d ended match %q", match.Epoch, match.Match)
 	}
-	if answers.canDeny() {
-		// The third node may hold later frames. The limit tells replays that they were not saved.
-		request.TimestampLimit = last + 1
-		s.sendSeal(ctx, match.Archives, request)
+	if !answers.canDeny() {
+		return last, fmt.Errorf("only %d archive nodes that are reconciled sealed epoch %d of match %s (%s)",
+			answers.countReplicas(record.TrustFull), match.Epoch, match.Match, strings.Join(answers.reasons, "; "))
 	}
-	if count := answers.countReplicas(record.TrustVote); count < nodeapi.Quorum {
-		return last, fmt.Errorf("only %d archive nodes sealed epoch %d of match %s (%s)",
-			count, match.Epoch, match.Match, strings.Join(answers.reasons, "; "))
-	}
+	// The third node may hold later frames. The limit tells replays that they were not saved.
+	request.TimestampLimit = last + 1
+	s.sendSeal(ctx, match.Archives, request)
 	return last, nil
 }
 

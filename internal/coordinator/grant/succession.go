@@ -3,6 +3,7 @@
 package grant
 
 import (
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -34,7 +35,8 @@ type Evidence struct {
 	Origins []OriginEvidence
 	// ArchivedTimestamp is the last saved timestamp, if ArchivesAnswered.
 	ArchivedTimestamp time.Duration
-	ArchivesAnswered  bool
+	// ArchivesAnswered is true if archive nodes that can deny a record have sealed the epoch and hold no End.
+	ArchivesAnswered bool
 	// GrantAge is the monotonic time since the epoch was granted, if GrantAgeKnown.
 	GrantAge      time.Duration
 	GrantAgeKnown bool
@@ -61,6 +63,27 @@ func CheckEncoderAbsent(current cluster.Assignment, evidence Evidence) error {
 			"cannot ask origins %v whether an encoder is publishing match %q", current.Origins, current.Match)
 	}
 	return nil
+}
+
+// CheckEndAbsent returns nil if origins prove that none of them has confirmed an End of
+// current. Otherwise the error is CodeMatchEnded, or CodeUnavailable for lack of evidence.
+//
+// An origin forgets an End when it restarts. Its answer therefore counts only if the
+// process is older than the grant, as those in grantInstances are, or if the encoder
+// connected to it, which an encoder does not do after a confirmation.
+func CheckEndAbsent(current cluster.Assignment, grantInstances []uint64, origins []OriginEvidence) (err error) {
+	for _, origin := range origins {
+		status := origin.Status
+		if status != nil && status.EndedEpoch == current.Epoch {
+			return protocol.Errorf(protocol.CodeMatchEnded, "origin %s holds the End of epoch %d of match %q", origin.ID, current.Epoch, current.Match)
+		}
+		if status == nil || status.ConnectedEpoch != current.Epoch && (status.Instance == 0 || !slices.Contains(grantInstances, status.Instance)) {
+			err = protocol.Errorf(protocol.CodeUnavailable,
+				"cannot tell whether match %q has ended: archive nodes %v have no reconciled quorum, and origin %s is unreachable or has restarted",
+				current.Match, current.Archives, origin.ID)
+		}
+	}
+	return err
 }
 
 // PlanNextEpoch returns the successor of current. Its Origins are only those

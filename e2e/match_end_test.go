@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testcluster"
+	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func publishOneFrame(t *testing.T, c *testcluster.Cluster, match string) *client.Publisher {
+	t.Helper()
+	options := client.PublishOptions{Config: protocol.StreamConfig{Codec: "vp8", Width: 64, Height: 48}}
+	publisher := testenv.Must(c.Client.Publish(testcluster.NewContext(t), match, options))(t)
+	t.Cleanup(publisher.Close)
+	testenv.Must(publisher.WriteFrame(client.EncodedFrame{Timestamp: time.Millisecond, Payload: []byte{1}}))(t)
+	return publisher
+}
+
+func killRoles(c *testcluster.Cluster, roles ...cluster.Role) {
+	for _, role := range roles {
+		for _, node := range c.ListNodes(role) {
+			node.Kill()
+		}
+	}
+}
+
+// waitForFinalAnswer repeats a publish request while the answer is unavailable or encoder_active.
+func waitForFinalAnswer(t *testing.T, c *testcluster.Cluster, match string) (answer error) {
+	t.Helper()
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		answer = c.Client.Call(t.Context(), http.MethodPost, "/v1/matches/"+match+"/publish", match, nil)
+		if answer != nil && (protocol.AsError(answer).IsRetryable() || protocol.AsError(answer).Code == protocol.CodeEncoderActive) {
+			return answer
+		}
+		return nil
+	})
+	return answer
+}
+
+func TestUnreportedEndPreventsGrantsAndStopsTickets(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3})
+	publisher := publishOneFrame(t, c, "final")
+	killRoles(c, cluster.RoleCoordinator)
+	testenv.RequireNoError(t, publisher.Finish(testcluster.NewContext(t)))
+	killRoles(c, cluster.RoleOrigin, cluster.RoleArchive)
+	for _, id := range []string{"coordinator-0", "origin-0", "origin-1"} {
+		testenv.RequireNoError(t, c.FindNode(id).Start())
+	}
+	waitForRefusal := func(action, expected string) {
+		testenv.WaitUntil(t, testcluster.Timeout, func() error {
+			err := c.Client.Call(t.Context(), http.MethodPost, "/v1/matches/final/"+action, "final", nil)
+			if answer := fmt.Sprint(err); !strings.Contains(answer, expected) {
+				return fmt.Errorf("%s returned %s; expected %q", action, answer, expected)
+			}
+			return nil
+		})
+	}
+	waitForRefusal("publish", "cannot tell whether")
+	testenv.RequireNoError(t, c.Start(testcluster.NewContext(t)))
+	waitForRefusal("watch", string(protocol.CodeMatchEnded))
+}
+
+func TestEncoderRestartsDuringAnArchiveOutage(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3})
+	testenv.RequireNoError(t, waitForFinalAnswer(t, c, "never-connected"))
+	publishOneFrame(t, c, "crashed").Close()
+	killRoles(c, cluster.RoleArchive)
+	for _, match := range []string{"never-connected", "crashed"} {
+		testenv.RequireNoError(t, waitForFinalAnswer(t, c, match))
+	}
+}
+
+func TestEndWithoutArchiveNodesIsConfirmedOnlyOnceRecorded(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{})
+	publisher := publishOneFrame(t, c, "final")
+	killRoles(c, cluster.RoleCoordinator)
+	result, ctx := make(chan error, 1), testcluster.NewContext(t)
+	go func() { result <- publisher.Finish(ctx) }()
+	select {
+	case err := <-result:
+		t.Fatalf("Finish returned %v without a coordinator", err)
+	case <-time.After(time.Second):
+	}
+	testenv.RequireNoError(t, c.Start(ctx))
+	testenv.RequireErrorContains(t, <-result, "1 of 1 frames were not saved")
+	killRoles(c, cluster.RoleOrigin)
+	testenv.RequireCode(t, waitForFinalAnswer(t, c, "final"), protocol.CodeMatchEnded)
+}

@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// recordArchivedEnds ends the live matches whose End reached the archive but no
+// coordinator. It asks only about matches for which no origin reports an encoder.
+func (s *server) recordArchivedEnds(ctx context.Context) {
+	if !s.store.HasQuorum() {
+		return
+	}
+	publishing := s.nodes.Load().listPublishingMatches()
+	var idle []cluster.Assignment
+	for _, live := range s.store.ListLiveMatches() {
+		if !publishing[live.Record.Match] {
+			idle = append(idle, live.Record.Assignment)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(backgroundWriteConcurrency)
+	for _, ended := range s.replay.FindEndedMatches(ctx, idle) {
+		group.Go(func() error { return s.endMatch(ctx, ended.Match, ended.Epoch) })
+	}
+	if err := group.Wait(); err != nil {
+		s.logger.Debug("cannot record an End that the archive holds", "error", err)
+	}
+}

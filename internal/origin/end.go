@@ -1,0 +1,132 @@
+package origin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/replicator"
+	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// endAttemptTimeout bounds one attempt to record a match's end at the coordinators.
+	endAttemptTimeout = 2 * time.Second
+	endRetryInterval  = 2 * time.Second
+	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root hears.
+	endDeliveryTimeout = time.Second
+)
+
+func (p *encoderPeer) FinishMatch(end protocol.End) {
+	ctx, cancel := context.WithCancel(context.Background())
+	p.cancelFinish = cancel
+	go func(writer *replicator.Writer) {
+		if err := p.commitEnd(ctx, writer, end); err == nil {
+			p.Send(&end)
+		} else if ctx.Err() == nil {
+			p.Refuse(err)
+		}
+	}(p.writer)
+}
+
+// commitEnd returns nil once end is durable: on the archive nodes, or at the
+// coordinators if writer is nil. It tells viewers only after both had the chance
+// to refuse it, because a replaced encoder must not end a match.
+func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, end protocol.End) error {
+	if writer != nil {
+		if err := writer.Finish(ctx, end.Last); err != nil {
+			return err
+		}
+	}
+	if err := p.acceptEnd(); err != nil {
+		return err
+	}
+	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, p.assignment.Epoch)
+	if err != nil {
+		return err
+	}
+	p.match.stream.End(end)
+	if err := waitForSubscribersToLeave(ctx, p.match.stream); err != nil || writer != nil {
+		return err
+	}
+	select {
+	case err := <-finalResult:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// acceptEnd holds the match's mutex, so a probe that fences the epoch either
+// reads the End or prevents its confirmation.
+func (p *encoderPeer) acceptEnd() (err error) {
+	p.match.withState(func(now time.Duration, state *ingest.Match) {
+		if state.GetEncoderStatus(now).Epoch > p.assignment.Epoch {
+			err = errFenced
+		} else {
+			p.origin.ends.addEnd(p.assignment.Match, p.assignment.Epoch)
+		}
+	})
+	return err
+}
+
+// waitForSubscribersToLeave returns once every root has taken the End. If they are
+// cut off, the wait lets the encoder deliver its last frames through the standby.
+func waitForSubscribersToLeave(ctx context.Context, stream interface{ SubscriberCount() int }) error {
+	for deadline := clock.Now() + endDeliveryTimeout; stream.SubscriberCount() > 0 && clock.Now() < deadline; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(ingest.TickInterval):
+		}
+	}
+	return nil
+}
+
+// endReporter keeps each accepted End until a coordinator has answered it. No match
+// starts without coordinators, which bounds its size. It is safe for concurrent use.
+type endReporter struct {
+	ctx      context.Context // ends the retries
+	endMatch func(ctx context.Context, match string, epoch uint32) error
+	epochs   sync.Map // match ID -> uint32
+}
+
+func (r *endReporter) addEnd(match string, epoch uint32) { r.epochs.Store(match, epoch) }
+
+// getEndedEpoch returns the epoch of the unanswered End of match, or 0.
+func (r *endReporter) getEndedEpoch(match string) uint32 {
+	value, _ := r.epochs.Load(match)
+	epoch, _ := value.(uint32)
+	return epoch
+}
+
+// reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
+// Otherwise attempts continue in the background until finalResult has their answer.
+func (r *endReporter) reportEnd(match string, epoch uint32) (finalResult <-chan error, err error) {
+	if err = r.sendEnd(match, epoch); err != nil && protocol.AsError(err).Code == protocol.CodeEncoderReplaced {
+		return nil, err
+	}
+	result := make(chan error, 1)
+	go func(err error) {
+		for isRetryable(err) && wait.Sleep(r.ctx, endRetryInterval) == nil {
+			err = r.sendEnd(match, epoch)
+		}
+		result <- err
+	}(err)
+	return result, nil
+}
+
+func (r *endReporter) sendEnd(match string, epoch uint32) error {
+	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
+	defer cancel()
+	err := r.endMatch(ctx, match, epoch)
+	if !isRetryable(err) {
+		r.epochs.CompareAndDelete(match, epoch)
+	}
+	return err
+}
+
+func isRetryable(err error) bool { return err != nil && protocol.AsError(err).IsRetryable() }
