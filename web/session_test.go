@@ -78,6 +78,8 @@ func (p *pair) runCommand(command string, arguments []string) {
 		connection := p.FindOpen(arguments[0])
 		connection.State, connection.Silent = statesByName[arguments[1]], false
 		connection.Send(&protocol.Heartbeat{State: connection.State})
+	case "answer-ping": // NODE, as if the Ping had been sent now
+		p.FindOpen(arguments[0]).Send(&protocol.Pong{ClientTime: p.Now, ServerTime: p.Now})
 	case "silence": // NODE
 		p.FindOpen(arguments[0]).Silent = true
 	case "reset": // NODE

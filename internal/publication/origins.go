@@ -34,6 +34,13 @@ const (
 	initialMoveBackoff = time.Second
 	maxMoveBackoff     = 8 * time.Second
 	stablePeriod       = 2 * time.Second
+	// backoffOutageTimeout is the silence or root lag that causes a move during the
+	// backoff, if canBypassBackoff. It leaves viewers over half of protocol.MaxFrameAge.
+	backoffOutageTimeout = 700 * time.Millisecond
+	// An origin answers a Ping after it has read all earlier frames. It has no backlog
+	// once minTimelyPongCount consecutive Pongs take at most maxPongDelay beyond the least round trip.
+	minTimelyPongCount = 2
+	maxPongDelay       = 100 * time.Millisecond
 	// recoveryPeriod is how long a standby that was starved must be healthy to replace a
 	// starved origin. After an archive outage both recover, but not at the same instant.
 	recoveryPeriod = 3 * time.Second
@@ -61,6 +68,12 @@ type originConnection struct {
 	heartbeatAt  time.Duration
 	pingAt       time.Duration
 	pingInterval time.Duration
+	// timelyPongCount counts the latest consecutive Pongs within maxPongDelay, and
+	// timelyPongAt is when the last arrived. Each move resets the count.
+	timelyPongCount int
+	timelyPongAt    time.Duration
+	// hasCaughtUp is true if the count has reached minTimelyPongCount since then.
+	hasCaughtUp bool
 }
 
 // LastError returns why the connection to some origin last failed, or nil.
@@ -111,6 +124,9 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, da
 		link.state = message.State
 	case *protocol.Pong:
 		link.clock.AddSample(message.ClientTime, message.ServerTime, now)
+		if message.ClientTime > s.movedAt {
+			link.recordPongDelay(now, now-message.ClientTime-link.clock.MinRTT())
+		}
 	case *protocol.OriginStatus:
 		link.status = *message
 	case *protocol.Saved:
@@ -126,6 +142,15 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, da
 		}
 	}
 	s.Tick(now)
+}
+
+func (c *originConnection) recordPongDelay(now, delay time.Duration) {
+	if delay > maxPongDelay {
+		c.timelyPongCount = 0
+		return
+	}
+	c.timelyPongCount, c.timelyPongAt = c.timelyPongCount+1, now
+	c.hasCaughtUp = c.hasCaughtUp || c.timelyPongCount >= minTimelyPongCount
 }
 
 func (s *Session) receiveError(now time.Duration, link *originLink, refusal *protocol.Error) {
@@ -219,6 +244,9 @@ func (s *Session) maintainLink(now time.Duration, link *originLink) {
 	}
 	if link.accepted && now >= link.pingAt {
 		link.pingInterval = min(max(2*link.pingInterval, firstPingInterval), maxPingInterval)
+		if now < s.nextMoveAt {
+			link.pingInterval = firstPingInterval
+		}
 		link.pingAt = now + link.pingInterval
 		s.send(link, &protocol.Ping{ClientTime: now})
 	}
@@ -238,22 +266,35 @@ func (s *Session) chooseOrigin(now time.Duration) *originLink {
 }
 
 func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) bool {
-	active := s.active
+	active, isBackingOff := s.active, now < s.nextMoveAt
+	silenceTimeout, lagLimit := activeSilenceTimeout, rootLagLimit
+	if isBackingOff {
+		silenceTimeout, lagLimit = backoffOutageTimeout, backoffOutageTimeout
+	}
 	switch {
 	case active == nil || active.state == protocol.StateDraining && standby.state != protocol.StateDraining:
 		return true
-	case now < s.nextMoveAt:
+	case isBackingOff && !s.canBypassBackoff(now, standby):
 		return false
-	case now >= active.heardAt+activeSilenceTimeout+active.clock.MinRTT():
+	case now >= active.heardAt+silenceTimeout+active.clock.MinRTT():
 		return true
 	case standby.state == protocol.StateDraining:
 		return false
-	case standby.status.RootsStarved && s.hasFrameOlderThan(standby.status.RootsNewest, now-rootLagLimit):
-		return true
+	case standby.status.RootsStarved && s.hasFrameOlderThan(standby.status.RootsNewest, now-lagLimit):
+		// If the last move did not bring the roots up to date, another is unlikely to.
+		return !isBackingOff || !s.hasFrameOlderThan(standby.status.RootsNewest, s.movedAt)
+	case isBackingOff:
+		return false
 	}
 	// Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
 	return active.state == protocol.StateStarved && standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
 		(standby.status.HasRoots || !active.status.HasRoots)
+}
+
+// canBypassBackoff reports whether neither origin is overloaded by earlier moves: the
+// active one read the last resend before it failed, and standby has no backlog now.
+func (s *Session) canBypassBackoff(now time.Duration, standby *originLink) bool {
+	return s.active.hasCaughtUp && standby.timelyPongCount >= minTimelyPongCount && now < standby.timelyPongAt+2*firstPingInterval
 }
 
 // hasFrameOlderThan reports whether a frame after id was captured before limit.
@@ -275,7 +316,10 @@ func (s *Session) activate(now time.Duration, link *originLink) {
 		// The origin that was left must speak again before it can be chosen.
 		s.active.heardAt = min(s.active.heardAt, now-standbySilenceTimeout)
 	}
-	s.active, link.heardAt = link, now
+	s.active, link.heardAt, s.movedAt = link, now, now
+	for _, origin := range s.origins {
+		origin.timelyPongCount, origin.hasCaughtUp, origin.pingAt = 0, false, min(origin.pingAt, now+firstPingInterval)
+	}
 	s.send(link, &protocol.Activate{SavedThrough: s.savedThrough, TargetKbps: s.targetKbps})
 	for index := range s.buffer.frames {
 		s.sendFrame(now, &s.buffer.frames[index])

@@ -61,7 +61,8 @@ type Session struct {
 
 	origins []*originLink
 	active  *originLink // nil while no origin is usable
-	// nextMoveAt is the earliest move away from an origin that is still connected.
+	movedAt time.Duration
+	// nextMoveAt ends the backoff of moves away from an origin that is still connected.
 	nextMoveAt time.Duration
 	moveCount  int
 	scratch    []byte

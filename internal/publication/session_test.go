@@ -19,14 +19,18 @@ type fixture struct {
 	active, standby *transporttest.Connection
 	events          []string
 	finishErrors    []error
+	activatedNodes  []string
 }
 
-func (*fixture) HandleActivate(protocol.Endpoint) {}
-func (*fixture) HandleKeyframeRequest()           {}
-func (*fixture) HandleBitrate(int)                {}
-func (*fixture) HandleSaveError(string)           {}
-func (*fixture) RequestToken()                    {}
-func (f *fixture) HandleFinish(err error)         { f.finishErrors = append(f.finishErrors, err) }
+func (f *fixture) HandleActivate(origin protocol.Endpoint) {
+	f.activatedNodes = append(f.activatedNodes, origin.Node)
+}
+
+func (*fixture) HandleKeyframeRequest()   {}
+func (*fixture) HandleBitrate(int)        {}
+func (*fixture) HandleSaveError(string)   {}
+func (*fixture) RequestToken()            {}
+func (f *fixture) HandleFinish(err error) { f.finishErrors = append(f.finishErrors, err) }
 
 func (f *fixture) HandleSaved(saved protocol.Saved) {
 	f.events = append(f.events, fmt.Sprintf("saved %d-%d", saved.First, saved.Last))

@@ -3,7 +3,7 @@
 
 import { getBackoff } from './driver.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
-import { CONNECTION_TIMEOUT, OriginConnection, OriginLink } from './origin-link.js';
+import { CONNECTION_TIMEOUT, MIN_TIMELY_PONG_COUNT, OriginConnection, OriginLink } from './origin-link.js';
 import {
   EMPTY_CURSOR, FrameKind, HEARTBEAT_INTERVAL, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
   canFollowCursor, compareFrameIDs, getCursorAfter, parseMessage, splitFrame, toTuvaloError,
@@ -38,10 +38,20 @@ const ROOT_LAG_LIMIT = 200 * MILLISECOND;
 const INITIAL_MOVE_BACKOFF = SECOND;
 const MAX_MOVE_BACKOFF = 8 * SECOND;
 const STABLE_PERIOD = 2 * SECOND;
+/** The silence or root lag that causes a move during the backoff, if neither origin is overloaded. */
+const BACKOFF_OUTAGE_TIMEOUT = 700 * MILLISECOND;
 /** How long a standby that was starved must be healthy to replace a starved origin. */
 const RECOVERY_PERIOD = 3 * SECOND;
 const MAX_BUFFERED_DURATION = 30 * SECOND;
 const MAX_BUFFERED_BYTES = 64 << 20;
+
+/**
+ * Returns whether neither origin is overloaded by earlier moves: `active` read the last resend, and `standby` has no backlog now.
+ * @param {number} now @param {OriginLink} active @param {OriginLink} standby
+ */
+function canBypassBackoff(now, active, standby) {
+  return active.hasCaughtUp && standby.timelyPongCount >= MIN_TIMELY_PONG_COUNT && now < standby.timelyPongAt + 2 * FIRST_PING_INTERVAL;
+}
 
 /** Publishes one epoch of a match. It implements Machine. */
 export class Publication {
@@ -63,7 +73,8 @@ export class Publication {
   #savedThrough = 0;
   #gapCount = 0;
   #keyframes = new KeyframeLimiter();
-  /** The earliest move away from an origin that is still connected. */
+  #movedAt = 0;
+  /** Ends the backoff of moves away from an origin that is still connected. */
   #nextMoveAt = 0;
   #moveCount = 0;
   #ending = false;
@@ -185,6 +196,7 @@ export class Publication {
         break;
       case 'Pong':
         link.clock.addSample(message.client_time, message.server_time, now);
+        if (message.client_time > this.#movedAt) link.recordPongDelay(now, now - message.client_time - link.clock.minRTT);
         break;
       case 'OriginStatus':
         link.status = message;
@@ -275,6 +287,7 @@ export class Publication {
     }
     if (link.accepted && now >= link.pingAt) {
       link.pingInterval = Math.min(Math.max(2 * link.pingInterval, FIRST_PING_INTERVAL), MAX_PING_INTERVAL);
+      if (now < this.#nextMoveAt) link.pingInterval = FIRST_PING_INTERVAL;
       link.pingAt = now + link.pingInterval;
       this.#transport.send(link.id, { type: 'Ping', client_time: now });
     }
@@ -303,12 +316,17 @@ export class Publication {
   #isBetterThanActive(now, standby) {
     const active = this.#active;
     if (!active || (active.state === SourceState.DRAINING && standby.state !== SourceState.DRAINING)) return true;
-    if (now < this.#nextMoveAt) return false;
-    if (now >= active.heardAt + ACTIVE_SILENCE_TIMEOUT + active.clock.minRTT) return true;
+    const isBackingOff = now < this.#nextMoveAt;
+    if (isBackingOff && !canBypassBackoff(now, active, standby)) return false;
+    if (now >= active.heardAt + (isBackingOff ? BACKOFF_OUTAGE_TIMEOUT : ACTIVE_SILENCE_TIMEOUT) + active.clock.minRTT) return true;
     if (standby.state === SourceState.DRAINING) return false;
     const { roots_starved: rootsStarved, roots_newest: rootsNewest = EMPTY_CURSOR } = standby.status;
     const missingFrame = rootsStarved && this.#frames.find((frame) => compareFrameIDs(frame, rootsNewest) > 0);
-    if (missingFrame && missingFrame.capture_time < now - ROOT_LAG_LIMIT) return true;
+    if (missingFrame && missingFrame.capture_time < now - (isBackingOff ? BACKOFF_OUTAGE_TIMEOUT : ROOT_LAG_LIMIT)) {
+      // If the last move did not bring the roots up to date, another is unlikely to.
+      return !isBackingOff || missingFrame.capture_time >= this.#movedAt;
+    }
+    if (isBackingOff) return false;
     // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
     return active.state === SourceState.STARVED && standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
       (standby.status.has_roots || !active.status.has_roots);
@@ -324,6 +342,10 @@ export class Publication {
       this.#active.heardAt = Math.min(this.#active.heardAt, now - STANDBY_SILENCE_TIMEOUT);
     }
     this.#active = link;
+    this.#movedAt = now;
+    for (const origin of this.#links) {
+      Object.assign(origin, { timelyPongCount: 0, hasCaughtUp: false, pingAt: Math.min(origin.pingAt, now + FIRST_PING_INTERVAL) });
+    }
     link.heardAt = now;
     this.#transport.send(link.id, { type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps });
     for (const frame of this.#frames) this.#sendFrame(now, link, frame);
