@@ -27,6 +27,7 @@ var payloadSource = func() []byte {
 type encoder struct {
 	connector
 	session         *publication.Session
+	activeOrigin    string
 	startedAt       time.Duration
 	targetKbps      int
 	gopIndex        int
@@ -70,6 +71,7 @@ func (e *encoder) encodeFrame() {
 			w.reportViolation(violationKeyframeSpacing, "two extra keyframes were %v apart", w.now-e.extraKeyframeAt)
 		}
 		w.totals["extra keyframes"]++
+		w.logEvent("%s encodes an extra keyframe", e.id)
 		e.extraKeyframeAt, e.gopIndex = w.now, 0
 	}
 	kind, sizeRatio := protocol.T0, 1.2
@@ -98,6 +100,7 @@ func (w *world) getEncodedFrame(id protocol.FrameID) *protocol.Frame {
 }
 
 func (e *encoder) HandleActivate(origin protocol.Endpoint) {
+	e.activeOrigin = origin.Node
 	e.world.totals["origin activations"]++
 	e.world.logEvent("%s activates %s after frame %d", e.id, origin.Node, len(e.frames))
 }
