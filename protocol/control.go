@@ -163,6 +163,9 @@ type Activate struct {
 	SavedThrough uint32 `json:"saved_through"`
 	// TargetKbps is the encoder's current target bitrate.
 	TargetKbps int `json:"target_kbps,omitempty"`
+	// HasKeyframeBudget is true if the publisher limits the bytes of requested keyframes
+	// itself. Otherwise an origin that takes over allows no burst of requests.
+	HasKeyframeBudget bool `json:"has_keyframe_budget,omitempty"`
 }
 
 // Bitrate commands a new target bitrate.

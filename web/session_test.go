@@ -105,6 +105,32 @@ func (p *pair) runCommand(command string, arguments []string) {
 	}
 }
 
+func TestGoAndJavaScriptKeepTheKeyframeBudgetAcrossFailovers(t *testing.T) {
+	const roundCount, deltaCount, keyframeSize, deltaSize = 21, 10, 80, 19
+	p := newPair(t, startBridge(t), 1)
+	p.runCommand("publish", []string{"a"})
+	p.writeFrame(protocol.Keyframe, keyframeSize)
+	commandCount := 0
+	for range roundCount {
+		origin := p.FindOpen("a").Accept(protocol.StateHealthy)
+		origin.Send(&protocol.KeyframeRequest{After: p.cursor.FrameID})
+		if p.Advance(time.Millisecond); slices.Contains(p.effects, "keyframerequest") {
+			commandCount, p.effects = commandCount+1, nil
+			p.writeFrame(protocol.Keyframe, keyframeSize)
+		}
+		for range deltaCount {
+			p.Advance(time.Millisecond)
+			p.writeFrame(protocol.T0, deltaSize)
+		}
+		origin.Send(&protocol.Saved{Epoch: 1, First: 1, Last: p.cursor.Sequence})
+		origin.Reset()
+		p.Advance(protocol.MinKeyframeSpacing)
+	}
+	if expected := 8 + (roundCount-1)*deltaCount*deltaSize/10/keyframeSize; commandCount != expected {
+		t.Errorf("%d requests caused %d keyframes; expected %d", roundCount, commandCount, expected)
+	}
+}
+
 func TestGoAndJavaScriptAgreeOnRandomSessions(t *testing.T) {
 	const seedCount, stepCount = 16, 400
 	b := startBridge(t)

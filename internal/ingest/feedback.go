@@ -11,17 +11,9 @@ const (
 	TickInterval = 50 * time.Millisecond
 	// encoderTimeout is the silence after which an encoder no longer counts as
 	// publishing, so that a restarted one can take over.
-	encoderTimeout = 700 * time.Millisecond
-	// rootReportTimeout is the age at which a relay no longer counts as heard. Relays report twice a second.
-	rootReportTimeout = 800 * time.Millisecond
-	bitrateInterval   = 250 * time.Millisecond
+	encoderTimeout  = 700 * time.Millisecond
+	bitrateInterval = 250 * time.Millisecond
 )
-
-type rootReport struct {
-	receivedAt time.Duration
-	newest     protocol.FrameID
-	starved    bool
-}
 
 // GetEncoderStatus returns what a coordinator needs to decide on a new epoch.
 func (m *Match) GetEncoderStatus(now time.Duration) protocol.EncoderStatus {
@@ -55,8 +47,9 @@ func (m *Match) RequestKeyframe(now time.Duration, after protocol.FrameID, urgen
 func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeader) {
 	switch age := now - header.CaptureTime; {
 	case age >= protocol.MaxFrameAge:
-		// Frames that an encoder resends are old too, but the roots already have them.
-		if header.Kind.IsBase() && m.isMissingAtRoots(header.FrameID) {
+		// A frame from before the activation may have reached the roots through the other origin.
+		isResent := header.CaptureTime < m.encoder.activatedAt
+		if header.Kind.IsBase() && m.roots.isFrameMissing(header.FrameID) && (!isResent || m.roots.hasCurrentReport(now)) {
 			m.expiredReference = header.FrameID
 		}
 	case header.Kind == protocol.Keyframe:
@@ -66,21 +59,9 @@ func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeade
 	}
 }
 
-func (m *Match) isMissingAtRoots(id protocol.FrameID) bool {
-	for _, root := range m.roots {
-		if root.newest.Compare(id) >= 0 {
-			return false
-		}
-	}
-	return len(m.roots) > 0
-}
-
 // HandleReport records the report of the relay on connection subscriberID.
 func (m *Match) HandleReport(now time.Duration, subscriberID uint64, report *protocol.Report) {
-	if m.roots == nil {
-		m.roots = map[uint64]rootReport{}
-	}
-	m.roots[subscriberID] = rootReport{receivedAt: now, newest: report.Newest, starved: report.Starved}
+	m.roots.addReport(now, subscriberID, report)
 	m.census.Update(now, report.Audience)
 	m.Tick(now)
 }
@@ -90,7 +71,7 @@ func (m *Match) Tick(now time.Duration) {
 	if now >= m.advancedAt+encoderTimeout {
 		m.setStreamState(protocol.StateConnecting)
 	}
-	status := m.summarizeRoots(now)
+	status := m.roots.summarizeReports(now)
 	if m.encoder == nil {
 		return
 	}
@@ -141,24 +122,4 @@ func (m *Match) getOriginState(archiveError error) protocol.SourceState {
 		return protocol.StateStarved
 	}
 	return protocol.StateHealthy
-}
-
-// summarizeRoots discards expired reports and summarizes the rest.
-func (m *Match) summarizeRoots(now time.Duration) protocol.OriginStatus {
-	var newest protocol.FrameID
-	allStarved := true
-	for id, root := range m.roots {
-		if now >= root.receivedAt+rootReportTimeout {
-			delete(m.roots, id)
-			continue
-		}
-		allStarved = allStarved && root.starved
-		if root.newest.Compare(newest) > 0 {
-			newest = root.newest
-		}
-	}
-	if hasRoots := len(m.roots) > 0; !hasRoots || !allStarved {
-		return protocol.OriginStatus{HasRoots: hasRoots}
-	}
-	return protocol.OriginStatus{HasRoots: true, RootsStarved: true, RootsNewest: newest}
 }

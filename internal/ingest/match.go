@@ -47,6 +47,7 @@ type Encoder struct {
 	config     protocol.StreamConfig
 
 	active       bool
+	activatedAt  time.Duration
 	ending       bool
 	savedThrough uint32
 	assembler    protocol.Assembler
@@ -79,13 +80,13 @@ type Match struct {
 
 	keyframes keyframe.Merger
 	census    bitrate.Census
-	roots     map[uint64]rootReport
+	roots     rootReports
 	bitrateAt time.Duration
 }
 
 // NewMatch returns a match without an encoder.
 func NewMatch(nodeID string, stream Stream) *Match {
-	return &Match{nodeID: nodeID, stream: stream, streamState: protocol.StateConnecting}
+	return &Match{nodeID: nodeID, stream: stream, streamState: protocol.StateConnecting, roots: rootReports{}}
 }
 
 // ObserveEpoch records that epoch was granted, and disconnects an encoder of a lower one.
@@ -150,11 +151,7 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 	case *protocol.Ping:
 		encoder.peer.Send(&protocol.Pong{ClientTime: message.ClientTime, ServerTime: now, Newest: m.newest})
 	case *protocol.Activate:
-		encoder.activate(message)
-		// Roots that passed expiredReference while this origin was inactive got their frames from the other origin.
-		if !m.isMissingAtRoots(m.expiredReference) {
-			m.expiredReference = protocol.FrameID{}
-		}
+		m.activateEncoder(now, encoder, message)
 	case *protocol.Pause:
 		encoder.deactivate()
 	case *protocol.End:
@@ -163,6 +160,18 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 		return protocol.Errorf(protocol.CodeBadRequest, "a publisher may not send %T", message)
 	}
 	return nil
+}
+
+func (m *Match) activateEncoder(now time.Duration, encoder *Encoder, message *protocol.Activate) {
+	encoder.activate(now, message)
+	// Roots that passed expiredReference while this origin was inactive got their frames from the other origin.
+	if !m.roots.hasCurrentReport(now) || !m.roots.isFrameMissing(m.expiredReference) {
+		m.expiredReference = protocol.FrameID{}
+	}
+	m.keyframes.CancelRequest() // relays repeat a request that the other origin has not answered
+	if message.SavedThrough > 0 && !message.HasKeyframeBudget {
+		m.keyframes.ExhaustBudget(now) // the other origin may have spent the burst
+	}
 }
 
 func (m *Match) receiveChunk(now time.Duration, encoder *Encoder, chunk *protocol.Chunk) error {
@@ -207,9 +216,9 @@ func (m *Match) setStreamState(state protocol.SourceState) {
 	}
 }
 
-func (e *Encoder) activate(message *protocol.Activate) {
+func (e *Encoder) activate(now time.Duration, message *protocol.Activate) {
 	e.deactivate()
-	e.active, e.savedThrough = true, message.SavedThrough
+	e.active, e.activatedAt, e.savedThrough = true, now, message.SavedThrough
 	if configured := e.config.BitrateKbps; configured > 0 {
 		current := message.TargetKbps
 		if current <= 0 || current > configured {

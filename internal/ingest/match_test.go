@@ -58,7 +58,7 @@ func activateMidGOP(t *testing.T) (*Match, *Encoder, *recorder) {
 	r := new(recorder)
 	match := NewMatch("origin-0", r)
 	encoder, err := match.Connect(0, r, testAssignment, &protocol.Publish{})
-	for _, message := range []protocol.Message{&protocol.Activate{SavedThrough: 8}, newChunk(protocol.T1, 8, 7), newChunk(protocol.T0, 9, 7)} {
+	for _, message := range []protocol.Message{&protocol.Activate{SavedThrough: 8, HasKeyframeBudget: true}, newChunk(protocol.T1, 8, 7), newChunk(protocol.T0, 9, 7)} {
 		if err == nil {
 			err = match.HandleMessage(0, encoder, message)
 		}
@@ -116,7 +116,7 @@ func TestRootsAreStarvedOnlyIfEveryRootHeardIs(t *testing.T) {
 	match, _, _ := activateMidGOP(t)
 	match.HandleReport(0, 1, &protocol.Report{})
 	match.HandleReport(time.Millisecond, 2, &protocol.Report{Starved: true})
-	if match.summarizeRoots(time.Millisecond).RootsStarved || !match.summarizeRoots(rootReportTimeout).RootsStarved {
+	if match.roots.summarizeReports(time.Millisecond).RootsStarved || !match.roots.summarizeReports(rootReportTimeout).RootsStarved {
 		t.Error("expected the healthy root to count until its report expires")
 	}
 }
@@ -148,8 +148,10 @@ func TestReactivationKeepsAnExpiredReferenceOnlyIfRootsLackIt(t *testing.T) {
 		testenv.RequireNoError(t, match.HandleMessage(resumeTime, encoder, newChunk(protocol.T0, 10, 9)))
 		testenv.RequireNoError(t, match.HandleMessage(resumeTime, encoder, &protocol.Pause{}))
 
-		match.HandleReport(reactivationTime, 1, &protocol.Report{Newest: protocol.FrameID{Epoch: 2, Sequence: rootSequence}})
-		testenv.RequireNoError(t, match.HandleMessage(reactivationTime, encoder, &protocol.Activate{SavedThrough: 200}))
+		for _, now := range []time.Duration{reactivationTime - backlogPeriod, reactivationTime} {
+			match.HandleReport(now, 1, &protocol.Report{Newest: protocol.FrameID{Epoch: 2, Sequence: rootSequence}})
+		}
+		testenv.RequireNoError(t, match.HandleMessage(reactivationTime, encoder, &protocol.Activate{SavedThrough: 200, HasKeyframeBudget: true}))
 		chunk := newChunk(protocol.T0, 201, 199)
 		chunk.CaptureTime = reactivationTime
 		testenv.RequireNoError(t, match.HandleMessage(reactivationTime, encoder, chunk))

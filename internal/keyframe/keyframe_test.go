@@ -54,7 +54,7 @@ func (t *tree) emitFrame() bool {
 	if commanded && !periodic {
 		t.extraCount++
 	}
-	t.limiter.ObserveFrame(t.now, header)
+	t.limiter.ObserveFrame(t.now, header, size)
 	t.origin.ObserveFrame(t.now, header, size)
 	for index := range t.relays {
 		t.relays[index].ObserveFrame(t.now, header, size)
@@ -139,11 +139,11 @@ func TestLimiterDefersUnlessKeyframeArrives(t *testing.T) {
 		if limiter.Request(0, forgedID); !limiter.Poll(0) {
 			t.Fatal("the first request was not passed on at once")
 		}
-		limiter.ObserveFrame(100*time.Millisecond, newHeader(1, protocol.Keyframe, 0))
+		limiter.ObserveFrame(100*time.Millisecond, newHeader(1, protocol.Keyframe, 0), deltaSize)
 		limiter.Request(110*time.Millisecond, forgedID)
-		limiter.ObserveFrame(120*time.Millisecond, newHeader(2, kind, 0))
+		limiter.ObserveFrame(120*time.Millisecond, newHeader(2, kind, 0), deltaSize)
 		for index := range commandFrameCount {
-			limiter.ObserveFrame(400*time.Millisecond, newHeader(3+index, protocol.T0, 0))
+			limiter.ObserveFrame(400*time.Millisecond, newHeader(3+index, protocol.T0, 0), deltaSize)
 		}
 		if limiter.Poll(599*time.Millisecond) || limiter.Poll(700*time.Millisecond) != (kind == protocol.T0) {
 			t.Errorf("wrong commands after an intervening %v", kind)
@@ -172,7 +172,7 @@ func TestLimiterSpacingWithEncoderLatencyAndPauses(t *testing.T) {
 				}
 				lastExtraTime = now
 			}
-			limiter.ObserveFrame(now, header)
+			limiter.ObserveFrame(now, header, deltaSize)
 		}
 	})
 }

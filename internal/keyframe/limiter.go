@@ -12,14 +12,15 @@ import (
 const commandFrameCount = 10
 
 // Limiter decides when a publisher commands its encoder to emit an extra
-// keyframe. It outlives origin connections, so the spacing holds across
-// failover. The zero value is ready to use.
+// keyframe. It outlives origin connections, so the spacing and the byte budget
+// hold across failover. The zero value is ready to use.
 type Limiter struct {
 	newest          newestKeyframe
 	pending         bool // a request has had no keyframe yet
 	commanded       bool // the encoder was told of the pending request
 	remainingFrames int  // frames that may still result from the last command
 	nextCommandTime time.Duration
+	budget          budget
 }
 
 // Request asks for a keyframe later than after. It stays pending until any
@@ -28,9 +29,10 @@ func (l *Limiter) Request(now time.Duration, after protocol.FrameID) {
 	l.pending = l.pending || !l.newest.satisfiesRequest(now, after)
 }
 
-// ObserveFrame records a frame that the encoder emitted at now.
-func (l *Limiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader) {
+// ObserveFrame records a frame of size payload bytes that the encoder emitted at now.
+func (l *Limiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
 	if header.Kind == protocol.Keyframe {
+		l.budget.addKeyframe(size, l.commanded)
 		// A periodic keyframe may precede the commanded one, so every keyframe
 		// soon after a command counts as extra.
 		if l.commanded || l.remainingFrames > 0 {
@@ -38,6 +40,8 @@ func (l *Limiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader) 
 		}
 		l.newest = newestKeyframe{id: header.FrameID, captureTime: now}
 		l.pending, l.commanded = false, false
+	} else {
+		l.budget.addDeltaFrame(size)
 	}
 	l.remainingFrames = max(0, l.remainingFrames-1)
 }
@@ -45,7 +49,7 @@ func (l *Limiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader) 
 // Poll reports whether to command a keyframe now. Call it after Request and
 // after ObserveFrame.
 func (l *Limiter) Poll(now time.Duration) bool {
-	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 {
+	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 || l.budget.isExhausted() {
 		return false
 	}
 	l.commanded, l.remainingFrames = true, commandFrameCount

@@ -15,11 +15,6 @@ const (
 	maxJoinAge = protocol.MaxFrameAge - 500*time.Millisecond
 	// requestTimeout closes a request that nobody renews and the encoder ignores.
 	requestTimeout = 5 * time.Second
-	// burstKeyframeCount is how many requested keyframes may be unpaid at once.
-	burstKeyframeCount = 8
-	// urgentShare is the fraction of delta-frame bytes that pays for requested
-	// keyframes, and so the most that requests add to the bitrate in the long run.
-	urgentShare = 0.10
 	// nonUrgentShare admits a non-urgent request only when a keyframe would cost at
 	// most this fraction of the bytes since the last one. Every relay sees the same
 	// keyframes, so the limit holds for a whole tree and stays below urgentShare.
@@ -40,10 +35,11 @@ func (k newestKeyframe) satisfiesRequest(now time.Duration, after protocol.Frame
 // Merger reduces the keyframe requests for one match at one node to at most one
 // open request. The zero value is ready to use.
 type Merger struct {
-	newest       newestKeyframe
-	keyframeSize int
-	deltaBytes   int     // observed since newest
-	debt         float64 // requested keyframes that urgentShare has not yet paid for
+	newest     newestKeyframe
+	deltaBytes int // observed since newest
+	budget     budget
+	// exhaustedAt is the time of ExhaustBudget, or 0. Older frames repay nothing.
+	exhaustedAt time.Duration
 
 	open         bool
 	sent         bool // the open request went upstream at least once
@@ -58,7 +54,7 @@ func (m *Merger) Request(now time.Duration, after protocol.FrameID, urgent bool)
 	if m.newest.satisfiesRequest(now, after) {
 		return
 	}
-	if !urgent && (m.keyframeSize == 0 || float64(m.deltaBytes)*nonUrgentShare < float64(m.keyframeSize)) {
+	if !urgent && (m.budget.keyframeSize == 0 || float64(m.deltaBytes)*nonUrgentShare < float64(m.budget.keyframeSize)) {
 		return
 	}
 	m.open, m.expiryTime = true, now+requestTimeout
@@ -72,15 +68,23 @@ func (m *Merger) ObserveFrame(now time.Duration, header *protocol.FrameHeader, s
 	}
 	if header.Kind != protocol.Keyframe {
 		m.deltaBytes += size
-		m.debt = max(0, m.debt-urgentShare*float64(size)/float64(max(1, m.keyframeSize)))
+		if m.exhaustedAt == 0 || header.CaptureTime >= m.exhaustedAt {
+			m.budget.addDeltaFrame(size)
+		}
 		return
 	}
-	if m.sent {
-		m.debt++
-	}
+	m.budget.addKeyframe(size, m.sent)
 	m.newest = newestKeyframe{id: header.FrameID, captureTime: min(now, header.CaptureTime)}
-	m.keyframeSize, m.deltaBytes = size, 0
-	m.open, m.sent = false, false
+	m.deltaBytes = 0
+	m.CancelRequest()
+}
+
+// CancelRequest closes the open request, if there is one.
+func (m *Merger) CancelRequest() { m.open, m.sent = false, false }
+
+// ExhaustBudget assumes that another node has spent the whole burst by now.
+func (m *Merger) ExhaustBudget(now time.Duration) {
+	m.budget.debt, m.exhaustedAt = burstKeyframeCount, now
 }
 
 // Poll reports whether to send KeyframeRequest{After: after} upstream now. Call
@@ -88,9 +92,9 @@ func (m *Merger) ObserveFrame(now time.Duration, header *protocol.FrameHeader, s
 // protocol.MinKeyframeSpacing, in case it was lost.
 func (m *Merger) Poll(now time.Duration) (after protocol.FrameID, send bool) {
 	if m.sent && now >= m.expiryTime {
-		m.open, m.sent = false, false
+		m.CancelRequest()
 	}
-	if !m.open || now < m.nextSendTime || m.debt > burstKeyframeCount-1 {
+	if !m.open || now < m.nextSendTime || m.budget.isExhausted() {
 		return protocol.FrameID{}, false
 	}
 	m.sent, m.nextSendTime = true, now+protocol.MinKeyframeSpacing

@@ -320,7 +320,7 @@ func (s *Session) activate(now time.Duration, link *originLink) {
 	for _, origin := range s.origins {
 		origin.timelyPongCount, origin.hasCaughtUp, origin.pingAt = 0, false, min(origin.pingAt, now+firstPingInterval)
 	}
-	s.send(link, &protocol.Activate{SavedThrough: s.savedThrough, TargetKbps: s.targetKbps})
+	s.send(link, &protocol.Activate{SavedThrough: s.savedThrough, TargetKbps: s.targetKbps, HasKeyframeBudget: true})
 	for index := range s.buffer.frames {
 		s.sendFrame(now, &s.buffer.frames[index])
 	}

@@ -101,7 +101,7 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	}
 	s.discountOwnPause(now)
 	s.newest.Advance(&frame.FrameHeader)
-	s.keyframes.ObserveFrame(now, &frame.FrameHeader)
+	s.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	s.buffer.append(frame)
 	s.buffer.trim(now, s.savedThrough)
 	if s.active != nil {

@@ -347,7 +347,9 @@ export class Publication {
       Object.assign(origin, { timelyPongCount: 0, hasCaughtUp: false, pingAt: Math.min(origin.pingAt, now + FIRST_PING_INTERVAL) });
     }
     link.heardAt = now;
-    this.#transport.send(link.id, { type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps });
+    this.#transport.send(link.id, {
+      type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps, has_keyframe_budget: true,
+    });
     for (const frame of this.#frames) this.#sendFrame(now, link, frame);
     if (this.#ending) this.#sendEnd();
     this.#handler.handleEvent('origin', { node: link.endpoint.node });
