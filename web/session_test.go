@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ var (
 	kindsByName = map[string]protocol.FrameKind{"keyframe": protocol.Keyframe, "T0": protocol.T0, "T1": protocol.T1}
 	// Scripts omit periodic messages. The pair still compares them.
 	periodicEffectPattern = regexp.MustCompile(`^\S+ (Ping|Heartbeat) `)
+	frameEffectPattern    = regexp.MustCompile(`^(\S+ Ack|chunk) `)
 )
 
 func listEndpoints(nodes ...string) (endpoints []protocol.Endpoint) {
@@ -86,6 +88,20 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.FindOpen(arguments[0]).Reset()
 	case "deliver": // NODE KIND AGE, as one message of 100 bytes
 		p.FindOpen(arguments[0]).Send(p.newChunk(kindsByName[arguments[1]], testenv.Must(time.ParseDuration(arguments[2]))(p.T)))
+	case "stream": // NODE COUNT AGE, as T0 frames 100 ms apart, without their acknowledgements
+		for range testenv.Must(strconv.Atoi(arguments[1]))(p.T) {
+			p.Advance(100 * time.Millisecond)
+			p.runCommand("deliver", []string{arguments[0], "T0", arguments[2]})
+		}
+		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
+	case "answer-ping": // NODE
+		connection := p.FindOpen(arguments[0])
+		pings := transporttest.ListReceived[*protocol.Ping](connection)
+		connection.Send(&protocol.Pong{ClientTime: pings[len(pings)-1].ClientTime, ServerTime: p.Now})
+	case "accept-after": // NODE ROUND_TRIP
+		connection, sentAt := p.FindOpen(arguments[0]).Open(), protocol.ToMicroseconds(p.Now)
+		p.runCommand("advance", arguments[1:])
+		connection.Send(&protocol.Accept{ClientTime: sentAt, ServerTime: sentAt})
 	case "receive": // NODE TYPE JSON
 		message := map[string]protocol.Message{
 			"Bitrate": &protocol.Bitrate{}, "Delivery": &protocol.Delivery{}, "End": &protocol.End{}, "Error": &protocol.Error{},

@@ -72,7 +72,7 @@ type MatchRecord struct {
 // Load is what a node reports about itself with each heartbeat.
 type Load struct {
 	// Utilization is the used fraction of the node's scarcest resource. At 1 it
-	// refuses new work.
+	// has no room for new work.
 	Utilization  float64           `json:"utilization"`
 	CoreCount    int               `json:"core_count,omitempty"`
 	ViewerCount  int               `json:"viewer_count,omitempty"`

@@ -26,6 +26,8 @@ const (
 	defaultSocketMemoryMiB = 256
 	// maxConfigValue keeps the conversions to bytes from overflowing.
 	maxConfigValue = 1 << 30
+	// maxCoalesceDelay leaves 100 ms for jitter within a viewer's silence timeout.
+	maxCoalesceDelay = 200 * time.Millisecond
 )
 
 // Config holds the engine's flags. The zero value selects every default.
@@ -35,10 +37,11 @@ type Config struct {
 	// compare the two. See journal/event-loops.md.
 	Driver string `name:"fanout-driver" enum:"auto,epoll,goroutine" default:"auto" help:"Connection driver: epoll (Linux only), goroutine, or auto for the best available."`
 
-	// A fixed delay puts several frames in each write at any load, which saves CPU on a
-	// node that is not full. It is off because it adds latency and no capacity: a busy
-	// loop coalesces by itself. Set it where CPU time is billed. See journal/coalescing.md.
-	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for viewers at the live edge this long, up to 100ms, to save CPU (epoll driver only)."`
+	// A fixed delay puts several frames in each write at any load, which saves CPU and
+	// packets on a node that is not full. It is off because it adds latency, and a busy loop
+	// coalesces by itself. Set it where CPU time is billed or the network limits the packet
+	// rate. See journal/coalescing.md.
+	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for playing viewers this long, up to 200ms, to save CPU and packets (epoll driver only)."`
 
 	MaxViewers int `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
 	// The egress limit is off by default because a process cannot learn the rate that
@@ -61,8 +64,8 @@ func (c *Config) applyDefaults() error {
 			return fmt.Errorf("--%s is %d; expected 0 to %d", flag, value, maxConfigValue)
 		}
 	}
-	if c.CoalesceDelay < 0 || c.CoalesceDelay > protocol.HeartbeatInterval {
-		return fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", c.CoalesceDelay, protocol.HeartbeatInterval)
+	if c.CoalesceDelay < 0 || c.CoalesceDelay > maxCoalesceDelay {
+		return fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", c.CoalesceDelay, maxCoalesceDelay)
 	}
 	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, defaultRingMemoryMiB)
 	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, defaultSocketMemoryMiB)

@@ -44,6 +44,7 @@ type Engine struct {
 	workspaces []*workspace
 	ringBudget *ring.Budget
 	admission  *admission
+	saturation saturationEstimator
 	handshakes handshakePool
 	gate       *keyExchangeGate
 	counters   engineCounters
@@ -139,7 +140,7 @@ type Stats struct {
 	ViewerCount, RelayCount int
 	// EgressBytes is the total written to subscribers' sockets.
 	EgressBytes uint64
-	// Utilization is the used fraction of the scarcest resource. At 1 new viewers are refused.
+	// Utilization is the used fraction of the scarcest resource, the network's estimated limit included.
 	Utilization float64
 	// Drops counts the frames not sent, by reason.
 	Drops map[string]uint64
@@ -151,7 +152,7 @@ func (e *Engine) Stats() Stats {
 		ViewerCount: int(e.admission.sessionCounts[Viewers].Load()),
 		RelayCount:  int(e.admission.sessionCounts[Relays].Load()),
 		EgressBytes: e.sumWork().byteCount,
-		Utilization: e.admission.getHighestUtilization(),
+		Utilization: max(e.admission.getHighestUtilization(), e.getNetworkUtilization()),
 		Drops:       map[string]uint64{},
 	}
 	for reason := range scheduler.DropReasonCount {
@@ -187,6 +188,7 @@ func (e *Engine) runMaintenance() {
 		case <-ticker.C:
 		}
 		e.admission.cpu.calibrate(clock.Now(), getProcessCPUTime(), e.sumWork())
+		e.checkSaturation()
 		if tickCount%int(ringExpiryInterval/calibrationInterval) == 0 {
 			for _, stream := range e.listStreams() {
 				stream.expireFrames()

@@ -74,6 +74,7 @@ type engineCounters struct {
 	handshakes              [handshakeResultCount]atomic.Uint64
 	keyExchanges            atomic.Uint64
 	ignoredKeyframeRequests atomic.Uint64
+	saturations             atomic.Uint64
 }
 
 const (
@@ -105,7 +106,7 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	subscribersMetric = describeMetric("subscribers", "Open subscriptions, paused ones included.", "kind")
-	utilizationMetric = describeMetric("utilization_ratio", "Used fraction of a resource. At 1 new viewers are refused.", "resource")
+	utilizationMetric = describeMetric("utilization_ratio", "Used fraction of a resource. At 1 new viewers are refused, or for network placed elsewhere.", "resource")
 	refusalsMetric    = describeMetric("refusals_total", "Subscribers refused because a resource was exhausted.", "resource")
 	handshakesMetric  = describeMetric("handshakes_total", "Finished handshakes.", "result")
 	pendingMetric     = describeMetric("pending_handshakes", "Connections that have not been accepted or closed yet.")
@@ -116,6 +117,7 @@ var (
 	writesMetric      = describeMetric("writes_total", "Write system calls on subscribers' sockets.")
 	readsMetric       = describeMetric("reads_total", "Read system calls on subscribers' sockets.")
 	queueDelayMetric  = describeMetric("queue_delay_seconds", "Time that viewers at the live edge now wait for their event loop.")
+	saturationsMetric = describeMetric("saturations_total", "Times that many fast viewers were delayed at once.")
 	unsentMetric      = describeMetric("unsent_bytes", "Bytes that wait for slow sockets, in the kernel and in the process.")
 	ringMetric        = describeMetric("ring_bytes", "Bytes of frames in all rings.")
 	frameAgeMetric    = describeMetric("frame_age_seconds", "Time from capture until a frame's last byte is written.", "class")
@@ -145,6 +147,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		emitGauge(utilizationMetric, e.admission.getUtilization(r), r.String())
 		emitCounter(refusalsMetric, e.admission.refusals[r].Load(), r.String())
 	}
+	emitGauge(utilizationMetric, e.getNetworkUtilization(), "network")
+	emitCounter(saturationsMetric, e.counters.saturations.Load())
 	for result, label := range handshakeResultLabels {
 		emitCounter(handshakesMetric, e.counters.handshakes[result].Load(), label)
 	}

@@ -69,9 +69,10 @@ type session struct {
 	decoder             wsframe.Decoder
 	inputLimiter        rate.Limiter
 	nextKeyframeRequest time.Duration
-	// drops, audience and reservedRate are the session's part of the engine's totals.
+	// drops, audience, delay and reservedRate are the session's part of the engine's totals.
 	drops        scheduler.DropCounts
 	audience     audienceShare
+	delay        delaySample
 	reservedRate int64
 	closeReason  closeReason
 }
@@ -103,13 +104,13 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
 	})
-	s.sentState, s.lastOutputTime = s.getSourceState(now, stream.status.Load()), now
 	s.ready = readable // the handshake may have buffered input
 	if subscribe.Paused {
 		s.enterPhase(now, phasePaused)
 	} else {
 		s.enterPhase(now, phasePlaying)
 	}
+	s.sentState, s.lastOutputTime = s.getSourceState(now, stream.status.Load()), now
 	return nil
 }
 
@@ -117,6 +118,7 @@ func (s *session) enterPhase(now time.Duration, next phase) {
 	s.phase, s.phaseTime, s.nextStatusTime = next, now, now+statusInterval
 	s.class = s.classifyDelivery(now, protocol.LevelFull)
 	s.setAudienceShare(scheduler.Status{})
+	s.removeDelaySample()
 }
 
 // run reads the session's input and writes what is due, with at most one system
@@ -189,6 +191,7 @@ func (s *session) closeSocket(reason closeReason) {
 func (s *session) finish() {
 	s.publishDrops()
 	s.setAudienceShare(scheduler.Status{})
+	s.removeDelaySample()
 	s.setReservedRate(0)
 	s.engine.counters.closes[s.closeReason].Add(1)
 	s.engine.admission.sessionCounts[s.kind].Add(-1)

@@ -115,6 +115,8 @@ func (s *session) getHeartbeatTime() time.Duration {
 		return scheduler.Never
 	case s.phase == phasePaused:
 		return s.lastOutputTime + pausedHeartbeatInterval - timerResolution
+	case s.isAtLiveEdge() && s.engine.config.CoalesceDelay > protocol.HeartbeatInterval:
+		return s.lastOutputTime + s.engine.config.CoalesceDelay - timerResolution
 	}
 	return s.lastOutputTime + protocol.HeartbeatInterval - timerResolution
 }
@@ -127,6 +129,10 @@ func (s *session) getSourceState(now time.Duration, status *streamStatus) protoc
 	}
 	if status.ended {
 		return protocol.StateHealthy
+	}
+	if s.kind == Viewers && s.phase == phasePaused && s.engine.saturation.isSaturated.Load() {
+		// The viewer has another connection, or needs no frames now.
+		return protocol.StateStarved
 	}
 	return status.state
 }

@@ -47,6 +47,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	s.publishDrops()
 	s.setAudienceShare(status)
+	s.sampleDelay(now)
 	byteRate := s.engine.admission.estimateByteRate(snapshot)
 	if status.Struggling && status.RateKbps > 0 {
 		byteRate = min(byteRate, int64(status.RateKbps)*ring.BytesPerKilobit)

@@ -36,6 +36,7 @@ type connection struct {
 	silenceDeadline time.Duration
 	deadlineMoved   bool
 	silent          bool
+	lag             lagDetector
 
 	captureTime   time.Duration // of the frame in progress, so that all its chunks agree
 	receivedBytes uint64
@@ -111,6 +112,7 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	chunk.CaptureTime = c.captureTime
 	c.receivedBytes += uint64(len(message))
 	c.chunkAt = now
+	s.checkFrameAge(now, now-c.captureTime)
 	if err := s.handler.HandleChunk(now, chunk); err != nil {
 		return err
 	}
@@ -140,7 +142,11 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		c.state = message.State
 	case *protocol.Pong:
 		c.clock.AddSample(message.ClientTime, message.ServerTime, now)
+		c.lag.recordPong(now, message.ClientTime)
 	case *protocol.Delivery:
+		if c.lag.isReduced = message.Level != protocol.LevelFull; c.lag.isReduced {
+			s.lagMoveCount = 0
+		}
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
 	case *protocol.StreamConfig:
 		c.config = message

@@ -21,6 +21,9 @@ type Timing struct {
 	// MaxBackoff is the longest delay between two attempts.
 	MaxBackoff   time.Duration
 	PingInterval time.Duration
+	// LagMoveLimit is how often in a row the session may look for another server
+	// because a connection that kept up has begun to lag.
+	LagMoveLimit int
 }
 
 // ViewerTiming suits links from fibre to 3G. HedgeDelay exceeds the handshake
@@ -31,6 +34,7 @@ var ViewerTiming = &Timing{
 	AttemptTimeout: 8 * time.Second,
 	MaxBackoff:     8 * time.Second,
 	PingInterval:   5 * time.Second,
+	LagMoveLimit:   2,
 }
 
 // RelayTiming suits links between nodes. A relay changes parent before its own
@@ -75,6 +79,7 @@ type failover struct {
 	backoffUntil  time.Duration
 	nextTicketAt  time.Duration
 	degraded      bool
+	lagMoveCount  int // what remains of Timing.LagMoveLimit
 	lastError     error
 }
 
@@ -130,7 +135,7 @@ func (s *Session) findConnection(id transport.ConnectionID) *connection {
 
 func (s *Session) needsReplacement() bool {
 	c := s.current
-	return c == nil || c.silent || c.state >= protocol.StateStarved || s.degraded
+	return c == nil || c.silent || c.state >= protocol.StateStarved || s.degraded || c.lag.isLagging
 }
 
 func (s *Session) isAttemptUseful(attempt *connection) bool {
@@ -144,6 +149,9 @@ func (s *Session) resolveAttempts(now time.Duration) {
 	for _, attempt := range slices.Clone(s.attempts) {
 		switch {
 		case attempt.accepted && !s.isAttemptUseful(attempt):
+			s.closeConnection(attempt)
+		case attempt.accepted && s.sharesBottleneck(attempt):
+			s.current.lag.isLagging, s.lagMoveCount = false, 0
 			s.closeConnection(attempt)
 		case attempt.accepted && (attempt.state == protocol.StateHealthy || now >= s.getDeadTime()):
 			s.promoteAttempt(now, attempt)

@@ -175,6 +175,7 @@ func (s *Session) Tick(now time.Duration) {
 	}
 	if c := s.current; c != nil {
 		c.checkSilence(now)
+		s.checkLagProbe(now)
 		s.sendFeedback(now, c)
 	}
 	s.resolveAttempts(now)

@@ -108,9 +108,12 @@ func (i *Injector) filterPackets(fault scenario.Fault, namespace *network.Namesp
 		return nil, errors.New("the target has no such peers at another address")
 	}
 	var remove network.RemoveFunc
-	if fault.Action == scenario.ActionPartition {
+	switch fault.Action {
+	case scenario.ActionPartition:
 		remove, err = namespace.Partition(peers, i.Ports)
-	} else {
+	case scenario.ActionSaturate:
+		remove, err = namespace.LimitEgress(fault.RateKbps, peers[0])
+	default:
 		remove, err = namespace.Throttle(fault.RateKbps, peers[0], i.Ports)
 	}
 	started := time.Now()

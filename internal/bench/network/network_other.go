@@ -30,5 +30,8 @@ func (*Namespace) Throttle(float64, netip.Addr, PortBlock) (RemoveFunc, error) {
 	return nil, errNeedsLinux
 }
 
+// LimitEgress fails on this operating system.
+func (*Namespace) LimitEgress(float64, netip.Addr) (RemoveFunc, error) { return nil, errNeedsLinux }
+
 // ListSockets fails on this operating system.
 func (*Namespace) ListSockets() ([]Socket, error) { return nil, errNeedsLinux }

@@ -26,7 +26,18 @@ const (
 // total. It redirects that traffic, on the device that leads to peer, through a
 // token bucket on an IFB device. Of two overlapping throttles the later applies.
 func (n *Namespace) Throttle(rateKbps float64, peer netip.Addr, ports PortBlock) (RemoveFunc, error) {
-	limiter := &throttle{namespace: n, id: faultCounter.Add(1)}
+	return n.addThrottle(rateKbps, peer, func(t *throttle, device netlink.Link) error { return t.redirectIngress(device, ports) })
+}
+
+// LimitEgress limits all that the namespace sends through the device that leads to
+// peer to rateKbps. It fails if that device has a root qdisc other than its default.
+func (n *Namespace) LimitEgress(rateKbps float64, peer netip.Addr) (RemoveFunc, error) {
+	return n.addThrottle(rateKbps, peer, (*throttle).addTokenBucket)
+}
+
+// addThrottle calls install with the device that leads to peer.
+func (n *Namespace) addThrottle(rateKbps float64, peer netip.Addr, install func(*throttle, netlink.Link) error) (RemoveFunc, error) {
+	limiter := &throttle{namespace: n, id: faultCounter.Add(1), bytesPerSecond: rateKbps * 1000 / 8}
 	remove := func() (counters Counters, err error) {
 		err = n.Do(func() (err error) {
 			counters, err = limiter.readCounters()
@@ -35,7 +46,11 @@ func (n *Namespace) Throttle(rateKbps float64, peer netip.Addr, ports PortBlock)
 		return counters, err
 	}
 	return remove, n.Do(func() error {
-		if err := limiter.install(rateKbps*1000/8, peer, ports); err != nil {
+		device, err := limiter.findDevice(peer)
+		if err == nil {
+			err = install(limiter, device)
+		}
+		if err != nil {
 			return errors.Join(fmt.Errorf("install a throttle of %v kbit/s: %w", rateKbps, err), limiter.remove())
 		}
 		return nil
@@ -44,10 +59,13 @@ func (n *Namespace) Throttle(rateKbps float64, peer netip.Addr, ports PortBlock)
 
 // throttle's methods run inside its namespace.
 type throttle struct {
-	namespace *Namespace
-	id        uint32
-	queue     *netlink.Ifb
-	// undoSteps reverse the completed steps of install, last first.
+	namespace      *Namespace
+	id             uint32
+	bytesPerSecond float64
+	packetSize     int
+	// queue is the device that has the token bucket.
+	queue netlink.Link
+	// undoSteps reverse the completed steps of the installation, last first.
 	undoSteps []func() error
 }
 
@@ -62,16 +80,21 @@ func (t *throttle) remove() (err error) {
 	return err
 }
 
-func (t *throttle) install(bytesPerSecond float64, peer netip.Addr, ports PortBlock) error {
+// findDevice also sets packetSize.
+func (t *throttle) findDevice(peer netip.Addr) (netlink.Link, error) {
 	routes, err := netlink.RouteGet(peer.AsSlice())
 	if err != nil {
-		return fmt.Errorf("find the route to %v: %w", peer, err)
+		return nil, fmt.Errorf("find the route to %v: %w", peer, err)
 	}
 	device, err := netlink.LinkByIndex(routes[0].LinkIndex)
-	if err != nil {
-		return err
+	if err == nil {
+		t.packetSize = cmp.Or(routes[0].MTU, device.Attrs().MTU)
 	}
-	if err := t.addQueue(bytesPerSecond, cmp.Or(routes[0].MTU, device.Attrs().MTU)); err != nil {
+	return device, err
+}
+
+func (t *throttle) redirectIngress(device netlink.Link, ports PortBlock) error {
+	if err := t.addIngressQueue(); err != nil {
 		return err
 	}
 	ingress := &netlink.Ingress{QdiscAttrs: netlink.QdiscAttrs{
@@ -84,20 +107,30 @@ func (t *throttle) install(bytesPerSecond float64, peer netip.Addr, ports PortBl
 	return t.addFilters(ingress, ports)
 }
 
-func (t *throttle) addQueue(bytesPerSecond float64, packetSize int) error {
-	t.queue = &netlink.Ifb{LinkAttrs: netlink.NewLinkAttrs()}
-	t.queue.Name = fmt.Sprintf("tuvalo%d", t.id)
-	if err := netlink.LinkAdd(t.queue); err != nil {
-		return fmt.Errorf("add IFB device %s: %w", t.queue.Name, err)
+func (t *throttle) addIngressQueue() error {
+	device := &netlink.Ifb{LinkAttrs: netlink.NewLinkAttrs()}
+	device.Name = fmt.Sprintf("tuvalo%d", t.id)
+	if err := netlink.LinkAdd(device); err != nil {
+		return fmt.Errorf("add IFB device %s: %w", device.Name, err)
 	}
-	t.addUndoStep(func() error { return netlink.LinkDel(t.queue) })
-	burstSize := uint32(max(float64(packetSize+nodeMTU), bytesPerSecond*burstSeconds))
-	return errors.Join(netlink.LinkSetUp(t.queue), netlink.QdiscAdd(&netlink.Tbf{
-		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: t.queue.Index, Parent: netlink.HANDLE_ROOT},
-		Rate:       uint64(bytesPerSecond),
-		Buffer:     netlink.Xmittime(uint64(bytesPerSecond), burstSize),
-		Limit:      burstSize + uint32(bytesPerSecond*queueSeconds),
-	}))
+	t.addUndoStep(func() error { return netlink.LinkDel(device) })
+	return errors.Join(netlink.LinkSetUp(device), t.addTokenBucket(device))
+}
+
+func (t *throttle) addTokenBucket(device netlink.Link) error {
+	burstSize := uint32(max(float64(t.packetSize+nodeMTU), t.bytesPerSecond*burstSeconds))
+	bucket := &netlink.Tbf{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: device.Attrs().Index, Parent: netlink.HANDLE_ROOT},
+		Rate:       uint64(t.bytesPerSecond),
+		Buffer:     netlink.Xmittime(uint64(t.bytesPerSecond), burstSize),
+		Limit:      burstSize + uint32(t.bytesPerSecond*queueSeconds),
+	}
+	if err := netlink.QdiscAdd(bucket); err != nil {
+		return fmt.Errorf("add a token bucket to %s: %w", device.Attrs().Name, err)
+	}
+	t.queue = device
+	t.addUndoStep(func() error { return netlink.QdiscDel(bucket) })
+	return nil
 }
 
 // updateIngress adds change to the qdisc's reference count. The qdisc exists
@@ -127,7 +160,7 @@ func (t *throttle) addFilters(ingress *netlink.Ingress, ports PortBlock) error {
 	for _, shift := range []int{16, 0} { // source port, destination port
 		err := netlink.FilterAdd(&netlink.U32{
 			FilterAttrs: attributes,
-			Actions:     []netlink.Action{netlink.NewMirredAction(t.queue.Index)},
+			Actions:     []netlink.Action{netlink.NewMirredAction(t.queue.Attrs().Index)},
 			Sel: &netlink.TcU32Sel{
 				Flags: netlink.TC_U32_TERMINAL,
 				Keys:  []netlink.TcU32Key{{Off: portsOffset, Mask: portMask << shift, Val: uint32(ports) << shift}},

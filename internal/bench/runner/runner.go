@@ -118,7 +118,7 @@ func runIsolated(ctx context.Context, source *scenario.Scenario, options Options
 	runtime.LockOSThread() // The child gets SIGTERM when this thread exits.
 	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("kernel_link, partition and throttle need root, or permission to create user namespaces: %w", err)
+		return nil, fmt.Errorf("kernel_link, partition, throttle and saturate need root, or permission to create user namespaces: %w", err)
 	}
 	if err := command.Wait(); err != nil {
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("the run in its network namespace failed: %w", err))

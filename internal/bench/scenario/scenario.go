@@ -152,10 +152,16 @@ const (
 	// ActionRestart sends SIGTERM, waits for the exit and then for the fault's
 	// duration, and starts the node again.
 	ActionRestart Action = "restart"
+	// ActionSaturate limits all that a node sends, to viewers too, as a full network
+	// interface or a failing host does.
+	ActionSaturate Action = "saturate"
 )
 
 // NeedsPacketFilter reports whether the action applies to a node's traffic, not to its process.
-func (a Action) NeedsPacketFilter() bool { return a == ActionPartition || a == ActionThrottle }
+func (a Action) NeedsPacketFilter() bool { return a == ActionPartition || a.LimitsRate() }
+
+// LimitsRate reports whether the action takes rate_kbps.
+func (a Action) LimitsRate() bool { return a == ActionThrottle || a == ActionSaturate }
 
 // RoleEncoder is the role of a target that names a match group.
 const RoleEncoder cluster.Role = "encoder"

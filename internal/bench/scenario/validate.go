@@ -160,15 +160,15 @@ func (v *validator) validateFault(path string, fault Fault) {
 	requireBetween(v, path+".duration", fault.Duration, 0, maxDuration)
 	v.require(fault.Duration != 0 || !v.hasField(path+".duration") || fault.Action == ActionRestart, path+".duration",
 		"must be above 0s; omit it for a fault that lasts through the final replay")
-	requireOneOf(v, path+".action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionWipe, ActionRestart)
+	requireOneOf(v, path+".action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionSaturate, ActionWipe, ActionRestart)
 	if fault.Peers != "" {
 		v.require(fault.Action == ActionPartition, path+".peers", "applies only to action partition, found %q", fault.Action)
 		requireOneOf(v, path+".peers", fault.Peers, Roles...)
 	}
-	if fault.Action == ActionThrottle {
+	if fault.Action.LimitsRate() {
 		requireBetween(v, path+".rate_kbps", fault.RateKbps, 1, maxRateKbps)
 	} else {
-		v.require(fault.RateKbps == 0, path+".rate_kbps", "applies only to action throttle, found %q", fault.Action)
+		v.require(fault.RateKbps == 0, path+".rate_kbps", "applies only to actions throttle and saturate, found %q", fault.Action)
 	}
 	v.validateTarget(path+".target", fault)
 }

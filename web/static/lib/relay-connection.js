@@ -1,4 +1,5 @@
 import { ClockEstimator } from './clock.js';
+import { LagDetector } from './lag-detector.js';
 import { HEARTBEAT_INTERVAL, MILLISECOND, SECOND, SourceState } from './protocol.js';
 
 /** @import {Endpoint, Message} from './protocol.js' */
@@ -30,6 +31,7 @@ export class RelayConnection {
   silenceDeadline = 0;
   silent = false;
   #deadlineMoved = false;
+  lag = new LagDetector();
 
   consumedBytes = 0;
   consumedAt = 0;
@@ -82,6 +84,11 @@ export class RelayConnection {
       this.#pingAt = now + this.#pingInterval;
       yield { type: 'Ping', client_time: now };
     }
+  }
+
+  /** @param {number} now */
+  schedulePing(now) {
+    this.#pingAt = now;
   }
 
   /** Samples the clock again, because it stops while a device is suspended. */

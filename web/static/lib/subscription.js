@@ -3,6 +3,7 @@
 // acknowledgements that wait for the decoder.
 
 import { getBackoff } from './driver.js';
+import { LagDetector } from './lag-detector.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SECOND, SourceState, TuvaloError,
   canFollowCursor, getCursorAfter, isLastChunk, parseMessage, toTuvaloError,
@@ -41,6 +42,10 @@ const FAILURE_PENALTY = 10 * SECOND;
 /** The silence after which any relay is better than the current connection. */
 const DEAD_TIMEOUT = SECOND;
 const MIN_TICKET_INTERVAL = SECOND;
+/** How often in a row the session may look for another relay because a connection that kept up has begun to lag. */
+const LAG_MOVE_LIMIT = 2;
+/** The extra round-trip time above which an attempt passed through the same queue. */
+const MAX_ATTEMPT_QUEUE_TIME = 150 * MILLISECOND;
 
 /** One subscription to one match. It implements Machine. */
 export class Subscription {
@@ -67,6 +72,8 @@ export class Subscription {
   #lastAttemptAt = 0;
   #backoffUntil = 0;
   #nextTicketAt = 0;
+  /** What remains of LAG_MOVE_LIMIT. */
+  #lagMoveCount = 0;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
   constructor(transport, handler, { baseLayerOnly = false } = {}) {
@@ -91,7 +98,7 @@ export class Subscription {
   setPaused(now, paused) {
     if (this.#paused && !paused && this.#current) {
       // The heartbeat gaps of a paused connection say nothing about the link.
-      Object.assign(this.#current, { heardAt: now, peakGap: RESUME_SILENCE_TIMEOUT / 2 });
+      Object.assign(this.#current, { heardAt: now, peakGap: RESUME_SILENCE_TIMEOUT / 2, lag: new LagDetector() });
       this.#current.restartPings();
     }
     this.#paused = paused;
@@ -156,6 +163,7 @@ export class Subscription {
     if (current) {
       this.#sendPauseState(now, current);
       current.checkSilence(now);
+      if (current.lag.checkProbe(now, current.clock.minRTT)) this.#lagMoveCount--;
       for (const message of current.takeFeedback(now)) this.#transport.send(current.id, message);
     }
     for (const attempt of this.#attempts) this.#resolveAttempt(now, attempt);
@@ -175,6 +183,7 @@ export class Subscription {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
     chunk.capture_time = connection.clock.toLocal(now, chunk.capture_time);
+    this.#checkFrameAge(now, connection, now - chunk.capture_time);
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
@@ -182,6 +191,16 @@ export class Subscription {
     if (!isLastChunk(chunk)) return;
     this.#cursor = getCursorAfter(chunk);
     if (chunk.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { epoch: chunk.epoch, sequence: chunk.sequence };
+  }
+
+  /** @param {number} now @param {RelayConnection} connection @param {number} age */
+  #checkFrameAge(now, connection, age) {
+    const verdict = connection.lag.recordAge(now, age);
+    if (verdict === 'keeps_up') this.#lagMoveCount = LAG_MOVE_LIMIT;
+    if (verdict === 'needs_probe' && this.#lagMoveCount > 0) {
+      connection.lag.startProbe(now);
+      connection.schedulePing(now);
+    }
   }
 
   /** @param {number} now @param {RelayConnection} connection @param {Message} message */
@@ -199,8 +218,11 @@ export class Subscription {
         break;
       case 'Pong':
         connection.clock.addSample(message.client_time, message.server_time, now);
+        connection.lag.recordPong(now, message.client_time);
         break;
       case 'Delivery':
+        connection.lag.isReduced = message.level !== 'full';
+        if (connection.lag.isReduced) this.#lagMoveCount = 0;
         connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
         break;
       case 'StreamConfig':
@@ -234,7 +256,18 @@ export class Subscription {
   }
 
   #needsReplacement() {
-    return !this.#current || this.#current.silent || this.#current.state >= SourceState.STARVED;
+    return !this.#current || this.#current.silent || this.#current.state >= SourceState.STARVED || this.#current.lag.isLagging;
+  }
+
+  /**
+   * Reports whether lag is the only reason for an accepted attempt, and its round trip
+   * shows that the queue is on the viewer's own link.
+   * @param {RelayConnection} attempt
+   */
+  #sharesBottleneck(attempt) {
+    const current = this.#current;
+    return current?.lag.isLagging && !current.silent && current.state < SourceState.STARVED &&
+      attempt.clock.minRTT > current.clock.minRTT + MAX_ATTEMPT_QUEUE_TIME;
   }
 
   #needsAttempts() {
@@ -248,6 +281,10 @@ export class Subscription {
    */
   #resolveAttempt(now, attempt) {
     if (attempt.accepted && !this.#needsAttempts()) {
+      this.#closeConnection(attempt);
+    } else if (attempt.accepted && this.#current && this.#sharesBottleneck(attempt)) {
+      this.#current.lag.isLagging = false;
+      this.#lagMoveCount = 0;
       this.#closeConnection(attempt);
     } else if (attempt.accepted && (attempt.state === SourceState.HEALTHY || now >= this.#getDeadTime())) {
       this.#promoteAttempt(now, attempt);
