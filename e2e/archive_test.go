@@ -8,9 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/media/mediatest"
 	"tuvalo.example/spectator/internal/testcluster"
@@ -51,16 +56,7 @@ func TestReplacementArchiveServesAMatchUntilItIsDeleted(t *testing.T) {
 	testenv.Must(c.RunCommand(t, "publish", "--match=final", "--duration=1s"))(t)
 	replayMatch := func() (string, error) { return c.RunCommand(t, "replay", "--match=final", "--output=-") }
 	expected := testenv.Must(replayMatch())(t)
-	var match cluster.MatchRecord
-	testenv.RequireNoError(t, c.Client.Call(testcluster.NewContext(t), http.MethodGet, "/v1/matches/final/assignment", auth.AnyMatch, &match))
-	archives := c.ListNodes(cluster.RoleArchive)
-	spare := archives[slices.IndexFunc(archives, func(node *localcluster.Node) bool { return !slices.Contains(match.Archives, node.ID) })]
-
-	c.FindNode(match.Archives[0]).Kill()
-	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		_, err := c.RunCommand(t, "remove-node", "--node="+match.Archives[0])
-		return err
-	})
+	match, spare := removeFirstArchive(t, c)
 	waitForSegmentBytes(t, spare, func(size int64) bool { return size > int64(len(expected)) })
 	c.FindNode(match.Archives[1]).Kill()
 	c.FindNode(match.Archives[2]).Kill()
@@ -76,6 +72,41 @@ func TestReplacementArchiveServesAMatchUntilItIsDeleted(t *testing.T) {
 	_, err := replayMatch()
 	testenv.RequireErrorContains(t, err, "unknown_match")
 	waitForSegmentBytes(t, spare, func(size int64) bool { return size < 1000 })
+}
+
+func TestLiveMatchSavesOnTheReplacementOfARemovedArchive(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 4})
+	publisher := publishOneFrame(t, c, "final")
+	match, spare := removeFirstArchive(t, c)
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		var replicas [1]nodeapi.Replica
+		queries := []nodeapi.ReplicaQuery{{Match: "final", AddedArchives: []string{spare.ID}}}
+		err := httpapi.CallJSON(t.Context(), http.DefaultClient, http.MethodPost, spare.InternalURL+nodeapi.ReplicasPath, queries, &replicas)
+		if err == nil && replicas[0].Trust != record.TrustFull {
+			return fmt.Errorf("%s has not reconciled the match", spare.ID)
+		}
+		return err
+	})
+	c.FindNode(match.Archives[1]).Kill()
+	testenv.Must(publisher.WriteFrame(client.EncodedFrame{Timestamp: time.Second, Payload: []byte{1}}))(t)
+	testenv.RequireNoError(t, publisher.Finish(testcluster.NewContext(t)))
+}
+
+// removeFirstArchive returns the record of match "final" before the removal, and the replacement node.
+func removeFirstArchive(t *testing.T, c *testcluster.Cluster) (cluster.MatchRecord, *localcluster.Node) {
+	t.Helper()
+	var match cluster.MatchRecord
+	testenv.RequireNoError(t, c.Client.Call(testcluster.NewContext(t), http.MethodGet, "/v1/matches/final/assignment", auth.AnyMatch, &match))
+	archives := c.ListNodes(cluster.RoleArchive)
+	spare := archives[slices.IndexFunc(archives, func(node *localcluster.Node) bool { return !slices.Contains(match.Archives, node.ID) })]
+
+	c.FindNode(match.Archives[0]).Kill()
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		_, err := c.RunCommand(t, "remove-node", "--node="+match.Archives[0])
+		return err
+	})
+	return match, spare
 }
 
 func waitForSegmentBytes(t *testing.T, node *localcluster.Node, isExpected func(size int64) bool) {

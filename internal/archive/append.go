@@ -125,6 +125,8 @@ func (a *appendSession) takeReceipt() nodeapi.Receipt {
 	}
 	if err != nil {
 		receipt.Error = err.Error()
+	} else if stall := a.server.store.CheckProgress(); stall != nil {
+		receipt.Stall = stall.Error()
 	}
 	return receipt
 }

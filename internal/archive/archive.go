@@ -159,7 +159,7 @@ func (s *server) checkReadiness() error {
 func (s *server) getLoad() cluster.Load {
 	usage := s.store.GetUsage()
 	health := &cluster.ArchiveHealth{StoredBytes: uint64(usage.Stored), FreeBytes: usage.Free, RepairBacklog: s.repairer.Backlog()}
-	if err := s.store.CheckWritable(); err != nil {
+	if err := cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()); err != nil {
 		health.Error = err.Error()
 		return cluster.Load{Utilization: 1, Archive: health}
 	}

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/archivetest"
 	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -24,7 +27,14 @@ func TestOneStalledNodeDoesNotDelaySavingAndTwoStopIt(t *testing.T) {
 		c.nodes["b"].disk.SyncMutex.Lock()
 		defer c.nodes["b"].disk.SyncMutex.Unlock()
 		w.appendFrames(21, 40).requireUnchangedState("[{1 20}]")
+		c.waitForQuorumError("1 of 3 are available (a: a write or sync of the archive disk has not returned")
+		c.startReplicator(0) // a standby origin, which sends no record
+		c.waitForQuorumError("b: a write or sync")
+		if c.nodes["b"].getLoad().Archive.Error == "" {
+			t.Error("the load of a stalled node has no error")
+		}
 	}()
+	c.waitForQuorumError("<nil>")
 	w.finishMatch(40)
 	testenv.RequireNoError(t, w.checkState("[{1 40}]"))
 	c.requireReplay("m", "map[1:[{1 40}]] [] complete")
@@ -55,13 +65,40 @@ func TestEmptyDiskCatchesUpBeforeItVotesOrDenies(t *testing.T) {
 	c.startNode("a", archivetest.NewDisk())
 	c.startEpoch("newer-than-the-disk", 0).appendFrames(1, 3).waitForState("[{1 3}]")
 	w.appendFrames(16, 20).requireUnchangedState("[{1 15}]")
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if actual := fmt.Sprint(w.CheckQuorum()); !strings.Contains(actual, "a: has not copied the match") {
+			return errors.New("CheckQuorum returned " + actual)
+		}
+		return nil
+	})
 	c.waitForRepair("m", 20, "c")
 	c.requireReplay("m", "map[1:[{1 20}]] [] unavailable")
 	c.restorePower("b")
 	c.waitForRepair("m", 20, "a", "b")
 	c.cutPower("c")
 	w.appendFrames(21, 25).waitForState("[{1 25}]")
+	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
 	c.requireReplay("m", "map[1:[{1 25}]] [] complete")
+}
+
+func TestReplacementVotesInALiveEpochOnlyOnceReconciled(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.waitForRepair("m", 5, nodeIDs...)
+	c.startNode("d", archivetest.NewDisk())
+	c.cutPower("b", "c")
+	w.appendFrames(6, 9)
+	c.waitForRepair("m", 9, "a") // its pending votes must not count for the replacement
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.Archives, match.AddedArchives = []string{"d", "b", "c"}, []string{"d"}
+	})
+	w.SetArchives(c.getMatch("m").Archives, c.getMatch("m").AddedArchives)
+	c.restorePower("c")
+	w.requireUnchangedState("[{1 5}]")
+	c.restorePower("b")
+	c.waitForRepair("m", 9, "d")
+	c.cutPower("b")
+	w.appendFrames(10, 15).waitForState("[{1 15}]")
 }
 
 func TestSecondOriginContinuesFromTheMiddleOfAGOP(t *testing.T) {

@@ -85,6 +85,8 @@ func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.
 	archiveError := encoder.peer.CheckArchive()
 	if archiveError != nil {
 		status.SaveError = archiveError.Error()
+	} else if err := encoder.peer.CheckVotes(); err != nil {
+		status.SaveError = err.Error() // the state stays healthy, because a standby would get the same votes
 	}
 	if status != encoder.sentStatus {
 		encoder.sentStatus = status

@@ -31,6 +31,8 @@ type Peer interface {
 	Refuse(err error)
 	// CheckArchive returns why the archive cannot save the match now, or nil.
 	CheckArchive() error
+	// CheckVotes returns why the frames since StartSaving get no quorum, or nil.
+	CheckVotes() error
 	// StartSaving prepares to save the frames after savedThrough.
 	StartSaving(savedThrough uint32)
 	// SaveFrame takes ownership of frame, and later sends Saved.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -13,9 +14,9 @@ import (
 
 // recorder is both the Stream and a Peer.
 type recorder struct {
-	appended, saved []uint32
-	sent            []protocol.Message
-	refusal         error
+	appended, saved    []uint32
+	sent               []protocol.Message
+	refusal, voteError error
 }
 
 func (*recorder) SetConfig(protocol.StreamConfig)   {}
@@ -26,6 +27,7 @@ func (*recorder) CheckArchive() error               { return nil }
 func (*recorder) StartSaving(uint32)                {}
 func (*recorder) StopSaving()                       {}
 func (*recorder) FinishMatch(protocol.End)          {}
+func (r *recorder) CheckVotes() error               { return r.voteError }
 func (r *recorder) Send(message protocol.Message)   { r.sent = append(r.sent, message) }
 func (r *recorder) Refuse(err error)                { r.refusal = err }
 func (r *recorder) SaveFrame(frame *protocol.Frame) { r.saved = append(r.saved, frame.Sequence) }
@@ -109,6 +111,14 @@ func TestHigherEpochFencesTheEncoder(t *testing.T) {
 	}
 	if status := match.GetEncoderStatus(0); status != (protocol.EncoderStatus{Epoch: 3, LastTimestamp: 9_000_000, ConnectedEpoch: 2}) {
 		t.Errorf("status %+v", status)
+	}
+}
+
+func TestMissingVotesAreReportedWithoutMovingTheEncoder(t *testing.T) {
+	match, encoder, r := activateMidGOP(t)
+	r.voteError = errors.New("no quorum")
+	if match.Tick(0); encoder.sentStatus.SaveError != "no quorum" || encoder.sentState != protocol.StateHealthy {
+		t.Errorf("sent %+v and state %v", encoder.sentStatus, encoder.sentState)
 	}
 }
 

@@ -3,15 +3,20 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/replicator"
 	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/ingest"
 	"tuvalo.example/spectator/internal/wsconn"
 	"tuvalo.example/spectator/protocol"
 )
+
+// archiveRefreshInterval separates two checks whether an archive node of a match has left the cluster.
+const archiveRefreshInterval = 2 * time.Second
 
 var (
 	errNoArchive = errors.New("the cluster had no archive nodes when the match started")
@@ -23,13 +28,14 @@ type encoderPeer struct {
 	origin     *origin
 	socket     *wsconn.Conn
 	match      *match
-	assignment cluster.Assignment
+	assignment cluster.Assignment // its archive nodes are guarded by the match's mutex
 	config     protocol.StreamConfig
 	sentAt     atomic.Int64
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer       *replicator.Writer
 	cancelFinish context.CancelFunc
+	refreshAt    time.Duration // of the next check for a removed archive node
 }
 
 func (p *encoderPeer) Send(message protocol.Message) {
@@ -55,7 +61,38 @@ func (p *encoderPeer) CheckArchive() error {
 	if len(p.assignment.Archives) == 0 {
 		return errNoArchive
 	}
+	if now := clock.Now(); now >= p.refreshAt {
+		p.refreshAt = now + archiveRefreshInterval
+		members := p.origin.Membership.View().Nodes
+		if slices.ContainsFunc(p.assignment.Archives, func(id string) bool { return members[id].ID == "" }) {
+			go p.refreshArchives()
+		}
+	}
 	return p.origin.replicator.CheckQuorum(p.assignment.Archives)
+}
+
+func (p *encoderPeer) CheckVotes() error {
+	if p.writer == nil {
+		return nil
+	}
+	return p.writer.CheckQuorum()
+}
+
+// refreshArchives replaces the grant's archive nodes with those that the match has after a node's removal.
+func (p *encoderPeer) refreshArchives() {
+	ctx, cancel := context.WithTimeout(context.Background(), archiveRefreshInterval)
+	defer cancel()
+	current, _, err := p.origin.Membership.LookupMatch(ctx, p.assignment.Match)
+	p.match.withState(func(time.Duration, *ingest.Match) {
+		if err != nil || current.Epoch != p.assignment.Epoch || current.Nonce != p.assignment.Nonce ||
+			slices.Equal(current.Archives, p.assignment.Archives) {
+			return
+		}
+		p.assignment.Archives, p.assignment.AddedArchives = current.Archives, current.AddedArchives
+		if p.writer != nil {
+			p.writer.SetArchives(current.Archives, current.AddedArchives)
+		}
+	})
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {

@@ -152,6 +152,8 @@ func (p *encoderPeer) Refuse(err error) {
 	p.owner.scheduleAfter(0, p.onClose)
 }
 
+func (*encoderPeer) CheckVotes() error { return nil }
+
 func (p *encoderPeer) CheckArchive() error {
 	if p.owner.world.partitions[p.owner.id] == partitionFromAll {
 		return protocol.Errorf(protocol.CodeUnavailable, "no archive node answers")

@@ -40,6 +40,8 @@ type Receipt struct {
 	Verdicts []Verdict `json:"verdicts,omitempty"`
 	// Error says why the node cannot vote. The node then closes the connection.
 	Error string `json:"error,omitempty"`
+	// Stall says why verdicts are delayed. The connection and its pending votes stay valid.
+	Stall string `json:"stall,omitempty"`
 }
 
 // Verdict is a node's answer to one record.

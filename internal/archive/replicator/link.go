@@ -64,6 +64,7 @@ type link struct {
 	replicas   map[*replica]struct{}
 	failure    error                   // nil while connected
 	disconnect context.CancelCauseFunc // ends the current connection
+	stall      string                  // of the latest receipt
 	heardAt    time.Duration
 	trimmedAt  time.Duration
 	addedBytes int64          // appended by writers since trimmedAt
@@ -75,6 +76,9 @@ type link struct {
 func (l *link) checkHealth(now time.Duration) error {
 	if l.failure == nil && now-l.heardAt > quorumSilence {
 		return errSilent
+	}
+	if l.failure == nil && l.stall != "" {
+		return errors.New(l.stall)
 	}
 	return l.failure
 }
@@ -180,7 +184,7 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnatio
 		case isFirst:
 			onFirstReceipt(receipt.Incarnation)
 		}
-		if err := l.handleVerdicts(receipt.Verdicts); err != nil {
+		if err := l.handleVerdicts(receipt.Verdicts, receipt.Stall); err != nil {
 			return err
 		}
 	}
@@ -209,13 +213,13 @@ func (l *link) handleDisconnect(cause error) (wasConnected bool) {
 	return wasConnected
 }
 
-func (l *link) handleVerdicts(verdicts []nodeapi.Verdict) error {
+func (l *link) handleVerdicts(verdicts []nodeapi.Verdict, stall string) error {
 	l.replicator.mutex.Lock()
 	defer l.replicator.mutex.Unlock()
 	if len(verdicts) > len(l.inFlight) {
 		return fmt.Errorf("received %d verdicts for %d records", len(verdicts), len(l.inFlight))
 	}
-	l.heardAt = clock.Now()
+	l.heardAt, l.stall = clock.Now(), stall
 	for index, verdict := range verdicts {
 		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict)
 	}

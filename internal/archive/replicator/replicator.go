@@ -120,11 +120,36 @@ func (r *Replicator) CheckQuorum(archives []string) error {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", node, err))
 		}
 	}
-	if len(archives)-len(reasons) >= nodeapi.Quorum {
+	return checkAvailableCount(len(archives), reasons)
+}
+
+// CheckQuorum is Replicator.CheckQuorum for the writer's nodes, without those that
+// refuse to vote on its match. It returns nil after Close.
+func (w *Writer) CheckQuorum() error {
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	if w.isClosed {
+		return nil
+	}
+	var reasons []string
+	now := clock.Now()
+	for _, target := range w.replicas {
+		if err := target.link.checkHealth(now); err != nil {
+			reasons = append(reasons, fmt.Sprintf("%s: %v", target.link.node, err))
+		} else if target.wasRefused && !target.isVoting {
+			reasons = append(reasons, target.link.node+": has not copied the match from both peers yet")
+		}
+	}
+	return checkAvailableCount(len(w.replicas), reasons)
+}
+
+// checkAvailableCount takes one reason for each of nodeCount nodes that is unavailable.
+func checkAvailableCount(nodeCount int, reasons []string) error {
+	if nodeCount-len(reasons) >= nodeapi.Quorum {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnavailable, "saving needs %d archive nodes and %d of %d are available (%s)",
-		nodeapi.Quorum, len(archives)-len(reasons), len(archives), strings.Join(reasons, "; "))
+		nodeapi.Quorum, nodeCount-len(reasons), nodeCount, strings.Join(reasons, "; "))
 }
 
 // ensureLink requires the mutex.

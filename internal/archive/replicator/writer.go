@@ -63,12 +63,15 @@ type replica struct {
 	isVoting bool
 	// wasRefused is true if verdicts were ignored because the node was catching up.
 	wasRefused bool
+	// isDetached is true once the writer ignores the replica's verdicts.
+	isDetached bool
 }
 
 // Writer saves the frames of one epoch of one match.
 type Writer struct {
 	replicator *Replicator
 	assignment cluster.Assignment
+	config     protocol.StreamConfig
 	hooks      Hooks
 	start      *entry
 	replicas   []*replica
@@ -87,23 +90,43 @@ type Writer struct {
 // writer of the epoch has reported saved.
 func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamConfig, savedThrough uint32, hooks Hooks) *Writer {
 	config.Epoch = assignment.Epoch
-	descriptor := record.Descriptor{
-		Config: config, TimestampBase: assignment.TimestampBase, AddedArchives: assignment.AddedArchives, Nonce: assignment.Nonce,
-	}
 	w := &Writer{
-		replicator: r, assignment: assignment, hooks: hooks, done: make(chan struct{}),
-		start:        newEntry(record.NewEpoch(assignment.Match, assignment.Epoch, &descriptor)),
+		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
 		lastSequence: savedThrough, needsKeyframe: savedThrough == 0,
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for index, node := range slices.Compact(slices.Sorted(slices.Values(assignment.Archives))) {
-		added := &replica{writer: w, link: r.ensureLink(node), voteBit: 1 << index}
+	w.SetArchives(assignment.Archives, assignment.AddedArchives)
+	return w
+}
+
+// SetArchives sends the unsaved frames, and all later ones, to archives. It voids the
+// pending votes. The arguments are the fields of a cluster.Assignment of the same epoch.
+func (w *Writer) SetArchives(archives, addedArchives []string) {
+	start := newEntry(record.NewEpoch(w.assignment.Match, w.assignment.Epoch, &record.Descriptor{
+		Config: w.config, TimestampBase: w.assignment.TimestampBase, AddedArchives: addedArchives, Nonce: w.assignment.Nonce,
+	}))
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	if w.isClosed {
+		return
+	}
+	w.detachReplicas()
+	w.start = start
+	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives))) {
+		added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: 1 << index}
 		w.replicas = append(w.replicas, added)
 		added.link.replicas[added] = struct{}{}
 		added.link.enqueue(added, w.start)
+		added.resendUnsaved()
 	}
-	return w
+}
+
+func (w *Writer) detachReplicas() {
+	for _, removed := range w.replicas {
+		removed.voidVotes()
+		removed.isDetached = true
+		delete(removed.link.replicas, removed)
+	}
+	w.replicas = nil
 }
 
 // Append takes ownership of the payload of frame and never blocks. It ignores a
@@ -193,9 +216,7 @@ func (w *Writer) closeWithResult(result error) {
 	for len(w.unsaved) > 0 {
 		w.releaseOldest()
 	}
-	for _, removed := range w.replicas {
-		delete(removed.link.replicas, removed)
-	}
+	w.detachReplicas()
 	w.replicator.queueHook(func() { close(w.done) })
 }
 
@@ -219,7 +240,7 @@ func (r *replica) voidVotes() {
 func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodeapi.Verdict) {
 	w := r.writer
 	switch {
-	case w.isClosed:
+	case r.isDetached:
 	case verdict == nodeapi.VerdictFenced:
 		if w.hooks.OnFenced != nil {
 			w.replicator.queueHook(w.hooks.OnFenced)

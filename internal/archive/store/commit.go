@@ -121,7 +121,9 @@ func (c *committer) run() {
 		batch, c.store.queue = c.store.queue, batch[:0]
 		c.store.queueMutex.Unlock()
 		if len(batch) > 0 {
+			c.store.commitDeadline.Store(int64(startedAt + stalledCommitDuration))
 			c.commitBatch(batch)
+			c.store.commitDeadline.Store(0)
 			clear(batch)
 			time.Sleep(startedAt + minCommitInterval - clock.Now())
 		}

@@ -37,6 +37,8 @@ const (
 	// not 0, so that a loaded node still catches up.
 	congestedBytesPerSecond = 32 << 20
 	throttleBurstBytes      = 4 << 20
+	// stalledCommitDuration is what a full queue takes at 24 MiB/s.
+	stalledCommitDuration = 2 * time.Second
 )
 
 // Errors that callers distinguish.
@@ -91,6 +93,7 @@ type Store struct {
 	isSurveyed atomic.Bool
 
 	failure        atomic.Pointer[failure]
+	commitDeadline atomic.Int64 // when the current commit counts as stalled, or 0
 	congestedUntil atomic.Int64
 	throttle       *rate.Limiter
 	// maintenanceMutex lets one goroutine at a time remove segments.
@@ -181,6 +184,14 @@ func (s *Store) GetUsage() Usage {
 
 // CheckWritable returns why the store accepts no frames now, or nil.
 func (s *Store) CheckWritable() error { return s.checkDisk(s.options.ReserveBytes) }
+
+// CheckProgress fails while a commit has been waiting for the disk too long. The store still queues records.
+func (s *Store) CheckProgress() error {
+	if deadline := s.commitDeadline.Load(); deadline != 0 && int64(clock.Now()) > deadline {
+		return fmt.Errorf("a write or sync of the archive disk has not returned for %v", stalledCommitDuration)
+	}
+	return nil
+}
 
 // checkReserve is CheckWritable for writes that may use most of the reserve. The
 // rest protects the index, because Pebble exits the process if its log cannot grow.
