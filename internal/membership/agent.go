@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/rawsocket"
 )
 
 const (
@@ -89,7 +89,7 @@ func New(config Config) *Agent {
 // request does not wait for TCP's retransmission backoff.
 func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: heartbeatTimeout}).DialContext,
+		DialContext:     (&rawsocket.Dialer{Timeout: heartbeatTimeout}).DialContext,
 		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: callTimeout,
 		MaxConnsPerHost: maxCallConnections, MaxIdleConnsPerHost: maxCallConnections,
 		IdleConnTimeout: 10 * HeartbeatInterval,

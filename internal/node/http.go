@@ -16,6 +16,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/rawsocket"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -42,7 +43,7 @@ func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler) er
 		Name: "tuvalo_http_requests_total", Help: "Requests to the public HTTP API, by status code.",
 	}, []string{"code"})
 	server.Handler = promhttp.InstrumentHandlerCounter(requestCount, server.Handler)
-	return serveHTTP(ctx, server, rt.PublicListener, rt.Security.PublicServerTLS())
+	return serveHTTP(ctx, server, rawsocket.Listener{Listener: rt.PublicListener}, rt.Security.PublicServerTLS())
 }
 
 // ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.

@@ -69,9 +69,9 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 	defer m.withState(func(_ time.Duration, state *ingest.Match) { state.Disconnect(encoder) })
 
 	limiter := newEncoderLimiter()
-	for err == nil {
-		var message protocol.Message
-		if message, err = receiveWithin(peer.socket, idleTimeout); err != nil {
+	return o.encoderLoop.Serve(peer.socket, idleTimeout, func(data []byte) error {
+		message, err := protocol.Parse(data)
+		if err != nil {
 			return err
 		}
 		if err := limiter.chargeMessage(message); err != nil {
@@ -81,13 +81,16 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
 		}
 		m.withState(func(now time.Duration, state *ingest.Match) { err = state.HandleMessage(now, encoder, message) })
-	}
-	return err
+		return err
+	})
 }
 
 // readPublish reads and authorizes the first message, and records it in peer.
 func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
-	message, err := receiveWithin(peer.socket, handshakeTimeout)
+	if err := peer.socket.SetReadDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	message, err := peer.socket.Receive()
 	if err != nil {
 		return nil, err
 	}
@@ -104,13 +107,6 @@ func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
 	publish.Config.Epoch = peer.assignment.Epoch
 	peer.config = publish.Config
 	return publish, publish.Config.Validate()
-}
-
-func receiveWithin(socket *wsconn.Conn, timeout time.Duration) (protocol.Message, error) {
-	if err := socket.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, err
-	}
-	return socket.Receive()
 }
 
 // encoderLimiter enforces the rate limits of one connection.

@@ -19,6 +19,7 @@ import (
 	"tuvalo.example/spectator/internal/ingest"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/streamhost"
+	"tuvalo.example/spectator/internal/wsconn"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -38,14 +39,19 @@ type Config struct {
 
 type origin struct {
 	*streamhost.Host[*match]
-	replicator *replicator.Replicator
-	ends       *endReporter
-	commands   *prometheus.CounterVec
+	encoderLoop *wsconn.Loop
+	replicator  *replicator.Replicator
+	commands    *prometheus.CounterVec
+	ends        *endReporter
 }
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
 	o := new(origin)
+	if o.encoderLoop, err = wsconn.NewLoop(); err != nil {
+		return err
+	}
+	defer o.encoderLoop.Close()
 	if o.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, o.createMatch); err != nil {
 		return err
 	}

@@ -1,124 +1,59 @@
-// Package wsconn is a blocking WebSocket connection that carries protocol
-// messages. Servers with many subscribers use package fanout instead.
+// Package wsconn is a WebSocket connection that carries protocol messages. Sending
+// never blocks. A goroutine reads each connection, or a Loop reads many. Servers with
+// many subscribers use package fanout instead.
 package wsconn
 
 import (
-	"bufio"
 	"bytes"
-	"context"
-	"crypto/tls"
-	"fmt"
+	"errors"
 	"io"
 	"net"
-	"net/http"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
-	"github.com/gobwas/ws/wsutil"
 
+	"tuvalo.example/spectator/internal/rawsocket"
+	"tuvalo.example/spectator/internal/wsframe"
 	"tuvalo.example/spectator/protocol"
 )
 
-const (
-	// maxQueuedBytes bounds the write queue. It exceeds a publisher's largest resend.
-	maxQueuedBytes = 96 << 20
-	// maxServerQueuedBytes bounds the write queue of an accepted connection, which
-	// carries only control messages.
-	maxServerQueuedBytes = 256 << 10
-	// maxIdleBufferSize is the largest write buffer that is kept between writes.
-	maxIdleBufferSize = 256 << 10
-	// flushTimeout bounds how long Close waits to write queued messages.
-	flushTimeout = time.Second
-)
+// readBufferSize holds the plaintext of one TLS record.
+const readBufferSize = 16 << 10
+
+// outputBuffers is shared by all connections, so that a buffer is likely in the CPU's cache.
+var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// MessageHandler processes one message, which it must not retain. It must not block.
+type MessageHandler func(message []byte) error
 
 // Conn is a WebSocket connection. One goroutine may read; any may send or close.
 type Conn struct {
-	socket  net.Conn
-	state   ws.State
-	reader  wsutil.Reader // owned by the reading goroutine
-	message bytes.Buffer  // owned by the reading goroutine
+	stream net.Conn // socket, or a tls.Conn over it
+	socket *rawsocket.Conn
+	side   ws.State
 
-	mutex      sync.Mutex
-	queue      *bytes.Buffer // guarded by mutex
-	queueLimit int
-	closed     bool // guarded by mutex
-	wake       chan struct{}
-}
+	// The reading goroutine owns these two fields.
+	decoder    wsframe.Decoder
+	readBuffer []byte
 
-// Dial opens a connection to a ws or wss URL.
-func Dial(ctx context.Context, url string, tlsConfig *tls.Config) (*Conn, error) {
-	dialer := ws.Dialer{Protocols: []string{protocol.Subprotocol}, TLSConfig: tlsConfig}
-	socket, buffered, _, err := dialer.Dial(ctx, url)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", url, err)
-	}
-	if buffered == nil {
-		buffered = bufio.NewReader(socket)
-	}
-	return newConn(socket, buffered, ws.StateClientSide, maxQueuedBytes), nil
-}
-
-// CheckSubprotocol returns a CodeUnsupportedVersion error unless request offers
-// protocol.Subprotocol.
-func CheckSubprotocol(request *http.Request) error {
-	offered := strings.Join(request.Header.Values("Sec-WebSocket-Protocol"), ",")
-	if !slices.Contains(strings.Fields(strings.ReplaceAll(offered, ",", " ")), protocol.Subprotocol) {
-		return protocol.Errorf(protocol.CodeUnsupportedVersion, "the WebSocket subprotocol must be %s", protocol.Subprotocol)
-	}
-	return nil
-}
-
-// Upgrade takes over an HTTP request. On error it has already written the response.
-func Upgrade(writer http.ResponseWriter, request *http.Request) (*Conn, error) {
-	upgrader := ws.HTTPUpgrader{Protocol: func(name string) bool { return name == protocol.Subprotocol }}
-	socket, buffered, _, err := upgrader.Upgrade(request, writer)
-	if err != nil {
-		if socket != nil {
-			_ = socket.Close()
-		}
-		return nil, fmt.Errorf("upgrade to WebSocket: %w", err)
-	}
-	return newConn(socket, buffered.Reader, ws.StateServerSide, maxServerQueuedBytes), nil
-}
-
-func newConn(socket net.Conn, source io.Reader, state ws.State, queueLimit int) *Conn {
-	c := &Conn{socket: socket, state: state, queue: new(bytes.Buffer), queueLimit: queueLimit, wake: make(chan struct{}, 1)}
-	c.reader = wsutil.Reader{Source: source, State: state, OnIntermediate: c.handleControlFrame}
-	go c.writeQueue()
-	return c
+	mutex sync.Mutex // guards the fields below, and serializes writes to stream
+	// requestFlush is set while a Loop serves the connection. Frames then wait in
+	// pendingOutput, and the loop writes them and closes stream.
+	requestFlush  func()
+	pendingOutput bytes.Buffer
+	isClosed      bool
 }
 
 // SetReadDeadline sets the time at which ReadMessage fails.
-func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.socket.SetReadDeadline(deadline) }
+func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetReadDeadline(deadline) }
 
 // ReadMessage returns the next binary message, which is valid until the next call.
 func (c *Conn) ReadMessage() ([]byte, error) {
-	for {
-		header, err := c.reader.NextFrame()
-		if err != nil {
-			return nil, err
-		}
-		if header.OpCode == ws.OpText {
-			return nil, protocol.Errorf(protocol.CodeBadRequest, "WebSocket messages must be binary")
-		}
-		if !header.OpCode.IsControl() {
-			break
-		}
-		if err := c.handleControlFrame(header, &c.reader); err != nil {
-			return nil, err
-		}
+	if c.readBuffer == nil {
+		c.readBuffer = make([]byte, readBufferSize)
 	}
-	c.message.Reset()
-	if _, err := c.message.ReadFrom(io.LimitReader(&c.reader, protocol.MaxMessageSize+1)); err != nil {
-		return nil, err
-	}
-	if c.message.Len() > protocol.MaxMessageSize {
-		return nil, protocol.Errorf(protocol.CodeBadRequest, "message exceeds the limit of %d bytes", protocol.MaxMessageSize)
-	}
-	return c.message.Bytes(), nil
+	return c.readMessageInto(c.readBuffer)
 }
 
 // Receive is ReadMessage followed by protocol.Parse.
@@ -130,76 +65,83 @@ func (c *Conn) Receive() (protocol.Message, error) {
 	return protocol.Parse(data)
 }
 
-func (c *Conn) handleControlFrame(header ws.Header, body io.Reader) error {
-	payload, err := io.ReadAll(body)
-	switch {
-	case err != nil:
-		return err
-	case header.OpCode == ws.OpClose:
-		return io.EOF
-	case header.OpCode == ws.OpPing:
-		c.enqueueFrame(ws.OpPong, payload)
+// readMessageInto keeps a reference to buffer until it returns an error.
+func (c *Conn) readMessageInto(buffer []byte) ([]byte, error) {
+	for {
+		switch opCode, payload, err := c.decoder.DecodeFrame(); {
+		case errors.Is(err, wsframe.ErrIncomplete):
+			c.decoder.RetainInput()
+			// A tls.Conn repeats an error that it returned together with data.
+			count, err := c.stream.Read(buffer)
+			if count == 0 && err != nil {
+				return nil, err
+			}
+			c.decoder.AddInput(buffer[:count])
+		case err != nil:
+			return nil, err
+		case opCode == ws.OpBinary:
+			return payload, nil
+		case opCode == ws.OpClose:
+			return nil, io.EOF
+		case opCode == ws.OpPing:
+			c.sendFrame(ws.OpPong, payload)
+		}
 	}
-	return nil
 }
 
-// Send queues message. It never blocks.
-func (c *Conn) Send(message protocol.Message) { c.SendBytes(protocol.Append(nil, message)) }
-
-// SendBytes queues a copy of an encoded message. It never blocks: a peer that
-// lets the queue overflow is disconnected, which ReadMessage reports.
-func (c *Conn) SendBytes(message []byte) { c.enqueueFrame(ws.OpBinary, message) }
-
-// Close writes the queued messages in the background and then closes the socket.
-func (c *Conn) Close() {
-	_ = c.socket.SetWriteDeadline(time.Now().Add(flushTimeout))
-	c.enqueueFrame(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, ""))
+// Send is SendBytes for a message that is not encoded yet.
+func (c *Conn) Send(message protocol.Message) {
+	const binaryControlSize = 32 // holds the frequent messages without growing
+	c.SendBytes(protocol.Append(make([]byte, 0, binaryControlSize), message))
 }
 
-func (c *Conn) enqueueFrame(opCode ws.OpCode, payload []byte) {
+// SendBytes sends or queues a copy of an encoded message. It never blocks: a peer that
+// lets the queue overflow is disconnected, which the reader learns as an error.
+func (c *Conn) SendBytes(message []byte) { c.sendFrame(ws.OpBinary, message) }
+
+// Close writes the queued messages in the background and then closes the socket. It is idempotent.
+func (c *Conn) Close() { c.sendFrame(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "")) }
+
+func (c *Conn) sendFrame(opCode ws.OpCode, payload []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed {
+	if c.isClosed {
 		return
 	}
-	header := ws.Header{Fin: true, OpCode: opCode, Length: int64(len(payload))}
-	if c.state.ClientSide() {
-		header.Masked, header.Mask = true, ws.NewMask()
+	c.isClosed = opCode == ws.OpClose
+	if c.requestFlush != nil {
+		if c.pendingOutput.Len() == 0 {
+			c.requestFlush()
+		}
+		c.encodeFrame(&c.pendingOutput, opCode, payload)
+		return
 	}
-	_ = ws.WriteHeader(c.queue, header) // a bytes.Buffer does not fail
-	c.queue.Write(payload)
-	if header.Masked {
-		ws.Cipher(c.queue.Bytes()[c.queue.Len()-len(payload):], header.Mask, 0)
-	}
-	c.closed = opCode == ws.OpClose
-	if c.queue.Len() > c.queueLimit {
-		c.closed = true
-		_ = c.socket.SetWriteDeadline(time.Now())
-	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
+	output := outputBuffers.Get().(*bytes.Buffer)
+	defer outputBuffers.Put(output)
+	c.encodeFrame(output, opCode, payload)
+	if c.flushOutput(output); c.isClosed {
+		_ = c.stream.Close()
 	}
 }
 
-// writeQueue runs until the connection is closed or a write fails. After a failed
-// write the reader may still drain what the peer sent last, such as an Error.
-func (c *Conn) writeQueue() {
-	batch := new(bytes.Buffer)
-	for range c.wake {
-		c.mutex.Lock()
-		batch, c.queue = c.queue, batch
-		closed := c.closed
-		c.mutex.Unlock()
-		if _, err := batch.WriteTo(c.socket); closed {
-			break
-		} else if err != nil {
-			time.Sleep(flushTimeout)
-			break
-		}
-		if batch.Cap() > maxIdleBufferSize {
-			batch = new(bytes.Buffer)
-		}
+func (c *Conn) encodeFrame(output *bytes.Buffer, opCode ws.OpCode, payload []byte) {
+	header := ws.Header{Fin: true, OpCode: opCode, Length: int64(len(payload))}
+	if c.side.ClientSide() {
+		header.Masked, header.Mask = true, ws.NewMask()
 	}
-	_ = c.socket.Close()
+	_ = ws.WriteHeader(output, header) // a bytes.Buffer does not fail
+	output.Write(payload)
+	if header.Masked {
+		ws.Cipher(output.Bytes()[output.Len()-len(payload):], header.Mask, 0)
+	}
+}
+
+// flushOutput empties output, and requires the mutex. Only an overflow closes the
+// connection. After any other write error the reader fails too, but first drains what
+// the peer sent last, such as an Error.
+func (c *Conn) flushOutput(output *bytes.Buffer) {
+	if _, err := output.WriteTo(c.stream); errors.Is(err, rawsocket.ErrQueueFull) {
+		c.isClosed = true
+	}
+	output.Reset()
 }

@@ -1,0 +1,38 @@
+package rawsocket
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Receive reads from a socket without blocking. It returns 0 and no error at the end of the stream.
+func Receive(descriptor int, buffer []byte) (int, error) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
+}
+
+// Send writes the part of data that fits into a socket's send buffer.
+func Send(descriptor int, data []byte) (int, error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data)
+}
+
+// transferBytes calls sendto or recvfrom, which skip the file layer of write and read.
+func transferBytes(systemCall uintptr, descriptor int, data []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
+// PollEvents returns the pending events of an epoll instance, as a prefix of buffer.
+// It does not wait, so only invalid arguments can fail, and they yield no events.
+func PollEvents(descriptor int, buffer []unix.EpollEvent) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:count]
+}
