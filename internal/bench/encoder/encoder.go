@@ -8,9 +8,9 @@ package encoder
 
 import (
 	"context"
-	"encoding/gob"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -32,6 +32,8 @@ const (
 	// encoder skips frames, as a game does after a pause.
 	maxLag        = 500 * time.Millisecond
 	retryInterval = 100 * time.Millisecond
+	// minPolledMatchCount matches cause about eight times as many wake-ups as pollNetwork does.
+	minPolledMatchCount = 32
 )
 
 // Config describes the work of one worker process.
@@ -40,7 +42,7 @@ type Config struct {
 	Seed    int64
 	Clock   runclock.Clock
 	Client  *client.Client
-	// Output receives one write per event, for Log.ReadEvents.
+	// Output receives the events, for Log.ReadEvents.
 	Output io.Writer
 }
 
@@ -49,18 +51,20 @@ type Config struct {
 func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	output := gob.NewEncoder(config.Output)
+	output := newLogWriter(config.Output, cancel)
+	if len(config.Matches) >= minPolledMatchCount && runtime.GOMAXPROCS(0) == 1 {
+		go func() {
+			if err := pollNetwork(ctx); err != nil {
+				cancel(err)
+			}
+		}()
+	}
 	var group sync.WaitGroup
 	for _, match := range config.Matches {
 		if config.Clock.Now() >= match.End {
 			continue
 		}
-		encoder := &matchEncoder{Config: &config, match: match, logEvent: func(entry event) {
-			entry.MatchIndex = match.Index
-			if err := output.Encode(&entry); err != nil {
-				cancel(fmt.Errorf("write the encoder log: %w", err))
-			}
-		}}
+		encoder := &matchEncoder{Config: &config, match: match, log: output}
 		group.Go(func() {
 			if err := encoder.publishMatch(ctx); err != nil {
 				encoder.logEvent(event{Error: fmt.Sprintf("the encoder stopped at %v: %v", config.Clock.Now().Round(time.Millisecond), err)})
@@ -75,9 +79,24 @@ func Run(ctx context.Context, config Config) error {
 type matchEncoder struct {
 	*Config
 	match     scenario.Match
-	logEvent  func(event) // safe for concurrent use
+	log       *logWriter
 	source    *synthetic.Encoder
 	publisher *client.Publisher
+}
+
+func (e *matchEncoder) logEvent(entry event) {
+	entry.MatchIndex = e.match.Index
+	writeEvent(e.log, &e.log.pending.Others, entry)
+}
+
+func (e *matchEncoder) logSave(saved protocol.Saved) {
+	writeEvent(e.log, &e.log.pending.Saves, saveEvent{MatchIndex: e.match.Index, Save: checker.SaveAck{At: e.Clock.Now(), Saved: saved}})
+}
+
+func (e *matchEncoder) logFrame(frame *synthetic.Frame, now time.Duration) {
+	writeEvent(e.log, &e.log.pending.Frames, frameEvent{
+		MatchIndex: e.match.Index, Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe,
+	})
 }
 
 func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
@@ -120,7 +139,7 @@ func (e *matchEncoder) connectPublisher(ctx context.Context) (err error) {
 			e.logEvent(event{Target: checker.Target{At: e.Clock.Now(), Kbps: targetKbps}})
 			e.source.SetBitrate(targetKbps)
 		},
-		OnSaved: func(saved protocol.Saved) { e.logEvent(event{Save: checker.SaveAck{At: e.Clock.Now(), Saved: saved}}) },
+		OnSaved: e.logSave,
 	}
 	for attempt := 0; ; attempt++ {
 		if e.publisher, err = e.Client.Publish(ctx, e.match.ID, options); err == nil {
@@ -153,7 +172,7 @@ func (e *matchEncoder) writeFrames(ctx context.Context) error {
 			start, index = now, 0
 		}
 		frame := e.source.Encode(now)
-		e.logEvent(event{Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe})
+		e.logFrame(&frame, now)
 		encoded := client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Elapsed, CapturedAt: e.Clock.ToTime(now), Payload: frame.Payload}
 		if _, err := e.publisher.WriteFrame(encoded); err != nil {
 			return err

@@ -18,18 +18,6 @@ import (
 // not wake once per frame.
 const batchInterval = 10 * time.Millisecond
 
-// event is one entry of a worker's log. One field besides MatchIndex is set.
-type event struct {
-	MatchIndex      int
-	Origins         []string
-	Frame           checker.Frame
-	IsExtraKeyframe bool // describes Frame
-	Target          checker.Target
-	Save            checker.SaveAck
-	Stall           Stall
-	Warning, Error  string
-}
-
 // Stall is an interval in which an encoder did not run and skipped its frames.
 type Stall struct {
 	MatchGroup  string
@@ -59,37 +47,46 @@ func NewLog(matches []scenario.Match) *Log {
 }
 
 // ReadEvents applies the output of one call of Run until it ends. A killed worker
-// may leave part of an event, about a frame that it had not yet sent.
+// may leave part of a batch, about frames that it had not yet sent.
 func (l *Log) ReadEvents(input io.Reader) error {
 	reader := bufio.NewReaderSize(input, 1<<20)
 	decoder := gob.NewDecoder(reader)
 	for {
-		var entry event
-		if err := decoder.Decode(&entry); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		var batch eventBatch
+		if err := decoder.Decode(&batch); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("read the encoder log: %w", err)
 		}
-		l.applyEvent(&entry)
+		l.applyBatch(&batch)
 		if reader.Buffered() == 0 {
 			time.Sleep(batchInterval)
 		}
 	}
 }
 
-func (l *Log) applyEvent(entry *event) {
+func (l *Log) applyBatch(batch *eventBatch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch match := l.Matches[entry.MatchIndex]; {
-	case entry.Frame.Sequence != 0:
-		l.encodedCount++
-		match.Frames = append(match.Frames, entry.Frame)
-		if entry.IsExtraKeyframe {
+	l.encodedCount += len(batch.Frames)
+	for _, entry := range batch.Frames {
+		match := l.Matches[entry.MatchIndex]
+		if match.Frames = append(match.Frames, entry.Frame); entry.IsExtraKeyframe {
 			match.ExtraKeyframes = append(match.ExtraKeyframes, entry.Frame.CapturedAt)
 		}
-	case entry.Save.Epoch != 0:
+	}
+	for _, entry := range batch.Saves {
 		l.savedCount += int(entry.Save.Last) - int(entry.Save.First) + 1
+		match := l.Matches[entry.MatchIndex]
 		match.Saves = append(match.Saves, entry.Save)
+	}
+	for index := range batch.Others {
+		l.applyEvent(&batch.Others[index])
+	}
+}
+
+func (l *Log) applyEvent(entry *event) {
+	switch match := l.Matches[entry.MatchIndex]; {
 	case entry.Target != checker.Target{}:
 		match.Targets = append(match.Targets, entry.Target)
 	case entry.Stall != Stall{}:
