@@ -52,3 +52,20 @@ standby recovers first moves to it. It then resends its 10 s ahead of its live f
 frames that it has only just received. With publishers that wait 3 s for a standby that was itself starved, the backlog
 drained at the paced rate, and two seeds gave 144 and 313 ms. A run without faults gave 261 ms, so these single runs on
 shared machines do not isolate the gain of either change.
+
+## A quorum that is lost without a disconnection
+
+A node whose sync hangs kept sending empty receipts, so origins counted it as available and the publisher got no `save_error`.
+
+| Option | Outcome |
+|---|---|
+| The origin times its unanswered records | Not built. A standby sends none, would look healthy, and the encoder would move for nothing |
+| The node closes its connections, as for a full disk | Not built. That voids pending votes, so a very slow disk might never deliver one |
+| Receipts report a commit that has taken over 2 s | Chosen |
+
+A node with an empty disk that cannot reconcile, because a peer is down, had the same effect. Only the active origin sees its
+refusals, so that origin reports `save_error` but stays healthy.
+
+A live epoch also kept a removed node. No saved frame was at risk, but one further failure stopped saving although the
+replacement held the match, and a second removal stopped it for the rest of the epoch. The origin now looks the match up when
+one of its nodes leaves the membership, voids the pending votes, and resends to the new set.

@@ -31,6 +31,22 @@ With a twelfth of each scenario's viewers, the first version lost no fast viewer
 | `congested_link` | 834 ms |
 | `origin_faults`, stable encoders | 408 ms |
 
+## Moving during the backoff
+
+The publisher's backoff protects two overloaded origins from repeated resends, but it also held an encoder on an origin that
+had simply failed. An origin answers a Ping only after the frames before it, so timely Pongs tell the two cases apart.
+`go test ./internal/simulation -run RepeatedOriginFaults -seeds 5000` fails the active origin eight times in each of 200 runs:
+
+| Rule | Fault every 2.5 s: runs with lost frames, with only a freeze | Every 7 s | Moves per minute between overloaded origins |
+|---|---|---|---|
+| Backoff without exception | 11, 7 | 0, 0 | 12 |
+| Move after 700 ms if both origins gave timely Pongs | 0, 0 | Not run | 55 |
+| The same, but for starved roots only if they caught up after the last move (chosen) | 0, 0 | 0, 0 | 12 |
+
+The last column is `TestOverloadedOriginsDoNotBypassTheBackoff`, in which a resend blocks an origin for 900 ms and the roots
+never catch up. Pongs alone were not enough there, because each origin looks healthy once it has read its backlog. Checking
+only the standby was not built: an encoder would leave each origin while it still reads the resend.
+
 ## What went wrong
 
 - **A paused encoder froze viewers for 3,522 ms instead of 2,500.** The frame captured just before the pause arrived

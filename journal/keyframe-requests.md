@@ -34,3 +34,16 @@ The publisher's limiter first treated any keyframe as the end of its command. Wi
 keyframe can come out just before the commanded one. After a pause, a second command could then overlap the first and
 give two adjacent extra keyframes. The limiter now counts every keyframe in the 10 frames after a command as extra, and
 issues no command in those frames. Below 20 fps this spaces commands by more than 500 ms.
+
+## The budget across origin failover
+
+Each origin had its own burst, so in the [audit](audit.md) (F4) requested keyframes added 12.3% with frequent failovers.
+
+| Option | Outcome |
+|---|---|
+| An origin that takes over starts without a burst | Needs nothing from the publisher, but the first request after every failover waits about 3 s. Kept for publishers that hold no budget |
+| Activate carries the publisher's debt | Not built. The origin would have to discount resent frames and a command in flight |
+| The publisher holds the budget, and says so in Activate | Chosen. An unused burst stays available after a failover |
+
+An origin that takes over mid-GOP has seen no keyframe, so its first delta frame would have repaid any debt. It now assumes
+that a keyframe is ten delta frames.
