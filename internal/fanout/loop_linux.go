@@ -20,12 +20,12 @@ type slot struct {
 	session  *session // nil if the slot is free
 	wakeTime time.Duration
 	// memberIndex is the slot's position in streamGroup.members.
-	memberIndex int32
-	events      readiness
-	priority    priority
-	queued      bool
-	paused      bool
-	atLiveEdge  bool
+	memberIndex  int32
+	events       readiness
+	priority     priority
+	queued       bool
+	paused       bool
+	defersFrames bool
 }
 
 // streamGroup is the sessions of one stream on one loop.
@@ -163,7 +163,7 @@ func (l *loop) readInbox(now time.Duration) (stopped bool) {
 func (l *loop) handleChange(now time.Duration, index slotIndex, changes streamChange) {
 	switch slot := &l.slots[index]; {
 	case changes == frameAppended && slot.paused:
-	case changes == frameAppended && slot.atLiveEdge && l.driver.coalesceDelay > 0:
+	case changes == frameAppended && slot.defersFrames && l.driver.coalesceDelay > 0:
 		slot.wakeTime = min(slot.wakeTime, now+l.driver.coalesceDelay)
 	default:
 		l.enqueueSlot(now, index)
@@ -220,7 +220,7 @@ func (l *loop) runSession(now time.Duration, index slotIndex) {
 		l.removeSession(index)
 		return
 	}
-	slot.events, slot.queued, slot.atLiveEdge = 0, false, s.isAtLiveEdge()
+	slot.events, slot.queued, slot.defersFrames = 0, false, s.canDeferFrames()
 	slot.wakeTime, slot.priority, slot.paused = s.getWakeTime(), getPriority(s), s.phase != phasePlaying
 	if s.hasPendingWork() {
 		l.enqueueSlot(now, index)

@@ -149,9 +149,9 @@ func (s *session) run(now time.Duration, w *workspace, events readiness) {
 // hasPendingWork reports whether the last run stopped only to let other sessions run.
 func (s *session) hasPendingWork() bool { return s.outputTruncated || s.ready&readable != 0 }
 
-// isAtLiveEdge reports whether the session is a viewer that gets every frame on arrival.
-func (s *session) isAtLiveEdge() bool {
-	return s.class == classLive && s.caughtUp && !s.socket.isBlocked()
+// canDeferFrames reports whether Config.CoalesceDelay applies: to a viewer that has finished joining.
+func (s *session) canDeferFrames() bool {
+	return s.class == classLive || s.class == classReduced
 }
 
 // getWakeTime returns when the session must run even if nothing happens.

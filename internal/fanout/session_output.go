@@ -115,7 +115,7 @@ func (s *session) getHeartbeatTime() time.Duration {
 		return scheduler.Never
 	case s.phase == phasePaused:
 		return s.lastOutputTime + pausedHeartbeatInterval - timerResolution
-	case s.isAtLiveEdge() && s.engine.config.CoalesceDelay > protocol.HeartbeatInterval:
+	case s.canDeferFrames() && s.engine.config.CoalesceDelay > protocol.HeartbeatInterval:
 		return s.lastOutputTime + s.engine.config.CoalesceDelay - timerResolution
 	}
 	return s.lastOutputTime + protocol.HeartbeatInterval - timerResolution
