@@ -5,7 +5,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/grant"
 )
 
 // recordArchivedEnds ends the live matches whose End reached the archive but no
@@ -17,7 +19,8 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 	publishing := s.nodes.Load().listPublishingMatches()
 	var idle []cluster.Assignment
 	for _, live := range s.store.ListLiveMatches() {
-		if !publishing[live.Record.Match] {
+		// The origin of a new epoch has not had time to report its encoder.
+		if !publishing[live.Record.Match] && clock.Now()-live.SeenAt > grant.ConnectGrace {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}
