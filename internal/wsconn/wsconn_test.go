@@ -151,8 +151,9 @@ func TestIdleLoopWakesForEachByteOfAFragmentedMessage(t *testing.T) {
 				testenv.Must(client.stream.Write(part))(f.T)
 			}
 		}
-		if pong := testenv.Must(ws.ReadFrame(client.stream))(f.T); pong.Header.OpCode != ws.OpPong || string(pong.Payload) != "ping" {
-			f.Errorf("the first frame is %+v; expected the pong", pong)
+		expected := ws.MustCompileFrame(ws.NewPongFrame([]byte("ping")))
+		if actual, err := io.ReadAll(io.LimitReader(client.stream, int64(len(expected)))); !bytes.Equal(actual, expected) {
+			f.Errorf("read %q with error %v; expected the pong %q", actual, err, expected)
 		}
 		f.expectMessage(client, []byte("fragments"))
 		time.Sleep(20 * time.Millisecond)
