@@ -20,8 +20,11 @@ const (
 	saturationWindowLength = 4
 	saturatedShare         = 0.3
 	minDelayedCount        = 12
-	// limitRatio is the estimated limit as a share of the rate that saturated the node.
-	limitRatio = 0.9
+	// limitRatio is the estimated limit as a share of the least rate during a saturation.
+	// An audience that leaves for another reason lowers that rate to nothing, so it counts
+	// as at least minRateRatio of the rate before.
+	limitRatio   = 0.9
+	minRateRatio = 0.25
 	// limitDoublingTime lets the estimate recover, because the cause may have been temporary.
 	limitDoublingTime = time.Minute
 )
@@ -36,26 +39,31 @@ type saturationEstimator struct {
 	isSaturated               atomic.Bool
 	// byteRateLimit holds a float64, which is 0 before the first saturation.
 	byteRateLimit atomic.Uint64
-	// window holds the latest values of delayedCount. The caller of update owns it.
-	window [saturationWindowLength]int64
+
+	// The caller of update owns the remaining fields.
+	window      [saturationWindowLength]struct{ delayedCount, byteRate int64 }
+	minByteRate float64
 }
 
 // update takes the rate in bytes per second that the sessions need. It reports
 // whether a saturation has just begun.
 func (e *saturationEstimator) update(elapsed time.Duration, byteRate int64) (began bool) {
 	copy(e.window[1:], e.window[:])
-	e.window[0] = e.delayedCount.Swap(0)
-	var delayedCount int64
-	for _, count := range e.window {
-		delayedCount += count
+	e.window[0].delayedCount, e.window[0].byteRate = e.delayedCount.Swap(0), byteRate
+	var delayedCount, peakRate int64
+	for _, entry := range e.window {
+		delayedCount, peakRate = delayedCount+entry.delayedCount, max(peakRate, entry.byteRate)
 	}
 	isSaturated := delayedCount >= minDelayedCount && float64(delayedCount) >= saturatedShare*float64(delayedCount+e.promptCount.Load())
+	if began = !e.isSaturated.Swap(isSaturated) && isSaturated; began {
+		e.minByteRate = minRateRatio * float64(peakRate)
+	}
 	limit := math.Float64frombits(e.byteRateLimit.Load()) * math.Exp2(elapsed.Seconds()/limitDoublingTime.Seconds())
-	if estimate := limitRatio * float64(byteRate); isSaturated && estimate > 0 && (limit == 0 || estimate < limit) {
+	if estimate := limitRatio * max(float64(byteRate), e.minByteRate); isSaturated && (limit == 0 || estimate < limit) {
 		limit = estimate
 	}
 	e.byteRateLimit.Store(math.Float64bits(limit))
-	return !e.isSaturated.Swap(isSaturated) && isSaturated
+	return began
 }
 
 // getUtilization returns byteRate as a share of the estimated limit, at most 1.
