@@ -94,10 +94,15 @@ func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
 		s.tls = tls.Client(s, config)
 	}
 	var upgrader ws.Dialer
-	if w.PeerURL == "" {
-		upgrader.Protocols = []string{protocol.Subprotocol}
+	if w.PeerURL != "" {
+		_, _, err := upgrader.Upgrade(unbufferedStream{s.getStream()}, target)
+		return err
 	}
-	_, _, err := upgrader.Upgrade(unbufferedStream{s.getStream()}, target)
+	upgrader.Protocols = []string{protocol.Subprotocol}
+	unread, _, err := upgrader.Upgrade(s.getStream(), target)
+	if err == nil && unread != nil {
+		return errors.New("the relay sent a message before Subscribe")
+	}
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"tuvalo.example/spectator/internal/bench/checker"
 	"tuvalo.example/spectator/internal/bench/population"
-	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -32,8 +31,6 @@ type loop struct {
 	viewers     viewerHeap
 
 	buffers buffers
-	// message is where a queued chunk header is given a body again for the session.
-	message [protocol.MaxMessageSize]byte
 
 	result checker.Result
 	lag    lagMeter
@@ -82,7 +79,7 @@ func (l *loop) runTick(now time.Duration) {
 		heap.Push(&l.viewers, newViewer(l, l.arrivals[0]))
 	}
 	for len(l.viewers) > 0 && l.viewers[0].wakeAt <= now {
-		v := l.viewers[0]
+		v := l.viewers[0].viewer
 		if v.advanceTo(now); now >= v.plan.LeaveAt {
 			heap.Pop(&l.viewers)
 			v.leaveMatch()
@@ -92,8 +89,8 @@ func (l *loop) runTick(now time.Duration) {
 }
 
 func (l *loop) rescheduleViewer(v *viewer) {
-	if wakeAt := v.getWakeTime(); wakeAt != v.wakeAt && !v.hasLeft {
-		v.wakeAt = wakeAt
+	if wakeAt := v.getWakeTime(); !v.hasLeft && wakeAt != l.viewers[v.heapIndex].wakeAt {
+		l.viewers[v.heapIndex].wakeAt = wakeAt
 		heap.Fix(&l.viewers, v.heapIndex)
 	}
 }
@@ -111,8 +108,8 @@ func (l *loop) startTask(v *viewer, task func() (complete func(now time.Duration
 }
 
 func (l *loop) releaseResources() {
-	for _, v := range l.viewers {
-		v.leaveMatch()
+	for _, entry := range l.viewers {
+		entry.viewer.leaveMatch()
 	}
 	go func() {
 		l.tasks.Wait()
@@ -125,24 +122,30 @@ func (l *loop) releaseResources() {
 }
 
 // viewerHeap implements heap.Interface, ordered by wakeAt.
-type viewerHeap []*viewer
+type viewerHeap []heapEntry
+
+// heapEntry holds the key itself, so that a comparison loads no viewer into the cache.
+type heapEntry struct {
+	wakeAt time.Duration
+	viewer *viewer
+}
 
 func (h viewerHeap) Len() int           { return len(h) }
 func (h viewerHeap) Less(i, j int) bool { return h[i].wakeAt < h[j].wakeAt }
 
 func (h viewerHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
+	h[i].viewer.heapIndex, h[j].viewer.heapIndex = i, j
 }
 
 func (h *viewerHeap) Push(element any) {
 	v := element.(*viewer)
-	v.heapIndex, *h = len(*h), append(*h, v)
+	v.heapIndex, *h = len(*h), append(*h, heapEntry{viewer: v})
 }
 
 func (h *viewerHeap) Pop() any {
 	last := len(*h) - 1
-	v := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	v := (*h)[last].viewer
+	(*h)[last], *h = heapEntry{}, (*h)[:last]
 	return v
 }

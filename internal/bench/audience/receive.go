@@ -1,7 +1,6 @@
 package audience
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -51,19 +50,6 @@ func getQueueLimits(profile *link.Profile) queueLimits {
 		receiveBufferBytes: buffered, simulatedBytes: simulated, minReadBytes: max(simulated/8, segmentSize),
 		segmentBytes: max(min(mean.CountBytes(0, maxSegmentTime), buffered/minSegmentsPerBuffer), segmentSize),
 	}
-}
-
-// delivery is something on its way to the viewer: an action, or else a message.
-type delivery struct {
-	action     action
-	connection *connection
-	// message is a long control message. Any other message is described by its size
-	// and prefix, which is all of it that the session reads.
-	message        []byte
-	size           int
-	prefix         [protocol.ChunkHeaderSize]byte
-	completesFrame bool
-	receipt        checker.Receipt
 }
 
 // offsetTime says that the socket's bytes before offset existed at a run time.
@@ -144,7 +130,7 @@ func (c *connection) queueRecords(now time.Duration, wireOffset int64, plaintext
 		}
 		arrivesAt := v.link.SendDown(now, int(max(wireEnd-wireOffset, 0)))
 		if wireOffset = wireEnd; opCode == ws.OpBinary {
-			c.queueMessage(payload, c.getBufferedTime(wireEnd, now), arrivesAt)
+			c.deliverMessage(payload, c.getBufferedTime(wireEnd, now), arrivesAt)
 		}
 	}
 }
@@ -160,23 +146,33 @@ func (c *connection) getBufferedTime(wireOffset int64, now time.Duration) time.D
 	return now
 }
 
-func (c *connection) queueMessage(message []byte, leftServerAt, arrivesAt time.Duration) {
+// deliverMessage gives message to the session and a frame that it completes to the recorder.
+func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time.Duration) {
 	v := c.viewer
-	queued := delivery{connection: c, size: min(len(message), protocol.MaxMessageSize)}
-	copy(queued.prefix[:], message)
+	receipt, completesFrame := c.inspectMessage(message)
+	v.runArrival(arrivesAt, func(now time.Duration) {
+		if c.abandoned {
+			return // a browser drops what arrives after close
+		}
+		v.presented = false
+		if v.session.HandleMessage(now, c.id, message); completesFrame {
+			receipt.LeftServerAt, receipt.BeforeFirstAck = leftServerAt, leftServerAt <= c.firstAckAt
+			receipt.ArrivedAt, receipt.Presented = now, v.presented
+			v.recorder.RecordFrame(&receipt)
+		}
+	})
+}
+
+func (c *connection) inspectMessage(message []byte) (receipt checker.Receipt, completesFrame bool) {
 	switch {
-	case v.loop.PeerURL != "":
-		queued.receipt, queued.completesFrame = c.inspector.inspectPayload(message), true
+	case c.viewer.loop.PeerURL != "":
+		return c.inspector.inspectPayload(message), true
 	case protocol.GetType(message) == protocol.TypeChunk:
-		queued.receipt, queued.completesFrame = c.inspector.inspectChunk(message)
-	case len(message) > len(queued.prefix):
-		queued.message = bytes.Clone(message)
-		if protocol.GetType(message) == protocol.TypeError {
-			if refusal, err := protocol.Parse(message); err == nil {
-				v.recordError("relay", refusal.(*protocol.Error))
-			}
+		return c.inspector.inspectChunk(message)
+	case protocol.GetType(message) == protocol.TypeError:
+		if refusal, err := protocol.Parse(message); err == nil {
+			c.viewer.recordError("relay", refusal.(*protocol.Error))
 		}
 	}
-	queued.receipt.LeftServerAt, queued.receipt.BeforeFirstAck = leftServerAt, leftServerAt <= c.firstAckAt
-	v.downlink.push(arrivesAt, queued)
+	return receipt, false
 }

@@ -70,21 +70,15 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 		}
 		s.input = flight[:count]
 	}
-	count = copy(buffer, s.input[:min(len(s.input), s.getRecordSize()-s.recordOffset)])
+	// While the header is incomplete, recordSize is wrong but exceeds the input.
+	copy(s.recordHeader[min(s.recordOffset, tlsRecordHeaderSize):], s.input)
+	recordSize := tlsRecordHeaderSize + int(binary.BigEndian.Uint16(s.recordHeader[tlsRecordHeaderSize-2:]))
+	count = copy(buffer, s.input[:min(len(s.input), recordSize-s.recordOffset)])
 	s.input = s.input[count:]
-	copy(s.recordHeader[min(s.recordOffset, tlsRecordHeaderSize):], buffer[:count])
-	if s.recordOffset += count; s.recordOffset == s.getRecordSize() {
+	if s.recordOffset += count; s.recordOffset == recordSize {
 		s.recordOffset = 0
 	}
 	return count, err
-}
-
-// getRecordSize returns the size of the current record, as far as it is known.
-func (s *socket) getRecordSize() int {
-	if s.recordOffset < tlsRecordHeaderSize {
-		return tlsRecordHeaderSize
-	}
-	return tlsRecordHeaderSize + int(binary.BigEndian.Uint16(s.recordHeader[tlsRecordHeaderSize-2:]))
 }
 
 // Write ignores a reset, which the reader reports after the bytes that precede it.

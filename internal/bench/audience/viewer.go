@@ -41,8 +41,9 @@ type action = func(now time.Duration)
 // viewer is one simulated browser. It implements subscription.Handler and, in
 // connection.go, transport.Transport. Its loop's goroutine owns it.
 //
-// Events run at their exact link times, which lag real time by up to one tick, so
-// the tick does not quantize the receive times in acknowledgements.
+// The session runs on link time. The downlink is first-in, first-out, so nothing can
+// overtake what has entered it, and the session handles that at once, ahead of real
+// time. Only what the viewer sends waits for real time, in uplink.
 type viewer struct {
 	loop     *loop
 	plan     *population.Viewer
@@ -51,16 +52,14 @@ type viewer struct {
 
 	link        link.Link
 	limits      queueLimits
-	downlink    timedQueue[delivery]
 	uplink      timedQueue[action]
 	connections []*connection // whose sockets are open or opening
 	dialCount   int
 
-	now time.Duration // of the latest event
+	now time.Duration // the link time of the session's latest event
 	// Each of these is link.Never while nothing is due.
 	sessionAt, readAt, ticketAt, spamAt, stallAt time.Duration
 
-	wakeAt    time.Duration
 	heapIndex int
 
 	hasTicket, hasConnected, hasLeft bool
@@ -91,37 +90,69 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	return v
 }
 
+func (v *viewer) getTimerTime() time.Duration { return min(v.sessionAt, v.ticketAt, v.spamAt) }
+
+// getWakeTime returns the real time at which advanceTo has work. What a timer sends
+// takes half a round trip to reach a socket, so one wake-up serves both.
 func (v *viewer) getWakeTime() time.Duration {
-	next := min(v.downlink.getNextTime(), v.uplink.getNextTime(), v.sessionAt, v.readAt, v.ticketAt, v.spamAt)
-	if next > v.stallAt {
+	next := min(v.uplink.getNextTime(), v.readAt, v.getTimerTime()+v.link.RTT/2)
+	if !v.isActiveAt(next) {
 		return v.plan.LeaveAt
 	}
-	return min(next, v.plan.LeaveAt)
+	return next
+}
+
+func (v *viewer) isActiveAt(instant time.Duration) bool {
+	return !v.hasLeft && instant <= v.stallAt && instant < v.plan.LeaveAt
 }
 
 // advanceTo runs, in order, every event that is due at the real time now.
 func (v *viewer) advanceTo(now time.Duration) {
 	for next := v.getWakeTime(); next <= now && next < v.plan.LeaveAt; next = v.getWakeTime() {
-		v.now = max(v.now, next)
 		switch next {
-		case v.downlink.getNextTime():
-			arrived := v.downlink.pop()
-			v.handleDelivery(&arrived)
 		case v.uplink.getNextTime():
-			v.uplink.pop()(v.now)
-		case v.sessionAt:
-			v.session.Tick(v.now)
+			v.uplink.pop()(next)
 		case v.readAt:
 			v.resumeReading(now)
-		case v.ticketAt:
-			v.ticketAt = link.Never
-			v.RequestTicket()
-		case v.spamAt:
-			v.spamAt += keyframeSpamInterval
-			v.session.RequestKeyframe()
+		default:
+			v.runTimer()
 		}
-		v.sessionAt = max(v.session.Deadline(), v.now+time.Microsecond)
 	}
+}
+
+// runTimer runs the earliest timer.
+func (v *viewer) runTimer() {
+	next := v.getTimerTime()
+	v.now = max(v.now, next)
+	switch next {
+	case v.sessionAt:
+		v.session.Tick(v.now)
+	case v.ticketAt:
+		v.ticketAt = link.Never
+		v.RequestTicket()
+	case v.spamAt:
+		v.spamAt += keyframeSpamInterval
+		v.session.RequestKeyframe()
+	}
+	v.updateSessionTimer()
+}
+
+func (v *viewer) updateSessionTimer() {
+	v.sessionAt = max(v.session.Deadline(), v.now+time.Microsecond)
+}
+
+// runArrival runs the timers that precede the link time arrivesAt, and then arrive,
+// unless the viewer has stalled or left by then. The session must not be running.
+func (v *viewer) runArrival(arrivesAt time.Duration, arrive action) {
+	if !v.isActiveAt(arrivesAt) {
+		return
+	}
+	for v.getTimerTime() < arrivesAt {
+		v.runTimer()
+	}
+	v.now = max(v.now, arrivesAt)
+	arrive(v.now)
+	v.updateSessionTimer()
 }
 
 func (v *viewer) resumeReading(now time.Duration) {
@@ -134,35 +165,14 @@ func (v *viewer) resumeReading(now time.Duration) {
 // sendUp runs arrive when a small message sent now reaches the server.
 func (v *viewer) sendUp(arrive action) { v.uplink.push(v.link.SendUp(v.now), arrive) }
 
-// sendDown runs arrive when byteCount bytes that a server sent at now reach the viewer.
+// sendDown runs arrive with the time at which byteCount bytes sent at now reach the viewer.
 func (v *viewer) sendDown(now time.Duration, byteCount int, arrive action) {
-	v.downlink.push(v.link.SendDown(now, byteCount), delivery{action: arrive})
+	v.runArrival(v.link.SendDown(now, byteCount), arrive)
 }
 
 // simulateRoundTrip runs arrive after a request and a response of responseSize bytes.
 func (v *viewer) simulateRoundTrip(responseSize int, arrive action) {
 	v.sendUp(func(now time.Duration) { v.sendDown(now, responseSize, arrive) })
-}
-
-func (v *viewer) handleDelivery(arrived *delivery) {
-	if arrived.action != nil {
-		arrived.action(v.now)
-		return
-	}
-	if arrived.connection.abandoned {
-		return // a browser drops what arrives after close
-	}
-	message := arrived.message
-	if message == nil {
-		message = v.loop.message[:arrived.size]
-		copy(message, arrived.prefix[:])
-	}
-	v.presented = false
-	v.session.HandleMessage(v.now, arrived.connection.id, message)
-	if arrived.completesFrame {
-		arrived.receipt.ArrivedAt, arrived.receipt.Presented = v.now, v.presented
-		v.recorder.RecordFrame(&arrived.receipt)
-	}
 }
 
 func (v *viewer) leaveMatch() {
