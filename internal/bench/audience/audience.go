@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,7 @@ type worker struct {
 	kernelLinks *kernellink.Network // nil unless a viewer has kernel_link
 	slots       handshakeSlots
 	verifier    chainVerifier
+	dialCount   atomic.Int64
 }
 
 func (w *worker) getRunTime() time.Duration { return clock.Now() - w.Start }
@@ -79,6 +81,7 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 		Config: config, digests: checker.NewDigests(len(everyone.Matches)),
 		slots: handshakeSlots{tokens: make(chan struct{}, runtime.GOMAXPROCS(0))},
 	}
+	defer w.prepareForStorms()()
 	if config.PeerURL == "" {
 		var err error
 		if w.client, err = client.New(client.Options{Coordinators: config.Coordinators, Token: config.Token, TLS: config.TLS}); err != nil {

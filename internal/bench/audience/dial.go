@@ -29,6 +29,7 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	if err != nil {
 		return nil, err
 	}
+	w.dialCount.Add(1)
 	w.slots.acquireFirst()
 	w.slots.release() // connecting may block
 	tcp, err := w.dialTCP(ctx, plan, target.Host)
@@ -38,7 +39,7 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	defer tcp.Close()
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
-	s := &socket{Conn: slottedConn{Conn: tcp, slots: &w.slots}}
+	s := &socket{Conn: tcp}
 	if err := w.upgradeSocket(s, target); err != nil {
 		return nil, err
 	}
@@ -84,14 +85,25 @@ func configureSocket(descriptor int, limits queueLimits) error {
 	return err
 }
 
-func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
+// exchangeKeys holds a slot while it computes. The cheap steps after it need none.
+func (w *worker) exchangeKeys(s *socket, hostName string) error {
 	w.slots.acquireAgain()
 	defer w.slots.release()
+	config := cmp.Or(w.TLS.Clone(), &tls.Config{})
+	config.ServerName = cmp.Or(config.ServerName, hostName)
+	w.verifier.configureClient(config)
+	tcp := s.Conn
+	s.tls, s.Conn = tls.Client(s, config), slottedConn{Conn: tcp, slots: &w.slots}
+	err := s.tls.Handshake()
+	s.Conn = tcp
+	return err
+}
+
+func (w *worker) upgradeSocket(s *socket, target *url.URL) error {
 	if target.Scheme == "wss" {
-		config := cmp.Or(w.TLS.Clone(), &tls.Config{})
-		config.ServerName = cmp.Or(config.ServerName, target.Hostname())
-		w.verifier.configureClient(config)
-		s.tls = tls.Client(s, config)
+		if err := w.exchangeKeys(s, target.Hostname()); err != nil {
+			return err
+		}
 	}
 	var upgrader ws.Dialer
 	if w.PeerURL != "" {

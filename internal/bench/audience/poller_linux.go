@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/rawsocket"
 )
 
 // poller is an edge-triggered epoll instance that is never waited on.
@@ -42,9 +44,8 @@ func (p *poller) pollSockets(socketCount int, handle func(descriptor int, hungUp
 	if socketCount >= len(p.events) {
 		p.events = make([]unix.EpollEvent, 2*socketCount+1)
 	}
-	count, _ := unix.EpollWait(p.descriptor, p.events, 0) // fails only for invalid arguments
-	for index := range count {
-		handle(int(p.events[index].Fd), p.events[index].Events&^unix.EPOLLIN != 0)
+	for _, event := range rawsocket.PollEvents(p.descriptor, p.events) {
+		handle(int(event.Fd), event.Events&^unix.EPOLLIN != 0)
 	}
 }
 

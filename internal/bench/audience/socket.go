@@ -11,6 +11,8 @@ import (
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/rawsocket"
 )
 
 const (
@@ -86,7 +88,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.Conn != nil {
 		return s.Conn.Write(data)
 	}
-	if count, err := unix.Write(s.descriptor, data); errors.Is(err, unix.EAGAIN) || err == nil && count < len(data) {
+	if count, err := rawsocket.Send(s.descriptor, data); errors.Is(err, unix.EAGAIN) || err == nil && count < len(data) {
 		return 0, errSendBufferFull
 	}
 	return len(data), nil

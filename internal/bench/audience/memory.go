@@ -1,0 +1,48 @@
+package audience
+
+import (
+	"runtime"
+	"time"
+
+	"tuvalo.example/spectator/internal/tuning"
+)
+
+const (
+	// ballastPerViewer bytes are allocated and never touched. With the worker's GOGC, they
+	// leave room for the garbage of one handshake per viewer between two collections.
+	ballastPerViewer = 40 << 10
+	// heapPerViewer is about the heap's size at a collection.
+	heapPerViewer = 400 << 10
+	// quietInterval without a dial ends a burst of handshakes.
+	quietInterval = 500 * time.Millisecond
+)
+
+// prepareForStorms keeps costs that separate browsers would not have out of a reconnection
+// storm, until the caller calls stop. See journal/reconnection-storm.md.
+func (w *worker) prepareForStorms() (stop func()) {
+	viewerCount := w.Scenario.CountViewers() / w.WorkerCount
+	// A failure of either only costs time, which the lag meter judges.
+	_ = tuning.ReserveFileTable()
+	_ = tuning.UseHugePages(viewerCount * heapPerViewer)
+	stopped := make(chan struct{})
+	go w.collectAfterBursts(stopped, viewerCount)
+	return func() { close(stopped) }
+}
+
+// collectAfterBursts collects garbage when half of viewerCount have dialed and dialing
+// has ended. The next storm then reuses resident memory and starts no collection.
+func (w *worker) collectAfterBursts(stopped <-chan struct{}, viewerCount int) {
+	defer runtime.KeepAlive(make([]byte, viewerCount*ballastPerViewer))
+	var previousCount int64
+	for {
+		select {
+		case <-stopped:
+			return
+		case <-time.After(quietInterval):
+		}
+		if previousCount > int64(viewerCount/2) && w.dialCount.CompareAndSwap(previousCount, 0) {
+			runtime.GC()
+		}
+		previousCount = w.dialCount.Load()
+	}
+}
