@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/rawsocket"
+	"tuvalo.example/spectator/internal/tuning"
 )
 
 // sessionsPerLoopStep is the number of sessions for which one more loop is used.
@@ -15,26 +18,52 @@ const sessionsPerLoopStep = 16
 
 // epollDriver spreads sessions over one event loop per core.
 type epollDriver struct {
+	engine        *Engine
 	loops         []*loop
 	coalesceDelay time.Duration
 	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
 	idleLoopCount atomic.Int64
 	yieldMutex    sync.Mutex
-	goroutines    sync.WaitGroup
+	// gateYielders has one element for each CPU token of the gate.
+	gateYielders chan *yielder
+	goroutines   sync.WaitGroup
 }
 
 func newEpollDriver(engine *Engine) (driver, error) {
-	d := &epollDriver{coalesceDelay: engine.config.CoalesceDelay}
+	if err := tuning.ReserveFileTable(); err != nil {
+		engine.logger.Warn("the first burst of connections will be accepted more slowly", "error", err)
+	}
+	d := &epollDriver{engine: engine, coalesceDelay: engine.config.CoalesceDelay, gateYielders: make(chan *yielder, len(engine.workspaces))}
 	for _, w := range engine.workspaces {
-		l, err := newLoop(d, w)
-		if err != nil {
+		if err := d.addCore(w); err != nil {
 			d.stop()
 			return nil, err
 		}
-		d.loops = append(d.loops, l)
-		d.goroutines.Go(l.run)
 	}
+	engine.gate.yieldCore = d.yieldToNetwork
 	return d, nil
+}
+
+func (d *epollDriver) addCore(w *workspace) error {
+	y, err := newYielder()
+	if err != nil {
+		return err
+	}
+	d.gateYielders <- y
+	l, err := newLoop(d, w)
+	if err != nil {
+		return err
+	}
+	d.loops = append(d.loops, l)
+	d.goroutines.Go(l.run)
+	return nil
+}
+
+// yieldToNetwork lets incoming frames and older handshakes precede a key exchange.
+func (d *epollDriver) yieldToNetwork() {
+	y := <-d.gateYielders
+	y.yield()
+	d.gateYielders <- y
 }
 
 // addSession gives s to the loop with the fewest sessions. That also spreads each
@@ -60,6 +89,9 @@ func (d *epollDriver) stop() {
 		l.updateInbox(func(inbox *loopInbox) { inbox.stopped = true })
 	}
 	d.goroutines.Wait()
+	for range len(d.gateYielders) {
+		(<-d.gateYielders).close()
+	}
 }
 
 // poller is an edge-triggered epoll instance that is polled and never waited on.
@@ -87,12 +119,11 @@ func (p *poller) addSocket(descriptor int, index slotIndex) error {
 // after about socketCount of them.
 func (p *poller) pollEvents(socketCount int, handleEvent func(slotIndex, readiness)) {
 	for ; socketCount > 0; socketCount -= len(p.events) {
-		// With valid arguments and no timeout the call does not fail.
-		count, _ := unix.EpollWait(p.descriptor, p.events[:], 0)
-		for _, event := range p.events[:max(count, 0)] {
+		events := rawsocket.PollEvents(p.descriptor, p.events[:])
+		for _, event := range events {
 			handleEvent(slotIndex(event.Fd), toReadiness(event.Events))
 		}
-		if count < len(p.events) {
+		if len(events) < len(p.events) {
 			return
 		}
 	}

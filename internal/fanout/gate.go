@@ -35,13 +35,15 @@ type keyExchangeGate struct {
 	refusalLimiter *rate.Limiter
 	admission      *admission
 	getQueueDelay  func() time.Duration
+	// yieldCore precedes each key exchange. A driver may replace it when it starts.
+	yieldCore func()
 }
 
 func newKeyExchangeGate(coreCount int, a *admission, getQueueDelay func() time.Duration) *keyExchangeGate {
 	refusalRate := coreCount * refusalHandshakeRate
 	return &keyExchangeGate{
 		cpuTokens: make(chan struct{}, coreCount), refusalLimiter: rate.NewLimiter(rate.Limit(refusalRate), refusalRate),
-		admission: a, getQueueDelay: getQueueDelay,
+		admission: a, getQueueDelay: getQueueDelay, yieldCore: runtime.Gosched,
 	}
 }
 
@@ -68,13 +70,10 @@ func (g *keyExchangeGate) acquireCPU() error {
 		g.releaseCPU()
 		return errRefusedEarly
 	}
-	if delay := getPacingDelay(g.getQueueDelay()); delay > 0 {
-		time.Sleep(delay)
-	} else {
-		// A goroutine woken by a channel inherits its waker's time slice, so without
-		// this a queue of handshakes would keep a core for 10 ms at a time.
-		runtime.Gosched()
-	}
+	time.Sleep(getPacingDelay(g.getQueueDelay()))
+	// A goroutine woken by a channel or a short sleep runs before the network is polled,
+	// so without this a queue of handshakes would keep a core for 10 ms at a time.
+	g.yieldCore()
 	return nil
 }
 
@@ -82,7 +81,8 @@ func (g *keyExchangeGate) releaseCPU() { <-g.cpuTokens }
 
 func getPacingDelay(queueDelay time.Duration) time.Duration {
 	pressure := min(max(float64(queueDelay-pacingStart)/float64(pacingEnd-pacingStart), 0), 1)
-	return time.Duration(math.Pow(pressure, 4) * float64(maxPacingDelay))
+	// An idle thread would extend a shorter sleep to a millisecond.
+	return time.Duration(math.Pow(pressure, 4) * float64(maxPacingDelay)).Truncate(time.Millisecond)
 }
 
 // addGate returns a copy of config whose handshakes wait at the gate once the whole

@@ -195,6 +195,9 @@ func (h *handshake) acceptSubscription() error {
 	if err := s.start(clock.Now(), stream, subscribe); err != nil {
 		return err
 	}
+	if classifyAdmission(h.config.Kind, subscribe) == resumingViewer {
+		s.pacer.heldAge = maxCatchUpDeferral
+	}
 	accept.State = s.sentState
 	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
 		return err

@@ -26,6 +26,7 @@ type slot struct {
 	queued       bool
 	paused       bool
 	defersFrames bool
+	timersOnly   bool
 }
 
 // streamGroup is the sessions of one stream on one loop.
@@ -68,6 +69,7 @@ type loop struct {
 	groups       map[*Stream]*streamGroup
 	queue        runQueue
 	nextTickTime time.Duration
+	isInStorm    bool
 }
 
 func newLoop(driver *epollDriver, w *workspace) (*loop, error) {
@@ -162,7 +164,7 @@ func (l *loop) readInbox(now time.Duration) (stopped bool) {
 // it waits leave in the same write, so writes grow with the load and only then.
 func (l *loop) handleChange(now time.Duration, index slotIndex, changes streamChange) {
 	switch slot := &l.slots[index]; {
-	case changes == frameAppended && slot.paused:
+	case changes == frameAppended && (slot.paused || slot.timersOnly):
 	case changes == frameAppended && slot.defersFrames && l.driver.coalesceDelay > 0:
 		slot.wakeTime = min(slot.wakeTime, now+l.driver.coalesceDelay)
 	default:
@@ -172,12 +174,13 @@ func (l *loop) handleChange(now time.Duration, index slotIndex, changes streamCh
 
 // runTick enqueues the sessions that have socket events or expired timers.
 func (l *loop) runTick(now time.Duration) {
-	l.nextTickTime = now + timerResolution
+	l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm()
 	l.poller.pollEvents(len(l.slots), func(index slotIndex, events readiness) {
 		// A closed socket stays registered while a forked child holds its descriptor.
 		if slot := &l.slots[index]; slot.session != nil {
-			slot.events |= events
-			l.enqueueSlot(now, index)
+			if slot.events |= events; !slot.timersOnly {
+				l.enqueueSlot(now, index)
+			}
 		}
 	})
 	for index := range l.slots {
@@ -215,6 +218,7 @@ func (l *loop) runSessions(start time.Duration) (drained bool) {
 func (l *loop) runSession(now time.Duration, index slotIndex) {
 	slot := &l.slots[index]
 	s := slot.session
+	s.updatePacer(now, l.isInStorm)
 	s.run(now, l.workspace, slot.events)
 	if s.phase == phaseClosed {
 		l.removeSession(index)
@@ -222,6 +226,7 @@ func (l *loop) runSession(now time.Duration, index slotIndex) {
 	}
 	slot.events, slot.queued, slot.defersFrames = 0, false, s.canDeferFrames()
 	slot.wakeTime, slot.priority, slot.paused = s.getWakeTime(), getPriority(s), s.phase != phasePlaying
+	slot.timersOnly = s.runsOnlyOnTimers()
 	if s.hasPendingWork() {
 		l.enqueueSlot(now, index)
 	}
@@ -231,6 +236,8 @@ func getPriority(s *session) priority {
 	switch {
 	case s.kind == Relays:
 		return priorityRelay
+	case s.pacer.isFrozen():
+		return priorityFrozen
 	case s.caughtUp:
 		return priorityLive
 	}
@@ -238,6 +245,7 @@ func getPriority(s *session) priority {
 }
 
 func (l *loop) addSession(now time.Duration, s *session) {
+	s.updatePacer(now, l.isInStorm)
 	group := l.groups[s.stream]
 	if group == nil {
 		group = &streamGroup{loop: l}

@@ -7,6 +7,7 @@ type priority uint8
 
 const (
 	priorityRelay  priority = iota // a child relay: its delay adds to that of all its viewers
+	priorityFrozen                 // a viewer that has resumed and has no frame yet
 	priorityLive                   // a viewer at the live edge
 	priorityBehind                 // a viewer that is catching up or limited by its link
 	priorityCount
@@ -40,7 +41,7 @@ func (q *entryQueue) push(entry queueEntry) {
 	q.entries = append(q.entries, entry)
 }
 
-// runQueue yields relays first, and then the viewer that has waited longest.
+// runQueue yields relays first, then frozen viewers, and then the viewer that has waited longest.
 type runQueue [priorityCount]entryQueue
 
 func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
@@ -60,6 +61,9 @@ func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
 
 func (r *runQueue) pop() (index slotIndex, ok bool) {
 	best := &r[priorityRelay]
+	if best.isEmpty() {
+		best = &r[priorityFrozen]
+	}
 	if best.isEmpty() {
 		for p := priorityLive; p < priorityCount; p++ {
 			if q := &r[p]; !q.isEmpty() && (best.isEmpty() || q.entries[q.head].rank < best.entries[best.head].rank) {

@@ -64,6 +64,7 @@ type session struct {
 
 	socket     socket
 	sendQueue  sendQueue
+	pacer      catchUpPacer
 	subscriber scheduler.Subscriber
 
 	decoder             wsframe.Decoder

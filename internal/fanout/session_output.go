@@ -74,6 +74,9 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 		if send.Complete {
 			s.recordFrameEnd(now, send.Frame.Deadline())
 			w.frameAges[s.class].observeAge(now - send.Frame.CaptureTime)
+			if s.pacer.holdAfterFrame(now - send.Frame.CaptureTime) {
+				break
+			}
 		}
 		s.outputTruncated = len(w.output) >= maxWriteSize
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/rawsocket"
 )
 
 // errWouldBlock is a temporary net.Error, which is the only kind of read error
@@ -99,7 +101,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) receiveInput() (int, error) {
 	w := s.workspace
 	w.readCount.Add(1)
-	count, err := receiveBytes(s.descriptor, w.inputBuffer[:])
+	count, err := rawsocket.Receive(s.descriptor, w.inputBuffer[:])
 	switch {
 	case errors.Is(err, errWouldBlock):
 		count = 0
@@ -160,7 +162,7 @@ func (s *socket) flushBacklog() (err error) {
 // sendBytes returns the part of data that the kernel did not accept, or nil.
 func (s *socket) sendBytes(data []byte) ([]byte, error) {
 	s.workspace.writeCount.Add(1)
-	count, err := sendBytes(s.descriptor, data)
+	count, err := rawsocket.Send(s.descriptor, data)
 	if errors.Is(err, errWouldBlock) {
 		return data, nil
 	} else if err != nil {

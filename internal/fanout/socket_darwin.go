@@ -18,10 +18,6 @@ func newEpollDriver(*Engine) (driver, error) {
 	return nil, errors.New("--fanout-driver epoll requires Linux")
 }
 
-func receiveBytes(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
-
-func sendBytes(descriptor int, data []byte) (int, error) { return unix.Write(descriptor, data) }
-
 func limitSendQueue(descriptor, maxUnsentBytes int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferFactor*maxUnsentBytes)
 }

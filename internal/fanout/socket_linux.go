@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,25 +17,6 @@ const (
 	// its peer has stopped acknowledging TCP segments.
 	deadPeerTimeout = 30 * time.Second
 )
-
-func receiveBytes(descriptor int, buffer []byte) (int, error) {
-	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
-}
-
-func sendBytes(descriptor int, data []byte) (int, error) {
-	return transferBytes(unix.SYS_SENDTO, descriptor, data)
-}
-
-// transferBytes calls sendto or recvfrom, which skip the file layer of write and read.
-// The call cannot block, so the Go scheduler need not know about it.
-func transferBytes(systemCall uintptr, descriptor int, data []byte) (int, error) {
-	count, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(count), nil
-}
 
 // limitSendQueue bounds only the unsent bytes. SO_SNDBUF would also bound the bytes
 // in flight, and so the rate of a fast link with a long round trip.
