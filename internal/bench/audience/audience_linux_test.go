@@ -16,6 +16,7 @@ import (
 	"tuvalo.example/spectator/internal/bench/scenario"
 	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/rawsocket"
 	"tuvalo.example/spectator/internal/synthetic"
 	"tuvalo.example/spectator/internal/testenv"
 	"tuvalo.example/spectator/internal/wsconn"
@@ -194,7 +195,8 @@ func (test *viewerCase) run(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	cluster := &fakeCluster{test: test, start: clock.Now(), stopRun: cancel}
-	if cluster.server = httptest.NewUnstartedServer(cluster); test.withoutTLS {
+	cluster.server = httptest.NewUnstartedServer(cluster)
+	if cluster.server.Listener = (rawsocket.Listener{Listener: cluster.server.Listener}); test.withoutTLS {
 		cluster.server.Start()
 	} else {
 		cluster.server.StartTLS()
@@ -207,7 +209,7 @@ func (test *viewerCase) run(t *testing.T) {
 		Token: func(_ context.Context, match string) (string, error) { return "token-" + match, nil },
 	})
 	if !errors.Is(err, context.Canceled) {
-		t.Fatalf("Run returned %v before the case was done; result: %+v", err, result)
+		t.Fatalf("Run returned %v before the case was done; errors: %v", err, result.Groups[0].Errors)
 	}
 	cluster.mutex.Lock()
 	connections := slices.Clone(cluster.connections)
