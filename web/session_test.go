@@ -94,10 +94,6 @@ func (p *pair) runCommand(command string, arguments []string) {
 			p.runCommand("deliver", []string{arguments[0], "T0", arguments[2]})
 		}
 		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
-	case "answer-ping": // NODE
-		connection := p.FindOpen(arguments[0])
-		pings := transporttest.ListReceived[*protocol.Ping](connection)
-		connection.Send(&protocol.Pong{ClientTime: pings[len(pings)-1].ClientTime, ServerTime: p.Now})
 	case "accept-after": // NODE ROUND_TRIP
 		connection, sentAt := p.FindOpen(arguments[0]).Open(), protocol.ToMicroseconds(p.Now)
 		p.runCommand("advance", arguments[1:])
