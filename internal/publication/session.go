@@ -13,6 +13,9 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+// chunkDataSize leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame.
+const chunkDataSize = protocol.MaxChunkDataSize - 4
+
 // Handler receives a session's output. Its methods must not call the session.
 type Handler interface {
 	// HandleActivate announces the origin that carries frames from now on.
@@ -158,7 +161,7 @@ func (s *Session) finish(err error) {
 
 func (s *Session) sendFrame(now time.Duration, frame *protocol.Frame) {
 	captureTime := s.active.clock.ToServer(now, frame.CaptureTime)
-	for chunk := range protocol.SplitFrame(frame, protocol.MaxChunkDataSize) {
+	for chunk := range protocol.SplitFrame(frame, chunkDataSize) {
 		chunk.CaptureTime = captureTime
 		s.scratch = protocol.AppendChunk(s.scratch[:0], &chunk)
 		s.transport.Send(s.active.id, s.scratch)

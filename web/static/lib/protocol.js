@@ -143,7 +143,8 @@ function validateChunk({ data, ...header }) {
 
 /** Yields the chunk messages of a frame. @param {Frame} frame @returns {Generator<Chunk>} */
 export function* splitFrame({ payload, ...header }) {
-  const dataSize = MAX_MESSAGE_SIZE - CHUNK_HEADER_SIZE;
+  const maskSize = 4; // of a client's WebSocket frame, which should fit in one TLS record
+  const dataSize = MAX_MESSAGE_SIZE - CHUNK_HEADER_SIZE - maskSize;
   for (let offset = 0; offset < payload.length; offset += dataSize) {
     yield { ...header, type: 'Chunk', frame_size: payload.length, offset, data: payload.subarray(offset, offset + dataSize) };
   }
