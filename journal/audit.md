@@ -61,7 +61,7 @@ An instrumented build reproduced this with the audit's clients and no fault: 100
   variant closes this gap, and frames were still late.
 - The one late frame of a slow reader (2.023 s, 41 s into its connection) is unexplained.
 
-### F3: stale state on an origin that had been suspended (main cause fixed)
+### F3: stale state on an origin that had been suspended or partitioned (fixed)
 
 The origin that sent the requests had been paused 7 s earlier. On resuming, an origin reads frames that are over 2 s old
 and can record an expired reference, although the other origin delivered them. That state survived until its next
@@ -72,12 +72,25 @@ With 120 intermittently idle encoders and nine origin faults, 73 activations fou
 match still got unneeded requests: its encoder returned to an origin whose partition had just ended, and whose reports
 from the roots were out of date.
 
+A report that arrives within 250 ms of the end of a silence may have waited in a socket buffer, so it no longer counts as proof
+that the roots lack a frame or are starved. A frame captured since the activation needs no such proof. Activation also discards
+a request that was left open. `TestStateFromBeforeAPartitionCausesNoKeyframeRequest` has the three cases.
+
+### F4: each origin had its own burst (fixed)
+
+The publisher now holds the budget, or else the next origin starts without a burst. [keyframe-requests.md](keyframe-requests.md)
+has the options.
+
+### F6 and F7: only the origin reported an End (fixed)
+
+A grant now needs proof that no End was confirmed, and coordinators poll the archive for matches without an encoder.
+[match-end.md](match-end.md) has the options. The `abandonment` scenario now takes 12 s.
+
 ### F8: every quorum loss restarted the abandon timeout (fixed)
 
 The coordinators had no quorum for about 5 s after the End, and the origin was killed 0.7 s after it returned, so this
 began as F6. Each sweep without a quorum then discarded all idle times. Every coordinator lost its quorum or restarted
-as late as 99 s into the run. The timeout is now suspended instead. It still excludes time without a quorum and restarts
-with the process, so such a run can still exceed the audit's 125 s.
+as late as 99 s into the run. The timeout is now suspended instead. Since the fix of F6, an ended match does not wait for it.
 
 ### F9: probably an error of the audit (not proven)
 
@@ -85,12 +98,29 @@ The four frames were captured in the last 70 ms before the crash, which is below
 discards messages that the audit's writer goroutine has not yet written. An origin reads what was written: 30 crashes
 lost no frame, 20 of them at the end of a 150 ms suspension of both origins.
 
-### Backoff delays a failover after repeated origin faults (open)
+### Backoff delays a failover after repeated origin faults (fixed)
 
 With an origin fault every 6 to 8 s, fast viewers lost 28 to 41 frames four times, in 2 of 360 matches. The audit's
 publisher stayed on a silent origin for about 2 s, in two cases until exactly 8 s after its previous move. That is the
-protocol's longest wait between moves, which exempts only an origin that closes or drains. The product's publisher has the
-same rule but resets the wait sooner, and was not tested.
+protocol's longest wait between moves, which exempts only an origin that closes or drains. The protocol did not say when the
+wait resets. The product's publisher resets it sooner: in the simulation it lost nothing with a fault every 7 s, but lost frames
+in 11 of 200 runs with one every 2.5 s. The protocol now states the reset, and permits a move during the wait if neither origin
+is overloaded ([failover.md](failover.md#moving-during-the-backoff)).
+
+### Runs after these fixes
+
+The audit's clients were unchanged, so they held no keyframe budget and used the older backoff. Each run had 4 cores.
+
+| Commit | Seed, scenarios | Scheduling stalls | Result |
+|---|---|---|---|
+| `ff0a729` | 2, all six, at a load average of 60 to 104 | 2,484 | 146 violations, see below. No grant for an ended match |
+| `08be152` | 1, `live`, `encoders`, `abandonment` | 0 | 7 violations, all F2. None of `ended_match` or `keyframe_cost` is excused |
+| `1c0a0d9` | 2, `random`, `recovery` | 0 | 35 violations, all F2. Nothing is excused |
+
+The first run was not fully analyzed. Most violations followed the loss of five encoders. One was silent long enough to be
+replaced. Four got `bad_frame` for a skipped sequence, probably because the audit reads the clock again for each resent frame and
+stalled between two. A gap of one frame coincided with its encoder's crash, at which the audit can discard a Saved message. In
+addition, 22 fast viewers lost frames at two origin faults, and seven viewers got an End that named no frame.
 
 ## Documented limits against the brief
 
