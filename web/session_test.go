@@ -89,6 +89,7 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "deliver": // NODE KIND AGE, as one message of 100 bytes
 		p.FindOpen(arguments[0]).Send(p.newChunk(kindsByName[arguments[1]], testenv.Must(time.ParseDuration(arguments[2]))(p.T)))
 	case "stream": // NODE COUNT AGE, as T0 frames 100 ms apart, without their acknowledgements
+		p.FindOpen(arguments[0]).Silent = true // frames replace heartbeats
 		for range testenv.Must(strconv.Atoi(arguments[1]))(p.T) {
 			p.Advance(100 * time.Millisecond)
 			p.runCommand("deliver", []string{arguments[0], "T0", arguments[2]})

@@ -89,6 +89,13 @@ func newSession(engine *Engine, kind Kind, connection net.Conn) *session {
 
 func (s *session) getLimits() *connectionLimits { return &limitsByKind[s.kind] }
 
+func (s *session) getCoalesceDelay() time.Duration {
+	if s.kind == Relays {
+		return 0
+	}
+	return s.engine.config.CoalesceDelay
+}
+
 func (s *session) adaptsCongestionControl() bool {
 	return s.kind == Viewers && s.engine.config.CongestionControl == ""
 }
@@ -104,6 +111,7 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
+		WriteInterval: s.getCoalesceDelay(),
 	})
 	s.ready = readable // the handshake may have buffered input
 	if subscribe.Paused {
@@ -161,7 +169,11 @@ func (s *session) getWakeTime() time.Duration {
 	if s.phase == phaseClosing {
 		return min(wakeTime, s.phaseTime+closeTimeout)
 	}
-	return min(wakeTime, s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
+	outputTime := min(s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
+	if s.canDeferFrames() {
+		outputTime = max(outputTime, s.lastOutputTime+s.getCoalesceDelay())
+	}
+	return min(wakeTime, outputTime)
 }
 
 // beginClose sends lastFrames and gives the peer closeTimeout to read them.

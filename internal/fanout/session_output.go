@@ -118,8 +118,6 @@ func (s *session) getHeartbeatTime() time.Duration {
 		return scheduler.Never
 	case s.phase == phasePaused:
 		return s.lastOutputTime + pausedHeartbeatInterval - timerResolution
-	case s.canDeferFrames() && s.engine.config.CoalesceDelay > protocol.HeartbeatInterval:
-		return s.lastOutputTime + s.engine.config.CoalesceDelay - timerResolution
 	}
 	return s.lastOutputTime + protocol.HeartbeatInterval - timerResolution
 }

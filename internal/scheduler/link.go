@@ -220,7 +220,7 @@ func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time
 	// A link that keeps up delivers at the stream's rate, whatever its own. Jitter or
 	// a longer route would make that rate look like the link's limit.
 	last, _ := l.log.findWrite(endOffset)
-	if l.ackInterval == fastAckInterval && sample.deliveryRate > dipRatio*l.rate.streamRate &&
+	if l.ackInterval >= fastAckInterval && sample.deliveryRate > dipRatio*l.rate.streamRate &&
 		arrival-last.sendTime-l.roundTrip.least.duration < fastLinkDelayTolerance {
 		sample.busyTime, sample.upperBound = 0, maxByteRate
 	}

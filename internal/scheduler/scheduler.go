@@ -27,6 +27,9 @@ type Options struct {
 	Relay bool
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool
+	// WriteInterval is how long the driver may hold frames to save packets, at most
+	// 200 ms. Acknowledgements are spaced to match.
+	WriteInterval time.Duration
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 }
@@ -70,15 +73,16 @@ type Subscriber struct {
 
 	startTime, weakStartTime, probeTime time.Duration
 	// wakeDelay is the recent peak of how late the driver called after WakeTime.
-	wakeDelay time.Duration
-	drops     *DropCounts
-	link      linkModel
+	wakeDelay     time.Duration
+	writeInterval time.Duration
+	drops         *DropCounts
+	link          linkModel
 }
 
 // Init starts a connection. Send InitialAckInterval in its Accept message.
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
-		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops,
+		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops, writeInterval: options.WriteInterval,
 		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, lastSendTime: distantPast,
 		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{

@@ -62,9 +62,9 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	link, previousLevel, previousInterval := &s.link, s.history.level, s.link.ackInterval
 	s.history.updateLevel(now, link)
 	if s.isWeak(now) || link.rate.isSlow() {
-		link.ackInterval = weakAckInterval
+		link.ackInterval = max(weakAckInterval, s.writeInterval)
 	} else if s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot) {
-		link.ackInterval = fastAckInterval
+		link.ackInterval = max(fastAckInterval, 2*s.writeInterval)
 	}
 	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
 	shedding := link.rate.isSlowOnAverage() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&

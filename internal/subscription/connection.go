@@ -140,6 +140,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		}
 	case *protocol.Heartbeat:
 		c.state = message.State
+		c.lag.recordHeartbeat()
 	case *protocol.Pong:
 		c.clock.AddSample(message.ClientTime, message.ServerTime, now)
 		c.lag.recordPong(now, message.ClientTime)

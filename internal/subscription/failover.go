@@ -21,7 +21,7 @@ type Timing struct {
 	// MaxBackoff is the longest delay between two attempts.
 	MaxBackoff   time.Duration
 	PingInterval time.Duration
-	// LagMoveLimit is how often in a row the session may look for another server
+	// LagMoveLimit is how many attempts in a row the session may start
 	// because a connection that kept up has begun to lag.
 	LagMoveLimit int
 }
@@ -79,8 +79,10 @@ type failover struct {
 	backoffUntil  time.Duration
 	nextTicketAt  time.Duration
 	degraded      bool
-	lagMoveCount  int // what remains of Timing.LagMoveLimit
-	lastError     error
+	// lagMoveCount is what remains of Timing.LagMoveLimit. It is not restored before lagMoveResetAt.
+	lagMoveCount   int
+	lagMoveResetAt time.Duration
+	lastError      error
 }
 
 // SetDegraded says whether the caller finds the current connection too slow. The
@@ -236,6 +238,9 @@ func (s *Session) startAttempt(now time.Duration) {
 	}
 	s.dial(now, best.Endpoint)
 	s.attemptCount++
+	if s.current != nil && s.current.lag.isLagging {
+		s.lagMoveCount--
+	}
 	if exponent := s.attemptCount - immediateAttemptCount; exponent >= 0 {
 		s.backoffUntil = now + transport.GetBackoff(s.random, initialBackoff, s.config.Timing.MaxBackoff, exponent)
 	}

@@ -15,6 +15,8 @@ const (
 	promptTimeout = 400 * time.Millisecond
 	// provingPeriod of prompt frames includes a keyframe at the usual interval.
 	provingPeriod = 2 * time.Second
+	// lagMoveCooldown bounds the handshakes of a cluster whose relays are all saturated.
+	lagMoveCooldown = 15 * time.Second
 	// probeTimeout is the extra round-trip time that proves a queue on the connection.
 	probeTimeout = 200 * time.Millisecond
 	// maxAttemptQueueTime is the extra round-trip time above which an attempt passed
@@ -43,14 +45,20 @@ func (d *lagDetector) recordPong(now, pingTime time.Duration) {
 	}
 }
 
+// recordHeartbeat discards the baseline. The relay has no frame to send, and the
+// ones that follow a stall upstream are old at every relay.
+func (d *lagDetector) recordHeartbeat() {
+	d.hasBaseline = d.hasBaseline && (d.isProbing || d.isLagging)
+}
+
 // checkFrameAge takes the age of each chunk of the current connection.
 func (s *Session) checkFrameAge(now, age time.Duration) {
 	d := &s.current.lag
 	if !d.hasBaseline {
-		d.hasBaseline, d.baselineAge, d.promptSince, d.promptAt = true, age, now, now
+		d.hasBaseline, d.baselineAge = true, age
 	}
 	d.baselineAge, d.latestAge = min(d.baselineAge, age), age
-	isOverdue := now-d.promptAt > promptTimeout
+	isOverdue := d.promptAt == 0 || now-d.promptAt > promptTimeout
 	if age-d.baselineAge > promptTolerance {
 		if isOverdue && s.lagMoveCount > 0 && !d.isProbing && !d.isLagging {
 			d.isProbing, d.probedAt, s.current.pingAt = true, now, now
@@ -61,7 +69,7 @@ func (s *Session) checkFrameAge(now, age time.Duration) {
 		d.promptSince = now
 	}
 	d.promptAt, d.isProbing, d.isLagging = now, false, false
-	if now-d.promptSince >= provingPeriod {
+	if now-d.promptSince >= provingPeriod && now >= s.lagMoveResetAt {
 		s.lagMoveCount = s.config.Timing.LagMoveLimit
 	}
 }
@@ -72,8 +80,8 @@ func (s *Session) checkLagProbe(now time.Duration) {
 	switch d := &s.current.lag; {
 	case d.isProbing && now-d.probedAt > s.current.clock.MinRTT()+probeTimeout:
 		d.isProbing, d.isLagging = false, true
-		s.lagMoveCount--
-	case now-d.probedAt > protocol.MaxFrameAge:
+		s.lagMoveResetAt = now + lagMoveCooldown
+	case now-d.probedAt > protocol.MaxFrameAge || s.lagMoveCount <= 0 && len(s.attempts) == 0:
 		d.isLagging = false
 	}
 }

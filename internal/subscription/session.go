@@ -175,10 +175,12 @@ func (s *Session) Tick(now time.Duration) {
 	}
 	if c := s.current; c != nil {
 		c.checkSilence(now)
-		s.checkLagProbe(now)
 		s.sendFeedback(now, c)
 	}
 	s.resolveAttempts(now)
+	if s.current != nil {
+		s.checkLagProbe(now)
+	}
 	s.startAttempt(now)
 }
 

@@ -38,6 +38,11 @@ export class LagDetector {
     return now - this.#promptSince >= PROVING_PERIOD ? 'keeps_up' : undefined;
   }
 
+  /** The relay has no frame to send, and the ones that follow a stall upstream are old at every relay. */
+  recordHeartbeat() {
+    if (!this.#isProbing && !this.isLagging) this.#baselineAge = Infinity;
+  }
+
   /** The caller sends a Ping. @param {number} now */
   startProbe(now) {
     this.#isProbing = true;

@@ -42,8 +42,10 @@ const FAILURE_PENALTY = 10 * SECOND;
 /** The silence after which any relay is better than the current connection. */
 const DEAD_TIMEOUT = SECOND;
 const MIN_TICKET_INTERVAL = SECOND;
-/** How often in a row the session may look for another relay because a connection that kept up has begun to lag. */
+/** How many attempts in a row the session may start because a connection that kept up has begun to lag. */
 const LAG_MOVE_LIMIT = 2;
+/** Bounds the handshakes of a cluster whose relays are all saturated. */
+const LAG_MOVE_COOLDOWN = 15 * SECOND;
 /** The extra round-trip time above which an attempt passed through the same queue. */
 const MAX_ATTEMPT_QUEUE_TIME = 150 * MILLISECOND;
 
@@ -74,6 +76,7 @@ export class Subscription {
   #nextTicketAt = 0;
   /** What remains of LAG_MOVE_LIMIT. */
   #lagMoveCount = 0;
+  #lagMoveResetAt = 0;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
   constructor(transport, handler, { baseLayerOnly = false } = {}) {
@@ -163,11 +166,17 @@ export class Subscription {
     if (current) {
       this.#sendPauseState(now, current);
       current.checkSilence(now);
-      if (current.lag.checkProbe(now, current.clock.minRTT)) this.#lagMoveCount--;
       for (const message of current.takeFeedback(now)) this.#transport.send(current.id, message);
     }
     for (const attempt of this.#attempts) this.#resolveAttempt(now, attempt);
+    if (this.#current) this.#checkLagProbe(now, this.#current);
     this.#startAttempt(now);
+  }
+
+  /** @param {number} now @param {RelayConnection} connection */
+  #checkLagProbe(now, { lag, clock }) {
+    if (lag.checkProbe(now, clock.minRTT)) this.#lagMoveResetAt = now + LAG_MOVE_COOLDOWN;
+    else if (this.#lagMoveCount <= 0 && this.#attempts.length === 0) lag.isLagging = false;
   }
 
   getDeadline() {
@@ -196,7 +205,7 @@ export class Subscription {
   /** @param {number} now @param {RelayConnection} connection @param {number} age */
   #checkFrameAge(now, connection, age) {
     const verdict = connection.lag.recordAge(now, age);
-    if (verdict === 'keeps_up') this.#lagMoveCount = LAG_MOVE_LIMIT;
+    if (verdict === 'keeps_up' && now >= this.#lagMoveResetAt) this.#lagMoveCount = LAG_MOVE_LIMIT;
     if (verdict === 'needs_probe' && this.#lagMoveCount > 0) {
       connection.lag.startProbe(now);
       connection.schedulePing(now);
@@ -215,6 +224,7 @@ export class Subscription {
         break;
       case 'Heartbeat':
         connection.state = message.state;
+        connection.lag.recordHeartbeat();
         break;
       case 'Pong':
         connection.clock.addSample(message.client_time, message.server_time, now);
@@ -340,6 +350,7 @@ export class Subscription {
     if (getPenalty(endpoint) > 0) this.#requestTicket(now);
     this.#attempts.push(new RelayConnection(this.#transport.dial(endpoint), endpoint, now));
     this.#lastAttemptAt = now;
+    if (this.#current?.lag.isLagging) this.#lagMoveCount--;
     const exponent = ++this.#attemptCount - IMMEDIATE_ATTEMPT_COUNT;
     if (exponent >= 0) this.#backoffUntil = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, exponent);
   }
