@@ -1,6 +1,11 @@
 package fanout
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	// losslessCongestionControl keeps a weak link's queue from running empty, which
@@ -17,7 +22,11 @@ const (
 
 // congestionSelector moves a weak viewer whose path has lost no packet to
 // losslessCongestionControl, and back for good once it loses some.
-type congestionSelector struct{ isLossless, isFinal bool }
+type congestionSelector struct {
+	isLossless, isFinal bool
+	// reportedLossCount is the number of lost segments that pollLoss has reported.
+	reportedLossCount uint32
+}
 
 // selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
 func (c *congestionSelector) selectInitialAlgorithm(descriptor int) {
@@ -52,4 +61,28 @@ func (c *congestionSelector) selectAlgorithm(info *unix.TCPInfo) string {
 		return losslessCongestionControl
 	}
 	return ""
+}
+
+// pollLoss reports whether the path has lost packets since the last report, and
+// TCP's least round-trip time.
+func (c *congestionSelector) pollLoss(descriptor int) (minRoundTrip time.Duration, hasLoss bool) {
+	// unix.GetsockoptTCPInfo would allocate for each acknowledgement.
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return 0, false
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond, c.recordLosses(&info)
+}
+
+// recordLosses ignores a single retransmission, which may be a probe for a delayed
+// acknowledgement that is not yet reported as spurious.
+func (c *congestionSelector) recordLosses(info *unix.TCPInfo) (hasLoss bool) {
+	lossCount := info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)
+	if hasLoss = info.Sacked > 0 && info.Lost > 0 || lossCount > c.reportedLossCount+1; hasLoss {
+		c.reportedLossCount = lossCount
+	}
+	return hasLoss
 }

@@ -24,3 +24,22 @@ func TestCongestionControlFollowsPacketLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRealLossesAreReported(t *testing.T) {
+	var selector congestionSelector
+	for _, step := range []struct {
+		name     string
+		info     unix.TCPInfo
+		expected bool
+	}{
+		{"one probe", unix.TCPInfo{Total_retrans: 1}, false},
+		{"spurious retransmissions", unix.TCPInfo{Total_retrans: 3, Dsack_dups: 4}, false},
+		{"two losses", unix.TCPInfo{Total_retrans: 6, Dsack_dups: 4}, true},
+		{"no new loss", unix.TCPInfo{Total_retrans: 6, Dsack_dups: 4}, false},
+		{"an open hole", unix.TCPInfo{Total_retrans: 7, Dsack_dups: 4, Sacked: 3, Lost: 1}, true},
+	} {
+		if actual := selector.recordLosses(&step.info); actual != step.expected {
+			t.Errorf("%s: recordLosses = %v; expected %v", step.name, actual, step.expected)
+		}
+	}
+}

@@ -80,14 +80,27 @@ func (s *session) recordFrameEnd(now, deadline time.Duration) {
 	s.sendQueue.addFrame(now, deadline, s.socket.getOutputOffset())
 }
 
+// handleAck first tells the scheduler of packet loss, which distorts the times of
+// acknowledgements. A viewer that gets every frame at once needs no such system call.
+func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
+	if s.kind == Viewers && !s.isAtLiveEdge() && now != s.sendQueue.lastAckTime {
+		if minRoundTrip, hasLoss := s.socket.congestion.pollLoss(s.socket.descriptor); hasLoss {
+			s.subscriber.HandleLoss(now, minRoundTrip)
+		}
+	}
+	s.sendQueue.lastAckTime = now
+	return s.subscriber.HandleAck(now, ack)
+}
+
 // enforceFrameDeadline resets the connection if the kernel could otherwise transmit
 // a frame after its deadline. It needs no workspace, so a driver may call it while
 // the session waits to run.
 func (s *session) enforceFrameDeadline(now time.Duration) {
-	if s.phase == phaseClosed || now < s.sendQueue.getCheckTime() {
+	margin := s.subscriber.GetTransmitMargin(now)
+	if s.phase == phaseClosed || now+margin < s.sendQueue.getCheckTime() {
 		return
 	}
-	if s.measureSendQueue(now); now >= s.sendQueue.getCheckTime() {
+	if s.measureSendQueue(now); now+margin >= s.sendQueue.getCheckTime() {
 		s.closeSocket(closedExpired)
 	}
 }

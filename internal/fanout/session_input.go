@@ -101,8 +101,7 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 		if err != nil {
 			return err
 		}
-		s.sendQueue.lastAckTime = now
-		return s.subscriber.HandleAck(now, ack)
+		return s.handleAck(now, ack)
 	}
 	message, err := protocol.Parse(data)
 	if err != nil {

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,6 +32,8 @@ type congestionSelector struct{}
 
 func (*congestionSelector) selectInitialAlgorithm(int) {}
 func (*congestionSelector) adaptAlgorithm(int)         {}
+
+func (*congestionSelector) pollLoss(int) (minRoundTrip time.Duration, hasLoss bool) { return 0, false }
 
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")

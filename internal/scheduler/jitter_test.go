@@ -102,13 +102,10 @@ func TestResumeFromAnOldCursorDeliversNoStaleFrame(t *testing.T) {
 			seed: g.Uint64(), link: link.NewConstant(g.drawLogUniform(750, 1900), 2*millisecond, 200*millisecond),
 			disconnections: []interval{{start, end}},
 		}
-		var previousArrival time.Duration
 		for _, frame := range simulateViewer(stream, viewer).receipts {
-			// The first frame is exempt: if it has one chunk, no acknowledgement can precede it.
-			if previousArrival > end && frame.getAge() > protocol.MaxFrameAge {
+			if frame.getAge() > protocol.MaxFrameAge {
 				t.Errorf("frame %d arrived at age %v; viewer %+v", frame.Sequence, frame.getAge(), viewer)
 			}
-			previousArrival = frame.arrivalTime
 		}
 	}
 }

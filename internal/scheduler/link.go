@@ -51,6 +51,13 @@ type linkModel struct {
 	pauseExpiryTime time.Duration
 	rate            rateEstimator
 	roundTrip       roundTripEstimator
+	capacity        capacityBound
+	flights         flightHistory
+	// hasCarriedStream is true once the capacity bound has been near the stream's rate.
+	hasCarriedStream bool
+	// lossTime is when the transport last reported a lost packet, and
+	// transportRoundTrip the least round-trip time that it had measured.
+	lossTime, transportRoundTrip time.Duration
 	// unqueuedOffset and unqueuedTime identify the latest write that is a probe of
 	// the round-trip time.
 	unqueuedOffset uint64
@@ -129,6 +136,7 @@ func (l *linkModel) recordSend(now time.Duration, byteCount int) {
 	l.drainTime = l.predictArrival(now, byteCount, l.rate.current)
 	l.sentBytes += uint64(byteCount)
 	l.log.appendWrite(now, l.sentBytes)
+	l.flights.recordFlight(l.countBytesInFlight(), l.sentBytes)
 }
 
 // setAckDueTime is given the oldest write in flight, before drainTime includes it.
@@ -190,6 +198,7 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 	if l.ackedBytes == 0 {
 		l.roundTrip.setLeast(now, sample)
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
+		l.capacity.addDelivery(&l.log, delivery{endOffset: end, arrivalTime: arrival, burstBytes: burstBytes})
 	} else {
 		unqueued := start == l.unqueuedOffset && start >= l.ackedBytes
 		l.roundTrip.addSample(now, sample, unqueued, &l.rate)
@@ -198,11 +207,13 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 	}
 	l.roundTrip.limitTransferTime(min(l.rate.current, l.rate.sustained))
 	l.log.removeWrites(end)
+	l.flights.recordAck(end)
 	l.ackedBytes, l.receiveTime = end, ack.ReceiveTime
 }
 
 func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time.Duration) {
 	sample := l.measureRate(endOffset, arrival)
+	l.updateCapacity(now, endOffset, arrival, sample.busyTime)
 	if !l.rate.isMeasured() {
 		// A gap between the first two writes looks like an idle link even if the first
 		// was queued behind an earlier connection. The next sample has no such gap.
@@ -229,7 +240,9 @@ func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time
 	if !l.roundTrip.verified && l.rate.isSlow() && sample.byteRate > maxUnverifiedRise*provenRate {
 		sample.byteRate, l.needsIdle = provenRate, !l.wasIdle || l.unqueuedOffset == 0
 	}
+	sample.byteRate = l.limitBurst(now, sample.byteRate)
 	l.recordPause(now, l.rate.addSample(sample))
+	l.restoreRates(sample.byteRate)
 }
 
 // measureRate returns the least rate at which the queue model delivers the bytes

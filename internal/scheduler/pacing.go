@@ -41,7 +41,9 @@ const (
 	initialWindow = 300 * time.Millisecond
 	// A resumer's frames are completed only in the first resumeWindow of it, which is
 	// about what TCP's initial window carries. They must also arrive in time at
-	// resumeRateRatio of the stream's rate.
+	// resumeRateRatio of the stream's rate. If padding can measure the link instead,
+	// they need resumeMargin for the bytes that the previous connection has queued.
+	resumeMargin    = 350 * time.Millisecond
 	resumeWindow    = 60 * time.Millisecond
 	resumeRateRatio = 0.25
 	// A joiner's keyframe of up to maxUnmeasuredAge leaves the frames after it time
@@ -55,6 +57,7 @@ const (
 	refillTime    = 60 * time.Millisecond
 	// keyframeQueueTime is added for all chunks of a keyframe but the last. They
 	// cannot make a frame stale, and they use a rising rate before it is measured.
+	// A lossy link goes without it, because its queue may be shorter.
 	keyframeQueueTime = 300 * time.Millisecond
 	// Sending stops while a write is unacknowledged for a round trip, the
 	// acknowledgement interval and maxUnackedTime, which exceeds maxDriverDelay.
@@ -81,7 +84,12 @@ func (s *Subscriber) countRemainingBytes(frame *ring.Frame) int {
 
 // getExpiryTime returns the time from which frame is late at any rate.
 func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
-	return frame.Deadline() - s.link.roundTrip.getPropagationTime() - deadlineMargin
+	propagation := s.link.roundTrip.getPropagationTime()
+	if !s.link.roundTrip.verified && !s.isJoining() && s.weakTime == distantPast {
+		// The round trip may include a stall, which the next sample will show.
+		propagation = 0
+	}
+	return frame.Deadline() - propagation - deadlineMargin
 }
 
 // getDeadline returns the latest acceptable prediction of frame's arrival time.
@@ -112,7 +120,8 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	if rate := &link.rate; rate.isMeasured() && rate.isUnsettled(s.isWeak(now)) {
 		sustainedArrival += receiptMargin/2 + divideByRate(min(link.countBytesInFlight()+remaining, startupMarginBytes), rate.sustained)
 	}
-	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival)
+	provenArrival := start + divideByRate(link.countBytesInFlight()+remaining, link.getProvenRate(now))
+	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival, provenArrival)
 }
 
 // canSendChunk reports whether the next chunk of frame may be sent now. It may
@@ -157,6 +166,8 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	switch {
 	case s.relay:
 		return slack < 0 && s.isWeak(now)
+	case slack < recoveryTime && s.mayOverflowQueue(now, frame):
+		return true
 	case slack < 0:
 		return !s.canProbeWithFrame(now, frame)
 	case link.ackedBytes > 0 && link.rate.isSlowOnAverage() && frame.CaptureTime-link.getLastArrivalTime() > maxIdleTime:
@@ -164,7 +175,7 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	case link.rate.isMeasured():
 		return false
 	case !s.isJoining():
-		return link.ackedBytes == 0 && link.sentBytes > 0 && !s.fitsInResumeWindow(now, frame)
+		return link.ackedBytes == 0 && !s.fitsInResumeWindow(now, frame)
 	case link.ackedBytes == 0:
 		return frame.ChunkCount > 1
 	}
@@ -174,9 +185,15 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 
 // fitsInResumeWindow reports whether frame may be completed before a resumer's first acknowledgement.
 func (s *Subscriber) fitsInResumeWindow(now time.Duration, frame *ring.Frame) bool {
-	sentBytes, streamRate := s.link.countBytesInFlight(), s.link.rate.streamRate
+	sentBytes, streamRate, deadline := s.link.countBytesInFlight(), s.link.rate.streamRate, s.getDeadline(now, frame)
+	if sentBytes == 0 && now-frame.CaptureTime <= maxUnmeasuredAge {
+		return true
+	}
+	if s.padding.isAvailable {
+		deadline -= resumeMargin
+	}
 	return float64(sentBytes) <= streamRate*resumeWindow.Seconds() &&
-		now+divideByRate(sentBytes+s.countRemainingBytes(frame), clampRate(resumeRateRatio*streamRate)) < s.getDeadline(now, frame)
+		now+divideByRate(sentBytes+s.countRemainingBytes(frame), clampRate(resumeRateRatio*streamRate)) < deadline
 }
 
 // canProbeWithFrame reports whether frame may be completed without the margins of
@@ -187,11 +204,12 @@ func (s *Subscriber) canProbeWithFrame(now time.Duration, frame *ring.Frame) boo
 	if s.isJoining() || s.isWeak(now) || link.rate.isSlow() || !link.rate.isMeasured() {
 		return false
 	}
-	if link.countBytesInFlight() > 0 && (link.rate.afterSlow || link.rate.current <= fastRateRatio*link.rate.streamRate) {
+	if link.getOldestSendTime(now) < now && (link.rate.afterSlow || link.rate.current <= fastRateRatio*link.rate.streamRate) {
 		return false
 	}
-	transferTime := divideByRate(link.countBytesInFlight()+s.countRemainingBytes(frame), min(link.rate.current, link.rate.sustained))
-	return now+transferTime+receiptMargin+link.rate.jitter < s.getExpiryTime(frame)
+	byteRate := min(link.rate.current, link.rate.sustained, link.capacity.byteRate)
+	transferTime := divideByRate(link.countBytesInFlight()+s.countRemainingBytes(frame), byteRate)
+	return now+link.roundTrip.getPropagationTime()+transferTime+link.rate.jitter < frame.Deadline()-deadlineMargin-receiptMargin
 }
 
 // isAckOverdue reports whether the link may be in an outage.
@@ -213,7 +231,7 @@ func (s *Subscriber) hasQueueRoom(now time.Duration, frame *ring.Frame) bool {
 	limit := fastQueueTime
 	if weak && !s.relay {
 		limit = weakQueueTime + s.wakeDelay
-		if frame.Kind == protocol.Keyframe && s.chunkIndex < frame.ChunkCount-1 {
+		if frame.Kind == protocol.Keyframe && s.chunkIndex < frame.ChunkCount-1 && !link.isLossy(now) {
 			limit += keyframeQueueTime
 		}
 	}

@@ -55,6 +55,9 @@ type rateEstimator struct {
 	streamRate float64
 	// slowTime is for how long consecutive samples were below slowRateRatio.
 	slowTime time.Duration
+	// deficitTime is the time of all such samples since the link last proved a higher
+	// rate. Unlike slowTime, it survives a burst.
+	deficitTime time.Duration
 	// jitter is the recent peak of how much longer a transfer took than predicted.
 	jitter time.Duration
 	// sustained is unbiased. It decides whether a frame can arrive in time.
@@ -182,6 +185,10 @@ func (r *rateEstimator) updateSlowTime(sample rateSample) {
 			r.slowTime = min(r.slowTime+sample.busyTime, meanTimeConstant)
 		}
 		r.afterSlow = true
+	}
+	if r.afterSlow && (r.deficitTime > 0 || sample.upperBound < threshold) {
+		transferTime := time.Duration(float64(sample.elapsed) * min(sample.deliveryRate/sample.byteRate, 1))
+		r.deficitTime = min(r.deficitTime+transferTime, meanTimeConstant)
 	}
 }
 

@@ -72,6 +72,7 @@ type Subscriber struct {
 	history                     deliveryHistory
 
 	startTime, weakStartTime, probeTime time.Duration
+	padding                             paddingState
 	// wakeDelay is the recent peak of how late the driver called after WakeTime.
 	wakeDelay     time.Duration
 	writeInterval time.Duration
@@ -84,10 +85,11 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops, writeInterval: options.WriteInterval,
 		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, lastSendTime: distantPast,
+		padding: paddingState{sendTime: distantPast},
 		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
 			ackInterval: InitialAckInterval,
-			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast,
+			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast, lossTime: distantPast,
 		},
 	}
 	s.Resume(now, options.Cursor)
@@ -113,6 +115,12 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 	return s.link.handleAck(now, ack)
 }
 
+// HandleLoss reports that the transport has lost a packet since the previous call.
+// minRoundTrip is the least round-trip time that the transport has measured.
+func (s *Subscriber) HandleLoss(now, minRoundTrip time.Duration) {
+	s.link.lossTime, s.link.transportRoundTrip = now, minRoundTrip
+}
+
 // Next returns the next chunk and records it as sent at now, which must be the same
 // for all chunks of one write. If ok is false there is nothing to send until a
 // frame is appended, an acknowledgement arrives or WakeTime passes.
@@ -127,23 +135,30 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 		return Send{}, false
 	}
 	s.wakeTime = s.getExpiryTime(frame)
-	if !s.canSendChunk(now, frame) {
-		return Send{}, false
+	s.padding.isAvailable = canPad(snapshot, frame)
+	if now == s.padding.sendTime || !s.canSendChunk(now, frame) {
+		return s.takePaddingChunk(now, snapshot, frame)
 	}
-	data, messageBytes := frame.GetChunk(s.chunkIndex)
-	s.link.recordSend(now, messageBytes)
-	s.chunkIndex, s.lastSendTime = s.chunkIndex+1, now
-	send = Send{Data: data, Frame: frame, Complete: s.chunkIndex == frame.ChunkCount}
-	if frame.Epoch != s.configEpoch {
-		send.Config, s.configEpoch = frame.Config, frame.Epoch
-	}
-	if send.Complete {
+	send = s.takeChunk(now, frame, s.chunkIndex)
+	if s.chunkIndex++; send.Complete {
 		s.cursor.Advance(&frame.FrameHeader)
 		s.index, s.chunkIndex = s.index+1, 0
 		s.started, s.referenceLost, s.sheddingGOP = true, false, false
 		s.history.sent[frame.Kind]++
 	}
 	return send, true
+}
+
+// takeChunk records a chunk of frame as sent.
+func (s *Subscriber) takeChunk(now time.Duration, frame *ring.Frame, chunkIndex int) Send {
+	data, messageBytes := frame.GetChunk(chunkIndex)
+	s.link.recordSend(now, messageBytes)
+	s.lastSendTime = now
+	send := Send{Data: data, Frame: frame, Complete: chunkIndex == frame.ChunkCount-1}
+	if frame.Epoch != s.configEpoch {
+		send.Config, s.configEpoch = frame.Config, frame.Epoch
+	}
+	return send
 }
 
 // WakeTime returns when to call Next again after it returned false, or Never.

@@ -167,7 +167,7 @@ func TestFalseAckTimesBreakNeitherDecodabilityNorTheDriver(t *testing.T) {
 		for range 60 {
 			f.appendFrames(rapid.SampledFrom([]string{"K", "10", "10", "1010", ""}).Draw(t, "frames"), 0)
 			for send, ok := f.Next(f.now, f.ring.Snapshot()); ok; send, ok = f.Next(f.now, f.ring.Snapshot()) {
-				if header := &send.Frame.FrameHeader; !cursor.Precedes(header) || !cursor.CanDecode(header) || f.now > send.Frame.Deadline() {
+				if header := &send.Frame.FrameHeader; send.Complete && (!cursor.Precedes(header) || !cursor.CanDecode(header) || f.now > send.Frame.Deadline()) {
 					t.Fatalf("sent %+v at %v to cursor %+v", *header, f.now, cursor)
 				} else if send.Complete {
 					cursor.Advance(header)

@@ -21,7 +21,11 @@ const (
 	minFastTime      = time.Second
 	fastMemory       = 5 * time.Second
 	fastLinkEvidence = 800 * time.Millisecond
-	// For provisionalWeakTime after that, T1 frames are shed only while the samples stay slow.
+	// maxStallTime covers a stall of 1.5 s and its acknowledgement. The stall is over
+	// when the lag is below caughtUpLag again.
+	maxStallTime = 1700 * time.Millisecond
+	caughtUpLag  = 250 * time.Millisecond
+	// For provisionalWeakTime after a link becomes weak, T1 frames are shed only while the samples stay slow.
 	provisionalWeakTime = 3 * time.Second
 	// TCP's slow start delivers about 900 kB in slowStartRoundTrips, and
 	// convergenceRoundTrips adds two of BBR's probing cycles.
@@ -110,16 +114,15 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 	rate := &s.link.rate
 	if rate.streamRate = snapshot.ByteRate; s.link.ackedBytes == 0 {
 		rate.current = clampRate(fastRateRatio * rate.streamRate)
+		s.link.capacity.byteRate = clampRate(resumeRateRatio * rate.streamRate)
 	}
 	weak := s.isWeak(now)
 	switch {
 	case !rate.isSlow():
-		if !weak && rate.sampledTime >= minFastTime {
-			s.fastTime = now
-		}
+		s.recordFastEvidence(now, frame)
 		return
 	case weak && rate.isSlowOnAverage():
-	case !weak && s.isProvenWeak(now, frame):
+	case !weak && s.isProvenWeak(now, snapshot, frame):
 		s.weakStartTime = now
 	default:
 		return
@@ -129,10 +132,35 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 	}
 }
 
+// recordFastEvidence is given a link whose latest samples are not slow.
+func (s *Subscriber) recordFastEvidence(now time.Duration, frame *ring.Frame) {
+	link, rate := &s.link, &s.link.rate
+	if rate.deficitTime > 0 && !rate.isSlowOnAverage() && link.capacity.byteRate > rate.streamRate &&
+		now-frame.AppendTime+link.getQueueTime(now) < caughtUpLag {
+		rate.deficitTime = 0
+	}
+	if link.hasAmpleRate() && !s.relay {
+		// A relay's link carries many matches, so a burst of one proves nothing.
+		s.weakTime = distantPast
+	}
+	if !s.isWeak(now) && rate.sampledTime >= minFastTime {
+		s.fastTime = now
+	}
+}
+
+// mayBeStalled reports whether a link's slow samples could still be a transient stall that
+// deferring frame would outlast. In a long GOP, a link that never carried the stream is not
+// waited for: if it is weak, the T1 frames sent meanwhile would cost it the rest of that GOP.
+func (s *Subscriber) mayBeStalled(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
+	return !s.relay && s.link.rate.deficitTime < maxStallTime &&
+		(s.link.hasCarriedStream || snapshot.KeyframeInterval <= maxJoinAge+keyframeDueSoon) &&
+		(s.isJoining() || s.getExpiryTime(frame)-now > weakSlack)
+}
+
 // isProvenWeak is asked about a link whose samples are slow. If the link was fast
 // before, or if TCP may still be finding its rate, frames are deferred until the
 // deadline is close.
-func (s *Subscriber) isProvenWeak(now time.Duration, frame *ring.Frame) bool {
+func (s *Subscriber) isProvenWeak(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
 	link, wasFast := &s.link, now-s.fastTime < fastMemory
 	evidence, minWait, roundTrip := weakEvidence, weakLag, link.getSlowStartRoundTrip()
 	converging := now-s.startTime < convergenceRoundTrips*roundTrip
@@ -143,7 +171,7 @@ func (s *Subscriber) isProvenWeak(now time.Duration, frame *ring.Frame) bool {
 		evidence = max(evidence, slowStartRoundTrips*roundTrip)
 	}
 	// The slack and the queue time are predictions from the same samples; the wait is observed.
-	if link.rate.slowTime < evidence || !s.relay && now-frame.AppendTime < minWait {
+	if link.rate.slowTime < evidence || !s.relay && now-frame.AppendTime < minWait || s.mayBeStalled(now, snapshot, frame) {
 		return false
 	}
 	if s.getSafeSlack(now, frame) < weakSlack {

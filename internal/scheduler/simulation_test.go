@@ -46,6 +46,16 @@ type conditions struct {
 	// kernelFeedback replaces the viewer's acknowledgements with the count of
 	// bytes that the link's queue has accepted, as TCP reports behind a proxy.
 	kernelFeedback bool
+	// bucket, if not nil, replaces the link's lossless queue. The rate must be constant.
+	bucket *tokenBucket
+	// uplinkStalls delay only the acknowledgements, and driverPauses stop the relay's process.
+	uplinkStalls, driverPauses []interval
+	// proxyLossTime, if not 0, is when TCP loses a packet on its way to a nearby proxy.
+	proxyLossTime time.Duration
+	// coalesceDelay is how long the driver holds a frame for a subscriber that is caught up.
+	coalesceDelay time.Duration
+	// ackTick, if not 0, is the resolution of the viewer's acknowledgement timer.
+	ackTick time.Duration
 }
 
 // receipt is a frame that the viewer received whole.
@@ -74,6 +84,7 @@ type outcome struct {
 type event struct {
 	sendTime, arrivalTime time.Duration
 	message               []byte // a chunk, if not nil
+	endOffset             int    // in a tailDropPath
 	ackInterval           time.Duration
 	ack                   protocol.Ack
 }
@@ -85,6 +96,7 @@ type simulation struct {
 	stream      *recordedStream
 	appendCount int
 	path        link.Link
+	tailDrop    tailDropPath
 	random      *rand.Rand
 
 	subscriber                     Subscriber
@@ -102,10 +114,16 @@ type simulation struct {
 
 func simulateViewer(stream *recordedStream, viewer conditions) *outcome {
 	s := &simulation{conditions: viewer, stream: stream, path: link.Link{Profile: viewer.link}, random: rand.New(rand.NewPCG(viewer.seed, 1))}
+	if viewer.bucket != nil {
+		s.tailDrop = tailDropPath{
+			tokenBucket: *viewer.bucket, byteRate: viewer.link.MinRateKbps() * ring.BytesPerKilobit, rtt: viewer.link.RTT, queueTime: viewer.link.Queue,
+		}
+	}
 	start := viewer.joinTime
 	for _, gap := range viewer.disconnections {
 		s.runConnection(start, gap.start)
-		start = max(start, gap.end)
+		// A handshake passes through the token bucket's queue.
+		start = max(start, gap.end, s.tailDrop.drainTime)
 	}
 	s.runConnection(start, stream.duration+2*protocol.MaxFrameAge)
 	return &s.outcome
@@ -129,21 +147,21 @@ func (s *simulation) runConnection(now, end time.Duration) {
 	options := s.options
 	options.Cursor, options.Drops = s.cursor, &s.drops
 	s.subscriber.Init(now, options)
+	s.tailDrop.resetConnection()
 	s.downlink, s.uplink, s.pendingAck = nil, nil, protocol.Ack{}
 	s.connectionBytes, s.firstSendTime = 0, Never
 	s.wakeTime, s.statusTime = now, now+statusInterval
 	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, distantPast, InitialAckInterval
 	for s.err == nil {
-		serverTime := min(s.wakeTime, s.statusTime, s.getAckReadTime())
-		if s.appendCount < len(s.stream.appendTimes) {
-			serverTime = min(serverTime, s.stream.appendTimes[s.appendCount])
-		}
-		serverTime = roundUp(max(serverTime, now), s.driverTick)
+		serverTime := min(s.wakeTime, s.statusTime, s.getAckReadTime(), s.getFrameWakeTime())
+		serverTime = deferPast(roundUp(max(serverTime, now), s.driverTick), s.driverPauses)
 		receiveTime := deferPast(getArrivalTime(s.downlink), s.readPauses)
-		now = max(now, min(serverTime, receiveTime, deferPast(s.ackTime, s.readPauses)))
+		now = max(now, min(serverTime, receiveTime, s.tailDrop.wakeTime, deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)))
 		switch {
 		case now >= end:
 			return
+		case now >= s.tailDrop.wakeTime:
+			s.tailDrop.runSender(now, s.downlink)
 		case now >= receiveTime:
 			s.receiveMessage(now)
 		case now >= serverTime:
@@ -152,6 +170,16 @@ func (s *simulation) runConnection(now, end time.Duration) {
 			s.sendAck(now)
 		}
 	}
+}
+
+func (s *simulation) getFrameWakeTime() time.Duration {
+	switch {
+	case s.appendCount == len(s.stream.appendTimes):
+		return Never
+	case s.waitsForLink:
+		return s.stream.appendTimes[s.appendCount]
+	}
+	return s.stream.appendTimes[s.appendCount] + s.coalesceDelay
 }
 
 func (s *simulation) getAckReadTime() time.Duration {
@@ -167,6 +195,7 @@ func (s *simulation) runDriver(now time.Duration) {
 	}
 	snapshot := s.stream.snapshots[s.appendCount]
 	for s.getAckReadTime() <= now && s.err == nil {
+		s.reportLoss(now)
 		s.err, s.uplink = s.subscriber.HandleAck(now, s.uplink[0].ack), s.uplink[1:]
 	}
 	previousBytes := s.sentBytes
@@ -190,8 +219,18 @@ func (s *simulation) runDriver(now time.Duration) {
 	}
 }
 
+func (s *simulation) reportLoss(now time.Duration) {
+	if s.tailDrop.hasUnreportedLoss {
+		s.tailDrop.hasUnreportedLoss = false
+		s.subscriber.HandleLoss(now, s.link.RTT)
+	} else if s.proxyLossTime != 0 && now >= s.proxyLossTime {
+		s.proxyLossTime = 0
+		s.subscriber.HandleLoss(now, millisecond)
+	}
+}
+
 func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
-	if s.statusTime = now + statusInterval; s.statusTime > s.stream.duration {
+	if s.statusTime = now + max(statusInterval, s.coalesceDelay); s.statusTime > s.stream.duration {
 		s.statusTime = Never
 	}
 	rateKbps, _ := s.link.GetRate(now)
@@ -205,7 +244,7 @@ func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	if s.status.DeliveryChanged {
 		spacing := time.Duration(s.status.Delivery.AckIntervalMillis) * millisecond
-		s.downlink = append(s.downlink, event{arrivalTime: s.transmitRecord(now, 50), ackInterval: spacing})
+		s.writeRecord(now, 50, event{ackInterval: spacing})
 	}
 }
 
@@ -215,8 +254,7 @@ func (s *simulation) writeChunk(now time.Duration, wire []byte) {
 	if wire[1] == extendedLength {
 		message = wire[4:]
 	}
-	arrivalTime := s.transmitRecord(now, len(wire))
-	s.downlink = append(s.downlink, event{sendTime: now, arrivalTime: arrivalTime, message: message})
+	arrivalTime := s.writeRecord(now, len(wire), event{sendTime: now, message: message})
 	s.sentBytes += len(wire)
 	if s.kernelFeedback {
 		acceptTime := s.link.GetFinishTime(now, max(s.path.GetBacklog(now)-s.link.QueueBytes(), 0))
@@ -224,6 +262,17 @@ func (s *simulation) writeChunk(now time.Duration, wire []byte) {
 		s.uplink = append(s.uplink, event{arrivalTime: acceptTime + millisecond, ack: s.pendingAck})
 		s.firstAckTime = min(s.firstAckTime, arrivalTime)
 	}
+}
+
+// writeRecord returns the arrival time of record, or Never if that depends on later writes.
+func (s *simulation) writeRecord(now time.Duration, size int, record event) time.Duration {
+	if s.bucket != nil {
+		record.arrivalTime, record.endOffset = Never, s.tailDrop.writeRecord(now, size+tlsRecordOverhead)
+	} else {
+		record.arrivalTime = s.transmitRecord(now, size)
+	}
+	s.downlink = append(s.downlink, record)
+	return record.arrivalTime
 }
 
 func (s *simulation) transmitRecord(now time.Duration, size int) time.Duration {
@@ -272,7 +321,7 @@ func (s *simulation) receiveMessage(now time.Duration) {
 
 func (s *simulation) sendAck(now time.Duration) {
 	s.pendingAck.Delay = now + viewerClockOffset - s.pendingAck.ReceiveTime
-	arrivalTime := s.path.SendUp(now)
+	arrivalTime := s.path.SendUp(deferPast(now, s.uplinkStalls))
 	if s.uplinkJitter > 0 {
 		arrivalTime += time.Duration(s.random.Int64N(int64(s.uplinkJitter)))
 	}

@@ -19,7 +19,8 @@ const (
 	// StallTimeout is how long an acknowledgement is overdue on a stalled
 	// connection. It exceeds the usual outage of a phone.
 	StallTimeout = 5 * time.Second
-	// strugglingOverdueTime exceeds any delay that a busy driver adds.
+	// strugglingOverdueTime exceeds any delay that a busy driver adds. A link that is
+	// not weak is given maxStallTime.
 	strugglingOverdueTime = time.Second
 	// strugglingMemory exceeds the time for which a deferred keyframe delays drops.
 	strugglingMemory = 2500 * time.Millisecond
@@ -28,6 +29,11 @@ const (
 	// strugglingRateRatio bounds a struggling link by the configured bitrate, which
 	// a stream with many extra keyframes exceeds.
 	strugglingRateRatio = 1.2
+
+	// A link has stopped if an acknowledgement is overdue by stoppedOverdueTime, which
+	// exceeds a distant viewer's round trip. stoppedLinkMargin is the time of a short queue.
+	stoppedOverdueTime = 400 * time.Millisecond
+	stoppedLinkMargin  = 400 * time.Millisecond
 
 	// keyframeDueSoon is how long a joiner waits for a periodic keyframe. With
 	// maxJoinAge, a GOP of up to 2.2 s never needs a request.
@@ -72,10 +78,21 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	return Status{
 		Delivery:        protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(link.ackInterval.Milliseconds())},
 		DeliveryChanged: s.history.level != previousLevel || link.ackInterval != previousInterval,
-		Struggling:      shedding || overdue > strugglingOverdueTime,
+		Struggling:      shedding || overdue > strugglingOverdueTime && (s.isWeak(now) || overdue > maxStallTime),
 		RateKbps:        rateKbps,
 		Stalled:         overdue > StallTimeout,
 	}
+}
+
+// GetTransmitMargin returns how long before its deadline a frame must have left the
+// sender for the last time. It is 0 unless a slow link has stopped: what is
+// retransmitted when that link returns still has to pass its queue.
+func (s *Subscriber) GetTransmitMargin(now time.Duration) time.Duration {
+	link := &s.link
+	if link.getOverdueTime(now) > stoppedOverdueTime && !s.relay && (s.isWeak(now) || link.capacity.byteRate < adequateRateRatio*link.rate.streamRate) {
+		return stoppedLinkMargin
+	}
+	return 0
 }
 
 // NeedsKeyframe reports whether the driver should request a keyframe later than

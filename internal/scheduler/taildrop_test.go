@@ -1,0 +1,51 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/protocol"
+)
+
+// drawShapedViewer returns a viewer behind a token bucket with a short queue and 30% to
+// 75% of the stream's bitrate, who reconnects now and then.
+func (g generator) drawShapedViewer(stream *recordedStream) conditions {
+	return conditions{
+		seed: g.Uint64(), joinTime: g.drawMillis(0, 4000), driverTick: 10 * millisecond, ackTick: drawOneOf(g, 0, 40*millisecond),
+		link:           link.NewConstant(g.drawLogUniform(0.3, 0.75)*float64(stream.bitrateKbps), millisecond, 200*millisecond),
+		bucket:         &tokenBucket{burstBytes: 3072, ignoresLoss: g.IntN(2) == 0},
+		disconnections: g.drawIntervals(0, 1500),
+	}
+}
+
+func useShapedLinkStream(g generator, options *streamOptions) {
+	options.bitrateKbps, options.keyframeInterval, options.keyframeRatio = drawOneOf(g, 250, 600, 1500), 2*time.Second, 8
+	options.stalls = drawOneOf(g, nil, g.drawIntervals(0, 2500))
+}
+
+// findStaleFrame excuses no frame, not even one sent before the first acknowledgement.
+func findStaleFrame(_ *recordedStream, _ *conditions, result *outcome) string {
+	if len(result.receipts) == 0 {
+		return "no frame arrived"
+	}
+	for _, frame := range result.receipts {
+		if frame.getAge() > protocol.MaxFrameAge {
+			return fmt.Sprintf("frame %d arrived at age %v", frame.Sequence, frame.getAge())
+		}
+	}
+	return ""
+}
+
+func TestNoFrameIsLateBehindATailDropQueue(t *testing.T) {
+	checkProperty(t, useShapedLinkStream, generator.drawShapedViewer, findStaleFrame)
+}
+
+func TestNoFrameIsLateAtASlowReader(t *testing.T) {
+	checkProperty(t, useShapedLinkStream, func(g generator, stream *recordedStream) conditions {
+		viewer := g.drawShapedViewer(stream)
+		viewer.bucket.burstBytes, viewer.link.Queue = 0, time.Minute
+		return viewer
+	}, findStaleFrame)
+}
