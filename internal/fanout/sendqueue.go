@@ -83,7 +83,7 @@ func (s *session) recordFrameEnd(now, deadline time.Duration) {
 // handleAck first tells the scheduler of packet loss, which distorts the times of
 // acknowledgements. A viewer that gets every frame at once needs no such system call.
 func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
-	if s.kind == Viewers && !s.isAtLiveEdge() && now != s.sendQueue.lastAckTime {
+	if s.kind == Viewers && (s.class != classLive || !s.caughtUp) && now != s.sendQueue.lastAckTime {
 		if minRoundTrip, hasLoss := s.socket.congestion.pollLoss(s.socket.descriptor); hasLoss {
 			s.subscriber.HandleLoss(now, minRoundTrip)
 		}
