@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/rawsocket"
 	"tuvalo.example/spectator/internal/tuning"
 )
@@ -59,10 +60,13 @@ func (d *epollDriver) addCore(w *workspace) error {
 	return nil
 }
 
-// yieldToNetwork lets incoming frames and older handshakes precede a key exchange.
+// yieldToNetwork lets incoming frames, loops and older handshakes run, once a CPU token
+// has been used for a time slice.
 func (d *epollDriver) yieldToNetwork() {
 	y := <-d.gateYielders
-	y.yield()
+	if clock.Now() >= y.resumedAt+timeSlice {
+		y.yield()
+	}
 	d.gateYielders <- y
 }
 

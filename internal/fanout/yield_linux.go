@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/clock"
 )
 
 // yielder lets goroutines that wait for the network run on a busy loop's core.
@@ -21,6 +24,8 @@ type yielder struct {
 	// checkEvent is signalEventOnce, bound once so that yield does not allocate.
 	checkEvent func(descriptor uintptr) bool
 	signaled   bool
+	// resumedAt is when the last yield returned.
+	resumedAt time.Duration
 }
 
 var eventIncrement = binary.NativeEndian.AppendUint64(nil, 1)
@@ -39,6 +44,7 @@ func newYielder() (*yielder, error) {
 func (y *yielder) yield() {
 	y.signaled = false
 	_ = y.raw.Read(y.checkEvent) // after an error the loop merely continues at once
+	y.resumedAt = clock.Now()
 }
 
 // signalEventOnce returns false on its first call, which makes RawConn.Read wait. The
