@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"tuvalo.example/spectator/audit/check"
 	"tuvalo.example/spectator/audit/cluster"
 	"tuvalo.example/spectator/audit/record"
 	"tuvalo.example/spectator/audit/wire"
@@ -25,15 +24,30 @@ func (r *run) endMatchesDuringFaults() {
 	r.waitUntilRecovered("partition of coordinators from archive nodes")
 }
 
-// runAbandonmentScenario loses an End that no publish request makes the coordinators look for. The match must end by
-// the abandon timeout, and unlike other abandoned matches must then get no grant.
+// runAbandonmentScenario loses an End that no publish request makes the coordinators look for, and crashes another
+// match's encoder. After the abandon timeout, only the second match may get a grant.
 func runAbandonmentScenario(r *run) {
-	p := r.endWithoutCoordinators("unqueried-end", r.Origins)
+	const abandonTimeout = 2 * time.Minute
+	ended := r.endWithoutCoordinators("unqueried-end", r.Origins)
 	r.replayAllMatches()
-	r.endMatches(p)
-	r.logStep("stop requesting tickets")
-	r.probeEndedMatch(p)
+	r.endMatches(ended)
+	r.probeEndedMatch(ended)
 	r.replayAllMatches()
+
+	abandoned := r.startMatch("abandoned", defaultStream, nil)
+	time.Sleep(3 * time.Second)
+	abandoned.crash()
+	requestTicket := func() string {
+		_, code := r.client.RequestTicket("abandoned")
+		return code
+	}
+	time.Sleep(abandonTimeout - 5*time.Second)
+	r.expectResult("ticket before the abandon timeout", requestTicket(), "ok")
+	r.waitUntil("ticket after the abandon timeout", "match_ended", requestTicket)
+	r.replayAllMatches()
+	resumed := r.startMatch("abandoned", defaultStream, audience{record.Fast: 3})
+	r.probeEndedMatch(ended)
+	r.finishScenario(resumed)
 }
 
 func (r *run) partitionCoordinators(effect record.Effect, peers []*cluster.Node) (heal func()) {
@@ -43,7 +57,10 @@ func (r *run) partitionCoordinators(effect record.Effect, peers []*cluster.Node)
 }
 
 func (r *run) addEndQuery(p *publication, start time.Time, query record.EndQuery) {
-	query.Match, query.Epoch, query.Interval = p.grant.Match, p.grant.Epoch, record.Interval{Start: start, End: time.Now()}
+	query.Match, query.Interval = p.grant.Match, record.Interval{Start: start, End: time.Now()}
+	if p.getOutcome() != "running" && len(p.history.Activations) > 0 {
+		query.Origin, query.EndSent = p.history.Activations[len(p.history.Activations)-1].Node, p.history.EndSent
+	}
 	r.record.Update(func() { r.record.EndQueries = append(r.record.EndQueries, query) })
 }
 
@@ -54,10 +71,10 @@ func (r *run) requestGrantAfterEnd(p *publication) (wire.Grant, string) {
 	return grant, code
 }
 
-// waitUntilTicketIsRefused polls until it gets match_ended or check.AbandonTimeout has passed.
+// waitUntilTicketIsRefused polls until it gets match_ended or recoveryTimeout has passed.
 func (r *run) waitUntilTicketIsRefused(p *publication) {
 	for start := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		if _, code := r.client.RequestTicket(p.grant.Match); code == "match_ended" || time.Since(start) > check.AbandonTimeout {
+		if _, code := r.client.RequestTicket(p.grant.Match); code == "match_ended" || time.Since(start) > recoveryTimeout {
 			r.addEndQuery(p, start, record.EndQuery{Code: code})
 			return
 		}

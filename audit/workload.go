@@ -23,6 +23,7 @@ var (
 	idleStream        = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 2 * time.Second, IdleDuration: 3100 * time.Millisecond}
 	maxBitrateStream  = wire.StreamOptions{BitrateKbps: 48_000, KeyframeInterval: 2 * time.Second}
 	longGOPStream     = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 20 * time.Second}
+	budgetedStream    = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 20 * time.Second, HasKeyframeBudget: true}
 )
 
 type audience map[record.Class]int

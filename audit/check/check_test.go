@@ -94,8 +94,13 @@ var defects = map[string]map[string]func(fixture){
 		"short End with one lost origin": func(f fixture) { f.shortenEnd("origin-0") },
 		"End before a delivered frame":   func(f fixture) { f.shortenEnd("origin-0", "origin-1"); f.viewer.End.Sequence-- },
 		"End after the last frame":       func(f fixture) { f.shortenEnd("origin-0", "origin-1"); f.viewer.End.Sequence = frameCount + 1 },
-		"live match":                     func(f fixture) { f.encoder.EndSent = time.Time{} },
-		"no End":                         func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
+		"short End with consecutive origin faults": func(f fixture) {
+			f.shortenEnd()
+			f.addFault("origin-0", record.Stopped, 59, 60.3)
+			f.addFault("origin-1", record.Stopped, 60.6, 62)
+		},
+		"live match": func(f fixture) { f.encoder.EndSent = time.Time{} },
+		"no End":     func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
 	},
 	"client_errors": {
 		"bad_ack":              func(f fixture) { f.viewer.Errors = []string{"bad_ack: text"} },
@@ -112,17 +117,18 @@ var defects = map[string]map[string]func(fixture){
 	"keyframe_cost": {
 		"11%": func(f fixture) { f.addExtraKeyframes(2, 15, 119, 6500) },
 		"burst of ten after a long time without requests": func(f fixture) { f.addExtraKeyframes(1500, 15, 10, 28_000) },
-		"failover outside the burst": func(f fixture) {
-			f.addExtraKeyframes(1500, 15, 16, 28_000)
-			f.encoder.Activations = []record.Command{{Time: getTime(20)}}
-		},
+		"failover outside the burst":                      func(f fixture) { f.addSecondBurst(20, 0) },
+		"second burst after a saved frame":                func(f fixture) { f.addSecondBurst(53.7, 1) },
+		"second burst with a budget":                      func(f fixture) { f.addSecondBurst(53.7, 0); f.encoder.HasKeyframeBudget = true },
 	},
 	"ended_match": {
-		"grant with a reachable archive":    func(f fixture) { f.loseEnd(61.5); f.addGrantQuery() },
-		"grant with a running origin":       func(f fixture) { f.partitionArchive(); f.addGrantQuery() },
-		"grant after match_ended":           func(f fixture) { f.loseEnd(61.5); f.partitionArchive(); f.addTicketQuery(1); f.addGrantQuery() },
-		"tickets after a reported End":      func(f fixture) { f.loseEnd(63); f.addTicketQuery(120) },
-		"tickets after the abandon timeout": func(f fixture) { f.loseEnd(61.5); f.addTicketQuery(126) },
+		"grant without origin and archive": func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 75); f.addGrantQuery() },
+		"tickets without a fault":          func(f fixture) { f.addTicketQuery(11) },
+		"tickets with a running origin":    func(f fixture) { f.partitionArchive(3, 75); f.addTicketQuery(20) },
+		"tickets with a reachable archive": func(f fixture) { f.restartOrigin(); f.partitionArchive(2, 75); f.addTicketQuery(20) },
+		"tickets with a quorum":            func(f fixture) { f.addFault("coordinator-0", record.Stopped, 60, 75); f.addTicketQuery(20) },
+		"tickets after the partition":      func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 70); f.addTicketQuery(20) },
+		"tickets after RecoveryTimeout":    func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 100); f.addTicketQuery(41) },
 	},
 	"one_encode": {
 		"repeated epoch": func(f fixture) { f.Encoders = append(f.Encoders, &record.Encoder{Match: "m", Epoch: 1}) },

@@ -37,6 +37,17 @@ func (c *checker) describeViewer(viewer *record.Viewer, at time.Time) string {
 	return fmt.Sprintf("%s viewer of %s [%s]", viewer.Class, viewer.Match, strings.Join(events, "; "))
 }
 
+// describeActivations lists the encoder's changes of origin around at.
+func (c *checker) describeActivations(encoder *record.Encoder, at time.Time) string {
+	var texts []string
+	for _, activation := range encoder.Activations {
+		if activation.Time.Sub(at).Abs() < 8*time.Second {
+			texts = append(texts, c.formatSubject(activation.Time, "%s after %s", activation.Node, activation.Reason))
+		}
+	}
+	return fmt.Sprintf("activations [%s]", strings.Join(texts, "; "))
+}
+
 func (c *checker) checkBytes() {
 	for _, stream := range c.listStreams() {
 		for _, frame := range stream.Frames {
@@ -159,8 +170,8 @@ func (c *checker) checkWindows(viewer *record.Viewer, encoder *record.Encoder, r
 	var losses []record.Frame
 	reportLosses := func() {
 		if len(losses) > 1 {
-			c.addTimingViolation(losses[0].Time, "%d frames lost from %v to %v: %s",
-				len(losses), losses[0].FrameID, losses[len(losses)-1].FrameID, c.describeViewer(viewer, losses[0].Time))
+			c.addTimingViolation(losses[0].Time, "%d frames lost from %v to %v: %s, %s", len(losses), losses[0].FrameID,
+				losses[len(losses)-1].FrameID, c.describeViewer(viewer, losses[0].Time), c.describeActivations(encoder, losses[0].Time))
 		}
 		losses = nil
 	}

@@ -67,14 +67,15 @@ func (c *checker) checkKeyframeCause() {
 		c.checkedCount++
 		for _, request := range encoder.KeyframeRequests {
 			if !overlapsAny(c.Degraded, request.Time.Add(-maxFrameAge), request.Time) {
-				c.addTimingViolation(request.Time, "%s requested a keyframe for %s, whose viewers need none", request.Node, encoder.Match)
+				c.addTimingViolation(request.Time, "%s requested a keyframe for %s, whose viewers need none, %s",
+					request.Node, encoder.Match, c.describeActivations(encoder, request.Time))
 			}
 		}
 	}
 }
 
 // checkKeyframeCost applies the budget to every interval that ends at a requested keyframe. A keyframe that is within
-// it only with a further burst for each origin failover in the interval is excused.
+// it only with a further burst for each Activate that permits one (see countNewBursts) is excused.
 func (c *checker) checkKeyframeCost() {
 	for _, encoder := range c.Encoders {
 		for lastIndex, last := range encoder.ExtraKeyframes {
@@ -90,17 +91,23 @@ func (c *checker) checkKeyframeCost() {
 	}
 }
 
+// countNewBursts counts the failovers between start and end of a publisher without a keyframe budget and a saved frame.
+func countNewBursts(encoder *record.Encoder, start, end time.Time) (count int) {
+	for index, activation := range encoder.Activations {
+		if index > 0 && !encoder.HasKeyframeBudget && activation.SavedThrough == 0 && activation.Time.After(start) && activation.Time.Before(end) {
+			count++
+		}
+	}
+	return count
+}
+
 // findBudgetExcess returns the largest excess of any suffix of keyframes over a burst plus 10% of the other bytes, and
-// the sequence at which that suffix starts. Each origin failover enlarges the burst by countPerFailover.
+// the sequence at which that suffix starts. Each failover that countNewBursts counts enlarges the burst by countPerFailover.
 func findBudgetExcess(encoder *record.Encoder, keyframes []record.ExtraKeyframe, countPerFailover int) (excessBytes int, firstSequence uint32) {
 	for firstIndex, first := range keyframes {
 		frames := encoder.Frames[first.Sequence-1 : keyframes[len(keyframes)-1].Sequence]
-		burstCount, addedBytes, otherBytes := keyframeBurstCount, 0, 0
-		for _, activation := range encoder.Activations {
-			if activation.Time.After(frames[0].Time) && activation.Time.Before(frames[len(frames)-1].Time) {
-				burstCount += countPerFailover
-			}
-		}
+		burstCount := keyframeBurstCount + countPerFailover*countNewBursts(encoder, frames[0].Time, frames[len(frames)-1].Time)
+		addedBytes, otherBytes := 0, 0
 		for _, frame := range frames {
 			otherBytes += frame.Size
 		}

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"tuvalo.example/spectator/audit/record"
@@ -17,22 +19,33 @@ func (f fixture) addExtraKeyframes(firstSequence, spacing, count uint32, addedBy
 	}
 }
 
-// loseEnd stops the encoder's origin at stopSeconds.
-func (f fixture) loseEnd(stopSeconds float64) {
-	f.encoder.Activations = []record.Command{{Time: getTime(0), Node: "origin-0"}}
-	f.Faults = append(f.Faults, record.Fault{Interval: getInterval(stopSeconds, 64), Node: "origin-0", Role: "origin", Effect: record.Stopped})
+func (f fixture) addFault(node string, effect record.Effect, startSeconds, endSeconds float64) {
+	role, _, _ := strings.Cut(node, "-")
+	f.Faults = append(f.Faults, record.Fault{Interval: getInterval(startSeconds, endSeconds), Node: node, Role: role, Effect: effect})
 }
 
-func (f fixture) partitionArchive() {
-	f.Faults = append(f.Faults, record.Fault{Interval: getInterval(50, 70), Node: "coordinator-0", Role: "coordinator", Effect: record.NoArchive})
+// restartOrigin makes the origin that confirmed the End lose it.
+func (f fixture) restartOrigin() { f.addFault("origin-0", record.Stopped, 61.5, 64) }
+
+// partitionArchive cuts the first coordinatorCount coordinators off from the archive until endSeconds.
+func (f fixture) partitionArchive(coordinatorCount int, endSeconds float64) {
+	for index := range coordinatorCount {
+		f.addFault("coordinator-"+strconv.Itoa(index), record.NoArchive, 50, endSeconds)
+	}
 }
 
 func (f fixture) addGrantQuery() {
-	f.EndQueries = append(f.EndQueries, record.EndQuery{Interval: getInterval(65, 66), Match: "m", Epoch: 1, IsPublish: true, Code: "ok"})
+	f.EndQueries = append(f.EndQueries, record.EndQuery{Interval: getInterval(65, 66), Origin: "origin-0", EndSent: getTime(60), IsPublish: true, Code: "ok"})
 }
 
 func (f fixture) addTicketQuery(durationSeconds float64) {
-	f.EndQueries = append(f.EndQueries, record.EndQuery{Interval: getInterval(61, 61+durationSeconds), Match: "m", Epoch: 1, Code: "match_ended"})
+	f.EndQueries = append(f.EndQueries, record.EndQuery{Interval: getInterval(61, 61+durationSeconds), Origin: "origin-0", EndSent: getTime(60), Code: "match_ended"})
+}
+
+// addSecondBurst adds eight requested keyframes before 53.7 s and eight after it, and an origin failover.
+func (f fixture) addSecondBurst(failoverSeconds float64, savedThrough uint32) {
+	f.addExtraKeyframes(1501, 15, 16, 28_000)
+	f.encoder.Activations = []record.Activation{{Time: getTime(0)}, {Time: getTime(failoverSeconds), SavedThrough: savedThrough}}
 }
 
 // shortenEnd makes the viewer and its End miss the last 30 frames while lostOrigins are stopped.
@@ -40,7 +53,7 @@ func (f fixture) shortenEnd(lostOrigins ...string) {
 	f.viewer.Frames, f.viewer.End.Sequence = f.viewer.Frames[:frameCount-30], frameCount-30
 	f.viewer.Connections, f.Degraded = []record.Connection{{Node: "relay-0"}}, []record.Interval{getInterval(59, 62)}
 	for _, origin := range lostOrigins {
-		f.Faults = append(f.Faults, record.Fault{Interval: getInterval(59, 62), Node: origin, Role: "origin", Effect: record.Stopped})
+		f.addFault(origin, record.Stopped, 59, 62)
 	}
 }
 
@@ -49,13 +62,14 @@ func TestDocumentedLimitsAreCountedAsExcused(t *testing.T) {
 		evaluate func(*checker)
 		apply    func(fixture)
 	}{
-		"second burst after failover": {(*checker).checkKeyframeCost, func(f fixture) {
-			f.addExtraKeyframes(1501, 15, 16, 28_000)
-			f.encoder.Activations = []record.Command{{Time: getTime(53.7)}}
+		"second burst without a saved frame": {(*checker).checkKeyframeCost, func(f fixture) { f.addSecondBurst(53.7, 0) }},
+		"tickets without origin and archive": {(*checker).checkEndQueries, func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 75); f.addTicketQuery(20) }},
+		"tickets without a quorum": {(*checker).checkEndQueries, func(f fixture) {
+			f.addFault("coordinator-0", record.Stopped, 60, 75)
+			f.addFault("coordinator-1", record.Unreachable, 60, 75)
+			f.addTicketQuery(20)
 		}},
-		"tickets until the abandon timeout": {(*checker).checkEndQueries, func(f fixture) { f.loseEnd(61.5); f.addTicketQuery(120) }},
-		"grant without the archive":         {(*checker).checkEndQueries, func(f fixture) { f.loseEnd(61.5); f.partitionArchive(); f.addGrantQuery() }},
-		"short End without origins":         {(*checker).checkMatchEnd, func(f fixture) { f.shortenEnd("origin-0", "origin-1") }},
+		"short End without origins": {(*checker).checkMatchEnd, func(f fixture) { f.shortenEnd("origin-0", "origin-1") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()

@@ -10,27 +10,25 @@ import (
 const (
 	// RecoveryTimeout is how long the cluster may take to reach an expected state.
 	RecoveryTimeout = 40 * time.Second
-	// AbandonTimeout is the default of --abandon-timeout plus 5 s for heartbeats and polling.
-	AbandonTimeout = 125 * time.Second
-	// reportTime is how long an origin needs, without faults, to report an End to a coordinator.
-	reportTime = 1500 * time.Millisecond
+	// ticketStopTimeout is the audit's reading of "tickets stop within seconds".
+	ticketStopTimeout   = 10 * time.Second
+	faultSampleInterval = 10 * time.Millisecond
 )
 
-// checkEndQueries requires that an ended match gets no grant, and soon no ticket. If no coordinator can have heard of
-// the End, tickets are excused until AbandonTimeout, and so is a grant while the archive is unreachable.
+// checkEndQueries requires that an ended match gets no grant, and no ticket after ticketStopTimeout. Tickets up to
+// RecoveryTimeout are excused if the End was never discoverable for ticketStopTimeout.
 func (c *checker) checkEndQueries() {
 	for _, query := range c.EndQueries {
 		c.checkedCount++
 		duration := query.End.Sub(query.Start)
 		request, isEnded := "watch", query.Code == "match_ended"
-		isCorrect, isWithinLimit := isEnded && duration <= RecoveryTimeout, isEnded && duration <= AbandonTimeout
+		isCorrect := isEnded && duration <= ticketStopTimeout
 		if query.IsPublish {
 			request, isCorrect = "publish", isEnded || query.Code == "encoder_active" || query.Code == "unavailable"
-			isWithinLimit = query.Code == "ok" && c.isArchiveUnreachable(query.Interval)
 		}
 		switch {
 		case isCorrect:
-		case isWithinLimit && c.isEndUnreported(query):
+		case isEnded && duration <= RecoveryTimeout && c.getDiscoverableTime(query) <= ticketStopTimeout:
 			c.excusedCount++
 		default:
 			c.addViolation(query.Start, "%s request for the ended %s got %q after %v", request, query.Match, query.Code, duration.Round(time.Millisecond))
@@ -38,56 +36,44 @@ func (c *checker) checkEndQueries() {
 	}
 }
 
-// listFaultyNodes returns the nodes of role that had one of effects at some time in interval.
-func (c *checker) listFaultyNodes(interval record.Interval, role string, effects ...record.Effect) (nodes []string) {
+// findLongestPeriod returns the longest continuous time within interval for which condition holds.
+func findLongestPeriod(interval record.Interval, condition func(at time.Time) bool) (longest time.Duration) {
+	var current time.Duration
+	for at := interval.Start; at.Before(interval.End); at = at.Add(faultSampleInterval) {
+		current += faultSampleInterval
+		if !condition(at) {
+			current = 0
+		}
+		longest = max(longest, current)
+	}
+	return longest
+}
+
+// listLostNodes returns the nodes of role that were stopped, unreachable or had one of partialEffects at the time at.
+func (c *checker) listLostNodes(at time.Time, role string, partialEffects ...record.Effect) (nodes []string) {
 	for _, fault := range c.Faults {
-		if fault.Role == role && slices.Contains(effects, fault.Effect) && !slices.Contains(nodes, fault.Node) &&
-			overlapsAny([]record.Interval{fault.Interval}, interval.Start, interval.End) {
+		isLost := fault.Effect == record.Stopped || fault.Effect == record.Unreachable || slices.Contains(partialEffects, fault.Effect)
+		if fault.Role == role && isLost && !at.Before(fault.Start) && at.Before(fault.End) && !slices.Contains(nodes, fault.Node) {
 			nodes = append(nodes, fault.Node)
 		}
 	}
 	return nodes
 }
 
-// isArchiveUnreachable reports whether some coordinator can have lacked an archive quorum in interval.
-func (c *checker) isArchiveUnreachable(interval record.Interval) bool {
-	return len(c.listFaultyNodes(interval, "coordinator", record.NoArchive)) > 0 ||
-		len(c.listFaultyNodes(interval, "archive", record.Stopped, record.Unreachable)) > 1
+// getDiscoverableTime returns the longest period of query in which a coordinator with a quorum reached the origin that
+// confirmed the End, or all archive nodes but one. The record does not show which two archive nodes hold the End.
+func (c *checker) getDiscoverableTime(query record.EndQuery) time.Duration {
+	const coordinatorCount = 3
+	return findLongestPeriod(query.Interval, func(at time.Time) bool {
+		reachesOrigin := !c.wasStopped(query.Origin, query.EndSent, at) && !slices.Contains(c.listLostNodes(at, "origin"), query.Origin) &&
+			len(c.listLostNodes(at, "coordinator", record.NoOrigins)) < coordinatorCount
+		reachesArchive := len(c.listLostNodes(at, "archive")) <= 1 && len(c.listLostNodes(at, "coordinator", record.NoArchive)) < coordinatorCount
+		return len(c.listLostNodes(at, "coordinator")) <= 1 && (reachesOrigin || reachesArchive)
+	})
 }
 
-// isEndUnreported reports whether the origin that got the End stopped before it and the coordinators had reportTime
-// without a fault, and no coordinator had answered match_ended before the query.
-func (c *checker) isEndUnreported(query record.EndQuery) bool {
-	encoders := c.encodersByMatch[query.Match]
-	index := slices.IndexFunc(encoders, func(e *record.Encoder) bool { return e.Epoch == query.Epoch && len(e.Activations) > 0 })
-	if index < 0 || slices.ContainsFunc(c.EndQueries, func(other record.EndQuery) bool {
-		return other.Match == query.Match && other.Code == "match_ended" && other.End.Before(query.Start)
-	}) {
-		return false
-	}
-	encoder := encoders[index]
-	origin := encoder.Activations[len(encoder.Activations)-1].Node
-	healthySince := encoder.Stopped
-	for _, fault := range slices.SortedFunc(slices.Values(c.Faults), func(a, b record.Fault) int { return a.Start.Compare(b.Start) }) {
-		if fault.Node != origin && fault.Role != "coordinator" || fault.End.Before(encoder.Stopped) ||
-			fault.Effect == record.NoRelays || fault.Effect == record.NoArchive {
-			continue
-		}
-		if fault.Start.Sub(healthySince) > reportTime || fault.Start.After(query.End) {
-			return false
-		}
-		if fault.Node == origin && fault.Effect == record.Stopped {
-			return true
-		}
-		if fault.End.After(healthySince) {
-			healthySince = fault.End
-		}
-	}
-	return false
-}
-
-// permitsShortEnd reports whether viewer.End can be the last frame of a relay that lost both origins. It must be zero
-// or a published frame, and not precede a frame of the same connection. A single fault never permits it.
+// permitsShortEnd reports whether viewer.End can be the last frame of a relay that lacked both origins at one time. It must
+// be zero or a published frame, and not precede a frame of the same connection. A single fault never permits it.
 func (c *checker) permitsShortEnd(viewer *record.Viewer, encoder *record.Encoder) bool {
 	end := *viewer.End
 	if len(viewer.Connections) == 0 || end != (record.FrameID{}) && c.findSourceFrame(viewer.Match, end) == nil {
@@ -100,7 +86,15 @@ func (c *checker) permitsShortEnd(viewer *record.Viewer, encoder *record.Encoder
 		return false
 	}
 	interval := record.Interval{Start: encoder.EndSent, End: viewer.Stopped}
-	return overlapsAny(c.Degraded, interval.Start, interval.End) &&
-		(len(c.listFaultyNodes(interval, "origin", record.Stopped, record.Unreachable, record.NoRelays)) > 1 ||
-			slices.Contains(c.listFaultyNodes(interval, "relay", record.Unreachable), connection.Node))
+	return overlapsAny(c.Degraded, interval.Start, interval.End) && findLongestPeriod(interval, func(at time.Time) bool {
+		isRelayUnreachable := slices.Contains(c.listLostNodes(at, "relay"), connection.Node) && !c.wasStopped(connection.Node, at, at)
+		return isRelayUnreachable || len(c.listLostNodes(at, "origin", record.NoRelays)) > 1
+	}) > 0
+}
+
+// wasStopped reports whether the process of node was down at some time from start to end.
+func (c *checker) wasStopped(node string, start, end time.Time) bool {
+	return slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+		return fault.Node == node && fault.Effect == record.Stopped && overlapsAny([]record.Interval{fault.Interval}, start, end)
+	})
 }

@@ -43,11 +43,19 @@ func (r Range) Contains(id FrameID) bool {
 	return id.Epoch == r.Epoch && r.First <= id.Sequence && id.Sequence <= r.Last
 }
 
-// Command is a KeyframeRequest or Bitrate message that an encoder received, or an Activate that it sent.
+// Command is a KeyframeRequest or Bitrate message that an encoder received.
 type Command struct {
 	Time       time.Time
 	Node       string
 	TargetKbps int
+}
+
+// Activation is an Activate message that an encoder sent.
+type Activation struct {
+	Time         time.Time
+	Node         string
+	SavedThrough uint32
+	Reason       string // Why the encoder left its previous origin.
 }
 
 // ExtraKeyframe is a keyframe that a KeyframeRequest caused.
@@ -58,22 +66,23 @@ type ExtraKeyframe struct {
 
 // Encoder is the history of one grant.
 type Encoder struct {
-	Match            string
-	Epoch            uint32
-	TimestampBase    int64
-	BitrateKbps      int
-	Granted, Stopped time.Time
-	Frames           []Frame // Frames[i] has sequence i+1.
-	Saved            []Range
-	KeyframeRequests []Command
-	Bitrates         []Command
-	Activations      []Command
-	ExtraKeyframes   []ExtraKeyframe
-	Partitioned      time.Time // When it was cut off in order to be replaced; zero if never.
-	Deleted          time.Time // When the deletion of its match was requested; zero if never.
-	EndSent          time.Time
-	EndConfirmed     time.Time
-	Errors           []string // "code: message" of each Error.
+	Match             string
+	Epoch             uint32
+	TimestampBase     int64
+	BitrateKbps       int
+	HasKeyframeBudget bool
+	Granted, Stopped  time.Time
+	Frames            []Frame // Frames[i] has sequence i+1.
+	Saved             []Range
+	KeyframeRequests  []Command
+	Bitrates          []Command
+	Activations       []Activation
+	ExtraKeyframes    []ExtraKeyframe
+	Partitioned       time.Time // When it was cut off in order to be replaced; zero if never.
+	Deleted           time.Time // When the deletion of its match was requested; zero if never.
+	EndSent           time.Time
+	EndConfirmed      time.Time
+	Errors            []string // "code: message" of each Error.
 }
 
 // Class is a viewer's behavior.
@@ -158,7 +167,8 @@ type Interval struct{ Start, End time.Time }
 type EndQuery struct {
 	Interval
 	Match     string
-	Epoch     uint32 // Of the encoder that sent End.
+	Origin    string // The last origin of the encoder that sent End.
+	EndSent   time.Time
 	IsPublish bool
 	Code      string // Of the last response.
 }

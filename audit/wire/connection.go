@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -20,9 +21,10 @@ type event struct {
 
 // connection is a WebSocket whose sends never block. The fields after close belong to the client's event loop.
 type connection struct {
-	node     string
-	outgoing chan []byte
-	close    context.CancelFunc
+	node           string
+	outgoing       chan []byte
+	unwrittenCount atomic.Int32 // Messages that send accepted and the socket has not.
+	close          context.CancelFunc
 
 	dialed, lastHeard time.Time
 	isAccepted        bool
@@ -46,7 +48,7 @@ func (c *Client) connect(ctx context.Context, endpoint Endpoint, events chan<- e
 	go func() {
 		defer emit(event{isClosed: true})
 		defer cancel()
-		dialer := ws.Dialer{Protocols: []string{c.Subprotocol}, TLSConfig: c.tlsConfig, Timeout: 2 * time.Second, NetDial: c.DialSocket}
+		dialer := ws.Dialer{Protocols: []string{c.Subprotocol}, TLSConfig: c.tlsConfig, Timeout: attemptTimeout, NetDial: c.DialSocket}
 		socket, buffered, _, err := dialer.Dial(connectionContext, endpoint.URL)
 		if err != nil {
 			return
@@ -87,6 +89,7 @@ func (c *connection) writeMessages(ctx context.Context, socket net.Conn) {
 			if _, err := socket.Write(ws.MustCompileFrame(ws.MaskFrame(ws.NewBinaryFrame(message)))); err != nil {
 				return
 			}
+			c.unwrittenCount.Add(-1)
 		case <-ctx.Done():
 			return
 		}
@@ -96,6 +99,7 @@ func (c *connection) writeMessages(ctx context.Context, socket net.Conn) {
 func (c *connection) send(message []byte) {
 	select {
 	case c.outgoing <- message:
+		c.unwrittenCount.Add(1)
 	default:
 		c.close()
 	}

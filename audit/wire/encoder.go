@@ -13,6 +13,7 @@ const (
 	frameInterval   = time.Second / framesPerSecond
 	keyframeRatio   = 8 // A keyframe's size, in mean frames.
 	keyframeSpacing = 500 * time.Millisecond
+	maxKeyframeDebt = 7
 )
 
 // encoder emits two temporal layers of random payloads.
@@ -24,6 +25,7 @@ type encoder struct {
 	keyframe, base     uint32 // The latest sequences of these kinds.
 	hasKeyframeRequest bool
 	lastExtraKeyframe  time.Time
+	keyframeDebt       float64 // Delays requests only if history.HasKeyframeBudget.
 }
 
 func (e *encoder) encodeFrame(now time.Time) {
@@ -38,13 +40,17 @@ func (e *encoder) encodeFrame(now time.Time) {
 		frame.Kind, frame.Size = record.T1, meanSize*70/100
 	}
 	isPeriodic := sequence%e.framesPerGOP == 1
-	if isPeriodic || e.hasKeyframeRequest && now.Sub(e.lastExtraKeyframe) >= keyframeSpacing {
+	isOverBudget := history.HasKeyframeBudget && e.keyframeDebt > maxKeyframeDebt
+	if isPeriodic || e.hasKeyframeRequest && !isOverBudget && now.Sub(e.lastExtraKeyframe) >= keyframeSpacing {
 		if !isPeriodic {
 			e.lastExtraKeyframe = now
+			e.keyframeDebt++
 			history.ExtraKeyframes = append(history.ExtraKeyframes, record.ExtraKeyframe{Sequence: sequence, AddedBytes: meanSize*keyframeRatio - frame.Size})
 		}
 		frame.Kind, frame.Reference, frame.Size = record.Keyframe, 0, meanSize*keyframeRatio
 		e.keyframe, e.hasKeyframeRequest = sequence, false
+	} else {
+		e.keyframeDebt = max(0, e.keyframeDebt-0.1*float64(frame.Size)/float64(history.Frames[e.keyframe-1].Size))
 	}
 	if frame.Kind != record.T1 {
 		e.base = sequence

@@ -3,12 +3,16 @@ package wire
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"tuvalo.example/spectator/audit/record"
 )
 
-const minMoveDelay = 500 * time.Millisecond
+const (
+	originTimeout = 4 * time.Second
+	flushTimeout  = 500 * time.Millisecond
+)
 
 // origin is a publisher's view of one origin. Its connection is nil between attempts.
 type origin struct {
@@ -18,10 +22,12 @@ type origin struct {
 	status             fields
 	lastSent, lastPing time.Time
 	nextDial           time.Time
+	lastStarved        time.Time
+	pongs              pongHistory
 }
 
-func (o *origin) isUsable() bool {
-	return o.connection != nil && o.isAccepted && o.state != stateDraining && time.Since(o.lastHeard) < 800*time.Millisecond
+func (o *origin) isUsable(now time.Time) bool {
+	return o.connection != nil && o.isAccepted && o.state != stateDraining && now.Sub(o.lastHeard) < 800*time.Millisecond
 }
 
 type publisher struct {
@@ -34,15 +40,16 @@ type publisher struct {
 	active       *origin
 	savedThrough uint32
 	lastMove     time.Time
-	moveDelay    time.Duration
+	backoff      backoff
 	isStopped    bool
 }
 
 // StreamOptions describes an encode.
 type StreamOptions struct {
-	BitrateKbps      int
-	KeyframeInterval time.Duration
-	IdleDuration     time.Duration // The encoder alternates between this long with frames and this long without.
+	BitrateKbps       int
+	KeyframeInterval  time.Duration
+	IdleDuration      time.Duration // The encoder alternates between this long with frames and this long without.
+	HasKeyframeBudget bool          // Without it, only the origins limit requested keyframes.
 }
 
 // EncodePublish returns the Publish message for grant.
@@ -53,11 +60,13 @@ func (c *Client) EncodePublish(grant Grant, options StreamOptions) []byte {
 	})
 }
 
-// PublishMatch encodes until end is closed, and then ends the match. Canceling ctx is an encoder crash.
+// PublishMatch encodes until end is closed, and then ends the match. Canceling ctx is an encoder crash, which
+// happens after the recorded frames were written to the socket.
 func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOptions, end <-chan struct{}) *record.Encoder {
-	ctx, cancel := context.WithCancel(ctx)
+	connectionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	history := &record.Encoder{Match: grant.Match, Epoch: grant.Epoch, TimestampBase: grant.TimestampBase, BitrateKbps: options.BitrateKbps, Granted: time.Now()}
+	history.HasKeyframeBudget = options.HasKeyframeBudget
 	p := publisher{encoder: encoder{history: history, targetKbps: options.BitrateKbps}, client: c, options: options, grant: grant, events: make(chan event, 64)}
 	p.framesPerGOP = uint32(options.KeyframeInterval / frameInterval)
 	for _, endpoint := range grant.Origins {
@@ -65,9 +74,9 @@ func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOp
 	}
 	ticker := time.NewTicker(frameInterval)
 	for ctx.Err() == nil && !p.isStopped {
-		p.maintainConnections(ctx)
+		p.maintainConnections(connectionContext)
 		if len(p.events) == 0 {
-			p.selectOrigin()
+			p.selectOrigin(time.Now())
 		}
 		select {
 		case e := <-p.events:
@@ -84,6 +93,9 @@ func (c *Client) PublishMatch(ctx context.Context, grant Grant, options StreamOp
 		}
 	}
 	history.Stopped = time.Now()
+	for !p.isStopped && p.active != nil && p.active.unwrittenCount.Load() > 0 && time.Since(history.Stopped) < flushTimeout {
+		time.Sleep(time.Millisecond)
+	}
 	return history
 }
 
@@ -106,7 +118,10 @@ func (p *publisher) sendFrame(index int) {
 }
 
 func (p *publisher) maintainConnections(ctx context.Context) {
-	now := time.Now()
+	now, pingInterval := time.Now(), time.Second
+	if p.backoff.isActive(now) {
+		pingInterval = backoffPingInterval
+	}
 	for _, o := range p.origins {
 		if o.connection == nil && now.After(o.nextDial) {
 			o.connection = p.client.connect(ctx, o.endpoint, p.events, nil)
@@ -114,62 +129,42 @@ func (p *publisher) maintainConnections(ctx context.Context) {
 		if o.connection == nil {
 			continue
 		}
-		if now.Sub(o.dialed) > 3*time.Second && now.Sub(o.lastHeard) > 3*time.Second {
+		if now.Sub(o.dialed) > originTimeout && now.Sub(o.lastHeard) > originTimeout {
 			o.close()
 		}
 		if o.isAccepted && now.Sub(o.lastSent) > 200*time.Millisecond-frameInterval {
 			o.send(EncodeBinary(TypeHeartbeat, byte(stateHealthy), p.getNewestID()))
 			o.lastSent = now
 		}
-		if o.isAccepted && now.Sub(o.lastPing) > time.Second {
+		if o.isAccepted && now.Sub(o.lastPing) > pingInterval-frameInterval/2 {
 			o.send(EncodeBinary(TypePing, toClock(now)))
 			o.lastPing = now
 		}
 	}
 }
 
-func (p *publisher) selectOrigin() {
-	for index, standby := range p.origins {
-		isAwaitingFirst := index > 0 && p.lastMove.IsZero() && time.Since(p.history.Granted) < silenceTimeout
-		if standby != p.active && standby.isUsable() && !isAwaitingFirst && p.shouldMoveTo(standby) {
-			p.activateOrigin(standby)
-			return
-		}
-	}
-}
-
-func (p *publisher) shouldMoveTo(standby *origin) bool {
-	if p.active == nil || p.active.state == stateDraining {
-		return true
-	}
-	if time.Since(p.lastMove) < p.moveDelay {
-		return false
-	}
-	nextIndex := 0
-	if standby.status.RootsNewest.Epoch == p.grant.Epoch {
-		nextIndex = int(standby.status.RootsNewest.Sequence)
-	}
+// findFirstKeptIndex returns the index of the oldest frame that is under 2 s old, or unsaved and under 30 s old.
+func (p *publisher) findFirstKeptIndex(now time.Time) int {
 	frames := p.history.Frames
-	return time.Since(p.active.lastHeard) > silenceTimeout ||
-		p.active.state == stateStarved && standby.state == stateHealthy && (standby.status.HasRoots || !p.active.status.HasRoots) ||
-		standby.status.RootsStarved && nextIndex < len(frames) && time.Since(frames[nextIndex].Time) > 200*time.Millisecond
+	return sort.Search(len(frames), func(index int) bool {
+		age := now.Sub(frames[index].Time)
+		return age < 2*time.Second || frames[index].Sequence > p.savedThrough && age < 30*time.Second
+	})
 }
 
-func (p *publisher) activateOrigin(next *origin) {
-	if time.Since(p.lastMove) > 2*p.moveDelay+time.Second {
-		p.moveDelay = 0
-	}
+func (p *publisher) activateOrigin(next *origin, reason string, now time.Time) {
 	if p.active != nil {
 		p.active.send(EncodeJSON(TypePause, Object{}))
-		p.moveDelay = min(max(2*p.moveDelay, minMoveDelay), 8*time.Second)
+		p.backoff.start(now)
 	}
-	p.active, p.lastMove, next.lastHeard = next, time.Now(), time.Now()
-	p.history.Activations = append(p.history.Activations, record.Command{Time: p.lastMove, Node: next.node})
-	next.send(EncodeJSON(TypeActivate, Object{"saved_through": p.savedThrough, "target_kbps": p.targetKbps}))
-	for index, frame := range p.history.Frames {
-		if age := time.Since(frame.Time); age < 2*time.Second || frame.Sequence > p.savedThrough && age < 30*time.Second {
-			p.sendFrame(index)
-		}
+	for _, o := range p.origins {
+		o.pongs = pongHistory{leastRoundTrip: o.pongs.leastRoundTrip}
+	}
+	p.active, p.lastMove, next.lastHeard = next, now, now
+	p.history.Activations = append(p.history.Activations, record.Activation{Time: now, Node: next.node, SavedThrough: p.savedThrough, Reason: reason})
+	next.send(EncodeJSON(TypeActivate, Object{"saved_through": p.savedThrough, "target_kbps": p.targetKbps, "has_keyframe_budget": p.options.HasKeyframeBudget}))
+	for index := p.findFirstKeptIndex(now); index < len(p.history.Frames); index++ {
+		p.sendFrame(index)
 	}
 	p.sendEnd()
 }
@@ -180,6 +175,7 @@ func (p *publisher) handleEvent(e event) {
 	o.lastHeard = e.time
 	switch {
 	case e.isOpened:
+		o.lastPing = time.Now() // Publish and Accept give the first round trip.
 		o.send(p.client.EncodePublish(p.grant, p.options))
 	case e.isClosed:
 		*o = origin{endpoint: o.endpoint, nextDial: e.time.Add(250 * time.Millisecond)}
@@ -193,10 +189,17 @@ func (p *publisher) handleEvent(e event) {
 
 func (p *publisher) handleMessage(o *origin, e event) {
 	history := p.history
+	if o.state == stateStarved {
+		o.lastStarved = e.time
+	}
 	switch messageType, body := decodeMessage(e.message); messageType {
 	case TypeAccept:
 		o.isAccepted, o.state, o.clockOffset = true, body.State, body.ServerTime-toClock(e.time)
+		o.pongs.leastRoundTrip = e.time.Sub(o.lastPing)
 	case TypePong:
+		if sent := clockOrigin.Add(time.Duration(bigEndian.Uint64(e.message[1:])) * time.Microsecond); !sent.Before(p.lastMove) {
+			o.pongs.addPong(sent, e.time)
+		}
 		o.clockOffset = max(o.clockOffset, int64(bigEndian.Uint64(e.message[9:]))-toClock(e.time))
 	case TypeHeartbeat:
 		o.state = e.message[1]

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	attemptStagger = 700 * time.Millisecond
-	attemptTimeout = 2 * attemptStagger
+	attemptStagger = 1100 * time.Millisecond
+	attemptTimeout = 8 * time.Second
 	silenceTimeout = 300 * time.Millisecond
 )
 
@@ -156,6 +156,8 @@ func (v *viewer) maintainConnections(ctx context.Context) {
 		case attempt.isAccepted && (attempt.state == stateHealthy || isActiveLost):
 			v.activateConnection(attempt)
 			attempt.send(EncodeJSON(TypeResume, Object{"cursor": v.cursor}))
+		case attempt.state >= stateStarved:
+			v.closeConnection(attempt)
 		}
 	}
 	if !v.needsFailover() || len(v.attempts) == 2 || time.Now().Before(v.nextAttempt) ||
