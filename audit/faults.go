@@ -42,16 +42,17 @@ func (kind fault) getEffect() record.Effect {
 	return record.Stopped
 }
 
-// recordFault calls apply, and returns the function that heals the fault and records it for each of nodes.
-func (r *run) recordFault(effect record.Effect, nodes []*cluster.Node, apply func() (heal func())) (heal func()) {
+// recordFault calls apply, and returns the function that heals the fault and records a copy of template for each of nodes.
+func (r *run) recordFault(template record.Fault, nodes []*cluster.Node, apply func() (heal func())) (heal func()) {
 	start := time.Now()
 	healFault := apply()
 	return func() {
 		healFault()
-		interval := record.Interval{Start: start, End: time.Now()}
+		template.Interval = record.Interval{Start: start, End: time.Now()}
 		r.record.Update(func() {
 			for _, node := range nodes {
-				r.record.Faults = append(r.record.Faults, record.Fault{Interval: interval, Node: node.ID, Role: node.Role, Effect: effect})
+				template.Node, template.Role = node.ID, node.Role
+				r.record.Faults = append(r.record.Faults, template)
 			}
 		})
 	}
@@ -60,7 +61,8 @@ func (r *run) recordFault(effect record.Effect, nodes []*cluster.Node, apply fun
 func (r *run) injectFault(kind fault, node *cluster.Node) (heal func()) {
 	r.logStep("%s %s", kind, node.ID)
 	r.record.Update(func() { r.record.FaultCount++ })
-	return r.recordFault(kind.getEffect(), []*cluster.Node{node}, func() func() { return r.applyFault(kind, node) })
+	template := record.Fault{Effect: kind.getEffect(), DropsClientPackets: kind == faultIsolate}
+	return r.recordFault(template, []*cluster.Node{node}, func() func() { return r.applyFault(kind, node) })
 }
 
 func (r *run) applyFault(kind fault, node *cluster.Node) (heal func()) {

@@ -51,7 +51,7 @@ func runAbandonmentScenario(r *run) {
 }
 
 func (r *run) partitionCoordinators(effect record.Effect, peers []*cluster.Node) (heal func()) {
-	return r.recordFault(effect, r.Coordinators, func() func() {
+	return r.recordFault(record.Fault{Effect: effect}, r.Coordinators, func() func() {
 		return r.Partition(cluster.GetAddresses(r.Coordinators...), cluster.GetAddresses(peers...))
 	})
 }

@@ -79,6 +79,13 @@ func FormatReport(history *record.Record) (report string, violationCount int) {
 	}
 	fmt.Fprintf(&text, "%d node faults, %d encoders, %d viewers on %d connections, %d replays with %d gaps, %d scheduling stalls\n",
 		history.FaultCount, len(history.Encoders), len(history.Viewers), connectionCount, len(history.Replays), gapCount, len(history.Stalls))
+	activationCounts := map[string]int{}
+	for _, encoder := range history.Encoders {
+		for _, activation := range encoder.Activations {
+			activationCounts[activation.Reason]++
+		}
+	}
+	fmt.Fprintf(&text, "activations by reason: %v\n", activationCounts)
 	for _, check := range checks {
 		r := evaluateCheck(history, check.evaluate)
 		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d excused %6d invalid\n",

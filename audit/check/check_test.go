@@ -56,6 +56,14 @@ func (f fixture) dropReplayFrames(startIndex, endIndex int) {
 	f.replay.FrameCount = len(f.replay.Frames)
 }
 
+// addRetransmittedRequests adds count keyframe requests that arrive together after a partition of 1.9 s.
+func (f fixture) addRetransmittedRequests(count int) {
+	silence := getInterval(9, 10.9)
+	f.Faults = []record.Fault{{Interval: silence, Node: "origin-0", Effect: record.Unreachable, DropsClientPackets: true}}
+	f.encoder.KeyframeRequests = slices.Repeat([]record.Command{{Time: silence.End, Node: "origin-0", Silence: silence}}, count)
+	f.viewer.Class = record.Requester
+}
+
 // defects maps each check to changes that it must detect.
 var defects = map[string]map[string]func(fixture){
 	"exact_bytes": {
@@ -110,9 +118,16 @@ var defects = map[string]map[string]func(fixture){
 		f.Viewers = append(f.Viewers, &record.Viewer{Match: "m", Class: record.Slow, Stopped: getTime(61)})
 		f.encoder.Bitrates = []record.Command{{Time: getTime(9), TargetKbps: 700}}
 	}},
-	"keyframe_spacing": {"300 ms": func(f fixture) {
-		f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.3)}}
-	}},
+	"keyframe_spacing": {
+		"390 ms": func(f fixture) {
+			f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.39)}}
+		},
+		"440 ms twice": func(f fixture) {
+			f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.44)}, {Time: getTime(9.88)}}
+		},
+		"five requests after a partition of 1.9 s": func(f fixture) { f.addRetransmittedRequests(5) },
+		"two requests after a pause":               func(f fixture) { f.addRetransmittedRequests(2); f.Faults[0].DropsClientPackets = false },
+	},
 	"keyframe_cause": {"fast viewer": func(f fixture) { f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}} }},
 	"keyframe_cost": {
 		"11%": func(f fixture) { f.addExtraKeyframes(2, 15, 119, 6500) },
@@ -167,6 +182,7 @@ var defects = map[string]map[string]func(fixture){
 func TestValidRecordPasses(t *testing.T) {
 	f := newFixture()
 	f.dropViewerFrames(200, 230)
+	f.addRetransmittedRequests(4)
 	if report, violationCount := FormatReport(f.Record); violationCount != 0 {
 		t.Fatal(report)
 	}

@@ -37,23 +37,41 @@ func (c *checker) countAudience(match string, at time.Time) (slowCount, viewerCo
 	return slowCount, viewerCount
 }
 
-// checkKeyframeSpacing measures each origin's requests on arrival, so it allows the jitter of an undetected stall.
+// checkKeyframeSpacing requires that each origin can have sent its requests 500 ms apart. It gives each request the
+// earliest send time that keeps this spacing, which must not follow the arrival.
 func (c *checker) checkKeyframeSpacing() {
-	const spacing, jitter = 500 * time.Millisecond, 100 * time.Millisecond
+	const spacing = 500 * time.Millisecond
 	for _, encoder := range c.Encoders {
-		previous := map[string]time.Time{}
+		nextPermitted := map[string]time.Time{}
 		for _, request := range encoder.KeyframeRequests {
-			gap := request.Time.Sub(previous[request.Node])
-			previous[request.Node] = request.Time
+			sent, permitted := c.getEarliestSendTime(request), nextPermitted[request.Node]
+			isEarly := request.Time.Before(permitted)
+			if !isEarly && sent.Before(permitted) {
+				sent = permitted
+			}
+			nextPermitted[request.Node] = sent.Add(spacing)
 			if overlapsAny(c.Degraded, request.Time, request.Time) {
-				continue // A healed partition delivers delayed requests together.
+				continue // Overlapping faults can delay requests by any time.
 			}
 			c.checkedCount++
-			if gap < spacing-jitter {
-				c.addTimingViolation(request.Time, "%s sent two keyframe requests for %s within %v", request.Node, encoder.Match, gap)
+			if isEarly {
+				c.addTimingViolation(request.Time, "%s sent a keyframe request for %s at least %v early", request.Node, encoder.Match, permitted.Sub(request.Time))
 			}
 		}
 	}
+}
+
+// getEarliestSendTime allows the jitter of an undetected stall. A request that arrives at the end of a silence, during
+// which its origin's packets were dropped, was retransmitted and can be as old as that silence.
+func (c *checker) getEarliestSendTime(request record.Command) time.Time {
+	const jitter = 100 * time.Millisecond
+	silence := request.Silence
+	if request.Time.Sub(silence.End) < jitter && slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+		return fault.Node == request.Node && fault.DropsClientPackets && overlapsAny([]record.Interval{fault.Interval}, silence.Start, silence.End)
+	}) {
+		return silence.Start
+	}
+	return request.Time.Add(-jitter)
 }
 
 // checkKeyframeCause permits no request in a match whose viewers are all fast or slow and joined in its first second.

@@ -48,6 +48,7 @@ type Command struct {
 	Time       time.Time
 	Node       string
 	TargetKbps int
+	Silence    Interval // For a KeyframeRequest: the latest time for which its connection was silent for over 700 ms.
 }
 
 // Activation is an Activate message that an encoder sent.
@@ -189,8 +190,9 @@ const (
 // Fault is one fault of one node.
 type Fault struct {
 	Interval
-	Node, Role string
-	Effect     Effect
+	Node, Role         string
+	Effect             Effect
+	DropsClientPackets bool
 }
 
 // Record is the history of one scenario. Clients add their history when they stop.

@@ -23,6 +23,7 @@ type origin struct {
 	lastSent, lastPing time.Time
 	nextDial           time.Time
 	lastStarved        time.Time
+	silence            record.Interval
 	pongs              pongHistory
 }
 
@@ -172,6 +173,9 @@ func (p *publisher) activateOrigin(next *origin, reason string, now time.Time) {
 func (p *publisher) handleEvent(e event) {
 	index := slices.IndexFunc(p.origins, func(o *origin) bool { return o.connection == e.source })
 	o := p.origins[index]
+	if o.isAccepted && e.time.Sub(o.lastHeard) > 700*time.Millisecond {
+		o.silence = record.Interval{Start: o.lastHeard, End: e.time}
+	}
 	o.lastHeard = e.time
 	switch {
 	case e.isOpened:
@@ -210,7 +214,7 @@ func (p *publisher) handleMessage(o *origin, e event) {
 		history.Saved = append(history.Saved, record.Range{Epoch: first.Epoch, First: first.Sequence, Last: last, Time: e.time})
 		p.savedThrough = max(p.savedThrough, last)
 	case TypeKeyframeRequest:
-		history.KeyframeRequests = append(history.KeyframeRequests, record.Command{Time: e.time, Node: o.node})
+		history.KeyframeRequests = append(history.KeyframeRequests, record.Command{Time: e.time, Node: o.node, Silence: o.silence})
 		if o == p.active && decodeFrameID(e.message[1:]).Sequence >= p.keyframe {
 			p.hasKeyframeRequest = true
 		}
