@@ -8,10 +8,14 @@ const (
 	burstBytes = 4500
 	// capacityTimeConstant is the busy time in which a proven rate decays to 37%.
 	capacityTimeConstant = 8 * time.Second
-	// A proof assumes a transfer time of at least proofTimingError, plus the round
-	// trip divided by roundTripErrorDivisor, because that may be overstated.
-	proofTimingError      = 10 * time.Millisecond
-	roundTripErrorDivisor = 3
+	// proofTimingError is added to the transfer time of a proof.
+	proofTimingError = 10 * time.Millisecond
+	// The round trip may be overstated, so a proof counts minTransferShare of it as
+	// transfer time. It counts doubtfulTransferShare after slow samples, and for the
+	// firstFlightsBytes of a connection, which one pause can have delayed.
+	minTransferShare      = 1.0 / 3
+	doubtfulTransferShare = 0.8
+	firstFlightsBytes     = 20_000
 	// Beyond distantRoundTrip, a fast link that started with small flights would fall
 	// behind the stream before it had proven its rate. It is assumed to have no token bucket.
 	distantRoundTrip = 120 * time.Millisecond
@@ -46,13 +50,16 @@ type capacityBound struct {
 type delivery struct {
 	endOffset                uint64
 	arrivalTime, propagation time.Duration
+	// transferShare of the propagation time may really be transfer time.
+	transferShare float64
 	// burstBytes of them may have taken no time.
 	burstBytes int
 }
 
 // computeRate returns the least rate that delivers the bytes from startOffset on, sent from sendTime on.
 func (d *delivery) computeRate(startOffset uint64, sendTime time.Duration) float64 {
-	transferTime := max(d.arrivalTime-sendTime-d.propagation, d.propagation/roundTripErrorDivisor) + proofTimingError
+	elapsed := d.arrivalTime - sendTime
+	transferTime := max(elapsed-d.propagation, time.Duration(d.transferShare*float64(min(d.propagation, elapsed)))) + proofTimingError
 	return (float64(d.endOffset-startOffset) - float64(d.burstBytes)) / transferTime.Seconds()
 }
 
@@ -81,7 +88,7 @@ func (l *linkModel) getTrustedPropagation(now time.Duration) time.Duration {
 
 // getProvenRate returns the highest rate that a frame's deadline may rely on.
 func (l *linkModel) getProvenRate(now time.Duration) float64 {
-	if l.rate.isSlow() && !l.isLossy(now) && l.rate.sustained < maxUnprovenRatio*l.capacity.byteRate {
+	if l.rate.isSlow() && l.rate.deficitTime >= maxStallTime && !l.isLossy(now) && l.rate.sustained < maxUnprovenRatio*l.capacity.byteRate {
 		return max(l.capacity.byteRate, min(l.rate.sustained, l.rate.current))
 	}
 	return l.capacity.byteRate
@@ -95,11 +102,27 @@ func (l *linkModel) hasAmpleRate() bool {
 func (l *linkModel) updateCapacity(now time.Duration, endOffset uint64, arrival, busyTime time.Duration) {
 	l.capacity.byteRate = blendRates(min(l.capacity.byteRate, maxRiseRatio*l.rate.streamRate), capacityTimeConstant, 0, min(busyTime, maxSampleWeight))
 	delivered := delivery{endOffset: endOffset, arrivalTime: arrival, propagation: l.getTrustedPropagation(now)}
+	if delivered.transferShare = minTransferShare; l.rate.deficitTime > 0 || endOffset < firstFlightsBytes {
+		delivered.transferShare = doubtfulTransferShare
+	}
 	if delivered.propagation <= distantRoundTrip || l.isLossy(now) {
 		delivered.burstBytes = burstBytes
 	}
 	l.capacity.addDelivery(&l.log, delivered)
 	l.hasCarriedStream = l.hasCarriedStream || l.capacity.byteRate > recoveredRateRatio*l.rate.streamRate
+}
+
+// updateBusyRate is given a sample whose last byte was delayed by queueTime.
+func (l *linkModel) updateBusyRate(sample rateSample, endOffset uint64, queueTime time.Duration) {
+	_, writeStart := l.log.findWrite(endOffset)
+	switch isFast := l.ackInterval >= fastAckInterval; {
+	case l.hasAmpleRate(), isFast && (queueTime < weakQueueTime || endOffset == l.sentBytes):
+		l.busyRate = maxByteRate
+	case isFast || writeStart < l.ackedBytes || sample.busyTime == sample.elapsed:
+		l.busyRate = clampRate(sample.deliveryRate)
+	default:
+		l.busyRate = max(l.busyRate, sample.deliveryRate)
+	}
 }
 
 // limitBurst returns the rate that a sample of byteRate may count as. Bytes that were
@@ -116,7 +139,7 @@ func (l *linkModel) limitBurst(now time.Duration, byteRate float64) float64 {
 // burst after a pause looks the same on a link that has really slowed.
 func (l *linkModel) restoreRates(byteRate float64) {
 	rate, fastRate := &l.rate, fastRateRatio*l.rate.streamRate
-	if max(l.capacity.latestRate, byteRate) > fastRate {
+	if max(l.capacity.latestRate, byteRate) > fastRate || l.capacity.latestRate > outlierRatio*rate.current {
 		restored := max(l.capacity.latestRate, min(rate.sustained, l.capacity.byteRate))
 		rate.current, rate.sustained = clampRate(max(rate.current, restored)), max(rate.sustained, min(restored, fastRate))
 	}

@@ -52,7 +52,10 @@ type linkModel struct {
 	rate            rateEstimator
 	roundTrip       roundTripEstimator
 	capacity        capacityBound
-	flights         flightHistory
+	// busyRate is the delivery rate of the latest sample in which the link had a queue,
+	// or a higher one since. Unlike the other rates, it owes nothing to the round trip.
+	busyRate float64
+	flights  flightHistory
 	// hasCarriedStream is true once the capacity bound has been near the stream's rate.
 	hasCarriedStream bool
 	// lossTime is when the transport last reported a lost packet, and
@@ -231,14 +234,20 @@ func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time
 	// A link that keeps up delivers at the stream's rate, whatever its own. Jitter or
 	// a longer route would make that rate look like the link's limit.
 	last, _ := l.log.findWrite(endOffset)
+	queueTime := arrival - last.sendTime - l.roundTrip.least.duration
+	l.updateBusyRate(sample, endOffset, queueTime)
 	if l.ackInterval >= fastAckInterval && sample.deliveryRate > dipRatio*l.rate.streamRate &&
-		arrival-last.sendTime-l.roundTrip.least.duration < fastLinkDelayTolerance {
+		queueTime < fastLinkDelayTolerance {
 		sample.busyTime, sample.upperBound = 0, maxByteRate
 	}
 	// Without an idle link, a sudden rise cannot be told from an overstated round trip.
 	provenRate := max(l.rate.current, sample.deliveryRate)
 	if !l.roundTrip.verified && l.rate.isSlow() && sample.byteRate > maxUnverifiedRise*provenRate {
 		sample.byteRate, l.needsIdle = provenRate, !l.wasIdle || l.unqueuedOffset == 0
+	}
+	// Nor can it be from a few bytes, on a link that has been slow for a while.
+	if l.rate.deficitTime >= fastLinkEvidence && endOffset-l.ackedBytes < burstBytes {
+		sample.byteRate = min(sample.byteRate, maxUnverifiedRise*provenRate)
 	}
 	sample.byteRate = l.limitBurst(now, sample.byteRate)
 	l.recordPause(now, l.rate.addSample(sample))

@@ -16,9 +16,9 @@ const (
 	safeQueueTime = 180 * time.Millisecond
 	// A lossless link may also be sent a multiple of the largest flight that it has
 	// delivered: flightGrowthRatio, or slowFlightRatio if it may be slow. The second
-	// allows for the bytes of that flight that had already left the queue.
+	// allows for the bytes of that flight that were not in the queue at the same time.
 	flightGrowthRatio = 2.0
-	slowFlightRatio   = 0.8
+	slowFlightRatio   = 0.6
 	// A first acknowledgement that took longer than slowFirstAckTime is more likely
 	// to be distant than slow.
 	slowFirstAckTime = 200 * time.Millisecond
@@ -74,7 +74,7 @@ func (s *Subscriber) getFlightRatio(now time.Duration) float64 {
 	switch {
 	case link.capacity.latestRate > slowRateRatio*rate.streamRate,
 		rate.deficitTime == 0 && (!rate.afterSlow || rate.isMeasured() || link.roundTrip.least.duration > slowFirstAckTime),
-		!s.isWeak(now) && (link.hasCarriedStream || !rate.isSlow() && link.getTrustedPropagation(now) > minRoundTripRise):
+		!s.isWeak(now) && (link.hasCarriedStream || rate.isMeasured() && !rate.isSlow() && link.getTrustedPropagation(now) > minRoundTripRise):
 		return flightGrowthRatio
 	}
 	return slowFlightRatio

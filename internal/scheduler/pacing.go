@@ -120,7 +120,12 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 	if rate := &link.rate; rate.isMeasured() && rate.isUnsettled(s.isWeak(now)) {
 		sustainedArrival += receiptMargin/2 + divideByRate(min(link.countBytesInFlight()+remaining, startupMarginBytes), rate.sustained)
 	}
-	provenArrival := start + divideByRate(link.countBytesInFlight()+remaining, link.getProvenRate(now))
+	provenRate := link.getProvenRate(now)
+	if !s.isWeak(now) {
+		// Such a link has a long queue, which multiplies any error of the filtered rates.
+		provenRate = min(provenRate, link.busyRate)
+	}
+	provenArrival := start + divideByRate(link.countBytesInFlight()+remaining, provenRate)
 	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival, provenArrival)
 }
 
@@ -207,7 +212,7 @@ func (s *Subscriber) canProbeWithFrame(now time.Duration, frame *ring.Frame) boo
 	if link.getOldestSendTime(now) < now && (link.rate.afterSlow || link.rate.current <= fastRateRatio*link.rate.streamRate) {
 		return false
 	}
-	byteRate := min(link.rate.current, link.rate.sustained, link.capacity.byteRate)
+	byteRate := min(link.rate.current, link.rate.sustained, link.capacity.byteRate, link.busyRate)
 	transferTime := divideByRate(link.countBytesInFlight()+s.countRemainingBytes(frame), byteRate)
 	return now+link.roundTrip.getPropagationTime()+transferTime+link.rate.jitter < frame.Deadline()-deadlineMargin-receiptMargin
 }

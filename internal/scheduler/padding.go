@@ -12,6 +12,9 @@ const (
 	// enough to prove a fast link.
 	paddingDuration = 200 * time.Millisecond
 	minPaddingBytes = 6000
+	// Padding is repeated at once if it proved a higher rate, and otherwise after
+	// paddingInterval, because a stall may have delayed it too.
+	paddingInterval = 500 * time.Millisecond
 )
 
 // paddingState describes the latest padding: the first chunks of the ring's newest
@@ -43,14 +46,17 @@ func (s *Subscriber) shouldSendPadding(now time.Duration, frame *ring.Frame) boo
 	switch {
 	case s.relay || s.isWeak(now) || s.isJoining() || link.getOldestSendTime(now) < now:
 		return false
-	case now-s.padding.sendTime < probeInterval && link.capacity.byteRate <= maxUnverifiedRise*s.padding.provenRate:
+	case now-s.padding.sendTime < paddingInterval && link.capacity.byteRate <= maxUnverifiedRise*s.padding.provenRate:
 		return false
 	case link.countBytesInFlight() == 0:
 		return true
 	}
-	// The low estimate has cut this write short, although no sample confirms it.
-	return frame.Kind != protocol.Keyframe && !link.rate.afterSlow &&
-		min(link.rate.sustained, link.capacity.byteRate) < link.rate.streamRate && s.getSafeSlack(now, frame) < 0
+	rate := &link.rate
+	if frame.Kind == protocol.Keyframe || rate.afterSlow || min(rate.sustained, link.capacity.byteRate) >= rate.streamRate {
+		return false
+	}
+	// The low estimate may have cut this write short, although no sample confirms it.
+	return s.getSafeSlack(now, frame) < 0 || rate.isMeasured() && rate.current > rate.streamRate && s.mayOverflowQueue(now, frame)
 }
 
 // takePaddingChunk returns the next chunk of padding, if any is due. The deferred frame

@@ -32,6 +32,10 @@ var environments = []struct {
 	{"reconnecting", func(viewer *conditions) {
 		viewer.driverTick, viewer.disconnections = 33*millisecond, repeatInterval(viewer.seed, 11*time.Second, 30*millisecond)
 	}},
+	{"coalescing", func(viewer *conditions) {
+		useIdleDriver(viewer)
+		viewer.options.WriteInterval = 200 * millisecond
+	}},
 	{"pausing", func(viewer *conditions) {
 		useIdleDriver(viewer)
 		viewer.readPauses = repeatInterval(viewer.seed, 2300*millisecond, 200*millisecond)
@@ -44,7 +48,7 @@ var environments = []struct {
 }
 
 // predictableEnvironments have no delay that the scheduler cannot foresee.
-var predictableEnvironments = environments[:3]
+var predictableEnvironments = environments[:4]
 
 func repeatInterval(seed uint64, period, length time.Duration) (intervals []interval) {
 	for start := period + time.Duration(seed%2000)*millisecond; start < time.Minute; start += period {

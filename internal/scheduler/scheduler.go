@@ -88,7 +88,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 		padding: paddingState{sendTime: distantPast},
 		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
-			ackInterval: InitialAckInterval,
+			ackInterval: InitialAckInterval, busyRate: maxByteRate,
 			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast, lossTime: distantPast,
 		},
 	}

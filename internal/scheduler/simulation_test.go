@@ -52,8 +52,6 @@ type conditions struct {
 	uplinkStalls, driverPauses []interval
 	// proxyLossTime, if not 0, is when TCP loses a packet on its way to a nearby proxy.
 	proxyLossTime time.Duration
-	// coalesceDelay is how long the driver holds a frame for a subscriber that is caught up.
-	coalesceDelay time.Duration
 	// ackTick, if not 0, is the resolution of the viewer's acknowledgement timer.
 	ackTick time.Duration
 }
@@ -102,6 +100,7 @@ type simulation struct {
 	subscriber                     Subscriber
 	downlink, uplink               []event
 	wakeTime, statusTime           time.Duration
+	lastOutputTime                 time.Duration
 	connectionBytes                int
 	firstSendTime                  time.Duration
 	waitsForLink, wasInOutage      bool
@@ -153,7 +152,7 @@ func (s *simulation) runConnection(now, end time.Duration) {
 	s.wakeTime, s.statusTime = now, now+statusInterval
 	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, distantPast, InitialAckInterval
 	for s.err == nil {
-		serverTime := min(s.wakeTime, s.statusTime, s.getAckReadTime(), s.getFrameWakeTime())
+		serverTime := min(s.getDriverWakeTime(), s.getAckReadTime())
 		serverTime = deferPast(roundUp(max(serverTime, now), s.driverTick), s.driverPauses)
 		receiveTime := deferPast(getArrivalTime(s.downlink), s.readPauses)
 		now = max(now, min(serverTime, receiveTime, s.tailDrop.wakeTime, deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)))
@@ -172,14 +171,15 @@ func (s *simulation) runConnection(now, end time.Duration) {
 	}
 }
 
-func (s *simulation) getFrameWakeTime() time.Duration {
+// getDriverWakeTime returns when the driver runs if no acknowledgement arrives.
+func (s *simulation) getDriverWakeTime() time.Duration {
 	switch {
-	case s.appendCount == len(s.stream.appendTimes):
-		return Never
-	case s.waitsForLink:
-		return s.stream.appendTimes[s.appendCount]
+	case s.options.WriteInterval > 0 && s.lastOutputTime-s.subscriber.startTime > protocol.MaxFrameAge:
+		return s.lastOutputTime + s.options.WriteInterval
+	case s.appendCount < len(s.stream.appendTimes):
+		return min(s.wakeTime, s.statusTime, s.stream.appendTimes[s.appendCount])
 	}
-	return s.stream.appendTimes[s.appendCount] + s.coalesceDelay
+	return min(s.wakeTime, s.statusTime)
 }
 
 func (s *simulation) getAckReadTime() time.Duration {
@@ -206,6 +206,9 @@ func (s *simulation) runDriver(now time.Duration) {
 		}
 		s.writeChunk(now, send.Data)
 	}
+	if s.sentBytes > previousBytes || now-s.lastOutputTime >= protocol.HeartbeatInterval {
+		s.lastOutputTime = now
+	}
 	s.writeCount += min(s.sentBytes-previousBytes, 1)
 	if s.wakeTime = s.subscriber.WakeTime(); s.wakeTime <= now {
 		s.err = fmt.Errorf("WakeTime %v is not after now, %v", s.wakeTime, now)
@@ -230,7 +233,7 @@ func (s *simulation) reportLoss(now time.Duration) {
 }
 
 func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
-	if s.statusTime = now + max(statusInterval, s.coalesceDelay); s.statusTime > s.stream.duration {
+	if s.statusTime = now + statusInterval; s.statusTime > s.stream.duration {
 		s.statusTime = Never
 	}
 	rateKbps, _ := s.link.GetRate(now)

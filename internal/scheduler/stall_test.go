@@ -71,7 +71,7 @@ func (g generator) drawBroadbandViewer(stream *recordedStream) conditions {
 	return conditions{
 		seed: g.Uint64(), joinTime: g.drawMillis(2000, 4000), jitter: jitter, uplinkJitter: jitter, slowStart: true,
 		link:       link.NewConstant(g.drawLogUniform(20, 60)*float64(stream.bitrateKbps), g.drawMillis(10, 50), 50*millisecond),
-		driverTick: 10 * millisecond, coalesceDelay: drawOneOf(g, 0, 100*millisecond, 200*millisecond),
+		driverTick: 10 * millisecond, options: Options{WriteInterval: drawOneOf(g, 0, 100*millisecond, 200*millisecond)},
 	}
 }
 

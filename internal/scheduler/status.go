@@ -67,8 +67,11 @@ type Status struct {
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
 	link, previousLevel, previousInterval := &s.link, s.history.level, s.link.ackInterval
 	s.history.updateLevel(now, link)
-	if s.isWeak(now) || link.rate.isSlow() {
+	if s.isWeak(now) {
 		link.ackInterval = max(weakAckInterval, s.writeInterval)
+	} else if link.rate.isSlow() {
+		// After a stall, each acknowledgement releases the next flight.
+		link.ackInterval = min(link.ackInterval, weakAckInterval)
 	} else if s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot) {
 		link.ackInterval = max(fastAckInterval, 2*s.writeInterval)
 	}
