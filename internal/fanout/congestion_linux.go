@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,7 +29,7 @@ type congestionSelector struct {
 
 // selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
 func (c *congestionSelector) selectInitialAlgorithm(descriptor int) {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := readTCPInfo(descriptor)
 	if c.isLossless = err == nil && info.Min_rtt <= maxUnpacedRTTMicros; !c.isLossless {
 		c.isFinal = setCongestionControl(descriptor, viewerCongestionControl) != nil
 	}
@@ -41,11 +40,11 @@ func (c *congestionSelector) adaptAlgorithm(descriptor int) {
 	if c.isFinal {
 		return
 	}
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := readTCPInfo(descriptor)
 	if err != nil {
 		return
 	}
-	if name := c.selectAlgorithm(info); name != "" && setCongestionControl(descriptor, name) != nil {
+	if name := c.selectAlgorithm(&info); name != "" && setCongestionControl(descriptor, name) != nil {
 		c.isFinal = true
 	}
 }
@@ -66,12 +65,8 @@ func (c *congestionSelector) selectAlgorithm(info *unix.TCPInfo) string {
 // pollLoss reports whether the path has lost packets since the last report, and
 // TCP's least round-trip time.
 func (c *congestionSelector) pollLoss(descriptor int) (minRoundTrip time.Duration, hasLoss bool) {
-	// unix.GetsockoptTCPInfo would allocate for each acknowledgement.
-	var info unix.TCPInfo
-	size := uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
-		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	if errno != 0 {
+	info, err := readTCPInfo(descriptor)
+	if err != nil {
 		return 0, false
 	}
 	return time.Duration(info.Min_rtt) * time.Microsecond, c.recordLosses(&info)

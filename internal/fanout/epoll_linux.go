@@ -17,6 +17,10 @@ import (
 // A loop without sessions never wakes, so a nearly idle node runs few timers.
 const sessionsPerLoopStep = 16
 
+// hugePageHeapSize covers the heap of a relay with 10,000 viewers. A storm makes the heap
+// grow quickly, and with ordinary pages the faults were a sixth of a handshake's cost.
+const hugePageHeapSize = 256 << 20
+
 // epollDriver spreads sessions over one event loop per core.
 type epollDriver struct {
 	engine        *Engine
@@ -33,6 +37,9 @@ type epollDriver struct {
 func newEpollDriver(engine *Engine) (driver, error) {
 	if err := tuning.ReserveFileTable(); err != nil {
 		engine.logger.Warn("the first burst of connections will be accepted more slowly", "error", err)
+	}
+	if err := tuning.UseHugePages(hugePageHeapSize); err != nil {
+		engine.logger.Debug("the heap uses ordinary pages", "error", err)
 	}
 	d := &epollDriver{engine: engine, coalesceDelay: engine.config.CoalesceDelay, gateYielders: make(chan *yielder, len(engine.workspaces))}
 	for _, w := range engine.workspaces {

@@ -196,7 +196,7 @@ func (h *handshake) acceptSubscription() error {
 		return err
 	}
 	if classifyAdmission(h.config.Kind, subscribe) == resumingViewer {
-		s.pacer.heldAge = maxCatchUpDeferral
+		s.pacer = newCatchUpPacer()
 	}
 	accept.State = s.sentState
 	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {

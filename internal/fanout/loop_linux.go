@@ -26,7 +26,8 @@ type slot struct {
 	queued       bool
 	paused       bool
 	defersFrames bool
-	timersOnly   bool
+	// timersOnly makes new frames and socket events wait until wakeTime.
+	timersOnly bool
 }
 
 // streamGroup is the sessions of one stream on one loop.
@@ -218,7 +219,7 @@ func (l *loop) runSessions(start time.Duration) (drained bool) {
 func (l *loop) runSession(now time.Duration, index slotIndex) {
 	slot := &l.slots[index]
 	s := slot.session
-	s.updatePacer(now, l.isInStorm)
+	s.pacer.update(now-s.phaseTime, l.isInStorm)
 	s.run(now, l.workspace, slot.events)
 	if s.phase == phaseClosed {
 		l.removeSession(index)
@@ -226,7 +227,7 @@ func (l *loop) runSession(now time.Duration, index slotIndex) {
 	}
 	slot.events, slot.queued, slot.defersFrames = 0, false, s.canDeferFrames()
 	slot.wakeTime, slot.priority, slot.paused = s.getWakeTime(), getPriority(s), s.phase != phasePlaying
-	slot.timersOnly = s.runsOnlyOnTimers()
+	slot.timersOnly = s.pacer.isHolding() && !slot.paused && !s.socket.isBlocked()
 	if s.hasPendingWork() {
 		l.enqueueSlot(now, index)
 	}
@@ -236,8 +237,8 @@ func getPriority(s *session) priority {
 	switch {
 	case s.kind == Relays:
 		return priorityRelay
-	case s.pacer.isFrozen():
-		return priorityFrozen
+	case s.pacer.isUrgent() && s.phase == phasePlaying:
+		return priorityUrgent
 	case s.caughtUp:
 		return priorityLive
 	}
@@ -245,7 +246,7 @@ func getPriority(s *session) priority {
 }
 
 func (l *loop) addSession(now time.Duration, s *session) {
-	s.updatePacer(now, l.isInStorm)
+	s.pacer.update(now-s.phaseTime, l.isInStorm)
 	group := l.groups[s.stream]
 	if group == nil {
 		group = &streamGroup{loop: l}

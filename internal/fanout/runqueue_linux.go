@@ -7,7 +7,7 @@ type priority uint8
 
 const (
 	priorityRelay  priority = iota // a child relay: its delay adds to that of all its viewers
-	priorityFrozen                 // a viewer that has resumed and has no frame yet
+	priorityUrgent                 // a viewer that has just resumed, and is frozen or far behind
 	priorityLive                   // a viewer at the live edge
 	priorityBehind                 // a viewer that is catching up or limited by its link
 	priorityCount
@@ -41,7 +41,7 @@ func (q *entryQueue) push(entry queueEntry) {
 	q.entries = append(q.entries, entry)
 }
 
-// runQueue yields relays first, then frozen viewers, and then the viewer that has waited longest.
+// runQueue yields relays first, then urgent viewers, and then the viewer that has waited longest.
 type runQueue [priorityCount]entryQueue
 
 func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
@@ -62,7 +62,7 @@ func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
 func (r *runQueue) pop() (index slotIndex, ok bool) {
 	best := &r[priorityRelay]
 	if best.isEmpty() {
-		best = &r[priorityFrozen]
+		best = &r[priorityUrgent]
 	}
 	if best.isEmpty() {
 		for p := priorityLive; p < priorityCount; p++ {

@@ -11,12 +11,13 @@ func TestRunQueueServesRelaysFirstAndStarvesNobody(t *testing.T) {
 	queue.push(1, 1, priorityLive)
 	queue.push(behindPenalty-1, 2, priorityLive)
 	queue.push(behindPenalty+1, 4, priorityLive)
+	queue.push(behindPenalty+1, 5, priorityUrgent)
 	queue.push(behindPenalty+2, 0, priorityRelay)
 	var order []slotIndex
 	for index, ok := queue.pop(); ok; index, ok = queue.pop() {
 		order = append(order, index)
 	}
-	if expected := []slotIndex{0, 1, 2, 3, 4}; !slices.Equal(order, expected) {
+	if expected := []slotIndex{0, 5, 1, 2, 3, 4}; !slices.Equal(order, expected) {
 		t.Fatalf("order is %v; expected %v", order, expected)
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/rawsocket"
 )
 
 const (
@@ -29,15 +32,27 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 // countUnsentBytes returns how many of the last bytes written the kernel may still
 // transmit: those never sent, and after a packet loss all unacknowledged ones.
 func countUnsentBytes(descriptor int) (int, error) {
-	unacknowledged, err := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+	unacknowledged, err := rawsocket.GetQueueLength(descriptor, unix.SIOCOUTQ)
 	if err != nil || unacknowledged == 0 {
 		return 0, err
 	}
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := readTCPInfo(descriptor)
 	if err != nil || info.Lost > 0 {
-		return int(unacknowledged), err
+		return unacknowledged, err
 	}
 	return int(info.Notsent_bytes), nil
+}
+
+// readTCPInfo is unix.GetsockoptTCPInfo without its allocation, and as a raw system call
+// for the reason that package rawsocket gives.
+func readTCPInfo(descriptor int) (info unix.TCPInfo, err error) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return info, errno
+	}
+	return info, nil
 }
 
 func setCongestionControl(descriptor int, name string) error {

@@ -1,53 +1,59 @@
 package fanout
 
-import "time"
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
 
 // journal/reconnection-storm.md has the measurements behind these values.
 const (
 	// With more than stormHandshakesPerCore pending handshakes, the node is in a storm.
 	stormHandshakesPerCore = 16
-	// maxCatchUpDeferral bounds both how long a viewer's catch-up waits and the frame age
-	// at which it is held. It leaves half of protocol.MaxFrameAge for the link.
-	maxCatchUpDeferral = time.Second
+	// maxHoldTime after a resume, a viewer catches up even if the storm continues.
+	maxHoldTime = time.Second
+	// A viewer is never held at a frame age above maxHeldAge, which leaves the rest of
+	// protocol.MaxFrameAge for a busy loop and the link.
+	maxHeldAge = 700 * time.Millisecond
 )
 
 func (e *Engine) isInStorm() bool {
 	return e.handshakes.countPending() > stormHandshakesPerCore*len(e.workspaces)
 }
 
-// catchUpPacer gives the CPU to viewers that are still frozen. During a storm, a viewer
-// that has just resumed gets frames at about real-time speed, several in each write,
-// and catches up afterwards. Its session owns it.
+// catchUpPacer gives the CPU to the resuming viewers that need it most. During a storm,
+// one that has a picture again gets frames at about real-time speed, several in each
+// write, and catches up afterwards. Its session owns it. The zero value, for any other
+// subscriber, does nothing.
 type catchUpPacer struct {
-	// heldAge is the least age at which output was held, or 0 if the viewer did not resume.
-	heldAge      time.Duration
-	hasSentFrame bool
-	// isRecent is true for maxCatchUpDeferral after the resume, and isActive if the node
-	// is also in a storm.
+	// heldAge is the least frame age at which output was held.
+	heldAge time.Duration
+	// isBehind is true until a frame is sent, and while the last exceeded maxHeldAge.
+	isBehind bool
+	// isRecent and isActive are set by update.
 	isRecent, isActive bool
 }
 
-// updatePacer precedes a run. Without it, a session catches up at once.
-func (s *session) updatePacer(now time.Duration, isInStorm bool) {
-	p := &s.pacer
-	p.isRecent = p.heldAge > 0 && s.phase == phasePlaying && now-s.phaseTime < maxCatchUpDeferral
-	p.isActive = p.isRecent && isInStorm
-}
+func newCatchUpPacer() catchUpPacer { return catchUpPacer{heldAge: maxHeldAge, isBehind: true} }
 
-func (p *catchUpPacer) isFrozen() bool { return p.isRecent && !p.hasSentFrame }
+// update precedes each run. A driver that does not call it gets no pacing.
+func (p *catchUpPacer) update(sinceResume time.Duration, isInStorm bool) {
+	p.isRecent = p.heldAge > 0 && sinceResume < protocol.MaxFrameAge
+	p.isActive = p.isRecent && isInStorm && sinceResume < maxHoldTime
+}
 
 // holdAfterFrame reports whether the output must end after a frame of the given age.
 func (p *catchUpPacer) holdAfterFrame(age time.Duration) bool {
-	if p.hasSentFrame = true; !p.isActive || age > p.heldAge {
+	if p.isBehind = age > maxHeldAge; !p.isActive || age > p.heldAge {
 		return false
 	}
 	p.heldAge = age
 	return true
 }
 
-// runsOnlyOnTimers reports whether new frames and input wait for the session's next
-// timer, which is at most a heartbeat interval away. A viewer does not wait until it has
-// been sent a frame younger than maxCatchUpDeferral.
-func (s *session) runsOnlyOnTimers() bool {
-	return s.pacer.isActive && s.pacer.heldAge < maxCatchUpDeferral && s.phase == phasePlaying && !s.socket.isBlocked()
-}
+// isUrgent reports whether the viewer is still frozen or could soon lose frames.
+func (p *catchUpPacer) isUrgent() bool { return p.isRecent && p.isBehind }
+
+// isHolding reports whether new frames and input may wait for the session's next timer.
+// For a playing session, that is at most a heartbeat interval away.
+func (p *catchUpPacer) isHolding() bool { return p.isActive && !p.isBehind }

@@ -36,3 +36,12 @@ func PollEvents(descriptor int, buffer []unix.EpollEvent) []unix.EpollEvent {
 	}
 	return buffer[:count]
 }
+
+// GetQueueLength returns the bytes in a socket's queue. request is unix.SIOCINQ or unix.SIOCOUTQ.
+func GetQueueLength(descriptor int, request uintptr) (int, error) {
+	var length int32
+	if _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(descriptor), request, uintptr(unsafe.Pointer(&length))); errno != 0 {
+		return 0, errno
+	}
+	return int(length), nil
+}
