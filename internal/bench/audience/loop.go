@@ -11,8 +11,12 @@ import (
 )
 
 const (
-	// pollInterval is the resolution with which viewers write to their sockets.
-	pollInterval = time.Millisecond
+	// The poll interval is the resolution with which viewers write to their sockets. It is
+	// minPollInterval for each viewersPerPollStep viewers of a worker, at most maxPollStepCount
+	// times, because the wake-ups of many loops take cores from the relays.
+	minPollInterval    = time.Millisecond
+	viewersPerPollStep = 1000
+	maxPollStepCount   = 3
 	// completionQueueSize only needs to cover one tick; further senders wait.
 	completionQueueSize = 1024
 )
@@ -47,6 +51,7 @@ func (l *loop) run(ctx context.Context, w *worker) (err error) {
 	defer l.releaseResources()
 	defer cancel()
 
+	pollInterval := minPollInterval * time.Duration(min(max(w.countViewers()/viewersPerPollStep, 1), maxPollStepCount))
 	var polledAt time.Duration
 	for len(l.arrivals)+len(l.viewers) > 0 && ctx.Err() == nil {
 		if len(l.viewers) == 0 {

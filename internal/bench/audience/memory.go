@@ -8,10 +8,7 @@ import (
 )
 
 const (
-	// ballastPerViewer bytes are allocated and never touched. With the worker's GOGC, they
-	// leave room for the garbage of one handshake per viewer between two collections.
-	ballastPerViewer = 40 << 10
-	// heapPerViewer is about the heap's size at a collection.
+	// heapPerViewer exceeds the heap's size at a collection.
 	heapPerViewer = 400 << 10
 	// quietInterval without a dial ends a burst of handshakes.
 	quietInterval = 500 * time.Millisecond
@@ -20,7 +17,7 @@ const (
 // prepareForStorms keeps costs that separate browsers would not have out of a reconnection
 // storm, until the caller calls stop. See journal/reconnection-storm.md.
 func (w *worker) prepareForStorms() (stop func()) {
-	viewerCount := w.Scenario.CountViewers() / w.WorkerCount
+	viewerCount := w.countViewers()
 	// A failure of either only costs time, which the lag meter judges.
 	_ = tuning.ReserveFileTable()
 	_ = tuning.UseHugePages(viewerCount * heapPerViewer)
@@ -32,7 +29,6 @@ func (w *worker) prepareForStorms() (stop func()) {
 // collectAfterBursts collects garbage when half of viewerCount have dialed and dialing
 // has ended. The next storm then reuses resident memory and starts no collection.
 func (w *worker) collectAfterBursts(stopped <-chan struct{}, viewerCount int) {
-	defer runtime.KeepAlive(make([]byte, viewerCount*ballastPerViewer))
 	var previousCount int64
 	for {
 		select {

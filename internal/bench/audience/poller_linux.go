@@ -81,6 +81,6 @@ func (r *receiver) receiveBytes(descriptor int, buffer []byte) (count int, recei
 
 // countUnreadBytes returns the number of bytes in a socket's receive buffer.
 func countUnreadBytes(descriptor int) int {
-	count, _ := unix.IoctlGetUint32(descriptor, unix.SIOCINQ) // fails only for a listener
-	return int(count)
+	count, _ := rawsocket.GetQueueLength(descriptor, unix.SIOCINQ) // fails only for a listener
+	return count
 }

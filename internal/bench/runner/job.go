@@ -108,7 +108,7 @@ func RunJob(ctx context.Context, path string) error {
 		return work.runEncoders(ctx, source)
 	case work.Audience != nil:
 		// At the default, a reconnection storm starts collections that take the relays' cores.
-		const audienceGCPercent = 400
+		const audienceGCPercent = 600
 		debug.SetGCPercent(audienceGCPercent)
 		output, err = work.runAudience(ctx, source)
 	default:
