@@ -12,15 +12,6 @@ import (
 	"tuvalo.example/spectator/internal/rawsocket"
 )
 
-const (
-	// minPassInterval is the least time between the starts of two passes. A busy loop
-	// thus wakes once for many messages, while an idle one answers at once.
-	minPassInterval = time.Millisecond
-	// readBudget is the most that one connection is read in one pass, so that its backlog
-	// delays the others by a fraction of a millisecond.
-	readBudget = 128 << 10
-)
-
 // Loop reads and writes many connections in passes. Each pass visits the connections
 // that have input or output, with one read and one write for a typical visit. See
 // journal/origin-cost.md.
@@ -28,11 +19,10 @@ type Loop struct {
 	poller *poller
 	wake   chan struct{}
 
-	mutex   sync.Mutex      // guards the fields below; taken after a Conn's mutex
-	members map[int]*member // by descriptor
-	// requests are the members that need a visit whether or not they are readable.
-	requests []*member
+	mutex    sync.Mutex      // guards the fields below; taken after a Conn's mutex
+	members  map[int]*member // by descriptor
 	isClosed bool
+	schedule
 }
 
 // member is a connection while a Loop serves it.
@@ -45,8 +35,10 @@ type member struct {
 	idleDeadline atomic.Int64
 	result       chan error
 
-	// The current pass owns these fields.
-	isInPass, isReadable, isRemoved bool
+	// The loop's mutex guards these fields.
+	passNumber uint64 // of the latest visit
+	hasVisit   bool   // that visit has not ended
+	isRemoved  bool
 }
 
 // NewLoop starts a Loop. The caller must close it.
@@ -55,7 +47,9 @@ func NewLoop() (_ *Loop, err error) {
 	if l.poller, err = newPoller(l.signalWork); err != nil {
 		return nil, err
 	}
-	go l.run()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startWorker()
 	return l, nil
 }
 
@@ -71,8 +65,7 @@ func (l *Loop) Close() {
 // fails, or no message arrives for idleTimeout. Afterwards c cannot be read, and the
 // caller must close it.
 func (l *Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler) error {
-	// The TLS layer or the decoder may already hold input, so the first visit reads.
-	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1), isReadable: true}
+	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1)}
 	m.idleDeadline.Store(int64(clock.Now() + idleTimeout))
 	if err := l.addMember(m); err != nil {
 		return err
@@ -116,8 +109,10 @@ func (l *Loop) removeMember(m *member, cause error) {
 	l.poller.removeSocket(m.descriptor)
 	l.mutex.Lock()
 	delete(l.members, m.descriptor)
+	m.isRemoved = true
 	l.mutex.Unlock()
-	if m.isRemoved, m.conn.requestFlush = true, nil; m.conn.isClosed {
+	l.signalWork() // a closed loop ends with its last member
+	if m.conn.requestFlush = nil; m.conn.isClosed {
 		_ = m.conn.stream.Close()
 	}
 	m.result <- cause
@@ -138,48 +133,14 @@ func (l *Loop) signalWork() {
 	}
 }
 
-func (l *Loop) run() {
-	defer l.poller.close()
-	current := pass{visit: l.visitMember}
-	for {
-		startedAt := clock.Now()
-		switch isFinished := l.collectMembers(&current); {
-		case isFinished:
-			return
-		case len(current.members) == 0:
-			l.poller.requestNotification()
-			<-l.wake
-		default:
-			current.visitAll()
-			time.Sleep(startedAt + minPassInterval - clock.Now())
-		}
-	}
-}
-
-// collectMembers adds the members that need a visit to next.
-func (l *Loop) collectMembers(next *pass) (isFinished bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, event := range l.poller.pollSockets(len(l.members)) {
-		m := l.members[int(event.Fd)]
-		m.isReadable = true
-		next.addMember(m)
-	}
-	for _, m := range l.requests {
-		next.addMember(m)
-	}
-	clear(l.requests)
-	l.requests = l.requests[:0]
-	return l.isClosed && len(l.members) == 0
-}
-
 // visitMember reads before it writes, so that an answer leaves in the same visit.
-func (l *Loop) visitMember(now time.Duration, m *member, buffer []byte) {
+func (l *Loop) visitMember(now time.Duration, current visit, buffer []byte) {
+	m := current.member
 	var err error
-	if m.isReadable || int64(now) >= m.idleDeadline.Load() {
+	if current.isReadable || int64(now) >= m.idleDeadline.Load() {
+		m.conn.socket.SetReadBudget(current.readBudget)
 		err = m.readMessages(now, buffer)
 	}
-	m.isInPass, m.isReadable = false, false
 	c := m.conn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -192,7 +153,6 @@ func (l *Loop) visitMember(now time.Duration, m *member, buffer []byte) {
 }
 
 func (m *member) readMessages(now time.Duration, buffer []byte) error {
-	m.conn.socket.SetReadBudget(readBudget)
 	for {
 		message, err := m.conn.readMessageInto(buffer)
 		if errors.Is(err, rawsocket.ErrWouldBlock) {
