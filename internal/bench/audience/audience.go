@@ -63,9 +63,6 @@ type worker struct {
 
 func (w *worker) getRunTime() time.Duration { return clock.Now() - w.Start }
 
-// countViewers returns about how many viewers the worker runs at once.
-func (w *worker) countViewers() int { return w.Scenario.CountViewers() / w.WorkerCount }
-
 // Run returns once the worker's last viewer has left. If ctx ends first, it returns
 // the error of ctx with the counters so far.
 func Run(ctx context.Context, config Config) (*checker.Result, error) {

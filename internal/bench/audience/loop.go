@@ -11,12 +11,8 @@ import (
 )
 
 const (
-	// The poll interval is the resolution with which viewers write to their sockets. It is
-	// minPollInterval for each viewersPerPollStep viewers of a worker, at most maxPollStepCount
-	// times, because the wake-ups of many loops take cores from the relays.
-	minPollInterval    = time.Millisecond
-	viewersPerPollStep = 1000
-	maxPollStepCount   = 3
+	// pollInterval is the resolution with which viewers write to their sockets.
+	pollInterval = time.Millisecond
 	// completionQueueSize only needs to cover one tick; further senders wait.
 	completionQueueSize = 1024
 )
@@ -51,7 +47,6 @@ func (l *loop) run(ctx context.Context, w *worker) (err error) {
 	defer l.releaseResources()
 	defer cancel()
 
-	pollInterval := minPollInterval * time.Duration(min(max(w.countViewers()/viewersPerPollStep, 1), maxPollStepCount))
 	var polledAt time.Duration
 	for len(l.arrivals)+len(l.viewers) > 0 && ctx.Err() == nil {
 		if len(l.viewers) == 0 {

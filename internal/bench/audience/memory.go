@@ -17,7 +17,7 @@ const (
 // prepareForStorms keeps costs that separate browsers would not have out of a reconnection
 // storm, until the caller calls stop. See journal/reconnection-storm.md.
 func (w *worker) prepareForStorms() (stop func()) {
-	viewerCount := w.countViewers()
+	viewerCount := w.Scenario.CountViewers() / w.WorkerCount
 	// A failure of either only costs time, which the lag meter judges.
 	_ = tuning.ReserveFileTable()
 	_ = tuning.UseHugePages(viewerCount * heapPerViewer)

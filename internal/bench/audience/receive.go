@@ -76,7 +76,7 @@ func (c *connection) readSocket(now time.Duration) {
 	for c.readable {
 		room := v.limits.simulatedBytes - v.link.GetBacklog(now)
 		if missing := v.limits.minReadBytes - room; missing > 0 {
-			v.readAt = min(v.readAt, max(v.link.GetFinishTime(now, missing), now+minPollInterval))
+			v.readAt = min(v.readAt, max(v.link.GetFinishTime(now, missing), now+pollInterval))
 			return
 		}
 		limit, start := min(room, readBufferSize), c.socket.wireOffset
