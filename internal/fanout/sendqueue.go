@@ -61,7 +61,7 @@ func (q *sendQueue) removeTransmitted(offset int64) {
 	for len(marks) > 0 && marks[0].endOffset <= offset {
 		marks = marks[1:]
 	}
-	q.markCount, q.transmittedBytes = copy(q.marks[:], marks), offset
+	q.markCount = copy(q.marks[:], marks)
 }
 
 // getCheckTime returns when the oldest recorded frame must have been transmitted.
@@ -72,10 +72,23 @@ func (q *sendQueue) getCheckTime() time.Duration {
 	return q.marks[0].deadline - deadlineMargin
 }
 
+// removeDueFrames forgets the frames that had to be transmitted by dueTime, and reports
+// whether they all were. On a link that has stopped, a transmission does not count.
+func (q *sendQueue) removeDueFrames(dueTime time.Duration, linkHasStopped bool) (ok bool) {
+	for q.getCheckTime() <= dueTime {
+		if linkHasStopped || q.marks[0].endOffset > q.transmittedBytes {
+			return false
+		}
+		q.removeTransmitted(q.marks[0].endOffset)
+	}
+	return true
+}
+
 // recordFrameEnd notes that the output so far ends a frame.
 func (s *session) recordFrameEnd(now, deadline time.Duration) {
 	if s.sendQueue.markCount == maxMarkCount && s.sendQueue.measureTime != now {
 		s.measureSendQueue(now)
+		s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
 	}
 	s.sendQueue.addFrame(now, deadline, s.socket.getOutputOffset())
 }
@@ -96,11 +109,11 @@ func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
 // a frame after its deadline. It needs no workspace, so a driver may call it while
 // the session waits to run.
 func (s *session) enforceFrameDeadline(now time.Duration) {
-	margin := s.subscriber.GetTransmitMargin(now)
+	margin, hasStopped := s.subscriber.GetTransmitMargin(now)
 	if s.phase == phaseClosed || now+margin < s.sendQueue.getCheckTime() {
 		return
 	}
-	if s.measureSendQueue(now); now+margin >= s.sendQueue.getCheckTime() {
+	if s.measureSendQueue(now); !s.sendQueue.removeDueFrames(now+margin, hasStopped) {
 		s.closeSocket(closedExpired)
 	}
 }
@@ -122,14 +135,17 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 	}
 }
 
+// measureSendQueue forgets only the frames that the peer's TCP has acknowledged,
+// because any other may still be retransmitted.
 func (s *session) measureSendQueue(now time.Duration) {
 	s.sendQueue.measureTime = now
-	kernelBytes, err := countUnsentBytes(s.socket.descriptor)
+	kernelBytes, unacknowledgedBytes, err := countUnsentBytes(s.socket.descriptor)
 	if err != nil {
 		s.closeSocket(closedByPeer)
 		return
 	}
-	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(kernelBytes))
+	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(unacknowledgedBytes))
+	s.sendQueue.transmittedBytes = s.socket.writtenBytes - int64(kernelBytes)
 	s.setUnsentBytes(int64(kernelBytes + len(s.socket.backlog)))
 }
 

@@ -27,7 +27,8 @@ func TestCheckTimeIsNeverLaterThanAnUntransmittedFrameRequires(t *testing.T) {
 				frames = append(frames, next)
 				queue.addFrame(next.deadline-time.Duration(rapid.IntRange(0, 2).Draw(t, "seconds left"))*time.Second, next.deadline, next.endOffset)
 			} else {
-				queue.removeTransmitted(rapid.Int64Range(queue.transmittedBytes, next.endOffset).Draw(t, "offset"))
+				queue.transmittedBytes = rapid.Int64Range(queue.transmittedBytes, next.endOffset).Draw(t, "offset")
+				queue.removeTransmitted(queue.transmittedBytes)
 			}
 			required := scheduler.Never
 			for _, frame := range frames {
@@ -155,4 +156,16 @@ func TestStalledViewersAreClosedWhileAnotherGetsEveryFrame(t *testing.T) {
 		requireEqual(t, "stalled and expired connections", closes[closedStalled].Load()+closes[closedExpired].Load(), stalledCount)
 		requireEqual(t, "most struggling viewers", mostStruggling, stalledCount)
 	})
+}
+
+func TestAnUnacknowledgedFrameExpiresOnAStoppedLink(t *testing.T) {
+	queue := sendQueue{transmittedBytes: 200}
+	queue.addFrame(0, time.Second, 100)
+	queue.addFrame(0, 2*time.Second, 200)
+	if !queue.removeDueFrames(time.Second, false) || queue.markCount != 1 {
+		t.Fatalf("%d marks remain after the first frame's deadline; expected the second frame's", queue.markCount)
+	}
+	if queue.removeDueFrames(2*time.Second, true) {
+		t.Error("removeDueFrames = true although the second frame may be retransmitted after its deadline")
+	}
 }

@@ -24,8 +24,9 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 }
 
 // countUnsentBytes returns the length of the send buffer, bytes in flight included.
-func countUnsentBytes(descriptor int) (int, error) {
-	return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+func countUnsentBytes(descriptor int) (unsent, unacknowledged int, err error) {
+	unsent, err = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+	return unsent, unsent, err
 }
 
 type congestionSelector struct{}

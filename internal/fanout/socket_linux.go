@@ -31,16 +31,16 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 
 // countUnsentBytes returns how many of the last bytes written the kernel may still
 // transmit: those never sent, and after a packet loss all unacknowledged ones.
-func countUnsentBytes(descriptor int) (int, error) {
-	unacknowledged, err := rawsocket.GetQueueLength(descriptor, unix.SIOCOUTQ)
+func countUnsentBytes(descriptor int) (unsent, unacknowledged int, err error) {
+	unacknowledged, err = rawsocket.GetQueueLength(descriptor, unix.SIOCOUTQ)
 	if err != nil || unacknowledged == 0 {
-		return 0, err
+		return 0, 0, err
 	}
 	info, err := readTCPInfo(descriptor)
 	if err != nil || info.Lost > 0 {
-		return unacknowledged, err
+		return unacknowledged, unacknowledged, err
 	}
-	return int(info.Notsent_bytes), nil
+	return int(info.Notsent_bytes), unacknowledged, nil
 }
 
 // readTCPInfo is unix.GetsockoptTCPInfo without its allocation, and as a raw system call

@@ -78,6 +78,9 @@ func (c *capacityBound) addDelivery(log *sendLog, delivered delivery) {
 
 func (l *linkModel) isLossy(now time.Duration) bool { return now-l.lossTime < linkMemory }
 
+// hasLostPackets does not expire, because a link stops losing packets once its queue is kept short.
+func (l *linkModel) hasLostPackets() bool { return l.lossTime != distantPast }
+
 // getTrustedPropagation does not take the wait for a retransmission for distance.
 func (l *linkModel) getTrustedPropagation(now time.Duration) time.Duration {
 	if l.isLossy(now) {

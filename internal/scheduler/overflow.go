@@ -57,7 +57,8 @@ func (s *Subscriber) mayOverflowQueue(now time.Duration, frame *ring.Frame) bool
 	case frame.Kind == protocol.Keyframe && link.ackedBytes < link.flights.peakOffset && link.rate.isSlow() && now-s.dipTime >= linkMemory:
 		// Its earlier chunks may have been dropped, and the loss not yet be reported.
 		return true
-	case !link.isLossy(now) && float64(inFlight+remaining) <= s.getFlightRatio(now)*float64(link.flights.deliveredBytes):
+	case !link.isLossy(now) && (!link.hasLostPackets() || !s.isWeak(now)) &&
+		float64(inFlight+remaining) <= s.getFlightRatio(now)*float64(link.flights.deliveredBytes):
 		return false
 	}
 	queueTime := divideByRate(inFlight, link.getProvenRate(now))

@@ -57,7 +57,7 @@ const (
 	refillTime    = 60 * time.Millisecond
 	// keyframeQueueTime is added for all chunks of a keyframe but the last. They
 	// cannot make a frame stale, and they use a rising rate before it is measured.
-	// A lossy link goes without it, because its queue may be shorter.
+	// A link that has lost packets goes without it, because its queue may be shorter.
 	keyframeQueueTime = 300 * time.Millisecond
 	// Sending stops while a write is unacknowledged for a round trip, the
 	// acknowledgement interval and maxUnackedTime, which exceeds maxDriverDelay.
@@ -236,7 +236,7 @@ func (s *Subscriber) hasQueueRoom(now time.Duration, frame *ring.Frame) bool {
 	limit := fastQueueTime
 	if weak && !s.relay {
 		limit = weakQueueTime + s.wakeDelay
-		if frame.Kind == protocol.Keyframe && s.chunkIndex < frame.ChunkCount-1 && !link.isLossy(now) {
+		if frame.Kind == protocol.Keyframe && s.chunkIndex < frame.ChunkCount-1 && !link.hasLostPackets() {
 			limit += keyframeQueueTime
 		}
 	}

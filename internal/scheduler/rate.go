@@ -26,12 +26,14 @@ const (
 	// Time constants of rateEstimator's fields. That of current is for a fall; for a
 	// rise it is the jitter.
 	currentTimeConstant   = 150 * time.Millisecond
-	sustainedTimeConstant = 800 * time.Millisecond
+	sustainedTimeConstant = 600 * time.Millisecond
 	meanTimeConstant      = 4 * time.Second
 	// maxSampleWeight keeps an outage from dominating sustained once it has ended.
 	maxSampleWeight = 300 * time.Millisecond
 	// minOutageTime is the least delay after which a link may have a different rate.
 	minOutageTime = 700 * time.Millisecond
+	// outageSettlingTime of samples establish that rate.
+	outageSettlingTime = 800 * time.Millisecond
 	// maxJitter keeps a change of rate from counting wholly as jitter.
 	maxJitter = 80 * time.Millisecond
 )
@@ -166,7 +168,7 @@ func (r *rateEstimator) updateSustained(sample rateSample, byteRate float64) {
 	r.previousSustained, r.sustained = r.sustained, max(capped, restored)
 
 	if r.unsettledTime = max(r.unsettledTime-weight, 0); r.getExcessTime(sample) > minOutageTime {
-		r.unsettledTime = sustainedTimeConstant
+		r.unsettledTime = outageSettlingTime
 	}
 }
 

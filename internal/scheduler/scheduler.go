@@ -126,8 +126,8 @@ func (s *Subscriber) HandleLoss(now, minRoundTrip time.Duration) {
 // frame is appended, an acknowledgement arrives or WakeTime passes.
 func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send, ok bool) {
 	if now >= s.wakeTime {
-		s.wakeDelay = trackPeak(s.wakeDelay, min(now-s.wakeTime, maxDriverDelay))
-		s.link.recordPause(now, now-s.wakeTime)
+		s.wakeDelay = trackPeak(s.wakeDelay, min(max(now-s.wakeTime, s.writeInterval), maxDriverDelay))
+		s.link.recordPause(now, now-s.wakeTime-s.writeInterval)
 	}
 	frame := s.selectFrame(now, snapshot)
 	if frame == nil {

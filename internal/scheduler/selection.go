@@ -51,9 +51,9 @@ const (
 
 	// A weak link switches to a newer keyframe when its GOP could still arrive with
 	// keyframeSlack to spare. An unsteady link keeps enough to outlast a dip, which
-	// would otherwise cost the whole GOP.
-	keyframeSlack         = 100 * time.Millisecond
-	unsteadyKeyframeSlack = 800 * time.Millisecond
+	// would otherwise cost the whole GOP. That slack includes the deadline's margin.
+	keyframeSlack         = 160 * time.Millisecond
+	unsteadyKeyframeSlack = 850 * time.Millisecond
 	// planningSlack allows for the variation of frame sizes within a GOP.
 	planningSlack = 110 * time.Millisecond
 	// minOmissionGain is the link time that omitting a keyframe must save, because
@@ -246,7 +246,8 @@ func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snap
 		return slack < 0
 	}
 	keyframe, byteRate := snapshot.GetFrame(snapshot.KeyframeIndex), s.getExpectedRate()
-	slack := s.getDeadline(now, keyframe) - s.link.predictArrival(now, keyframe.MessageBytes, byteRate)
+	deadline := s.getDeadline(now, keyframe)
+	slack := deadline - s.link.predictArrival(now, keyframe.MessageBytes, byteRate)
 	if slack < 0 {
 		return false
 	}
@@ -257,7 +258,7 @@ func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snap
 	gopDuration := cmp.Or(snapshot.KeyframeInterval, protocol.MaxFrameAge)
 	requiredSlack := keyframeSlack
 	if now-s.dipTime < linkMemory {
-		requiredSlack = unsteadyKeyframeSlack
+		requiredSlack = unsteadyKeyframeSlack - (keyframe.Deadline() - deadline)
 	}
 	if slack > requiredSlack+max(divideByRate(estimateT0Bytes(snapshot, gopDuration), byteRate)-gopDuration, 0) {
 		return false

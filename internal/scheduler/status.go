@@ -13,6 +13,8 @@ const (
 	InitialAckInterval = 40 * time.Millisecond
 	weakAckInterval    = 80 * time.Millisecond
 	fastAckInterval    = 250 * time.Millisecond
+	// Only a link with a proven rareAckRateRatio of the stream's rate acknowledges more rarely.
+	rareAckRateRatio = 1.7
 	// A connection keeps InitialAckInterval until it has acknowledged startupTime of the stream.
 	startupTime = 500 * time.Millisecond
 
@@ -73,7 +75,10 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 		// After a stall, each acknowledgement releases the next flight.
 		link.ackInterval = min(link.ackInterval, weakAckInterval)
 	} else if s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot) {
-		link.ackInterval = max(fastAckInterval, 2*s.writeInterval)
+		// A link that barely keeps up must report a slowdown before a second of frames is queued.
+		if link.ackInterval = fastAckInterval; link.capacity.byteRate > rareAckRateRatio*snapshot.ByteRate {
+			link.ackInterval = max(fastAckInterval, 2*s.writeInterval)
+		}
 	}
 	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
 	shedding := link.rate.isSlowOnAverage() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&
@@ -87,15 +92,18 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	}
 }
 
-// GetTransmitMargin returns how long before its deadline a frame must have left the
-// sender for the last time. It is 0 unless a slow link has stopped: what is
-// retransmitted when that link returns still has to pass its queue.
-func (s *Subscriber) GetTransmitMargin(now time.Duration) time.Duration {
+// GetTransmitMargin reports whether the link has stopped, so that every unacknowledged
+// byte may be transmitted again. margin is how long before its deadline a frame must then
+// have left the sender for the last time, to pass the queue of a slow link.
+func (s *Subscriber) GetTransmitMargin(now time.Duration) (margin time.Duration, hasStopped bool) {
 	link := &s.link
-	if link.getOverdueTime(now) > stoppedOverdueTime && !s.relay && (s.isWeak(now) || link.capacity.byteRate < adequateRateRatio*link.rate.streamRate) {
-		return stoppedLinkMargin
+	if s.relay || link.getOverdueTime(now) <= stoppedOverdueTime {
+		return 0, false
 	}
-	return 0
+	if s.isWeak(now) || link.ackedBytes > 0 && link.capacity.byteRate < adequateRateRatio*link.rate.streamRate {
+		margin = stoppedLinkMargin
+	}
+	return margin, true
 }
 
 // NeedsKeyframe reports whether the driver should request a keyframe later than

@@ -22,6 +22,7 @@ func (g generator) drawShapedViewer(stream *recordedStream) conditions {
 
 func useShapedLinkStream(g generator, options *streamOptions) {
 	options.bitrateKbps, options.keyframeInterval, options.keyframeRatio = drawOneOf(g, 250, 600, 1500), 2*time.Second, 8
+	options.duration = drawOneOf(g, propertyDuration, 3*linkMemory)
 	options.stalls = drawOneOf(g, nil, g.drawIntervals(0, 2500))
 }
 
