@@ -26,19 +26,20 @@ type scenario struct {
 }
 
 var scenarios = map[string]scenario{
-	"live":        {6, 3, runLiveScenario},
-	"origins":     {3, 3, runOriginScenario},
-	"archive":     {3, 3, runArchiveScenario},
-	"encoders":    {3, 3, runEncoderScenario},
-	"recovery":    {2, 4, runRecoveryScenario},
-	"abandonment": {2, 3, runAbandonmentScenario},
-	"random":      {6, 4, runRandomScenario},
+	"live":         {6, 3, runLiveScenario},
+	"origins":      {3, 3, runOriginScenario},
+	"coordinators": {2, 3, runCoordinatorScenario},
+	"archive":      {3, 3, runArchiveScenario},
+	"encoders":     {3, 3, runEncoderScenario},
+	"recovery":     {2, 4, runRecoveryScenario},
+	"abandonment":  {2, 3, runAbandonmentScenario},
+	"random":       {6, 4, runRandomScenario},
 }
 
 func main() {
 	binary := flag.String("binary", "", "path of the tuvalo program (required)")
 	seed := flag.Uint64("seed", 1, "seed of the fault schedules")
-	names := flag.String("scenarios", "live,origins,archive,encoders,recovery,abandonment,random", "scenarios to run in parallel")
+	names := flag.String("scenarios", "live,origins,coordinators,archive,encoders,recovery,abandonment,random", "scenarios to run in parallel")
 	flag.Parse()
 	var err error
 	if name := os.Getenv(scenarioVariable); *binary == "" {
