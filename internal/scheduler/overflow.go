@@ -12,6 +12,8 @@ const (
 	// recoveryTime is how much a packet dropped from a full queue can delay its frame.
 	// A frame with less slack must not overflow the link's queue.
 	recoveryTime = time.Second
+	// shortRecoveryTime is the same if no other bytes are in flight.
+	shortRecoveryTime = 350 * time.Millisecond
 	// safeQueueTime is what any link's queue is assumed to hold.
 	safeQueueTime = 180 * time.Millisecond
 	// A lossless link may also be sent a multiple of the largest flight that it has
@@ -66,6 +68,13 @@ func (s *Subscriber) mayOverflowQueue(now time.Duration, frame *ring.Frame) bool
 		queueTime -= now - max(link.getOldestSendTime(now), link.getLastArrivalTime()-link.roundTrip.getPropagationTime())
 	}
 	return queueTime > max(safeQueueTime+s.wakeDelay-divideByRate(remaining, link.capacity.byteRate), 0)
+}
+
+// mayOverflowEmptyQueue reports whether the rest of frame alone may exceed the queue of a
+// link that has lost packets. Its retransmission would then find that queue nearly empty.
+func (s *Subscriber) mayOverflowEmptyQueue(frame *ring.Frame) bool {
+	link := &s.link
+	return link.hasLostPackets() && link.rate.isSlow() && divideByRate(s.countRemainingBytes(frame)-burstBytes, link.capacity.byteRate) > safeQueueTime
 }
 
 // getFlightRatio lets the flights of a link grow while its low rate may be an effect of

@@ -171,7 +171,7 @@ func (s *Subscriber) shouldWithholdLastChunk(now time.Duration, frame *ring.Fram
 	switch {
 	case s.relay:
 		return slack < 0 && s.isWeak(now)
-	case slack < recoveryTime && s.mayOverflowQueue(now, frame):
+	case slack < recoveryTime && s.mayOverflowQueue(now, frame), slack < shortRecoveryTime && s.mayOverflowEmptyQueue(frame):
 		return true
 	case slack < 0:
 		return !s.canProbeWithFrame(now, frame)

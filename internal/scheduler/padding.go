@@ -12,6 +12,8 @@ const (
 	// enough to prove a fast link.
 	paddingDuration = 200 * time.Millisecond
 	minPaddingBytes = 6000
+	// Retransmission timeouts give fewer than minSteadyCount slow samples that agree.
+	minSteadyCount = 4
 	// Padding is repeated at once if it proved a higher rate, and otherwise after
 	// paddingInterval, because a stall may have delayed it too.
 	paddingInterval = 500 * time.Millisecond
@@ -30,6 +32,8 @@ type paddingState struct {
 	chunkCount    int
 	// provenRate is the capacity bound at that time.
 	provenRate float64
+	// isBrief limits it to one chunk on a steadily slow link, whose next keyframe it delays.
+	isBrief bool
 	// isAvailable is the result of canPad for the next frame.
 	isAvailable bool
 }
@@ -46,7 +50,8 @@ func (s *Subscriber) shouldSendPadding(now time.Duration, frame *ring.Frame) boo
 	switch {
 	case s.relay || s.isWeak(now) || s.isJoining() || link.getOldestSendTime(now) < now:
 		return false
-	case now-s.padding.sendTime < paddingInterval && link.capacity.byteRate <= maxUnverifiedRise*s.padding.provenRate:
+	case now-s.padding.sendTime < paddingInterval && link.capacity.byteRate <= maxUnverifiedRise*s.padding.provenRate &&
+		(!s.padding.isBrief || link.rate.steadyCount >= minSteadyCount):
 		return false
 	case link.countBytesInFlight() == 0:
 		return true
@@ -68,9 +73,10 @@ func (s *Subscriber) takePaddingChunk(now time.Duration, snapshot *ring.Snapshot
 	}
 	if now != padding.sendTime && s.shouldSendPadding(now, deferred) {
 		*padding = paddingState{sendTime: now, keyframeIndex: snapshot.KeyframeIndex, provenRate: provenRate, isAvailable: true}
+		padding.isBrief = s.link.rate.steadyCount >= minSteadyCount
 	}
 	keyframe := snapshot.GetFrame(snapshot.KeyframeIndex)
-	if now != padding.sendTime || padding.keyframeIndex != snapshot.KeyframeIndex ||
+	if now != padding.sendTime || padding.keyframeIndex != snapshot.KeyframeIndex || padding.isBrief && padding.chunkCount > 0 ||
 		padding.chunkCount*keyframe.ChunkSize >= max(minPaddingBytes, int(provenRate*paddingDuration.Seconds())) {
 		return Send{}, false
 	}

@@ -60,6 +60,8 @@ type rateEstimator struct {
 	// deficitTime is the time of all such samples since the link last proved a higher
 	// rate. Unlike slowTime, it survives a burst.
 	deficitTime time.Duration
+	// steadyCount is how many consecutive samples of a slow link agreed with current.
+	steadyCount int
 	// jitter is the recent peak of how much longer a transfer took than predicted.
 	jitter time.Duration
 	// sustained is unbiased. It decides whether a frame can arrive in time.
@@ -123,6 +125,9 @@ func (r *rateEstimator) setLowerBound(byteCount int, elapsed time.Duration) {
 // addSample returns the length of the pause that sample shows to have ended, or 0.
 func (r *rateEstimator) addSample(sample rateSample) (pause time.Duration) {
 	r.updateSlowTime(sample)
+	if r.steadyCount++; !r.afterSlow || max(sample.byteRate, r.current) > outlierRatio*min(sample.byteRate, r.current) {
+		r.steadyCount = 0
+	}
 	sustainedSample := sample.byteRate
 	if sample.busyTime < min(minBusyTime, sample.elapsed) && sample.byteRate < r.current {
 		// The link had too little to send to show its rate.

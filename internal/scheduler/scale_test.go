@@ -37,6 +37,18 @@ func (g generator) drawNarrowPhone(reconnects bool) conditions {
 	return viewer
 }
 
+// varyNarrowPhone gives half of the viewers coalesced writes, half of them jitter, and a
+// quarter the constant link of wide_tree.yaml.
+func (g generator) varyNarrowPhone(viewer *conditions) {
+	viewer.options.WriteInterval = drawOneOf(g, 0, 170*millisecond)
+	if g.IntN(2) == 0 {
+		viewer.jitter, viewer.uplinkJitter = g.drawMillis(5, 40), g.drawMillis(5, 40)
+	}
+	if g.IntN(4) == 0 {
+		viewer.link = link.NewConstant(g.drawLogUniform(80, 230), viewer.link.RTT, time.Second)
+	}
+}
+
 // BenchmarkLateFramesAtScale counts the unexcused late frames of 100,000 weak
 // viewers, a quarter of whom reconnect once. It takes about 200 CPU seconds.
 func BenchmarkLateFramesAtScale(b *testing.B) {
@@ -50,6 +62,7 @@ func BenchmarkLateFramesAtScale(b *testing.B) {
 			g := generator{rand.New(rand.NewPCG(seed, 3))}
 			for index := range viewerCount {
 				viewer := g.drawNarrowPhone(index%4 == 0)
+				g.varyNarrowPhone(&viewer)
 				result := simulateViewer(stream, viewer)
 				if lateCount.Add(int64(result.countLate(&viewer))); result.err != nil {
 					return result.err
