@@ -50,6 +50,12 @@ groups:
         annotations:
           summary: Frames for fast viewers leave the relay over 500 ms old at the 99th percentile.
 
+      - alert: TuvaloRelaySaturated
+        expr: increase(tuvalo_fanout_saturations_total[10m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: Many fast viewers are repeatedly delayed at once. Check the relay's network and host.
+
       - alert: TuvaloRelayStarved
         expr: tuvalo_relay_starved_matches > 0
         for: 2m

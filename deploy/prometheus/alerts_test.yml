@@ -93,6 +93,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tuvalo_fanout_saturations_total{instance="faulty"}', values: '0+1x40'}
+      - {series: 'tuvalo_fanout_saturations_total{instance="healthy"}', values: '0x25 1x15'}
+    alert_rule_test:
+      - alertname: TuvaloRelaySaturated
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: Many fast viewers are repeatedly delayed at once. Check the relay's network and host.
+
+  - interval: 1m
+    input_series:
       - {series: 'tuvalo_relay_starved_matches{instance="faulty"}', values: '3x40'}
       - {series: 'tuvalo_relay_starved_matches{instance="healthy"}', values: '0+0x40'}
     alert_rule_test:
