@@ -28,6 +28,12 @@ Two lost disks could recover by themselves too, but that silently drops writes, 
   transfer now gets 500 ms.
 - After an 8 s partition healed, the isolated member still had no leader 5 s later, so the check for an excluded member
   made it rejoin. That is slower than necessary but safe, and it was left.
+- The audit lost the quorum for good with one lost disk. A restarted member asked a leader that had just lost its last
+  follower to replace it. The removal stayed in that leader's log, and was committed once the member had resumed with its
+  old identity, which left the leader and the wiped member. A leader now confirms its quorum first. But every rejoin
+  gives up an identity for a moment, and etcd cannot swap two members atomically. So the only member that can still vote
+  now makes itself the whole cluster, if all three answer and at most one disk is lost. It first commits its whole log,
+  because etcd would discard entries that the lost leader may have acknowledged.
 
 ## Ports
 

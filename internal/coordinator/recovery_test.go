@@ -92,6 +92,32 @@ func TestClusterRestartWithOneOldDiskLosesNoMatch(t *testing.T) {
 	f.requireMatchesEverywhere("a", "b")
 }
 
+func TestDiskLossDuringAnotherRejoinNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.startMatch(0, "a")
+
+	// Coordinator 0 stops after the removal of its identity, with its log intact.
+	f.stopNodes("coordinator-0")
+	restoreDisk := f.backUpDisk(0)
+	f.startNodes("coordinator-0")
+	f.requireMatchesEverywhere("a")
+	f.startMatch(1, "b")
+	f.stopNodes("coordinator-0", "coordinator-1")
+	restoreDisk()
+	f.wipeDisk(1)
+	f.startNodes("coordinator-0", "coordinator-1")
+	f.requireMatchesEverywhere("a", "b")
+
+	// Coordinator 2 stops after it has deleted its log.
+	f.startMatch(0, "c")
+	f.stopNodes(allCoordinators...)
+	testenv.RequireNoError(t, os.RemoveAll(filepath.Join(f.coordinators[2].DataDirectory, "etcd")))
+	f.wipeDisk(1)
+	f.startNodes(allCoordinators...)
+	f.requireMatchesEverywhere("a", "b", "c")
+}
+
 func TestLiveMatchesAreServedWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, replicatedSpec, Config{})

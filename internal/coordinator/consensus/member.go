@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,7 +34,7 @@ const (
 	startPollInterval     = 200 * time.Millisecond
 	waitLogInterval       = 5 * time.Second
 	// exclusionCheckCount is the number of consecutive checks, a second apart, in
-	// which only the peers have a leader before this member rejoins.
+	// which this member has no prospect of a leader before it restarts etcd.
 	exclusionCheckCount = 5
 	// leaderTransferTimeout replaces etcd's 7 s, which a leader waits in full when
 	// all coordinators stop together.
@@ -68,6 +69,8 @@ type Member struct {
 	raftHandler http.Handler
 
 	replaceMutex sync.Mutex // serializes membership changes
+	// isJoining and isRemoved are the fields of memberState that are not on disk.
+	isJoining, isRemoved atomic.Bool
 }
 
 // NewMember validates config. The member is idle until Run.
@@ -131,16 +134,16 @@ func (m *Member) startWhenSafe(ctx context.Context) (*embed.Etcd, error) {
 			}
 		case action == actionBootstrap && logError != nil:
 			return nil, logError
-		case action != actionWait, m.config.ForceNewCluster && self.hasLog():
-			m.config.Logger.Info("starting etcd", "has_log", self.hasLog(), "force_new_cluster", m.config.ForceNewCluster)
-			config := m.newEtcdConfig(m.config.URLs)
-			config.ForceNewCluster = m.config.ForceNewCluster && self.hasLog()
-			return embed.StartEtcd(config)
+		case action == actionRecover, m.config.ForceNewCluster && self.hasLog():
+			return m.startAsOnlyMember()
+		case action != actionWait:
+			m.config.Logger.Info("starting etcd", "has_log", self.hasLog())
+			return embed.StartEtcd(m.newEtcdConfig(m.config.URLs))
 		}
 		if time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
 			m.config.Logger.Warn("waiting for the other coordinators before starting etcd",
-				"answering_peer_count", len(peers), "has_log", self.hasLog(), "error", errors.Join(logError, rejoinError))
+				"answering_peer_count", len(peers), "has_log", self.hasLog(), "removed", self.Removed, "error", errors.Join(logError, rejoinError))
 		}
 		select {
 		case <-ctx.Done():
@@ -150,6 +153,16 @@ func (m *Member) startWhenSafe(ctx context.Context) (*embed.Etcd, error) {
 	}
 }
 
+func (m *Member) startAsOnlyMember() (*embed.Etcd, error) {
+	m.config.Logger.Warn("starting etcd as the only member; the other coordinators rejoin from this disk")
+	if err := m.commitLog(); err != nil {
+		return nil, fmt.Errorf("commit the log on disk: %w", err)
+	}
+	config := m.newEtcdConfig(m.config.URLs)
+	config.ForceNewCluster = true
+	return embed.StartEtcd(config)
+}
+
 // rejoinCluster deletes the local log only after a quorum without this member
 // has committed its replacement, which proves that the quorum has all the data.
 func (m *Member) rejoinCluster(ctx context.Context, peers []memberState) (*embed.Etcd, error) {
@@ -157,9 +170,12 @@ func (m *Member) rejoinCluster(ctx context.Context, peers []memberState) (*embed
 	if err != nil {
 		return nil, err
 	}
+	m.isJoining.Store(true)
+	defer m.isJoining.Store(false)
 	if err := os.RemoveAll(m.getEtcdDirectory()); err != nil {
 		return nil, err
 	}
+	m.isRemoved.Store(false)
 	m.config.Logger.Info("joining the etcd cluster as a new member")
 	config := m.newEtcdConfig(memberURLs)
 	config.ClusterState = embed.ClusterStateFlagExisting
@@ -235,16 +251,26 @@ func (m *Member) waitUntilExcluded(ctx context.Context, server *etcdserver.EtcdS
 		case <-ctx.Done():
 			return
 		case <-server.StoppingNotify():
-			m.config.Logger.Warn("etcd stopped; rejoining the cluster")
+			// etcd stops itself for no other reason.
+			m.isRemoved.Store(true)
+			m.config.Logger.Warn("this etcd member was removed; rejoining the cluster")
 			return
 		case <-time.After(time.Second):
 			excludedCount++
-			if server.Leader() != 0 || !slices.ContainsFunc(m.fetchPeerStates(ctx), func(peer memberState) bool { return peer.HasLeader }) {
+			if server.Leader() != 0 || !m.needsRestart(ctx) {
 				excludedCount = 0
 			}
 		}
 	}
-	m.config.Logger.Warn("the other coordinators have a leader and this one has none; rejoining the cluster")
+	m.config.Logger.Warn("this etcd member cannot get a leader; restarting it")
+}
+
+// needsRestart reports whether a member without a leader has to rejoin or recover.
+func (m *Member) needsRestart(ctx context.Context) bool {
+	peers := m.fetchPeerStates(ctx)
+	self, _ := m.readState() // an unreadable log counts as none
+	action := chooseStartAction(self, peers, len(m.peerURLs), 0)
+	return action == actionRejoin || action == actionRecover
 }
 
 // markJoined creates the file that stops two empty peers from bootstrapping a second cluster.

@@ -74,7 +74,7 @@ func (w raftWriter) Flush() {
 }
 
 func (m *Member) readState() (memberState, error) {
-	state := memberState{URL: m.config.SelfURL, Joined: fileutil.Exist(m.getJoinedPath())}
+	state := memberState{URL: m.config.SelfURL, Joined: fileutil.Exist(m.getJoinedPath()), Joining: m.isJoining.Load(), Removed: m.isRemoved.Load()}
 	if server, _ := m.getServer(); server != nil && server.Leader() != 0 {
 		state.HasLeader = true
 		return state, nil
@@ -83,32 +83,8 @@ func (m *Member) readState() (memberState, error) {
 	if directory := datadir.ToWALDir(m.getEtcdDirectory()); wal.Exist(directory) {
 		state.LogTerm, state.LogIndex, err = m.readLogEnd(directory)
 	}
+	state.LogUnreadable = err != nil
 	return state, err
-}
-
-func (m *Member) readLogEnd(directory string) (term, index uint64, err error) {
-	snapshots, err := wal.ValidSnapshotEntries(m.etcdLogger, directory)
-	if err != nil {
-		return 0, 0, err
-	}
-	if len(snapshots) == 0 {
-		return 0, 0, fmt.Errorf("log in %s has no snapshot record", directory)
-	}
-	snapshot := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(m.etcdLogger, directory, snapshot)
-	if err != nil {
-		return 0, 0, err
-	}
-	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	if err != nil {
-		return 0, 0, err
-	}
-	if len(entries) == 0 {
-		return snapshot.GetTerm(), snapshot.GetIndex(), nil
-	}
-	last := entries[len(entries)-1]
-	return last.GetTerm(), last.GetIndex(), nil
 }
 
 // fetchPeerStates returns the states of the peers that answer.
@@ -154,6 +130,11 @@ func (m *Member) replaceMember(request *http.Request, server *etcdserver.EtcdSer
 	defer cancel()
 	m.replaceMutex.Lock()
 	defer m.replaceMutex.Unlock()
+	// A leader without a quorum would keep the removal in its log, and commit it as
+	// soon as the requester resumed with its old identity.
+	if err := server.LinearizableReadNotify(ctx); err != nil {
+		return reply, fmt.Errorf("confirm the etcd quorum: %w", err)
+	}
 	for _, member := range server.Cluster().Members() {
 		if member.ID == server.MemberID() && !slices.Contains(member.PeerURLs, m.config.SelfURL) {
 			member.PeerURLs = []string{m.config.SelfURL} // a single member may have changed its address

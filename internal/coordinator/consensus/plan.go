@@ -20,6 +20,11 @@ type memberState struct {
 	// Joined is true if the data directory was ever part of a quorum.
 	Joined    bool `json:"joined"`
 	HasLeader bool `json:"has_leader"`
+	// Joining is true while etcd starts with a new identity. As the second member, that takes 7 s.
+	Joining bool `json:"joining"`
+	// Removed is true if the cluster has removed the identity on disk, which therefore cannot vote.
+	Removed       bool `json:"removed"`
+	LogUnreadable bool `json:"log_unreadable"`
 	// LogTerm and LogIndex locate the last entry on disk. They are 0 without a
 	// log, and while HasLeader is true.
 	LogTerm  uint64 `json:"log_term"`
@@ -28,9 +33,26 @@ type memberState struct {
 
 func (s memberState) hasLog() bool { return s.LogIndex > 0 }
 
-// compareLogs is raft's order of logs, made total by the URL.
+func (s memberState) canVote() bool { return s.HasLeader || s.Joining || s.hasLog() && !s.Removed }
+
+// compareLogs is raft's order of logs.
 func compareLogs(a, b memberState) int {
-	return cmp.Or(cmp.Compare(a.LogTerm, b.LogTerm), cmp.Compare(a.LogIndex, b.LogIndex), cmp.Compare(a.URL, b.URL))
+	return cmp.Or(cmp.Compare(a.LogTerm, b.LogTerm), cmp.Compare(a.LogIndex, b.LogIndex))
+}
+
+// isSoleVoter reports whether no quorum can ever form although self has every committed
+// entry. That follows the loss of one disk while another member changes its identity.
+func isSoleVoter(self memberState, peers []memberState) bool {
+	lostDiskCount := 0
+	for _, peer := range peers {
+		if peer.canVote() || compareLogs(peer, self) > 0 {
+			return false
+		}
+		if !peer.Joined || peer.LogUnreadable {
+			lostDiskCount++
+		}
+	}
+	return self.hasLog() && !self.Removed && len(peers) == replicatedMemberCount-1 && lostDiskCount <= 1
 }
 
 type startAction string
@@ -40,6 +62,7 @@ const (
 	actionBootstrap startAction = "bootstrap" // form a new cluster
 	actionResume    startAction = "resume"    // vote with the log on disk
 	actionRejoin    startAction = "rejoin"    // discard the disk and join as a new member
+	actionRecover   startAction = "recover"   // become the only member, so that the others can rejoin
 )
 
 // chooseStartAction decides how a member starts, from the peers that answered
@@ -56,15 +79,20 @@ func chooseStartAction(self memberState, peers []memberState, peerCount int, ela
 		if peer.Joined {
 			joinedCount++
 		}
-		if peer.hasLog() {
-			logCount++
+		if !peer.canVote() {
+			continue
 		}
-		if compareLogs(peer, self) > 0 {
+		logCount++
+		if cmp.Or(compareLogs(peer, self), cmp.Compare(peer.URL, self.URL)) > 0 {
 			newerLogCount++
 		}
 	}
 	allPeersNew := len(peers) == peerCount && joinedCount == 0
 	switch {
+	case self.Removed:
+		return actionWait
+	case isSoleVoter(self, peers):
+		return actionRecover
 	case allPeersNew && self.hasLog():
 		return actionResume
 	case allPeersNew:

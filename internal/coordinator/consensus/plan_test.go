@@ -10,6 +10,8 @@ import (
 func TestChooseStartAction(t *testing.T) {
 	empty, leader := memberState{}, memberState{Joined: true, HasLeader: true}
 	old, current := memberState{Joined: true, LogTerm: 2, LogIndex: 90}, memberState{Joined: true, LogTerm: 3, LogIndex: 50}
+	rejoining, unreadable := memberState{Joined: true}, memberState{Joined: true, LogUnreadable: true}
+	removed := memberState{Joined: true, Removed: true, LogTerm: 3, LogIndex: 50}
 	for name, test := range map[string]struct {
 		self     memberState
 		peers    []memberState
@@ -27,6 +29,12 @@ func TestChooseStartAction(t *testing.T) {
 		"the oldest log does not vote":       {old, []memberState{current, current}, absentPeerTimeout, actionWait},
 		"the newer logs elected nobody":      {old, []memberState{current, current}, peerElectionTimeout, actionResume},
 		"the two newest logs form a quorum":  {current, []memberState{old, current}, 0, actionResume},
+		"a disk was lost during a removal":   {current, []memberState{removed, empty}, 0, actionRecover},
+		"a disk was lost during a rejoin":    {current, []memberState{rejoining, empty}, 0, actionRecover},
+		"the removed member knows more":      {old, []memberState{removed, empty}, time.Hour, actionWait},
+		"the absent peer may be a voter":     {current, []memberState{removed}, time.Hour, actionWait},
+		"an unreadable log is a lost disk":   {current, []memberState{unreadable, empty}, time.Hour, actionWait},
+		"a removed member does not resume":   {removed, []memberState{current, empty}, time.Hour, actionWait},
 		"a single member gets two new peers": {current, []memberState{empty, empty}, 0, actionResume},
 	} {
 		if action := chooseStartAction(test.self, test.peers, 2, test.elapsed); action != test.expected {
