@@ -1,10 +1,10 @@
-# A tenth of peak_full_counts.yaml with the same load per relay, to size its hosts.
+# A tenth of peak_full_counts.yaml, to size its hosts. After the faults, each relay has the load of the busiest one there.
 name: rehearsal_density
 seed: 10
 duration: 150s
 warmup: 70s
 tls: true
-cluster: {coordinators: 3, origins: 2, relays: 12, archives: 3, relay_cores: 3}
+cluster: {coordinators: 3, origins: 2, relays: 14, archives: 3, relay_cores: 3}
 matches:
   - {name: headline, count: 1, bitrate_kbps: 250}
   - {name: ranked, count: 199, bitrate_kbps: 250, start_spread: 10s}
@@ -37,4 +37,4 @@ expect:
   viewer_groups.ranked_fast.refused_count: {max: 0}
   viewer_groups.headline_weak.base_efficiency: {min: 0.80}
   match_groups.ranked.saved_ratio: {min: 1}
-  match_groups.headline.relay_count_peak: {min: 12}
+  match_groups.headline.relay_count_peak: {min: 14}
