@@ -38,8 +38,8 @@ type schedule struct {
 
 	nextPassAt, nextWorkerAt time.Duration
 	// isIdle is true if the latest poll found nothing.
-	isIdle      bool
-	workerCount int
+	isIdle                 bool
+	workerCount, coreCount int
 	// hasWaiter is true while a worker waits for the next pass. Others then exit.
 	hasWaiter bool
 }
@@ -48,6 +48,8 @@ type visit struct {
 	member     *member
 	isReadable bool
 	readBudget int
+	// usesAllCores is true if the workers leave no core to forward what they read.
+	usesAllCores bool
 }
 
 // startWorker requires the mutex.
@@ -67,8 +69,8 @@ func (l *Loop) runVisits(buffer []byte) {
 	yieldAt := clock.Now() + workerInterval
 	for next := l.takeVisit(nil); next.member != nil; next = l.takeVisit(next.member) {
 		now := clock.Now()
-		if l.visitMember(now, next, buffer); now >= yieldAt {
-			runtime.Gosched() // the workers may have every core, and what they read must be forwarded
+		if l.visitMember(now, next, buffer); next.usesAllCores && now >= yieldAt {
+			runtime.Gosched()
 			yieldAt = clock.Now() + workerInterval
 		}
 	}
@@ -89,12 +91,13 @@ func (l *Loop) takeVisit(previous *member) (next visit) {
 		return visit{}
 	}
 	if now >= l.nextWorkerAt {
-		if l.nextWorkerAt = now + workerInterval; l.workerCount < runtime.GOMAXPROCS(0) {
+		if l.nextWorkerAt = now + workerInterval; l.workerCount < l.coreCount {
 			l.startWorker()
 		}
 	}
 	next, l.pass[l.takenCount] = l.pass[l.takenCount], visit{}
 	next.readBudget = min(max(passReadBudget/len(l.pass), minReadBudget), maxReadBudget)
+	next.usesAllCores = l.workerCount >= l.coreCount
 	l.takenCount++
 	return next
 }
@@ -107,7 +110,7 @@ func (l *Loop) startPass(now time.Duration) {
 	}
 	l.pass, l.takenCount = l.pass[:0], 0
 	l.nextPassAt, l.nextWorkerAt = now+minPassInterval, now+workerInterval
-	l.passNumber++
+	l.passNumber, l.coreCount = l.passNumber+1, runtime.GOMAXPROCS(0)
 	for _, event := range events {
 		l.addVisit(l.members[int(event.Fd)], true)
 	}
