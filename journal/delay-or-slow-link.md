@@ -50,7 +50,7 @@ frames after the first were stale. Assuming 0.25 times left none.
 
 ## Token buckets
 
-The audit's `shaped_frame_age` still fails, and its count varies widely on a loaded host. Over all scenarios it had 37
+[proven-capacity.md](proven-capacity.md) has the later fix. At this point the audit's `shaped_frame_age` still failed, and its count varied widely on a loaded host. Over all scenarios it had 37
 late frames before the resumer's change and 6 after it, in one run each.
 
 Withholding the allowances for delay from links below half the stream's rate showed no gain: 9 late frames in one run

@@ -50,7 +50,7 @@ func (g generator) varyNarrowPhone(viewer *conditions) {
 }
 
 // BenchmarkLateFramesAtScale counts the unexcused late frames of 100,000 weak
-// viewers, a quarter of whom reconnect once. It takes about 200 CPU seconds.
+// viewers, a quarter of whom reconnect once. It takes about 400 CPU seconds.
 func BenchmarkLateFramesAtScale(b *testing.B) {
 	const streamCount, viewerCount = 200, 500
 	var lateCount atomic.Int64

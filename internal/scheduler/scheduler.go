@@ -44,7 +44,8 @@ type Send struct {
 	// Data is an unmasked WebSocket message. It is shared and read-only.
 	Data  []byte
 	Frame *ring.Frame
-	// Complete is true if Data is the frame's last chunk.
+	// Complete is true if Data is the frame's last chunk. Until then the frame may be
+	// abandoned, or be padding: a keyframe that is not next, or was already sent.
 	Complete bool
 }
 

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -75,6 +76,15 @@ func (g generator) drawBroadbandViewer(stream *recordedStream) conditions {
 	}
 }
 
+// drawStalledViewer returns a broadband viewer with one stall of 0.2 to 1.5 s.
+func (g generator) drawStalledViewer(stream *recordedStream, drawStart func(generator, *conditions) time.Duration) (viewer conditions, stall interval, kindName string) {
+	viewer, kind := g.drawBroadbandViewer(stream), drawOneOf(g, stallKinds...)
+	stall.start = drawStart(g, &viewer)
+	stall.end = stall.start + g.drawMillis(200, 1500)
+	kind.apply(g, &viewer, stall, float64(stream.bitrateKbps))
+	return viewer, stall, kind.name
+}
+
 // findFirstMissedDeadline returns the deadline of the first frame that the viewer did
 // not present after it had presented one, or 0.
 func (o *outcome) findFirstMissedDeadline(stream *recordedStream, viewer *conditions) time.Duration {
@@ -102,10 +112,8 @@ func TestFastViewersSurviveStalls(t *testing.T) {
 			checkProperty(t, func(g generator, options *streamOptions) {
 				options.duration, options.keyframeInterval = 14*time.Second, drawOneOf(g, time.Second, 2*time.Second)
 			}, func(g generator, stream *recordedStream) conditions {
-				viewer, kind := g.drawBroadbandViewer(stream), drawOneOf(g, stallKinds...)
-				stall.start, kindName = phase.drawStart(g, &viewer), kind.name
-				stall.end = stall.start + g.drawMillis(200, 1500)
-				kind.apply(g, &viewer, stall, float64(stream.bitrateKbps))
+				var viewer conditions
+				viewer, stall, kindName = g.drawStalledViewer(stream, phase.drawStart)
 				return viewer
 			}, func(stream *recordedStream, viewer *conditions, result *outcome) string {
 				switch deadline := result.findFirstMissedDeadline(stream, viewer); {
@@ -116,6 +124,33 @@ func TestFastViewersSurviveStalls(t *testing.T) {
 				}
 				return ""
 			})
+		})
+	}
+}
+
+// BenchmarkStalls counts, for 12,000 stalls in each phase, the fast viewers that lost a
+// frame, and those whose first lost frame still had 500 ms when the stall ended.
+func BenchmarkStalls(b *testing.B) {
+	const streamCount, viewerCount = 20, 600
+	for _, phase := range stallPhases {
+		b.Run(phase.name, func(b *testing.B) {
+			var lossCount, avoidableCount float64
+			for seed := range uint64(streamCount) {
+				g := generator{rand.New(rand.NewPCG(seed, 5))}
+				stream := recordStream(streamOptions{seed: seed, duration: 14 * time.Second, bitrateKbps: drawOneOf(g, 250, 2500)})
+				for range viewerCount {
+					viewer, stall, _ := g.drawStalledViewer(stream, phase.drawStart)
+					deadline := simulateViewer(stream, viewer).findFirstMissedDeadline(stream, &viewer)
+					if deadline > 0 {
+						lossCount++
+					}
+					if deadline > stall.end+500*millisecond {
+						avoidableCount++
+					}
+				}
+			}
+			b.ReportMetric(lossCount, "lost")
+			b.ReportMetric(avoidableCount, "avoidable")
 		})
 	}
 }
