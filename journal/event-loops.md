@@ -27,7 +27,15 @@ summed the run time by variant. Cells are µs per viewer-frame at 4,000 viewers.
 to 94-98%; with one at a time it is 99%. The gain is within the noise: at 5,000 viewers p50 is 34 / 32 / 33 ms against
 35 / 43 / 34, and p99 86 / 76 / 100 against 79 / 106 / 78.
 
-**Huge pages for the heap** changed nothing measurable, in runs that were overloaded.
+**Huge pages for the heap** changed nothing measurable, in runs that were overloaded. They were later adopted for
+[reconnection storms](reconnection-storm.md). With those changes, 5,000 viewers have a p99 of 84 / 77 / 92 ms against
+104 / 115 / 70 before, which is within the noise.
+
+**Lightly loaded relays.** With 125 viewers on each of 120 relays, the runtime's monitor thread was 9% of a profile: every
+ordinary system call after an idle period wakes it, and it then polls every 20 µs. A timer slack of 1 ms would slow it down,
+but `syscall.AllThreadsSyscall` is not available in a build that links cgo. The loops' polls and socket queries are now raw
+calls, as are upstream reads. Together with the other changes of that time, the relays went from 13.3 / 13.2 to 11.0 / 11.1
+cores (11.8 and 11.4 in a round that the host disturbed). The send system call was 45% of the same profile.
 
 **Garbage collection.** With one seed, `GOGC=50` saved 23 MiB at no cost and became the default. Three seeds at 5,200
 viewers reversed that. The rings are most of the steady allocation, so reusing their buffers should gain the last row's latency

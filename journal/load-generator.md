@@ -24,8 +24,24 @@ minute of one viewer, and a test compares it with exhaustive search.
 
 ## Cost
 
-Payloads are hashed when they are read, and only their description waits in the simulated link. 8,000 viewers at 1.5 Mbit/s
+At first, payloads were hashed when they were read, and their description waited in the simulated link. 8,000 viewers at 1.5 Mbit/s
 used 4.9 cores and 690 MiB in two workers: 20 µs per frame, of which 18% is the read, 22% TLS and 9% acknowledgements.
+
+At 250 kbit/s a frame still cost 18 µs, mostly in cache misses: each viewer was loaded once for the read, again for the arrival,
+and twice for an acknowledgement. But the downlink is first-in, first-out, so nothing can overtake a message that has entered
+it. The client now handles the message at once, with its future arrival time, and only what it sends waits for real time.
+
+Cores for the 15,000 viewers of `wide_tree`, without its faults and unwatched matches, in alternating runs. In the first
+round the host was taking CPU time from the machine. Of the six runs with the old product, five were invalid.
+
+| Product | Load generator | Cores | Fast viewers' p99 frame age, ms |
+|---|---|---|---|
+| Old | Old | 7.2 / 8.0 / 8.3 | 451 / 51 / 42 |
+| Old | On link time, with raw system calls and huge pages; the encoder workers changed too | 6.3 / 7.0 / 6.9 | 415 / 19 / 17 |
+| New | The same | 7.5 / 7.2 / 7.5 | 28 / 14 / 15 |
+| New | Polling every 3 ms instead of 1 ms (not kept) | 7.2 / 7.1 / 7.2 | 41 / 14 / 15 |
+
+On a busy machine the longer interval had seemed to save a fifth.
 
 ## Reconnection storms
 
