@@ -69,12 +69,13 @@ type Status struct {
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
 	link, previousLevel, previousInterval := &s.link, s.history.level, s.link.ackInterval
 	s.history.updateLevel(now, link)
-	if s.isWeak(now) {
+	switch {
+	case s.isWeak(now):
 		link.ackInterval = max(weakAckInterval, s.writeInterval)
-	} else if link.rate.isSlow() {
+	case link.rate.isSlow():
 		// After a stall, each acknowledgement releases the next flight.
 		link.ackInterval = min(link.ackInterval, weakAckInterval)
-	} else if s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot) {
+	case s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot):
 		// A link that barely keeps up must report a slowdown before a second of frames is queued.
 		if link.ackInterval = fastAckInterval; link.capacity.byteRate > rareAckRateRatio*snapshot.ByteRate {
 			link.ackInterval = max(fastAckInterval, 2*s.writeInterval)
