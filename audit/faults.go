@@ -3,6 +3,8 @@
 package main
 
 import (
+	"net/http"
+	"slices"
 	"syscall"
 	"time"
 
@@ -90,6 +92,9 @@ func (r *run) applyFault(kind fault, node *cluster.Node) (heal func()) {
 	switch kind {
 	case faultWipe:
 		node.WipeDisk()
+		if node.Role == "coordinator" {
+			return func() { restart(); r.recordRejoin(node) }
+		}
 	case faultRestore:
 		node.RestoreDisk()
 	case faultCorrupt:
@@ -98,6 +103,23 @@ func (r *run) applyFault(kind fault, node *cluster.Node) (heal func()) {
 		node.RemoveIndex()
 	}
 	return restart
+}
+
+// recordRejoin records the time for which a coordinator with an empty disk cannot vote.
+func (r *run) recordRejoin(node *cluster.Node) {
+	end := r.recordFault(record.Fault{Effect: record.Rejoining}, []*cluster.Node{node}, func() func() { return func() {} })
+	client := *r.client
+	client.Coordinators = []string{r.PublicURLs[slices.Index(r.Coordinators, node)]}
+	r.clients.Go(func() {
+		defer end()
+		var status struct {
+			HasQuorum bool `json:"has_quorum"`
+		}
+		for !status.HasQuorum && r.ctx.Err() == nil {
+			time.Sleep(200 * time.Millisecond)
+			client.CallAPI(http.MethodGet, "/v1/status", &status)
+		}
+	})
 }
 
 // injectFaults applies one kind of fault to several nodes.

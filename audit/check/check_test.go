@@ -142,6 +142,7 @@ var defects = map[string]map[string]func(fixture){
 		"tickets with a running origin":    func(f fixture) { f.partitionArchive(3, 75); f.addTicketQuery(20) },
 		"tickets with a reachable archive": func(f fixture) { f.restartOrigin(); f.partitionArchive(2, 75); f.addTicketQuery(20) },
 		"tickets with a quorum":            func(f fixture) { f.addFault("coordinator-0", record.Stopped, 60, 75); f.addTicketQuery(20) },
+		"tickets during one rejoin":        func(f fixture) { f.addFault("coordinator-0", record.Rejoining, 60, 75); f.addTicketQuery(20) },
 		"tickets after the partition":      func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 70); f.addTicketQuery(20) },
 		"tickets after RecoveryTimeout":    func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 100); f.addTicketQuery(41) },
 	},

@@ -69,6 +69,11 @@ func TestDocumentedLimitsAreCountedAsExcused(t *testing.T) {
 			f.addFault("coordinator-1", record.Unreachable, 60, 75)
 			f.addTicketQuery(20)
 		}},
+		"tickets while one coordinator rejoins and another is stopped": {(*checker).checkEndQueries, func(f fixture) {
+			f.addFault("coordinator-0", record.Stopped, 60, 75)
+			f.addFault("coordinator-1", record.Rejoining, 60, 75)
+			f.addTicketQuery(20)
+		}},
 		"short End without origins": {(*checker).checkMatchEnd, func(f fixture) { f.shortenEnd("origin-0", "origin-1") }},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -68,7 +68,7 @@ func (c *checker) getDiscoverableTime(query record.EndQuery) time.Duration {
 		reachesOrigin := !c.wasStopped(query.Origin, query.EndSent, at) && !slices.Contains(c.listLostNodes(at, "origin"), query.Origin) &&
 			len(c.listLostNodes(at, "coordinator", record.NoOrigins)) < coordinatorCount
 		reachesArchive := len(c.listLostNodes(at, "archive")) <= 1 && len(c.listLostNodes(at, "coordinator", record.NoArchive)) < coordinatorCount
-		return len(c.listLostNodes(at, "coordinator")) <= 1 && (reachesOrigin || reachesArchive)
+		return len(c.listLostNodes(at, "coordinator", record.Rejoining)) <= 1 && (reachesOrigin || reachesArchive)
 	})
 }
 

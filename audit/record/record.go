@@ -185,6 +185,7 @@ const (
 	NoRelays                  // It is partitioned from the relays.
 	NoArchive                 // It is partitioned from the archive nodes.
 	Congested
+	Rejoining // It is a coordinator that restarted with an empty disk and has not yet reported a quorum.
 )
 
 // Fault is one fault of one node.
