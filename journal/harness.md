@@ -30,7 +30,7 @@ A frame must be in the log before it is sent, so the write is part of every fram
 |---|---|
 | Buffer, and flush periodically | Loses the last frames, which viewers then report as never encoded |
 | Append to a file, or map one | Not built. It shares a file system with three archive nodes that call fsync continuously, and a wait for the journal would be charged to the product |
-| One pipe write per event to the parent | Chosen. The parent reads in blocking mode every 10 ms, so a write wakes no thread |
+| One pipe write per event to the parent | Chosen. The parent reads in blocking mode every 10 ms, so a write wakes no thread. Simultaneous events now share a write ([origin-cost.md](origin-cost.md)) |
 
 The capture time is the instant of encoding, not the scheduled one, so a late timer is not charged to the product. An
 encoder more than 500 ms behind skips frames, and that invalidates the run unless a pause fault explains it.
