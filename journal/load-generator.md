@@ -27,12 +27,13 @@ minute of one viewer, and a test compares it with exhaustive search.
 At first, payloads were hashed when they were read, and their description waited in the simulated link. 8,000 viewers at 1.5 Mbit/s
 used 4.9 cores and 690 MiB in two workers: 20 µs per frame, of which 18% is the read, 22% TLS and 9% acknowledgements.
 
-At 250 kbit/s a frame still cost 18 µs, mostly in cache misses: each viewer was loaded once for the read, again for the arrival,
+At 250 kbit/s 2,000 viewers still cost a core, and the profile pointed to cache misses: each viewer was loaded once for the read, again for the arrival,
 and twice for an acknowledgement. But the downlink is first-in, first-out, so nothing can overtake a message that has entered
 it. The client now handles the message at once, with its future arrival time, and only what it sends waits for real time.
 
 Cores for the 15,000 viewers of `wide_tree`, without its faults and unwatched matches, in alternating runs. In the first
-round the host was taking CPU time from the machine. Of the six runs with the old product, five were invalid.
+round the host was taking CPU time from the machine. Of the six runs with the old product, five were invalid; with
+the new one, both of the first round.
 
 | Product | Load generator | Cores | Fast viewers' p99 frame age, ms |
 |---|---|---|---|

@@ -58,10 +58,20 @@ So the gain is the product's. Single changes, each removed from the whole:
 | Without the yield to the network | 826 / 776 / 687 | 666 / 522 / 456 |
 | The load generator without huge pages and its collection after the joins | 782 / 850 / 728 | 568 / 568 / 486 |
 
+| Version, on another machine | Worst freeze, ms | Median viewer's, ms |
+|---|---|---|
+| All changes | 852 / 708 / 728 | 568 / 456 / 466 |
+| Without the reserved file table | 774 / 797 / 763 | 522 / 532 / 522 |
+| Without huge pages | 721 / 801 / 732 | 486 / 538 / 502 |
+| Without priority for first frames | 714 / 751 / 740 | 456 / 461 / 476 |
+
+Only catch-up pacing changes the worst freeze by more than the noise. The file table and huge pages each seem to gain about
+50 ms, and the priority is for loaded relays (below).
+
 - **Catch-up pacing** is the largest gain. A resumed viewer plays at real-time speed for up to a second, with about three
   frames per write. Sending only one frame per write would save more, but would replace the freeze by slow motion that
   no figure shows. That was not built.
-- **The yield** helps the median viewer, whose frames no longer wait for the upstream, but not the last one.
+- **The yield** may help the median viewer, whose frames no longer wait for the upstream, but not the last one.
 - **Huge pages** cost 1 to 9 MiB of RSS at 8,000 viewers, and nothing measurable at 125.
 - **In the load generator** a collection during the storm stalled all handshakes for about 100 ms in two profiles. It now collects
   once the joins have ended. Huge pages alone made its faults dearer (1.4 s), because the host had to supply all 2 MiB.

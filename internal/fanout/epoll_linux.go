@@ -18,7 +18,7 @@ import (
 const sessionsPerLoopStep = 16
 
 // hugePageHeapSize covers the heap of a relay with 10,000 viewers. A storm makes the heap
-// grow quickly, and with ordinary pages the faults were a sixth of a handshake's cost.
+// grow quickly, and with ordinary pages the faults are about a tenth of a handshake's cost.
 const hugePageHeapSize = 256 << 20
 
 // epollDriver spreads sessions over one event loop per core.
