@@ -50,6 +50,10 @@ The relay also forgot a frame once the kernel had transmitted it. A frame sent i
 after its deadline, and arrived 2.5 s old. Checking 400 ms earlier did not help, because the record was already gone.
 It is now kept until TCP acknowledges the frame.
 
+On `lossy_links.yaml`, one run each, base efficiency at 3% loss rose from 0.87 to 0.93 on `above_base` and from 0.63 to 0.70 on
+`outages`. On `varying` it fell from 0.71 to 0.65 at 1% and from 0.54 to 0.50 at 3%, and reconnections rose from 42 to 199
+and from 202 to 358. The earlier reset is the likely cause; it was not measured alone.
+
 With bursts of 1.6 to 6 kB, queues of 80 to 400 ms and round trips of up to 100 ms, 57 of 2.6 million frames are still late in the model.
 
 ## Stalls
@@ -69,8 +73,17 @@ With bursts of 1.6 to 6 kB, queues of 80 to 400 ms and round trips of up to 100 
 | No padding on such a link | 16 instead of 6 of 24,000 stalled joiners and resumers lost a frame that had 500 ms left |
 | Waiting 1.7 s in a 10 s GOP | Base efficiency fell from 0.79 to 0.74. There, only a link that has carried the stream is waited for |
 
+`BenchmarkStalls` has 12,000 stalls in each phase: of the viewer, the relay, the uplink or the path, slowdowns, and retransmission timeouts.
+
+| The stall starts | Viewers that lost a frame | Of those, the frame had over 500 ms left after the stall |
+|---|---|---|
+| After 3 s | 0 | 0 |
+| 0.4 to 2.5 s after a join | 2 | 2 |
+| Within 400 ms of a join | 389 | 3 |
+| Within 400 ms of a resume | 479 | 9 |
+
 A weak viewer now gets T1 frames for longer on each new connection. With a reconnection every 11 s, base efficiency fell
-from 0.797 to 0.771 on `below_base`. On a link whose rate changes twice a second, stale arrivals rose from 0.7% to 1.6%.
+from 0.797 to 0.771 on `below_base`.
 
 ## Narrow links
 
@@ -87,6 +100,10 @@ inflated. The table counts viewers with a late frame, of 32,000 phones that each
 With writes coalesced for 200 ms, 45 of 16,000 phones got a late frame after their link slowed: they acknowledged every
 400 ms, and the first slow sample was ignored as an outlier. The second row and a shorter interval for links without
 proven headroom removed that.
+
+`BenchmarkLateFramesAtScale` still has 4 late frames, at 2 of 100,000 viewers, by 3 and 138 ms for their first. One paused as its
+link slowed, the other during its first flight. Counting transfer time beyond 800 ms twice left 2 frames, but cost 1 of
+800 distant viewers frames in slow start, so it was not kept.
 
 ## Efficiency
 
