@@ -2,7 +2,40 @@
 
 The audit is model-written from the documents alone. It first ran seven times up to `32e85f5`, each on the newest commit,
 with seeds 1 to 4. A second, independent audit, also model-written, then reviewed its checks and ran four times.
+A third, model-written too, updated the clients and [narrowed the exemptions](#strictness-of-the-exemptions).
 The audit does not read the source, so the causes in its tables are guesses. [Causes](#causes) has those found in the source.
+
+## Runs of the third audit
+
+Each run had all scenarios that then existed, on 8 cores at a raised priority. The host's load average was 19 to 108 on
+32 cores, and no run had a scheduling stall. Seeds 5 to 9 are new. A seed was repeated only on a later commit.
+
+| Commit | Seed | Change to the audit before it | Violations |
+|---|---|---|---|
+| `58986df` | 1 | Clients, exemptions, `origins`, the abandon timeout | 26 of `keyframe_spacing`, an [error of the audit](#errors-of-the-audit) |
+| `e9b7f17` | 2 | `keyframe_spacing` replaced | 4: F2 2, F10 2 |
+| `cdb5844` | 5 | | 82: F11 80, and 2 of `ended_match` during an earlier failed rejoin |
+| `df84331` | 6 | | 1: F2 |
+| `40de1ac` | 7 | `coordinators`, with 2 s of downtime | 2: F12 |
+| `2e0c88b` | 8 | `coordinators`, also without downtime | 2: F11 1, F12 1 |
+| `b13afab` | 3 | | 0 |
+| `7227eb4` | 9 | | 4: F12 1, and 3 of `ended_match`, an error of the audit |
+| `dd3ba04` | 4 | | 0 |
+| `bdd2226` | 5 | A wiped coordinator counts only after its rejoin | 0, and 1 of `ended_match` excused |
+
+| | Finding | Scenario and check | State |
+|---|---|---|---|
+| F2 | Late frames on a link with a constant rate: 3 of 175,249 shaped frames, up to 2.08 s old, all at 60% of the bitrate and over 25 s into a connection | `live`, `shaped_frame_age` | Not seen since the proven rate of `7227eb4` |
+| F10 | A relay was isolated for 1.2 s and did not reset two connections. A frame that expired meanwhile then arrived on both, 2.54 s old | `random`, seed 2, `shaped_frame_age` | Not seen since the stopped-link rule of `7227eb4` |
+| F11 | The coordinators lost their quorum permanently with one lost disk, and a restart of all nodes did not restore it. No grant was issued, 72 replays failed, and ended matches kept getting tickets | `random`, seed 5, and `coordinators`, seed 8; `responses` | Not seen since `935f114` |
+| F12 | A viewer's End named sequence 0 instead of the last frame, although the origins were not both lost. Either the relay's link was congested, or one origin was down and the other's link was congested | `random`, seeds 7 to 9, `match_end` | Open |
+
+F11 needs one coordinator killed, another wiped, and the first restarted before the third detects its quorum loss. The
+restarted one then started and stopped etcd about 6,000 times. The first guess, that a rejoined member cannot restart from its
+disk, was wrong: with 2 s of downtime it can. The second guess is that it commits its own removal. The same run logged a
+recovered panic in a coordinator, `cannot process message to mismatch member`. No check reads the logs.
+
+F2 and F10 were rare, so their absence from a few runs is weak evidence. F1 and F3 to F9 did not recur.
 
 ## Runs of the second audit
 
@@ -15,7 +48,7 @@ The host's load average was 44 to 121 on 32 cores. No run was repeated.
 | `fab7db7` | 1 | Revised | 30: F2 19, F3 2, F9 9 | F4 30, F6 1, F7 1 | 10 late frames |
 | `fab7db7` | 2 | Revised | 33: F2 32, F8 1 | F4 43, F6 1, F7 1 | 21 late frames, 1 `keyframe_spacing` |
 
-## Product
+## Findings of the first two audits
 
 | | Finding | Scenario and check | First seen | At `fab7db7` |
 |---|---|---|---|---|
@@ -126,8 +159,9 @@ addition, 22 fast viewers lost frames at two origin faults, and seven viewers go
 
 | Limit | Verdict |
 |---|---|
-| The keyframe budget restarts on failover | Compatible. The brief promises only the 500 ms spacing |
-| An End that no coordinator heard of | Compatible: the encodes do not overlap, and both epochs replay. The further grant is still a wrong answer caused by faults, where `unavailable` would be a right one |
+| The keyframe budget restarts on failover, if the publisher keeps none and no frame is saved | Compatible. The brief promises only the 500 ms spacing |
+| Tickets continue until a coordinator with a quorum finds the End | Compatible. No further grant is permitted |
+| An encoder waits up to 8 s if its new origin fails at once | A gap: the brief promises 29 of 30 frames, though only while relays fail. No check excuses it |
 | End names the relay's own last frame after the origins were lost | Compatible. The brief promises nothing about End, and a single fault is never excused. No run needed this limit |
 
 ## Review of the changed checks
@@ -147,9 +181,9 @@ between capture and arrival, and invalid cases are printed.
 
 ## Documents
 
-These were met at `fcc002d`.
+These were met at `fcc002d`. The documents now cover all of them, and the clients use the documented timeouts.
 
-| | Omission | What the audit does |
+| | Omission | What the audit did |
 |---|---|---|
 | D1 | No timeout for a viewer's failover attempt or for state `connecting`. Two stuck attempts block all others | Closes an attempt after 1.4 s |
 | D2 | No rule for closing a silent origin connection | Closes it after 3 s |
@@ -168,14 +202,26 @@ These were met at `fcc002d`.
 - With one archive node left running, a 38 s outage made no gap, presumably because repair copied its frames. The
   scenario now stops all of them.
 - `keyframe_cost` first allowed no burst. It follows the changed guarantee.
+- An encoder's crash discarded frames that were recorded but not yet written, which probably caused F9. It now writes them first.
+- `keyframe_spacing` compared arrival times. With the documented timeout of 4 s, a connection survives an origin's isolation, and
+  TCP then delivers its requests together. The check now requires send times 500 ms apart that fit the arrivals. Only a
+  request at the end of such a silence may be older than 100 ms, and that jitter applies once to a series, not to each pair.
+- The narrowed `ended_match` counted a wiped coordinator toward the quorum from its restart. It cannot vote until it has
+  rejoined, and in that run tickets stopped within 0.3 s of the quorum's return. The rejoin is now recorded as a fault.
+
+No second model has reviewed the last two replacements.
 
 ## Strictness of the exemptions
 
-A second model read the changes to the checks. The stall rule, the deleted-match and partitioned-encoder cases, the archive
-outages and the per-interval keyframe budget became stricter. But F4, F6 and F7 were turned into documented limits rather than
-fixed, and four exemptions are broader than those limits: `findBudgetExcess` credits every origin activation,
-`isEndUnreported` counts one coordinator's fault despite a quorum, and `permitsShortEnd` and `isArchiveUnreachable` do not
-require their two faults to overlap. They are not yet narrowed.
+A second model read the second audit's changes, and found four exemptions broader than the documented limits. The third audit
+changed them, and each has a test with a record just outside it.
+
+| Exemption | It was too broad because | Now |
+|---|---|---|
+| `findBudgetExcess` | Every origin activation added a burst | Only a failover without `has_keyframe_budget` and with `saved_through` 0 does |
+| `isEndUnreported` | One coordinator's fault counted despite a quorum, and tickets could continue for 125 s | Removed. Tickets must stop within 10 s instead of 40 s, or within 40 s if the End was never discoverable for 10 s |
+| `isArchiveUnreachable` | Its two faults did not have to overlap | Removed. No grant after an End is excused |
+| `permitsShortEnd` | Its two faults did not have to overlap | Both origins must be lost at one time |
 
 ## After the fixes for F3 and F8
 
