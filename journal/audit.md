@@ -22,13 +22,15 @@ Each run had all scenarios that then existed, on 8 cores at a raised priority. T
 | `7227eb4` | 9 | | 4: F12 1, and 3 of `ended_match`, an error of the audit |
 | `dd3ba04` | 4 | | 0 |
 | `bdd2226` | 5 | A wiped coordinator counts only after its rejoin | 0, and 1 of `ended_match` excused |
+| `5c88c1e` | 9 | | 3: F12, and 3 of `ended_match` excused |
+| `5c88c1e` | 2 | | 0 |
 
 | | Finding | Scenario and check | State |
 |---|---|---|---|
-| F2 | Late frames on a link with a constant rate: 3 of 175,249 shaped frames, up to 2.08 s old, all at 60% of the bitrate and over 25 s into a connection | `live`, `shaped_frame_age` | Not seen since the proven rate of `7227eb4` |
+| F2 | Late frames on a link with a constant rate: 3 of 175,249 shaped frames, up to 2.08 s old, all at 60% of the bitrate and over 25 s into a connection | `live`, `shaped_frame_age` | None of 121,422 in five runs since the proven rate of `7227eb4` |
 | F10 | A relay was isolated for 1.2 s and did not reset two connections. A frame that expired meanwhile then arrived on both, 2.54 s old | `random`, seed 2, `shaped_frame_age` | Not seen since the stopped-link rule of `7227eb4` |
-| F11 | The coordinators lost their quorum permanently with one lost disk, and a restart of all nodes did not restore it. No grant was issued, 72 replays failed, and ended matches kept getting tickets | `random`, seed 5, and `coordinators`, seed 8; `responses` | Not seen since `935f114` |
-| F12 | A viewer's End named sequence 0 instead of the last frame, although the origins were not both lost. Either the relay's link was congested, or one origin was down and the other's link was congested | `random`, seeds 7 to 9, `match_end` | Open |
+| F11 | The coordinators lost their quorum permanently with one lost disk, and a restart of all nodes did not restore it. No grant was issued, 72 replays failed, and ended matches kept getting tickets | `random`, seed 5, and `coordinators`, seed 8; `responses` | Not seen in six runs since `935f114` |
+| F12 | A viewer's End named an earlier frame than the last, mostly sequence 0, although the origins were not both lost. Either the relay's link was congested, or one origin was down and the other's link was congested | `random`, seeds 7 to 9, `match_end` | Open. Both runs of seed 9 had it |
 
 F11 needs one coordinator killed, another wiped, and the first restarted before the third detects its quorum loss. The
 restarted one then started and stopped etcd about 6,000 times. The first guess, that a rejoined member cannot restart from its
