@@ -34,6 +34,9 @@ to the origin, and makes each of 16 processes send about 15 frames at once. The 
 - **The loop.** No thread waits on the encoders' epoll instance, so a frame wakes nobody. An idle loop arms a one-shot
   notification in its place. In `busy_origin` the origin fell from 4.2 to 3.0 and 3.1 cores, and the median frame age rose from
   2.6 ms to 5.3 and 3.4 ms. The p99 was 40 ms before, and 93 and 18 ms after, with 0.8 to 3 cores stolen by the host.
+  A later pair without that gave 3.85 against 2.92 cores, a median age of 1.3 against 2.9 ms, a p99 of 8.6 against 9.8 ms, and
+  a p99 save latency of 15 against 19 ms, of which the harness's polling adds up to 4. Both builds failed a pair in which
+  other work shared the relays' pinned cores.
   With 60 matches there is little to batch: 1.33 cores before, 1.25 after.
 - **The encoder log** still holds each frame before it is sent. Batching did nothing for the encoders until they polled,
   because each event had its own wake-up.
@@ -71,8 +74,22 @@ One run each, on `wide_tree` or a shortened copy.
 | The same, and each relay pinned to one core | Collapse, with about 8 cores taken by other work |
 | `GOGC=400` and huge pages in encoder processes | 3.84 cores against 4.02 in `many_encoders`, within the noise |
 
+## Every full run of `wide_tree`
+
+The later builds also have the changes of [reconnection-storm.md](reconnection-storm.md) to the relays and the simulated viewers.
+
+| Build | Cores used by other work | Valid | p99 frame age of `ranked_fast` | Violations |
+|---|---|---|---|---|
+| Before | About 0.6 | No | 369 ms | 917 |
+| The changes above, with fork and join | 1 to 2 | Yes / yes | 106 / 104 ms | 0 / 0 |
+| Later builds | Up to 4 to 9 | No, five times | 394 / 1,188 / 152 / 189 / 142 ms | 7 / 29,832 / 0 / 1 / 0 |
+| The last of those | About 1 or less | Yes, three times | 42 / 42 / 51 ms | 0 / 0 / 0 |
+
+Three of the invalid runs had 7, 6 and 1 `late` frames; the examples were at most 59 ms late. The scenario takes 28 of the 32
+cores, so it needs the machine to itself.
+
 ## What is left
 
-In `wide_tree` the origins now take about 55 µs per frame, of which 15 are the read and the write. The rest is spread over TLS,
+In `wide_tree` the origins now take 55 to 65 µs per frame, of which about 15 are the read and the write. The rest is spread over TLS,
 the ring, the replicator, the garbage collector, the 50 ms tick and the relays' subscriptions. The
 harness's monitor takes 0.2 cores and all membership heartbeats 0.08 at the relays, so neither was changed.
