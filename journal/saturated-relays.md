@@ -42,6 +42,9 @@ viewers move for that reason. The rule matters where the network delays without 
 - **An audience that left at once** lowered the estimate to almost nothing. It now has a floor.
 - **After an origin failover**, a viewer at 1.5 times the bitrate took its own catch-up for lag and left a healthy relay.
   The simulation found it. A heartbeat now resets the baseline age.
+- **Two seconds without lag** first counted as proof of a fast link. Phones near the bitrate passed that test, and tried two
+  other relays in every dip. At 70 kbit/s the handshakes took 650 ms of the link, and 36,000 phones got 42 late frames. The
+  proof is now a keyframe's transfer rate, and there is one attempt at a time.
 - **With three of six relays saturated for good**, viewers moved from one to another, and fast ones missed 120 to 246
   frames. Reporting `starved` for as long as the estimate is reached would help, but after a false estimate it would keep
   viewers on a relay that is really cut off. It is reported only during a saturation.

@@ -95,6 +95,14 @@ func (p *pair) runCommand(command string, arguments []string) {
 			p.runCommand("deliver", []string{arguments[0], "T0", arguments[2]})
 		}
 		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
+	case "deliver-keyframe": // NODE TRANSFER_TIME, as two chunks, without their acknowledgements
+		chunk := p.newChunk(protocol.Keyframe, 10*time.Millisecond)
+		chunk.FrameSize *= 2
+		p.FindOpen(arguments[0]).Send(chunk)
+		p.runCommand("advance", arguments[1:])
+		chunk.Offset = chunk.FrameSize / 2
+		p.FindOpen(arguments[0]).Send(chunk)
+		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
 	case "accept-after": // NODE ROUND_TRIP
 		connection, sentAt := p.FindOpen(arguments[0]).Open(), protocol.ToMicroseconds(p.Now)
 		p.runCommand("advance", arguments[1:])

@@ -112,7 +112,7 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	chunk.CaptureTime = c.captureTime
 	c.receivedBytes += uint64(len(message))
 	c.chunkAt = now
-	s.checkFrameAge(now, now-c.captureTime)
+	s.checkChunkLag(now, chunk)
 	if err := s.handler.HandleChunk(now, chunk); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type Timing struct {
 	MaxBackoff   time.Duration
 	PingInterval time.Duration
 	// LagMoveLimit is how many attempts in a row the session may start
-	// because a connection that kept up has begun to lag.
+	// because a fast connection has begun to lag.
 	LagMoveLimit int
 }
 
@@ -195,7 +195,7 @@ func (s *Session) promoteAttempt(now time.Duration, attempt *connection) {
 
 // getAttemptTime returns when the next attempt may start.
 func (s *Session) getAttemptTime() time.Duration {
-	if s.finished || !s.needsReplacement() || len(s.attempts) >= maxConcurrentAttempts {
+	if s.finished || !s.needsReplacement() || len(s.attempts) >= maxConcurrentAttempts || len(s.attempts) > 0 && s.isOnlyLagging() {
 		return transport.Never
 	}
 	earliest := transport.Never

@@ -13,8 +13,9 @@ const (
 	// promptTimeout exceeds the time that a fast link needs for a keyframe and the
 	// frames behind it, and the longest coalescing delay.
 	promptTimeout = 400 * time.Millisecond
-	// provingPeriod of prompt frames includes a keyframe at the usual interval.
-	provingPeriod = 2 * time.Second
+	// A link is fast if a keyframe arrives at fastRateRatio of the previous GOP's rate.
+	// A slower one often lags by itself, and a handshake would delay its frames further.
+	fastRateRatio = 2
 	// lagMoveCooldown bounds the handshakes of a cluster whose relays are all saturated.
 	lagMoveCooldown = 15 * time.Second
 	// probeTimeout is the extra round-trip time that proves a queue on the connection.
@@ -30,18 +31,41 @@ const (
 type lagDetector struct {
 	// baselineAge is the least frame age since the last probe that was answered in time.
 	baselineAge, latestAge time.Duration
-	// Prompt frames arrived from promptSince to promptAt, at most promptTimeout apart.
-	promptSince, promptAt time.Duration
-	probedAt              time.Duration
-	hasBaseline           bool
-	isProbing, isLagging  bool
+	promptAt, probedAt     time.Duration
+	hasBaseline            bool
+	isProbing, isLagging   bool
 	// isReduced is true while the server omits frames.
 	isReduced bool
+
+	// The first chunk of the latest keyframe arrived at keyframeAt and had keyframeOffset bytes.
+	keyframeAt     time.Duration
+	keyframeOffset int
+	// gopBytes counts the frames since the last whole keyframe, which has gopTimestamp.
+	gopBytes     int
+	gopTimestamp time.Duration
+}
+
+// measureRate reports whether chunk completes a keyframe that shows a fast link.
+func (d *lagDetector) measureRate(now time.Duration, chunk *protocol.Chunk) (isFast bool) {
+	isKeyframe, frameSize := chunk.Kind == protocol.Keyframe, int(chunk.FrameSize)
+	if isKeyframe && chunk.Offset == 0 {
+		d.keyframeAt, d.keyframeOffset = now, len(chunk.Data)
+	}
+	switch {
+	case !chunk.IsLast():
+	case isKeyframe:
+		isFast = d.gopBytes > 0 && !d.isReduced && float64(frameSize-d.keyframeOffset)*float64(chunk.Timestamp-d.gopTimestamp) >
+			fastRateRatio*float64(d.gopBytes)*float64(now-d.keyframeAt)
+		d.gopBytes, d.gopTimestamp = frameSize, chunk.Timestamp
+	case d.gopBytes > 0:
+		d.gopBytes += frameSize
+	}
+	return isFast
 }
 
 func (d *lagDetector) recordPong(now, pingTime time.Duration) {
 	if d.isProbing && pingTime >= d.probedAt.Truncate(time.Microsecond) {
-		d.isProbing, d.baselineAge, d.promptSince, d.promptAt = false, d.latestAge, now, now
+		d.isProbing, d.baselineAge, d.promptAt = false, d.latestAge, now
 	}
 }
 
@@ -51,26 +75,20 @@ func (d *lagDetector) recordHeartbeat() {
 	d.hasBaseline = d.hasBaseline && (d.isProbing || d.isLagging)
 }
 
-// checkFrameAge takes the age of each chunk of the current connection.
-func (s *Session) checkFrameAge(now, age time.Duration) {
-	d := &s.current.lag
+// checkChunkLag takes each chunk of the current connection.
+func (s *Session) checkChunkLag(now time.Duration, chunk *protocol.Chunk) {
+	d, age := &s.current.lag, now-chunk.CaptureTime
+	if d.measureRate(now, chunk) && now >= s.lagMoveResetAt {
+		s.lagMoveCount = s.config.Timing.LagMoveLimit
+	}
 	if !d.hasBaseline {
 		d.hasBaseline, d.baselineAge = true, age
 	}
 	d.baselineAge, d.latestAge = min(d.baselineAge, age), age
-	isOverdue := d.promptAt == 0 || now-d.promptAt > promptTimeout
-	if age-d.baselineAge > promptTolerance {
-		if isOverdue && s.lagMoveCount > 0 && !d.isProbing && !d.isLagging {
-			d.isProbing, d.probedAt, s.current.pingAt = true, now, now
-		}
-		return
-	}
-	if isOverdue || d.isReduced {
-		d.promptSince = now
-	}
-	d.promptAt, d.isProbing, d.isLagging = now, false, false
-	if now-d.promptSince >= provingPeriod && now >= s.lagMoveResetAt {
-		s.lagMoveCount = s.config.Timing.LagMoveLimit
+	if age-d.baselineAge <= promptTolerance {
+		d.promptAt, d.isProbing, d.isLagging = now, false, false
+	} else if now-d.promptAt > promptTimeout && s.lagMoveCount > 0 && !d.isProbing && !d.isLagging {
+		d.isProbing, d.probedAt, s.current.pingAt = true, now, now
 	}
 }
 
@@ -86,10 +104,14 @@ func (s *Session) checkLagProbe(now time.Duration) {
 	}
 }
 
-// sharesBottleneck reports whether lag is the only reason for an accepted attempt,
-// and its round trip shows that the queue is on the subscriber's own link.
-func (s *Session) sharesBottleneck(attempt *connection) bool {
+// isOnlyLagging reports whether lag is the only reason to replace the current connection.
+func (s *Session) isOnlyLagging() bool {
 	c := s.current
-	return c != nil && c.lag.isLagging && !c.silent && c.state < protocol.StateStarved &&
-		attempt.clock.MinRTT() > c.clock.MinRTT()+maxAttemptQueueTime
+	return c != nil && c.lag.isLagging && !c.silent && c.state < protocol.StateStarved
+}
+
+// sharesBottleneck reports whether an accepted attempt's round trip shows that the lag
+// comes from the subscriber's own link.
+func (s *Session) sharesBottleneck(attempt *connection) bool {
+	return s.isOnlyLagging() && attempt.clock.MinRTT() > s.current.clock.MinRTT()+maxAttemptQueueTime
 }

@@ -1,11 +1,13 @@
-import { MAX_FRAME_AGE, MILLISECOND, SECOND } from './protocol.js';
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, isLastChunk } from './protocol.js';
+
+/** @import {Chunk} from './protocol.js' */
 
 /** A frame is prompt if its age is within this of the baseline. */
 const PROMPT_TOLERANCE = 100 * MILLISECOND;
 /** Exceeds the time that a fast link needs for a keyframe and the frames behind it. */
 const PROMPT_TIMEOUT = 400 * MILLISECOND;
-/** This long of prompt frames includes a keyframe at the usual interval. */
-const PROVING_PERIOD = 2 * SECOND;
+/** A link is fast if a keyframe arrives at this multiple of the previous GOP's rate. */
+const FAST_RATE_RATIO = 2;
 /** The extra round-trip time that proves a queue on the connection. */
 const PROBE_TIMEOUT = 200 * MILLISECOND;
 
@@ -21,21 +23,39 @@ export class LagDetector {
   /** The least frame age since the last probe that was answered in time. */
   #baselineAge = Infinity;
   #latestAge = 0;
-  #promptSince = 0;
-  #promptAt = -Infinity;
+  #promptAt = 0;
   #probedAt = 0;
   #isProbing = false;
 
-  /** @param {number} now @param {number} age @returns {'keeps_up' | 'needs_probe' | undefined} */
+  /** The first chunk of the latest keyframe. */
+  #keyframeStart = { arrivedAt: 0, byteCount: 0 };
+  /** The frames since the last whole keyframe. */
+  #gop = { timestamp: 0, byteCount: 0 };
+
+  /** Reports whether `chunk` completes a keyframe that shows a fast link. @param {number} now @param {Chunk} chunk */
+  measureRate(now, chunk) {
+    const isKeyframe = chunk.kind === FrameKind.KEYFRAME;
+    if (isKeyframe && chunk.offset === 0) this.#keyframeStart = { arrivedAt: now, byteCount: chunk.data.length };
+    if (!isLastChunk(chunk)) return false;
+    const gop = this.#gop;
+    if (!isKeyframe) {
+      if (gop.byteCount > 0) gop.byteCount += chunk.frame_size;
+      return false;
+    }
+    this.#gop = { timestamp: chunk.timestamp, byteCount: chunk.frame_size };
+    const { arrivedAt, byteCount } = this.#keyframeStart;
+    return gop.byteCount > 0 && !this.isReduced &&
+      (chunk.frame_size - byteCount) * (chunk.timestamp - gop.timestamp) > FAST_RATE_RATIO * gop.byteCount * (now - arrivedAt);
+  }
+
+  /** Reports whether a probe is due. @param {number} now @param {number} age */
   recordAge(now, age) {
     this.#baselineAge = Math.min(this.#baselineAge, age);
     this.#latestAge = age;
-    const isOverdue = now - this.#promptAt > PROMPT_TIMEOUT;
-    if (age - this.#baselineAge > PROMPT_TOLERANCE) return isOverdue && !this.#isProbing && !this.isLagging ? 'needs_probe' : undefined;
-    if (isOverdue || this.isReduced) this.#promptSince = now;
+    if (age - this.#baselineAge > PROMPT_TOLERANCE) return now - this.#promptAt > PROMPT_TIMEOUT && !this.#isProbing && !this.isLagging;
     this.#promptAt = now;
     this.#isProbing = this.isLagging = false;
-    return now - this.#promptSince >= PROVING_PERIOD ? 'keeps_up' : undefined;
+    return false;
   }
 
   /** The relay has no frame to send, and the ones that follow a stall upstream are old at every relay. */
@@ -54,7 +74,7 @@ export class LagDetector {
     if (!this.#isProbing || pingTime < Math.floor(this.#probedAt)) return;
     this.#isProbing = false;
     this.#baselineAge = this.#latestAge;
-    this.#promptSince = this.#promptAt = now;
+    this.#promptAt = now;
   }
 
   /**

@@ -42,7 +42,7 @@ const FAILURE_PENALTY = 10 * SECOND;
 /** The silence after which any relay is better than the current connection. */
 const DEAD_TIMEOUT = SECOND;
 const MIN_TICKET_INTERVAL = SECOND;
-/** How many attempts in a row the session may start because a connection that kept up has begun to lag. */
+/** How many attempts in a row the session may start because a fast connection has begun to lag. */
 const LAG_MOVE_LIMIT = 2;
 /** Bounds the handshakes of a cluster whose relays are all saturated. */
 const LAG_MOVE_COOLDOWN = 15 * SECOND;
@@ -192,7 +192,7 @@ export class Subscription {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
     chunk.capture_time = connection.clock.toLocal(now, chunk.capture_time);
-    this.#checkFrameAge(now, connection, now - chunk.capture_time);
+    this.#checkChunkLag(now, connection, chunk);
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
@@ -202,11 +202,10 @@ export class Subscription {
     if (chunk.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { epoch: chunk.epoch, sequence: chunk.sequence };
   }
 
-  /** @param {number} now @param {RelayConnection} connection @param {number} age */
-  #checkFrameAge(now, connection, age) {
-    const verdict = connection.lag.recordAge(now, age);
-    if (verdict === 'keeps_up' && now >= this.#lagMoveResetAt) this.#lagMoveCount = LAG_MOVE_LIMIT;
-    if (verdict === 'needs_probe' && this.#lagMoveCount > 0) {
+  /** @param {number} now @param {RelayConnection} connection @param {Chunk} chunk */
+  #checkChunkLag(now, connection, chunk) {
+    if (connection.lag.measureRate(now, chunk) && now >= this.#lagMoveResetAt) this.#lagMoveCount = LAG_MOVE_LIMIT;
+    if (connection.lag.recordAge(now, now - chunk.capture_time) && this.#lagMoveCount > 0) {
       connection.lag.startProbe(now);
       connection.schedulePing(now);
     }
@@ -269,15 +268,8 @@ export class Subscription {
     return !this.#current || this.#current.silent || this.#current.state >= SourceState.STARVED || this.#current.lag.isLagging;
   }
 
-  /**
-   * Reports whether lag is the only reason for an accepted attempt, and its round trip
-   * shows that the queue is on the viewer's own link.
-   * @param {RelayConnection} attempt
-   */
-  #sharesBottleneck(attempt) {
-    const current = this.#current;
-    return current?.lag.isLagging && !current.silent && current.state < SourceState.STARVED &&
-      attempt.clock.minRTT > current.clock.minRTT + MAX_ATTEMPT_QUEUE_TIME;
+  #isOnlyLagging() {
+    return this.#current?.lag.isLagging && !this.#current.silent && this.#current.state < SourceState.STARVED;
   }
 
   #needsAttempts() {
@@ -292,7 +284,9 @@ export class Subscription {
   #resolveAttempt(now, attempt) {
     if (attempt.accepted && !this.#needsAttempts()) {
       this.#closeConnection(attempt);
-    } else if (attempt.accepted && this.#current && this.#sharesBottleneck(attempt)) {
+    } else if (attempt.accepted && this.#current && this.#isOnlyLagging() &&
+      attempt.clock.minRTT > this.#current.clock.minRTT + MAX_ATTEMPT_QUEUE_TIME) {
+      // The lag comes from the viewer's own link.
       this.#current.lag.isLagging = false;
       this.#lagMoveCount = 0;
       this.#closeConnection(attempt);
@@ -332,6 +326,7 @@ export class Subscription {
   /** Returns when the next attempt may start. */
   #getAttemptTime() {
     if (this.#finished || this.#paused || !this.#needsReplacement() || this.#attempts.length >= MAX_CONCURRENT_ATTEMPTS) return Infinity;
+    if (this.#attempts.length > 0 && this.#isOnlyLagging()) return Infinity;
     const availableAt = Math.min(...this.#ticket.relays.map((endpoint) => this.#getAvailableTime(endpoint)));
     return Math.max(availableAt, this.#backoffUntil, this.#attempts.length > 0 ? this.#lastAttemptAt + HEDGE_DELAY : 0);
   }
