@@ -44,7 +44,8 @@ viewers move for that reason. The rule matters where the network delays without 
   The simulation found it. A heartbeat now resets the baseline age.
 - **Two seconds without lag** first counted as proof of a fast link. Phones near the bitrate passed that test, and tried two
   other relays in every dip. At 70 kbit/s the handshakes took 650 ms of the link, and 36,000 phones got 42 late frames. The
-  proof is now a keyframe's transfer rate, and there is one attempt at a time.
+  proof is now a keyframe's transfer rate, which left 5. In those, the first handshake made the connection look silent and
+  started a second, so messages on the old connection now postpone a second attempt.
 - **With three of six relays saturated for good**, viewers moved from one to another, and fast ones missed 120 to 246
   frames. Reporting `starved` for as long as the estimate is reached would help, but after a false estimate it would keep
   viewers on a relay that is really cut off. It is reported only during a saturation.

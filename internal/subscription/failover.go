@@ -195,7 +195,7 @@ func (s *Session) promoteAttempt(now time.Duration, attempt *connection) {
 
 // getAttemptTime returns when the next attempt may start.
 func (s *Session) getAttemptTime() time.Duration {
-	if s.finished || !s.needsReplacement() || len(s.attempts) >= maxConcurrentAttempts || len(s.attempts) > 0 && s.isOnlyLagging() {
+	if s.finished || !s.needsReplacement() || len(s.attempts) >= maxConcurrentAttempts {
 		return transport.Never
 	}
 	earliest := transport.Never
@@ -203,9 +203,18 @@ func (s *Session) getAttemptTime() time.Duration {
 		earliest = min(earliest, s.getAvailableTime(s.candidates[index].Endpoint))
 	}
 	if len(s.attempts) > 0 {
-		earliest = max(earliest, s.lastAttemptAt+s.config.Timing.HedgeDelay)
+		earliest = max(earliest, s.getHedgeStart()+s.config.Timing.HedgeDelay)
 	}
 	return max(earliest, s.backoffUntil)
+}
+
+// getHedgeStart lets messages from a healthy server postpone a second attempt. On a
+// slow link, the first attempt's handshake would otherwise cause the silence that starts it.
+func (s *Session) getHedgeStart() time.Duration {
+	if c := s.current; c != nil && c.state < protocol.StateStarved && !s.degraded {
+		return max(s.lastAttemptAt, c.heardAt)
+	}
+	return s.lastAttemptAt
 }
 
 // getAvailableTime returns when endpoint may be dialed.

@@ -104,14 +104,10 @@ func (s *Session) checkLagProbe(now time.Duration) {
 	}
 }
 
-// isOnlyLagging reports whether lag is the only reason to replace the current connection.
-func (s *Session) isOnlyLagging() bool {
-	c := s.current
-	return c != nil && c.lag.isLagging && !c.silent && c.state < protocol.StateStarved
-}
-
-// sharesBottleneck reports whether an accepted attempt's round trip shows that the lag
-// comes from the subscriber's own link.
+// sharesBottleneck reports whether lag is the only reason for an accepted attempt,
+// and its round trip shows that the queue is on the subscriber's own link.
 func (s *Session) sharesBottleneck(attempt *connection) bool {
-	return s.isOnlyLagging() && attempt.clock.MinRTT() > s.current.clock.MinRTT()+maxAttemptQueueTime
+	c := s.current
+	return c != nil && c.lag.isLagging && !c.silent && c.state < protocol.StateStarved &&
+		attempt.clock.MinRTT() > c.clock.MinRTT()+maxAttemptQueueTime
 }

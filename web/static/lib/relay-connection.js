@@ -33,6 +33,8 @@ export class RelayConnection {
   #deadlineMoved = false;
   lag = new LagDetector();
 
+  /** Of the frame in progress, so that all its chunks agree. */
+  captureTime = 0;
   consumedBytes = 0;
   consumedAt = 0;
   ackInterval = 0;

@@ -191,7 +191,8 @@ export class Subscription {
     if (!canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
-    chunk.capture_time = connection.clock.toLocal(now, chunk.capture_time);
+    if (chunk.offset === 0) connection.captureTime = connection.clock.toLocal(now, chunk.capture_time);
+    chunk.capture_time = connection.captureTime;
     this.#checkChunkLag(now, connection, chunk);
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
@@ -326,9 +327,16 @@ export class Subscription {
   /** Returns when the next attempt may start. */
   #getAttemptTime() {
     if (this.#finished || this.#paused || !this.#needsReplacement() || this.#attempts.length >= MAX_CONCURRENT_ATTEMPTS) return Infinity;
-    if (this.#attempts.length > 0 && this.#isOnlyLagging()) return Infinity;
     const availableAt = Math.min(...this.#ticket.relays.map((endpoint) => this.#getAvailableTime(endpoint)));
-    return Math.max(availableAt, this.#backoffUntil, this.#attempts.length > 0 ? this.#lastAttemptAt + HEDGE_DELAY : 0);
+    return Math.max(availableAt, this.#backoffUntil, this.#attempts.length > 0 ? this.#getHedgeStart() + HEDGE_DELAY : 0);
+  }
+
+  /**
+   * Lets messages from a healthy relay postpone a second attempt. On a slow link, the first
+   * attempt's handshake would otherwise cause the silence that starts it.
+   */
+  #getHedgeStart() {
+    return Math.max(this.#lastAttemptAt, this.#current && this.#current.state < SourceState.STARVED ? this.#current.heardAt : 0);
   }
 
   /** @param {number} now */
