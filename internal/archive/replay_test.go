@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestSeekStartsAtThePrecedingKeyframe(t *testing.T) {
@@ -57,8 +58,8 @@ func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
 	successor := ended.assignment
 	successor.Epoch++
 	matches := append(slices.Repeat([]cluster.Assignment{live.assignment}, 2500), ended.assignment, successor) // several requests
-	if found := c.service.FindEndedMatches(t.Context(), matches); len(found) != 1 || found[0].Match != "ended" || found[0].Epoch != 1 {
-		t.Errorf("found %+v; expected epoch 1 of the ended match", found)
+	if found := c.service.FindEndedMatches(t.Context(), matches); len(found) != 1 || found["ended"] != (protocol.FrameID{Epoch: 1, Sequence: 5}) {
+		t.Errorf("found %+v; expected frame 5 of the ended match", found)
 	}
 	c.restorePower("b")
 	live.appendFrames(6, 9).waitForState("[{1 9}]")

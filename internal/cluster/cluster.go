@@ -64,6 +64,8 @@ type MatchRecord struct {
 	State     protocol.MatchState `json:"state"`
 	StartedAt time.Time           `json:"started_at"`
 	EndedAt   time.Time           `json:"ended_at,omitzero"`
+	// LastSequence is the frame that the encoder's End named, or 0 without one.
+	LastSequence uint32 `json:"last_sequence,omitempty"`
 	// Abandoned marks a match that ended because its encoder did not return. It
 	// becomes live again if an encoder publishes it.
 	Abandoned bool `json:"abandoned,omitempty"`

@@ -60,7 +60,7 @@ func TestRelayCertificateCannotActAsAnotherRole(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, secureSpec, Config{})
 	f.startMatch(0, "a")
-	testenv.RequireCode(t, f.agents["relay-0"].EndMatch(t.Context(), "a", 1), protocol.CodeForbidden)
+	testenv.RequireCode(t, f.agents["relay-0"].EndMatch(t.Context(), "a", lastFrame), protocol.CodeForbidden)
 	testenv.RequireCode(t, f.agents["relay-0"].DeleteMatch(t.Context(), "a"), protocol.CodeForbidden)
 	relayClient := httpapi.NewClient(f.loadSecurity(cluster.RoleRelay).InternalClientTLS())
 	defer relayClient.CloseIdleConnections()

@@ -24,10 +24,14 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}
+	s.endArchivedMatches(ctx, idle)
+}
+
+func (s *server) endArchivedMatches(ctx context.Context, candidates []cluster.Assignment) {
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	for _, ended := range s.replay.FindEndedMatches(ctx, idle) {
-		group.Go(func() error { return s.endMatch(ctx, ended.Match, ended.Epoch) })
+	for match, last := range s.replay.FindEndedMatches(ctx, candidates) {
+		group.Go(func() error { return s.endMatch(ctx, match, last) })
 	}
 	if err := group.Wait(); err != nil {
 		s.logger.Debug("cannot record an End that the archive holds", "error", err)

@@ -75,7 +75,7 @@ type replayService interface {
 	ServeReplay(http.ResponseWriter, *http.Request, cluster.MatchRecord)
 	ServeRecording(http.ResponseWriter, *http.Request, cluster.MatchRecord)
 	SealEpoch(context.Context, cluster.MatchRecord) (last protocol.Microseconds, err error)
-	FindEndedMatches(context.Context, []cluster.Assignment) []cluster.Assignment
+	FindEndedMatches(context.Context, []cluster.Assignment) map[string]protocol.FrameID
 }
 
 // probeFunc asks an origin about a match's encoder, and fences epochs below that of route.

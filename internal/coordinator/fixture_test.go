@@ -173,9 +173,16 @@ func (f *fixture) SealEpoch(_ context.Context, record cluster.MatchRecord) (last
 	return last, err
 }
 
-func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignment) (ended []cluster.Assignment) {
+var lastFrame = protocol.FrameID{Epoch: 1, Sequence: 27}
+
+func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
+	ended := map[string]protocol.FrameID{}
 	f.withState(func() {
-		ended = slices.DeleteFunc(matches, func(match cluster.Assignment) bool { return !slices.Contains(f.archivedEnds, match.Match) })
+		for _, match := range matches {
+			if slices.Contains(f.archivedEnds, match.Match) {
+				ended[match.Match] = protocol.FrameID{Epoch: match.Epoch, Sequence: lastFrame.Sequence}
+			}
+		}
 	})
 	return ended
 }

@@ -84,5 +84,5 @@ func (s *server) handleEndMatch(request *http.Request, match string) (any, error
 	if err := httpapi.ReadJSON(request, maxEndRequestSize, &body); err != nil {
 		return nil, err
 	}
-	return nil, s.endMatch(request.Context(), match, body.Epoch)
+	return nil, s.endMatch(request.Context(), match, body.FrameID)
 }

@@ -108,15 +108,16 @@ func (s *server) issueTicket(ctx context.Context, id string) (protocol.Ticket, e
 	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath)}, nil
 }
 
-func (s *server) endMatch(ctx context.Context, id string, epoch uint32) error {
+func (s *server) endMatch(ctx context.Context, id string, last protocol.FrameID) error {
 	return s.updateMatch(ctx, id, func(match *store.Match) error {
-		if epoch < match.Epoch {
-			return protocol.Errorf(protocol.CodeEncoderReplaced, "epoch %d of match %q was replaced by epoch %d", epoch, id, match.Epoch)
+		if last.Epoch < match.Epoch {
+			return protocol.Errorf(protocol.CodeEncoderReplaced, "epoch %d of match %q was replaced by epoch %d", last.Epoch, id, match.Epoch)
 		}
 		if !isPublishable(match) {
 			return errUnchanged
 		}
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
+		match.LastSequence = last.Sequence
 		match.OriginInstances = nil // the record is kept forever
 		return nil
 	})

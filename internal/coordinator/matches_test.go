@@ -53,7 +53,7 @@ func TestRestartedEncoderGetsFencedEpochDespitePartitionedOrigin(t *testing.T) {
 		requireEqual(t, "sealed epoch", f.sealedEpoch, 1)
 		requireEqual(t, "epoch at the reachable origin", f.encoderStatus[standby].Epoch, 2)
 	})
-	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), "a", 1), protocol.CodeEncoderReplaced)
+	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), "a", lastFrame), protocol.CodeEncoderReplaced)
 }
 
 func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
@@ -114,6 +114,7 @@ func TestEndThatOnlyTheArchiveHoldsStopsTickets(t *testing.T) {
 	f.waitForCondition("only the idle match is live", func() bool { return slices.Equal(f.listMatchIDs(0, ""), []string{"idle"}) })
 	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/ended/watch", nil), protocol.CodeMatchEnded)
 	requireEqual(t, "abandoned", f.getRecord(0, "ended").Abandoned, false)
+	requireEqual(t, "last sequence", f.getRecord(0, "ended").LastSequence, lastFrame.Sequence)
 }
 
 func TestNewEpochReplacesOnlyDeadOrigins(t *testing.T) {
@@ -137,14 +138,15 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 		f.startMatch(0, match)
 	}
 	for _, match := range []string{"b", "b", "c", "e"} {
-		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), match, 1))
+		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), match, lastFrame))
 	}
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/matches/c", nil))
 	testenv.RequireNoError(t, f.agents["archive-0"].DeleteMatch(t.Context(), "c"))
-	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "c", 1))
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "c", lastFrame))
 	f.stopNodes("coordinator-0")
 	f.startNodes("coordinator-0")
 
+	requireEqual(t, "last sequence", f.getRecord(0, "b").LastSequence, lastFrame.Sequence)
 	requireEqual(t, "all matches", f.listMatchIDs(0, "state=all&limit=3"), []string{"a", "b", "d", "e"})
 	requireEqual(t, "live matches", f.listMatchIDs(0, "limit=1"), []string{"a", "d"})
 	requireEqual(t, "ended matches", f.listMatchIDs(0, "state=ended&limit=1"), []string{"b", "e"})
@@ -182,7 +184,7 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 	for index := range 8 {
 		before = append(before, f.getRecord(0, f.startMatch(0, fmt.Sprint("match-", index)).Match))
 	}
-	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "match-0", 1))
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "match-0", lastFrame))
 	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "is live")
 	f.stopAndWaitUntilDead("archive-0")
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil))

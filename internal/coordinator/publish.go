@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -116,7 +115,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
 	if err := s.closeEpoch(ctx, match, &evidence); err != nil {
 		if protocol.AsError(err).Code == protocol.CodeMatchEnded {
-			err = cmp.Or(s.endMatch(ctx, match.Match, match.Epoch), err)
+			s.endArchivedMatches(ctx, []cluster.Assignment{match.Assignment}) // an origin reports its End itself
 		}
 		return store.Match{}, err
 	}

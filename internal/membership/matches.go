@@ -24,9 +24,9 @@ func (a *Agent) LookupMatch(ctx context.Context, match string) (record cluster.M
 }
 
 // EndMatch marks match as ended. It is idempotent, and fails with
-// CodeEncoderReplaced if the match has an epoch above epoch.
-func (a *Agent) EndMatch(ctx context.Context, match string, epoch uint32) error {
-	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/end", &EndRequest{Epoch: epoch}, nil)
+// CodeEncoderReplaced if the match has an epoch above that of the last frame.
+func (a *Agent) EndMatch(ctx context.Context, match string, last protocol.FrameID) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/end", &EndRequest{FrameID: last}, nil)
 }
 
 // DeleteMatch replaces the record of an ended match with a tombstone. It is

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -61,7 +62,7 @@ type MatchReply struct {
 
 // EndRequest is the body of POST MatchesPath/{match}/end.
 type EndRequest struct {
-	Epoch uint32 `json:"epoch"`
+	protocol.FrameID // the last frame
 }
 
 // MatchPage answers GET MatchesPath?archive=&after=.

@@ -44,7 +44,7 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 	if err := p.acceptEnd(); err != nil {
 		return err
 	}
-	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, p.assignment.Epoch)
+	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, protocol.FrameID{Epoch: p.assignment.Epoch, Sequence: end.Last.Sequence})
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func waitForSubscribersToLeave(ctx context.Context, stream interface{ Subscriber
 // starts without coordinators, which bounds its size. It is safe for concurrent use.
 type endReporter struct {
 	ctx      context.Context // ends the retries
-	endMatch func(ctx context.Context, match string, epoch uint32) error
+	endMatch func(ctx context.Context, match string, last protocol.FrameID) error
 	epochs   sync.Map // match ID -> uint32
 }
 
@@ -105,26 +105,26 @@ func (r *endReporter) getEndedEpoch(match string) uint32 {
 
 // reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
 // Otherwise attempts continue in the background until finalResult has their answer.
-func (r *endReporter) reportEnd(match string, epoch uint32) (finalResult <-chan error, err error) {
-	if err = r.sendEnd(match, epoch); err != nil && protocol.AsError(err).Code == protocol.CodeEncoderReplaced {
+func (r *endReporter) reportEnd(match string, last protocol.FrameID) (finalResult <-chan error, err error) {
+	if err = r.sendEnd(match, last); err != nil && protocol.AsError(err).Code == protocol.CodeEncoderReplaced {
 		return nil, err
 	}
 	result := make(chan error, 1)
 	go func(err error) {
 		for isRetryable(err) && wait.Sleep(r.ctx, endRetryInterval) == nil {
-			err = r.sendEnd(match, epoch)
+			err = r.sendEnd(match, last)
 		}
 		result <- err
 	}(err)
 	return result, nil
 }
 
-func (r *endReporter) sendEnd(match string, epoch uint32) error {
+func (r *endReporter) sendEnd(match string, last protocol.FrameID) error {
 	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
 	defer cancel()
-	err := r.endMatch(ctx, match, epoch)
+	err := r.endMatch(ctx, match, last)
 	if !isRetryable(err) {
-		r.epochs.CompareAndDelete(match, epoch)
+		r.epochs.CompareAndDelete(match, last.Epoch)
 	}
 	return err
 }

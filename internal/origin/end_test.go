@@ -44,14 +44,14 @@ func TestEndThatIsSavedAfterAFenceIsNotConfirmed(t *testing.T) {
 func TestEndIsKeptUntilACoordinatorAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outageEnd := time.Now().Add(2 * time.Hour)
-		reporter := &endReporter{ctx: t.Context(), endMatch: func(context.Context, string, uint32) error {
+		reporter := &endReporter{ctx: t.Context(), endMatch: func(context.Context, string, protocol.FrameID) error {
 			if time.Now().Before(outageEnd) {
 				return protocol.Errorf(protocol.CodeUnavailable, "no quorum")
 			}
 			return nil
 		}}
 		reporter.addEnd("final", 3)
-		finalResult := testenv.Must(reporter.reportEnd("final", 3))(t)
+		finalResult := testenv.Must(reporter.reportEnd("final", protocol.FrameID{Epoch: 3}))(t)
 		if time.Sleep(time.Hour); reporter.getEndedEpoch("final") != 3 || len(finalResult) > 0 {
 			t.Error("the End was discarded during the outage")
 		}

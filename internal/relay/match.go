@@ -105,9 +105,9 @@ func (m *match) lookUp(ctx context.Context) {
 		m.offerRoute(record.Assignment, route)
 	default:
 		m.driver.Do(func(time.Duration) {
-			last := m.upstream.Status().Newest
-			if last.Epoch < record.Epoch {
-				last = protocol.FrameID{Epoch: record.Epoch}
+			last := protocol.FrameID{Epoch: record.Epoch, Sequence: record.LastSequence}
+			if newest := m.upstream.Status().Newest; newest.Compare(last) > 0 {
+				last = newest // an abandoned match has no End
 			}
 			m.upstream.End(protocol.End{Last: last})
 		})

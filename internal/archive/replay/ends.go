@@ -8,15 +8,16 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 // maxEndQueryCount keeps one request well within a node's size limit and nodeapi.ResponseTimeout.
 const maxEndQueryCount = 1000
 
-// FindEndedMatches returns, in no order, those of matches whose epoch has an end marker
-// on a node that answers. It seals nothing. One marker suffices, because only the
+// FindEndedMatches returns, by match, the last frame of each epoch that has an end
+// marker on a node that answers. It seals nothing. One marker suffices, because only the
 // encoder's End creates one.
-func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assignment) []cluster.Assignment {
+func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
 	matchesByNode := map[string][]cluster.Assignment{}
 	for _, match := range matches {
 		for _, node := range match.Archives {
@@ -25,23 +26,22 @@ func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assign
 	}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	endedByID := map[string]cluster.Assignment{}
+	lastFrames := map[string]protocol.FrameID{}
 	for node, assigned := range matchesByNode {
 		calls.Go(func() {
 			ended := s.findEndsOnNode(ctx, node, assigned)
 			mutex.Lock()
 			defer mutex.Unlock()
-			for _, match := range ended {
-				endedByID[match.Match] = match
-			}
+			maps.Copy(lastFrames, ended)
 		})
 	}
 	calls.Wait()
-	return slices.Collect(maps.Values(endedByID))
+	return lastFrames
 }
 
 // findEndsOnNode stops at the first request that fails.
-func (s *Service) findEndsOnNode(ctx context.Context, node string, matches []cluster.Assignment) (ended []cluster.Assignment) {
+func (s *Service) findEndsOnNode(ctx context.Context, node string, matches []cluster.Assignment) map[string]protocol.FrameID {
+	ended := map[string]protocol.FrameID{}
 	for page := range slices.Chunk(matches, maxEndQueryCount) {
 		queries := make([]nodeapi.ReplicaQuery, len(page))
 		for index, match := range page {
@@ -52,8 +52,8 @@ func (s *Service) findEndsOnNode(ctx context.Context, node string, matches []clu
 			break
 		}
 		for index, match := range page {
-			if response.Body[index].Summary.GetEpoch(match.Epoch).Ended {
-				ended = append(ended, match)
+			if epoch := response.Body[index].Summary.GetEpoch(match.Epoch); epoch.Ended {
+				ended[match.Match] = protocol.FrameID{Epoch: match.Epoch, Sequence: epoch.EndSequence}
 			}
 		}
 	}
