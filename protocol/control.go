@@ -42,6 +42,8 @@ type EncoderStatus struct {
 	ConnectedEpoch uint32 `json:"connected_epoch,omitempty"`
 	// EndedEpoch is the epoch of an End that this process accepted and no coordinator has recorded.
 	EndedEpoch uint32 `json:"ended_epoch,omitempty"`
+	// EndedSequence is the last frame that this End named.
+	EndedSequence uint32 `json:"ended_sequence,omitempty"`
 	// Instance identifies the process, as in its heartbeats.
 	Instance uint64 `json:"instance,omitempty"`
 }

@@ -24,13 +24,9 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}
-	s.endArchivedMatches(ctx, idle)
-}
-
-func (s *server) endArchivedMatches(ctx context.Context, candidates []cluster.Assignment) {
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	for match, last := range s.replay.FindEndedMatches(ctx, candidates) {
+	for match, last := range s.replay.FindEndedMatches(ctx, idle) {
 		group.Go(func() error { return s.endMatch(ctx, match, last) })
 	}
 	if err := group.Wait(); err != nil {

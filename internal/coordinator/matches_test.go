@@ -61,9 +61,10 @@ func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
 	f := startFixture(t, singleSpec, Config{})
 	f.setEncoderStatus(f.startMatch(0, "a").Origins[0].Node, protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
 	for _, sealError := range []error{protocol.Errorf(protocol.CodeMatchEnded, "ended"), nil} {
-		f.withState(func() { f.sealError = sealError })
+		f.withState(func() { f.sealError, f.archivedEnds = sealError, []string{"a"} })
 		_, err := f.requestGrant("a")
 		testenv.RequireCode(t, err, protocol.CodeMatchEnded)
+		requireEqual(t, "last sequence", f.getRecord(0, "a").LastSequence, lastFrame.Sequence)
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -115,7 +116,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
 	if err := s.closeEpoch(ctx, match, &evidence); err != nil {
 		if protocol.AsError(err).Code == protocol.CodeMatchEnded {
-			s.endArchivedMatches(ctx, []cluster.Assignment{match.Assignment}) // an origin reports its End itself
+			err = cmp.Or(s.recordFoundEnd(ctx, match.Assignment, evidence.Origins), err)
 		}
 		return store.Match{}, err
 	}
@@ -169,7 +170,27 @@ func (s *server) closeEpoch(ctx context.Context, match store.Match, evidence *gr
 	// A higher fence could stop the encoder to which a concurrent request grants the next epoch.
 	fence := match.Assignment
 	fence.Epoch++
-	return grant.CheckEndAbsent(match.Assignment, match.OriginInstances, s.probeOrigins(ctx, fence, match.Origins))
+	fenced := s.probeOrigins(ctx, fence, match.Origins)
+	if err = grant.CheckEndAbsent(match.Assignment, match.OriginInstances, fenced); err != nil {
+		evidence.Origins = fenced
+	}
+	return err
+}
+
+// recordFoundEnd records the End that one of origins, or else the archive, holds.
+func (s *server) recordFoundEnd(ctx context.Context, match cluster.Assignment, origins []grant.OriginEvidence) error {
+	for _, origin := range origins {
+		if status := origin.Status; status != nil && status.EndedEpoch == match.Epoch {
+			return s.endMatch(ctx, match.Match, protocol.FrameID{Epoch: match.Epoch, Sequence: status.EndedSequence})
+		}
+	}
+	search, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	last, found := s.replay.FindEndedMatches(search, []cluster.Assignment{match})[match.Match]
+	if !found {
+		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes that hold the End of match %q no longer answer", match.Match)
+	}
+	return s.endMatch(ctx, match.Match, last)
 }
 
 func (s *server) gatherEvidence(ctx context.Context, record cluster.MatchRecord) grant.Evidence {

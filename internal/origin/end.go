@@ -41,10 +41,11 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 			return err
 		}
 	}
-	if err := p.acceptEnd(); err != nil {
+	last := protocol.FrameID{Epoch: p.assignment.Epoch, Sequence: end.Last.Sequence}
+	if err := p.acceptEnd(last); err != nil {
 		return err
 	}
-	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, protocol.FrameID{Epoch: p.assignment.Epoch, Sequence: end.Last.Sequence})
+	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, last)
 	if err != nil {
 		return err
 	}
@@ -62,12 +63,12 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 
 // acceptEnd holds the match's mutex, so a probe that fences the epoch either
 // reads the End or prevents its confirmation.
-func (p *encoderPeer) acceptEnd() (err error) {
+func (p *encoderPeer) acceptEnd(last protocol.FrameID) (err error) {
 	p.match.withState(func(now time.Duration, state *ingest.Match) {
 		if state.GetEncoderStatus(now).Epoch > p.assignment.Epoch {
 			err = errFenced
 		} else {
-			p.origin.ends.addEnd(p.assignment.Match, p.assignment.Epoch)
+			p.origin.ends.addEnd(p.assignment.Match, last)
 		}
 	})
 	return err
@@ -89,18 +90,18 @@ func waitForSubscribersToLeave(ctx context.Context, stream interface{ Subscriber
 // endReporter keeps each accepted End until a coordinator has answered it. No match
 // starts without coordinators, which bounds its size. It is safe for concurrent use.
 type endReporter struct {
-	ctx      context.Context // ends the retries
-	endMatch func(ctx context.Context, match string, last protocol.FrameID) error
-	epochs   sync.Map // match ID -> uint32
+	ctx        context.Context // ends the retries
+	endMatch   func(ctx context.Context, match string, last protocol.FrameID) error
+	lastFrames sync.Map // match ID -> protocol.FrameID
 }
 
-func (r *endReporter) addEnd(match string, epoch uint32) { r.epochs.Store(match, epoch) }
+func (r *endReporter) addEnd(match string, last protocol.FrameID) { r.lastFrames.Store(match, last) }
 
-// getEndedEpoch returns the epoch of the unanswered End of match, or 0.
-func (r *endReporter) getEndedEpoch(match string) uint32 {
-	value, _ := r.epochs.Load(match)
-	epoch, _ := value.(uint32)
-	return epoch
+// getLastFrame returns the frame that the unanswered End of match names, or zero.
+func (r *endReporter) getLastFrame(match string) protocol.FrameID {
+	value, _ := r.lastFrames.Load(match)
+	last, _ := value.(protocol.FrameID)
+	return last
 }
 
 // reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
@@ -124,7 +125,7 @@ func (r *endReporter) sendEnd(match string, last protocol.FrameID) error {
 	defer cancel()
 	err := r.endMatch(ctx, match, last)
 	if !isRetryable(err) {
-		r.epochs.CompareAndDelete(match, last.Epoch)
+		r.lastFrames.CompareAndDelete(match, last)
 	}
 	return err
 }

@@ -106,7 +106,8 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
-		accept.Encoder.EndedEpoch, accept.Encoder.Instance = o.ends.getEndedEpoch(m.id), o.Membership.Instance()
+		last := o.ends.getLastFrame(m.id)
+		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
 	})
 	if !subscribe.Paused && m.stream.SubscriberCount() >= maxSubscribersPerMatch {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", maxSubscribersPerMatch)
