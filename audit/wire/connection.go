@@ -40,10 +40,7 @@ func (c *Client) connect(ctx context.Context, endpoint Endpoint, events chan<- e
 			throttle(len(e.message))
 		}
 		e.source, e.time = conn, time.Now()
-		select {
-		case events <- e:
-		case <-ctx.Done():
-		}
+		sendEvent(ctx, events, e)
 	}
 	go func() {
 		defer emit(event{isClosed: true})
@@ -63,6 +60,18 @@ func (c *Client) connect(ctx context.Context, endpoint Endpoint, events chan<- e
 		readMessages(reader, emit)
 	}()
 	return conn
+}
+
+// sendEvent delivers e unless ctx is canceled. After one dropped event it drops all later ones, so the receiver gets a
+// prefix of the connection's messages. The select alone would choose randomly between a ready receiver and ctx.Done.
+func sendEvent(ctx context.Context, events chan<- event, e event) {
+	if ctx.Err() != nil {
+		return
+	}
+	select {
+	case events <- e:
+	case <-ctx.Done():
+	}
 }
 
 func readMessages(reader io.Reader, emit func(event)) {
