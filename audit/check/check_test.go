@@ -98,17 +98,12 @@ var defects = map[string]map[string]func(fixture){
 	"slow_progress": {"one frame": func(f fixture) { f.viewer.Class, f.viewer.Frames = record.Slow, f.viewer.Frames[:1] }},
 	"base_layer":    {"T1 frames": func(f fixture) { f.viewer.Class = record.BaseLayer }},
 	"match_end": {
-		"wrong last frame":               func(f fixture) { f.viewer.End.Sequence-- },
-		"short End with one lost origin": func(f fixture) { f.shortenEnd("origin-0") },
-		"End before a delivered frame":   func(f fixture) { f.shortenEnd("origin-0", "origin-1"); f.viewer.End.Sequence-- },
-		"End after the last frame":       func(f fixture) { f.shortenEnd("origin-0", "origin-1"); f.viewer.End.Sequence = frameCount + 1 },
-		"short End with consecutive origin faults": func(f fixture) {
-			f.shortenEnd()
-			f.addFault("origin-0", record.Stopped, 59, 60.3)
-			f.addFault("origin-1", record.Stopped, 60.6, 62)
-		},
-		"live match": func(f fixture) { f.encoder.EndSent = time.Time{} },
-		"no End":     func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
+		"wrong last frame":                 func(f fixture) { f.viewer.End.Sequence-- },
+		"short End without origins":        func(f fixture) { f.shortenEnd("origin-0", "origin-1") },
+		"End after the last frame":         func(f fixture) { f.viewer.End.Sequence++ },
+		"short End on a paused connection": func(f fixture) { f.viewer.StandbyEnds = []record.FrameID{{Epoch: 1}} },
+		"live match":                       func(f fixture) { f.encoder.EndSent = time.Time{} },
+		"no End":                           func(f fixture) { f.viewer.End, f.viewer.Stopped = nil, getTime(80) },
 	},
 	"client_errors": {
 		"bad_ack":              func(f fixture) { f.viewer.Errors = []string{"bad_ack: text"} },

@@ -223,11 +223,12 @@ func (c *checker) checkMatchEnd() {
 		encoder := encoders[len(encoders)-1]
 		last := record.FrameID{Epoch: encoder.Epoch, Sequence: uint32(len(encoder.Frames))}
 		sawEnd, waitStart := viewer.End != nil || viewer.SawMatchEnded, viewer.Stopped.Add(-EndTimeout)
-		isShort := viewer.End != nil && *viewer.End != last
 		switch {
 		case sawEnd && (encoder.EndSent.IsZero() || viewer.Stopped.Before(encoder.EndSent)):
 			c.addViolation(viewer.Stopped, "end of a live match: %s", c.describeViewer(viewer, viewer.Stopped))
-		case isShort && !c.permitsShortEnd(viewer, encoder):
+		case slices.ContainsFunc(viewer.StandbyEnds, func(end record.FrameID) bool { return end != last }):
+			c.addViolation(viewer.Stopped, "Ends on paused connections name %v, expected %v: %s", viewer.StandbyEnds, last, c.describeViewer(viewer, viewer.Stopped))
+		case viewer.End != nil && *viewer.End != last:
 			c.addViolation(viewer.Stopped, "End names %v, expected %v: %s", *viewer.End, last, c.describeViewer(viewer, viewer.Stopped))
 		case !encoder.EndConfirmed.IsZero() && encoder.EndConfirmed.Before(waitStart) && !overlapsAny(c.Degraded, waitStart, viewer.Stopped):
 			lastEvent := viewer.Stopped
@@ -236,8 +237,6 @@ func (c *checker) checkMatchEnd() {
 			}
 			c.addViolation(encoder.EndConfirmed, "no end for %v after its confirmation (learned later: %t): %s",
 				viewer.Stopped.Sub(encoder.EndConfirmed).Round(time.Second), sawEnd, c.describeViewer(viewer, lastEvent))
-		case isShort:
-			c.excusedCount++
 		}
 	}
 }

@@ -74,7 +74,6 @@ func TestDocumentedLimitsAreCountedAsExcused(t *testing.T) {
 			f.addFault("coordinator-1", record.Rejoining, 60, 75)
 			f.addTicketQuery(20)
 		}},
-		"short End without origins": {(*checker).checkMatchEnd, func(f fixture) { f.shortenEnd("origin-0", "origin-1") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()

@@ -72,26 +72,6 @@ func (c *checker) getDiscoverableTime(query record.EndQuery) time.Duration {
 	})
 }
 
-// permitsShortEnd reports whether viewer.End can be the last frame of a relay that lacked both origins at one time. It must
-// be zero or a published frame, and not precede a frame of the same connection. A single fault never permits it.
-func (c *checker) permitsShortEnd(viewer *record.Viewer, encoder *record.Encoder) bool {
-	end := *viewer.End
-	if len(viewer.Connections) == 0 || end != (record.FrameID{}) && c.findSourceFrame(viewer.Match, end) == nil {
-		return false
-	}
-	connection := viewer.Connections[len(viewer.Connections)-1]
-	if slices.ContainsFunc(viewer.Frames[connection.FirstFrameIndex:], func(frame record.Frame) bool {
-		return frame.Epoch > end.Epoch || frame.Epoch == end.Epoch && frame.Sequence > end.Sequence
-	}) {
-		return false
-	}
-	interval := record.Interval{Start: encoder.EndSent, End: viewer.Stopped}
-	return overlapsAny(c.Degraded, interval.Start, interval.End) && findLongestPeriod(interval, func(at time.Time) bool {
-		isRelayUnreachable := slices.Contains(c.listLostNodes(at, "relay"), connection.Node) && !c.wasStopped(connection.Node, at, at)
-		return isRelayUnreachable || len(c.listLostNodes(at, "origin", record.NoRelays)) > 1
-	}) > 0
-}
-
 // wasStopped reports whether the process of node was down at some time from start to end.
 func (c *checker) wasStopped(node string, start, end time.Time) bool {
 	return slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {

@@ -107,9 +107,10 @@ type Viewer struct {
 	Class            Class
 	Started, Stopped time.Time
 	Frames           []Frame
-	ResetIndexes     []int    // The decoder was reset before these indexes of Frames.
-	End              *FrameID // The End message, if one arrived.
-	SawMatchEnded    bool     // It stopped on match_ended.
+	ResetIndexes     []int     // The decoder was reset before these indexes of Frames.
+	End              *FrameID  // The End message, if one arrived.
+	StandbyEnds      []FrameID // The End messages on paused failover connections.
+	SawMatchEnded    bool      // It stopped on match_ended.
 	Connections      []Connection
 	RateKbps         int // The read or link rate of the classes that have one.
 	Errors           []string

@@ -245,6 +245,8 @@ func (v *viewer) handleMessage(e event) {
 	case TypeEnd:
 		if conn == v.active {
 			v.history.End = &body.Last
+		} else {
+			v.history.StandbyEnds = append(v.history.StandbyEnds, body.Last)
 		}
 	case TypeError:
 		v.logEvent("%s %s: %s", conn.node, body.Code, body.Message)
