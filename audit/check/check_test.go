@@ -120,6 +120,16 @@ var defects = map[string]map[string]func(fixture){
 		"440 ms twice": func(f fixture) {
 			f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9)}, {Time: getTime(9.44)}, {Time: getTime(9.88)}}
 		},
+		"three requests after a partition of 0.8 s in a longer silence": func(f fixture) {
+			f.addRetransmittedRequests(3)
+			f.Faults[0].Start = getTime(10.1)
+		},
+		"390 ms during overlapping faults of other nodes": func(f fixture) {
+			f.Degraded = []record.Interval{getInterval(0, 60)}
+			f.addFault("relay-0", record.Stopped, 8, 10)
+			f.addFault("origin-1", record.Unreachable, 8, 10)
+			f.encoder.KeyframeRequests = []record.Command{{Time: getTime(9), Node: "origin-0"}, {Time: getTime(9.39), Node: "origin-0"}}
+		},
 		"five requests after a partition of 1.9 s": func(f fixture) { f.addRetransmittedRequests(5) },
 		"two requests after a pause":               func(f fixture) { f.addRetransmittedRequests(2); f.Faults[0].DropsClientPackets = false },
 	},

@@ -50,8 +50,8 @@ func (c *checker) checkKeyframeSpacing() {
 				sent = permitted
 			}
 			nextPermitted[request.Node] = sent.Add(spacing)
-			if overlapsAny(c.Degraded, request.Time, request.Time) {
-				continue // Overlapping faults can delay requests by any time.
+			if c.hasUnboundedDelay(encoder, request) {
+				continue
 			}
 			c.checkedCount++
 			if isEarly {
@@ -61,17 +61,31 @@ func (c *checker) checkKeyframeSpacing() {
 	}
 }
 
-// getEarliestSendTime allows the jitter of an undetected stall. A request that arrives at the end of a silence, during
-// which its origin's packets were dropped, was retransmitted and can be as old as that silence.
+// hasUnboundedDelay reports whether request arrived during overlapping faults that include its origin or its encoder.
+// A fault of another node cannot delay it.
+func (c *checker) hasUnboundedDelay(encoder *record.Encoder, request record.Command) bool {
+	const retransmissionTime = 5 * time.Second // Exceeds the silence after which a publisher closes a connection.
+	hasOriginFault := slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+		return fault.Node == request.Node && overlapsAny([]record.Interval{fault.Interval}, request.Time.Add(-retransmissionTime), request.Time)
+	})
+	return overlapsAny(c.Degraded, request.Time, request.Time) && (hasOriginFault || !encoder.Partitioned.IsZero())
+}
+
+// getEarliestSendTime allows the jitter of an undetected stall. A request that arrives at the end of a silence can have
+// been retransmitted, and then dates from the part of that silence in which its origin's packets were dropped.
 func (c *checker) getEarliestSendTime(request record.Command) time.Time {
 	const jitter = 100 * time.Millisecond
 	silence := request.Silence
-	if request.Time.Sub(silence.End) < jitter && slices.ContainsFunc(c.Faults, func(fault record.Fault) bool {
+	index := slices.IndexFunc(c.Faults, func(fault record.Fault) bool {
 		return fault.Node == request.Node && fault.DropsClientPackets && overlapsAny([]record.Interval{fault.Interval}, silence.Start, silence.End)
-	}) {
-		return silence.Start
+	})
+	if index < 0 || request.Time.Sub(silence.End) >= jitter {
+		return request.Time.Add(-jitter)
 	}
-	return request.Time.Add(-jitter)
+	if dropStart := c.Faults[index].Start.Add(-jitter); dropStart.After(silence.Start) {
+		return dropStart
+	}
+	return silence.Start
 }
 
 // checkKeyframeCause permits no request in a match whose viewers are all fast or slow and joined in its first second.
