@@ -148,8 +148,13 @@ var defects = map[string]map[string]func(fixture){
 		"tickets with a reachable archive": func(f fixture) { f.restartOrigin(); f.partitionArchive(2, 75); f.addTicketQuery(20) },
 		"tickets with a quorum":            func(f fixture) { f.addFault("coordinator-0", record.Stopped, 60, 75); f.addTicketQuery(20) },
 		"tickets during one rejoin":        func(f fixture) { f.addFault("coordinator-0", record.Rejoining, 60, 75); f.addTicketQuery(20) },
-		"tickets after the partition":      func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 70); f.addTicketQuery(20) },
-		"tickets after RecoveryTimeout":    func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 100); f.addTicketQuery(41) },
+		"tickets during a stuck rejoin": func(f fixture) {
+			f.addFault("coordinator-0", record.Rejoining, 49, 75)
+			f.addFault("coordinator-1", record.Stopped, 60, 75)
+			f.addTicketQuery(20)
+		},
+		"tickets after the partition":   func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 70); f.addTicketQuery(20) },
+		"tickets after RecoveryTimeout": func(f fixture) { f.restartOrigin(); f.partitionArchive(3, 100); f.addTicketQuery(41) },
 	},
 	"one_encode": {
 		"repeated epoch": func(f fixture) { f.Encoders = append(f.Encoders, &record.Encoder{Match: "m", Epoch: 1}) },

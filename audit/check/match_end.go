@@ -11,7 +11,9 @@ const (
 	// RecoveryTimeout is how long the cluster may take to reach an expected state.
 	RecoveryTimeout = 40 * time.Second
 	// ticketStopTimeout is the audit's reading of "tickets stop within seconds".
-	ticketStopTimeout   = 10 * time.Second
+	ticketStopTimeout = 10 * time.Second
+	// rejoinTimeout is how long a wiped coordinator may take to rejoin while no coordinator is stopped or unreachable.
+	rejoinTimeout       = 10 * time.Second
 	faultSampleInterval = 10 * time.Millisecond
 )
 
@@ -64,12 +66,39 @@ func (c *checker) listLostNodes(at time.Time, role string, partialEffects ...rec
 // confirmed the End, or all archive nodes but one. The record does not show which two archive nodes hold the End.
 func (c *checker) getDiscoverableTime(query record.EndQuery) time.Duration {
 	const coordinatorCount = 3
+	rejoins := c.listPermittedRejoins()
 	return findLongestPeriod(query.Interval, func(at time.Time) bool {
 		reachesOrigin := !c.wasStopped(query.Origin, query.EndSent, at) && !slices.Contains(c.listLostNodes(at, "origin"), query.Origin) &&
 			len(c.listLostNodes(at, "coordinator", record.NoOrigins)) < coordinatorCount
 		reachesArchive := len(c.listLostNodes(at, "archive")) <= 1 && len(c.listLostNodes(at, "coordinator", record.NoArchive)) < coordinatorCount
-		return len(c.listLostNodes(at, "coordinator", record.Rejoining)) <= 1 && (reachesOrigin || reachesArchive)
+		nonVoters := c.listLostNodes(at, "coordinator")
+		for _, rejoin := range rejoins {
+			if overlapsAny([]record.Interval{rejoin.Interval}, at, at) && !slices.Contains(nonVoters, rejoin.Node) {
+				nonVoters = append(nonVoters, rejoin.Node)
+			}
+		}
+		return len(nonVoters) <= 1 && (reachesOrigin || reachesArchive)
 	})
+}
+
+// listPermittedRejoins returns the Rejoining faults, truncated at rejoinTimeout. The product itself reports the end of a
+// rejoin, so without this limit a stuck rejoin would excuse its own effects.
+func (c *checker) listPermittedRejoins() (rejoins []record.Fault) {
+	for _, fault := range c.Faults {
+		if fault.Effect != record.Rejoining {
+			continue
+		}
+		healthySince := fault.Start
+		for at := fault.Start; at.Before(fault.End); at = at.Add(faultSampleInterval) {
+			if len(c.listLostNodes(at, "coordinator")) > 0 {
+				healthySince = at
+			} else if at.Sub(healthySince) > rejoinTimeout {
+				fault.End = at
+			}
+		}
+		rejoins = append(rejoins, fault)
+	}
+	return rejoins
 }
 
 // wasStopped reports whether the process of node was down at some time from start to end.
