@@ -10,6 +10,12 @@ const PROMPT_TIMEOUT = 400 * MILLISECOND;
 const FAST_RATE_RATIO = 2;
 /** The extra round-trip time that proves a queue on the connection. */
 const PROBE_TIMEOUT = 200 * MILLISECOND;
+/** How many attempts in a row a session may start because a fast connection has begun to lag. */
+export const LAG_MOVE_LIMIT = 2;
+/** Bounds the handshakes of a cluster whose relays are all saturated. */
+export const LAG_MOVE_COOLDOWN = 15 * SECOND;
+/** The extra round-trip time above which an attempt passed through the same queue. */
+export const MAX_ATTEMPT_QUEUE_TIME = 150 * MILLISECOND;
 
 /**
  * Finds a connection that is not silent but falls behind. Older frames only raise the

@@ -3,7 +3,7 @@
 // acknowledgements that wait for the decoder.
 
 import { getBackoff } from './driver.js';
-import { LagDetector } from './lag-detector.js';
+import { LAG_MOVE_COOLDOWN, LAG_MOVE_LIMIT, LagDetector, MAX_ATTEMPT_QUEUE_TIME } from './lag-detector.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SECOND, SourceState, TuvaloError,
   canFollowCursor, getCursorAfter, isLastChunk, parseMessage, toTuvaloError,
@@ -42,12 +42,6 @@ const FAILURE_PENALTY = 10 * SECOND;
 /** The silence after which any relay is better than the current connection. */
 const DEAD_TIMEOUT = SECOND;
 const MIN_TICKET_INTERVAL = SECOND;
-/** How many attempts in a row the session may start because a fast connection has begun to lag. */
-const LAG_MOVE_LIMIT = 2;
-/** Bounds the handshakes of a cluster whose relays are all saturated. */
-const LAG_MOVE_COOLDOWN = 15 * SECOND;
-/** The extra round-trip time above which an attempt passed through the same queue. */
-const MAX_ATTEMPT_QUEUE_TIME = 150 * MILLISECOND;
 
 /** One subscription to one match. It implements Machine. */
 export class Subscription {
