@@ -18,8 +18,8 @@ const (
 // result counts the subjects of one check. An invalid subject failed a timing check during a scheduling stall.
 // An excused subject is within a documented limit of the promise.
 type result struct {
-	checkedCount, excusedCount int
-	violations, invalid        []string
+	checkedCount                 int
+	violations, excused, invalid []string
 }
 
 var checks = []struct {
@@ -89,8 +89,9 @@ func FormatReport(history *record.Record) (report string, violationCount int) {
 	for _, check := range checks {
 		r := evaluateCheck(history, check.evaluate)
 		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d excused %6d invalid\n",
-			check.name, r.checkedCount, check.unit, len(r.violations), r.excusedCount, len(r.invalid))
+			check.name, r.checkedCount, check.unit, len(r.violations), len(r.excused), len(r.invalid))
 		writeExamples(&text, "violation", r.violations)
+		writeExamples(&text, "excused", r.excused)
 		writeExamples(&text, "invalid", r.invalid)
 		violationCount += len(r.violations)
 	}
@@ -110,6 +111,10 @@ func (c *checker) formatSubject(at time.Time, format string, arguments ...any) s
 
 func (c *checker) addViolation(at time.Time, format string, arguments ...any) {
 	c.violations = append(c.violations, c.formatSubject(at, format, arguments...))
+}
+
+func (c *checker) addExcused(at time.Time, format string, arguments ...any) {
+	c.excused = append(c.excused, c.formatSubject(at, format, arguments...))
 }
 
 func (c *checker) addInvalid(at time.Time, format string, arguments ...any) {

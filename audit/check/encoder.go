@@ -117,7 +117,7 @@ func (c *checker) checkKeyframeCost() {
 				c.addViolation(encoder.Frames[last.Sequence-1].Time, "requested keyframes from sequence %d to %d of %s exceed the budget by %d bytes",
 					first, last.Sequence, encoder.Match, excessBytes)
 			} else if excessBytes, _ = findBudgetExcess(encoder, keyframes, 0); excessBytes > 0 {
-				c.excusedCount++
+				c.addExcused(encoder.Frames[last.Sequence-1].Time, "keyframe %d of %s needs the burst of a failover", last.Sequence, encoder.Match)
 			}
 		}
 	}

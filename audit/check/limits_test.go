@@ -78,7 +78,7 @@ func TestDocumentedLimitsAreCountedAsExcused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			test.apply(f)
-			if r := evaluateCheck(f.Record, test.evaluate); r.excusedCount == 0 || len(r.violations) > 0 {
+			if r := evaluateCheck(f.Record, test.evaluate); len(r.excused) == 0 || len(r.violations) > 0 {
 				t.Errorf("got %+v, expected excused subjects and no violation", r)
 			}
 		})

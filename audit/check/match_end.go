@@ -31,7 +31,8 @@ func (c *checker) checkEndQueries() {
 		switch {
 		case isCorrect:
 		case isEnded && duration <= RecoveryTimeout && c.getDiscoverableTime(query) <= ticketStopTimeout:
-			c.excusedCount++
+			c.addExcused(query.Start, "watch request for the ended %s got match_ended after %v, discoverable for %v",
+				query.Match, duration.Round(time.Millisecond), c.getDiscoverableTime(query))
 		default:
 			c.addViolation(query.Start, "%s request for the ended %s got %q after %v", request, query.Match, query.Code, duration.Round(time.Millisecond))
 		}
