@@ -3,7 +3,56 @@
 The audit is model-written from the documents alone. It first ran seven times up to `32e85f5`, each on the newest commit,
 with seeds 1 to 4. A second, independent audit, also model-written, then reviewed its checks and ran four times.
 A third, model-written too, updated the clients and [narrowed the exemptions](#strictness-of-the-exemptions).
+A fourth, also model-written, [reviewed those changes](#review-of-the-third-audits-checks) and ran after the last fixes.
 The audit does not read the source, so the causes in its tables are guesses. [Causes](#causes) has those found in the source.
+
+## Status of the findings
+
+None recurred in the fourth audit's nine runs. Causes and fixes are as the developers report them.
+
+| | Finding | Status | Evidence from those runs |
+|---|---|---|---|
+| F1, F6, F7, F8 | A grant or tickets for an ended match | Fixed, see [match-end.md](match-end.md) | No grant in 5,938 queries. Eight ticket queries took over 10 s and were excused |
+| F2 | Late frames at a constant rate | Fixed for the audit's links, see [proven-capacity.md](proven-capacity.md). Other token buckets remain a [gap](#documented-limits-against-the-brief) | 0 of 219,796 frames on shaped links, and 0 of 636,986 at slow readers |
+| F3 | A keyframe request at origin failover | Fixed | 0 of 2,720 encoders |
+| F4 | A keyframe burst for each origin | Fixed, see [keyframe-requests.md](keyframe-requests.md) | 0 of 1,052 keyframes, none excused |
+| F5, F12 | A viewer's End named an earlier frame than the publisher's | Fixed. In F12, a relay that learned of the end from a coordinator named its own last frame. Coordinators now record the publisher's | 0 of 12,233 viewers, with no exemption. Seed 9 had failed in both earlier runs |
+| F9 | Fast viewers missed a crashed encoder's last frames | Probably an error of the audit, which was corrected | 0 of 5,072,090 windows |
+| F10 | A late frame after a relay's isolation | Fixed, see [proven-capacity.md](proven-capacity.md) | As F2 |
+| F11 | Permanent quorum loss with one lost disk | Fixed, see [coordinator-rejoin.md](coordinator-rejoin.md) | Every recovery succeeded, including 18 with a kill, a wipe and no downtime |
+
+Just before their fixes, F2 affected 3 of 175,249 frames and F10 one run. Their absence is weaker evidence than that of the others.
+
+## Runs of the fourth audit
+
+Each run had all eight scenarios and the tightened checks, on the newest commit. Three ran concurrently, each on 10 cores of
+its own. Seeds 10 to 17 are new, and no run was repeated. A stall is counted once for each core and scenario that detects it.
+
+| Commit | Seed | Violations | Excused, all `ended_match` in `random` | Invalid | Scheduling stalls |
+|---|---|---|---|---|---|
+| `28c3d16` | 9 | 0 | 3 | 0 | 16 |
+| `28c3d16` | 10 | 0 | 0 | 0 | 3 |
+| `28c3d16` | 11 | 0 | 0 | 0 | 14 |
+| `28c3d16` | 12 | 0 | 0 | 0 | 6 |
+| `28c3d16` | 13 | 0 | 0 | 0 | 3 |
+| `28c3d16` | 14 | 0 | 2 | 0 | 7 |
+| `44bcd88` | 15 | 0 | 0 | 0 | 17 |
+| `44bcd88` | 16 | 0 | 3 | 0 | 4 |
+| `44bcd88` | 17 | 0 | 0 | 0 | 12 |
+
+The excused queries of seeds 14 and 16 took 11.0 to 12.2 s, during overlapping coordinator faults that included a wipe. The
+End was discoverable for at most 5 s continuously. Seed 9 ran before the report printed excused cases, so only its count is known.
+
+## Review of the third audit's checks
+
+Each correction has a test with a record or event that the previous code accepted.
+
+| Subject | Verdict | Now |
+|---|---|---|
+| `keyframe_spacing` uses feasible send times | Sound, but it dated a request from the start of a silence, even if packets were dropped only later. Faults of unrelated nodes also suspended it | A request is at most 100 ms older than the isolation. Only a fault of its origin or encoder suspends the check |
+| `ended_match` counts a wiped coordinator after its rejoin | Matches the documented recovery, but the product itself reported the rejoin's end, so a stuck rejoin excused its own effects | A rejoin counts as complete after 10 s with no coordinator stopped or unreachable |
+| `permitsShortEnd` | The protocol no longer has this limit. Ends on paused failover connections were also ignored | Removed. Every End that a viewer reads must name the publisher's frame |
+| `emit` | After cancellation, its `select` could drop one chunk and deliver the next, which would be a false `client_errors` violation | Nothing is delivered after a dropped event |
 
 ## Runs of the third audit
 
@@ -25,7 +74,7 @@ Each run had all scenarios that then existed, on 8 cores at a raised priority. T
 | `5c88c1e` | 9 | | 3: F12, and 3 of `ended_match` excused |
 | `5c88c1e` | 2 | | 0 |
 
-| | Finding | Scenario and check | State |
+| | Finding | Scenario and check | At `5c88c1e` |
 |---|---|---|---|
 | F2 | Late frames on a link with a constant rate: 3 of 175,249 shaped frames, up to 2.08 s old, all at 60% of the bitrate and over 25 s into a connection | `live`, `shaped_frame_age` | None of 121,422 in five runs since the proven rate of `7227eb4` |
 | F10 | A relay was isolated for 1.2 s and did not reset two connections. A frame that expired meanwhile then arrived on both, 2.54 s old | `random`, seed 2, `shaped_frame_age` | Not seen since the stopped-link rule of `7227eb4` |
@@ -71,7 +120,9 @@ rather than sent late, so none is excused, not even one sent before the first ac
 
 ## Causes
 
-### F2: the scheduler overestimates the rate after a tail drop (open)
+### F2: the scheduler overestimates the rate after a tail drop (fixed)
+
+This analysis precedes the fix, which [proven-capacity.md](proven-capacity.md) describes.
 
 A connection's first flight overflows the link's queue. TCP holds back what follows the lost segment, and the viewer then
 acknowledges it all at once. With few earlier samples, that burst dominates the estimate: on a link of 180 kbit/s, one
@@ -164,7 +215,7 @@ addition, 22 fast viewers lost frames at two origin faults, and seven viewers go
 | The keyframe budget restarts on failover, if the publisher keeps none and no frame is saved | Compatible. The brief promises only the 500 ms spacing |
 | Tickets continue until a coordinator with a quorum finds the End | Compatible. No further grant is permitted |
 | An encoder waits up to 8 s if its new origin fails at once | A gap: the brief promises 29 of 30 frames, though only while relays fail. No check excuses it |
-| End names the relay's own last frame after the origins were lost | Compatible. The brief promises nothing about End, and a single fault is never excused. No run needed this limit |
+| A frame is occasionally late behind a token bucket with a burst above 4.5 kB or a queue below 200 ms | A gap: the brief says that such frames are dropped rather than sent late. Clients do not present them. The audit's links (3 kB, 200 ms) do not test it |
 
 ## Review of the changed checks
 
@@ -211,7 +262,7 @@ These were met at `fcc002d`. The documents now cover all of them, and the client
 - The narrowed `ended_match` counted a wiped coordinator toward the quorum from its restart. It cannot vote until it has
   rejoined, and in that run tickets stopped within 0.3 s of the quorum's return. The rejoin is now recorded as a fault.
 
-No second model has reviewed the last two replacements.
+The fourth audit [reviewed and tightened](#review-of-the-third-audits-checks) the last two replacements.
 
 ## Strictness of the exemptions
 
