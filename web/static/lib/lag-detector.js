@@ -1,4 +1,4 @@
-import { FrameKind, MAX_FRAME_AGE, MILLISECOND, isLastChunk } from './protocol.js';
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, isLastChunk } from './protocol.js';
 
 /** @import {Chunk} from './protocol.js' */
 
