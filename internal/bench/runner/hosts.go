@@ -19,6 +19,10 @@ const (
 	checkProbeCount   = 8
 	driftInterval     = 10 * time.Second
 	hostPollInterval  = 500 * time.Millisecond
+	// A first measurement with a larger error than maxInitialClockError is repeated until
+	// clockRetryLead before the start. Such an error would make frames look late.
+	maxInitialClockError = 10 * time.Millisecond
+	clockRetryLead       = 10 * time.Second
 )
 
 func (r *shardRun) getClockAddress(host string) netip.AddrPort {
@@ -58,15 +62,18 @@ func (r *shardRun) joinHosts(ctx context.Context) (err error) {
 func (r *shardRun) synchronizeClock(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
 	defer cancel()
+	bestError := referenceTimeout
 	for {
 		measurement, err := r.probeHost(ctx, r.layout.getReferenceHost(), 1)
 		if err == nil {
 			measurement, err = r.probeHost(ctx, r.layout.getReferenceHost(), initialProbeCount)
 		}
-		if err == nil {
-			r.clock = r.clock.Adjust(measurement.Offset)
+		if err == nil && measurement.MaxError < bestError {
+			r.clock, bestError = r.clock.Adjust(measurement.Offset), measurement.MaxError
 			r.shard.StartedAt, r.shard.Host.ClockErrorMs = measurement.StartedAt, convertToMs(measurement.MaxError)
 			r.shard.Host.WallClockOffsetMs = convertToMs(r.clock.ToTime(0).Sub(measurement.StartedAt))
+		}
+		if err == nil && (bestError <= maxInitialClockError || r.clock.Now() > -clockRetryLead) {
 			return nil
 		}
 		if !r.clock.SleepUntil(ctx, r.clock.Now()+hostPollInterval) {
