@@ -30,13 +30,14 @@ type Config struct {
 
 type relay struct {
 	*streamhost.Host[*match]
+	matchLimiter  *matchLimiter
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
 }
 
 // Run serves until ctx ends, then moves its subscribers to other relays and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
-	r := new(relay)
+	r := &relay{matchLimiter: newMatchLimiter()}
 	if r.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, r.createMatch); err != nil {
 		return err
 	}
@@ -62,6 +63,9 @@ func (r *relay) admitViewer(subscribe *protocol.Subscribe, accept *protocol.Acce
 	if err := r.Security.VerifyToken(subscribe.Token, auth.ScopeWatch, subscribe.Match); err != nil {
 		return nil, err
 	}
+	if !r.HasMatch(subscribe.Match) && !r.matchLimiter.allowMatch(time.Now()) {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay cannot get most of its matches; try another")
+	}
 	return r.admitSubscriber(subscribe, accept)
 }
 
@@ -80,11 +84,12 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 }
 
 func (r *relay) maintainMatches(ctx context.Context) {
-	starvedCount := 0
-	for _, m := range r.ListMatches() {
+	starvedCount, matches := 0, r.ListMatches()
+	for _, m := range matches {
 		if m.maintain(ctx) == protocol.StateStarved {
 			starvedCount++
 		}
 	}
+	r.matchLimiter.setCounts(starvedCount, len(matches))
 	r.starvedCount.Set(float64(starvedCount))
 }

@@ -142,6 +142,13 @@ func (h *Host[M]) VerifyAssignment(purpose auth.Purpose, signed, match string) (
 	return assignment, err
 }
 
+// HasMatch reports whether AcquireMatch would find the match with id.
+func (h *Host[M]) HasMatch(id string) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.entries[id] != nil
+}
+
 // AcquireMatch returns the match with id, creating it if needed. It stays open
 // for at least the linger period.
 func (h *Host[M]) AcquireMatch(id string) M {

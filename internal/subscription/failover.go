@@ -59,8 +59,10 @@ const (
 	failurePenalty = 10 * time.Second
 	// deadTimeout is the silence after which any server is better than the current
 	// connection, a new connection to the same server included.
-	deadTimeout       = time.Second
+	deadTimeout = time.Second
+	// The least time between ticket requests doubles until the next stable period.
 	minTicketInterval = time.Second
+	maxTicketInterval = 32 * time.Second
 )
 
 var errAttemptTimeout = errors.New("no healthy subscription within the attempt timeout")
@@ -72,13 +74,14 @@ type candidate struct {
 
 // failover is the part of a Session that replaces the current connection.
 type failover struct {
-	candidates    []candidate
-	attempts      []*connection
-	attemptCount  int // since the last stable period
-	lastAttemptAt time.Duration
-	backoffUntil  time.Duration
-	nextTicketAt  time.Duration
-	degraded      bool
+	candidates     []candidate
+	attempts       []*connection
+	attemptCount   int // since the last stable period
+	lastAttemptAt  time.Duration
+	backoffUntil   time.Duration
+	nextTicketAt   time.Duration
+	ticketInterval time.Duration
+	degraded       bool
 	// lagMoveCount is what remains of Timing.LagMoveLimit. It is not restored before lagMoveResetAt.
 	lagMoveCount   int
 	lagMoveResetAt time.Duration
@@ -231,6 +234,7 @@ func (s *Session) getAvailableTime(endpoint protocol.Endpoint) time.Duration {
 func (s *Session) startAttempt(now time.Duration) {
 	if !s.needsReplacement() && s.current.accepted && now >= s.lastAttemptAt+stablePeriod {
 		s.attemptCount, s.backoffUntil = 0, min(s.backoffUntil, now)
+		s.ticketInterval, s.nextTicketAt = 0, min(s.nextTicketAt, now)
 	}
 	if now < s.getAttemptTime() {
 		return
@@ -274,7 +278,8 @@ func (s *Session) getFailoverDeadline() time.Duration {
 
 func (s *Session) requestTicket(now time.Duration) {
 	if now >= s.nextTicketAt {
-		s.nextTicketAt = now + minTicketInterval
+		s.ticketInterval = min(max(2*s.ticketInterval, minTicketInterval), maxTicketInterval)
+		s.nextTicketAt = now + s.ticketInterval
 		s.handler.RequestTicket()
 	}
 }

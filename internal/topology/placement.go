@@ -71,7 +71,10 @@ func (p *Placer) findOpenRelay(match *matchState) *relayState {
 func (p *Placer) findOverflowRelay(match *matchState) *relayState {
 	relay := p.sampleRelay(match, max(2*p.estimateWidth(match), CandidateCount))
 	if !relay.hasHeadroom() {
-		relay = chooseLessLoaded(relay, p.findUsableRelay(p.random.IntN(len(p.relays))))
+		// A full relay gains nothing from the viewer, and would have to pull one more match.
+		if other := p.findUsableRelay(p.random.IntN(len(p.relays))); other.utilization < 1 {
+			relay = chooseLessLoaded(relay, other)
+		}
 	}
 	return relay
 }

@@ -3,9 +3,13 @@
 // acknowledgements that wait for the decoder.
 
 import { getBackoff } from './driver.js';
+import {
+  ATTEMPT_JITTER, ATTEMPT_TIMEOUT, DEAD_TIMEOUT, FAILURE_PENALTY, HEDGE_DELAY, IMMEDIATE_ATTEMPT_COUNT, INITIAL_BACKOFF,
+  MAX_BACKOFF, MAX_CONCURRENT_ATTEMPTS, MAX_TICKET_INTERVAL, MIN_TICKET_INTERVAL, RESUME_SILENCE_TIMEOUT, STABLE_PERIOD,
+} from './failover-timing.js';
 import { LAG_MOVE_COOLDOWN, LAG_MOVE_LIMIT, LagDetector, MAX_ATTEMPT_QUEUE_TIME } from './lag-detector.js';
 import {
-  EMPTY_CURSOR, FrameKind, MILLISECOND, SECOND, SourceState, TuvaloError,
+  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TuvaloError,
   canFollowCursor, getCursorAfter, isLastChunk, parseMessage, toTuvaloError,
 } from './protocol.js';
 import { RelayConnection } from './relay-connection.js';
@@ -23,25 +27,6 @@ import { RelayConnection } from './relay-connection.js';
  * @property {() => void} requestTicket Asks for a fresh token and a call of `setTicket`, at most once a second.
  * @property {(error?: TuvaloError) => void} handleFinish The last call. It has no error if the match ended.
  */
-
-/** How long an attempt runs before a second one starts beside it. */
-const HEDGE_DELAY = 1100 * MILLISECOND;
-/** How long a relay may take to answer Resume. */
-const RESUME_SILENCE_TIMEOUT = 700 * MILLISECOND;
-const ATTEMPT_TIMEOUT = 8 * SECOND;
-const MAX_CONCURRENT_ATTEMPTS = 2;
-/** This many attempts in a row have only jitter. Later ones back off, because Chromium delays WebSockets after 8 failures. */
-const IMMEDIATE_ATTEMPT_COUNT = 4;
-const ATTEMPT_JITTER = 10 * MILLISECOND;
-const INITIAL_BACKOFF = 250 * MILLISECOND;
-const MAX_BACKOFF = 8 * SECOND;
-/** This long without an attempt resets the backoff. */
-const STABLE_PERIOD = 3 * SECOND;
-/** How long a candidate that failed ranks below the others. */
-const FAILURE_PENALTY = 10 * SECOND;
-/** The silence after which any relay is better than the current connection. */
-const DEAD_TIMEOUT = SECOND;
-const MIN_TICKET_INTERVAL = SECOND;
 
 /** One subscription to one match. It implements Machine. */
 export class Subscription {
@@ -68,6 +53,7 @@ export class Subscription {
   #lastAttemptAt = 0;
   #backoffUntil = 0;
   #nextTicketAt = 0;
+  #ticketInterval = 0;
   /** What remains of LAG_MOVE_LIMIT. */
   #lagMoveCount = 0;
   #lagMoveResetAt = 0;
@@ -338,6 +324,8 @@ export class Subscription {
     if (!this.#needsAttempts() && now >= this.#lastAttemptAt + STABLE_PERIOD) {
       this.#attemptCount = 0;
       this.#backoffUntil = Math.min(this.#backoffUntil, now);
+      this.#ticketInterval = 0;
+      this.#nextTicketAt = Math.min(this.#nextTicketAt, now);
     }
     if (now < this.#getAttemptTime()) return;
     const getPenalty = (/** @type {Endpoint} */ { url }) => Math.max((this.#penalties.get(url) ?? 0) - now, 0);
@@ -355,7 +343,8 @@ export class Subscription {
   /** @param {number} now */
   #requestTicket(now) {
     if (now < this.#nextTicketAt) return;
-    this.#nextTicketAt = now + MIN_TICKET_INTERVAL;
+    this.#ticketInterval = Math.min(Math.max(2 * this.#ticketInterval, MIN_TICKET_INTERVAL), MAX_TICKET_INTERVAL);
+    this.#nextTicketAt = now + this.#ticketInterval;
     this.#handler.requestTicket();
   }
 
