@@ -69,10 +69,13 @@ func (s *Store) CountDeletions(ctx context.Context) error {
 	s.mutex.RLock()
 	hasTombstone := s.active.hasTombstone || s.frozen.hasTombstone && !s.frozen.isIndexed.Load()
 	s.mutex.RUnlock()
-	if !hasTombstone {
-		return nil
+	if hasTombstone {
+		return s.awaitCheckpoint(ctx)
 	}
-	return s.awaitCheckpoint(ctx)
+	// A checkpoint sets isIndexed before it commits, and holds this mutex until it has.
+	s.index.mutex.Lock()
+	defer s.index.mutex.Unlock()
+	return nil
 }
 
 // Reclaim compacts every segment of which at least half is deleted, so it copies at
