@@ -54,21 +54,58 @@ joiner in 3,000 started from the cached keyframe and then skipped to the next on
 ## 256 machines
 
 Starting 147 machines and adding 109 worked. With one relay per machine and the scheduler's fixes, both runs were valid;
-[docs/performance.md](../docs/performance.md) has the figures. What remained was concentrated on single machines:
+75,000 viewers at a tenth of the bitrate had `fast_frame_loss` 1,102, and 30,000 at the full bitrate had 4,301 and `late` 103. What remained was concentrated on single machines:
 
 - At a tenth of the bitrate, `late` fell to 0. All ten examples of lost frames were viewers on two of the 109 viewer
   machines, between 53 and 62 s, on ten different relays. A stall of those machines' tunnels is the likely cause, but
   was not shown.
 - At the full bitrate, every missed frame was on one relay, whose machine lost 45% of its CPU time to its host. The relay
   kept its viewers, because its lag behind its parent stayed small. A relay that redirects viewers when most of its
-  formerly fast ones slow down together would cover both this and a saturated network. That is not built.
+  formerly fast ones slow down together would cover both this and a saturated network ([saturated-relays.md](saturated-relays.md)).
 
-300,000 viewers were not run. Machines with 690 viewers were already at 78% CPU, 2,048 cores would have put about 1,250 on
-each, and the smaller run was not clean.
+## Fewer packets
+
+The full count needed fewer packets per viewer. These are per second, both directions, for 250 kbit/s on loopback:
+
+| `--coalesce-delay` | Fast | Phone | p99 frame age of fast viewers |
+|---|---|---|---|
+| Off | 50 | 45 | 9 ms |
+| 140 ms, for fast viewers only | 22 | 42 | |
+| 140 ms, for all | 22 | 37 | 137 ms |
+| 180 ms, with acknowledgements and the scheduler's timers spaced to match | 17 | 19 | 184 ms |
+
+So these machines cannot meet the p99 limit of 100 ms with all viewers. Rehearsals with 30,000 viewers and the peak's faults:
+
+| Relays | Change | Result |
+|---|---|---|
+| 12 | The third row's policy, at 150 ms | The first crash took every relay over its packet limit. Viewers then acknowledged and reconnected more often, and it did not recover |
+| 12 | The fourth row's, at 170 ms | It survived two faults. The third put 3,800 viewers on a relay: `late` 520, `fast_frame_loss` 5,615 |
+| 14 | Two more relays, because three faults among 12 add far more load than among 120 | `late` 5, `fast_frame_loss` 618 |
+| 14 | Phones try fewer other relays | `late` 0, `fast_frame_loss` 921 |
+
+In the last two, the viewer indexes of all ten examples of lost frames were equal modulo the number of viewer machines. So
+they were on one machine, which looked healthy. A trace showed segments arriving 210 ms apart. In the last run, that machine had
+Linux 6.18 and its neighbor 7.3. The two machines of the earlier run may have had the same cause. Machines with
+6.18 were then used only as relays.
+
+## 300,000 viewers
+
+`peak_full_counts` ran once, on 255 machines, most with 5 cores: 120 relays and 109 for viewers. It collapsed about 60 s in,
+as the last viewers joined and before any fault. The rehearsal had overstated the machines: with 30 peers, a relay's
+tunnel carried 65,000 packets per second on about half of its machine's CPU, and with 255 peers, two sampled relays slowed at
+66,000 to 76,000 although CPU was left. Fast viewers got 0.6 frames per second until the end, which was a fault of the
+product ([cluster-overload.md](cluster-overload.md)). The coordinators were overloaded too, so the final replay did
+not finish, and the run says nothing about the archive.
+
+`peak_full_bitrate` followed at once on the same machines, which was a mistake: packets of the collapse were still queued.
+Two viewer machines measured their clock offset 220 and 240 ms wrong, which made 270 frames look late. A third had
+not received its host list, so the run is invalid. No fast viewer missed a frame, although some relays lost up to 19% of
+their CPU time. The harness now repeats a poor first measurement. An attempt with 150,000 viewers did not start, for a reason
+that was not recorded.
 
 ## 120 relays on one machine
 
-No run of `wide_tree` was valid: the load generator fell behind for 1.3% to 33% of the time, against a limit of 1%. The last
+[origin-cost.md](origin-cost.md) has the changes that made `wide_tree` pass. Before them, no run was valid: the load generator fell behind for 1.3% to 33% of the time, against a limit of 1%. The last
 three had a p99 frame age of 124, 338 and 253 ms, and the first and third of them no violation. Each origin needs 2.7
 cores for 1,000 matches. Merging each encoder's save acknowledgements over 80 ms was meant to lower that by a fifth. In alternating
 runs without viewers it gave 4.94 / 4.96 / 4.91 cores against 5.17 / 5.18 / 5.20 per origin, and raised p99 save latency from
