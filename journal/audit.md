@@ -8,12 +8,13 @@ The audit does not read the source, so the causes in its tables are guesses. [Ca
 
 ## Status of the findings
 
-None recurred in the fourth audit's nine runs. Causes and fixes are as the developers report them.
+None recurred in the fourth audit's nine runs. A tenth run, by the developers at `5ee1bae` with seed 18, had **one F2 violation**: a
+frame arrived at an age of 2.027 s, 1 s after a failover, on a link with 45% of the bitrate. It is not fixed. Causes and fixes are as the developers report them.
 
 | | Finding | Status | Evidence from those runs |
 |---|---|---|---|
 | F1, F6, F7, F8 | A grant or tickets for an ended match | Fixed, see [match-end.md](match-end.md) | No grant in 5,938 queries. Eight ticket queries took over 10 s and were excused |
-| F2 | Late frames at a constant rate | Fixed for the audit's links, see [proven-capacity.md](proven-capacity.md). Other token buckets remain a [gap](#documented-limits-against-the-brief) | 0 of 219,796 frames on shaped links, and 0 of 636,986 at slow readers |
+| F2 | Late frames at a constant rate | Rare but open on the audit's links, see [proven-capacity.md](proven-capacity.md). Other token buckets remain a [gap](#documented-limits-against-the-brief) | 0 of 219,796 frames on shaped links, and 0 of 636,986 at slow readers |
 | F3 | A keyframe request at origin failover | Fixed | 0 of 2,720 encoders |
 | F4 | A keyframe burst for each origin | Fixed, see [keyframe-requests.md](keyframe-requests.md) | 0 of 1,052 keyframes, none excused |
 | F5, F12 | A viewer's End named an earlier frame than the publisher's | Fixed. In F12, a relay that learned of the end from a coordinator named its own last frame. Coordinators now record the publisher's | 0 of 12,233 viewers, with no exemption. Seed 9 had failed in both earlier runs |

@@ -90,7 +90,7 @@ Linux 6.18 and its neighbor 7.3. The two machines of the earlier run may have ha
 
 ## 300,000 viewers
 
-`peak_full_counts` ran once, on 255 machines, most with 5 cores: 120 relays and 109 for viewers. It collapsed about 60 s in,
+`peak_full_counts` ran once, on 255 machines, most with 5 cores: 120 relays, and 109 for viewers, of which one did not start. It collapsed about 60 s in,
 as the last viewers joined and before any fault. The rehearsal had overstated the machines: with 30 peers, a relay's
 tunnel carried 65,000 packets per second on about half of its machine's CPU, and with 255 peers, two sampled relays slowed at
 66,000 to 76,000 although CPU was left. Fast viewers got 0.6 frames per second until the end, which was a fault of the
