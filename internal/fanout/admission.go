@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -8,7 +9,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// resource is something that a viewer can be refused for.
+// resource is something that limits the number of viewers.
 type resource uint8
 
 const (
@@ -17,11 +18,12 @@ const (
 	resourceMemory
 	resourceDescriptors
 	resourceViewers
+	resourceNetwork
 	resourceCount
 )
 
 func (r resource) String() string {
-	return [resourceCount]string{"cpu", "egress", "socket_memory", "file_descriptors", "max_viewers"}[r]
+	return [resourceCount]string{"cpu", "egress", "socket_memory", "file_descriptors", "max_viewers", "network"}[r]
 }
 
 const (
@@ -47,6 +49,7 @@ type admission struct {
 	config          Config
 	descriptorLimit float64
 	cpu             cpuModel
+	saturation      saturationEstimator
 
 	// mutex makes the check and the reservation of admitSession atomic.
 	mutex         sync.Mutex
@@ -79,6 +82,8 @@ func (a *admission) getUtilization(r resource) float64 {
 	switch r {
 	case resourceCPU:
 		return a.cpu.predictUtilization(a.reservationCount.Load(), a.reservedRate.Load())
+	case resourceNetwork:
+		return a.saturation.getUtilization(a.reservedRate.Load())
 	case resourceEgress:
 		used, limit = a.reservedRate.Load(), int64(a.config.MaxEgressMbps)*bytesPerMegabit
 	case resourceMemory:
@@ -123,17 +128,24 @@ func classifyAdmission(kind Kind, subscribe *protocol.Subscribe) admissionClass 
 	return newViewer
 }
 
+// getRefusalLevel returns the utilization of r at which a viewer is refused.
+func getRefusalLevel(r resource, class admissionClass) float64 {
+	switch {
+	case r == resourceNetwork:
+		return math.Inf(1) // see saturationEstimator
+	case r == resourceCPU && class == resumingViewer:
+		return resumingCPULimit
+	}
+	return 1
+}
+
 // findExhaustedResource reports whether a new session does not fit, and why.
 func (a *admission) findExhaustedResource(class admissionClass) (_ resource, exhausted bool) {
 	if class == childRelay {
 		return resourceDescriptors, float64(a.countSessions()) >= relayDescriptorShare*a.descriptorLimit
 	}
 	for r := range resourceCount {
-		limit := 1.0
-		if r == resourceCPU && class == resumingViewer {
-			limit = resumingCPULimit
-		}
-		if a.getUtilization(r) >= limit {
+		if a.getUtilization(r) >= getRefusalLevel(r, class) {
 			return r, true
 		}
 	}

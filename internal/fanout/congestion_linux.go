@@ -1,10 +1,6 @@
 package fanout
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 const (
 	// losslessCongestionControl keeps a weak link's queue from running empty, which
@@ -14,9 +10,9 @@ const (
 	losslessSegmentCount = 500
 	// lossySegmentCount allows for retransmissions not yet reported as spurious.
 	lossySegmentCount = 3
-	// Within maxUnpacedRTTMicros cubic carries 8 Mbit/s even at 3% loss. Such a viewer starts
+	// Within maxUnpacedRoundTrip cubic carries 8 Mbit/s even at 3% loss. Such a viewer starts
 	// on cubic, because the pacing timers of bbr cost CPU.
-	maxUnpacedRTTMicros = 10_000
+	maxUnpacedRoundTrip = 10 * time.Millisecond
 )
 
 // congestionSelector moves a weak viewer whose path has lost no packet to
@@ -28,34 +24,30 @@ type congestionSelector struct {
 }
 
 // selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
-func (c *congestionSelector) selectInitialAlgorithm(descriptor int) {
-	info, err := readTCPInfo(descriptor)
-	if c.isLossless = err == nil && info.Min_rtt <= maxUnpacedRTTMicros; !c.isLossless {
-		c.isFinal = setCongestionControl(descriptor, viewerCongestionControl) != nil
+func (s *socket) selectInitialAlgorithm(now time.Duration) {
+	c := &s.congestion
+	if c.isLossless = s.updateTCPState(now) == nil && s.tcp.minRoundTrip <= maxUnpacedRoundTrip; !c.isLossless {
+		c.isFinal = setCongestionControl(s.descriptor, viewerCongestionControl) != nil
 	}
 }
 
 // adaptAlgorithm leaves the algorithm unchanged if the system refuses the other.
-func (c *congestionSelector) adaptAlgorithm(descriptor int) {
-	if c.isFinal {
+func (s *socket) adaptAlgorithm(now time.Duration) {
+	if s.congestion.isFinal || s.updateTCPState(now) != nil {
 		return
 	}
-	info, err := readTCPInfo(descriptor)
-	if err != nil {
-		return
-	}
-	if name := c.selectAlgorithm(&info); name != "" && setCongestionControl(descriptor, name) != nil {
-		c.isFinal = true
+	if name := s.congestion.selectAlgorithm(s.tcp); name != "" && setCongestionControl(s.descriptor, name) != nil {
+		s.congestion.isFinal = true
 	}
 }
 
 // selectAlgorithm returns the algorithm to change to, or "".
-func (c *congestionSelector) selectAlgorithm(info *unix.TCPInfo) string {
-	c.isFinal = info.Total_retrans >= info.Dsack_dups+lossySegmentCount
+func (c *congestionSelector) selectAlgorithm(state tcpState) string {
+	c.isFinal = state.lossCount >= lossySegmentCount
 	switch {
 	case c.isFinal && c.isLossless:
 		return viewerCongestionControl
-	case !c.isLossless && info.Total_retrans <= info.Dsack_dups && info.Data_segs_out >= losslessSegmentCount:
+	case !c.isLossless && state.lossCount == 0 && state.sentSegmentCount >= losslessSegmentCount:
 		c.isLossless = true
 		return losslessCongestionControl
 	}
@@ -64,20 +56,18 @@ func (c *congestionSelector) selectAlgorithm(info *unix.TCPInfo) string {
 
 // pollLoss reports whether the path has lost packets since the last report, and
 // TCP's least round-trip time.
-func (c *congestionSelector) pollLoss(descriptor int) (minRoundTrip time.Duration, hasLoss bool) {
-	info, err := readTCPInfo(descriptor)
-	if err != nil {
+func (s *socket) pollLoss(now time.Duration) (minRoundTrip time.Duration, hasLoss bool) {
+	if s.updateTCPState(now) != nil {
 		return 0, false
 	}
-	return time.Duration(info.Min_rtt) * time.Microsecond, c.recordLosses(&info)
+	return s.tcp.minRoundTrip, s.congestion.recordLosses(s.tcp)
 }
 
 // recordLosses ignores a single retransmission, which may be a probe for a delayed
 // acknowledgement that is not yet reported as spurious.
-func (c *congestionSelector) recordLosses(info *unix.TCPInfo) (hasLoss bool) {
-	lossCount := info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)
-	if hasLoss = info.Sacked > 0 && info.Lost > 0 || lossCount > c.reportedLossCount+1; hasLoss {
-		c.reportedLossCount = lossCount
+func (c *congestionSelector) recordLosses(state tcpState) (hasLoss bool) {
+	if hasLoss = state.hasHole || state.lossCount > c.reportedLossCount+1; hasLoss {
+		c.reportedLossCount = state.lossCount
 	}
 	return hasLoss
 }

@@ -17,7 +17,8 @@ func TestCongestionControlFollowsPacketLoss(t *testing.T) {
 	} {
 		var selector congestionSelector
 		for index, next := range samples {
-			actual := selector.selectAlgorithm(&unix.TCPInfo{Data_segs_out: next.sent, Total_retrans: next.retransmitted, Dsack_dups: next.spurious})
+			info := unix.TCPInfo{Data_segs_out: next.sent, Total_retrans: next.retransmitted, Dsack_dups: next.spurious}
+			actual := selector.selectAlgorithm(newTCPState(0, &info))
 			if actual != next.expected || selector.isFinal != (index == len(samples)-1) {
 				t.Errorf("%s: %+v selected %q in state %+v", name, next, actual, selector)
 			}
@@ -38,7 +39,7 @@ func TestOnlyRealLossesAreReported(t *testing.T) {
 		{"no new loss", unix.TCPInfo{Total_retrans: 6, Dsack_dups: 4}, false},
 		{"an open hole", unix.TCPInfo{Total_retrans: 7, Dsack_dups: 4, Sacked: 3, Lost: 1}, true},
 	} {
-		if actual := selector.recordLosses(&step.info); actual != step.expected {
+		if actual := selector.recordLosses(newTCPState(0, &step.info)); actual != step.expected {
 			t.Errorf("%s: recordLosses = %v; expected %v", step.name, actual, step.expected)
 		}
 	}

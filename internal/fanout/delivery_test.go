@@ -134,6 +134,14 @@ func TestCoalesceDelayLosesNoFrame(t *testing.T) {
 	c.expectFrames(1, 100) // the delay applies from about frame 60
 }
 
+func TestHeartbeatIsDueWithinTheCoalesceDelay(t *testing.T) {
+	s := newSession(&Engine{config: Config{CoalesceDelay: maxCoalesceDelay}}, Viewers, nil)
+	for class, expected := range map[deliveryClass]time.Duration{classJoining: protocol.HeartbeatInterval, classLive: maxCoalesceDelay, classReduced: maxCoalesceDelay} {
+		s.class, s.nextSendTime = class, time.Hour
+		requireEqual(t, "longest silence", s.getWakeTime()+timerResolution, expected)
+	}
+}
+
 func TestDrainRedirectsSubscribersAndKeepsServingThem(t *testing.T) {
 	t.Parallel()
 	runVariants(t, Config{}, func(_ *testing.T, f *fixture) {

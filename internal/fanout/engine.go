@@ -44,7 +44,6 @@ type Engine struct {
 	workspaces []*workspace
 	ringBudget *ring.Budget
 	admission  *admission
-	saturation saturationEstimator
 	handshakes handshakePool
 	gate       *keyExchangeGate
 	counters   engineCounters
@@ -152,7 +151,7 @@ func (e *Engine) Stats() Stats {
 		ViewerCount: int(e.admission.sessionCounts[Viewers].Load()),
 		RelayCount:  int(e.admission.sessionCounts[Relays].Load()),
 		EgressBytes: e.sumWork().byteCount,
-		Utilization: max(e.admission.getHighestUtilization(), e.getNetworkUtilization()),
+		Utilization: e.admission.getHighestUtilization(),
 		Drops:       map[string]uint64{},
 	}
 	for reason := range scheduler.DropReasonCount {

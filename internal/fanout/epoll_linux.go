@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,9 +22,8 @@ const hugePageHeapSize = 256 << 20
 
 // epollDriver spreads sessions over one event loop per core.
 type epollDriver struct {
-	engine        *Engine
-	loops         []*loop
-	coalesceDelay time.Duration
+	engine *Engine
+	loops  []*loop
 	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
 	idleLoopCount atomic.Int64
 	yieldMutex    sync.Mutex
@@ -41,7 +39,7 @@ func newEpollDriver(engine *Engine) (driver, error) {
 	if err := tuning.UseHugePages(hugePageHeapSize); err != nil {
 		engine.logger.Debug("the heap uses ordinary pages", "error", err)
 	}
-	d := &epollDriver{engine: engine, coalesceDelay: engine.config.CoalesceDelay, gateYielders: make(chan *yielder, len(engine.workspaces))}
+	d := &epollDriver{engine: engine, gateYielders: make(chan *yielder, len(engine.workspaces))}
 	for _, w := range engine.workspaces {
 		if err := d.addCore(w); err != nil {
 			d.stop()

@@ -75,8 +75,8 @@ func (h *handshake) negotiate() error {
 	}
 	if h.session.adaptsCongestionControl() {
 		// The handshake pool may close the connection at any time.
-		_ = controlDescriptor(socket.Conn, func(descriptor int) error {
-			socket.congestion.selectInitialAlgorithm(descriptor)
+		_ = controlDescriptor(socket.Conn, func(int) error {
+			socket.selectInitialAlgorithm(clock.Now())
 			return nil
 		})
 	}

@@ -19,13 +19,14 @@ const timeSlice = time.Millisecond
 type slot struct {
 	session  *session // nil if the slot is free
 	wakeTime time.Duration
+	// outputDelay is the last result of session.getOutputDelay.
+	outputDelay time.Duration
 	// memberIndex is the slot's position in streamGroup.members.
-	memberIndex  int32
-	events       readiness
-	priority     priority
-	queued       bool
-	paused       bool
-	defersFrames bool
+	memberIndex int32
+	events      readiness
+	priority    priority
+	queued      bool
+	paused      bool
 	// timersOnly makes new frames and socket events wait until wakeTime.
 	timersOnly bool
 }
@@ -166,8 +167,8 @@ func (l *loop) readInbox(now time.Duration) (stopped bool) {
 func (l *loop) handleChange(now time.Duration, index slotIndex, changes streamChange) {
 	switch slot := &l.slots[index]; {
 	case changes == frameAppended && (slot.paused || slot.timersOnly):
-	case changes == frameAppended && slot.defersFrames && l.driver.coalesceDelay > 0:
-		slot.wakeTime = min(slot.wakeTime, now+l.driver.coalesceDelay)
+	case changes == frameAppended && slot.outputDelay > 0:
+		slot.wakeTime = min(slot.wakeTime, now+slot.outputDelay)
 	default:
 		l.enqueueSlot(now, index)
 	}
@@ -225,7 +226,7 @@ func (l *loop) runSession(now time.Duration, index slotIndex) {
 		l.removeSession(index)
 		return
 	}
-	slot.events, slot.queued, slot.defersFrames = 0, false, s.canDeferFrames()
+	slot.events, slot.queued, slot.outputDelay = 0, false, s.getOutputDelay()
 	slot.wakeTime, slot.priority, slot.paused = s.getWakeTime(), getPriority(s), s.phase != phasePlaying
 	slot.timersOnly = s.pacer.isHolding() && !slot.paused && !s.socket.isBlocked()
 	if s.hasPendingWork() {

@@ -147,7 +147,6 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		emitGauge(utilizationMetric, e.admission.getUtilization(r), r.String())
 		emitCounter(refusalsMetric, e.admission.refusals[r].Load(), r.String())
 	}
-	emitGauge(utilizationMetric, e.getNetworkUtilization(), "network")
 	emitCounter(saturationsMetric, e.counters.saturations.Load())
 	for result, label := range handshakeResultLabels {
 		emitCounter(handshakesMetric, e.counters.handshakes[result].Load(), label)

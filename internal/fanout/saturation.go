@@ -103,22 +103,18 @@ func (e *saturationEstimator) removeSample(sample *delaySample, isDelayed bool) 
 }
 
 func (s *session) sampleDelay(now time.Duration) {
-	s.engine.saturation.addSample(now, &s.delay, s.class == classLive && s.subscriber.GetExcessDelay(now) < maxExcessDelay)
+	s.engine.admission.saturation.addSample(now, &s.delay, s.class == classLive && s.subscriber.GetExcessDelay(now) < maxExcessDelay)
 }
 
 // removeDelaySample counts a viewer that leaves with any excess delay, because
 // viewers move to another relay before most of them reach maxExcessDelay.
 func (s *session) removeDelaySample() {
 	isDelayed := s.sentState == protocol.StateHealthy && !s.sentEnd && s.subscriber.GetExcessDelay(clock.Now()) > 0
-	s.engine.saturation.removeSample(&s.delay, isDelayed)
-}
-
-func (e *Engine) getNetworkUtilization() float64 {
-	return e.saturation.getUtilization(e.admission.reservedRate.Load())
+	s.engine.admission.saturation.removeSample(&s.delay, isDelayed)
 }
 
 func (e *Engine) checkSaturation() {
-	if byteRate := e.admission.reservedRate.Load(); e.saturation.update(calibrationInterval, byteRate) {
+	if byteRate := e.admission.reservedRate.Load(); e.admission.saturation.update(calibrationInterval, byteRate) {
 		e.counters.saturations.Add(1)
 		e.logger.Warn("many fast viewers are delayed at once; this node's network or host may be saturated", "demand_mbps", byteRate/bytesPerMegabit)
 	}

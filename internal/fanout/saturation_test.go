@@ -63,7 +63,7 @@ func TestSaturatedRelayIsStarvedOnlyForPausedViewers(t *testing.T) {
 	f.startPublishing(1000, 10)
 	playing, paused := f.subscribe(Viewers, protocol.Subscribe{}), f.subscribe(Viewers, protocol.Subscribe{Paused: true})
 	waitForValue(t, "state of the paused viewer", protocol.StateStarved, func() protocol.SourceState {
-		f.engine.saturation.delayedCount.Store(minDelayedCount)
+		f.engine.admission.saturation.delayedCount.Store(minDelayedCount)
 		return readUntil[*protocol.Accept](f.sendSubscribe(Viewers, protocol.Subscribe{Paused: true})).State
 	})
 	requireEqual(t, "state of a new viewer", readUntil[*protocol.Accept](f.sendSubscribe(Viewers, protocol.Subscribe{})).State, protocol.StateHealthy)

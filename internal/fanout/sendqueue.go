@@ -97,7 +97,7 @@ func (s *session) recordFrameEnd(now, deadline time.Duration) {
 // acknowledgements. A viewer that gets every frame at once needs no such system call.
 func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
 	if s.kind == Viewers && (s.class != classLive || !s.caughtUp) && now != s.sendQueue.lastAckTime {
-		if minRoundTrip, hasLoss := s.socket.congestion.pollLoss(s.socket.descriptor); hasLoss {
+		if minRoundTrip, hasLoss := s.socket.pollLoss(now); hasLoss {
 			s.subscriber.HandleLoss(now, minRoundTrip)
 		}
 	}
@@ -139,7 +139,7 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 // because any other may still be retransmitted.
 func (s *session) measureSendQueue(now time.Duration) {
 	s.sendQueue.measureTime = now
-	kernelBytes, unacknowledgedBytes, err := countUnsentBytes(s.socket.descriptor)
+	kernelBytes, unacknowledgedBytes, err := s.socket.countUnsentBytes(now)
 	if err != nil {
 		s.closeSocket(closedByPeer)
 		return

@@ -158,9 +158,13 @@ func (s *session) run(now time.Duration, w *workspace, events readiness) {
 // hasPendingWork reports whether the last run stopped only to let other sessions run.
 func (s *session) hasPendingWork() bool { return s.outputTruncated || s.ready&readable != 0 }
 
-// canDeferFrames reports whether Config.CoalesceDelay applies: to a viewer that has finished joining.
-func (s *session) canDeferFrames() bool {
-	return s.class == classLive || s.class == classReduced
+// getOutputDelay returns how long frames and timers may wait for a common write. It is 0
+// until a viewer has finished joining.
+func (s *session) getOutputDelay() time.Duration {
+	if s.class == classJoining {
+		return 0
+	}
+	return s.getCoalesceDelay()
 }
 
 // getWakeTime returns when the session must run even if nothing happens.
@@ -170,10 +174,7 @@ func (s *session) getWakeTime() time.Duration {
 		return min(wakeTime, s.phaseTime+closeTimeout)
 	}
 	outputTime := min(s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
-	if s.canDeferFrames() {
-		outputTime = max(outputTime, s.lastOutputTime+s.getCoalesceDelay())
-	}
-	return min(wakeTime, outputTime)
+	return min(wakeTime, max(outputTime, s.lastOutputTime+s.getOutputDelay()-timerResolution))
 }
 
 // beginClose sends lastFrames and gives the peer closeTimeout to read them.

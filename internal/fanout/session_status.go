@@ -43,7 +43,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
 	if s.class == classReduced && s.adaptsCongestionControl() {
-		s.socket.congestion.adaptAlgorithm(s.socket.descriptor)
+		s.socket.adaptAlgorithm(now)
 	}
 	s.publishDrops()
 	s.setAudienceShare(status)

@@ -33,6 +33,7 @@ type socket struct {
 	tls        *tls.Conn // nil on a plain listener
 	descriptor int
 	congestion congestionSelector
+	tcp        tcpState
 	// writtenBytes counts the bytes that flushOutput has given to the kernel.
 	writtenBytes int64
 	// backlog is a copy of the output that the kernel did not accept.
@@ -162,6 +163,7 @@ func (s *socket) flushBacklog() (err error) {
 // sendBytes returns the part of data that the kernel did not accept, or nil.
 func (s *socket) sendBytes(data []byte) ([]byte, error) {
 	s.workspace.writeCount.Add(1)
+	s.tcp = tcpState{}
 	count, err := rawsocket.Send(s.descriptor, data)
 	if errors.Is(err, errWouldBlock) {
 		return data, nil

@@ -24,17 +24,20 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 }
 
 // countUnsentBytes returns the length of the send buffer, bytes in flight included.
-func countUnsentBytes(descriptor int) (unsent, unacknowledged int, err error) {
-	unsent, err = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+func (s *socket) countUnsentBytes(time.Duration) (unsent, unacknowledged int, err error) {
+	unsent, err = unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 	return unsent, unsent, err
 }
 
-type congestionSelector struct{}
+type (
+	congestionSelector struct{}
+	tcpState           struct{}
+)
 
-func (*congestionSelector) selectInitialAlgorithm(int) {}
-func (*congestionSelector) adaptAlgorithm(int)         {}
+func (*socket) selectInitialAlgorithm(time.Duration) {}
+func (*socket) adaptAlgorithm(time.Duration)         {}
 
-func (*congestionSelector) pollLoss(int) (minRoundTrip time.Duration, hasLoss bool) { return 0, false }
+func (*socket) pollLoss(time.Duration) (minRoundTrip time.Duration, hasLoss bool) { return 0, false }
 
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")

@@ -31,28 +31,49 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 
 // countUnsentBytes returns how many of the last bytes written the kernel may still
 // transmit: those never sent, and after a packet loss all unacknowledged ones.
-func countUnsentBytes(descriptor int) (unsent, unacknowledged int, err error) {
-	unacknowledged, err = rawsocket.GetQueueLength(descriptor, unix.SIOCOUTQ)
+func (s *socket) countUnsentBytes(now time.Duration) (unsent, unacknowledged int, err error) {
+	unacknowledged, err = rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
 	if err != nil || unacknowledged == 0 {
 		return 0, 0, err
 	}
-	info, err := readTCPInfo(descriptor)
-	if err != nil || info.Lost > 0 {
+	if err := s.updateTCPState(now); err != nil || s.tcp.isRecovering {
 		return unacknowledged, unacknowledged, err
 	}
-	return int(info.Notsent_bytes), unacknowledged, nil
+	return min(int(s.tcp.unsentBytes), unacknowledged), unacknowledged, nil
 }
 
-// readTCPInfo is unix.GetsockoptTCPInfo without its allocation, and as a raw system call
-// for the reason that package rawsocket gives.
-func readTCPInfo(descriptor int) (info unix.TCPInfo, err error) {
+// tcpState is the part of TCP_INFO that a session uses. A write discards it.
+type tcpState struct {
+	readTime, minRoundTrip time.Duration
+	// lossCount counts the retransmissions that were not reported as spurious.
+	sentSegmentCount, lossCount, unsentBytes uint32
+	// isRecovering is true while a segment counts as lost, and hasHole if the peer has a later one.
+	isRecovering, hasHole bool
+}
+
+func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
+	return tcpState{
+		readTime: now, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		sentSegmentCount: info.Data_segs_out, lossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
+		unsentBytes: info.Notsent_bytes, isRecovering: info.Lost > 0, hasHole: info.Lost > 0 && info.Sacked > 0,
+	}
+}
+
+// updateTCPState reads TCP_INFO into s.tcp, once for all calls with the same now.
+// unix.GetsockoptTCPInfo would allocate, and is not a raw system call (see package rawsocket).
+func (s *socket) updateTCPState(now time.Duration) error {
+	if s.tcp.readTime == now {
+		return nil
+	}
+	var info unix.TCPInfo
 	size := uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
-		return info, errno
+		return errno
 	}
-	return info, nil
+	s.tcp = newTCPState(now, &info)
+	return nil
 }
 
 func setCongestionControl(descriptor int, name string) error {
