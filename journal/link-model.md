@@ -15,6 +15,11 @@ The receive buffer counts as part of the queue. At first it was half of it. `ss`
 window for up to 44% of their busy time, so the effective queue was shorter than configured. The buffer now holds 25 ms at
 the mean rate, and at least 24 KiB. With links down to 64 kbit/s, `nstat` showed no segment dropped or pruned by a receiver.
 
+On Linux 6.18 hosts, about 0.5% of the connections with a 24 KiB buffer and 4.9 kB segments stalled for 200 ms at a time
+([scale.md](scale.md)). A small buffer now holds 13 segments. Smaller segments alone would have multiplied the packets of
+the scaled runs by up to 2.6, and a larger buffer alone would have doubled a 50 ms queue. So the buffer grows only on links with
+16 times the bitrate, which have no lasting backlog.
+
 ## The check
 
 `scenarios/kernel_links.yaml` runs the same 75 viewers per link on the model and on TBF queues. Cells are the larger

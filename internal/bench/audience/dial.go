@@ -61,7 +61,7 @@ func (w *worker) dialTCP(ctx context.Context, plan *population.Viewer, address s
 	if plan.Group.KernelLink {
 		return w.kernelLinks.Dial(ctx, plan.ID, address)
 	}
-	limits := getQueueLimits(&plan.Link)
+	limits := getQueueLimits(&plan.Link, plan.Match.Group.BitrateKbps)
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
 		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, limits) })
 	}}

@@ -26,8 +26,13 @@ const (
 	maxReceiveBufferBytes = 512 << 10
 	// A fast link uses segments above segmentSize, as segmentation offload would. Hosts
 	// without it otherwise reach their packet rate limit first.
-	maxSegmentTime       = 8 * time.Millisecond
-	minSegmentsPerBuffer = 5
+	maxSegmentTime = 8 * time.Millisecond
+	// With 5 segments per buffer, connections stalled for 200 ms at a time on Linux 6.18.
+	minSegmentsPerBuffer = 13
+	// A link with uncongestedRateRatio times the stream's bitrate has no lasting backlog, so
+	// the size of its queue does not matter. Its buffer is sized for large segments.
+	uncongestedRateRatio             = 16
+	minUncongestedReceiveBufferBytes = 120 << 10
 	// minSimulatedQueue keeps the link busy from one poll to the next.
 	minSimulatedQueue = 10 * time.Millisecond
 )
@@ -42,10 +47,13 @@ type queueLimits struct {
 	segmentBytes int
 }
 
-func getQueueLimits(profile *link.Profile) queueLimits {
+func getQueueLimits(profile *link.Profile, bitrateKbps int) queueLimits {
 	mean := link.NewConstant(profile.MeanRateKbps(), 0, 0)
 	buffered := min(max(mean.CountBytes(0, receiveBufferTime), minReceiveBufferBytes), maxReceiveBufferBytes)
 	simulated := max(profile.QueueBytes()-buffered, mean.CountBytes(0, minSimulatedQueue), 2*segmentSize)
+	if profile.MinRateKbps() >= float64(uncongestedRateRatio*bitrateKbps) {
+		buffered = max(buffered, minUncongestedReceiveBufferBytes)
+	}
 	return queueLimits{
 		receiveBufferBytes: buffered, simulatedBytes: simulated, minReadBytes: max(simulated/8, segmentSize),
 		segmentBytes: max(min(mean.CountBytes(0, maxSegmentTime), buffered/minSegmentsPerBuffer), segmentSize),

@@ -75,7 +75,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	}
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
-		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile),
+		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile, plan.Match.Group.BitrateKbps),
 		now: plan.JoinAt, ticketAt: plan.JoinAt,
 		sessionAt: link.Never, readAt: link.Never, spamAt: link.Never, stallAt: link.Never,
 	}
