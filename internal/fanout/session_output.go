@@ -33,7 +33,8 @@ const (
 func (s *session) produceOutput(now time.Duration) {
 	// The status is loaded first: if it has ended, the snapshot has the last frame.
 	status := s.stream.status.Load()
-	snapshot := s.stream.ring.Snapshot()
+	snapshot := s.stream.ring.BeginRead()
+	defer s.stream.ring.EndRead()
 	// Loaded again, because the snapshot of a closed stream is empty.
 	if s.stream.status.Load().closed {
 		s.closeWithError(now, closedUnavailable,

@@ -76,7 +76,7 @@ type audienceShare struct {
 func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
 	s := &Stream{
 		engine: e, match: match, hooks: hooks,
-		ring: ring.New(ring.Config{Budget: e.ringBudget}), watchers: map[watcher]struct{}{},
+		ring: ring.New(ring.Config{Budget: e.ringBudget, ReusesBuffers: true}), watchers: map[watcher]struct{}{},
 	}
 	s.announced.Store(new(protocol.FrameID))
 	e.mutex.Lock()

@@ -32,8 +32,9 @@ type Frame struct {
 	Config *protocol.StreamConfig
 	// AppendTime is when the frame entered the ring.
 	AppendTime time.Duration
-	// Wire holds the chunks as consecutive unmasked WebSocket messages.
-	Wire []byte
+	// Wire holds the chunks as consecutive unmasked WebSocket messages. See Config.ReusesBuffers.
+	Wire   []byte
+	buffer *[]byte // the memory of Wire
 	// MessageBytes is the total length of the chunk messages without WebSocket
 	// headers, which is what protocol.Ack counts.
 	MessageBytes int
@@ -49,13 +50,14 @@ func newFrame(now time.Duration, source *protocol.Frame, config *protocol.Stream
 	dataSize := chooseChunkDataSize(source.Kind, size)
 	chunkCount := divideRoundingUp(size, dataSize)
 	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
-	wire := make([]byte, 0, messageBytes+chunkCount*extendedHeaderSize)
+	buffer := acquireBuffer(messageBytes + chunkCount*extendedHeaderSize)
+	wire := *buffer
 	for chunk := range protocol.SplitFrame(source, dataSize) {
 		wire = appendWebSocketHeader(wire, protocol.ChunkHeaderSize+len(chunk.Data))
 		wire = protocol.AppendChunk(wire, &chunk)
 	}
 	return &Frame{
-		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire,
+		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire, buffer: buffer,
 		MessageBytes: messageBytes, ChunkCount: chunkCount, ChunkSize: dataSize + protocol.ChunkHeaderSize,
 	}
 }

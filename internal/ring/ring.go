@@ -58,18 +58,26 @@ func (s *Snapshot) GetFrame(index int64) *Frame {
 	return nil
 }
 
-// Config sets a ring's byte bounds. The newest frame is exempt from both.
+// Config configures a ring. The newest frame is exempt from both byte bounds.
 type Config struct {
 	// MaxBytes bounds this ring. With 0 it is DefaultMaxBytes.
 	MaxBytes int
 	// Budget is shared with the process's other rings. With nil there is none.
 	Budget *Budget
+	// ReusesBuffers gives an evicted frame's Wire to a later frame, which makes garbage
+	// collections rarer (journal/event-loops.md). Set it only if every reader of Wire uses BeginRead.
+	ReusesBuffers bool
 }
 
-// Ring is one match's buffer. Snapshot is safe for concurrent use; the caller
-// serializes calls of the other methods.
+// Ring is one match's buffer. Snapshot, BeginRead and EndRead are safe for concurrent
+// use; the caller serializes calls of the other methods.
 type Ring struct {
-	snapshot atomic.Pointer[Snapshot]
+	snapshot    atomic.Pointer[Snapshot]
+	readerCount atomic.Int64
+
+	reusesBuffers bool
+	// retired holds the buffers of evicted frames that a reader may still use.
+	retired []*[]byte
 
 	maxBytes  int
 	budget    *Budget
@@ -84,7 +92,7 @@ type Ring struct {
 
 // New returns an empty ring.
 func New(config Config) *Ring {
-	r := &Ring{maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), budget: config.Budget}
+	r := &Ring{maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), budget: config.Budget, reusesBuffers: config.ReusesBuffers}
 	if r.budget == nil {
 		r.budget = NewBudget(math.MaxInt64)
 	}
@@ -130,7 +138,7 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	r.evictFrames(now, &next, 0)
 	// A new array: a shared one would keep evicted frames reachable.
 	next.Frames = slices.Concat(next.Frames, []*Frame{frame})
-	r.snapshot.Store(&next)
+	r.publishSnapshot(&next)
 	return true
 }
 
@@ -140,7 +148,7 @@ func (r *Ring) Expire(now time.Duration) {
 	next := *r.Snapshot()
 	if r.evictFrames(now, &next, 1) {
 		next.Frames = slices.Concat(next.Frames)
-		r.snapshot.Store(new(next))
+		r.publishSnapshot(new(next))
 	}
 }
 
@@ -165,6 +173,7 @@ func (r *Ring) evictFrames(now time.Duration, next *Snapshot, exemptCount int) (
 			break
 		}
 		r.resize(-len(oldest.Wire))
+		r.retireBuffer(oldest)
 		next.Frames = next.Frames[1:]
 		next.FirstIndex++
 		evicted = true
