@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/prefetch"
 	"tuvalo.example/spectator/internal/rawsocket"
 	"tuvalo.example/spectator/internal/tuning"
 )
@@ -46,6 +47,9 @@ func newEpollDriver(engine *Engine) (driver, error) {
 			return nil, err
 		}
 	}
+	for _, l := range d.loops {
+		d.goroutines.Go(l.run)
+	}
 	engine.gate.yieldCore = d.yieldToNetwork
 	return d, nil
 }
@@ -61,7 +65,6 @@ func (d *epollDriver) addCore(w *workspace) error {
 		return err
 	}
 	d.loops = append(d.loops, l)
-	d.goroutines.Go(l.run)
 	return nil
 }
 
@@ -81,23 +84,27 @@ func (d *epollDriver) addSession(s *session) error {
 	if err := s.socket.detachFromRuntime(); err != nil {
 		return err
 	}
+	s.socket.tlsState = prefetch.LocateTLSState(s.socket.tls)
 	loopCount := min(int(s.engine.admission.countSessions()/sessionsPerLoopStep)+1, len(d.loops))
-	target := d.loops[0]
+	target := d.loops[0].table
 	for _, l := range d.loops[1:loopCount] {
-		if l.sessionCount.Load() < target.sessionCount.Load() {
-			target = l
+		if l.table.sessionCount.Load() < target.sessionCount.Load() {
+			target = l.table
 		}
 	}
 	target.sessionCount.Add(1)
-	target.updateInbox(func(inbox *loopInbox) { inbox.sessions = append(inbox.sessions, s) })
+	target.updateInbox(func(inbox *tableInbox) { inbox.sessions = append(inbox.sessions, s) })
 	return nil
 }
 
 func (d *epollDriver) stop() {
 	for _, l := range d.loops {
-		l.updateInbox(func(inbox *loopInbox) { inbox.stopped = true })
+		l.table.updateInbox(func(inbox *tableInbox) { inbox.stopped = true })
 	}
 	d.goroutines.Wait()
+	for _, l := range d.loops {
+		l.close()
+	}
 	for range len(d.gateYielders) {
 		(<-d.gateYielders).close()
 	}

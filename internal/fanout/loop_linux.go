@@ -2,74 +2,34 @@ package fanout
 
 import (
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/clock"
-	"tuvalo.example/spectator/internal/scheduler"
+	"tuvalo.example/spectator/internal/prefetch"
 )
 
-// timeSlice is how long a loop runs sessions before it looks for new work and lets
-// other goroutines use its core.
-const timeSlice = time.Millisecond
+// journal/event-loops.md has the measurements behind these values.
+const (
+	// timeSlice is how long a loop runs sessions before it looks for new work and lets
+	// other goroutines use its core.
+	timeSlice = time.Millisecond
+	// batchSize runs take about half a timeSlice on a full node.
+	batchSize = 16
+	// A loop helps another whose queue is older than its own by minStealLag. That exceeds
+	// the lag within a time slice, so equal loops keep their sessions in their own caches.
+	minStealLag = 3 * timeSlice
+)
 
-// slot is what a loop needs to schedule a session. Slots are contiguous, so a tick
-// or a new frame does not touch the sessions themselves.
-type slot struct {
-	session  *session // nil if the slot is free
-	wakeTime time.Duration
-	// outputDelay is the last result of session.getOutputDelay.
-	outputDelay time.Duration
-	// memberIndex is the slot's position in streamGroup.members.
-	memberIndex int32
-	events      readiness
-	priority    priority
-	queued      bool
-	paused      bool
-	// timersOnly makes new frames and socket events wait until wakeTime.
-	timersOnly bool
-}
-
-// streamGroup is the sessions of one stream on one loop.
-type streamGroup struct {
-	loop *loop
-	// changes holds the streamChange bits that the loop has not seen. While it is not
-	// 0, the group is in the loop's inbox.
-	changes atomic.Uint32
-	members []slotIndex // owned by the loop
-}
-
-func (g *streamGroup) notifyChange(change streamChange) {
-	if g.changes.Or(uint32(change)) == 0 {
-		g.loop.updateInbox(func(inbox *loopInbox) { inbox.groups = append(inbox.groups, g) })
-	}
-}
-
-// loopInbox is what other goroutines have sent to a loop.
-type loopInbox struct {
-	sessions []*session
-	groups   []*streamGroup
-	stopped  bool
-}
-
-// loop runs its sessions one at a time, in the order of its run queue.
+// loop runs sessions one at a time: those of its own table, and those of a table whose
+// loop has fallen behind because its core is slower or has other work.
 type loop struct {
-	driver       *epollDriver
-	sessionCount atomic.Int64
-	inboxChanged signal
-	inboxMutex   sync.Mutex
-	inbox        loopInbox
+	driver *epollDriver
+	table  *sessionTable
 
 	// The loop's goroutine owns the remaining fields.
-	spareInbox   loopInbox
 	workspace    *workspace
-	poller       *poller
 	yielder      *yielder
-	slots        []slot
-	freeSlots    []slotIndex
-	groups       map[*Stream]*streamGroup
-	queue        runQueue
+	batchBuffer  [batchSize]task
 	nextTickTime time.Duration
 	isInStorm    bool
 }
@@ -84,30 +44,25 @@ func newLoop(driver *epollDriver, w *workspace) (*loop, error) {
 		p.close()
 		return nil, err
 	}
-	return &loop{
-		driver: driver, inboxChanged: newSignal(), workspace: w, poller: p, yielder: y, groups: map[*Stream]*streamGroup{},
-	}, nil
+	return &loop{driver: driver, table: newSessionTable(p, &w.queueDelay), workspace: w, yielder: y}, nil
 }
 
-func (l *loop) updateInbox(update func(*loopInbox)) {
-	l.inboxMutex.Lock()
-	update(&l.inbox)
-	l.inboxMutex.Unlock()
-	l.inboxChanged.raise()
+func (l *loop) close() {
+	l.table.poller.close()
+	l.yielder.close()
 }
 
 func (l *loop) run() {
-	defer l.poller.close()
-	defer l.yielder.close()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		now := clock.Now()
-		if stopped := l.readInbox(now); stopped {
-			return
+		isTick := now >= l.nextTickTime
+		if isTick {
+			l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm()
 		}
-		if now >= l.nextTickTime {
-			l.runTick(now)
+		if stopped := l.table.collectWork(now, isTick); stopped {
+			return
 		}
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
@@ -131,106 +86,73 @@ func (l *loop) yieldCore() {
 func (l *loop) waitForWork(timer *time.Timer) {
 	l.driver.idleLoopCount.Add(1)
 	defer l.driver.idleLoopCount.Add(-1)
-	if len(l.groups) == 0 {
-		<-l.inboxChanged
+	if l.table.sessionCount.Load() == 0 {
+		<-l.table.workArrived
 		return
 	}
 	timer.Reset(l.nextTickTime - clock.Now())
 	select {
-	case <-l.inboxChanged:
+	case <-l.table.workArrived:
 	case <-timer.C:
 	}
 }
 
-func (l *loop) readInbox(now time.Duration) (stopped bool) {
-	l.inboxMutex.Lock()
-	inbox := l.inbox
-	l.inbox = l.spareInbox
-	l.inboxMutex.Unlock()
-	for _, s := range inbox.sessions {
-		l.addSession(now, s)
-	}
-	for _, group := range inbox.groups {
-		changes := streamChange(group.changes.Swap(0))
-		for _, index := range group.members {
-			l.handleChange(now, index, changes)
-		}
-	}
-	clear(inbox.sessions)
-	clear(inbox.groups)
-	l.spareInbox = loopInbox{sessions: inbox.sessions[:0], groups: inbox.groups[:0]}
-	return inbox.stopped
-}
-
-// handleChange enqueues a session whose stream has changed. Frames that arrive while
-// it waits leave in the same write, so writes grow with the load and only then.
-func (l *loop) handleChange(now time.Duration, index slotIndex, changes streamChange) {
-	switch slot := &l.slots[index]; {
-	case changes == frameAppended && (slot.paused || slot.timersOnly):
-	case changes == frameAppended && slot.outputDelay > 0:
-		slot.wakeTime = min(slot.wakeTime, now+slot.outputDelay)
-	default:
-		l.enqueueSlot(now, index)
-	}
-}
-
-// runTick enqueues the sessions that have socket events or expired timers.
-func (l *loop) runTick(now time.Duration) {
-	l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm()
-	l.poller.pollEvents(len(l.slots), func(index slotIndex, events readiness) {
-		// A closed socket stays registered while a forked child holds its descriptor.
-		if slot := &l.slots[index]; slot.session != nil {
-			if slot.events |= events; !slot.timersOnly {
-				l.enqueueSlot(now, index)
-			}
-		}
-	})
-	for index := range l.slots {
-		if slot := &l.slots[index]; now >= slot.wakeTime {
-			// A frame's deadline cannot wait in the run queue.
-			slot.session.enforceFrameDeadline(now)
-			slot.wakeTime = slot.session.sendQueue.getCheckTime()
-			l.enqueueSlot(now, slotIndex(index))
-		}
-	}
-}
-
-func (l *loop) enqueueSlot(now time.Duration, index slotIndex) {
-	if slot := &l.slots[index]; !slot.queued {
-		slot.queued = true
-		l.queue.push(now, index, slot.priority)
-	}
-}
-
-// runSessions runs queued sessions for one time slice, and reports whether it ran all.
+// runSessions runs queued sessions for one time slice, and reports whether none is left.
 func (l *loop) runSessions(start time.Duration) (drained bool) {
 	now := clock.Now()
-	for end := now + timeSlice; now < end; now = clock.Now() {
-		index, ok := l.queue.pop()
-		if drained = !ok; drained {
-			break
+	for end := now + timeSlice; now < end && !drained; now = clock.Now() {
+		drained = l.runBatch(l.table) == 0
+		if lagging := l.findLaggingTable(now); lagging != nil {
+			drained = l.runBatch(lagging) == 0 && drained
+			lagging.workArrived.raise() // its loop may have gone idle before the batch returned
 		}
-		l.runSession(now, index)
 	}
 	l.workspace.busyTime.Add(int64(now - start))
-	l.workspace.queueDelay.Store(int64(l.queue.getLiveDelay(now)))
 	return drained
 }
 
-func (l *loop) runSession(now time.Duration, index slotIndex) {
-	slot := &l.slots[index]
-	s := slot.session
-	s.pacer.update(now-s.phaseTime, l.isInStorm)
-	s.run(now, l.workspace, slot.events)
-	if s.phase == phaseClosed {
-		l.removeSession(index)
-		return
+// findLaggingTable returns the table with the oldest queue, or nil if that needs no help.
+func (l *loop) findLaggingTable(now time.Duration) (lagging *sessionTable) {
+	limit := min(l.table.oldestRank.Load(), int64(now)) - int64(minStealLag)
+	for _, other := range l.driver.loops {
+		if rank := other.table.oldestRank.Load(); rank < limit {
+			limit, lagging = rank, other.table
+		}
 	}
-	slot.events, slot.queued, slot.outputDelay = 0, false, s.getOutputDelay()
-	slot.wakeTime, slot.priority, slot.paused = s.getWakeTime(), getPriority(s), s.phase != phasePlaying
-	slot.timersOnly = s.pacer.isHolding() && !slot.paused && !s.socket.isBlocked()
-	if s.hasPendingWork() {
-		l.enqueueSlot(now, index)
+	return lagging
+}
+
+// runBatch prefetches in two stages, because a session holds the addresses of its TLS state.
+func (l *loop) runBatch(table *sessionTable) (runCount int) {
+	batch := table.takeBatch(clock.Now(), l.batchBuffer[:])
+	for index := range batch {
+		prefetch.GetRegion(batch[index].session).Load()
+	}
+	for index := range batch {
+		if index+1 < len(batch) {
+			batch[index+1].prefetchTLSState()
+		}
+		l.runTask(clock.Now(), &batch[index])
+	}
+	table.returnBatch(clock.Now(), batch)
+	return len(batch)
+}
+
+func (t *task) prefetchTLSState() {
+	state := &t.session.socket.tlsState
+	if state.LoadForWrite(); t.events&readable != 0 {
+		state.LoadForRead()
+	}
+}
+
+func (l *loop) runTask(now time.Duration, t *task) {
+	s := t.session
+	s.pacer.update(now-s.phaseTime, l.isInStorm)
+	s.run(now, l.workspace, t.events)
+	isPlaying := s.phase == phasePlaying
+	t.hasPendingWork, t.next = s.hasPendingWork(), schedule{
+		wakeTime: s.getWakeTime(), outputDelay: s.getOutputDelay(), priority: getPriority(s),
+		paused: !isPlaying, timersOnly: isPlaying && s.pacer.isHolding() && !s.socket.isBlocked(),
 	}
 }
 
@@ -238,50 +160,10 @@ func getPriority(s *session) priority {
 	switch {
 	case s.kind == Relays:
 		return priorityRelay
-	case s.pacer.isUrgent() && s.phase == phasePlaying:
+	case s.pacer.isUrgent() && s.phase == phasePlaying, s.outputTruncated && s.class == classLive:
 		return priorityUrgent
 	case s.caughtUp:
 		return priorityLive
 	}
 	return priorityBehind
-}
-
-func (l *loop) addSession(now time.Duration, s *session) {
-	s.pacer.update(now-s.phaseTime, l.isInStorm)
-	group := l.groups[s.stream]
-	if group == nil {
-		group = &streamGroup{loop: l}
-		l.groups[s.stream] = group
-		s.stream.addWatcher(group)
-	}
-	index := slotIndex(len(l.slots))
-	if last := len(l.freeSlots) - 1; last >= 0 {
-		index, l.freeSlots = l.freeSlots[last], l.freeSlots[:last]
-	} else {
-		l.slots = append(l.slots, slot{})
-	}
-	l.slots[index] = slot{session: s, wakeTime: scheduler.Never, memberIndex: int32(len(group.members)), priority: getPriority(s)}
-	group.members = append(group.members, index)
-	if err := l.poller.addSocket(s.socket.descriptor, index); err != nil {
-		s.engine.logger.Warn("epoll registration failed", "error", err)
-		s.closeSocket(closedUnavailable)
-	}
-	l.enqueueSlot(now, index)
-}
-
-// removeSession frees a slot that is not in the run queue.
-func (l *loop) removeSession(index slotIndex) {
-	s, memberIndex := l.slots[index].session, l.slots[index].memberIndex
-	group := l.groups[s.stream]
-	last := len(group.members) - 1
-	moved := group.members[last]
-	group.members[memberIndex], l.slots[moved].memberIndex = moved, memberIndex
-	if group.members = group.members[:last]; last == 0 {
-		s.stream.removeWatcher(group)
-		delete(l.groups, s.stream)
-	}
-	l.slots[index] = slot{wakeTime: scheduler.Never}
-	l.freeSlots = append(l.freeSlots, index)
-	l.sessionCount.Add(-1)
-	s.finish()
 }

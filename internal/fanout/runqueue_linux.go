@@ -1,13 +1,17 @@
 package fanout
 
-import "time"
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/scheduler"
+)
 
 // priority orders the sessions that are ready to run.
 type priority uint8
 
 const (
 	priorityRelay  priority = iota // a child relay: its delay adds to that of all its viewers
-	priorityUrgent                 // a viewer that has just resumed, and is frozen or far behind
+	priorityUrgent                 // a resumed viewer that is frozen or far behind, or a live one whose write reached maxWriteSize
 	priorityLive                   // a viewer at the live edge
 	priorityBehind                 // a viewer that is catching up or limited by its link
 	priorityCount
@@ -57,6 +61,17 @@ func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
 		return now - q.entries[q.head].rank
 	}
 	return 0
+}
+
+// getOldestRank returns scheduler.Never if the queue is empty.
+func (r *runQueue) getOldestRank() time.Duration {
+	oldest := scheduler.Never
+	for p := range r {
+		if q := &r[p]; !q.isEmpty() {
+			oldest = min(oldest, q.entries[q.head].rank)
+		}
+	}
+	return oldest
 }
 
 func (r *runQueue) pop() (index slotIndex, ok bool) {

@@ -38,7 +38,7 @@ const (
 
 // session is the protocol logic of one subscriber, shared by both drivers. No method
 // blocks. The handshake goroutine owns it until driver.addSession, and one goroutine
-// of the driver afterwards. It refers to no frame between runs.
+// of the driver at a time afterwards. It refers to no frame between runs.
 type session struct {
 	engine *Engine
 	stream *Stream // nil until start

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/prefetch"
 	"tuvalo.example/spectator/internal/rawsocket"
 )
 
@@ -29,8 +30,10 @@ var errWouldBlock error = unix.EAGAIN
 // because a tls.Conn does not survive a write error.
 type socket struct {
 	// workspace is set while the session runs.
-	workspace  *workspace
-	tls        *tls.Conn // nil on a plain listener
+	workspace *workspace
+	tls       *tls.Conn // nil on a plain listener
+	// tlsState is set by a driver that prefetches.
+	tlsState   prefetch.TLSState
 	descriptor int
 	congestion congestionSelector
 	tcp        tcpState
