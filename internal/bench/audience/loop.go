@@ -8,6 +8,7 @@ import (
 
 	"tuvalo.example/spectator/internal/bench/checker"
 	"tuvalo.example/spectator/internal/bench/population"
+	"tuvalo.example/spectator/internal/prefetch"
 )
 
 const (
@@ -30,10 +31,16 @@ type loop struct {
 	arrivals    []*population.Viewer // not yet joined, in order of JoinAt
 	viewers     viewerHeap
 
-	buffers buffers
+	buffers          buffers
+	readyConnections []readyConnection // scratch memory of readSockets
 
 	result checker.Result
 	lag    lagMeter
+}
+
+type readyConnection struct {
+	*connection
+	hasHangUpEvent bool
 }
 
 func (l *loop) run(ctx context.Context, w *worker) (err error) {
@@ -67,11 +74,7 @@ func (l *loop) run(ctx context.Context, w *worker) (err error) {
 }
 
 func (l *loop) runTick(now time.Duration) {
-	l.poller.pollSockets(len(l.connections), func(descriptor int, hungUp bool) {
-		c := l.connections[descriptor]
-		c.handleReadable(l.getRunTime(), hungUp)
-		l.rescheduleViewer(c.viewer)
-	})
+	l.readSockets()
 	for range len(l.completions) {
 		(<-l.completions)()
 	}
@@ -80,12 +83,36 @@ func (l *loop) runTick(now time.Duration) {
 	}
 	for len(l.viewers) > 0 && l.viewers[0].wakeAt <= now {
 		v := l.viewers[0].viewer
+		v.workingSet.loadForWrite()
 		if v.advanceTo(now); now >= v.plan.LeaveAt {
 			heap.Pop(&l.viewers)
 			v.leaveMatch()
 		}
 		l.rescheduleViewer(v)
 	}
+}
+
+// readSockets reads the sockets that have new input, each while the next viewer is prefetched.
+func (l *loop) readSockets() {
+	ready := l.readyConnections[:0]
+	l.poller.pollSockets(len(l.connections), func(descriptor int, hungUp bool) {
+		ready = append(ready, readyConnection{l.connections[descriptor], hungUp})
+	})
+	for _, c := range ready {
+		prefetch.GetRegion(&c.viewer.workingSet).Load()
+	}
+	if len(ready) > 0 {
+		ready[0].viewer.workingSet.loadForRead()
+	}
+	for index, c := range ready {
+		if index+1 < len(ready) {
+			ready[index+1].viewer.workingSet.loadForRead()
+		}
+		c.handleReadable(l.getRunTime(), c.hasHangUpEvent)
+		l.rescheduleViewer(c.viewer)
+	}
+	clear(ready)
+	l.readyConnections = ready
 }
 
 func (l *loop) rescheduleViewer(v *viewer) {

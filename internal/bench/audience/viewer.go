@@ -60,7 +60,8 @@ type viewer struct {
 	// Each of these is link.Never while nothing is due.
 	sessionAt, readAt, ticketAt, spamAt, stallAt time.Duration
 
-	heapIndex int
+	heapIndex  int
+	workingSet workingSet
 
 	hasTicket, hasConnected, hasLeft bool
 	// decoder and presented are the state and the last result of the client's filter.
