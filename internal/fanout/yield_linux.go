@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"syscall"
@@ -10,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/rawsocket"
 )
 
 // yielder lets goroutines that wait for the network run on a busy loop's core.
@@ -27,8 +27,6 @@ type yielder struct {
 	// resumedAt is when the last yield returned.
 	resumedAt time.Duration
 }
-
-var eventIncrement = binary.NativeEndian.AppendUint64(nil, 1)
 
 func newYielder() (*yielder, error) {
 	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -54,8 +52,7 @@ func (y *yielder) signalEventOnce(descriptor uintptr) (done bool) {
 		return true
 	}
 	y.signaled = true
-	_, err := unix.Write(int(descriptor), eventIncrement)
-	return err != nil
+	return rawsocket.SignalEvent(int(descriptor)) != nil
 }
 
 func (y *yielder) close() { _ = y.event.Close() }

@@ -45,3 +45,12 @@ func GetQueueLength(descriptor int, request uintptr) (int, error) {
 	}
 	return int(length), nil
 }
+
+// SignalEvent adds 1 to the counter of a non-blocking eventfd.
+func SignalEvent(descriptor int) error {
+	increment := uint64(1)
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment)); errno != 0 {
+		return errno
+	}
+	return nil
+}
