@@ -45,7 +45,7 @@ func (o *origin) serveEncoder(ctx context.Context, writer http.ResponseWriter, r
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, socket.Close)()
-	peer := &encoderPeer{origin: o, socket: socket}
+	peer := &encoderPeer{origin: o, socket: socket, output: encoderOutput{socket: socket}}
 	if refusal, ok := errors.AsType[*protocol.Error](o.runEncoder(peer)); ok {
 		o.Logger.Warn("encoder refused", "match", peer.assignment.Match, "remote", request.RemoteAddr, "error", refusal)
 		socket.Send(refusal)
@@ -80,7 +80,10 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 		if chunk, ok := message.(*protocol.Chunk); ok {
 			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
 		}
-		m.withState(func(now time.Duration, state *ingest.Match) { err = state.HandleMessage(now, encoder, message) })
+		m.withState(func(now time.Duration, state *ingest.Match) {
+			err = state.HandleMessage(now, encoder, message)
+			peer.output.flushSaved(now, mergeInterval)
+		})
 		return err
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,8 @@ type origin struct {
 	replicator  *replicator.Replicator
 	commands    *prometheus.CounterVec
 	ends        *endReporter
+	// mergesSaved is true while more than maxUnmergedEncoderCount encoders are active.
+	mergesSaved atomic.Bool
 }
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.
@@ -92,6 +95,7 @@ func (o *origin) tickMatches(draining bool) (activeCount int) {
 			}
 		})
 	}
+	o.mergesSaved.Store(activeCount > maxUnmergedEncoderCount)
 	return activeCount
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/replicator"
@@ -30,7 +29,7 @@ type encoderPeer struct {
 	match      *match
 	assignment cluster.Assignment // its archive nodes are guarded by the match's mutex
 	config     protocol.StreamConfig
-	sentAt     atomic.Int64
+	output     encoderOutput
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer       *replicator.Writer
@@ -46,14 +45,20 @@ func (p *encoderPeer) Send(message protocol.Message) {
 		p.origin.commands.WithLabelValues("bitrate").Inc()
 		p.origin.Logger.Info("target bitrate changed", "match", p.assignment.Match, "target_kbps", message.TargetKbps)
 	}
-	p.sentAt.Store(int64(clock.Now()))
-	p.socket.Send(message)
+	p.output.sendMessage(clock.Now(), message)
 }
 
-func (p *encoderPeer) LastSendTime() time.Duration { return time.Duration(p.sentAt.Load()) }
+func (p *encoderPeer) reportSaved(saved protocol.Saved) {
+	now := clock.Now()
+	if p.output.deferSaved(now, saved); !p.origin.mergesSaved.Load() {
+		p.output.flushSaved(now, 0)
+	}
+}
+
+func (p *encoderPeer) LastSendTime() time.Duration { return p.output.getLastSendTime() }
 
 func (p *encoderPeer) Refuse(err error) {
-	p.socket.Send(protocol.AsError(err))
+	p.Send(protocol.AsError(err))
 	p.socket.Close()
 }
 
@@ -98,7 +103,7 @@ func (p *encoderPeer) refreshArchives() {
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
 	if len(p.assignment.Archives) > 0 {
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, savedThrough, replicator.Hooks{
-			OnSaved:  func(saved protocol.Saved) { p.Send(&saved) },
+			OnSaved:  p.reportSaved,
 			OnFenced: func() { p.Refuse(errFenced) },
 		})
 	}
@@ -118,4 +123,5 @@ func (p *encoderPeer) StopSaving() {
 		p.writer.Close()
 	}
 	p.writer, p.cancelFinish = nil, nil
+	p.output.flushSaved(clock.Now(), 0)
 }
