@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/prefetch"
 	"tuvalo.example/spectator/internal/publication"
 	"tuvalo.example/spectator/internal/wsconn"
 	"tuvalo.example/spectator/protocol"
@@ -69,6 +70,10 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 	defer m.withState(func(_ time.Duration, state *ingest.Match) { state.Disconnect(encoder) })
 
 	limiter := newEncoderLimiter()
+	handlerState := []prefetch.Region{
+		prefetch.GetRegion(limiter.bytes), prefetch.GetRegion(limiter.messages), prefetch.GetRegion(peer),
+		prefetch.GetRegion(m), prefetch.GetRegion(m.state), prefetch.GetRegion(m.stream), prefetch.GetRegion(encoder),
+	}
 	return o.encoderLoop.Serve(peer.socket, idleTimeout, func(data []byte) error {
 		message, err := protocol.Parse(data)
 		if err != nil {
@@ -85,7 +90,7 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 			peer.output.flushSaved(now, mergeInterval)
 		})
 		return err
-	})
+	}, handlerState...)
 }
 
 // readPublish reads and authorizes the first message, and records it in peer.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/prefetch"
 	"tuvalo.example/spectator/internal/rawsocket"
 )
 
@@ -39,6 +40,9 @@ type member struct {
 	passNumber uint64 // of the latest visit
 	hasVisit   bool   // that visit has not ended
 	isRemoved  bool
+
+	workingSet   WorkingSet
+	handlerState []prefetch.Region
 }
 
 // NewLoop starts a Loop. The caller must close it.
@@ -63,9 +67,9 @@ func (l *Loop) Close() {
 
 // Serve passes the messages of c to handle, in order, until that fails, c is closed or
 // fails, or no message arrives for idleTimeout. Afterwards c cannot be read, and the
-// caller must close it.
-func (l *Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler) error {
-	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1)}
+// caller must close it. handlerState is memory that handle uses, and is prefetched for it.
+func (l *Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler, handlerState ...prefetch.Region) error {
+	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1), handlerState: handlerState}
 	m.idleDeadline.Store(int64(clock.Now() + idleTimeout))
 	if err := l.addMember(m); err != nil {
 		return err
@@ -90,6 +94,7 @@ func (l *Loop) addMember(m *member) (err error) {
 	if m.descriptor, err = c.socket.Detach(); err != nil {
 		return err
 	}
+	m.workingSet = c.LocateWorkingSet()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
@@ -138,6 +143,10 @@ func (l *Loop) visitMember(now time.Duration, current visit, buffer []byte) {
 	m := current.member
 	var err error
 	if current.isReadable || int64(now) >= m.idleDeadline.Load() {
+		m.workingSet.loadForVisit()
+		for _, region := range m.handlerState {
+			region.Load()
+		}
 		m.conn.socket.SetReadBudget(current.readBudget)
 		err = m.readMessages(now, buffer)
 	}

@@ -2,7 +2,11 @@
 
 package wsconn
 
-import "time"
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/prefetch"
+)
 
 // Loop reads each connection on the goroutine that calls Serve. Only Linux has an event loop.
 type Loop struct{}
@@ -15,7 +19,7 @@ func (*Loop) Close() {}
 
 // Serve passes the messages of c to handle until that fails, c is closed or fails, or
 // no message arrives for idleTimeout.
-func (*Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler) error {
+func (*Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler, _ ...prefetch.Region) error {
 	for {
 		if err := c.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/prefetch"
 )
 
 const (
@@ -120,6 +121,7 @@ func (l *Loop) startPass(now time.Duration) {
 // addVisit reports whether the new pass has a visit of m.
 func (l *Loop) addVisit(m *member, isReadable bool) bool {
 	if !m.hasVisit {
+		prefetch.GetRegion(m).Load()
 		// The TLS layer or the decoder may hold input from before Serve, so the first visit reads.
 		l.pass = append(l.pass, visit{member: m, isReadable: isReadable || m.passNumber == 0})
 		m.hasVisit, m.passNumber = true, l.passNumber
