@@ -145,9 +145,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		c.clock.AddSample(message.ClientTime, message.ServerTime, now)
 		c.lag.recordPong(now, message.ClientTime)
 	case *protocol.Delivery:
-		if c.lag.isReduced = message.Level != protocol.LevelFull; c.lag.isReduced {
-			s.lagMoveCount = 0
-		}
+		s.recordDeliveryLevel(c, message.Level)
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
 	case *protocol.StreamConfig:
 		c.config = message

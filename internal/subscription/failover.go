@@ -82,10 +82,8 @@ type failover struct {
 	nextTicketAt   time.Duration
 	ticketInterval time.Duration
 	degraded       bool
-	// lagMoveCount is what remains of Timing.LagMoveLimit. It is not restored before lagMoveResetAt.
-	lagMoveCount   int
-	lagMoveResetAt time.Duration
-	lastError      error
+	lagBudget
+	lastError error
 }
 
 // SetDegraded says whether the caller finds the current connection too slow. The
@@ -156,7 +154,7 @@ func (s *Session) resolveAttempts(now time.Duration) {
 		case attempt.accepted && !s.isAttemptUseful(attempt):
 			s.closeConnection(attempt)
 		case attempt.accepted && s.sharesBottleneck(attempt):
-			s.current.lag.isLagging, s.lagMoveCount = false, 0
+			s.endLagSearch()
 			s.closeConnection(attempt)
 		case attempt.accepted && (attempt.state == protocol.StateHealthy || now >= s.getDeadTime()):
 			s.promoteAttempt(now, attempt)
@@ -251,9 +249,7 @@ func (s *Session) startAttempt(now time.Duration) {
 	}
 	s.dial(now, best.Endpoint)
 	s.attemptCount++
-	if s.current != nil && s.current.lag.isLagging {
-		s.lagMoveCount--
-	}
+	s.countLagAttempt()
 	if exponent := s.attemptCount - immediateAttemptCount; exponent >= 0 {
 		s.backoffUntil = now + transport.GetBackoff(s.random, initialBackoff, s.config.Timing.MaxBackoff, exponent)
 	}

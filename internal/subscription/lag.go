@@ -75,6 +75,27 @@ func (d *lagDetector) recordHeartbeat() {
 	d.hasBaseline = d.hasBaseline && (d.isProbing || d.isLagging)
 }
 
+// lagBudget is the part of a Session that limits the attempts that lag starts.
+type lagBudget struct {
+	// lagMoveCount is what remains of Timing.LagMoveLimit. It is not restored before lagMoveResetAt.
+	lagMoveCount   int
+	lagMoveResetAt time.Duration
+}
+
+func (s *Session) countLagAttempt() {
+	if s.current != nil && s.current.lag.isLagging {
+		s.lagMoveCount--
+	}
+}
+
+func (s *Session) endLagSearch() { s.current.lag.isLagging, s.lagMoveCount = false, 0 }
+
+func (s *Session) recordDeliveryLevel(c *connection, level protocol.DeliveryLevel) {
+	if c.lag.isReduced = level != protocol.LevelFull; c.lag.isReduced {
+		s.lagMoveCount = 0
+	}
+}
+
 // checkChunkLag takes each chunk of the current connection.
 func (s *Session) checkChunkLag(now time.Duration, chunk *protocol.Chunk) {
 	d, age := &s.current.lag, now-chunk.CaptureTime
