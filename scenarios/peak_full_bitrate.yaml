@@ -4,7 +4,7 @@ seed: 10
 duration: 150s
 warmup: 70s
 tls: true
-cluster: {coordinators: 3, origins: 12, relays: 120, archives: 18, relay_cores: 4}
+cluster: {coordinators: 3, origins: 12, relays: 120, archives: 18, relay_cores: 4, relay_max_viewers: 380}
 matches:
   - {name: headline, count: 1}
   - {name: ranked, count: 199, start_spread: 10s}

@@ -4,7 +4,7 @@ seed: 10
 duration: 150s
 warmup: 70s
 tls: true
-cluster: {coordinators: 3, origins: 12, relays: 120, archives: 18, relay_cores: 3}
+cluster: {coordinators: 3, origins: 12, relays: 120, archives: 18, relay_cores: 3, relay_max_viewers: 3400, relay_coalesce_delay: 180ms}
 matches:
   - {name: headline, count: 1, bitrate_kbps: 250}
   - {name: ranked, count: 1999, bitrate_kbps: 250, start_spread: 10s}

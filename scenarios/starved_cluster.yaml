@@ -5,7 +5,7 @@ seed: 19
 duration: 44s
 warmup: 30s
 tls: true
-cluster: {coordinators: 3, origins: 2, relays: 20, archives: 0, relay_cores: 1}
+cluster: {coordinators: 3, origins: 2, relays: 20, archives: 0, relay_cores: 1, relay_max_viewers: 410}
 matches:
   - {name: ranked, count: 200, bitrate_kbps: 150, start_spread: 2s}
 links:

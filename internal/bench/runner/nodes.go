@@ -121,7 +121,7 @@ func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *netw
 	}
 	cores := r.cores.others
 	if node.Role == cluster.RoleRelay {
-		node.Environment = append([]string{fmt.Sprintf("GOMAXPROCS=%d", r.scenario.Cluster.RelayCores)}, r.options.RelayEnvironment...)
+		node.Environment = append(r.scenario.Cluster.ListRelayEnvironment(), r.options.RelayEnvironment...)
 		if len(r.cores.relays) > 0 {
 			cores = r.cores.relays[len(r.shard.PinnedCores)]
 			r.shard.PinnedCores[node.ID] = cores

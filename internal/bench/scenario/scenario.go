@@ -43,6 +43,21 @@ type Cluster struct {
 	RelayCores int `yaml:"relay_cores"`
 	// RelayFanout is the number of children per relay; 0 is the product's default.
 	RelayFanout int `yaml:"relay_fanout"`
+	// RelayMaxViewers and RelayCoalesceDelay set the relays' flags of those names; 0 is the product's default.
+	RelayMaxViewers    int           `yaml:"relay_max_viewers"`
+	RelayCoalesceDelay time.Duration `yaml:"relay_coalesce_delay"`
+}
+
+// ListRelayEnvironment returns the environment variables that give a relay its size.
+func (c Cluster) ListRelayEnvironment() []string {
+	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", c.RelayCores)}
+	if c.RelayMaxViewers > 0 {
+		environment = append(environment, fmt.Sprintf("TUVALO_MAX_VIEWERS=%d", c.RelayMaxViewers))
+	}
+	if c.RelayCoalesceDelay > 0 {
+		environment = append(environment, fmt.Sprintf("TUVALO_COALESCE_DELAY=%v", c.RelayCoalesceDelay))
+	}
+	return environment
 }
 
 // CountNodes returns the number of nodes with role, or 0 for an unknown role.

@@ -123,3 +123,18 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestRelayEnvironmentHoldsOnlyTheFieldsThatAreSet(t *testing.T) {
+	for fields, expected := range map[string][]string{
+		"relay_cores: 3": {"GOMAXPROCS=3"},
+		"relay_max_viewers: 7, relay_coalesce_delay: 40ms": {"GOMAXPROCS=2", "TUVALO_MAX_VIEWERS=7", "TUVALO_COALESCE_DELAY=40ms"},
+	} {
+		parsed, err := Parse([]byte(minimalSource + "cluster: {" + fields + "}\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if environment := parsed.Cluster.ListRelayEnvironment(); !reflect.DeepEqual(environment, expected) {
+			t.Errorf("%s: %v; expected %v", fields, environment, expected)
+		}
+	}
+}

@@ -97,6 +97,8 @@ func (v *validator) validateCluster() {
 	requireBetween(v, "cluster.relays", v.Cluster.Relays, 1, maxNodeCount)
 	requireBetween(v, "cluster.relay_cores", v.Cluster.RelayCores, 1, maxCoreCount)
 	requireBetween(v, "cluster.relay_fanout", v.Cluster.RelayFanout, 0, maxNodeCount)
+	requireBetween(v, "cluster.relay_max_viewers", v.Cluster.RelayMaxViewers, 0, maxViewerCount)
+	requireBetween(v, "cluster.relay_coalesce_delay", v.Cluster.RelayCoalesceDelay, 0, time.Second)
 	if v.Cluster.Archives != 0 {
 		requireBetween(v, "cluster.archives", v.Cluster.Archives, archiveReplicas, maxNodeCount)
 	}
