@@ -67,13 +67,13 @@ func (m *match) updateSources(now time.Duration) {
 	m.upstream.SetSources(now, upstream.FindSources(m.view, m.relay.Self.ID, &m.assignment, m.route))
 }
 
-// maintain applies membership changes, records metrics, and returns the match's state.
-func (m *match) maintain(ctx context.Context) (state protocol.SourceState) {
+// maintain applies membership changes, records metrics, and returns the match's status.
+func (m *match) maintain(ctx context.Context) (status upstream.Status) {
 	m.driver.Do(func(now time.Duration) {
 		if m.view != nil && m.view != m.relay.Membership.View() {
 			m.updateSources(now)
 		}
-		status := m.upstream.Status()
+		status = m.upstream.Status()
 		if silence := now - status.LastFrameAt; silence >= lookupInterval && now >= m.lookupAt && !status.Ended {
 			const backoffDivisor = 8 // a match silent for a minute is looked up every 8.5 s
 			m.lookupAt = now + lookupInterval + silence/backoffDivisor
@@ -87,9 +87,9 @@ func (m *match) maintain(ctx context.Context) (state protocol.SourceState) {
 		if status.State == protocol.StateStarved && m.observed.State != protocol.StateStarved {
 			m.relay.Logger.Warn("match is starved; redirecting subscribers", "match", m.id, "parent", status.Parent)
 		}
-		m.observed, state = status, status.State
+		m.observed = status
 	})
-	return state
+	return status
 }
 
 // lookUp asks a coordinator about a silent match. Without an answer the relay keeps waiting.

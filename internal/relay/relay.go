@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/fanout"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/streamhost"
+	"tuvalo.example/spectator/internal/upstream"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -30,14 +31,15 @@ type Config struct {
 
 type relay struct {
 	*streamhost.Host[*match]
-	matchLimiter  *matchLimiter
+	congestion    *congestionControl
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
+	congestions   prometheus.Counter
 }
 
 // Run serves until ctx ends, then moves its subscribers to other relays and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
-	r := &relay{matchLimiter: newMatchLimiter()}
+	r := &relay{congestion: newCongestionControl()}
 	if r.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, r.createMatch); err != nil {
 		return err
 	}
@@ -47,7 +49,10 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	r.parentChanges = promauto.With(r.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_relay_parent_changes_total", Help: "Times that a match began to arrive from another node.",
 	})
-	r.ServeRelays(r.admitSubscriber)
+	r.congestions = promauto.With(r.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tuvalo_relay_congestions_total", Help: "Times that the relay began to limit new matches because its own link seemed full.",
+	})
+	r.ServeRelays(r.admitChild)
 	r.Go(func() error {
 		return r.Engine.Serve(r.PublicListener, fanout.ListenerConfig{
 			Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest, Admit: r.admitViewer,
@@ -59,20 +64,25 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	})
 }
 
-func (r *relay) admitViewer(subscribe *protocol.Subscribe, accept *protocol.Accept) (*fanout.Stream, error) {
+func (r *relay) admitViewer(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
 	if err := r.Security.VerifyToken(subscribe.Token, auth.ScopeWatch, subscribe.Match); err != nil {
 		return nil, err
 	}
-	if !r.HasMatch(subscribe.Match) && !r.matchLimiter.allowMatch(time.Now()) {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay cannot get most of its matches; try another")
-	}
-	return r.admitSubscriber(subscribe, accept)
+	return r.admitSubscriber(subscribe, subscribe.Paused)
 }
 
-func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
+func (r *relay) admitChild(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
+	const hasOtherSource = true // the origins
+	return r.admitSubscriber(subscribe, hasOtherSource)
+}
+
+func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, hasOtherSource bool) (*fanout.Stream, error) {
 	assignment, err := r.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
 	if err != nil {
 		return nil, err
+	}
+	if !r.HasMatch(subscribe.Match) && !r.congestion.allowMatch(time.Now(), hasOtherSource) {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is congested and starts no more matches now; try another")
 	}
 	for {
 		m := r.AcquireMatch(subscribe.Match)
@@ -84,12 +94,23 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 }
 
 func (r *relay) maintainMatches(ctx context.Context) {
-	starvedCount, matches := 0, r.ListMatches()
-	for _, m := range matches {
-		if m.maintain(ctx) == protocol.StateStarved {
+	matches := r.ListMatches()
+	statuses := make([]upstream.Status, len(matches))
+	for index, m := range matches {
+		statuses[index] = m.maintain(ctx)
+	}
+	wasLimiting := r.congestion.isLimiting()
+	if r.congestion.update(time.Now(), statuses); r.congestion.isLimiting() && !wasLimiting {
+		r.congestions.Inc()
+		r.Logger.Warn("many matches are starved or delayed at once; limiting new matches", "match_count", len(matches))
+	}
+	starvedCount := 0
+	for index, status := range statuses {
+		if r.congestion.shouldDrop(status) {
+			r.DiscardMatch(matches[index])
+		} else if isStarved(status) {
 			starvedCount++
 		}
 	}
-	r.matchLimiter.setCounts(starvedCount, len(matches))
 	r.starvedCount.Set(float64(starvedCount))
 }

@@ -68,6 +68,9 @@ func (l *link) HandleControl(now time.Duration, message protocol.Message) {
 		}
 	case *protocol.Pong:
 		l.recordPong(*message)
+		if status := l.session.Status(); status.Endpoint.Node == l.upstream.status.Parent {
+			l.upstream.status.QueueDelay = now - message.ClientTime - status.MinRTT
+		}
 	case *protocol.End:
 		l.upstream.End(*message)
 	}

@@ -68,7 +68,11 @@ type Status struct {
 	// LastFrameAt is when the newest frame arrived, or when the subscription began.
 	LastFrameAt  time.Duration
 	IngressBytes uint64
-	Ended        bool
+	// QueueDelay is how much the parent's latest round trip exceeded its least.
+	QueueDelay time.Duration
+	// ViewerCount includes the viewers of descendants, but no paused ones.
+	ViewerCount int
+	Ended       bool
 }
 
 // Upstream implements transport.Machine.
@@ -249,7 +253,12 @@ func (u *Upstream) sendReport(now time.Duration) {
 		local.StrugglingCount, local.StrugglingRateKbps = 0, 0 // a relay link is the cause
 	}
 	u.census.Update(now, []protocol.Audience{local})
-	for entries := range slices.Chunk(u.census.GetEntries(now), maxReportEntries) {
+	audience := u.census.GetEntries(now)
+	u.status.ViewerCount = 0
+	for _, entry := range audience {
+		u.status.ViewerCount += entry.ViewerCount
+	}
+	for entries := range slices.Chunk(audience, maxReportEntries) {
 		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.reportedStarved})
 	}
 }

@@ -101,3 +101,25 @@ func TestSilentEncoderStarvesNobody(t *testing.T) {
 	f.answerPings(10 * time.Second)
 	f.expectStates(protocol.StateHealthy)
 }
+
+func TestStatusCountsTheViewersOfDescendants(t *testing.T) {
+	f := newFixture(t)
+	f.upstream.HandleReport(f.Now, &protocol.Report{Audience: []protocol.Audience{{Relay: "child", ViewerCount: 2}, {Relay: "grandchild", ViewerCount: 3}}})
+	f.Advance(reportInterval)
+	if count := f.upstream.Status().ViewerCount; count != 5 {
+		t.Errorf("%d viewers; expected 5", count)
+	}
+}
+
+func TestQueueDelayFollowsTheParentsLatestPong(t *testing.T) {
+	f := newFixture(t, protocol.Endpoint{Node: "a"})
+	parent := f.FindOpen("a").Accept(protocol.StateHealthy)
+	f.upstream.status.Parent = "a"
+	minRTT := f.upstream.links[0].session.Status().MinRTT
+	for _, expected := range []time.Duration{90 * time.Millisecond, 0} {
+		parent.Send(&protocol.Pong{ClientTime: f.Now - minRTT - expected, ServerTime: f.Now})
+		if delay := f.upstream.Status().QueueDelay; delay != expected {
+			t.Errorf("queue delay %v; expected %v", delay, expected)
+		}
+	}
+}
