@@ -71,7 +71,7 @@ func newConn(stream net.Conn, buffered *bufio.Reader, side ws.State, queueLimit 
 		return nil, fmt.Errorf("the connection is a %T; expected a *rawsocket.Conn", underlying)
 	}
 	socket.EnableWriteQueue(queueLimit)
-	c := &Conn{stream: stream, socket: socket, side: side, decoder: wsframe.NewDecoder(side, protocol.MaxMessageSize)}
+	c := &Conn{stream: stream, socket: socket, side: side, decoder: wsframe.NewDecoder(side, protocol.MaxMessageSize), limiter: newFrameLimiter()}
 	if buffered != nil {
 		input, _ := buffered.Peek(buffered.Buffered()) // reads nothing, so it cannot fail
 		c.decoder.AddInput(input)

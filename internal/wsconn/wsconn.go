@@ -33,9 +33,10 @@ type Conn struct {
 	socket *rawsocket.Conn
 	side   ws.State
 
-	// The reading goroutine owns these two fields.
+	// The reading goroutine owns these fields.
 	decoder    wsframe.Decoder
 	readBuffer []byte
+	limiter    frameLimiter
 
 	mutex sync.Mutex // guards the fields below, and serializes writes to stream
 	// requestFlush is set while a Loop serves the connection. Frames then wait in
@@ -83,10 +84,23 @@ func (c *Conn) readMessageInto(buffer []byte) ([]byte, error) {
 			return payload, nil
 		case opCode == ws.OpClose:
 			return nil, io.EOF
-		case opCode == ws.OpPing:
-			c.sendFrame(ws.OpPong, payload)
+		default:
+			if err := c.handleAuxiliaryFrame(opCode, payload); err != nil {
+				return nil, err
+			}
 		}
 	}
+}
+
+// handleAuxiliaryFrame processes a frame that completes no message.
+func (c *Conn) handleAuxiliaryFrame(opCode ws.OpCode, payload []byte) (err error) {
+	if c.side.ServerSide() {
+		err = c.limiter.chargeFrame(opCode)
+	}
+	if err == nil && opCode == ws.OpPing {
+		c.sendFrame(ws.OpPong, payload)
+	}
+	return err
 }
 
 // Send is SendBytes for a message that is not encoded yet.

@@ -250,3 +250,23 @@ func TestPeerThatDoesNotReadIsDisconnectedAndBlocksNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestServerLimitsFramesThatCompleteNoMessage(t *testing.T) {
+	for opCode, burst := range map[ws.OpCode]int{ws.OpPing: maxControlBurst, ws.OpPong: maxControlBurst, ws.OpContinuation: maxFragmentBurst} {
+		runWithAndWithoutTLS(t, func(f *fixture) {
+			client, server := f.openConnection()
+			waitForResult := f.startEcho(server)
+			encodeFrame := func(opCode ws.OpCode, isFinal bool, payload string) []byte {
+				return ws.MustCompileFrame(ws.MaskFrame(ws.NewFrame(opCode, isFinal, []byte(payload))))
+			}
+			sendWithinMessage := func(frameCount int) {
+				frames := bytes.Repeat(encodeFrame(opCode, opCode.IsControl(), ""), frameCount)
+				_, _ = client.stream.Write(slices.Concat(encodeFrame(ws.OpBinary, false, "a"), frames, encodeFrame(ws.OpContinuation, true, "b")))
+			}
+			sendWithinMessage(burst - 1)
+			f.expectMessage(client, []byte("ab"))
+			sendWithinMessage(10 * burst)
+			testenv.RequireCode(f.T, waitForResult(), protocol.CodeRateLimited)
+		})
+	}
+}
