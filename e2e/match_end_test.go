@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testcluster"
 	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/wsconn"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -96,4 +98,71 @@ func TestEndWithoutArchiveNodesIsConfirmedOnlyOnceRecorded(t *testing.T) {
 	testenv.RequireErrorContains(t, <-result, "1 of 1 frames were not saved")
 	killRoles(c, cluster.RoleOrigin)
 	testenv.RequireCode(t, waitForFinalAnswer(t, c, "final"), protocol.CodeMatchEnded)
+}
+
+// Without an archive quorum, only the origins' memory holds the fence of the replaced epoch.
+func TestReplacedEncoderGetsNoEndConfirmation(t *testing.T) {
+	for name, forgetMatch := range map[string]func(*testing.T, *localcluster.Node){
+		"the origin restarts": func(t *testing.T, origin *localcluster.Node) {
+			origin.Kill()
+			testenv.RequireNoError(t, origin.Start())
+		},
+		"the origin closes the unused match": func(t *testing.T, origin *localcluster.Node) {
+			testenv.WaitUntil(t, testcluster.Timeout, func() error {
+				if !strings.Contains(fetchAdminPage(t, origin, "/metrics"), "\ntuvalo_hosted_matches 0\n") {
+					return errors.New("the origin still holds the match")
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInParallel(t, clusterCoreCount)
+			f := &secureFixture{Cluster: testcluster.Start(t, localcluster.Spec{Archives: 3, TLS: true})}
+			url, publish := f.newPublish(t, "final")
+			killRoles(f.Cluster, cluster.RoleArchive)
+			testenv.RequireNoError(t, waitForFinalAnswer(t, f.Cluster, "final"))
+			forgetMatch(t, f.FindNode("origin-0"))
+			testenv.RequireNoError(t, f.Start(testcluster.NewContext(t)))
+			killRoles(f.Cluster, cluster.RoleCoordinator)
+
+			conn := f.openSocket(t, url, &publish, &protocol.Activate{}, &protocol.End{Last: protocol.FrameID{Epoch: 1}})
+			time.Sleep(3 * time.Second) // the origin saves the End and fails to report it
+			testenv.RequireNoError(t, f.FindNode("coordinator-0").Start())
+			testenv.RequireCode(t, readEndResult(conn), protocol.CodeEncoderReplaced)
+			testenv.RequireNoError(t, f.WaitReady(testcluster.NewContext(t)))
+			testenv.RequireNoError(t, publishOneFrame(t, f.Cluster, "final").Finish(testcluster.NewContext(t)))
+		})
+	}
+}
+
+// readEndResult returns nil for the echo of End, or else the server's Error.
+func readEndResult(conn *wsconn.Conn) error {
+	for {
+		message, err := conn.Receive()
+		switch message := message.(type) {
+		case *protocol.Error:
+			return message
+		case *protocol.End, nil:
+			return err
+		}
+	}
+}
+
+func TestRestartedOriginThatVerifiedTheEpochConfirmsEndWithoutCoordinators(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3, ConfigureNode: func(node *localcluster.NodeSpec) {
+		node.Environment = []string{"TUVALO_LOG_LEVEL=debug"}
+	}})
+	publisher := publishOneFrame(t, c, "final")
+	killRoles(c, cluster.RoleOrigin)
+	testenv.RequireNoError(t, c.Start(testcluster.NewContext(t)))
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if !strings.Contains(c.ReadLogs(t)["origin-0.log"], "epoch verified") {
+			return errors.New("the origin has not verified the epoch")
+		}
+		return nil
+	})
+	killRoles(c, cluster.RoleCoordinator)
+	testenv.RequireNoError(t, publisher.Finish(testcluster.NewContext(t)))
 }

@@ -43,6 +43,9 @@ func (s *Security) SignAssignment(purpose Purpose, assignment cluster.Assignment
 	if s.assignmentPrivateKey == nil {
 		return "", protocol.Errorf(protocol.CodeForbidden, "only a coordinator can sign a %s", purpose)
 	}
+	if purpose == PurposeRoute {
+		assignment.OriginInstances = nil
+	}
 	claims := assignmentClaims{Assignment: assignment, Purpose: purpose}
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(s.assignmentPrivateKey)
 }

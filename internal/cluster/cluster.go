@@ -56,6 +56,9 @@ type Assignment struct {
 	// Nonce is random for each epoch. If the coordinators lose their data and grant an
 	// epoch twice, archive nodes refuse the second grant by it.
 	Nonce uint32 `json:"nonce,omitempty"`
+	// OriginInstances identify the processes of Origins that were heard before the epoch
+	// was granted. Routes omit them.
+	OriginInstances []uint64 `json:"origin_instances,omitempty"`
 }
 
 // MatchRecord is the coordinators' durable record of a match.

@@ -6,6 +6,7 @@ import (
 	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/membership"
 	"tuvalo.example/spectator/protocol"
@@ -13,8 +14,8 @@ import (
 
 const (
 	// maxHeartbeatSize holds the report of a node that serves 20,000 matches with the longest IDs.
-	maxHeartbeatSize  = 8 << 20
-	maxEndRequestSize = 1 << 10
+	maxHeartbeatSize    = 8 << 20
+	maxMatchRequestSize = 1 << 10
 )
 
 // newInternalHandler serves package membership's calls, and etcd's peers unless member is nil.
@@ -28,6 +29,7 @@ func (s *server) newInternalHandler(member *consensus.Member) http.Handler {
 		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"))
 	}))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))
+	mux.Handle("POST "+matchPath+"/verify", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleVerifyEpoch)))
 	mux.Handle("DELETE "+matchPath, s.requireRole(cluster.RoleArchive, jsonHandler(s.handleDeleteMatch)))
 	if member != nil {
 		mux.Handle("/", s.requireRole(cluster.RoleCoordinator, member))
@@ -81,8 +83,18 @@ func (s *server) handleLookupMatch(request *http.Request, match string) (any, er
 
 func (s *server) handleEndMatch(request *http.Request, match string) (any, error) {
 	var body membership.EndRequest
-	if err := httpapi.ReadJSON(request, maxEndRequestSize, &body); err != nil {
+	if err := httpapi.ReadJSON(request, maxMatchRequestSize, &body); err != nil {
 		return nil, err
 	}
 	return nil, s.endMatch(request.Context(), match, body.FrameID)
+}
+
+// handleVerifyEpoch writes the record unchanged. A grant in progress, which may have fenced
+// the origin's previous process, then fails its compare-and-swap and starts again.
+func (s *server) handleVerifyEpoch(request *http.Request, id string) (any, error) {
+	var body membership.VerifyRequest
+	if err := httpapi.ReadJSON(request, maxMatchRequestSize, &body); err != nil {
+		return nil, err
+	}
+	return nil, s.updateMatch(request.Context(), id, func(match *store.Match) error { return checkEpoch(match, body.Epoch) })
 }

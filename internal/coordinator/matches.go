@@ -110,8 +110,8 @@ func (s *server) issueTicket(ctx context.Context, id string) (protocol.Ticket, e
 
 func (s *server) endMatch(ctx context.Context, id string, last protocol.FrameID) error {
 	return s.updateMatch(ctx, id, func(match *store.Match) error {
-		if last.Epoch < match.Epoch {
-			return protocol.Errorf(protocol.CodeEncoderReplaced, "epoch %d of match %q was replaced by epoch %d", last.Epoch, id, match.Epoch)
+		if err := checkEpoch(match, last.Epoch); err != nil {
+			return err
 		}
 		if !isPublishable(match) {
 			return errUnchanged
@@ -121,6 +121,13 @@ func (s *server) endMatch(ctx context.Context, id string, last protocol.FrameID)
 		match.OriginInstances = nil // the record is kept forever
 		return nil
 	})
+}
+
+func checkEpoch(match *store.Match, epoch uint32) error {
+	if epoch < match.Epoch {
+		return protocol.Errorf(protocol.CodeEncoderReplaced, "epoch %d of match %q was replaced by epoch %d", epoch, match.Match, match.Epoch)
+	}
+	return nil
 }
 
 func isPublishable(match *store.Match) bool {

@@ -29,6 +29,12 @@ func (a *Agent) EndMatch(ctx context.Context, match string, last protocol.FrameI
 	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/end", &EndRequest{FrameID: last}, nil)
 }
 
+// VerifyEpoch fails with CodeEncoderReplaced if match has an epoch above epoch. After
+// it has succeeded, no grant relies on a fence that preceded the call.
+func (a *Agent) VerifyEpoch(ctx context.Context, match string, epoch uint32) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/verify", &VerifyRequest{Epoch: epoch}, nil)
+}
+
 // DeleteMatch replaces the record of an ended match with a tombstone. It is
 // idempotent, and fails with CodeEncoderActive while an encoder publishes the match.
 func (a *Agent) DeleteMatch(ctx context.Context, match string) error {

@@ -65,6 +65,11 @@ type EndRequest struct {
 	protocol.FrameID // the last frame
 }
 
+// VerifyRequest is the body of POST MatchesPath/{match}/verify.
+type VerifyRequest struct {
+	Epoch uint32 `json:"epoch"`
+}
+
 // MatchPage answers GET MatchesPath?archive=&after=.
 type MatchPage struct {
 	Records []cluster.MatchRecord `json:"records"`

@@ -47,13 +47,13 @@ func (o *origin) serveEncoder(ctx context.Context, writer http.ResponseWriter, r
 	defer socket.Close()
 	defer context.AfterFunc(ctx, socket.Close)()
 	peer := &encoderPeer{origin: o, socket: socket, output: encoderOutput{socket: socket}}
-	if refusal, ok := errors.AsType[*protocol.Error](o.runEncoder(peer)); ok {
+	if refusal, ok := errors.AsType[*protocol.Error](o.runEncoder(ctx, peer)); ok {
 		o.Logger.Warn("encoder refused", "match", peer.assignment.Match, "remote", request.RemoteAddr, "error", refusal)
 		socket.Send(refusal)
 	}
 }
 
-func (o *origin) runEncoder(peer *encoderPeer) error {
+func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 	publish, err := o.readPublish(peer)
 	if err != nil {
 		return err
@@ -68,6 +68,11 @@ func (o *origin) runEncoder(peer *encoderPeer) error {
 		return err
 	}
 	defer m.withState(func(_ time.Duration, state *ingest.Match) { state.Disconnect(encoder) })
+	if !peer.knowsEveryFence() {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go peer.verifyEpoch(ctx)
+	}
 
 	limiter := newEncoderLimiter()
 	handlerState := []prefetch.Region{

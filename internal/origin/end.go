@@ -14,8 +14,8 @@ import (
 
 const (
 	// endAttemptTimeout bounds one attempt to record a match's end at the coordinators.
-	endAttemptTimeout = 2 * time.Second
-	endRetryInterval  = 2 * time.Second
+	endAttemptTimeout        = 2 * time.Second
+	coordinatorRetryInterval = 2 * time.Second
 	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root hears.
 	endDeliveryTimeout = time.Second
 )
@@ -48,6 +48,12 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, last)
 	if err != nil {
 		return err
+	}
+	if writer != nil && !p.knowsEveryFence() {
+		// This wait ignores ctx, so that viewers get the End even if the encoder has left.
+		if err := <-finalResult; isReplaced(err) || isRetryable(err) {
+			return err
+		}
 	}
 	p.match.stream.End(end)
 	if err := waitForSubscribersToLeave(ctx, p.match.stream); err != nil || writer != nil {
@@ -107,12 +113,12 @@ func (r *endReporter) getLastFrame(match string) protocol.FrameID {
 // reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
 // Otherwise attempts continue in the background until finalResult has their answer.
 func (r *endReporter) reportEnd(match string, last protocol.FrameID) (finalResult <-chan error, err error) {
-	if err = r.sendEnd(match, last); err != nil && protocol.AsError(err).Code == protocol.CodeEncoderReplaced {
+	if err = r.sendEnd(match, last); isReplaced(err) {
 		return nil, err
 	}
 	result := make(chan error, 1)
 	go func(err error) {
-		for isRetryable(err) && wait.Sleep(r.ctx, endRetryInterval) == nil {
+		for isRetryable(err) && wait.Sleep(r.ctx, coordinatorRetryInterval) == nil {
 			err = r.sendEnd(match, last)
 		}
 		result <- err

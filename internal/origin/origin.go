@@ -46,6 +46,7 @@ type origin struct {
 	ends        *endReporter
 	// mergesSaved is true while more than maxUnmergedEncoderCount encoders are active.
 	mergesSaved atomic.Bool
+	fences      fenceTable
 }
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.
@@ -106,6 +107,7 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 	if err != nil {
 		return nil, err
 	}
+	o.fences.addEpoch(subscribe.Match, assignment.Epoch)
 	m := o.AcquireMatch(subscribe.Match)
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		state.ObserveEpoch(assignment.Epoch)
@@ -123,6 +125,8 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 type match struct {
 	id     string
 	stream *fanout.Stream
+	// verifiedEpoch is the latest epoch that the coordinators confirmed to verifyEpoch.
+	verifiedEpoch atomic.Uint32
 
 	mutex sync.Mutex
 	state *ingest.Match // guarded by mutex
@@ -139,6 +143,8 @@ func (o *origin) createMatch(id string) *match {
 		},
 	})
 	m.state = ingest.NewMatch(o.Self.ID, m.stream)
+	fencedEpoch, _ := o.fences.getEpoch(id)
+	m.state.ObserveEpoch(fencedEpoch)
 	return m
 }
 

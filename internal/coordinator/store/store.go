@@ -45,8 +45,6 @@ type Match struct {
 	cluster.MatchRecord
 	// RequestID identifies the publish request that won the epoch.
 	RequestID string `json:"request_id,omitempty"`
-	// OriginInstances identify the processes of Origins that were heard before the epoch was granted.
-	OriginInstances []uint64 `json:"origin_instances,omitempty"`
 	// RevivedEpoch is the last epoch whose encoder returned after it was abandoned.
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
