@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -34,8 +35,9 @@ type Options struct {
 
 // Client talks to one cluster. It is safe for concurrent use.
 type Client struct {
-	options    Options
-	httpClient *http.Client
+	options Options
+	// joinClient sends ticket requests, and priorityClient all others.
+	joinClient, priorityClient *http.Client
 	// preferred is the index of the coordinator that answered last.
 	preferred atomic.Int64
 }
@@ -55,13 +57,18 @@ func New(options Options) (*Client, error) {
 	}
 	options.Coordinators = addresses
 	// net/http adds HTTP/2 to its configuration, which WebSocket connections must not offer.
-	c := &Client{options: options, httpClient: httpapi.NewClient(options.TLS.Clone())}
+	priorityTLS := cmp.Or(options.TLS.Clone(), new(tls.Config))
+	priorityTLS.NextProtos = []string{"http/1.1", protocol.PriorityALPN}
+	c := &Client{options: options, joinClient: httpapi.NewClient(options.TLS.Clone()), priorityClient: httpapi.NewClient(priorityTLS)}
 	c.preferred.Store(rand.Int64N(int64(len(addresses))))
 	return c, nil
 }
 
 // Close releases idle connections to coordinators. Viewers and publishers continue.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.joinClient.CloseIdleConnections()
+	c.priorityClient.CloseIdleConnections()
+}
 
 // ListMatches returns every match in state, following pagination.
 func (c *Client) ListMatches(ctx context.Context, state protocol.MatchState) ([]protocol.MatchInfo, error) {
@@ -95,13 +102,19 @@ func (c *Client) Call(ctx context.Context, method, path, match string, result an
 }
 
 // Do sends a request with a token for match to each coordinator in turn, until
-// one answers. It returns only a 2xx response, whose body the caller closes.
+// one answers, and retries for 5 s while they are overloaded. It returns only a 2xx
+// response, whose body the caller closes.
 func (c *Client) Do(ctx context.Context, method, path, match string) (*http.Response, error) {
 	token, err := c.getToken(ctx, match)
 	if err != nil {
 		return nil, err
 	}
-	return c.sendToAny(ctx, method, path, token)
+	var response *http.Response
+	err = retryRequest(ctx, retryInterval, isOverloaded, func() (err error) {
+		response, err = c.sendToAny(ctx, method, path, token) //nolint:bodyclose // the caller closes it
+		return err
+	})
+	return response, err
 }
 
 // postAction posts to a match's action and returns the token that it used.

@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// grantRetryDuration outlasts a cluster's start or the election of a coordinator.
-	grantRetryDuration = 5 * time.Second
-	grantRetryInterval = 250 * time.Millisecond
 	// connectTimeout is how long Publish waits for an origin to accept.
 	connectTimeout = 10 * time.Second
 )
@@ -108,19 +105,13 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 
 // requestGrant fills grant and returns the token that it used. Every attempt has
 // the same request ID, so a retry after a lost response yields the same grant.
-func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol.Grant) (string, error) {
-	action, deadline := "publish?request_id="+cryptorand.Text(), time.Now().Add(grantRetryDuration)
-	for {
-		token, err := c.postAction(ctx, match, action, grant)
-		if err == nil || isFinal(err) || time.Now().After(deadline) {
-			return token, err
-		}
-		select {
-		case <-ctx.Done():
-			return token, err
-		case <-time.After(grantRetryInterval):
-		}
-	}
+func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol.Grant) (token string, err error) {
+	action := "publish?request_id=" + cryptorand.Text()
+	err = retryRequest(ctx, retryInterval, func(err error) bool { return !isFinal(err) }, func() (err error) {
+		token, err = c.postAction(ctx, match, action, grant)
+		return err
+	})
+	return token, err
 }
 
 // Grant returns the epoch, timestamp base and origins that the publisher holds.

@@ -1,13 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"strings"
+	"syscall"
 	"time"
 
 	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -15,6 +21,11 @@ const (
 	hedgeDelay = time.Second
 	// responseTimeout is how long one coordinator may take to start its response.
 	responseTimeout = 15 * time.Second
+	// retryDuration outlasts a cluster's start or the election of a coordinator.
+	retryDuration = 5 * time.Second
+	retryInterval = 250 * time.Millisecond
+	// joinRetryInterval is longer, because joins are what overloads a coordinator.
+	joinRetryInterval = 2 * time.Second
 )
 
 type attemptResult struct {
@@ -23,6 +34,24 @@ type attemptResult struct {
 	err      error
 }
 
+// retryRequest repeats send for retryDuration while shouldRetry accepts its error. The
+// delays are a random 50% to 150% of interval.
+func retryRequest(ctx context.Context, interval time.Duration, shouldRetry func(error) bool, send func() error) error {
+	for deadline := time.Now().Add(retryDuration); ; {
+		err := send()
+		if err == nil || !shouldRetry(err) || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(min(interval/2+rand.N(interval), time.Until(deadline))):
+		}
+	}
+}
+
+func isOverloaded(err error) bool { return protocol.AsError(err).Code == protocol.CodeOverloaded }
+
 // sendToAny returns the first response or final error from any coordinator. Every
 // request of the API is idempotent, so several may be in progress at once.
 func (c *Client) sendToAny(ctx context.Context, method, path, token string) (*http.Response, error) {
@@ -30,6 +59,7 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string) (*ht
 	undecided, decide := context.WithCancel(context.WithoutCancel(ctx))
 	defer decide()
 	results := make(chan attemptResult)
+	var overloadError error // takes precedence over the error of a coordinator that is down
 	for startedCount, failedCount := 0, 0; ; {
 		if index := (first + startedCount) % count; startedCount < count {
 			startedCount++
@@ -47,9 +77,15 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string) (*ht
 		select {
 		case <-time.After(hedgeDelay):
 		case result := <-results:
-			if failedCount++; result.err == nil || isFinal(result.err) || failedCount == count {
+			if result.err == nil || isFinal(result.err) {
 				c.preferred.Store(int64(result.index))
 				return result.response, result.err
+			}
+			if isOverloaded(result.err) {
+				overloadError = result.err
+			}
+			if failedCount++; failedCount == count {
+				return nil, cmp.Or(overloadError, result.err)
 			}
 		}
 	}
@@ -66,7 +102,14 @@ func (c *Client) sendRequest(ctx, undecided context.Context, method, address, to
 		if token != "" {
 			request.Header.Set("Authorization", "Bearer "+token)
 		}
-		response, err = c.httpClient.Do(request)
+		httpClient := c.priorityClient
+		if method == http.MethodPost && strings.HasSuffix(address, "/watch") {
+			httpClient = c.joinClient
+		}
+		response, err = httpClient.Do(request)
+	}
+	if errors.Is(err, syscall.ECONNRESET) {
+		err = protocol.Errorf(protocol.CodeOverloaded, "the coordinator is overloaded or has just stopped: %v", err)
 	}
 	if err != nil {
 		cancel(nil)

@@ -66,7 +66,11 @@ type Viewer struct {
 // Watch starts watching match. ctx bounds only this call.
 func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) (*Viewer, error) {
 	var ticket protocol.Ticket
-	token, err := c.postAction(ctx, match, "watch", &ticket)
+	var token string
+	err := retryRequest(ctx, joinRetryInterval, isOverloaded, func() (err error) {
+		token, err = c.postAction(ctx, match, "watch", &ticket)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ import (
 const (
 	// Subprotocol is the WebSocket subprotocol that names this protocol version.
 	Subprotocol = "tuvalo.v1"
+	// PriorityALPN in a ClientHello asks an overloaded coordinator to serve the connection
+	// before those of viewers. No server selects it.
+	PriorityALPN = "tuvalo-priority"
 	// SubscribePath is the WebSocket path for viewers and child relays.
 	SubscribePath = "/v1/subscribe"
 	// PublishPath is the WebSocket path for encoders.

@@ -83,6 +83,7 @@ type probeFunc func(ctx context.Context, origin cluster.Node, match, route strin
 
 type server struct {
 	runtime         *node.Runtime
+	shedder         *node.LoadShedder
 	config          Config
 	coordinatorURLs []string
 	security        *auth.Security
@@ -138,6 +139,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		store: store.New(store.Config{
 			Prefix: config.EtcdPrefix, SnapshotPath: filepath.Join(runtime.DataDirectory, "live.json"), Logger: runtime.Logger,
 		}),
+		shedder:    runtime.NewLoadShedder(),
 		grantSlots: make(chan struct{}, maxConcurrentGrants),
 		placer:     topology.NewPlacer(len(urls), rand.Uint64()),
 	}
@@ -169,7 +171,7 @@ func (s *server) run(ctx context.Context) error {
 	internalContext, stopInternal := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopEtcd()
-		return s.runtime.ServePublicHTTP(ctx, s.newPublicHandler())
+		return s.shedder.ServePublicHTTP(ctx, s.newPublicHandler())
 	})
 	group.Go(func() error {
 		defer stopInternal()

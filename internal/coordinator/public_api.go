@@ -38,13 +38,17 @@ func (s *server) newPublicHandler() http.Handler {
 	handle := func(pattern string, handler jsonHandler, scopes ...auth.Scope) {
 		mux.Handle(pattern, s.requireScope(handler, scopes...))
 	}
-	handle("GET /v1/matches", s.handleListMatches, auth.ScopeWatch, auth.ScopeReplay)
-	handle("GET /v1/matches/{match}", func(request *http.Request, match string) (any, error) {
+	// A whole audience can send these requests at once, so all others go first.
+	handleViewers := func(pattern string, handler jsonHandler, scopes ...auth.Scope) {
+		mux.Handle(pattern, s.shedder.Deprioritize(s.requireScope(handler, scopes...)))
+	}
+	handleViewers("GET /v1/matches", s.handleListMatches, auth.ScopeWatch, auth.ScopeReplay)
+	handleViewers("GET /v1/matches/{match}", func(request *http.Request, match string) (any, error) {
 		record, err := s.findCurrentMatch(request.Context(), match)
 		return s.describeMatch(record), err
 	}, auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish)
 	handle("DELETE /v1/matches/{match}", s.handleDeleteMatch, auth.ScopeAdmin)
-	handle("POST /v1/matches/{match}/watch", func(request *http.Request, match string) (any, error) {
+	handleViewers("POST /v1/matches/{match}/watch", func(request *http.Request, match string) (any, error) {
 		return s.issueTicket(request.Context(), match)
 	}, auth.ScopeWatch)
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
@@ -65,7 +69,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}))
 	mux.Handle("GET /healthz", node.NewProbeHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", node.NewProbeHandler(s.checkClusterServes))
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", s.shedder.Deprioritize(web.Handler()))
 	return mux
 }
 

@@ -38,12 +38,16 @@ const (
 // ServePublicHTTP serves handler on PublicListener until ctx is cancelled. It adds
 // TLS, limits, the Host and Origin checks and CORS; handler checks tokens.
 func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler) error {
+	return rt.servePublicListener(ctx, handler, rt.PublicListener, rt.Security.PublicServerTLS())
+}
+
+func (rt *Runtime) servePublicListener(ctx context.Context, handler http.Handler, listener net.Listener, tlsConfig *tls.Config) error {
 	server := rt.newClientFacingServer(rt.Security, allowCrossOrigin(handler), maxPublicConnections)
 	requestCount := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_requests_total", Help: "Requests to the public HTTP API, by status code.",
 	}, []string{"code"})
 	server.Handler = promhttp.InstrumentHandlerCounter(requestCount, server.Handler)
-	return serveHTTP(ctx, server, rawsocket.Listener{Listener: rt.PublicListener}, rt.Security.PublicServerTLS())
+	return serveHTTP(ctx, server, rawsocket.Listener{Listener: listener}, tlsConfig)
 }
 
 // ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.

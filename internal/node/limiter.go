@@ -20,14 +20,18 @@ type connectionLimiter struct {
 	idle     list.List                  // of net.Conn, oldest first
 }
 
-// newConnectionLimiter lowers maxConnections to half of the process's file
-// descriptor limit, which leaves the rest for other nodes and for storage.
 func newConnectionLimiter(maxConnections int) *connectionLimiter {
+	return &connectionLimiter{maxConnections: capConnectionCount(maxConnections), elements: map[net.Conn]*list.Element{}}
+}
+
+// capConnectionCount lowers maxConnections to half of the process's file
+// descriptor limit, which leaves the rest for other nodes and for storage.
+func capConnectionCount(maxConnections int) int {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
 		maxConnections = int(min(uint64(maxConnections), limit.Cur/2))
 	}
-	return &connectionLimiter{maxConnections: maxConnections, elements: map[net.Conn]*list.Element{}}
+	return maxConnections
 }
 
 // trackState is an http.Server's ConnState hook.
