@@ -19,6 +19,8 @@ import (
 
 const (
 	heartbeatTimeout = 2 * time.Second
+	// lateReplyDelay exceeds any round trip on a connection that is open.
+	lateReplyDelay = 500 * time.Millisecond
 	// A process sends its first startupHeartbeatCount heartbeats at
 	// startupInterval, so that nodes that start together find each other quickly.
 	startupHeartbeatCount = 15
@@ -40,9 +42,10 @@ type Config struct {
 
 // coordinatorLink is the agent's state for one coordinator.
 type coordinatorLink struct {
-	url       string
-	wake      chan struct{} // requests a heartbeat ahead of the interval
-	reachable atomic.Bool   // the last heartbeat was answered
+	url        string
+	wake       chan struct{} // requests a heartbeat ahead of the interval
+	reachable  atomic.Bool   // the last heartbeat was answered
+	wasDelayed bool          // see Heartbeat.WasDelayed; owned by runLink
 }
 
 // Agent is a node's client of the coordinators. It is safe for concurrent use.
@@ -192,8 +195,10 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	heartbeat := Heartbeat{NodeStatus: status, Instance: a.instance, Known: a.merger.replicas[index].version}
 	a.mergerMutex.Unlock()
 	var reply HeartbeatReply
-	url := a.links[index].url + HeartbeatPath
-	if err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, url, &heartbeat, &reply); err != nil {
+	link, sentAt := a.links[index], clock.Now()
+	heartbeat.WasDelayed = link.wasDelayed
+	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, link.url+HeartbeatPath, &heartbeat, &reply)
+	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
 		return err
 	}
 	if reply.DrainRequested {

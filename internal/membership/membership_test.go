@@ -1,7 +1,9 @@
 package membership
 
 import (
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -121,4 +123,53 @@ func TestLaterProcessTakesOverTheID(t *testing.T) {
 	testenv.Must(registry.HandleHeartbeat(LivenessTimeout, buildHeartbeat("a", 1)))(t)
 	_, err = registry.HandleHeartbeat(0, buildHeartbeat("", 1))
 	testenv.RequireErrorContains(t, err, "needs id")
+}
+
+func TestStarvedRegistryExpiresOnlyDeadNodes(t *testing.T) {
+	const nodeCount, step = 100, HeartbeatInterval / 100
+	for _, handledShare := range []float64{0.3, 0.5, 0.7} {
+		registry, random, now := NewRegistry(0, "coordinator", 1, 12), rand.New(rand.NewPCG(1, 1)), time.Duration(0)
+		var wasLost [nodeCount]bool
+		expired := map[string]bool{}
+		runHeartbeats := func(duration time.Duration, share float64, firstLiveIndex int) {
+			for end := now + duration; now < end; now += step {
+				index := int(now/step) % nodeCount
+				heartbeat := buildHeartbeat(strconv.Itoa(index), 1)
+				heartbeat.Known, heartbeat.WasDelayed = registry.version, wasLost[index]
+				if wasLost[index] = index < firstLiveIndex || random.Float64() >= share; wasLost[index] {
+					continue
+				}
+				for _, node := range testenv.Must(registry.HandleHeartbeat(now, heartbeat))(t).Nodes {
+					if !node.Live {
+						expired[node.ID] = true
+					}
+				}
+			}
+		}
+		runHeartbeats(10*time.Second, 1, 0)
+		runHeartbeats(30*time.Second, handledShare, 0)
+		if runHeartbeats(10*time.Second, 1, 0); len(expired) > 0 {
+			t.Errorf("share %v: %d healthy nodes expired", handledShare, len(expired))
+		}
+		runHeartbeats(5*time.Second, handledShare, 0)
+		if runHeartbeats(2*starvedLivenessTimeout, handledShare, 1); len(expired) != 1 || !expired["0"] {
+			t.Errorf("share %v: expired nodes = %v, expected only 0", handledShare, expired)
+		}
+	}
+}
+
+func TestMassSilenceExpiresAtOnceUnlessTheCoordinatorWasDelayed(t *testing.T) {
+	for wasDelayed, expectedLiveCount := range map[bool]int{false: 10, true: 100} {
+		registry := NewRegistry(0, "0", 1, 12)
+		for second := range 30 {
+			for index := 0; index < 10 || index < 100 && second < 10; index++ {
+				heartbeat := buildHeartbeat(strconv.Itoa(index), 1)
+				heartbeat.WasDelayed = wasDelayed && index == 0 && second == 11
+				testenv.Must(registry.HandleHeartbeat(time.Duration(second)*time.Second, heartbeat))(t)
+			}
+		}
+		if live := slices.DeleteFunc(registry.ListReports(), func(report Report) bool { return !report.Live }); len(live) != expectedLiveCount {
+			t.Errorf("wasDelayed %v: %d live nodes, expected %d", wasDelayed, len(live), expectedLiveCount)
+		}
+	}
 }

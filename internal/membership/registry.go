@@ -18,6 +18,16 @@ const (
 	// isolationGap is the silence of all other nodes that makes a registry
 	// conclude that it was itself paused or partitioned.
 	isolationGap = 2 * HeartbeatInterval
+	// A registry counts as starved while its own heartbeat is delayed, or those of starvedNodeShare
+	// of the nodes that it hears and of at least minStarvedNodeCount. One slow node proves nothing.
+	starvedNodeShare    = 0.25
+	minStarvedNodeCount = 2
+	// It remains so while the silent nodes number recoveringNodeShare of those that it hears.
+	recoveringNodeShare = 0.1
+	// starvedLivenessTimeout then replaces LivenessTimeout, so that a dead node still expires.
+	starvedLivenessTimeout = time.Minute
+	// recoveryPeriod lets a node time out its heartbeat and connect again after the starvation.
+	recoveryPeriod = heartbeatTimeout + LivenessTimeout
 )
 
 // Report is a node's last heartbeat.
@@ -33,11 +43,12 @@ type registration struct {
 	replacedInstance uint64
 	revision         uint64 // of the last change to Node
 	drainRequested   bool
+	wasDelayed       bool
 }
 
 // Registry is one coordinator's record of heartbeats. It does no I/O, and is
-// safe for concurrent use. Nodes expire only while it hears other nodes, so its
-// own pause or partition makes no node dead.
+// safe for concurrent use. Nodes expire only while it hears other nodes in time, so
+// its own pause, partition or lack of CPU makes no node dead.
 type Registry struct {
 	selfID      string
 	relayFanout int
@@ -48,6 +59,7 @@ type Registry struct {
 	listeningSince time.Duration // start of the current period without an isolationGap
 	lastHeardAt    time.Duration
 	nextExpiryAt   time.Duration
+	starvedUntil   time.Duration
 	complete       bool
 }
 
@@ -78,6 +90,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest,
 			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
 	}
+	entry.wasDelayed = entry.Instance == heartbeat.Instance && (heartbeat.WasDelayed || now-entry.ReceivedAt > HeartbeatInterval+lateReplyDelay)
 	if entry.Instance != heartbeat.Instance {
 		entry.replacedInstance, entry.Instance, entry.drainRequested = entry.Instance, heartbeat.Instance, false
 	}
@@ -119,13 +132,23 @@ func (r *Registry) expireNodes(now time.Duration) {
 		r.listeningSince = now
 	}
 	r.lastHeardAt = now
-	if now-r.listeningSince < LivenessTimeout || now < r.nextExpiryAt {
+	if now < r.nextExpiryAt {
 		return
 	}
-	r.complete, r.nextExpiryAt = true, now+HeartbeatInterval/4
+	if r.nextExpiryAt = now + HeartbeatInterval/4; r.isStarved(now) {
+		r.starvedUntil = now + recoveryPeriod
+	}
+	if now-r.listeningSince < LivenessTimeout {
+		return
+	}
+	r.complete = true
+	timeout := LivenessTimeout
+	if now < r.starvedUntil {
+		timeout = starvedLivenessTimeout
+	}
 	for id, entry := range r.nodes {
 		switch silence := now - entry.ReceivedAt; {
-		case entry.Live && silence > LivenessTimeout:
+		case entry.Live && min(silence, now-r.listeningSince) >= timeout:
 			node := entry.Node
 			node.Live = false
 			r.setNode(entry, node)
@@ -133,6 +156,27 @@ func (r *Registry) expireNodes(now time.Duration) {
 			r.deleteNode(id)
 		}
 	}
+}
+
+// isStarved reports whether silence is more likely this coordinator's fault than the nodes'.
+func (r *Registry) isStarved(now time.Duration) bool {
+	var heardCount, delayedCount, silentCount float64
+	for id, entry := range r.nodes {
+		switch isSilent := now-entry.ReceivedAt >= isolationGap; {
+		case !entry.Live:
+		case id == r.selfID && (isSilent || entry.wasDelayed):
+			return true
+		case isSilent:
+			silentCount++
+		default:
+			if heardCount++; entry.wasDelayed {
+				delayedCount++
+			}
+		}
+	}
+	// A node whose heartbeat timed out needs a TLS handshake, so it recovers long after those that kept their connection.
+	isRecovering := now < r.starvedUntil && silentCount >= max(minStarvedNodeCount, recoveringNodeShare*heardCount)
+	return isRecovering || delayedCount >= max(minStarvedNodeCount, starvedNodeShare*heardCount)
 }
 
 func (r *Registry) deleteNode(id string) {

@@ -41,6 +41,8 @@ type Heartbeat struct {
 	Instance uint64 `json:"instance"`
 	// Known is the Version of the last reply from this coordinator.
 	Known Version `json:"known"`
+	// WasDelayed is true if the previous heartbeat to this coordinator was answered late or timed out.
+	WasDelayed bool `json:"was_delayed,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.
