@@ -157,7 +157,7 @@ func (p *Publisher) abort(summary string, cause error) error {
 		if p.handler.saveError != "" {
 			summary += " (" + p.handler.saveError + ")"
 		} else if err := p.session.LastError(); err != nil {
-			summary += " (" + err.Error() + ")"
+			cause = fmt.Errorf("%w (%w)", cause, explainReset(err))
 		}
 	})
 	return fmt.Errorf("%s: %w", summary, cause)

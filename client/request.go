@@ -50,6 +50,14 @@ func retryRequest(ctx context.Context, interval time.Duration, shouldRetry func(
 	}
 }
 
+// explainReset gives a connection reset the code that it usually stands for.
+func explainReset(err error) error {
+	if errors.Is(err, syscall.ECONNRESET) {
+		return protocol.Errorf(protocol.CodeOverloaded, "the node is overloaded or has just stopped: %v", err)
+	}
+	return err
+}
+
 func isOverloaded(err error) bool { return protocol.AsError(err).Code == protocol.CodeOverloaded }
 
 // sendToAny returns the first response or final error from any coordinator. Every
@@ -108,12 +116,9 @@ func (c *Client) sendRequest(ctx, undecided context.Context, method, address, to
 		}
 		response, err = httpClient.Do(request)
 	}
-	if errors.Is(err, syscall.ECONNRESET) {
-		err = protocol.Errorf(protocol.CodeOverloaded, "the coordinator is overloaded or has just stopped: %v", err)
-	}
 	if err != nil {
 		cancel(nil)
-		return nil, err
+		return nil, explainReset(err)
 	}
 	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
 	if err := httpapi.ReadError(response); err != nil {

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -53,4 +56,41 @@ func TestRequestPassesOverPausedAndUnavailableCoordinators(t *testing.T) {
 func TestFinalErrorIsNotRetriedElsewhere(t *testing.T) {
 	_, err := newTestClient(t, refuseWith(protocol.CodeUnknownMatch), refuseWith(protocol.CodeForbidden)).GetTicket(t.Context(), "final")
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
+}
+
+func TestCallRetriesResetsAndOverloadButGetTicketDoesNot(t *testing.T) {
+	var requestCount atomic.Int64
+	c := newTestClient(t, func(w http.ResponseWriter, r *http.Request) {
+		switch requestCount.Add(1) {
+		case 1, 2:
+			connection, _, _ := http.NewResponseController(w).Hijack()
+			_ = connection.(*net.TCPConn).SetLinger(0)
+			_ = connection.Close()
+		case 3:
+			refuseWith(protocol.CodeOverloaded)(w, r)
+		}
+	}, refuseWith(protocol.CodeUnavailable))
+	_, err := c.GetTicket(t.Context(), "final")
+	testenv.RequireCode(t, err, protocol.CodeOverloaded)
+	if testenv.RequireNoError(t, c.DeleteMatch(t.Context(), "final")); requestCount.Load() != 4 {
+		t.Errorf("the coordinator got %d requests; expected 4", requestCount.Load())
+	}
+}
+
+func TestOnlyTicketRequestsLackPriority(t *testing.T) {
+	priorities := make(chan bool, 2)
+	server := httptest.NewUnstartedServer(refuseWith(protocol.CodeUnknownMatch))
+	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
+		priorities <- slices.Contains(hello.SupportedProtos, protocol.PriorityALPN)
+		return unchanged, err
+	}}
+	server.StartTLS()
+	defer server.Close()
+	c := testenv.Must(New(Options{Coordinators: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}))(t)
+	_, err := c.GetTicket(t.Context(), "final")
+	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
+	testenv.RequireCode(t, c.DeleteMatch(t.Context(), "watch"), protocol.CodeUnknownMatch)
+	if len(priorities) != 2 || <-priorities || !<-priorities {
+		t.Error("expected a connection without priority, and then one with it")
+	}
 }

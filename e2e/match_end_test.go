@@ -102,6 +102,7 @@ func TestEndWithoutArchiveNodesIsConfirmedOnlyOnceRecorded(t *testing.T) {
 
 // Without an archive quorum, only the origins' memory holds the fence of the replaced epoch.
 func TestReplacedEncoderGetsNoEndConfirmation(t *testing.T) {
+	t.Parallel()
 	for name, forgetMatch := range map[string]func(*testing.T, *localcluster.Node){
 		"the origin restarts": func(t *testing.T, origin *localcluster.Node) {
 			origin.Kill()

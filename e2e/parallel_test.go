@@ -25,13 +25,17 @@ var (
 )
 
 // runInParallel calls t.Parallel, and waits until other tests leave coreCount cores
-// free. On a machine with fewer cores, the test runs alone.
+// free. On a small machine a browser test runs alone, and the others, whose mean load is
+// far below their peaks, run in pairs. That keeps the package well within go test's timeout.
 func runInParallel(t *testing.T, coreCount int64) {
 	t.Parallel()
+	limit := totalCoreCount
 	if testenv.IsRaceEnabled() {
 		coreCount *= raceCoreFactor
+	} else if coreCount < browserCoreCount {
+		limit = max(totalCoreCount/2, 1)
 	}
-	coreCount = min(coreCount, totalCoreCount)
+	coreCount = min(coreCount, limit)
 	testenv.RequireNoError(t, freeCores.Acquire(t.Context(), coreCount))
 	t.Cleanup(func() { freeCores.Release(coreCount) })
 }

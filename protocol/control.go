@@ -157,6 +157,9 @@ type Publish struct {
 	Grant      string       `json:"grant"`
 	Config     StreamConfig `json:"config"`
 	ClientTime Microseconds `json:"client_time_us"`
+	// Starting is true until the publisher has activated an origin. A full origin refuses
+	// a match that is starting before one that is running.
+	Starting bool `json:"starting,omitempty"`
 }
 
 // Activate makes this connection the one that carries frames.

@@ -43,6 +43,20 @@ groups:
         annotations:
           summary: The node keeps refusing subscribers because a resource is exhausted.
 
+      - alert: TuvaloEncodersRefused
+        expr: tuvalo_origin_utilization >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The origin has no room for new matches. Add origins.
+
+      - alert: TuvaloRequestsRefused
+        expr: sum without (kind) (rate(tuvalo_http_overload_refusals_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node keeps refusing connections or requests for lack of CPU.
+
       - alert: TuvaloFrameAgeHigh
         expr: histogram_quantile(0.99, sum without (class) (rate(tuvalo_fanout_frame_age_seconds_bucket{class="live"}[5m]))) > 0.5
         for: 5m

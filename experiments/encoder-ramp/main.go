@@ -78,8 +78,8 @@ func runExperiment(ctx context.Context) error {
 		time.AfterFunc(*spread*time.Duration(index)/time.Duration(*matchCount), func() {
 			if err := publishMatch(ctx, adminClient, fmt.Sprint("match-", index)); strings.Contains(err.Error(), "overloaded") {
 				refusedCount.Add(1)
-			} else {
-				failedCount.Add(1)
+			} else if failedCount.Add(1) == 1 {
+				log.Print("first failure: ", err)
 			}
 		})
 	}

@@ -79,16 +79,16 @@ func runExperiment(ctx context.Context) error {
 		return err
 	}
 	defer publisher.Kill()
-	agent, err := startAgents(ctx, c)
+	agents, err := startAgents(ctx, c)
 	if err != nil {
 		return err
 	}
 	time.Sleep(membership.LivenessTimeout)
-	return measureLoad(ctx, c, agent, coreLists)
+	return measureLoad(ctx, c, agents, coreLists)
 }
 
-// startAgents adds the heartbeats of a large cluster, and returns one of the agents.
-func startAgents(ctx context.Context, c *localcluster.Cluster) (agent *membership.Agent, err error) {
+// startAgents adds the heartbeats of a large cluster.
+func startAgents(ctx context.Context, c *localcluster.Cluster) (agents []*membership.Agent, err error) {
 	security, err := auth.Load(auth.Options{
 		Directory: filepath.Join(c.Spec.CredentialsDirectory, "relay"), Role: cluster.RoleRelay, Logger: slog.Default(),
 	})
@@ -103,14 +103,15 @@ func startAgents(ctx context.Context, c *localcluster.Cluster) (agent *membershi
 		config.Self = cluster.Node{
 			ID: fmt.Sprint("agent-", index), Role: cluster.RoleRelay, InternalURL: "https://" + c.FindNode("relay-0").Internal.String(),
 		}
-		agent = membership.New(config)
+		agent := membership.New(config)
+		agents = append(agents, agent)
 		agent.SetReadiness(func() error { return errors.New("this relay only sends heartbeats") })
 		go agent.Run(ctx)
 	}
-	return agent, nil
+	return agents, nil
 }
 
-func measureLoad(ctx context.Context, c *localcluster.Cluster, agent *membership.Agent, coreLists []string) error {
+func measureLoad(ctx context.Context, c *localcluster.Cluster, agents []*membership.Agent, coreLists []string) error {
 	environment, err := c.BuildClientEnvironment()
 	if err != nil {
 		return err
@@ -137,12 +138,12 @@ func measureLoad(ctx context.Context, c *localcluster.Cluster, agent *membership
 			callWithNewClient(&grants, http.MethodPost, fmt.Sprintf("/v1/matches/new-%d/publish?request_id=1", index))
 		})
 		group.Go(func() { callWithNewClient(&replays, http.MethodGet, "/v1/matches/"+liveMatch+"/replay?to=100ms") })
-		peak.addSample(c, agent)
+		peak.addSample(c, agents)
 	}
 	for range 10 {
 		time.Sleep(100 * time.Millisecond)
 		callWithNewClient(&recovery, http.MethodPost, "/v1/matches/"+liveMatch+"/watch")
-		peak.addSample(c, agent)
+		peak.addSample(c, agents)
 	}
 	group.Wait()
 	fmt.Printf("joins: %v\ngrants: %v\nreplays: %v\njoins after the load: %v\n%+v\n", &joins, &grants, &replays, &recovery, peak)
@@ -164,10 +165,10 @@ func callCoordinators(ctx context.Context, newClient func() (*client.Client, err
 	return caller.Call(ctx, method, path, auth.AnyMatch, nil)
 }
 
-// resourcePeak holds the highest values of any coordinator, and of one agent's view.
+// resourcePeak holds the highest values of any coordinator, and of any agent's view.
 type resourcePeak struct{ memoryMiB, descriptorCount, deadNodeCount int }
 
-func (p *resourcePeak) addSample(c *localcluster.Cluster, agent *membership.Agent) {
+func (p *resourcePeak) addSample(c *localcluster.Cluster, agents []*membership.Agent) {
 	for _, node := range c.ListNodes(cluster.RoleCoordinator) {
 		if process, err := procfs.NewProc(node.PID()); err == nil {
 			stat, _ := process.Stat()
@@ -175,11 +176,13 @@ func (p *resourcePeak) addSample(c *localcluster.Cluster, agent *membership.Agen
 			p.memoryMiB, p.descriptorCount = max(p.memoryMiB, stat.ResidentMemory()>>20), max(p.descriptorCount, descriptorCount)
 		}
 	}
-	deadCount := 0
-	for _, node := range agent.View().Nodes {
-		if !node.Live && node.Role != cluster.RoleCoordinator {
-			deadCount++
+	for _, agent := range agents {
+		deadCount := 0
+		for _, node := range agent.View().Nodes {
+			if !node.Live && node.Role != cluster.RoleCoordinator {
+				deadCount++
+			}
 		}
+		p.deadNodeCount = max(p.deadNodeCount, deadCount)
 	}
-	p.deadNodeCount = max(p.deadNodeCount, deadCount)
 }

@@ -14,6 +14,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/membership"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -85,6 +86,8 @@ func (s *server) createMatch(ctx context.Context, id, requestID string) (store.M
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
 	case !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.IsAvailable() }):
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
+	case !slices.ContainsFunc(origins, table.hasRoom):
+		return store.Match{}, protocol.Errorf(protocol.CodeOverloaded, "every live origin is full; retry later or add an origin")
 	case len(archives) > 0 && len(archives) < grant.ArchiveCount:
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable,
 			"the cluster has %d archive nodes; it needs at least %d, or none to run without saving", len(archives), grant.ArchiveCount)
@@ -96,6 +99,11 @@ func (s *server) createMatch(ctx context.Context, id, requestID string) (store.M
 		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
 	})
 	return s.commitEpoch(ctx, match)
+}
+
+// hasRoom leaves the decision to the origin if its last report here is old.
+func (t *nodeTable) hasRoom(origin cluster.NodeStatus) bool {
+	return origin.IsAvailable() && (origin.Load.Utilization < 1 || clock.Now()-t.reports[origin.ID].ReceivedAt > membership.LivenessTimeout)
 }
 
 func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Match, error) {

@@ -53,7 +53,7 @@ func (rt *Runtime) serveAdminHTTP(ctx context.Context) error {
 		security = auth.NewInsecure()
 	}
 	server := rt.newClientFacingServer(security, rt.newAdminHandler(security), maxAdminConnections)
-	return serveHTTP(ctx, server, rt.adminListener, security.AdminServerTLS())
+	return serveHTTP(ctx, server, security.AdminServerTLS(), rt.adminListener)
 }
 
 func (rt *Runtime) newAdminHandler(security *auth.Security) http.Handler {

@@ -16,7 +16,6 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/rawsocket"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -35,24 +34,18 @@ const (
 	preflightMaxAgeSeconds = "7200"
 )
 
-// ServePublicHTTP serves handler on PublicListener until ctx is cancelled. It adds
-// TLS, limits, the Host and Origin checks and CORS; handler checks tokens.
-func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler) error {
-	return rt.servePublicListener(ctx, handler, rt.PublicListener, rt.Security.PublicServerTLS())
-}
-
-func (rt *Runtime) servePublicListener(ctx context.Context, handler http.Handler, listener net.Listener, tlsConfig *tls.Config) error {
+func (rt *Runtime) servePublicHTTP(ctx context.Context, handler http.Handler, tlsConfig *tls.Config, listeners ...net.Listener) error {
 	server := rt.newClientFacingServer(rt.Security, allowCrossOrigin(handler), maxPublicConnections)
 	requestCount := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_requests_total", Help: "Requests to the public HTTP API, by status code.",
 	}, []string{"code"})
 	server.Handler = promhttp.InstrumentHandlerCounter(requestCount, server.Handler)
-	return serveHTTP(ctx, server, rawsocket.Listener{Listener: listener}, tlsConfig)
+	return serveHTTP(ctx, server, tlsConfig, listeners...)
 }
 
 // ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.
 func (rt *Runtime) ServeInternalHTTP(ctx context.Context, handler http.Handler) error {
-	return serveHTTP(ctx, rt.newServer(rt.Security, handler), rt.InternalListener, rt.Security.InternalServerTLS())
+	return serveHTTP(ctx, rt.newServer(rt.Security, handler), rt.Security.InternalServerTLS(), rt.InternalListener)
 }
 
 func (rt *Runtime) newServer(security *auth.Security, handler http.Handler) *http.Server {
@@ -77,12 +70,14 @@ func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.H
 }
 
 // serveHTTP speaks only HTTP/1.1, because WebSocket handlers take over the connection.
-func serveHTTP(ctx context.Context, server *http.Server, listener net.Listener, tlsConfig *tls.Config) error {
-	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+func serveHTTP(ctx context.Context, server *http.Server, tlsConfig *tls.Config, listeners ...net.Listener) error {
+	result := make(chan error, len(listeners))
+	for _, listener := range listeners {
+		if tlsConfig != nil {
+			listener = tls.NewListener(listener, tlsConfig)
+		}
+		go func() { result <- server.Serve(listener) }()
 	}
-	result := make(chan error, 1)
-	go func() { result <- server.Serve(listener) }()
 	select {
 	case err := <-result:
 		return err

@@ -19,7 +19,9 @@ import (
 
 func TestPublicRequestChecks(t *testing.T) {
 	rt := testenv.Must(newCoordinator(t, func(*Config) {}))(t)
-	go func() { _ = rt.ServePublicHTTP(t.Context(), NewProbeHandler(func() error { return nil })) }()
+	go func() {
+		_ = rt.NewLoadShedder().ServePublicHTTP(t.Context(), NewProbeHandler(func() error { return nil }))
+	}()
 	for _, test := range []struct {
 		name, method, host string
 		header             http.Header
@@ -49,7 +51,7 @@ func TestPublicRequestChecks(t *testing.T) {
 func TestPublicHandlerCanUpgradeToWebSocket(t *testing.T) {
 	rt := testenv.Must(newCoordinator(t, func(*Config) {}))(t)
 	go func() {
-		_ = rt.ServePublicHTTP(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		_ = rt.NewLoadShedder().ServePublicHTTP(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if conn, err := wsconn.Upgrade(w, request); err == nil {
 				conn.SendBytes([]byte("upgraded"))
 				conn.Close()
@@ -104,7 +106,7 @@ func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
 			<-release
 		}
 	}), maxConnections)
-	go func() { _ = serveHTTP(t.Context(), server, rt.PublicListener, nil) }()
+	go func() { _ = serveHTTP(t.Context(), server, nil, rt.PublicListener) }()
 	callPath := func(path string) error {
 		return httpapi.CallJSON(t.Context(), httpapi.NewClient(nil), http.MethodGet, rt.Self.PublicURL+path, nil, nil)
 	}

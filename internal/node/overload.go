@@ -28,10 +28,10 @@ const (
 	maxQueueDelay = time.Second
 	// maxHandshakesPerCore take about 300 ms together with their first requests.
 	maxHandshakesPerCore = 512
-	// maxRequestsPerHandshake is how many waiting requests may precede one handshake. It
-	// exceeds what a page loads on one connection, so no handshake is wasted, and is
+	// maxYieldCount is how often one handshake yields to a backlog. It
+	// exceeds the requests of a page on one connection, so no handshake is wasted, and is
 	// finite, so that open connections cannot lock out new ones.
-	maxRequestsPerHandshake = 32
+	maxYieldCount = 32
 	// The accept loop yields after acceptBatchSize connections, whose resets cost as much as
 	// three joins. On one core, a higher connection rate thus overflows the kernel's backlog.
 	acceptBatchSize = 64
@@ -43,6 +43,10 @@ const (
 // refuses what it cannot serve in time. It is safe for concurrent use. See
 // journal/coordinator-overload.md.
 type LoadShedder struct {
+	// HasBacklog reports whether other work should precede a handshake. The default is true
+	// while requests wait. It may be replaced before ServePublicHTTP.
+	HasBacklog func() bool
+
 	runtime                                  *Runtime
 	handshakes, priorityHandshakes, requests cpuQueue
 	maxHandshakeCount                        int64
@@ -55,7 +59,7 @@ func (rt *Runtime) NewLoadShedder() *LoadShedder {
 	refusals := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_overload_refusals_total", Help: "Connections reset and requests refused for lack of CPU.",
 	}, []string{"kind"})
-	return &LoadShedder{
+	s := &LoadShedder{
 		runtime:            rt,
 		handshakes:         cpuQueue{tokens: make(chan struct{}, coreCount)},
 		priorityHandshakes: cpuQueue{tokens: make(chan struct{}, coreCount)},
@@ -65,15 +69,23 @@ func (rt *Runtime) NewLoadShedder() *LoadShedder {
 		resetConnections:  refusals.WithLabelValues("connection"),
 		refusedRequests:   refusals.WithLabelValues("request"),
 	}
+	s.HasBacklog = func() bool { return s.requests.length.Load() > 0 }
+	return s
 }
 
-// ServePublicHTTP is Runtime.ServePublicHTTP with a bounded queue of TLS handshakes.
+// ServePublicHTTP serves handler on PublicListener until ctx is cancelled. It adds
+// TLS, limits, the Host and Origin checks and CORS; handler checks tokens.
 func (s *LoadShedder) ServePublicHTTP(ctx context.Context, handler http.Handler) error {
 	tlsConfig := s.runtime.Security.PublicServerTLS()
 	if tlsConfig != nil {
 		tlsConfig.GetConfigForClient = s.admitHandshake
 	}
-	return s.runtime.servePublicListener(ctx, handler, &sheddingListener{Listener: s.runtime.PublicListener, shedder: s}, tlsConfig)
+	// Each listener gets an accept loop, so resets can use up to half of the cores.
+	listeners := make([]net.Listener, (runtime.GOMAXPROCS(0)+1)/2)
+	for index := range listeners {
+		listeners[index] = rawsocket.Listener{Listener: &sheddingListener{Listener: s.runtime.PublicListener, shedder: s}}
+	}
+	return s.runtime.servePublicHTTP(ctx, handler, tlsConfig, listeners...)
 }
 
 // Deprioritize returns a handler that calls next when the CPU has no other work, or
@@ -94,7 +106,7 @@ func (s *LoadShedder) Deprioritize(next http.Handler) http.Handler {
 // admitHandshake runs after the whole ClientHello has arrived, so a slow or silent
 // client occupies no queue entry.
 func (s *LoadShedder) admitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
-	hasPriority, yield := slices.Contains(hello.SupportedProtos, protocol.PriorityALPN), s.yieldToRequests
+	hasPriority, yield := slices.Contains(hello.SupportedProtos, protocol.PriorityALPN), s.yieldToBacklog
 	if hasPriority {
 		yield = runtime.Gosched
 	}
@@ -105,9 +117,9 @@ func (s *LoadShedder) admitHandshake(hello *tls.ClientHelloInfo) (unchanged *tls
 	return nil, err
 }
 
-func (s *LoadShedder) yieldToRequests() {
-	for range maxRequestsPerHandshake {
-		if runtime.Gosched(); s.requests.length.Load() == 0 {
+func (s *LoadShedder) yieldToBacklog() {
+	for range maxYieldCount {
+		if runtime.Gosched(); !s.HasBacklog() {
 			return
 		}
 	}

@@ -58,6 +58,11 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 	if err != nil {
 		return err
 	}
+	reserved, err := o.admission.admitConnection(publish.Starting && peer.assignment.Epoch == 1, publish.Config.BitrateKbps)
+	if err != nil {
+		return err
+	}
+	defer reserved.releaseConnection()
 	m := o.AcquireMatch(publish.Match)
 	peer.match = m
 	var encoder *ingest.Encoder
@@ -91,7 +96,12 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
 		}
 		m.withState(func(now time.Duration, state *ingest.Match) {
-			err = state.HandleMessage(now, encoder, message)
+			if !state.IsActive() {
+				err = reserved.admitMessage(message)
+			}
+			if err == nil {
+				err = state.HandleMessage(now, encoder, message)
+			}
 			peer.output.flushSaved(now, mergeInterval)
 		})
 		return err

@@ -4,6 +4,7 @@ package origin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -36,11 +37,15 @@ const (
 // Config holds the origin's own flags.
 type Config struct {
 	Fanout fanout.Config `embed:""`
+	// MaxMatches is off because CPU limits matches without it. Set it where the network or
+	// the memory for unsaved frames is scarcer. See journal/origin-admission.md.
+	MaxMatches int `help:"Matches received at which new ones are refused. With 0, only CPU limits them."`
 }
 
 type origin struct {
 	*streamhost.Host[*match]
 	encoderLoop *wsconn.Loop
+	admission   *admission
 	replicator  *replicator.Replicator
 	commands    *prometheus.CounterVec
 	ends        *endReporter
@@ -51,7 +56,10 @@ type origin struct {
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
-	o := new(origin)
+	if config.MaxMatches < 0 {
+		return fmt.Errorf("--max-matches %d must not be negative", config.MaxMatches)
+	}
+	o := &origin{admission: newAdmission(config.MaxMatches, nodeRuntime.Metrics)}
 	if o.encoderLoop, err = wsconn.NewLoop(); err != nil {
 		return err
 	}
@@ -59,6 +67,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if o.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, o.createMatch); err != nil {
 		return err
 	}
+	o.GetRoleUtilization = o.admission.getUtilization
 	o.replicator = replicator.New(replicator.Config{
 		View: o.Membership.View, TLS: o.Security.InternalClientTLS(), Logger: o.Logger, Metrics: o.Metrics,
 	})
@@ -70,17 +79,23 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	// Encoders stay connected during the drain.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
+	go o.admission.monitorCores(serving)
 	o.ends = &endReporter{ctx: serving, endMatch: o.Membership.EndMatch}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+protocol.PublishPath, func(writer http.ResponseWriter, request *http.Request) {
 		o.serveEncoder(serving, writer, request)
 	})
-	o.Go(func() error { return o.ServePublicHTTP(serving, routes) })
+	shedder := o.NewLoadShedder()
+	shedder.HasBacklog = func() bool { return o.encoderLoop.GetReadDelay() > handshakeYieldDelay }
+	o.Go(func() error { return shedder.ServePublicHTTP(serving, routes) })
 	o.ServeRelays(o.admitSubscriber)
 
 	activeCount := 0
 	return o.Supervise(ctx, ingest.TickInterval,
-		func() { activeCount = o.tickMatches(ctx.Err() != nil) },
+		func() {
+			o.admission.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Stats().RelayCount)
+			activeCount = o.tickMatches(ctx.Err() != nil)
+		},
 		func() bool { return activeCount == 0 })
 }
 

@@ -78,3 +78,17 @@ func TestOverloadedOriginsDoNotBypassTheBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningMatchBacksOffFromAFullOrigin(t *testing.T) {
+	f := startPublishing(t)
+	f.standby.Send(&protocol.Error{Code: protocol.CodeOverloaded})
+	if f.Advance(initialBackoff*overloadBackoffFactor/2 - time.Millisecond); len(f.Connections) != 2 {
+		t.Fatalf("dialed %d connections; expected 2", len(f.Connections))
+	}
+	f.Advance(time.Second)
+	for origin, expected := range map[*transporttest.Connection]bool{f.standby: true, f.FindOpen("b").Accept(protocol.StateHealthy): false} {
+		if publish := transporttest.ListReceived[*protocol.Publish](origin)[0]; publish.Starting != expected {
+			t.Errorf("starting = %v; expected %v", publish.Starting, expected)
+		}
+	}
+}

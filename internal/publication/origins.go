@@ -26,6 +26,8 @@ const (
 	preferenceTimeout = 300 * time.Millisecond
 	initialBackoff    = 100 * time.Millisecond
 	maxBackoff        = 500 * time.Millisecond
+	// overloadBackoffFactor keeps the TLS handshakes of a refused encoder cheaper than its frames would be.
+	overloadBackoffFactor = 8
 	// rootLagLimit is the age of a frame that no starved root has, at which the active origin counts as cut off.
 	rootLagLimit = 200 * time.Millisecond
 	// Each move resends the buffer, so moves between two overloaded origins would
@@ -100,7 +102,7 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	if link := s.findLink(id); link != nil {
 		s.send(link, &protocol.Publish{
 			Match: s.config.Grant.Match, Token: s.config.Token, Grant: s.config.Grant.Signed,
-			Config: s.config.Stream, ClientTime: protocol.ToMicroseconds(now),
+			Config: s.config.Stream, ClientTime: protocol.ToMicroseconds(now), Starting: !s.hasActivated,
 		})
 	}
 }
@@ -173,7 +175,11 @@ func (s *Session) HandleClose(now time.Duration, id transport.ConnectionID, err 
 func (s *Session) disconnect(now time.Duration, link *originLink, err error) {
 	s.transport.Close(link.id)
 	link.originConnection, link.lastError = originConnection{}, err
-	link.dialAt = now + transport.GetBackoff(s.random, initialBackoff, maxBackoff, link.failureCount)
+	initial, limit := initialBackoff, maxBackoff
+	if err != nil && protocol.AsError(err).Code == protocol.CodeOverloaded {
+		initial, limit = overloadBackoffFactor*initial, overloadBackoffFactor*limit
+	}
+	link.dialAt = now + transport.GetBackoff(s.random, initial, limit, link.failureCount)
 	link.failureCount++
 	if link == s.active {
 		s.active = nil
@@ -316,7 +322,7 @@ func (s *Session) activate(now time.Duration, link *originLink) {
 		// The origin that was left must speak again before it can be chosen.
 		s.active.heardAt = min(s.active.heardAt, now-standbySilenceTimeout)
 	}
-	s.active, link.heardAt, s.movedAt = link, now, now
+	s.active, link.heardAt, s.movedAt, s.hasActivated = link, now, now, true
 	for _, origin := range s.origins {
 		origin.timelyPongCount, origin.hasCaughtUp, origin.pingAt = 0, false, min(origin.pingAt, now+firstPingInterval)
 	}

@@ -59,6 +59,7 @@ type Session struct {
 	saveError    string
 	targetKbps   int
 	keyframes    keyframe.Limiter
+	hasActivated bool
 	ending       bool
 	finished     bool
 

@@ -41,6 +41,8 @@ type Host[M Match] struct {
 	Engine *fanout.Engine
 	// IngressBytes counts the video bytes that the role received.
 	IngressBytes atomic.Uint64
+	// GetRoleUtilization, if set before Supervise, returns the use of resources that Engine does not know.
+	GetRoleUtilization func() float64
 
 	lingerPeriod time.Duration
 	createMatch  func(id string) M
@@ -207,6 +209,9 @@ func (h *Host[M]) getLoad() cluster.Load {
 	load := cluster.Load{
 		Utilization: stats.Utilization, CoreCount: runtime.GOMAXPROCS(0), ViewerCount: stats.ViewerCount,
 		IngressBytes: h.IngressBytes.Load(), EgressBytes: stats.EgressBytes, Drops: stats.Drops,
+	}
+	if h.GetRoleUtilization != nil {
+		load.Utilization = max(load.Utilization, h.GetRoleUtilization())
 	}
 	for _, match := range h.ListMatches() {
 		load.Matches = append(load.Matches, match.GetLoad())

@@ -17,6 +17,9 @@ func NewLoop() (*Loop, error) { return new(Loop), nil }
 // Close does nothing.
 func (*Loop) Close() {}
 
+// GetReadDelay returns 0.
+func (*Loop) GetReadDelay() time.Duration { return 0 }
+
 // Serve passes the messages of c to handle until that fails, c is closed or fails, or
 // no message arrives for idleTimeout.
 func (*Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler, _ ...prefetch.Region) error {

@@ -53,6 +53,16 @@ type visit struct {
 	usesAllCores bool
 }
 
+// GetReadDelay returns how overdue the next pass is. It grows when the loop lacks CPU.
+func (l *Loop) GetReadDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isIdle {
+		return 0
+	}
+	return max(clock.Now()-l.nextPassAt, 0)
+}
+
 // startWorker requires the mutex.
 func (l *Loop) startWorker() {
 	l.workerCount++

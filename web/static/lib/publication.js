@@ -32,6 +32,8 @@ const STANDBY_SILENCE_TIMEOUT = 500 * MILLISECOND + ACTIVE_SILENCE_TIMEOUT;
 const PREFERENCE_TIMEOUT = 300 * MILLISECOND;
 const INITIAL_BACKOFF = 100 * MILLISECOND;
 const MAX_BACKOFF = 500 * MILLISECOND;
+/** Keeps the TLS handshakes of a refused encoder cheaper than its frames would be. */
+const OVERLOAD_BACKOFF_FACTOR = 8;
 /** The age of a frame that no starved root has, at which the active origin counts as cut off. */
 const ROOT_LAG_LIMIT = 200 * MILLISECOND;
 /** Each move resends the buffer, so the least time between moves doubles, until STABLE_PERIOD passes beyond it. */
@@ -77,6 +79,7 @@ export class Publication {
   /** Ends the backoff of moves away from an origin that is still connected. */
   #nextMoveAt = 0;
   #moveCount = 0;
+  #hasActivated = false;
   #ending = false;
   #finished = false;
 
@@ -135,7 +138,10 @@ export class Publication {
   /** @param {number} now @param {number} id */
   handleOpen(now, id) {
     const { match, signed: grant } = this.#grant;
-    this.#transport.send(id, { type: 'Publish', match, token: this.#handler.getToken(), grant, config: this.#config, client_time_us: now });
+    this.#transport.send(id, {
+      type: 'Publish', match, token: this.#handler.getToken(), grant, config: this.#config, client_time_us: now,
+      starting: !this.#hasActivated,
+    });
   }
 
   /** @param {number} now @param {number} id @param {Bytes} bytes */
@@ -298,7 +304,8 @@ export class Publication {
     this.#transport.close(link.id);
     Object.assign(link, new OriginConnection());
     link.lastError = `${link.endpoint.node}: ${toTuvaloError(error).message}`;
-    link.dialAt = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, link.failureCount++);
+    const factor = toTuvaloError(error).code === 'overloaded' ? OVERLOAD_BACKOFF_FACTOR : 1;
+    link.dialAt = now + getBackoff(factor * INITIAL_BACKOFF, factor * MAX_BACKOFF, link.failureCount++);
     if (link === this.#active) this.#active = undefined;
   }
 
@@ -342,6 +349,7 @@ export class Publication {
       this.#active.heardAt = Math.min(this.#active.heardAt, now - STANDBY_SILENCE_TIMEOUT);
     }
     this.#active = link;
+    this.#hasActivated = true;
     this.#movedAt = now;
     for (const origin of this.#links) {
       Object.assign(origin, { timelyPongCount: 0, hasCaughtUp: false, pingAt: Math.min(origin.pingAt, now + FIRST_PING_INTERVAL) });
