@@ -162,7 +162,7 @@ func getPriority(s *session) priority {
 		return priorityRelay
 	case s.pacer.isUrgent() && s.phase == phasePlaying, s.outputTruncated && s.class == classLive:
 		return priorityUrgent
-	case s.caughtUp:
+	case s.caughtUp && s.class != classReduced:
 		return priorityLive
 	}
 	return priorityBehind

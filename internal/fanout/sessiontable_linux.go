@@ -188,7 +188,7 @@ func (t *sessionTable) takeBatch(now time.Duration, buffer []task) []task {
 	defer t.mutex.Unlock()
 	batch := buffer[:0]
 	for range buffer {
-		index, ok := t.queue.pop()
+		index, ok := t.queue.pop(now)
 		if !ok {
 			break
 		}
@@ -198,7 +198,7 @@ func (t *sessionTable) takeBatch(now time.Duration, buffer []task) []task {
 		slot.state, slot.events, slot.schedule = slotRunning, 0, schedule{wakeTime: scheduler.Never}
 	}
 	t.oldestRank.Store(int64(t.queue.getOldestRank()))
-	t.liveDelay.Store(int64(t.queue.getLiveDelay(now)))
+	t.liveDelay.Store(int64(t.queue.getDelay(now, priorityLive)))
 	return batch
 }
 
