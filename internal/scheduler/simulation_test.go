@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"io"
 	"math/bits"
 	"math/rand/v2"
 	"time"
@@ -54,6 +55,8 @@ type conditions struct {
 	proxyLossTime time.Duration
 	// ackTick, if not 0, is the resolution of the viewer's acknowledgement timer.
 	ackTick time.Duration
+	// trace, if not nil, receives a line for each chunk, acknowledgement and frame.
+	trace io.Writer
 }
 
 // receipt is a frame that the viewer received whole.
@@ -197,6 +200,7 @@ func (s *simulation) runDriver(now time.Duration) {
 	for s.getAckReadTime() <= now && s.err == nil {
 		s.reportLoss(now)
 		s.err, s.uplink = s.subscriber.HandleAck(now, s.uplink[0].ack), s.uplink[1:]
+		s.traceAck(now)
 	}
 	previousBytes := s.sentBytes
 	for {
@@ -204,6 +208,7 @@ func (s *simulation) runDriver(now time.Duration) {
 		if !ok {
 			break
 		}
+		s.traceSend(now, send)
 		s.writeChunk(now, send.Data)
 	}
 	if s.sentBytes > previousBytes || now-s.lastOutputTime >= protocol.HeartbeatInterval {
@@ -311,6 +316,7 @@ func (s *simulation) receiveMessage(now time.Duration) {
 	default:
 		s.cursor.Advance(&chunk.FrameHeader)
 		s.receipts = append(s.receipts, receipt{FrameHeader: chunk.FrameHeader, arrivalTime: now, beforeFirstAck: received.sendTime < s.firstAckTime})
+		s.traceReceipt(now)
 	}
 	s.chunkOffset = chunk.Offset + uint32(len(chunk.Data))
 	if s.kernelFeedback {
