@@ -10,6 +10,9 @@ type Subscribe struct {
 	// Route is Ticket.Route.
 	Route  string `json:"route"`
 	Cursor Cursor `json:"cursor,omitzero"`
+	// LinkKbps repeats the latest Delivery.LinkKbps of an earlier connection, so that
+	// the server need not measure the link before it sends the frames after Cursor.
+	LinkKbps int `json:"link_kbps,omitempty"`
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
 	// Paused withholds frames until Resume, so that a subscriber can test a
@@ -105,11 +108,13 @@ const (
 	LevelTooSlow       DeliveryLevel = "too_slow" // one keyframe takes longer than MaxFrameAge
 )
 
-// Delivery tells a subscriber its level and acknowledgement interval when either
-// changes. A connection starts at LevelFull.
+// Delivery tells a subscriber its level, acknowledgement interval and link rate when
+// one changes. A connection starts at LevelFull.
 type Delivery struct {
 	Level             DeliveryLevel `json:"level"`
 	AckIntervalMillis int           `json:"ack_interval_ms"`
+	// LinkKbps is a coarse estimate of a viewer's link rate, or 0 if it is in doubt.
+	LinkKbps int `json:"link_kbps,omitempty"`
 }
 
 // Pause stops frames. A paused subscriber gets a Heartbeat every second and when
@@ -119,6 +124,8 @@ type Pause struct{}
 // Resume starts or restarts delivery after Cursor.
 type Resume struct {
 	Cursor Cursor `json:"cursor"`
+	// LinkKbps replaces Subscribe.LinkKbps on a connection that has carried no frame.
+	LinkKbps int `json:"link_kbps,omitempty"`
 }
 
 // Report flows from a relay to its parents.

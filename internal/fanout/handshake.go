@@ -36,6 +36,8 @@ type handshake struct {
 	engine  *Engine
 	config  *ListenerConfig
 	session *session
+	// upgradeTime precedes the write of the WebSocket handshake's response.
+	upgradeTime time.Duration
 	// LimitedReader and Writer carry plaintext.
 	io.LimitedReader
 	io.Writer
@@ -141,6 +143,7 @@ func (h *handshake) upgradeToWebSocket() error {
 			return versionOffered
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
+			h.upgradeTime = clock.Now()
 			return nil, toRejection(h.checkRequest(path, host, origin, versionOffered))
 		},
 	}
@@ -179,7 +182,7 @@ func (h *handshake) acceptSubscription() error {
 	if err != nil {
 		return err
 	}
-	s := h.session
+	s, roundTrip := h.session, clock.Now()-h.upgradeTime
 	accept := &protocol.Accept{
 		Node: h.engine.nodeID, ClientTime: subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(clock.Now()),
 		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
@@ -192,7 +195,7 @@ func (h *handshake) acceptSubscription() error {
 	if err != nil {
 		return protocol.AsError(err)
 	}
-	if err := s.start(clock.Now(), stream, subscribe); err != nil {
+	if err := s.start(clock.Now(), stream, subscribe, roundTrip); err != nil {
 		return err
 	}
 	if classifyAdmission(h.config.Kind, subscribe) == resumingViewer {

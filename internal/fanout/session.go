@@ -101,7 +101,7 @@ func (s *session) adaptsCongestionControl() bool {
 }
 
 // start admits the session to stream. Unless it returns an error, finish must follow.
-func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe) error {
+func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe, handshakeRoundTrip time.Duration) error {
 	byteRate := s.engine.admission.estimateByteRate(stream.ring.Snapshot())
 	if err := s.engine.admission.admitSession(s.kind, subscribe, byteRate); err != nil {
 		return err
@@ -111,8 +111,9 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
-		WriteInterval: s.getCoalesceDelay(),
+		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip,
 	})
+	s.subscriber.SetPreviousRate(subscribe.LinkKbps)
 	s.ready = readable // the handshake may have buffered input
 	if subscribe.Paused {
 		s.enterPhase(now, phasePaused)

@@ -118,6 +118,7 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 			s.enterPhase(now, phasePaused)
 		}
 	case *protocol.Resume:
+		s.subscriber.SetPreviousRate(message.LinkKbps)
 		return s.resumeDelivery(now, message.Cursor)
 	case *protocol.KeyframeRequest:
 		s.handleKeyframeRequest(now, message.After)

@@ -43,7 +43,7 @@ func (f *fixture) newManualSession() *manualSession {
 		testenv.RequireNoError(f.t, s.socket.tls.Handshake())
 		testenv.RequireNoError(f.t, <-clientResult)
 	}
-	testenv.RequireNoError(f.t, s.start(clock.Now(), f.stream, &protocol.Subscribe{}))
+	testenv.RequireNoError(f.t, s.start(clock.Now(), f.stream, &protocol.Subscribe{}, 0))
 	s.socket.workspace = new(workspace)
 	f.t.Cleanup(func() {
 		s.closeSocket(closedByPeer)

@@ -22,11 +22,9 @@ const (
 	// initialCongestionWindow is TCP's first flight of 10 segments, in bytes.
 	initialCongestionWindow = 14600
 
-	// A pause is remembered for pauseMemoryFactor times its length, counting at most
-	// maxPause. A new connection starts as if it had paused for initialPause.
+	// A pause is remembered for pauseMemoryFactor times its length, counting at most maxPause.
 	pauseMemoryFactor = 80
 	maxPause          = 400 * time.Millisecond
-	initialPause      = 150 * time.Millisecond
 )
 
 // linkModel estimates a connection's path as one first-in, first-out queue with
@@ -175,7 +173,6 @@ func (l *linkModel) updateClockOffset(now, sendTime time.Duration) {
 	sample := now - sendTime
 	if l.ackedBytes == 0 {
 		l.clockOffset, l.lastAckTime = sample, now
-		l.recordPause(now, initialPause)
 		return
 	}
 	maxDrift := max(now-l.lastAckTime, 0) / clockDriftDivisor
@@ -208,6 +205,7 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 		l.roundTrip.verified = l.roundTrip.verified || l.wasIdle && l.unqueuedOffset > 0 && end > l.unqueuedOffset
 		l.updateRate(now, end, arrival)
 	}
+	l.roundTrip.checkLimit(now, &l.rate)
 	l.roundTrip.limitTransferTime(min(l.rate.current, l.rate.sustained))
 	l.log.removeWrites(end)
 	l.flights.recordAck(end)
@@ -260,10 +258,11 @@ func (l *linkModel) updateRate(now time.Duration, endOffset uint64, arrival time
 func (l *linkModel) measureRate(endOffset uint64, arrival time.Duration) rateSample {
 	sample := rateSample{elapsed: max(arrival-l.getLastArrivalTime(), timingNoise)}
 	sample.deliveryRate = float64(endOffset-l.ackedBytes) / sample.elapsed.Seconds()
+	certainTime := l.roundTrip.getCertainTransferTime()
 	for index, start := 0, l.ackedBytes; start < endOffset; index++ {
 		sent, byteCount := l.log.getWrite(index), float64(endOffset-start)
-		busyTime := min(max(arrival-sent.sendTime-l.roundTrip.least.duration, 0)+timingNoise, sample.elapsed)
-		if rate := byteCount / min(busyTime+l.roundTrip.transferTime, sample.elapsed).Seconds(); rate > sample.byteRate {
+		busyTime := min(max(arrival-sent.sendTime-l.roundTrip.least.duration, 0)+certainTime+timingNoise, sample.elapsed)
+		if rate := byteCount / min(busyTime+l.roundTrip.transferTime-certainTime, sample.elapsed).Seconds(); rate > sample.byteRate {
 			sample.byteRate, sample.busyTime = rate, busyTime
 		}
 		sample.upperBound = max(sample.upperBound, byteCount/busyTime.Seconds())

@@ -82,8 +82,11 @@ func (s *Subscriber) mayOverflowEmptyQueue(frame *ring.Frame) bool {
 func (s *Subscriber) getFlightRatio(now time.Duration) float64 {
 	link, rate := &s.link, &s.link.rate
 	switch {
-	case link.capacity.latestRate > slowRateRatio*rate.streamRate,
-		rate.deficitTime == 0 && (!rate.afterSlow || rate.isMeasured() || link.roundTrip.least.duration > slowFirstAckTime),
+	case link.capacity.latestRate > slowRateRatio*rate.streamRate:
+		return flightGrowthRatio
+	case s.isUnprovenResumer() && link.roundTrip.limit < minRoundTripRise:
+		// The round trip is too short to explain a low rate, and padding can prove a higher one.
+	case rate.deficitTime == 0 && (!rate.afterSlow || rate.isMeasured() || min(link.roundTrip.least.duration, link.roundTrip.limit) > slowFirstAckTime),
 		!s.isWeak(now) && (link.hasCarriedStream || rate.isMeasured() && !rate.isSlow() && link.getTrustedPropagation(now) > minRoundTripRise):
 		return flightGrowthRatio
 	}

@@ -18,6 +18,13 @@ const (
 	// retransmissions and control messages, up to maxSlowLinkMargin.
 	marginBytes       = 5500
 	maxSlowLinkMargin = 420 * time.Millisecond
+	// Until a viewer's slow link has been weak for observationTime, its pauses are unknown, and
+	// it gets at least newLinkMargin, which covers one of 200 ms.
+	newLinkMargin   = 220 * time.Millisecond
+	observationTime = 8 * time.Second
+	// A long queue multiplies any error of a slow link's rate, so the time of the bytes
+	// in flight counts twice beyond maxTrustedQueueTime. The link is busy meanwhile.
+	maxTrustedQueueTime = 700 * time.Millisecond
 	// One pause can make a connection's first samples several times too high. Until
 	// they cover settlingTime, or fastSettlingTime on a link that appears fast, the
 	// margin includes the time of up to startupMarginBytes of the bytes in flight.
@@ -96,8 +103,15 @@ func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
 func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Duration {
 	link, weak := &s.link, s.isWeak(now)
 	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
-	if weak || link.rate.isSlow() || link.rate.isMeasured() && link.rate.isSlowOnAverage() {
+	if weak || link.rate.isSlow() || link.rate.isMeasured() && link.rate.isSlowOnAverage() || s.isUnprovenResumer() {
+		if !s.relay && (!weak || now-s.weakStartTime < observationTime) {
+			margin = newLinkMargin
+		}
 		margin = max(margin, min(link.getExpectedPause(now)+divideByRate(marginBytes, min(link.rate.current, link.rate.sustained)), maxSlowLinkMargin))
+	}
+	if !link.roundTrip.verified && link.rate.isSlow() {
+		// The round trip may be a standing queue, which does not delay the uplink.
+		propagation = 0
 	}
 	margin = max(margin-propagation/2, deadlineMargin) + link.rate.jitter
 	if weak && s.relay {
@@ -125,6 +139,9 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 		// Such a link has a long queue, which multiplies any error of the filtered rates.
 		provenRate = min(provenRate, link.busyRate)
 	}
+	if link.rate.deficitTime >= fastLinkEvidence {
+		sustainedArrival += max(divideByRate(link.countBytesInFlight(), link.rate.sustained)-maxTrustedQueueTime, 0)
+	}
 	provenArrival := start + divideByRate(link.countBytesInFlight()+remaining, provenRate)
 	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival, provenArrival)
 }
@@ -134,6 +151,8 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 	link, slack := &s.link, s.getSafeSlack(now, frame)
 	switch {
+	case s.fitsInFirstFlight(now, frame):
+		return true
 	case s.chunkIndex == frame.ChunkCount-1 && s.shouldWithholdLastChunk(now, frame, slack), s.isStartupWindowFull():
 		return false
 	case link.ackedBytes == 0:
@@ -207,6 +226,9 @@ func (s *Subscriber) fitsInResumeWindow(now time.Duration, frame *ring.Frame) bo
 func (s *Subscriber) canProbeWithFrame(now time.Duration, frame *ring.Frame) bool {
 	link := &s.link
 	if s.isJoining() || s.isWeak(now) || link.rate.isSlow() || !link.rate.isMeasured() {
+		return false
+	}
+	if s.padding.isAvailable && s.isUnprovenResumer() {
 		return false
 	}
 	if link.getOldestSendTime(now) < now && (link.rate.afterSlow || link.rate.current <= fastRateRatio*link.rate.streamRate) {

@@ -7,6 +7,8 @@ const (
 	minLongerCount = 3
 	// minRoundTripRise is the least increase that counts as a longer route.
 	minRoundTripRise = 20 * time.Millisecond
+	// maxLimitError is how far the handshake may understate the round trip without costing a fast viewer frames.
+	maxLimitError = 100 * time.Millisecond
 	// adequateRateRatio of the stream's rate is about what a fast link appears to
 	// have after its route became longer.
 	adequateRateRatio = 0.8
@@ -37,6 +39,11 @@ type roundTripEstimator struct {
 	// verified is true after a sample of a write that found nothing in flight. The
 	// first write does not count: it may queue behind an earlier connection's bytes.
 	verified bool
+	// limit is the handshake's round trip until the estimate has settled, and then Never.
+	// No delay of the first flights can raise the propagation time above it.
+	limit time.Duration
+	// limitConfirmTime is when the rate last explained the least sample's excess over limit.
+	limitConfirmTime time.Duration
 }
 
 // getPropagationTime returns the round trip of a message of no size.
@@ -45,12 +52,32 @@ func (r *roundTripEstimator) getPropagationTime() time.Duration {
 }
 
 func (r *roundTripEstimator) setLeast(now time.Duration, sample roundTripSample) {
-	*r = roundTripEstimator{least: sample, transferTime: sample.duration, confirmTime: now, verified: r.verified}
+	r.least, r.transferTime, r.confirmTime, r.longerCount = sample, sample.duration, now, 0
 }
 
 // limitTransferTime applies the knowledge that the link has reached byteRate.
 func (r *roundTripEstimator) limitTransferTime(byteRate float64) {
-	r.transferTime = min(r.transferTime, divideByRate(r.least.byteCount, clampRate(byteRate)))
+	r.transferTime = max(min(r.transferTime, divideByRate(r.least.byteCount, clampRate(byteRate))), r.getCertainTransferTime())
+}
+
+// getCertainTransferTime returns the part of transferTime that cannot be propagation at any rate.
+func (r *roundTripEstimator) getCertainTransferTime() time.Duration {
+	return max(r.least.duration-r.limit, 0)
+}
+
+// checkLimit removes the limit once the estimate has settled, because the route may change.
+// It does so earlier if the samples contradict it for longer than one burst could: a
+// gateway may have completed the viewer's handshake before its own.
+func (r *roundTripEstimator) checkLimit(now time.Duration, rate *rateEstimator) {
+	switch {
+	case r.limit == Never:
+	case r.verified && rate.sampledTime >= settlingTime:
+		r.limit = Never
+	case r.getCertainTransferTime() < rate.getTransferTime(r.least.byteCount)+maxLimitError:
+		r.limitConfirmTime = now
+	case now-r.limitConfirmTime > r.least.duration:
+		r.limit = Never
+	}
 }
 
 func (r *roundTripEstimator) adjustLeast(delta time.Duration) {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
@@ -10,9 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/internal/testenv"
 )
 
-const scaleDuration = 100 * time.Second
+const scaleDuration = 150 * time.Second
 
 // drawNarrowPhone returns a viewer on the phone link of peak_full_counts.yaml, whose
 // process pauses for 100 to 200 ms about every 30 s.
@@ -49,30 +51,77 @@ func (g generator) varyNarrowPhone(viewer *conditions) {
 	}
 }
 
-// BenchmarkLateFramesAtScale counts the unexcused late frames of 100,000 weak
-// viewers, a quarter of whom reconnect once. It takes about 400 CPU seconds.
-func BenchmarkLateFramesAtScale(b *testing.B) {
-	const streamCount, viewerCount = 200, 500
-	var lateCount atomic.Int64
+// drawPhone returns a narrow phone whose link is scaled to the stream's bitrate. A quarter
+// reconnect once, and a quarter after every outage. Only narrow streams get constant links:
+// at a high bitrate, such a link's margin does not cover its first pause (docs/scheduler.md).
+func (g generator) drawPhone(stream *recordedStream) conditions {
+	const narrowBitrateKbps = 250
+	reconnections := g.IntN(4)
+	viewer := g.drawNarrowPhone(reconnections == 0)
+	schedule := viewer.link
+	if g.varyNarrowPhone(&viewer); stream.bitrateKbps > narrowBitrateKbps {
+		viewer.link = schedule
+	}
+	for index := range viewer.link.Steps {
+		viewer.link.Steps[index].RateKbps *= float64(stream.bitrateKbps) / narrowBitrateKbps
+	}
+	for now := viewer.joinTime; reconnections == 1 && now < stream.duration; {
+		var rateKbps float64
+		if rateKbps, now = viewer.link.GetRate(now); rateKbps == 0 {
+			viewer.disconnections = append(viewer.disconnections, interval{now, now + 4*viewer.link.RTT + g.drawMillis(0, 500)})
+		}
+	}
+	return viewer
+}
+
+// audience is streamCount random streams with viewerCount random viewers each.
+type audience struct {
+	streamOptions
+	streamCount, viewerCount int
+	drawViewer               func(generator, *recordedStream) conditions
+}
+
+// countViolations returns the number of viewers for which findViolation returns a message.
+func (a audience) countViolations(t testing.TB, findViolation func(*recordedStream, *conditions, *outcome) string) int {
+	t.Helper()
+	var count atomic.Int64
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := range uint64(streamCount) {
+	for seed := range uint64(a.streamCount) {
 		workers.Go(func() error {
-			stream := recordStream(streamOptions{seed: seed, duration: scaleDuration, bitrateKbps: 250})
-			g := generator{rand.New(rand.NewPCG(seed, 3))}
-			for index := range viewerCount {
-				viewer := g.drawNarrowPhone(index%4 == 0)
-				g.varyNarrowPhone(&viewer)
+			options := a.streamOptions
+			options.seed = seed
+			stream, g := recordStream(options), generator{rand.New(rand.NewPCG(seed, 3))}
+			for range a.viewerCount {
+				viewer := a.drawViewer(g, stream)
 				result := simulateViewer(stream, viewer)
-				if lateCount.Add(int64(result.countLate(&viewer))); result.err != nil {
+				if result.err != nil {
 					return result.err
+				}
+				if violation := findViolation(stream, &viewer, result); violation != "" && count.Add(1) <= *traceCount {
+					fmt.Printf("%s\nviewer %+v\n%s", violation, viewer, traceViewer(stream, viewer))
 				}
 			}
 			return nil
 		})
 	}
-	if err := workers.Wait(); err != nil {
-		b.Fatal(err)
+	testenv.RequireNoError(t, workers.Wait())
+	return int(count.Load())
+}
+
+func findLateFrame(_ *recordedStream, viewer *conditions, result *outcome) string {
+	if count := result.countLate(viewer); count > 0 {
+		return fmt.Sprintf("%d frames were late", count)
 	}
-	b.ReportMetric(float64(lateCount.Load()), "late")
+	return ""
+}
+
+// BenchmarkLateFramesAtScale counts the viewers with an unexcused late frame among 100,000 phones.
+func BenchmarkLateFramesAtScale(b *testing.B) {
+	for _, bitrateKbps := range []int{250, 2500} {
+		b.Run(fmt.Sprintf("%dkbps", bitrateKbps), func(b *testing.B) {
+			phones := audience{streamOptions{duration: scaleDuration, bitrateKbps: bitrateKbps}, 200, 500, generator.drawPhone}
+			b.ReportMetric(float64(phones.countViolations(b, findLateFrame)), "late")
+		})
+	}
 }

@@ -30,6 +30,9 @@ type Options struct {
 	// WriteInterval is how long the driver may hold frames to save packets, at most
 	// 200 ms. Acknowledgements are spaced to match.
 	WriteInterval time.Duration
+	// HandshakeRoundTrip, if not 0, is the time from the WebSocket handshake's response
+	// to a viewer's Subscribe. Unlike TCP's round-trip time, it includes the path behind a proxy.
+	HandshakeRoundTrip time.Duration
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 }
@@ -62,6 +65,8 @@ type Subscriber struct {
 	configEpoch uint32
 	relay       bool
 	baseOnly    bool
+	// isResumer is true for a viewer that had a reference when its connection first played.
+	isResumer bool
 	// started is true once a frame was completed since Init or Resume.
 	started bool
 	// referenceLost is true from a dropped base frame until the next whole frame.
@@ -74,6 +79,9 @@ type Subscriber struct {
 
 	startTime, weakStartTime, probeTime time.Duration
 	padding                             paddingState
+	// previousRate is what the previous connection reported, and reportedKbps what this one does.
+	previousRate float64
+	reportedKbps int
 	// wakeDelay is the recent peak of how late the driver called after WakeTime.
 	wakeDelay     time.Duration
 	writeInterval time.Duration
@@ -86,14 +94,23 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops, writeInterval: options.WriteInterval,
 		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, lastSendTime: distantPast,
-		padding: paddingState{sendTime: distantPast},
+		startTime: now, padding: paddingState{sendTime: distantPast},
 		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
+			roundTrip:   roundTripEstimator{limit: Never},
 			ackInterval: InitialAckInterval, busyRate: maxByteRate,
 			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast, lossTime: distantPast,
 		},
 	}
+	s.limitRoundTrip(options.HandshakeRoundTrip)
 	s.Resume(now, options.Cursor)
+}
+
+// limitRoundTrip takes the time in which a viewer answered a small message, or 0.
+func (s *Subscriber) limitRoundTrip(roundTrip time.Duration) {
+	if roundTrip > 0 && !s.relay {
+		s.link.roundTrip.limit = min(s.link.roundTrip.limit, roundTrip)
+	}
 }
 
 // Resume restarts delivery after cursor and keeps the link's estimates. To pause
@@ -105,6 +122,10 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 		// Frames after cursor were already sent. They must not be sent twice, and
 		// the subscriber may have discarded them, so it continues at a keyframe.
 		s.cursor.BaseSequence = 0
+	}
+	if s.link.sentBytes == 0 {
+		s.isResumer = !s.relay && !s.isJoining()
+		s.limitRoundTrip(now - s.startTime) // the first Resume answers Accept
 	}
 	s.index, s.chunkIndex, s.startTime, s.wakeTime = 0, 0, now, Never
 	s.started, s.referenceLost, s.sheddingGOP = false, false, false

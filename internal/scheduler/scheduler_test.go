@@ -162,7 +162,8 @@ func TestFalseAckTimesBreakNeitherDecodabilityNorTheDriver(t *testing.T) {
 	const maxWireTime = int64(1<<51) * int64(time.Microsecond)
 	times := rapid.OneOf(rapid.Int64Range(-maxWireTime, maxWireTime), rapid.Int64Range(0, int64(5*time.Second)))
 	rapid.Check(t, func(t *rapid.T) {
-		f := newFixture(Options{})
+		f := newFixture(Options{HandshakeRoundTrip: time.Duration(times.Draw(t, "handshakeRoundTrip"))})
+		f.SetPreviousRate(rapid.Int().Draw(t, "linkKbps"))
 		var cursor protocol.Cursor
 		for range 60 {
 			f.appendFrames(rapid.SampledFrom([]string{"K", "10", "10", "1010", ""}).Draw(t, "frames"), 0)

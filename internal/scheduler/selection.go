@@ -113,8 +113,7 @@ func (s *Subscriber) selectFrame(now time.Duration, snapshot *ring.Snapshot) *ri
 func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) {
 	rate := &s.link.rate
 	if rate.streamRate = snapshot.ByteRate; s.link.ackedBytes == 0 {
-		rate.current = clampRate(fastRateRatio * rate.streamRate)
-		s.link.capacity.byteRate = clampRate(resumeRateRatio * rate.streamRate)
+		s.assumeInitialRates(now)
 	}
 	weak := s.isWeak(now)
 	switch {

@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/bench/link"
@@ -55,6 +57,8 @@ type conditions struct {
 	proxyLossTime time.Duration
 	// ackTick, if not 0, is the resolution of the viewer's acknowledgement timer.
 	ackTick time.Duration
+	// omitsLinkRate models a client that does not pass Delivery.LinkKbps to its next connection.
+	omitsLinkRate bool
 	// trace, if not nil, receives a line for each chunk, acknowledgement and frame.
 	trace io.Writer
 }
@@ -75,6 +79,7 @@ type outcome struct {
 	sentBytes           int
 	writeCount          int
 	ackCount            int
+	deliveryCount       int
 	keyframeRequestTime time.Duration // of the first request, or 0
 	strugglingTimes     []time.Duration
 	status              Status // the last one
@@ -86,7 +91,7 @@ type event struct {
 	sendTime, arrivalTime time.Duration
 	message               []byte // a chunk, if not nil
 	endOffset             int    // in a tailDropPath
-	ackInterval           time.Duration
+	delivery              protocol.Delivery
 	ack                   protocol.Ack
 }
 
@@ -108,6 +113,7 @@ type simulation struct {
 	firstSendTime                  time.Duration
 	waitsForLink, wasInOutage      bool
 	cursor                         protocol.Cursor
+	linkKbps                       int
 	chunkOffset                    uint32
 	pendingAck                     protocol.Ack
 	ackTime, lastAckTime           time.Duration
@@ -148,7 +154,9 @@ func getArrivalTime(queue []event) time.Duration {
 func (s *simulation) runConnection(now, end time.Duration) {
 	options := s.options
 	options.Cursor, options.Drops = s.cursor, &s.drops
+	options.HandshakeRoundTrip = cmp.Or(options.HandshakeRoundTrip, s.drawHandshakeRoundTrip(now))
 	s.subscriber.Init(now, options)
+	s.subscriber.SetPreviousRate(s.linkKbps)
 	s.tailDrop.resetConnection()
 	s.downlink, s.uplink, s.pendingAck = nil, nil, protocol.Ack{}
 	s.connectionBytes, s.firstSendTime = 0, Never
@@ -172,6 +180,22 @@ func (s *simulation) runConnection(now, end time.Duration) {
 			s.sendAck(now)
 		}
 	}
+}
+
+// drawHandshakeRoundTrip includes the whole of any pause or outage that overlaps a handshake that ends at now.
+func (s *simulation) drawHandshakeRoundTrip(now time.Duration) time.Duration {
+	const responseBytes = 300
+	roundTrip := s.link.RTT + time.Duration(rand.New(rand.NewPCG(s.seed, uint64(now))).Int64N(int64(s.jitter+s.uplinkJitter)+1))
+	start := max(now-roundTrip, 0)
+	for _, pause := range slices.Concat(s.readPauses, s.uplinkStalls, s.driverPauses) {
+		if pause.start < now && pause.end > start {
+			roundTrip += pause.end - pause.start
+		}
+	}
+	if now >= s.extraDelayTime {
+		roundTrip += s.extraDelay
+	}
+	return roundTrip + s.link.GetFinishTime(start, responseBytes) - start
 }
 
 // getDriverWakeTime returns when the driver runs if no acknowledgement arrives.
@@ -251,8 +275,8 @@ func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		s.strugglingTimes = append(s.strugglingTimes, now)
 	}
 	if s.status.DeliveryChanged {
-		spacing := time.Duration(s.status.Delivery.AckIntervalMillis) * millisecond
-		s.writeRecord(now, 50, event{ackInterval: spacing})
+		s.deliveryCount++
+		s.writeRecord(now, 50, event{delivery: s.status.Delivery})
 	}
 }
 
@@ -301,7 +325,10 @@ func (s *simulation) receiveMessage(now time.Duration) {
 	received := s.downlink[0]
 	s.downlink = s.downlink[1:]
 	if received.message == nil {
-		s.viewerAckSpacing = received.ackInterval
+		s.viewerAckSpacing = time.Duration(received.delivery.AckIntervalMillis) * millisecond
+		if !s.omitsLinkRate {
+			s.linkKbps = received.delivery.LinkKbps
+		}
 		return
 	}
 	chunk, err := protocol.ParseChunk(received.message)

@@ -10,7 +10,7 @@ import (
 const (
 	// InitialAckInterval is the acknowledgement interval of a new connection. It
 	// is short because the first keyframe waits for a rate sample.
-	InitialAckInterval = 40 * time.Millisecond
+	InitialAckInterval = 20 * time.Millisecond
 	weakAckInterval    = 80 * time.Millisecond
 	fastAckInterval    = 250 * time.Millisecond
 	// Only a link with a proven rareAckRateRatio of the stream's rate acknowledges more rarely.
@@ -67,7 +67,8 @@ type Status struct {
 // PollStatus returns the current verdicts. Call it every 100 to 250 ms for each
 // subscriber that is not paused, after reading its acknowledgements.
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
-	link, previousLevel, previousInterval := &s.link, s.history.level, s.link.ackInterval
+	link, previous := &s.link, s.getDelivery()
+	s.updateReportedRate(now, snapshot.ByteRate)
 	s.history.updateLevel(now, link)
 	switch {
 	case s.isWeak(now):
@@ -85,12 +86,16 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	shedding := link.rate.isSlowOnAverage() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&
 		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
 	return Status{
-		Delivery:        protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(link.ackInterval.Milliseconds())},
-		DeliveryChanged: s.history.level != previousLevel || link.ackInterval != previousInterval,
+		Delivery:        s.getDelivery(),
+		DeliveryChanged: s.getDelivery() != previous,
 		Struggling:      shedding || overdue > strugglingOverdueTime && (s.isWeak(now) || overdue > maxStallTime),
 		RateKbps:        rateKbps,
 		Stalled:         overdue > StallTimeout,
 	}
+}
+
+func (s *Subscriber) getDelivery() protocol.Delivery {
+	return protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(s.link.ackInterval.Milliseconds()), LinkKbps: s.reportedKbps}
 }
 
 // GetTransmitMargin reports whether the link has stopped, so that every unacknowledged

@@ -28,9 +28,6 @@ func useShapedLinkStream(g generator, options *streamOptions) {
 
 // findStaleFrame excuses no frame, not even one sent before the first acknowledgement.
 func findStaleFrame(_ *recordedStream, _ *conditions, result *outcome) string {
-	if len(result.receipts) == 0 {
-		return "no frame arrived"
-	}
 	for _, frame := range result.receipts {
 		if frame.getAge() > protocol.MaxFrameAge {
 			return fmt.Sprintf("frame %d arrived at age %v", frame.Sequence, frame.getAge())
@@ -39,8 +36,15 @@ func findStaleFrame(_ *recordedStream, _ *conditions, result *outcome) string {
 	return ""
 }
 
+func findShapedViewerViolation(stream *recordedStream, viewer *conditions, result *outcome) string {
+	if len(result.receipts) == 0 {
+		return "no frame arrived"
+	}
+	return findStaleFrame(stream, viewer, result)
+}
+
 func TestNoFrameIsLateBehindATailDropQueue(t *testing.T) {
-	checkProperty(t, useShapedLinkStream, generator.drawShapedViewer, findStaleFrame)
+	checkProperty(t, useShapedLinkStream, generator.drawShapedViewer, findShapedViewerViolation)
 }
 
 func TestNoFrameIsLateAtASlowReader(t *testing.T) {
@@ -48,5 +52,5 @@ func TestNoFrameIsLateAtASlowReader(t *testing.T) {
 		viewer := g.drawShapedViewer(stream)
 		viewer.bucket.burstBytes, viewer.link.Queue = 0, time.Minute
 		return viewer
-	}, findStaleFrame)
+	}, findShapedViewerViolation)
 }

@@ -1,12 +1,15 @@
 package scheduler
 
 import (
+	"flag"
 	"fmt"
 	"strings"
 	"time"
 
 	"tuvalo.example/spectator/internal/ring"
 )
+
+var traceCount = flag.Int64("traces", 0, "print the events of this many viewers with a violation in each audience")
 
 // traceViewer repeats a simulation and returns its events. Times are in ms and rates in kbit/s.
 func traceViewer(stream *recordedStream, viewer conditions) string {

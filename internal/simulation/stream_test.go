@@ -105,6 +105,7 @@ func (s *stream) addSubscriber(connection *socket, request *protocol.Subscribe) 
 	added.scheduler.Init(now, scheduler.Options{
 		Cursor: s.chooseCursor(request.Cursor), Relay: added.isRelay || s.world.defect == defectIgnoreReferences, BaseLayerOnly: request.BaseLayerOnly,
 	})
+	added.scheduler.SetPreviousRate(request.LinkKbps)
 	s.subscribers = append(s.subscribers, added)
 	connection.onMessage = func(data []byte) { s.handleMessage(added, parseMessage(data)) }
 	connection.sendMessage(&protocol.Accept{
@@ -132,6 +133,7 @@ func (s *stream) handleMessage(sender *subscriber, message protocol.Message) {
 		sender.sendControl(&protocol.Pong{ClientTime: message.ClientTime, ServerTime: now, Newest: s.newest})
 	case *protocol.Resume:
 		sender.isPaused, sender.statusAt = false, now+statusInterval
+		sender.scheduler.SetPreviousRate(message.LinkKbps)
 		sender.scheduler.Resume(now, s.chooseCursor(message.Cursor))
 	case *protocol.KeyframeRequest:
 		s.onKeyframeRequest(now, message.After, sender.isRelay)

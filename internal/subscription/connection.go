@@ -146,6 +146,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		c.lag.recordPong(now, message.ClientTime)
 	case *protocol.Delivery:
 		s.recordDeliveryLevel(c, message.Level)
+		s.linkKbps = message.LinkKbps
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
 	case *protocol.StreamConfig:
 		c.config = message

@@ -187,7 +187,7 @@ func (s *Session) promoteAttempt(now time.Duration, attempt *connection) {
 	s.removeAttempt(attempt)
 	s.current, s.degraded = attempt, false
 	attempt.recordMessage(now, s.config.Timing.SilenceTimeout+attempt.clock.MinRTT())
-	s.sendOn(attempt, &protocol.Resume{Cursor: s.getResumeCursor()})
+	s.sendOn(attempt, &protocol.Resume{Cursor: s.getResumeCursor(), LinkKbps: s.linkKbps})
 	s.handler.HandleConnect(now, attempt.endpoint)
 	if attempt.config != nil {
 		s.handler.HandleControl(now, attempt.config)

@@ -56,6 +56,7 @@ type Session struct {
 	match, route, token string
 	cursor              protocol.Cursor
 	newestKeyframe      protocol.FrameID
+	linkKbps            int // of the latest Delivery
 	finished            bool
 
 	current *connection // carries frames; nil while disconnected
@@ -143,7 +144,7 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	c.peakGap, c.heardAt = (now-c.dialedAt)/2, now
 	subscribe := protocol.Subscribe{
 		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
-		ClientTime: protocol.ToMicroseconds(now),
+		LinkKbps: s.linkKbps, ClientTime: protocol.ToMicroseconds(now),
 	}
 	switch {
 	case s.current == nil:

@@ -40,6 +40,8 @@ export class Subscription {
   #ticket = { match: '', route: '', relays: [] };
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
+  /** The link rate of the latest Delivery. @type {{link_kbps?: number}} */
+  #linkRate = {};
   #paused = false;
   #finished = false;
 
@@ -111,7 +113,7 @@ export class Subscription {
     }
     this.#transport.send(id, {
       type: 'Subscribe', match: this.#ticket.match, token: this.#handler.getToken(), route: this.#ticket.route,
-      cursor: connection.paused ? EMPTY_CURSOR : this.#cursor,
+      cursor: connection.paused ? EMPTY_CURSOR : this.#cursor, ...this.#linkRate,
       base_layer_only: this.#baseLayerOnly, paused: connection.paused, client_time_us: now,
     });
   }
@@ -211,6 +213,7 @@ export class Subscription {
         connection.lag.recordPong(now, message.client_time);
         break;
       case 'Delivery':
+        this.#linkRate = { link_kbps: message.link_kbps };
         connection.lag.isReduced = message.level !== 'full';
         if (connection.lag.isReduced) this.#lagMoveCount = 0;
         connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
@@ -242,7 +245,7 @@ export class Subscription {
     if (!connection.accepted || connection.paused === this.#paused) return;
     connection.paused = this.#paused;
     connection.recordMessage(now, connection.clock.minRTT);
-    this.#transport.send(connection.id, this.#paused ? { type: 'Pause' } : { type: 'Resume', cursor: this.#cursor });
+    this.#transport.send(connection.id, this.#paused ? { type: 'Pause' } : { type: 'Resume', cursor: this.#cursor, ...this.#linkRate });
   }
 
   #needsReplacement() {
