@@ -31,7 +31,7 @@ var (
 	cores           = flag.String("cores", "0/1/2", "the CPU list of each coordinator, separated by /")
 	joinRate        = flag.Int("rate", 10000, "joins per second and coordinator, each on a new TLS connection")
 	connectionCount = flag.Int("connections", 0, "clients per coordinator that keep their connection and join continuously")
-	busyCount       = flag.Int("busy", 0, "busy processes on each coordinator's cores")
+	busyCount       = flag.Int("busy", 0, "busy processes on each coordinator's cores, which then has the lowest priority")
 	joinedMatch     = flag.String("match", liveMatch, "the match to join; any other than the default does not exist")
 	duration        = flag.Duration("duration", 10*time.Second, "duration of the load")
 )
@@ -63,7 +63,10 @@ func runExperiment(ctx context.Context) error {
 		Binary: *binary, Directory: directory, Coordinators: len(coreLists), Origins: 2, Relays: 2, Archives: 3, TLS: true,
 		ConfigureNode: func(node *localcluster.NodeSpec) {
 			if node.Role == cluster.RoleCoordinator {
-				node.CommandPrefix = []string{"nice", "-n19", "taskset", "-c", coreLists[node.Index]}
+				node.CommandPrefix = []string{"taskset", "-c", coreLists[node.Index]}
+				if *busyCount > 0 {
+					node.CommandPrefix = append(node.CommandPrefix, "nice", "-n19")
+				}
 			}
 		},
 	})

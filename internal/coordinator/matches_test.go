@@ -210,3 +210,25 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 	f.startMatch(0, "late")
 	requireEqual(t, "third archive node while it is down", f.getRecord(0, "late").Archives[2], "archive-1")
 }
+
+func TestVerifiedEpochInvalidatesAnEarlierFence(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3}, Config{})
+	f.startMatch(0, "a")
+	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, LastTimestamp: 1})
+	var verifyErrors []error
+	fenceCount := 0
+	f.withState(func() {
+		f.sealError, f.onFence = errors.New("no quorum"), func(*protocol.EncoderStatus) {
+			if fenceCount++; fenceCount == 1 {
+				verifyErrors = append(verifyErrors, f.agents["origin-0"].VerifyEpoch(t.Context(), "a", 1))
+			}
+		}
+	})
+	testenv.Must(f.requestGrant("a"))(t)
+	f.withState(func() {
+		requireEqual(t, "results of VerifyEpoch", verifyErrors, []error{nil})
+		requireEqual(t, "fence count", fenceCount, 2)
+	})
+	testenv.RequireCode(t, f.agents["origin-0"].VerifyEpoch(t.Context(), "a", 1), protocol.CodeEncoderReplaced)
+}
