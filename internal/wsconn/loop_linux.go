@@ -1,6 +1,7 @@
 package wsconn
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -41,8 +42,9 @@ type member struct {
 	hasVisit   bool   // that visit has not ended
 	isRemoved  bool
 
-	workingSet   WorkingSet
-	handlerState []prefetch.Region
+	// These are prefetched before a read. See journal/wide-tree.md.
+	tlsState prefetch.TLSState
+	regions  []prefetch.Region
 }
 
 // NewLoop starts a Loop. The caller must close it.
@@ -69,7 +71,8 @@ func (l *Loop) Close() {
 // fails, or no message arrives for idleTimeout. Afterwards c cannot be read, and the
 // caller must close it. handlerState is memory that handle uses, and is prefetched for it.
 func (l *Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler, handlerState ...prefetch.Region) error {
-	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1), handlerState: handlerState}
+	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1)}
+	m.regions = append([]prefetch.Region{prefetch.GetRegion(c), prefetch.GetRegion(c.socket)}, handlerState...)
 	m.idleDeadline.Store(int64(clock.Now() + idleTimeout))
 	if err := l.addMember(m); err != nil {
 		return err
@@ -94,7 +97,8 @@ func (l *Loop) addMember(m *member) (err error) {
 	if m.descriptor, err = c.socket.Detach(); err != nil {
 		return err
 	}
-	m.workingSet = c.LocateWorkingSet()
+	encrypted, _ := c.stream.(*tls.Conn)
+	m.tlsState = prefetch.LocateTLSState(encrypted)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
@@ -143,8 +147,9 @@ func (l *Loop) visitMember(now time.Duration, current visit, buffer []byte) {
 	m := current.member
 	var err error
 	if current.isReadable || int64(now) >= m.idleDeadline.Load() {
-		m.workingSet.loadForVisit()
-		for _, region := range m.handlerState {
+		m.tlsState.LoadForRead()
+		m.tlsState.LoadForWrite()
+		for _, region := range m.regions {
 			region.Load()
 		}
 		m.conn.socket.SetReadBudget(current.readBudget)
