@@ -19,6 +19,7 @@ import (
 	"tuvalo.example/spectator/internal/bench/runclock"
 	"tuvalo.example/spectator/internal/bench/scenario"
 	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/internal/tuning"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -34,6 +35,8 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// minPolledMatchCount matches cause about eight times as many wake-ups as pollNetwork does.
 	minPolledMatchCount = 32
+	// heapPerMatch exceeds the heap of a low-bitrate match at a collection.
+	heapPerMatch = 512 << 10
 )
 
 // Config describes the work of one worker process.
@@ -53,18 +56,21 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel(nil)
 	output := newLogWriter(config.Output, cancel)
 	if len(config.Matches) >= minPolledMatchCount && runtime.GOMAXPROCS(0) == 1 {
+		_ = tuning.UseHugePages(len(config.Matches) * heapPerMatch) // a failure only costs time
 		go func() {
 			if err := pollNetwork(ctx); err != nil {
 				cancel(err)
 			}
 		}()
 	}
+	frames := newFrameLoop(config.Clock, output)
+	go frames.run(ctx)
 	var group sync.WaitGroup
 	for _, match := range config.Matches {
 		if config.Clock.Now() >= match.End {
 			continue
 		}
-		encoder := &matchEncoder{Config: &config, match: match, log: output}
+		encoder := &matchEncoder{Config: &config, match: match, log: output, frames: frames}
 		group.Go(func() {
 			if err := encoder.publishMatch(ctx); err != nil {
 				encoder.logEvent(event{Error: fmt.Sprintf("the encoder stopped at %v: %v", config.Clock.Now().Round(time.Millisecond), err)})
@@ -80,6 +86,7 @@ type matchEncoder struct {
 	*Config
 	match     scenario.Match
 	log       *logWriter
+	frames    *frameLoop
 	source    *synthetic.Encoder
 	publisher *client.Publisher
 }
@@ -91,12 +98,6 @@ func (e *matchEncoder) logEvent(entry event) {
 
 func (e *matchEncoder) logSave(saved protocol.Saved) {
 	writeEvent(e.log, &e.log.pending.Saves, saveEvent{MatchIndex: e.match.Index, Save: checker.SaveAck{At: e.Clock.Now(), Saved: saved}})
-}
-
-func (e *matchEncoder) logFrame(frame *synthetic.Frame, now time.Duration) {
-	writeEvent(e.log, &e.log.pending.Frames, frameEvent{
-		MatchIndex: e.match.Index, Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe,
-	})
 }
 
 func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
@@ -118,7 +119,7 @@ func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
 	for _, origin := range grant.Origins {
 		e.logEvent(event{Origins: []string{origin.Node}})
 	}
-	if err := e.writeFrames(ctx); err != nil {
+	if err := e.frames.writeFrames(ctx, e); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, SaveTimeout)
@@ -153,30 +154,4 @@ func (e *matchEncoder) connectPublisher(ctx context.Context) (err error) {
 			e.logEvent(event{Warning: fmt.Sprintf("publish was retried at %v: %v", now.Round(time.Millisecond), err)})
 		}
 	}
-}
-
-func (e *matchEncoder) writeFrames(ctx context.Context) error {
-	start := e.match.Start
-	if now := e.Clock.Now(); now > start+maxLag {
-		start = now
-	}
-	for index := 0; ctx.Err() == nil; index++ {
-		due := start + synthetic.GetFrameTime(index)
-		if due >= e.match.End {
-			break
-		}
-		time.Sleep(due - e.Clock.Now())
-		now := e.Clock.Now().Truncate(time.Microsecond)
-		if now > due+maxLag {
-			e.logEvent(event{Stall: Stall{MatchGroup: e.match.Group.Name, From: due, Until: now}})
-			start, index = now, 0
-		}
-		frame := e.source.Encode(now)
-		e.logFrame(&frame, now)
-		encoded := client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Elapsed, CapturedAt: e.Clock.ToTime(now), Payload: frame.Payload}
-		if _, err := e.publisher.WriteFrame(encoded); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }

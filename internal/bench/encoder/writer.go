@@ -54,11 +54,16 @@ func newLogWriter(output io.Writer, onError func(error)) *logWriter {
 
 // writeEvent appends entry to list, which is part of w.pending, and returns once it is written.
 func writeEvent[Event any](w *logWriter, list *[]Event, entry Event) {
-	w.mutex.Lock()
-	*list = append(*list, entry)
-	w.mutex.Unlock()
+	addEvent(w, list, entry)
 	runtime.Gosched() // lets the other runnable goroutines add their events
 	w.flushBatch()
+}
+
+// addEvent is writeEvent for a caller that calls flushBatch itself.
+func addEvent[Event any](w *logWriter, list *[]Event, entry Event) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	*list = append(*list, entry)
 }
 
 func (w *logWriter) flushBatch() {
