@@ -110,6 +110,8 @@ type RelaySet struct {
 // Host is hosts.NAME.
 type Host struct {
 	CoreCount int `json:"core_count"`
+	// RelayNiceIncrement is the relays' nice value less that of the run's other processes.
+	RelayNiceIncrement int `json:"relay_nice_increment"`
 	// Network is "loopback", "namespaces" or "host".
 	Network string `json:"network"`
 	// StartedAt is run time 0 on the host's wall clock, as in its nodes' logs.

@@ -39,6 +39,7 @@ func (r *shardRun) prepareHost() (namespaces []*network.Namespace, err error) {
 	if r.cores, err = planCores(available, relayCount, r.scenario.Cluster.RelayCores, &r.options); err != nil {
 		return nil, err
 	}
+	r.shard.Host.RelayNiceIncrement = r.cores.relayNiceIncrement
 	r.addCleanup(func() { _ = PinProcess(available) }) // The process was allowed these cores before.
 	if err := errors.Join(PinProcess(r.cores.others), r.linkLogDirectory()); err != nil {
 		return nil, err
@@ -119,8 +120,9 @@ func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *netw
 		// Without the count, the coordinators of a small cluster wait some seconds for more nodes.
 		node.Arguments = []string{fmt.Sprint("--expected-nodes=", counts.Coordinators+counts.Origins+counts.Relays+counts.Archives)}
 	}
-	cores := r.cores.others
+	cores, niceIncrement := r.cores.others, 0
 	if node.Role == cluster.RoleRelay {
+		niceIncrement = r.cores.relayNiceIncrement
 		node.Environment = append(r.scenario.Cluster.ListRelayEnvironment(), r.options.RelayEnvironment...)
 		if len(r.cores.relays) > 0 {
 			cores = r.cores.relays[len(r.shard.PinnedCores)]
@@ -128,7 +130,7 @@ func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *netw
 		}
 	}
 	node.StartCommand = func(command *exec.Cmd) error {
-		if err := PinThread(0, cores); err != nil {
+		if err := errors.Join(PinThread(0, cores), lowerThreadPriority(niceIncrement)); err != nil {
 			return err
 		}
 		return namespace.Do(command.Start)

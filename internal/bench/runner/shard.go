@@ -122,6 +122,9 @@ func (r *shardRun) startProcesses(ctx context.Context) error {
 	}
 	fmt.Fprintf(r.options.Progress, "%s (seed %d, %v): starting %d nodes, network %s, %d relays pinned\n",
 		r.scenario.Name, r.scenario.Seed, r.scenario.Duration, len(r.nodes), r.shard.Host.Network, len(r.shard.PinnedCores))
+	if increment := r.cores.relayNiceIncrement; increment > 0 {
+		fmt.Fprintf(r.options.Progress, "the relays outnumber the %d cores, and run at nice +%d\n", len(r.cores.others), increment)
+	}
 	if err := r.startNodes(ctx); err != nil {
 		return err
 	}

@@ -54,6 +54,20 @@ func PinProcess(cores []int) error {
 	return nil
 }
 
+// lowerThreadPriority adds niceIncrement to the nice value of the calling thread and
+// its future children. That needs no privilege, and cannot be undone without one.
+func lowerThreadPriority(niceIncrement int) error {
+	const niceBias = 20 // the system call returns niceBias minus the nice value
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+	if err == nil {
+		err = unix.Setpriority(unix.PRIO_PROCESS, 0, niceBias-priority+niceIncrement)
+	}
+	if err != nil {
+		return fmt.Errorf("add %d to the nice value: %w", niceIncrement, err)
+	}
+	return nil
+}
+
 // growPipe lets a pipe hold about a second of an encoder worker's log, so that the
 // worker does not wait for a busy parent. A user's pipe quota may refuse that.
 func growPipe(descriptor int) {

@@ -11,4 +11,6 @@ func PinThread(int, []int) error { return nil }
 // PinProcess does nothing on this operating system.
 func PinProcess([]int) error { return nil }
 
+func lowerThreadPriority(int) error { return nil }
+
 func growPipe(int) {}
