@@ -35,3 +35,9 @@ Many concurrent copies of a test binary on a few cores reproduce in seconds what
 
 At over ten runnable threads per core, coordinator and archive tests still fail, on the product's own timeouts for the
 etcd quorum check and for sealing an epoch.
+
+## Two cores
+
+On 2 cores without root, the core budget ran the `e2e` tests one at a time, in 433 s of `go test`'s 600 s. Running all but the browser
+tests in pairs took 375 s with four more tests, and every scenario was still valid. Other work shared the cores in both runs. A second
+package was not tried: `go test` would run it beside the first, where no budget keeps a browser test alone.

@@ -38,3 +38,18 @@ Reading the code for F7 found three more ways to the same wrong answer:
 
 A coordinator without a quorum does not act on a marker. Its cached epoch may have been replaced, and the third node can
 hold an unconfirmed marker of a replaced epoch.
+
+## A fence that the origin forgot
+
+With the proof by origins, only their memory holds the fence. `TestReplacedEncoderGetsNoEndConfirmation` grants epoch 2 during an
+archive outage, lets the origin forget the match, restores the archive and stops the coordinator. The encoder of epoch 1 then
+got the echo of its End in both cases: after a restart of the origin, and after the match had been unused for 10 s. Now it gets
+`encoder_replaced` in both.
+
+| Option | Outcome |
+|---|---|
+| Repeat the archive's seal in the background | Not built. The coordinator is down in exactly this case |
+| Look up the epoch on every connection | Not built. A cached answer can be old, and a read can fall between a grant's fence and its commit |
+| Keep fences for the life of the process; a process that the grant does not name asks a quorum, which rewrites the record | Chosen. The write makes a grant in progress start again |
+
+A restarted origin costs one etcd write per live match. If it has reached no quorum since its restart, an End there waits for one.

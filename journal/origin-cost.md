@@ -52,7 +52,7 @@ and on smaller batches.
 The first loop forked workers for a long pass, joined them at its end, and read up to 128 KiB per connection. With `GOMAXPROCS=4`
 on the full machine, its origins fell behind and encoders timed out after 4 s of silence. A backlog on 2,000 connections makes such a
 pass last seconds, and heartbeats leave only during visits. Now no worker waits for another, and a pass shares 8 MiB.
-That did not rescue an origin which got 0.75 cores for 1,000 matches: it still collapses, because origins do not refuse encoders.
+That did not rescue an origin which got 0.75 cores for 1,000 matches: it still collapsed, which led to [admission](origin-admission.md).
 
 With `GOMAXPROCS=4`, killing one origin moves 1,000 encoders and their resends to the other:
 

@@ -24,7 +24,7 @@ import (
 // Limits of a LoadShedder. docs/coordinator.md lists them.
 const (
 	// maxQueueDelay is how long a handshake or a request may wait for the CPU. The sum of
-	// both is below the clients' timeouts, so no work is done for a client that has left.
+	// both is below the clients' timeouts, so that the client is still there for the answer.
 	maxQueueDelay = time.Second
 	// maxHandshakesPerCore take about 300 ms together with their first requests.
 	maxHandshakesPerCore = 512
