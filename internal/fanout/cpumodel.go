@@ -16,7 +16,7 @@ const (
 
 	// A session on a full node makes this many system calls per second. At 30 frames
 	// per second, fewer writes would delay frames by more than 100 ms.
-	fullLoadWriteRate = 12
+	fullLoadWriteRate = 11
 	fullLoadReadRate  = 4
 )
 
