@@ -2,12 +2,15 @@ package audience
 
 import (
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"tuvalo.example/spectator/internal/tuning"
 )
 
 const (
+	// Below gcPercent, a reconnection storm starts collections that take the relays' cores.
+	gcPercent = 600
 	// heapPerViewer exceeds the heap's size at a collection.
 	heapPerViewer = 400 << 10
 	// quietInterval without a dial ends a burst of handshakes.
@@ -21,9 +24,13 @@ func (w *worker) prepareForStorms() (stop func()) {
 	// A failure of either only costs time, which the lag meter judges.
 	_ = tuning.ReserveFileTable()
 	_ = tuning.UseHugePages(viewerCount * heapPerViewer)
+	previousGCPercent := debug.SetGCPercent(gcPercent)
 	stopped := make(chan struct{})
 	go w.collectAfterBursts(stopped, viewerCount)
-	return func() { close(stopped) }
+	return func() {
+		close(stopped)
+		debug.SetGCPercent(previousGCPercent)
+	}
 }
 
 // collectAfterBursts collects garbage when half of viewerCount have dialed and dialing

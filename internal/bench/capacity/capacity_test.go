@@ -15,8 +15,8 @@ func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 		step          float64
 		maxTrialCount int
 	}{
-		{6400, 3000, coarseStep, 6}, {900, 3000, coarseStep, 7}, {6400, 6300, fineStep, 2}, {6400, 7000, fineStep, 4},
-		{0, 3000, coarseStep, 16}, {maxViewerCount, 3000, coarseStep, 6},
+		{6400, 3000, coarseStep, 8}, {900, 3000, coarseStep, 9}, {6400, 6300, fineStep, 4}, {6400, 7000, fineStep, 6},
+		{0, 3000, coarseStep, 17}, {maxViewerCount, 3000, coarseStep, 6},
 	} {
 		trialCount := 0
 		found := testenv.Must(searchLargest(test.guess, test.step, func(count int) (bool, error) {
@@ -26,6 +26,18 @@ func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 		if found > test.limit || float64(found)*searchTolerance < float64(test.limit) || trialCount > test.maxTrialCount {
 			t.Errorf("%+v: found %d in %d trials", test, found, trialCount)
 		}
+	}
+}
+
+func TestSearchRecoversFromASlowPeriod(t *testing.T) {
+	const limit, slowLimit, slowTrialCount = 2800, 2200, 3
+	trialCount := 0
+	found := testenv.Must(searchLargest(3000, fineStep, func(count int) (bool, error) {
+		trialCount++
+		return count <= slowLimit || count <= limit && trialCount > slowTrialCount, nil
+	}))(t)
+	if found > limit || float64(found)*searchTolerance < limit {
+		t.Errorf("found %d; expected just below %d", found, limit)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -107,9 +106,6 @@ func RunJob(ctx context.Context, path string) error {
 	case work.Encoder != nil:
 		return work.runEncoders(ctx, source)
 	case work.Audience != nil:
-		// At the default, a reconnection storm starts collections that take the relays' cores.
-		const audienceGCPercent = 600
-		debug.SetGCPercent(audienceGCPercent)
 		output, err = work.runAudience(ctx, source)
 	default:
 		work.Shard.Progress = os.Stderr
