@@ -31,6 +31,9 @@ func (s *socket) selectInitialAlgorithm(now time.Duration) {
 	}
 }
 
+// getMinRoundTrip returns TCP's least round-trip time at the last measurement, or 0.
+func (s *socket) getMinRoundTrip() time.Duration { return s.tcp.minRoundTrip }
+
 // adaptAlgorithm leaves the algorithm unchanged if the system refuses the other.
 func (s *socket) adaptAlgorithm(now time.Duration) {
 	if s.congestion.isFinal || s.updateTCPState(now) != nil {

@@ -111,7 +111,7 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
-		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip,
+		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip, TransportRoundTrip: s.socket.getMinRoundTrip(),
 	})
 	s.subscriber.SetPreviousRate(subscribe.LinkKbps)
 	s.ready = readable // the handshake may have buffered input

@@ -39,6 +39,8 @@ func (*socket) adaptAlgorithm(time.Duration)         {}
 
 func (*socket) pollLoss(time.Duration) (minRoundTrip time.Duration, hasLoss bool) { return 0, false }
 
+func (*socket) getMinRoundTrip() time.Duration { return 0 }
+
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")
 }

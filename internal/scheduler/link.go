@@ -154,6 +154,9 @@ func (l *linkModel) handleAck(now time.Duration, ack protocol.Ack) error {
 	if ack.ByteCount == l.ackedBytes {
 		return nil
 	}
+	if overdue := l.getOverdueTime(now); overdue > minOutageTime {
+		l.recordPause(now, overdue)
+	}
 	l.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
 	l.recordArrival(now, ack)
 	l.drainTime = min(l.getLastArrivalTime(), now)

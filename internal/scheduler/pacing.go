@@ -19,9 +19,11 @@ const (
 	marginBytes       = 5500
 	maxSlowLinkMargin = 420 * time.Millisecond
 	// Until a viewer's slow link has been weak for observationTime, its pauses are unknown, and
-	// it gets at least newLinkMargin, which covers one of 200 ms.
-	newLinkMargin   = 220 * time.Millisecond
-	observationTime = 8 * time.Second
+	// it gets at least newLinkMargin, which covers one of 200 ms. A joiner's steady link needs only
+	// steadyObservationTime: its frames are always near their deadlines, so a margin costs most.
+	newLinkMargin         = 220 * time.Millisecond
+	observationTime       = 16 * time.Second
+	steadyObservationTime = 5 * time.Second
 	// A long queue multiplies any error of a slow link's rate, so the time of the bytes
 	// in flight counts twice beyond maxTrustedQueueTime. The link is busy meanwhile.
 	maxTrustedQueueTime = 700 * time.Millisecond
@@ -104,7 +106,7 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 	link, weak := &s.link, s.isWeak(now)
 	margin, propagation := receiptMargin, link.roundTrip.getPropagationTime()
 	if weak || link.rate.isSlow() || link.rate.isMeasured() && link.rate.isSlowOnAverage() || s.isUnprovenResumer() {
-		if !s.relay && (!weak || now-s.weakStartTime < observationTime) {
+		if s.needsNewLinkMargin(now) {
 			margin = newLinkMargin
 		}
 		margin = max(margin, min(link.getExpectedPause(now)+divideByRate(marginBytes, min(link.rate.current, link.rate.sustained)), maxSlowLinkMargin))
@@ -120,6 +122,11 @@ func (s *Subscriber) getDeadline(now time.Duration, frame *ring.Frame) time.Dura
 		margin += min(max(2*link.getSlowStartRoundTrip(), minJoinMargin), maxJoinMargin)
 	}
 	return frame.Deadline() - margin
+}
+
+func (s *Subscriber) needsNewLinkMargin(now time.Duration) bool {
+	isSteady := !s.isResumer && now-max(s.weakStartTime, s.changeTime) >= steadyObservationTime
+	return !s.relay && (!s.isWeak(now) || now-s.weakStartTime < observationTime && !isSteady)
 }
 
 // getSafeSlack returns how much later the rest of frame could be sent and still
@@ -139,10 +146,11 @@ func (s *Subscriber) getSafeSlack(now time.Duration, frame *ring.Frame) time.Dur
 		// Such a link has a long queue, which multiplies any error of the filtered rates.
 		provenRate = min(provenRate, link.busyRate)
 	}
-	if link.rate.deficitTime >= fastLinkEvidence {
-		sustainedArrival += max(divideByRate(link.countBytesInFlight(), link.rate.sustained)-maxTrustedQueueTime, 0)
-	}
 	provenArrival := start + divideByRate(link.countBytesInFlight()+remaining, provenRate)
+	if link.rate.deficitTime >= weakEvidence {
+		queueTime := divideByRate(link.countBytesInFlight(), min(link.rate.sustained, provenRate))
+		provenArrival = max(provenArrival, sustainedArrival) + max(queueTime-maxTrustedQueueTime, 0)
+	}
 	return s.getDeadline(now, frame) - max(link.predictArrival(now, remaining, link.rate.current), sustainedArrival, provenArrival)
 }
 

@@ -65,7 +65,8 @@ func (s *Subscriber) isUnprovenResumer() bool {
 }
 
 // fitsInFirstFlight reports whether frame may be sent before the first acknowledgement: it
-// reaches the viewer in time at the previous connection's rate, in TCP's slow start.
+// reaches the viewer in time at the previous connection's rate, in the slow start of the
+// relay's own TCP. What a proxy can send at once is unknown, so it withholds no frame.
 // A viewer that lost its reference was away for too long for that rate to count.
 func (s *Subscriber) fitsInFirstFlight(now time.Duration, frame *ring.Frame) bool {
 	link, roundTrip := &s.link, s.link.roundTrip.limit
@@ -76,6 +77,6 @@ func (s *Subscriber) fitsInFirstFlight(now time.Duration, frame *ring.Frame) boo
 	byteCount := link.countBytesInFlight() + s.countRemainingBytes(frame)
 	fullFlightCount := bits.Len(uint((byteCount-1)/initialCongestionWindow+1)) - 1
 	lastFlightBytes := byteCount - (1<<fullFlightCount-1)*initialCongestionWindow
-	slowStartTime := time.Duration(fullFlightCount)*roundTrip + divideByRate(lastFlightBytes, s.previousRate)
+	slowStartTime := time.Duration(fullFlightCount)*min(roundTrip, link.transportRoundTrip) + divideByRate(lastFlightBytes, s.previousRate)
 	return now+roundTrip/2+max(slowStartTime, divideByRate(byteCount, s.previousRate)) < frame.Deadline()-receiptMargin
 }

@@ -57,6 +57,11 @@ func TestDistantViewersLoseNoFrame(t *testing.T) {
 			start := g.drawMillis(5000, 7000)
 			viewer.disconnections = []interval{{start + viewer.link.RTT/2, start + 1700*millisecond - 3*viewer.link.RTT}}
 		},
+		"behind a proxy with an open window, it has one": func(g generator, viewer *conditions) {
+			start := g.drawMillis(5000, 7000)
+			viewer.disconnections = []interval{{start + viewer.link.RTT/2, start + 1700*millisecond - viewer.link.RTT}}
+			viewer.slowStart, viewer.options.TransportRoundTrip = false, millisecond
+		},
 		"a gateway hides the handshake's round trip": func(_ generator, viewer *conditions) {
 			viewer.options.HandshakeRoundTrip = millisecond
 		},

@@ -5,6 +5,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -33,6 +34,8 @@ type Options struct {
 	// HandshakeRoundTrip, if not 0, is the time from the WebSocket handshake's response
 	// to a viewer's Subscribe. Unlike TCP's round-trip time, it includes the path behind a proxy.
 	HandshakeRoundTrip time.Duration
+	// TransportRoundTrip is TCP's least round-trip time, or 0 if it is unknown.
+	TransportRoundTrip time.Duration
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 }
@@ -73,9 +76,9 @@ type Subscriber struct {
 	// sheddingGOP is true if the link was the cause.
 	referenceLost, sheddingGOP bool
 	lastSendTime               time.Duration
-	// The times of the latest evidence that the link is weak, fast or unsteady.
-	weakTime, fastTime, dipTime time.Duration
-	history                     deliveryHistory
+	// The times of the latest evidence that the link is weak, is fast, has dipped or has changed its rate.
+	weakTime, fastTime, dipTime, changeTime time.Duration
+	history                                 deliveryHistory
 
 	startTime, weakStartTime, probeTime time.Duration
 	padding                             paddingState
@@ -97,7 +100,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 		startTime: now, padding: paddingState{sendTime: distantPast},
 		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
 		link: linkModel{
-			roundTrip:   roundTripEstimator{limit: Never},
+			roundTrip: roundTripEstimator{limit: Never}, transportRoundTrip: cmp.Or(options.TransportRoundTrip, Never),
 			ackInterval: InitialAckInterval, busyRate: maxByteRate,
 			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast, lossTime: distantPast,
 		},

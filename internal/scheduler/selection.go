@@ -35,6 +35,8 @@ const (
 	linkMemory = 15 * time.Second
 	// A link is unsteady after its rate falls below dipRatio of its mean.
 	dipRatio = 0.6
+	// A link has changed its rate if that differs from its mean by rateChangeRatio.
+	rateChangeRatio = 1.12
 	// recoveredRateRatio is the share of the stream that remains when a few T1 frames are shed.
 	recoveredRateRatio = 0.93
 
@@ -128,6 +130,9 @@ func (s *Subscriber) classifyLink(now time.Duration, snapshot *ring.Snapshot, fr
 	}
 	if s.weakTime = now; rate.current < dipRatio*rate.mean {
 		s.dipTime = now
+	}
+	if max(rate.sustained, rate.mean) > rateChangeRatio*min(rate.sustained, rate.mean) {
+		s.changeTime = now
 	}
 }
 
