@@ -190,3 +190,27 @@ tests:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
               summary: Stored frames failed their checksum. Check the disk.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_origin_utilization{instance="faulty"}', values: '1x40'}
+      - {series: 'tuvalo_origin_utilization{instance="healthy"}', values: '0.9x40'}
+    alert_rule_test:
+      - alertname: TuvaloEncodersRefused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The origin has no room for new matches. Add origins.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_http_overload_refusals_total{kind="connection",instance="faulty"}', values: '0+60x40'}
+      - {series: 'tuvalo_http_overload_refusals_total{kind="connection",instance="healthy"}', values: '0+0x28 500x11'}
+    alert_rule_test:
+      - alertname: TuvaloRequestsRefused
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: The node keeps refusing connections or requests for lack of CPU.
