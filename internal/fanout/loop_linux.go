@@ -101,14 +101,23 @@ func (l *loop) waitForWork(timer *time.Timer) {
 func (l *loop) runSessions(start time.Duration) (drained bool) {
 	now := clock.Now()
 	for end := now + timeSlice; now < end && !drained; now = clock.Now() {
-		drained = l.runBatch(l.table) == 0
-		if lagging := l.findLaggingTable(now); lagging != nil {
-			drained = l.runBatch(lagging) == 0 && drained
-			lagging.workArrived.raise() // its loop may have gone idle before the batch returned
-		}
+		drained = l.runOwnBatch(now)+l.runStolenBatch(now) == 0
 	}
 	l.workspace.busyTime.Add(int64(now - start))
 	return drained
+}
+
+func (l *loop) runOwnBatch(now time.Duration) (runCount int) {
+	return l.runBatch(l.table, l.table.takeBatch(now, l.batchBuffer[:]))
+}
+
+func (l *loop) runStolenBatch(now time.Duration) (runCount int) {
+	lagging := l.findLaggingTable(now)
+	if lagging == nil {
+		return 0
+	}
+	defer lagging.workArrived.raise() // its loop may go idle before the batch returns
+	return l.runBatch(lagging, lagging.stealBatch(now, l.batchBuffer[:]))
 }
 
 // findLaggingTable returns the table with the oldest queue, or nil if that needs no help.
@@ -123,8 +132,10 @@ func (l *loop) findLaggingTable(now time.Duration) (lagging *sessionTable) {
 }
 
 // runBatch prefetches in two stages, because a session holds the addresses of its TLS state.
-func (l *loop) runBatch(table *sessionTable) (runCount int) {
-	batch := table.takeBatch(clock.Now(), l.batchBuffer[:])
+func (l *loop) runBatch(table *sessionTable, batch []task) (runCount int) {
+	if len(batch) == 0 {
+		return 0
+	}
 	for index := range batch {
 		prefetch.GetRegion(batch[index].session).Load()
 	}

@@ -47,10 +47,10 @@ func TestChangeDuringARunCausesExactlyOneLaterRun(t *testing.T) {
 	other.runTask(now, &running[0])
 	f.appendFrame(protocol.Keyframe, 100)
 	table.collectWork(now+time.Millisecond, false)
-	requireEqual(t, "runs while the session is running", owner.runBatch(table), 0)
+	requireEqual(t, "runs while the session is running", owner.runOwnBatch(now), 0)
 	table.returnBatch(now, running)
-	requireEqual(t, "runs for the frame", owner.runBatch(table), 1)
-	requireEqual(t, "further runs", owner.runBatch(table), 0)
+	requireEqual(t, "runs for the frame", owner.runOwnBatch(now), 1)
+	requireEqual(t, "further runs", owner.runOwnBatch(now), 0)
 }
 
 func TestOnlyALiveViewerFinishesALargeWriteFirst(t *testing.T) {

@@ -78,7 +78,7 @@ type tableInbox struct {
 // Only that loop calls collectWork, but any loop may take and return a batch.
 type sessionTable struct {
 	sessionCount atomic.Int64
-	// oldestRank and liveDelay describe the run queue after the last takeBatch.
+	// oldestRank and liveDelay describe the run queue after the last batch was taken.
 	oldestRank atomic.Int64
 	liveDelay  *atomic.Int64
 
@@ -186,6 +186,19 @@ func (t *sessionTable) enqueueSlot(now time.Duration, index slotIndex) {
 func (t *sessionTable) takeBatch(now time.Duration, buffer []task) []task {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.dequeueTasks(now, buffer)
+}
+
+// stealBatch is takeBatch for another loop, which must not wait for a stalled holder of the mutex.
+func (t *sessionTable) stealBatch(now time.Duration, buffer []task) []task {
+	if !t.mutex.TryLock() {
+		return nil
+	}
+	defer t.mutex.Unlock()
+	return t.dequeueTasks(now, buffer)
+}
+
+func (t *sessionTable) dequeueTasks(now time.Duration, buffer []task) []task {
 	batch := buffer[:0]
 	for range buffer {
 		index, ok := t.queue.pop(now)
