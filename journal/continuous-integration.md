@@ -41,3 +41,5 @@ etcd quorum check and for sealing an epoch.
 On 2 cores without root, the core budget ran the `e2e` tests one at a time, in 433 s of `go test`'s 600 s. Running all but the browser
 tests in pairs took 375 s with four more tests, and every scenario was still valid. Other work shared the cores in both runs. A second
 package was not tried: `go test` would run it beside the first, where no budget keeps a browser test alone.
+
+A whole `go test ./...` with an empty build cache then passed on 2 cores in 552 s, of which `e2e` took 378 s.
