@@ -129,12 +129,12 @@ func TestFastViewersSurviveStalls(t *testing.T) {
 }
 
 // BenchmarkStalls counts, for 12,000 stalls in each phase, the fast viewers that lost a
-// frame, and those whose first lost frame still had 500 ms when the stall ended.
+// frame, and those whose first lost frame expired during the stall, or still had 500 ms after it.
 func BenchmarkStalls(b *testing.B) {
 	const streamCount, viewerCount = 20, 600
 	for _, phase := range stallPhases {
 		b.Run(phase.name, func(b *testing.B) {
-			var lossCount, avoidableCount float64
+			var lossCount, expiredCount, avoidableCount float64
 			for seed := range uint64(streamCount) {
 				g := generator{rand.New(rand.NewPCG(seed, 5))}
 				stream := recordStream(streamOptions{seed: seed, duration: 14 * time.Second, bitrateKbps: drawOneOf(g, 250, 2500)})
@@ -144,12 +144,16 @@ func BenchmarkStalls(b *testing.B) {
 					if deadline > 0 {
 						lossCount++
 					}
+					if deadline > 0 && deadline <= stall.end {
+						expiredCount++
+					}
 					if deadline > stall.end+500*millisecond {
 						avoidableCount++
 					}
 				}
 			}
 			b.ReportMetric(lossCount, "lost")
+			b.ReportMetric(expiredCount, "expired")
 			b.ReportMetric(avoidableCount, "avoidable")
 		})
 	}
