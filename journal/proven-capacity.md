@@ -105,6 +105,8 @@ proven headroom removed that.
 link slowed, the other during its first flight. Counting transfer time beyond 800 ms twice left 2 frames, but cost 1 of
 800 distant viewers frames in slow start, so it was not kept.
 
+[connection-start.md](connection-start.md) removed them later.
+
 ## Efficiency
 
 A sweep of 21 constants, each at 0.55 and 1.6 times its value, on 24 new streams with a noisy driver, gained at most 0.3%

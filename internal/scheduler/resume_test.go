@@ -125,3 +125,17 @@ func TestFalsePreviousRateGetsAtMostTwoSecondsWithoutAnAck(t *testing.T) {
 		t.Errorf("sent %v of the stream; expected about %v", sent, protocol.MaxFrameAge)
 	}
 }
+
+func TestFirstPauseOfANewConnectionMakesNoFrameLate(t *testing.T) {
+	t.Parallel()
+	resumers := audience{streamOptions{duration: 20 * time.Second}, 4, 150, func(g generator, _ *recordedStream) conditions {
+		pauseStart := g.drawMillis(4500, 19_000)
+		return conditions{
+			link:           link.NewConstant(g.drawLogUniform(1000, 1400), g.drawMillis(60, 160), time.Second),
+			disconnections: []interval{{4 * time.Second, 4500 * millisecond}}, readPauses: []interval{{pauseStart, pauseStart + 200*millisecond}},
+		}
+	}}
+	if count := resumers.countViolations(t, findLateFrame); count > 0 {
+		t.Errorf("%d viewers received a late frame; expected 0", count)
+	}
+}
