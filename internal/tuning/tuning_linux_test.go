@@ -43,7 +43,8 @@ func TestUseHugePagesMarksTheHeapWithoutMakingItResident(t *testing.T) {
 	}
 	const inMarkedMapping = `:\s+(\d+) kB\n(?:\w+:.*\n)*VmFlags:.* hg`
 	marked, resident := sumProcessFields(t, "smaps", `\nSize`+inMarkedMapping), sumProcessFields(t, "smaps", `\nRss`+inMarkedMapping)
-	if marked < sizeKiB || resident > sizeKiB/4 {
-		t.Errorf("%d KiB are marked and %d KiB of them resident; expected %d KiB, mostly not resident", marked, resident, sizeKiB)
+	const minExistingHeapKiB = 1 << 10
+	if marked < sizeKiB+minExistingHeapKiB || resident > sizeKiB/4 {
+		t.Errorf("%d KiB are marked and %d KiB of them resident; expected the existing heap and %d KiB, mostly not resident", marked, resident, sizeKiB)
 	}
 }

@@ -119,7 +119,7 @@ func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
 	for _, origin := range grant.Origins {
 		e.logEvent(event{Origins: []string{origin.Node}})
 	}
-	if err := e.frames.writeFrames(ctx, e); err != nil {
+	if err := e.frames.writeFrames(ctx, e, e.publisher); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, SaveTimeout)

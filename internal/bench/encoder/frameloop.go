@@ -9,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/bench/checker"
 	"tuvalo.example/spectator/internal/bench/runclock"
 	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/protocol"
 )
 
 // maxBatchBytes bounds how long a captured frame waits for the others of its batch.
@@ -27,9 +28,15 @@ type frameLoop struct {
 	batchBytes int
 }
 
+// frameWriter is implemented by *client.Publisher.
+type frameWriter interface {
+	WriteFrame(frame client.EncodedFrame) (protocol.FrameHeader, error)
+}
+
 // frameSchedule is one match in a frameLoop.
 type frameSchedule struct {
 	encoder *matchEncoder
+	output  frameWriter
 	// The next frame is the one with index since start, and is due at dueAt.
 	start, dueAt time.Duration
 	index        int
@@ -46,8 +53,8 @@ func newFrameLoop(clock runclock.Clock, log *logWriter) *frameLoop {
 	return &frameLoop{clock: clock, log: log, arrivals: make(chan frameSchedule)}
 }
 
-// writeFrames publishes the frames of e until its match or ctx ends, or a frame is refused.
-func (l *frameLoop) writeFrames(ctx context.Context, e *matchEncoder) error {
+// writeFrames writes the frames of e to output until its match or ctx ends, or a frame is refused.
+func (l *frameLoop) writeFrames(ctx context.Context, e *matchEncoder, output frameWriter) error {
 	start, result := e.match.Start, make(chan error, 1)
 	if now := l.clock.Now(); now > start+maxLag {
 		start = now
@@ -57,7 +64,7 @@ func (l *frameLoop) writeFrames(ctx context.Context, e *matchEncoder) error {
 	}
 	for arrivals := l.arrivals; ; arrivals = nil {
 		select {
-		case arrivals <- frameSchedule{encoder: e, start: start, dueAt: start, result: result}:
+		case arrivals <- frameSchedule{encoder: e, output: output, start: start, dueAt: start, result: result}:
 		case err := <-result:
 			return err
 		case <-ctx.Done():
@@ -131,7 +138,7 @@ func (l *frameLoop) sendBatch() {
 	l.log.flushBatch()
 	for _, frame := range l.batch {
 		s := frame.schedule
-		if _, err := s.encoder.publisher.WriteFrame(frame.EncodedFrame); err != nil || s.dueAt >= s.encoder.match.End {
+		if _, err := s.output.WriteFrame(frame.EncodedFrame); err != nil || s.dueAt >= s.encoder.match.End {
 			s.result <- err
 			s.result = nil
 		}
