@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync/atomic"
 	"unsafe"
 
@@ -23,6 +24,8 @@ func UseHugePages(byteCount int) error {
 	defer runtime.GC() // returns both blocks to the allocator
 	// The runtime clears, and so makes resident, all of a block that overlaps memory used
 	// before. filler exceeds the free memory, so that block lies beyond it.
+	// A collection in between could use and free memory beyond filler.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
 	filler := make([]byte, statistics.HeapIdle+1)
