@@ -93,3 +93,5 @@ cores, so it needs the machine to itself.
 In `wide_tree` the origins now take 55 to 65 µs per frame, of which about 15 are the read and the write. The rest is spread over TLS,
 the ring, the replicator, the garbage collector, the 50 ms tick and the relays' subscriptions. The
 harness's monitor takes 0.2 cores and all membership heartbeats 0.08 at the relays, so neither was changed.
+
+[wide-tree.md](wide-tree.md) continues from here.
