@@ -24,11 +24,8 @@ const (
 	// new connection works sooner than TCP's retransmission backoff does.
 	silenceTimeout = 2 * time.Second
 	reconnectDelay = 200 * time.Millisecond
-	// The pause after a flush lets the frames of many matches share a write and a sync. It
-	// grows from 333 matches per link on. See journal/wide-tree.md.
-	minFlushInterval      = 4 * time.Millisecond
-	maxFlushInterval      = 12 * time.Millisecond
-	flushIntervalPerMatch = 12 * time.Microsecond
+	// flushInterval lets the frames of many matches share a write and a sync.
+	flushInterval = 4 * time.Millisecond
 	// batchBytes is the amount that the sender takes from the queue at once.
 	batchBytes = 256 << 10
 	// maxReleasedAge bounds the queue of a slow node. Older frames that the two
@@ -246,14 +243,8 @@ func (l *link) sendQueue(ctx context.Context, connection io.Writer) error {
 				return err
 			}
 		}
-		time.Sleep(l.getFlushInterval())
+		time.Sleep(flushInterval)
 	}
-}
-
-func (l *link) getFlushInterval() time.Duration {
-	l.replicator.mutex.Lock()
-	defer l.replicator.mutex.Unlock()
-	return min(max(time.Duration(len(l.replicas))*flushIntervalPerMatch, minFlushInterval), maxFlushInterval)
 }
 
 func (l *link) writeBatch(ctx context.Context, output *bufio.Writer, batch []transmission) error {
