@@ -35,10 +35,9 @@ six cores, in two rounds that alternated all builds. Its noise is about 10%.
 | The same, encoders | | Small | 1.62 / 1.72 | 1.23 / 1.53 |
 | The origin prefetches an encoder's state | Product | Small | 1.10 / 1.33 | 1.19 / 1.29 |
 | The same, reading only | | Two profiles | 1.40 | 1.26 |
-| Archive flushes every 12 ms, not 4, archive nodes | Product | Small | 1.19 / 1.26 | 1.13 / 1.10 |
 | One goroutine for a worker's frames, encoders | Harness | Small | 1.46 / 1.54 | 1.42 / 1.36 |
 
-The last three changes are within the noise of their runs. The relays' own prefetching is in [event-loops.md](event-loops.md).
+The last two changes are within the noise of their runs. The relays' own prefetching is in [event-loops.md](event-loops.md).
 
 - **Merged `Saved`** was rejected once ([scale.md](scale.md)), when goroutine wake-ups hid its gain. It now leaves in the visit that reads
   every second frame, while the socket is in the cache. It raised the small run's p99 save latency from 61 / 63 ms to 100 / 86, so it
@@ -46,6 +45,7 @@ The last three changes are within the noise of their runs. The relays' own prefe
 - **Huge pages** used to start 8 to 12 MiB into the heap, so a small relay had none. The median relay's RSS rose from 46.2 to 48.5 MiB.
   Repeating the test found an older fault: on 32 cores, a collection made the whole marked block resident in 42 of 500
   starts. With collections suspended it did in none.
+- **The single goroutine** first counted a slow connection plus the wait for its first pass as a stall, which made one small run invalid.
 - **The yield's** ordinary `write` restarted `sysmon`. The relays' context switches fell from 69,000 to 47,000 per second.
 
 ## Priorities
@@ -79,12 +79,14 @@ It does not rescue a machine that is far too small. A quarter of the scenario on
 | `SCHED_BATCH` for all processes | 27.2 / 27.8 in that run, but relays waited half as long again for a core |
 | 2 ms of timer slack for all processes | 26.9 / 26.9 in that run. It would change the timers of the product under test |
 | Each relay on the core of the loop with most of its viewers | Relays and viewers took 3.20 / 3.53 cores, against 3.18 / 3.41 on another core and 3.24 / 3.34 unpinned (a fifth of the scenario on six cores). During that run's joins, before any pinning, fast viewers missed 224 frames; the cause was not found |
+| Archive flushes every 12 ms, not 4, at 1,000 matches per link | Archive nodes took 1.13 / 1.10 cores against 1.19 / 1.26, but the archive benchmark's p99 was 22 to 23 ms, against 12 to 15 on record |
 | Prefetching TLS state in the publisher | 0.186 cores per worker against 0.190 |
 | Encoder workers poll every 8 ms, not 4 | 1.23 / 1.24 cores against 1.33 / 1.35, but twice the error in save latency |
 
 ## Every run of the unchanged scenario
 
-Cores are from `/proc`, over 5 s. None of these runs had a violation, and all passed. Later builds include unrelated changes.
+Cores are from `/proc`, over 5 s. None of these runs had a violation, and all passed. Later builds include unrelated changes, and the
+longer archive flush interval that was then removed.
 
 | Build | Cores available | Cores used | p99 age of `ranked_fast`, ms | p99 poll interval, ms |
 |---|---|---|---|---|
@@ -93,7 +95,7 @@ Cores are from `/proc`, over 5 s. None of these runs had a violation, and all pa
 | The savings | 32 | 25.8 | 54 | 18 |
 | With the priority | 32 | 26.6 | 38 | 10 |
 | The same, 3 minutes after the second row | 32 | 24.3 / 26.0 | 65 | 13 |
-| The same | 26 | | 83 | 20 |
+| The same | 26 | | 83 / 78 | 20 / 21 |
 
 ## What is left
 
