@@ -81,6 +81,7 @@ lose frames after a gap of 1 to 1.9 s rose from 24% to 26%.
 | Within 400 ms of a resume | 479 | 44 | 29 |
 | Within 400 ms of a join | 389 | 319 | 192 |
 
-The joiners' gain is from an initial acknowledgement interval of 20 ms instead of 40. The rest is the cost of starting
+The joiners' gain is from an initial acknowledgement interval of 20 ms instead of 40. It now ends after 300 ms of
+samples: with 8 ms of jitter, 1 of 12,000 slow links took 15 s to become weak. The rest is the cost of starting
 from a keyframe that is up to 1.5 s old. Lifting the startup window at three times the stream's rate left 307. Also
 withholding the keyframe until padding had proven the link left 243, but delayed first frames. Neither was kept.

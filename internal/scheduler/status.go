@@ -11,6 +11,8 @@ const (
 	// InitialAckInterval is the acknowledgement interval of a new connection. It
 	// is short because the first keyframe waits for a rate sample.
 	InitialAckInterval = 20 * time.Millisecond
+	// startupAckInterval follows it, because jitter makes shorter samples too noisy to prove a link slow.
+	startupAckInterval = 40 * time.Millisecond
 	weakAckInterval    = 80 * time.Millisecond
 	fastAckInterval    = 250 * time.Millisecond
 	// Only a link with a proven rareAckRateRatio of the stream's rate acknowledges more rarely.
@@ -70,6 +72,9 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 	link, previous := &s.link, s.getDelivery()
 	s.updateReportedRate(now, snapshot.ByteRate)
 	s.history.updateLevel(now, link)
+	if link.rate.sampledTime >= weakEvidence {
+		link.ackInterval = max(link.ackInterval, startupAckInterval)
+	}
 	switch {
 	case s.isWeak(now):
 		link.ackInterval = max(weakAckInterval, s.writeInterval)
