@@ -135,8 +135,10 @@ type Report struct {
 	Audience []Audience `json:"audience,omitempty"`
 	// Newest is the newest frame that the relay has received.
 	Newest FrameID `json:"newest"`
-	// Starved is true while the relay receives no frames.
+	// Starved is true while the relay receives no frames, although the path to one of its sources is clear.
 	Starved bool `json:"starved,omitempty"`
+	// BaseLayerOnly asks for no T1 frames until a Report without it.
+	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
 }
 
 // Audience counts the viewers of one match on one relay.

@@ -182,3 +182,18 @@ func TestRelayMessagesReachTheHooks(t *testing.T) {
 		requireEqual(t, "keyframe request", <-f.keyframeRequests, keyframeRequest{after, true})
 	})
 }
+
+func TestReportSwitchesT1OffAndOn(t *testing.T) {
+	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
+		c := f.subscribe(Relays, protocol.Subscribe{})
+		for _, baseLayerOnly := range []bool{true, false} {
+			c.sendMessage(&protocol.Report{BaseLayerOnly: baseLayerOnly})
+			c.exchangePing()
+			for _, kind := range []protocol.FrameKind{protocol.Keyframe, protocol.T1, protocol.T0} {
+				if id := f.appendFrame(kind, 500); kind != protocol.T1 || !baseLayerOnly {
+					requireEqual(t, "frame", c.readFrame().FrameID, id)
+				}
+			}
+		}
+	})
+}

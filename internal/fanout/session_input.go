@@ -166,6 +166,7 @@ func (s *session) handleReport(report *protocol.Report) error {
 	if s.kind != Relays {
 		return protocol.Errorf(protocol.CodeForbidden, "only a relay may send a Report")
 	}
+	s.subscriber.SetBaseLayerOnly(report.BaseLayerOnly)
 	if hook := s.stream.hooks.OnReport; hook != nil {
 		hook(s.id, report)
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,9 +18,7 @@ const (
 	minAffectedCount = 8
 	enterDivisor     = 3
 	exitDivisor      = 8
-	// A match is delayed if its source answers maxQueueDelay later than it can. That
-	// must last for minDelayPeriod, because the handshakes of a failover delay everything briefly.
-	maxQueueDelay  = 50 * time.Millisecond
+	// minDelayPeriod exceeds the time for which the handshakes of a failover delay everything.
 	minDelayPeriod = time.Second
 	// congestedMatchRate, per second, keeps a congested relay open to matches that may be healthy.
 	congestedMatchRate = 0.5
@@ -27,18 +26,22 @@ const (
 	// Afterwards the rate doubles every rateDoublingTime, and is unlimited after recoveryPeriod.
 	rateDoublingTime = 1500 * time.Millisecond
 	recoveryPeriod   = 10 * time.Second
+	// baseOnlyStep is the change of baseOnlyPercent per maintenanceInterval.
+	baseOnlyStep = 4
 )
 
-// congestionControl limits the matches that are added to a relay whose own link is full.
-// When every relay is starved, viewers try one after another, and each attempt would
-// start one more pull through that link.
+// congestionControl reduces what a relay pulls while its own link is full. When every relay is
+// starved, viewers try one after another, and each attempt would start one more pull. And
+// connections that compete for the link leave some matches without any frame.
 type congestionControl struct {
 	// Viewers without a connection have their own limiter, because the others far outnumber them.
 	joinLimiter, moveLimiter *rate.Limiter
 
 	// The caller of update owns the remaining fields.
-	isStarved, isDelayed  bool
+	isLagging, isDelayed  bool
 	promptAt, congestedAt time.Time
+	// baseOnlyPercent of the matches are pulled without T1.
+	baseOnlyPercent int
 }
 
 func newCongestionControl() *congestionControl {
@@ -47,26 +50,38 @@ func newCongestionControl() *congestionControl {
 
 // update takes the status of each of the relay's matches.
 func (c *congestionControl) update(now time.Time, statuses []upstream.Status) {
-	c.isStarved = isWidespread(statuses, c.isStarved, isStarved)
-	c.isDelayed = isWidespread(statuses, c.isDelayed, func(status upstream.Status) bool { return status.QueueDelay > maxQueueDelay })
+	c.isLagging = isWidespread(statuses, c.isLagging, func(status upstream.Status) bool { return status.Lagging })
+	c.isDelayed = isWidespread(statuses, c.isDelayed, func(status upstream.Status) bool { return status.Delayed })
 	if !c.isDelayed {
 		c.promptAt = now
 	}
-	if c.isStarved || now.Sub(c.promptAt) > minDelayPeriod {
+	hasQueue := now.Sub(c.promptAt) > minDelayPeriod
+	if hasQueue && slices.ContainsFunc(statuses, func(status upstream.Status) bool { return status.Lagging && status.Delayed }) {
+		c.baseOnlyPercent = min(c.baseOnlyPercent+baseOnlyStep, 100)
+	} else {
+		c.baseOnlyPercent = max(c.baseOnlyPercent-baseOnlyStep, 0)
+	}
+	if c.isLagging || hasQueue || c.baseOnlyPercent > 0 {
 		c.congestedAt = now
 	}
+	c.updateLimiters(now)
+}
+
+func (c *congestionControl) updateLimiters(now time.Time) {
 	limit, burst := rate.Inf, minMatchBurst
 	if elapsed := now.Sub(c.congestedAt); elapsed < recoveryPeriod {
 		limit = rate.Limit(congestedMatchRate * math.Exp2(elapsed.Seconds()/rateDoublingTime.Seconds()))
 		burst += int(limit)
 	}
-	for _, limiter := range []*rate.Limiter{c.joinLimiter, c.moveLimiter} {
-		limiter.SetLimitAt(now, limit)
-		limiter.SetBurstAt(now, burst)
+	c.joinLimiter.SetLimitAt(now, limit)
+	c.joinLimiter.SetBurstAt(now, burst)
+	if c.baseOnlyPercent > 0 {
+		burst = 0 // the new match would be starved too
 	}
+	c.moveLimiter.SetLimitAt(now, limit)
+	c.moveLimiter.SetBurstAt(now, burst)
 }
 
-// isLimiting is safe for concurrent use.
 func (c *congestionControl) isLimiting() bool { return c.moveLimiter.Limit() != rate.Inf }
 
 // allowMatch reports whether a subscriber may start a match. It is safe for concurrent use.
@@ -80,10 +95,13 @@ func (c *congestionControl) allowMatch(now time.Time, hasOtherSource bool) bool 
 // shouldDrop reports whether a match only takes a share of a full link. Paused
 // viewers would otherwise keep it open by testing it in turn.
 func (c *congestionControl) shouldDrop(status upstream.Status) bool {
-	return c.isStarved && isStarved(status) && status.ViewerCount == 0
+	return (c.isLagging || c.baseOnlyPercent > 0) && status.State == protocol.StateStarved && status.ViewerCount == 0
 }
 
-func isStarved(status upstream.Status) bool { return status.State == protocol.StateStarved }
+// countBaseOnly returns how many of matchCount matches to pull without T1.
+func (c *congestionControl) countBaseOnly(matchCount int) int {
+	return matchCount * c.baseOnlyPercent / 100
+}
 
 func isWidespread(statuses []upstream.Status, wasWidespread bool, hasSymptom func(upstream.Status) bool) bool {
 	count := 0

@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	starved = upstream.Status{State: protocol.StateStarved}
-	delayed = upstream.Status{QueueDelay: 2 * maxQueueDelay}
+	starved = upstream.Status{State: protocol.StateStarved, Lagging: true}
+	delayed = upstream.Status{Delayed: true}
+	queued  = upstream.Status{State: protocol.StateStarved, Lagging: true, Delayed: true}
 )
 
 const offersPerUpdate = 25
@@ -91,5 +92,18 @@ func TestOnlyAStarvedRelayDropsStarvedMatchesWithoutViewers(t *testing.T) {
 	if !f.shouldDrop(starved) || f.shouldDrop(upstream.Status{State: protocol.StateConnecting}) ||
 		f.shouldDrop(upstream.Status{State: protocol.StateStarved, ViewerCount: 1}) {
 		t.Error("expected a drop of only the starved match without viewers")
+	}
+}
+
+func TestMatchesLoseT1OnlyWhileAQueueMakesOneLag(t *testing.T) {
+	f := newCongestionFixture()
+	for _, step := range []struct {
+		symptom       upstream.Status
+		expectedCount int
+	}{{starved, 0}, {delayed, 0}, {queued, 32}, {queued, 50}, {delayed, 18}, {delayed, 0}} {
+		allowedCount := f.offerMatches(4*time.Second, step.symptom, 50, 50)
+		if count := f.countBaseOnly(50); count != step.expectedCount || count > 0 && allowedCount > 0 {
+			t.Fatalf("%+v: %d matches without T1, %d new matches", step, count, allowedCount)
+		}
 	}
 }

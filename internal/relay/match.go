@@ -92,6 +92,10 @@ func (m *match) maintain(ctx context.Context) (status upstream.Status) {
 	return status
 }
 
+func (m *match) setBaseLayerOnly(baseLayerOnly bool) {
+	m.driver.Do(func(now time.Duration) { m.upstream.SetBaseLayerOnly(now, baseLayerOnly) })
+}
+
 // lookUp asks a coordinator about a silent match. Without an answer the relay keeps waiting.
 func (m *match) lookUp(ctx context.Context) {
 	const lookupTimeout = 3 * time.Second

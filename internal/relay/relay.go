@@ -3,7 +3,10 @@
 package relay
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -94,23 +97,36 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, hasOtherSource bo
 }
 
 func (r *relay) maintainMatches(ctx context.Context) {
-	matches := r.ListMatches()
-	statuses := make([]upstream.Status, len(matches))
-	for index, m := range matches {
-		statuses[index] = m.maintain(ctx)
-	}
-	wasLimiting := r.congestion.isLimiting()
-	if r.congestion.update(time.Now(), statuses); r.congestion.isLimiting() && !wasLimiting {
-		r.congestions.Inc()
-		r.Logger.Warn("many matches are starved or delayed at once; limiting new matches", "match_count", len(matches))
-	}
-	starvedCount := 0
-	for index, status := range statuses {
-		if r.congestion.shouldDrop(status) {
-			r.DiscardMatch(matches[index])
-		} else if isStarved(status) {
+	matches, starvedCount := r.ListMatches(), 0
+	statuses := make(map[*match]upstream.Status, len(matches))
+	for _, m := range matches {
+		if statuses[m] = m.maintain(ctx); statuses[m].State == protocol.StateStarved {
 			starvedCount++
 		}
 	}
 	r.starvedCount.Set(float64(starvedCount))
+	r.controlCongestion(statuses)
+}
+
+// controlCongestion takes T1 from the matches with the fewest viewers first.
+func (r *relay) controlCongestion(statuses map[*match]upstream.Status) {
+	wasLimiting := r.congestion.isLimiting()
+	r.congestion.update(time.Now(), slices.Collect(maps.Values(statuses)))
+	if !wasLimiting && !r.congestion.isLimiting() {
+		return
+	}
+	if !wasLimiting {
+		r.congestions.Inc()
+		r.Logger.Warn("many matches are starved or delayed at once; limiting new matches", "match_count", len(statuses))
+	}
+	matches := slices.SortedFunc(maps.Keys(statuses), func(a, b *match) int {
+		return cmp.Or(cmp.Compare(statuses[a].ViewerCount, statuses[b].ViewerCount), cmp.Compare(a.id, b.id))
+	})
+	for index, m := range matches {
+		if r.congestion.shouldDrop(statuses[m]) {
+			r.DiscardMatch(m)
+		} else {
+			m.setBaseLayerOnly(index < r.congestion.countBaseOnly(len(matches)))
+		}
+	}
 }

@@ -116,6 +116,9 @@ func (s *Subscriber) limitRoundTrip(roundTrip time.Duration) {
 	}
 }
 
+// SetBaseLayerOnly changes Options.BaseLayerOnly.
+func (s *Subscriber) SetBaseLayerOnly(baseOnly bool) { s.baseOnly = baseOnly }
+
 // Resume restarts delivery after cursor and keeps the link's estimates. To pause
 // a subscriber, stop calling Next but keep calling HandleAck.
 func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {

@@ -12,6 +12,8 @@ const (
 	maxPendingPongs = 32
 	// idleLinkTimeout without a chunk means that a parent has nothing left to send.
 	idleLinkTimeout = 200 * time.Millisecond
+	// maxQueueDelay exceeds the jitter of a link between data centres that is not full.
+	maxQueueDelay = 50 * time.Millisecond
 )
 
 // link is a subscription to one origin, or to one of the parent relays. It is
@@ -28,6 +30,8 @@ type link struct {
 	state       protocol.SourceState
 	// thinned is true while the server sheds frames on this link.
 	thinned bool
+	// delayed is true if the latest round trip exceeded the least by maxQueueDelay.
+	delayed bool
 	// pendingPongs name frames that the relay has not received yet.
 	pendingPongs []protocol.Pong
 	// noEncoderAt is when an origin last answered that it hears no new frames.
@@ -68,8 +72,9 @@ func (l *link) HandleControl(now time.Duration, message protocol.Message) {
 		}
 	case *protocol.Pong:
 		l.recordPong(*message)
-		if status := l.session.Status(); status.Endpoint.Node == l.upstream.status.Parent {
-			l.upstream.status.QueueDelay = now - message.ClientTime - status.MinRTT
+		status := l.session.Status()
+		if l.delayed = now-message.ClientTime > status.MinRTT+maxQueueDelay; status.Endpoint.Node == l.upstream.status.Parent {
+			l.upstream.status.Delayed = l.delayed
 		}
 	case *protocol.End:
 		l.upstream.End(*message)

@@ -48,7 +48,9 @@ func (u *Upstream) updateLinks(now, lag time.Duration) {
 		}
 		// A new parent needs time to send the backlog before its link is judged.
 		parent.session.SetDegraded(now, lag >= degradedLag && status.Connected && now >= parent.connectedAt+degradedLag)
-		if elapsed := now - u.parentChangedAt; u.parentUsable && elapsed >= originReleaseDelay {
+		if u.baseLayerOnly && now < parent.chunkAt+starvedLag {
+			usesOrigins = false // their copy would pass through the same full link
+		} else if elapsed := now - u.parentChangedAt; u.parentUsable && elapsed >= originReleaseDelay {
 			usesOrigins = false
 		} else if !u.parentUsable && elapsed >= originFallbackDelay {
 			usesOrigins = true

@@ -62,14 +62,16 @@ type Sources struct {
 // Status is an Upstream's observable state.
 type Status struct {
 	State protocol.SourceState
+	// Lagging is true if State is StateStarved because of lag.
+	Lagging bool
 	// Parent is the node that supplied the newest frame.
 	Parent string
 	Newest protocol.FrameID
 	// LastFrameAt is when the newest frame arrived, or when the subscription began.
 	LastFrameAt  time.Duration
 	IngressBytes uint64
-	// QueueDelay is how much the parent's latest round trip exceeded its least.
-	QueueDelay time.Duration
+	// Delayed is true if the latest round trip to Parent passed through a queue.
+	Delayed bool
 	// ViewerCount includes the viewers of descendants, but no paused ones.
 	ViewerCount int
 	Ended       bool
@@ -82,9 +84,10 @@ type Upstream struct {
 	transport transport.Transport
 	stream    Stream
 
-	sources     Sources
-	links       []*link
-	usesOrigins bool
+	sources       Sources
+	links         []*link
+	usesOrigins   bool
+	baseLayerOnly bool
 	// parentUsable is whether a parent relay could feed this one, since parentChangedAt.
 	parentUsable    bool
 	parentChangedAt time.Duration
@@ -123,6 +126,15 @@ func (u *Upstream) RequestKeyframe(now time.Duration, after protocol.FrameID, ur
 	u.update(now)
 }
 
+// SetBaseLayerOnly says whether the sources should omit T1, to leave room on the relay's
+// link for other matches. The relay is in StateStarved meanwhile.
+func (u *Upstream) SetBaseLayerOnly(now time.Duration, baseLayerOnly bool) {
+	if baseLayerOnly != u.baseLayerOnly {
+		u.baseLayerOnly, u.reportAt = baseLayerOnly, now
+		u.update(now)
+	}
+}
+
 // HandleReport merges a child relay's report.
 func (u *Upstream) HandleReport(now time.Duration, report *protocol.Report) {
 	u.census.Update(now, report.Audience)
@@ -133,7 +145,7 @@ func (u *Upstream) End(end protocol.End) {
 	if u.status.Ended || end.Last.Epoch < u.cursor.Epoch {
 		return
 	}
-	u.status.Ended, u.tickAt = true, transport.Never
+	u.status.Ended, u.status.Lagging, u.status.Delayed, u.tickAt = true, false, false, transport.Never
 	u.setState(protocol.StateHealthy)
 	u.stream.End(end)
 	for _, l := range u.links {
@@ -200,16 +212,18 @@ func (u *Upstream) update(now time.Duration) {
 	slack := reconnectRoundTrips * min(u.minRTT, protocol.HeartbeatInterval)
 	lag := now - u.syncedAt - slack
 	u.tickAt = now + tickInterval
-	if lag >= starvedLag {
-		u.setState(protocol.StateStarved)
-	} else {
+	if lag < starvedLag {
 		u.tickAt = min(u.tickAt, now+starvedLag-lag)
-		if lag < degradedLag && u.hasSynced {
-			u.setState(protocol.StateHealthy)
-		}
+	}
+	isSynced := lag < degradedLag && u.hasSynced
+	u.status.Lagging = lag >= starvedLag || u.status.Lagging && !isSynced
+	if u.status.Lagging || u.baseLayerOnly {
+		u.setState(protocol.StateStarved)
+	} else if isSynced {
+		u.setState(protocol.StateHealthy)
 	}
 	u.updateLinks(now, lag)
-	if now >= u.reportAt || u.reportedStarved != (now >= u.status.LastFrameAt+noFrameTimeout) {
+	if now >= u.reportAt || u.reportedStarved != u.needsOtherOrigin(now) {
 		u.sendReport(now)
 	}
 	if u.status.State == protocol.StateConnecting {
@@ -245,8 +259,15 @@ func (u *Upstream) setState(state protocol.SourceState) {
 	}
 }
 
+// needsOtherOrigin reports whether frames have stopped although the path to some source is clear.
+// Otherwise the encoder's move could not help, and the frames that it resends would fill the link further.
+func (u *Upstream) needsOtherOrigin(now time.Duration) bool {
+	return now >= u.status.LastFrameAt+noFrameTimeout &&
+		slices.ContainsFunc(u.links, func(l *link) bool { return !l.delayed && l.session.Status().Connected })
+}
+
 func (u *Upstream) sendReport(now time.Duration) {
-	u.reportAt, u.reportedStarved = now+reportInterval, now >= u.status.LastFrameAt+noFrameTimeout
+	u.reportAt, u.reportedStarved = now+reportInterval, u.needsOtherOrigin(now)
 	local := u.stream.Audience()
 	local.Relay = u.nodeID
 	if u.status.State != protocol.StateHealthy {
@@ -259,7 +280,7 @@ func (u *Upstream) sendReport(now time.Duration) {
 		u.status.ViewerCount += entry.ViewerCount
 	}
 	for entries := range slices.Chunk(audience, maxReportEntries) {
-		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.reportedStarved})
+		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.reportedStarved, BaseLayerOnly: u.baseLayerOnly})
 	}
 }
 

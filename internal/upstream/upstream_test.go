@@ -111,15 +111,37 @@ func TestStatusCountsTheViewersOfDescendants(t *testing.T) {
 	}
 }
 
-func TestQueueDelayFollowsTheParentsLatestPong(t *testing.T) {
+// waitForReport returns the next Report on c.
+func (f *fixture) waitForReport(c *transporttest.Connection) *protocol.Report {
+	f.Advance(reportInterval)
+	reports := transporttest.ListReceived[*protocol.Report](c)
+	return reports[len(reports)-1]
+}
+
+func TestRootBehindItsOwnQueueDoesNotMoveTheEncoder(t *testing.T) {
+	f := newFixture(t)
+	active, standby := f.FindOpen("active").Accept(protocol.StateHealthy), f.FindOpen("standby").Accept(protocol.StateHealthy)
+	f.upstream.status.Parent = "active"
+	active.Send(&protocol.Pong{ClientTime: f.Now - 2*maxQueueDelay, ServerTime: f.Now})
+	if !f.waitForReport(standby).Starved || !f.upstream.Status().Delayed {
+		t.Error("a queue on the path to only the active origin was not reported")
+	}
+	standby.Send(&protocol.Pong{ClientTime: f.Now - 2*maxQueueDelay, ServerTime: f.Now})
+	if f.waitForReport(standby).Starved {
+		t.Error("the root asks for the standby, whose path has the same queue")
+	}
+}
+
+func TestRelayWithoutT1IsStarved(t *testing.T) {
 	f := newFixture(t, protocol.Endpoint{Node: "a"})
 	parent := f.FindOpen("a").Accept(protocol.StateHealthy)
-	f.upstream.status.Parent = "a"
-	minRTT := f.upstream.links[0].session.Status().MinRTT
-	for _, expected := range []time.Duration{90 * time.Millisecond, 0} {
-		parent.Send(&protocol.Pong{ClientTime: f.Now - minRTT - expected, ServerTime: f.Now})
-		if delay := f.upstream.Status().QueueDelay; delay != expected {
-			t.Errorf("queue delay %v; expected %v", delay, expected)
+	for _, baseLayerOnly := range []bool{false, true, false} {
+		f.upstream.SetBaseLayerOnly(f.Now, baseLayerOnly)
+		reports := transporttest.ListReceived[*protocol.Report](parent)
+		f.answerPings(time.Second)
+		if reports[len(reports)-1].BaseLayerOnly != baseLayerOnly || f.upstream.Status().Lagging {
+			t.Errorf("baseLayerOnly %v: reports %+v, status %+v", baseLayerOnly, reports, f.upstream.Status())
 		}
 	}
+	f.expectStates(protocol.StateHealthy, protocol.StateStarved, protocol.StateHealthy)
 }
