@@ -45,7 +45,8 @@ The last two changes are within the noise of their runs. The relays' own prefetc
 - **Huge pages** used to start 8 to 12 MiB into the heap, so a small relay had none. The median relay's RSS rose from 46.2 to 48.5 MiB.
   Repeating the test found an older fault: on 32 cores, a collection made the whole marked block resident in 42 of 500
   starts. With collections suspended it did in none.
-- **The single goroutine** first counted a slow connection plus the wait for its first pass as a stall, which made one small run invalid.
+- **The single goroutine** was wrongly suspected of encoder stalls while 1,100 matches start on six cores. They made 4 of 6 runs
+  invalid without it, and 2 of 6 with it and an exemption for first frames. The exemption was removed again.
 - **The yield's** ordinary `write` restarted `sysmon`. The relays' context switches fell from 69,000 to 47,000 per second.
 
 ## Priorities

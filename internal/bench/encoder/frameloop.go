@@ -40,7 +40,6 @@ type frameSchedule struct {
 	// The next frame is the one with index since start, and is due at dueAt.
 	start, dueAt time.Duration
 	index        int
-	connectedAt  time.Duration
 	result       chan<- error // nil once it has the result
 }
 
@@ -56,8 +55,8 @@ func newFrameLoop(clock runclock.Clock, log *logWriter) *frameLoop {
 
 // writeFrames writes the frames of e to output until its match or ctx ends, or a frame is refused.
 func (l *frameLoop) writeFrames(ctx context.Context, e *matchEncoder, output frameWriter) error {
-	now, start, result := l.clock.Now(), e.match.Start, make(chan error, 1)
-	if now > start+maxLag {
+	start, result := e.match.Start, make(chan error, 1)
+	if now := l.clock.Now(); now > start+maxLag {
 		start = now
 	}
 	if start >= e.match.End {
@@ -65,7 +64,7 @@ func (l *frameLoop) writeFrames(ctx context.Context, e *matchEncoder, output fra
 	}
 	for arrivals := l.arrivals; ; arrivals = nil {
 		select {
-		case arrivals <- frameSchedule{encoder: e, output: output, start: start, dueAt: start, connectedAt: now, result: result}:
+		case arrivals <- frameSchedule{encoder: e, output: output, start: start, dueAt: start, result: result}:
 		case err := <-result:
 			return err
 		case <-ctx.Done():
@@ -117,12 +116,9 @@ func (l *frameLoop) sendDueFrames() {
 func (l *frameLoop) captureFrame(s *frameSchedule) {
 	e, now := s.encoder, l.clock.Now().Truncate(time.Microsecond)
 	if now > s.dueAt+maxLag {
-		// The wait for a connection is the product's delay, and no stall of this process.
-		if s.index > 0 || now > s.connectedAt+maxLag {
-			addEvent(l.log, &l.log.pending.Others, event{
-				MatchIndex: e.match.Index, Stall: Stall{MatchGroup: e.match.Group.Name, From: s.dueAt, Until: now},
-			})
-		}
+		addEvent(l.log, &l.log.pending.Others, event{
+			MatchIndex: e.match.Index, Stall: Stall{MatchGroup: e.match.Group.Name, From: s.dueAt, Until: now},
+		})
 		s.start, s.index = now, 0
 	}
 	s.index++

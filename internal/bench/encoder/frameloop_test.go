@@ -87,16 +87,3 @@ func TestDelayBeyondMaxLagIsLoggedAsAStall(t *testing.T) {
 		t.Errorf("the logged stalls are %v; expected one longer than %v", stalls, maxLag)
 	}
 }
-
-func TestLateFirstFrameIsAStallOnlyAfterATimelyConnection(t *testing.T) {
-	for connectedAt, expectedCount := range map[time.Duration]int{0: 1, time.Hour: 0} {
-		writer := newLogWriter(io.Discard, func(err error) { t.Error(err) })
-		encoder := &matchEncoder{
-			match: scenario.Match{Group: &scenario.MatchGroup{}}, source: testenv.Must(synthetic.NewEncoder(synthetic.DefaultConfig("match")))(t),
-		}
-		newFrameLoop(runclock.StartAt(time.Now().Add(-2*maxLag)), writer).captureFrame(&frameSchedule{encoder: encoder, connectedAt: connectedAt})
-		if stalls := writer.pending.Others; len(stalls) != expectedCount {
-			t.Errorf("with connectedAt %v the stalls are %v; expected %d", connectedAt, stalls, expectedCount)
-		}
-	}
-}
