@@ -125,5 +125,9 @@ func (r *roundTripEstimator) addSample(now time.Duration, sample roundTripSample
 		sample = r.longer
 	}
 	r.setLeast(now, sample)
-	r.limitTransferTime(rate.current)
+	if byteRate = rate.current; rate.isSlowOnAverage() && byteRate > outlierRatio*rate.sustained {
+		// The burst after a pause must not turn transfer time into distance.
+		byteRate = rate.sustained
+	}
+	r.limitTransferTime(byteRate)
 }
