@@ -97,6 +97,7 @@ longer archive flush interval that was then removed.
 | With the priority | 32 | 26.6 | 38 | 10 |
 | The same, 3 minutes after the second row | 32 | 24.3 / 26.0 | 65 | 13 |
 | The same | 26 | | 83 / 78 | 20 / 21 |
+| Final, without the longer flush interval | 32 | | 55 | 12 |
 
 ## What is left
 
