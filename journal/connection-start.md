@@ -28,7 +28,8 @@ used only as an upper bound, because a busy viewer or relay overstates it.
 | By 100 ms | 3 |
 | A nearby resumer's flights do not double before it proves its rate | 1 |
 
-The last is a 15 kB frame that overflowed the queue alone, 4 s into the connection.
+The last is a 15 kB frame that overflowed the queue alone, 4 s into the connection. With the later changes the
+counts are 226 without the bound and 0 with it; that last cause remains possible.
 
 On real TCP, in two pairs of runs on a loaded host, 24 of 3,159 resumes had a late frame before these changes and 0 of
 3,056 after. In the second pair the host starved the process, which delivered a quarter of the frames: 205 of 2,435 and 83 of 2,468.
@@ -51,11 +52,13 @@ fast viewers of 1,200 that lost a frame after a gap of 0.8 to 1.9 s, less 1.5 ro
 The last option gave 26 and 51 of 24,000 phones a late frame, because a stale rate outlived the first acknowledgement.
 
 Predicting slow start from the end-to-end round trip left 12,028 missed frames in `bitrate_control.yaml`, whose fault
-starts at a keyframe. With TCP's own round trip, 5,341 remain, at round trips above 250 ms. The load generator's links
+starts at a keyframe. With TCP's own round trip, 5,341 and 6,958 remained in two runs. The first one's examples were at 250 ms or more. The load generator's links
 have no slow start, so a direct connection gains less in that case; the table is the better guide.
 
 A weak viewer's next connection starts as weak. With a reconnection every 11 s, that alone raised base efficiency from
 0.760 to 0.823 on `below_base`, and from 0.734 to 0.784 on `varying`.
+
+In one pair of `lossy_links.yaml` runs, `varying` rose from 0.57 to 0.61 at 1% loss and from 0.43 to 0.50 at 3%.
 
 ## Pauses
 
@@ -70,6 +73,11 @@ A pause of 200 ms makes a frame late unless the margin covers it. The first paus
 | For 16 s, or 5 s on a steady link; an outage counts as a pause | 0.916 / 0.866 | 2 |
 | Only joiners get the 5 s, and a long queue counts twice at the proven rate (chosen) | 0.916 / 0.866 | 0 |
 
+A later run had one narrow phone with a late frame: the burst after a pause tripled the current rate, which raised the
+propagation time from 82 to 174 ms. Such a burst no longer splits a round-trip sample. After that, the benchmark's seeds
+and 200 unused ones had no late frame at either bitrate. Another 200, before it, had one phone at 250 kbit/s that paused
+twice just after its link slowed fourfold. That cause was not removed.
+
 Giving every unproven link a slow link's margin raised the fast joiners that lost frames to two pauses from 8 to 33 of
 12,000. So only resumers without a fast `link_kbps` get it. For a client that omits the field, the fast viewers that
 lose frames after a gap of 1 to 1.9 s rose from 24% to 26%.
@@ -78,8 +86,8 @@ lose frames after a gap of 1 to 1.9 s rose from 24% to 26%.
 
 | Fast viewers of 12,000 that lost a frame | Before | After | Of those, it expired during the stall |
 |---|---|---|---|
-| Within 400 ms of a resume | 479 | 44 | 29 |
-| Within 400 ms of a join | 389 | 319 | 192 |
+| Within 400 ms of a resume | 479 | 47 | 31 |
+| Within 400 ms of a join | 389 | 320 | 192 |
 
 The joiners' gain is from an initial acknowledgement interval of 20 ms instead of 40. It now ends after 300 ms of
 samples: with 8 ms of jitter, 1 of 12,000 slow links took 15 s to become weak. The rest is the cost of starting
