@@ -1,7 +1,7 @@
 # Making `wide_tree` tolerate a slower machine
 
 After [origin-cost.md](origin-cost.md), `wide_tree` took 28 of 32 cores. On a slow day the simulated viewers fell behind, and the
-run was invalid. The aim was 22 cores. **That was missed:** it takes 24 to 27 when it has 32. But it now passes when confined to 26.
+run was invalid. The aim was 22 cores. **That was missed:** it takes 24 to 27 when it has 32. With prefetching, it passed when confined to 26.
 
 The machine is a virtual AMD EPYC. Other work, at a lower priority, used about 1 to 3 cores during the runs.
 
@@ -98,6 +98,9 @@ longer archive flush interval that was then removed.
 | The same, 3 minutes after the second row | 32 | 24.3 / 26.0 | 65 | 13 |
 | The same | 26 | | 83 / 78 | 20 / 21 |
 | Final, without the longer flush interval | 32 | | 55 | 12 |
+
+Those builds prefetch with an assembly instruction. A later build with all prefetching disabled was invalid in its one run on 26
+cores: p99 was 163 ms and the worst freeze 1,111 ms, with no violation. It had no control run, so the machine's drift may be part of that.
 
 ## What is left
 
