@@ -1,21 +1,44 @@
-// Package prefetch asks the processor to load memory that will be needed soon.
+// Package prefetch loads memory that will be needed soon into the cache.
 //
 // A loop over thousands of connections finds none of their state in the cache, and
-// following its pointers takes one cache miss after another. Requested ahead, the misses
-// overlap. See journal/event-loops.md.
+// following its pointers takes one cache miss after another. The misses of independent
+// reads overlap. See journal/event-loops.md.
 package prefetch
 
 import "unsafe"
 
-// Region is a range of addresses. It is only a hint: it keeps nothing alive, and loading
-// one that was freed has no effect on the program. The zero value is empty.
-type Region struct{ start, end uintptr }
+// cacheLineSize is the least on amd64 and arm64.
+const cacheLineSize = 64
 
-// GetRegion returns the memory of *object, which should be on the heap.
-func GetRegion[T any](object *T) Region {
-	start := uintptr(unsafe.Pointer(object))
-	return Region{start, start + unsafe.Sizeof(*object)}
+// Region is the memory of one object, which it keeps reachable. The zero value is empty.
+type Region struct {
+	start unsafe.Pointer
+	size  uintptr
 }
 
-// Load starts to load the region into the cache, and does not wait for it.
-func (r Region) Load() { loadLines(r.start, r.end) }
+// GetRegion returns the memory of *object, which is empty if object is nil.
+func GetRegion[T any](object *T) Region {
+	if object == nil {
+		return Region{}
+	}
+	return Region{unsafe.Pointer(object), unsafe.Sizeof(*object)}
+}
+
+// Load reads each cache line of the region. It discards the values, so another
+// goroutine may write the region meanwhile.
+func (r Region) Load() {
+	if r.size > 0 {
+		r.readLines()
+	}
+}
+
+// readLines returns a sum and is not inlined, so that the compiler keeps the reads.
+//
+//go:noinline
+//go:norace
+func (r Region) readLines() (sum byte) {
+	for offset := uintptr(0); offset < r.size; offset += cacheLineSize {
+		sum += *(*byte)(unsafe.Add(r.start, offset))
+	}
+	return sum + *(*byte)(unsafe.Add(r.start, r.size-1))
+}

@@ -18,7 +18,7 @@ func TestEveryRegionOfATLSConnectionIsFound(t *testing.T) {
 		testenv.RequireNoError(t, err)
 		s := LocateTLSState(connection)
 		for index, region := range []Region{s.connection, s.inputBuffer, s.readCipher[0], s.readCipher[1], s.writeCipher[0], s.writeCipher[1]} {
-			if region.end <= region.start {
+			if region.size == 0 {
 				t.Errorf("%s: region %d is empty; adapt LocateTLSState to this Go release", tls.VersionName(config.MaxVersion), index)
 			}
 		}

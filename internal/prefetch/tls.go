@@ -26,7 +26,7 @@ func LocateTLSState(connection *tls.Conn) TLSState {
 		writeCipher: locateCipher(getField(root, "out")),
 	}
 	if buffer := getField(getField(root, "rawInput"), "buf"); buffer.Kind() == reflect.Slice {
-		state.inputBuffer = Region{buffer.Pointer(), buffer.Pointer() + uintptr(min(buffer.Cap(), inputPrefixSize))}
+		state.inputBuffer = Region{buffer.UnsafePointer(), uintptr(min(buffer.Cap(), inputPrefixSize))}
 	}
 	return state
 }
@@ -67,5 +67,5 @@ func getTargetRegion(pointer reflect.Value) Region {
 	if pointer.Kind() != reflect.Pointer || pointer.IsNil() {
 		return Region{}
 	}
-	return Region{pointer.Pointer(), pointer.Pointer() + pointer.Type().Elem().Size()}
+	return Region{pointer.UnsafePointer(), pointer.Type().Elem().Size()}
 }
