@@ -101,6 +101,7 @@ longer archive flush interval that was then removed.
 
 Those builds prefetch with an assembly instruction. A later build with all prefetching disabled was invalid in its one run on 26
 cores: p99 was 163 ms and the worst freeze 1,111 ms, with no violation. It had no control run, so the machine's drift may be part of that.
+It passed its one run on 32 cores, with a p99 of 84 ms.
 
 ## What is left
 
