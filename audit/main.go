@@ -33,13 +33,15 @@ var scenarios = map[string]scenario{
 	"encoders":     {3, 3, runEncoderScenario},
 	"recovery":     {2, 4, runRecoveryScenario},
 	"abandonment":  {2, 3, runAbandonmentScenario},
+	"capacity":     {2, 3, runCapacityScenario},
+	"relays":       {3, 3, runRelayScenario},
 	"random":       {6, 4, runRandomScenario},
 }
 
 func main() {
 	binary := flag.String("binary", "", "path of the tuvalo program (required)")
 	seed := flag.Uint64("seed", 1, "seed of the fault schedules")
-	names := flag.String("scenarios", "live,origins,coordinators,archive,encoders,recovery,abandonment,random", "scenarios to run in parallel")
+	names := flag.String("scenarios", "live,origins,coordinators,archive,encoders,recovery,abandonment,capacity,relays,random", "scenarios to run in parallel")
 	flag.Parse()
 	var err error
 	if name := os.Getenv(scenarioVariable); *binary == "" {

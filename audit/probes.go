@@ -111,6 +111,25 @@ func (r *run) probeViewerMessages(grant wire.Grant, ticket wire.Ticket) {
 	}
 }
 
+// probeEncoderLimits exceeds the message size and the message rate, each in a match of its own.
+func (r *run) probeEncoderLimits() {
+	for name, test := range map[string]struct {
+		message  []byte
+		count    int
+		expected string
+	}{
+		"oversized-message": {wire.EncodeJSON(wire.TypePause, wire.Object{"padding": strings.Repeat("a", 16380)}), 1, "bad_request"},
+		"unknown-type":      {[]byte{31}, 1, "bad_request"},
+		"12000-heartbeats":  {wire.EncodeBinary(wire.TypeHeartbeat, byte(0), record.FrameID{Epoch: 1}), 12000, "rate_limited"},
+	} {
+		grant := r.acquireGrant(name)
+		actual := r.client.ProbeSocket(grant.Origins[0], r.client.EncodePublish(grant, defaultStream), func(int64) [][]byte {
+			return slices.Repeat([][]byte{test.message}, test.count)
+		})
+		r.expectResult("publisher sends "+name, actual, test.expected)
+	}
+}
+
 // probeFrames sends a valid keyframe and then an invalid frame, each pair in a match of its own.
 func (r *run) probeFrames() {
 	for name, invalidate := range map[string]func(*record.Frame){

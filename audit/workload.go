@@ -19,11 +19,12 @@ import (
 
 var (
 	defaultStream     = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 2 * time.Second}
-	highBitrateStream = wire.StreamOptions{BitrateKbps: 1500, KeyframeInterval: 2 * time.Second}
+	highBitrateStream = wire.StreamOptions{BitrateKbps: 1500, KeyframeInterval: 2 * time.Second, SendsStarting: true}
+	startingStream    = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 2 * time.Second, SendsStarting: true}
 	idleStream        = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 2 * time.Second, IdleDuration: 3100 * time.Millisecond}
 	maxBitrateStream  = wire.StreamOptions{BitrateKbps: 48_000, KeyframeInterval: 2 * time.Second}
 	longGOPStream     = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 20 * time.Second}
-	budgetedStream    = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 20 * time.Second, HasKeyframeBudget: true}
+	budgetedStream    = wire.StreamOptions{BitrateKbps: 600, KeyframeInterval: 20 * time.Second, HasKeyframeBudget: true, SendsStarting: true}
 )
 
 type audience map[record.Class]int
@@ -101,6 +102,7 @@ func (r *run) startViewers(ctx context.Context, match string, stream wire.Stream
 			r.clients.Go(func() {
 				// Placement puts a small audience on one relay, so half of the viewers start at another candidate.
 				options := wire.ViewerOptions{Class: class, RateKbps: stream.BitrateKbps * (30 + index%4*15) / 100, FirstRelayIndex: index % 2 * (index/2 + 1)}
+				options.SendsLinkRate = (index+index/4)%2 == 0 // Eight viewers cover each rate with and without it.
 				client := r.newScopedClient("watch", match)
 				if class == record.Shaped {
 					client.DialSocket = r.CreateShapedLink(options.RateKbps)
@@ -160,11 +162,11 @@ func (r *run) startShortMatches() (stop func()) {
 	return r.repeatInBackground(time.Second, func(iteration int) {
 		match := fmt.Sprintf("short-%d", iteration)
 		grant, code := r.client.RequestGrant(match)
-		r.expectResult("grant for "+match, code, "ok", "unavailable")
+		r.expectResult("grant for "+match, code, "ok", "unavailable", "overloaded")
 		if code != "ok" {
 			return
 		}
-		stream := wire.StreamOptions{BitrateKbps: 200, KeyframeInterval: 2 * time.Second}
+		stream := wire.StreamOptions{BitrateKbps: 200, KeyframeInterval: 2 * time.Second, SendsStarting: iteration%2 == 0}
 		p := r.startEncoder(grant, stream, cluster.ClientAddress)
 		r.startViewers(r.ctx, match, stream, audience{record.Fast: 2})
 		time.Sleep(time.Duration(500+iteration%7*400) * time.Millisecond)

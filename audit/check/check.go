@@ -70,12 +70,13 @@ func evaluateCheck(history *record.Record, evaluate func(*checker)) result {
 // FormatReport runs all checks on the record of a finished scenario.
 func FormatReport(history *record.Record) (report string, violationCount int) {
 	var text strings.Builder
-	connectionCount, gapCount := 0, 0
+	connectionCount, gapCount, linkRateCount := 0, 0, 0
 	for _, replay := range history.Replays {
 		gapCount += len(replay.Gaps)
 	}
 	for _, viewer := range history.Viewers {
 		connectionCount += len(viewer.Connections)
+		linkRateCount += viewer.LinkRateCount
 	}
 	fmt.Fprintf(&text, "%d node faults, %d encoders, %d viewers on %d connections, %d replays with %d gaps, %d scheduling stalls\n",
 		history.FaultCount, len(history.Encoders), len(history.Viewers), connectionCount, len(history.Replays), gapCount, len(history.Stalls))
@@ -85,7 +86,7 @@ func FormatReport(history *record.Record) (report string, violationCount int) {
 			activationCounts[activation.Reason]++
 		}
 	}
-	fmt.Fprintf(&text, "activations by reason: %v\n", activationCounts)
+	fmt.Fprintf(&text, "%d requests with link_kbps; activations by reason: %v\n", linkRateCount, activationCounts)
 	for _, check := range checks {
 		r := evaluateCheck(history, check.evaluate)
 		fmt.Fprintf(&text, "%-17s %8d %-11s %6d violations %6d excused %6d invalid\n",

@@ -21,7 +21,7 @@ import (
 
 const (
 	firstHostNumber = 10
-	maxHostCount    = 32
+	maxHostCount    = 64
 )
 
 // Config describes a cluster with three coordinators and two origins.

@@ -93,3 +93,6 @@ func Pause(nodes ...*Node) (resume func()) {
 		}
 	}
 }
+
+// AddFlags adds flags to every later start of the node.
+func (n *Node) AddFlags(flags ...string) { n.arguments = append(n.arguments, flags...) }

@@ -113,6 +113,7 @@ type Viewer struct {
 	SawMatchEnded    bool      // It stopped on match_ended.
 	Connections      []Connection
 	RateKbps         int // The read or link rate of the classes that have one.
+	LinkRateCount    int // Subscribe and Resume messages with link_kbps.
 	Errors           []string
 	Events           []Event
 }

@@ -114,6 +114,18 @@ func (c *connection) send(message []byte) {
 	}
 }
 
+// sendAll blocks while the outgoing queue is full, until ctx is canceled.
+func (c *connection) sendAll(ctx context.Context, messages [][]byte) {
+	for _, message := range messages {
+		select {
+		case c.outgoing <- message:
+			c.unwrittenCount.Add(1)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // ProbeSocket sends first and, after Accept, the messages of buildMessages, which gets the server's clock. It returns
 // the Error's code, "closed" or "timeout". If buildMessages is nil, an Accept returns "accepted".
 func (c *Client) ProbeSocket(endpoint Endpoint, first []byte, buildMessages func(serverTime int64) [][]byte) string {
@@ -136,9 +148,7 @@ func (c *Client) ProbeSocket(endpoint Endpoint, first []byte, buildMessages func
 			case messageType == TypeAccept && buildMessages == nil:
 				return "accepted"
 			case messageType == TypeAccept:
-				for _, message := range buildMessages(body.ServerTime) {
-					conn.send(message)
-				}
+				go conn.sendAll(ctx, buildMessages(body.ServerTime))
 			}
 		}
 	}

@@ -61,8 +61,9 @@ type Grant struct {
 }
 
 // openResponse tries each coordinator once. It returns a body and "ok", or nil and an error code.
+// If all fail, the code is "overloaded" only if each answered with it.
 func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
-	firstIndex := int(c.requestCount.Add(1))
+	firstIndex, overloadedCount := int(c.requestCount.Add(1)), 0
 	for i := range c.Coordinators {
 		request, err := http.NewRequest(method, c.Coordinators[(firstIndex+i)%len(c.Coordinators)]+path, nil)
 		if err != nil {
@@ -81,7 +82,10 @@ func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
 			body.Code = response.Status
 		}
 		response.Body.Close()
-		if response.StatusCode != http.StatusServiceUnavailable {
+		if body.Code == "overloaded" {
+			overloadedCount++
+		}
+		if response.StatusCode != http.StatusServiceUnavailable || overloadedCount == len(c.Coordinators) {
 			return nil, body.Code
 		}
 	}

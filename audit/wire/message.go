@@ -66,6 +66,7 @@ type fields struct {
 	Last          record.FrameID
 	Code, Message string
 	TargetKbps    int            `json:"target_kbps"`
+	LinkKbps      int            `json:"link_kbps"`
 	HasRoots      bool           `json:"has_roots"`
 	RootsStarved  bool           `json:"roots_starved"`
 	RootsNewest   record.FrameID `json:"roots_newest"`

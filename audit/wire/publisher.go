@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	originTimeout = 4 * time.Second
-	flushTimeout  = 500 * time.Millisecond
+	originTimeout    = 4 * time.Second
+	flushTimeout     = 500 * time.Millisecond
+	redialDelay      = 250 * time.Millisecond
+	minOverloadDelay = 800 * time.Millisecond
+	maxOverloadDelay = 4 * time.Second
 )
 
 // origin is a publisher's view of one origin. Its connection is nil between attempts.
@@ -22,6 +25,8 @@ type origin struct {
 	status             fields
 	lastSent, lastPing time.Time
 	nextDial           time.Time
+	overloadDelay      time.Duration // Doubles with each overloaded, until a connection closes for another reason.
+	isOverloaded       bool          // The current connection got overloaded.
 	lastStarved        time.Time
 	silence            record.Interval
 	pongs              pongHistory
@@ -51,12 +56,13 @@ type StreamOptions struct {
 	KeyframeInterval  time.Duration
 	IdleDuration      time.Duration // The encoder alternates between this long with frames and this long without.
 	HasKeyframeBudget bool          // Without it, only the origins limit requested keyframes.
+	SendsStarting     bool          // Publish has the optional field starting until the first Activate.
 }
 
 // EncodePublish returns the Publish message for grant.
 func (c *Client) EncodePublish(grant Grant, options StreamOptions) []byte {
 	return EncodeJSON(TypePublish, Object{
-		"match": grant.Match, "token": c.Token, "grant": grant.Signed, "client_time_us": toClock(time.Now()),
+		"match": grant.Match, "token": c.Token, "grant": grant.Signed, "client_time_us": toClock(time.Now()), "starting": options.SendsStarting,
 		"config": Object{"epoch": grant.Epoch, "codec": "vp8", "width": 640, "height": 360, "bitrate_kbps": options.BitrateKbps, "keyframe_interval_ms": options.KeyframeInterval.Milliseconds()},
 	})
 }
@@ -162,6 +168,7 @@ func (p *publisher) activateOrigin(next *origin, reason string, now time.Time) {
 		o.pongs = pongHistory{leastRoundTrip: o.pongs.leastRoundTrip}
 	}
 	p.active, p.lastMove, next.lastHeard = next, now, now
+	p.options.SendsStarting = false
 	p.history.Activations = append(p.history.Activations, record.Activation{Time: now, Node: next.node, SavedThrough: p.savedThrough, Reason: reason})
 	next.send(EncodeJSON(TypeActivate, Object{"saved_through": p.savedThrough, "target_kbps": p.targetKbps, "has_keyframe_budget": p.options.HasKeyframeBudget}))
 	for index := p.findFirstKeptIndex(now); index < len(p.history.Frames); index++ {
@@ -182,7 +189,11 @@ func (p *publisher) handleEvent(e event) {
 		o.lastPing = time.Now() // Publish and Accept give the first round trip.
 		o.send(p.client.EncodePublish(p.grant, p.options))
 	case e.isClosed:
-		*o = origin{endpoint: o.endpoint, nextDial: e.time.Add(250 * time.Millisecond)}
+		var overloadDelay time.Duration
+		if o.isOverloaded {
+			overloadDelay = min(max(2*o.overloadDelay, minOverloadDelay), maxOverloadDelay)
+		}
+		*o = origin{endpoint: o.endpoint, nextDial: e.time.Add(max(redialDelay, overloadDelay)), overloadDelay: overloadDelay}
 		if p.active == o {
 			p.active = nil
 		}
@@ -227,6 +238,7 @@ func (p *publisher) handleMessage(o *origin, e event) {
 		history.EndConfirmed, p.isStopped = e.time, true
 	case TypeError:
 		history.Errors = append(history.Errors, body.Code+": "+body.Message)
-		p.isStopped = body.Code != "unavailable" && body.Code != "overloaded"
+		o.isOverloaded = body.Code == "overloaded"
+		p.isStopped = body.Code != "unavailable" && !o.isOverloaded
 	}
 }

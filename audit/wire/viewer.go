@@ -49,6 +49,7 @@ type viewer struct {
 	reception   reception
 	ackInterval time.Duration
 	cursor      *cursor
+	linkKbps    int // From the latest Delivery.
 	lastAction  time.Time
 	keyframe    record.FrameID
 }
@@ -56,8 +57,9 @@ type viewer struct {
 // ViewerOptions selects a viewer's behavior.
 type ViewerOptions struct {
 	Class           record.Class
-	RateKbps        int // The read rate of a slow viewer.
-	FirstRelayIndex int // The candidate of each ticket to try first.
+	RateKbps        int  // The read rate of a slow viewer.
+	FirstRelayIndex int  // The candidate of each ticket to try first.
+	SendsLinkRate   bool // Subscribe and Resume have the optional link_kbps.
 }
 
 // WatchMatch watches until ctx or the match ends.
@@ -98,6 +100,17 @@ func (v *viewer) adoptTicket(ticket Ticket) {
 
 func (v *viewer) logEvent(format string, arguments ...any) {
 	v.history.Events = append(v.history.Events, record.Event{Time: time.Now(), Text: fmt.Sprintf(format, arguments...)})
+}
+
+// encodeRequest returns a Subscribe or Resume with the fields of body, the cursor and the optional link rate.
+func (v *viewer) encodeRequest(messageType byte, body Object) []byte {
+	body["cursor"] = v.cursor
+	if v.options.SendsLinkRate && v.linkKbps > 0 {
+		body["link_kbps"] = v.linkKbps
+		v.history.LinkRateCount++
+		v.logEvent("send link_kbps %d", v.linkKbps)
+	}
+	return EncodeJSON(messageType, body)
 }
 
 func (v *viewer) fetchTicket() {
@@ -155,7 +168,7 @@ func (v *viewer) maintainConnections(ctx context.Context) {
 			v.closeConnection(attempt)
 		case attempt.isAccepted && (attempt.state == stateHealthy || isActiveLost):
 			v.activateConnection(attempt)
-			attempt.send(EncodeJSON(TypeResume, Object{"cursor": v.cursor}))
+			attempt.send(v.encodeRequest(TypeResume, Object{}))
 		case attempt.state >= stateStarved:
 			v.closeConnection(attempt)
 		}
@@ -215,8 +228,8 @@ func (v *viewer) handleEvent(e event) {
 		v.logEvent("%s closed", conn.node)
 		v.closeConnection(conn)
 	case e.isOpened:
-		conn.send(EncodeJSON(TypeSubscribe, Object{
-			"match": v.history.Match, "token": v.client.Token, "route": v.ticket.Route, "cursor": v.cursor,
+		conn.send(v.encodeRequest(TypeSubscribe, Object{
+			"match": v.history.Match, "token": v.client.Token, "route": v.ticket.Route,
 			"base_layer_only": v.history.Class == record.BaseLayer, "paused": v.active != nil, "client_time_us": toClock(time.Now()),
 		}))
 		if v.active == nil {
@@ -237,6 +250,7 @@ func (v *viewer) handleMessage(e event) {
 		conn.state = e.message[1]
 	case TypeDelivery:
 		v.logEvent("%s", e.message[1:])
+		v.linkKbps = body.LinkKbps
 		v.ackInterval = time.Duration(body.AckIntervalMs) * time.Millisecond
 	case TypeStreamConfig:
 		v.reception.configEpoch = body.Epoch
@@ -310,7 +324,7 @@ func (v *viewer) performClassAction() {
 		v.cursor.BaseSequence = 0
 		v.history.ResetIndexes = append(v.history.ResetIndexes, len(v.history.Frames))
 	case v.reception.isPaused && rand.N(3) == 0:
-		v.active.send(EncodeJSON(TypeResume, Object{"cursor": v.cursor}))
+		v.active.send(v.encodeRequest(TypeResume, Object{}))
 		v.reception.isPaused = false
 	case v.history.Class == record.Pausing && elapsed > 1500*time.Millisecond:
 		v.active.send(EncodeJSON(TypePause, Object{}))

@@ -1,0 +1,65 @@
+//go:build linux
+
+package main
+
+import (
+	"strconv"
+	"time"
+
+	"tuvalo.example/spectator/audit/record"
+	"tuvalo.example/spectator/audit/wire"
+)
+
+// runCapacityScenario fills both origins to --max-matches. New matches must be refused, while running ones fail over
+// and restart their encoders without loss.
+func runCapacityScenario(r *run) {
+	const maxMatchCount = 2
+	r.probeEncoderLimits()
+	for _, node := range r.Origins {
+		node.AddFlags("--max-matches", strconv.Itoa(maxMatchCount))
+	}
+	r.injectFaults(faultKill, r.Origins...)()
+	r.waitUntilRecovered("restart with --max-matches")
+	surplus := r.acquireGrant("surplus")
+	var publications []*publication
+	for index := range maxMatchCount * len(r.Origins) {
+		publications = append(publications, r.startMatch("running-"+strconv.Itoa(index), startingStream, audience{record.Fast: 4}))
+		time.Sleep(500 * time.Millisecond)
+	}
+	time.Sleep(3 * time.Second)
+	for index := range 10 {
+		_, code := r.client.RequestGrant("refused-" + strconv.Itoa(index))
+		r.expectResult("grant while every origin is full", code, "overloaded")
+		for _, origin := range surplus.Origins {
+			r.expectResult("new match at the full "+origin.Node, r.client.ProbeSocket(origin, r.client.EncodePublish(surplus, startingStream),
+				func(int64) [][]byte { return [][]byte{wire.EncodeJSON(wire.TypeActivate, wire.Object{})} }), "overloaded")
+		}
+	}
+	publications[0].crash()
+	time.Sleep(1200 * time.Millisecond)
+	publications[0] = r.startMatch("running-0", startingStream, nil)
+	time.Sleep(4 * time.Second)
+	for index, kind := range []fault{faultKill, faultPause, faultIsolate, faultDrain} {
+		r.applySingleFault(kind, r.Origins[index%2])
+	}
+	r.endMatches(publications...)
+	later := r.startMatch("later", startingStream, audience{record.Fast: 4})
+	time.Sleep(3 * time.Second)
+	r.endOnRestartedOrigin(later)
+	r.finishScenario(later)
+	r.probeEndedMatch(later)
+}
+
+// endOnRestartedOrigin requires that an origin that has reached no quorum since its restart does not confirm an End.
+func (r *run) endOnRestartedOrigin(p *publication) {
+	restart := r.injectFaults(faultKill, r.Coordinators[1:]...)
+	for _, origin := range r.Origins {
+		r.injectFault(faultKill, origin)()
+		time.Sleep(5 * time.Second)
+	}
+	p.end()
+	time.Sleep(3 * time.Second)
+	r.expectResult("End on a restarted origin without a quorum", p.getOutcome(), "running")
+	restart()
+	r.waitUntilRecovered("End without a quorum")
+}
