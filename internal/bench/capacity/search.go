@@ -28,7 +28,7 @@ func searchLargest(guess int, step float64, passes func(viewerCount int) (bool, 
 		count = min(max(count, highestPass+viewerCountStep), lowestFailure-viewerCountStep)
 		isRepeat := len(failures) > 1 && lowestFailure <= max(int(searchTolerance*float64(highestPass)), highestPass+viewerCountStep)
 		if isRepeat {
-			count, failures = lowestFailure, failures[:len(failures)-1]
+			count, failures, step = lowestFailure, failures[:len(failures)-1], fineStep
 		}
 		switch passed, err := passes(count); {
 		case err != nil:
