@@ -6,6 +6,10 @@ handshakes, when refusing is wrong. So the engine predicts the steady cost of th
 bytes, and calibrates one factor against its CPU time. The egress limit has no default, because a process cannot
 tell its own saturated link from many slow viewers.
 
+The model assumes 11 writes per second and session. At 12, a trial with 6,000 fast viewers had refusals in one of three runs. At 10,
+5,200 mixed viewers had the first refusals only at a p99 of about 140 ms. With 11, the first 3,000 viewers of `overload` missed no
+frame, at a p99 of 163 / 163 / 230 ms against 517 / 146 / 166 at `0c28fc3`, on a disturbed host.
+
 ## 150% of capacity (`scenarios/overload.yaml`)
 
 | Version | p99 of the first 3,000 viewers, ms | Their frames missed |

@@ -39,7 +39,7 @@ cores (11.8 and 11.4 in a round that the host disturbed). The send system call w
 
 **Garbage collection.** With one seed, `GOGC=50` saved 23 MiB at no cost and became the default. Three seeds at 5,200
 viewers reversed that. The rings are most of the steady allocation, so reusing their buffers should gain the last row's latency
-without its memory. That was not built.
+without its memory. It was built later (below).
 
 | `GOGC` | p99, ms | RSS, MiB |
 |---|---|---|
@@ -59,6 +59,28 @@ without its memory. That was not built.
 Changing to cubic later recovers nothing, presumably because the socket keeps pacing. Starting everybody on cubic
 (`experiments/fanout`) cost distant fast viewers 54 frames at 1% loss where bbr lost none. So only short paths start on
 cubic. Every simulated link is such a path, so the benchmarks omit a cost that distant viewers have.
+
+## Towards 3,100 viewers per core
+
+A trace of every run at 5,400 viewers showed four causes of the tail. These runs were on a busy family 26 machine.
+
+| Cause | Change | Its own effect |
+|---|---|---|
+| The first access to each session and its TLS state misses the cache | Prefetch instructions in assembly | 31.9 to 30.1 µs per run, alternating within one trial. Not kept: the system is written in Go |
+| The same | Independent plain reads (`internal/prefetch`) | 30.6 to 29.1 and 29.4 to 28.2 µs on the two loops, with 1 to 2% fewer bytes per run |
+| Collections take 12 to 24 ms of CPU at 4,000 viewers | Rings reuse the buffers of evicted frames | One every 6.5 s before, and none in the last 30 s of the run after |
+| A keyframe and two frames can exceed `maxWriteSize`, and the rest waited a second round | A live viewer continues at once | At 8 Mbit/s, p99 101 / 49 ms against 108 / 96, and p99.9 133 / 67 against 179 / 152 |
+| One core was 12% slower, and its viewers waited 87 ms against 68 | A loop takes batches from an older queue | None shown: at 5,000 viewers, p99 119 / 108 / 77 ms against 105 / 104 / 91. Kept for unequal cores, which these runs did not control |
+
+All four changes, with the assembly, alternating with `5f04de5` on family 25: at 6,000 viewers p99 was 137 / 174 / 100 ms
+with 0 / 60 / 0 refusals, against 140 / 174 / 134 ms with 399 / 573 / 85.
+
+Whole searches did not confirm a gain: 2,810 / 2,550 / 2,100 viewers per core against 2,850 / 2,715 / 2,235 at `0c28fc3`. The host
+got slower throughout; the virtual CPUs waited 2 s for it in the first round and 545 s in the last.
+
+The roofline of 4,000 per core was a wrong guess. A viewer-frame still costs 11 µs at a p50 of 45 to 53 ms, which is about three
+frames per write, so this machine's limit is near 3,050. In that state AES-GCM is 22% of the profile, the kernel's copy 10% and
+the copies around `crypto/tls` 4%.
 
 ## What remains
 

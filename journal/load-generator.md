@@ -62,3 +62,21 @@ Offering only X25519 would be cheaper, but would also spare the relay work that 
 The time of the read was the first choice. A loop decrypts one keyframe for hundreds of viewers in turn, so its own queue
 counted as frame age, and a late poll could not tell a frame that left the relay at 1.99 s from one that left at 2.003 s.
 `SO_TIMESTAMPNS` gives the kernel's receive time of the last byte read, which is still an upper bound for earlier bytes.
+
+## A fair result for Nchan
+
+Nchan had got 1,500 viewers per core at `5f04de5` and 1,165 later, and the load generator's changes were the suspect. That was a
+wrong guess. Alternating searches gave 1,300 / 1,365 / 1,365 with the old generator and 1,080 / 1,365 / 1,365 with the new one.
+
+In the low search, Nchan's cost rose from 20 to 26 µs per viewer-frame for half a minute, presumably because of the host's other load.
+Nchan cannot coalesce, so that fails a trial at 80% of its capacity, and the search never tried above a failure. It now repeats
+the failure that would end it, for both systems. A longer slow period still lowers a result: on a disturbed host the new search
+gave 1,150 / 1,120 / 1,210, where the first two would have ended at 1,020 and 970.
+
+| Variant of Nchan's trial | p99 with it, ms | Without, ms | Kept |
+|---|---|---|---|
+| No huge pages or forced collection in the generator; 2,900 viewers | 154 / 287 / 420 | 147 / 635 / 77 | No |
+| cubic for the system's bbr; 2,900 viewers | 182 / 140 / 129 | The same runs | No; the CPU cost is equal |
+| `tcp_nodelay off`; 2,400 viewers, both at the same time on a busy machine | 138 / 174 / 137 / 233 | 911 / 1,802 / 256 / 202 | Yes; 2% less CPU |
+
+Nchan's viewers had also run with the default `GOGC`, and Tuvalo's with 600. Both now use 600.
