@@ -3,7 +3,9 @@
 package main
 
 import (
+	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/audit/cluster"
@@ -35,8 +37,15 @@ func runAbandonmentScenario(r *run) {
 	r.replayAllMatches()
 
 	abandoned := r.startMatch("abandoned", defaultStream, nil)
+	// The record omits this viewer, because match_end would compare its End with that of the later epoch.
+	var viewerEnd atomic.Pointer[record.FrameID]
+	r.clients.Go(func() {
+		viewerEnd.Store(r.client.WatchMatch(r.ctx, "abandoned", wire.ViewerOptions{Class: record.Fast}).End)
+	})
 	time.Sleep(3 * time.Second)
 	abandoned.crash()
+	<-abandoned.stopped
+	last := record.FrameID{Epoch: abandoned.grant.Epoch, Sequence: uint32(len(abandoned.history.Frames))}
 	requestTicket := func() string {
 		_, code := r.client.RequestTicket("abandoned")
 		return code
@@ -44,6 +53,7 @@ func runAbandonmentScenario(r *run) {
 	time.Sleep(abandonTimeout - 5*time.Second)
 	r.expectResult("ticket before the abandon timeout", requestTicket(), "ok")
 	r.waitUntil("ticket after the abandon timeout", "match_ended", requestTicket)
+	r.waitUntil("viewer's End of an abandoned match", fmt.Sprint(&last), func() string { return fmt.Sprint(viewerEnd.Load()) })
 	r.replayAllMatches()
 	resumed := r.startMatch("abandoned", defaultStream, audience{record.Fast: 3})
 	r.probeEndedMatch(ended)

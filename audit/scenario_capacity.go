@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"tuvalo.example/spectator/audit/cluster"
 	"tuvalo.example/spectator/audit/record"
 	"tuvalo.example/spectator/audit/wire"
 )
@@ -20,7 +21,7 @@ func runCapacityScenario(r *run) {
 	}
 	r.injectFaults(faultKill, r.Origins...)()
 	r.waitUntilRecovered("restart with --max-matches")
-	surplus := r.acquireGrant("surplus")
+	surplus, secondSurplus := r.acquireGrant("surplus"), r.acquireGrant("surplus-without-starting")
 	var publications []*publication
 	for index := range maxMatchCount * len(r.Origins) {
 		publications = append(publications, r.startMatch("running-"+strconv.Itoa(index), startingStream, audience{record.Fast: 4}))
@@ -35,6 +36,8 @@ func runCapacityScenario(r *run) {
 				func(int64) [][]byte { return [][]byte{wire.EncodeJSON(wire.TypeActivate, wire.Object{})} }), "overloaded")
 		}
 	}
+	publications[1] = r.replaceMatchAtCapacity(publications[1], surplus, startingStream)
+	publications[2] = r.replaceMatchAtCapacity(publications[2], secondSurplus, defaultStream)
 	publications[0].crash()
 	time.Sleep(1200 * time.Millisecond)
 	publications[0] = r.startMatch("running-0", startingStream, nil)
@@ -48,6 +51,28 @@ func runCapacityScenario(r *run) {
 	r.endOnRestartedOrigin(later)
 	r.finishScenario(later)
 	r.probeEndedMatch(later)
+}
+
+// replaceMatchAtCapacity starts an encoder with grant while both origins are full. It must save frames only after the
+// match of running has ended.
+func (r *run) replaceMatchAtCapacity(running *publication, grant wire.Grant, stream wire.StreamOptions) *publication {
+	waiting := r.startEncoder(grant, stream, cluster.ClientAddress)
+	time.Sleep(3 * time.Second)
+	fullUntil := time.Now()
+	r.endMatches(running)
+	time.Sleep(6 * time.Second) // Exceeds the publisher's longest backoff after overloaded.
+	deadline := time.Now()
+	r.clients.Go(func() {
+		<-waiting.stopped
+		result := "ok"
+		if saved := waiting.history.Saved; len(saved) == 0 || saved[0].Time.After(deadline) {
+			result = "not admitted after an End"
+		} else if saved[0].Time.Before(fullUntil) {
+			result = "admitted by a full origin"
+		}
+		r.expectResult("admission of "+grant.Match, result, "ok")
+	})
+	return waiting
 }
 
 // endOnRestartedOrigin requires that an origin that has reached no quorum since its restart does not confirm an End.

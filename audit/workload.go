@@ -219,10 +219,19 @@ func (r *run) replayAllMatches() {
 }
 
 // finishScenario ends and replays the matches, and leaves viewers the time that they have to learn of the end.
+// Every coordinator must then refuse tickets.
 func (r *run) finishScenario(publications ...*publication) {
 	r.logStep("end the matches")
 	r.endMatches(publications...)
 	deadline := time.Now().Add(check.EndTimeout + time.Second)
 	r.replayAllMatches()
 	time.Sleep(time.Until(deadline))
+	for _, url := range r.PublicURLs {
+		client := *r.client
+		client.Coordinators = []string{url}
+		for _, p := range publications {
+			_, code := client.RequestTicket(p.grant.Match)
+			r.expectResult("ticket for the ended "+p.grant.Match+" at "+url, code, "match_ended")
+		}
+	}
 }
