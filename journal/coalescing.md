@@ -36,8 +36,8 @@ byte and 6 µs per acknowledgement. Cells are its viewers per core at a p99 of 1
 | A fast viewer's acknowledgement does not enqueue it | 2,649 / 2,717 / 2,738 / 2,792 | 2,683 / 2,833 / 2,881 / 2,888 |
 | That, and round robin | 2,621 / 2,710 / 2,751 / 2,792 | |
 | That, and a match's viewers spread over 20 ms | 2,649 / 2,785 / 2,772 / 2,826 | |
-| Weak viewers wait up to 150 ms while live ones wait over 70 ms (chosen) | As the first row | 2,956 / 3,148 / 3,168 / 3,216 |
+| Weak viewers wait up to 150 ms while live ones wait over 70 ms | As the first row | 2,956 / 3,148 / 3,168 / 3,216 |
 
 A threshold of 40 ms gained less, because live viewers then stay at two frames per write. Real trials at 5,200 mixed viewers did not
 confirm the model's 10%: p99 was 138 / 81 / 142 ms with the rule and 146 / 88 / 100 without. Weak viewers' base efficiency was
-0.838 / 0.851 / 0.833 against 0.848 / 0.855 / 0.855, and the two slow runs with the rule had refusals.
+0.838 / 0.851 / 0.833 against 0.848 / 0.855 / 0.855, and the two slow runs with the rule had refusals. So it was removed.

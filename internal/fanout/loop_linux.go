@@ -173,7 +173,7 @@ func getPriority(s *session) priority {
 		return priorityRelay
 	case s.pacer.isUrgent() && s.phase == phasePlaying, s.outputTruncated && s.class == classLive:
 		return priorityUrgent
-	case s.caughtUp && s.class != classReduced:
+	case s.caughtUp:
 		return priorityLive
 	}
 	return priorityBehind

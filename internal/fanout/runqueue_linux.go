@@ -21,14 +21,6 @@ const (
 // priority would starve it, because a loaded loop always has a live viewer to serve.
 const behindPenalty = 10 * time.Millisecond
 
-// While live viewers wait longer than maxLiveDelay, priorityBehind waits up to maxBehindDelay
-// and so absorbs the burst. The first exceeds two frame intervals, so that writes grow to three
-// frames first. The second keeps a heartbeat within the silence timeout. See journal/coalescing.md.
-const (
-	maxLiveDelay   = 70 * time.Millisecond
-	maxBehindDelay = 140 * time.Millisecond
-)
-
 // slotIndex identifies a session within its loop.
 type slotIndex int32
 
@@ -53,7 +45,7 @@ func (q *entryQueue) push(entry queueEntry) {
 	q.entries = append(q.entries, entry)
 }
 
-// runQueue yields relays first, then urgent viewers, and then mostly the viewer that has waited longest.
+// runQueue yields relays first, then urgent viewers, and then the viewer that has waited longest.
 type runQueue [priorityCount]entryQueue
 
 func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
@@ -63,9 +55,9 @@ func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
 	r[p].push(queueEntry{index: index, rank: now})
 }
 
-// getDelay returns how long the first entry with priority p has waited, or 0 if there is none.
-func (r *runQueue) getDelay(now time.Duration, p priority) time.Duration {
-	if q := &r[p]; !q.isEmpty() {
+// getLiveDelay returns how long the first viewer at the live edge has waited.
+func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
+	if q := &r[priorityLive]; !q.isEmpty() {
 		return now - q.entries[q.head].rank
 	}
 	return 0
@@ -82,30 +74,21 @@ func (r *runQueue) getOldestRank() time.Duration {
 	return oldest
 }
 
-func (r *runQueue) pop(now time.Duration) (index slotIndex, ok bool) {
-	q := &r[r.selectPriority(now)]
-	if q.isEmpty() {
+func (r *runQueue) pop() (index slotIndex, ok bool) {
+	best := &r[priorityRelay]
+	if best.isEmpty() {
+		best = &r[priorityUrgent]
+	}
+	if best.isEmpty() {
+		for p := priorityLive; p < priorityCount; p++ {
+			if q := &r[p]; !q.isEmpty() && (best.isEmpty() || q.entries[q.head].rank < best.entries[best.head].rank) {
+				best = q
+			}
+		}
+	}
+	if best.isEmpty() {
 		return 0, false
 	}
-	q.head++
-	return q.entries[q.head-1].index, true
-}
-
-// selectPriority returns a priority without entries only if none has any.
-func (r *runQueue) selectPriority(now time.Duration) priority {
-	switch {
-	case !r[priorityRelay].isEmpty():
-		return priorityRelay
-	case !r[priorityUrgent].isEmpty():
-		return priorityUrgent
-	case r[priorityLive].isEmpty():
-		return priorityBehind
-	case r[priorityBehind].isEmpty():
-		return priorityLive
-	}
-	liveDelay, behindDelay := r.getDelay(now, priorityLive), r.getDelay(now, priorityBehind)
-	if behindDelay > liveDelay && (liveDelay <= maxLiveDelay || behindDelay > maxBehindDelay) {
-		return priorityBehind
-	}
-	return priorityLive
+	best.head++
+	return best.entries[best.head-1].index, true
 }

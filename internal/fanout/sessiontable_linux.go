@@ -201,7 +201,7 @@ func (t *sessionTable) stealBatch(now time.Duration, buffer []task) []task {
 func (t *sessionTable) dequeueTasks(now time.Duration, buffer []task) []task {
 	batch := buffer[:0]
 	for range buffer {
-		index, ok := t.queue.pop(now)
+		index, ok := t.queue.pop()
 		if !ok {
 			break
 		}
@@ -211,7 +211,7 @@ func (t *sessionTable) dequeueTasks(now time.Duration, buffer []task) []task {
 		slot.state, slot.events, slot.schedule = slotRunning, 0, schedule{wakeTime: scheduler.Never}
 	}
 	t.oldestRank.Store(int64(t.queue.getOldestRank()))
-	t.liveDelay.Store(int64(t.queue.getDelay(now, priorityLive)))
+	t.liveDelay.Store(int64(t.queue.getLiveDelay(now)))
 	return batch
 }
 
