@@ -1,7 +1,7 @@
 # Making `wide_tree` tolerate a slower machine
 
 After [origin-cost.md](origin-cost.md), `wide_tree` took 28 of 32 cores. On a slow day the simulated viewers fell behind, and the
-run was invalid. The aim was 22 cores. **That was missed:** it takes 24 to 27 when it has 32. With prefetching, it passed when confined to 26.
+run was invalid. The aim was 22 cores. **That was missed:** it takes 24 to 27 when it has 32. Confined to 26 it is invalid.
 
 The machine is a virtual AMD EPYC. Other work, at a lower priority, used about 1 to 3 cores during the runs.
 
@@ -102,6 +102,10 @@ longer archive flush interval that was then removed.
 Those builds prefetch with an assembly instruction. A later build with all prefetching disabled was invalid in its one run on 26
 cores: p99 was 163 ms and the worst freeze 1,111 ms, with no violation. It had no control run, so the machine's drift may be part of that.
 It passed its one run on 32 cores, with a p99 of 84 ms.
+
+The assembly was removed, because the system is written in Go. With plain reads in its place, the scenario passed on 32 cores at 77 ms, and
+was invalid twice on 26, at 142 and 148 ms. Directly before the second of those, a build with the assembly and the longer flush interval
+passed there at 88 ms. So the loss is in the code, but which change caused it was not isolated.
 
 ## What is left
 
