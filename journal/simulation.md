@@ -31,3 +31,10 @@ that the checks can fail.
   only after a fault of an encoder, an origin, its own relay or an ancestor of that relay.
 - An event log showed that an encoder waking from its own pause moved to the standby origin for no reason. No check
   failed, because the move loses nothing.
+
+## A throttle that outlasted its fault
+
+After a change of the scheduler's timing, seed 1300 reported a fast viewer's lost GOP. The model had computed each packet's arrival at the
+throttled rate, so a viewer's acknowledgements stayed queued for 1.7 s after the throttle had ended, while new connections passed at once.
+The relay therefore looked healthy, and rightly sent nothing to a silent viewer. No real queue does that. A throttle's queue now empties
+when it ends. The seeds, faults and limits are unchanged.

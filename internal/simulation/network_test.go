@@ -68,7 +68,7 @@ func (s *socket) transmitPacket(size int, deliver func()) {
 	w, receiver := s.owner.world, s.peer.owner
 	arrival := w.now
 	if receiver.downlink != nil {
-		arrival = receiver.downlink.SendDown(w.now, size)
+		arrival = min(receiver.downlink.SendDown(w.now, size), receiver.downlinkEnd)
 	} else if s.owner.downlink != nil {
 		arrival = s.owner.downlink.SendUp(w.now)
 	}

@@ -18,7 +18,7 @@ func runActiveOriginFaults(seed uint64, period time.Duration, logf func(string, 
 		duration := w.drawDuration(period*6/7, period*8/7)
 		w.faults = append(w.faults, faultInterval{w.now, w.now + duration/2})
 		target := w.processes[w.encoders[w.getAssignment().Epoch].activeOrigin]
-		action, undo := w.injectFault(target)
+		action, undo := w.injectFault(target, w.now+duration/2)
 		w.logEvent("FAULT: %s %s for %v", action, target.id, duration/2)
 		w.scheduleEvent(w.now+duration/2, nil, undo)
 		w.runUntil(w.now + duration)

@@ -77,6 +77,7 @@ type process struct {
 	clockOffset time.Duration
 	delay       time.Duration // one way, to the network's core
 	downlink    *link.Link    // nil if unlimited
+	downlinkEnd time.Duration // when downlink becomes unlimited, which empties its queue
 	sockets     []*socket
 	accept      func(*socket)
 	// afterEvent does the work that is due and returns the local time of the next.
@@ -89,7 +90,7 @@ type process struct {
 
 func (w *world) startProcess(id string, processRole role, delay time.Duration) *process {
 	p := &process{
-		world: w, id: id, role: processRole, delay: delay, wakeAt: transport.Never,
+		world: w, id: id, role: processRole, delay: delay, downlinkEnd: transport.Never, wakeAt: transport.Never,
 		clockOffset: w.drawDuration(time.Second, maxClockSkew), afterEvent: func() time.Duration { return transport.Never },
 	}
 	w.processes[id] = p

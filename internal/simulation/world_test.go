@@ -188,7 +188,7 @@ func (w *world) scheduleFault(start time.Duration) (end time.Duration) {
 		for _, v := range w.viewers {
 			v.recordFault(target)
 		}
-		action, undo := w.injectFault(target)
+		action, undo := w.injectFault(target, end)
 		w.totals[fmt.Sprintf("faults: %s %s", action, target.role)]++
 		w.logEvent("FAULT: %s %s until %v", action, target.id, end)
 		w.scheduleEvent(end, nil, undo)
@@ -202,7 +202,7 @@ var actionsByRole = map[role][]string{
 	roleRelay:   {"kill", "pause", "partition", "partition from relays", "drain", "throttle"},
 }
 
-func (w *world) injectFault(target *process) (action string, undo func()) {
+func (w *world) injectFault(target *process, end time.Duration) (action string, undo func()) {
 	switch action = drawItem(w.random, actionsByRole[target.role]...); action {
 	case "kill":
 		target.killProcess()
@@ -221,6 +221,7 @@ func (w *world) injectFault(target *process) (action string, undo func()) {
 		return action, target.resumeProcess
 	case "throttle":
 		target.downlink = &link.Link{Profile: link.NewConstant(float64(w.bitrateKbps)*(0.1+0.8*w.random.Float64()), 0, 0)}
+		target.downlinkEnd = end
 		return action, func() { target.downlink = nil }
 	case "partition":
 		w.partitions[target.id] = partitionFromAll
