@@ -38,3 +38,22 @@ After a change of the scheduler's timing, seed 1300 reported a fast viewer's los
 throttled rate, so a viewer's acknowledgements stayed queued for 1.7 s after the throttle had ended, while new connections passed at once.
 The relay therefore looked healthy, and rightly sent nothing to a silent viewer. No real queue does that. A throttle's queue now empties
 when it ends. The seeds, faults and limits are unchanged.
+
+An independent check confirmed that trace. The other consistent model, a throttle that lasts 0.3 to 2.5 s longer for all
+connections, also passes seed 1300. Seven checks detected their deliberate defects in at least as many of 150 seeds as before.
+No fault now stalls the acknowledgements of only one connection, as TCP's retransmission backoff can.
+
+## A first flight that looked like an outage
+
+With the corrected throttle, seeds 5266 and 10040 lost frames of a viewer with 1.5 times the bitrate and a round trip of
+334 and 244 ms. Its old relay recovered during the failover and sent a backlog over the same downlink. The new relay's first
+flight, over 1 s of the stream, stayed partly unacknowledged for more than `maxUnackedTime`. So the scheduler stopped sending
+although acknowledgements kept arriving, and the link was idle while the next base frame expired. Such a flight now stops
+sending only if an acknowledgement is also late. Both seeds pass.
+
+The simulation also omitted the handshake's and TCP's round trips, which it now passes. That was not the cause.
+
+A temporary variant throttled that viewer's relay in every fault, with round trips of 200 to 400 ms. Of 2,000 even seeds,
+9 failed on commit 0c28fc3 with the corrected throttle, 11 before this fix and 5 after it. Four of those five have round
+trips above 350 ms. In the fifth, a broadband viewer lost T1 frames while another relay was throttled for the second time.
+Their causes were not established.

@@ -35,6 +35,8 @@ const (
 // synchronized clocks, and it is the time that a viewer compares with the deadline.
 type linkModel struct {
 	sentBytes, ackedBytes uint64
+	// firstFlightBytes is what had been sent when the first acknowledgement arrived.
+	firstFlightBytes uint64
 	// drainTime is the predicted arrival time of the last byte sent.
 	drainTime time.Duration
 	// ackDueTime is when the driver should have read the next acknowledgement.
@@ -199,6 +201,7 @@ func (l *linkModel) recordArrival(now time.Duration, ack protocol.Ack) {
 	arrival := max(ack.ReceiveTime+l.clockOffset, last.sendTime)
 	sample := roundTripSample{duration: arrival - last.sendTime, byteCount: int(end - start)}
 	if l.ackedBytes == 0 {
+		l.firstFlightBytes = l.sentBytes
 		l.roundTrip.setLeast(now, sample)
 		l.rate.setLowerBound(int(end), arrival-l.log.getWrite(0).sendTime)
 		l.capacity.addDelivery(&l.log, delivery{endOffset: end, arrivalTime: arrival, burstBytes: burstBytes})

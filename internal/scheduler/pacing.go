@@ -250,8 +250,13 @@ func (s *Subscriber) canProbeWithFrame(now time.Duration, frame *ring.Frame) boo
 // isAckOverdue reports whether the link may be in an outage.
 func (s *Subscriber) isAckOverdue(now time.Duration) bool {
 	link := &s.link
+	isAckLate := link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
 	if !s.relay && (s.isWeak(now) || link.rate.isSlow() && now-s.fastTime >= fastMemory) {
-		return link.getOverdueTime(now) > weakOverdueLimit+link.rate.jitter/2
+		return isAckLate
+	}
+	if !isAckLate && s.wasPreviouslyFast() && link.ackedBytes < link.firstFlightBytes {
+		// The transfer time of a flight that fitsInFirstFlight allowed may exceed maxUnackedTime.
+		return false
 	}
 	return now-link.getOldestSendTime(now)-link.roundTrip.getPropagationTime() > link.ackInterval+maxUnackedTime
 }

@@ -3,10 +3,12 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/internal/ring"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -73,6 +75,38 @@ func TestDistantViewersLoseNoFrame(t *testing.T) {
 		}}
 		if count := viewers.countViolations(t, findFastViewerViolation); count > 0 {
 			t.Errorf("%s: %d viewers had a violation; expected 0", name, count)
+		}
+	}
+}
+
+func TestLongFirstFlightStopsSendingOnlyIfAcksStop(t *testing.T) {
+	const (
+		roundTrip = 200 * millisecond
+		linkKbps  = 3750
+	)
+	for name, test := range map[string]struct {
+		silence        time.Duration
+		isSendExpected bool
+	}{"timely acknowledgements": {0, true}, "late acknowledgement": {150 * millisecond, false}} {
+		f := newFixture(Options{HandshakeRoundTrip: roundTrip, TransportRoundTrip: millisecond})
+		f.appendFrames("K", 0)
+		f.SetPreviousRate(linkKbps)
+		f.Resume(0, f.last)
+		f.appendFrames(strings.Repeat("0", 50), 0)
+		for ok := true; ok; {
+			_, ok = f.Next(f.now, f.ring.Snapshot())
+		}
+		for elapsed := InitialAckInterval; elapsed < maxUnackedTime+300*millisecond; elapsed += InitialAckInterval {
+			f.now = roundTrip + elapsed
+			ack := protocol.Ack{ByteCount: uint64(linkKbps * ring.BytesPerKilobit * elapsed.Seconds()), ReceiveTime: f.now}
+			if err := f.HandleAck(f.now, ack); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.now += test.silence
+		f.appendFrames("0", 0)
+		if _, isSent := f.Next(f.now, f.ring.Snapshot()); isSent != test.isSendExpected {
+			t.Errorf("%s: Next returned %v with %d bytes in flight; expected %v", name, isSent, f.link.countBytesInFlight(), test.isSendExpected)
 		}
 	}
 }

@@ -41,6 +41,7 @@ type socket struct {
 	onMessage func(message []byte)
 	onClose   func()
 
+	acceptedAt  time.Duration // on the server's clock, when it answered the WebSocket handshake
 	lastArrival time.Duration
 	undelivered []func() // sent by this end, and held up by a partition
 }
@@ -115,6 +116,7 @@ func (c *connector) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	local.onMessage = func(message []byte) { c.machine.HandleMessage(c.readClock(), id, message) }
 	local.onClose = func() { c.machine.HandleClose(c.readClock(), id, io.EOF) }
 	local.transmitPacket(0, func() {
+		remote.acceptedAt = target.readClock()
 		target.accept(remote)
 		remote.transmitPacket(0, func() { c.machine.HandleOpen(c.readClock(), id) })
 	})
