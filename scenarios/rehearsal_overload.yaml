@@ -1,11 +1,11 @@
-# rehearsal_density.yaml with more matches and more writes, so that hosts which carry that one exceed their packet rate.
+# rehearsal_density.yaml with more matches and no coalescing delay, so that hosts which carry that one exceed their packet rate.
 # Fast viewers lose frames, so judge it by its expectations.
 name: rehearsal_overload
 seed: 10
 duration: 75s
 warmup: 50s
 tls: true
-cluster: {coordinators: 3, origins: 2, relays: 14, archives: 3, relay_cores: 3, relay_max_viewers: 3400, relay_coalesce_delay: 70ms}
+cluster: {coordinators: 3, origins: 2, relays: 14, archives: 3, relay_cores: 3, relay_max_viewers: 3400}
 matches:
   - {name: ranked, count: 400, bitrate_kbps: 250, start_spread: 4s}
 links:
