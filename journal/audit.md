@@ -4,25 +4,54 @@ The audit is model-written from the documents alone. It first ran seven times up
 with seeds 1 to 4. A second, independent audit, also model-written, then reviewed its checks and ran four times.
 A third, model-written too, updated the clients and [narrowed the exemptions](#strictness-of-the-exemptions).
 A fourth, also model-written, [reviewed those changes](#review-of-the-third-audits-checks) and ran after the last fixes.
+A fifth, model-written, added origin capacity and the optional protocol fields, and [ran on `43a72a4`](#runs-of-the-fifth-audit).
 The audit does not read the source, so the causes in its tables are guesses. [Causes](#causes) has those found in the source.
 
 ## Status of the findings
 
-None recurred in the fourth audit's nine runs. A tenth run, by the developers at `5ee1bae` with seed 18, had **one F2 violation**: a
-frame arrived at an age of 2.027 s, 1 s after a failover, on a link with 45% of the bitrate. It is not fixed. Causes and fixes are as the developers report them.
+F13 is open. None of F1 to F12 recurred in the fourth audit's nine runs or the fifth's five. A run between them, by the developers at
+`5ee1bae` with seed 18, had one F2 violation: a frame arrived at an age of 2.027 s, 1 s after a failover, on a link with 45% of the
+bitrate. The changelog has since listed a fix for late frames after a failover. Causes and fixes are as the developers report them.
 
-| | Finding | Status | Evidence from those runs |
+| | Finding | Status | Evidence, from the fourth audit's runs up to F12 |
 |---|---|---|---|
 | F1, F6, F7, F8 | A grant or tickets for an ended match | Fixed, see [match-end.md](match-end.md) | No grant in 5,938 queries. Eight ticket queries took over 10 s and were excused |
-| F2 | Late frames at a constant rate | Rare but open on the audit's links, see [proven-capacity.md](proven-capacity.md). Other token buckets remain a [gap](#documented-limits-against-the-brief) | 0 of 219,796 frames on shaped links, and 0 of 636,986 at slow readers |
+| F2 | Late frames at a constant rate | Not seen on the audit's links at `43a72a4`, see [proven-capacity.md](proven-capacity.md). Other token buckets remain a [gap](#documented-limits-against-the-brief) | 0 of 219,796 frames on shaped links, and 0 of 636,986 at slow readers |
 | F3 | A keyframe request at origin failover | Fixed | 0 of 2,720 encoders |
 | F4 | A keyframe burst for each origin | Fixed, see [keyframe-requests.md](keyframe-requests.md) | 0 of 1,052 keyframes, none excused |
 | F5, F12 | A viewer's End named an earlier frame than the publisher's | Fixed. In F12, a relay that learned of the end from a coordinator named its own last frame. Coordinators now record the publisher's | 0 of 12,233 viewers, with no exemption. Seed 9 had failed in both earlier runs |
 | F9 | Fast viewers missed a crashed encoder's last frames | Probably an error of the audit, which was corrected | 0 of 5,072,090 windows |
 | F10 | A late frame after a relay's isolation | Fixed, see [proven-capacity.md](proven-capacity.md) | As F2 |
 | F11 | Permanent quorum loss with one lost disk | Fixed, see [coordinator-rejoin.md](coordinator-rejoin.md) | Every recovery succeeded, including 18 with a kill, a wipe and no downtime |
+| F13 | A full origin admits a new match whose publisher omits `starting` | Open, and now a documented limit | Every run with that probe |
 
 Just before their fixes, F2 affected 3 of 175,249 frames and F10 one run. Their absence is weaker evidence than that of the others.
+
+## Runs of the fifth audit
+
+The clients gained `link_kbps`, `starting` and the backoff after `overloaded`. The scenarios `capacity` and `relays` are new, as are
+probes of a viewer's End after abandonment and of every coordinator's answer for an ended match. No check was relaxed.
+The full runs had all ten scenarios and ran one after another on 16 cores. The partial ones had 10 cores.
+
+| Commit | Seed | Scenarios | Violations | Scheduling stalls |
+|---|---|---|---|---|
+| `06ef780` | 19 | `capacity`, `relays` | No result. Aborted, because the audit gave shaped links the addresses of nodes | |
+| `06ef780` | 19 | `capacity` without the probe for F13, `relays` | 0 | 0 |
+| `ee5d1a6` | 20 | `capacity`, `abandonment` | 1: F13 | 0 |
+| `43a72a4` | 18 | All | 1: F13 | 2 |
+| `43a72a4` | 21 | All | 1: F13 | 2 |
+| `43a72a4` | 22 | All | 1: F13 | 0 |
+| `43a72a4` | 23 | All | 1: F13 | 0 |
+| `43a72a4` | 24 | All | 1: F13 | 0 |
+
+No case was excused or invalid. In the full runs, 0 of 315,656 frames on shaped links were late. F2 had last appeared in one run
+of ten, and a seed fixes only the fault schedule, so the result of seed 18 alone is weak evidence. `relays` exists to add failovers on shaped links.
+
+F13: with both origins at `--max-matches 2`, a publisher that had an earlier grant and omitted `starting` got its frames saved.
+One that set the field waited until another match ended. Running matches lost nothing. The documents had called a match new
+until its first activation, and did not say whether a refused Activate ends `starting`. They were corrected, and the behavior is
+unchanged. A refused Activate does end `starting`, so by the documents that publisher's retry counts as running too; no probe tests this.
+The probe still reports F13 as a violation, because an exemption needs an independent check.
 
 ## Runs of the fourth audit
 
