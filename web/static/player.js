@@ -2,6 +2,7 @@
 
 import { resolveToken } from './lib/api.js';
 import { readClock } from './lib/clock.js';
+import { getBackoff } from './lib/driver.js';
 import { StatisticsCollector } from './lib/player-statistics.js';
 import { PlayerView } from './lib/player-view.js';
 import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
@@ -18,6 +19,10 @@ import { requireWebCodecs } from './lib/support.js';
 const DISPLAY_LATENCY = 50 * MILLISECOND;
 /** A change of these attributes does not restart playback. */
 const CONTROL_ATTRIBUTES = ['paused', 'simulate-kbps'];
+const INITIAL_WORKER_BACKOFF = SECOND;
+const MAX_WORKER_BACKOFF = 8 * SECOND;
+/** Finite, because a Content-Security-Policy causes the same error event as an overloaded coordinator. */
+const MAX_WORKER_RETRY_COUNT = 5;
 
 const workerModuleURL = new URL('./lib/player-worker.js', import.meta.url);
 /** A worker's script must have the page's origin. A blob has it, and may import from any origin. */
@@ -41,6 +46,9 @@ export class TuvaloPlayer extends HTMLElement {
   #collector = new StatisticsCollector();
   /** @type {Worker | undefined} */
   #worker;
+  #workerRetryTimer = 0;
+  /** The latest seek since `load`, which a restarted worker needs again. @type {number | undefined} */
+  #seekTimestamp;
   /** @type {PlayerState} */
   #state = 'idle';
   #detail = '';
@@ -69,7 +77,10 @@ export class TuvaloPlayer extends HTMLElement {
     if (!this.hasAttribute('replay')) throw new TuvaloError('bad_request', 'seek requires the replay attribute');
     if (!Number.isFinite(seconds)) throw new TuvaloError('bad_request', `seconds ${seconds} must be a finite number`);
     // The microtask runs after a load that is already scheduled.
-    queueMicrotask(() => this.#worker?.postMessage({ type: 'seek', timestamp: Math.round(Math.max(seconds, 0) * SECOND) }));
+    queueMicrotask(() => {
+      this.#seekTimestamp = Math.round(Math.max(seconds, 0) * SECOND);
+      this.#sendSeek();
+    });
   }
 
   /** Restarts playback, for example after an error. Calls in one task are merged. */
@@ -82,6 +93,7 @@ export class TuvaloPlayer extends HTMLElement {
       this.#view.clearPicture();
       this.#collector = new StatisticsCollector();
       this.#currentTime = 0;
+      this.#seekTimestamp = undefined;
       this.statistics = undefined;
       try {
         if (this.isConnected && this.hasAttribute('match')) this.#startWorker();
@@ -108,7 +120,7 @@ export class TuvaloPlayer extends HTMLElement {
     else if (oldValue !== newValue) this.load();
   }
 
-  #startWorker() {
+  #startWorker(retryCount = 0) {
     requireWebCodecs('VideoDecoder');
     const maxLayer = this.getAttribute('max-layer') ?? '1';
     if (maxLayer !== '0' && maxLayer !== '1') throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0 or 1`);
@@ -120,14 +132,31 @@ export class TuvaloPlayer extends HTMLElement {
     };
     this.#worker = new Worker(workerURL, { type: 'module', name: 'tuvalo-player' });
     this.#worker.onmessage = (event) => this.#handleWorkerMessage(event);
-    this.#worker.onerror = ({ message }) => this.#finish(new TuvaloError('worker_failed',
-      message ?? `${workerModuleURL} did not load; a Content-Security-Policy needs "worker-src blob: ${workerModuleURL.origin}"`));
+    this.#worker.onerror = ({ message }) => this.#handleWorkerError(message, retryCount);
     this.#worker.postMessage({ type: 'start', options });
     this.#sendControls();
+    this.#sendSeek();
     this.#setState('connecting');
   }
 
+  /** @param {string | undefined} message is undefined if a module did not load. @param {number} retryCount */
+  #handleWorkerError(message, retryCount) {
+    if (message === undefined && retryCount < MAX_WORKER_RETRY_COUNT) {
+      this.#stopWorker();
+      const backoff = getBackoff(INITIAL_WORKER_BACKOFF, MAX_WORKER_BACKOFF, retryCount);
+      this.#workerRetryTimer = setTimeout(() => this.#startWorker(retryCount + 1), backoff / MILLISECOND);
+      return;
+    }
+    this.#finish(new TuvaloError('worker_failed', message ?? `${workerModuleURL} did not load; its server is unavailable, ` +
+      `or a Content-Security-Policy needs "worker-src blob: ${workerModuleURL.origin}"`));
+  }
+
+  #sendSeek() {
+    if (this.#seekTimestamp !== undefined) this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp });
+  }
+
   #stopWorker() {
+    clearTimeout(this.#workerRetryTimer);
     if (!this.#worker) return;
     this.#worker.onmessage = this.#worker.onerror = null;
     this.#worker.terminate();
