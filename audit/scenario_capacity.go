@@ -22,22 +22,20 @@ func runCapacityScenario(r *run) {
 	r.injectFaults(faultKill, r.Origins...)()
 	r.waitUntilRecovered("restart with --max-matches")
 	surplus, secondSurplus := r.acquireGrant("surplus"), r.acquireGrant("surplus-without-starting")
+	refused := r.acquireGrant("surplus-refused")
 	var publications []*publication
 	for index := range maxMatchCount * len(r.Origins) {
 		publications = append(publications, r.startMatch("running-"+strconv.Itoa(index), startingStream, audience{record.Fast: 4}))
 		time.Sleep(500 * time.Millisecond)
 	}
 	time.Sleep(3 * time.Second)
-	for index := range 10 {
-		_, code := r.client.RequestGrant("refused-" + strconv.Itoa(index))
-		r.expectResult("grant while every origin is full", code, "overloaded")
-		for _, origin := range surplus.Origins {
-			r.expectResult("new match at the full "+origin.Node, r.client.ProbeSocket(origin, r.client.EncodePublish(surplus, startingStream),
-				func(int64) [][]byte { return [][]byte{wire.EncodeJSON(wire.TypeActivate, wire.Object{})} }), "overloaded")
-		}
-	}
+	r.probeCapacityRefusals(surplus)
 	publications[1] = r.replaceMatchAtCapacity(publications[1], surplus, startingStream)
-	publications[2] = r.replaceMatchAtCapacity(publications[2], secondSurplus, defaultStream)
+	admitted := r.startEncoderAboveCapacity(secondSurplus)
+	r.probeCapacityRefusals(refused)
+	r.endMatches(publications[2])
+	publications[2] = admitted
+	time.Sleep(6 * time.Second)
 	publications[0].crash()
 	time.Sleep(1200 * time.Millisecond)
 	publications[0] = r.startMatch("running-0", startingStream, nil)
@@ -51,6 +49,36 @@ func runCapacityScenario(r *run) {
 	r.endOnRestartedOrigin(later)
 	r.finishScenario(later)
 	r.probeEndedMatch(later)
+}
+
+// probeCapacityRefusals requires that coordinators refuse new matches, and that both origins refuse a publisher that
+// has grant and sets starting.
+func (r *run) probeCapacityRefusals(grant wire.Grant) {
+	for index := range 10 {
+		_, code := r.client.RequestGrant("refused-" + strconv.Itoa(index))
+		r.expectResult("grant while every origin is full", code, "overloaded")
+		for _, origin := range grant.Origins {
+			r.expectResult("new match at the full "+origin.Node, r.client.ProbeSocket(origin, r.client.EncodePublish(grant, startingStream),
+				func(int64) [][]byte { return [][]byte{wire.EncodeJSON(wire.TypeActivate, wire.Object{})} }), "overloaded")
+		}
+	}
+}
+
+// startEncoderAboveCapacity starts an encoder that omits starting while both origins are full. Its match counts as
+// running (docs/coordinator.md, "Origin capacity"), so it must save frames within 3 s, before any other match ends.
+func (r *run) startEncoderAboveCapacity(grant wire.Grant) *publication {
+	admitted := r.startEncoder(grant, defaultStream, cluster.ClientAddress)
+	time.Sleep(3 * time.Second)
+	deadline := time.Now()
+	r.clients.Go(func() {
+		<-admitted.stopped
+		result := "ok"
+		if saved := admitted.history.Saved; len(saved) == 0 || saved[0].Time.After(deadline) {
+			result = "not admitted as a running match"
+		}
+		r.expectResult("admission of "+grant.Match, result, "ok")
+	})
+	return admitted
 }
 
 // replaceMatchAtCapacity starts an encoder with grant while both origins are full. It must save frames only after the

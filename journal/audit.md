@@ -5,11 +5,13 @@ with seeds 1 to 4. A second, independent audit, also model-written, then reviewe
 A third, model-written too, updated the clients and [narrowed the exemptions](#strictness-of-the-exemptions).
 A fourth, also model-written, [reviewed those changes](#review-of-the-third-audits-checks) and ran after the last fixes.
 A fifth, model-written, added origin capacity and the optional protocol fields, and [ran on `43a72a4`](#runs-of-the-fifth-audit).
+A sixth, model-written, [replaced the probe for F13](#the-sixth-audit) and ran on `ce6bbbc`.
 The audit does not read the source, so the causes in its tables are guesses. [Causes](#causes) has those found in the source.
 
 ## Status of the findings
 
-F13 is open. None of F1 to F12 recurred in the fourth audit's nine runs or the fifth's five. A run between them, by the developers at
+F13 is a documented limit and is not fixed. None of F1 to F12 recurred in the fourth audit's nine runs, the fifth's five or the
+sixth's one. A run between the fourth and fifth, by the developers at
 `5ee1bae` with seed 18, had one F2 violation: a frame arrived at an age of 2.027 s, 1 s after a failover, on a link with 45% of the
 bitrate. The changelog has since listed a fix for late frames after a failover. Causes and fixes are as the developers report them.
 
@@ -23,9 +25,31 @@ bitrate. The changelog has since listed a fix for late frames after a failover. 
 | F9 | Fast viewers missed a crashed encoder's last frames | Probably an error of the audit, which was corrected | 0 of 5,072,090 windows |
 | F10 | A late frame after a relay's isolation | Fixed, see [proven-capacity.md](proven-capacity.md) | As F2 |
 | F11 | Permanent quorum loss with one lost disk | Fixed, see [coordinator-rejoin.md](coordinator-rejoin.md) | Every recovery succeeded, including 18 with a kill, a wipe and no downtime |
-| F13 | A full origin admits a new match whose publisher omits `starting` | Open, and now a documented limit | Every run with that probe |
+| F13 | A full origin admits a new match whose publisher omits `starting` | A [documented limit](#the-sixth-audit); the behavior is unchanged | Every run with that probe |
 
 Just before their fixes, F2 affected 3 of 175,249 frames and F10 one run. Their absence is weaker evidence than that of the others.
+
+## The sixth audit
+
+F13 breaks no promise of the brief or the current documents, so the probe was wrong. The brief has no admission limit.
+`docs/coordinator.md` counts a publisher without `starting` as running, and applies `--max-matches` only to new matches. The
+command-line, security and HTTP references link to that definition. The protocol tells publishers to set the field, and the
+changelog states the cost of omitting it. Refusing these publishers would also refuse their failovers. The definition was
+written after the finding, which was valid against the earlier text; the limit and the field were unreleased.
+
+| | Previous probe | Replacement |
+|---|---|---|
+| A publisher without `starting`, at full origins | Saves nothing until another match ends | Must save a frame within 3 s, before another match ends. A refusal is a violation |
+| While an origin is above `--max-matches` | No probe | 10 grant requests and 20 connections with `starting` must get `overloaded` |
+
+The probes for publishers with `starting` and the checks of running matches are unchanged, and no exemption was added. Publishers
+without the field can still use the capacity reserved for failovers. No scenario tests a failover in that state.
+
+| Commit | Seed | Scenarios | Violations | Excused | Invalid | Scheduling stalls |
+|---|---|---|---|---|---|---|
+| `ce6bbbc` | 31 | All, on 16 cores | 0 | 0 | 0 | 6 |
+
+This was the only run, so it is weak evidence about rare findings such as F2.
 
 ## Runs of the fifth audit
 
@@ -51,7 +75,7 @@ F13: with both origins at `--max-matches 2`, a publisher that had an earlier gra
 One that set the field waited until another match ended. Running matches lost nothing. The documents had called a match new
 until its first activation, and did not say whether a refused Activate ends `starting`. They were corrected, and the behavior is
 unchanged. A refused Activate does end `starting`, so by the documents that publisher's retry counts as running too; no probe tests this.
-The probe still reports F13 as a violation, because an exemption needs an independent check.
+The fifth audit left F13 as a violation, because an exemption needs an independent check.
 
 ## Runs of the fourth audit
 
@@ -244,6 +268,7 @@ addition, 22 fast viewers lost frames at two origin faults, and seven viewers go
 |---|---|
 | The keyframe budget restarts on failover, if the publisher keeps none and no frame is saved | Compatible. The brief promises only the 500 ms spacing |
 | Tickets continue until a coordinator with a quorum finds the End | Compatible. No further grant is permitted |
+| A full origin admits a new match whose publisher omits `starting` (F13) | Compatible. The brief promises no admission control. Such matches can use the capacity reserved for failovers |
 | An encoder waits up to 8 s if its new origin fails at once | A gap: the brief promises 29 of 30 frames, though only while relays fail. No check excuses it |
 | A frame is occasionally late behind a token bucket with a burst above 4.5 kB or a queue below 200 ms | A gap: the brief says that such frames are dropped rather than sent late. Clients do not present them. The audit's links (3 kB, 200 ms) do not test it |
 
