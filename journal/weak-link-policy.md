@@ -97,3 +97,10 @@ so the flight was acknowledged in one burst, as on a fast, distant link.
 160 viewers; bounding the age of the oldest unacknowledged write removed them. The worst efficiency is a fading link
 with a 10 s GOP, where one dip costs up to 10 s. Scaling the T1 lag limit by the GOP's length raised it from 0.67 to
 0.72. Its longest freezes remain about 11 s, because slow viewers must not cause keyframes.
+
+## Bursts that hid a weak link
+
+The end-to-end test of kernel links began to fail about once in seven runs: base efficiency was 0.45 on a token bucket and 0.88 on the
+simulated link. The first guess was noise from only three viewers, but 24 viewers gave the same gap. A trace showed a link at 60% of the
+bitrate that was not classified as weak for 5 s, because a burst restarted the count of consecutive slow samples several times a second. The total
+time of slow samples now also counts, once it exceeds any stall. In 20 runs each, the gap was 0.06 to 0.43 before, and 0.02 to 0.11 after.

@@ -174,8 +174,10 @@ func (s *Subscriber) isProvenWeak(now time.Duration, snapshot *ring.Snapshot, fr
 	if converging {
 		evidence = max(evidence, slowStartRoundTrips*roundTrip)
 	}
+	// A token bucket's bursts restart slowTime, but not deficitTime.
+	hasEvidence := link.rate.slowTime >= evidence || link.rate.deficitTime >= max(evidence, maxStallTime) && link.rate.isSlowOnAverage()
 	// The slack and the queue time are predictions from the same samples; the wait is observed.
-	if link.rate.slowTime < evidence || !s.relay && now-frame.AppendTime < minWait || s.mayBeStalled(now, snapshot, frame) {
+	if !hasEvidence || !s.relay && now-frame.AppendTime < minWait || s.mayBeStalled(now, snapshot, frame) {
 		return false
 	}
 	if s.getSafeSlack(now, frame) < weakSlack {

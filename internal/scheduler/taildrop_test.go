@@ -54,3 +54,26 @@ func TestNoFrameIsLateAtASlowReader(t *testing.T) {
 		return viewer
 	}, findShapedViewerViolation)
 }
+
+func TestRepeatedBurstsDoNotHideAWeakLink(t *testing.T) {
+	const streamRate, linkRate, sampleTime = 62500, 37500, 50 * millisecond
+	var s Subscriber
+	s.Init(0, Options{})
+	s.link.rate.streamRate = streamRate
+	s.link.rate.setLowerBound(linkRate, time.Second)
+	var now time.Duration
+	for _, expected := range []bool{false, true} { // 1.5 s may still be a stall
+		for index := range 30 {
+			sample := rateSample{byteRate: linkRate, upperBound: linkRate, deliveryRate: linkRate, elapsed: sampleTime, busyTime: sampleTime}
+			if index%5 == 0 {
+				sample.byteRate, sample.upperBound = 1.2*streamRate, 1.2*streamRate
+			}
+			s.link.rate.addSample(sample)
+			now += sampleTime
+		}
+		waitingFrame := &ring.Frame{MessageBytes: linkRate}
+		if isWeak := s.isProvenWeak(now, new(ring.Snapshot), waitingFrame); isWeak != expected {
+			t.Errorf("weak after %v: %v; expected %v", now, isWeak, expected)
+		}
+	}
+}
