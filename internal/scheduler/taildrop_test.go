@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/bench/link"
+	"tuvalo.example/spectator/internal/ring"
 	"tuvalo.example/spectator/protocol"
 )
 
