@@ -49,7 +49,9 @@ without the field can still use the capacity reserved for failovers. No scenario
 |---|---|---|---|---|---|---|
 | `ce6bbbc` | 31 | All, on 16 cores | 0 | 0 | 0 | 6 |
 
-This was the only run, so it is weak evidence about rare findings such as F2.
+That was this audit's only run. The model that wrote the relay's changes, but not the probe, then read the replacement and accepted it: it repeats
+every refusal check above the limit. After the last scheduler fix (`8ecc52f`), that model ran seed 41 beside other scenarios (no violation, 14 invalid frame ages of up to about 2.2 s)
+and seed 42 alone (no violation, nothing invalid). So few runs are weak evidence about rare findings such as F2.
 
 ## Runs of the fifth audit
 

@@ -103,6 +103,17 @@ not received its host list, so the run is invalid. No fast viewer missed a frame
 their CPU time. The harness now repeats a poor first measurement. An attempt with 150,000 viewers did not start, for a reason
 that was not recorded.
 
+## Rehearsals with overload protection
+
+The large runs were not repeated, for lack of machine time. On 31 machines, `rehearsal_bitrate` passed, and `rehearsal_density` had no missed
+frame and one late one. None of those machines had Linux 6.18, so the larger receive buffers remain untested there.
+
+The first attempt to overload them, with 70 ms of coalescing, failed: no fast viewer missed a frame. So the tunnels of 31 machines carry far more
+than those of 255, and a rehearsal cannot size the large run. That run had 110 late frames. All but 4 were on one viewer machine, whose clock probes and
+retransmissions suggest a stall. Relays with 3 cores and no coalescing were overloaded. All 14 limited their new matches, fast viewers got 22 frames per second, and every
+frame was replayed. The previous version was not run beside it. Viewers made 457,000 connection attempts, weak viewers fell to 4.4 frames per
+second, and 4,533 frames arrived late. Fewer attempts during an overload are the next thing to try.
+
 ## 120 relays on one machine
 
 [origin-cost.md](origin-cost.md) has the changes that made `wide_tree` pass. Before them, no run was valid: the load generator fell behind for 1.3% to 33% of the time, against a limit of 1%. The last

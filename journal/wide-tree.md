@@ -107,6 +107,8 @@ The assembly was removed, because the system is written in Go. With plain reads 
 was invalid twice on 26, at 142 and 148 ms. Directly before the second of those, a build with the assembly and the longer flush interval
 passed there at 88 ms. So the loss is in the code, but which change caused it was not isolated.
 
+At `8ecc52f` on 32 cores, one of three runs passed. So the scenario still does not tolerate a slow day.
+
 ## What is left
 
 Only fewer packets would save much more. Viewers' acknowledgements cost about 2.6 cores at both ends together, and their TCP
