@@ -15,7 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tuvalo.example/spectator/internal/clock"
-	"tuvalo.example/spectator/internal/publication"
-	"tuvalo.example/spectator/internal/transport"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/session/publication"
+	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 

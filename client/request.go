@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
 

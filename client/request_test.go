@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"tuvalo.example/spectator/internal/clock"
-	"tuvalo.example/spectator/internal/subscription"
-	"tuvalo.example/spectator/internal/transport"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/session/subscription"
+	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -8,7 +8,7 @@ COPY . .
 ARG TARGETARCH
 ARG VERSION
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /tuvalo \
-      -ldflags "-s -w -X tuvalo.example/spectator/internal/version.release=$VERSION" ./cmd/tuvalo \
+      -ldflags "-s -w -X tuvalo.example/spectator/internal/node/version.release=$VERSION" ./cmd/tuvalo \
     && mkdir /data
 
 FROM scratch

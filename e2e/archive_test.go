@@ -15,11 +15,11 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/media/mediatest"
-	"tuvalo.example/spectator/internal/testcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/mediatest"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestVP8ReplaysIdenticallyAfterAKillOfTheWholeCluster(t *testing.T) {

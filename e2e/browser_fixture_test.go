@@ -16,9 +16,9 @@ import (
 
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/media/source"
-	"tuvalo.example/spectator/internal/synthetic"
-	"tuvalo.example/spectator/internal/testcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

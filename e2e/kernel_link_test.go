@@ -3,7 +3,7 @@ package e2e
 import (
 	"testing"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestKernelLinksShapeAndLosePackets(t *testing.T) {

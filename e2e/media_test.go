@@ -21,10 +21,10 @@ import (
 
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/media"
-	"tuvalo.example/spectator/internal/media/mediatest"
-	"tuvalo.example/spectator/internal/synthetic"
-	"tuvalo.example/spectator/internal/testcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/mediatest"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 const prometheusDirectory = "../deploy/prometheus"

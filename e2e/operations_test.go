@@ -18,10 +18,10 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/httpapi"
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/testcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"testing"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func runInDirectory(t *testing.T, directory string, commandLine ...string) string {

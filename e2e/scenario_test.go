@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/bench/checker"
-	"tuvalo.example/spectator/internal/bench/report"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/report"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func newBenchCommand(t *testing.T, arguments ...string) *exec.Cmd {

@@ -15,8 +15,8 @@ import (
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testcluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

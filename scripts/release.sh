@@ -22,7 +22,7 @@ archives=()
 for platform in "${platforms[@]}"; do
 	name=tuvalo-$version-${platform/\//-}
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
-		-ldflags "-s -w -X tuvalo.example/spectator/internal/version.release=$version" \
+		-ldflags "-s -w -X tuvalo.example/spectator/internal/node/version.release=$version" \
 		-o "$staging_directory/$name/" ./cmd/...
 	cp -R README.md CHANGELOG.md deploy docs scenarios "$staging_directory/$name/"
 	tar -C "$staging_directory" -czf "dist/$name.tar.gz" "$name"

@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/publication"
-	"tuvalo.example/spectator/internal/subscription"
-	"tuvalo.example/spectator/internal/testenv"
-	"tuvalo.example/spectator/internal/transport"
-	"tuvalo.example/spectator/internal/transport/transporttest"
+	"tuvalo.example/spectator/internal/session/publication"
+	"tuvalo.example/spectator/internal/session/subscription"
+	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/internal/testing/transporttest"
 	"tuvalo.example/spectator/protocol"
 )
 

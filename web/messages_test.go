@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

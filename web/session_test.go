@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/testenv"
-	"tuvalo.example/spectator/internal/transport/transporttest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/internal/testing/transporttest"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"os"
 	"slices"
 
-	"tuvalo.example/spectator/internal/bench/capacity"
-	"tuvalo.example/spectator/internal/bench/runner"
+	"tuvalo.example/spectator/internal/testing/bench/capacity"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
 
 type capacityCommand struct {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"tuvalo.example/spectator/internal/bench/runner"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
 
 type commandLine struct {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"tuvalo.example/spectator/internal/bench/report"
-	"tuvalo.example/spectator/internal/bench/runner"
-	"tuvalo.example/spectator/internal/bench/scenario"
+	"tuvalo.example/spectator/internal/testing/bench/report"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
 
 // runFlags are common to run and shard.

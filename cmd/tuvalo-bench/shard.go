@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"tuvalo.example/spectator/internal/bench/report"
-	"tuvalo.example/spectator/internal/bench/runner"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/bench/report"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
 
 type shardCommand struct {

@@ -11,7 +11,7 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/cluster/membership"
 )
 
 const drainPollInterval = 100 * time.Millisecond

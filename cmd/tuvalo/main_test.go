@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestEveryFlagHasAVariableAndIsDocumented(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/media/source"
-	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/internal/media/synthetic"
 )
 
 func init() {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"os"
 
-	"tuvalo.example/spectator/internal/demo"
+	"tuvalo.example/spectator/internal/localcluster/demo"
 )
 
 func init() {

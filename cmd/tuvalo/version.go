@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"tuvalo.example/spectator/internal/version"
+	"tuvalo.example/spectator/internal/node/version"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -20,7 +20,7 @@ import (
 	"syscall"
 	"time"
 
-	"tuvalo.example/spectator/internal/httpapi"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
 

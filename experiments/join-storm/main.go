@@ -22,8 +22,8 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/membership"
 )
 
 var (

@@ -19,6 +19,6 @@ while IFS=$'\t' read -r name file substitution; do
   fi
   printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$temporary_directory/variant.go" >"$temporary_directory/overlay.json"
   echo "## $name"
-  go test -overlay "$temporary_directory/overlay.json" -vet=off -run '^$' -bench "Links/$benchmark" -benchtime 1x ./internal/scheduler </dev/null |
+  go test -overlay "$temporary_directory/overlay.json" -vet=off -run '^$' -bench "Links/$benchmark" -benchtime 1x ./internal/stream/scheduler </dev/null |
     grep '^|'
 done <experiments/scheduler/variants.tsv

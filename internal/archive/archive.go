@@ -20,9 +20,9 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/repair"
 	"tuvalo.example/spectator/internal/archive/store"
-	"tuvalo.example/spectator/internal/archive/wait"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/wait"
 )
 
 // Defaults of Config.

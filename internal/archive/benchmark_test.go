@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tuvalo.example/spectator/internal/archive/archivetest"
-	"tuvalo.example/spectator/internal/archive/replicator"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/origin/replicator"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

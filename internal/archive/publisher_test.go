@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/archive/archivetest"
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/archive/replicator"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/origin/replicator"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

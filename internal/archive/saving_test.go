@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/archivetest"
-	"tuvalo.example/spectator/internal/archive/wait"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
-	"tuvalo.example/spectator/internal/membership"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/node/clock"
 )
 
 // recordArchivedEnds ends the live matches whose End reached the archive but no

@@ -17,17 +17,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tuvalo.example/spectator/internal/archive/replay"
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/replay"
 	"tuvalo.example/spectator/internal/coordinator/store"
-	"tuvalo.example/spectator/internal/membership"
 	"tuvalo.example/spectator/internal/node"
-	"tuvalo.example/spectator/internal/origin"
-	"tuvalo.example/spectator/internal/topology"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -117,7 +116,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	defer service.Close()
 	s.replay = service
 	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
-		return origin.Probe(ctx, tlsConfig, target, match, route)
+		return probeOrigin(ctx, tlsConfig, target, match, route)
 	}
 	return s.run(ctx)
 }

@@ -3,12 +3,12 @@ package coordinator
 import (
 	"net/http"
 
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/store"
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
-	"tuvalo.example/spectator/internal/membership"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/coordinator/store"
-	"tuvalo.example/spectator/internal/membership"
-	"tuvalo.example/spectator/internal/topology"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 

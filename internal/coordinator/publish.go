@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
-	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func newTestCluster(t *testing.T, spec Spec) *Cluster {

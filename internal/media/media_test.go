@@ -12,9 +12,9 @@ import (
 	"testing/iotest"
 	"time"
 
-	"tuvalo.example/spectator/internal/media/mediatest"
 	"tuvalo.example/spectator/internal/media/nal"
-	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/mediatest"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/version"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node/version"
 )
 
 const maxAdminConnections = 64

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/testenv"
-	"tuvalo.example/spectator/internal/wsconn"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/netio/wsconn"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestPublicRequestChecks(t *testing.T) {

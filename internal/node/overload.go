@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/rawsocket"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -19,8 +19,8 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/membership"
-	"tuvalo.example/spectator/internal/version"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/node/version"
 )
 
 // Runtime is a role's environment. Its exported fields do not change after New.

@@ -12,8 +12,8 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 // newCoordinator returns a runtime on free ports. A coordinator's runtime dials nothing.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/protocol"
 )
 

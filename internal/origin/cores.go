@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"tuvalo.example/spectator/internal/archive/wait"
-	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/httpapi"
-	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/netio/wsconn"
+	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/prefetch"
-	"tuvalo.example/spectator/internal/publication"
-	"tuvalo.example/spectator/internal/wsconn"
+	"tuvalo.example/spectator/internal/session/publication"
 	"tuvalo.example/spectator/protocol"
 )
 

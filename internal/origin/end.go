@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/replicator"
-	"tuvalo.example/spectator/internal/archive/wait"
-	"tuvalo.example/spectator/internal/clock"
-	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/origin/ingest"
+	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/protocol"
 )
 

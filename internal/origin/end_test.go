@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/ingest"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/origin/ingest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"tuvalo.example/spectator/internal/archive/wait"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -13,15 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"tuvalo.example/spectator/internal/archive/replicator"
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/fanout"
-	"tuvalo.example/spectator/internal/ingest"
+	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node"
-	"tuvalo.example/spectator/internal/streamhost"
-	"tuvalo.example/spectator/internal/wsconn"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/origin/ingest"
+	"tuvalo.example/spectator/internal/origin/replicator"
+	"tuvalo.example/spectator/internal/stream/fanout"
+	"tuvalo.example/spectator/internal/stream/streamhost"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/replicator"
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/ingest"
-	"tuvalo.example/spectator/internal/wsconn"
+	"tuvalo.example/spectator/internal/netio/wsconn"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/origin/ingest"
+	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/protocol"
 )
 

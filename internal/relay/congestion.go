@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tuvalo.example/spectator/internal/upstream"
+	"tuvalo.example/spectator/internal/relay/upstream"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/upstream"
+	"tuvalo.example/spectator/internal/relay/upstream"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tuvalo.example/spectator/internal/clock"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/fanout"
-	"tuvalo.example/spectator/internal/transport"
-	"tuvalo.example/spectator/internal/upstream"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/relay/upstream"
+	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/internal/stream/fanout"
 	"tuvalo.example/spectator/protocol"
 )
 

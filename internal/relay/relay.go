@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/fanout"
 	"tuvalo.example/spectator/internal/node"
-	"tuvalo.example/spectator/internal/streamhost"
-	"tuvalo.example/spectator/internal/upstream"
+	"tuvalo.example/spectator/internal/relay/upstream"
+	"tuvalo.example/spectator/internal/stream/fanout"
+	"tuvalo.example/spectator/internal/stream/streamhost"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 // sumProcessFields adds the numbers that pattern captures in a file of /proc/self.

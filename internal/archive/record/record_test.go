@@ -15,7 +15,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tuvalo.example/spectator/internal/archive/archivetest"
+	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/protocol"
 )
 

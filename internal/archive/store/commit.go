@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/archive/wait"
-	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tuvalo.example/spectator/internal/archive/archivetest"
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 // The disk is cloned at the instant of an acknowledgement, while checkpoints and

@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
-	"tuvalo.example/spectator/internal/archive/archivetest"
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"tuvalo.example/spectator/internal/clock"
+	"tuvalo.example/spectator/internal/node/clock"
 )
 
 const (

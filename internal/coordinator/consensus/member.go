@@ -25,7 +25,7 @@ import (
 	"go.uber.org/zap"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/membership"
+	"tuvalo.example/spectator/internal/cluster/membership"
 )
 
 const (

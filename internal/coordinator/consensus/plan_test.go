@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestChooseStartAction(t *testing.T) {

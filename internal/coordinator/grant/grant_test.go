@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testenv"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media"
-	"tuvalo.example/spectator/internal/media/mediatest"
-	"tuvalo.example/spectator/internal/synthetic"
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/mediatest"
 	"tuvalo.example/spectator/protocol"
 )
 

@@ -14,7 +14,7 @@ function roundDown(time) {
 }
 
 /**
- * Bounds the offset to a server's clock, like internal/clocksync. Both translations
+ * Bounds the offset to a server's clock, like internal/session/clocksync. Both translations
  * use the bound that makes a time earlier, so a computed age is never too low.
  */
 export class ClockEstimator {

@@ -1,4 +1,4 @@
-// Sockets and timers for the pure state machines, like internal/transport.
+// Sockets and timers for the pure state machines, like internal/session/transport.
 
 import { readClock } from './clock.js';
 import { MILLISECOND, SUBPROTOCOL, encodeMessage } from './protocol.js';

@@ -1,5 +1,5 @@
 // The encoder's side of the protocol as a pure state machine. It behaves like
-// internal/publication, as the session tests in web/ check.
+// internal/session/publication, as the session tests in web/ check.
 
 import { getBackoff } from './driver.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';

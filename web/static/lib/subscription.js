@@ -1,5 +1,5 @@
 // The viewer's side of the protocol as a pure state machine. It behaves like
-// internal/subscription, as web/testdata/sessions checks, and adds pausing and
+// internal/session/subscription, as web/testdata/sessions checks, and adds pausing and
 // acknowledgements that wait for the decoder.
 
 import { getBackoff } from './driver.js';

@@ -1,0 +1,215 @@
+package membership
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/node/clock"
+)
+
+const (
+	heartbeatTimeout = 2 * time.Second
+	// lateReplyDelay exceeds any round trip on a connection that is open.
+	lateReplyDelay = 500 * time.Millisecond
+	// A process sends its first startupHeartbeatCount heartbeats at
+	// startupInterval, so that nodes that start together find each other quickly.
+	startupHeartbeatCount = 15
+	startupInterval       = 200 * time.Millisecond
+	// leaveTimeout bounds how long an unreachable coordinator delays an exit.
+	leaveTimeout = 300 * time.Millisecond
+	// maxCallConnections bounds the TLS handshakes when many matches end at once.
+	maxCallConnections = 64
+)
+
+// Config configures an Agent.
+type Config struct {
+	Self cluster.Node
+	// Coordinators are the internal URLs of all coordinators.
+	Coordinators []string
+	TLS          *tls.Config
+	Logger       *slog.Logger
+}
+
+// coordinatorLink is the agent's state for one coordinator.
+type coordinatorLink struct {
+	url        string
+	wake       chan struct{} // requests a heartbeat ahead of the interval
+	reachable  atomic.Bool   // the last heartbeat was answered
+	wasDelayed bool          // see Heartbeat.WasDelayed; owned by runLink
+}
+
+// Agent is a node's client of the coordinators. It is safe for concurrent use.
+type Agent struct {
+	self            cluster.Node
+	instance        uint64
+	logger          *slog.Logger
+	links           []*coordinatorLink
+	heartbeatClient *http.Client // separate, so that a heartbeat never queues behind calls
+	callClient      *http.Client
+
+	view           atomic.Pointer[cluster.View]
+	loadSource     atomic.Pointer[func() cluster.Load]
+	readiness      atomic.Pointer[func() error]
+	draining       atomic.Bool
+	drainRequested chan struct{}
+	drainOnce      sync.Once
+
+	mergerMutex sync.Mutex
+	merger      *merger
+
+	sampleMutex sync.Mutex // serializes calls of loadSource and readiness
+}
+
+// New returns an agent that is idle until Run.
+func New(config Config) *Agent {
+	agent := &Agent{
+		self: config.Self, instance: rand.Uint64() | 1, logger: config.Logger,
+		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
+		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
+	}
+	if agent.logger == nil {
+		agent.logger = slog.New(slog.DiscardHandler)
+	}
+	for _, url := range config.Coordinators {
+		agent.links = append(agent.links, &coordinatorLink{url: strings.TrimSuffix(url, "/"), wake: make(chan struct{}, 1)})
+	}
+	agent.view.Store(agent.merger.view)
+	return agent
+}
+
+// NewHTTPClient returns a client for coordinators' internal listeners. It uses
+// HTTP/1.1, where a timeout closes the connection: after a partition the next
+// request does not wait for TCP's retransmission backoff.
+func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:     (&rawsocket.Dialer{Timeout: heartbeatTimeout}).DialContext,
+		TLSClientConfig: tlsConfig, TLSHandshakeTimeout: callTimeout,
+		MaxConnsPerHost: maxCallConnections, MaxIdleConnsPerHost: maxCallConnections,
+		IdleConnTimeout: 10 * HeartbeatInterval,
+	}}
+}
+
+// SetLoadSource sets the function that is called for each heartbeat to each
+// coordinator, never concurrently.
+func (a *Agent) SetLoadSource(source func() cluster.Load) { a.loadSource.Store(&source) }
+
+// SetReadiness sets the check behind NodeStatus.Ready. Without one the node is ready.
+func (a *Agent) SetReadiness(check func() error) {
+	a.readiness.Store(&check)
+	a.wakeLinks()
+}
+
+// SetDraining tells the coordinators at once to give this node no new work.
+func (a *Agent) SetDraining() {
+	a.draining.Store(true)
+	a.wakeLinks()
+}
+
+// DrainRequested is closed when an operator asks this node to drain.
+func (a *Agent) DrainRequested() <-chan struct{} { return a.drainRequested }
+
+// View never blocks or returns nil. It returns the same pointer until the
+// membership changes, and has no nodes until a coordinator has answered.
+func (a *Agent) View() *cluster.View { return a.view.Load() }
+
+// Run sends heartbeats until ctx is cancelled, and then reports the node as not live.
+func (a *Agent) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	for index := range a.links {
+		group.Go(func() { a.runLink(ctx, index) })
+	}
+	group.Wait()
+	a.heartbeatClient.CloseIdleConnections()
+	a.callClient.CloseIdleConnections()
+}
+
+func (a *Agent) wakeLinks() {
+	for _, link := range a.links {
+		select {
+		case link.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (a *Agent) runLink(ctx context.Context, index int) {
+	link := a.links[index]
+	warned := false
+	for count := 0; ctx.Err() == nil; count++ {
+		interval := HeartbeatInterval
+		if count < startupHeartbeatCount {
+			interval = startupInterval
+		}
+		// Jitter keeps nodes that started together from staying in phase.
+		next := time.After(interval - rand.N(interval/10))
+		err := a.sendHeartbeat(ctx, index, a.sampleStatus())
+		link.reachable.Store(err == nil)
+		if err == nil && warned {
+			warned = false
+			a.logger.Info("coordinator accepts heartbeats again", "coordinator", link.url)
+		} else if err != nil && !warned && count >= startupHeartbeatCount && ctx.Err() == nil {
+			warned = true
+			a.logger.Warn("heartbeat failed", "coordinator", link.url, "error", err)
+		}
+		select {
+		case <-next:
+		case <-link.wake:
+		case <-ctx.Done():
+		}
+	}
+	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	status := cluster.NodeStatus{Node: a.self}
+	status.Live = false
+	_ = a.sendHeartbeat(leaveContext, index, status) // on failure the node expires after LivenessTimeout
+}
+
+func (a *Agent) sampleStatus() cluster.NodeStatus {
+	a.sampleMutex.Lock()
+	defer a.sampleMutex.Unlock()
+	status := cluster.NodeStatus{Node: a.self, Ready: true}
+	status.Live, status.Draining = true, a.draining.Load()
+	if check := a.readiness.Load(); check != nil {
+		status.Ready = (*check)() == nil
+	}
+	if source := a.loadSource.Load(); source != nil {
+		status.Load = (*source)()
+	}
+	return status
+}
+
+func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.NodeStatus) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	a.mergerMutex.Lock()
+	heartbeat := Heartbeat{NodeStatus: status, Instance: a.instance, Known: a.merger.replicas[index].version}
+	a.mergerMutex.Unlock()
+	var reply HeartbeatReply
+	link, sentAt := a.links[index], clock.Now()
+	heartbeat.WasDelayed = link.wasDelayed
+	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, link.url+HeartbeatPath, &heartbeat, &reply)
+	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
+		return err
+	}
+	if reply.DrainRequested {
+		a.drainOnce.Do(func() { close(a.drainRequested) })
+	}
+	a.mergerMutex.Lock()
+	defer a.mergerMutex.Unlock()
+	a.merger.applyReply(clock.Now(), index, &reply)
+	a.view.Store(a.merger.view)
+	return nil
+}
+
+// Instance returns the random number by which heartbeats identify this process.
+func (a *Agent) Instance() uint64 { return a.instance }

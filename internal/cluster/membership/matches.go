@@ -1,0 +1,78 @@
+package membership
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+// callTimeout bounds one attempt at one coordinator.
+const callTimeout = 4 * time.Second
+
+// LookupMatch returns the record of match in any state, and its signed route.
+// A live match needs no quorum. Without a record the error is CodeUnknownMatch.
+func (a *Agent) LookupMatch(ctx context.Context, match string) (record cluster.MatchRecord, route string, err error) {
+	var reply MatchReply
+	err = a.callAny(ctx, http.MethodGet, formatMatchPath(match), nil, &reply)
+	return reply.Record, reply.Route, err
+}
+
+// EndMatch marks match as ended. It is idempotent, and fails with
+// CodeEncoderReplaced if the match has an epoch above that of the last frame.
+func (a *Agent) EndMatch(ctx context.Context, match string, last protocol.FrameID) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/end", &EndRequest{FrameID: last}, nil)
+}
+
+// VerifyEpoch fails with CodeEncoderReplaced if match has an epoch above epoch. After
+// it has succeeded, no grant relies on a fence that preceded the call.
+func (a *Agent) VerifyEpoch(ctx context.Context, match string, epoch uint32) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/verify", &VerifyRequest{Epoch: epoch}, nil)
+}
+
+// DeleteMatch replaces the record of an ended match with a tombstone. It is
+// idempotent, and fails with CodeEncoderActive while an encoder publishes the match.
+func (a *Agent) DeleteMatch(ctx context.Context, match string) error {
+	return a.callAny(ctx, http.MethodDelete, formatMatchPath(match), nil, nil)
+}
+
+// ListArchiveMatches returns one linearizable page of the matches assigned to
+// archiveID, tombstones included, in ID order. next is the value of after for
+// the following page, or empty on the last. Any page may be empty.
+func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string) (records []cluster.MatchRecord, next string, err error) {
+	var page MatchPage
+	query := url.Values{"archive": {archiveID}, "after": {after}}
+	err = a.callAny(ctx, http.MethodGet, MatchesPath+"?"+query.Encode(), nil, &page)
+	return page.Records, page.Next, err
+}
+
+func formatMatchPath(match string) string { return MatchesPath + "/" + url.PathEscape(match) }
+
+// callAny tries each coordinator once, the reachable ones first, until one gives
+// a definite answer.
+func (a *Agent) callAny(ctx context.Context, method, path string, request, reply any) error {
+	var urls []string
+	for index := range a.links {
+		link := a.links[(a.instance/2+uint64(index))%uint64(len(a.links))]
+		if link.reachable.Load() {
+			urls = slices.Insert(urls, 0, link.url)
+		} else {
+			urls = append(urls, link.url)
+		}
+	}
+	err := protocol.Errorf(protocol.CodeUnavailable, "no coordinator is configured")
+	for _, baseURL := range urls {
+		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err = httpapi.CallJSON(attemptContext, a.callClient, method, baseURL+path, request, reply)
+		cancel()
+		if err == nil || ctx.Err() != nil || !protocol.AsError(err).IsRetryable() {
+			break
+		}
+	}
+	return err
+}

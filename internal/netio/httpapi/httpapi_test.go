@@ -1,0 +1,63 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestCallJSON(t *testing.T) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/upper", func(w http.ResponseWriter, request *http.Request) {
+		var text string
+		if err := ReadJSON(request, 16, &text); err != nil {
+			WriteError(w, err)
+			return
+		}
+		WriteJSON(w, http.StatusOK, strings.ToUpper(text))
+	})
+	mux.HandleFunc("/ended", func(w http.ResponseWriter, _ *http.Request) {
+		WriteError(w, protocol.Errorf(protocol.CodeMatchEnded, "match has ended"))
+	})
+	mux.HandleFunc("/proxy", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<h1>Bad Gateway</h1>", http.StatusBadGateway)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	var result string
+	callPath := func(path, text string) error {
+		return CallJSON(t.Context(), NewClient(nil), http.MethodPost, server.URL+path, text, &result)
+	}
+
+	if err := callPath("/upper", "final"); err != nil || result != "FINAL" {
+		t.Errorf("result = %q, %v; expected FINAL", result, err)
+	}
+	testenv.RequireErrorContains(t, callPath("/upper", strings.Repeat("a", 16)), "at most 16 bytes")
+	testenv.RequireCode(t, callPath("/ended", ""), protocol.CodeMatchEnded)
+	testenv.RequireCode(t, callPath("/proxy", ""), protocol.CodeUnavailable)
+	testenv.RequireCode(t, callPath("/missing", ""), protocol.CodeBadRequest)
+}
+
+func TestBearerToken(t *testing.T) {
+	for header, expected := range map[string]string{"Bearer abc": "abc", "bearer  abc": "abc", "Basic abc": "", "Bearer": "", "": ""} {
+		if actual := BearerToken(&http.Request{Header: http.Header{"Authorization": {header}}}); actual != expected {
+			t.Errorf("BearerToken(%q) = %q, expected %q", header, actual, expected)
+		}
+	}
+}
+
+func FuzzReadError(f *testing.F) {
+	f.Add(`{"code":"forbidden","message":"scope"}`)
+	f.Add(`{"code":""}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		err := ReadError(&http.Response{StatusCode: http.StatusForbidden, Body: io.NopCloser(strings.NewReader(body))})
+		if err == nil || protocol.AsError(err).Code == "" {
+			t.Errorf("error = %v, expected one with a code", err)
+		}
+	})
+}

@@ -1,0 +1,286 @@
+package replicator
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxWriterBytes bounds one match's unsaved frames: 2 minutes at 8 Mbit/s.
+	maxWriterBytes = 128 << 20
+	// entryOverhead approximates the memory of an entry beyond its record.
+	entryOverhead = 200
+	// The last 1/reserveDivisor of the budget is closed to writers whose oldest frame
+	// has waited for stallAge, so that matches without a quorum do not stop the others.
+	reserveDivisor = 8
+	stallAge       = time.Second
+)
+
+// Hooks report a writer's progress. One goroutine calls all hooks of a Replicator
+// in order, with no lock held. They must not block, may be nil, and may still be
+// called just after Writer.Close.
+type Hooks struct {
+	OnSaved func(protocol.Saved)
+	// OnFenced says that the epoch was sealed or the match deleted. The writer is closed.
+	OnFenced func()
+}
+
+// entry is an encoded record on its way to the nodes.
+type entry struct {
+	prefix, payload []byte
+	recordType      record.Type
+	sequence        uint32
+	createdAt       time.Duration
+	votes           uint8 // a union of replica.voteBit
+	isReleased      bool  // saved, or abandoned by its writer
+}
+
+func newEntry(source record.Record) *entry {
+	return &entry{
+		prefix:  source.AppendPrefix(make([]byte, 0, record.HeaderSize+len(source.Match))),
+		payload: source.Payload, recordType: source.Type, sequence: source.Sequence, createdAt: clock.Now(),
+	}
+}
+
+func (e *entry) getMemorySize() int64 { return int64(len(e.prefix) + len(e.payload) + entryOverhead) }
+
+// replica is the state of one writer on one link.
+type replica struct {
+	writer  *Writer
+	link    *link
+	voteBit uint8
+	// isVoting is true once the node has synced the epoch's start, and so sealed the
+	// older epochs, on the current connection.
+	isVoting bool
+	// wasRefused is true if verdicts were ignored because the node was catching up.
+	wasRefused bool
+	// isDetached is true once the writer ignores the replica's verdicts.
+	isDetached bool
+}
+
+// Writer saves the frames of one epoch of one match.
+type Writer struct {
+	replicator *Replicator
+	assignment cluster.Assignment
+	config     protocol.StreamConfig
+	hooks      Hooks
+	start      *entry
+	replicas   []*replica
+	done       chan struct{} // closed with the writer, after result is set
+
+	unsaved       []*entry
+	unsavedBytes  int64
+	lastSequence  uint32
+	needsKeyframe bool
+	isFinishing   bool
+	isClosed      bool
+	result        error
+}
+
+// Open returns a writer for the frames after savedThrough, which an earlier
+// writer of the epoch has reported saved.
+func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamConfig, savedThrough uint32, hooks Hooks) *Writer {
+	config.Epoch = assignment.Epoch
+	w := &Writer{
+		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
+		lastSequence: savedThrough, needsKeyframe: savedThrough == 0,
+	}
+	w.SetArchives(assignment.Archives, assignment.AddedArchives)
+	return w
+}
+
+// SetArchives sends the unsaved frames, and all later ones, to archives. It voids the
+// pending votes. The arguments are the fields of a cluster.Assignment of the same epoch.
+func (w *Writer) SetArchives(archives, addedArchives []string) {
+	start := newEntry(record.NewEpoch(w.assignment.Match, w.assignment.Epoch, &record.Descriptor{
+		Config: w.config, TimestampBase: w.assignment.TimestampBase, AddedArchives: addedArchives, Nonce: w.assignment.Nonce,
+	}))
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	if w.isClosed {
+		return
+	}
+	w.detachReplicas()
+	w.start = start
+	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives))) {
+		added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: 1 << index}
+		w.replicas = append(w.replicas, added)
+		added.link.replicas[added] = struct{}{}
+		added.link.enqueue(added, w.start)
+		added.resendUnsaved()
+	}
+}
+
+func (w *Writer) detachReplicas() {
+	for _, removed := range w.replicas {
+		removed.voidVotes()
+		removed.isDetached = true
+		delete(removed.link.replicas, removed)
+	}
+	w.replicas = nil
+}
+
+// Append takes ownership of the payload of frame and never blocks. It ignores a
+// sequence that is not above all earlier ones. After a skipped sequence or a full
+// buffer, saving continues at a keyframe.
+func (w *Writer) Append(frame *protocol.Frame) {
+	added := newEntry(record.Record{Type: record.TypeFrame, Match: w.assignment.Match, Frame: *frame})
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	if w.isClosed || w.isFinishing || frame.Sequence <= w.lastSequence {
+		return
+	}
+	lacksReference := frame.Kind != protocol.Keyframe && (w.needsKeyframe || frame.Sequence != w.lastSequence+1)
+	w.lastSequence = frame.Sequence
+	if w.needsKeyframe = lacksReference || !w.hasCapacity(added); w.needsKeyframe {
+		w.replicator.droppedFrames.Inc()
+		return
+	}
+	w.addEntry(added)
+}
+
+func (w *Writer) hasCapacity(added *entry) bool {
+	budget := w.replicator.config.BudgetBytes
+	if len(w.unsaved) > 0 && added.createdAt-w.unsaved[0].createdAt > stallAge {
+		budget -= budget / reserveDivisor
+	}
+	size := added.getMemorySize()
+	return w.unsavedBytes+size <= maxWriterBytes && w.replicator.unsavedBytes+size <= budget
+}
+
+func (w *Writer) addEntry(added *entry) {
+	w.unsaved = append(w.unsaved, added)
+	w.unsavedBytes += added.getMemorySize()
+	w.replicator.unsavedBytes += added.getMemorySize()
+	for _, target := range w.replicas {
+		target.link.addedBytes += added.getMemorySize()
+		target.link.enqueue(target, added)
+	}
+}
+
+func (w *Writer) releaseOldest() *entry {
+	oldest := w.unsaved[0]
+	w.unsaved[0], w.unsaved = nil, w.unsaved[1:]
+	oldest.isReleased = true
+	w.unsavedBytes -= oldest.getMemorySize()
+	w.replicator.unsavedBytes -= oldest.getMemorySize()
+	return oldest
+}
+
+// Finish records that last is the match's final frame. It returns nil once that
+// marker is saved and OnSaved has returned for all buffered frames. It may be
+// called again after ctx ends.
+func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
+	if last.Epoch != w.assignment.Epoch {
+		last = protocol.FrameID{Epoch: w.assignment.Epoch} // this epoch has no frame
+	}
+	w.replicator.mutex.Lock()
+	if !w.isClosed && !w.isFinishing {
+		w.isFinishing = true
+		w.addEntry(newEntry(record.NewMarker(record.TypeEnd, w.assignment.Match, last)))
+	}
+	w.replicator.mutex.Unlock()
+	select {
+	case <-w.done:
+		return w.result
+	case <-w.replicator.ctx.Done():
+		return errClosed
+	case <-ctx.Done():
+		return fmt.Errorf("save the end of match %s: %w", w.assignment.Match, ctx.Err())
+	}
+}
+
+var errClosed = protocol.Errorf(protocol.CodeUnavailable, "the archive writer was closed before the end of the match was saved")
+
+// Close abandons the unsaved frames. It is idempotent.
+func (w *Writer) Close() {
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	w.closeWithResult(errClosed)
+}
+
+func (w *Writer) closeWithResult(result error) {
+	if w.isClosed {
+		return
+	}
+	w.isClosed, w.result = true, result
+	for len(w.unsaved) > 0 {
+		w.releaseOldest()
+	}
+	w.detachReplicas()
+	w.replicator.queueHook(func() { close(w.done) })
+}
+
+// resendUnsaved queues the entries that lack the replica's vote.
+func (r *replica) resendUnsaved() {
+	for _, unsaved := range r.writer.unsaved {
+		if unsaved.votes&r.voteBit == 0 {
+			r.link.enqueue(r, unsaved)
+		}
+	}
+}
+
+// voidVotes forgets the pending votes, because the node may return with another disk.
+func (r *replica) voidVotes() {
+	r.isVoting, r.wasRefused = false, false
+	for _, unsaved := range r.writer.unsaved {
+		unsaved.votes &^= r.voteBit
+	}
+}
+
+func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodeapi.Verdict) {
+	w := r.writer
+	switch {
+	case r.isDetached:
+	case verdict == nodeapi.VerdictFenced:
+		if w.hooks.OnFenced != nil {
+			w.replicator.queueHook(w.hooks.OnFenced)
+		}
+		w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
+			"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
+	case verdict != nodeapi.VerdictSynced:
+		r.wasRefused = true
+		r.link.refused = append(r.link.refused, r)
+	case subject == w.start:
+		r.isVoting = true
+		if r.wasRefused {
+			r.resendUnsaved()
+		}
+	case r.isVoting:
+		subject.votes |= r.voteBit
+		w.releaseSaved(now)
+	}
+}
+
+// releaseSaved reports the longest prefix of the unsaved entries that has a quorum.
+func (w *Writer) releaseSaved(now time.Duration) {
+	var saved record.RangeSet
+	isEndSaved := false
+	for len(w.unsaved) > 0 && bits.OnesCount8(w.unsaved[0].votes) >= nodeapi.Quorum {
+		oldest := w.releaseOldest()
+		if isEndSaved = oldest.recordType == record.TypeEnd; !isEndSaved {
+			saved = saved.Add(record.Range{First: oldest.sequence, Last: oldest.sequence})
+			w.replicator.savedFrames.Inc()
+			w.replicator.saveLatency.Observe((now - oldest.createdAt).Seconds())
+		}
+	}
+	if w.hooks.OnSaved != nil {
+		for _, sequences := range saved {
+			w.replicator.queueHook(func() {
+				w.hooks.OnSaved(protocol.Saved{Epoch: w.assignment.Epoch, First: sequences.First, Last: sequences.Last})
+			})
+		}
+	}
+	if isEndSaved {
+		w.closeWithResult(nil)
+	}
+}

@@ -1,0 +1,290 @@
+// Package upstream is a relay's receiving side for one match, as a pure state
+// machine. It subscribes to a parent relay or to the origins, fills the local
+// stream, judges whether the relay is a good source, and merges keyframe requests
+// and audience reports toward the origin.
+//
+// One measure decides the relay's state: its lag, the time since it last held
+// everything that a healthy source held. Pongs name the source's newest frame, so
+// silence, congestion, a starved parent and a pause of this process all raise the
+// lag, while a silent or distant encoder does not.
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/session/subscription"
+	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/internal/stream/feedback"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// degradedLag starts the search for another parent, and ends StateStarved when the lag falls below it.
+	degradedLag = 300 * time.Millisecond
+	// starvedLag redirects the relay's subscribers. They then have 1.5 s to resume without loss.
+	starvedLag = 480 * time.Millisecond
+	// reconnectRoundTrips is what a change of parent takes. Both limits grow by it.
+	reconnectRoundTrips = 5
+	// originFallbackDelay without a usable parent makes a relay subscribe to the origins.
+	originFallbackDelay = 120 * time.Millisecond
+	// originReleaseDelay with a usable parent ends that subscription.
+	originReleaseDelay = 2 * time.Second
+	// noFrameTimeout without a frame makes a relay report that it is starved.
+	noFrameTimeout = 250 * time.Millisecond
+	// rebalanceInterval is how often a relay tries to return to its first parent, which restores the tree's shape.
+	rebalanceInterval = 5 * time.Second
+	reportInterval    = 500 * time.Millisecond
+	// maxReportEntries keeps a report within protocol.MaxViewerMessageSize.
+	maxReportEntries = 32
+	tickInterval     = 50 * time.Millisecond
+)
+
+// Stream is the relay's local copy of the match. *fanout.Stream implements it.
+type Stream interface {
+	SetConfig(config protocol.StreamConfig)
+	Append(frame *protocol.Frame) bool
+	SetState(state protocol.SourceState)
+	End(end protocol.End)
+	Audience() protocol.Audience
+}
+
+// Sources are the nodes from which a relay may pull a match.
+type Sources struct {
+	Match string
+	Route string
+	// Parents are in order of preference. A root has none.
+	Parents []protocol.Endpoint
+	Origins []protocol.Endpoint
+}
+
+// Status is an Upstream's observable state.
+type Status struct {
+	State protocol.SourceState
+	// Lagging is true if State is StateStarved because of lag.
+	Lagging bool
+	// Parent is the node that supplied the newest frame.
+	Parent string
+	Newest protocol.FrameID
+	// LastFrameAt is when the newest frame arrived, or when the subscription began.
+	LastFrameAt  time.Duration
+	IngressBytes uint64
+	// Delayed is true if the latest round trip to Parent passed through a queue.
+	Delayed bool
+	// ViewerCount includes the viewers of descendants, but no paused ones.
+	ViewerCount int
+	Ended       bool
+}
+
+// Upstream implements transport.Machine.
+type Upstream struct {
+	nodeID    string
+	seed      uint64
+	transport transport.Transport
+	stream    Stream
+
+	sources       Sources
+	links         []*link
+	usesOrigins   bool
+	baseLayerOnly bool
+	// parentUsable is whether a parent relay could feed this one, since parentChangedAt.
+	parentUsable    bool
+	parentChangedAt time.Duration
+
+	status      Status
+	cursor      protocol.Cursor
+	configEpoch uint32
+	syncedAt    time.Duration // the subscription's start until hasSynced
+	hasSynced   bool
+	minRTT      time.Duration
+
+	keyframes       feedback.KeyframeMerger
+	census          feedback.Census
+	reportedStarved bool
+	reportAt        time.Duration
+	rebalanceAt     time.Duration
+	tickAt          time.Duration
+}
+
+// New returns an Upstream that connects once it has sources.
+func New(now time.Duration, nodeID string, seed uint64, connector transport.Transport, stream Stream) *Upstream {
+	return &Upstream{
+		nodeID: nodeID, seed: seed, transport: connector, stream: stream,
+		status:   Status{State: protocol.StateConnecting, LastFrameAt: now},
+		syncedAt: now, parentChangedAt: now + subscription.RelayTiming.SilenceTimeout,
+		rebalanceAt: now + rebalanceInterval, tickAt: now,
+	}
+}
+
+// Status returns the current state.
+func (u *Upstream) Status() Status { return u.status }
+
+// RequestKeyframe merges a subscriber's request.
+func (u *Upstream) RequestKeyframe(now time.Duration, after protocol.FrameID, urgent bool) {
+	u.keyframes.Request(now, after, urgent)
+	u.update(now)
+}
+
+// SetBaseLayerOnly says whether the sources should omit T1, to leave room on the relay's
+// link for other matches. The relay is in StateStarved meanwhile.
+func (u *Upstream) SetBaseLayerOnly(now time.Duration, baseLayerOnly bool) {
+	if baseLayerOnly != u.baseLayerOnly {
+		u.baseLayerOnly, u.reportAt = baseLayerOnly, now
+		u.update(now)
+	}
+}
+
+// HandleReport merges a child relay's report.
+func (u *Upstream) HandleReport(now time.Duration, report *protocol.Report) {
+	u.census.Update(now, report.Audience)
+}
+
+// End ends the stream and closes every link, unless end belongs to a replaced epoch.
+func (u *Upstream) End(end protocol.End) {
+	if u.status.Ended || end.Last.Epoch < u.cursor.Epoch {
+		return
+	}
+	u.status.Ended, u.status.Lagging, u.status.Delayed, u.tickAt = true, false, false, transport.Never
+	u.setState(protocol.StateHealthy)
+	u.stream.End(end)
+	for _, l := range u.links {
+		l.session.Close()
+	}
+}
+
+// HandleOpen implements transport.Machine.
+func (u *Upstream) HandleOpen(now time.Duration, id transport.ConnectionID) {
+	u.dispatch(now, func(session *subscription.Session) { session.HandleOpen(now, id) })
+}
+
+// HandleMessage implements transport.Machine.
+func (u *Upstream) HandleMessage(now time.Duration, id transport.ConnectionID, message []byte) {
+	u.dispatch(now, func(session *subscription.Session) { session.HandleMessage(now, id, message) })
+}
+
+// HandleClose implements transport.Machine.
+func (u *Upstream) HandleClose(now time.Duration, id transport.ConnectionID, err error) {
+	u.dispatch(now, func(session *subscription.Session) { session.HandleClose(now, id, err) })
+}
+
+// Tick implements transport.Machine.
+func (u *Upstream) Tick(now time.Duration) {
+	u.dispatch(now, func(session *subscription.Session) { session.Tick(now) })
+}
+
+// Deadline implements transport.Machine.
+func (u *Upstream) Deadline() time.Duration {
+	deadline := u.tickAt
+	for _, l := range u.links {
+		deadline = min(deadline, l.session.Deadline())
+	}
+	return deadline
+}
+
+// dispatch passes an event to every session. All of them resume from the
+// stream's position, whichever link filled it.
+func (u *Upstream) dispatch(now time.Duration, deliver func(*subscription.Session)) {
+	for _, l := range u.links {
+		l.session.SetCursor(u.cursor)
+		deliver(l.session)
+	}
+	u.update(now)
+}
+
+func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.Frame) {
+	if frame.Compare(u.cursor.FrameID) <= 0 {
+		return
+	}
+	u.stream.Append(frame)
+	u.cursor.Advance(&frame.FrameHeader)
+	u.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
+	status := source.session.Status()
+	u.status.Parent, u.status.Newest, u.status.LastFrameAt = status.Endpoint.Node, frame.FrameID, now
+	u.minRTT = status.MinRTT
+}
+
+func (u *Upstream) update(now time.Duration) {
+	if u.status.Ended {
+		return
+	}
+	u.updateSyncedTime()
+	slack := reconnectRoundTrips * min(u.minRTT, protocol.HeartbeatInterval)
+	lag := now - u.syncedAt - slack
+	u.tickAt = now + tickInterval
+	if lag < starvedLag {
+		u.tickAt = min(u.tickAt, now+starvedLag-lag)
+	}
+	isSynced := lag < degradedLag && u.hasSynced
+	u.status.Lagging = lag >= starvedLag || u.status.Lagging && !isSynced
+	if u.status.Lagging || u.baseLayerOnly {
+		u.setState(protocol.StateStarved)
+	} else if isSynced {
+		u.setState(protocol.StateHealthy)
+	}
+	u.updateLinks(now, lag)
+	if now >= u.reportAt || u.reportedStarved != u.needsOtherOrigin(now) {
+		u.sendReport(now)
+	}
+	if u.status.State == protocol.StateConnecting {
+		return // the backfill may hold a keyframe
+	}
+	if after, send := u.keyframes.Poll(now); send {
+		u.broadcast(&protocol.KeyframeRequest{After: after})
+	}
+}
+
+func (u *Upstream) updateSyncedTime() {
+	// While no origin hears new frames, there is nothing to lag behind.
+	syncedAt, noEncoderAt, thinned := time.Duration(0), transport.Never, false
+	for _, l := range u.links {
+		syncedAt = max(syncedAt, l.takeSyncedTime(u.cursor.FrameID))
+		thinned = thinned || l.thinned && l.session.Status().Endpoint.Node == u.status.Parent
+		if l.origin != "" {
+			noEncoderAt = min(noEncoderAt, l.noEncoderAt)
+		}
+	}
+	if noEncoderAt != transport.Never {
+		syncedAt = max(syncedAt, noEncoderAt)
+	}
+	if syncedAt > 0 && !thinned {
+		u.syncedAt, u.hasSynced = max(u.syncedAt, syncedAt), true
+	}
+}
+
+func (u *Upstream) setState(state protocol.SourceState) {
+	if state != u.status.State {
+		u.status.State = state
+		u.stream.SetState(state)
+	}
+}
+
+// needsOtherOrigin reports whether frames have stopped although the path to some source is clear.
+// Otherwise the encoder's move could not help, and the frames that it resends would fill the link further.
+func (u *Upstream) needsOtherOrigin(now time.Duration) bool {
+	return now >= u.status.LastFrameAt+noFrameTimeout &&
+		slices.ContainsFunc(u.links, func(l *link) bool { return !l.delayed && l.session.Status().Connected })
+}
+
+func (u *Upstream) sendReport(now time.Duration) {
+	u.reportAt, u.reportedStarved = now+reportInterval, u.needsOtherOrigin(now)
+	local := u.stream.Audience()
+	local.Relay = u.nodeID
+	if u.status.State != protocol.StateHealthy {
+		local.StrugglingCount, local.StrugglingRateKbps = 0, 0 // a relay link is the cause
+	}
+	u.census.Update(now, []protocol.Audience{local})
+	audience := u.census.GetEntries(now)
+	u.status.ViewerCount = 0
+	for _, entry := range audience {
+		u.status.ViewerCount += entry.ViewerCount
+	}
+	for entries := range slices.Chunk(audience, maxReportEntries) {
+		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.reportedStarved, BaseLayerOnly: u.baseLayerOnly})
+	}
+}
+
+func (u *Upstream) broadcast(message protocol.Message) {
+	for _, l := range u.links {
+		l.session.Send(message)
+	}
+}

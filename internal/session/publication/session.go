@@ -1,0 +1,229 @@
+// Package publication is the encoder's side of the protocol as a pure state
+// machine. It numbers frames, keeps a connection to every origin of the grant,
+// sends frames on one of them, and resends its buffer when it moves to another.
+package publication
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/internal/stream/feedback"
+	"tuvalo.example/spectator/protocol"
+)
+
+// chunkDataSize leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame.
+const chunkDataSize = protocol.MaxChunkDataSize - 4
+
+// Handler receives a session's output. Its methods must not call the session.
+type Handler interface {
+	// HandleActivate announces the origin that carries frames from now on.
+	HandleActivate(origin protocol.Endpoint)
+	// HandleKeyframeRequest asks the encoder to make its next frame a keyframe.
+	HandleKeyframeRequest()
+	HandleBitrate(targetKbps int)
+	// HandleSaved reports each saved frame exactly once, in order.
+	HandleSaved(saved protocol.Saved)
+	// HandleGap reports sequences that will never be acknowledged.
+	HandleGap(first, last uint32)
+	// HandleSaveError reports why saving has stopped, and "" when it continues.
+	HandleSaveError(reason string)
+	// RequestToken asks for a fresh token, to be supplied later through SetToken.
+	RequestToken()
+	// HandleFinish is the last call. err is nil if the match ended with every frame saved.
+	HandleFinish(err error)
+}
+
+// Config configures a Session.
+type Config struct {
+	Grant protocol.Grant
+	// Stream's Epoch is taken from Grant.
+	Stream protocol.StreamConfig
+	Token  string
+	// Seed seeds the jitter.
+	Seed uint64
+}
+
+// Session publishes one epoch of a match. It implements transport.Machine.
+type Session struct {
+	config    Config
+	transport transport.Transport
+	handler   Handler
+	random    *rand.Rand
+
+	newest       protocol.Cursor // position after the last frame written
+	buffer       resendBuffer
+	savedThrough uint32
+	gapCount     uint32
+	saveError    string
+	targetKbps   int
+	keyframes    feedback.KeyframeLimiter
+	hasActivated bool
+	ending       bool
+	finished     bool
+
+	origins []*originLink
+	active  *originLink // nil while no origin is usable
+	movedAt time.Duration
+	// nextMoveAt ends the backoff of moves away from an origin that is still connected.
+	nextMoveAt time.Duration
+	moveCount  int
+	scratch    []byte
+}
+
+// New returns a session that connects at its first Tick.
+func New(config Config, connector transport.Transport, handler Handler) *Session {
+	config.Stream.Epoch = config.Grant.Epoch
+	s := &Session{
+		config: config, transport: connector, handler: handler,
+		random: rand.New(rand.NewPCG(config.Seed, 0)), targetKbps: config.Stream.BitrateKbps,
+	}
+	s.newest.Epoch = config.Grant.Epoch
+	for _, endpoint := range config.Grant.Origins {
+		s.origins = append(s.origins, &originLink{endpoint: endpoint})
+	}
+	return s
+}
+
+// SetToken sets the token for later connections.
+func (s *Session) SetToken(token string) { s.config.Token = token }
+
+// WriteFrame numbers and sends frame, and keeps its Payload. The caller sets
+// Kind, Payload, CaptureTime on the local clock, and Timestamp since the start of
+// the epoch. The result is the header that viewers get. A refused frame changes nothing.
+func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.FrameHeader, error) {
+	frame.FrameID = protocol.FrameID{Epoch: s.newest.Epoch, Sequence: s.newest.Sequence + 1}
+	frame.Timestamp = frame.Timestamp.Truncate(time.Microsecond) + s.config.Grant.TimestampBase.Duration()
+	frame.CaptureTime = min(frame.CaptureTime, now)
+	frame.Reference = s.newest.BaseSequence
+	if frame.Kind == protocol.Keyframe {
+		frame.Reference = 0
+	}
+	if err := s.validateFrame(&frame); err != nil {
+		return protocol.FrameHeader{}, err
+	}
+	s.discountOwnPause(now)
+	s.newest.Advance(&frame.FrameHeader)
+	s.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
+	s.buffer.append(frame)
+	s.buffer.trim(now, s.savedThrough)
+	if s.active != nil {
+		s.sendFrame(now, &frame)
+	}
+	s.Tick(now)
+	return frame.FrameHeader, nil
+}
+
+func (s *Session) validateFrame(frame *protocol.Frame) error {
+	var problem string
+	switch {
+	case s.ending || s.finished:
+		return protocol.Errorf(protocol.CodeMatchEnded, "frame %d was written after the end of the match", frame.Sequence)
+	case len(frame.Payload) == 0 || len(frame.Payload) > protocol.MaxFrameSize:
+		problem = fmt.Sprintf("has %d bytes; expected 1 to %d", len(frame.Payload), protocol.MaxFrameSize)
+	case frame.Kind > protocol.T1:
+		problem = fmt.Sprintf("has unknown kind %d", uint8(frame.Kind))
+	case frame.Sequence == 1 && frame.Kind != protocol.Keyframe:
+		problem = fmt.Sprintf("is %v; the first frame must be a keyframe", frame.Kind)
+	case frame.Timestamp < s.config.Grant.TimestampBase.Duration() || frame.Timestamp > protocol.MaxTime:
+		problem = fmt.Sprintf("has a timestamp that is negative or above %v", protocol.MaxTime)
+	case frame.Sequence > 1 && !s.newest.Precedes(&frame.FrameHeader):
+		problem = fmt.Sprintf("has timestamp %v, which is not after the previous %v", frame.Timestamp, s.newest.Timestamp.Duration())
+	default:
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeBadFrame, "frame %d %s", frame.Sequence, problem)
+}
+
+// End ends the match after the frames written so far. HandleFinish follows once
+// an origin confirms it.
+func (s *Session) End() {
+	if !s.ending && s.active != nil {
+		s.send(s.active, &protocol.End{Last: s.newest.FrameID})
+	}
+	s.ending = true
+}
+
+// Close closes every connection without calling the handler.
+func (s *Session) Close() {
+	for _, link := range s.origins {
+		if link.connected {
+			s.transport.Close(link.id)
+		}
+	}
+	s.finished, s.origins, s.active = true, nil, nil
+}
+
+func (s *Session) finish(err error) {
+	s.Close()
+	s.handler.HandleFinish(err)
+}
+
+func (s *Session) sendFrame(now time.Duration, frame *protocol.Frame) {
+	captureTime := s.active.clock.ToServer(now, frame.CaptureTime)
+	for chunk := range protocol.SplitFrame(frame, chunkDataSize) {
+		chunk.CaptureTime = captureTime
+		s.scratch = protocol.AppendChunk(s.scratch[:0], &chunk)
+		s.transport.Send(s.active.id, s.scratch)
+	}
+	s.active.heartbeatAt = now + heartbeatInterval
+}
+
+func (s *Session) send(link *originLink, message protocol.Message) {
+	s.scratch = protocol.Append(s.scratch[:0], message)
+	s.transport.Send(link.id, s.scratch)
+}
+
+// receiveCommand handles the messages that count only from the active origin.
+func (s *Session) receiveCommand(now time.Duration, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.KeyframeRequest:
+		s.keyframes.Request(now, message.After)
+	case *protocol.Bitrate:
+		if message.TargetKbps != s.targetKbps {
+			s.targetKbps = message.TargetKbps
+			s.handler.HandleBitrate(s.targetKbps)
+		}
+	case *protocol.End:
+		s.recordGapBefore(s.newest.Sequence + 1)
+		if s.gapCount == 0 {
+			s.finish(nil)
+		} else {
+			s.finish(&UnsavedError{UnsavedCount: s.gapCount, FrameCount: s.newest.Sequence, Reason: s.saveError})
+		}
+	}
+}
+
+func (s *Session) recordSaved(saved protocol.Saved) {
+	saved.First = max(saved.First, s.savedThrough+1)
+	if saved.Epoch != s.newest.Epoch || saved.Last < saved.First || saved.Last > s.newest.Sequence {
+		return
+	}
+	s.recordGapBefore(saved.First)
+	s.savedThrough = saved.Last
+	s.handler.HandleSaved(saved)
+}
+
+func (s *Session) recordGapBefore(sequence uint32) {
+	if first := s.savedThrough + 1; first < sequence {
+		s.gapCount += sequence - first
+		s.handler.HandleGap(first, sequence-1)
+	}
+}
+
+// UnsavedError reports a match that ended with frames that were never acknowledged.
+type UnsavedError struct {
+	UnsavedCount uint32
+	FrameCount   uint32
+	// Reason is the origin's explanation if saving was still stopped at the end.
+	Reason string
+}
+
+func (e *UnsavedError) Error() string {
+	text := fmt.Sprintf("%d of %d frames were not saved", e.UnsavedCount, e.FrameCount)
+	if e.Reason != "" {
+		text += ": " + e.Reason
+	}
+	return text
+}

@@ -1,0 +1,197 @@
+// Package fanout serves the subscribers of a relay or an origin. docs/fanout.md
+// describes its behavior and limits.
+//
+// A connection starts on its own goroutine (listener.go, handshake.go). Once it is
+// admitted (admission.go) it becomes a session (session*.go), which never blocks.
+// A driver decides when each session runs: event loops on Linux (loop_linux.go),
+// or goroutines (goroutines.go).
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+)
+
+const ringExpiryInterval = time.Second
+
+// driver runs sessions.
+type driver interface {
+	// addSession takes ownership of s, unless it returns an error.
+	addSession(s *session) error
+	// stop releases the driver's resources. Every session must have finished.
+	stop()
+}
+
+// Engine serves any number of streams on any number of listeners. It is safe for
+// concurrent use.
+type Engine struct {
+	config     Config
+	nodeID     string
+	logger     *slog.Logger
+	driver     driver
+	workspaces []*workspace
+	ringBudget *ring.Budget
+	admission  *admission
+	handshakes handshakePool
+	gate       *keyExchangeGate
+	counters   engineCounters
+
+	lastSessionID atomic.Uint64
+	// drainTime is the clock reading at Drain, or scheduler.Never.
+	drainTime atomic.Int64
+
+	// ctx is cancelled by Close, with mutex held.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasks counts listeners, handshakes, sessions and the maintenance goroutine.
+	tasks     sync.WaitGroup
+	closeOnce sync.Once
+
+	mutex   sync.Mutex
+	streams map[*Stream]struct{}
+}
+
+// New starts an engine that uses up to GOMAXPROCS cores.
+func New(config Config, environment Environment) (*Engine, error) {
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
+	}
+	descriptorLimit, err := getDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
+	coreCount := runtime.GOMAXPROCS(0)
+	e := &Engine{
+		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
+		ringBudget: ring.NewBudget(int64(config.RingMemoryMiB) << 20),
+		admission:  newAdmission(config, coreCount, descriptorLimit),
+		streams:    map[*Stream]struct{}{},
+	}
+	e.gate = newKeyExchangeGate(coreCount, e.admission, e.getQueueDelay)
+	e.drainTime.Store(int64(scheduler.Never))
+	for range coreCount {
+		e.workspaces = append(e.workspaces, new(workspace))
+	}
+	if e.driver, err = e.newDriver(); err != nil {
+		return nil, err
+	}
+	if environment.Metrics != nil {
+		if err := environment.Metrics.Register(collector{e}); err != nil {
+			e.driver.stop()
+			return nil, fmt.Errorf("register the fan-out metrics: %w", err)
+		}
+	}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.tasks.Go(e.runMaintenance)
+	return e, nil
+}
+
+func (e *Engine) newDriver() (driver, error) {
+	switch e.config.Driver {
+	case DriverEpoll:
+		return newEpollDriver(e)
+	case DriverGoroutine:
+		return newGoroutineDriver(e.workspaces), nil
+	}
+	return nil, fmt.Errorf("--fanout-driver is %q; expected %s, %s or %s", e.config.Driver, DriverAuto, DriverEpoll, DriverGoroutine)
+}
+
+// Drain refuses new subscribers and tells current ones to move, relays at once and
+// viewers within drainSpread. They are served until they leave.
+func (e *Engine) Drain() {
+	e.drainTime.CompareAndSwap(int64(scheduler.Never), int64(clock.Now()))
+	for _, stream := range e.listStreams() {
+		stream.notifyWatchers(statusChanged)
+	}
+}
+
+// Close closes every listener, connection and stream, and waits for the engine's
+// goroutines, calls of ListenerConfig.Admit included.
+func (e *Engine) Close() {
+	e.closeOnce.Do(func() {
+		e.mutex.Lock()
+		e.cancel()
+		e.mutex.Unlock()
+		e.handshakes.close()
+		for _, stream := range e.listStreams() {
+			stream.Close()
+		}
+		e.tasks.Wait()
+		e.driver.stop()
+	})
+}
+
+// Stats is a summary of the engine's load.
+type Stats struct {
+	// ViewerCount and RelayCount count connections, paused ones included.
+	ViewerCount, RelayCount int
+	// EgressBytes is the total written to subscribers' sockets.
+	EgressBytes uint64
+	// Utilization is the used fraction of the scarcest resource, the network's estimated limit included.
+	Utilization float64
+	// Drops counts the frames not sent, by reason.
+	Drops map[string]uint64
+}
+
+// Stats returns the current load.
+func (e *Engine) Stats() Stats {
+	stats := Stats{
+		ViewerCount: int(e.admission.sessionCounts[Viewers].Load()),
+		RelayCount:  int(e.admission.sessionCounts[Relays].Load()),
+		EgressBytes: e.sumWork().byteCount,
+		Utilization: e.admission.getHighestUtilization(),
+		Drops:       map[string]uint64{},
+	}
+	for reason := range scheduler.DropReasonCount {
+		if count := e.counters.drops[reason].Load(); count > 0 {
+			stats.Drops[reason.String()] = count
+		}
+	}
+	return stats
+}
+
+func (e *Engine) getQueueDelay() (longest time.Duration) {
+	for _, w := range e.workspaces {
+		longest = max(longest, time.Duration(w.queueDelay.Load()))
+	}
+	return longest
+}
+
+func (e *Engine) isClosed() bool { return e.ctx.Err() != nil }
+
+func (e *Engine) listStreams() []*Stream {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.Collect(maps.Keys(e.streams))
+}
+
+func (e *Engine) runMaintenance() {
+	ticker := time.NewTicker(calibrationInterval)
+	defer ticker.Stop()
+	for tickCount := 1; ; tickCount++ {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		e.admission.cpu.calibrate(clock.Now(), getProcessCPUTime(), e.sumWork())
+		e.checkSaturation()
+		if tickCount%int(ringExpiryInterval/calibrationInterval) == 0 {
+			for _, stream := range e.listStreams() {
+				stream.expireFrames()
+			}
+		}
+	}
+}

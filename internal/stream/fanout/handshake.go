@@ -1,0 +1,269 @@
+package fanout
+
+import (
+	"bytes"
+	"container/list"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// handshakeTimeout runs from accept to Subscribe. It allows three round trips
+	// through a link with a 2 s queue, and a retransmission.
+	handshakeTimeout = 10 * time.Second
+	// maxHandshakeBytes bounds the upgrade request, cookies included, plus Subscribe.
+	maxHandshakeBytes = 32 << 10
+	// handshakeReadSize holds a usual Subscribe message.
+	handshakeReadSize = 1024
+	// closeTimeout is how long a client has to read a final Error before the reset.
+	closeTimeout = time.Second
+)
+
+// handshake takes one connection from accept to a session. Its goroutine owns it.
+type handshake struct {
+	engine  *Engine
+	config  *ListenerConfig
+	session *session
+	// upgradeTime precedes the write of the WebSocket handshake's response.
+	upgradeTime time.Duration
+	// LimitedReader and Writer carry plaintext.
+	io.LimitedReader
+	io.Writer
+}
+
+func (e *Engine) runHandshake(connection *net.TCPConn, entry *list.Element, config *ListenerConfig) {
+	s := newSession(e, config.Kind, connection)
+	h := &handshake{engine: e, config: config, session: s}
+	err := h.negotiate()
+	if err != nil && !errors.Is(err, errRefusedEarly) {
+		// A reset could overtake the response, so the client closes first.
+		_ = connection.CloseWrite()
+		_ = connection.SetDeadline(time.Now().Add(closeTimeout))
+		_, _ = io.CopyN(io.Discard, connection, maxHandshakeBytes)
+	}
+	if !e.handshakes.remove(entry) && err == nil {
+		err = net.ErrClosed
+	}
+	if err == nil {
+		err = e.driver.addSession(s)
+	}
+	e.counters.handshakes[classifyHandshake(err)].Add(1)
+	if err != nil {
+		e.logger.Debug("subscriber not accepted", "address", connection.RemoteAddr(), "error", err)
+		s.closeSocket(closedByPeer)
+		if s.stream != nil {
+			s.finish()
+		}
+	}
+}
+
+// negotiate returns nil once it has sent Accept.
+func (h *handshake) negotiate() error {
+	socket := &h.session.socket
+	if err := socket.configure(h.session.getLimits().maxUnsentBytes); err != nil {
+		return err
+	}
+	if h.session.adaptsCongestionControl() {
+		// The handshake pool may close the connection at any time.
+		_ = controlDescriptor(socket.Conn, func(int) error {
+			socket.selectInitialAlgorithm(clock.Now())
+			return nil
+		})
+	}
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the next read does
+	h.R, h.N, h.Writer = socket, maxHandshakeBytes, socket
+	if h.config.TLS != nil {
+		if err := h.exchangeKeys(); err != nil {
+			return err
+		}
+		h.engine.counters.keyExchanges.Add(1)
+	}
+	if err := h.upgradeToWebSocket(); err != nil {
+		return err
+	}
+	err := h.acceptSubscription()
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+		if refusal.Code == protocol.CodeOverloaded {
+			h.engine.gate.recordWastedHandshake()
+		}
+		_ = socket.SetDeadline(time.Now().Add(closeTimeout))
+		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
+	}
+	return err
+}
+
+func (h *handshake) exchangeKeys() error {
+	socket := &h.session.socket
+	socket.tls = tls.Server(socket, h.config.TLS)
+	h.R, h.Writer = socket.tls, socket.tls
+	if h.config.Kind == Relays {
+		return socket.tls.Handshake() // a relay's failover must not wait behind viewers
+	}
+	gated := &gatedConnection{Conn: socket.Conn, gate: h.engine.gate}
+	socket.Conn = gated
+	err := socket.tls.Handshake()
+	gated.releaseCPU()
+	socket.Conn = gated.Conn
+	return err
+}
+
+func (h *handshake) upgradeToWebSocket() error {
+	var path, host, origin string
+	var versionOffered bool
+	upgrader := ws.Upgrader{
+		OnRequest: func(uri []byte) error {
+			uri, _, _ = bytes.Cut(uri, []byte("?"))
+			path = string(uri)
+			return nil
+		},
+		OnHost: func(value []byte) error {
+			host = string(value)
+			return nil
+		},
+		OnHeader: func(key, value []byte) error {
+			if bytes.EqualFold(key, []byte("Origin")) {
+				origin = string(value)
+			}
+			return nil
+		},
+		Protocol: func(name []byte) bool {
+			versionOffered = string(name) == protocol.Subprotocol
+			return versionOffered
+		},
+		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
+			h.upgradeTime = clock.Now()
+			return nil, toRejection(h.checkRequest(path, host, origin, versionOffered))
+		},
+	}
+	_, err := upgrader.Upgrade(h)
+	if err != nil && h.N == 0 {
+		_, _ = io.WriteString(h, "HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Length: 0\r\n\r\n")
+	}
+	return err
+}
+
+func (h *handshake) checkRequest(path, host, origin string, versionOffered bool) error {
+	switch {
+	case path != protocol.SubscribePath:
+		return protocol.Errorf(protocol.CodeBadRequest, "the path is %.80q; this listener serves only %s", path, protocol.SubscribePath)
+	case !versionOffered:
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "the WebSocket subprotocol must be %s", protocol.Subprotocol)
+	case h.config.CheckRequest != nil:
+		return h.config.CheckRequest(host, origin)
+	}
+	return nil
+}
+
+// toRejection converts err, which may be nil, to an HTTP response with a JSON body.
+func toRejection(err error) error {
+	if err == nil {
+		return nil
+	}
+	refusal := protocol.AsError(err)
+	body, _ := json.Marshal(refusal) // two strings always encode
+	return ws.RejectConnectionError(ws.RejectionStatus(refusal.HTTPStatus()), ws.RejectionReason(string(body)))
+}
+
+// acceptSubscription returns a *protocol.Error if the client should be told why it failed.
+func (h *handshake) acceptSubscription() error {
+	subscribe, err := h.readSubscribe()
+	if err != nil {
+		return err
+	}
+	s, roundTrip := h.session, clock.Now()-h.upgradeTime
+	accept := &protocol.Accept{
+		Node: h.engine.nodeID, ClientTime: subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(clock.Now()),
+		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
+	}
+	// Checked before Admit too, so that a refused viewer starts no upstream subscription.
+	if err := h.checkAvailability(subscribe); err != nil {
+		return err
+	}
+	stream, err := h.config.Admit(subscribe, accept)
+	if err != nil {
+		return protocol.AsError(err)
+	}
+	if err := s.start(clock.Now(), stream, subscribe, roundTrip); err != nil {
+		return err
+	}
+	if classifyAdmission(h.config.Kind, subscribe) == resumingViewer {
+		s.pacer = newCatchUpPacer()
+	}
+	accept.State = s.sentState
+	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
+		return err
+	}
+	return s.socket.SetDeadline(time.Time{})
+}
+
+func (h *handshake) checkAvailability(subscribe *protocol.Subscribe) error {
+	if h.engine.drainTime.Load() != int64(scheduler.Never) {
+		return protocol.Errorf(protocol.CodeUnavailable, "node %s is draining", h.engine.nodeID)
+	}
+	return h.engine.admission.checkCapacity(classifyAdmission(h.config.Kind, subscribe))
+}
+
+// readSubscribe leaves any later input in the session's decoder.
+func (h *handshake) readSubscribe() (*protocol.Subscribe, error) {
+	decoder := &h.session.decoder
+	defer decoder.RetainInput()
+	buffer := make([]byte, handshakeReadSize)
+	for {
+		opCode, payload, err := decoder.DecodeFrame()
+		switch {
+		case errors.Is(err, wsframe.ErrIncomplete):
+			err = h.readInput(buffer)
+		case err != nil:
+		case opCode == ws.OpBinary:
+			return parseSubscribe(payload)
+		case opCode == ws.OpPing:
+			_, err = h.Write(wsframe.AppendFrame(nil, ws.OpPong, payload))
+		case opCode == ws.OpClose:
+			_, _ = h.Write(wsframe.AppendClose(nil, ws.StatusNormalClosure))
+			err = io.EOF
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (h *handshake) readInput(buffer []byte) error {
+	h.session.decoder.RetainInput()
+	count, err := h.Read(buffer)
+	h.session.decoder.AddInput(buffer[:count])
+	switch {
+	case count > 0:
+		return nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return protocol.Errorf(protocol.CodeUnavailable, "no Subscribe message within the handshake timeout of %v", handshakeTimeout)
+	case h.N == 0:
+		return protocol.Errorf(protocol.CodeBadRequest, "no Subscribe message within the first %d bytes", maxHandshakeBytes)
+	}
+	return err
+}
+
+func parseSubscribe(data []byte) (*protocol.Subscribe, error) {
+	if messageType := protocol.GetType(data); messageType != protocol.TypeSubscribe {
+		return nil, protocol.Errorf(protocol.CodeBadRequest,
+			"the first message has type %d; expected Subscribe (%d)", messageType, protocol.TypeSubscribe)
+	}
+	message, err := protocol.Parse(data)
+	if err != nil {
+		return nil, err
+	}
+	subscribe := message.(*protocol.Subscribe)
+	return subscribe, protocol.ValidateMatchID(subscribe.Match)
+}

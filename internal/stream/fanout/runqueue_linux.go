@@ -1,0 +1,94 @@
+package fanout
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/stream/scheduler"
+)
+
+// priority orders the sessions that are ready to run.
+type priority uint8
+
+const (
+	priorityRelay  priority = iota // a child relay: its delay adds to that of all its viewers
+	priorityUrgent                 // a resumed viewer that is frozen or far behind, or a live one whose write reached maxWriteSize
+	priorityLive                   // a viewer at the live edge
+	priorityBehind                 // a viewer that is catching up or limited by its link
+	priorityCount
+)
+
+// behindPenalty is how much longer priorityBehind waits than priorityLive. Strict
+// priority would starve it, because a loaded loop always has a live viewer to serve.
+const behindPenalty = 10 * time.Millisecond
+
+// slotIndex identifies a session within its loop.
+type slotIndex int32
+
+type queueEntry struct {
+	index slotIndex
+	// rank is the time from which the entry counts as waiting.
+	rank time.Duration
+}
+
+// entryQueue is a first-in, first-out queue that reuses its memory.
+type entryQueue struct {
+	entries []queueEntry
+	head    int
+}
+
+func (q *entryQueue) isEmpty() bool { return q.head == len(q.entries) }
+
+func (q *entryQueue) push(entry queueEntry) {
+	if q.head > len(q.entries)/2 {
+		q.entries, q.head = q.entries[:copy(q.entries, q.entries[q.head:])], 0
+	}
+	q.entries = append(q.entries, entry)
+}
+
+// runQueue yields relays first, then urgent viewers, and then the viewer that has waited longest.
+type runQueue [priorityCount]entryQueue
+
+func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
+	if p == priorityBehind {
+		now += behindPenalty
+	}
+	r[p].push(queueEntry{index: index, rank: now})
+}
+
+// getLiveDelay returns how long the first viewer at the live edge has waited.
+func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
+	if q := &r[priorityLive]; !q.isEmpty() {
+		return now - q.entries[q.head].rank
+	}
+	return 0
+}
+
+// getOldestRank returns scheduler.Never if the queue is empty.
+func (r *runQueue) getOldestRank() time.Duration {
+	oldest := scheduler.Never
+	for p := range r {
+		if q := &r[p]; !q.isEmpty() {
+			oldest = min(oldest, q.entries[q.head].rank)
+		}
+	}
+	return oldest
+}
+
+func (r *runQueue) pop() (index slotIndex, ok bool) {
+	best := &r[priorityRelay]
+	if best.isEmpty() {
+		best = &r[priorityUrgent]
+	}
+	if best.isEmpty() {
+		for p := priorityLive; p < priorityCount; p++ {
+			if q := &r[p]; !q.isEmpty() && (best.isEmpty() || q.entries[q.head].rank < best.entries[best.head].rank) {
+				best = q
+			}
+		}
+	}
+	if best.isEmpty() {
+		return 0, false
+	}
+	best.head++
+	return best.entries[best.head-1].index, true
+}

@@ -1,0 +1,157 @@
+package fanout
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// deadlineMargin is how long before a frame's deadline it must have left the
+	// kernel. It covers a late timer.
+	deadlineMargin = 3 * timerResolution
+	maxMarkCount   = 16
+	// Frames written at less than maxSharedMarkAge share a mark if their deadlines are
+	// within markSpan. A reset for them is at most that premature, after a stall of a
+	// second. Older frames get their own marks.
+	maxSharedMarkAge = 700 * time.Millisecond
+	markSpan         = protocol.MaxFrameAge / (maxMarkCount / 2)
+	// ackSilenceLimit is the time without an Ack after which the send queue is measured.
+	ackSilenceLimit = 600 * time.Millisecond
+)
+
+// deadlineMark says that the output before endOffset must be transmitted by deadline.
+type deadlineMark struct {
+	deadline  time.Duration
+	endOffset int64
+}
+
+// sendQueue tracks the output that may still be in the backlog or in the kernel. It
+// relies on the kernel's count alone, so a false Ack cannot hide anything. A
+// connection that keeps up costs one measurement in two seconds.
+type sendQueue struct {
+	markCount int
+	// unsentBytes and transmittedBytes are the result of the measurement at measureTime.
+	unsentBytes, transmittedBytes int64
+	measureTime                   time.Duration
+	lastAckTime                   time.Duration
+	// marks[:markCount] increases in both fields.
+	marks [maxMarkCount]deadlineMark
+}
+
+// addFrame records a frame whose last byte precedes endOffset.
+func (q *sendQueue) addFrame(now, deadline time.Duration, endOffset int64) {
+	// Capture times are translated between clocks, so deadlines can decrease.
+	for q.markCount > 0 && q.marks[q.markCount-1].deadline > deadline {
+		q.markCount--
+	}
+	isOld := deadline-now < protocol.MaxFrameAge-maxSharedMarkAge
+	if q.markCount == 0 || q.markCount < maxMarkCount && (isOld || deadline-q.marks[q.markCount-1].deadline > markSpan) {
+		q.marks[q.markCount].deadline = deadline
+		q.markCount++
+	}
+	q.marks[q.markCount-1].endOffset = endOffset
+}
+
+// removeTransmitted forgets the frames that end at or before offset.
+func (q *sendQueue) removeTransmitted(offset int64) {
+	marks := q.marks[:q.markCount]
+	for len(marks) > 0 && marks[0].endOffset <= offset {
+		marks = marks[1:]
+	}
+	q.markCount = copy(q.marks[:], marks)
+}
+
+// getCheckTime returns when the oldest recorded frame must have been transmitted.
+func (q *sendQueue) getCheckTime() time.Duration {
+	if q.markCount == 0 {
+		return scheduler.Never
+	}
+	return q.marks[0].deadline - deadlineMargin
+}
+
+// removeDueFrames forgets the frames that had to be transmitted by dueTime, and reports
+// whether they all were. On a link that has stopped, a transmission does not count.
+func (q *sendQueue) removeDueFrames(dueTime time.Duration, linkHasStopped bool) (ok bool) {
+	for q.getCheckTime() <= dueTime {
+		if linkHasStopped || q.marks[0].endOffset > q.transmittedBytes {
+			return false
+		}
+		q.removeTransmitted(q.marks[0].endOffset)
+	}
+	return true
+}
+
+// recordFrameEnd notes that the output so far ends a frame.
+func (s *session) recordFrameEnd(now, deadline time.Duration) {
+	if s.sendQueue.markCount == maxMarkCount && s.sendQueue.measureTime != now {
+		s.measureSendQueue(now)
+		s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
+	}
+	s.sendQueue.addFrame(now, deadline, s.socket.getOutputOffset())
+}
+
+// handleAck first tells the scheduler of packet loss, which distorts the times of
+// acknowledgements. A viewer that gets every frame at once needs no such system call.
+func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
+	if s.kind == Viewers && (s.class != classLive || !s.caughtUp) && now != s.sendQueue.lastAckTime {
+		if minRoundTrip, hasLoss := s.socket.pollLoss(now); hasLoss {
+			s.subscriber.HandleLoss(now, minRoundTrip)
+		}
+	}
+	s.sendQueue.lastAckTime = now
+	return s.subscriber.HandleAck(now, ack)
+}
+
+// enforceFrameDeadline resets the connection if the kernel could otherwise transmit
+// a frame after its deadline. It needs no workspace, so a driver may call it while
+// the session waits to run.
+func (s *session) enforceFrameDeadline(now time.Duration) {
+	margin, hasStopped := s.subscriber.GetTransmitMargin(now)
+	if s.phase == phaseClosed || now+margin < s.sendQueue.getCheckTime() {
+		return
+	}
+	if s.measureSendQueue(now); !s.sendQueue.removeDueFrames(now+margin, hasStopped) {
+		s.closeSocket(closedExpired)
+	}
+}
+
+// enforceMemoryBudget resets a viewer if the engine exceeds its budget of unsent
+// bytes, the viewer holds more than an equal share, and its socket has drained more
+// slowly than the stream grows. The last condition spares every fast viewer.
+func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot) {
+	q := &s.sendQueue
+	keepsUp := q.markCount == 0 || now-q.lastAckTime < ackSilenceLimit && s.class != classReduced
+	if keepsUp && q.unsentBytes == 0 && !s.socket.isBlocked() || now-q.measureTime < statusInterval {
+		return
+	}
+	wasBacklogged := q.unsentBytes > 0
+	expectedBytes := q.transmittedBytes + min(q.unsentBytes, int64((now-q.measureTime).Seconds()*snapshot.ByteRate))
+	s.measureSendQueue(now)
+	if s.kind == Viewers && wasBacklogged && q.transmittedBytes < expectedBytes && s.engine.admission.exceedsMemoryShare(q.unsentBytes) {
+		s.closeSocket(closedMemory)
+	}
+}
+
+// measureSendQueue forgets only the frames that the peer's TCP has acknowledged,
+// because any other may still be retransmitted.
+func (s *session) measureSendQueue(now time.Duration) {
+	s.sendQueue.measureTime = now
+	kernelBytes, unacknowledgedBytes, err := s.socket.countUnsentBytes(now)
+	if err != nil {
+		s.closeSocket(closedByPeer)
+		return
+	}
+	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(unacknowledgedBytes))
+	s.sendQueue.transmittedBytes = s.socket.writtenBytes - int64(kernelBytes)
+	s.setUnsentBytes(int64(kernelBytes + len(s.socket.backlog)))
+}
+
+func (s *session) setUnsentBytes(byteCount int64) {
+	if change := byteCount - s.sendQueue.unsentBytes; change != 0 {
+		s.engine.admission.unsentBytes.Add(change)
+		s.sendQueue.unsentBytes = byteCount
+	}
+}

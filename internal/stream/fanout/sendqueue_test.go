@@ -1,0 +1,171 @@
+package fanout
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestCheckTimeIsNeverLaterThanAnUntransmittedFrameRequires(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var queue sendQueue
+		var frames []deadlineMark
+		var next deadlineMark
+		for range 200 {
+			if rapid.IntRange(0, 9).Draw(t, "action") > 0 {
+				next.deadline += time.Duration(rapid.IntRange(-50, 300).Draw(t, "deadline step")) * time.Millisecond
+				next.endOffset += rapid.Int64Range(1, 1000).Draw(t, "size")
+				frames = append(frames, next)
+				queue.addFrame(next.deadline-time.Duration(rapid.IntRange(0, 2).Draw(t, "seconds left"))*time.Second, next.deadline, next.endOffset)
+			} else {
+				queue.transmittedBytes = rapid.Int64Range(queue.transmittedBytes, next.endOffset).Draw(t, "offset")
+				queue.removeTransmitted(queue.transmittedBytes)
+			}
+			required := scheduler.Never
+			for _, frame := range frames {
+				if frame.endOffset > queue.transmittedBytes {
+					required = min(required, frame.deadline-deadlineMargin)
+				}
+			}
+			if actual := queue.getCheckTime(); actual > required || required == scheduler.Never && actual != required {
+				t.Fatalf("check time is %v; the untransmitted frames require %v", actual, required)
+			}
+		}
+	})
+}
+
+func TestTransmittedOldFrameDoesNotShortenTheNextDeadline(t *testing.T) {
+	var queue sendQueue
+	const deadline = 200 * time.Millisecond
+	queue.addFrame(0, deadline, 100)
+	queue.addFrame(0, deadline+testFrameInterval, 200)
+	queue.removeTransmitted(100)
+	requireEqual(t, "check time", queue.getCheckTime(), deadline+testFrameInterval-deadlineMargin)
+}
+
+// fillSendQueue writes frames that are due at deadline until the kernel accepts no more.
+func (m *manualSession) fillSendQueue(deadline time.Duration) {
+	for !m.socket.isBlocked() {
+		m.socket.writePlaintext(getPayload(uint32(m.socket.getOutputOffset()%251), 64<<10))
+		m.sendQueue.addFrame(0, deadline, m.socket.getOutputOffset())
+		testenv.RequireNoError(m.t, m.socket.flushOutput())
+		m.socket.workspace.output = nil
+	}
+}
+
+func TestConnectionIsResetBeforeTheKernelHoldsAnExpiredFrame(t *testing.T) {
+	m := newFixture(t, Config{}, false).newManualSession()
+	deadline := clock.Now() + time.Hour
+	m.fillSendQueue(deadline)
+	m.enforceFrameDeadline(deadline - deadlineMargin - 1)
+	requireEqual(t, "phase before the margin", m.phase, phasePlaying)
+	m.enforceFrameDeadline(deadline - deadlineMargin)
+	requireEqual(t, "close reason", m.closeReason, closedExpired)
+	received, err := io.Copy(io.Discard, m.client)
+	if !errors.Is(err, syscall.ECONNRESET) || received >= m.socket.writtenBytes {
+		t.Fatalf("the client read %d of %d bytes and then %v; expected fewer and a reset", received, m.socket.writtenBytes, err)
+	}
+}
+
+func TestBacklogIsDeliveredIntactOnceTheClientReads(t *testing.T) {
+	m := newFixture(t, Config{}, false).newManualSession()
+	now := clock.Now()
+	m.fillSendQueue(now + time.Hour)
+	received := make([]byte, m.socket.getOutputOffset())
+	readResult := make(chan error, 1)
+	go func() {
+		_, err := io.ReadFull(m.client, received)
+		readResult <- err
+	}()
+	waitForValue(t, "blocked", false, func() bool {
+		m.run(now, m.socket.workspace, writable)
+		return m.socket.isBlocked()
+	})
+	testenv.RequireNoError(t, <-readResult)
+	for offset, value := range received {
+		if value != byte(offset%251) {
+			t.Fatalf("byte at offset %d is %d; expected %d", offset, value, offset%251)
+		}
+	}
+	waitForValue(t, "marks", 0, func() int {
+		m.measureSendQueue(now)
+		return m.sendQueue.markCount
+	})
+}
+
+func TestMemoryBudgetResetsOnlySocketsThatDoNotDrain(t *testing.T) {
+	f := newFixture(t, Config{SocketMemoryMiB: 1}, false)
+	f.appendFrame(protocol.Keyframe, 500)
+	now, snapshot := clock.Now(), f.stream.ring.Snapshot()
+	fast := f.newManualSession()
+	sessions := []*manualSession{fast}
+	for range 30 {
+		m := f.newManualSession()
+		m.fillSendQueue(now + time.Hour)
+		sessions = append(sessions, m)
+	}
+	pollSessions := func() (closedCount int) {
+		now += statusInterval
+		for _, m := range sessions {
+			if m.phase != phaseClosed {
+				m.enforceMemoryBudget(now, snapshot)
+			}
+			if m.closeReason == closedMemory {
+				closedCount++
+			}
+		}
+		return closedCount
+	}
+	requireEqual(t, "resets at the first measurement", pollSessions(), 0)
+	f.sendSubscribe(Viewers, protocol.Subscribe{}).expectError(protocol.CodeOverloaded, "socket_memory")
+	pollSessions()
+	closedCount, utilization := pollSessions(), f.engine.admission.getUtilization(resourceMemory)
+	if closedCount == 30 || utilization > memoryResetLevel || fast.phase == phaseClosed {
+		t.Fatalf("%d of 30 slow sockets were reset, leaving utilization %.2f and the fast one in phase %d", closedCount, utilization, fast.phase)
+	}
+	f.subscribe(Viewers, protocol.Subscribe{})
+}
+
+func TestStalledViewersAreClosedWhileAnotherGetsEveryFrame(t *testing.T) {
+	t.Parallel()
+	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
+		const stalledCount = 10
+		fast := f.subscribe(Viewers, protocol.Subscribe{})
+		// Frames follow the handshakes, during which the fast viewer acknowledges nothing.
+		for range stalledCount {
+			f.subscribe(Viewers, protocol.Subscribe{})
+		}
+		f.startPublishing(5000, 30)
+		sequence := fast.readFrame().Sequence
+		mostStruggling := 0
+		for f.stream.SubscriberCount() > 1 {
+			sequence++
+			fast.expectFrames(sequence, sequence)
+			mostStruggling = max(mostStruggling, f.stream.Audience().StrugglingCount)
+		}
+		closes := &f.engine.counters.closes
+		requireEqual(t, "stalled and expired connections", closes[closedStalled].Load()+closes[closedExpired].Load(), stalledCount)
+		requireEqual(t, "most struggling viewers", mostStruggling, stalledCount)
+	})
+}
+
+func TestAnUnacknowledgedFrameExpiresOnAStoppedLink(t *testing.T) {
+	queue := sendQueue{transmittedBytes: 200}
+	queue.addFrame(0, time.Second, 100)
+	queue.addFrame(0, 2*time.Second, 200)
+	if !queue.removeDueFrames(time.Second, false) || queue.markCount != 1 {
+		t.Fatalf("%d marks remain after the first frame's deadline; expected the second frame's", queue.markCount)
+	}
+	if queue.removeDueFrames(2*time.Second, true) {
+		t.Error("removeDueFrames = true although the second frame may be retransmitted after its deadline")
+	}
+}

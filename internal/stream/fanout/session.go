@@ -1,0 +1,215 @@
+package fanout
+
+import (
+	"net"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/protocol"
+)
+
+// readiness is what a driver knows about a socket.
+type readiness uint8
+
+const (
+	// readable means that new input has arrived. A short read consumes all of it.
+	readable readiness = 1 << iota
+	// mayBeClosed means that the end of the input may follow it, so reads must
+	// continue until one returns nothing.
+	mayBeClosed
+	writable
+)
+
+// phase is a session's position in its life cycle.
+type phase uint8
+
+const (
+	phasePlaying phase = iota
+	phasePaused
+	// phaseClosing waits for the peer to read the last message and close.
+	phaseClosing
+	// phaseClosed has no socket. The driver must call finish.
+	phaseClosed
+)
+
+// session is the protocol logic of one subscriber, shared by both drivers. No method
+// blocks. The handshake goroutine owns it until driver.addSession, and one goroutine
+// of the driver at a time afterwards. It refers to no frame between runs.
+type session struct {
+	engine *Engine
+	stream *Stream // nil until start
+	kind   Kind
+	phase  phase
+	// ready accumulates the driver's events until the session has acted on them.
+	ready     readiness
+	sentState protocol.SourceState
+	sentEnd   bool
+	// caughtUp is true if the last run left no frame to send.
+	caughtUp bool
+	// outputTruncated is true if the last run stopped at maxWriteSize.
+	outputTruncated bool
+	class           deliveryClass
+
+	lastOutputTime time.Duration
+	nextStatusTime time.Duration
+	// nextSendTime is the scheduler's wake time, or Never if it is not consulted.
+	nextSendTime time.Duration
+	// phaseTime is when the current phase began.
+	phaseTime time.Duration
+	id        uint64
+
+	socket     socket
+	sendQueue  sendQueue
+	pacer      catchUpPacer
+	subscriber scheduler.Subscriber
+
+	decoder             wsframe.Decoder
+	inputLimiter        rate.Limiter
+	nextKeyframeRequest time.Duration
+	// drops, audience, delay and reservedRate are the session's part of the engine's totals.
+	drops        scheduler.DropCounts
+	audience     audienceShare
+	delay        delaySample
+	reservedRate int64
+	closeReason  closeReason
+}
+
+func newSession(engine *Engine, kind Kind, connection net.Conn) *session {
+	limits := &limitsByKind[kind]
+	return &session{
+		engine: engine, kind: kind, socket: socket{Conn: connection},
+		decoder:      wsframe.NewDecoder(ws.StateServerSide, limits.maxMessageSize),
+		inputLimiter: *rate.NewLimiter(rate.Limit(limits.inputRate), limits.inputBurst),
+	}
+}
+
+func (s *session) getLimits() *connectionLimits { return &limitsByKind[s.kind] }
+
+func (s *session) getCoalesceDelay() time.Duration {
+	if s.kind == Relays {
+		return 0
+	}
+	return s.engine.config.CoalesceDelay
+}
+
+func (s *session) adaptsCongestionControl() bool {
+	return s.kind == Viewers && s.engine.config.CongestionControl == ""
+}
+
+// start admits the session to stream. Unless it returns an error, finish must follow.
+func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe, handshakeRoundTrip time.Duration) error {
+	byteRate := s.engine.admission.estimateByteRate(stream.ring.Snapshot())
+	if err := s.engine.admission.admitSession(s.kind, subscribe, byteRate); err != nil {
+		return err
+	}
+	s.engine.tasks.Add(1)
+	stream.subscriberCount.Add(1)
+	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
+	s.subscriber.Init(now, scheduler.Options{
+		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
+		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip, TransportRoundTrip: s.socket.getMinRoundTrip(),
+	})
+	s.subscriber.SetPreviousRate(subscribe.LinkKbps)
+	s.ready = readable // the handshake may have buffered input
+	if subscribe.Paused {
+		s.enterPhase(now, phasePaused)
+	} else {
+		s.enterPhase(now, phasePlaying)
+	}
+	s.sentState, s.lastOutputTime = s.getSourceState(now, stream.status.Load()), now
+	return nil
+}
+
+func (s *session) enterPhase(now time.Duration, next phase) {
+	s.phase, s.phaseTime, s.nextStatusTime = next, now, now+statusInterval
+	s.class = s.classifyDelivery(now, protocol.LevelFull)
+	s.setAudienceShare(scheduler.Status{})
+	s.removeDelaySample()
+}
+
+// run reads the session's input and writes what is due, with at most one system
+// call for new output. The driver calls it after a change of the stream, after an
+// event of the socket, at getWakeTime, and while hasPendingWork.
+func (s *session) run(now time.Duration, w *workspace, events readiness) {
+	s.ready |= events
+	s.socket.workspace, w.input, w.output = w, nil, w.output[:0]
+	s.nextSendTime, s.outputTruncated = scheduler.Never, false
+	s.enforceFrameDeadline(now)
+	if s.phase != phaseClosed && s.socket.isBlocked() && events&writable != 0 {
+		s.handleWriteResult(s.socket.flushBacklog())
+	}
+	if s.phase != phaseClosed && s.ready&readable != 0 {
+		s.readInput(now)
+	}
+	if s.phase < phaseClosing {
+		s.produceOutput(now)
+	}
+	if s.phase != phaseClosed && len(w.output) > 0 {
+		s.flushOutput(now)
+	}
+	if s.phase == phaseClosing && (now >= s.phaseTime+closeTimeout || s.engine.isClosed()) {
+		s.closeSocket(s.closeReason)
+	}
+}
+
+// hasPendingWork reports whether the last run stopped only to let other sessions run.
+func (s *session) hasPendingWork() bool { return s.outputTruncated || s.ready&readable != 0 }
+
+// getOutputDelay returns how long frames and timers may wait for a common write. It is 0
+// until a viewer has finished joining.
+func (s *session) getOutputDelay() time.Duration {
+	if s.class == classJoining {
+		return 0
+	}
+	return s.getCoalesceDelay()
+}
+
+// getWakeTime returns when the session must run even if nothing happens.
+func (s *session) getWakeTime() time.Duration {
+	wakeTime := s.sendQueue.getCheckTime()
+	if s.phase == phaseClosing {
+		return min(wakeTime, s.phaseTime+closeTimeout)
+	}
+	outputTime := min(s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
+	return min(wakeTime, max(outputTime, s.lastOutputTime+s.getOutputDelay()-timerResolution))
+}
+
+// beginClose sends lastFrames and gives the peer closeTimeout to read them.
+func (s *session) beginClose(now time.Duration, reason closeReason, lastFrames []byte) {
+	s.socket.writePlaintext(lastFrames)
+	s.closeReason = reason
+	s.enterPhase(now, phaseClosing)
+}
+
+func (s *session) closeWithError(now time.Duration, reason closeReason, err error) {
+	s.engine.logger.Debug("closing subscriber", "match", s.stream.match, "subscriber", s.id, "error", err)
+	s.beginClose(now, reason, wsframe.AppendRefusal(nil, protocol.AsError(err)))
+}
+
+// closeSocket resets the connection. The first reason given is the one counted.
+func (s *session) closeSocket(reason closeReason) {
+	if s.phase < phaseClosing {
+		s.closeReason = reason
+	}
+	if s.phase != phaseClosed {
+		s.phase = phaseClosed
+		_ = s.socket.Close()
+		s.setUnsentBytes(0)
+	}
+}
+
+// finish removes a closed session from the engine's totals.
+func (s *session) finish() {
+	s.publishDrops()
+	s.setAudienceShare(scheduler.Status{})
+	s.removeDelaySample()
+	s.setReservedRate(0)
+	s.engine.counters.closes[s.closeReason].Add(1)
+	s.engine.admission.sessionCounts[s.kind].Add(-1)
+	s.stream.subscriberCount.Add(-1)
+	s.engine.tasks.Done()
+}

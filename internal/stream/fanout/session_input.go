@@ -1,0 +1,174 @@
+package fanout
+
+import (
+	"errors"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
+)
+
+// viewerKeyframeInterval is the least time between two forwarded keyframe requests
+// of a playing viewer. It limits one viewer's cost to about 2% of the bitrate.
+const viewerKeyframeInterval = 10 * time.Second
+
+// readInput handles the messages of one read from the socket.
+func (s *session) readInput(now time.Duration) {
+	if s.phase == phaseClosing && s.closeReason == closedRateLimited {
+		// More input would exceed the limit again, and the reset would discard the unsent Error.
+		s.ready = 0
+		return
+	}
+	byteCount, err := s.socket.receiveInput()
+	if byteCount == 0 || byteCount < inputBufferSize && s.ready&mayBeClosed == 0 {
+		s.ready = 0
+	}
+	if err == nil && byteCount >= inputUnitSize {
+		err = s.chargeInput(now, byteCount/inputUnitSize)
+	}
+	for err == nil && s.phase < phaseClosing {
+		var plaintext []byte
+		plaintext, err = s.socket.readPlaintext()
+		if decodeError := s.decodeInput(now, plaintext); decodeError != nil {
+			err = decodeError
+		}
+	}
+	if err != nil && !errors.Is(err, errWouldBlock) {
+		s.handleInputError(now, err)
+	}
+}
+
+func (s *session) handleInputError(now time.Duration, err error) {
+	switch refusal, ok := errors.AsType[*protocol.Error](err); {
+	case !ok || s.phase == phaseClosing:
+		s.closeSocket(closedByPeer)
+	case refusal.Code == protocol.CodeRateLimited:
+		s.closeWithError(now, closedRateLimited, err)
+	case refusal.Code == protocol.CodeOverloaded:
+		s.closeWithError(now, closedUnavailable, err)
+	default:
+		s.closeWithError(now, closedBadInput, err)
+	}
+}
+
+func (s *session) chargeInput(now time.Duration, unitCount int) error {
+	if s.inputLimiter.AllowN(clock.ToTime(now), unitCount) {
+		return nil
+	}
+	limit := s.getLimits().inputRate
+	return protocol.Errorf(protocol.CodeRateLimited, "input exceeds the limit of %d messages or %d bytes per second", limit, limit*inputUnitSize)
+}
+
+func (s *session) decodeInput(now time.Duration, plaintext []byte) error {
+	s.decoder.AddInput(plaintext)
+	defer s.decoder.RetainInput()
+	for s.phase < phaseClosing {
+		opCode, payload, err := s.decoder.DecodeFrame()
+		if errors.Is(err, wsframe.ErrIncomplete) {
+			break
+		}
+		if err == nil {
+			err = s.handleFrame(now, opCode, payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) handleFrame(now time.Duration, opCode ws.OpCode, payload []byte) error {
+	if err := s.chargeInput(now, 1); err != nil {
+		return err
+	}
+	switch opCode {
+	case ws.OpBinary:
+		return s.handleMessage(now, payload)
+	case ws.OpPing:
+		s.socket.writePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
+	case ws.OpClose:
+		s.beginClose(now, closedByPeer, wsframe.AppendClose(nil, ws.StatusNormalClosure))
+	}
+	return nil
+}
+
+func (s *session) handleMessage(now time.Duration, data []byte) error {
+	if protocol.GetType(data) == protocol.TypeAck {
+		ack, err := protocol.ParseAck(data)
+		if err != nil {
+			return err
+		}
+		return s.handleAck(now, ack)
+	}
+	message, err := protocol.Parse(data)
+	if err != nil {
+		return err
+	}
+	switch message := message.(type) {
+	case *protocol.Ping:
+		pong := &s.socket.workspace.pong
+		// now may precede the Ping's arrival, which would make frames look too young.
+		*pong = protocol.Pong{ClientTime: message.ClientTime, ServerTime: clock.Now(), Newest: s.stream.getNewest()}
+		s.writeMessage(pong)
+	case *protocol.Pause:
+		if s.phase == phasePlaying {
+			s.enterPhase(now, phasePaused)
+		}
+	case *protocol.Resume:
+		s.subscriber.SetPreviousRate(message.LinkKbps)
+		return s.resumeDelivery(now, message.Cursor)
+	case *protocol.KeyframeRequest:
+		s.handleKeyframeRequest(now, message.After)
+	case *protocol.Report:
+		return s.handleReport(message)
+	default:
+		return protocol.Errorf(protocol.CodeBadRequest, "a subscriber cannot send a message of type %d after Subscribe", data[0])
+	}
+	return nil
+}
+
+func (s *session) resumeDelivery(now time.Duration, cursor protocol.Cursor) error {
+	if s.reservedRate == 0 {
+		if err := s.engine.admission.checkThroughput(s.kind); err != nil {
+			return err
+		}
+		s.setReservedRate(s.engine.admission.estimateByteRate(s.stream.ring.Snapshot()))
+	}
+	s.subscriber.Resume(now, cursor)
+	s.sentEnd = false
+	if s.phase == phasePaused {
+		s.enterPhase(now, phasePlaying)
+	}
+	return nil
+}
+
+// handleKeyframeRequest forwards a viewer's request only if the viewer plays every
+// frame and already has the newest keyframe. The scheduler decides for one that is
+// joining, and a slow viewer never causes a keyframe.
+func (s *session) handleKeyframeRequest(now time.Duration, after protocol.FrameID) {
+	if s.kind == Relays {
+		s.stream.requestKeyframe(after, true)
+		return
+	}
+	newest := s.stream.ring.Snapshot().Keyframe.FrameID
+	if s.class != classLive || s.audience.strugglingCount > 0 || now < s.nextKeyframeRequest || after.Compare(newest) < 0 {
+		s.engine.counters.ignoredKeyframeRequests.Add(1)
+		return
+	}
+	s.nextKeyframeRequest = now + viewerKeyframeInterval
+	s.stream.requestKeyframe(newest, false)
+}
+
+func (s *session) handleReport(report *protocol.Report) error {
+	if s.kind != Relays {
+		return protocol.Errorf(protocol.CodeForbidden, "only a relay may send a Report")
+	}
+	s.subscriber.SetBaseLayerOnly(report.BaseLayerOnly)
+	if hook := s.stream.hooks.OnReport; hook != nil {
+		hook(s.id, report)
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package fanout
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxWriteSize bounds one run's output, and so its duration and the backlog. It
+	// holds a usual keyframe and three more frames.
+	maxWriteSize = 128 << 10
+	// maxBacklogSize leaves room for answers to a peer that sends but does not read.
+	maxBacklogSize = maxWriteSize + 32<<10
+
+	// timerResolution is how late an idle driver may run a session.
+	timerResolution         = 10 * time.Millisecond
+	pausedHeartbeatInterval = time.Second
+	// drainSpread spreads the handshakes that a drain causes on other relays.
+	drainSpread = 2 * time.Second
+	// drainStep is near drainSpread over the golden ratio, so that any run of
+	// consecutive session IDs covers drainSpread evenly.
+	drainStep = 1237 * time.Millisecond
+)
+
+// produceOutput appends every message that is due to the workspace's output.
+func (s *session) produceOutput(now time.Duration) {
+	// The status is loaded first: if it has ended, the snapshot has the last frame.
+	status := s.stream.status.Load()
+	snapshot := s.stream.ring.BeginRead()
+	defer s.stream.ring.EndRead()
+	// Loaded again, because the snapshot of a closed stream is empty.
+	if s.stream.status.Load().closed {
+		s.closeWithError(now, closedUnavailable,
+			protocol.Errorf(protocol.CodeUnavailable, "node %s no longer serves match %s", s.engine.nodeID, s.stream.match))
+		return
+	}
+	if s.phase == phasePlaying && !s.socket.isBlocked() {
+		s.writeFrames(now, snapshot)
+		if status.ended && s.caughtUp && !s.sentEnd {
+			s.sentEnd = true
+			s.writeMessage(&status.end)
+		} else if !status.ended && s.subscriber.NeedsKeyframe(now, snapshot) {
+			s.stream.requestJoinKeyframe(now, snapshot.Keyframe.FrameID)
+		}
+	}
+	if now >= s.nextStatusTime {
+		s.pollStatus(now, snapshot)
+	}
+	w := s.socket.workspace
+	if state := s.getSourceState(now, status); state != s.sentState || len(w.output) == 0 && now >= s.getHeartbeatTime() {
+		s.sentState, w.heartbeat = state, protocol.Heartbeat{State: state, Newest: s.stream.getNewest()}
+		s.writeMessage(&w.heartbeat)
+	}
+}
+
+func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
+	w := s.socket.workspace
+	for !s.outputTruncated {
+		send, ok := s.subscriber.Next(now, snapshot)
+		if !ok {
+			s.nextSendTime = s.subscriber.WakeTime()
+			break
+		}
+		if send.Config != nil {
+			s.writeMessage(send.Config)
+		}
+		s.socket.writePlaintext(send.Data)
+		if send.Complete {
+			s.recordFrameEnd(now, send.Frame.Deadline())
+			w.frameAges[s.class].observeAge(now - send.Frame.CaptureTime)
+			if s.pacer.holdAfterFrame(now - send.Frame.CaptureTime) {
+				break
+			}
+		}
+		s.outputTruncated = len(w.output) >= maxWriteSize
+	}
+	s.caughtUp = s.subscriber.IsCaughtUp(snapshot)
+}
+
+func (s *session) writeMessage(message protocol.Message) {
+	w := s.socket.workspace
+	w.message = wsframe.AppendMessage(w.message[:0], message)
+	s.socket.writePlaintext(w.message)
+}
+
+func (s *session) flushOutput(now time.Duration) {
+	// The process may have been suspended since the frames were selected.
+	if current := clock.Now(); current-now > deadlineMargin {
+		if s.enforceFrameDeadline(current); s.phase == phaseClosed {
+			return
+		}
+	}
+	s.lastOutputTime = now
+	s.handleWriteResult(s.socket.flushOutput())
+}
+
+func (s *session) handleWriteResult(err error) {
+	switch {
+	case err != nil:
+		s.closeSocket(closedByPeer)
+	case len(s.socket.backlog) > maxBacklogSize:
+		s.closeSocket(closedStalled)
+	case s.phase == phaseClosing && !s.socket.isBlocked():
+		// A browser waits for the server to close the TCP connection.
+		_ = unix.Shutdown(s.socket.descriptor, unix.SHUT_WR)
+	}
+}
+
+func (s *session) getHeartbeatTime() time.Duration {
+	switch {
+	case s.socket.isBlocked():
+		return scheduler.Never
+	case s.phase == phasePaused:
+		return s.lastOutputTime + pausedHeartbeatInterval - timerResolution
+	}
+	return s.lastOutputTime + protocol.HeartbeatInterval - timerResolution
+}
+
+func (s *session) getSourceState(now time.Duration, status *streamStatus) protocol.SourceState {
+	if drainTime := time.Duration(s.engine.drainTime.Load()); now >= drainTime {
+		if s.kind == Relays || now-drainTime >= time.Duration(s.id*uint64(drainStep)%uint64(drainSpread)) {
+			return protocol.StateDraining
+		}
+	}
+	if status.ended {
+		return protocol.StateHealthy
+	}
+	if s.kind == Viewers && s.phase == phasePaused && s.engine.admission.saturation.isSaturated.Load() {
+		// The viewer has another connection, or needs no frames now.
+		return protocol.StateStarved
+	}
+	return status.state
+}

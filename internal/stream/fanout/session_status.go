@@ -1,0 +1,98 @@
+package fanout
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// statusInterval is the least time between two polls of a playing session.
+	statusInterval = 200 * time.Millisecond
+	// statusSlack lets a poll wait for a run that has another cause.
+	statusSlack = protocol.HeartbeatInterval
+	// reservationTimeout is how long a paused session keeps its share of the CPU and
+	// the egress rate. A subscriber that is failing over resumes sooner.
+	reservationTimeout = 2 * time.Second
+	// rateChangeDivisor keeps changes below 1/16 out of the engine's shared totals.
+	rateChangeDivisor = 16
+)
+
+// pollStatus acts on the scheduler's verdicts and updates the engine's totals.
+func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
+	if s.enforceMemoryBudget(now, snapshot); s.phase == phaseClosed {
+		return
+	}
+	if s.phase == phasePaused {
+		s.nextStatusTime = now + pausedHeartbeatInterval - statusSlack/2
+		if now-s.phaseTime >= reservationTimeout {
+			s.setReservedRate(0)
+		}
+		return
+	}
+	s.nextStatusTime = now + statusInterval
+	status := s.subscriber.PollStatus(now, snapshot)
+	if status.Stalled {
+		s.closeSocket(closedStalled)
+		return
+	}
+	if status.DeliveryChanged {
+		s.writeMessage(new(status.Delivery))
+	}
+	s.class = s.classifyDelivery(now, status.Delivery.Level)
+	if s.class == classReduced && s.adaptsCongestionControl() {
+		s.socket.adaptAlgorithm(now)
+	}
+	s.publishDrops()
+	s.setAudienceShare(status)
+	s.sampleDelay(now)
+	byteRate := s.engine.admission.estimateByteRate(snapshot)
+	if status.Struggling && status.RateKbps > 0 {
+		byteRate = min(byteRate, int64(status.RateKbps)*ring.BytesPerKilobit)
+	}
+	if change := byteRate - s.reservedRate; max(change, -change) > s.reservedRate/rateChangeDivisor {
+		s.setReservedRate(byteRate)
+	}
+}
+
+func (s *session) classifyDelivery(now time.Duration, level protocol.DeliveryLevel) deliveryClass {
+	switch {
+	case s.kind == Relays:
+		return classRelay
+	case level != protocol.LevelFull:
+		return classReduced
+	case now-s.phaseTime < protocol.MaxFrameAge:
+		return classJoining
+	}
+	return classLive
+}
+
+func (s *session) publishDrops() {
+	for reason, count := range s.drops {
+		if count > 0 {
+			s.engine.counters.drops[reason].Add(count)
+			s.drops[reason] = 0
+		}
+	}
+}
+
+func (s *session) setAudienceShare(status scheduler.Status) {
+	var share audienceShare
+	if s.kind == Viewers && s.phase == phasePlaying {
+		share.viewerCount = 1
+		if status.Struggling {
+			share.strugglingCount, share.strugglingKbps = 1, status.RateKbps
+		}
+	}
+	if share != s.audience {
+		s.stream.replaceAudienceShare(s.audience, share)
+		s.audience = share
+	}
+}
+
+func (s *session) setReservedRate(byteRate int64) {
+	s.engine.admission.replaceReservation(s.reservedRate, byteRate)
+	s.reservedRate = byteRate
+}

@@ -1,0 +1,166 @@
+package fanout
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// manualSession is a viewer's session on a real socket, without a driver: the test
+// runs it and supplies the time.
+type manualSession struct {
+	t *testing.T
+	*session
+	client *testClient
+}
+
+func (f *fixture) newManualSession() *manualSession {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testenv.RequireNoError(f.t, err)
+	defer listener.Close()
+	client := f.connectTo(listener.Addr().String())
+	connection, err := listener.Accept()
+	testenv.RequireNoError(f.t, err)
+	s := newSession(f.engine, Viewers, connection)
+	testenv.RequireNoError(f.t, s.socket.configure(s.getLimits().maxUnsentBytes))
+	if secureClient, ok := client.Conn.(*tls.Conn); ok {
+		serverTLS, _ := getTestTLS()
+		s.socket.tls = tls.Server(&s.socket, serverTLS)
+		clientResult := make(chan error, 1)
+		go func() { clientResult <- secureClient.Handshake() }()
+		testenv.RequireNoError(f.t, s.socket.tls.Handshake())
+		testenv.RequireNoError(f.t, <-clientResult)
+	}
+	testenv.RequireNoError(f.t, s.start(clock.Now(), f.stream, &protocol.Subscribe{}, 0))
+	s.socket.workspace = new(workspace)
+	f.t.Cleanup(func() {
+		s.closeSocket(closedByPeer)
+		s.finish()
+	})
+	return &manualSession{t: f.t, session: s, client: client}
+}
+
+func TestFloodingViewerHasCloseTimeoutToReadItsError(t *testing.T) {
+	s, now := newFixture(t, Config{}, false).newManualSession(), clock.Now()
+	s.client.sendBytes(slices.Repeat(encodeClientMessage(&protocol.Ack{}), 1500))
+	waitForValue(t, "phase", phaseClosing, func() phase {
+		s.run(now, s.socket.workspace, readable)
+		return s.phase
+	})
+	s.client.sendBytes(make([]byte, 4*inputUnitSize))
+	s.client.expectError(protocol.CodeRateLimited, "100 messages")
+	s.run(now, s.socket.workspace, readable)
+	requireEqual(t, "phase after more input", s.phase, phaseClosing)
+	s.run(now+closeTimeout, s.socket.workspace, 0)
+	requireEqual(t, "phase after closeTimeout", s.phase, phaseClosed)
+}
+
+func countDescriptors(t *testing.T) int {
+	entries, err := os.ReadDir("/dev/fd")
+	testenv.RequireNoError(t, err)
+	return len(entries)
+}
+
+// waitForRelease waits until the process has no more goroutines and descriptors than given.
+func waitForRelease(t *testing.T, goroutineCount, descriptorCount int) {
+	t.Helper()
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if goroutines, descriptors := runtime.NumGoroutine(), countDescriptors(t); goroutines > goroutineCount || descriptors > descriptorCount {
+			return fmt.Errorf("%d goroutines and %d descriptors; expected at most %d and %d", goroutines, descriptors, goroutineCount, descriptorCount)
+		}
+		return nil
+	})
+}
+
+func TestStreamsAndViewersLeakNothing(t *testing.T) {
+	goroutineCount, descriptorCount := runtime.NumGoroutine(), countDescriptors(t)
+	for _, driverName := range listDrivers() {
+		t.Run(driverName, func(t *testing.T) {
+			f := newFixture(t, Config{Driver: driverName}, true)
+			f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
+			goroutineCount, descriptorCount := runtime.NumGoroutine(), countDescriptors(t)
+			var streams []weak.Pointer[Stream]
+			for index := range 20 {
+				streams = append(streams, f.runShortMatch(fmt.Sprint("short-", index)))
+			}
+			waitForRelease(t, goroutineCount, descriptorCount)
+			waitForValue(t, "a closed stream is reachable", false, func() bool {
+				runtime.GC()
+				return slices.ContainsFunc(streams, func(stream weak.Pointer[Stream]) bool { return stream.Value() != nil })
+			})
+			f.connect(Viewers) // Close must end a pending handshake too
+		})
+	}
+	waitForRelease(t, goroutineCount, descriptorCount)
+}
+
+// runShortMatch serves one frame to two viewers. One leaves and one is disconnected.
+func (f *fixture) runShortMatch(match string) weak.Pointer[Stream] {
+	source := testSource{stream: f.engine.NewStream(match, StreamHooks{})}
+	source.startEpoch(1)
+	leaving, staying := f.subscribe(Viewers, protocol.Subscribe{Match: match}), f.subscribe(Viewers, protocol.Subscribe{Match: match})
+	source.appendFrame(protocol.Keyframe, 500)
+	leaving.readFrame()
+	staying.readFrame()
+	testenv.RequireNoError(f.t, leaving.Close())
+	source.stream.Close()
+	staying.expectError(protocol.CodeUnavailable, match)
+	return weak.Make(source.stream)
+}
+
+func TestMetricsCountFramesAndDrops(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	c := f.subscribe(Viewers, protocol.Subscribe{BaseLayerOnly: true})
+	for index := range 3 {
+		f.appendFrame(getFrameKind(index, 60), 500)
+	}
+	c.expectFrames(1, 1)
+	c.expectFrames(3, 3)
+	waitForValue(t, "layer_limit drops", 1, func() uint64 { return f.engine.Stats().Drops["layer_limit"] })
+	if stats := f.engine.Stats(); stats.ViewerCount != 1 || stats.EgressBytes < c.receivedBytes || stats.Utilization <= 0 {
+		t.Errorf("Stats = %+v; expected one viewer, at least %d bytes and a positive utilization", stats, c.receivedBytes)
+	}
+	families, err := f.registry.Gather()
+	testenv.RequireNoError(t, err)
+	var frameCount uint64
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			frameCount += metric.GetHistogram().GetSampleCount()
+		}
+	}
+	requireEqual(t, "metric families", len(families), len(metricDescriptions))
+	requireEqual(t, "frames in the age histograms", frameCount, 2)
+}
+
+// FuzzSessionInput checks that any input is either handled or answered with a protocol error.
+func FuzzSessionInput(fuzzer *testing.F) {
+	for _, message := range []protocol.Message{
+		&protocol.Ack{ByteCount: 100, ReceiveTime: time.Second}, &protocol.Ping{}, &protocol.Pause{}, &protocol.Report{},
+		&protocol.Resume{Cursor: protocol.Cursor{BaseSequence: 1}}, &protocol.KeyframeRequest{},
+	} {
+		// With a mask of zeros the fuzzer's mutations reach the payload unchanged.
+		fuzzer.Add(ws.MustCompileFrame(ws.MaskFrameWith(ws.NewBinaryFrame(protocol.Append(nil, message)), [4]byte{})))
+	}
+	fuzzer.Fuzz(func(t *testing.T, input []byte) {
+		f := newFixture(t, Config{Driver: DriverGoroutine}, false)
+		m := f.newManualSession()
+		f.appendFrame(protocol.Keyframe, 5000)
+		m.run(clock.Now(), m.socket.workspace, 0)
+		if err := m.decodeInput(clock.Now(), slices.Clone(input)); err != nil && protocol.AsError(err).Code == protocol.CodeUnavailable {
+			t.Fatalf("error %v has no specific code", err)
+		}
+		m.run(clock.Now()+statusInterval, m.socket.workspace, 0)
+	})
+}

@@ -1,0 +1,84 @@
+package fanout
+
+import (
+	"errors"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
+)
+
+const (
+	defaultDriver = DriverEpoll
+	// viewerCongestionControl delivers two to three times the frames of cubic at 3% packet
+	// loss. See journal/congestion-control.md.
+	viewerCongestionControl = "bbr"
+	// deadPeerTimeout closes a paused connection, which sends no Ack messages, once
+	// its peer has stopped acknowledging TCP segments.
+	deadPeerTimeout = 30 * time.Second
+)
+
+// limitSendQueue bounds only the unsent bytes. SO_SNDBUF would also bound the bytes
+// in flight, and so the rate of a fast link with a long round trip.
+func limitSendQueue(descriptor, maxUnsentBytes int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
+}
+
+// countUnsentBytes returns how many of the last bytes written the kernel may still
+// transmit: those never sent, and after a packet loss all unacknowledged ones.
+func (s *socket) countUnsentBytes(now time.Duration) (unsent, unacknowledged int, err error) {
+	unacknowledged, err = rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
+	if err != nil || unacknowledged == 0 {
+		return 0, 0, err
+	}
+	if err := s.updateTCPState(now); err != nil || s.tcp.isRecovering {
+		return unacknowledged, unacknowledged, err
+	}
+	return min(int(s.tcp.unsentBytes), unacknowledged), unacknowledged, nil
+}
+
+// tcpState is the part of TCP_INFO that a session uses. A write discards it.
+type tcpState struct {
+	readTime, minRoundTrip time.Duration
+	// lossCount counts the retransmissions that were not reported as spurious.
+	sentSegmentCount, lossCount, unsentBytes uint32
+	// isRecovering is true while a segment counts as lost, and hasHole if the peer has a later one.
+	isRecovering, hasHole bool
+}
+
+func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
+	return tcpState{
+		readTime: now, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		sentSegmentCount: info.Data_segs_out, lossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
+		unsentBytes: info.Notsent_bytes, isRecovering: info.Lost > 0, hasHole: info.Lost > 0 && info.Sacked > 0,
+	}
+}
+
+// updateTCPState reads TCP_INFO into s.tcp, once for all calls with the same now.
+// unix.GetsockoptTCPInfo would allocate, and is not a raw system call (see package rawsocket).
+func (s *socket) updateTCPState(now time.Duration) error {
+	if s.tcp.readTime == now {
+		return nil
+	}
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return errno
+	}
+	s.tcp = newTCPState(now, &info)
+	return nil
+}
+
+func setCongestionControl(descriptor int, name string) error {
+	if err := unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name); err != nil {
+		return fmt.Errorf("--congestion-control %q is not usable (see sysctl net.ipv4.tcp_allowed_congestion_control): %w", name, err)
+	}
+	return nil
+}

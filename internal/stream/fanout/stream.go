@@ -1,0 +1,218 @@
+package fanout
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/protocol"
+)
+
+// joinRequestInterval is the least time between two calls of OnKeyframeRequest for
+// a stream's joining viewers, however many wait.
+const joinRequestInterval = 50 * time.Millisecond
+
+// StreamHooks receives what subscribers send upstream. A hook may be nil. Hooks are
+// called concurrently, with no lock held, and must not block.
+type StreamHooks struct {
+	// OnKeyframeRequest asks for a keyframe later than after. A request is urgent if
+	// it comes from a child relay or for a viewer that has no picture yet.
+	OnKeyframeRequest func(after protocol.FrameID, urgent bool)
+	// OnReport receives a child relay's report, and may keep it.
+	OnReport func(subscriberID uint64, report *protocol.Report)
+}
+
+// streamChange is a set of reasons to run a stream's sessions.
+type streamChange uint32
+
+const (
+	frameAppended streamChange = 1 << iota
+	statusChanged
+)
+
+// watcher is a driver's registration with a stream.
+type watcher interface {
+	// notifyChange must not block.
+	notifyChange(change streamChange)
+}
+
+// streamStatus is immutable once it is published.
+type streamStatus struct {
+	state         protocol.SourceState
+	end           protocol.End
+	ended, closed bool
+}
+
+// Stream is one match on one node. It is safe for concurrent use.
+type Stream struct {
+	engine *Engine
+	match  string
+	hooks  StreamHooks
+
+	// writeMutex serializes the writers of the next three fields. Readers take no lock.
+	writeMutex sync.Mutex
+	ring       *ring.Ring
+	status     atomic.Pointer[streamStatus]
+	announced  atomic.Pointer[protocol.FrameID]
+
+	watcherMutex sync.Mutex
+	watchers     map[watcher]struct{}
+
+	nextJoinRequestTime atomic.Int64
+	subscriberCount     atomic.Int64
+
+	audienceMutex sync.Mutex
+	audience      audienceShare
+}
+
+// audienceShare is one viewer's part of a stream's audience, or the sum of all parts.
+type audienceShare struct {
+	viewerCount, strugglingCount, strugglingKbps int
+}
+
+// NewStream returns an empty stream in StateConnecting. The caller must close it.
+func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
+	s := &Stream{
+		engine: e, match: match, hooks: hooks,
+		ring: ring.New(ring.Config{Budget: e.ringBudget, ReusesBuffers: true}), watchers: map[watcher]struct{}{},
+	}
+	s.announced.Store(new(protocol.FrameID))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s.status.Store(&streamStatus{state: protocol.StateConnecting, closed: e.isClosed()})
+	e.streams[s] = struct{}{}
+	return s
+}
+
+// SetConfig announces an epoch. It must precede the epoch's first Append.
+func (s *Stream) SetConfig(config protocol.StreamConfig) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.ring.SetConfig(config)
+}
+
+// Append copies frame, whose CaptureTime is on the local clock, into the ring. It
+// never waits for a subscriber. It returns false if frame is not the newest or its
+// epoch has no configuration.
+func (s *Stream) Append(frame *protocol.Frame) bool {
+	s.writeMutex.Lock()
+	appended := s.ring.Append(clock.Now(), frame)
+	s.writeMutex.Unlock()
+	if appended {
+		s.notifyWatchers(frameAppended)
+	}
+	return appended
+}
+
+// SetState sets the state that subscribers are told. A drain overrides it, and an
+// ended stream is healthy.
+func (s *Stream) SetState(state protocol.SourceState) {
+	s.updateStatus(func(status *streamStatus) { status.state = state })
+}
+
+// AnnounceNewest records that the frame id exists, for Heartbeat.Newest and Pong.Newest.
+func (s *Stream) AnnounceNewest(id protocol.FrameID) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if id.Compare(s.getNewest()) > 0 {
+		s.announced.Store(new(id))
+	}
+}
+
+// End sends end to each current and later subscriber, after its remaining frames.
+func (s *Stream) End(end protocol.End) {
+	s.updateStatus(func(status *streamStatus) { status.end, status.ended = end, true })
+}
+
+// Close releases the frames. Remaining subscribers get CodeUnavailable.
+func (s *Stream) Close() {
+	s.updateStatus(func(status *streamStatus) { status.closed = true })
+	s.writeMutex.Lock()
+	s.ring.Close()
+	s.writeMutex.Unlock()
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	delete(s.engine.streams, s)
+}
+
+// Audience counts this node's viewers that are not paused.
+func (s *Stream) Audience() protocol.Audience {
+	s.audienceMutex.Lock()
+	defer s.audienceMutex.Unlock()
+	return protocol.Audience{
+		Relay: s.engine.nodeID, ViewerCount: s.audience.viewerCount, StrugglingCount: s.audience.strugglingCount,
+		StrugglingRateKbps: s.audience.strugglingKbps / max(s.audience.strugglingCount, 1),
+	}
+}
+
+// SubscriberCount counts viewers and child relays, paused ones included.
+func (s *Stream) SubscriberCount() int { return int(s.subscriberCount.Load()) }
+
+func (s *Stream) replaceAudienceShare(previous, next audienceShare) {
+	s.audienceMutex.Lock()
+	defer s.audienceMutex.Unlock()
+	s.audience.viewerCount += next.viewerCount - previous.viewerCount
+	s.audience.strugglingCount += next.strugglingCount - previous.strugglingCount
+	s.audience.strugglingKbps += next.strugglingKbps - previous.strugglingKbps
+}
+
+func (s *Stream) updateStatus(update func(*streamStatus)) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	status := *s.status.Load()
+	update(&status)
+	if status != *s.status.Load() {
+		s.status.Store(&status)
+		s.notifyWatchers(statusChanged)
+	}
+}
+
+func (s *Stream) getNewest() protocol.FrameID {
+	appended, announced := s.ring.Snapshot().Newest, *s.announced.Load()
+	if announced.Compare(appended) > 0 {
+		return announced
+	}
+	return appended
+}
+
+func (s *Stream) expireFrames() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.ring.Expire(clock.Now())
+}
+
+func (s *Stream) requestKeyframe(after protocol.FrameID, urgent bool) {
+	if s.hooks.OnKeyframeRequest != nil {
+		s.hooks.OnKeyframeRequest(after, urgent)
+	}
+}
+
+// requestJoinKeyframe merges the requests of all viewers that wait for a first keyframe.
+func (s *Stream) requestJoinKeyframe(now time.Duration, after protocol.FrameID) {
+	next := s.nextJoinRequestTime.Load()
+	if int64(now) >= next && s.nextJoinRequestTime.CompareAndSwap(next, int64(now+joinRequestInterval)) {
+		s.requestKeyframe(after, true)
+	}
+}
+
+func (s *Stream) addWatcher(w watcher) {
+	s.watcherMutex.Lock()
+	defer s.watcherMutex.Unlock()
+	s.watchers[w] = struct{}{}
+}
+
+func (s *Stream) removeWatcher(w watcher) {
+	s.watcherMutex.Lock()
+	defer s.watcherMutex.Unlock()
+	delete(s.watchers, w)
+}
+
+func (s *Stream) notifyWatchers(change streamChange) {
+	s.watcherMutex.Lock()
+	defer s.watcherMutex.Unlock()
+	for w := range s.watchers {
+		w.notifyChange(change)
+	}
+}

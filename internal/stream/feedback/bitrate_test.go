@@ -1,0 +1,156 @@
+package feedback
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const configuredKbps = 2500
+
+// countAudience reports viewers whose links are uniform from lowKbps to highKbps. A
+// viewer struggles below 1.1 times targetKbps.
+func countAudience(relay string, viewerCount, lowKbps, highKbps, targetKbps int) protocol.Audience {
+	audience := protocol.Audience{Relay: relay, ViewerCount: viewerCount}
+	for index := range viewerCount {
+		if rate := lowKbps + (highKbps-lowKbps)*index/viewerCount; rate < targetKbps*11/10 {
+			audience.StrugglingCount++
+			audience.StrugglingRateKbps += rate
+		}
+	}
+	audience.StrugglingRateKbps /= max(1, audience.StrugglingCount)
+	return audience
+}
+
+// simulateControl returns the target after each second. Reports reflect the target of 2 s earlier.
+func simulateControl(seconds int, getReports func(second, targetKbps int) []protocol.Audience) []int {
+	var census Census
+	controller := NewBitrateController(configuredKbps, 0)
+	targets := slices.Repeat([]int{configuredKbps}, seconds)
+	for second := range targets {
+		now := time.Duration(second) * time.Second
+		census.Update(now, getReports(second, targets[max(0, second-2)]))
+		targets[second], _ = controller.Update(now, census.GetEntries(now))
+	}
+	return targets
+}
+
+func TestMissingReportsCreateNoMajority(t *testing.T) {
+	for _, relayReportsZero := range []bool{false, true} {
+		targets := simulateControl(80, func(second, targetKbps int) []protocol.Audience {
+			reports := []protocol.Audience{countAudience("weak", 480, 1200, 1800, targetKbps)}
+			switch {
+			case second < 28:
+				return append(reports, protocol.Audience{Relay: "old", ViewerCount: 520})
+			case second >= 36:
+				return append(reports, protocol.Audience{Relay: "new", ViewerCount: 520})
+			case relayReportsZero:
+				return append(reports, protocol.Audience{Relay: "old"})
+			}
+			return reports
+		})
+		if slices.Min(targets) != configuredKbps {
+			t.Errorf("relayReportsZero %v: targets are %v", relayReportsZero, targets)
+		}
+	}
+}
+
+func TestMajorityLowersTargetAndRecovers(t *testing.T) {
+	worstRecovery := 0
+	for recovery := 20; recovery < 200; recovery++ {
+		targets := simulateControl(recovery+35, func(second, targetKbps int) []protocol.Audience {
+			lowKbps := 10_000
+			if 12 <= second && second < recovery {
+				lowKbps = 1200
+			}
+			return []protocol.Audience{{Relay: "fast", ViewerCount: 350}, countAudience("weak", 650, lowKbps, lowKbps+600, targetKbps)}
+		})
+		if lowest := slices.Min(targets); lowest < 800 || lowest > 1800 || targets[14] != configuredKbps ||
+			!slices.IsSorted(targets[recovery:]) || targets[len(targets)-1] != configuredKbps {
+			t.Fatalf("recovery at %d s: targets are %v", recovery, targets)
+		}
+		worstRecovery = max(worstRecovery, slices.Index(targets[recovery:], configuredKbps))
+		if recovery == 199 {
+			low, high := slices.Min(targets[60:recovery]), slices.Max(targets[60:recovery])
+			t.Logf("lowest %d, steady state %d to %d, worst recovery %d s", slices.Min(targets), low, high, worstRecovery)
+			if high > low*110/100 {
+				t.Errorf("the target oscillates by more than 10%%: %v", targets)
+			}
+		}
+	}
+}
+
+func TestPermanentMinorityDoesNotPreventRecovery(t *testing.T) {
+	targets := simulateControl(65, func(second, targetKbps int) []protocol.Audience {
+		rateKbps := 10_000
+		if second < 30 {
+			rateKbps = 100
+		}
+		return []protocol.Audience{countAudience("a", 490, 100, 100, targetKbps), countAudience("b", 510, rateKbps, rateKbps, targetKbps)}
+	})
+	if slices.Min(targets) != configuredKbps/floorDivisor || targets[64] != configuredKbps {
+		t.Errorf("targets are %v", targets)
+	}
+}
+
+func TestNoDecreaseWithoutEvidence(t *testing.T) {
+	for name, modify := range map[string]func(second int, audience *protocol.Audience){
+		"exactly half":    func(_ int, a *protocol.Audience) { a.StrugglingCount = 5 },
+		"brief majority":  func(second int, a *protocol.Audience) { a.StrugglingCount = min(1, second%3) * 10 },
+		"old entries":     func(_ int, a *protocol.Audience) { a.AgeMillis = 4000 },
+		"stalled viewers": func(_ int, a *protocol.Audience) { a.StrugglingRateKbps = 0 },
+		"fast links":      func(_ int, a *protocol.Audience) { a.StrugglingRateKbps = 4000 },
+	} {
+		targets := simulateControl(30, func(second, targetKbps int) []protocol.Audience {
+			audience := countAudience("relay", 10, 1000, 1000, targetKbps)
+			modify(second, &audience)
+			return []protocol.Audience{audience}
+		})
+		if slices.Min(targets) != configuredKbps {
+			t.Errorf("%s: targets are %v", name, targets)
+		}
+	}
+}
+
+func TestInitialTarget(t *testing.T) {
+	for _, test := range [][3]int{{2500, 1200, 1200}, {2500, 0, 2500}, {2500, 9000, 2500}, {2500, 1, 500}, {0, 700, 0}} {
+		if target, changed := NewBitrateController(test[0], test[1]).Update(time.Hour, nil); target != test[2] || changed {
+			t.Errorf("configured %d, current %d: target %d, changed %v", test[0], test[1], target, changed)
+		}
+	}
+}
+
+func TestCensusKeepsYoungestValidEntry(t *testing.T) {
+	var census Census
+	census.Update(time.Second, []protocol.Audience{{Relay: "a", ViewerCount: 5, AgeMillis: 100}})
+	census.Update(2*time.Second, []protocol.Audience{
+		{Relay: "a", ViewerCount: 9, AgeMillis: 1500},
+		{ViewerCount: 1},
+		{Relay: "b", ViewerCount: 1, StrugglingCount: 2},
+		{Relay: "c", ViewerCount: math.MaxInt},
+		{Relay: "d", AgeMillis: -1},
+		{Relay: "e", AgeMillis: math.MaxInt},
+	})
+	expected := []protocol.Audience{{Relay: "a", ViewerCount: 5, AgeMillis: 2100}}
+	if entries := census.GetEntries(3 * time.Second); !slices.Equal(entries, expected) {
+		t.Errorf("entries are %v, expected %v", entries, expected)
+	}
+}
+
+func TestCensusIsBoundedAndExpires(t *testing.T) {
+	var census Census
+	for index := range maxEntryCount + 10 {
+		census.Update(0, []protocol.Audience{{Relay: fmt.Sprint("relay-", index)}})
+	}
+	if count := len(census.GetEntries(0)); count != maxEntryCount {
+		t.Errorf("census has %d entries, expected %d", count, maxEntryCount)
+	}
+	census.Update(entryLifetime, []protocol.Audience{{Relay: "new"}})
+	if count := len(census.GetEntries(entryLifetime)); count != 1 {
+		t.Errorf("census has %d entries after expiry, expected 1", count)
+	}
+}

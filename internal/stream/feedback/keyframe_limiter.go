@@ -1,0 +1,58 @@
+package feedback
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// commandFrameCount is the number of frames within which an encoder is assumed
+// to obey a command. It counts frames, not time, because repeating a command to
+// a paused encoder could yield two adjacent keyframes.
+const commandFrameCount = 10
+
+// KeyframeLimiter decides when a publisher commands its encoder to emit an extra
+// keyframe. It outlives origin connections, so the spacing and the byte budget
+// hold across failover. The zero value is ready to use.
+type KeyframeLimiter struct {
+	newest          newestKeyframe
+	pending         bool // a request has had no keyframe yet
+	commanded       bool // the encoder was told of the pending request
+	remainingFrames int  // frames that may still result from the last command
+	nextCommandTime time.Duration
+	budget          budget
+}
+
+// Request asks for a keyframe later than after. It stays pending until any
+// keyframe is observed.
+func (l *KeyframeLimiter) Request(now time.Duration, after protocol.FrameID) {
+	l.pending = l.pending || !l.newest.satisfiesRequest(now, after)
+}
+
+// ObserveFrame records a frame of size payload bytes that the encoder emitted at now.
+func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
+	if header.Kind == protocol.Keyframe {
+		l.budget.addKeyframe(size, l.commanded)
+		// A periodic keyframe may precede the commanded one, so every keyframe
+		// soon after a command counts as extra.
+		if l.commanded || l.remainingFrames > 0 {
+			l.nextCommandTime = now + protocol.MinKeyframeSpacing
+		}
+		l.newest = newestKeyframe{id: header.FrameID, captureTime: now}
+		l.pending, l.commanded = false, false
+	} else {
+		l.budget.addDeltaFrame(size)
+	}
+	l.remainingFrames = max(0, l.remainingFrames-1)
+}
+
+// Poll reports whether to command a keyframe now. Call it after Request and
+// after ObserveFrame.
+func (l *KeyframeLimiter) Poll(now time.Duration) bool {
+	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 || l.budget.isExhausted() {
+		return false
+	}
+	l.commanded, l.remainingFrames = true, commandFrameCount
+	l.nextCommandTime = now + protocol.MinKeyframeSpacing
+	return true
+}

@@ -1,0 +1,64 @@
+package scheduler
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/protocol"
+)
+
+// levelWindow spans two usual GOPs, so that the level does not change within one.
+const levelWindow = 4 * time.Second
+
+// frameCounts counts frames by protocol.FrameKind.
+type frameCounts [protocol.T1 + 1]uint32
+
+// deliveryHistory describes what a subscriber was sent. It affects no decision
+// about frames. A frame is shed if it was dropped because of the subscriber's link.
+type deliveryHistory struct {
+	// sent and shed count the frames since windowStart.
+	sent, shed  frameCounts
+	windowStart time.Duration
+	level       protocol.DeliveryLevel
+	// shedTime and bitrateKbps are those of the latest frame shed, and
+	// keyframeBytes is the size of the latest keyframe shed.
+	shedTime                   time.Duration
+	bitrateKbps, keyframeBytes int
+}
+
+func (h *deliveryHistory) recordShed(now time.Duration, frame *ring.Frame) {
+	h.shed[frame.Kind]++
+	h.shedTime, h.bitrateKbps = now, frame.Config.BitrateKbps
+	if frame.Kind == protocol.Keyframe {
+		h.keyframeBytes = frame.MessageBytes
+	}
+}
+
+func (h *deliveryHistory) updateLevel(now time.Duration, link *linkModel) {
+	if now-h.windowStart >= levelWindow {
+		h.level = h.computeLevel(link)
+		h.sent, h.shed, h.windowStart = frameCounts{}, frameCounts{}, now
+	}
+}
+
+func (h *deliveryHistory) computeLevel(link *linkModel) protocol.DeliveryLevel {
+	shedKeyframe, sentNothing := h.shed[protocol.Keyframe] > 0, h.sent == frameCounts{}
+	keptBaseLayer := !shedKeyframe && h.shed[protocol.T0] == 0
+	switch {
+	case h.shed == frameCounts{}:
+		return protocol.LevelFull
+	case keptBaseLayer && h.sent[protocol.T1] > 0:
+		return protocol.LevelSomeT1
+	case keptBaseLayer:
+		return protocol.LevelBaseLayer
+	case h.sent[protocol.T0] > 0:
+		return protocol.LevelGOPStart
+	case sentNothing && !shedKeyframe:
+		return h.level // the window lies in the tail of a long GOP
+	case !shedKeyframe:
+		return protocol.LevelKeyframes
+	case sentNothing && link.roundTrip.getPropagationTime()+link.rate.getTransferTime(h.keyframeBytes) > protocol.MaxFrameAge:
+		return protocol.LevelTooSlow
+	}
+	return protocol.LevelSomeKeyframes
+}

@@ -1,0 +1,171 @@
+package scheduler
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/testing/bench/optimum"
+	"tuvalo.example/spectator/internal/testing/bench/population"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+	"tuvalo.example/spectator/protocol"
+)
+
+func (r *receipt) getAge() time.Duration { return r.arrivalTime - r.CaptureTime }
+
+// isPresented applies the client's filter, which counts the uplink delay as age.
+func (r *receipt) isPresented(viewer *conditions) bool {
+	return r.getAge()+viewer.link.RTT/2 <= protocol.MaxFrameAge
+}
+
+// countLate counts the frames received after 2 s that docs/testing.md does not excuse.
+func (o *outcome) countLate(viewer *conditions) (count int) {
+	for _, frame := range o.receipts {
+		if frame.getAge() > protocol.MaxFrameAge && !frame.beforeFirstAck && !viewer.link.HasSlowed(frame.CaptureTime-time.Second, frame.arrivalTime) {
+			count++
+		}
+	}
+	return count
+}
+
+// countMissed counts the frames after the viewer's first that it did not present.
+func (o *outcome) countMissed(stream *recordedStream, viewer *conditions) int {
+	if len(o.receipts) == 0 {
+		return len(stream.frames)
+	}
+	count := len(stream.frames) - int(o.receipts[0].Sequence) + 1
+	for _, frame := range o.receipts {
+		if frame.isPresented(viewer) {
+			count--
+		}
+	}
+	return count
+}
+
+// groupResult sums the outcomes of one viewer group.
+type groupResult struct {
+	name                                 string
+	fast                                 bool
+	presented, optimal                   optimum.Counts
+	receivedCount, staleCount, lateCount int
+	missedCount, keyframeRequestCount    int
+	falseStrugglingCount                 int
+	sentBytes, writeCount, ackCount      int
+	measuredTime, connectedTime          time.Duration
+	ages, longestFreezes, firstFrames    []time.Duration
+}
+
+// addViewer adds the outcome of one viewer. Its rates and ages count from start.
+func (g *groupResult) addViewer(stream *recordedStream, viewer *conditions, result *outcome, start time.Duration) {
+	var longestFreeze, previousArrival time.Duration
+	for _, frame := range result.receipts {
+		if frame.getAge() > protocol.MaxFrameAge {
+			g.staleCount++
+		}
+		if !frame.isPresented(viewer) {
+			continue
+		}
+		if previousArrival == 0 {
+			g.firstFrames, previousArrival = append(g.firstFrames, frame.arrivalTime-viewer.joinTime), frame.arrivalTime
+		}
+		longestFreeze, previousArrival = max(longestFreeze, frame.arrivalTime-previousArrival), frame.arrivalTime
+		if start <= frame.CaptureTime && frame.CaptureTime < stream.getHorizon() {
+			g.ages = append(g.ages, frame.getAge()-viewer.link.RTT/2)
+			g.presented.AllFrames++
+			if frame.Kind.IsBase() {
+				g.presented.BaseFrames++
+			}
+		}
+	}
+	g.longestFreezes = append(g.longestFreezes, longestFreeze)
+	g.receivedCount += len(result.receipts)
+	g.lateCount += result.countLate(viewer)
+	g.missedCount += result.countMissed(stream, viewer)
+	g.keyframeRequestCount += int(min(result.keyframeRequestTime, 1))
+	g.sentBytes, g.writeCount, g.ackCount = g.sentBytes+result.sentBytes, g.writeCount+result.writeCount, g.ackCount+result.ackCount
+	g.measuredTime += stream.getHorizon() - start
+	g.connectedTime += stream.duration - viewer.joinTime
+}
+
+func getQuantileMillis(values []time.Duration, quantile float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return float64(values[int(quantile*float64(len(values)-1))].Milliseconds())
+}
+
+// computeMetrics names its results as the report of tuvalo-bench does.
+func (g *groupResult) computeMetrics() map[string]float64 {
+	divide := func(numerator, denominator int) float64 { return float64(numerator) / float64(max(denominator, 1)) }
+	return map[string]float64{
+		"base_efficiency":     divide(g.presented.BaseFrames, g.optimal.BaseFrames),
+		"frame_efficiency":    divide(g.presented.AllFrames, g.optimal.AllFrames),
+		"stale_arrival_ratio": divide(g.staleCount, g.receivedCount),
+		"mean_fps":            float64(g.presented.AllFrames) / g.measuredTime.Seconds(),
+		"late":                float64(g.lateCount),
+		"frames_missed":       float64(g.missedCount),
+		"frame_age_p50_ms":    getQuantileMillis(g.ages, 0.5),
+		"frame_age_p99_ms":    getQuantileMillis(g.ages, 0.99),
+		"freeze_p50_ms":       getQuantileMillis(g.longestFreezes, 0.5),
+		"freeze_max_ms":       getQuantileMillis(g.longestFreezes, 1),
+		"first_frame_p99_ms":  getQuantileMillis(g.firstFrames, 0.99),
+		"sent_kbps":           float64(g.sentBytes) * 8 / 1000 / g.connectedTime.Seconds(),
+		"writes/s":            float64(g.writeCount) / g.connectedTime.Seconds(),
+		"acks/s":              float64(g.ackCount) / g.connectedTime.Seconds(),
+	}
+}
+
+// simulateScenario runs the first slotCount viewers of each group of source, without
+// its faults, after adjust has changed their conditions.
+func simulateScenario(t testing.TB, source *scenario.Scenario, slotCount int, adjust func(*conditions)) []groupResult {
+	t.Helper()
+	groups, streams := make([]groupResult, len(source.Viewers)), map[string]*recordedStream{}
+	var groupsMutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for viewer := range population.New(source).ListViewers(0, 1) {
+		if viewer.Slot >= slotCount || viewer.Session > 0 {
+			continue
+		}
+		match := viewer.Match.Group
+		if streams[match.Name] == nil {
+			streams[match.Name] = recordStream(streamOptions{
+				seed: uint64(source.Seed), duration: source.Duration, bitrateKbps: match.BitrateKbps,
+				keyframeInterval: match.KeyframeInterval, keyframeRatio: match.KeyframeSizeRatio,
+			})
+		}
+		stream := streams[match.Name]
+		measured := stream.listMeasuredFrames(max(viewer.JoinAt, source.Warmup))
+		workers.Go(func() error {
+			simulated := conditions{link: viewer.Link, seed: viewer.Seed, joinTime: viewer.JoinAt}
+			adjust(&simulated)
+			result := simulateViewer(stream, simulated)
+			optimal := optimum.Solve(&viewer.Link, measured)
+
+			groupsMutex.Lock()
+			defer groupsMutex.Unlock()
+			group := &groups[viewer.GroupIndex]
+			group.fast, group.name = viewer.IsFast() && (group.fast || group.name == ""), viewer.Group.Name
+			group.addViewer(stream, &simulated, result, measured[0].CapturedAt)
+			group.optimal.BaseFrames += optimal.BaseFrames
+			group.optimal.AllFrames += optimal.AllFrames
+			if viewer.Link.MinRateKbps() >= 1.3*float64(match.BitrateKbps) {
+				group.falseStrugglingCount += len(result.strugglingTimes)
+			}
+			if result.err != nil {
+				return fmt.Errorf("viewer %v: %w", viewer, result.err)
+			}
+			return nil
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return groups
+}

@@ -1,0 +1,175 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/stream/ring"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/protocol"
+)
+
+// drawDelayedResumer returns a shaped viewer that resumes from an old cursor, and whose
+// first flights are delayed by up to 100 ms.
+func (g generator) drawDelayedResumer(stream *recordedStream) conditions {
+	viewer, start := g.drawShapedViewer(stream), g.drawMillis(1000, 3000)
+	end := start + g.drawMillis(200, 1000)
+	pauseStart := end + g.drawMillis(0, 150)
+	viewer.joinTime, viewer.omitsLinkRate, viewer.disconnections = 0, true, []interval{{start, end}}
+	viewer.readPauses = []interval{{pauseStart, pauseStart + g.drawMillis(50, 100)}}
+	return viewer
+}
+
+func TestHandshakeKeepsADelayedFirstFlightFromMakingFramesLate(t *testing.T) {
+	t.Parallel()
+	resumers := audience{streamOptions{duration: 5 * time.Second, bitrateKbps: 1500}, 8, 300, generator.drawDelayedResumer}
+	if count := resumers.countViolations(t, findStaleFrame); count > 0 {
+		t.Errorf("%d viewers received a stale frame; expected 0", count)
+	}
+}
+
+// BenchmarkShapedResumes counts the viewers with a stale frame among 200,000 such resumers.
+func BenchmarkShapedResumes(b *testing.B) {
+	for name, handshakeRoundTrip := range map[string]time.Duration{"handshake": 0, "no_handshake": Never} {
+		b.Run(name, func(b *testing.B) {
+			resumers := audience{streamOptions{duration: 5 * time.Second, bitrateKbps: 1500}, 200, 1000, func(g generator, stream *recordedStream) conditions {
+				viewer := g.drawDelayedResumer(stream)
+				viewer.options.HandshakeRoundTrip = handshakeRoundTrip
+				return viewer
+			}}
+			b.ReportMetric(float64(resumers.countViolations(b, findStaleFrame)), "stale")
+		})
+	}
+}
+
+// drawDistantViewer returns a fast viewer of bitrate_control.yaml with a long round trip, in TCP's slow start.
+func (g generator) drawDistantViewer(*recordedStream) conditions {
+	viewer := conditions{seed: g.Uint64(), slowStart: true, link: link.NewConstant(g.drawLogUniform(6000, 100_000), g.drawMillis(100, 200), 100*millisecond)}
+	useIdleDriver(&viewer)
+	return viewer
+}
+
+func TestDistantViewersLoseNoFrame(t *testing.T) {
+	t.Parallel()
+	for name, adjust := range map[string]func(generator, *conditions){
+		"the next frame has three round trips left at the resume": func(g generator, viewer *conditions) {
+			start := g.drawMillis(5000, 7000)
+			viewer.disconnections = []interval{{start + viewer.link.RTT/2, start + 1700*millisecond - 3*viewer.link.RTT}}
+		},
+		"behind a proxy with an open window, it has one": func(g generator, viewer *conditions) {
+			start := g.drawMillis(5000, 7000)
+			viewer.disconnections = []interval{{start + viewer.link.RTT/2, start + 1700*millisecond - viewer.link.RTT}}
+			viewer.slowStart, viewer.options.TransportRoundTrip = false, millisecond
+		},
+		"a gateway hides the handshake's round trip": func(_ generator, viewer *conditions) {
+			viewer.options.HandshakeRoundTrip = millisecond
+		},
+	} {
+		viewers := audience{streamOptions{duration: 11 * time.Second}, 4, 50, func(g generator, stream *recordedStream) conditions {
+			viewer := g.drawDistantViewer(stream)
+			adjust(g, &viewer)
+			return viewer
+		}}
+		if count := viewers.countViolations(t, findFastViewerViolation); count > 0 {
+			t.Errorf("%s: %d viewers had a violation; expected 0", name, count)
+		}
+	}
+}
+
+func TestLongFirstFlightStopsSendingOnlyIfAcksStop(t *testing.T) {
+	const (
+		roundTrip = 200 * millisecond
+		linkKbps  = 3750
+	)
+	for name, test := range map[string]struct {
+		silence        time.Duration
+		isSendExpected bool
+	}{"timely acknowledgements": {0, true}, "late acknowledgement": {150 * millisecond, false}} {
+		f := newFixture(Options{HandshakeRoundTrip: roundTrip, TransportRoundTrip: millisecond})
+		f.appendFrames("K", 0)
+		f.SetPreviousRate(linkKbps)
+		f.Resume(0, f.last)
+		f.appendFrames(strings.Repeat("0", 50), 0)
+		for ok := true; ok; {
+			_, ok = f.Next(f.now, f.ring.Snapshot())
+		}
+		for elapsed := InitialAckInterval; elapsed < maxUnackedTime+300*millisecond; elapsed += InitialAckInterval {
+			f.now = roundTrip + elapsed
+			ack := protocol.Ack{ByteCount: uint64(linkKbps * ring.BytesPerKilobit * elapsed.Seconds()), ReceiveTime: f.now}
+			if err := f.HandleAck(f.now, ack); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.now += test.silence
+		f.appendFrames("0", 0)
+		if _, isSent := f.Next(f.now, f.ring.Snapshot()); isSent != test.isSendExpected {
+			t.Errorf("%s: Next returned %v with %d bytes in flight; expected %v", name, isSent, f.link.countBytesInFlight(), test.isSendExpected)
+		}
+	}
+}
+
+func TestWeakViewerGetsMoreBaseFramesWithItsPreviousRate(t *testing.T) {
+	stream := recordStream(streamOptions{seed: 1, duration: time.Minute})
+	countBaseFrames := func(omitsLinkRate bool) (count int) {
+		for _, frame := range simulateViewer(stream, conditions{
+			link: link.NewConstant(1200, 100*millisecond, time.Second), omitsLinkRate: omitsLinkRate,
+			disconnections: repeatInterval(0, 7*time.Second, 30*millisecond),
+		}).receipts {
+			if frame.Kind.IsBase() {
+				count++
+			}
+		}
+		return count
+	}
+	if with, without := countBaseFrames(false), countBaseFrames(true); with*100 < without*105 {
+		t.Errorf("%d base frames with link_kbps and %d without; expected at least 5%% more", with, without)
+	}
+}
+
+func TestSteadyLinksAreReportedRarelyAndOnTheRightSideOfTheBitrate(t *testing.T) {
+	const maxDeliveryCount = 8
+	checkProperty(t, func(_ generator, options *streamOptions) {
+		options.keyframeInterval, options.keyframeRatio = 2*time.Second, 8
+	}, func(g generator, stream *recordedStream) conditions {
+		return drawOneOf(g, g.drawBroadbandViewer(stream), g.drawViewer(stream, 0.65, 0.8))
+	}, func(stream *recordedStream, viewer *conditions, result *outcome) string {
+		linkKbps := result.status.Delivery.LinkKbps
+		if linkKbps == 0 || linkKbps > stream.bitrateKbps != (int(viewer.link.MinRateKbps()) > stream.bitrateKbps) || result.deliveryCount > maxDeliveryCount {
+			return fmt.Sprintf("link_kbps is %d after %d Delivery messages", linkKbps, result.deliveryCount)
+		}
+		return ""
+	})
+}
+
+func TestFalsePreviousRateGetsAtMostTwoSecondsWithoutAnAck(t *testing.T) {
+	f := newFixture(Options{HandshakeRoundTrip: millisecond})
+	f.appendFrames("K", 0)
+	f.SetPreviousRate(math.MaxInt)
+	f.Resume(0, f.last)
+	for ; f.now < 10*time.Second; f.now += frameInterval {
+		f.appendFrames("0", 0)
+		for ok := true; ok; {
+			_, ok = f.Next(f.now, f.ring.Snapshot())
+		}
+	}
+	if sent := divideByRate(int(f.link.sentBytes), f.ring.Snapshot().ByteRate); (sent - protocol.MaxFrameAge).Abs() > 500*millisecond {
+		t.Errorf("sent %v of the stream; expected about %v", sent, protocol.MaxFrameAge)
+	}
+}
+
+func TestFirstPauseOfANewConnectionMakesNoFrameLate(t *testing.T) {
+	t.Parallel()
+	resumers := audience{streamOptions{duration: 20 * time.Second}, 4, 150, func(g generator, _ *recordedStream) conditions {
+		pauseStart := g.drawMillis(4500, 19_000)
+		return conditions{
+			link:           link.NewConstant(g.drawLogUniform(1000, 1400), g.drawMillis(60, 160), time.Second),
+			disconnections: []interval{{4 * time.Second, 4500 * millisecond}}, readPauses: []interval{{pauseStart, pauseStart + 200*millisecond}},
+		}
+	}}
+	if count := resumers.countViolations(t, findLateFrame); count > 0 {
+		t.Errorf("%d viewers received a late frame; expected 0", count)
+	}
+}

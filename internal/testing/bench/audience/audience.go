@@ -1,0 +1,152 @@
+// Package audience runs simulated browsers: the real client's state machine, on
+// real TCP, TLS and WebSocket connections, behind the link model of package link.
+//
+// Bytes are read from a socket only while the link's queue has room, so a slow
+// link pushes back on the relay's kernel. They are decrypted, hashed and given to
+// the client at once, with the time at which they will have crossed the link. A few event loops poll all
+// sockets once per tick, because blocking in epoll_wait would make the relay pay
+// for each wake-up on loopback.
+package audience
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
+	"tuvalo.example/spectator/internal/testing/bench/population"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+	"tuvalo.example/spectator/protocol"
+)
+
+// minViewersPerLoop keeps a small audience from paying for many tick timers.
+const minViewersPerLoop = 100
+
+// Config describes one worker's share of a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	// WorkerIndex counts from 0 among the WorkerCount workers of all hosts.
+	WorkerIndex, WorkerCount int
+	// Start is the reading of clock.Now at run time 0.
+	Start        time.Duration
+	Coordinators []string
+	// Relays, by index, is needed for initial_relay.
+	Relays []protocol.Endpoint
+	TLS    *tls.Config
+	// Token may be nil for a cluster without credentials.
+	Token client.TokenSource
+	// PeerURL replaces the cluster with a generic WebSocket server, which sends each
+	// payload of a match as one message at PeerURL followed by the match's ID.
+	PeerURL string
+}
+
+// worker is what the loops of one Run share.
+type worker struct {
+	Config
+	client      *client.Client // nil with PeerURL
+	digests     *checker.Digests
+	kernelLinks *kernellink.Network // nil unless a viewer has kernel_link
+	slots       handshakeSlots
+	verifier    chainVerifier
+	dialCount   atomic.Int64
+}
+
+func (w *worker) getRunTime() time.Duration { return clock.Now() - w.Start }
+
+// Run returns once the worker's last viewer has left. If ctx ends first, it returns
+// the error of ctx with the counters so far.
+func Run(ctx context.Context, config Config) (*checker.Result, error) {
+	if config.WorkerIndex < 0 || config.WorkerIndex >= config.WorkerCount {
+		return nil, fmt.Errorf("WorkerIndex %d must be at least 0 and below WorkerCount %d", config.WorkerIndex, config.WorkerCount)
+	}
+	everyone := population.New(config.Scenario)
+	viewers := slices.SortedFunc(everyone.ListViewers(config.WorkerIndex, config.WorkerCount),
+		func(a, b *population.Viewer) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
+	for _, viewer := range viewers {
+		if viewer.InitialRelay >= len(config.Relays) {
+			return nil, fmt.Errorf("viewer %v has initial_relay %d, but Relays has %d entries", viewer, viewer.InitialRelay, len(config.Relays))
+		}
+	}
+	w := &worker{
+		Config: config, digests: checker.NewDigests(len(everyone.Matches)),
+		slots: handshakeSlots{tokens: make(chan struct{}, runtime.GOMAXPROCS(0))},
+	}
+	defer w.prepareForStorms()()
+	if config.PeerURL == "" {
+		var err error
+		if w.client, err = client.New(client.Options{Coordinators: config.Coordinators, Token: config.Token, TLS: config.TLS}); err != nil {
+			return nil, err
+		}
+		defer w.client.Close()
+	}
+	kernelViewers := slices.DeleteFunc(slices.Clone(viewers), func(viewer *population.Viewer) bool { return !viewer.Group.KernelLink })
+	if len(kernelViewers) > 0 {
+		return w.runWithKernelLinks(ctx, viewers, kernelViewers)
+	}
+	return w.runLoops(ctx, viewers)
+}
+
+func (w *worker) runWithKernelLinks(ctx context.Context, viewers, kernelViewers []*population.Viewer) (result *checker.Result, err error) {
+	if w.WorkerCount > 1 {
+		return nil, fmt.Errorf("kernel_link needs one viewer worker, but the run has %d; use fewer viewers", w.WorkerCount)
+	}
+	if w.kernelLinks, err = kernellink.Create(kernelViewers, w.getRunTime); err != nil {
+		return nil, err
+	}
+	result, err = w.runLoops(ctx, viewers)
+	if linkError := w.kernelLinks.Close(); linkError != nil && err == nil {
+		result.InvalidReasons = append(result.InvalidReasons, "kernel links: "+linkError.Error())
+	}
+	return result, err
+}
+
+func (w *worker) runLoops(ctx context.Context, viewers []*population.Viewer) (*checker.Result, error) {
+	loops := make([]loop, min(runtime.GOMAXPROCS(0), len(viewers)/minViewersPerLoop+1))
+	for index, viewer := range viewers {
+		l := &loops[index%len(loops)]
+		l.arrivals = append(l.arrivals, viewer)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range loops {
+		group.Go(func() error { return loops[index].run(ctx, w) })
+	}
+	err := group.Wait()
+	result := &checker.Result{Digests: w.digests.List()}
+	var lag lagMeter
+	for index := range loops {
+		result.Merge(&loops[index].result)
+		lag.merge(&loops[index].lag)
+	}
+	if err := lag.checkLimits(); err != nil {
+		result.InvalidReasons = append(result.InvalidReasons, err.Error())
+	}
+	result.InvalidReasons = slices.Compact(result.InvalidReasons)
+	for index, reason := range result.InvalidReasons {
+		result.InvalidReasons[index] = fmt.Sprintf("viewer worker %d %s", w.WorkerIndex, reason)
+	}
+	return result, err
+}
+
+// fetchTicket returns a ticket and a watch token for match.
+func (w *worker) fetchTicket(ctx context.Context, match string) (ticket protocol.Ticket, token string, err error) {
+	if w.PeerURL != "" {
+		return protocol.Ticket{Relays: []protocol.Endpoint{{Node: "peer", URL: w.PeerURL + match}}}, "", nil
+	}
+	if w.Token != nil {
+		if token, err = w.Token(ctx, match); err != nil {
+			return ticket, "", err
+		}
+	}
+	ticket, err = w.client.GetTicket(ctx, match)
+	return ticket, token, err
+}

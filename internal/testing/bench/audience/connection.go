@@ -1,0 +1,162 @@
+package audience
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Approximate sizes of the server's three handshake responses. The second holds an
+// X25519MLKEM768 key share and a certificate.
+const (
+	synAckSize          = 60
+	serverHelloSize     = 2500
+	upgradeResponseSize = 300
+)
+
+// connection is one WebSocket of a viewer.
+type connection struct {
+	viewer     *viewer
+	id         transport.ConnectionID
+	socket     *socket // nil before the handshake and after closeSocket
+	cancelDial context.CancelFunc
+	// abandoned is set once the session has closed the connection. The socket
+	// stays open until the close has crossed the link.
+	abandoned bool
+	// firstAckAt is when the first acknowledgement was written to the socket.
+	firstAckAt time.Duration
+
+	readable, hungUp bool
+	// buffered says when the unread bytes were first seen in the receive buffer.
+	buffered []offsetTime
+	decoder  wsframe.Decoder
+	// messageEnd is the plaintext offset at which the last decoded message ends.
+	messageEnd int64
+	inspector  frameInspector
+}
+
+// Dial implements transport.Transport. TCP, TLS and WebSocket take one round trip
+// each on the link. The real handshake happens when the second request arrives, so
+// a refusal takes one round trip longer than on a real network.
+func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
+	v.dialCount++
+	v.recorder.RecordAttempt()
+	ctx, cancel := context.WithCancel(v.loop.lifetime)
+	c := &connection{
+		viewer: v, id: transport.ConnectionID(v.dialCount), cancelDial: cancel, firstAckAt: link.Never,
+		decoder:   wsframe.NewDecoder(ws.StateClientSide, protocol.MaxFrameSize),
+		inspector: frameInspector{matchHash: synthetic.HashMatch(v.plan.Match.ID)},
+	}
+	v.connections = append(v.connections, c)
+	handshake := func() action {
+		opened, err := v.loop.dialSocket(ctx, v.plan, endpoint.URL)
+		return func(now time.Duration) { c.completeDial(now, opened, err) }
+	}
+	v.simulateRoundTrip(synAckSize, func(time.Duration) {
+		v.sendUp(func(time.Duration) { v.loop.startTask(v, handshake) })
+	})
+	return c.id
+}
+
+func (c *connection) completeDial(now time.Duration, opened *socket, err error) {
+	v := c.viewer
+	if c.socket = opened; err == nil {
+		opened.buffers, v.loop.connections[opened.descriptor] = &v.loop.buffers, c
+		err = v.loop.poller.addSocket(opened.descriptor)
+	}
+	if err != nil || !slices.Contains(v.connections, c) {
+		c.failConnection(now, "connect", err)
+		return
+	}
+	open := func(now time.Duration) {
+		if !c.abandoned {
+			v.session.HandleOpen(now, c.id)
+		}
+	}
+	if opened.tls == nil {
+		v.sendDown(now, upgradeResponseSize, open)
+		return
+	}
+	v.sendDown(now, serverHelloSize, func(time.Duration) { v.simulateRoundTrip(upgradeResponseSize, open) })
+}
+
+// failConnection closes the socket, and tells the session after the bytes that are
+// still on the link.
+func (c *connection) failConnection(now time.Duration, operation string, err error) {
+	v := c.viewer
+	c.closeSocket(now)
+	v.sendDown(now, 0, func(now time.Duration) {
+		if !c.abandoned {
+			c.abandoned = true
+			v.recordError(operation, err)
+			v.session.HandleClose(now, c.id, err)
+		}
+	})
+}
+
+// closeSocket may be called more than once. Unread bytes still use the link.
+func (c *connection) closeSocket(now time.Duration) {
+	v := c.viewer
+	c.cancelDial()
+	if c.socket != nil {
+		v.link.SendDown(now, countUnreadBytes(c.socket.descriptor))
+		delete(v.loop.connections, c.socket.descriptor)
+		v.loop.poller.removeSocket(c.socket.descriptor)
+		c.socket.closeDescriptor()
+	}
+	c.socket, c.readable = nil, false
+	if c.abandoned || v.hasLeft {
+		v.connections = slices.DeleteFunc(v.connections, func(other *connection) bool { return other == c })
+	}
+}
+
+func (v *viewer) findConnection(id transport.ConnectionID) *connection {
+	for _, c := range v.connections {
+		if c.id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// Send implements transport.Transport.
+func (v *viewer) Send(id transport.ConnectionID, message []byte) {
+	if c := v.findConnection(id); c != nil {
+		c.sendFrame(ws.OpBinary, message)
+	}
+}
+
+// Close implements transport.Transport.
+func (v *viewer) Close(id transport.ConnectionID) {
+	if c := v.findConnection(id); c != nil {
+		c.abandoned = true
+		c.sendFrame(ws.OpClose, nil)
+		v.sendUp(c.closeSocket)
+	}
+}
+
+// sendFrame writes a WebSocket frame to the socket once it has crossed the link.
+func (c *connection) sendFrame(opCode ws.OpCode, payload []byte) {
+	frame := ws.MaskFrameInPlace(ws.NewFrame(opCode, true, bytes.Clone(payload)))
+	isAck := opCode == ws.OpBinary && protocol.GetType(payload) == protocol.TypeAck
+	c.viewer.sendUp(func(now time.Duration) {
+		if c.socket == nil {
+			return
+		}
+		if isAck && c.firstAckAt == link.Never {
+			c.firstAckAt = c.viewer.loop.getRunTime()
+		}
+		if err := c.socket.writeFrame(frame); err != nil {
+			c.failConnection(now, "write", err)
+		}
+	})
+}

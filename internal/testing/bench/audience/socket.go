@@ -1,0 +1,144 @@
+package audience
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
+)
+
+const (
+	// readBufferSize takes a typical keyframe in one system call.
+	readBufferSize      = 128 << 10
+	handshakeReadSize   = 3 << 10
+	tlsRecordHeaderSize = 5
+	maxTLSPlaintextSize = 16 << 10
+)
+
+var errSendBufferFull = errors.New("the server stopped reading")
+
+// buffers is scratch memory that all sockets of a loop share.
+type buffers struct {
+	wire [readBufferSize]byte
+	// plaintext also holds the record that an earlier read left incomplete.
+	plaintext [readBufferSize + 2*maxTLSPlaintextSize]byte
+	records   []recordEnd
+	receiver  receiver
+	output    bytes.Buffer
+}
+
+// recordEnd locates the end of a TLS record. Offsets count from the handshake's end.
+type recordEnd struct{ wireOffset, plaintextOffset int64 }
+
+// socket is a TCP connection, and the net.Conn beneath its tls.Conn. It blocks during
+// the handshake. Afterwards it is a bare descriptor that never blocks.
+type socket struct {
+	net.Conn   // nil after the handshake
+	descriptor int
+	tls        *tls.Conn // nil without TLS
+	buffers    *buffers
+
+	wireOffset, plaintextOffset int64
+	// receivedAt is when the kernel received the last byte read, or zero if unknown.
+	receivedAt time.Time
+	// input was read from the kernel, and not yet by the tls.Conn.
+	input []byte
+	// recordHeader and recordOffset follow the TLS record that input continues.
+	recordHeader [tlsRecordHeaderSize]byte
+	recordOffset int
+}
+
+// Read never crosses the end of a TLS record, so that readRecords can tell where
+// each record ends. A tls.Conn survives EAGAIN, which is a temporary net.Error.
+func (s *socket) Read(buffer []byte) (count int, err error) {
+	if s.tls == nil {
+		return s.Conn.Read(buffer)
+	}
+	if len(s.input) == 0 {
+		if s.Conn == nil {
+			return 0, unix.EAGAIN
+		}
+		flight := make([]byte, handshakeReadSize)
+		if count, err = s.Conn.Read(flight); err != nil {
+			return 0, err
+		}
+		s.input = flight[:count]
+	}
+	// While the header is incomplete, recordSize is wrong but exceeds the input.
+	copy(s.recordHeader[min(s.recordOffset, tlsRecordHeaderSize):], s.input)
+	recordSize := tlsRecordHeaderSize + int(binary.BigEndian.Uint16(s.recordHeader[tlsRecordHeaderSize-2:]))
+	count = copy(buffer, s.input[:min(len(s.input), recordSize-s.recordOffset)])
+	s.input = s.input[count:]
+	if s.recordOffset += count; s.recordOffset == recordSize {
+		s.recordOffset = 0
+	}
+	return count, err
+}
+
+// Write ignores a reset, which the reader reports after the bytes that precede it.
+func (s *socket) Write(data []byte) (int, error) {
+	if s.Conn != nil {
+		return s.Conn.Write(data)
+	}
+	if count, err := rawsocket.Send(s.descriptor, data); errors.Is(err, unix.EAGAIN) || err == nil && count < len(data) {
+		return 0, errSendBufferFull
+	}
+	return len(data), nil
+}
+
+// readRecords reads at most limit bytes from the kernel. It returns the plaintext
+// and ends of the records that they complete, valid until the loop's next read.
+func (s *socket) readRecords(limit int) (plaintext []byte, records []recordEnd, err error) {
+	var count int
+	switch count, s.receivedAt, err = s.buffers.receiver.receiveBytes(s.descriptor, s.buffers.wire[:limit]); {
+	case errors.Is(err, unix.EAGAIN):
+		return nil, nil, nil
+	case err != nil:
+		return nil, nil, err
+	case count == 0:
+		return nil, nil, io.EOF
+	}
+	if s.wireOffset += int64(count); s.tls == nil {
+		return s.buffers.wire[:count], nil, nil
+	}
+	if len(s.input) > 0 {
+		s.input = append(s.input, s.buffers.wire[:count]...) // the handshake read past its end
+	} else {
+		s.input = s.buffers.wire[:count]
+	}
+	length, records := 0, s.buffers.records[:0]
+	for len(s.input) > 0 && err == nil {
+		count, err = s.tls.Read(s.buffers.plaintext[length:])
+		length, s.plaintextOffset = length+count, s.plaintextOffset+int64(count)
+		records = append(records, recordEnd{s.wireOffset - int64(len(s.input)), s.plaintextOffset})
+	}
+	if s.buffers.records = records; errors.Is(err, unix.EAGAIN) {
+		err = nil
+	}
+	return s.buffers.plaintext[:length], records, err
+}
+
+// writeFrame writes frame as one TLS record.
+func (s *socket) writeFrame(frame ws.Frame) error {
+	s.buffers.output.Reset()
+	_ = ws.WriteFrame(&s.buffers.output, frame) // a bytes.Buffer does not fail
+	_, err := s.getStream().Write(s.buffers.output.Bytes())
+	return err
+}
+
+func (s *socket) getStream() io.ReadWriter {
+	if s.tls != nil {
+		return s.tls
+	}
+	return s
+}
+
+func (s *socket) closeDescriptor() { _ = unix.Close(s.descriptor) }

@@ -1,0 +1,130 @@
+package capacity
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/bench/audience"
+	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/runclock"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+)
+
+// publishBufferSize lets a frame and its WebSocket header leave in one write.
+const publishBufferSize = 256 << 10
+
+// nchanRun is one trial of Nchan. Its encoders and viewers run in this process.
+type nchanRun struct {
+	scenario *scenario.Scenario
+	server   *nginx
+	clock    runclock.Clock
+}
+
+func measureNchan(ctx context.Context, source *scenario.Scenario, options runner.Options) (result *measurement, err error) {
+	directory, err := os.MkdirTemp(options.DataDirectory, "tuvalo-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	if directory, err = filepath.Abs(directory); err != nil {
+		return nil, err
+	}
+	server, err := startNginx(ctx, directory, options.RelayCores, source.CountViewers())
+	if err != nil {
+		return nil, err
+	}
+	defer server.stop()
+	allCores := runner.ListCores()
+	defer func() { err = errors.Join(err, runner.PinProcess(allCores)) }()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(len(options.OtherCores)))
+	if err := runner.PinProcess(options.OtherCores); err != nil {
+		return nil, err
+	}
+	return (&nchanRun{scenario: source, server: server, clock: runclock.StartAt(time.Now())}).execute(ctx)
+}
+
+func (r *nchanRun) execute(ctx context.Context) (*measurement, error) {
+	matches := r.scenario.ListMatches()
+	evidence := checker.Evidence{Scenario: r.scenario, Results: make([]*checker.Result, 1), Matches: make([]checker.MatchSummary, len(matches))}
+	summarizer := checker.NewSummarizer(r.scenario)
+	var result measurement
+	group, ctx := errgroup.WithContext(ctx)
+	for index, match := range matches {
+		group.Go(func() error {
+			log, err := r.publishMatch(ctx, match)
+			if err != nil {
+				return fmt.Errorf("publish %s: %w", match.ID, err)
+			}
+			evidence.Matches[index], err = summarizer.Summarize(log)
+			return err
+		})
+	}
+	group.Go(func() (err error) {
+		evidence.Results[0], err = audience.Run(ctx, audience.Config{
+			Scenario: r.scenario, WorkerCount: 1, Start: clock.FromTime(r.clock.ToTime(0)),
+			TLS: r.server.clientTLS, PeerURL: "wss://" + r.server.address + "/subscribe/",
+		})
+		return err
+	})
+	group.Go(func() error {
+		r.clock.SleepUntil(ctx, r.scenario.Warmup)
+		warmupSeconds, _, warmupError := r.server.readUsage()
+		r.clock.SleepUntil(ctx, r.scenario.Duration)
+		totalSeconds, rssPeakMiB, err := r.server.readUsage()
+		result.cpuSecondsAfterWarmup, result.rssPeakMiB = totalSeconds-warmupSeconds, rssPeakMiB
+		return errors.Join(warmupError, err)
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	result.Verdict = *checker.Judge(&evidence)
+	// Nchan knows no keyframes, so its viewers start in the middle of a GOP. Any
+	// later undecodable frame also counts as a missed one.
+	delete(result.Violations, checker.Undecodable)
+	return &result, nil
+}
+
+// publishMatch sends each of the synthetic encoder's payloads as one message.
+func (r *nchanRun) publishMatch(ctx context.Context, match scenario.Match) (*checker.MatchLog, error) {
+	group := match.Group
+	source, err := synthetic.NewEncoder(synthetic.Config{
+		Match: match.ID, Seed: uint64(r.scenario.Seed), BitrateKbps: group.BitrateKbps,
+		KeyframeInterval: group.KeyframeInterval, KeyframeSizeRatio: group.KeyframeSizeRatio, FrameSizeCV: group.FrameSizeCV,
+	})
+	if err != nil {
+		return nil, err
+	}
+	source.StartEpoch(1, 0)
+	socket, _, _, err := ws.Dialer{TLSConfig: r.server.clientTLS}.Dial(ctx, "wss://"+r.server.address+"/publish/"+match.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer socket.Close()
+	go func() { _, _ = io.Copy(io.Discard, socket) }() // Nchan answers each message
+	// An overloaded server stops reading. The log goes on, so that counts as loss.
+	_ = socket.SetWriteDeadline(r.clock.ToTime(match.End))
+	writer := bufio.NewWriterSize(socket, publishBufferSize)
+	log := &checker.MatchLog{Match: match.ID}
+	for due := match.Start; due < match.End && r.clock.SleepUntil(ctx, due); due = match.Start + synthetic.GetFrameTime(len(log.Frames)) {
+		// A write that blocks must not postpone later captures; Tuvalo's encoders never block.
+		capturedAt := min(r.clock.Now(), due+synthetic.GetFrameTime(1)).Truncate(time.Microsecond)
+		frame := source.Encode(capturedAt)
+		log.Frames = append(log.Frames, checker.DescribeFrame(&frame.FrameHeader, frame.Payload, capturedAt))
+		_ = errors.Join(wsutil.WriteClientBinary(writer, frame.Payload), writer.Flush())
+	}
+	return log, ctx.Err()
+}

@@ -1,0 +1,174 @@
+package capacity
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+)
+
+const (
+	maxFrameAgeP99Ms = 100
+	matchStartSpread = 2 * time.Second
+	// joinsPerCoreSecond spends about a quarter of the server's CPU on TLS handshakes.
+	joinsPerCoreSecond = 600
+	// settleTime after the last join covers the catch-up from a cached keyframe.
+	settleTime = 2 * time.Second
+	// measurementWindow holds three keyframes of every match.
+	measurementWindow = 6 * time.Second
+	// mixedWindow holds one period of the phone link.
+	mixedWindow = 18 * time.Second
+	fastGroup   = "fast"
+)
+
+const scenarioFormat = `name: capacity
+seed: %d
+duration: %v
+warmup: %v
+tls: true
+cluster: {coordinators: 1, origins: 1, relays: 1, archives: 3, relay_cores: %d}
+matches:
+  - {name: ranked, count: 20, bitrate_kbps: 2500, start_spread: %v}
+links:
+  broadband: {rate_kbps: [50000, 150000], rtt_ms: [10, 50], queue_ms: 50}
+  phone:
+    rtt_ms: [60, 160]
+    queue_ms: 800
+    schedule:
+      - {duration: 6s, rate_kbps: [1500, 3500]}
+      - {duration: 4s, rate_kbps: [600, 1400]}
+      - {duration: 2500ms, rate_kbps: 0}
+      - {duration: 5s, rate_kbps: [900, 2400]}
+viewers:
+`
+
+const groupFormat = "  - {name: %s, count: %d, matches: ranked, link: %s, join_at: %v, join_spread: %v%s}\n"
+
+// Trial is one fresh server with one audience.
+type Trial struct {
+	System      System `json:"system"`
+	Run         int    `json:"run"` // also the seed
+	ViewerCount int    `json:"viewer_count"`
+	Passed      bool   `json:"passed"`
+	// Valid is false if the load generator fell behind.
+	Valid    bool     `json:"valid"`
+	Failures []string `json:"failures,omitempty"`
+	// CPUUtilization is the share of the server's cores that it used after the warmup.
+	CPUUtilization float64 `json:"cpu_utilization"`
+	// CPUMicroseconds is per offered viewer and encoded frame.
+	CPUMicroseconds float64 `json:"cpu_us_per_viewer_frame"`
+	// RSSPeakMiB is summed over the server's processes.
+	RSSPeakMiB    float64                               `json:"rss_peak_mib"`
+	ViewerGroups  map[string]*checker.ViewerGroupReport `json:"viewer_groups"`
+	LoadGenerator checker.LoadGeneratorReport           `json:"load_generator"`
+}
+
+// measurement is what a run against either system yields.
+type measurement struct {
+	checker.Verdict
+	serverErrors                      []string
+	cpuSecondsAfterWarmup, rssPeakMiB float64
+}
+
+func (b *benchmark) buildScenario(seed, viewerCount int) (*scenario.Scenario, error) {
+	coreCount := len(b.Runner.RelayCores)
+	joinSpread := time.Duration(1000*viewerCount/(joinsPerCoreSecond*coreCount)) * time.Millisecond
+	warmup, window := matchStartSpread+joinSpread+settleTime, measurementWindow
+	groups := fmt.Sprintf(groupFormat, fastGroup, viewerCount, "broadband", matchStartSpread, joinSpread, "")
+	if b.Mixed {
+		const churn = ", mean_session: 60s"
+		window = mixedWindow
+		groups = fmt.Sprintf(groupFormat, fastGroup, viewerCount-viewerCount/3, "broadband", matchStartSpread, joinSpread, churn) +
+			fmt.Sprintf(groupFormat, "weak", viewerCount/3, "phone", matchStartSpread, joinSpread, churn)
+	}
+	return scenario.Parse([]byte(fmt.Sprintf(scenarioFormat, seed, warmup+window, warmup, coreCount, matchStartSpread) + groups))
+}
+
+func (b *benchmark) runTrial(ctx context.Context, system System, run, viewerCount int) (Trial, error) {
+	source, err := b.buildScenario(run, viewerCount)
+	if err != nil {
+		return Trial{}, err
+	}
+	measureServer := measureTuvalo
+	if system == Nchan {
+		measureServer = measureNchan
+	}
+	result, err := measureServer(ctx, source, b.Runner)
+	if err != nil {
+		return Trial{}, fmt.Errorf("%s with %d viewers: %w", system, viewerCount, err)
+	}
+	busyCores := result.cpuSecondsAfterWarmup / (source.Duration - source.Warmup).Seconds()
+	trial := Trial{
+		System: system, Run: run, ViewerCount: viewerCount, Valid: len(result.InvalidReasons) == 0, Failures: result.listFailures(),
+		CPUUtilization:  busyCores / float64(source.Cluster.RelayCores),
+		CPUMicroseconds: 1e6 * busyCores / float64(viewerCount*synthetic.FrameRate),
+		RSSPeakMiB:      result.rssPeakMiB, ViewerGroups: result.ViewerGroups, LoadGenerator: result.LoadGenerator,
+	}
+	trial.Passed = len(trial.Failures) == 0
+	b.report.Trials = append(b.report.Trials, trial)
+	fmt.Fprintln(b.progress, &trial)
+	return trial, nil
+}
+
+func (t *Trial) String() string {
+	outcome := "passed"
+	if !t.Passed {
+		outcome = "failed: " + strings.Join(t.Failures, "; ")
+	}
+	fast := t.ViewerGroups[fastGroup]
+	return fmt.Sprintf("%-6s run %d, %5d viewers: frame age p50 %5.1f p99 %6.1f ms, CPU %3.0f%% (%4.1f µs per viewer-frame), RSS %3.0f MiB, %s",
+		t.System, t.Run, t.ViewerCount, getValue(fast.FrameAgeP50Ms), getValue(fast.FrameAgeP99Ms),
+		100*t.CPUUtilization, t.CPUMicroseconds, t.RSSPeakMiB, outcome)
+}
+
+// getValue returns 0 for a figure that was not measured.
+func getValue(figure *float64) float64 {
+	if figure == nil {
+		return 0
+	}
+	return *figure
+}
+
+func (m *measurement) listFailures() []string {
+	failures := slices.Concat(m.InvalidReasons, m.serverErrors)
+	fast := m.ViewerGroups[fastGroup]
+	if fast.FrameAgeP99Ms == nil || *fast.FrameAgeP99Ms > maxFrameAgeP99Ms {
+		failures = append(failures, fmt.Sprintf("p99 frame age is not within %d ms", maxFrameAgeP99Ms))
+	}
+	requireZero := func(name string, count int) {
+		if count > 0 {
+			failures = append(failures, fmt.Sprintf("%s is %d", name, count))
+		}
+	}
+	for name, group := range m.ViewerGroups {
+		requireZero(name+".refused_count", group.RefusedCount)
+	}
+	requireZero(fastGroup+".no_frame_count", fast.NoFrameCount)
+	requireZero(fastGroup+".frames_missed", fast.FramesMissed)
+	for _, violation := range checker.AllViolations {
+		requireZero(string(violation), m.Violations[violation])
+	}
+	return failures
+}
+
+func measureTuvalo(ctx context.Context, source *scenario.Scenario, options runner.Options) (*measurement, error) {
+	run, err := runner.Run(ctx, source, options)
+	if err != nil {
+		return nil, err
+	}
+	relay := run.Nodes["relay:0"]
+	result := &measurement{
+		Verdict:      checker.Verdict{Violations: run.Violations, ViewerGroups: run.ViewerGroups, LoadGenerator: run.LoadGenerator},
+		serverErrors: run.Errors, cpuSecondsAfterWarmup: getValue(relay.CPUSecondsAfterWarmup), rssPeakMiB: getValue(relay.RSSPeakMiB),
+	}
+	if !run.Valid {
+		result.InvalidReasons = []string{run.InvalidReason}
+	}
+	return result, nil
+}

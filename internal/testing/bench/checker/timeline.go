@@ -1,0 +1,175 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/bench/population"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// majorityWindow is how recently a majority must have struggled to justify a lower target.
+	majorityWindow = 5 * time.Second
+	// quorumSize archive nodes hold a saved frame.
+	quorumSize = 2
+)
+
+// timeline numbers a match's encoded frames from 0, across epochs.
+type timeline struct {
+	*scenario.Match
+	summary      *MatchSummary
+	captureTimes []time.Duration // truncated to milliseconds
+	viewers      []*population.Viewer
+}
+
+func newTimeline(match *scenario.Match, summary *MatchSummary) *timeline {
+	t := &timeline{Match: match, summary: summary}
+	for _, epoch := range summary.Epochs {
+		var capturedAt time.Duration
+		for _, deltaMs := range epoch.CaptureDeltasMs {
+			capturedAt += time.Duration(deltaMs) * time.Millisecond
+			t.captureTimes = append(t.captureTimes, capturedAt)
+		}
+	}
+	return t
+}
+
+// countThrough returns the number of encoded frames up to and including id.
+func (t *timeline) countThrough(id protocol.FrameID) (count int) {
+	for _, epoch := range t.summary.Epochs {
+		if epoch.Epoch < id.Epoch {
+			count += len(epoch.CaptureDeltasMs)
+		} else if epoch.Epoch == id.Epoch {
+			count += min(int(id.Sequence), len(epoch.CaptureDeltasMs))
+		}
+	}
+	return count
+}
+
+// countBefore returns the number of frames captured before instant.
+func (t *timeline) countBefore(instant time.Duration) int {
+	return sort.Search(len(t.captureTimes), func(index int) bool { return t.captureTimes[index] >= instant })
+}
+
+// listTargets returns the bitrate commands in order, with the return to the
+// configured bitrate at the start of each later epoch.
+func (t *timeline) listTargets() []Target {
+	var targets []Target
+	for index, epoch := range t.summary.Epochs {
+		if index > 0 {
+			targets = append(targets, Target{At: time.Duration(epoch.CaptureDeltasMs[0]) * time.Millisecond, Kbps: t.Group.BitrateKbps})
+		}
+	}
+	targets = append(targets, t.summary.Targets...)
+	slices.SortStableFunc(targets, func(a, b Target) int { return cmp.Compare(a.At, b.At) })
+	return targets
+}
+
+func (j *judge) checkTargets(match *timeline) {
+	previousKbps := match.Group.BitrateKbps
+	for _, target := range match.listTargets() {
+		if target.Kbps < previousKbps {
+			if share := getPeakStrugglingShare(match.viewers, target.At-majorityWindow, target.At); share <= 0.5 {
+				j.merged.Findings.add(BitrateDecrease, 1, func() Example {
+					return Example{AtSeconds: target.At.Seconds(), Match: match.ID, Detail: fmt.Sprintf(
+						"target fell from %d to %d kbit/s, but at most %.1f%% of the viewers struggled in the previous %v",
+						previousKbps, target.Kbps, 100*share, majorityWindow)}
+				})
+			}
+		}
+		previousKbps = target.Kbps
+	}
+}
+
+// getPeakStrugglingShare returns the highest share of the present viewers that
+// struggled at one instant between start and end.
+func getPeakStrugglingShare(viewers []*population.Viewer, start, end time.Duration) (peak float64) {
+	type change struct {
+		at                  time.Duration
+		present, struggling int
+	}
+	var changes []change
+	for _, viewer := range viewers {
+		for from, last := max(start, viewer.JoinAt), min(end, viewer.LeaveAt); from < last; {
+			isStruggling, until := viewer.IsStruggling(from)
+			count := 0
+			if isStruggling {
+				count = 1
+			}
+			changes = append(changes, change{from, 1, count}, change{min(until, last), -1, -count})
+			from = until
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	present, struggling := 0, 0
+	for index, next := range changes {
+		if index > 0 && next.at != changes[index-1].at {
+			peak = max(peak, divide(float64(struggling), float64(present)))
+		}
+		present, struggling = present+next.present, struggling+next.struggling
+	}
+	return peak
+}
+
+// interval is the time from start until, and excluding, end.
+type interval struct{ start, end time.Duration }
+
+func (j *judge) checkQuorum(match *timeline) {
+	outages := j.listQuorumOutages(match.summary)
+	index := -1
+	for _, epoch := range match.summary.Epochs {
+		for offset, delay := range epoch.SaveDelays {
+			index++
+			capturedAt := match.captureTimes[index]
+			savedBy := capturedAt + time.Duration(delay)*saveDelayUnit
+			for _, outage := range outages {
+				if delay == 0 || capturedAt < outage.start || savedBy > outage.end {
+					continue
+				}
+				j.merged.Findings.add(SavedWithoutQuorum, 1, func() Example {
+					return Example{AtSeconds: capturedAt.Seconds(), Match: match.ID, Detail: fmt.Sprintf(
+						"frame %d of epoch %d was acknowledged by %v, but archives %v had no quorum since %v",
+						offset+1, epoch.Epoch, savedBy, match.summary.Archives, outage.start)}
+				})
+			}
+		}
+	}
+}
+
+// listQuorumOutages returns the maximal intervals in which faults kept every origin
+// of a match from reaching two of its archive nodes.
+func (j *judge) listQuorumOutages(summary *MatchSummary) []interval {
+	var boundaries []time.Duration
+	for _, fault := range j.faults {
+		boundaries = append(boundaries, fault.EffectiveAt, fault.EndedAt)
+	}
+	slices.Sort(boundaries)
+	var outages []interval
+	for _, instant := range boundaries {
+		isLost := j.countCutOff(summary.Archives, cluster.RoleOrigin, instant) >= quorumSize ||
+			j.countCutOff(summary.Origins, cluster.RoleArchive, instant) >= max(len(summary.Origins), 1)
+		wasLost := len(outages) > 0 && outages[len(outages)-1].end == link.Never
+		if isLost && !wasLost {
+			outages = append(outages, interval{instant, link.Never})
+		} else if wasLost && !isLost {
+			outages[len(outages)-1].end = instant
+		}
+	}
+	return outages
+}
+
+func (j *judge) countCutOff(nodes []string, peers cluster.Role, instant time.Duration) (count int) {
+	for _, node := range nodes {
+		if slices.ContainsFunc(j.faults, func(f Fault) bool { return f.Node == node && f.cutsOff(peers) && f.holdsAt(instant) }) {
+			count++
+		}
+	}
+	return count
+}

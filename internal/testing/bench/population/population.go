@@ -1,0 +1,233 @@
+// Package population expands a scenario's viewer groups into viewers. A viewer's
+// match, link, join time and leave time depend only on the scenario and its seed,
+// so workers and the checker compute the same viewers without exchanging them,
+// and nothing that a server does can change a viewer's class or session.
+package population
+
+import (
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"sort"
+	"time"
+
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+)
+
+const (
+	// A link is fast if it never falls below fastRateRatio times the match's
+	// configured bitrate, and struggles while below strugglingRateRatio times.
+	fastRateRatio       = 1.5
+	strugglingRateRatio = 1.3
+	// StallDelay is how long a stalled viewer reads after it joins.
+	StallDelay = time.Second
+	// NormalPlacement is the InitialRelay of a viewer that follows its ticket.
+	NormalPlacement = -1
+	// sampledSlotCount slots of each group are compared with the offline optimum.
+	sampledSlotCount = 100
+	// maxRejectedDraws bounds the draws over all of a group's matches before
+	// pickMatch lists the live ones.
+	maxRejectedDraws = 4
+)
+
+// ID identifies a viewer. Each group has Count slots, and a viewer that leaves is
+// replaced by the next session of its slot.
+type ID struct{ GroupIndex, Slot, Session int }
+
+// Viewer is one session of one simulated browser.
+type Viewer struct {
+	ID
+	Group           *scenario.ViewerGroup
+	Match           *scenario.Match
+	Link            link.Profile
+	JoinAt, LeaveAt time.Duration
+	Warmup          time.Duration // the scenario's
+	// InitialRelay is the index of the first connection's relay, or NormalPlacement.
+	InitialRelay int
+	Seed         uint64
+}
+
+// IsFast reports whether the viewer is promised 29 of every 30 frames.
+func (v *Viewer) IsFast() bool {
+	return v.Group.Behavior != scenario.BehaviorStalled &&
+		v.Link.MinRateKbps() >= fastRateRatio*float64(v.Match.Group.BitrateKbps)
+}
+
+// IsStruggling reports whether the viewer is stalled or on a slow link at instant,
+// and the next time at which the answer can change.
+func (v *Viewer) IsStruggling(instant time.Duration) (struggling bool, until time.Duration) {
+	rate, until := v.Link.GetRate(instant)
+	if v.Group.Behavior == scenario.BehaviorStalled {
+		if instant >= v.JoinAt+StallDelay {
+			return true, link.Never
+		}
+		until = min(until, v.JoinAt+StallDelay)
+	}
+	return rate < strugglingRateRatio*float64(v.Match.Group.BitrateKbps), until
+}
+
+// IsSampled reports whether the viewer counts toward its group's efficiency.
+func (v *Viewer) IsSampled() bool { return v.Slot < sampledSlotCount }
+
+// String returns "GROUP[SLOT.SESSION]".
+func (v *Viewer) String() string { return fmt.Sprintf("%s[%d.%d]", v.Group.Name, v.Slot, v.Session) }
+
+// Population is immutable and safe for concurrent use.
+type Population struct {
+	Scenario *scenario.Scenario
+	Matches  []scenario.Match
+	choices  []matchChoice // by viewer group
+}
+
+// matchChoice is a weighted choice among matches.
+type matchChoice struct {
+	matches           []*scenario.Match
+	cumulativeWeights []float64
+}
+
+// New returns the population of a parsed scenario.
+func New(source *scenario.Scenario) *Population {
+	p := &Population{Scenario: source, Matches: source.ListMatches(), choices: make([]matchChoice, len(source.Viewers))}
+	for groupIndex, group := range source.Viewers {
+		for index := range p.Matches {
+			if match := &p.Matches[index]; match.Group.Name == group.Matches {
+				p.choices[groupIndex].addMatch(match, group.ZipfExponent)
+			}
+		}
+	}
+	return p
+}
+
+// ListViewers yields the viewers of one worker. Slots are dealt to the workers in
+// turn, and a slot's sessions are yielded in order. Worker 0 of 1 has all viewers.
+func (p *Population) ListViewers(workerIndex, workerCount int) iter.Seq[*Viewer] {
+	return func(yield func(*Viewer) bool) {
+		position := -1
+		for groupIndex, group := range p.Scenario.Viewers {
+			for slot := range group.Count {
+				if position++; position%workerCount != workerIndex {
+					continue
+				}
+				for _, viewer := range p.listSessions(groupIndex, slot) {
+					if !yield(viewer) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// ListSampledMatches returns the IDs of the matches that a sampled viewer watches.
+func (p *Population) ListSampledMatches() map[string]bool {
+	sampled := map[string]bool{}
+	for groupIndex, group := range p.Scenario.Viewers {
+		for slot := range min(group.Count, sampledSlotCount) {
+			for _, viewer := range p.listSessions(groupIndex, slot) {
+				sampled[viewer.Match.ID] = true
+			}
+		}
+	}
+	return sampled
+}
+
+// FindModelGroup returns the index of the group whose viewers a group with
+// kernel_link repeats, so that the two differ in nothing else: the first with the
+// same link and without kernel_link. If there is none, it returns groupIndex.
+func (p *Population) FindModelGroup(groupIndex int) int {
+	group := &p.Scenario.Viewers[groupIndex]
+	for index := range p.Scenario.Viewers {
+		if other := &p.Scenario.Viewers[index]; group.KernelLink && !other.KernelLink && other.Link == group.Link {
+			return index
+		}
+	}
+	return groupIndex
+}
+
+func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
+	group := &p.Scenario.Viewers[groupIndex]
+	random := rand.New(rand.NewPCG(uint64(p.Scenario.Seed), uint64(p.FindModelGroup(groupIndex)+1)<<32|uint64(slot)))
+	arrival := group.JoinAt + time.Duration(random.Float64()*float64(group.JoinSpread))
+	var sessions []*Viewer
+	for {
+		match := p.choices[groupIndex].pickMatch(random, arrival, group.ZipfExponent)
+		if match == nil || len(sessions) > 0 && match.Start > arrival {
+			return sessions // only a slot's first viewer waits for a match to start
+		}
+		viewer := &Viewer{
+			ID:    ID{GroupIndex: groupIndex, Slot: slot, Session: len(sessions)},
+			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
+			JoinAt: max(arrival, match.Start), LeaveAt: match.End, Warmup: p.Scenario.Warmup,
+			InitialRelay: NormalPlacement, Seed: random.Uint64(),
+		}
+		if group.MeanSession > 0 {
+			length := max(time.Millisecond, time.Duration(random.ExpFloat64()*float64(group.MeanSession)))
+			viewer.LeaveAt = min(match.End, viewer.JoinAt+length)
+		}
+		if group.InitialRelay.All {
+			viewer.InitialRelay = (slot + viewer.Session) % p.Scenario.Cluster.Relays
+		} else if group.InitialRelay.IsSet {
+			viewer.InitialRelay = group.InitialRelay.Index
+		}
+		sessions = append(sessions, viewer)
+		if arrival = viewer.LeaveAt; arrival >= p.Scenario.Duration {
+			return sessions
+		}
+	}
+}
+
+func (c *matchChoice) addMatch(match *scenario.Match, zipfExponent float64) {
+	weight := math.Pow(float64(match.Rank+1), -zipfExponent)
+	if count := len(c.matches); count > 0 {
+		weight += c.cumulativeWeights[count-1]
+	}
+	c.matches, c.cumulativeWeights = append(c.matches, match), append(c.cumulativeWeights, weight)
+}
+
+func (c *matchChoice) drawMatch(random *rand.Rand) *scenario.Match {
+	total := c.cumulativeWeights[len(c.matches)-1]
+	return c.matches[sort.SearchFloat64s(c.cumulativeWeights, random.Float64()*total)]
+}
+
+// pickMatch draws among the matches that are live at instant. If none is, it
+// returns the next one to start, or nil.
+func (c *matchChoice) pickMatch(random *rand.Rand, instant time.Duration, zipfExponent float64) *scenario.Match {
+	for range min(maxRejectedDraws, len(c.matches)) {
+		if match := c.drawMatch(random); match.Start <= instant && instant < match.End {
+			return match
+		}
+	}
+	var live matchChoice
+	var next *scenario.Match
+	for _, match := range c.matches {
+		switch {
+		case match.End <= max(instant, match.Start):
+		case match.Start <= instant:
+			live.addMatch(match, zipfExponent)
+		case next == nil || match.Start < next.Start:
+			next = match
+		}
+	}
+	if len(live.matches) == 0 {
+		return next
+	}
+	return live.drawMatch(random)
+}
+
+func drawLink(random *rand.Rand, source scenario.Link) link.Profile {
+	rtt := time.Duration(source.RTTMs.Draw(random) * float64(time.Millisecond))
+	queue := time.Duration(source.QueueMs.Draw(random) * float64(time.Millisecond))
+	if len(source.Schedule) == 0 {
+		return link.NewConstant(source.RateKbps.Draw(random), rtt, queue)
+	}
+	profile := link.Profile{RTT: rtt, Queue: queue}
+	for _, step := range source.Schedule {
+		profile.Steps = append(profile.Steps, link.Step{Duration: step.Duration, RateKbps: step.RateKbps.Draw(random)})
+	}
+	if !source.Synchronized {
+		profile.Phase = time.Duration(random.Int64N(int64(profile.Period())))
+	}
+	return profile
+}

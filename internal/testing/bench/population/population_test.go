@@ -1,0 +1,88 @@
+package population
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func newPopulation(t *testing.T, viewerGroup string) *Population {
+	return New(testenv.Must(scenario.Parse([]byte(`
+name: test
+seed: 3
+duration: 100s
+cluster: {coordinators: 1, origins: 1, relays: 3, archives: 3}
+matches:
+  - {name: ranked, count: 4, bitrate_kbps: 1000}
+  - {name: short, count: 1, start_at: 10s, duration: 20s}
+links:
+  varied: {rate_kbps: [1000, 2000], rtt_ms: [10, 50], queue_ms: 50}
+viewers:
+  - {name: crowd, link: varied, ` + viewerGroup + "}\n")))(t))
+}
+
+func TestWorkersPartitionTheSameViewers(t *testing.T) {
+	const group = "count: 50, matches: ranked, mean_session: 20s"
+	expected, actual := map[ID]*Viewer{}, map[ID]*Viewer{}
+	for viewer := range newPopulation(t, group).ListViewers(0, 1) {
+		expected[viewer.ID] = viewer
+	}
+	for worker := range 3 {
+		for viewer := range newPopulation(t, group).ListViewers(worker, 3) {
+			if actual[viewer.ID] != nil {
+				t.Fatalf("two workers run %v", viewer)
+			}
+			actual[viewer.ID] = viewer
+		}
+	}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("three workers have %d viewers that differ from one worker's %d", len(actual), len(expected))
+	}
+	if count := len(expected); count < 250 || count > 350 {
+		t.Errorf("50 slots have %d sessions; expected about 6 each", count)
+	}
+}
+
+func TestMatchesFollowZipfAndClassesFollowTheLink(t *testing.T) {
+	viewerCounts, fastCount, strugglingCount := make([]float64, 4), 0.0, 0.0
+	for viewer := range newPopulation(t, "count: 10000, matches: ranked").ListViewers(0, 1) {
+		viewerCounts[viewer.Match.Rank]++
+		if viewer.IsFast() {
+			fastCount++
+		}
+		if struggling, _ := viewer.IsStruggling(0); struggling {
+			strugglingCount++
+		}
+	}
+	actual, expected := slices.Concat(viewerCounts, []float64{fastCount, strugglingCount}), []float64{4800, 2400, 1600, 1200, 5000, 3000}
+	if !slices.EqualFunc(actual, expected, func(a, b float64) bool { return math.Abs(a-b) < 150 }) {
+		t.Errorf("viewers by rank, fast and struggling are %v; expected about %v", actual, expected)
+	}
+}
+
+func TestSlotIsOccupiedExactlyWhileAMatchIsLive(t *testing.T) {
+	next := 10 * time.Second
+	for viewer := range newPopulation(t, "count: 1, matches: short, mean_session: 2s, initial_relay: all").ListViewers(0, 1) {
+		if viewer.JoinAt != next || viewer.InitialRelay != viewer.Session%3 {
+			t.Errorf("%v joins relay %d at %v; expected each relay in turn, at %v", viewer, viewer.InitialRelay, viewer.JoinAt, next)
+		}
+		next = viewer.LeaveAt
+	}
+	if next != 30*time.Second {
+		t.Errorf("the last viewer leaves at %v; the match ends at 30s", next)
+	}
+}
+
+func TestStalledViewerStrugglesAfterOneSecond(t *testing.T) {
+	for viewer := range newPopulation(t, "count: 20, matches: ranked, behavior: stalled").ListViewers(0, 1) {
+		_, until := viewer.IsStruggling(0)
+		if struggling, _ := viewer.IsStruggling(until); viewer.IsFast() || !struggling || until != time.Second {
+			t.Errorf("%v: fast %t, struggling %t at %v", viewer, viewer.IsFast(), struggling, until)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/bench/monitor"
+	"tuvalo.example/spectator/internal/testing/bench/network"
+)
+
+// readyTimeout allows over a hundred nodes to start on two cores.
+const readyTimeout = 2 * time.Minute
+
+// Values of report.Host.Network.
+const (
+	networkLoopback   = "loopback"
+	networkNamespaces = "namespaces"
+	networkHost       = "host"
+)
+
+// prepareHost divides the cores and creates the namespaces of this host's nodes.
+func (r *shardRun) prepareHost() (namespaces []*network.Namespace, err error) {
+	relayCount := 0
+	for index := range r.scenario.Cluster.Relays {
+		if r.layout.getHost(cluster.RoleRelay, index) == r.layout.Host {
+			relayCount++
+		}
+	}
+	available := ListCores()
+	if r.cores, err = planCores(available, relayCount, r.scenario.Cluster.RelayCores, &r.options); err != nil {
+		return nil, err
+	}
+	r.shard.Host.RelayNiceIncrement = r.cores.relayNiceIncrement
+	r.addCleanup(func() { _ = PinProcess(available) }) // The process was allowed these cores before.
+	if err := errors.Join(PinProcess(r.cores.others), r.linkLogDirectory()); err != nil {
+		return nil, err
+	}
+	nodeCount := r.layout.countNodesByHost(r.scenario)[r.layout.Host]
+	if r.shard.Host.Network == networkNamespaces {
+		return network.CreateNamespaces(nodeCount)
+	}
+	return slices.Repeat([]*network.Namespace{network.GetProcessNamespace(r.addresses[r.layout.Host])}, nodeCount), nil
+}
+
+// linkLogDirectory makes the processes write to Options.LogDirectory directly, so
+// their logs can be followed and outlive any failure of the harness.
+func (r *shardRun) linkLogDirectory() error {
+	if r.options.LogDirectory == "" {
+		return nil
+	}
+	target, err := filepath.Abs(r.options.LogDirectory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(target, 0o755), os.Symlink(target, filepath.Join(r.directory, "logs")))
+}
+
+// createCluster defines every node of the run, without starting any.
+func (r *shardRun) createCluster() error {
+	namespaces, err := r.prepareHost()
+	if err != nil {
+		return err
+	}
+	nodeCounts := map[string]int{}
+	counts := r.scenario.Cluster
+	r.cluster, err = localcluster.New(localcluster.Spec{
+		Binary: r.options.Binary, Directory: r.directory,
+		Coordinators: counts.Coordinators, Origins: counts.Origins, Relays: counts.Relays, Archives: counts.Archives,
+		RelayFanout: counts.RelayFanout, TLS: r.scenario.TLS, CredentialsDirectory: r.layout.CredentialsDirectory,
+		ConfigureNode: func(node *localcluster.NodeSpec) {
+			host := r.layout.getHost(node.Role, node.Index)
+			slot, address := nodeCounts[host], r.addresses[host]
+			nodeCounts[host]++
+			if node.Remote = host != r.layout.Host; !node.Remote {
+				address = namespaces[slot].Address
+				r.configureProcess(node, namespaces[slot])
+			}
+			if r.shard.Host.Network != networkLoopback {
+				setAddresses(node, address, r.layout.BasePort+slot%network.PortBlockSize)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	r.addCleanup(r.cluster.Close)
+	setServerName(r.cluster.ClientTLS)
+	r.access.Coordinators = r.cluster.CoordinatorURLs()
+	if r.scenario.TLS {
+		r.access.CredentialsDirectory = r.cluster.Spec.CredentialsDirectory
+	}
+	for _, node := range r.cluster.Nodes {
+		if !node.Remote {
+			r.nodes = append(r.nodes, monitor.Node{Node: node, Namespace: namespaces[len(r.nodes)]})
+		}
+	}
+	return nil
+}
+
+func setAddresses(node *localcluster.NodeSpec, address netip.Addr, internalPort int) {
+	node.Internal = localcluster.Address{IP: address.String(), Port: internalPort}
+	node.Public = localcluster.Address{IP: address.String(), Port: internalPort + network.PortBlockSize}
+	node.Admin.Port = internalPort + 2*network.PortBlockSize
+	if address.IsLoopback() {
+		node.Admin.IP = address.String()
+	}
+}
+
+func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *network.Namespace) {
+	if counts := r.scenario.Cluster; node.Role == cluster.RoleCoordinator {
+		// Without the count, the coordinators of a small cluster wait some seconds for more nodes.
+		node.Arguments = []string{fmt.Sprint("--expected-nodes=", counts.Coordinators+counts.Origins+counts.Relays+counts.Archives)}
+	}
+	cores, niceIncrement := r.cores.others, 0
+	if node.Role == cluster.RoleRelay {
+		niceIncrement = r.cores.relayNiceIncrement
+		node.Environment = append(r.scenario.Cluster.ListRelayEnvironment(), r.options.RelayEnvironment...)
+		if len(r.cores.relays) > 0 {
+			cores = r.cores.relays[len(r.shard.PinnedCores)]
+			r.shard.PinnedCores[node.ID] = cores
+		}
+	}
+	node.StartCommand = func(command *exec.Cmd) error {
+		if err := errors.Join(PinThread(0, cores), lowerThreadPriority(niceIncrement)); err != nil {
+			return err
+		}
+		return namespace.Do(command.Start)
+	}
+}
+
+// startNodes starts this host's nodes. Only the reference host waits until the
+// whole cluster is ready, because hundreds of polling hosts would delay that.
+func (r *shardRun) startNodes(ctx context.Context) error {
+	for _, node := range r.nodes {
+		os.Remove(node.LogPath) // An earlier run may have used the log directory.
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	if r.layout.Host != r.layout.getReferenceHost() {
+		return nil
+	}
+	deadline := time.Now().Add(readyTimeout)
+	if r.shard.Host.Network == networkHost {
+		deadline = r.clock.ToTime(0)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return r.cluster.WaitReady(ctx)
+}
+
+// listFailures returns the unrequested exits of nodes so far.
+func (r *shardRun) listFailures() (failures []string) {
+	for len(r.cluster.Failures()) > 0 {
+		failures = append(failures, (<-r.cluster.Failures()).Error())
+	}
+	return failures
+}

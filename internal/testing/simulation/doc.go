@@ -1,0 +1,14 @@
+// Package simulation tests the product's pure logic on virtual time. It has only tests.
+//
+// The fault simulation runs the real ring, scheduler, topology, keyframe,
+// bitrate, subscription, publication, upstream, ingest and grant packages through
+// seeded fault schedules. Sockets, processes, the fan-out driver, etcd and the
+// archive are models. To repeat one seed with its event log:
+//
+//	go test ./internal/testing/simulation -run TestFaultSchedules -seed 17 -v
+//
+// The scale simulation runs placement, trees, node selection and membership at
+// the target size, or at a multiple of it:
+//
+//	go test ./internal/testing/simulation -run TestPlacementAtScale -scale 10 -v
+package simulation

@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"bytes"
+	"io"
+	"time"
+
+	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// handshakeTripCount is the one-way trips of TCP, TLS and WebSocket before the server accepts.
+	handshakeTripCount = 5
+	// retransmitInterval is how often a partitioned connection tries again.
+	retransmitInterval = 200 * time.Millisecond
+)
+
+// partition says which of a node's links drop packets. Those of viewers and encoders stay up.
+type partition uint8
+
+const (
+	partitionNone partition = iota
+	partitionFromRelays
+	partitionFromAll
+)
+
+func (w *world) isPartitioned(a, b *process) bool {
+	blocks := func(target, peer *process) bool {
+		state := w.partitions[target.id]
+		return state != partitionNone && peer.role == roleRelay || state == partitionFromAll && peer.role == roleOrigin
+	}
+	return len(w.partitions) > 0 && (blocks(a, b) || blocks(b, a))
+}
+
+// socket is one end of a reliable, ordered connection.
+type socket struct {
+	owner     *process
+	peer      *socket
+	closed    bool
+	onMessage func(message []byte)
+	onClose   func()
+
+	acceptedAt  time.Duration // on the server's clock, when it answered the WebSocket handshake
+	lastArrival time.Duration
+	undelivered []func() // sent by this end, and held up by a partition
+}
+
+func (s *socket) sendMessage(message protocol.Message) { s.sendBytes(protocol.Append(nil, message)) }
+
+// sendBytes retains message.
+func (s *socket) sendBytes(message []byte) {
+	if !s.closed {
+		s.transmitPacket(len(message), func() { s.peer.onMessage(message) })
+	}
+}
+
+func (s *socket) closeSocket() {
+	if !s.closed {
+		s.closed = true
+		s.transmitPacket(0, func() {
+			s.peer.closed = true
+			s.peer.onClose()
+		})
+	}
+}
+
+func (s *socket) transmitPacket(size int, deliver func()) {
+	w, receiver := s.owner.world, s.peer.owner
+	arrival := w.now
+	if receiver.downlink != nil {
+		arrival = min(receiver.downlink.SendDown(w.now, size), receiver.downlinkEnd)
+	} else if s.owner.downlink != nil {
+		arrival = s.owner.downlink.SendUp(w.now)
+	}
+	s.lastArrival = max(s.lastArrival, arrival+s.owner.delay+receiver.delay)
+	w.scheduleEvent(s.lastArrival, nil, func() {
+		if s.undelivered = append(s.undelivered, deliver); len(s.undelivered) == 1 {
+			s.deliverPackets()
+		}
+	})
+}
+
+func (s *socket) deliverPackets() {
+	w, receiver := s.owner.world, s.peer.owner
+	if w.isPartitioned(s.owner, receiver) {
+		w.scheduleEvent(w.now+retransmitInterval, nil, s.deliverPackets)
+		return
+	}
+	for _, deliver := range s.undelivered {
+		receiver.runAction(func() {
+			if !s.peer.closed {
+				deliver()
+			}
+		})
+	}
+	if s.undelivered = s.undelivered[:0]; receiver.dead {
+		s.peer.closeSocket()
+	}
+}
+
+// connector is the transport.Transport of one machine.
+type connector struct {
+	*process
+	machine     transport.Machine
+	connections []*socket // by ConnectionID - 1
+}
+
+func (c *connector) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
+	target := c.world.processes[endpoint.Node]
+	local := &socket{owner: c.process, lastArrival: c.world.now + handshakeTripCount*(c.delay+target.delay)}
+	remote := &socket{owner: target, peer: local}
+	c.connections, c.sockets, target.sockets = append(c.connections, local), append(c.sockets, local), append(target.sockets, remote)
+	id := transport.ConnectionID(len(c.connections))
+	local.peer = remote
+	local.onMessage = func(message []byte) { c.machine.HandleMessage(c.readClock(), id, message) }
+	local.onClose = func() { c.machine.HandleClose(c.readClock(), id, io.EOF) }
+	local.transmitPacket(0, func() {
+		remote.acceptedAt = target.readClock()
+		target.accept(remote)
+		remote.transmitPacket(0, func() { c.machine.HandleOpen(c.readClock(), id) })
+	})
+	c.world.logEvent("%s dials %s", c.id, target.id)
+	return id
+}
+
+func (c *connector) Send(id transport.ConnectionID, message []byte) {
+	c.connections[id-1].sendBytes(bytes.Clone(message))
+}
+
+func (c *connector) Close(id transport.ConnectionID) { c.connections[id-1].closeSocket() }
+
+// tickMachine returns the machine's next deadline.
+func (c *connector) tickMachine() time.Duration {
+	if c.readClock() >= c.machine.Deadline() {
+		c.machine.Tick(c.readClock())
+	}
+	return c.machine.Deadline()
+}
+
+func parseMessage(data []byte) protocol.Message {
+	message, err := protocol.Parse(data)
+	if err != nil {
+		panic(err)
+	}
+	return message
+}

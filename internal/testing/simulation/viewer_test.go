@@ -1,0 +1,207 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/session/subscription"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	keyframeSpamInterval = 50 * time.Millisecond
+	ticketDelay          = 50 * time.Millisecond
+	// maxFreeze is the acceptance scenarios' limit for origin faults and congested links.
+	maxFreeze = 1500 * time.Millisecond
+	// faultExemption is how long after a fault on its path a marginal viewer may get fewer than 29 of 30 frames.
+	faultExemption = 5 * time.Second
+	// clockRoundingError is the truncation of capture times to microseconds over all hops.
+	clockRoundingError = 20 * time.Microsecond
+)
+
+// viewer runs the real subscription.Session, and judges every frame by the encoders' logs.
+type viewer struct {
+	connector
+	session *subscription.Session
+	isFast  bool
+	// isMarginal marks the slowest link that counts as fast, with an RTT of up to 400 ms.
+	isMarginal bool
+	assembler  protocol.Assembler
+
+	relayID         string
+	pathFaultStarts []time.Duration
+
+	configEpoch uint32
+	presentedAt time.Duration
+	first, last protocol.FrameHeader
+	// received maps each frame that arrived to whether it was presented.
+	received map[protocol.FrameID]bool
+}
+
+func (w *world) startViewer(index int) {
+	v := &viewer{isFast: index >= w.weakViewerCount, received: map[protocol.FrameID]bool{}}
+	id, bitrate := fmt.Sprint("viewer-", index), float64(w.bitrateKbps)
+	config := subscription.Config{Timing: subscription.ViewerTiming, Seed: w.random.Uint64()}
+	switch {
+	case index == w.viewerCount-1:
+		v.isMarginal = true
+		v.process = w.startProcess(id, roleViewer, w.drawDuration(5*time.Millisecond, 200*time.Millisecond))
+		v.downlink = &link.Link{Profile: link.NewConstant(bitrate*1.5, 0, 0)}
+	case v.isFast:
+		v.process = w.startProcess(id, roleViewer, w.drawDuration(5*time.Millisecond, 25*time.Millisecond))
+		v.downlink = &link.Link{Profile: link.NewConstant(bitrate*(20+40*w.random.Float64()), 0, 0)}
+	default:
+		v.process = w.startProcess(id, roleViewer, w.drawDuration(30*time.Millisecond, 80*time.Millisecond))
+		v.downlink = &link.Link{Profile: link.Profile{Phase: w.drawDuration(0, 5*time.Second), Steps: []link.Step{
+			{Duration: w.drawDuration(3*time.Second, 6*time.Second), RateKbps: bitrate * (0.6 + 0.6*w.random.Float64())},
+			{Duration: w.drawDuration(3*time.Second, 6*time.Second), RateKbps: bitrate * (0.2 + 0.4*w.random.Float64())},
+			{Duration: w.drawDuration(time.Millisecond, 2500*time.Millisecond)},
+		}}}
+		config.ResetDecoderOnReconnect, config.BaseLayerOnly = w.random.IntN(4) == 0, w.random.IntN(8) == 0
+	}
+	v.session = subscription.New(config, &v.connector, v)
+	v.machine, v.afterEvent, w.viewers = v.session, v.tickMachine, append(w.viewers, v)
+
+	// Spreading first connections over all relays makes the tree deep.
+	ticket, initial := w.issueTicket(), protocol.Endpoint{Node: w.relayIDs[index%len(w.relayIDs)]}
+	ticket.Relays = slices.Insert(slices.DeleteFunc(ticket.Relays, func(other protocol.Endpoint) bool { return other == initial }), 0, initial)
+	if w.defect == defectSingleCandidate {
+		ticket.Relays = ticket.Relays[:1]
+	}
+	v.runAction(func() { v.session.SetTicket(v.readClock(), ticket) })
+	if v.isFast && w.random.IntN(8) == 0 {
+		v.repeatAction(keyframeSpamInterval, v.requestKeyframe)
+	}
+}
+
+func (v *viewer) requestKeyframe() {
+	v.session.RequestKeyframe()
+	if w := v.world; w.defect == defectBypassKeyframeLimits {
+		w.encoders[w.getAssignment().Epoch].forceKeyframe = true
+	}
+}
+
+func (v *viewer) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {
+	v.relayID = endpoint.Node
+	v.world.totals["viewer connections"]++
+	v.world.logEvent("%s uses %s after frame %v", v.id, endpoint.Node, v.last.FrameID)
+}
+
+func (v *viewer) HandleControl(_ time.Duration, message protocol.Message) {
+	if config, ok := message.(*protocol.StreamConfig); ok {
+		v.configEpoch = config.Epoch
+	}
+}
+
+func (v *viewer) RequestTicket() {
+	if v.world.defect != defectSingleCandidate {
+		v.scheduleAfter(ticketDelay, func() { v.session.SetTicket(v.readClock(), v.world.issueTicket()) })
+	}
+}
+
+func (v *viewer) HandleFinish(err error) {
+	v.world.reportViolation(violationProtocol, "%s stopped: %v", v.id, err)
+}
+
+func (v *viewer) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
+	frame, complete, err := v.assembler.Add(chunk)
+	if err != nil {
+		v.world.reportViolation(violationProtocol, "%s refused a chunk: %v", v.id, err)
+	} else if complete {
+		v.checkFrame(&frame, now-frame.CaptureTime <= protocol.MaxFrameAge)
+	}
+	return err
+}
+
+func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
+	w, encoded := v.world, v.world.getEncodedFrame(frame.FrameID)
+	if !bytes.Equal(frame.Payload, encoded.Payload) || frame.Timestamp != encoded.Timestamp {
+		w.reportViolation(violationCorrupt, "%s got frame %v altered", v.id, frame.FrameID)
+	}
+	_, hasReference := v.received[protocol.FrameID{Epoch: frame.Epoch, Sequence: encoded.Reference}]
+	if encoded.Kind != protocol.Keyframe && !hasReference || frame.Epoch != v.configEpoch {
+		w.reportViolation(violationUndecodable, "%s got frame %v without frame %d or the codec configuration", v.id, frame.FrameID, encoded.Reference)
+	}
+	switch {
+	case len(v.received) == 0:
+		v.first = encoded.FrameHeader
+	case frame.Timestamp <= v.last.Timestamp:
+		w.reportViolation(violationOutOfOrder, "%s got frame %v after %v", v.id, frame.FrameID, v.last.FrameID)
+	case frame.Epoch < v.last.Epoch:
+		w.reportViolation(violationDuplicateEncode, "%s got epoch %d after %d", v.id, frame.Epoch, v.last.Epoch)
+	}
+	if presented {
+		w.checkFrameAge(v.id+" presented", frame.FrameID)
+		v.checkFreeze(encoded)
+	}
+	v.last, v.received[frame.FrameID] = encoded.FrameHeader, presented
+}
+
+// checkFreeze does not count the time in which no encoder captured a frame. A
+// marginal viewer is allowed faultExemption, because its reconnection alone takes up to 2 s.
+func (v *viewer) checkFreeze(next *protocol.Frame) {
+	w := v.world
+	if next.Epoch == v.last.Epoch && next.Sequence > v.last.Sequence {
+		next = w.getEncodedFrame(protocol.FrameID{Epoch: next.Epoch, Sequence: v.last.Sequence + 1})
+	}
+	limit := maxFreeze
+	if v.isMarginal {
+		limit = faultExemption
+	}
+	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && len(v.received) > 0 && freeze > limit {
+		w.reportViolation(violationFreeze, "%s (RTT %v) waited %v for frame %v", v.id, 2*v.delay, freeze, next.FrameID)
+	}
+	v.presentedAt = w.now
+}
+
+func (w *world) checkFrameAge(action string, id protocol.FrameID) {
+	if age := w.now - w.getEncodedFrame(id).CaptureTime; age > protocol.MaxFrameAge+clockRoundingError {
+		w.reportViolation(violationLate, "%s frame %v at age %v", action, id, age)
+	}
+}
+
+// checkCompleteness requires a fast viewer to have presented every frame captured
+// from start until protocol.MaxFrameAge ago, except those that could not reach an
+// origin before their encoder was replaced.
+func (v *viewer) checkCompleteness(start time.Duration) {
+	w := v.world
+	if len(v.received) > 0 {
+		start = max(start, min(v.first.CaptureTime, w.now-finalPeriod))
+	}
+	for _, assignment := range w.assignments {
+		frames, end := w.encoders[assignment.Epoch].frames, w.now-protocol.MaxFrameAge
+		if successor := w.encoders[assignment.Epoch+1]; successor != nil {
+			end = min(end, successor.startedAt-w.encoders[assignment.Epoch].delay-w.maxNodeDelay)
+		}
+		previousMissIndex := -frameRate
+		for index, frame := range frames {
+			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isMarginal && v.isExempt(frame.CaptureTime) {
+				continue
+			}
+			if !v.isMarginal || index-previousMissIndex < frameRate {
+				w.reportViolation(violationFastFrameLoss, "%s (RTT %v) missed frame %v (%v), captured at %v",
+					v.id, 2*v.delay, frame.FrameID, frame.Kind, frame.CaptureTime)
+			}
+			previousMissIndex = index
+		}
+	}
+}
+
+// isExempt reports whether a frame captured at captureTime was deliverable during the first
+// faultExemption of a fault on this viewer's path.
+func (v *viewer) isExempt(captureTime time.Duration) bool {
+	return slices.ContainsFunc(v.pathFaultStarts, func(start time.Duration) bool {
+		return captureTime+protocol.MaxFrameAge >= start && captureTime < start+faultExemption
+	})
+}
+
+// recordFault is called when a fault of target begins.
+func (v *viewer) recordFault(target *process) {
+	w := v.world
+	if target.role != roleRelay || target.id == v.relayID || w.relays[target.id].hasDescendant(v.relayID, len(w.relays)) {
+		v.pathFaultStarts = append(v.pathFaultStarts, w.now)
+	}
+}
