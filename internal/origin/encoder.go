@@ -12,7 +12,6 @@ import (
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/origin/ingest"
-	"tuvalo.example/spectator/internal/prefetch"
 	"tuvalo.example/spectator/internal/session/publication"
 	"tuvalo.example/spectator/protocol"
 )
@@ -80,10 +79,6 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 	}
 
 	limiter := newEncoderLimiter()
-	handlerState := []prefetch.Region{
-		prefetch.GetRegion(limiter.bytes), prefetch.GetRegion(limiter.messages), prefetch.GetRegion(peer),
-		prefetch.GetRegion(m), prefetch.GetRegion(m.state), prefetch.GetRegion(m.stream), prefetch.GetRegion(encoder),
-	}
 	return o.encoderLoop.Serve(peer.socket, idleTimeout, func(data []byte) error {
 		message, err := protocol.Parse(data)
 		if err != nil {
@@ -105,7 +100,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 			peer.output.flushSaved(now, mergeInterval)
 		})
 		return err
-	}, handlerState...)
+	})
 }
 
 // readPublish reads and authorizes the first message, and records it in peer.

@@ -26,17 +26,6 @@ func transferBytes(systemCall uintptr, descriptor int, data []byte) (int, error)
 	return int(count), nil
 }
 
-// PollEvents returns the pending events of an epoll instance, as a prefix of buffer.
-// It does not wait, so only invalid arguments can fail, and they yield no events.
-func PollEvents(descriptor int, buffer []unix.EpollEvent) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), 0, 0, 0)
-	if errno != 0 {
-		return nil
-	}
-	return buffer[:count]
-}
-
 // GetQueueLength returns the bytes in a socket's queue. request is unix.SIOCINQ or unix.SIOCOUTQ.
 func GetQueueLength(descriptor int, request uintptr) (int, error) {
 	var length int32
@@ -44,13 +33,4 @@ func GetQueueLength(descriptor int, request uintptr) (int, error) {
 		return 0, errno
 	}
 	return int(length), nil
-}
-
-// SignalEvent adds 1 to the counter of a non-blocking eventfd.
-func SignalEvent(descriptor int) error {
-	increment := uint64(1)
-	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment)); errno != 0 {
-		return errno
-	}
-	return nil
 }

@@ -1,7 +1,6 @@
 package wsconn
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -9,17 +8,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/internal/prefetch"
 )
 
 // Loop reads and writes many connections in passes. Each pass visits the connections
 // that have input or output, with one read and one write for a typical visit. See
 // journal/origin-cost.md.
 type Loop struct {
-	poller *poller
-	wake   chan struct{}
+	poller   *rawsocket.Poller // level-triggered
+	notifier *rawsocket.Notifier
+	wake     chan struct{}
 
 	mutex    sync.Mutex      // guards the fields below; taken after a Conn's mutex
 	members  map[int]*member // by descriptor
@@ -41,16 +42,16 @@ type member struct {
 	passNumber uint64 // of the latest visit
 	hasVisit   bool   // that visit has not ended
 	isRemoved  bool
-
-	// These are prefetched before a read. See journal/wide-tree.md.
-	tlsState prefetch.TLSState
-	regions  []prefetch.Region
 }
 
 // NewLoop starts a Loop. The caller must close it.
 func NewLoop() (_ *Loop, err error) {
 	l := &Loop{wake: make(chan struct{}, 1), members: map[int]*member{}}
-	if l.poller, err = newPoller(l.signalWork); err != nil {
+	if l.poller, err = rawsocket.NewPoller(); err != nil {
+		return nil, err
+	}
+	if l.notifier, err = rawsocket.NewNotifier(l.poller, l.signalWork); err != nil {
+		l.poller.Close()
 		return nil, err
 	}
 	l.mutex.Lock()
@@ -69,10 +70,9 @@ func (l *Loop) Close() {
 
 // Serve passes the messages of c to handle, in order, until that fails, c is closed or
 // fails, or no message arrives for idleTimeout. Afterwards c cannot be read, and the
-// caller must close it. handlerState is memory that handle uses, and is prefetched for it.
-func (l *Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler, handlerState ...prefetch.Region) error {
+// caller must close it.
+func (l *Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler) error {
 	m := &member{conn: c, handle: handle, idleTimeout: idleTimeout, result: make(chan error, 1)}
-	m.regions = append([]prefetch.Region{prefetch.GetRegion(c), prefetch.GetRegion(c.socket)}, handlerState...)
 	m.idleDeadline.Store(int64(clock.Now() + idleTimeout))
 	if err := l.addMember(m); err != nil {
 		return err
@@ -97,14 +97,12 @@ func (l *Loop) addMember(m *member) (err error) {
 	if m.descriptor, err = c.socket.Detach(); err != nil {
 		return err
 	}
-	encrypted, _ := c.stream.(*tls.Conn)
-	m.tlsState = prefetch.LocateTLSState(encrypted)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return net.ErrClosed
 	}
-	if err := l.poller.addSocket(m.descriptor); err != nil {
+	if err := l.poller.AddSocket(m.descriptor, unix.EPOLLIN, int32(m.descriptor)); err != nil {
 		return err
 	}
 	c.readBuffer, c.requestFlush = nil, func() { l.requestVisit(m) }
@@ -115,7 +113,7 @@ func (l *Loop) addMember(m *member) (err error) {
 
 // removeMember returns the connection to direct writes. It requires the connection's mutex.
 func (l *Loop) removeMember(m *member, cause error) {
-	l.poller.removeSocket(m.descriptor)
+	l.poller.RemoveSocket(m.descriptor)
 	l.mutex.Lock()
 	delete(l.members, m.descriptor)
 	m.isRemoved = true
@@ -147,11 +145,6 @@ func (l *Loop) visitMember(now time.Duration, current visit, buffer []byte) {
 	m := current.member
 	var err error
 	if current.isReadable || int64(now) >= m.idleDeadline.Load() {
-		m.tlsState.LoadForRead()
-		m.tlsState.LoadForWrite()
-		for _, region := range m.regions {
-			region.Load()
-		}
 		m.conn.socket.SetReadBudget(current.readBudget)
 		err = m.readMessages(now, buffer)
 	}

@@ -2,11 +2,7 @@
 
 package wsconn
 
-import (
-	"time"
-
-	"tuvalo.example/spectator/internal/prefetch"
-)
+import "time"
 
 // Loop reads each connection on the goroutine that calls Serve. Only Linux has an event loop.
 type Loop struct{}
@@ -22,7 +18,7 @@ func (*Loop) GetReadDelay() time.Duration { return 0 }
 
 // Serve passes the messages of c to handle until that fails, c is closed or fails, or
 // no message arrives for idleTimeout.
-func (*Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler, _ ...prefetch.Region) error {
+func (*Loop) Serve(c *Conn, idleTimeout time.Duration, handle MessageHandler) error {
 	for {
 		if err := c.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/internal/prefetch"
 )
 
 const (
@@ -115,7 +114,7 @@ func (l *Loop) takeVisit(previous *member) (next visit) {
 
 // startPass requires the mutex. It skips the members whose previous visit still runs.
 func (l *Loop) startPass(now time.Duration) {
-	events := l.poller.pollSockets(len(l.members))
+	events := l.poller.PollEvents(len(l.members))
 	if l.isIdle = len(events)+len(l.requests) == 0; l.isIdle {
 		return
 	}
@@ -131,7 +130,6 @@ func (l *Loop) startPass(now time.Duration) {
 // addVisit reports whether the new pass has a visit of m.
 func (l *Loop) addVisit(m *member, isReadable bool) bool {
 	if !m.hasVisit {
-		prefetch.GetRegion(m).Load()
 		// The TLS layer or the decoder may hold input from before Serve, so the first visit reads.
 		l.pass = append(l.pass, visit{member: m, isReadable: isReadable || m.passNumber == 0})
 		m.hasVisit, m.passNumber = true, l.passNumber
@@ -145,7 +143,8 @@ func (l *Loop) waitForPass() (isNeeded bool) {
 	defer l.mutex.Unlock()
 	if l.hasWaiter || l.isClosed && len(l.members) == 0 {
 		if l.workerCount--; l.workerCount == 0 {
-			l.poller.close()
+			l.notifier.Close()
+			l.poller.Close()
 		}
 		return false
 	}
@@ -153,7 +152,7 @@ func (l *Loop) waitForPass() (isNeeded bool) {
 	isIdle, nextPassAt := l.isIdle, l.nextPassAt
 	l.mutex.Unlock()
 	if isIdle {
-		l.poller.requestNotification()
+		l.notifier.RequestNotification()
 		<-l.wake
 	} else {
 		time.Sleep(nextPassAt - clock.Now())

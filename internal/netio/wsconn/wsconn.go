@@ -139,15 +139,11 @@ func (c *Conn) sendFrame(opCode ws.OpCode, payload []byte) {
 }
 
 func (c *Conn) encodeFrame(output *bytes.Buffer, opCode ws.OpCode, payload []byte) {
-	header := ws.Header{Fin: true, OpCode: opCode, Length: int64(len(payload))}
+	appendFrame := wsframe.AppendFrame
 	if c.side.ClientSide() {
-		header.Masked, header.Mask = true, ws.NewMask()
+		appendFrame = wsframe.AppendMaskedFrame
 	}
-	_ = ws.WriteHeader(output, header) // a bytes.Buffer does not fail
-	output.Write(payload)
-	if header.Masked {
-		ws.Cipher(output.Bytes()[output.Len()-len(payload):], header.Mask, 0)
-	}
+	output.Write(appendFrame(output.AvailableBuffer(), opCode, payload))
 }
 
 // flushOutput empties output, and requires the mutex. Only an overflow closes the

@@ -23,6 +23,9 @@ const (
 	length16Marker = 126
 	length64Marker = 127
 	maskSize       = 4
+
+	// ExtendedHeaderSize is the length of an unmasked header for a payload of over 125 bytes.
+	ExtendedHeaderSize = 4
 )
 
 // ErrIncomplete means that the decoder needs more input.
@@ -132,23 +135,35 @@ func parseHeader(data []byte) (header ws.Header, size int, ok bool) {
 	return header, size, size <= len(data)
 }
 
-// AppendFrame appends an unmasked frame with a payload of less than 64 KiB.
-func AppendFrame(buffer []byte, opCode ws.OpCode, payload []byte) []byte {
-	return insertHeader(append(buffer, payload...), len(buffer), opCode)
-}
-
-// AppendMessage appends message as a binary frame.
-func AppendMessage(buffer []byte, message protocol.Message) []byte {
-	return insertHeader(protocol.Append(buffer, message), len(buffer), ws.OpBinary)
-}
-
-// insertHeader turns buffer[start:] into a frame.
-func insertHeader(buffer []byte, start int, opCode ws.OpCode) []byte {
-	length := len(buffer) - start
+// AppendHeader appends the header of an unmasked frame whose payload has length bytes,
+// which must be less than 64 KiB.
+func AppendHeader(buffer []byte, opCode ws.OpCode, length int) []byte {
 	if length < length16Marker {
-		return slices.Insert(buffer, start, finalBit|byte(opCode), byte(length))
+		return append(buffer, finalBit|byte(opCode), byte(length))
 	}
-	return slices.Insert(buffer, start, finalBit|byte(opCode), length16Marker, byte(length>>8), byte(length))
+	return binary.BigEndian.AppendUint16(append(buffer, finalBit|byte(opCode), length16Marker), uint16(length))
+}
+
+// AppendFrame appends a server's frame.
+func AppendFrame(buffer []byte, opCode ws.OpCode, payload []byte) []byte {
+	return append(AppendHeader(buffer, opCode, len(payload)), payload...)
+}
+
+// AppendMaskedFrame appends a client's frame.
+func AppendMaskedFrame(buffer []byte, opCode ws.OpCode, payload []byte) []byte {
+	start, mask := len(buffer), ws.NewMask()
+	buffer = append(append(AppendHeader(buffer, opCode, len(payload)), mask[:]...), payload...)
+	buffer[start+1] |= maskBit
+	ws.Cipher(buffer[len(buffer)-len(payload):], mask, 0)
+	return buffer
+}
+
+// AppendMessage appends message as a server's binary frame.
+func AppendMessage(buffer []byte, message protocol.Message) []byte {
+	var header [ExtendedHeaderSize]byte
+	start := len(buffer)
+	buffer = protocol.Append(buffer, message)
+	return slices.Insert(buffer, start, AppendHeader(header[:0], ws.OpBinary, len(buffer)-start)...)
 }
 
 // AppendClose appends a close frame.

@@ -35,15 +35,13 @@ type keyExchangeGate struct {
 	refusalLimiter *rate.Limiter
 	admission      *admission
 	getQueueDelay  func() time.Duration
-	// yieldCore precedes each key exchange. A driver may replace it when it starts.
-	yieldCore func()
 }
 
 func newKeyExchangeGate(coreCount int, a *admission, getQueueDelay func() time.Duration) *keyExchangeGate {
 	refusalRate := coreCount * refusalHandshakeRate
 	return &keyExchangeGate{
 		cpuTokens: make(chan struct{}, coreCount), refusalLimiter: rate.NewLimiter(rate.Limit(refusalRate), refusalRate),
-		admission: a, getQueueDelay: getQueueDelay, yieldCore: runtime.Gosched,
+		admission: a, getQueueDelay: getQueueDelay,
 	}
 }
 
@@ -71,9 +69,7 @@ func (g *keyExchangeGate) acquireCPU() error {
 		return errRefusedEarly
 	}
 	time.Sleep(getPacingDelay(g.getQueueDelay()))
-	// A goroutine woken by a channel or a short sleep runs before the network is polled,
-	// so without this a queue of handshakes would keep a core for 10 ms at a time.
-	g.yieldCore()
+	runtime.Gosched() // a goroutine woken by a channel would otherwise run before the loops
 	return nil
 }
 

@@ -4,52 +4,29 @@ import (
 	"runtime"
 	"time"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/internal/prefetch"
 )
 
-// journal/event-loops.md has the measurements behind these values.
-const (
-	// timeSlice is how long a loop runs sessions before it looks for new work and lets
-	// other goroutines use its core.
-	timeSlice = time.Millisecond
-	// batchSize runs take about half a timeSlice on a full node.
-	batchSize = 16
-	// A loop helps another whose queue is older than its own by minStealLag. That exceeds
-	// the lag within a time slice, so equal loops keep their sessions in their own caches.
-	minStealLag = 3 * timeSlice
-)
+// timeSlice is how long a loop runs sessions before it looks for new work and lets
+// other goroutines use its core. See journal/event-loops.md.
+const timeSlice = time.Millisecond
 
-// loop runs sessions one at a time: those of its own table, and those of a table whose
-// loop has fallen behind because its core is slower or has other work.
+// loop runs the sessions of its table, one at a time. Its goroutine owns it.
 type loop struct {
-	driver *epollDriver
-	table  *sessionTable
-
-	// The loop's goroutine owns the remaining fields.
+	driver       *epollDriver
+	table        *sessionTable
 	workspace    *workspace
-	yielder      *yielder
-	batchBuffer  [batchSize]task
 	nextTickTime time.Duration
 	isInStorm    bool
 }
 
 func newLoop(driver *epollDriver, w *workspace) (*loop, error) {
-	p, err := newPoller()
+	poller, err := rawsocket.NewPoller()
 	if err != nil {
 		return nil, err
 	}
-	y, err := newYielder()
-	if err != nil {
-		p.close()
-		return nil, err
-	}
-	return &loop{driver: driver, table: newSessionTable(p, &w.queueDelay), workspace: w, yielder: y}, nil
-}
-
-func (l *loop) close() {
-	l.table.poller.close()
-	l.yielder.close()
+	return &loop{driver: driver, table: newSessionTable(poller), workspace: w}, nil
 }
 
 func (l *loop) run() {
@@ -57,29 +34,18 @@ func (l *loop) run() {
 	defer timer.Stop()
 	for {
 		now := clock.Now()
-		isTick := now >= l.nextTickTime
-		if isTick {
-			l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm()
-		}
-		if stopped := l.table.collectWork(now, isTick); stopped {
+		if stopped := l.table.readInbox(now); stopped {
 			return
+		}
+		if now >= l.nextTickTime {
+			l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm()
+			l.table.runTick(now)
 		}
 		if drained := l.runSessions(now); drained {
 			l.waitForWork(timer)
 		} else if l.driver.idleLoopCount.Load() == 0 {
-			l.yieldCore()
+			runtime.Gosched()
 		}
-	}
-}
-
-// yieldCore lets other goroutines run. One loop at a time yields to the network:
-// with two, one thread would take both events and the other would go to sleep.
-func (l *loop) yieldCore() {
-	if l.driver.yieldMutex.TryLock() {
-		l.yielder.yield()
-		l.driver.yieldMutex.Unlock()
-	} else {
-		runtime.Gosched()
 	}
 }
 
@@ -100,70 +66,34 @@ func (l *loop) waitForWork(timer *time.Timer) {
 // runSessions runs queued sessions for one time slice, and reports whether none is left.
 func (l *loop) runSessions(start time.Duration) (drained bool) {
 	now := clock.Now()
-	for end := now + timeSlice; now < end && !drained; now = clock.Now() {
-		drained = l.runOwnBatch(now)+l.runStolenBatch(now) == 0
+	for end := now + timeSlice; now < end; now = clock.Now() {
+		index, ok := l.table.queue.pop()
+		if drained = !ok; drained {
+			break
+		}
+		l.runSlot(now, index)
 	}
 	l.workspace.busyTime.Add(int64(now - start))
+	l.workspace.queueDelay.Store(int64(l.table.queue.getLiveDelay(now)))
 	return drained
 }
 
-func (l *loop) runOwnBatch(now time.Duration) (runCount int) {
-	return l.runBatch(l.table, l.table.takeBatch(now, l.batchBuffer[:]))
-}
-
-func (l *loop) runStolenBatch(now time.Duration) (runCount int) {
-	lagging := l.findLaggingTable(now)
-	if lagging == nil {
-		return 0
-	}
-	defer lagging.workArrived.raise() // its loop may go idle before the batch returns
-	return l.runBatch(lagging, lagging.stealBatch(now, l.batchBuffer[:]))
-}
-
-// findLaggingTable returns the table with the oldest queue, or nil if that needs no help.
-func (l *loop) findLaggingTable(now time.Duration) (lagging *sessionTable) {
-	limit := min(l.table.oldestRank.Load(), int64(now)) - int64(minStealLag)
-	for _, other := range l.driver.loops {
-		if rank := other.table.oldestRank.Load(); rank < limit {
-			limit, lagging = rank, other.table
-		}
-	}
-	return lagging
-}
-
-// runBatch prefetches in two stages, because a session holds the addresses of its TLS state.
-func (l *loop) runBatch(table *sessionTable, batch []task) (runCount int) {
-	if len(batch) == 0 {
-		return 0
-	}
-	for index := range batch {
-		prefetch.GetRegion(batch[index].session).Load()
-	}
-	for index := range batch {
-		if index+1 < len(batch) {
-			batch[index+1].prefetchTLSState()
-		}
-		l.runTask(clock.Now(), &batch[index])
-	}
-	table.returnBatch(clock.Now(), batch)
-	return len(batch)
-}
-
-func (t *task) prefetchTLSState() {
-	state := &t.session.socket.tlsState
-	if state.LoadForWrite(); t.events&readable != 0 {
-		state.LoadForRead()
-	}
-}
-
-func (l *loop) runTask(now time.Duration, t *task) {
-	s := t.session
+// runSlot runs a session that has left the run queue, and schedules its next run.
+func (l *loop) runSlot(now time.Duration, index slotIndex) {
+	slot := &l.table.slots[index]
+	s := slot.session
 	s.pacer.update(now-s.phaseTime, l.isInStorm)
-	s.run(now, l.workspace, t.events)
+	if s.run(now, l.workspace, slot.events); s.phase == phaseClosed {
+		l.table.removeSession(index)
+		return
+	}
 	isPlaying := s.phase == phasePlaying
-	t.hasPendingWork, t.next = s.hasPendingWork(), schedule{
+	slot.isQueued, slot.events, slot.schedule = false, 0, schedule{
 		wakeTime: s.getWakeTime(), outputDelay: s.getOutputDelay(), priority: getPriority(s),
 		paused: !isPlaying, timersOnly: isPlaying && s.pacer.isHolding() && !s.socket.isBlocked(),
+	}
+	if s.hasPendingWork() {
+		l.table.enqueueSlot(now, index)
 	}
 }
 

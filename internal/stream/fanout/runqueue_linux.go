@@ -1,10 +1,6 @@
 package fanout
 
-import (
-	"time"
-
-	"tuvalo.example/spectator/internal/stream/scheduler"
-)
+import "time"
 
 // priority orders the sessions that are ready to run.
 type priority uint8
@@ -61,17 +57,6 @@ func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
 		return now - q.entries[q.head].rank
 	}
 	return 0
-}
-
-// getOldestRank returns scheduler.Never if the queue is empty.
-func (r *runQueue) getOldestRank() time.Duration {
-	oldest := scheduler.Never
-	for p := range r {
-		if q := &r[p]; !q.isEmpty() {
-			oldest = min(oldest, q.entries[q.head].rank)
-		}
-	}
-	return oldest
 }
 
 func (r *runQueue) pop() (index slotIndex, ok bool) {

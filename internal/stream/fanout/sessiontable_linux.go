@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
@@ -19,18 +22,6 @@ type schedule struct {
 	timersOnly bool
 }
 
-// slotState is a session's position relative to the run queue.
-type slotState uint8
-
-const (
-	slotIdle slotState = iota
-	slotQueued
-	// slotRunning belongs to the loop that took it, until returnBatch.
-	slotRunning
-	// slotRunningStale is slotRunning with a change that the run may not see.
-	slotRunningStale
-)
-
 // slot is what a table needs to schedule a session. Slots are contiguous, so a tick
 // or a new frame does not touch the sessions themselves.
 type slot struct {
@@ -39,17 +30,7 @@ type slot struct {
 	// memberIndex is the slot's position in streamGroup.members.
 	memberIndex int32
 	events      readiness
-	state       slotState
-}
-
-// task is one run of a session. The loop that runs it sets next and hasPendingWork.
-type task struct {
-	session *session
-	index   slotIndex
-	events  readiness
-
-	hasPendingWork bool
-	next           schedule
+	isQueued    bool
 }
 
 // streamGroup is the sessions of one stream in one table.
@@ -58,7 +39,7 @@ type streamGroup struct {
 	// changes holds the streamChange bits that the table has not seen. While it is not
 	// 0, the group is in the table's inbox.
 	changes atomic.Uint32
-	members []slotIndex // guarded by table.mutex
+	members []slotIndex // owned by the table's loop
 }
 
 func (g *streamGroup) notifyChange(change streamChange) {
@@ -75,31 +56,23 @@ type tableInbox struct {
 }
 
 // sessionTable holds one loop's sessions and decides which of them are ready to run.
-// Only that loop calls collectWork, but any loop may take and return a batch.
 type sessionTable struct {
 	sessionCount atomic.Int64
-	// oldestRank and liveDelay describe the run queue after the last batch was taken.
-	oldestRank atomic.Int64
-	liveDelay  *atomic.Int64
+	workArrived  signal
+	inboxMutex   sync.Mutex
+	inbox        tableInbox
 
-	workArrived signal
-	inboxMutex  sync.Mutex
-	inbox       tableInbox
-
-	// mutex guards the remaining fields, and the sessions that are not running.
-	mutex      sync.Mutex
+	// The loop's goroutine owns the remaining fields, and the sessions.
 	spareInbox tableInbox
-	poller     *poller
+	poller     *rawsocket.Poller
 	slots      []slot
 	freeSlots  []slotIndex
 	groups     map[*Stream]*streamGroup
 	queue      runQueue
 }
 
-func newSessionTable(p *poller, liveDelay *atomic.Int64) *sessionTable {
-	t := &sessionTable{liveDelay: liveDelay, workArrived: newSignal(), poller: p, groups: map[*Stream]*streamGroup{}}
-	t.oldestRank.Store(int64(scheduler.Never))
-	return t
+func newSessionTable(poller *rawsocket.Poller) *sessionTable {
+	return &sessionTable{workArrived: newSignal(), poller: poller, groups: map[*Stream]*streamGroup{}}
 }
 
 func (t *sessionTable) updateInbox(update func(*tableInbox)) {
@@ -109,17 +82,7 @@ func (t *sessionTable) updateInbox(update func(*tableInbox)) {
 	t.workArrived.raise()
 }
 
-// collectWork enqueues the sessions that the inbox affects, and with isTick also those
-// that have socket events or expired timers.
-func (t *sessionTable) collectWork(now time.Duration, isTick bool) (stopped bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if stopped = t.readInbox(now); isTick {
-		t.runTick(now)
-	}
-	return stopped
-}
-
+// readInbox enqueues the sessions that the inbox affects.
 func (t *sessionTable) readInbox(now time.Duration) (stopped bool) {
 	t.inboxMutex.Lock()
 	inbox := t.inbox
@@ -152,15 +115,16 @@ func (t *sessionTable) handleChange(now time.Duration, index slotIndex, changes 
 	}
 }
 
+// runTick enqueues the sessions that have socket events or expired timers.
 func (t *sessionTable) runTick(now time.Duration) {
-	t.poller.pollEvents(len(t.slots), func(index slotIndex, events readiness) {
+	for _, event := range t.poller.PollEvents(len(t.slots)) {
 		// A closed socket stays registered while a forked child holds its descriptor.
-		if slot := &t.slots[index]; slot.session != nil {
-			if slot.events |= events; !slot.timersOnly {
-				t.enqueueSlot(now, index)
+		if slot := &t.slots[event.Fd]; slot.session != nil {
+			if slot.events |= toReadiness(event.Events); !slot.timersOnly {
+				t.enqueueSlot(now, slotIndex(event.Fd))
 			}
 		}
-	})
+	}
 	for index := range t.slots {
 		if slot := &t.slots[index]; now >= slot.wakeTime {
 			// A frame's deadline cannot wait in the run queue.
@@ -172,65 +136,10 @@ func (t *sessionTable) runTick(now time.Duration) {
 }
 
 func (t *sessionTable) enqueueSlot(now time.Duration, index slotIndex) {
-	switch slot := &t.slots[index]; slot.state {
-	case slotIdle:
-		slot.state = slotQueued
+	if slot := &t.slots[index]; !slot.isQueued {
+		slot.isQueued = true
 		t.queue.push(now, index, slot.priority)
-	case slotRunning:
-		slot.state = slotRunningStale
 	}
-}
-
-// takeBatch fills a prefix of buffer from the run queue. The caller must run those tasks
-// and pass them to returnBatch.
-func (t *sessionTable) takeBatch(now time.Duration, buffer []task) []task {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.dequeueTasks(now, buffer)
-}
-
-// stealBatch is takeBatch for another loop, which must not wait for a stalled holder of the mutex.
-func (t *sessionTable) stealBatch(now time.Duration, buffer []task) []task {
-	if !t.mutex.TryLock() {
-		return nil
-	}
-	defer t.mutex.Unlock()
-	return t.dequeueTasks(now, buffer)
-}
-
-func (t *sessionTable) dequeueTasks(now time.Duration, buffer []task) []task {
-	batch := buffer[:0]
-	for range buffer {
-		index, ok := t.queue.pop()
-		if !ok {
-			break
-		}
-		slot := &t.slots[index]
-		batch = append(batch, task{session: slot.session, index: index, events: slot.events})
-		// With this schedule no tick touches the session, and no change is ignored.
-		slot.state, slot.events, slot.schedule = slotRunning, 0, schedule{wakeTime: scheduler.Never}
-	}
-	t.oldestRank.Store(int64(t.queue.getOldestRank()))
-	t.liveDelay.Store(int64(t.queue.getLiveDelay(now)))
-	return batch
-}
-
-// returnBatch clears batch, so that it keeps no closed session reachable.
-func (t *sessionTable) returnBatch(now time.Duration, batch []task) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, done := range batch {
-		if done.session.phase == phaseClosed {
-			t.removeSession(done.index)
-			continue
-		}
-		slot := &t.slots[done.index]
-		isStale := slot.state == slotRunningStale
-		if slot.state, slot.schedule = slotIdle, done.next; isStale || done.hasPendingWork {
-			t.enqueueSlot(now, done.index)
-		}
-	}
-	clear(batch)
 }
 
 func (t *sessionTable) addSession(now time.Duration, s *session) {
@@ -249,7 +158,7 @@ func (t *sessionTable) addSession(now time.Duration, s *session) {
 	}
 	t.slots[index] = slot{session: s, schedule: schedule{wakeTime: scheduler.Never, priority: getPriority(s)}, memberIndex: int32(len(group.members))}
 	group.members = append(group.members, index)
-	if err := t.poller.addSocket(s.socket.descriptor, index); err != nil {
+	if err := t.poller.AddSocket(s.socket.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET, int32(index)); err != nil {
 		s.engine.logger.Warn("epoll registration failed", "error", err)
 		s.closeSocket(closedUnavailable)
 	}

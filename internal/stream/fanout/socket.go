@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
-	"tuvalo.example/spectator/internal/prefetch"
 )
 
 // errWouldBlock is a temporary net.Error, which is the only kind of read error
@@ -30,10 +29,8 @@ var errWouldBlock error = unix.EAGAIN
 // because a tls.Conn does not survive a write error.
 type socket struct {
 	// workspace is set while the session runs.
-	workspace *workspace
-	tls       *tls.Conn // nil on a plain listener
-	// tlsState is set by a driver that prefetches.
-	tlsState   prefetch.TLSState
+	workspace  *workspace
+	tls        *tls.Conn // nil on a plain listener
 	descriptor int
 	congestion congestionSelector
 	tcp        tcpState

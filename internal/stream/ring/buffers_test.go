@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -56,7 +57,7 @@ func TestConcurrentReaderNeverSeesAReusedBuffer(t *testing.T) {
 	})
 	for !finished.Load() {
 		frame := r.BeginRead().Frames[0]
-		chunk, err := protocol.ParseChunk(frame.Wire[extendedHeaderSize:])
+		chunk, err := protocol.ParseChunk(frame.Wire[wsframe.ExtendedHeaderSize:])
 		r.EndRead()
 		if err != nil || chunk.FrameID != frame.FrameID {
 			t.Fatalf("the buffer of frame %v holds frame %v, with error %v", frame.FrameID, chunk.FrameID, err)

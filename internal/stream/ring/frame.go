@@ -1,9 +1,11 @@
 package ring
 
 import (
-	"encoding/binary"
 	"time"
 
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -17,12 +19,6 @@ const (
 	// minChunkDataSize keeps the headers of a small keyframe near 4%. It also
 	// gives every chunk but the last an extended WebSocket header.
 	minChunkDataSize = 1024
-
-	// WebSocket framing of an unmasked binary message (RFC 6455, section 5.2).
-	finalBinaryFrame   = 0x82
-	maxShortLength     = 125
-	extendedLength     = 126
-	extendedHeaderSize = 4
 )
 
 // Frame is an immutable frame, serialized once for all subscribers.
@@ -50,10 +46,10 @@ func newFrame(now time.Duration, source *protocol.Frame, config *protocol.Stream
 	dataSize := chooseChunkDataSize(source.Kind, size)
 	chunkCount := divideRoundingUp(size, dataSize)
 	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
-	buffer := acquireBuffer(messageBytes + chunkCount*extendedHeaderSize)
+	buffer := acquireBuffer(messageBytes + chunkCount*wsframe.ExtendedHeaderSize)
 	wire := *buffer
 	for chunk := range protocol.SplitFrame(source, dataSize) {
-		wire = appendWebSocketHeader(wire, protocol.ChunkHeaderSize+len(chunk.Data))
+		wire = wsframe.AppendHeader(wire, ws.OpBinary, protocol.ChunkHeaderSize+len(chunk.Data))
 		wire = protocol.AppendChunk(wire, &chunk)
 	}
 	return &Frame{
@@ -73,17 +69,10 @@ func chooseChunkDataSize(kind protocol.FrameKind, size int) int {
 	return max(divideRoundingUp(size, chunkCount), minChunkDataSize)
 }
 
-func appendWebSocketHeader(wire []byte, length int) []byte {
-	if length <= maxShortLength {
-		return append(wire, finalBinaryFrame, byte(length))
-	}
-	return binary.BigEndian.AppendUint16(append(wire, finalBinaryFrame, extendedLength), uint16(length))
-}
-
 // GetChunk returns the part of Wire that holds the chunk at index, and the length
 // of its message.
 func (f *Frame) GetChunk(index int) (wire []byte, messageBytes int) {
-	stride := f.ChunkSize + extendedHeaderSize
+	stride := f.ChunkSize + wsframe.ExtendedHeaderSize
 	if index == f.ChunkCount-1 {
 		return f.Wire[index*stride:], f.MessageBytes - index*f.ChunkSize
 	}

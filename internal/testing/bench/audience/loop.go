@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"tuvalo.example/spectator/internal/prefetch"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
@@ -83,7 +82,6 @@ func (l *loop) runTick(now time.Duration) {
 	}
 	for len(l.viewers) > 0 && l.viewers[0].wakeAt <= now {
 		v := l.viewers[0].viewer
-		v.workingSet.loadForWrite()
 		if v.advanceTo(now); now >= v.plan.LeaveAt {
 			heap.Pop(&l.viewers)
 			v.leaveMatch()
@@ -92,22 +90,13 @@ func (l *loop) runTick(now time.Duration) {
 	}
 }
 
-// readSockets reads the sockets that have new input, each while the next viewer is prefetched.
+// readSockets reads the sockets that have new input.
 func (l *loop) readSockets() {
 	ready := l.readyConnections[:0]
 	l.poller.pollSockets(len(l.connections), func(descriptor int, hungUp bool) {
 		ready = append(ready, readyConnection{l.connections[descriptor], hungUp})
 	})
 	for _, c := range ready {
-		prefetch.GetRegion(&c.viewer.workingSet).Load()
-	}
-	if len(ready) > 0 {
-		ready[0].viewer.workingSet.loadForRead()
-	}
-	for index, c := range ready {
-		if index+1 < len(ready) {
-			ready[index+1].viewer.workingSet.loadForRead()
-		}
 		c.handleReadable(l.getRunTime(), c.hasHangUpEvent)
 		l.rescheduleViewer(c.viewer)
 	}

@@ -4,15 +4,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"time"
-
-	"tuvalo.example/spectator/internal/tuning"
 )
 
 const (
 	// Below gcPercent, a reconnection storm starts collections that take the relays' cores.
 	gcPercent = 600
-	// heapPerViewer exceeds the heap's size at a collection.
-	heapPerViewer = 400 << 10
 	// quietInterval without a dial ends a burst of handshakes.
 	quietInterval = 500 * time.Millisecond
 )
@@ -21,9 +17,6 @@ const (
 // storm, until the caller calls stop. See journal/reconnection-storm.md.
 func (w *worker) prepareForStorms() (stop func()) {
 	viewerCount := w.Scenario.CountViewers() / w.WorkerCount
-	// A failure of either only costs time, which the lag meter judges.
-	_ = tuning.ReserveFileTable()
-	_ = tuning.UseHugePages(viewerCount * heapPerViewer)
 	previousGCPercent := debug.SetGCPercent(gcPercent)
 	stopped := make(chan struct{})
 	go w.collectAfterBursts(stopped, viewerCount)

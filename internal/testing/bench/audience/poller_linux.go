@@ -1,7 +1,6 @@
 package audience
 
 import (
-	"fmt"
 	"time"
 	"unsafe"
 
@@ -11,17 +10,11 @@ import (
 )
 
 // poller is an edge-triggered epoll instance that is never waited on.
-type poller struct {
-	descriptor int
-	events     []unix.EpollEvent
-}
+type poller struct{ *rawsocket.Poller }
 
 func newPoller() (*poller, error) {
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("create the viewers' epoll instance: %w", err)
-	}
-	return &poller{descriptor: descriptor}, nil
+	p, err := rawsocket.NewPoller()
+	return &poller{p}, err
 }
 
 // addSocket also enables the timestamps that receiveBytes returns.
@@ -29,27 +22,21 @@ func (p *poller) addSocket(descriptor int) error {
 	if err := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
 		return err
 	}
-	return unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor,
-		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)})
+	return p.AddSocket(descriptor, unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLET, int32(descriptor))
 }
 
 // removeSocket does nothing for a socket that was already removed.
-func (p *poller) removeSocket(descriptor int) {
-	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil)
-}
+func (p *poller) removeSocket(descriptor int) { p.RemoveSocket(descriptor) }
 
 // pollSockets calls handle once for each of the socketCount sockets that has
 // received something since the last poll.
 func (p *poller) pollSockets(socketCount int, handle func(descriptor int, hungUp bool)) {
-	if socketCount >= len(p.events) {
-		p.events = make([]unix.EpollEvent, 2*socketCount+1)
-	}
-	for _, event := range rawsocket.PollEvents(p.descriptor, p.events) {
+	for _, event := range p.PollEvents(socketCount) {
 		handle(int(event.Fd), event.Events&^unix.EPOLLIN != 0)
 	}
 }
 
-func (p *poller) close() { _ = unix.Close(p.descriptor) }
+func (p *poller) close() { p.Close() }
 
 // receiver holds the arguments of recvmsg, which unix.Recvmsg and
 // unix.ParseSocketControlMessage would allocate for each call.

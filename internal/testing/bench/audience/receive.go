@@ -158,9 +158,6 @@ func (c *connection) getBufferedTime(wireOffset int64, now time.Duration) time.D
 func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time.Duration) {
 	v := c.viewer
 	receipt, completesFrame := c.inspectMessage(message)
-	if completesFrame && !c.abandoned && v.workingSet.connection != c {
-		c.locateWorkingSet()
-	}
 	v.runArrival(arrivesAt, func(now time.Duration) {
 		if c.abandoned {
 			return // a browser drops what arrives after close

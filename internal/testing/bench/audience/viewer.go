@@ -60,8 +60,7 @@ type viewer struct {
 	// Each of these is link.Never while nothing is due.
 	sessionAt, readAt, ticketAt, spamAt, stallAt time.Duration
 
-	heapIndex  int
-	workingSet workingSet
+	heapIndex int
 
 	hasTicket, hasConnected, hasLeft bool
 	// decoder and presented are the state and the last result of the client's filter.

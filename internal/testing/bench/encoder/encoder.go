@@ -19,7 +19,6 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/runclock"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
-	"tuvalo.example/spectator/internal/tuning"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -35,8 +34,6 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// minPolledMatchCount matches cause about eight times as many wake-ups as pollNetwork does.
 	minPolledMatchCount = 32
-	// heapPerMatch exceeds the heap of a low-bitrate match at a collection.
-	heapPerMatch = 512 << 10
 )
 
 // Config describes the work of one worker process.
@@ -56,7 +53,6 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel(nil)
 	output := newLogWriter(config.Output, cancel)
 	if len(config.Matches) >= minPolledMatchCount && runtime.GOMAXPROCS(0) == 1 {
-		_ = tuning.UseHugePages(len(config.Matches) * heapPerMatch) // a failure only costs time
 		go func() {
 			if err := pollNetwork(ctx); err != nil {
 				cancel(err)
