@@ -25,17 +25,19 @@ const maxTransferSize = 256 << 10
 var ErrWouldBlock error = syscall.EAGAIN
 
 // Conn is a TCP connection that can lie beneath a tls.Conn. It starts as an ordinary
-// blocking net.Conn. EnableWriteQueue makes Write non-blocking, and Detach then makes
-// Read non-blocking too.
+// blocking net.Conn, as handshakes require. EnableWriteQueue makes Write non-blocking, and
+// EnablePolling or Detach then makes Read non-blocking too.
 type Conn struct {
+	// descriptor is the socket of a polled connection, and -1 otherwise.
+	descriptor int
+	isDetached bool
+	// The reading goroutine owns readBudget and receivedBytes.
+	readBudget, receivedBytes int
+	queue                     writeQueue
+
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer transfer
-
-	// descriptor is the socket after Detach, and -1 before.
-	descriptor int
-	readBudget int // owned by the reading goroutine
-	queue      writeQueue
 }
 
 // transfer holds the arguments and results of one direction's system call, so that
@@ -105,9 +107,19 @@ func wrapResult(connection net.Conn, err error) (net.Conn, error) {
 	return connection, nil
 }
 
-// Detach removes the socket from the Go runtime's poller, so that input wakes no
-// thread, and returns its descriptor, which is valid until Close. It must follow
-// EnableWriteQueue. No other call may overlap it, and afterwards Read must not overlap Close.
+// SyscallConn implements syscall.Conn, until Detach.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+
+// EnablePolling leaves all waiting for the socket to the caller, and returns its descriptor,
+// which is valid until Close. It must follow EnableWriteQueue. No other call may overlap it,
+// and afterwards Read must not overlap Close.
+func (c *Conn) EnablePolling() (descriptor int, err error) {
+	err = c.raw.Control(func(original uintptr) { c.descriptor = int(original) })
+	return c.descriptor, err
+}
+
+// Detach is EnablePolling, and also removes the socket from the Go runtime's poller, so
+// that input wakes no thread.
 func (c *Conn) Detach() (descriptor int, err error) {
 	controlError := c.raw.Control(func(original uintptr) { descriptor, err = duplicateDescriptor(original) })
 	if err = cmp.Or(controlError, err); err != nil {
@@ -115,22 +127,25 @@ func (c *Conn) Detach() (descriptor int, err error) {
 	}
 	c.queue.mutex.Lock()
 	defer c.queue.mutex.Unlock()
-	c.descriptor = descriptor
+	c.descriptor, c.isDetached = descriptor, true
 	return descriptor, c.Conn.Close()
 }
 
-func (c *Conn) isDetached() bool { return c.descriptor >= 0 }
+func (c *Conn) isPolled() bool { return c.descriptor >= 0 }
 
-// SetReadBudget lets Read on a detached connection take up to byteCount bytes from
+// SetReadBudget lets Read on a polled connection take up to byteCount bytes from
 // the kernel. After them, or after it has emptied the socket, it returns ErrWouldBlock
-// without a system call, so the caller needs level-triggered readiness events.
-func (c *Conn) SetReadBudget(byteCount int) { c.readBudget = byteCount }
+// without a system call.
+func (c *Conn) SetReadBudget(byteCount int) { c.readBudget, c.receivedBytes = byteCount, 0 }
+
+// CountReceivedBytes returns how much of the latest read budget was used.
+func (c *Conn) CountReceivedBytes() int { return c.receivedBytes }
 
 func (c *Conn) Read(buffer []byte) (count int, err error) {
 	switch {
 	case len(buffer) == 0 || !hasNonBlockingCalls:
 		return c.Conn.Read(buffer)
-	case c.isDetached():
+	case c.isPolled():
 		count, err = c.receiveWithinBudget(buffer)
 	default:
 		count, err = c.reader.transferBytes(c.raw.Read, buffer)
@@ -147,6 +162,7 @@ func (c *Conn) receiveWithinBudget(buffer []byte) (int, error) {
 		return 0, ErrWouldBlock
 	}
 	count, err := Receive(c.descriptor, buffer[:size])
+	c.receivedBytes += count
 	if c.readBudget -= count; count < size {
 		c.readBudget = 0
 	}
@@ -154,6 +170,10 @@ func (c *Conn) receiveWithinBudget(buffer []byte) (int, error) {
 }
 
 func (c *Conn) Write(data []byte) (total int, err error) {
+	if batch := c.queue.batch; batch != nil {
+		*batch = append(*batch, data...)
+		return len(data), nil
+	}
 	if c.queue.limit > 0 {
 		return c.writeOrQueue(data)
 	}

@@ -16,7 +16,8 @@ var ErrQueueFull = errors.New("the write queue is full because the peer does not
 
 // writeQueue holds the output that the kernel has not accepted yet.
 type writeQueue struct {
-	limit int // 0 while Write blocks
+	limit int     // 0 while Write blocks
+	batch *[]byte // set by BeginBatch
 
 	mutex   sync.Mutex // guards the fields below
 	backlog []byte
@@ -27,12 +28,30 @@ type writeQueue struct {
 }
 
 // EnableWriteQueue makes Write non-blocking. What the kernel does not accept at once is
-// queued, up to limit bytes, and written in the background; a detached connection writes
-// it with the next Write. Beyond limit, Write fails with ErrQueueFull. No other call may
+// queued, up to limit bytes, and written in the background; a polled connection writes
+// it with the next Write or Flush. Beyond limit, Write fails with ErrQueueFull. No other call may
 // overlap this one.
 func (c *Conn) EnableWriteQueue(limit int) {
 	c.queue.limit = limit
 	c.writer.bindSystemCall(sendAvailable)
+}
+
+// BeginBatch empties *buffer and makes Write only append to it, so that Flush sends several
+// TLS records with one system call. One goroutine at a time may use such a connection.
+func (c *Conn) BeginBatch(buffer *[]byte) { *buffer, c.queue.batch = (*buffer)[:0], buffer }
+
+// Flush sends the queue and then the batch, queues what remains, and empties the batch.
+func (c *Conn) Flush() error {
+	_, err := c.writeOrQueue(*c.queue.batch)
+	c.BeginBatch(c.queue.batch)
+	return err
+}
+
+// CountQueuedBytes returns the output that the kernel has not accepted, without the batch.
+func (c *Conn) CountQueuedBytes() int {
+	c.queue.mutex.Lock()
+	defer c.queue.mutex.Unlock()
+	return len(c.queue.backlog)
 }
 
 // sendAvailable is Send, except that a full send buffer is not an error.
@@ -53,7 +72,7 @@ func (c *Conn) writeOrQueue(data []byte) (int, error) {
 	case q.failure != nil:
 	case q.isFlushing:
 		q.backlog = append(q.backlog, data...)
-	case !c.isDetached():
+	case !c.isPolled():
 		count, q.failure = c.writer.transferBytes(c.raw.Write, data)
 		if q.backlog = append(q.backlog, data[count:]...); len(q.backlog) > 0 && q.failure == nil {
 			q.isFlushing = true
@@ -65,7 +84,9 @@ func (c *Conn) writeOrQueue(data []byte) (int, error) {
 	default:
 		q.backlog = append(q.backlog, data...)
 		count, q.failure = sendAvailable(c.descriptor, q.backlog)
-		q.backlog = q.backlog[count:]
+		if q.backlog = q.backlog[count:]; len(q.backlog) == 0 {
+			q.backlog = nil
+		}
 	}
 	if len(q.backlog) > q.limit {
 		q.failure = ErrQueueFull
@@ -117,7 +138,7 @@ func (c *Conn) Close() error {
 	canFlush := q.isFlushing && q.failure == nil
 	q.isClosed, q.failure = true, net.ErrClosed
 	switch {
-	case c.isDetached():
+	case c.isDetached:
 		return closeDescriptor(c.descriptor)
 	case canFlush:
 		return c.Conn.SetWriteDeadline(time.Now().Add(flushTimeout))

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 )
 
 // sessionsPerLoopStep is the number of sessions for which one more loop is used.
@@ -37,7 +39,7 @@ func newEpollDriver(engine *Engine) (driver, error) {
 // addSession gives s to the loop with the fewest sessions. That also spreads each
 // match over the loops, so all cores share the burst of its keyframe.
 func (d *epollDriver) addSession(s *session) error {
-	if err := s.socket.detachFromRuntime(); err != nil {
+	if err := s.socket.enablePolling((*rawsocket.Conn).Detach); err != nil {
 		return err
 	}
 	loopCount := min(int(s.engine.admission.countSessions()/sessionsPerLoopStep)+1, len(d.loops))

@@ -2,9 +2,9 @@ package fanout
 
 import (
 	"sync"
-	"syscall"
 	"time"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
 )
 
@@ -38,10 +38,10 @@ func newGoroutineDriver(workspaces []*workspace) *goroutineDriver {
 }
 
 func (d *goroutineDriver) addSession(s *session) error {
-	raw, err := s.socket.Conn.(syscall.Conn).SyscallConn()
-	if err != nil {
+	if err := s.socket.enablePolling((*rawsocket.Conn).EnablePolling); err != nil {
 		return err
 	}
+	raw, _ := s.socket.raw.SyscallConn() // never fails
 	inputArrived := newSignal()
 	d.goroutines.Go(func() {
 		// The callback runs once at first and then for each arrival, until the socket closes.

@@ -146,7 +146,7 @@ func (s *session) measureSendQueue(now time.Duration) {
 	}
 	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(unacknowledgedBytes))
 	s.sendQueue.transmittedBytes = s.socket.writtenBytes - int64(kernelBytes)
-	s.setUnsentBytes(int64(kernelBytes + len(s.socket.backlog)))
+	s.setUnsentBytes(int64(kernelBytes + s.socket.backlogBytes))
 }
 
 func (s *session) setUnsentBytes(byteCount int64) {

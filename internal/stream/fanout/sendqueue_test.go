@@ -58,7 +58,6 @@ func (m *manualSession) fillSendQueue(deadline time.Duration) {
 		m.socket.writePlaintext(getPayload(uint32(m.socket.getOutputOffset()%251), 64<<10))
 		m.sendQueue.addFrame(0, deadline, m.socket.getOutputOffset())
 		testenv.RequireNoError(m.t, m.socket.flushOutput())
-		m.socket.workspace.output = nil
 	}
 }
 

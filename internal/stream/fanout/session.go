@@ -136,11 +136,11 @@ func (s *session) enterPhase(now time.Duration, next phase) {
 // event of the socket, at getWakeTime, and while hasPendingWork.
 func (s *session) run(now time.Duration, w *workspace, events readiness) {
 	s.ready |= events
-	s.socket.workspace, w.input, w.output = w, nil, w.output[:0]
+	s.socket.beginRun(w)
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
 	s.enforceFrameDeadline(now)
 	if s.phase != phaseClosed && s.socket.isBlocked() && events&writable != 0 {
-		s.handleWriteResult(s.socket.flushBacklog())
+		s.handleWriteResult(s.socket.flushOutput())
 	}
 	if s.phase != phaseClosed && s.ready&readable != 0 {
 		s.readInput(now)

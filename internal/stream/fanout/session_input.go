@@ -6,6 +6,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
@@ -15,30 +16,44 @@ import (
 // of a playing viewer. It limits one viewer's cost to about 2% of the bitrate.
 const viewerKeyframeInterval = 10 * time.Second
 
-// readInput handles the messages of one read from the socket.
+// readInput handles the messages in up to inputBufferSize bytes from the socket.
 func (s *session) readInput(now time.Duration) {
 	if s.phase == phaseClosing && s.closeReason == closedRateLimited {
 		// More input would exceed the limit again, and the reset would discard the unsent Error.
 		s.ready = 0
 		return
 	}
-	byteCount, err := s.socket.receiveInput()
+	s.socket.workspace.readCount.Add(1)
+	s.socket.raw.SetReadBudget(inputBufferSize)
+	err := s.consumeInput(now)
+	byteCount := s.socket.raw.CountReceivedBytes()
 	if byteCount == 0 || byteCount < inputBufferSize && s.ready&mayBeClosed == 0 {
 		s.ready = 0
 	}
 	if err == nil && byteCount >= inputUnitSize {
 		err = s.chargeInput(now, byteCount/inputUnitSize)
 	}
+	if err != nil {
+		s.handleInputError(now, err)
+	}
+}
+
+// consumeInput reads until the socket would block. A closing session discards its input.
+func (s *session) consumeInput(now time.Duration) (err error) {
+	if s.phase == phaseClosing {
+		_, err = s.socket.raw.Read(s.socket.workspace.inputBuffer[:])
+	}
 	for err == nil && s.phase < phaseClosing {
 		var plaintext []byte
 		plaintext, err = s.socket.readPlaintext()
 		if decodeError := s.decodeInput(now, plaintext); decodeError != nil {
-			err = decodeError
+			return decodeError
 		}
 	}
-	if err != nil && !errors.Is(err, errWouldBlock) {
-		s.handleInputError(now, err)
+	if errors.Is(err, rawsocket.ErrWouldBlock) {
+		return nil
 	}
+	return err
 }
 
 func (s *session) handleInputError(now time.Duration, err error) {

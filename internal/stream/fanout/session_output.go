@@ -105,7 +105,7 @@ func (s *session) handleWriteResult(err error) {
 	switch {
 	case err != nil:
 		s.closeSocket(closedByPeer)
-	case len(s.socket.backlog) > maxBacklogSize:
+	case s.socket.backlogBytes > maxBacklogSize:
 		s.closeSocket(closedStalled)
 	case s.phase == phaseClosing && !s.socket.isBlocked():
 		// A browser waits for the server to close the TCP connection.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -44,7 +45,8 @@ func (f *fixture) newManualSession() *manualSession {
 		testenv.RequireNoError(f.t, <-clientResult)
 	}
 	testenv.RequireNoError(f.t, s.start(clock.Now(), f.stream, &protocol.Subscribe{}, 0))
-	s.socket.workspace = new(workspace)
+	testenv.RequireNoError(f.t, s.socket.enablePolling((*rawsocket.Conn).EnablePolling))
+	s.socket.beginRun(new(workspace))
 	f.t.Cleanup(func() {
 		s.closeSocket(closedByPeer)
 		s.finish()

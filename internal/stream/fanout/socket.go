@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
@@ -17,34 +16,30 @@ import (
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 )
 
-// errWouldBlock is a temporary net.Error, which is the only kind of read error
-// after which a tls.Conn remains usable.
-var errWouldBlock error = unix.EAGAIN
-
-// socket is a subscriber's TCP connection, and the net.Conn beneath its tls.Conn.
-//
-// During the handshake, Read and Write block on the embedded connection. While a
-// session runs they only move bytes to and from its workspace, and receiveInput and
-// flushOutput make one non-blocking system call each. Write never fails then,
-// because a tls.Conn does not survive a write error.
+// socket is a subscriber's TCP connection. The handshake uses it as a blocking net.Conn.
+// After enablePolling nothing blocks, and each run's output leaves in one system call.
 type socket struct {
 	// workspace is set while the session runs.
 	workspace  *workspace
 	tls        *tls.Conn // nil on a plain listener
+	raw        *rawsocket.Conn
 	descriptor int
 	congestion congestionSelector
 	tcp        tcpState
-	// writtenBytes counts the bytes that flushOutput has given to the kernel.
+	// writtenBytes counts the output that the kernel has accepted, and backlogBytes the
+	// flushed output that it has not.
 	writtenBytes int64
-	// backlog is a copy of the output that the kernel did not accept.
-	backlog []byte
-	// Conn is nil once the socket is detached from the Go runtime's poller.
+	backlogBytes int
 	net.Conn
 }
 
 // configure sets the socket options. With a linger time of 0 the kernel discards
 // unsent frames when the socket closes, even if the process is killed.
-func (s *socket) configure(maxUnsentBytes int) error {
+func (s *socket) configure(maxUnsentBytes int) (err error) {
+	if s.raw, err = rawsocket.Wrap(s.Conn); err != nil {
+		return err
+	}
+	s.Conn = s.raw
 	return controlDescriptor(s.Conn, func(descriptor int) error {
 		s.descriptor = descriptor
 		return errors.Join(
@@ -53,77 +48,29 @@ func (s *socket) configure(maxUnsentBytes int) error {
 	})
 }
 
-// detachFromRuntime replaces the connection with a bare descriptor, so that input
-// no longer wakes the Go runtime's poller.
-func (s *socket) detachFromRuntime() error {
-	err := controlDescriptor(s.Conn, func(descriptor int) (err error) {
-		s.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("duplicate the socket descriptor: %w", err)
-	}
-	_ = s.Conn.Close()
-	s.Conn = nil
-	return nil
+// enablePolling ends the handshake's blocking mode, through rawsocket.Conn's EnablePolling
+// or Detach. The session bounds the backlog.
+func (s *socket) enablePolling(enable func(*rawsocket.Conn) (int, error)) (err error) {
+	s.raw.EnableWriteQueue(math.MaxInt)
+	s.descriptor, err = enable(s.raw)
+	return err
 }
 
-// Close resets the connection. It must be called once.
-func (s *socket) Close() error {
-	if s.Conn != nil {
-		return s.Conn.Close()
-	}
-	return unix.Close(s.descriptor)
+// beginRun lends w to the socket.
+func (s *socket) beginRun(w *workspace) {
+	s.workspace = w
+	s.raw.BeginBatch(&w.output)
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
-	w := s.workspace
-	switch {
-	case w == nil:
-		return s.Conn.Read(buffer)
-	case len(w.input) == 0:
-		return 0, errWouldBlock
-	}
-	count := copy(buffer, w.input)
-	w.input = w.input[count:]
-	return count, nil
-}
-
-func (s *socket) Write(data []byte) (int, error) {
-	if s.workspace == nil {
-		return s.Conn.Write(data)
-	}
-	s.workspace.output = append(s.workspace.output, data...)
-	return len(data), nil
-}
-
-// receiveInput reads from the kernel into the workspace. It returns 0 and no error
-// if there is no input.
-func (s *socket) receiveInput() (int, error) {
-	w := s.workspace
-	w.readCount.Add(1)
-	count, err := rawsocket.Receive(s.descriptor, w.inputBuffer[:])
-	switch {
-	case errors.Is(err, errWouldBlock):
-		count = 0
-	case err != nil:
-		return 0, err
-	case count == 0:
-		return 0, io.EOF
-	}
-	w.input = w.inputBuffer[:count]
-	return count, nil
-}
-
-// readPlaintext returns the next part of the received input, which is valid until
-// the next call. At the end of the input the error is errWouldBlock.
+// readPlaintext returns the next part of the input, which is valid until the next call.
+// At the end of the input or of the read budget the error is rawsocket.ErrWouldBlock.
 func (s *socket) readPlaintext() (data []byte, err error) {
-	var source io.Reader = s
+	var source io.Reader = s.raw
 	if s.tls != nil {
 		source = s.tls
 	}
-	count, err := source.Read(s.workspace.plaintextBuffer[:])
-	return s.workspace.plaintextBuffer[:count], err
+	count, err := source.Read(s.workspace.inputBuffer[:])
+	return s.workspace.inputBuffer[:count], err
 }
 
 // writePlaintext appends data to the workspace's output. A tls.Conn fails only after
@@ -132,50 +79,29 @@ func (s *socket) writePlaintext(data []byte) {
 	if s.tls != nil {
 		_, _ = s.tls.Write(data)
 	} else {
-		_, _ = s.Write(data)
+		_, _ = s.raw.Write(data)
 	}
 }
 
-func (s *socket) isBlocked() bool { return len(s.backlog) > 0 }
+func (s *socket) isBlocked() bool { return s.backlogBytes > 0 }
 
 // getOutputOffset returns the value that writtenBytes has once all output is written.
 func (s *socket) getOutputOffset() int64 {
-	return s.writtenBytes + int64(len(s.backlog)+len(s.workspace.output))
+	return s.writtenBytes + int64(s.backlogBytes+len(s.workspace.output))
 }
 
-// flushOutput gives the workspace's output to the kernel, and the rest to the backlog.
+// flushOutput gives the backlog and the workspace's output to the kernel. The rest is the new backlog.
 func (s *socket) flushOutput() error {
-	output := s.workspace.output
-	if s.isBlocked() {
-		s.backlog = append(s.backlog, output...)
-		return nil
-	}
-	rest, err := s.sendBytes(output)
-	s.backlog = bytes.Clone(rest)
-	return err
-}
-
-func (s *socket) flushBacklog() (err error) {
-	s.backlog, err = s.sendBytes(s.backlog)
-	return err
-}
-
-// sendBytes returns the part of data that the kernel did not accept, or nil.
-func (s *socket) sendBytes(data []byte) ([]byte, error) {
+	pendingBytes := s.backlogBytes + len(s.workspace.output)
 	s.workspace.writeCount.Add(1)
 	s.tcp = tcpState{}
-	count, err := rawsocket.Send(s.descriptor, data)
-	if errors.Is(err, errWouldBlock) {
-		return data, nil
-	} else if err != nil {
-		return nil, err
+	if err := s.raw.Flush(); err != nil {
+		return err
 	}
-	s.writtenBytes += int64(count)
-	s.workspace.byteCount.Add(uint64(count))
-	if count == len(data) {
-		return nil, nil
-	}
-	return data[count:], nil
+	s.backlogBytes = s.raw.CountQueuedBytes()
+	s.writtenBytes += int64(pendingBytes - s.backlogBytes)
+	s.workspace.byteCount.Add(uint64(pendingBytes - s.backlogBytes))
+	return nil
 }
 
 // controlDescriptor calls operation with the descriptor of a connection or listener.

@@ -13,9 +13,8 @@ const inputBufferSize = 4096
 // per core, so they stay in the cache. One goroutine at a time owns it, except that
 // any may read the counters.
 type workspace struct {
-	// input is the unread part of inputBuffer, and output is what one system call will
-	// write. Both are ciphertext on a TLS connection.
-	input, output []byte
+	// output is what one system call will write. It is ciphertext on a TLS connection.
+	output []byte
 	// message, heartbeat and pong are reused so that frequent messages do not allocate.
 	message   []byte
 	heartbeat protocol.Heartbeat
@@ -28,5 +27,5 @@ type workspace struct {
 	queueDelay atomic.Int64
 	frameAges  [deliveryClassCount]ageHistogram
 
-	inputBuffer, plaintextBuffer [inputBufferSize]byte
+	inputBuffer [inputBufferSize]byte
 }
