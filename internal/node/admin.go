@@ -26,6 +26,9 @@ func (rt *Runtime) newRegistry() *prometheus.Registry {
 		Name: "tuvalo_node_info", Help: "Always 1. The labels identify the node.",
 		ConstLabels: prometheus.Labels{"node": rt.Self.ID, "role": string(rt.Self.Role), "version": version.String()},
 	}).Set(1)
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "tuvalo_node_memory_limit_bytes", Help: "The memory from which the node derives its budgets.",
+	}).Set(float64(GetLimits().MemoryBytes))
 	addBooleanGauge := func(name, help string, isTrue func() bool) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			if isTrue() {

@@ -157,7 +157,8 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 		services.Go(func() { rt.Membership.Run(serviceContext) })
 	}
 	rt.Logger.Info("node started", "role", rt.Self.Role, "version", version.String(),
-		"public_url", rt.Self.PublicURL, "internal_url", rt.Self.InternalURL, "admin_url", rt.Self.AdminURL)
+		"public_url", rt.Self.PublicURL, "internal_url", rt.Self.InternalURL, "admin_url", rt.Self.AdminURL,
+		"core_count", GetLimits().CoreCount, "memory_mib", GetLimits().MemoryBytes>>20)
 
 	roleContext, stopRole := context.WithCancel(serviceContext)
 	defer stopRole()

@@ -32,6 +32,8 @@ const (
 	// maxSubscribersPerMatch bounds the copies that leave the origin when relays
 	// fall back to it. Two roots subscribe in normal operation.
 	maxSubscribersPerMatch = 16
+	// unsavedMemoryShare is the part of the memory for frames that wait for the archive.
+	unsavedMemoryShare = 0.4
 )
 
 // Config holds the origin's own flags.
@@ -70,6 +72,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	o.GetRoleUtilization = o.admission.getUtilization
 	o.replicator = replicator.New(replicator.Config{
 		View: o.Membership.View, TLS: o.Security.InternalClientTLS(), Logger: o.Logger, Metrics: o.Metrics,
+		BudgetBytes: node.GetLimits().GetMemoryBudget(unsavedMemoryShare),
 	})
 	defer o.replicator.Close()
 	o.commands = promauto.With(o.Metrics).NewCounterVec(prometheus.CounterOpts{

@@ -27,8 +27,6 @@ import (
 )
 
 const (
-	// defaultBudgetBytes holds 30 s of 500 matches at 2.5 Mbit/s below the reserve.
-	defaultBudgetBytes = 5 << 30
 	// maintenanceInterval is the period of timeouts, retries and membership checks.
 	maintenanceInterval = 100 * time.Millisecond
 	// quorumSilence is the silence after which CheckQuorum does not count a node.
@@ -41,7 +39,7 @@ type Config struct {
 	TLS     *tls.Config
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	// BudgetBytes bounds the unsaved frames of all writers.
+	// BudgetBytes bounds the unsaved frames of all writers. With 0 it is the bound of one.
 	BudgetBytes int64
 }
 
@@ -68,7 +66,7 @@ type Replicator struct {
 // New starts a Replicator, which connects to every archive node in the view.
 func New(config Config) *Replicator {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.BudgetBytes = cmp.Or(config.BudgetBytes, defaultBudgetBytes)
+	config.BudgetBytes = cmp.Or(config.BudgetBytes, maxWriterBytes)
 	r := &Replicator{
 		config: config, httpClient: httpapi.NewClient(config.TLS),
 		hooksReady: make(chan struct{}, 1), links: map[string]*link{},

@@ -51,7 +51,7 @@ func newEntry(source record.Record) *entry {
 	}
 }
 
-func (e *entry) getMemorySize() int64 { return int64(len(e.prefix) + len(e.payload) + entryOverhead) }
+func (e *entry) getMemorySize() int64 { return int64(cap(e.prefix) + cap(e.payload) + entryOverhead) }
 
 // replica is the state of one writer on one link.
 type replica struct {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -20,10 +21,12 @@ const (
 )
 
 const (
-	// defaultRingMemoryMiB holds the rings of 1,500 matches at 2.5 Mbit/s.
-	defaultRingMemoryMiB = 1024
+	// ringMemoryShare of 4 GiB holds the rings of 1,500 matches at 2.5 Mbit/s.
+	ringMemoryShare = 0.25
 	// defaultSocketMemoryMiB holds a keyframe of 80 KiB for each of 3,000 slow sockets.
+	// A node with little memory uses socketMemoryShare of it instead.
 	defaultSocketMemoryMiB = 256
+	socketMemoryShare      = 0.125
 	// maxConfigValue keeps the conversions to bytes from overflowing.
 	maxConfigValue = 1 << 30
 	// maxCoalesceDelay leaves 100 ms for jitter within a viewer's silence timeout.
@@ -48,8 +51,8 @@ type Config struct {
 	// its network sustains. Set it wherever the network is scarcer than the CPU. See
 	// journal/admission.md.
 	MaxEgressMbps   int `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0 there is no limit."`
-	RingMemoryMiB   int `name:"ring-memory-mib" default:"1024" help:"Memory in MiB for the last two seconds of all matches."`
-	SocketMemoryMiB int `name:"socket-memory-mib" default:"256" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset."`
+	RingMemoryMiB   int `name:"ring-memory-mib" help:"Memory in MiB for the last two seconds of all matches (default: a quarter of the node's memory)."`
+	SocketMemoryMiB int `name:"socket-memory-mib" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset (default: 256, and at most an eighth of the node's memory)."`
 
 	// See journal/congestion-control.md.
 	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: bbr, and cubic on short paths and on weak links that lose no packets."`
@@ -67,8 +70,8 @@ func (c *Config) applyDefaults() error {
 	if c.CoalesceDelay < 0 || c.CoalesceDelay > maxCoalesceDelay {
 		return fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", c.CoalesceDelay, maxCoalesceDelay)
 	}
-	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, defaultRingMemoryMiB)
-	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, defaultSocketMemoryMiB)
+	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, int(node.GetLimits().GetMemoryBudget(ringMemoryShare)>>20))
+	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, min(defaultSocketMemoryMiB, int(node.GetLimits().GetMemoryBudget(socketMemoryShare)>>20)))
 	if c.Driver == "" || c.Driver == DriverAuto {
 		c.Driver = defaultDriver
 	}
