@@ -18,6 +18,9 @@ type Ticket struct {
 	Route string `json:"route"`
 	// Relays are the candidates in the order in which to try them.
 	Relays []Endpoint `json:"relays"`
+	// Full is true if no relay has room for a new viewer. A viewer without a picture
+	// then dials none of them, and asks for another ticket after a backoff.
+	Full bool `json:"full,omitempty"`
 }
 
 // Grant answers POST /v1/matches/{match}/publish.
