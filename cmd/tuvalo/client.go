@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
+	"regexp"
 	"strings"
 
 	"tuvalo.example/spectator/client"
@@ -21,6 +21,9 @@ type clientFlags struct {
 func (f *clientFlags) newClient() (*client.Client, error) {
 	options := client.Options{Coordinators: f.Coordinator}
 	if f.Token != "" || f.TokenFile != "" {
+		if _, err := f.readToken(context.Background(), ""); err != nil {
+			return nil, err // the client would retry it
+		}
 		options.Token = f.readToken
 	}
 	if f.CA != "" {
@@ -32,13 +35,23 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 	return client.New(options)
 }
 
+var tokenPattern = regexp.MustCompile(`^[\w-]+\.[\w-]+\.[\w-]*$`)
+
+// readToken never quotes the file in an error, because it may hold another secret.
 func (f *clientFlags) readToken(context.Context, string) (string, error) {
 	if f.TokenFile == "" {
 		return strings.TrimSpace(f.Token), nil
 	}
-	content, err := os.ReadFile(f.TokenFile)
-	if err != nil {
+	content, err := auth.ReadTextFile(f.TokenFile)
+	token := strings.ReplaceAll(string(content), "\n", "") // a terminal or an editor wraps long lines
+	switch {
+	case err != nil:
 		return "", fmt.Errorf("--token-file: %w", err)
+	case token == "":
+		return "", fmt.Errorf("--token-file %s is empty", f.TokenFile)
+	case !tokenPattern.MatchString(token):
+		return "", fmt.Errorf("--token-file %s is not one token: expected only the output of 'tuvalo token', "+
+			"in UTF-8 or in UTF-16 with a byte order mark", f.TokenFile)
 	}
-	return strings.Trim(string(content), "\uFEFF \t\r\n"), nil
+	return token, nil
 }

@@ -8,6 +8,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // PEM block types.
@@ -17,10 +21,19 @@ const (
 	publicKeyBlock   = "PUBLIC KEY"
 )
 
-// readTextFile drops a UTF-8 byte order mark, which would hide the first PEM block.
-func readTextFile(path string) ([]byte, error) {
+var lineBreakPattern = regexp.MustCompile(`[\s\pZ]*[\r\n][\s\pZ]*`)
+
+// ReadTextFile reads a credential in UTF-8, or in UTF-16 with a byte order mark. It returns
+// the lines that are not blank, without surrounding white space and separated by "\n".
+func ReadTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
+	if err != nil {
+		return nil, err
+	}
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return lineBreakPattern.ReplaceAll(bytes.TrimSpace(content), []byte("\n")), nil
 }
 
 // parsePEM returns the values of all blocks of blockType, of which there must be at least one.
@@ -48,7 +61,7 @@ func parsePEM[T any](content []byte, blockType string, parseDER func([]byte) (an
 
 // readPEM returns the value of the file's first block of blockType.
 func readPEM[T any](path, blockType string, parseDER func([]byte) (any, error)) (value T, err error) {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return value, err
 	}

@@ -50,7 +50,7 @@ func (r *reloader[T]) reload() (changed bool, err error) {
 	r.readAt = time.Now()
 	contents := make([][]byte, len(r.paths))
 	for index, path := range r.paths {
-		if contents[index], err = readTextFile(path); err != nil {
+		if contents[index], err = ReadTextFile(path); err != nil {
 			return false, err
 		}
 	}

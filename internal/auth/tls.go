@@ -80,7 +80,7 @@ func LoadClientTLS(caFile string) (*tls.Config, error) {
 }
 
 func loadCertificatePool(path string) (*x509.CertPool, error) {
-	content, err := readTextFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}

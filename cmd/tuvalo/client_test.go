@@ -1,0 +1,62 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func writeTextFile(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "saved.txt")
+	testenv.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+func TestTokenAndKeyFilesAsEditorsSaveThem(t *testing.T) {
+	directory := t.TempDir()
+	testenv.RequireNoError(t, auth.CreateCredentials(directory, nil))
+	readCredential := func(name string) string { return string(testenv.Must(os.ReadFile(filepath.Join(directory, name)))(t)) }
+	minter := testenv.Must(auth.LoadMinterKey(filepath.Join(directory, "token.key")))(t)
+	token := testenv.Must(minter.Mint(auth.ScopeWatch, "final", time.Hour))(t)
+	encodeUTF16 := func(order unicode.Endianness) func(string) string {
+		return func(text string) string {
+			return testenv.Must(unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(text))(t)
+		}
+	}
+	for name, convert := range map[string]func(string) string{
+		"UTF-8 BOM":       func(text string) string { return "\uFEFF" + text },
+		"UTF-16LE":        encodeUTF16(unicode.LittleEndian),
+		"UTF-16BE":        encodeUTF16(unicode.BigEndian),
+		"CRLF":            strings.NewReplacer("\n", "\r\n").Replace,
+		"CR":              strings.NewReplacer("\n", "\r").Replace,
+		"indented":        strings.NewReplacer("\n", " \n\n    ").Replace,
+		"no last newline": strings.TrimSpace,
+		"wrapped":         func(text string) string { return text[:70] + "\r\n" + text[70:] },
+	} {
+		flags := clientFlags{TokenFile: writeTextFile(t, convert(token+"\n"))}
+		if actual, err := flags.readToken(t.Context(), "final"); actual != token {
+			t.Errorf("%s: read token %q, error %v", name, actual, err)
+		}
+		if _, err := auth.LoadMinterKey(writeTextFile(t, convert(readCredential("token.key")))); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if _, err := auth.LoadClientTLS(writeTextFile(t, convert(readCredential("ca.crt")))); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	for content, expected := range map[string]string{
+		"": "is empty", "\uFEFF\r\n": "is empty", readCredential("token.key"): "is not one token",
+		token + "\n" + token: "is not one token", "Bearer " + token: "is not one token", `"` + token + `"`: "is not one token",
+	} {
+		flags := clientFlags{Coordinator: []string{"http://127.0.0.1:1"}, TokenFile: writeTextFile(t, content)}
+		_, err := flags.newClient()
+		testenv.RequireErrorContains(t, err, "--token-file "+flags.TokenFile+" "+expected)
+	}
+}
