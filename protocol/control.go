@@ -64,6 +64,17 @@ type StreamConfig struct {
 	BitrateKbps int `json:"bitrate_kbps,omitempty"`
 	// KeyframeIntervalMillis is the periodic keyframe interval, or 0 if unknown.
 	KeyframeIntervalMillis int `json:"keyframe_interval_ms,omitempty"`
+	// ColorSpace is zero if the encoder gave none. Decoders then rely on the bitstream, or guess.
+	ColorSpace ColorSpace `json:"color_space,omitzero"`
+}
+
+// ColorSpace says how a picture's samples map to colors. Its strings are those of a
+// WebCodecs VideoColorSpace, such as "bt709".
+type ColorSpace struct {
+	Primaries string `json:"primaries,omitempty"`
+	Transfer  string `json:"transfer,omitempty"`
+	Matrix    string `json:"matrix,omitempty"`
+	FullRange bool   `json:"full_range"`
 }
 
 const (
@@ -76,12 +87,12 @@ const (
 	maxKeyframeIntervalMillis = 3_600_000
 )
 
-var codecPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+var webCodecsNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
 // Validate returns a CodeBadRequest error that names the first illegal field.
 func (c *StreamConfig) Validate() error {
 	switch {
-	case !codecPattern.MatchString(c.Codec):
+	case !webCodecsNamePattern.MatchString(c.Codec):
 		return Errorf(CodeBadRequest, "codec %.80q must be 1 to 64 letters, digits, '.', '_' or '-'", c.Codec)
 	case min(c.Width, c.Height) < 1 || max(c.Width, c.Height) > maxDimension:
 		return Errorf(CodeBadRequest, "width %d and height %d must be between 1 and %d", c.Width, c.Height, maxDimension)
@@ -90,6 +101,11 @@ func (c *StreamConfig) Validate() error {
 	case c.KeyframeIntervalMillis < 0 || c.KeyframeIntervalMillis > maxKeyframeIntervalMillis:
 		return Errorf(CodeBadRequest, "keyframe_interval_ms %d must be between 0 and %d",
 			c.KeyframeIntervalMillis, maxKeyframeIntervalMillis)
+	}
+	for _, name := range []string{c.ColorSpace.Primaries, c.ColorSpace.Transfer, c.ColorSpace.Matrix} {
+		if name != "" && !webCodecsNamePattern.MatchString(name) {
+			return Errorf(CodeBadRequest, "color_space value %.80q must be a WebCodecs name, such as \"bt709\"", name)
+		}
 	}
 	return nil
 }

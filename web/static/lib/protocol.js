@@ -23,7 +23,8 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  * @typedef {FrameHeader & {type: string, frame_size: number, offset: number, data: Bytes}} Chunk
  * @typedef {FrameID & {base_sequence: number, timestamp_us: number}} Cursor
  * @typedef {{epoch: number, codec: string, width: number, height: number,
- *   bitrate_kbps?: number, keyframe_interval_ms?: number}} StreamConfig
+ *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace}} StreamConfig
+ * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
  * @typedef {{node: string, url: string}} Endpoint
  * @typedef {{match: string, route: string, relays: Endpoint[]}} Ticket
  * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string}} Grant
