@@ -103,6 +103,10 @@ func (p *pair) runCommand(command string, arguments []string) {
 		chunk.Offset = chunk.FrameSize / 2
 		p.FindOpen(arguments[0]).Send(chunk)
 		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
+	case "deliver-padding": // NODE, as the first chunk of keyframe 1
+		chunk := p.newChunk(protocol.Keyframe, 0)
+		chunk.Sequence, chunk.Timestamp, chunk.FrameSize = 1, time.Millisecond, 2*chunk.FrameSize
+		p.FindOpen(arguments[0]).Send(chunk)
 	case "accept-after": // NODE ROUND_TRIP
 		connection, sentAt := p.FindOpen(arguments[0]).Open(), protocol.ToMicroseconds(p.Now)
 		p.runCommand("advance", arguments[1:])

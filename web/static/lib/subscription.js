@@ -170,7 +170,8 @@ export class Subscription {
   /** @param {number} now @param {RelayConnection} connection @param {Chunk} chunk @param {number} messageSize */
   #receiveChunk(now, connection, chunk, messageSize) {
     if (connection !== this.#current || !connection.accepted) throw new Error('chunk on a connection that is paused or not accepted');
-    if (!canFollowCursor(this.#cursor, chunk)) {
+    // An incomplete frame may be any frame, because relays measure a link with the first chunks of a keyframe.
+    if (isLastChunk(chunk) && !canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
     if (chunk.offset === 0) connection.captureTime = connection.clock.toLocal(now, chunk.capture_time);
