@@ -17,7 +17,10 @@ type Subscribe struct {
 	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
 	// Paused withholds frames until Resume, so that a subscriber can test a
 	// server before it closes its current connection.
-	Paused     bool         `json:"paused,omitempty"`
+	Paused bool `json:"paused,omitempty"`
+	// Standby, which requires Paused, only authenticates the connection. The relay neither
+	// fetches the match nor reserves capacity until Resume.
+	Standby    bool         `json:"standby,omitempty"`
 	ClientTime Microseconds `json:"client_time_us"`
 }
 
