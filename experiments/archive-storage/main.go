@@ -19,6 +19,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -56,7 +57,9 @@ func main() {
 	parsed.FatalIfErrorf(parsed.Run())
 }
 
-func getMatchID(index int) string { return fmt.Sprintf("match-%04d", index) }
+func getMatchID(index int) cluster.MatchKey {
+	return cluster.MatchKey(fmt.Sprintf("match-%04d", index))
+}
 
 // newFrame returns frame number index of all matches. Their keyframes are staggered.
 func (c *writeCommand) newFrame(index int, pool []byte) *record.Record {

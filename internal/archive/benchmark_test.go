@@ -40,7 +40,7 @@ func measureSaving(b *testing.B, frameRate, frameSize int) {
 	var latencies []time.Duration
 	writers := make([]*replicator.Writer, matchCount)
 	for match := range writers {
-		assignment := cluster.Assignment{Match: fmt.Sprint("match-", match), Epoch: 1, Archives: archives}
+		assignment := cluster.Assignment{Match: fmt.Sprint("match-", match), Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: archives}}
 		writers[match] = c.replicator.Open(assignment, testConfig, 0, replicator.Hooks{OnSaved: func(saved protocol.Saved) {
 			for sequence := saved.First; sequence <= saved.Last; sequence++ {
 				latencies = append(latencies, time.Since(getDueTime(int(sequence-1)*matchCount+match)))

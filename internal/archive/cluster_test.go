@@ -148,7 +148,7 @@ func (c *testCluster) waitForRepair(match string, last uint32, ids ...string) {
 	c.t.Helper()
 	for _, id := range ids {
 		testenv.WaitUntil(c.t, testTimeout, func() error {
-			replica, err := c.nodes[id].getReplica(nodeapi.ReplicaQuery{Match: match, AddedArchives: c.getMatch(match).AddedArchives})
+			replica, err := c.nodes[id].getReplica(nodeapi.NewReplicaQuery(new(c.getMatch(match).Assignment)))
 			if frames := replica.Summary.GetEpoch(1).Frames; replica.Trust != record.TrustFull || len(frames) == 0 || frames[0].First > 1 || frames[0].Last < last {
 				return fmt.Errorf("replica is %+v", replica)
 			}

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxRequestSize exceeds a query for 1,000 matches with the longest IDs.
-	maxRequestSize     = 1 << 20
+	// maxRequestSize exceeds a request for nodeapi.MaxBatchSize matches with the longest match and node IDs.
+	maxRequestSize     = 4 << 20
 	responseBufferSize = 32 << 10
 	// readerStallTimeout ends a response that its reader has stopped consuming. It
 	// exceeds the coordinators' timeout for a stalled replay.
@@ -44,6 +44,8 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas), cluster.RoleCoordinator, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleCoordinator, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.SealPath, newJSONHandler(s.sealEpoch), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleCoordinator)
 	return mux
 }
@@ -91,13 +93,42 @@ func (s *server) listReplicas(_ context.Context, queries []nodeapi.ReplicaQuery)
 }
 
 func (s *server) sealEpoch(ctx context.Context, request nodeapi.SealRequest) (nodeapi.Replica, error) {
-	if err := protocol.ValidateMatchID(request.Match); err != nil {
+	if err := record.ValidateKey(request.Match); err != nil {
 		return nodeapi.Replica{}, err
 	}
 	if err := s.store.Merge(ctx, record.NewSeal(request.Match, request.Epoch, request.TimestampLimit)); err != nil {
 		return nodeapi.Replica{}, err
 	}
 	return s.getReplica(request.ReplicaQuery)
+}
+
+func (s *server) mergeMarkers(ctx context.Context, requests []nodeapi.MergeRequest) ([]nodeapi.Replica, error) {
+	var markers []record.Record
+	var queries []nodeapi.ReplicaQuery
+	for _, request := range requests {
+		if err := record.ValidateKey(request.Match); err != nil {
+			return nil, err
+		}
+		markers, queries = append(markers, request.Markers.ListMarkers(request.Match)...), append(queries, request.ReplicaQuery)
+	}
+	if err := s.store.Merge(ctx, markers...); err != nil {
+		return nil, err
+	}
+	return s.listReplicas(ctx, queries)
+}
+
+func (s *server) listInventory(_ context.Context, query nodeapi.InventoryQuery) (page nodeapi.InventoryPage, err error) {
+	keys, err := s.store.ListMatches(query.Prefix, query.After, nodeapi.MaxBatchSize)
+	if len(keys) == nodeapi.MaxBatchSize {
+		page.Next = keys[len(keys)-1]
+	}
+	for index := 0; index < len(keys) && err == nil; index++ {
+		entry := nodeapi.InventoryEntry{Match: keys[index]}
+		if entry.Replica, err = s.getReplica(nodeapi.ReplicaQuery{Match: entry.Match}); !query.OmitDeleted || !entry.Summary.Deleted {
+			page.Entries = append(page.Entries, entry)
+		}
+	}
+	return page, err
 }
 
 func (s *server) findKeyframe(_ context.Context, query nodeapi.KeyframeQuery) (uint32, error) {

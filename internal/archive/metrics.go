@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/cluster"
 )
 
 func (s *server) setStoreHooks(options *store.Options) {
@@ -18,7 +19,7 @@ func (s *server) setStoreHooks(options *store.Options) {
 		Name: "tuvalo_archive_commit_seconds", Help: "Time from the arrival of a commit's oldest record until it is synced.",
 	})
 	options.OnCommit = func(latency time.Duration) { commitLatency.Observe(latency.Seconds()) }
-	options.OnCorruption = func(match string) {
+	options.OnCorruption = func(match cluster.MatchKey) {
 		corruptFrames.Inc()
 		s.repairer.Request(match)
 	}

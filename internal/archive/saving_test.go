@@ -92,7 +92,7 @@ func TestReplacementVotesInALiveEpochOnlyOnceReconciled(t *testing.T) {
 	c.updateMatch("m", func(match *cluster.MatchRecord) {
 		match.Archives, match.AddedArchives = []string{"d", "b", "c"}, []string{"d"}
 	})
-	w.SetArchives(c.getMatch("m").Archives, c.getMatch("m").AddedArchives)
+	w.SetArchives(c.getMatch("m").ReplicaSet)
 	c.restorePower("c")
 	w.requireUnchangedState("[{1 5}]")
 	c.restorePower("b")

@@ -96,7 +96,7 @@ func TestVerifyToken(t *testing.T) {
 
 func TestAssignmentSignatures(t *testing.T) {
 	f := newFixture(t)
-	assignment := cluster.Assignment{Match: "final", Epoch: 3, TimestampBase: 1<<53 - 1, Origins: []string{"o0"}, Archives: []string{"a0"}}
+	assignment := cluster.Assignment{Match: "final", Epoch: 3, TimestampBase: 1<<53 - 1, Origins: []string{"o0"}, ReplicaSet: cluster.ReplicaSet{Archives: []string{"a0"}}}
 	route := testenv.Must(f.coordinator.SignAssignment(PurposeRoute, assignment))(t)
 	if actual := testenv.Must(f.relay.VerifyAssignment(PurposeRoute, route))(t); !reflect.DeepEqual(actual, assignment) {
 		t.Errorf("assignment = %+v, expected %+v", actual, assignment)

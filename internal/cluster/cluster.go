@@ -49,10 +49,9 @@ type Assignment struct {
 	Epoch         uint32                `json:"epoch"`
 	TimestampBase protocol.Microseconds `json:"timestamp_base_us"`
 	Origins       []string              `json:"origins"`
-	Archives      []string              `json:"archives,omitempty"`
-	// AddedArchives are the members of Archives that replaced a removed node, and so
-	// must copy the match before they vote on it or deny one of its frames.
-	AddedArchives []string `json:"added_archives,omitempty"`
+	ReplicaSet
+	// Incarnation is empty for a match in segment format 1. Use Key.
+	Incarnation MatchKey `json:"incarnation,omitempty"`
 	// Nonce is random for each epoch. If the coordinators lose their data and grant an
 	// epoch twice, archive nodes refuse the second grant by it.
 	Nonce uint32 `json:"nonce,omitempty"`
@@ -92,6 +91,8 @@ type Load struct {
 type MatchLoad struct {
 	Match       string `json:"match"`
 	ViewerCount int    `json:"viewer_count,omitempty"`
+	// Key is reported by origins.
+	Key MatchKey `json:"key,omitempty"`
 	// Parent is the node from which a relay last received a frame.
 	Parent string               `json:"parent,omitempty"`
 	State  protocol.SourceState `json:"state,omitempty"`

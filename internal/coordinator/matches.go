@@ -209,7 +209,7 @@ func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string
 	matches, next, err := s.store.ScanMatches(ctx, after, scanPageSize)
 	page := membership.MatchPage{Next: next}
 	for _, match := range matches {
-		if slices.Contains(match.Archives, archiveID) {
+		if slices.Contains(match.ListHolders(), archiveID) {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}

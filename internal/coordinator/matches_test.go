@@ -139,7 +139,7 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 		f.startMatch(0, match)
 	}
 	for _, match := range []string{"b", "b", "c", "e"} {
-		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), match, lastFrame))
+		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), cluster.MatchKey(match), lastFrame))
 	}
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/matches/c", nil))
 	testenv.RequireNoError(t, f.agents["archive-0"].DeleteMatch(t.Context(), "c"))

@@ -95,6 +95,7 @@ func (s *server) createMatch(ctx context.Context, id, requestID string) (store.M
 	match := store.Match{RequestID: requestID}
 	match.Assignment = cluster.Assignment{Match: id, Epoch: 1, Nonce: rand.Uint32()}
 	match.State, match.StartedAt = protocol.MatchLive, time.Now().UTC()
+	match.Incarnation = cluster.NewMatchKey(id, match.StartedAt)
 	s.useSelector(func(selector *grant.Selector) {
 		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
 	})

@@ -123,6 +123,7 @@ func (s *server) replaceArchive(match *store.Match, removedID string) error {
 		return fmt.Errorf("no archive node can replace %q in match %q", removedID, match.Match)
 	}
 	match.Archives[index] = selected[grant.ArchiveCount-1]
+	match.Version++
 	match.AddedArchives = append(slices.DeleteFunc(match.AddedArchives, isRemoved), match.Archives[index])
 	return nil
 }

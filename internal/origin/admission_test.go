@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -113,7 +114,7 @@ func TestReadDelayRefusesNewMatchesFirst(t *testing.T) {
 func TestFenceTableIsBoundedAndReportsItsLoss(t *testing.T) {
 	var table fenceTable
 	for index := range maxFenceCount {
-		table.addEpoch(strconv.Itoa(index), 3)
+		table.addEpoch(cluster.MatchKey(strconv.Itoa(index)), 3)
 	}
 	table.addEpoch("0", 2)
 	table.addEpoch("first-epoch", 1)

@@ -62,7 +62,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 		return err
 	}
 	defer reserved.releaseConnection()
-	m := o.AcquireMatch(publish.Match)
+	m := o.AcquireMatch(peer.assignment.Key())
 	peer.match = m
 	var encoder *ingest.Encoder
 	m.withState(func(now time.Duration, state *ingest.Match) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/origin/ingest"
@@ -45,7 +46,7 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 	if err := p.acceptEnd(last); err != nil {
 		return err
 	}
-	finalResult, err := p.origin.ends.reportEnd(p.assignment.Match, last)
+	finalResult, err := p.origin.ends.reportEnd(p.match.key, last)
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (p *encoderPeer) acceptEnd(last protocol.FrameID) (err error) {
 		if state.GetEncoderStatus(now).Epoch > p.assignment.Epoch {
 			err = errFenced
 		} else {
-			p.origin.ends.addEnd(p.assignment.Match, last)
+			p.origin.ends.addEnd(p.match.key, last)
 		}
 	})
 	return err
@@ -97,14 +98,16 @@ func waitForSubscribersToLeave(ctx context.Context, stream interface{ Subscriber
 // starts without coordinators, which bounds its size. It is safe for concurrent use.
 type endReporter struct {
 	ctx        context.Context // ends the retries
-	endMatch   func(ctx context.Context, match string, last protocol.FrameID) error
-	lastFrames sync.Map // match ID -> protocol.FrameID
+	endMatch   func(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error
+	lastFrames sync.Map // cluster.MatchKey -> protocol.FrameID
 }
 
-func (r *endReporter) addEnd(match string, last protocol.FrameID) { r.lastFrames.Store(match, last) }
+func (r *endReporter) addEnd(match cluster.MatchKey, last protocol.FrameID) {
+	r.lastFrames.Store(match, last)
+}
 
 // getLastFrame returns the frame that the unanswered End of match names, or zero.
-func (r *endReporter) getLastFrame(match string) protocol.FrameID {
+func (r *endReporter) getLastFrame(match cluster.MatchKey) protocol.FrameID {
 	value, _ := r.lastFrames.Load(match)
 	last, _ := value.(protocol.FrameID)
 	return last
@@ -112,7 +115,7 @@ func (r *endReporter) getLastFrame(match string) protocol.FrameID {
 
 // reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
 // Otherwise attempts continue in the background until finalResult has their answer.
-func (r *endReporter) reportEnd(match string, last protocol.FrameID) (finalResult <-chan error, err error) {
+func (r *endReporter) reportEnd(match cluster.MatchKey, last protocol.FrameID) (finalResult <-chan error, err error) {
 	if err = r.sendEnd(match, last); isReplaced(err) {
 		return nil, err
 	}
@@ -126,7 +129,7 @@ func (r *endReporter) reportEnd(match string, last protocol.FrameID) (finalResul
 	return result, nil
 }
 
-func (r *endReporter) sendEnd(match string, last protocol.FrameID) error {
+func (r *endReporter) sendEnd(match cluster.MatchKey, last protocol.FrameID) error {
 	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
 	defer cancel()
 	err := r.endMatch(ctx, match, last)

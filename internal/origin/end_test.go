@@ -44,7 +44,7 @@ func TestEndThatIsSavedAfterAFenceIsNotConfirmed(t *testing.T) {
 func TestEndIsKeptUntilACoordinatorAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outageEnd := time.Now().Add(2 * time.Hour)
-		reporter := &endReporter{ctx: t.Context(), endMatch: func(context.Context, string, protocol.FrameID) error {
+		reporter := &endReporter{ctx: t.Context(), endMatch: func(context.Context, cluster.MatchKey, protocol.FrameID) error {
 			if time.Now().Before(outageEnd) {
 				return protocol.Errorf(protocol.CodeUnavailable, "no quorum")
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
@@ -17,18 +18,18 @@ const maxFenceCount = 100_000
 // It is safe for concurrent use. See journal/match-end.md.
 type fenceTable struct {
 	mutex      sync.Mutex
-	epochs     map[string]uint32
+	epochs     map[cluster.MatchKey]uint32
 	wasCleared bool // at maxFenceCount
 }
 
-func (t *fenceTable) addEpoch(match string, epoch uint32) {
+func (t *fenceTable) addEpoch(match cluster.MatchKey, epoch uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if epoch <= max(t.epochs[match], 1) {
 		return
 	}
 	if t.epochs == nil {
-		t.epochs = map[string]uint32{}
+		t.epochs = map[cluster.MatchKey]uint32{}
 	} else if len(t.epochs) >= maxFenceCount {
 		clear(t.epochs)
 		t.wasCleared = true
@@ -37,7 +38,7 @@ func (t *fenceTable) addEpoch(match string, epoch uint32) {
 }
 
 // getEpoch returns 0 for a match without a fence. isComplete is false once a fence has been discarded.
-func (t *fenceTable) getEpoch(match string) (epoch uint32, isComplete bool) {
+func (t *fenceTable) getEpoch(match cluster.MatchKey) (epoch uint32, isComplete bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.epochs[match], !t.wasCleared
@@ -45,14 +46,14 @@ func (t *fenceTable) getEpoch(match string) (epoch uint32, isComplete bool) {
 
 // knowsEveryFence reports whether this process would know if the peer's epoch had been fenced.
 func (p *encoderPeer) knowsEveryFence() bool {
-	_, isComplete := p.origin.fences.getEpoch(p.match.id)
+	_, isComplete := p.origin.fences.getEpoch(p.match.key)
 	return p.match.verifiedEpoch.Load() == p.assignment.Epoch ||
 		isComplete && slices.Contains(p.assignment.OriginInstances, p.origin.Membership.Instance())
 }
 
 // verifyEpoch asks the coordinators whether the peer's epoch is current, until they answer or ctx ends.
 func (p *encoderPeer) verifyEpoch(ctx context.Context) {
-	match, epoch := p.assignment.Match, p.assignment.Epoch
+	match, epoch := p.match.key, p.assignment.Epoch
 	err := p.origin.Membership.VerifyEpoch(ctx, match, epoch)
 	for isRetryable(err) && wait.Sleep(ctx, coordinatorRetryInterval) == nil {
 		err = p.origin.Membership.VerifyEpoch(ctx, match, epoch)

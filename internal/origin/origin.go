@@ -125,12 +125,12 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 	if err != nil {
 		return nil, err
 	}
-	o.fences.addEpoch(subscribe.Match, assignment.Epoch)
-	m := o.AcquireMatch(subscribe.Match)
+	o.fences.addEpoch(assignment.Key(), assignment.Epoch)
+	m := o.AcquireMatch(assignment.Key())
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
-		last := o.ends.getLastFrame(m.id)
+		last := o.ends.getLastFrame(m.key)
 		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
 	})
 	if !subscribe.Paused && m.stream.SubscriberCount() >= maxSubscribersPerMatch {
@@ -141,7 +141,7 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 
 // match joins one match's ingest state to its local stream.
 type match struct {
-	id     string
+	key    cluster.MatchKey
 	stream *fanout.Stream
 	// verifiedEpoch is the latest epoch that the coordinators confirmed to verifyEpoch.
 	verifiedEpoch atomic.Uint32
@@ -150,9 +150,9 @@ type match struct {
 	state *ingest.Match // guarded by mutex
 }
 
-func (o *origin) createMatch(id string) *match {
-	m := &match{id: id}
-	m.stream = o.Engine.NewStream(id, fanout.StreamHooks{
+func (o *origin) createMatch(key cluster.MatchKey) *match {
+	m := &match{key: key}
+	m.stream = o.Engine.NewStream(key.Name(), fanout.StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
 			m.withState(func(now time.Duration, state *ingest.Match) { state.RequestKeyframe(now, after, urgent) })
 		},
@@ -161,7 +161,7 @@ func (o *origin) createMatch(id string) *match {
 		},
 	})
 	m.state = ingest.NewMatch(o.Self.ID, m.stream)
-	fencedEpoch, _ := o.fences.getEpoch(id)
+	fencedEpoch, _ := o.fences.getEpoch(key)
 	m.state.ObserveEpoch(fencedEpoch)
 	return m
 }
@@ -179,7 +179,7 @@ func (m *match) IsInUse() (hasEncoder bool) {
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {
-	load := cluster.MatchLoad{Match: m.id}
+	load := cluster.MatchLoad{Match: m.key.Name(), Key: m.key}
 	m.withState(func(_ time.Duration, state *ingest.Match) { load.Publishing = state.IsActive() })
 	return load
 }

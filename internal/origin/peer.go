@@ -89,13 +89,13 @@ func (p *encoderPeer) refreshArchives() {
 	defer cancel()
 	current, _, err := p.origin.Membership.LookupMatch(ctx, p.assignment.Match)
 	p.match.withState(func(time.Duration, *ingest.Match) {
-		if err != nil || current.Epoch != p.assignment.Epoch || current.Nonce != p.assignment.Nonce ||
-			slices.Equal(current.Archives, p.assignment.Archives) {
+		if err != nil || current.Key() != p.assignment.Key() || current.Epoch != p.assignment.Epoch || current.Nonce != p.assignment.Nonce ||
+			current.Version < p.assignment.Version || slices.Equal(current.Archives, p.assignment.Archives) {
 			return
 		}
-		p.assignment.Archives, p.assignment.AddedArchives = current.Archives, current.AddedArchives
+		p.assignment.ReplicaSet = current.ReplicaSet
 		if p.writer != nil {
-			p.writer.SetArchives(current.Archives, current.AddedArchives)
+			p.writer.SetArchives(current.ReplicaSet)
 		}
 	})
 }

@@ -20,6 +20,7 @@ const lookupInterval = time.Second
 // match joins one match's upstream to its local stream.
 type match struct {
 	id     string
+	key    cluster.MatchKey
 	relay  *relay
 	stream *fanout.Stream
 
@@ -32,9 +33,9 @@ type match struct {
 	observed   upstream.Status // at the last maintenance
 }
 
-func (r *relay) createMatch(id string) *match {
-	m := &match{id: id, relay: r, driver: transport.NewDriver(r.Security.InternalClientTLS())}
-	m.stream = r.Engine.NewStream(id, fanout.StreamHooks{
+func (r *relay) createMatch(key cluster.MatchKey) *match {
+	m := &match{id: key.Name(), key: key, relay: r, driver: transport.NewDriver(r.Security.InternalClientTLS())}
+	m.stream = r.Engine.NewStream(m.id, fanout.StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
 			m.driver.Do(func(now time.Duration) { m.upstream.RequestKeyframe(now, after, urgent) })
 		},
@@ -105,6 +106,8 @@ func (m *match) lookUp(ctx context.Context) {
 	switch {
 	case err != nil:
 		m.relay.Logger.Debug("match lookup failed", "match", m.id, "error", err)
+	case record.Key() != m.key: // the ID now names another match
+		m.driver.Do(func(time.Duration) { m.upstream.End(protocol.End{Last: m.upstream.Status().Newest}) })
 	case record.State == protocol.MatchLive:
 		m.offerRoute(record.Assignment, route)
 	default:

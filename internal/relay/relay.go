@@ -84,11 +84,11 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, hasOtherSource bo
 	if err != nil {
 		return nil, err
 	}
-	if !r.HasMatch(subscribe.Match) && !r.congestion.allowMatch(time.Now(), hasOtherSource) {
+	if !r.HasMatch(assignment.Key()) && !r.congestion.allowMatch(time.Now(), hasOtherSource) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is congested and starts no more matches now; try another")
 	}
 	for {
-		m := r.AcquireMatch(subscribe.Match)
+		m := r.AcquireMatch(assignment.Key())
 		if m.offerRoute(assignment, subscribe.Route) {
 			return m.stream, nil
 		}

@@ -5,12 +5,18 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	// Quorum is the number of a match's three nodes that must hold a saved record.
+	// ReplicaCount is the number of nodes that vote on a match.
+	ReplicaCount = 3
+	// Quorum is the number of them that must hold a saved record.
 	Quorum = 2
+
+	// MaxBatchSize is the most matches in one request or page. It keeps a response well within ResponseTimeout.
+	MaxBatchSize = 1000
 
 	// AppendPath upgrades to AppendProtocol: the origin sends records, and the node
 	// sends one Receipt per line.
@@ -21,6 +27,10 @@ const (
 	ReplicasPath = "/v1/archive/replicas"
 	// SealPath maps a SealRequest to the Replica as it is once the seal is durable.
 	SealPath = "/v1/archive/seal"
+	// MergePath maps a list of MergeRequest to each Replica as it is once the markers are durable.
+	MergePath = "/v1/archive/merge"
+	// InventoryPath maps an InventoryQuery to an InventoryPage.
+	InventoryPath = "/v1/archive/inventory"
 	// KeyframePath maps a KeyframeQuery to a sequence, or to 0 if there is none.
 	KeyframePath = "/v1/archive/keyframe"
 	// FramesPath maps a FramesQuery to consecutive records. The response ends before
@@ -60,9 +70,20 @@ const (
 
 // ReplicaQuery asks what a node holds of a match.
 type ReplicaQuery struct {
-	Match string `json:"match"`
-	// AddedArchives is the field of that name in the match's cluster.Assignment.
-	AddedArchives []string `json:"added_archives,omitempty"`
+	Match cluster.MatchKey `json:"match"`
+	// ReplicaSet determines the trust of the answer.
+	cluster.ReplicaSet
+}
+
+// NewReplicaQuery returns the query for match.
+func NewReplicaQuery(match *cluster.Assignment) ReplicaQuery {
+	return ReplicaQuery{Match: match.Key(), ReplicaSet: match.ReplicaSet}
+}
+
+// MergeRequest asks a node to store everything in Markers except its frames.
+type MergeRequest struct {
+	ReplicaQuery
+	Markers record.Summary `json:"markers"`
 }
 
 // Replica describes one node's copy of a match.
@@ -81,14 +102,14 @@ type SealRequest struct {
 
 // KeyframeQuery asks for the last keyframe of an epoch at or before Timestamp.
 type KeyframeQuery struct {
-	Match     string                `json:"match"`
+	Match     cluster.MatchKey      `json:"match"`
 	Epoch     uint32                `json:"epoch"`
 	Timestamp protocol.Microseconds `json:"timestamp_us"`
 }
 
 // FramesQuery asks for a range of frames.
 type FramesQuery struct {
-	Match string `json:"match"`
-	Epoch uint32 `json:"epoch"`
+	Match cluster.MatchKey `json:"match"`
+	Epoch uint32           `json:"epoch"`
 	record.Range
 }

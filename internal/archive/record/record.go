@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"io"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -24,8 +25,9 @@ const (
 	// HeaderSize is the size of a record without its match ID and payload.
 	HeaderSize = 31
 	// MaxSize is the size of the largest record.
-	MaxSize = HeaderSize + 255 + protocol.MaxFrameSize
+	MaxSize = HeaderSize + maxKeySize + protocol.MaxFrameSize
 
+	maxKeySize   = 255
 	checksumSize = 4
 )
 
@@ -50,12 +52,14 @@ const (
 	TypeSeal
 	// TypeTombstone deletes the match permanently.
 	TypeTombstone
+	// TypeManifest repeats what the coordinators know of the match. Its payload is a Manifest.
+	TypeManifest
 )
 
 // Record is an immutable fact about a match. Fields that its type does not use are zero.
 type Record struct {
 	Type  Type
-	Match string
+	Match cluster.MatchKey
 	protocol.Frame
 }
 
@@ -63,27 +67,36 @@ type Record struct {
 type Descriptor struct {
 	Config        protocol.StreamConfig `json:"config"`
 	TimestampBase protocol.Microseconds `json:"timestamp_base_us"`
-	// AddedArchives and Nonce are those of the epoch's cluster.Assignment.
-	AddedArchives []string `json:"added_archives,omitempty"`
-	Nonce         uint32   `json:"nonce,omitempty"`
+	// The remaining fields are those of the epoch's cluster.Assignment.
+	cluster.ReplicaSet
+	Origins []string `json:"origins,omitempty"`
+	Nonce   uint32   `json:"nonce,omitempty"`
+}
+
+// ValidateKey returns a CodeBadRequest error unless a record can carry key.
+func ValidateKey(key cluster.MatchKey) error {
+	if len(key) > maxKeySize {
+		return protocol.Errorf(protocol.CodeBadRequest, "match key has %d bytes; the limit is %d", len(key), maxKeySize)
+	}
+	return protocol.ValidateMatchID(key.Name())
 }
 
 // NewMarker returns a record without a payload.
-func NewMarker(recordType Type, match string, id protocol.FrameID) Record {
+func NewMarker(recordType Type, match cluster.MatchKey, id protocol.FrameID) Record {
 	marker := Record{Type: recordType, Match: match}
 	marker.FrameID = id
 	return marker
 }
 
 // NewEpoch returns a record of TypeEpoch.
-func NewEpoch(match string, epoch uint32, descriptor *Descriptor) Record {
+func NewEpoch(match cluster.MatchKey, epoch uint32, descriptor *Descriptor) Record {
 	start := NewMarker(TypeEpoch, match, protocol.FrameID{Epoch: epoch})
 	start.Payload, _ = json.Marshal(descriptor) // strings and integers are always encodable
 	return start
 }
 
 // NewSeal returns a record of TypeSeal.
-func NewSeal(match string, epoch uint32, timestampLimit protocol.Microseconds) Record {
+func NewSeal(match cluster.MatchKey, epoch uint32, timestampLimit protocol.Microseconds) Record {
 	seal := NewMarker(TypeSeal, match, protocol.FrameID{Epoch: epoch})
 	seal.Timestamp = timestampLimit.Duration()
 	return seal
@@ -141,14 +154,14 @@ func Parse(data []byte) (Record, error) {
 	if binary.BigEndian.Uint32(data) != crc32.Checksum(data[checksumSize:], checksumTable) {
 		return Record{}, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	parsed := Record{Type: Type(data[8]), Match: string(data[HeaderSize:payloadOffset])}
+	parsed := Record{Type: Type(data[8]), Match: cluster.MatchKey(data[HeaderSize:payloadOffset])}
 	parsed.Kind = protocol.FrameKind(data[9])
 	parsed.Epoch = binary.BigEndian.Uint32(data[11:])
 	parsed.Sequence = binary.BigEndian.Uint32(data[15:])
 	parsed.Reference = binary.BigEndian.Uint32(data[19:])
 	timestamp := protocol.Microseconds(binary.BigEndian.Uint64(data[23:]))
 	parsed.Timestamp, parsed.Payload = timestamp.Duration(), data[payloadOffset:]
-	if parsed.Type < TypeFrame || parsed.Type > TypeTombstone || protocol.ToMicroseconds(parsed.Timestamp) != timestamp {
+	if parsed.Type < TypeFrame || parsed.Type > TypeManifest || protocol.ToMicroseconds(parsed.Timestamp) != timestamp {
 		return Record{}, fmt.Errorf("%w: type %d or timestamp %d is out of range", ErrCorrupt, parsed.Type, timestamp)
 	}
 	return parsed, nil

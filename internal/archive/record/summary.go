@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -12,7 +13,8 @@ import (
 type Summary struct {
 	Deleted bool `json:"deleted,omitempty"`
 	// SealedEpoch is the highest epoch that gets no more votes.
-	SealedEpoch uint32 `json:"sealed_epoch,omitempty"`
+	SealedEpoch uint32   `json:"sealed_epoch,omitempty"`
+	Manifest    Manifest `json:"manifest,omitzero"`
 	// Epochs is in increasing order.
 	Epochs []EpochSummary `json:"epochs,omitempty"`
 }
@@ -34,6 +36,11 @@ func (s *Summary) findEpoch(epoch uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(s.Epochs, epoch, func(summary EpochSummary, epoch uint32) int {
 		return cmp.Compare(summary.Epoch, epoch)
 	})
+}
+
+// IsEmpty reports whether s describes no record.
+func (s *Summary) IsEmpty() bool {
+	return !s.Deleted && s.SealedEpoch == 0 && len(s.Epochs) == 0 && len(s.Manifest.Archives) == 0
 }
 
 // GetEpoch returns the summary of epoch, which is empty if s has no record of it.
@@ -68,6 +75,9 @@ func (s *Summary) Contains(candidate *Record) bool {
 	case TypeSeal:
 		limit := protocol.ToMicroseconds(candidate.Timestamp)
 		return s.SealedEpoch >= candidate.Epoch && (limit == 0 || epoch.TimestampLimit != 0 && epoch.TimestampLimit <= limit)
+	case TypeManifest:
+		merged := s.Manifest
+		return !merged.merge(candidate.parseManifest())
 	default:
 		return false
 	}
@@ -108,6 +118,8 @@ func (s *Summary) Add(added *Record) {
 		}
 	case TypeTombstone:
 		*s = Summary{Deleted: true}
+	case TypeManifest:
+		s.Manifest.merge(added.parseManifest())
 	}
 }
 
@@ -116,7 +128,7 @@ func (e *EpochSummary) addFrames(sequences Range, lastTimestamp protocol.Microse
 }
 
 // ListMarkers returns records that reproduce everything in s except its frames.
-func (s *Summary) ListMarkers(match string) []Record {
+func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 	if s.Deleted {
 		return []Record{{Type: TypeTombstone, Match: match}}
 	}
@@ -131,6 +143,9 @@ func (s *Summary) ListMarkers(match string) []Record {
 		if epoch.Ended {
 			markers = append(markers, NewMarker(TypeEnd, match, protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}))
 		}
+	}
+	if len(s.Manifest.Archives) > 0 {
+		markers = append(markers, NewManifest(match, s.Manifest))
 	}
 	if s.SealedEpoch != 0 {
 		markers = append(markers, NewSeal(match, s.SealedEpoch, 0))

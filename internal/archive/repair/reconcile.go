@@ -52,7 +52,7 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 		workers.SetLimit(workerCount)
 		for _, match := range matches {
 			workers.Go(func() error {
-				r.recordResult(match.Match, r.reconcileMatch(ctx, &match, replicas[match.Match]))
+				r.recordResult(match.Key(), r.reconcileMatch(ctx, &match, replicas[match.Key()]))
 				return nil
 			})
 		}
@@ -60,7 +60,7 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 	}
 }
 
-func (r *round) recordResult(match string, err error) {
+func (r *round) recordResult(match cluster.MatchKey, err error) {
 	if err == nil {
 		return
 	}
@@ -73,16 +73,16 @@ func (r *round) recordResult(match string, err error) {
 }
 
 // queryPeers returns, by match, the replicas of the peers that answer.
-func (r *round) queryPeers(ctx context.Context, matches []cluster.MatchRecord) map[string][]nodeapi.Replica {
+func (r *round) queryPeers(ctx context.Context, matches []cluster.MatchRecord) map[cluster.MatchKey][]nodeapi.Replica {
 	queriesByPeer := map[string][]nodeapi.ReplicaQuery{}
 	for _, match := range matches {
 		for _, peer := range match.Archives {
 			if peer != r.Node && r.peerErrors[peer] == nil && match.State != protocol.MatchDeleted {
-				queriesByPeer[peer] = append(queriesByPeer[peer], nodeapi.ReplicaQuery{Match: match.Match})
+				queriesByPeer[peer] = append(queriesByPeer[peer], nodeapi.ReplicaQuery{Match: match.Key()})
 			}
 		}
 	}
-	replicas := map[string][]nodeapi.Replica{}
+	replicas := map[cluster.MatchKey][]nodeapi.Replica{}
 	var calls sync.WaitGroup
 	for peer, queries := range queriesByPeer {
 		calls.Go(func() {
@@ -103,15 +103,16 @@ func (r *round) queryPeers(ctx context.Context, matches []cluster.MatchRecord) m
 // reconcileMatch copies what peers hold and this node lacks. It returns nil only if
 // the match is then equal to the union of all its nodes.
 func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, peers []nodeapi.Replica) error {
-	if _, isInProgress := r.inProgress.LoadOrStore(match.Match, struct{}{}); isInProgress {
+	if _, isInProgress := r.inProgress.LoadOrStore(match.Key(), struct{}{}); isInProgress {
 		return errInProgress
 	}
-	defer r.inProgress.Delete(match.Match)
+	defer r.inProgress.Delete(match.Key())
 	union := nodeapi.MergeSummaries(peers)
 	if match.State == protocol.MatchDeleted {
 		union = record.Summary{Deleted: true}
 	}
-	if err := r.copyMissing(ctx, match.Match, &union, peers); err != nil || union.Deleted {
+	union.Add(new(record.NewManifest(match.Key(), record.DescribeMatch(match, &union))))
+	if err := r.copyMissing(ctx, match.Key(), &union, peers); err != nil || union.Deleted {
 		return err
 	}
 	// A record that this node lost may have only one other copy, on either peer.
@@ -120,17 +121,17 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 			return fmt.Errorf("peer %s did not answer", peer)
 		}
 	}
-	trust, err := r.Store.GetTrust(match.Match, slices.Contains(match.AddedArchives, r.Node))
+	trust, err := r.Store.GetTrust(match.Key(), slices.Contains(match.AddedArchives, r.Node))
 	if err != nil || trust == record.TrustFull {
 		return err
 	}
-	if err = r.Store.RestoreTrust(match.Match, &union); err == nil {
+	if err = r.Store.RestoreTrust(match.Key(), &union); err == nil {
 		r.backlog.Add(-1)
 	}
 	return err
 }
 
-func (r *round) copyMissing(ctx context.Context, match string, union *record.Summary, peers []nodeapi.Replica) error {
+func (r *round) copyMissing(ctx context.Context, match cluster.MatchKey, union *record.Summary, peers []nodeapi.Replica) error {
 	held, err := r.Store.GetSummary(match)
 	if err != nil || held.Deleted {
 		return err

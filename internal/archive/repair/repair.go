@@ -63,14 +63,14 @@ type Repairer struct {
 	requestsReady chan struct{}
 
 	mutex     sync.Mutex
-	requested map[string]struct{} // guarded by mutex
+	requested map[cluster.MatchKey]struct{} // guarded by mutex
 }
 
 // New returns a Repairer that is idle until Run.
 func New(config Config) *Repairer {
 	return &Repairer{
 		Config: config, limiter: rate.NewLimiter(config.BytesPerSecond, record.MaxSize),
-		requestsReady: make(chan struct{}, 1), requested: map[string]struct{}{},
+		requestsReady: make(chan struct{}, 1), requested: map[cluster.MatchKey]struct{}{},
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *Repairer) Backlog() int { return int(max(r.backlog.Load(), 0)) }
 func (r *Repairer) CopiedFrameCount() int64 { return r.copiedFrames.Load() }
 
 // Request repairs match without waiting for the sweep to reach it. It never blocks.
-func (r *Repairer) Request(match string) {
+func (r *Repairer) Request(match cluster.MatchKey) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.requested) < maxRequestedMatches {
@@ -135,7 +135,7 @@ func (r *Repairer) surveyMatches(ctx context.Context) error {
 	err := r.visitPages(ctx, func(page []cluster.MatchRecord) error {
 		r.backlog.Add(int64(len(page)))
 		for index := range page {
-			if err := r.Store.LowerTrust(page[index].Match); err != nil {
+			if err := r.Store.LowerTrust(page[index].Key()); err != nil {
 				return err
 			}
 		}
@@ -173,18 +173,18 @@ func (r *Repairer) serveRequests(ctx context.Context) {
 		}
 		r.mutex.Lock()
 		matches := slices.Collect(maps.Keys(r.requested))
-		r.requested = map[string]struct{}{}
+		r.requested = map[cluster.MatchKey]struct{}{}
 		r.mutex.Unlock()
 		r.newRound().reconcilePage(ctx, r.lookupMatches(ctx, matches))
 	}
 }
 
 // lookupMatches omits the matches that it cannot look up in time; the sweep covers them.
-func (r *Repairer) lookupMatches(ctx context.Context, matches []string) (page []cluster.MatchRecord) {
+func (r *Repairer) lookupMatches(ctx context.Context, matches []cluster.MatchKey) (page []cluster.MatchRecord) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	for _, match := range matches {
-		if found, _, err := r.Catalog.LookupMatch(ctx, match); err == nil && slices.Contains(found.Archives, r.Node) {
+		if found, _, err := r.Catalog.LookupMatch(ctx, match.Name()); err == nil && slices.Contains(found.Archives, r.Node) {
 			page = append(page, found)
 		}
 	}

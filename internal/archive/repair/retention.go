@@ -27,14 +27,14 @@ type Retention struct {
 type oldestMatches []endedMatch
 
 type endedMatch struct {
-	id      string
+	id      cluster.MatchKey
 	endedAt time.Time
 }
 
 func (o *oldestMatches) addEnded(page []cluster.MatchRecord) {
 	for _, match := range page {
 		if match.State == protocol.MatchEnded {
-			*o = append(*o, endedMatch{match.Match, match.EndedAt})
+			*o = append(*o, endedMatch{match.Key(), match.EndedAt})
 		}
 	}
 	slices.SortFunc(*o, func(first, second endedMatch) int {
@@ -46,7 +46,7 @@ func (o *oldestMatches) addEnded(page []cluster.MatchRecord) {
 func (r *Repairer) deleteExpired(ctx context.Context, page []cluster.MatchRecord) error {
 	for _, match := range page {
 		if r.Retention.MaxAge > 0 && match.State == protocol.MatchEnded && time.Since(match.EndedAt) > r.Retention.MaxAge {
-			if err := r.deleteMatch(ctx, match.Match, "age"); err != nil {
+			if err := r.deleteMatch(ctx, match.Key(), "age"); err != nil {
 				return err
 			}
 		}
@@ -69,10 +69,10 @@ func (r *Repairer) deleteOldest(ctx context.Context, oldest oldestMatches) error
 	return nil
 }
 
-func (r *Repairer) deleteMatch(ctx context.Context, match, reason string) error {
+func (r *Repairer) deleteMatch(ctx context.Context, match cluster.MatchKey, reason string) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	if err := r.Catalog.DeleteMatch(ctx, match); err != nil {
+	if err := r.Catalog.DeleteMatch(ctx, match.Name()); err != nil {
 		return err
 	}
 	r.Logger.Info("match deleted by retention", "match", match, "reason", reason)

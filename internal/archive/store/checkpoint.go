@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"tuvalo.example/spectator/internal/cluster"
 )
 
 // blockID identifies the frames of one block in one segment.
@@ -15,7 +17,7 @@ func (l location) getBlockID() blockID {
 
 // newKey returns the key of the block's locations. offset is that of the first one,
 // and distinguishes several checkpoints of one segment.
-func (b blockID) newKey(match string, offset uint32) []byte {
+func (b blockID) newKey(match cluster.MatchKey, offset uint32) []byte {
 	return newMatchKey(prefixFrames, match, b.epoch, b.block, b.segment, offset)
 }
 
@@ -72,7 +74,7 @@ func (x *index) commitBatch(batch *pebble.Batch, storedChange, liveChange int64)
 	return batch.Commit(pebble.Sync)
 }
 
-func writeLocations(batch *pebble.Batch, match string, state *matchState) (err error) {
+func writeLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchState) (err error) {
 	blocks := map[blockID][]location{}
 	for _, added := range state.locations {
 		blocks[added.getBlockID()] = append(blocks[added.getBlockID()], added)
@@ -93,12 +95,12 @@ func writeLocations(batch *pebble.Batch, match string, state *matchState) (err e
 
 // deleteLocations removes a deleted match from the index, and adds the size of its
 // frames to deletedBytes by segment.
-func (x *index) deleteLocations(batch *pebble.Batch, match string, state *matchState, deletedBytes map[uint32]int64) error {
+func (x *index) deleteLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchState, deletedBytes map[uint32]int64) error {
 	for _, deleted := range state.locations {
 		deletedBytes[deleted.segment] += separatorSize + int64(deleted.size)
 	}
 	isIndexed := false
-	err := x.visitLocations(newMatchKey(prefixFrames, match), newMatchEndKey(prefixFrames, match), func(_ string, deleted location) {
+	err := x.visitLocations(newMatchKey(prefixFrames, match), newMatchEndKey(prefixFrames, match), func(_ cluster.MatchKey, deleted location) {
 		deletedBytes[deleted.segment] += separatorSize + int64(deleted.size)
 		isIndexed = true
 	})
@@ -112,7 +114,7 @@ func (x *index) deleteLocations(batch *pebble.Batch, match string, state *matchS
 
 // matchBlock is a block of a named match.
 type matchBlock struct {
-	match string
+	match cluster.MatchKey
 	blockID
 }
 

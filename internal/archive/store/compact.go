@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -164,7 +165,7 @@ func (s *Store) compactSegment(ctx context.Context, id uint32) error {
 func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (blocks map[matchBlock]struct{}, isDamaged bool, err error) {
 	blocks = map[matchBlock]struct{}{}
 	copier := Copier{store: s, operation: operationRelocate}
-	isDeleted := map[string]bool{}
+	isDeleted := map[cluster.MatchKey]bool{}
 	relocateRecord := func(found record.Record) error {
 		if _, isKnown := isDeleted[found.Match]; !isKnown {
 			summary, err := s.GetSummary(found.Match)
@@ -195,7 +196,7 @@ func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (bl
 // forgetRemainingFrames forgets the frames whose newest copy is still in a damaged
 // segment, and adds their blocks to blocks. Damage is rare, so it reads the whole index.
 func (s *Store) forgetRemainingFrames(ctx context.Context, id uint32, blocks map[matchBlock]struct{}) error {
-	err := s.index.visitLocations([]byte{prefixFrames}, []byte{prefixFrames + 1}, func(match string, found location) {
+	err := s.index.visitLocations([]byte{prefixFrames}, []byte{prefixFrames + 1}, func(match cluster.MatchKey, found location) {
 		if found.segment == id {
 			blocks[matchBlock{match, found.getBlockID()}] = struct{}{}
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -32,7 +33,7 @@ func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
 				disks[sequence] = s.disk.CloneAfterPowerLoss([]*rand.Rand{nil, random}[sequence%2])
 			}
 		}))
-		deleted := newFrameRecord(fmt.Sprint("deleted-", (sequence-1)/200), sequence)
+		deleted := newFrameRecord(cluster.MatchKey(fmt.Sprint("deleted-", (sequence-1)/200)), sequence)
 		if sequence%5 == 0 {
 			deleted.Payload = bytes.Repeat(deleted.Payload, 5)
 			testenv.RequireNoError(t, s.submitRecords(deleted))

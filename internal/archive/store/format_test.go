@@ -36,11 +36,11 @@ func TestOpensFormatVersion1(t *testing.T) {
 
 func TestRefusesALaterFormatVersion(t *testing.T) {
 	disk, content := archivetest.NewDisk(), testenv.Must(os.ReadFile(fixturePath))(t)
-	binary.BigEndian.PutUint32(content[len(segmentMagic):], 2)
+	binary.BigEndian.PutUint32(content[len(segmentMagic):], 3)
 	binary.BigEndian.PutUint32(content[checksumOffset:], crc32.ChecksumIEEE(content[:checksumOffset]))
 	disk.WriteFile(t, firstSegmentPath, content)
 	_, err := Open(newOptions(disk))
-	testenv.RequireErrorContains(t, err, "format version is 2")
+	testenv.RequireErrorContains(t, err, "format version is 3")
 }
 
 func FuzzScanSegment(f *testing.F) {

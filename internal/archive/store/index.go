@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -119,19 +120,19 @@ func (x *index) loadCheckpoint() error {
 	return err
 }
 
-func newMatchKey(prefix byte, match string, fields ...uint32) []byte {
+func newMatchKey(prefix byte, match cluster.MatchKey, fields ...uint32) []byte {
 	key := append(make([]byte, 0, len(match)+2+framesKeyTailSize), prefix)
 	return appendUint32s(append(append(key, match...), 0), fields...)
 }
 
 // newMatchEndKey returns the exclusive upper bound of the keys of match.
-func newMatchEndKey(prefix byte, match string) []byte {
+func newMatchEndKey(prefix byte, match cluster.MatchKey) []byte {
 	key := newMatchKey(prefix, match)
 	key[len(key)-1]++
 	return key
 }
 
-func newKeyframeKey(match string, epoch uint32, timestamp protocol.Microseconds) []byte {
+func newKeyframeKey(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds) []byte {
 	return binary.BigEndian.AppendUint64(newMatchKey(prefixKeyframe, match, epoch), uint64(timestamp))
 }
 
@@ -176,10 +177,10 @@ func (x *index) visitKeys(lower, upper []byte, visit func(key, value []byte) err
 }
 
 // visitLocations decodes a range of keys with prefixFrames.
-func (x *index) visitLocations(lower, upper []byte, visit func(match string, found location)) error {
+func (x *index) visitLocations(lower, upper []byte, visit func(match cluster.MatchKey, found location)) error {
 	return x.visitKeys(lower, upper, func(key, value []byte) error {
 		tail := key[len(key)-framesKeyTailSize:]
-		match := string(key[1 : len(key)-len(tail)-1])
+		match := cluster.MatchKey(key[1 : len(key)-len(tail)-1])
 		found := location{segment: binary.BigEndian.Uint32(tail[8:])}
 		found.Epoch = binary.BigEndian.Uint32(tail)
 		for ; len(value) >= locationSize; value = value[locationSize:] {
@@ -192,7 +193,7 @@ func (x *index) visitLocations(lower, upper []byte, visit func(match string, fou
 }
 
 // findKeyframe returns the last keyframe at or before timestamp, or 0.
-func (x *index) findKeyframe(match string, epoch uint32, timestamp protocol.Microseconds) (sequence uint32, err error) {
+func (x *index) findKeyframe(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds) (sequence uint32, err error) {
 	iterator, err := x.database.NewIter(&pebble.IterOptions{
 		LowerBound: newKeyframeKey(match, epoch, 0), UpperBound: append(newKeyframeKey(match, epoch, timestamp), 0),
 	})

@@ -8,12 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
 // FindKeyframe returns the sequence of the epoch's last keyframe at or before
 // timestamp, or 0.
-func (s *Store) FindKeyframe(match string, epoch uint32, timestamp protocol.Microseconds) (uint32, error) {
+func (s *Store) FindKeyframe(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds) (uint32, error) {
 	if timestamp < 0 {
 		return 0, nil
 	}
@@ -35,9 +36,9 @@ func (s *Store) FindKeyframe(match string, epoch uint32, timestamp protocol.Micr
 type blockLocations [blockFrameCount]location
 
 // locateBlock returns the locations of the block that contains id.
-func (s *Store) locateBlock(match string, id protocol.FrameID) (*blockLocations, error) {
+func (s *Store) locateBlock(match cluster.MatchKey, id protocol.FrameID) (*blockLocations, error) {
 	block, locations := id.Sequence/blockFrameCount, new(blockLocations)
-	addLocation := func(_ string, found location) {
+	addLocation := func(_ cluster.MatchKey, found location) {
 		current := &locations[found.Sequence%blockFrameCount]
 		if found.Epoch == id.Epoch && found.Sequence/blockFrameCount == block && found.isNewerThan(*current) {
 			*current = found
@@ -57,7 +58,7 @@ func (s *Store) locateBlock(match string, id protocol.FrameID) (*blockLocations,
 // ReadFrames calls visit with the verified encoding of each frame of a range, in
 // order, and yields to saving. The bytes are valid during the call. It stops with
 // ErrNotHeld at a frame that is missing, or is corrupt and is therefore forgotten.
-func (s *Store) ReadFrames(ctx context.Context, match string, epoch uint32, sequences record.Range, visit func(encoded []byte) error) error {
+func (s *Store) ReadFrames(ctx context.Context, match cluster.MatchKey, epoch uint32, sequences record.Range, visit func(encoded []byte) error) error {
 	summary, err := s.GetSummary(match)
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (s *Store) ReadFrames(ctx context.Context, match string, epoch uint32, sequ
 // frameReader caches one block's locations and one open segment.
 type frameReader struct {
 	store     *Store
-	match     string
+	match     cluster.MatchKey
 	locations *blockLocations
 	segment   uint32
 	file      vfs.File
@@ -144,7 +145,7 @@ func (r *frameReader) readLocation(source location) error {
 
 // forgetFrame removes an unreadable frame from the summary, so that repair copies
 // it again. Until then the node denies no frame of the match.
-func (s *Store) forgetFrame(match string, id protocol.FrameID, cause error) error {
+func (s *Store) forgetFrame(match cluster.MatchKey, id protocol.FrameID, cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state, err := s.loadMatch(match)

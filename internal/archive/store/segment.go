@@ -26,9 +26,10 @@ import (
 //
 // The separator is random for each segment. A scan finds the next record after
 // damage by it, and cannot mistake a payload that contains an encoded record for one.
+// Every record of version 1 is a record of version 2 with the same meaning.
 const (
 	segmentMagic      = "TUVALOSG"
-	segmentVersion    = 1
+	segmentVersion    = 2
 	separatorOffset   = len(segmentMagic) + 4
 	separatorSize     = 8
 	checksumOffset    = separatorOffset + separatorSize
@@ -188,7 +189,7 @@ func (d segmentDirectory) scanSegment(id uint32, start int64, visit func(found *
 	}
 }
 
-// readSegmentHeader fails for an intact header of another version. A damaged
+// readSegmentHeader fails for an intact header of an unknown version. A damaged
 // header is not an error, because the records have their own checksums.
 func readSegmentHeader(file io.ReaderAt) (separator []byte, isValid bool, err error) {
 	header := make([]byte, segmentHeaderSize)
@@ -196,8 +197,8 @@ func readSegmentHeader(file io.ReaderAt) (separator []byte, isValid bool, err er
 		return nil, false, err
 	}
 	isValid = crc32.ChecksumIEEE(header[:checksumOffset]) == binary.BigEndian.Uint32(header[checksumOffset:])
-	if version := binary.BigEndian.Uint32(header[len(segmentMagic):]); isValid && version != segmentVersion {
-		return nil, false, fmt.Errorf("segment format version is %d; this release reads version %d", version, segmentVersion)
+	if version := binary.BigEndian.Uint32(header[len(segmentMagic):]); isValid && (version < 1 || version > segmentVersion) {
+		return nil, false, fmt.Errorf("segment format version is %d; this release reads versions 1 to %d", version, segmentVersion)
 	}
 	return header[separatorOffset:checksumOffset], isValid, nil
 }

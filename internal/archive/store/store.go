@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
 )
 
@@ -61,7 +62,7 @@ type Options struct {
 	ReserveBytes uint64
 	// OnCorruption is called when a frame of match was found unreadable and forgotten.
 	// It must not block or call the store.
-	OnCorruption func(match string)
+	OnCorruption func(match cluster.MatchKey)
 	// OnCommit is called with the latency of the oldest record of each commit.
 	OnCommit func(latency time.Duration)
 }

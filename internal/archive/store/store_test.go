@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -49,7 +50,7 @@ func (s *testStore) restart() *testStore {
 
 func (s *testStore) cutPower() *testStore { return openStore(s.t, s.disk.CloneAfterPowerLoss(nil)) }
 
-func newFrameRecord(match string, sequence uint32) record.Record {
+func newFrameRecord(match cluster.MatchKey, sequence uint32) record.Record {
 	return record.Record{Type: record.TypeFrame, Match: match, Frame: archivetest.NewFrame(match, 1, sequence)}
 }
 
@@ -67,7 +68,7 @@ func (s *testStore) submitRecords(records ...record.Record) (err error) {
 }
 
 // saveFrames interleaves the frames of matches, in several commits.
-func (s *testStore) saveFrames(first, last uint32, matches ...string) {
+func (s *testStore) saveFrames(first, last uint32, matches ...cluster.MatchKey) {
 	s.t.Helper()
 	var records []record.Record
 	for sequence := first; sequence <= last; sequence++ {
@@ -82,7 +83,7 @@ func (s *testStore) saveFrames(first, last uint32, matches ...string) {
 }
 
 // countReadable verifies the frames from first on, until one is not held.
-func (s *testStore) countReadable(match string, first uint32) (count uint32) {
+func (s *testStore) countReadable(match cluster.MatchKey, first uint32) (count uint32) {
 	s.t.Helper()
 	err := s.ReadFrames(s.t.Context(), match, 1, record.Range{First: first, Last: ^uint32(0)}, func(encoded []byte) error {
 		parsed, err := record.Parse(encoded)
@@ -98,27 +99,27 @@ func (s *testStore) countReadable(match string, first uint32) (count uint32) {
 	return count
 }
 
-func (s *testStore) listFrames(match string) record.RangeSet {
+func (s *testStore) listFrames(match cluster.MatchKey) record.RangeSet {
 	summary := testenv.Must(s.GetSummary(match))(s.t)
 	return summary.GetEpoch(1).Frames
 }
 
 // requireFrames checks that match has exactly the frames from 1 to last, except missing.
-func (s *testStore) requireFrames(match string, last uint32, missing ...uint32) {
+func (s *testStore) requireFrames(match cluster.MatchKey, last uint32, missing ...uint32) {
 	s.t.Helper()
 	expected := record.RangeSet{{First: 1, Last: last}}
 	for _, sequence := range missing {
 		expected = expected.Subtract(record.RangeSet{{First: sequence, Last: sequence}})
 	}
-	requireEqual(s.t, "frames of "+match, s.listFrames(match), expected)
+	requireEqual(s.t, "frames of "+string(match), s.listFrames(match), expected)
 	for _, sequences := range expected {
-		requireEqual(s.t, "readable frames of "+match, s.countReadable(match, sequences.First), sequences.Last-sequences.First+1)
+		requireEqual(s.t, "readable frames of "+string(match), s.countReadable(match, sequences.First), sequences.Last-sequences.First+1)
 	}
 }
 
-func (s *testStore) requireTrust(match string, isAdded bool, expected record.Trust) {
+func (s *testStore) requireTrust(match cluster.MatchKey, isAdded bool, expected record.Trust) {
 	s.t.Helper()
-	requireEqual(s.t, "trust of "+match, testenv.Must(s.GetTrust(match, isAdded))(s.t), expected)
+	requireEqual(s.t, "trust of "+string(match), testenv.Must(s.GetTrust(match, isAdded))(s.t), expected)
 }
 
 func requireEqual[T any](t *testing.T, name string, actual, expected T) {
@@ -135,7 +136,7 @@ func requireErrorIs(t *testing.T, err, expected error) {
 	}
 }
 
-func (s *testStore) deleteMatch(match string) {
+func (s *testStore) deleteMatch(match cluster.MatchKey) {
 	s.t.Helper()
 	testenv.RequireNoError(s.t, s.Merge(s.t.Context(), record.Record{Type: record.TypeTombstone, Match: match}))
 	testenv.RequireNoError(s.t, s.Reclaim(s.t.Context()))

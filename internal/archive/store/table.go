@@ -1,9 +1,14 @@
 package store
 
 import (
+	"slices"
+	"strings"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -35,7 +40,7 @@ type matchState struct {
 
 // table is the in-memory index of the records between two checkpoints.
 type table struct {
-	matches map[string]*matchState
+	matches map[cluster.MatchKey]*matchState
 	// segments holds the sizes of the segments written to, and their added frame bytes.
 	segments     map[uint32]segmentUsage
 	end          position
@@ -46,11 +51,11 @@ type table struct {
 }
 
 func newTable() *table {
-	return &table{matches: map[string]*matchState{}, segments: map[uint32]segmentUsage{}}
+	return &table{matches: map[cluster.MatchKey]*matchState{}, segments: map[uint32]segmentUsage{}}
 }
 
 // loadMatch returns the match's state in the active table. It requires the write lock.
-func (s *Store) loadMatch(match string) (*matchState, error) {
+func (s *Store) loadMatch(match cluster.MatchKey) (*matchState, error) {
 	if state := s.active.matches[match]; state != nil {
 		return state, nil
 	}
@@ -88,13 +93,42 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 }
 
 // GetSummary returns the summary of the durable records of match.
-func (s *Store) GetSummary(match string) (record.Summary, error) {
+func (s *Store) GetSummary(match cluster.MatchKey) (record.Summary, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.readSummary(match)
 }
 
-func (s *Store) readSummary(match string) (summary record.Summary, err error) {
+// ListMatches returns, in order, the first limit keys after after that start with prefix and have a record.
+func (s *Store) ListMatches(prefix string, after cluster.MatchKey, limit int) ([]cluster.MatchKey, error) {
+	var keys []cluster.MatchKey
+	s.mutex.RLock()
+	for _, recent := range []*table{s.active, s.frozen} {
+		for key, state := range recent.matches {
+			if key > after && strings.HasPrefix(string(key), prefix) && !state.summary.IsEmpty() {
+				keys = append(keys, key)
+			}
+		}
+	}
+	s.mutex.RUnlock()
+	iterator, err := s.index.database.NewIter(&pebble.IterOptions{
+		LowerBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix)), UpperBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix+"\xff")),
+	})
+	if err != nil {
+		return nil, err
+	}
+	iterator.SeekGE(newMatchEndKey(prefixSummary, after))
+	for count := 0; count < limit && iterator.Valid(); iterator.Next() {
+		if key := iterator.Key(); string(iterator.Value()) != "{}" { // a refused record leaves an empty summary
+			keys, count = append(keys, cluster.MatchKey(key[1:len(key)-1])), count+1
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), limit)], iterator.Close()
+}
+
+func (s *Store) readSummary(match cluster.MatchKey) (summary record.Summary, err error) {
 	if states := s.listStates(match); len(states) > 0 {
 		return states[0].summary.Clone(), nil
 	}
@@ -104,7 +138,7 @@ func (s *Store) readSummary(match string) (summary record.Summary, err error) {
 
 // listStates returns the match's states, newest first. It requires the read lock.
 // Readers consult the tables before the index, so they miss nothing that moves.
-func (s *Store) listStates(match string) []*matchState {
+func (s *Store) listStates(match cluster.MatchKey) []*matchState {
 	var states []*matchState
 	for _, candidate := range []*table{s.active, s.frozen} {
 		if state := candidate.matches[match]; state != nil {

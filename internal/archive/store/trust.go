@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 )
 
 // After each start the node surveys the matches that are assigned to it, and stores
@@ -23,7 +24,7 @@ type identity struct {
 func (s *Store) IsSurveyed() bool { return s.isSurveyed.Load() }
 
 // GetTrust returns the trust of match. isAdded says that this node replaced another in it.
-func (s *Store) GetTrust(match string, isAdded bool) (record.Trust, error) {
+func (s *Store) GetTrust(match cluster.MatchKey, isAdded bool) (record.Trust, error) {
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
 	return s.readTrust(match, isAdded)
@@ -36,13 +37,13 @@ type storedTrust struct {
 	WasReconciled bool `json:"was_reconciled,omitempty"`
 }
 
-func (s *Store) readStoredTrust(match string) (storedTrust, error) {
+func (s *Store) readStoredTrust(match cluster.MatchKey) (storedTrust, error) {
 	stored := storedTrust{Limit: record.TrustFull}
 	err := s.index.readJSON(newMatchKey(prefixTrust, match), &stored)
 	return stored, err
 }
 
-func (s *Store) readTrust(match string, isAdded bool) (record.Trust, error) {
+func (s *Store) readTrust(match cluster.MatchKey, isAdded bool) (record.Trust, error) {
 	stored, err := s.readStoredTrust(match)
 	if err != nil || isAdded && !stored.WasReconciled {
 		return record.TrustNone, err
@@ -61,7 +62,7 @@ func (s *Store) getLoweredTrust() record.Trust {
 }
 
 // LowerTrust records that the node may have lost records of match.
-func (s *Store) LowerTrust(match string) error {
+func (s *Store) LowerTrust(match cluster.MatchKey) error {
 	if err := s.checkReserve(); err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func (s *Store) FinishSurvey() error {
 
 // RestoreTrust gives match record.TrustFull. peers is the union of the summaries that
 // all peers returned after the survey, and the caller has merged its records.
-func (s *Store) RestoreTrust(match string, peers *record.Summary) error {
+func (s *Store) RestoreTrust(match cluster.MatchKey, peers *record.Summary) error {
 	if err := s.checkReserve(); err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (s *Store) RestoreTrust(match string, peers *record.Summary) error {
 	return s.index.database.LogData(nil, pebble.Sync) // or a crash would take the node's vote away again
 }
 
-func (s *Store) writeFullTrust(match string, peers *record.Summary) error {
+func (s *Store) writeFullTrust(match cluster.MatchKey, peers *record.Summary) error {
 	s.mutex.RLock() // excludes forgetFrame
 	defer s.mutex.RUnlock()
 	held, err := s.readSummary(match)

@@ -25,14 +25,14 @@ func (a *Agent) LookupMatch(ctx context.Context, match string) (record cluster.M
 
 // EndMatch marks match as ended. It is idempotent, and fails with
 // CodeEncoderReplaced if the match has an epoch above that of the last frame.
-func (a *Agent) EndMatch(ctx context.Context, match string, last protocol.FrameID) error {
-	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/end", &EndRequest{FrameID: last}, nil)
+func (a *Agent) EndMatch(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(match.Name())+"/end", &EndRequest{Key: match, FrameID: last}, nil)
 }
 
 // VerifyEpoch fails with CodeEncoderReplaced if match has an epoch above epoch. After
 // it has succeeded, no grant relies on a fence that preceded the call.
-func (a *Agent) VerifyEpoch(ctx context.Context, match string, epoch uint32) error {
-	return a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/verify", &VerifyRequest{Epoch: epoch}, nil)
+func (a *Agent) VerifyEpoch(ctx context.Context, match cluster.MatchKey, epoch uint32) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(match.Name())+"/verify", &VerifyRequest{Key: match, Epoch: epoch}, nil)
 }
 
 // DeleteMatch replaces the record of an ended match with a tombstone. It is

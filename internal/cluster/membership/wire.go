@@ -64,12 +64,14 @@ type MatchReply struct {
 
 // EndRequest is the body of POST MatchesPath/{match}/end.
 type EndRequest struct {
-	protocol.FrameID // the last frame
+	Key              cluster.MatchKey `json:"key"`
+	protocol.FrameID                  // the last frame
 }
 
 // VerifyRequest is the body of POST MatchesPath/{match}/verify.
 type VerifyRequest struct {
-	Epoch uint32 `json:"epoch"`
+	Key   cluster.MatchKey `json:"key"`
+	Epoch uint32           `json:"epoch"`
 }
 
 // MatchPage answers GET MatchesPath?archive=&after=.

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	current = cluster.Assignment{Match: "final", Epoch: 2, TimestampBase: 10e6, Archives: []string{"a", "b", "c"}}
+	current = cluster.Assignment{Match: "final", Epoch: 2, TimestampBase: 10e6, ReplicaSet: cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}}
 
 	publishing  = OriginEvidence{Live: true, Status: &protocol.EncoderStatus{Epoch: 2, Publishing: true}}
 	stopped     = OriginEvidence{Live: true, Status: &protocol.EncoderStatus{Epoch: 2, LastTimestamp: 30e6}}

@@ -11,9 +11,6 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// maxEndQueryCount keeps one request well within a node's size limit and nodeapi.ResponseTimeout.
-const maxEndQueryCount = 1000
-
 // FindEndedMatches returns, by match, the last frame of each epoch that has an end
 // marker on a node that answers. It seals nothing. One marker suffices, because only the
 // encoder's End creates one.
@@ -42,10 +39,10 @@ func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assign
 // findEndsOnNode stops at the first request that fails.
 func (s *Service) findEndsOnNode(ctx context.Context, node string, matches []cluster.Assignment) map[string]protocol.FrameID {
 	ended := map[string]protocol.FrameID{}
-	for page := range slices.Chunk(matches, maxEndQueryCount) {
+	for page := range slices.Chunk(matches, nodeapi.MaxBatchSize) {
 		queries := make([]nodeapi.ReplicaQuery, len(page))
 		for index, match := range page {
-			queries[index].Match = match.Match
+			queries[index].Match = match.Key()
 		}
 		response := <-nodeapi.CallNodes[[]nodeapi.Replica](ctx, s.nodes, []string{node}, nodeapi.ReplicasPath, queries)
 		if response.Err != nil || len(response.Body) != len(page) {

@@ -27,6 +27,7 @@ var (
 // plan is what the nodes held of a match when its replay began.
 type plan struct {
 	nodes     *nodeapi.Client
+	key       cluster.MatchKey
 	info      protocol.ReplayInfo
 	requested interval
 	union     record.Summary
@@ -62,7 +63,7 @@ func (s *Service) createPlan(ctx context.Context, match *cluster.MatchRecord, re
 	}
 	answers := s.queryReplicas(ctx, match)
 	p := &plan{
-		nodes: s.nodes, info: protocol.ReplayInfo{Match: match.Match, State: match.State}, requested: requested,
+		nodes: s.nodes, key: match.Key(), info: protocol.ReplayInfo{Match: match.Match, State: match.State}, requested: requested,
 		union: nodeapi.MergeSummaries(answers.replicas), sources: answers.replicas, lastEpoch: match.Epoch, firstSequence: 1,
 	}
 	if !answers.canDeny() {
@@ -133,7 +134,7 @@ func (p *plan) findStart(ctx context.Context) error {
 	}
 	epoch := &p.epochs[p.firstIndex]
 	timestamp := min(from-epoch.shift, epoch.limit-time.Microsecond)
-	query := nodeapi.KeyframeQuery{Match: p.info.Match, Epoch: epoch.Epoch, Timestamp: protocol.ToMicroseconds(timestamp)}
+	query := nodeapi.KeyframeQuery{Match: p.key, Epoch: epoch.Epoch, Timestamp: protocol.ToMicroseconds(timestamp)}
 	var nodes []string
 	for _, source := range p.sources {
 		nodes = append(nodes, source.Node)
@@ -194,7 +195,7 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 		if sequences.First != expected && p.quorumError != nil {
 			return p.quorumError
 		}
-		query := nodeapi.FramesQuery{Match: p.info.Match, Epoch: s.epoch.Epoch, Range: sequences}
+		query := nodeapi.FramesQuery{Match: p.key, Epoch: s.epoch.Epoch, Range: sequences}
 		if err := p.nodes.ReadFrames(ctx, p.sources, query, s.writeFrame); err != nil {
 			return err
 		}

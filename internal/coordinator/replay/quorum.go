@@ -64,7 +64,7 @@ func isSelfContained(summary *record.Summary, lastEpoch uint32) bool {
 
 // queryReplicas returns as soon as further answers could add no saved frame.
 func (s *Service) queryReplicas(ctx context.Context, match *cluster.MatchRecord) *quorum {
-	queries := []nodeapi.ReplicaQuery{{Match: match.Match, AddedArchives: match.AddedArchives}}
+	queries := []nodeapi.ReplicaQuery{nodeapi.NewReplicaQuery(&match.Assignment)}
 	responses := nodeapi.CallNodes[[1]nodeapi.Replica](ctx, s.nodes, match.Archives, nodeapi.ReplicasPath, queries)
 	answers := &quorum{nodeCount: len(match.Archives)}
 	for range match.Archives {
@@ -84,8 +84,7 @@ func (s *Service) queryReplicas(ctx context.Context, match *cluster.MatchRecord)
 func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (last protocol.Microseconds, err error) {
 	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
-	request := nodeapi.SealRequest{Epoch: match.Epoch}
-	request.Match, request.AddedArchives = match.Match, match.AddedArchives
+	request := nodeapi.SealRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment), Epoch: match.Epoch}
 	answers := s.sendSeal(ctx, match.Archives, request)
 	union := nodeapi.MergeSummaries(answers.replicas)
 	for _, epoch := range union.Epochs {

@@ -94,15 +94,14 @@ func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamC
 		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
 		lastSequence: savedThrough, needsKeyframe: savedThrough == 0,
 	}
-	w.SetArchives(assignment.Archives, assignment.AddedArchives)
+	w.SetArchives(assignment.ReplicaSet)
 	return w
 }
 
-// SetArchives sends the unsaved frames, and all later ones, to archives. It voids the
-// pending votes. The arguments are the fields of a cluster.Assignment of the same epoch.
-func (w *Writer) SetArchives(archives, addedArchives []string) {
-	start := newEntry(record.NewEpoch(w.assignment.Match, w.assignment.Epoch, &record.Descriptor{
-		Config: w.config, TimestampBase: w.assignment.TimestampBase, AddedArchives: addedArchives, Nonce: w.assignment.Nonce,
+// SetArchives sends the unsaved frames, and all later ones, to archives. It voids the pending votes.
+func (w *Writer) SetArchives(archives cluster.ReplicaSet) {
+	start := newEntry(record.NewEpoch(w.assignment.Key(), w.assignment.Epoch, &record.Descriptor{
+		Config: w.config, TimestampBase: w.assignment.TimestampBase, ReplicaSet: archives, Origins: w.assignment.Origins, Nonce: w.assignment.Nonce,
 	}))
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
@@ -111,7 +110,7 @@ func (w *Writer) SetArchives(archives, addedArchives []string) {
 	}
 	w.detachReplicas()
 	w.start = start
-	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives))) {
+	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives.Archives))) {
 		added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: 1 << index}
 		w.replicas = append(w.replicas, added)
 		added.link.replicas[added] = struct{}{}
@@ -133,7 +132,7 @@ func (w *Writer) detachReplicas() {
 // sequence that is not above all earlier ones. After a skipped sequence or a full
 // buffer, saving continues at a keyframe.
 func (w *Writer) Append(frame *protocol.Frame) {
-	added := newEntry(record.Record{Type: record.TypeFrame, Match: w.assignment.Match, Frame: *frame})
+	added := newEntry(record.Record{Type: record.TypeFrame, Match: w.assignment.Key(), Frame: *frame})
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	if w.isClosed || w.isFinishing || frame.Sequence <= w.lastSequence {
@@ -186,7 +185,7 @@ func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
 	w.replicator.mutex.Lock()
 	if !w.isClosed && !w.isFinishing {
 		w.isFinishing = true
-		w.addEntry(newEntry(record.NewMarker(record.TypeEnd, w.assignment.Match, last)))
+		w.addEntry(newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last)))
 	}
 	w.replicator.mutex.Unlock()
 	select {

@@ -45,11 +45,11 @@ type Host[M Match] struct {
 	GetRoleUtilization func() float64
 
 	lingerPeriod time.Duration
-	createMatch  func(id string) M
+	createMatch  func(key cluster.MatchKey) M
 	failures     chan error
 
 	mutex   sync.Mutex
-	entries map[string]*entry[M] // guarded by mutex
+	entries map[cluster.MatchKey]*entry[M] // guarded by mutex
 }
 
 type entry[M Match] struct {
@@ -58,7 +58,7 @@ type entry[M Match] struct {
 }
 
 // New returns a host that closes a match after lingerPeriod without use.
-func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod time.Duration, createMatch func(id string) M) (*Host[M], error) {
+func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod time.Duration, createMatch func(key cluster.MatchKey) M) (*Host[M], error) {
 	engine, err := fanout.New(config,
 		fanout.Environment{NodeID: nodeRuntime.Self.ID, Logger: nodeRuntime.Logger, Metrics: nodeRuntime.Metrics})
 	if err != nil {
@@ -66,7 +66,7 @@ func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod 
 	}
 	h := &Host[M]{
 		Runtime: nodeRuntime, Engine: engine, lingerPeriod: lingerPeriod, createMatch: createMatch,
-		failures: make(chan error, 1), entries: map[string]*entry[M]{},
+		failures: make(chan error, 1), entries: map[cluster.MatchKey]*entry[M]{},
 	}
 	metrics := promauto.With(h.Metrics)
 	metrics.NewCounterFunc(prometheus.CounterOpts{
@@ -144,22 +144,22 @@ func (h *Host[M]) VerifyAssignment(purpose auth.Purpose, signed, match string) (
 	return assignment, err
 }
 
-// HasMatch reports whether AcquireMatch would find the match with id.
-func (h *Host[M]) HasMatch(id string) bool {
+// HasMatch reports whether AcquireMatch would find the match with key.
+func (h *Host[M]) HasMatch(key cluster.MatchKey) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.entries[id] != nil
+	return h.entries[key] != nil
 }
 
-// AcquireMatch returns the match with id, creating it if needed. It stays open
+// AcquireMatch returns the match with key, creating it if needed. It stays open
 // for at least the linger period.
-func (h *Host[M]) AcquireMatch(id string) M {
+func (h *Host[M]) AcquireMatch(key cluster.MatchKey) M {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	e := h.entries[id]
+	e := h.entries[key]
 	if e == nil {
-		e = &entry[M]{match: h.createMatch(id)}
-		h.entries[id] = e
+		e = &entry[M]{match: h.createMatch(key)}
+		h.entries[key] = e
 	}
 	e.usedAt = clock.Now()
 	return e.match

@@ -32,7 +32,7 @@ const (
 )
 
 // NewFrame returns a frame of an L1T2 stream, with a payload that no other frame has.
-func NewFrame(match string, epoch, sequence uint32) protocol.Frame {
+func NewFrame[Match ~string](match Match, epoch, sequence uint32) protocol.Frame {
 	var frame protocol.Frame
 	frame.Epoch, frame.Sequence, frame.Timestamp = epoch, sequence, time.Duration(sequence-1)*FrameInterval
 	switch index := (sequence - 1) % GOPFrameCount; {

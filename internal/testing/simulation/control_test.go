@@ -27,7 +27,7 @@ func (w *world) issueTicket() protocol.Ticket {
 }
 
 func (w *world) issueGrant() (protocol.Grant, error) {
-	next := cluster.Assignment{Match: w.match, Epoch: 1, Archives: []string{"archive"}}
+	next := cluster.Assignment{Match: w.match, Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: []string{"archive"}}}
 	if len(w.assignments) > 0 {
 		var err error
 		if next, err = w.planNextEpoch(w.getAssignment()); err != nil {

@@ -75,7 +75,7 @@ func newScaleModel(scale int) *scaleModel {
 	}
 	for index := range scale * targetMatchCount {
 		selector, match := drawItem(m.random, selectors...), fmt.Sprint("match-", index)
-		m.assignments[match] = cluster.Assignment{Origins: selector.ChooseOrigins(origins, nil), Archives: selector.ChooseArchives(archives, nil)}
+		m.assignments[match] = cluster.Assignment{Origins: selector.ChooseOrigins(origins, nil), ReplicaSet: cluster.ReplicaSet{Archives: selector.ChooseArchives(archives, nil)}}
 		for _, id := range m.assignments[match].Origins {
 			m.nodes[id].subscriptions[match] = &scaleSubscription{}
 		}

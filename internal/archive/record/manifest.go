@@ -1,0 +1,93 @@
+package record
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Manifest is the part of the coordinators' record that a match's frames do not imply.
+// Its slices are immutable.
+type Manifest struct {
+	cluster.ReplicaSet
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// EndedAt is when the match ended or was abandoned with LastFrame as its last stored
+	// frame. A later frame voids it, because an abandoned match can become live again.
+	EndedAt   time.Time        `json:"ended_at,omitzero"`
+	LastFrame protocol.FrameID `json:"last_frame,omitzero"`
+}
+
+// DescribeMatch returns the manifest of match, whose records have the summary stored.
+func DescribeMatch(match *cluster.MatchRecord, stored *Summary) Manifest {
+	manifest := Manifest{ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt}
+	if match.State == protocol.MatchEnded {
+		manifest.EndedAt, manifest.LastFrame = match.EndedAt, stored.GetLastFrame()
+	}
+	return manifest
+}
+
+// NewManifest returns a record of TypeManifest.
+func NewManifest(match cluster.MatchKey, manifest Manifest) Record {
+	marker := Record{Type: TypeManifest, Match: match}
+	marker.Payload, _ = json.Marshal(manifest) // its times were decoded from JSON
+	return marker
+}
+
+// parseManifest returns the zero Manifest for an invalid payload.
+func (r *Record) parseManifest() (manifest Manifest) {
+	if json.Unmarshal(r.Payload, &manifest) != nil {
+		return Manifest{}
+	}
+	return manifest
+}
+
+// merge keeps the later value of each part. Of two replica sets with one version it keeps
+// the first, so that at most one of them is stored by all nodes that they share.
+func (m *Manifest) merge(other Manifest) (isChanged bool) {
+	if len(other.Archives) == 0 {
+		return false
+	}
+	if len(m.Archives) == 0 || other.Version > m.Version {
+		m.ReplicaSet, isChanged = other.ReplicaSet, true
+	}
+	if m.StartedAt.IsZero() && !other.StartedAt.IsZero() {
+		m.StartedAt, isChanged = other.StartedAt, true
+	}
+	if cmp.Or(other.LastFrame.Compare(m.LastFrame), other.EndedAt.Compare(m.EndedAt)) > 0 {
+		m.EndedAt, m.LastFrame, isChanged = other.EndedAt, other.LastFrame, true
+	}
+	return isChanged
+}
+
+// GetReplicaSet returns the latest replica set that the manifest or an epoch names. It
+// has no Archives for a match of segment format 1 that was never reconciled since.
+func (s *Summary) GetReplicaSet() cluster.ReplicaSet {
+	latest := s.Manifest.ReplicaSet
+	for _, epoch := range s.Epochs {
+		if start := epoch.Descriptor; start != nil && (len(latest.Archives) == 0 || start.Version > latest.Version) {
+			latest = start.ReplicaSet
+		}
+	}
+	return latest
+}
+
+// GetLastFrame returns the highest frame, or zero without one.
+func (s *Summary) GetLastFrame() protocol.FrameID {
+	for _, epoch := range slices.Backward(s.Epochs) {
+		if count := len(epoch.Frames); count > 0 {
+			return protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames[count-1].Last}
+		}
+	}
+	return protocol.FrameID{}
+}
+
+// HasFrames reports whether s has every frame of other.
+func (s *Summary) HasFrames(other *Summary) bool {
+	return !slices.ContainsFunc(other.Epochs, func(epoch EpochSummary) bool {
+		return len(epoch.Frames.Subtract(s.GetEpoch(epoch.Epoch).Frames)) > 0
+	})
+}
