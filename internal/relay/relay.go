@@ -58,7 +58,8 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	r.ServeRelays(r.admitChild)
 	r.Go(func() error {
 		return r.Engine.Serve(r.PublicListener, fanout.ListenerConfig{
-			Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest, Admit: r.admitViewer,
+			Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
+			Authorize: r.authorizeViewer, Admit: r.admitViewer,
 		})
 	})
 	return r.Supervise(ctx, maintenanceInterval, func() { r.maintainMatches(ctx) }, func() bool {
@@ -67,10 +68,15 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	})
 }
 
-func (r *relay) admitViewer(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
+func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) error {
 	if err := r.Security.VerifyToken(subscribe.Token, auth.ScopeWatch, subscribe.Match); err != nil {
-		return nil, err
+		return err
 	}
+	_, err := r.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
+	return err
+}
+
+func (r *relay) admitViewer(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
 	return r.admitSubscriber(subscribe, subscribe.Paused)
 }
 

@@ -73,8 +73,8 @@ func (a *admission) countSessions() int64 {
 }
 
 // countSpareDescriptors returns how many handshakes may be pending.
-func (a *admission) countSpareDescriptors() int {
-	return max(int(engineDescriptorShare*a.descriptorLimit)-int(a.countSessions()), 1)
+func (a *admission) countSpareDescriptors(standbyCount int) int {
+	return max(int(engineDescriptorShare*a.descriptorLimit)-int(a.countSessions())-standbyCount, 1)
 }
 
 func (a *admission) getUtilization(r resource) float64 {
@@ -158,6 +158,15 @@ func (a *admission) checkCapacity(class admissionClass) error {
 		return a.recordRefusal(r)
 	}
 	return nil
+}
+
+// checkStandby is checkCapacity for one of standbyCount standbys, which get the
+// descriptors that sessions leave.
+func (a *admission) checkStandby(standbyCount int64) error {
+	if float64(a.countSessions()+standbyCount) >= viewerDescriptorShare*a.descriptorLimit {
+		return a.recordRefusal(resourceDescriptors)
+	}
+	return a.checkCapacity(resumingViewer)
 }
 
 // checkThroughput is checkCapacity for a session that resumes after a long pause.

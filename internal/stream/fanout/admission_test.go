@@ -74,7 +74,7 @@ func TestBurstIsAdmittedUpToEachLimit(t *testing.T) {
 	requireEqual(t, "viewers in 1 Gbit/s", admitUntilRefused(t, newAdmission(Config{MaxEgressMbps: 1000}, 8, 1<<20), resourceEgress), 400)
 	a := newAdmission(Config{}, 8, 1000)
 	requireEqual(t, "viewers in 1,000 descriptors", admitUntilRefused(t, a, resourceDescriptors), 850)
-	requireEqual(t, "spare descriptors", a.countSpareDescriptors(), 100)
+	requireEqual(t, "spare descriptors", a.countSpareDescriptors(0), 100)
 	testenv.RequireNoError(t, a.admitSession(Relays, &protocol.Subscribe{}, defaultByteRate))
 }
 

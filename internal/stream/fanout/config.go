@@ -111,9 +111,12 @@ type ListenerConfig struct {
 	TLS *tls.Config
 	// CheckRequest, if not nil, judges the Host and Origin headers.
 	CheckRequest func(host, origin string) error
-	// Admit authorizes a subscriber and returns its stream. It may set
-	// Accept.Encoder. It runs outside the event loops and may block. Its error is
-	// sent to the client through protocol.AsError.
+	// Authorize, if not nil, checks a subscriber's credentials before Admit, and enables
+	// standby connections. Without it a standby is an ordinary paused subscriber.
+	Authorize func(*protocol.Subscribe) error
+	// Admit returns a subscriber's stream. It may set Accept.Encoder. For a standby it
+	// runs in an event loop, at Resume and without the token, and must not wait for I/O.
+	// The errors of both functions are sent to the client through protocol.AsError.
 	Admit func(*protocol.Subscribe, *protocol.Accept) (*Stream, error)
 }
 

@@ -47,6 +47,8 @@ type Engine struct {
 	handshakes handshakePool
 	gate       *keyExchangeGate
 	counters   engineCounters
+	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
+	standbyStream *Stream
 
 	lastSessionID atomic.Uint64
 	// drainTime is the clock reading at Drain, or scheduler.Never.
@@ -81,6 +83,8 @@ func New(config Config, environment Environment) (*Engine, error) {
 	}
 	e.gate = newKeyExchangeGate(coreCount, e.admission, e.getQueueDelay)
 	e.drainTime.Store(int64(scheduler.Never))
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	e.standbyStream = e.NewStream("", StreamHooks{})
 	for range coreCount {
 		e.workspaces = append(e.workspaces, new(workspace))
 	}
@@ -93,7 +97,6 @@ func New(config Config, environment Environment) (*Engine, error) {
 			return nil, fmt.Errorf("register the fan-out metrics: %w", err)
 		}
 	}
-	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.tasks.Go(e.runMaintenance)
 	return e, nil
 }
@@ -135,8 +138,8 @@ func (e *Engine) Close() {
 
 // Stats is a summary of the engine's load.
 type Stats struct {
-	// ViewerCount and RelayCount count connections, paused ones included.
-	ViewerCount, RelayCount int
+	// ViewerCount and RelayCount count subscriptions, paused ones included.
+	ViewerCount, RelayCount, StandbyCount int
 	// EgressBytes is the total written to subscribers' sockets.
 	EgressBytes uint64
 	// Utilization is the used fraction of the scarcest resource, the network's estimated limit included.
@@ -148,11 +151,12 @@ type Stats struct {
 // Stats returns the current load.
 func (e *Engine) Stats() Stats {
 	stats := Stats{
-		ViewerCount: int(e.admission.sessionCounts[Viewers].Load()),
-		RelayCount:  int(e.admission.sessionCounts[Relays].Load()),
-		EgressBytes: e.sumWork().byteCount,
-		Utilization: e.admission.getHighestUtilization(),
-		Drops:       map[string]uint64{},
+		ViewerCount:  int(e.admission.sessionCounts[Viewers].Load()),
+		RelayCount:   int(e.admission.sessionCounts[Relays].Load()),
+		StandbyCount: e.standbyStream.SubscriberCount(),
+		EgressBytes:  e.sumWork().byteCount,
+		Utilization:  e.admission.getHighestUtilization(),
+		Drops:        map[string]uint64{},
 	}
 	for reason := range scheduler.DropReasonCount {
 		if count := e.counters.drops[reason].Load(); count > 0 {
@@ -168,6 +172,8 @@ func (e *Engine) getQueueDelay() (longest time.Duration) {
 	}
 	return longest
 }
+
+func (e *Engine) isDraining() bool { return e.drainTime.Load() != int64(scheduler.Never) }
 
 func (e *Engine) isClosed() bool { return e.ctx.Err() != nil }
 

@@ -94,7 +94,9 @@ func newFixture(t *testing.T, config Config, secure bool) *fixture {
 		testenv.RequireNoError(t, err)
 		f.addresses[kind] = listener.Addr().String()
 		listeners.Go(func() {
-			err := f.engine.Serve(listener, ListenerConfig{Kind: kind, TLS: serverTLS, CheckRequest: checkTestOrigin, Admit: f.engine.findTestStream})
+			err := f.engine.Serve(listener, ListenerConfig{
+				Kind: kind, TLS: serverTLS, CheckRequest: checkTestOrigin, Authorize: checkTestToken, Admit: f.engine.findTestStream,
+			})
 			if err != nil {
 				t.Errorf("Serve: %v", err)
 			}
@@ -115,6 +117,13 @@ func checkTestOrigin(_, origin string) error {
 	return nil
 }
 
+func checkTestToken(subscribe *protocol.Subscribe) error {
+	if subscribe.Token == "expired" {
+		return protocol.Errorf(protocol.CodeUnauthorized, "the token has expired")
+	}
+	return nil
+}
+
 func (e *Engine) findTestStream(subscribe *protocol.Subscribe, _ *protocol.Accept) (*Stream, error) {
 	for _, stream := range e.listStreams() {
 		if stream.match == subscribe.Match {
@@ -131,7 +140,7 @@ func (f *fixture) checkTotalsAreZero() {
 		"unsent bytes": a.unsentBytes.Load(), "ring bytes": f.engine.ringBudget.UsedBytes(),
 		"handshakes": int64(f.engine.handshakes.countPending()), "CPU tokens": int64(len(f.engine.gate.cpuTokens)),
 		"watchers": int64(len(f.stream.watchers)), "viewers": int64(f.stream.audience.viewerCount),
-		"struggling viewers": int64(f.stream.audience.strugglingCount),
+		"struggling viewers": int64(f.stream.audience.strugglingCount), "standbys": f.engine.standbyStream.subscriberCount.Load(),
 	} {
 		if total != 0 {
 			f.t.Errorf("%s = %d after Close; expected 0", name, total)

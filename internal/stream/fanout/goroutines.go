@@ -59,8 +59,9 @@ func (d *goroutineDriver) stop() { d.goroutines.Wait() }
 func (d *goroutineDriver) runSession(s *session, inputArrived signal) {
 	defer s.finish()
 	streamChanged := newSignal()
-	s.stream.addWatcher(streamChanged)
-	defer s.stream.removeWatcher(streamChanged)
+	watched := s.stream
+	watched.addWatcher(streamChanged)
+	defer func() { watched.removeWatcher(streamChanged) }()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for s.phase != phaseClosed {
@@ -77,6 +78,12 @@ func (d *goroutineDriver) runSession(s *session, inputArrived signal) {
 		end := clock.Now()
 		w.busyTime.Add(int64(end - start))
 		d.workspaces <- w
+		if s.stream != watched {
+			watched.removeWatcher(streamChanged)
+			watched = s.stream
+			watched.addWatcher(streamChanged)
+			streamChanged.raise()
+		}
 
 		delay := s.getWakeTime() - end
 		if s.hasPendingWork() {

@@ -187,20 +187,10 @@ func (h *handshake) acceptSubscription() error {
 		Node: h.engine.nodeID, ClientTime: subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(clock.Now()),
 		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
 	}
-	// Checked before Admit too, so that a refused viewer starts no upstream subscription.
-	if err := h.checkAvailability(subscribe); err != nil {
-		return err
-	}
-	stream, err := h.config.Admit(subscribe, accept)
-	if err != nil {
+	if err := h.startSession(subscribe, accept, roundTrip); err != nil {
 		return protocol.AsError(err)
 	}
-	if err := s.start(clock.Now(), stream, subscribe, roundTrip); err != nil {
-		return err
-	}
-	if classifyAdmission(h.config.Kind, subscribe) == resumingViewer {
-		s.pacer = newCatchUpPacer()
-	}
+	s.ready = readable // the handshake may have buffered input
 	accept.State = s.sentState
 	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
 		return err
@@ -208,11 +198,19 @@ func (h *handshake) acceptSubscription() error {
 	return s.socket.SetDeadline(time.Time{})
 }
 
-func (h *handshake) checkAvailability(subscribe *protocol.Subscribe) error {
-	if h.engine.drainTime.Load() != int64(scheduler.Never) {
+func (h *handshake) startSession(subscribe *protocol.Subscribe, accept *protocol.Accept, roundTrip time.Duration) error {
+	if h.engine.isDraining() {
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is draining", h.engine.nodeID)
 	}
-	return h.engine.admission.checkCapacity(classifyAdmission(h.config.Kind, subscribe))
+	if authorize := h.config.Authorize; authorize != nil {
+		if err := authorize(subscribe); err != nil {
+			return err
+		}
+		if subscribe.Standby && subscribe.Paused {
+			return h.session.startStandby(clock.Now(), &standby{subscribe: subscribe, listener: h.config, handshakeRoundTrip: roundTrip})
+		}
+	}
+	return h.session.subscribe(clock.Now(), h.config, subscribe, accept, roundTrip)
 }
 
 // readSubscribe leaves any later input in the session's decoder.

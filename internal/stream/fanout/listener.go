@@ -57,7 +57,7 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 			_ = tcpConnection.Close()
 			continue
 		}
-		entry := e.handshakes.add(tcpConnection, min(maxPendingHandshakes, e.admission.countSpareDescriptors()))
+		entry := e.handshakes.add(tcpConnection, min(maxPendingHandshakes, e.admission.countSpareDescriptors(e.standbyStream.SubscriberCount())))
 		e.tasks.Go(func() { e.runHandshake(tcpConnection, entry, &config) })
 	}
 }

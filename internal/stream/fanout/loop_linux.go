@@ -81,9 +81,10 @@ func (l *loop) runSessions(start time.Duration) (drained bool) {
 // runSlot runs a session that has left the run queue, and schedules its next run.
 func (l *loop) runSlot(now time.Duration, index slotIndex) {
 	slot := &l.table.slots[index]
-	s := slot.session
+	s, stream := slot.session, slot.session.stream
 	s.pacer.update(now-s.phaseTime, l.isInStorm)
 	if s.run(now, l.workspace, slot.events); s.phase == phaseClosed {
+		l.table.leaveGroup(index, stream)
 		l.table.removeSession(index)
 		return
 	}
@@ -92,7 +93,12 @@ func (l *loop) runSlot(now time.Duration, index slotIndex) {
 		wakeTime: s.getWakeTime(), outputDelay: s.getOutputDelay(), priority: getPriority(s),
 		paused: !isPlaying, timersOnly: isPlaying && s.pacer.isHolding() && !s.socket.isBlocked(),
 	}
-	if s.hasPendingWork() {
+	if s.stream != stream {
+		l.table.leaveGroup(index, stream)
+		l.table.joinGroup(index, s.stream)
+	}
+	// A new stream may have changed before the table began to watch it.
+	if s.hasPendingWork() || s.stream != stream {
 		l.table.enqueueSlot(now, index)
 	}
 }
@@ -103,7 +109,7 @@ func getPriority(s *session) priority {
 		return priorityRelay
 	case s.pacer.isUrgent() && s.phase == phasePlaying, s.outputTruncated && s.class == classLive:
 		return priorityUrgent
-	case s.caughtUp:
+	case s.caughtUp, s.phase == phaseStandby:
 		return priorityLive
 	}
 	return priorityBehind

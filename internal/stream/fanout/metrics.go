@@ -106,6 +106,7 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	subscribersMetric = describeMetric("subscribers", "Open subscriptions, paused ones included.", "kind")
+	standbysMetric    = describeMetric("standbys", "Idle connections of viewers that watch through another relay.")
 	utilizationMetric = describeMetric("utilization_ratio", "Used fraction of a resource. At 1 new viewers are refused, or for network placed elsewhere.", "resource")
 	refusalsMetric    = describeMetric("refusals_total", "Subscribers refused because a resource was exhausted.", "resource")
 	handshakesMetric  = describeMetric("handshakes_total", "Finished handshakes.", "result")
@@ -162,6 +163,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter(writesMetric, totals.writeCount)
 	emitCounter(readsMetric, totals.readCount)
 	emitCounter(ignoredMetric, e.counters.ignoredKeyframeRequests.Load())
+	emitGauge(standbysMetric, float64(e.standbyStream.SubscriberCount()))
 	emitGauge(pendingMetric, float64(e.handshakes.countPending()))
 	emitGauge(queueDelayMetric, e.getQueueDelay().Seconds())
 	emitGauge(unsentMetric, float64(e.admission.unsentBytes.Load()))

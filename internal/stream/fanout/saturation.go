@@ -109,7 +109,7 @@ func (s *session) sampleDelay(now time.Duration) {
 // removeDelaySample counts a viewer that leaves with any excess delay, because
 // viewers move to another relay before most of them reach maxExcessDelay.
 func (s *session) removeDelaySample() {
-	isDelayed := s.sentState == protocol.StateHealthy && !s.sentEnd && s.subscriber.GetExcessDelay(clock.Now()) > 0
+	isDelayed := s.delay.isPrompt && s.sentState == protocol.StateHealthy && !s.sentEnd && s.subscriber.GetExcessDelay(clock.Now()) > 0
 	s.engine.admission.saturation.removeSample(&s.delay, isDelayed)
 }
 

@@ -109,6 +109,9 @@ func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
 // a frame after its deadline. It needs no workspace, so a driver may call it while
 // the session waits to run.
 func (s *session) enforceFrameDeadline(now time.Duration) {
+	if s.sendQueue.markCount == 0 {
+		return
+	}
 	margin, hasStopped := s.subscriber.GetTransmitMargin(now)
 	if s.phase == phaseClosed || now+margin < s.sendQueue.getCheckTime() {
 		return

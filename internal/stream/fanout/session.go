@@ -30,6 +30,8 @@ type phase uint8
 const (
 	phasePlaying phase = iota
 	phasePaused
+	// phaseStandby is authorized and has not subscribed. See standby.go.
+	phaseStandby
 	// phaseClosing waits for the peer to read the last message and close.
 	phaseClosing
 	// phaseClosed has no socket. The driver must call finish.
@@ -41,7 +43,8 @@ const (
 // of the driver at a time afterwards. It refers to no frame between runs.
 type session struct {
 	engine *Engine
-	stream *Stream // nil until start
+	// stream is nil until start or startStandby. A run that ends phaseStandby changes it.
+	stream *Stream
 	kind   Kind
 	phase  phase
 	// ready accumulates the driver's events until the session has acted on them.
@@ -62,10 +65,12 @@ type session struct {
 	phaseTime time.Duration
 	id        uint64
 
-	socket     socket
-	sendQueue  sendQueue
-	pacer      catchUpPacer
-	subscriber scheduler.Subscriber
+	socket    socket
+	sendQueue sendQueue
+	pacer     catchUpPacer
+	// Exactly one of subscriber and standby is set.
+	subscriber *scheduler.Subscriber
+	standby    *standby
 
 	decoder             wsframe.Decoder
 	inputLimiter        rate.Limiter
@@ -100,7 +105,23 @@ func (s *session) adaptsCongestionControl() bool {
 	return s.kind == Viewers && s.engine.config.CongestionControl == ""
 }
 
-// start admits the session to stream. Unless it returns an error, finish must follow.
+// subscribe admits an authorized session to its match. Unless it returns an error, finish must follow.
+func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request *protocol.Subscribe, accept *protocol.Accept, roundTrip time.Duration) error {
+	// Checked before Admit too, so that a refused viewer starts no upstream subscription.
+	class := classifyAdmission(s.kind, request)
+	if err := s.engine.admission.checkCapacity(class); err != nil {
+		return err
+	}
+	stream, err := listener.Admit(request, accept)
+	if err != nil {
+		return protocol.AsError(err)
+	}
+	if class == resumingViewer {
+		s.pacer = newCatchUpPacer()
+	}
+	return s.start(now, stream, request, roundTrip)
+}
+
 func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe, handshakeRoundTrip time.Duration) error {
 	byteRate := s.engine.admission.estimateByteRate(stream.ring.Snapshot())
 	if err := s.engine.admission.admitSession(s.kind, subscribe, byteRate); err != nil {
@@ -109,12 +130,12 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.engine.tasks.Add(1)
 	stream.subscriberCount.Add(1)
 	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
+	s.subscriber = new(scheduler.Subscriber)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
 		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip, TransportRoundTrip: s.socket.getMinRoundTrip(),
 	})
 	s.subscriber.SetPreviousRate(subscribe.LinkKbps)
-	s.ready = readable // the handshake may have buffered input
 	if subscribe.Paused {
 		s.enterPhase(now, phasePaused)
 	} else {
@@ -145,8 +166,12 @@ func (s *session) run(now time.Duration, w *workspace, events readiness) {
 	if s.phase != phaseClosed && s.ready&readable != 0 {
 		s.readInput(now)
 	}
-	if s.phase < phaseClosing {
+	switch s.phase {
+	case phasePlaying, phasePaused:
 		s.produceOutput(now)
+	case phaseStandby:
+		s.maintainStandby(now)
+	default:
 	}
 	if s.phase != phaseClosed && len(w.output) > 0 {
 		s.flushOutput(now)
@@ -173,6 +198,9 @@ func (s *session) getWakeTime() time.Duration {
 	wakeTime := s.sendQueue.getCheckTime()
 	if s.phase == phaseClosing {
 		return min(wakeTime, s.phaseTime+closeTimeout)
+	}
+	if s.phase == phaseStandby {
+		return s.phaseTime + standbyTimeout
 	}
 	outputTime := min(s.getHeartbeatTime(), s.nextSendTime, s.nextStatusTime+statusSlack)
 	return min(wakeTime, max(outputTime, s.lastOutputTime+s.getOutputDelay()-timerResolution))
@@ -209,7 +237,9 @@ func (s *session) finish() {
 	s.removeDelaySample()
 	s.setReservedRate(0)
 	s.engine.counters.closes[s.closeReason].Add(1)
-	s.engine.admission.sessionCounts[s.kind].Add(-1)
+	if s.standby == nil {
+		s.engine.admission.sessionCounts[s.kind].Add(-1)
+	}
 	s.stream.subscriberCount.Add(-1)
 	s.engine.tasks.Done()
 }

@@ -111,6 +111,9 @@ func (s *session) handleFrame(now time.Duration, opCode ws.OpCode, payload []byt
 }
 
 func (s *session) handleMessage(now time.Duration, data []byte) error {
+	if s.phase == phaseStandby {
+		return s.handleStandbyMessage(now, data)
+	}
 	if protocol.GetType(data) == protocol.TypeAck {
 		ack, err := protocol.ParseAck(data)
 		if err != nil {
@@ -124,10 +127,7 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 	}
 	switch message := message.(type) {
 	case *protocol.Ping:
-		pong := &s.socket.workspace.pong
-		// now may precede the Ping's arrival, which would make frames look too young.
-		*pong = protocol.Pong{ClientTime: message.ClientTime, ServerTime: clock.Now(), Newest: s.stream.getNewest()}
-		s.writeMessage(pong)
+		s.answerPing(message)
 	case *protocol.Pause:
 		if s.phase == phasePlaying {
 			s.enterPhase(now, phasePaused)
@@ -143,6 +143,13 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 		return protocol.Errorf(protocol.CodeBadRequest, "a subscriber cannot send a message of type %d after Subscribe", data[0])
 	}
 	return nil
+}
+
+func (s *session) answerPing(ping *protocol.Ping) {
+	pong := &s.socket.workspace.pong
+	// now may precede the Ping's arrival, which would make frames look too young.
+	*pong = protocol.Pong{ClientTime: ping.ClientTime, ServerTime: clock.Now(), Newest: s.stream.getNewest()}
+	s.writeMessage(pong)
 }
 
 func (s *session) resumeDelivery(now time.Duration, cursor protocol.Cursor) error {

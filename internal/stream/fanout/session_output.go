@@ -55,9 +55,14 @@ func (s *session) produceOutput(now time.Duration) {
 	}
 	w := s.socket.workspace
 	if state := s.getSourceState(now, status); state != s.sentState || len(w.output) == 0 && now >= s.getHeartbeatTime() {
-		s.sentState, w.heartbeat = state, protocol.Heartbeat{State: state, Newest: s.stream.getNewest()}
-		s.writeMessage(&w.heartbeat)
+		s.writeHeartbeat(state)
 	}
+}
+
+func (s *session) writeHeartbeat(state protocol.SourceState) {
+	w := s.socket.workspace
+	s.sentState, w.heartbeat = state, protocol.Heartbeat{State: state, Newest: s.stream.getNewest()}
+	s.writeMessage(&w.heartbeat)
 }
 
 func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {

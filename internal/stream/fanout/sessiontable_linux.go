@@ -144,20 +144,14 @@ func (t *sessionTable) enqueueSlot(now time.Duration, index slotIndex) {
 
 func (t *sessionTable) addSession(now time.Duration, s *session) {
 	s.pacer.update(now-s.phaseTime, false) // for getPriority
-	group := t.groups[s.stream]
-	if group == nil {
-		group = &streamGroup{table: t}
-		t.groups[s.stream] = group
-		s.stream.addWatcher(group)
-	}
 	index := slotIndex(len(t.slots))
 	if last := len(t.freeSlots) - 1; last >= 0 {
 		index, t.freeSlots = t.freeSlots[last], t.freeSlots[:last]
 	} else {
 		t.slots = append(t.slots, slot{})
 	}
-	t.slots[index] = slot{session: s, schedule: schedule{wakeTime: scheduler.Never, priority: getPriority(s)}, memberIndex: int32(len(group.members))}
-	group.members = append(group.members, index)
+	t.slots[index] = slot{session: s, schedule: schedule{wakeTime: scheduler.Never, priority: getPriority(s)}}
+	t.joinGroup(index, s.stream)
 	if err := t.poller.AddSocket(s.socket.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET, int32(index)); err != nil {
 		s.engine.logger.Warn("epoll registration failed", "error", err)
 		s.closeSocket(closedUnavailable)
@@ -165,19 +159,33 @@ func (t *sessionTable) addSession(now time.Duration, s *session) {
 	t.enqueueSlot(now, index)
 }
 
-// removeSession frees a slot that is not in the run queue.
+// removeSession frees a slot that is in neither the run queue nor a group.
 func (t *sessionTable) removeSession(index slotIndex) {
-	s, memberIndex := t.slots[index].session, t.slots[index].memberIndex
-	group := t.groups[s.stream]
-	last := len(group.members) - 1
-	moved := group.members[last]
-	group.members[memberIndex], t.slots[moved].memberIndex = moved, memberIndex
-	if group.members = group.members[:last]; last == 0 {
-		s.stream.removeWatcher(group)
-		delete(t.groups, s.stream)
-	}
+	s := t.slots[index].session
 	t.slots[index] = slot{schedule: schedule{wakeTime: scheduler.Never}}
 	t.freeSlots = append(t.freeSlots, index)
 	t.sessionCount.Add(-1)
 	s.finish()
+}
+
+func (t *sessionTable) joinGroup(index slotIndex, stream *Stream) {
+	group := t.groups[stream]
+	if group == nil {
+		group = &streamGroup{table: t}
+		t.groups[stream] = group
+		stream.addWatcher(group)
+	}
+	t.slots[index].memberIndex = int32(len(group.members))
+	group.members = append(group.members, index)
+}
+
+func (t *sessionTable) leaveGroup(index slotIndex, stream *Stream) {
+	group, memberIndex := t.groups[stream], t.slots[index].memberIndex
+	last := len(group.members) - 1
+	moved := group.members[last]
+	group.members[memberIndex], t.slots[moved].memberIndex = moved, memberIndex
+	if group.members = group.members[:last]; last == 0 {
+		stream.removeWatcher(group)
+		delete(t.groups, stream)
+	}
 }

@@ -1,0 +1,80 @@
+package fanout
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// standbyTimeout without a Ping closes a standby. Viewers send one every 5 s.
+const standbyTimeout = 30 * time.Second
+
+// standby is what a session in phaseStandby keeps for its Resume. Until then the session
+// has no scheduler and no reservation, and its stream is the engine's standbyStream.
+type standby struct {
+	subscribe          *protocol.Subscribe
+	listener           *ListenerConfig
+	handshakeRoundTrip time.Duration
+}
+
+// startStandby is the counterpart of subscribe for an authorized standby.
+func (s *session) startStandby(now time.Duration, request *standby) error {
+	if err := s.engine.checkStandbyCapacity(); err != nil {
+		return err
+	}
+	request.subscribe.Token = "" // the largest field
+	s.standby, s.stream = request, s.engine.standbyStream
+	s.engine.tasks.Add(1)
+	s.stream.subscriberCount.Add(1)
+	s.phase, s.phaseTime, s.class = phaseStandby, now, classJoining
+	return nil
+}
+
+// checkStandbyCapacity returns an error unless the node could take over the viewer now.
+func (e *Engine) checkStandbyCapacity() error {
+	return e.admission.checkStandby(e.standbyStream.subscriberCount.Load())
+}
+
+// maintainStandby is the counterpart of produceOutput.
+func (s *session) maintainStandby(now time.Duration) {
+	switch e := s.engine; {
+	case e.isDraining() || e.isClosed():
+		s.closeWithError(now, closedUnavailable, protocol.Errorf(protocol.CodeUnavailable, "node %s is stopping", e.nodeID))
+	case now >= s.phaseTime+standbyTimeout:
+		s.closeWithError(now, closedStalled, protocol.Errorf(protocol.CodeUnavailable, "the standby sent no Ping for %v", standbyTimeout))
+	}
+}
+
+func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
+	message, err := protocol.Parse(data)
+	if err != nil {
+		return err
+	}
+	switch message := message.(type) {
+	case *protocol.Ping:
+		// A Pong promises room, and a refusal moves the standby to a relay that has some.
+		if err := s.engine.checkStandbyCapacity(); err != nil {
+			return err
+		}
+		s.phaseTime = now
+		s.answerPing(message)
+		return nil
+	case *protocol.Resume:
+		return s.activateStandby(now, message)
+	}
+	return protocol.Errorf(protocol.CodeBadRequest, "a standby may send Ping or Resume, not a message of type %d", data[0])
+}
+
+// activateStandby subscribes, and answers with a Heartbeat even if no frame is ready.
+func (s *session) activateStandby(now time.Duration, resume *protocol.Resume) error {
+	request, subscribe := s.standby, s.standby.subscribe
+	subscribe.Cursor, subscribe.LinkKbps, subscribe.Paused, subscribe.Standby = resume.Cursor, resume.LinkKbps, false, false
+	if err := s.subscribe(now, request.listener, subscribe, new(protocol.Accept), request.handshakeRoundTrip); err != nil {
+		return err
+	}
+	s.standby = nil
+	s.engine.standbyStream.subscriberCount.Add(-1)
+	s.engine.tasks.Done()
+	s.writeHeartbeat(s.sentState)
+	return nil
+}
