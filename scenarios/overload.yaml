@@ -1,5 +1,4 @@
 # About 150% of what two cores hold. The surplus is refused, and admitted viewers lose nothing.
-# A refused viewer counts as fast_frame_loss, so the run exits 1 even if every expectation holds.
 name: overload
 seed: 31
 duration: 30s

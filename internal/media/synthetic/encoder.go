@@ -25,6 +25,8 @@ const (
 	maxKeyframeInterval  = time.Hour
 	maxKeyframeSizeRatio = 100
 	maxFrameSizeCV       = 2
+	// stillBitratePercent of its target is what an encoder emits for a still picture.
+	stillBitratePercent = 6
 )
 
 // Config describes one stream. Equal configurations yield equal streams.
@@ -87,6 +89,7 @@ type Encoder struct {
 
 	bitrateKbps       atomic.Int64
 	keyframeRequested atomic.Bool
+	isStill           atomic.Bool
 
 	random        *rand.Rand
 	sizes         sizeModel
@@ -159,6 +162,16 @@ func (e *Encoder) SetBitrate(kbps int) {
 	e.bitrateKbps.Store(int64(max(MinBitrateKbps, min(kbps, MaxBitrateKbps))))
 }
 
+// SetStill gives later frames the sizes of a still picture, or normal sizes again.
+func (e *Encoder) SetStill(isStill bool) { e.isStill.Store(isStill) }
+
+func (e *Encoder) getOutputKbps() int {
+	if e.isStill.Load() {
+		return int(e.bitrateKbps.Load()) * stillBitratePercent / 100
+	}
+	return int(e.bitrateKbps.Load())
+}
+
 // RequestKeyframe makes the next frame a keyframe. The encoder applies no rate
 // limit, and later frames do not compensate for the added bytes.
 func (e *Encoder) RequestKeyframe() { e.keyframeRequested.Store(true) }
@@ -185,7 +198,7 @@ func (e *Encoder) Encode(captureTime time.Duration) Frame {
 		payload = append(payload, e.scene.parameterSets...)
 	}
 	slice := e.slices.encodeSlice(&e.scene, frame.Kind, index)
-	size := e.sizes.drawSize(e.random, frame.Kind, int(e.bitrateKbps.Load()))
+	size := e.sizes.drawSize(e.random, frame.Kind, e.getOutputKbps())
 	payload = appendTag(payload, &frame.Tag)
 	payload = appendPadding(payload, size-len(payload)-len(slice), e.random)
 	payload = append(payload, slice...)

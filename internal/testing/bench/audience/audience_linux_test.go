@@ -263,7 +263,7 @@ func checkBackpressure(t *testing.T, result *checker.Result, connections []*fake
 	if examples := result.Findings.Examples[checker.Late]; len(examples) == 0 || !strings.Contains(examples[0].Detail, "left the relay's kernel late") {
 		t.Errorf("no frame was held back in the sender's kernel: %+v", examples)
 	}
-	if len(result.LateReceipts) == 0 {
+	if len(result.Viewers[0].LateReceipts) == 0 {
 		t.Error("no late frame had entered the link in time")
 	}
 }

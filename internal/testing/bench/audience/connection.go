@@ -27,6 +27,7 @@ const (
 type connection struct {
 	viewer     *viewer
 	id         transport.ConnectionID
+	relay      string
 	socket     *socket // nil before the handshake and after closeSocket
 	cancelDial context.CancelFunc
 	// abandoned is set once the session has closed the connection. The socket
@@ -42,6 +43,7 @@ type connection struct {
 	// messageEnd is the plaintext offset at which the last decoded message ends.
 	messageEnd int64
 	inspector  frameInspector
+	history    connectionHistory
 }
 
 // Dial implements transport.Transport. TCP, TLS and WebSocket take one round trip
@@ -52,7 +54,7 @@ func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	v.recorder.RecordAttempt()
 	ctx, cancel := context.WithCancel(v.loop.lifetime)
 	c := &connection{
-		viewer: v, id: transport.ConnectionID(v.dialCount), cancelDial: cancel, firstAckAt: link.Never,
+		viewer: v, relay: endpoint.Node, id: transport.ConnectionID(v.dialCount), cancelDial: cancel, firstAckAt: link.Never,
 		decoder:   wsframe.NewDecoder(ws.StateClientSide, protocol.MaxFrameSize),
 		inspector: frameInspector{matchHash: synthetic.HashMatch(v.plan.Match.ID)},
 	}
@@ -97,7 +99,7 @@ func (c *connection) failConnection(now time.Duration, operation string, err err
 	v.sendDown(now, 0, func(now time.Duration) {
 		if !c.abandoned {
 			c.abandoned = true
-			v.recordError(operation, err)
+			c.recordEnd(now, v.recordError(operation, err))
 			v.session.HandleClose(now, c.id, err)
 		}
 	})
@@ -139,6 +141,7 @@ func (v *viewer) Send(id transport.ConnectionID, message []byte) {
 func (v *viewer) Close(id transport.ConnectionID) {
 	if c := v.findConnection(id); c != nil {
 		c.abandoned = true
+		c.recordEnd(v.now, causeClient)
 		c.sendFrame(ws.OpClose, nil)
 		v.sendUp(c.closeSocket)
 	}

@@ -163,9 +163,14 @@ func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time
 			return // a browser drops what arrives after close
 		}
 		v.presented = false
+		if !completesFrame {
+			c.recordControl(now, message)
+		}
+		c.history.heardAt = now
 		if v.session.HandleMessage(now, c.id, message); completesFrame {
 			receipt.LeftServerAt, receipt.BeforeFirstAck = leftServerAt, leftServerAt <= c.firstAckAt
 			receipt.ArrivedAt, receipt.Presented = now, v.presented
+			c.history.lastFrameAge = now - receipt.CapturedAt
 			v.recorder.RecordFrame(&receipt)
 		}
 	})
@@ -177,10 +182,6 @@ func (c *connection) inspectMessage(message []byte) (receipt checker.Receipt, co
 		return c.inspector.inspectPayload(message), true
 	case protocol.GetType(message) == protocol.TypeChunk:
 		return c.inspector.inspectChunk(message)
-	case protocol.GetType(message) == protocol.TypeError:
-		if refusal, err := protocol.Parse(message); err == nil {
-			c.viewer.recordError("relay", refusal.(*protocol.Error))
-		}
 	}
 	return receipt, false
 }

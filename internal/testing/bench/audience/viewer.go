@@ -27,6 +27,8 @@ const (
 	unshapedRateKbps = 10_000_000
 )
 
+var errServiceFull = errors.New("full")
+
 // session is the part of subscription.Session that a viewer drives.
 type session interface {
 	transport.Machine
@@ -54,6 +56,7 @@ type viewer struct {
 	limits      queueLimits
 	uplink      timedQueue[action]
 	connections []*connection // whose sockets are open or opening
+	current     *connection   // the latest that carried frames, or nil
 	dialCount   int
 
 	now time.Duration // the link time of the session's latest event
@@ -183,8 +186,8 @@ func (v *viewer) leaveMatch() {
 	v.recorder.Finish()
 }
 
-// recordError counts err by its cause. Exhausting a local resource invalidates the run.
-func (v *viewer) recordError(operation string, err error) {
+// recordError counts err by its cause, which it returns. Exhausting a local resource invalidates the run.
+func (v *viewer) recordError(operation string, err error) string {
 	cause := err
 	for errors.Unwrap(cause) != nil {
 		cause = errors.Unwrap(cause)
@@ -198,6 +201,7 @@ func (v *viewer) recordError(operation string, err error) {
 	if slices.Contains(exhaustion, cause) && len(v.loop.result.InvalidReasons) == 0 {
 		v.loop.result.InvalidReasons = []string{"exhausted a local resource: " + description}
 	}
+	return description
 }
 
 // RequestTicket implements subscription.Handler. The request takes one round trip,
@@ -224,6 +228,10 @@ func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
 		}
 		return
 	}
+	if ticket.Full && v.current == nil {
+		v.recordError("ticket", errServiceFull)
+		v.recorder.RecordAnswer(v.now)
+	}
 	v.session.SetToken(token)
 	if !v.hasTicket && v.plan.InitialRelay != population.NormalPlacement {
 		initial := ticket
@@ -236,7 +244,7 @@ func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
 
 // HandleConnect implements subscription.Handler.
 func (v *viewer) HandleConnect(now time.Duration, endpoint protocol.Endpoint) {
-	v.recorder.RecordConnect(now, endpoint.Node)
+	v.recordConnect(now, endpoint.Node)
 	switch behavior := v.plan.Group.Behavior; {
 	case behavior == scenario.BehaviorStalled:
 		v.stallAt = max(now, v.plan.JoinAt+population.StallDelay)

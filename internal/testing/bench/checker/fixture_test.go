@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/gob"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +50,11 @@ type testRun struct {
 	faults   []Fault
 	// resetDecoderAt is the index of the fast viewer's receipt before which it loses its references.
 	resetDecoderAt int
+	// scenarioEdits holds pairs of old and new text for testScenario.
+	scenarioEdits []string
+	// beforeReceipt maps a viewer and a receipt index to an event that precedes that receipt.
+	beforeReceipt map[[2]int]func(*Recorder)
+	isRefused     [3]bool // by viewer
 }
 
 // encodeEpoch returns count frames from position start of the run.
@@ -110,19 +116,21 @@ func (r *testRun) addFault(action scenario.Action, node string, startSecond, end
 
 // collectEvidence runs the first stage. All viewers use relay-1, whose parent is relay-0.
 func (r *testRun) collectEvidence(t *testing.T) *Evidence {
-	source := testenv.Must(scenario.Parse([]byte(testScenario)))(t)
+	source := testenv.Must(scenario.Parse([]byte(strings.NewReplacer(r.scenarioEdits...).Replace(testScenario))))(t)
 	result, digests := &Result{Groups: make([]GroupCounters, len(source.Viewers))}, NewDigests(1)
 	for index, viewer := range slices.Collect(population.New(source).ListViewers(0, 1)) {
 		recorder := NewRecorder(viewer, result, digests)
-		if len(r.receipts[index]) > 0 {
-			recorder.RecordConnect(0, "relay-1")
+		if !r.isRefused[index] {
+			recorder.RecordConnect(0, "relay-1", "")
 		}
 		for position, receipt := range r.receipts[index] {
 			if index == fastViewer && position == r.resetDecoderAt {
 				recorder.RecordDecoderReset()
 			}
+			r.runEvent(recorder, index, position)
 			recorder.RecordFrame(&receipt)
 		}
+		r.runEvent(recorder, index, len(r.receipts[index]))
 		recorder.Finish()
 	}
 	result.Digests = digests.List()
@@ -134,6 +142,16 @@ func (r *testRun) collectEvidence(t *testing.T) *Evidence {
 			{Match: "ranked-0", Node: "relay-0", Parent: "origin-0", Until: source.Duration},
 			{Match: "ranked-0", Node: "relay-2", Parent: "relay-1", Until: source.Duration},
 		},
+	}
+}
+
+func (r *testRun) addEvent(viewer, receiptIndex int, event func(*Recorder)) {
+	r.beforeReceipt = map[[2]int]func(*Recorder){{viewer, receiptIndex}: event}
+}
+
+func (r *testRun) runEvent(recorder *Recorder, viewer, receiptIndex int) {
+	if event := r.beforeReceipt[[2]int{viewer, receiptIndex}]; event != nil {
+		event(recorder)
 	}
 }
 

@@ -4,16 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
-	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
-
-// excuseLead is how long before a frame's capture a slowdown or a fault may have
-// begun and still excuse its late receipt.
-const excuseLead = time.Second
 
 // Evidence is everything that was recorded about a run, from all hosts.
 type Evidence struct {
@@ -56,7 +50,6 @@ func Judge(evidence *Evidence) *Verdict {
 	for index := range j.merged.Digests {
 		j.checkDigest(&j.merged.Digests[index])
 	}
-	j.checkLateReceipts()
 
 	j.verdict.Violations, j.verdict.Examples = map[Violation]int{}, j.merged.Findings.Examples
 	for _, violation := range AllViolations {
@@ -86,7 +79,9 @@ func (j *judge) buildTimelines(summaries []MatchSummary) {
 		if !found {
 			missing = append(missing, match.ID)
 		}
-		j.timelines = append(j.timelines, newTimeline(match, &summary))
+		frames := newTimeline(match, &summary)
+		frames.encoderExemptions = j.listEncoderExemptions(match)
+		j.timelines = append(j.timelines, frames)
 	}
 	j.requireNone(missing, "matches have no encoder log")
 }
@@ -100,12 +95,15 @@ func (j *judge) judgeViewers() {
 	var samples []efficiencySample
 	for viewer := range j.population.ListViewers(0, 1) {
 		match, record := j.timelines[viewer.Match.Index], records[viewer.ID]
-		match.viewers = append(match.viewers, viewer)
 		if record == nil {
 			missing = append(missing, viewer.String())
 			continue
 		}
 		j.verdict.ViewerGroups[viewer.Group.Name].ViewerCount++
+		if j.checkLateReceipts(viewer, record); record.IsRefused {
+			continue
+		}
+		match.viewers = append(match.viewers, viewer)
 		j.checkLoss(match, viewer, record)
 		if viewer.IsSampled() {
 			samples = append(samples, efficiencySample{viewer: viewer, record: record})
@@ -153,17 +151,6 @@ func (j *judge) checkDigest(digest *Digest) {
 	}
 }
 
-func (j *judge) checkLateReceipts() {
-	for _, receipts := range j.merged.LateReceipts {
-		isExcuse := func(fault Fault) bool {
-			return receipts.CapturedAt-excuseLead <= max(fault.BeganAt, fault.EffectiveAt) && fault.BeganAt <= receipts.ArrivedAt
-		}
-		if !slices.ContainsFunc(j.faults, isExcuse) {
-			j.merged.Findings.add(Late, receipts.Count, func() Example { return receipts.Example })
-		}
-	}
-}
-
 func (j *judge) reportViewerGroups() {
 	j.verdict.ViewerGroups, j.verdict.Relays = map[string]*ViewerGroupReport{}, map[string]*RelayReport{}
 	for index, group := range j.population.Scenario.Viewers {
@@ -179,15 +166,18 @@ func (j *judge) reportViewerGroups() {
 			FreezeP50Ms:       counters.Freeze.GetQuantileMs(0.5),
 			FreezeMaxMs:       counters.Freeze.GetQuantileMs(1),
 			FirstFrameP50Ms:   counters.FirstFrame.GetQuantileMs(0.5),
+			AnswerMaxMs:       toMilliseconds(counters.MaxAnswerTime),
 			FirstFrameP99Ms:   counters.FirstFrame.GetQuantileMs(0.99),
 
 			ConnectionAttemptCount: counters.AttemptCount, ReconnectCount: counters.ReconnectCount,
-			Errors: counters.Errors, LongestFreeze: counters.LongestFreeze,
+			Errors: counters.Errors, LongestFreeze: counters.LongestFreeze, ReconnectExamples: counters.ReconnectExamples,
 		}
 	}
-	for relay, ages := range j.merged.RelayFrameAges {
+	for relay, counters := range j.merged.Relays {
+		ages := &counters.FrameAge
 		j.verdict.Relays[relay] = &RelayReport{
 			FrameAgeP50Ms: ages.GetQuantileMs(0.5), FrameAgeP99Ms: ages.GetQuantileMs(0.99), FrameAgeP999Ms: ages.GetQuantileMs(0.999),
+			ViewerCounts: counters.ViewerCounts,
 		}
 	}
 }

@@ -1,15 +1,17 @@
 package checker
 
 import (
-	"fmt"
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/optimum"
 	"tuvalo.example/spectator/internal/testing/bench/population"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -17,9 +19,12 @@ const (
 	// A fast viewer may miss maxWindowLoss of any lossWindowSize consecutive frames.
 	lossWindowSize = 30
 	maxWindowLoss  = 1
-	// faultExemption is how long a fault on a viewer's path exempts its losses.
-	faultExemption = 5 * time.Second
-	// firstFrameTimeout after joining, a fast viewer that never gets a frame starts to lose them.
+	// An exemption starts exemptionLead before its cause. It lasts until noResumeRecovery after
+	// a no_resume viewer's relay fails, or until encoderRecovery after the encoder's problem ends.
+	exemptionLead    = 2 * time.Second
+	noResumeRecovery = 5 * time.Second
+	encoderRecovery  = 3 * time.Second
+	// firstFrameTimeout after its admission, a viewer that never gets a frame starts to lose them.
 	firstFrameTimeout = 2 * time.Second
 )
 
@@ -33,16 +38,23 @@ func getLossHorizon(viewer *population.Viewer) time.Duration {
 // span is the frames of a timeline from index start until, and excluding, end.
 type span struct{ start, end int }
 
+// missedFrames is a Gap with its frames.
+type missedFrames struct {
+	span
+	Gap
+}
+
 // listMissed returns the parts of within that the viewer's gaps cover.
-func (t *timeline) listMissed(record *ViewerRecord, within span) []span {
-	var missed []span
-	for _, gap := range slices.Concat([]Gap{{Before: record.First}}, record.Gaps) {
+func (t *timeline) listMissed(viewer *population.Viewer, record *ViewerRecord, within span) []missedFrames {
+	var missed []missedFrames
+	initial := Gap{Before: record.First, StartMs: int32(viewer.JoinAt.Milliseconds()), EndMs: int32(viewer.LeaveAt.Milliseconds())}
+	for _, gap := range slices.Concat([]Gap{initial}, record.Gaps) {
 		frames := span{max(t.countThrough(gap.After), within.start), within.end}
 		if gap.Before != (protocol.FrameID{}) {
 			frames.end = min(t.countThrough(gap.Before)-1, within.end)
 		}
 		if frames.start < frames.end {
-			missed = append(missed, frames)
+			missed = append(missed, missedFrames{frames, gap})
 		}
 	}
 	return missed
@@ -52,59 +64,83 @@ func (j *judge) checkLoss(match *timeline, viewer *population.Viewer, record *Vi
 	report := j.verdict.ViewerGroups[viewer.Group.Name]
 	expected := span{max(match.countThrough(record.First)-1, 0), match.countBefore(getLossHorizon(viewer))}
 	if record.First == (protocol.FrameID{}) {
-		expected.start = match.countBefore(viewer.JoinAt + firstFrameTimeout)
+		if !record.isAdmitted() {
+			return
+		}
+		expected.start = match.countBefore(record.getAdmissionTime() + firstFrameTimeout)
 	}
 	report.FramesMissed += max(expected.end-expected.start-record.PresentedCount, 0)
 	if !viewer.IsFast() {
 		return
 	}
-	var lost []int // indexes of the missed frames that no fault exempts
-	var firstLoss span
-	for _, missed := range match.listMissed(record, expected) {
+	var lost []int // frame indexes
+	gaps := match.listMissed(viewer, record, expected)
+	for _, missed := range gaps {
 		if relay := j.verdict.Relays[record.findRelay(match.captureTimes[missed.start])]; relay != nil {
 			relay.FramesMissed += missed.end - missed.start
 		}
 		if len(report.MissedFrameExamples) < maxExampleCount {
 			report.MissedFrameExamples = append(report.MissedFrameExamples, describeLoss(match, viewer, record, missed))
 		}
-		if len(lost) == 0 {
-			firstLoss = missed
-		}
 		for index := missed.start; index < missed.end; index++ {
-			if !j.isExempt(match, record, index, missed) {
-				lost = append(lost, index)
-			}
+			lost = append(lost, index)
 		}
 	}
-	if count := countBadWindows(lost, expected); count > 0 {
-		j.merged.Findings.add(FastFrameLoss, count, func() Example { return describeLoss(match, viewer, record, firstLoss) })
-	}
-}
-
-// isExempt reports whether the loss of frame index, which is part of missed, falls
-// in the first 5 s of a fault on the viewer's path. A frame captured before the
-// fault was still in flight only if no later frame arrived before the fault.
-func (j *judge) isExempt(match *timeline, record *ViewerRecord, index int, missed span) bool {
-	capturedAt := match.captureTimes[index]
-	return slices.ContainsFunc(j.faults, func(fault Fault) bool {
-		return fault.BeganAt-maxFrameAge < capturedAt && capturedAt < fault.BeganAt+faultExemption &&
-			(missed.end == len(match.captureTimes) || match.captureTimes[missed.end] >= fault.BeganAt) &&
-			(j.tree.isOnPath(&fault, match.Match, record.findRelay(fault.BeganAt)) ||
-				j.tree.isOnPath(&fault, match.Match, record.findRelay(capturedAt)))
+	exemptions := slices.Concat(match.encoderExemptions, j.listNoResumeExemptions(viewer, record))
+	windowStarts := slices.DeleteFunc(listBadWindows(lost, expected), func(start int) bool {
+		return slices.ContainsFunc(exemptions, func(exempt interval) bool {
+			return exempt.start <= match.captureTimes[start+lossWindowSize-1] && match.captureTimes[start] < exempt.end
+		})
 	})
+	if len(windowStarts) > 0 {
+		first := gaps[slices.IndexFunc(gaps, func(missed missedFrames) bool { return missed.end > windowStarts[0] })]
+		j.merged.Findings.add(FastFrameLoss, len(windowStarts), func() Example { return describeLoss(match, viewer, record, first) })
+	}
 }
 
-// countBadWindows counts the sliding windows inside expected that hold more than
-// maxWindowLoss of the ascending frame indexes in lost.
-func countBadWindows(lost []int, expected span) (count int) {
-	nextStart := expected.start
-	for position := maxWindowLoss; position < len(lost); position++ {
-		firstStart := max(nextStart, lost[position]-lossWindowSize+1)
-		if lastStart := min(lost[position-maxWindowLoss], expected.end-lossWindowSize); firstStart <= lastStart {
-			count, nextStart = count+lastStart-firstStart+1, lastStart+1
+// listEncoderExemptions returns the capture times around the faults of the encoder of
+// match, and around the periods in which its uplink is not fast.
+func (j *judge) listEncoderExemptions(match *scenario.Match) (exemptions []interval) {
+	for _, fault := range j.faults {
+		if fault.Node == "" && fault.MatchGroup == match.Group.Name {
+			exemptions = append(exemptions, interval{fault.BeganAt - exemptionLead, cmp.Or(fault.EndedAt, link.Never) + encoderRecovery})
 		}
 	}
-	return count
+	if match.Group.Uplink == "" {
+		return exemptions
+	}
+	uplink := j.population.GetUplink(match)
+	for start := time.Duration(0); start < match.End; {
+		rateKbps, end := uplink.GetRate(start)
+		if rateKbps < population.FastRateRatio*float64(match.Group.BitrateKbps) {
+			exemptions = append(exemptions, interval{start - exemptionLead, end + encoderRecovery})
+		}
+		start = end
+	}
+	return exemptions
+}
+
+// listNoResumeExemptions returns the capture times around the faults of a no_resume viewer's relay.
+func (j *judge) listNoResumeExemptions(viewer *population.Viewer, record *ViewerRecord) (exemptions []interval) {
+	for _, fault := range j.faults {
+		if viewer.Group.Behavior == scenario.BehaviorNoResume && fault.Node != "" && fault.Node == record.findRelay(fault.BeganAt) {
+			exemptions = append(exemptions, interval{fault.BeganAt - exemptionLead, fault.BeganAt + noResumeRecovery})
+		}
+	}
+	return exemptions
+}
+
+// listBadWindows returns the first frame index of each sliding window inside expected
+// that holds more than maxWindowLoss of the ascending frame indexes in lost.
+func listBadWindows(lost []int, expected span) (starts []int) {
+	start := expected.start
+	for position := maxWindowLoss; position < len(lost); position++ {
+		lastStart := min(lost[position-maxWindowLoss], expected.end-lossWindowSize)
+		for start = max(start, lost[position]-lossWindowSize+1); start <= lastStart; start++ {
+			starts = append(starts, start)
+		}
+	}
+	return starts
 }
 
 // findRelay returns the relay that served the viewer at instant, or else its first.
@@ -115,22 +151,6 @@ func (r *ViewerRecord) findRelay(instant time.Duration) (relay string) {
 		}
 	}
 	return relay
-}
-
-func describeLoss(match *timeline, viewer *population.Viewer, record *ViewerRecord, missed span) Example {
-	start, end := match.captureTimes[missed.start], match.captureTimes[missed.end-1]
-	return describeViewer(viewer, start, record.findRelay(start), fmt.Sprintf(
-		"missed the match's frames %d to %d, captured from %v to %v; first frame %v, %d gaps, connections %v, last error %q",
-		missed.start+1, missed.end, start, end, record.First, len(record.Gaps), record.Connections, record.LastError))
-}
-
-func describeViewer(viewer *population.Viewer, at time.Duration, relay, detail string) Example {
-	rateKbps, _ := viewer.Link.GetRate(at)
-	return Example{
-		AtSeconds: at.Round(time.Millisecond).Seconds(), Match: viewer.Match.ID, Viewer: viewer.String(), Relay: relay,
-		Detail: fmt.Sprintf("%s; joined at %v, link now %.0f kbit/s, RTT %v",
-			detail, viewer.JoinAt.Round(time.Millisecond), rateKbps, viewer.Link.RTT.Round(time.Millisecond)),
-	}
 }
 
 // efficiencySample compares one viewer with the offline optimum.
@@ -185,7 +205,7 @@ func (s *efficiencySample) countFrames(match *timeline, warmup time.Duration) {
 		return
 	}
 	s.optimal = optimum.Solve(&s.viewer.Link, frames[window.start:window.end])
-	missed := match.listMissed(s.record, window)
+	missed := match.listMissed(s.viewer, s.record, window)
 	for index := window.start; index < window.end; index++ {
 		if len(missed) > 0 && index >= missed[0].start {
 			index, missed = max(index, missed[0].end)-1, missed[1:]

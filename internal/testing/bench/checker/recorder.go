@@ -19,12 +19,8 @@ const (
 	// referenceHistory base frames are remembered. A frame that references an older
 	// one is out of order by more than a second, and counts as undecodable too.
 	referenceHistory = 16
-	// lateReceiptResolution is the precision of the times in LateReceipts.
-	lateReceiptResolution = 10 * time.Millisecond
-	// lateReceiptSearchDepth recent entries are searched for one with equal times.
-	lateReceiptSearchDepth = 64
-	// maxDetailedLateReceipts keeps the Result of a badly failing run small.
-	maxDetailedLateReceipts = 200
+	// admissionPeriod is the time after its first admission in which shedding a viewer revokes it.
+	admissionPeriod = 2 * time.Second
 )
 
 // Receipt is one frame received whole, before any client-side filter.
@@ -33,9 +29,11 @@ type Receipt struct {
 	Frame
 	// Defect says why the payload cannot be the encoder's, or is empty.
 	Defect string
-	// LeftServerAt is when the last byte was first seen in the viewer's receive
-	// buffer, and ArrivedAt is when it had crossed the link.
+	// LeftServerAt is when the last byte first left the relay's kernel, and ArrivedAt
+	// is when the viewer could read it.
 	LeftServerAt, ArrivedAt time.Duration
+	// PacketLostAt is when loss_percent last dropped a packet of this viewer, or 0.
+	PacketLostAt time.Duration
 	// BeforeFirstAck is true if the server had no acknowledgement at LeftServerAt.
 	BeforeFirstAck bool
 	// Presented is the client's decision.
@@ -53,14 +51,23 @@ type Recorder struct {
 	isFast    bool
 	relayAges *Histogram // of the current relay; nil unless isFast
 
-	connection     Connection
-	previous       Frame
-	highestEpoch   uint32
-	references     [referenceHistory]protocol.FrameID // newest first
-	lastPresented  protocol.FrameID
-	lastCapturedAt time.Duration // of lastPresented
-	presentedAt    time.Duration
-	longestFreeze  interval
+	connection   Connection
+	hasAnswer    bool
+	isConnected  bool
+	previous     Frame
+	highestEpoch uint32
+	references   [referenceHistory]protocol.FrameID // newest first
+	presentation
+}
+
+// presentation describes the frames that a viewer has presented since its admission.
+type presentation struct {
+	lastPresented                 protocol.FrameID
+	lastCapturedAt                time.Duration // of lastPresented
+	firstPresentedAt, presentedAt time.Duration
+	countAfterWarmup              int
+	discardedCount                int // frames received since lastPresented
+	longestFreeze                 interval
 }
 
 // NewRecorder returns a recorder that adds to result, whose Groups must already
@@ -82,15 +89,44 @@ func (r *Recorder) RecordError(cause string, err error) {
 	r.record.LastError = err.Error()
 }
 
-// RecordConnect records that relay serves the viewer from now on.
-func (r *Recorder) RecordConnect(now time.Duration, relay string) {
+// RecordConnect records that relay serves the viewer from now on. cause says what
+// happened to the previous connection, if there was one.
+func (r *Recorder) RecordConnect(now time.Duration, relay, cause string) {
+	r.RecordDisconnect(now)
 	if len(r.record.Connections) > 0 {
-		r.counters.ReconnectCount++
+		if r.counters.ReconnectCount++; len(r.counters.ReconnectExamples) < maxExampleCount {
+			r.counters.ReconnectExamples = append(r.counters.ReconnectExamples,
+				describeViewer(r.viewer, now, r.connection.Relay, fmt.Sprintf("moved to %s: %s", relay, cause)))
+		}
 	}
-	r.connection = Connection{At: now.Truncate(time.Millisecond), Relay: relay}
+	r.connection, r.isConnected = Connection{At: now.Truncate(time.Millisecond), Relay: relay, Cause: cause}, true
 	r.record.Connections = append(r.record.Connections, r.connection)
 	if r.isFast {
-		r.relayAges = r.result.getRelayFrameAges(relay)
+		r.relayAges = &r.result.getRelay(relay).FrameAge
+	}
+}
+
+// RecordDisconnect records that no relay serves the viewer from now on.
+func (r *Recorder) RecordDisconnect(now time.Duration) {
+	if r.isConnected {
+		r.result.getRelay(r.connection.Relay).addViewer(r.connection.At, now)
+	}
+	r.isConnected = false
+}
+
+// RecordAnswer records that the viewer got a frame, or learned that the service is full.
+func (r *Recorder) RecordAnswer(now time.Duration) {
+	if !r.hasAnswer {
+		r.hasAnswer, r.counters.MaxAnswerTime = true, max(r.counters.MaxAnswerTime, now-r.viewer.JoinAt)
+	}
+}
+
+// RecordShed records that the viewer's relay ended its connection with the error overloaded.
+func (r *Recorder) RecordShed(now time.Duration) {
+	r.RecordDisconnect(now)
+	if record := &r.record; record.isAdmitted() && now-record.getAdmissionTime() <= admissionPeriod {
+		record.RevokedCount = len(record.Connections)
+		record.First, record.PresentedCount, record.Gaps, r.presentation = protocol.FrameID{}, 0, nil, presentation{}
 	}
 }
 
@@ -111,6 +147,8 @@ func (r *Recorder) RecordFrame(receipt *Receipt) {
 	r.checkAge(receipt)
 	if receipt.Presented {
 		r.recordPresentation(receipt)
+	} else {
+		r.discardedCount++
 	}
 }
 
@@ -140,57 +178,29 @@ func (r *Recorder) checkAge(receipt *Receipt) {
 			r.relayAges.Add(age - r.viewer.Link.RTT/2)
 		}
 	}
-	if age <= maxFrameAge {
-		return
+	if age > maxFrameAge {
+		r.counters.StaleArrivals++
+		r.checkStaleArrival(receipt)
 	}
-	r.counters.StaleArrivals++
-	switch {
-	case receipt.Presented:
-		r.addViolation(Late, receipt, "was presented late")
-	case r.viewer.Group.KernelLink: // a viewer cannot see when a byte entered a real queue
-	case receipt.LeftServerAt-receipt.CapturedAt > maxFrameAge:
-		r.addViolation(Late, receipt, "left the relay's kernel late")
-	case receipt.BeforeFirstAck || r.viewer.Link.HasSlowed(receipt.CapturedAt-excuseLead, receipt.ArrivedAt):
-	default:
-		r.deferLateReceipt(receipt)
-	}
-}
-
-// deferLateReceipt leaves the decision to Judge, which knows the faults.
-func (r *Recorder) deferLateReceipt(receipt *Receipt) {
-	capturedAt, arrivedAt := receipt.CapturedAt.Round(lateReceiptResolution), receipt.ArrivedAt.Round(lateReceiptResolution)
-	entries := r.result.LateReceipts
-	for index := max(len(entries)-lateReceiptSearchDepth, 0); index < len(entries); index++ {
-		if entry := &entries[index]; entry.CapturedAt == capturedAt && entry.ArrivedAt == arrivedAt {
-			entry.Count++
-			return
-		}
-	}
-	const problem = "arrived late on a link that had not slowed"
-	example := Example{AtSeconds: arrivedAt.Seconds(), Match: r.viewer.Match.ID, Relay: r.connection.Relay, Detail: problem}
-	if len(entries) < maxDetailedLateReceipts {
-		example = r.describeReceipt(receipt, problem)
-	}
-	r.result.LateReceipts = append(r.result.LateReceipts, LateReceipts{CapturedAt: capturedAt, ArrivedAt: arrivedAt, Count: 1, Example: example})
 }
 
 func (r *Recorder) recordPresentation(receipt *Receipt) {
 	if r.lastPresented.Epoch == 0 {
-		r.record.First = receipt.FrameID
-		r.counters.FirstFrame.Add(receipt.ArrivedAt - r.viewer.JoinAt)
+		r.RecordAnswer(receipt.ArrivedAt)
+		r.record.First, r.firstPresentedAt = receipt.FrameID, receipt.ArrivedAt
 	} else {
 		r.recordFreeze(receipt.ArrivedAt)
 		if receipt.Epoch != r.lastPresented.Epoch || receipt.Sequence != r.lastPresented.Sequence+1 {
-			r.recordGap(receipt.FrameID)
+			r.recordGap(receipt.FrameID, receipt.ArrivedAt)
 		}
 	}
 	r.lastPresented, r.presentedAt = receipt.FrameID, receipt.ArrivedAt
-	r.lastCapturedAt = receipt.CapturedAt
+	r.lastCapturedAt, r.discardedCount = receipt.CapturedAt, 0
 	if receipt.CapturedAt < getLossHorizon(r.viewer) {
 		r.record.PresentedCount++
 	}
 	if receipt.ArrivedAt >= r.viewer.Warmup {
-		r.counters.FramesPresented++
+		r.countAfterWarmup++
 	}
 }
 
@@ -200,52 +210,55 @@ func (r *Recorder) recordFreeze(end time.Duration) {
 	}
 }
 
-func (r *Recorder) recordGap(before protocol.FrameID) {
+func (r *Recorder) recordGap(before protocol.FrameID, end time.Duration) {
 	if r.isFast || r.viewer.IsSampled() {
-		r.record.Gaps = append(r.record.Gaps, Gap{After: r.lastPresented, Before: before})
+		r.record.Gaps = append(r.record.Gaps, Gap{
+			After: r.lastPresented, Before: before, DiscardedCount: r.discardedCount,
+			StartMs: int32(r.presentedAt.Milliseconds()), EndMs: int32(end.Milliseconds()),
+		})
 	}
 }
 
 // Finish records that the viewer has left. It is the last call.
 func (r *Recorder) Finish() {
-	viewer := r.viewer
+	viewer, record := r.viewer, &r.record
+	r.RecordDisconnect(viewer.LeaveAt)
+	r.RecordAnswer(viewer.LeaveAt) // a lower bound, if it had none
 	sessionLength := viewer.LeaveAt - viewer.JoinAt
-	r.counters.WatchTime += max(viewer.LeaveAt-max(viewer.JoinAt, viewer.Warmup), 0)
-	if len(r.record.Connections) == 0 && (r.record.LastError != "" || sessionLength >= connectTimeout) {
+	record.IsRefused = !record.isAdmitted() && (record.LastError != "" || sessionLength >= connectTimeout)
+	switch {
+	case record.IsRefused:
 		r.counters.RefusedCount++
-	}
-	if r.lastPresented.Epoch != 0 {
+	case r.lastPresented.Epoch != 0:
 		r.finishPresentation()
-	} else if sessionLength >= firstFrameTimeout {
+	case sessionLength >= firstFrameTimeout:
 		r.counters.NoFrameCount++
 		r.counters.FirstFrame.Add(sessionLength) // a lower bound
 	}
-	if r.lastPresented.Epoch != 0 && len(r.record.Gaps) == 0 || !r.isFast {
-		r.record.Connections, r.record.LastError = nil, ""
+	if !record.IsRefused {
+		r.counters.WatchTime += max(viewer.LeaveAt-max(viewer.JoinAt, viewer.Warmup), 0)
 	}
-	r.result.Viewers = append(r.result.Viewers, r.record)
+	if needsHistory := r.lastPresented.Epoch == 0 || r.isFast && len(record.Gaps) > 0 || len(record.LateReceipts) > 0; !needsHistory {
+		record.Connections, record.RevokedCount, record.LastError = nil, 0, ""
+	}
+	r.result.Viewers = append(r.result.Viewers, *record)
 }
 
 func (r *Recorder) finishPresentation() {
+	r.counters.FirstFrame.Add(r.firstPresentedAt - r.viewer.JoinAt)
+	r.counters.FramesPresented += r.countAfterWarmup
 	r.recordFreeze(r.viewer.LeaveAt)
 	if r.lastCapturedAt < getLossHorizon(r.viewer) {
-		r.recordGap(protocol.FrameID{})
+		r.recordGap(protocol.FrameID{}, r.viewer.LeaveAt)
 	}
 	start, length := r.longestFreeze.start, r.longestFreeze.end-r.longestFreeze.start
 	if length > r.counters.Freeze.Max {
 		r.counters.LongestFreeze = describeViewer(r.viewer, start, r.record.findRelay(start), fmt.Sprintf(
-			"no frame for %v; connections %v, last error %q", length.Round(time.Millisecond), r.record.Connections, r.record.LastError))
+			"no frame for %v; %s; last error %q", length.Round(time.Millisecond), r.record.describeConnections(start+length), r.record.LastError))
 	}
 	r.counters.Freeze.Add(length)
 }
 
 func (r *Recorder) addViolation(violation Violation, receipt *Receipt, problem string) {
-	r.result.Findings.add(violation, 1, func() Example { return r.describeReceipt(receipt, problem) })
-}
-
-func (r *Recorder) describeReceipt(receipt *Receipt, problem string) Example {
-	return describeViewer(r.viewer, receipt.ArrivedAt, r.connection.Relay, fmt.Sprintf(
-		"%v %v of %d bytes %s; left the relay at age %v, arrived at age %v, on connection %d since %v",
-		receipt.Kind, receipt.FrameID, receipt.Size, problem, (receipt.LeftServerAt-receipt.CapturedAt).Round(time.Millisecond),
-		(receipt.ArrivedAt-receipt.CapturedAt).Round(time.Millisecond), len(r.record.Connections), r.connection.At))
+	r.result.Findings.add(violation, 1, func() Example { return describeReceipt(r.viewer, &r.record, receipt, problem) })
 }

@@ -35,16 +35,19 @@ func TestReportFigures(t *testing.T) {
 		"fast frame_age_p99_ms":  {*fast.FrameAgeP99Ms, 20},
 		"fast freeze_max_ms":     {*fast.FreezeMaxMs, 1040},
 		"fast first_frame_p99":   {*fast.FirstFrameP99Ms, 30},
+		"fast answer_max_ms":     {fast.AnswerMaxMs, 30},
+		"weak answer_max_ms":     {weak.AnswerMaxMs, 30_000},
 		"fast base_efficiency":   {*fast.BaseEfficiency, 288.0 / 300},
 		"fast frame_efficiency":  {*fast.FrameEfficiency, 575.0 / 600},
 		"weak viewer_count":      {float64(weak.ViewerCount), 2},
-		"weak refused_count":     {float64(weak.RefusedCount), 1},
+		"weak refused_count":     {float64(weak.RefusedCount), 0},
 		"weak frames_missed":     {float64(weak.FramesMissed), 301 + 650},
 		"weak stale ratio":       {weak.StaleArrivalRatio, 1.0 / 400},
 		"weak freeze to the end": {*weak.FreezeMaxMs, 30_000 - 15_990},
 		"weak first_frame_p99":   {*weak.FirstFrameP99Ms, 30_000},
 		"weak frame_efficiency":  {*weak.FrameEfficiency, 299.0 / 1200},
 		"relay frames_missed":    {float64(verdict.Relays["relay-1"].FramesMissed), 25},
+		"relay viewers":          {float64(verdict.Relays["relay-1"].ViewerCounts[10]), 3},
 		"saved_ratio":            {match.SavedRatio, 0.8},
 		"frames_replayed":        {float64(match.FramesReplayed), 750},
 		"save_latency_p99_ms":    {*match.SaveLatencyP99Ms, 30},
@@ -55,6 +58,19 @@ func TestReportFigures(t *testing.T) {
 		if math.Abs(figure.actual-figure.expected) > 1e-9 {
 			t.Errorf("%s is %v; expected %v", name, figure.actual, figure.expected)
 		}
+	}
+}
+
+func TestRefusedViewerCountsOnlyInRefusedCount(t *testing.T) {
+	run := newTestRun(encodeEpoch(1, 0, testFrameCount))
+	run.dropFrames(weakViewer, 0, testFrameCount)
+	run.isRefused[weakViewer] = true
+	run.dropFrames(weakViewer+1, 25, testFrameCount)
+	run.addEvent(weakViewer+1, 25, func(recorder *Recorder) { recorder.RecordShed(time.Second) })
+	weak := Judge(run.collectEvidence(t)).ViewerGroups["weak"]
+	if weak.RefusedCount != 2 || weak.FramesMissed != 0 || weak.NoFrameCount != 0 ||
+		weak.FirstFrameP99Ms != nil || weak.FreezeMaxMs != nil || weak.FrameEfficiency != nil {
+		t.Errorf("a viewer without a connection and one that was shed after 1 s are reported as %+v", weak)
 	}
 }
 
@@ -97,7 +113,7 @@ func BenchmarkPeakWorker(b *testing.B) {
 		receiptCount := 0
 		for viewer := range everyone.ListViewers(0, workerCount) {
 			recorder, isFast := NewRecorder(viewer, result, digests), viewer.IsFast()
-			recorder.RecordConnect(viewer.JoinAt, fmt.Sprint("relay-", random.IntN(120)))
+			recorder.RecordConnect(viewer.JoinAt, fmt.Sprint("relay-", random.IntN(120)), "")
 			for _, frame := range frames[viewer.JoinAt/testFrameInterval : viewer.LeaveAt/testFrameInterval] {
 				if isFast || random.IntN(2) == 0 {
 					receiptCount++

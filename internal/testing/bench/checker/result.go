@@ -13,15 +13,27 @@ type Result struct {
 	// InvalidReasons says why this worker's observations prove nothing.
 	InvalidReasons []string
 	Findings       Findings
-	Groups         []GroupCounters // by viewer group index
-	// RelayFrameAges is keyed by relay ID, and covers fast viewers only: a weak
-	// viewer's frame age describes its link, not its relay.
-	RelayFrameAges map[string]*Histogram
+	Groups         []GroupCounters           // by viewer group index
+	Relays         map[string]*RelayCounters // by relay ID
 	Viewers        []ViewerRecord
-	LateReceipts   []LateReceipts
 	Digests        []Digest
 	// PollIntervals are the times between two polls of the same sockets.
 	PollIntervals Histogram
+}
+
+// RelayCounters are the mergeable measurements of one relay.
+type RelayCounters struct {
+	// FrameAge covers fast viewers only: a weak viewer's frame age describes its link.
+	FrameAge Histogram
+	// ViewerCounts maps each whole second of run time to the number of viewers whose
+	// frames the relay carried then. A standby connection does not count.
+	ViewerCounts map[int]int
+}
+
+func (c *RelayCounters) addViewer(start, end time.Duration) {
+	for second := start/time.Second + 1; second <= end/time.Second; second++ {
+		c.ViewerCounts[int(second)]++
+	}
 }
 
 // GroupCounters are the mergeable measurements of one viewer group.
@@ -34,9 +46,12 @@ type GroupCounters struct {
 	FramesPresented      int
 	WatchTime            time.Duration
 	FrameAge, FirstFrame Histogram
+	// MaxAnswerTime is the longest time from a join to the first frame or notice of a full service.
+	MaxAnswerTime time.Duration
 	// Freeze holds each viewer's longest freeze, and LongestFreeze describes its maximum.
-	Freeze        Histogram
-	LongestFreeze Example
+	Freeze            Histogram
+	LongestFreeze     Example
+	ReconnectExamples []Example
 	// Errors counts failed requests and connections by cause.
 	Errors map[string]int
 }
@@ -50,29 +65,38 @@ type ViewerRecord struct {
 	PresentedCount int
 	// Gaps lists the frames not presented after First. Only fast and sampled viewers have it.
 	Gaps []Gap
-	// Connections lists the connections that carried frames, for a fast viewer with
-	// a gap or with no frame.
+	// LateReceipts are those that only a fault on the viewer's path can excuse.
+	LateReceipts []Receipt
+	// Connections lists the connections that carried frames, for a viewer with no frame
+	// or with LateReceipts, and for a fast viewer with a gap.
 	Connections []Connection
+	// RevokedCount is the number of Connections that preceded the viewer's admission.
+	RevokedCount int
 	// LastError is the latest failure of such a viewer.
 	LastError string
+	IsRefused bool
 }
+
+func (r *ViewerRecord) isAdmitted() bool { return len(r.Connections) > r.RevokedCount }
+
+func (r *ViewerRecord) getAdmissionTime() time.Duration { return r.Connections[r.RevokedCount].At }
 
 // Gap says that no frame between After and Before was presented. Before is zero if
 // the gap lasted until the viewer left. At a change of epoch a gap may be empty.
-type Gap struct{ After, Before protocol.FrameID }
+type Gap struct {
+	After, Before protocol.FrameID
+	// StartMs and EndMs are the run times at which the two frames arrived.
+	StartMs, EndMs int32
+	// DiscardedCount frames arrived between them, and were not presented.
+	DiscardedCount int
+}
 
 // Connection says that Relay served a viewer from At on.
 type Connection struct {
 	At    time.Duration
 	Relay string
-}
-
-// LateReceipts are Count late receipts with nearly equal times that only a fault
-// can excuse.
-type LateReceipts struct {
-	CapturedAt, ArrivedAt time.Duration
-	Count                 int
-	Example               Example
+	// Cause says what happened to the previous connection.
+	Cause string
 }
 
 // Merge adds the observations of other.
@@ -85,23 +109,26 @@ func (r *Result) Merge(other *Result) {
 		}
 		r.Groups[index].merge(&other.Groups[index])
 	}
-	for relay, ages := range other.RelayFrameAges {
-		r.getRelayFrameAges(relay).Merge(ages)
+	for relay, counters := range other.Relays {
+		merged := r.getRelay(relay)
+		merged.FrameAge.Merge(&counters.FrameAge)
+		for second, count := range counters.ViewerCounts {
+			merged.ViewerCounts[second] += count
+		}
 	}
 	r.Viewers = append(r.Viewers, other.Viewers...)
-	r.LateReceipts = append(r.LateReceipts, other.LateReceipts...)
 	r.Digests = append(r.Digests, other.Digests...)
 	r.PollIntervals.Merge(&other.PollIntervals)
 }
 
-func (r *Result) getRelayFrameAges(relay string) *Histogram {
-	if r.RelayFrameAges == nil {
-		r.RelayFrameAges = map[string]*Histogram{}
+func (r *Result) getRelay(relay string) *RelayCounters {
+	if r.Relays == nil {
+		r.Relays = map[string]*RelayCounters{}
 	}
-	if r.RelayFrameAges[relay] == nil {
-		r.RelayFrameAges[relay] = &Histogram{}
+	if r.Relays[relay] == nil {
+		r.Relays[relay] = &RelayCounters{ViewerCounts: map[int]int{}}
 	}
-	return r.RelayFrameAges[relay]
+	return r.Relays[relay]
 }
 
 func (g *GroupCounters) merge(other *GroupCounters) {
@@ -109,10 +136,12 @@ func (g *GroupCounters) merge(other *GroupCounters) {
 	g.NoFrameCount += other.NoFrameCount
 	g.AttemptCount += other.AttemptCount
 	g.ReconnectCount += other.ReconnectCount
+	g.ReconnectExamples = mergeExamples(g.ReconnectExamples, other.ReconnectExamples)
 	g.FramesReceived += other.FramesReceived
 	g.StaleArrivals += other.StaleArrivals
 	g.BytesReceived += other.BytesReceived
 	g.FramesPresented += other.FramesPresented
+	g.MaxAnswerTime = max(g.MaxAnswerTime, other.MaxAnswerTime)
 	g.WatchTime += other.WatchTime
 	g.FrameAge.Merge(&other.FrameAge)
 	g.FirstFrame.Merge(&other.FirstFrame)

@@ -27,6 +27,8 @@ type timeline struct {
 	summary      *MatchSummary
 	captureTimes []time.Duration // truncated to milliseconds
 	viewers      []*population.Viewer
+	// encoderExemptions are the capture times that exempt every viewer from fast_frame_loss.
+	encoderExemptions []interval
 }
 
 func newTimeline(match *scenario.Match, summary *MatchSummary) *timeline {

@@ -10,7 +10,7 @@ type Verdict struct {
 	Examples     map[Violation][]Example
 	ViewerGroups map[string]*ViewerGroupReport
 	MatchGroups  map[string]*MatchGroupReport
-	// Relays is keyed by node ID, and has the relays that served a fast viewer.
+	// Relays is keyed by node ID, and has the relays that served a viewer.
 	Relays        map[string]*RelayReport
 	LoadGenerator LoadGeneratorReport
 }
@@ -33,6 +33,7 @@ type ViewerGroupReport struct {
 	FreezeMaxMs       *float64 `json:"freeze_max_ms"`
 	FirstFrameP50Ms   *float64 `json:"first_frame_p50_ms"`
 	FirstFrameP99Ms   *float64 `json:"first_frame_p99_ms"`
+	AnswerMaxMs       float64  `json:"answer_max_ms"`
 	BaseEfficiency    *float64 `json:"base_efficiency"`
 	FrameEfficiency   *float64 `json:"frame_efficiency"`
 	// ModelGap is set for a group with kernel_link: the larger absolute difference of
@@ -43,6 +44,7 @@ type ViewerGroupReport struct {
 	ReconnectCount         int            `json:"reconnect_count"`
 	Errors                 map[string]int `json:"errors,omitempty"`
 	LongestFreeze          Example        `json:"longest_freeze,omitzero"`
+	ReconnectExamples      []Example      `json:"reconnect_examples,omitempty"`
 	// MissedFrameExamples covers fast viewers, whether or not the loss is a violation.
 	MissedFrameExamples []Example `json:"missed_frame_examples,omitempty"`
 }
@@ -61,13 +63,15 @@ type MatchGroupReport struct {
 	TargetBitrateFinalKbps int      `json:"target_bitrate_final_kbps"`
 }
 
-// RelayReport is what the fast viewers of one relay observed.
+// RelayReport is what the viewers of one relay observed. Ages and losses cover the fast ones.
 type RelayReport struct {
 	FrameAgeP50Ms  *float64 `json:"frame_age_p50_ms"`
 	FrameAgeP99Ms  *float64 `json:"frame_age_p99_ms"`
 	FrameAgeP999Ms *float64 `json:"frame_age_p999_ms"`
 	// FramesMissed counts each gap at the relay that was in use when it began.
 	FramesMissed int `json:"frames_missed"`
+	// ViewerCounts is RelayCounters.ViewerCounts.
+	ViewerCounts map[int]int `json:"-"`
 }
 
 // LoadGeneratorReport bounds the delay that the load generator added to frame ages.

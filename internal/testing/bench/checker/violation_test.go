@@ -71,6 +71,13 @@ func TestOutOfOrder(t *testing.T) {
 }
 
 func TestLate(t *testing.T) {
+	moveAndDelay := func(movedAt time.Duration) func(*testRun) {
+		return func(r *testRun) {
+			r.addEvent(weakViewer, 101, func(recorder *Recorder) { recorder.RecordConnect(movedAt, "relay-0", "") })
+			r.delayFrame(weakViewer, 101)
+			r.addFault(scenario.ActionKill, "relay-1", 5, 9)
+		}
+	}
 	runCases(t, Late, []violationCase{
 		{"received on a steady link", 1, func(r *testRun) { r.delayFrame(weakViewer, 101) }},
 		{"received by two viewers", 2, func(r *testRun) { r.delayFrame(weakViewer, 101); r.delayFrame(weakViewer+1, 101) }},
@@ -81,6 +88,23 @@ func TestLate(t *testing.T) {
 		{"left the kernel late although the link slowed", 1, func(r *testRun) { r.delayFrame(weakViewer, 251).LeftServerAt += 2001 * time.Millisecond }},
 		{"sent before the first acknowledgement", 0, func(r *testRun) { r.delayFrame(weakViewer, 1).BeforeFirstAck = true }},
 		{"fault began in flight", 0, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-0", 5, 9) }},
+		{"fault on another path", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-2", 5, 9) }},
+		{"fault on a coordinator", 1, func(r *testRun) {
+			r.delayFrame(weakViewer, 101)
+			r.addFault(scenario.ActionKill, "coordinator-0", 5, 9)
+		}},
+		{"fault on the relay that the viewer then left", 0, moveAndDelay(5500 * time.Millisecond)},
+		{"fault on a relay that the viewer had left", 1, moveAndDelay(4500 * time.Millisecond)},
+		{"packet lost under 1 s before capture", 0, func(r *testRun) { r.delayFrame(weakViewer, 101).PacketLostAt = 3100 * time.Millisecond }},
+		{"packet lost over 1 s before capture", 1, func(r *testRun) { r.delayFrame(weakViewer, 101).PacketLostAt = 3 * time.Second }},
+		{"left the kernel late although a packet was lost", 1, func(r *testRun) {
+			receipt := r.delayFrame(weakViewer, 101)
+			receipt.PacketLostAt, receipt.LeftServerAt = 5*time.Second, receipt.ArrivedAt
+		}},
+		{"kernel link", 1, func(r *testRun) {
+			r.scenarioEdits = []string{"link: phone", "link: phone, kernel_link: true, loss_percent: 1"}
+			r.delayFrame(weakViewer, 101)
+		}},
 		{"fault began long before", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-0", 2, 9) }},
 		{"fault began after arrival", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-0", 7, 9) }},
 	})
@@ -89,10 +113,29 @@ func TestLate(t *testing.T) {
 func TestFastFrameLoss(t *testing.T) {
 	// Two or more of a GOP's 50 frames lie in 50 + 30 - 3 windows.
 	const windowsPerGOP = 77
-	loseGOP := func(node string, faultSecond int) func(*testRun) {
+	loseGOP := func(node string, startSecond, endSecond int, scenarioEdits ...string) func(*testRun) {
 		return func(r *testRun) {
 			r.dropFrames(fastViewer, 250, 300) // 10 s to 12 s
-			r.addFault(scenario.ActionKill, node, faultSecond, 0).MatchGroup = "ranked"
+			r.addFault(scenario.ActionKill, node, startSecond, endSecond).MatchGroup = "ranked"
+			r.scenarioEdits = scenarioEdits
+		}
+	}
+	noResume := []string{"link: broadband", "link: broadband, behavior: no_resume"}
+	// The link phone is below 1.5 times the bitrate from 10 s to 12 s.
+	loseWithUplink := func(uplink string, start int) func(*testRun) {
+		return func(r *testRun) {
+			r.scenarioEdits = []string{"bitrate_kbps: 800", "bitrate_kbps: 800, uplink: " + uplink}
+			r.dropFrames(fastViewer, start, start+testGOPLength)
+		}
+	}
+	// shedViewer sheds the viewer after frameCount frames, and admits it again at 10 s.
+	shedViewer := func(frameCount int) func(*testRun) {
+		return func(r *testRun) {
+			r.dropFrames(fastViewer, frameCount, 250)
+			r.addEvent(fastViewer, frameCount, func(recorder *Recorder) {
+				recorder.RecordShed(time.Duration(frameCount) * testFrameInterval)
+				recorder.RecordConnect(10*time.Second, "relay-0", "")
+			})
 		}
 	}
 	runCases(t, FastFrameLoss, []violationCase{
@@ -109,13 +152,20 @@ func TestFastFrameLoss(t *testing.T) {
 			*r = *newTestRun(slices.Concat(encodeEpoch(1, 0, 110), encodeEpoch(2, 150, 600)))
 			r.dropFrames(fastViewer, 108, 110)
 		}},
-		{"fault on the viewer's relay", 0, loseGOP("relay-1", 10)},
-		{"fault on the viewer's origin", 0, loseGOP("origin-0", 7)},
-		{"fault on the viewer's encoder", 0, loseGOP("", 10)},
-		{"fault over 5 s earlier", windowsPerGOP, loseGOP("relay-1", 5)},
-		{"fault after the loss", windowsPerGOP, loseGOP("relay-1", 13)},
-		{"fault downstream", windowsPerGOP, loseGOP("relay-2", 10)},
-		{"fault on a coordinator", windowsPerGOP, loseGOP("coordinator-0", 10)},
+		{"never admitted", 0, func(r *testRun) { r.dropFrames(fastViewer, 0, 750); r.isRefused[fastViewer] = true }},
+		{"shed within 2 s", 0, shedViewer(50)},
+		{"shed after 2 s", 199 + 27, shedViewer(51)},
+		{"fault on the viewer's relay", windowsPerGOP, loseGOP("relay-1", 10, 0)},
+		{"fault on the viewer's origin", windowsPerGOP, loseGOP("origin-0", 10, 0)},
+		{"no_resume and a fault on its relay", 0, loseGOP("relay-1", 7, 0, noResume...)},
+		{"no_resume and windows over 5 s after that fault", 24, loseGOP("relay-1", 6, 0, noResume...)},
+		{"no_resume and a fault upstream", windowsPerGOP, loseGOP("relay-0", 10, 0, noResume...)},
+		{"encoder fault that ended 3 s before the last window", 0, loseGOP("", 2, 9)},
+		{"windows over 3 s after an encoder fault", 24, loseGOP("", 2, 8)},
+		{"windows over 2 s before an encoder fault", 24, loseGOP("", 13, 0)},
+		{"slow uplink", 0, loseWithUplink("phone", 300)},
+		{"windows over 3 s after a slow uplink", 24, loseWithUplink("phone", 350)},
+		{"fast uplink", windowsPerGOP, loseWithUplink("broadband", 250)},
 	})
 }
 

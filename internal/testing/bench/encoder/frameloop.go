@@ -123,6 +123,7 @@ func (l *frameLoop) captureFrame(s *frameSchedule) {
 	}
 	s.index++
 	s.dueAt = s.start + synthetic.GetFrameTime(s.index)
+	e.source.SetStill(now < e.match.Group.StillUntil)
 	frame := e.source.Encode(now)
 	addEvent(l.log, &l.log.pending.Frames, frameEvent{
 		MatchIndex: e.match.Index, Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe,

@@ -167,9 +167,9 @@ func (i *Injector) resolveTarget(selection scenario.Target) target {
 // rankNode returns a sort key; the selector picks the node with the greatest.
 func rankNode(selection scenario.Target, position monitor.Position, connectionCount int) []int {
 	if selection.Selector == scenario.SelectInterior {
-		return []int{position.DescendantViewerCount, position.DescendantCount, connectionCount}
+		return []int{position.DescendantViewerCount, position.DescendantCount, position.ViewerCount, connectionCount}
 	}
-	return []int{position.PublishingCount, connectionCount}
+	return []int{position.PublishingCount, position.ViewerCount, connectionCount}
 }
 
 // listRunning returns the processes that are running, and fails if there is none.

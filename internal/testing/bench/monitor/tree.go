@@ -55,6 +55,9 @@ func (c *Counter) addReading(reading uint64) {
 type Position struct {
 	// PublishingCount is the number of matches whose frames an origin receives.
 	PublishingCount int
+	// ViewerCount is the node's own report. It only selects a fault's target: the kernel
+	// cannot tell a viewer's connection from a standby.
+	ViewerCount int
 	// DescendantCount and DescendantViewerCount are sums over the node's matches.
 	DescendantCount, DescendantViewerCount int
 	// Upstream and Downstream hold the IDs of the node's ancestors and descendants in any match.
@@ -149,7 +152,7 @@ func (t *Tree) extendEdges(now time.Duration, nodes []cluster.NodeStatus) {
 // positions, and returns the live ancestors, nearest first. Nodes report at
 // different instants, so a sample can contain a cycle.
 func (t *Tree) updatePositions(node string, load cluster.MatchLoad) (ancestors []string) {
-	if load.Publishing {
+	if t.positions[node].ViewerCount += load.ViewerCount; load.Publishing {
 		t.positions[node].PublishingCount++
 	}
 	for current := node; ; {

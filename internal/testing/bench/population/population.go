@@ -5,6 +5,7 @@
 package population
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -17,9 +18,9 @@ import (
 )
 
 const (
-	// A link is fast if it never falls below fastRateRatio times the match's
-	// configured bitrate, and struggles while below strugglingRateRatio times.
-	fastRateRatio       = 1.5
+	// FastRateRatio times the match's configured bitrate is the lowest rate of a fast
+	// link. A viewer struggles while its link is below strugglingRateRatio times.
+	FastRateRatio       = 1.5
 	strugglingRateRatio = 1.3
 	// StallDelay is how long a stalled viewer reads after it joins.
 	StallDelay = time.Second
@@ -52,7 +53,7 @@ type Viewer struct {
 // IsFast reports whether the viewer is promised 29 of every 30 frames.
 func (v *Viewer) IsFast() bool {
 	return v.Group.Behavior != scenario.BehaviorStalled &&
-		v.Link.MinRateKbps() >= fastRateRatio*float64(v.Match.Group.BitrateKbps)
+		v.Link.MinRateKbps() >= FastRateRatio*float64(v.Match.Group.BitrateKbps)
 }
 
 // IsStruggling reports whether the viewer is stalled or on a slow link at instant,
@@ -133,6 +134,13 @@ func (p *Population) ListSampledMatches() map[string]bool {
 	return sampled
 }
 
+// GetUplink returns the link of the encoder of match, whose group must have an uplink.
+func (p *Population) GetUplink(match *scenario.Match) link.Profile {
+	const uplinkStream = 1 << 63 // distinct from the streams of viewers and match starts
+	random := rand.New(rand.NewPCG(uint64(p.Scenario.Seed), uplinkStream|uint64(match.Index)))
+	return drawLink(random, p.Scenario.Links[match.Group.Uplink])
+}
+
 // FindModelGroup returns the index of the group whose viewers a group with
 // kernel_link repeats, so that the two differ in nothing else: the first with the
 // same link and without kernel_link. If there is none, it returns groupIndex.
@@ -150,21 +158,22 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 	group := &p.Scenario.Viewers[groupIndex]
 	random := rand.New(rand.NewPCG(uint64(p.Scenario.Seed), uint64(p.FindModelGroup(groupIndex)+1)<<32|uint64(slot)))
 	arrival := group.JoinAt + time.Duration(random.Float64()*float64(group.JoinSpread))
+	end := cmp.Or(group.LeaveAt, p.Scenario.Duration)
 	var sessions []*Viewer
 	for {
 		match := p.choices[groupIndex].pickMatch(random, arrival, group.ZipfExponent)
-		if match == nil || len(sessions) > 0 && match.Start > arrival {
+		if match == nil || match.Start >= end || len(sessions) > 0 && match.Start > arrival {
 			return sessions // only a slot's first viewer waits for a match to start
 		}
 		viewer := &Viewer{
 			ID:    ID{GroupIndex: groupIndex, Slot: slot, Session: len(sessions)},
 			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
-			JoinAt: max(arrival, match.Start), LeaveAt: match.End, Warmup: p.Scenario.Warmup,
+			JoinAt: max(arrival, match.Start), LeaveAt: min(match.End, end), Warmup: p.Scenario.Warmup,
 			InitialRelay: NormalPlacement, Seed: random.Uint64(),
 		}
 		if group.MeanSession > 0 {
 			length := max(time.Millisecond, time.Duration(random.ExpFloat64()*float64(group.MeanSession)))
-			viewer.LeaveAt = min(match.End, viewer.JoinAt+length)
+			viewer.LeaveAt = min(viewer.LeaveAt, viewer.JoinAt+length)
 		}
 		if group.InitialRelay.All {
 			viewer.InitialRelay = (slot + viewer.Session) % p.Scenario.Cluster.Relays
@@ -172,7 +181,7 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 			viewer.InitialRelay = group.InitialRelay.Index
 		}
 		sessions = append(sessions, viewer)
-		if arrival = viewer.LeaveAt; arrival >= p.Scenario.Duration {
+		if arrival = viewer.LeaveAt; arrival >= end {
 			return sessions
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
 
@@ -53,6 +54,27 @@ func (r *Report) evaluateExpectations(source *scenario.Scenario) (expectations [
 		expectations = append(expectations, Expectation{Path: path, Bounds: bounds, Value: value, Holds: holds})
 	}
 	return expectations
+}
+
+// hasUnexpectedViolation reports whether a counter exceeds its limit of 0. Only that of
+// fast_frame_loss can be replaced, by an expect entry with a max.
+func (r *Report) hasUnexpectedViolation(source *scenario.Scenario) bool {
+	count := r.countViolations()
+	if source.Expect["violations."+string(checker.FastFrameLoss)].Max != nil {
+		count -= r.Violations[checker.FastFrameLoss]
+	}
+	return count > 0
+}
+
+// listUnexpectedRefusals describes each group with refused viewers and no expect entry for them.
+func (r *Report) listUnexpectedRefusals(source *scenario.Scenario) (messages []string) {
+	for _, group := range source.Viewers {
+		path, observed := "viewer_groups."+group.Name+".refused_count", r.ViewerGroups[group.Name]
+		if _, isBounded := source.Expect[path]; observed.RefusedCount > 0 && !isBounded {
+			messages = append(messages, fmt.Sprintf("%s is %d, and no expect entry allows it; errors: %v", path, observed.RefusedCount, observed.Errors))
+		}
+	}
+	return messages
 }
 
 func (r *Report) countFailedExpectations() (count int) {

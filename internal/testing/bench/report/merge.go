@@ -72,9 +72,10 @@ func NewAborted(source *scenario.Scenario, cause error) *Report {
 
 func (r *Report) setOutcome(source *scenario.Scenario, invalidReasons []string) {
 	r.Valid, r.InvalidReason = len(invalidReasons) == 0, strings.Join(limitMessages(invalidReasons), "\n")
+	r.Errors = append(r.Errors, r.listUnexpectedRefusals(source)...)
 	r.Errors, r.Warnings = limitMessages(r.Errors), limitMessages(r.Warnings)
 	r.Expectations = r.evaluateExpectations(source)
-	r.Passed = r.Valid && len(r.Errors) == 0 && r.countViolations() == 0 && r.countFailedExpectations() == 0
+	r.Passed = r.Valid && len(r.Errors) == 0 && !r.hasUnexpectedViolation(source) && r.countFailedExpectations() == 0
 }
 
 func (r *Report) countViolations() (total int) {
@@ -148,8 +149,19 @@ func (n *Node) setUsage(usage monitor.Usage, duration time.Duration) {
 		n.MemoryPeakSpreadRatio = new(slices.Max(peaks[1:]) / slices.Min(peaks[1:]))
 	}
 	if n.Relay != nil {
-		n.ViewerCountPeak = &usage.ConnectionCountPeak
+		n.ConnectionCountPeak, n.ViewerCountPeak = &usage.ConnectionCountPeak, new(0)
 	}
+}
+
+func (r *Relay) setObservations(observed *checker.RelayReport) {
+	peak := 0
+	for _, count := range observed.ViewerCounts {
+		peak = max(peak, count)
+	}
+	if r.ConnectionCountPeak != nil { // A stalled viewer does not notice that its relay closed the socket.
+		peak = min(peak, *r.ConnectionCountPeak)
+	}
+	r.RelayReport, r.ViewerCountPeak = *observed, &peak
 }
 
 func (m *merger) addTree(tree *monitor.TreeHistory) {
@@ -177,7 +189,7 @@ func (m *merger) addVerdict(verdict *checker.Verdict) {
 	}
 	for _, node := range m.nodeList {
 		if observed := verdict.Relays[node.ID]; observed != nil && node.Relay != nil {
-			node.RelayReport = *observed
+			node.setObservations(observed)
 		}
 	}
 }
@@ -208,7 +220,9 @@ func (m *merger) addFaults() {
 func (m *merger) classifyRelays(entry *Fault, record *fault.Record) {
 	for _, node := range m.nodeList {
 		if node.ID == record.Node {
-			entry.Node = node.name
+			if entry.Node = node.name; node.Relay != nil {
+				entry.ViewerCount = new(node.ViewerCounts[int(record.BeganAt/time.Second)])
+			}
 		}
 		if node.ID == record.Node || node.Relay == nil {
 			continue

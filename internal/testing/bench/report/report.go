@@ -72,11 +72,14 @@ type Node struct {
 // Relay holds the fields that only relays have.
 type Relay struct {
 	checker.RelayReport
-	ViewerCountPeak *int   `json:"viewer_count_peak"`
-	TreeDepthMax    int    `json:"tree_depth_max"`
-	IngressBytes    uint64 `json:"ingress_bytes"`
-	EgressBytes     uint64 `json:"egress_bytes"`
-	GOMAXPROCS      int    `json:"gomaxprocs"`
+	// ViewerCountPeak counts the viewers whose frames the relay carried. ConnectionCountPeak
+	// counts the sockets of its public listener, standby connections included.
+	ViewerCountPeak     *int   `json:"viewer_count_peak"`
+	ConnectionCountPeak *int   `json:"connection_count_peak"`
+	TreeDepthMax        int    `json:"tree_depth_max"`
+	IngressBytes        uint64 `json:"ingress_bytes"`
+	EgressBytes         uint64 `json:"egress_bytes"`
+	GOMAXPROCS          int    `json:"gomaxprocs"`
 	// PinnedCores is empty if the relay shared the host's cores.
 	PinnedCores []int `json:"pinned_cores"`
 }
@@ -92,6 +95,8 @@ type Fault struct {
 	BeganAtSeconds     float64  `json:"began_at_seconds"`
 	EffectiveAtSeconds float64  `json:"effective_at_seconds"`
 	EndedAtSeconds     *float64 `json:"ended_at_seconds"`
+	// ViewerCount is the number of viewers of Node, if it is a relay, when the fault began.
+	ViewerCount *int `json:"viewer_count"`
 	// The other relays, by their relation to Node when the fault began. Each match
 	// has its own tree, so a relay can be both upstream and downstream.
 	Upstream   RelaySet `json:"upstream"`

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -98,6 +99,37 @@ func TestEachDefectFailsTheRun(t *testing.T) {
 		var summary strings.Builder
 		if result.PrintSummary(&summary); result.Passed || !strings.Contains(summary.String(), expected) {
 			t.Errorf("expected a failure with %q, got:\n%s", expected, &summary)
+		}
+	}
+}
+
+func TestExpectEntriesReplaceOnlyTwoLimits(t *testing.T) {
+	const header = "{duration: 9s, matches: [{name: m}], links: {l: {rate_kbps: 1}}, viewers: [{name: v, matches: m, link: l}], expect: {%s}}"
+	for _, test := range []struct {
+		entry        string
+		violation    checker.Violation
+		refusedCount int
+		isPassed     bool
+	}{
+		{"", checker.FastFrameLoss, 0, false},
+		{"violations.fast_frame_loss: {max: 5}", checker.FastFrameLoss, 0, true},
+		{"violations.fast_frame_loss: {max: 4}", checker.FastFrameLoss, 0, false},
+		{"violations.fast_frame_loss: {min: 1}", checker.FastFrameLoss, 0, false},
+		{"violations.late: {max: 5}", checker.Late, 0, false},
+		{"", "", 5, false},
+		{"viewer_groups.v.refused_count: {min: 1}", "", 5, true},
+		{"viewer_groups.v.refused_count: {max: 4}", "", 5, false},
+	} {
+		source, err := scenario.Parse(fmt.Appendf(nil, header, test.entry))
+		if err != nil {
+			t.Fatal(err)
+		}
+		result := newReport(source)
+		if result.ViewerGroups["v"].RefusedCount = test.refusedCount; test.violation != "" {
+			result.Violations[test.violation] = 5
+		}
+		if result.setOutcome(source, nil); result.Passed != test.isPassed {
+			t.Errorf("%+v: passed is %t", test, result.Passed)
 		}
 	}
 }

@@ -105,10 +105,10 @@ func (r *Report) printNodes(table io.Writer) {
 
 func (r *Report) printFaults(table io.Writer) {
 	if len(r.Faults) > 0 {
-		printRow(table, "\nfault", "target", "from s", "until s", "evidence")
+		printRow(table, "\nfault", "target", "viewers", "from s", "until s", "evidence")
 	}
 	for _, fault := range r.Faults {
-		printRow(table, fault.Action, cmp.Or(fault.Node, fault.Target), fault.BeganAtSeconds, fault.EndedAtSeconds, fault.Evidence)
+		printRow(table, fault.Action, cmp.Or(fault.Node, fault.Target), fault.ViewerCount, fault.BeganAtSeconds, fault.EndedAtSeconds, fault.Evidence)
 	}
 }
 
@@ -157,6 +157,9 @@ func (r *Report) printProblems(output io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(r.ViewerGroups)) {
 		if examples := r.ViewerGroups[name].MissedFrameExamples; len(examples) > 0 && r.Violations[checker.FastFrameLoss] == 0 {
 			printExamples(output, "frames missed by fast viewers of group "+name, examples)
+		}
+		if examples := r.ViewerGroups[name].ReconnectExamples; len(examples) > 0 && !r.Passed {
+			printExamples(output, "first reconnection in group "+name, examples[:1])
 		}
 	}
 	if !r.Valid {

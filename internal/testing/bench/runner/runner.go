@@ -56,6 +56,9 @@ func RunShard(ctx context.Context, source *scenario.Scenario, layout *Layout, op
 	if err := report.CheckPaths(source); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(source.Matches, func(group scenario.MatchGroup) bool { return group.Uplink != "" }) {
+		return nil, errors.New("this build cannot run a match group with uplink")
+	}
 	if layout != nil {
 		if err := layout.validate(source); err != nil {
 			return nil, err

@@ -43,7 +43,8 @@ type Cluster struct {
 	RelayCores int `yaml:"relay_cores"`
 	// RelayFanout is the number of children per relay; 0 is the product's default.
 	RelayFanout int `yaml:"relay_fanout"`
-	// RelayMaxViewers and RelayCoalesceDelay set the relays' flags of those names; 0 is the product's default.
+	// The remaining fields set the relays' flags of those names; 0 is the product's default.
+	RelayMaxEgressMbps int           `yaml:"relay_max_egress_mbps"`
 	RelayMaxViewers    int           `yaml:"relay_max_viewers"`
 	RelayCoalesceDelay time.Duration `yaml:"relay_coalesce_delay"`
 }
@@ -53,6 +54,9 @@ func (c Cluster) ListRelayEnvironment() []string {
 	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", c.RelayCores)}
 	if c.RelayMaxViewers > 0 {
 		environment = append(environment, fmt.Sprintf("TUVALO_MAX_VIEWERS=%d", c.RelayMaxViewers))
+	}
+	if c.RelayMaxEgressMbps > 0 {
+		environment = append(environment, fmt.Sprintf("TUVALO_MAX_EGRESS_MBPS=%d", c.RelayMaxEgressMbps))
 	}
 	if c.RelayCoalesceDelay > 0 {
 		environment = append(environment, fmt.Sprintf("TUVALO_COALESCE_DELAY=%v", c.RelayCoalesceDelay))
@@ -85,6 +89,10 @@ type MatchGroup struct {
 	StartSpread       time.Duration `yaml:"start_spread"`
 	// Duration is 0 for the rest of the run. ListMatches resolves it.
 	Duration time.Duration `yaml:"duration"`
+	// StillUntil is the run time until which the frames have the sizes of a still picture.
+	StillUntil time.Duration `yaml:"still_until"`
+	// Uplink is the key in Scenario.Links of each encoder's kernel link, or empty for no limit.
+	Uplink string `yaml:"uplink"`
 }
 
 // Range is a number, or the interval from which each viewer draws one.
@@ -95,7 +103,7 @@ func (r Range) Draw(random *rand.Rand) float64 {
 	return r.Low + random.Float64()*(r.High-r.Low)
 }
 
-// Link is a viewer's network link.
+// Link is the network link of a viewer or an encoder.
 type Link struct {
 	// RateKbps applies only if Schedule is empty.
 	RateKbps     Range  `yaml:"rate_kbps"`
@@ -142,6 +150,8 @@ type ViewerGroup struct {
 	Link       string        `yaml:"link"`
 	JoinAt     time.Duration `yaml:"join_at"`
 	JoinSpread time.Duration `yaml:"join_spread"`
+	// LeaveAt, unless 0, is the run time at which all viewers of the group leave.
+	LeaveAt time.Duration `yaml:"leave_at"`
 	// MeanSession is 0 if a viewer stays until its match ends.
 	MeanSession  time.Duration `yaml:"mean_session"`
 	Behavior     Behavior      `yaml:"behavior"`

@@ -98,6 +98,7 @@ func (v *validator) validateCluster() {
 	requireBetween(v, "cluster.relay_cores", v.Cluster.RelayCores, 1, maxCoreCount)
 	requireBetween(v, "cluster.relay_fanout", v.Cluster.RelayFanout, 0, maxNodeCount)
 	requireBetween(v, "cluster.relay_max_viewers", v.Cluster.RelayMaxViewers, 0, maxViewerCount)
+	requireBetween(v, "cluster.relay_max_egress_mbps", v.Cluster.RelayMaxEgressMbps, 0, maxRateKbps/1000)
 	requireBetween(v, "cluster.relay_coalesce_delay", v.Cluster.RelayCoalesceDelay, 0, time.Second)
 	if v.Cluster.Archives != 0 {
 		requireBetween(v, "cluster.archives", v.Cluster.Archives, archiveReplicas, maxNodeCount)
@@ -118,6 +119,9 @@ func (v *validator) validateMatches() {
 		requireBetween(v, path+".keyframe_size_ratio", group.KeyframeSizeRatio, 1, 100)
 		requireBetween(v, path+".frame_size_cv", group.FrameSizeCV, 0, 2)
 		requireBetween(v, path+".duration", group.Duration, 0, maxDuration)
+		requireBetween(v, path+".still_until", group.StillUntil, 0, maxDuration)
+		_, hasLink := v.Links[group.Uplink]
+		v.require(hasLink || group.Uplink == "", path+".uplink", "no link is called %q", group.Uplink)
 		v.requireInRun(path+".start_at", group.StartAt, group.StartSpread)
 	}
 }
@@ -149,6 +153,8 @@ func (v *validator) validateViewers() {
 		v.require(hasLink, path+".link", "no link is called %q", group.Link)
 		requireBetween(v, path+".zipf_exponent", group.ZipfExponent, 0, 100)
 		v.requireInRun(path+".join_at", group.JoinAt, group.JoinSpread)
+		v.require(group.LeaveAt == 0 || group.LeaveAt > group.JoinAt+group.JoinSpread, path+".leave_at",
+			"must be after the last join at %v, found %v", group.JoinAt+group.JoinSpread, group.LeaveAt)
 		requireBetween(v, path+".mean_session", group.MeanSession, 0, maxDuration)
 		requireOneOf(v, path+".behavior", group.Behavior, BehaviorNormal, BehaviorStalled, BehaviorNoResume, BehaviorKeyframeSpam)
 		requireBetween(v, path+".initial_relay", group.InitialRelay.Index, 0, max(0, v.Cluster.Relays-1))

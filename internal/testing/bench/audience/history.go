@@ -1,0 +1,63 @@
+package audience
+
+import (
+	"fmt"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+// causeClient is the end of a connection that neither the relay nor the network ended.
+const causeClient = "the client left"
+
+// connectionHistory is what the harness observed on a connection, to explain its end.
+type connectionHistory struct {
+	heardAt      time.Duration
+	lastFrameAge time.Duration
+	sourceState  protocol.SourceState // of the latest heartbeat
+	// end is empty while the connection is in use.
+	end string
+}
+
+// recordControl notes a message other than a chunk, before the session handles it.
+func (c *connection) recordControl(now time.Duration, data []byte) {
+	if messageType := protocol.GetType(data); messageType != protocol.TypeHeartbeat && messageType != protocol.TypeError {
+		return
+	}
+	switch message, _ := protocol.Parse(data); message := message.(type) { // The session reports a malformed message.
+	case *protocol.Heartbeat:
+		c.history.sourceState = message.State
+	case *protocol.Error:
+		c.recordEnd(now, c.viewer.recordError("relay", message)+": "+message.Message)
+		if message.Code != protocol.CodeOverloaded {
+			return
+		}
+		if c.viewer.recorder.RecordAnswer(now); c == c.viewer.current {
+			c.viewer.recorder.RecordShed(now)
+		}
+	}
+}
+
+// recordEnd keeps the first cause for the end of the connection that carries frames.
+func (c *connection) recordEnd(now time.Duration, cause string) {
+	if h := &c.history; c == c.viewer.current && h.end == "" {
+		h.end = fmt.Sprintf("%s at %v, after %v of silence, frame age %v, source %v", cause, now.Round(time.Millisecond),
+			(now - h.heardAt).Round(time.Millisecond), h.lastFrameAge.Round(time.Millisecond), h.sourceState)
+		c.viewer.recorder.RecordDisconnect(now)
+	}
+}
+
+// recordConnect makes the newest connection to relay the one that carries frames.
+func (v *viewer) recordConnect(now time.Duration, relay string) {
+	var cause string
+	if v.current != nil {
+		v.current.recordEnd(now, causeClient)
+		cause = v.current.history.end
+	}
+	for _, c := range v.connections {
+		if c.relay == relay && !c.abandoned {
+			v.current = c
+		}
+	}
+	v.recorder.RecordConnect(now, relay, cause)
+}
