@@ -21,6 +21,7 @@ type commandLine struct {
 	Shard    shardCommand    `cmd:"" help:"Run this host's part of a scenario that spans several hosts."`
 	Merge    mergeCommand    `cmd:"" help:"Judge a run by the shard files of all its hosts."`
 	Capacity capacityCommand `cmd:"" help:"Find the largest audience that two relay cores hold."`
+	Trial    trialCommand    `cmd:"" hidden:"" help:"Run one capacity trial for a parent tuvalo-bench process."`
 	Worker   workerCommand   `cmd:"" hidden:"" help:"Run one job for a parent tuvalo-bench process."`
 }
 

@@ -13,12 +13,13 @@ import (
 
 // runFlags are common to run and shard.
 type runFlags struct {
-	Scenario      string `arg:"" help:"Scenario file."`
-	Seed          *int64 `placeholder:"N" help:"Replace the scenario's seed."`
-	Binary        string `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
-	LogDirectory  string `name:"log-dir" placeholder:"DIR" help:"Keep the log of every node and worker in this directory."`
-	DataDirectory string `name:"data-dir" placeholder:"DIR" help:"Create the run's temporary directory, which holds the archive, here. Default: the system's."`
-	NoPinning     bool   `name:"no-pin" help:"Do not pin relays to cores. Use it when other work shares the machine."`
+	Scenario       string `arg:"" help:"Scenario file."`
+	Seed           *int64 `placeholder:"N" help:"Replace the scenario's seed."`
+	Binary         string `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
+	LogDirectory   string `name:"log-dir" placeholder:"DIR" help:"Keep the log of every node and worker in this directory."`
+	DataDirectory  string `name:"data-dir" placeholder:"DIR" help:"Create the run's temporary directory, which holds the archive, here. Default: the system's."`
+	NoPinning      bool   `name:"no-pin" help:"Do not pin relays to cores. Use it when other work shares the machine."`
+	NoHostSettings bool   `help:"In a scenario with kernel_link, do not give the nodes the settings of deploy/sysctl.conf."`
 }
 
 func (f *runFlags) loadScenario() (*scenario.Scenario, error) {
@@ -37,7 +38,8 @@ func (f *runFlags) loadScenario() (*scenario.Scenario, error) {
 
 func (f *runFlags) buildOptions() runner.Options {
 	return runner.Options{
-		Binary: f.Binary, LogDirectory: f.LogDirectory, DataDirectory: f.DataDirectory, NoPinning: f.NoPinning, Progress: os.Stderr,
+		Binary: f.Binary, LogDirectory: f.LogDirectory, DataDirectory: f.DataDirectory,
+		NoPinning: f.NoPinning, NoHostSettings: f.NoHostSettings, Progress: os.Stderr,
 	}
 }
 

@@ -193,3 +193,6 @@ func (p *Process) Wait(ctx context.Context) error {
 		return fmt.Errorf("wait for %s to exit: %w", p.name, ctx.Err())
 	}
 }
+
+// SetStartCommand sets the equivalent of NodeSpec.StartCommand, before the first Start.
+func (p *Process) SetStartCommand(start func(*exec.Cmd) error) { p.startCommand = start }

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -55,7 +56,7 @@ type worker struct {
 	Config
 	client      *client.Client // nil with PeerURL
 	digests     *checker.Digests
-	kernelLinks *kernellink.Network // nil unless a viewer has kernel_link
+	kernelLinks map[population.ID]*kernellink.Link
 	slots       handshakeSlots
 	verifier    chainVerifier
 	dialCount   atomic.Int64
@@ -89,29 +90,22 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 		}
 		defer w.client.Close()
 	}
-	kernelViewers := slices.DeleteFunc(slices.Clone(viewers), func(viewer *population.Viewer) bool { return !viewer.Group.KernelLink })
-	if len(kernelViewers) > 0 {
-		return w.runWithKernelLinks(ctx, viewers, kernelViewers)
+	loops := make([]loop, min(runtime.GOMAXPROCS(0), len(viewers)/minViewersPerLoop+1))
+	lines, err := w.startDelayLines(viewers)
+	if err != nil {
+		return nil, errors.Join(err, kernellink.CloseAll(lines))
 	}
-	return w.runLoops(ctx, viewers)
-}
-
-func (w *worker) runWithKernelLinks(ctx context.Context, viewers, kernelViewers []*population.Viewer) (result *checker.Result, err error) {
-	if w.WorkerCount > 1 {
-		return nil, fmt.Errorf("kernel_link needs one viewer worker, but the run has %d; use fewer viewers", w.WorkerCount)
+	if len(lines) > 0 { // A delay line never waits for a processor of the Go scheduler.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(lines)))
 	}
-	if w.kernelLinks, err = kernellink.Create(kernelViewers, w.getRunTime); err != nil {
-		return nil, err
-	}
-	result, err = w.runLoops(ctx, viewers)
-	if linkError := w.kernelLinks.Close(); linkError != nil && err == nil {
-		result.InvalidReasons = append(result.InvalidReasons, "kernel links: "+linkError.Error())
+	result, err := w.runLoops(ctx, loops, viewers)
+	if lineError := kernellink.CloseAll(lines); lineError != nil {
+		result.InvalidReasons = append(result.InvalidReasons, lineError.Error())
 	}
 	return result, err
 }
 
-func (w *worker) runLoops(ctx context.Context, viewers []*population.Viewer) (*checker.Result, error) {
-	loops := make([]loop, min(runtime.GOMAXPROCS(0), len(viewers)/minViewersPerLoop+1))
+func (w *worker) runLoops(ctx context.Context, loops []loop, viewers []*population.Viewer) (*checker.Result, error) {
 	for index, viewer := range viewers {
 		l := &loops[index%len(loops)]
 		l.arrivals = append(l.arrivals, viewer)

@@ -33,7 +33,7 @@ type connection struct {
 	// abandoned is set once the session has closed the connection. The socket
 	// stays open until the close has crossed the link.
 	abandoned bool
-	// firstAckAt is when the first acknowledgement was written to the socket.
+	// firstAckAt is when the first acknowledgement reached the server.
 	firstAckAt time.Duration
 
 	readable, hungUp bool
@@ -156,7 +156,7 @@ func (c *connection) sendFrame(opCode ws.OpCode, payload []byte) {
 			return
 		}
 		if isAck && c.firstAckAt == link.Never {
-			c.firstAckAt = c.viewer.loop.getRunTime()
+			c.firstAckAt = c.viewer.getServerArrivalTime()
 		}
 		if err := c.socket.writeFrame(frame); err != nil {
 			c.failConnection(now, "write", err)

@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/protocol"
 )
@@ -32,14 +33,14 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	w.dialCount.Add(1)
 	w.slots.acquireFirst()
 	w.slots.release() // connecting may block
-	tcp, err := w.dialTCP(ctx, plan, target.Host)
+	tcp, flow, err := w.dialTCP(ctx, plan, target.Host)
 	if err != nil {
 		return nil, err
 	}
 	defer tcp.Close()
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 
-	s := &socket{Conn: tcp}
+	s := &socket{Conn: tcp, flow: flow}
 	if err := w.upgradeSocket(s, target); err != nil {
 		return nil, err
 	}
@@ -57,15 +58,16 @@ func (w *worker) dialSocket(ctx context.Context, plan *population.Viewer, addres
 	return s, nil
 }
 
-func (w *worker) dialTCP(ctx context.Context, plan *population.Viewer, address string) (net.Conn, error) {
+func (w *worker) dialTCP(ctx context.Context, plan *population.Viewer, address string) (net.Conn, *kernellink.Flow, error) {
 	if plan.Group.KernelLink {
-		return w.kernelLinks.Dial(ctx, plan.ID, address)
+		return w.kernelLinks[plan.ID].Dial(ctx, address)
 	}
 	limits := getQueueLimits(&plan.Link, plan.Match.Group.BitrateKbps)
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
 		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, limits) })
 	}}
-	return dialer.DialContext(ctx, "tcp", address)
+	tcp, err := dialer.DialContext(ctx, "tcp", address)
+	return tcp, nil, err
 }
 
 func controlSocket(raw syscall.RawConn, operation func(descriptor int) error) (err error) {

@@ -73,7 +73,7 @@ func (c *connection) handleReadable(now time.Duration, hungUp bool) {
 		c.viewer.loop.poller.removeSocket(c.socket.descriptor)
 		return
 	}
-	if c.readSocket(now); c.readable {
+	if c.readSocket(now); c.readable && c.socket.flow == nil {
 		c.buffered = append(c.buffered, offsetTime{c.socket.wireOffset + int64(countUnreadBytes(c.socket.descriptor)), now})
 	}
 }
@@ -104,7 +104,11 @@ func (c *connection) getReceiveTime(now time.Duration) time.Duration {
 		return now
 	}
 	current := time.Now() // the timestamp is on the wall clock
-	return min(now, clock.FromTime(current)-c.viewer.loop.Start-current.Sub(c.socket.receivedAt))
+	receivedAt := clock.FromTime(current) - c.viewer.loop.Start - current.Sub(c.socket.receivedAt)
+	if c.socket.flow != nil {
+		receivedAt = max(receivedAt, c.socket.flow.GetRepairTime())
+	}
+	return min(now, receivedAt)
 }
 
 // queueRecords puts the bytes that were read from wireOffset on onto the link. A
@@ -138,14 +142,17 @@ func (c *connection) queueRecords(now time.Duration, wireOffset int64, plaintext
 		}
 		arrivesAt := v.link.SendDown(now, int(max(wireEnd-wireOffset, 0)))
 		if wireOffset = wireEnd; opCode == ws.OpBinary {
-			c.deliverMessage(payload, c.getBufferedTime(wireEnd, now), arrivesAt)
+			c.deliverMessage(payload, c.getDepartureTime(wireEnd, now), arrivesAt)
 		}
 	}
 }
 
-// getBufferedTime returns when the bytes before wireOffset were first seen in the
-// receive buffer. Offsets must not decrease from call to call.
-func (c *connection) getBufferedTime(wireOffset int64, now time.Duration) time.Duration {
+// getDepartureTime returns when the bytes before wireOffset left the relay's kernel. On a simulated
+// link that is when they were first seen in the receive buffer. wireOffset must not decrease.
+func (c *connection) getDepartureTime(wireOffset int64, now time.Duration) time.Duration {
+	if c.socket.flow != nil {
+		return c.socket.flow.GetDepartureTime(c.socket.handshakeSize + wireOffset)
+	}
 	for ; len(c.buffered) > 0; c.buffered = c.buffered[1:] {
 		if c.buffered[0].offset >= wireOffset {
 			return min(now, c.buffered[0].at)
@@ -170,6 +177,9 @@ func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time
 		if v.session.HandleMessage(now, c.id, message); completesFrame {
 			receipt.LeftServerAt, receipt.BeforeFirstAck = leftServerAt, leftServerAt <= c.firstAckAt
 			receipt.ArrivedAt, receipt.Presented = now, v.presented
+			if v.kernelLink != nil {
+				receipt.PacketLostAt = v.kernelLink.GetLastLossTime()
+			}
 			c.history.lastFrameAge = now - receipt.CapturedAt
 			v.recorder.RecordFrame(&receipt)
 		}

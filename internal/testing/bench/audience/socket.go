@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 )
 
 const (
@@ -45,6 +46,9 @@ type socket struct {
 	descriptor int
 	tls        *tls.Conn // nil without TLS
 	buffers    *buffers
+	flow       *kernellink.Flow // nil without kernel_link
+	// handshakeSize is the number of bytes read before wireOffset 0.
+	handshakeSize int64
 
 	wireOffset, plaintextOffset int64
 	// receivedAt is when the kernel received the last byte read, or zero if unknown.
@@ -60,14 +64,14 @@ type socket struct {
 // each record ends. A tls.Conn survives EAGAIN, which is a temporary net.Error.
 func (s *socket) Read(buffer []byte) (count int, err error) {
 	if s.tls == nil {
-		return s.Conn.Read(buffer)
+		return s.readHandshake(buffer)
 	}
 	if len(s.input) == 0 {
 		if s.Conn == nil {
 			return 0, unix.EAGAIN
 		}
 		flight := make([]byte, handshakeReadSize)
-		if count, err = s.Conn.Read(flight); err != nil {
+		if count, err = s.readHandshake(flight); err != nil {
 			return 0, err
 		}
 		s.input = flight[:count]
@@ -80,6 +84,12 @@ func (s *socket) Read(buffer []byte) (count int, err error) {
 	if s.recordOffset += count; s.recordOffset == recordSize {
 		s.recordOffset = 0
 	}
+	return count, err
+}
+
+func (s *socket) readHandshake(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.handshakeSize += int64(count)
 	return count, err
 }
 

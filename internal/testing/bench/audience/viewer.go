@@ -9,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
@@ -53,6 +54,7 @@ type viewer struct {
 	recorder *checker.Recorder
 
 	link        link.Link
+	kernelLink  *kernellink.Link // nil without kernel_link
 	limits      queueLimits
 	uplink      timedQueue[action]
 	connections []*connection // whose sockets are open or opening
@@ -72,14 +74,15 @@ type viewer struct {
 }
 
 func newViewer(l *loop, plan *population.Viewer) *viewer {
-	profile := plan.Link
+	profile, ticketAt := plan.Link, plan.JoinAt
 	if plan.Group.KernelLink {
 		profile = link.NewConstant(unshapedRateKbps, 0, 0)
+		ticketAt += plan.Link.RTT // Ticket requests share the worker's connections, which cross no kernel link.
 	}
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
 		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile, plan.Match.Group.BitrateKbps),
-		now: plan.JoinAt, ticketAt: plan.JoinAt,
+		now: plan.JoinAt, ticketAt: ticketAt, kernelLink: l.kernelLinks[plan.ID],
 		sessionAt: link.Never, readAt: link.Never, spamAt: link.Never, stallAt: link.Never,
 	}
 	if l.PeerURL != "" {

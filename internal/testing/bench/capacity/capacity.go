@@ -23,7 +23,8 @@ const (
 const (
 	defaultServerCoreCount = 2
 	// initialViewersPerCore is where a system's first search starts.
-	initialViewersPerCore = 1500
+	initialViewersPerCore    = 1500
+	initialWANViewersPerCore = 800
 	// maxViewerCount keeps the server within 20,000 descriptors.
 	maxViewerCount = 19_000
 )
@@ -31,7 +32,8 @@ const (
 // Options configures Run.
 type Options struct {
 	// Runner.RelayCores are the cores of either server; the default is the last two.
-	Runner runner.Options
+	Runner  runner.Options
+	Network Network
 	// Systems take turns in this order, RunCount times.
 	Systems  []System
 	RunCount int
@@ -43,8 +45,9 @@ type Options struct {
 
 // Report is the JSON report of the capacity command.
 type Report struct {
-	ServerCores []int `json:"server_cores"`
-	Mixed       bool  `json:"mixed_audience"`
+	ServerCores []int   `json:"server_cores"`
+	Network     Network `json:"network"`
+	Mixed       bool    `json:"mixed_audience"`
 	// ViewersPerCore lists the result of each search.
 	ViewersPerCore map[System][]float64 `json:"viewers_per_core,omitempty"`
 	// MedianRatio is Tuvalo's median over Nchan's.
@@ -59,8 +62,7 @@ type Report struct {
 // benchmark is the state of one Run.
 type benchmark struct {
 	Options
-	progress io.Writer
-	report   Report
+	report Report
 }
 
 // Run performs the trials. With an error it also returns the report so far, if any.
@@ -68,10 +70,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	b := &benchmark{Options: options, progress: options.Runner.Progress, report: Report{
-		ServerCores: options.Runner.RelayCores, Mixed: options.Mixed, ViewersPerCore: map[System][]float64{},
+	b := &benchmark{Options: options, report: Report{
+		ServerCores: options.Runner.RelayCores, Network: options.Network, Mixed: options.Mixed, ViewersPerCore: map[System][]float64{},
 	}}
-	b.Runner.Progress = nil
 	for run := 1; run <= b.RunCount; run++ {
 		for _, system := range b.Systems {
 			var err error
@@ -130,6 +131,9 @@ func divideCores(options *runner.Options, available []int) error {
 func (b *benchmark) runSearch(ctx context.Context, system System, run int) error {
 	coreCount := float64(len(b.Runner.RelayCores))
 	guess, step := initialViewersPerCore*coreCount, coarseStep
+	if b.Network == WAN {
+		guess = initialWANViewersPerCore * coreCount
+	}
 	if earlier := b.report.ViewersPerCore[system]; len(earlier) > 0 {
 		guess, step = getMedian(earlier)*coreCount, fineStep
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/network"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -49,7 +50,7 @@ func TestEachCriterionFailsATrial(t *testing.T) {
 		"fast.frames_missed is 1":            func(m *measurement) { m.ViewerGroups[fastGroup].FramesMissed = 1 },
 		"late is 2":                          func(m *measurement) { m.Violations = map[checker.Violation]int{checker.Late: 2} },
 		"fell behind":                        func(m *measurement) { m.InvalidReasons = []string{"fell behind"} },
-		"relay-0 exited":                     func(m *measurement) { m.serverErrors = []string{"relay-0 exited"} },
+		"relay-0 exited":                     func(m *measurement) { m.ServerErrors = []string{"relay-0 exited"} },
 	} {
 		var result measurement
 		result.ViewerGroups = map[string]*checker.ViewerGroupReport{fastGroup: {FrameAgeP99Ms: new(100.0)}}
@@ -76,9 +77,9 @@ func TestNchanDeliversEveryFrameIntact(t *testing.T) {
 	}
 	cores := runner.ListCores()
 	b := benchmark{Options: Options{Runner: runner.Options{RelayCores: cores[:1], OtherCores: cores}}}
-	result := testenv.Must(measureNchan(t.Context(), testenv.Must(b.buildScenario(1, 10))(t), b.Runner))(t)
+	result := testenv.Must(measureNchan(t.Context(), testenv.Must(b.buildScenario(1, 10))(t), b.Runner, network.GetProcessNamespace(network.Localhost)))(t)
 	fast := result.ViewerGroups[fastGroup]
-	if fast.FramesReceived < 10*150 || fast.FramesMissed > 0 || result.Violations[checker.Corrupt] > 0 || result.rssPeakMiB == 0 {
-		t.Errorf("viewers: %+v; violations: %+v; RSS: %v MiB", fast, result.Examples, result.rssPeakMiB)
+	if fast.FramesReceived < 10*150 || fast.FramesMissed > 0 || result.Violations[checker.Corrupt] > 0 || result.RSSPeakMiB == 0 {
+		t.Errorf("viewers: %+v; violations: %+v; RSS: %v MiB", fast, result.Examples, result.RSSPeakMiB)
 	}
 }

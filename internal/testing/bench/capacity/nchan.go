@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,6 +20,8 @@ import (
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/bench/audience"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/monitor"
+	"tuvalo.example/spectator/internal/testing/bench/network"
 	"tuvalo.example/spectator/internal/testing/bench/runclock"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
@@ -34,7 +37,7 @@ type nchanRun struct {
 	clock    runclock.Clock
 }
 
-func measureNchan(ctx context.Context, source *scenario.Scenario, options runner.Options) (result *measurement, err error) {
+func measureNchan(ctx context.Context, source *scenario.Scenario, options runner.Options, namespace *network.Namespace) (result *measurement, err error) {
 	directory, err := os.MkdirTemp(options.DataDirectory, "tuvalo-bench-")
 	if err != nil {
 		return nil, err
@@ -43,7 +46,7 @@ func measureNchan(ctx context.Context, source *scenario.Scenario, options runner
 	if directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	server, err := startNginx(ctx, directory, options.RelayCores, source.CountViewers())
+	server, err := startNginx(ctx, namespace, directory, options.RelayCores, source.CountViewers())
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +83,7 @@ func (r *nchanRun) execute(ctx context.Context) (*measurement, error) {
 		})
 		return err
 	})
-	group.Go(func() error {
-		r.clock.SleepUntil(ctx, r.scenario.Warmup)
-		warmupSeconds, _, warmupError := r.server.readUsage()
-		r.clock.SleepUntil(ctx, r.scenario.Duration)
-		totalSeconds, rssPeakMiB, err := r.server.readUsage()
-		result.cpuSecondsAfterWarmup, result.rssPeakMiB = totalSeconds-warmupSeconds, rssPeakMiB
-		return errors.Join(warmupError, err)
-	})
+	group.Go(func() error { return r.measureUsage(ctx, &result) })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -96,6 +92,21 @@ func (r *nchanRun) execute(ctx context.Context) (*measurement, error) {
 	// later undecodable frame also counts as a missed one.
 	delete(result.Violations, checker.Undecodable)
 	return &result, nil
+}
+
+// measureUsage returns at the run's end.
+func (r *nchanRun) measureUsage(ctx context.Context, result *measurement) error {
+	r.clock.SleepUntil(ctx, r.scenario.Warmup)
+	meter, algorithms := monitor.StartCoreMeter(r.server.cores), monitor.AlgorithmCounts{}
+	sockets, err := r.server.namespace.ListSockets()
+	if err != nil {
+		return err
+	}
+	algorithms.AddSockets(sockets, netip.MustParseAddrPort(r.server.address))
+	r.clock.SleepUntil(ctx, r.scenario.Duration)
+	result.CoreSecondsAfterWarmup, result.CongestionControl = meter.GetBusySeconds(), algorithms.GetShares()
+	result.RSSPeakMiB, err = r.server.readPeakRSS()
+	return err
 }
 
 // publishMatch sends each of the synthetic encoder's payloads as one message.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/testing/bench/network"
 )
 
 const (
@@ -36,6 +38,8 @@ var nginxTemplate string
 
 // nginx is a running master process with its workers.
 type nginx struct {
+	namespace *network.Namespace
+	cores     []int
 	address   string
 	clientTLS *tls.Config
 	command   *exec.Cmd
@@ -54,8 +58,8 @@ func findNginx() (string, error) {
 }
 
 // startNginx runs one worker on each of cores, and returns once it accepts connections.
-func startNginx(ctx context.Context, directory string, cores []int, viewerCount int) (*nginx, error) {
-	server := &nginx{exited: make(chan struct{})}
+func startNginx(ctx context.Context, namespace *network.Namespace, directory string, cores []int, viewerCount int) (*nginx, error) {
+	server := &nginx{namespace: namespace, cores: cores, exited: make(chan struct{})}
 	configPath := filepath.Join(directory, "nginx.conf")
 	program, err := findNginx()
 	if err = errors.Join(err, server.writeConfiguration(configPath, cores, viewerCount)); err != nil {
@@ -65,7 +69,7 @@ func startNginx(ctx context.Context, directory string, cores []int, viewerCount 
 	command := exec.CommandContext(ctx, program, "-p", directory, "-c", configPath, "-e", "stderr")
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // the master then stops its workers
 	server.command, command.Stderr, command.WaitDelay = command, &server.log, nginxTimeout
-	if err := command.Start(); err != nil {
+	if err := namespace.Do(command.Start); err != nil {
 		server.cancel()
 		return nil, err
 	}
@@ -91,10 +95,11 @@ func (n *nginx) writeConfiguration(path string, cores []int, viewerCount int) er
 		return err
 	}
 	defer listener.Close()
-	n.address = listener.Addr().String()
+	n.address = netip.AddrPortFrom(n.namespace.Address, listener.Addr().(*net.TCPAddr).AddrPort().Port()).String()
 	if n.clientTLS, err = auth.LoadClientTLS(filepath.Join(credentials, auth.CAFile)); err != nil {
 		return err
 	}
+	n.clientTLS.ServerName = auth.InternalServerName
 	var masks []string
 	for _, core := range cores {
 		masks = append(masks, "1"+strings.Repeat("0", core))
@@ -125,8 +130,8 @@ func (n *nginx) stop() {
 	<-n.exited
 }
 
-// readUsage sums over the workers, so it counts shared pages once for each.
-func (n *nginx) readUsage() (cpuSeconds, rssPeakMiB float64, err error) {
+// readPeakRSS sums over the workers, so it counts shared pages once for each.
+func (n *nginx) readPeakRSS() (rssPeakMiB float64, err error) {
 	processes, err := procfs.AllProcs()
 	for _, process := range processes {
 		stat, statError := process.Stat()
@@ -134,7 +139,7 @@ func (n *nginx) readUsage() (cpuSeconds, rssPeakMiB float64, err error) {
 			continue // an unrelated process, which may have exited
 		}
 		status, statusError := process.NewStatus()
-		cpuSeconds, rssPeakMiB, err = cpuSeconds+stat.CPUTime(), rssPeakMiB+float64(status.VmHWM)/(1<<20), errors.Join(err, statusError)
+		rssPeakMiB, err = rssPeakMiB+float64(status.VmHWM)/(1<<20), errors.Join(err, statusError)
 	}
-	return cpuSeconds, rssPeakMiB, err
+	return rssPeakMiB, err
 }

@@ -3,6 +3,7 @@ package capacity
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,8 @@ const (
 	settleTime = 2 * time.Second
 	// measurementWindow holds three keyframes of every match.
 	measurementWindow = 6 * time.Second
+	// wanWindow holds one PROBE_RTT phase of bbr.
+	wanWindow = 10 * time.Second
 	// mixedWindow holds one period of the phone link.
 	mixedWindow = 18 * time.Second
 	fastGroup   = "fast"
@@ -59,12 +62,16 @@ type Trial struct {
 	// Valid is false if the load generator fell behind.
 	Valid    bool     `json:"valid"`
 	Failures []string `json:"failures,omitempty"`
-	// CPUUtilization is the share of the server's cores that it used after the warmup.
+	// CPUUtilization is the share of the time after the warmup in which the server's cores were not idle.
 	CPUUtilization float64 `json:"cpu_utilization"`
 	// CPUMicroseconds is per offered viewer and encoded frame.
 	CPUMicroseconds float64 `json:"cpu_us_per_viewer_frame"`
 	// RSSPeakMiB is summed over the server's processes.
-	RSSPeakMiB    float64                               `json:"rss_peak_mib"`
+	RSSPeakMiB float64 `json:"rss_peak_mib"`
+	// CongestionControl holds each algorithm's share of the server's sockets.
+	CongestionControl map[string]float64 `json:"congestion_control"`
+	// HostSettings holds the sysctl values that the server's namespace was given.
+	HostSettings  map[string]string                     `json:"host_settings"`
 	ViewerGroups  map[string]*checker.ViewerGroupReport `json:"viewer_groups"`
 	LoadGenerator checker.LoadGeneratorReport           `json:"load_generator"`
 }
@@ -72,20 +79,25 @@ type Trial struct {
 // measurement is what a run against either system yields.
 type measurement struct {
 	checker.Verdict
-	serverErrors                      []string
-	cpuSecondsAfterWarmup, rssPeakMiB float64
+	ServerErrors                       []string
+	CoreSecondsAfterWarmup, RSSPeakMiB float64
+	CongestionControl                  map[string]float64
+	HostSettings                       map[string]string
 }
 
 func (b *benchmark) buildScenario(seed, viewerCount int) (*scenario.Scenario, error) {
 	coreCount := len(b.Runner.RelayCores)
 	joinSpread := time.Duration(1000*viewerCount/(joinsPerCoreSecond*coreCount)) * time.Millisecond
 	warmup, window := matchStartSpread+joinSpread+settleTime, measurementWindow
-	groups := fmt.Sprintf(groupFormat, fastGroup, viewerCount, "broadband", matchStartSpread, joinSpread, "")
+	var fields string
+	if b.Network == WAN {
+		fields, window = ", kernel_link: true", wanWindow
+	}
+	groups := fmt.Sprintf(groupFormat, fastGroup, viewerCount, "broadband", matchStartSpread, joinSpread, fields)
 	if b.Mixed {
-		const churn = ", mean_session: 60s"
-		window = mixedWindow
-		groups = fmt.Sprintf(groupFormat, fastGroup, viewerCount-viewerCount/3, "broadband", matchStartSpread, joinSpread, churn) +
-			fmt.Sprintf(groupFormat, "weak", viewerCount/3, "phone", matchStartSpread, joinSpread, churn)
+		fields, window = fields+", mean_session: 60s", mixedWindow
+		groups = fmt.Sprintf(groupFormat, fastGroup, viewerCount-viewerCount/3, "broadband", matchStartSpread, joinSpread, fields) +
+			fmt.Sprintf(groupFormat, "weak", viewerCount/3, "phone", matchStartSpread, joinSpread, fields)
 	}
 	return scenario.Parse([]byte(fmt.Sprintf(scenarioFormat, seed, warmup+window, warmup, coreCount, matchStartSpread) + groups))
 }
@@ -95,24 +107,28 @@ func (b *benchmark) runTrial(ctx context.Context, system System, run, viewerCoun
 	if err != nil {
 		return Trial{}, err
 	}
-	measureServer := measureTuvalo
-	if system == Nchan {
-		measureServer = measureNchan
+	job := &trialJob{System: system, Network: b.Network, ScenarioSource: source.Source, Options: b.Runner}
+	job.Options.Progress = nil
+	var result *measurement
+	if b.Network == Loopback {
+		result, err = job.measureServer(ctx)
+	} else {
+		result, err = runner.RunIsolated[measurement](ctx, b.Runner, TrialCommand, job)
 	}
-	result, err := measureServer(ctx, source, b.Runner)
 	if err != nil {
 		return Trial{}, fmt.Errorf("%s with %d viewers: %w", system, viewerCount, err)
 	}
-	busyCores := result.cpuSecondsAfterWarmup / (source.Duration - source.Warmup).Seconds()
+	busyCores := result.CoreSecondsAfterWarmup / (source.Duration - source.Warmup).Seconds()
 	trial := Trial{
 		System: system, Run: run, ViewerCount: viewerCount, Valid: len(result.InvalidReasons) == 0, Failures: result.listFailures(),
 		CPUUtilization:  busyCores / float64(source.Cluster.RelayCores),
 		CPUMicroseconds: 1e6 * busyCores / float64(viewerCount*synthetic.FrameRate),
-		RSSPeakMiB:      result.rssPeakMiB, ViewerGroups: result.ViewerGroups, LoadGenerator: result.LoadGenerator,
+		RSSPeakMiB:      result.RSSPeakMiB, ViewerGroups: result.ViewerGroups, LoadGenerator: result.LoadGenerator,
+		CongestionControl: result.CongestionControl, HostSettings: result.HostSettings,
 	}
 	trial.Passed = len(trial.Failures) == 0
 	b.report.Trials = append(b.report.Trials, trial)
-	fmt.Fprintln(b.progress, &trial)
+	fmt.Fprintln(b.Runner.Progress, &trial)
 	return trial, nil
 }
 
@@ -121,10 +137,14 @@ func (t *Trial) String() string {
 	if !t.Passed {
 		outcome = "failed: " + strings.Join(t.Failures, "; ")
 	}
+	var algorithms []string
+	for _, name := range slices.Sorted(maps.Keys(t.CongestionControl)) {
+		algorithms = append(algorithms, fmt.Sprintf("%s %.0f%%", name, 100*t.CongestionControl[name]))
+	}
 	fast := t.ViewerGroups[fastGroup]
-	return fmt.Sprintf("%-6s run %d, %5d viewers: frame age p50 %5.1f p99 %6.1f ms, CPU %3.0f%% (%4.1f µs per viewer-frame), RSS %3.0f MiB, %s",
+	return fmt.Sprintf("%-6s run %d, %5d viewers: frame age p50 %5.1f p99 %6.1f ms, CPU %3.0f%% (%4.1f µs per viewer-frame), RSS %3.0f MiB, %s, %s",
 		t.System, t.Run, t.ViewerCount, getValue(fast.FrameAgeP50Ms), getValue(fast.FrameAgeP99Ms),
-		100*t.CPUUtilization, t.CPUMicroseconds, t.RSSPeakMiB, outcome)
+		100*t.CPUUtilization, t.CPUMicroseconds, t.RSSPeakMiB, strings.Join(algorithms, " "), outcome)
 }
 
 // getValue returns 0 for a figure that was not measured.
@@ -136,7 +156,7 @@ func getValue(figure *float64) float64 {
 }
 
 func (m *measurement) listFailures() []string {
-	failures := slices.Concat(m.InvalidReasons, m.serverErrors)
+	failures := slices.Concat(m.InvalidReasons, m.ServerErrors)
 	fast := m.ViewerGroups[fastGroup]
 	if fast.FrameAgeP99Ms == nil || *fast.FrameAgeP99Ms > maxFrameAgeP99Ms {
 		failures = append(failures, fmt.Sprintf("p99 frame age is not within %d ms", maxFrameAgeP99Ms))
@@ -165,7 +185,11 @@ func measureTuvalo(ctx context.Context, source *scenario.Scenario, options runne
 	relay := run.Nodes["relay:0"]
 	result := &measurement{
 		Verdict:      checker.Verdict{Violations: run.Violations, ViewerGroups: run.ViewerGroups, LoadGenerator: run.LoadGenerator},
-		serverErrors: run.Errors, cpuSecondsAfterWarmup: getValue(relay.CPUSecondsAfterWarmup), rssPeakMiB: getValue(relay.RSSPeakMiB),
+		ServerErrors: run.Errors, CoreSecondsAfterWarmup: getValue(relay.CoreSecondsAfterWarmup), RSSPeakMiB: getValue(relay.RSSPeakMiB),
+		CongestionControl: relay.CongestionControl,
+	}
+	for _, host := range run.Hosts {
+		result.HostSettings = host.Settings
 	}
 	if !run.Valid {
 		result.InvalidReasons = []string{run.InvalidReason}

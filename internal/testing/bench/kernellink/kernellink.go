@@ -1,11 +1,97 @@
-// Package kernellink carries viewers' packets through real token bucket (TBF)
-// queues at MTU 1500, so that the relay's TCP stack meets real queueing, loss and
-// round-trip times. It exists to check the model of package link.
+// Package kernellink carries real TCP packets over modelled links, so that both TCP
+// stacks meet queueing, packet loss and round-trip times at MTU 1500.
 //
-//	relay's namespace -> this namespace -> TBF on the viewer's TUN device ->
-//	loss and delay in this process -> shared TUN device -> viewers' namespace
+//	server's socket - TUN device - Line: loss, queue, delay - TUN device - client's socket
 //
-// Loss and delay are applied in user space because netem may be missing. The relay
-// must be in another namespace: forwarding detaches a packet from its socket, and
-// otherwise TCP Small Queues would keep the bottleneck queue from filling.
+// The delay line runs in user space because netem may be missing, and because the
+// checker needs the time at which each byte left the server's kernel.
 package kernellink
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/testing/bench/link"
+)
+
+const (
+	mtu = 1500
+	// packetOverhead is the size of the IP and TCP headers, with timestamps.
+	packetOverhead = 52
+	segmentSize    = mtu - packetOverhead
+	// The segments that a link carries in one tickInterval arrive as one packet, as after
+	// receive offload, up to maxAggregatedSegments. Each such packet is acknowledged.
+	maxAggregatedSegments = 4
+)
+
+// Config describes the link of one client.
+type Config struct {
+	// Profile's rate and queue apply to the packets to the client, or with IsUplink to
+	// those from it. The other direction has only the delay and the outages.
+	link.Profile
+	IsUplink bool
+	// LossPercent of the packets are dropped in each direction.
+	LossPercent float64
+	Seed        uint64
+}
+
+// Link is the link that all connections of one client share. It carries packets once it
+// is part of a Line.
+type Link struct {
+	config                        Config
+	queueBytes, segmentsPerPacket int
+	line                          *Line
+	address                       netip.Addr // the client's
+
+	// The goroutine of the Line owns bottleneck and random.
+	bottleneck link.Link
+	random     *rand.Rand
+
+	lastLossTime atomic.Int64
+	mutex        sync.Mutex // guards flows and their fields
+	flows        []*Flow
+}
+
+// NewLink returns a link with an empty queue.
+func NewLink(config Config) *Link {
+	l := &Link{
+		config: config, segmentsPerPacket: 1,
+		bottleneck: link.Link{Profile: config.Profile}, random: rand.New(rand.NewPCG(config.Seed, 0)),
+	}
+	if config.LossPercent == 0 {
+		slowest := link.NewConstant(config.MinRateKbps(), 0, 0)
+		l.segmentsPerPacket = min(max(slowest.CountBytes(0, tickInterval)/segmentSize, 1), maxAggregatedSegments)
+	}
+	l.queueBytes = max(config.QueueBytes(), 2*l.segmentsPerPacket*segmentSize)
+	return l
+}
+
+// AggregatesSegments reports whether the link delivers several segments as one packet.
+func (l *Link) AggregatesSegments() bool { return l.segmentsPerPacket > 1 }
+
+// EstimatePacketRate returns the packets per second in which the link delivers a stream of bitrateKbps.
+func (l *Link) EstimatePacketRate(bitrateKbps int) int {
+	return min(bitrateKbps, int(l.config.MeanRateKbps())) * 1000 / 8 / (l.segmentsPerPacket * segmentSize)
+}
+
+// GetLastLossTime returns when Config.LossPercent last dropped a packet, or 0.
+func (l *Link) GetLastLossTime() time.Duration { return time.Duration(l.lastLossTime.Load()) }
+
+// schedulePacket returns when a packet that enters the link at now arrives, or link.Never.
+func (l *Link) schedulePacket(now time.Duration, payloadSize int, isFromClient bool) time.Duration {
+	arrivesAt := link.Never
+	// A link's rate counts the payload of full segments, so a small packet also pays for its headers.
+	if size := (payloadSize + packetOverhead) * segmentSize / mtu; isFromClient != l.config.IsUplink {
+		arrivesAt = l.bottleneck.SendUp(now)
+	} else if l.bottleneck.GetBacklog(now)+size <= l.queueBytes {
+		arrivesAt = l.bottleneck.SendDown(now, size)
+	}
+	if arrivesAt < link.Never && l.config.LossPercent > 0 && 100*l.random.Float64() < l.config.LossPercent {
+		l.lastLossTime.Store(int64(now))
+		return link.Never
+	}
+	return min(arrivesAt, link.Never)
+}

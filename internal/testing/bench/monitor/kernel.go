@@ -27,6 +27,8 @@ type Node struct {
 	*localcluster.Node
 	// Namespace is the same pointer for nodes that share a network stack.
 	Namespace *network.Namespace
+	// PinnedCores run only this node.
+	PinnedCores []int
 }
 
 // Usage is what the kernel reported about one node, across its restarts.
@@ -40,7 +42,12 @@ type Usage struct {
 	MemoryPeaksByMinute []uint64
 	// ConnectionCount is the latest number of established connections on the public listener.
 	ConnectionCount, ConnectionCountPeak int
+	// CoreSecondsAfterWarmup is the busy time of Node.PinnedCores.
+	CoreSecondsAfterWarmup float64
+	// CongestionControl covers the public listener in all samples after the warmup.
+	CongestionControl AlgorithmCounts
 
+	coreMeter      *CoreMeter // nil in the warmup and without Node.PinnedCores
 	pid            int
 	lastCPUSeconds float64
 	rssBytes       uint64
@@ -66,7 +73,7 @@ func NewKernel(nodes []Node) *Kernel {
 	for _, node := range nodes {
 		k.SampleProcess(node)
 		usage := k.usages[node.ID]
-		usage.CPUSeconds = 0
+		usage.CPUSeconds, usage.CongestionControl = 0, AlgorithmCounts{}
 		k.usages[node.ID] = usage
 	}
 	return k
@@ -80,6 +87,12 @@ func (k *Kernel) EndWarmup() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.isWarmup = false
+	for _, node := range k.nodes {
+		if usage := k.usages[node.ID]; len(node.PinnedCores) > 0 {
+			usage.coreMeter = StartCoreMeter(node.PinnedCores)
+			k.usages[node.ID] = usage
+		}
+	}
 }
 
 // SampleProcess reads one node's CPU time and RSS, if it is running. Call it
@@ -142,6 +155,12 @@ func (k *Kernel) recordSockets(node Node, table *socketTable, minute int) {
 	usage.SocketMemoryPeakBytes = max(usage.SocketMemoryPeakBytes, memoryBytes)
 	usage.ConnectionCount = table.byAddress[public].establishedCount
 	usage.ConnectionCountPeak = max(usage.ConnectionCountPeak, usage.ConnectionCount)
+	if usage.coreMeter != nil {
+		usage.CoreSecondsAfterWarmup = usage.coreMeter.GetBusySeconds()
+	}
+	if !k.isWarmup {
+		usage.CongestionControl.AddSockets(table.sockets, public)
+	}
 	for len(usage.MemoryPeaksByMinute) <= minute {
 		usage.MemoryPeaksByMinute = append(usage.MemoryPeaksByMinute, 0)
 	}
@@ -153,7 +172,7 @@ func (k *Kernel) recordSockets(node Node, table *socketTable, minute int) {
 }
 
 // GetUsages returns the figures so far by node ID. SampleAll continues to write
-// to their MemoryPeaksByMinute.
+// to their MemoryPeaksByMinute and CongestionControl.
 func (k *Kernel) GetUsages() map[string]Usage {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -164,6 +183,7 @@ func (k *Kernel) GetUsages() map[string]Usage {
 // local address, which still identifies them after the node has closed them.
 // Dialed sockets are found by inode.
 type socketTable struct {
+	sockets   []network.Socket
 	byAddress map[netip.AddrPort]socketTotals
 	byInode   map[uint32]network.Socket
 }
@@ -174,7 +194,7 @@ type socketTotals struct {
 }
 
 func newSocketTable(sockets []network.Socket) *socketTable {
-	table := &socketTable{byAddress: map[netip.AddrPort]socketTotals{}, byInode: make(map[uint32]network.Socket, len(sockets))}
+	table := &socketTable{sockets: sockets, byAddress: map[netip.AddrPort]socketTotals{}, byInode: make(map[uint32]network.Socket, len(sockets))}
 	for _, socket := range sockets {
 		totals := table.byAddress[socket.Local]
 		totals.memoryBytes += socket.MemoryBytes

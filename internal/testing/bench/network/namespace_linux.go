@@ -1,6 +1,7 @@
 package network
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -46,27 +48,48 @@ func IsolateCommand(command *exec.Cmd) error {
 // IsIsolated reports whether IsolateCommand started this process.
 func IsIsolated() bool { return os.Getenv(isolatedVariable) != "" }
 
-// CreateNamespaces creates count namespaces and routes between them and this
+// CreateNamespaces creates a namespace for each of configs, and routes between them and this
 // process, which must be alone in the empty namespace of IsolateCommand. Routing
 // needs two neighbor entries per node; a bridge would need one per pair of nodes
 // and overflow the kernel's table, which all namespaces share, at about 32 nodes.
-func CreateNamespaces(count int) ([]*Namespace, error) {
-	if addresses, err := net.InterfaceAddrs(); err != nil || len(addresses) > 0 {
-		return nil, errors.Join(errors.New("refusing to configure a network namespace that is already in use"), err)
+func CreateNamespaces(configs []Config) ([]*Namespace, error) {
+	if err := requireUnusedNamespace(); err != nil {
+		return nil, err
 	}
 	if err := configureLoopback(); err != nil {
 		return nil, err
 	}
-	namespaces := make([]*Namespace, count)
+	namespaces := make([]*Namespace, len(configs))
 	address := hubAddress
 	for index := range namespaces {
 		address = address.Next()
 		namespaces[index] = &Namespace{Address: address}
-		if err := namespaces[index].create(fmt.Sprintf("veth%d", index)); err != nil {
+		if err := namespaces[index].create(fmt.Sprintf("veth%d", index), configs[index]); err != nil {
 			return nil, fmt.Errorf("create the network namespace for %v: %w", address, err)
 		}
 	}
 	return namespaces, nil
+}
+
+func requireUnusedNamespace() error {
+	if addresses, err := net.InterfaceAddrs(); err != nil || len(addresses) > 0 {
+		return errors.Join(errors.New("refusing to configure a network namespace that is already in use"), err)
+	}
+	return nil
+}
+
+// EnableLoopback is the alternative to CreateNamespaces for nodes that share this process's
+// namespace and its loopback device, whose MTU it sets.
+func EnableLoopback(mtu int, config Config) (*Namespace, error) {
+	if err := requireUnusedNamespace(); err != nil {
+		return nil, err
+	}
+	loopback, err := netlink.LinkByName("lo")
+	if err != nil {
+		return nil, err
+	}
+	namespace := GetProcessNamespace(Localhost)
+	return namespace, errors.Join(namespace.applyConfig(config), netlink.LinkSetMTU(loopback, mtu), netlink.LinkSetUp(loopback))
 }
 
 // NewNamespace returns a namespace that has only a loopback device.
@@ -83,8 +106,11 @@ func (n *Namespace) allocate() error {
 	}, configureLoopback)
 }
 
-func (n *Namespace) create(deviceName string) error {
+func (n *Namespace) create(deviceName string, config Config) error {
 	if err := n.allocate(); err != nil {
+		return err
+	}
+	if err := n.Do(func() error { return n.applyConfig(config) }); err != nil {
 		return err
 	}
 	attributes := netlink.NewLinkAttrs()
@@ -120,11 +146,10 @@ func configureLoopback() error {
 	if err != nil {
 		return err
 	}
-	localhost := netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	return errors.Join(
 		netlink.LinkSetUp(loopback),
-		netlink.AddrDel(loopback, &netlink.Addr{IPNet: &net.IPNet{IP: localhost.AsSlice(), Mask: net.CIDRMask(8, 32)}}),
-		netlink.AddrAdd(loopback, &netlink.Addr{IPNet: netlink.NewIPNet(localhost.AsSlice())}),
+		netlink.AddrDel(loopback, &netlink.Addr{IPNet: &net.IPNet{IP: Localhost.AsSlice(), Mask: net.CIDRMask(8, 32)}}),
+		netlink.AddrAdd(loopback, &netlink.Addr{IPNet: netlink.NewIPNet(Localhost.AsSlice())}),
 	)
 }
 
@@ -150,23 +175,49 @@ func (n *Namespace) Do(function func() error) error {
 	if n.descriptor == 0 {
 		return function()
 	}
-	return runOnThread(func() error { return netns.Set(netns.NsHandle(n.descriptor)) }, function)
+	return runOnThread(n.enter, function)
+}
+
+func (n *Namespace) enter() error { return netns.Set(netns.NsHandle(n.descriptor)) }
+
+// Dial connects from source, inside a namespace of NewNamespace, to address. Unlike a dial
+// in Do, it holds no thread while it waits.
+func (n *Namespace) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
+	restore, err := switchThread(n.enter)
+	defer restore()
+	if err != nil {
+		return nil, err
+	}
+	dialer := net.Dialer{KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: source.AsSlice()}, Control: func(_, _ string, _ syscall.RawConn) error {
+		restore() // The socket exists. With network tcp4, this runs on the caller's goroutine.
+		return nil
+	}}
+	return dialer.DialContext(ctx, "tcp4", address)
 }
 
 // runOnThread calls enter, which changes the thread's namespace, then function.
 func runOnThread(enter, function func() error) error {
+	restore, err := switchThread(enter)
+	defer restore()
+	if err != nil {
+		return err
+	}
+	return function()
+}
+
+// switchThread locks the goroutine to its thread and calls enter. The goroutine must
+// call restore at least once, also after an error.
+func switchThread(enter func() error) (restore func(), err error) {
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	original, err := netns.Get()
 	if err != nil {
-		return fmt.Errorf("open the current network namespace: %w", err)
+		return runtime.UnlockOSThread, fmt.Errorf("open the current network namespace: %w", err)
 	}
-	if err = enter(); err == nil {
-		err = function()
-	}
-	if restoreErr := netns.Set(original); restoreErr != nil {
-		// Any goroutine could otherwise run on this thread in the wrong namespace.
-		panic(fmt.Errorf("restore the network namespace: %w", restoreErr))
-	}
-	return errors.Join(err, original.Close())
+	return sync.OnceFunc(func() {
+		if err := errors.Join(netns.Set(original), original.Close()); err != nil {
+			// Any goroutine could otherwise run on this thread in the wrong namespace.
+			panic(fmt.Errorf("restore the network namespace: %w", err))
+		}
+		runtime.UnlockOSThread()
+	}), enter()
 }

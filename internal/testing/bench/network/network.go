@@ -14,6 +14,9 @@ import (
 // that a packet filter can match the block with one mask.
 const PortBlockSize = 512
 
+// Localhost is 127.0.0.1.
+var Localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
 // PortBlock is the first of PortBlockSize consecutive ports, and a multiple of
 // PortBlockSize. A run allocates every node-to-node listener from one block, so
 // a TCP packet is node-to-node traffic if either of its ports is in the block.
@@ -23,6 +26,8 @@ type PortBlock uint16
 type Namespace struct {
 	// Address is the node's IPv4 address.
 	Address netip.Addr
+	// HostSettings holds the entries of Config.HostSettings that the namespace accepted.
+	HostSettings map[string]string
 
 	// descriptor refers to the namespace; 0 means that of this process.
 	descriptor int
@@ -54,5 +59,6 @@ type Socket struct {
 	// Inode is 0 if no process holds the socket.
 	Inode uint32
 	// MemoryBytes is the kernel memory charged to the socket's queues.
-	MemoryBytes uint64
+	MemoryBytes       uint64
+	CongestionControl string
 }

@@ -65,9 +65,9 @@ func TestNamespaces(t *testing.T) {
 		}
 		return
 	}
-	nodes, err := CreateNamespaces(3)
+	nodes, err := CreateNamespaces(make([]Config, 3))
 	requireNoError(t, err)
-	if _, err := CreateNamespaces(1); err == nil {
+	if _, err := CreateNamespaces(make([]Config, 1)); err == nil {
 		t.Error("CreateNamespaces reconfigured a namespace that is in use")
 	}
 	t.Run("partition", func(t *testing.T) { testPartition(t, nodes[0], nodes[1], nodes[2]) })

@@ -3,7 +3,9 @@
 package network
 
 import (
+	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"os/exec"
 )
@@ -17,7 +19,15 @@ func IsolateCommand(*exec.Cmd) error { return errNeedsLinux }
 func IsIsolated() bool { return false }
 
 // CreateNamespaces fails on this operating system.
-func CreateNamespaces(int) ([]*Namespace, error) { return nil, errNeedsLinux }
+func CreateNamespaces([]Config) ([]*Namespace, error) { return nil, errNeedsLinux }
+
+// EnableLoopback fails on this operating system.
+func EnableLoopback(int, Config) (*Namespace, error) { return nil, errNeedsLinux }
+
+// Dial fails on this operating system.
+func (*Namespace) Dial(context.Context, netip.Addr, string) (net.Conn, error) {
+	return nil, errNeedsLinux
+}
 
 // Do calls function.
 func (*Namespace) Do(function func() error) error { return function() }

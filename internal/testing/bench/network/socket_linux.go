@@ -27,7 +27,7 @@ const (
 // a process has closed while the kernel still holds their data.
 func (n *Namespace) ListSockets() ([]Socket, error) {
 	body := make([]byte, requestSize)
-	body[0], body[1], body[2] = unix.AF_INET, unix.IPPROTO_TCP, 1<<(netlink.INET_DIAG_SKMEMINFO-1)
+	body[0], body[1], body[2] = unix.AF_INET, unix.IPPROTO_TCP, 1<<(netlink.INET_DIAG_SKMEMINFO-1)|1<<(netlink.INET_DIAG_CONG-1)
 	binary.NativeEndian.PutUint32(body[4:], ^uint32(1<<netlink.TCP_TIME_WAIT|1<<netlink.TCP_LISTEN))
 	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
 	request.AddRawData(body)
@@ -55,6 +55,9 @@ func parseSocket(message []byte) Socket {
 	}
 	attributes, _ := nl.ParseRouteAttr(message[responseSize:])
 	for _, attribute := range attributes {
+		if attribute.Attr.Type == netlink.INET_DIAG_CONG {
+			socket.CongestionControl = unix.ByteSliceToString(attribute.Value)
+		}
 		if attribute.Attr.Type != netlink.INET_DIAG_SKMEMINFO {
 			continue
 		}

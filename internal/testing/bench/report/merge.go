@@ -150,6 +150,10 @@ func (n *Node) setUsage(usage monitor.Usage, duration time.Duration) {
 	}
 	if n.Relay != nil {
 		n.ConnectionCountPeak, n.ViewerCountPeak = &usage.ConnectionCountPeak, new(0)
+		n.CongestionControl = usage.CongestionControl.GetShares()
+		if usage.CoreSecondsAfterWarmup != 0 {
+			n.CoreSecondsAfterWarmup = new(roundFigure(usage.CoreSecondsAfterWarmup))
+		}
 	}
 }
 

@@ -82,6 +82,11 @@ type Relay struct {
 	GOMAXPROCS          int    `json:"gomaxprocs"`
 	// PinnedCores is empty if the relay shared the host's cores.
 	PinnedCores []int `json:"pinned_cores"`
+	// CoreSecondsAfterWarmup is the time in which PinnedCores were not idle. Unlike the process's
+	// CPU time, it includes all interrupts.
+	CoreSecondsAfterWarmup *float64 `json:"core_seconds_after_warmup"`
+	// CongestionControl holds each algorithm's share of the public listener's sockets after the warmup.
+	CongestionControl map[string]float64 `json:"congestion_control,omitempty"`
 }
 
 // Fault is faults.INDEX, in the scenario's order.
@@ -119,6 +124,8 @@ type Host struct {
 	RelayNiceIncrement int `json:"relay_nice_increment"`
 	// Network is "loopback", "namespaces" or "host".
 	Network string `json:"network"`
+	// Settings holds the entries of deploy/sysctl.conf that the nodes' namespaces were given.
+	Settings map[string]string `json:"settings,omitempty"`
 	// StartedAt is run time 0 on the host's wall clock, as in its nodes' logs.
 	StartedAt time.Time `json:"started_at"`
 	// WallClockOffsetMs is this host's wall clock less the reference host's. It has

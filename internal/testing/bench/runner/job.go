@@ -34,8 +34,7 @@ type job struct {
 	Clock          runclock.Clock
 	Access         clusterAccess
 	// CoreCount is the worker's GOMAXPROCS, or 0 for the default.
-	CoreCount  int
-	OutputPath string
+	CoreCount int
 
 	Encoder  *encoderJob
 	Audience *audienceJob
@@ -104,7 +103,7 @@ func RunJob(ctx context.Context, path string) error {
 	var output any
 	switch {
 	case work.Encoder != nil:
-		return work.runEncoders(ctx, source)
+		return work.runEncoders(ctx, source, GetOutputPath(path))
 	case work.Audience != nil:
 		output, err = work.runAudience(ctx, source)
 	default:
@@ -114,15 +113,15 @@ func RunJob(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return report.WriteGobFile(work.OutputPath, output)
+	return report.WriteGobFile(GetOutputPath(path), output)
 }
 
-func (j *job) runEncoders(ctx context.Context, source *scenario.Scenario) error {
+func (j *job) runEncoders(ctx context.Context, source *scenario.Scenario, outputPath string) error {
 	publishClient, err := j.Access.newClient(auth.ScopePublish)
 	if err != nil {
 		return err
 	}
-	pipe, err := os.OpenFile(j.OutputPath, os.O_WRONLY, 0)
+	pipe, err := os.OpenFile(outputPath, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

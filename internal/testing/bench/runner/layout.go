@@ -90,8 +90,8 @@ func (l *Layout) validate(source *scenario.Scenario) error {
 		return fmt.Errorf("--host %q is in no --hosts list", l.Host)
 	case l.BasePort <= 0 || l.BasePort > maxBasePort || l.BasePort%network.PortBlockSize != 0:
 		return fmt.Errorf("--base-port %d must be a positive multiple of %d, at most %d", l.BasePort, network.PortBlockSize, maxBasePort)
-	case source.HasKernelLinks():
-		return fmt.Errorf("scenario %s has kernel_link, which works on one machine only; use 'tuvalo-bench run'", source.Name)
+	case source.HasKernelLinks() || source.HasUplinks():
+		return fmt.Errorf("scenario %s has kernel_link or uplink, which work on one machine only; use 'tuvalo-bench run'", source.Name)
 	case source.TLS && l.CredentialsDirectory == "":
 		return fmt.Errorf("scenario %s has tls: true, so every host needs --credentials with a copy of one directory", source.Name)
 	}

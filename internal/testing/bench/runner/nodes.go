@@ -46,9 +46,26 @@ func (r *shardRun) prepareHost() (namespaces []*network.Namespace, err error) {
 	}
 	nodeCount := r.layout.countNodesByHost(r.scenario)[r.layout.Host]
 	if r.shard.Host.Network == networkNamespaces {
-		return network.CreateNamespaces(nodeCount)
+		return r.createNamespaces(nodeCount)
 	}
 	return slices.Repeat([]*network.Namespace{network.GetProcessNamespace(r.addresses[r.layout.Host])}, nodeCount), nil
+}
+
+// createNamespaces gives each node a namespace. With kernel_link, each is configured like a
+// production host, and a pinned relay's cores also process the packets that it receives.
+func (r *shardRun) createNamespaces(nodeCount int) ([]*network.Namespace, error) {
+	configs := slices.Repeat([]network.Config{{HostSettings: r.options.GetHostSettings()}}, nodeCount)
+	for index, cores := range r.cores.relays[:min(len(r.cores.relays), r.scenario.Cluster.Relays)] {
+		configs[nodeCount-r.scenario.Cluster.Relays+index].ReceiveCores = cores // The relays are the last nodes.
+	}
+	if !r.scenario.HasKernelLinks() {
+		clear(configs)
+	}
+	namespaces, err := network.CreateNamespaces(configs)
+	if err == nil {
+		r.shard.Host.Settings = namespaces[0].HostSettings
+	}
+	return namespaces, err
 }
 
 // linkLogDirectory makes the processes write to Options.LogDirectory directly, so
@@ -100,7 +117,7 @@ func (r *shardRun) createCluster() error {
 	}
 	for _, node := range r.cluster.Nodes {
 		if !node.Remote {
-			r.nodes = append(r.nodes, monitor.Node{Node: node, Namespace: namespaces[len(r.nodes)]})
+			r.nodes = append(r.nodes, monitor.Node{Node: node, Namespace: namespaces[len(r.nodes)], PinnedCores: r.shard.PinnedCores[node.ID]})
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"syscall"
 
+	"tuvalo.example/spectator/deploy"
 	"tuvalo.example/spectator/internal/testing/bench/network"
 	"tuvalo.example/spectator/internal/testing/bench/report"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
@@ -35,6 +36,8 @@ type Options struct {
 	NoPinning bool
 	// RelayCores, if set, are divided among the relays in order. OtherCores, if set, run everything else.
 	RelayCores, OtherCores []int
+	// NoHostSettings leaves out deploy/sysctl.conf, which nodes otherwise get in a run with kernel_link.
+	NoHostSettings bool
 	// RelayEnvironment holds further NAME=VALUE entries for relays.
 	RelayEnvironment []string
 	// Progress, if set, receives a line for each phase, fault and few seconds.
@@ -56,9 +59,6 @@ func RunShard(ctx context.Context, source *scenario.Scenario, layout *Layout, op
 	if err := report.CheckPaths(source); err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(source.Matches, func(group scenario.MatchGroup) bool { return group.Uplink != "" }) {
-		return nil, errors.New("this build cannot run a match group with uplink")
-	}
 	if layout != nil {
 		if err := layout.validate(source); err != nil {
 			return nil, err
@@ -67,23 +67,33 @@ func RunShard(ctx context.Context, source *scenario.Scenario, layout *Layout, op
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
+	if layout == nil && needsNamespaces(source) && !network.IsIsolated() {
+		work := job{ScenarioName: source.Name, ScenarioSource: source.Source, Seed: source.Seed, Shard: new(options)}
+		work.Shard.Progress = nil
+		return RunIsolated[report.Shard](ctx, options, WorkerCommand, work)
+	}
 	directory, err := os.MkdirTemp(options.DataDirectory, "tuvalo-bench-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	if layout == nil && needsNamespaces(source) && !network.IsIsolated() {
-		return runIsolated(ctx, source, options, directory)
-	}
 	return (&shardRun{scenario: source, layout: layout, options: options, directory: directory}).execute(ctx)
 }
 
 func needsNamespaces(source *scenario.Scenario) bool {
-	return needsPacketFilter(source) || source.HasKernelLinks()
+	return needsPacketFilter(source) || source.HasKernelLinks() || source.HasUplinks()
 }
 
 func needsPacketFilter(source *scenario.Scenario) bool {
 	return slices.ContainsFunc(source.Faults, func(fault scenario.Fault) bool { return fault.Action.NeedsPacketFilter() })
+}
+
+// GetHostSettings returns the sysctl values for the namespace of a server.
+func (o *Options) GetHostSettings() map[string]string {
+	if o.NoHostSettings {
+		return nil
+	}
+	return deploy.GetHostSettings()
 }
 
 func (o *Options) applyDefaults() (err error) {
@@ -107,24 +117,34 @@ func (o *Options) applyDefaults() (err error) {
 	return nil
 }
 
-// runIsolated repeats RunShard in a child process with its own network namespace.
-func runIsolated(ctx context.Context, source *scenario.Scenario, options Options, directory string) (*report.Shard, error) {
-	jobPath, outputPath := filepath.Join(directory, "shard.job"), filepath.Join(directory, "shard.output")
-	command := exec.CommandContext(ctx, options.WorkerBinary, WorkerCommand, jobPath)
+// GetOutputPath returns the file for the result of the job at jobPath.
+func GetOutputPath(jobPath string) string { return jobPath + ".output" }
+
+// RunIsolated runs a subcommand of tuvalo-bench in an empty network namespace. Its argument is
+// a gob file with work, and it writes an Output to the GetOutputPath of that file.
+func RunIsolated[Output any](ctx context.Context, options Options, subcommand string, work any) (*Output, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(options.DataDirectory, "tuvalo-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	jobPath := filepath.Join(directory, "isolated.job")
+	command := exec.CommandContext(ctx, options.WorkerBinary, subcommand, jobPath)
 	command.Stderr = options.Progress
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	options.Progress, options.DataDirectory = nil, directory
-	work := job{ScenarioName: source.Name, ScenarioSource: source.Source, Seed: source.Seed, OutputPath: outputPath, Shard: &options}
 	if err := errors.Join(network.IsolateCommand(command), report.WriteGobFile(jobPath, work)); err != nil {
 		return nil, err
 	}
 	runtime.LockOSThread() // The child gets SIGTERM when this thread exits.
 	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("kernel_link, partition, throttle and saturate need root, or permission to create user namespaces: %w", err)
+		return nil, fmt.Errorf("kernel links, partition, throttle and saturate need root, or permission to create user namespaces: %w", err)
 	}
 	if err := command.Wait(); err != nil {
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("the run in its network namespace failed: %w", err))
 	}
-	return report.ReadGobFile[report.Shard](outputPath)
+	return report.ReadGobFile[Output](GetOutputPath(jobPath))
 }

@@ -18,6 +18,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
 	"tuvalo.example/spectator/internal/testing/bench/fault"
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 	"tuvalo.example/spectator/internal/testing/bench/monitor"
 	"tuvalo.example/spectator/internal/testing/bench/network"
 	"tuvalo.example/spectator/internal/testing/bench/report"
@@ -51,6 +52,7 @@ type shardRun struct {
 	log         *encoder.Log
 	encoders    []*encoderWorker
 	audience    []worker
+	uplinks     []*kernellink.Line
 	cleanups    []func()
 
 	// mutex guards shard.InvalidReasons and options.Progress. Each other field of
@@ -83,6 +85,7 @@ func (r *shardRun) execute(ctx context.Context) (*report.Shard, error) {
 		}
 	}()
 	r.initializeShard()
+	r.addCleanup(func() { r.invalidateOnError(kernellink.CloseAll(r.uplinks)) })
 	if err := r.startProcesses(ctx); err != nil {
 		return nil, err
 	}
@@ -234,7 +237,7 @@ func (r *shardRun) printProgress() {
 		}
 	}
 	encodedCount, savedCount := r.log.CountFrames()
-	r.logf("%d viewer connections (%d on the busiest relay), %d frames encoded, %d saved", total, busiest, encodedCount, savedCount)
+	r.logf("%d viewer and standby connections (%d on the busiest relay), %d frames encoded, %d saved", total, busiest, encodedCount, savedCount)
 }
 
 func (r *shardRun) replayMatches(ctx context.Context) error {

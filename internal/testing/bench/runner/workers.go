@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -20,6 +21,9 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/report"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 	"tuvalo.example/spectator/protocol"
@@ -46,12 +50,12 @@ type worker struct {
 func (r *shardRun) newWorker(name string, work job) (worker, error) {
 	jobPath := filepath.Join(r.directory, name+".job")
 	work.ScenarioName, work.ScenarioSource, work.Seed = r.scenario.Name, r.scenario.Source, r.scenario.Seed
-	work.Clock, work.Access, work.OutputPath = r.clock, r.access, filepath.Join(r.directory, name+".output")
+	work.Clock, work.Access = r.clock, r.access
 	launcher := localcluster.Cluster{Spec: localcluster.Spec{Binary: r.options.WorkerBinary, Directory: r.directory}}
 	process := launcher.NewProcess(name, WorkerCommand, jobPath)
 	r.addCleanup(process.Kill)
 	os.Remove(process.LogPath) // An earlier run may have used the log directory.
-	return worker{Process: process, outputPath: work.OutputPath}, report.WriteGobFile(jobPath, work)
+	return worker{Process: process, outputPath: GetOutputPath(jobPath)}, report.WriteGobFile(jobPath, work)
 }
 
 func (r *shardRun) startAudience() error {
@@ -170,15 +174,23 @@ func (r *shardRun) startEncoders() error {
 		return r.layout.getHost(scenario.RoleEncoder, match.Index) != r.layout.Host
 	})
 	r.log = encoder.NewLog(r.matches)
+	everyone := population.New(r.scenario)
 	indexesByGroup := map[string][]int{}
 	for _, match := range r.matches {
 		indexesByGroup[match.Group.Name] = append(indexesByGroup[match.Group.Name], match.Index)
 	}
 	for group, indexes := range indexesByGroup {
-		for part := range slices.Chunk(indexes, maxMatchesPerWorker) {
+		matchesPerWorker, hasUplink := maxMatchesPerWorker, r.scenario.FindMatchGroup(group).Uplink != ""
+		if hasUplink {
+			matchesPerWorker = 1
+		}
+		for part := range slices.Chunk(indexes, matchesPerWorker) {
 			process, err := r.newWorker(fmt.Sprintf("encoder-%s-%d", group, part[0]), job{
 				CoreCount: encoderCoreCount, Encoder: &encoderJob{MatchIndexes: part},
 			})
+			if err == nil && hasUplink {
+				err = r.addUplink(process, everyone.GetUplink(&everyone.Matches[part[0]]))
+			}
 			if err != nil {
 				return err
 			}
@@ -188,6 +200,19 @@ func (r *shardRun) startEncoders() error {
 			}
 		}
 	}
+	return nil
+}
+
+// addUplink makes process start behind a kernel link. The delay line is in this process, so
+// that a fault of the encoder does not stop the packets that it has sent.
+func (r *shardRun) addUplink(process worker, profile link.Profile) error {
+	uplink := kernellink.NewLink(kernellink.Config{Profile: profile, IsUplink: true})
+	line, err := kernellink.StartInNamespace([]*kernellink.Link{uplink}, r.clock.Now)
+	if err != nil {
+		return err
+	}
+	r.uplinks = append(r.uplinks, line)
+	process.SetStartCommand(func(command *exec.Cmd) error { return line.Namespace.Do(command.Start) })
 	return nil
 }
 

@@ -158,8 +158,8 @@ type ViewerGroup struct {
 	InitialRelay InitialRelay  `yaml:"initial_relay"`
 	// KernelLink replaces the simulated link with a real queue, on which the relay's
 	// TCP stack meets delay and LossPercent of packet loss each way. It is off by
-	// default because it costs far more CPU and needs network namespaces. Use it to
-	// check the model or to compare TCP settings; see journal/link-model.md.
+	// default because it costs more CPU and needs network namespaces. Use it for
+	// any claim about a viewer's link; see journal/delay-line.md.
 	KernelLink  bool    `yaml:"kernel_link"`
 	LossPercent float64 `yaml:"loss_percent"`
 }
@@ -235,6 +235,11 @@ type Bounds struct {
 // HasKernelLinks reports whether any viewer group has kernel_link.
 func (s *Scenario) HasKernelLinks() bool {
 	return slices.ContainsFunc(s.Viewers, func(group ViewerGroup) bool { return group.KernelLink })
+}
+
+// HasUplinks reports whether any match group has an uplink.
+func (s *Scenario) HasUplinks() bool {
+	return slices.ContainsFunc(s.Matches, func(group MatchGroup) bool { return group.Uplink != "" })
 }
 
 // FindMatchGroup returns the match group called name, or nil.

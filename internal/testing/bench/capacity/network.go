@@ -1,0 +1,88 @@
+package capacity
+
+import (
+	"context"
+	"maps"
+
+	"tuvalo.example/spectator/internal/testing/bench/network"
+	"tuvalo.example/spectator/internal/testing/bench/report"
+	"tuvalo.example/spectator/internal/testing/bench/runner"
+	"tuvalo.example/spectator/internal/testing/bench/scenario"
+)
+
+// Network is what lies between the server and the viewers.
+type Network string
+
+// The networks.
+const (
+	// Loopback is the host's loopback device, with simulated links.
+	Loopback Network = "loopback"
+	// LoopbackMTU1500 is a private loopback device at MTU 1500, with simulated links and bbr for both servers.
+	LoopbackMTU1500 Network = "loopback-mtu1500"
+	// WAN gives every viewer a kernel link.
+	WAN Network = "wan"
+)
+
+// TrialCommand is the subcommand of tuvalo-bench that calls RunTrialJob.
+const TrialCommand = "trial"
+
+// trialJob is one trial of one server.
+type trialJob struct {
+	System         System
+	Network        Network
+	ScenarioSource []byte
+	Options        runner.Options
+}
+
+// RunTrialJob executes the job file that a parent process wrote at path.
+func RunTrialJob(ctx context.Context, path string) error {
+	job, err := report.ReadGobFile[trialJob](path)
+	if err != nil {
+		return err
+	}
+	result, err := job.measureServer(ctx)
+	if err != nil {
+		return err
+	}
+	return report.WriteGobFile(runner.GetOutputPath(path), result)
+}
+
+// measureServer needs an empty network namespace, unless the network is Loopback.
+func (j *trialJob) measureServer(ctx context.Context) (result *measurement, err error) {
+	source, err := scenario.Parse(j.ScenarioSource)
+	if err != nil {
+		return nil, err
+	}
+	namespace, err := j.prepareNetwork()
+	if err != nil {
+		return nil, err
+	}
+	if j.System == Nchan {
+		result, err = measureNchan(ctx, source, j.Options, namespace)
+	} else {
+		result, err = measureTuvalo(ctx, source, j.Options)
+	}
+	if err == nil && result.HostSettings == nil {
+		result.HostSettings = namespace.HostSettings
+	}
+	return result, err
+}
+
+// prepareNetwork returns the namespace for Nchan. On the WAN, package runner creates Tuvalo's.
+func (j *trialJob) prepareNetwork() (*network.Namespace, error) {
+	const ethernetMTU = 1500
+	switch {
+	case j.Network == LoopbackMTU1500:
+		settings := map[string]string{"net.ipv4.tcp_congestion_control": "bbr"}
+		maps.Copy(settings, j.Options.GetHostSettings())
+		j.Options.RelayEnvironment = append(j.Options.RelayEnvironment, "TUVALO_CONGESTION_CONTROL=bbr")
+		return network.EnableLoopback(ethernetMTU, network.Config{HostSettings: settings})
+	case j.Network == WAN && j.System == Nchan:
+		namespaces, err := network.CreateNamespaces([]network.Config{{HostSettings: j.Options.GetHostSettings(), ReceiveCores: j.Options.RelayCores}})
+		if err != nil {
+			return nil, err
+		}
+		return namespaces[0], nil
+	}
+	return network.GetProcessNamespace(network.Localhost), nil
+}
