@@ -4,7 +4,6 @@ package auth
 
 import (
 	"cmp"
-	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -26,7 +25,8 @@ type Security struct {
 	authority         *x509.CertPool
 	nodeCertificate   *reloader[*tls.Certificate]
 	publicCertificate *reloader[*tls.Certificate]
-	tokenKeys         *reloader[[]*ecdsa.PublicKey]
+	tokenKeys         *reloader[[]tokenKey]
+	tokenAudience     string
 
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
@@ -41,6 +41,8 @@ type Options struct {
 	// PublicCertFile replaces the node certificate on the public listener.
 	// PublicKeyFile defaults to the same file.
 	PublicCertFile, PublicKeyFile string
+	// TokenAudience must be in the aud claim of a token that has one. It defaults to "tuvalo".
+	TokenAudience string
 	// Logger reports reloads. It may be nil.
 	Logger *slog.Logger
 }
@@ -56,7 +58,7 @@ func NewInsecure() *Security {
 // Load reads a node's credentials. Certificates and token keys are read again
 // when their files change.
 func Load(options Options) (*Security, error) {
-	s := &Security{directory: options.Directory}
+	s := &Security{directory: options.Directory, tokenAudience: cmp.Or(options.TokenAudience, defaultTokenAudience)}
 	files := s.InternalFiles()
 	var err error
 	if s.authority, err = loadCertificatePool(files.CAFile); err != nil {
@@ -75,9 +77,7 @@ func Load(options Options) (*Security, error) {
 			return nil, err
 		}
 	}
-	s.tokenKeys, err = newReloader(options.Logger, func(contents [][]byte) ([]*ecdsa.PublicKey, error) {
-		return parsePEM[*ecdsa.PublicKey](contents[0], publicKeyBlock, x509.ParsePKIXPublicKey)
-	}, filepath.Join(s.directory, tokenPublicKeyFile))
+	s.tokenKeys, err = newReloader(options.Logger, parseTokenKeys, filepath.Join(s.directory, tokenPublicKeyFile))
 	if err != nil {
 		return nil, err
 	}

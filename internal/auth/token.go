@@ -1,8 +1,10 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,6 +34,8 @@ const AnyMatch = "*"
 // MaxTokenSize bounds the work spent on a token or assignment before its signature is checked.
 const MaxTokenSize = 4096
 
+const defaultTokenAudience = "tuvalo"
+
 var (
 	allScopes   = []Scope{ScopeWatch, ScopeReplay, ScopePublish, ScopeMetrics, ScopeAdmin}
 	tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{"ES256"}), jwt.WithExpirationRequired())
@@ -47,52 +51,77 @@ type tokenClaims struct {
 // cluster passes AnyMatch or "" as match. Without credentials every token passes.
 // Errors are *protocol.Error values and never contain the token.
 func (s *Security) VerifyToken(token string, scope Scope, match string) error {
-	if !s.HasCredentials() {
-		return nil
-	}
-	if token == "" {
-		return protocol.Errorf(protocol.CodeUnauthorized, "a token with scope %q is required", scope)
-	}
-	claims, err := s.parseToken(token)
-	if err != nil {
-		return err
-	}
-	granted := strings.Fields(claims.Scope)
-	if !slices.Contains(granted, string(scope)) && !slices.Contains(granted, string(ScopeAdmin)) {
-		return protocol.Errorf(protocol.CodeForbidden, "token has scope %.100q, but %q is required", claims.Scope, scope)
-	}
-	if match == "" {
-		match = AnyMatch
-	}
-	if claims.Match != AnyMatch && claims.Match != match {
-		return protocol.Errorf(protocol.CodeForbidden, "token has match %.100q, but %.100q is required", claims.Match, match)
-	}
-	return nil
+	_, err := s.AuthorizeToken(token, match, scope)
+	return err
 }
 
-func (s *Security) parseToken(token string) (*tokenClaims, error) {
-	if len(token) > MaxTokenSize {
-		return nil, protocol.Errorf(protocol.CodeUnauthorized, "token has %d bytes; the limit is %d", len(token), MaxTokenSize)
+// VerifiedToken describes a valid token. It is zero without credentials.
+type VerifiedToken struct {
+	// KeyID is the element of ListTokenKeys that verified the signature.
+	KeyID     string
+	ExpiresAt time.Time
+}
+
+// AuthorizeToken is VerifyToken for an action that any of scopes permits.
+func (s *Security) AuthorizeToken(token, match string, scopes ...Scope) (VerifiedToken, error) {
+	if !s.HasCredentials() {
+		return VerifiedToken{}, nil
 	}
-	var claims tokenClaims
-	_, err := tokenParser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) {
-		var keySet jwt.VerificationKeySet
-		for _, key := range s.tokenKeys.get() {
-			keySet.Keys = append(keySet.Keys, key)
+	if token == "" {
+		return VerifiedToken{}, protocol.Errorf(protocol.CodeUnauthorized, "a token with scope %q is required", scopes[0])
+	}
+	claims, keyID, err := s.parseToken(token)
+	if err != nil {
+		return VerifiedToken{}, protocol.Errorf(protocol.CodeUnauthorized, "%v", err)
+	}
+	isSufficient := func(granted string) bool {
+		return Scope(granted) == ScopeAdmin || slices.Contains(scopes, Scope(granted))
+	}
+	if !slices.ContainsFunc(strings.Fields(claims.Scope), isSufficient) {
+		return VerifiedToken{}, protocol.Errorf(protocol.CodeForbidden, "token has scope %.100q, but %q is required", claims.Scope, scopes[0])
+	}
+	if match = cmp.Or(match, AnyMatch); claims.Match != AnyMatch && claims.Match != match {
+		return VerifiedToken{}, protocol.Errorf(protocol.CodeForbidden, "token has match %.100q, but %.100q is required", claims.Match, match)
+	}
+	return VerifiedToken{KeyID: keyID, ExpiresAt: claims.ExpiresAt.Time}, nil
+}
+
+func (s *Security) parseToken(token string) (claims tokenClaims, keyID string, err error) {
+	if len(token) > MaxTokenSize {
+		return claims, "", fmt.Errorf("token has %d bytes; the limit is %d", len(token), MaxTokenSize)
+	}
+	var parsed *jwt.Token
+	for _, key := range s.tokenKeys.get() {
+		keyID = key.id
+		parsed, err = tokenParser.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return key.publicKey, nil })
+		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+			break
 		}
-		return keySet, nil
-	})
+	}
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
-		return nil, protocol.Errorf(protocol.CodeUnauthorized, "token expired at %s; this node's clock reads %s",
+		err = fmt.Errorf("token expired at %s; this node's clock reads %s",
 			claims.ExpiresAt.UTC().Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
 	case errors.Is(err, jwt.ErrTokenMalformed):
-		return nil, protocol.Errorf(protocol.CodeUnauthorized,
-			"token is not a JWT with the string claims scope and match and the numeric claim exp")
-	case err != nil:
-		return nil, protocol.Errorf(protocol.CodeUnauthorized, "%v", err)
+		err = errors.New("token is not a JWT with the string claims scope and match and the numeric claim exp")
+	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
+		err = fmt.Errorf("token has no ES256 signature of the keys %v in this node's token.pub", s.ListTokenKeys())
+	case err == nil:
+		err = s.checkRestrictions(parsed.Header, claims.Audience)
 	}
-	return &claims, nil
+	return claims, keyID, err
+}
+
+// checkRestrictions enforces RFC 7515, section 4.1.11, and RFC 7519, section 4.1.3. The JWT
+// library ignores crit, and can check aud only by requiring it.
+func (s *Security) checkRestrictions(header map[string]any, audience []string) error {
+	if _, isPresent := header["crit"]; isPresent {
+		return errors.New("token has a crit header, but this service supports no extension")
+	}
+	if len(audience) > 0 && !slices.Contains(audience, s.tokenAudience) {
+		return fmt.Errorf("token has aud %.100q, but this node's --token-audience is %q", strings.Join(audience, " "), s.tokenAudience)
+	}
+	return nil
 }
 
 // Minter signs tokens. No node holds its key.

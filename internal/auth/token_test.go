@@ -40,8 +40,12 @@ func newFixture(t testing.TB, hosts ...string) fixture {
 
 // signClaims builds an ES256 token without the JWT library, as a foreign backend would.
 func (f fixture) signClaims(t testing.TB, claims string) string {
+	return f.signWithHeader(t, `{"alg":"ES256"}`, claims)
+}
+
+func (f fixture) signWithHeader(t testing.TB, header, claims string) string {
 	encode := base64.RawURLEncoding.EncodeToString
-	signingInput := encode([]byte(`{"alg":"ES256"}`)) + "." + encode([]byte(claims))
+	signingInput := encode([]byte(header)) + "." + encode([]byte(claims))
 	digest := sha256.Sum256([]byte(signingInput))
 	r, s, err := ecdsa.Sign(rand.Reader, f.minter.key, digest[:])
 	testenv.RequireNoError(t, err)
@@ -91,6 +95,35 @@ func TestVerifyToken(t *testing.T) {
 		testenv.RequireCode(t, f.relay.VerifyToken(mint(ScopeAdmin, "final"), ScopeAdmin, clusterWide), forbidden)
 		noMatch := f.signClaims(t, fmt.Sprintf(`{"scope":"admin","exp":%d}`, expiry))
 		testenv.RequireCode(t, f.relay.VerifyToken(noMatch, ScopeAdmin, clusterWide), forbidden)
+	}
+}
+
+func TestTokenRestrictionsAreEnforced(t *testing.T) {
+	f := newFixture(t)
+	staging := testenv.Must(Load(Options{Directory: filepath.Join(f.directory, "relay"), Role: cluster.RoleRelay, TokenAudience: "staging"}))(t)
+	for _, test := range []struct {
+		security                      *Security
+		header, claims, expectedError string
+	}{
+		{f.relay, `,"typ":"JWT","kid":"2027-01"`, `,"aud":"tuvalo"`, ""},
+		{f.relay, ``, `,"aud":["chat","tuvalo"]`, ""},
+		{f.relay, ``, `,"aud":"chat"`, `aud "chat"`},
+		{f.relay, ``, `,"aud":["chat","shop"]`, "--token-audience"},
+		{f.relay, ``, `,"aud":""`, "--token-audience"},
+		{staging, ``, `,"aud":"staging"`, ""},
+		{staging, ``, `,"aud":"tuvalo"`, `--token-audience is "staging"`},
+		{f.relay, `,"crit":["binding"],"binding":1`, ``, "crit"},
+		{f.relay, `,"crit":[]`, ``, "crit"},
+		{f.relay, ``, `,"nbf":99999999999`, "not valid yet"},
+	} {
+		claims := fmt.Sprintf(`{"scope":"watch","match":"final","exp":%d%s}`, time.Now().Add(time.Hour).Unix(), test.claims)
+		err := test.security.VerifyToken(f.signWithHeader(t, `{"alg":"ES256"`+test.header+`}`, claims), ScopeWatch, "final")
+		if test.expectedError == "" {
+			testenv.RequireNoError(t, err)
+			continue
+		}
+		testenv.RequireCode(t, err, protocol.CodeUnauthorized)
+		testenv.RequireErrorContains(t, err, test.expectedError)
 	}
 }
 

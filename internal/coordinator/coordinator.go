@@ -96,6 +96,9 @@ type server struct {
 
 	nodes      atomic.Pointer[nodeTable] // replaced by refreshNodes
 	grantSlots chan struct{}
+	keyUsage   keyUsage
+
+	refreshMutex sync.Mutex // serializes refreshNodes
 
 	placerMutex sync.Mutex
 	placer      *topology.Placer
@@ -134,10 +137,12 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		registry: membership.NewRegistry(clock.Now(), runtime.Self.ID, rand.Uint64(), config.RelayFanout),
 		agent: membership.New(membership.Config{
 			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(), Logger: runtime.Logger,
+			ListTokenKeys: runtime.Security.ListTokenKeys,
 		}),
 		store: store.New(store.Config{
 			Prefix: config.EtcdPrefix, SnapshotPath: filepath.Join(runtime.DataDirectory, "live.json"), Logger: runtime.Logger,
 		}),
+		keyUsage:   keyUsage{expiresAt: map[keyUse]time.Time{}},
 		shedder:    runtime.NewLoadShedder(),
 		grantSlots: make(chan struct{}, maxConcurrentGrants),
 		placer:     topology.NewPlacer(len(urls), rand.Uint64()),

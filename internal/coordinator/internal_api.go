@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"net/http"
+	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -69,7 +70,9 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	if s.store.IsRemovedArchive(heartbeat.ID) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "archive node %q was removed; start it with a new --id and an empty --data-dir", heartbeat.ID)
 	}
-	return s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
+	reply, err := s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
+	reply.MissingTokenKeys = s.keyUsage.listMissingKeys(time.Now(), s.security.ListTokenKeys(), heartbeat.Role, heartbeat.TokenKeys)
+	return reply, err
 }
 
 func (s *server) handleLookupMatch(request *http.Request, match string) (any, error) {

@@ -86,7 +86,7 @@ func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
 	return route, err
 }
 
-func (s *server) issueTicket(ctx context.Context, id string) (protocol.Ticket, error) {
+func (s *server) issueTicket(ctx context.Context, id string, token auth.VerifiedToken) (protocol.Ticket, error) {
 	record, err := s.findMatch(ctx, id)
 	if err != nil {
 		return protocol.Ticket{}, err
@@ -98,11 +98,15 @@ func (s *server) issueTicket(ctx context.Context, id string) (protocol.Ticket, e
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
+	s.recordTokenUse(cluster.RoleRelay, token)
 	s.placerMutex.Lock()
 	relayIDs, table := s.placer.Place(id), s.nodes.Load()
 	s.placerMutex.Unlock()
 	if len(relayIDs) == 0 {
 		return protocol.Ticket{}, protocol.Errorf(protocol.CodeUnavailable, "no relay is ready")
+	}
+	if relayIDs = slices.DeleteFunc(relayIDs, func(id string) bool { return table.lacksTokenKey(id, token.KeyID) }); len(relayIDs) == 0 {
+		return protocol.Ticket{}, newMissingKeyError(cluster.RoleRelay, token.KeyID)
 	}
 	s.metrics.tickets.Inc()
 	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath)}, nil

@@ -24,6 +24,8 @@ type nodeTable struct {
 	sortedIDs   []string
 	byRole      map[cluster.Role][]cluster.NodeStatus
 	readyCounts map[cluster.Role]int
+	// outdated holds the IDs of the live nodes that are unready only for lack of a token key.
+	outdated map[string]bool
 	// complete is true once every live node has had time to appear.
 	complete bool
 	// isolated is true while this coordinator hears no other node. Live is then out of date.
@@ -33,10 +35,12 @@ type nodeTable struct {
 }
 
 func (s *server) refreshNodes() {
-	now, storedNodes := clock.Now(), s.store.ListNodes()
+	s.refreshMutex.Lock()
+	defer s.refreshMutex.Unlock()
+	now, storedNodes, acceptedKeys := clock.Now(), s.store.ListNodes(), s.security.ListTokenKeys()
 	table := &nodeTable{
 		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{},
-		readyCounts: map[cluster.Role]int{}, complete: s.registry.IsComplete(), isolated: true,
+		readyCounts: map[cluster.Role]int{}, outdated: map[string]bool{}, complete: s.registry.IsComplete(), isolated: true,
 	}
 	for _, stored := range storedNodes {
 		if !stored.Removed {
@@ -60,6 +64,9 @@ func (s *server) refreshNodes() {
 		if !report.Live && (stored.Removed || !isStored && isAssignable(report.Role) && s.store.HasQuorum()) {
 			s.registry.RemoveDeadNode(id)
 			delete(table.reports, id)
+		} else if report.Ready && len(s.keyUsage.listMissingKeys(time.Now(), acceptedKeys, report.Role, report.TokenKeys)) > 0 {
+			report.Ready = false
+			table.reports[id], table.outdated[id] = report, report.Live
 		}
 	}
 	readyCount, previous := table.buildIndexes(), s.nodes.Load()
@@ -88,14 +95,15 @@ func (t *nodeTable) buildIndexes() (readyCount int) {
 	return readyCount
 }
 
-// listRelayReports keeps silent relays usable if no relay is heard, because
-// viewers may reach relays that the coordinators cannot.
+// listRelayReports falls back on outdated relays if no relay is ready, because they can
+// verify some tokens, and then on silent ones, which viewers may still reach.
 func (t *nodeTable) listRelayReports() []topology.RelayReport {
-	relays, noneHeard := t.byRole[cluster.RoleRelay], t.readyCounts[cluster.RoleRelay] == 0
+	relays, noneReady := t.byRole[cluster.RoleRelay], t.readyCounts[cluster.RoleRelay] == 0
+	noneHeard := noneReady && !slices.ContainsFunc(relays, func(relay cluster.NodeStatus) bool { return t.outdated[relay.ID] })
 	reports := make([]topology.RelayReport, len(relays))
 	for index, relay := range relays {
 		reports[index] = topology.RelayReport{
-			ID: relay.ID, Usable: relay.Ready && !relay.Draining && (relay.Live || noneHeard),
+			ID: relay.ID, Usable: !relay.Draining && (relay.Ready && (relay.Live || noneHeard) || noneReady && t.outdated[relay.ID]),
 			ReportedAt: t.reports[relay.ID].ReceivedAt, Load: relay.Load,
 		}
 	}

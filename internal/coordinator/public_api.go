@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 
@@ -49,7 +50,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}, auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish)
 	handle("DELETE /v1/matches/{match}", s.handleDeleteMatch, auth.ScopeAdmin)
 	handleViewers("POST /v1/matches/{match}/watch", func(request *http.Request, match string) (any, error) {
-		return s.issueTicket(request.Context(), match)
+		return s.issueTicket(request.Context(), match, getVerifiedToken(request))
 	}, auth.ScopeWatch)
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
@@ -77,32 +78,30 @@ func (s *server) newPublicHandler() http.Handler {
 // all matches if the path names none.
 func (s *server) requireScope(next http.Handler, scopes ...auth.Scope) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if err := s.authorizeRequest(request, scopes); err != nil {
+		token, err := s.authorizeRequest(request, scopes)
+		if err != nil {
 			httpapi.WriteError(w, err)
 			return
 		}
-		next.ServeHTTP(w, request)
+		next.ServeHTTP(w, request.WithContext(context.WithValue(request.Context(), verifiedTokenKey{}, token)))
 	})
 }
 
-func (s *server) authorizeRequest(request *http.Request, scopes []auth.Scope) error {
+type verifiedTokenKey struct{}
+
+// getVerifiedToken returns the token that requireScope admitted.
+func getVerifiedToken(request *http.Request) auth.VerifiedToken {
+	return request.Context().Value(verifiedTokenKey{}).(auth.VerifiedToken)
+}
+
+func (s *server) authorizeRequest(request *http.Request, scopes []auth.Scope) (auth.VerifiedToken, error) {
 	match := request.PathValue("match")
-	if match == "" {
-		match = auth.AnyMatch
-	} else if err := protocol.ValidateMatchID(match); err != nil {
-		return err
-	}
-	var firstError error
-	for _, scope := range scopes {
-		err := s.security.VerifyToken(httpapi.BearerToken(request), scope, match)
-		if err == nil || protocol.AsError(err).Code != protocol.CodeForbidden {
-			return err
-		}
-		if firstError == nil {
-			firstError = err
+	if match != "" {
+		if err := protocol.ValidateMatchID(match); err != nil {
+			return auth.VerifiedToken{}, err
 		}
 	}
-	return firstError
+	return s.security.AuthorizeToken(httpapi.BearerToken(request), match, scopes...)
 }
 
 func (s *server) handleListMatches(request *http.Request, _ string) (any, error) {
@@ -131,7 +130,7 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 	if len(requestID) > maxRequestIDLength {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "request_id has %d bytes; the limit is %d", len(requestID), maxRequestIDLength)
 	}
-	return s.issueGrant(request.Context(), match, requestID)
+	return s.issueGrant(request.Context(), match, requestID, getVerifiedToken(request))
 }
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {

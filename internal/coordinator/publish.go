@@ -30,14 +30,15 @@ const (
 )
 
 // issueGrant starts match id, or its next epoch. Repeating requestID returns the same grant.
-func (s *server) issueGrant(ctx context.Context, id, requestID string) (protocol.Grant, error) {
+func (s *server) issueGrant(ctx context.Context, id, requestID string, token auth.VerifiedToken) (protocol.Grant, error) {
 	select {
 	case s.grantSlots <- struct{}{}:
 		defer func() { <-s.grantSlots }()
 	default:
 		return protocol.Grant{}, protocol.Errorf(protocol.CodeOverloaded, "%d publish requests are already in progress", maxConcurrentGrants)
 	}
-	match, err := s.acquireEpoch(ctx, id, requestID)
+	s.recordTokenUse(cluster.RoleOrigin, token)
+	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID)
 	if err != nil {
 		return protocol.Grant{}, err
 	}
@@ -52,7 +53,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string) (protocol
 	}, nil
 }
 
-func (s *server) acquireEpoch(ctx context.Context, id, requestID string) (store.Match, error) {
+func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) (store.Match, error) {
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
 		match, err := s.store.GetMatch(ctx, id)
@@ -62,7 +63,7 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID string) (store.
 		switch {
 		case err != nil:
 		case match.Revision == 0:
-			match, err = s.createMatch(ctx, id, requestID)
+			match, err = s.createMatch(ctx, id, requestID, keyID)
 		case !isPublishable(&match):
 			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s; publish under a new match ID", id, match.State)
 		case requestID != "" && requestID == match.RequestID && !match.Abandoned:
@@ -70,7 +71,7 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID string) (store.
 			err = protocol.Errorf(protocol.CodeEncoderActive, "another encoder has just won epoch %d of match %q", match.Epoch, id)
 		default:
 			match.RequestID = requestID
-			match, err = s.replaceEncoder(ctx, match)
+			match, err = s.replaceEncoder(ctx, match, keyID)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return match, err
@@ -78,10 +79,13 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID string) (store.
 	}
 }
 
-func (s *server) createMatch(ctx context.Context, id, requestID string) (store.Match, error) {
+func (s *server) createMatch(ctx context.Context, id, requestID, keyID string) (store.Match, error) {
 	table := s.nodes.Load()
-	origins, archives := table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive]
+	archives := table.byRole[cluster.RoleArchive]
+	origins, err := table.listOriginsWithKey(keyID)
 	switch {
+	case err != nil:
+		return store.Match{}, err
 	case !table.complete && (len(origins) < grant.OriginCount || len(archives) < grant.ArchiveCount) && !table.reachedExpectedNodes:
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
 	case !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.IsAvailable() }):
@@ -117,7 +121,12 @@ func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Matc
 
 // replaceEncoder closes the old epoch, commits the next one,
 // and fences the old one on the origins.
-func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.Match, error) {
+func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID string) (store.Match, error) {
+	table := s.nodes.Load()
+	origins, err := table.listOriginsWithKey(keyID)
+	if err != nil {
+		return store.Match{}, err
+	}
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
 	if err := grant.CheckEncoderAbsent(match.Assignment, evidence); err != nil {
 		return store.Match{}, err
@@ -135,7 +144,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match) (store.M
 			return store.Match{}, err
 		}
 		next.Nonce = rand.Uint32()
-		origins := s.nodes.Load().byRole[cluster.RoleOrigin]
+		next.Origins = slices.DeleteFunc(next.Origins, func(id string) bool { return table.lacksTokenKey(id, keyID) })
 		s.useSelector(func(selector *grant.Selector) { next.Origins = selector.ChooseOrigins(origins, next.Origins) })
 		match.Assignment, match.State, match.Abandoned, match.EndedAt = next, protocol.MatchLive, false, time.Time{}
 		if match, err = s.commitEpoch(ctx, match); err != nil {

@@ -34,6 +34,8 @@ type Config struct {
 	PublicCert  string `help:"PEM certificate chain for the public listener, from an authority that browsers trust (default: the node certificate)." placeholder:"FILE"`
 	PublicKey   string `help:"PEM private key of --public-cert (default: the same file)." placeholder:"FILE"`
 
+	TokenAudience string `help:"Value that the aud claim of a token must include, if it has one (default: tuvalo). Give all nodes the same value." placeholder:"NAME"`
+
 	DrainTimeout time.Duration `default:"30s" help:"Exit with an error if a drain takes longer."`
 }
 
@@ -64,6 +66,7 @@ func (c *Config) loadSecurity(role cluster.Role, logger *slog.Logger) (*auth.Sec
 	}
 	security, err := auth.Load(auth.Options{
 		Directory: c.Credentials, Role: role, PublicCertFile: c.PublicCert, PublicKeyFile: c.PublicKey, Logger: logger,
+		TokenAudience: c.TokenAudience,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load credentials (--credentials must be the %q subdirectory from 'tuvalo credentials'): %w", role, err)

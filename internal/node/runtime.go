@@ -75,8 +75,9 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 	if role != cluster.RoleCoordinator {
 		rt.Membership = membership.New(membership.Config{
 			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(), Logger: rt.Logger,
+			ListTokenKeys: rt.Security.ListTokenKeys,
 		})
-		rt.Membership.SetReadiness(rt.CheckReadiness)
+		rt.Membership.SetReadiness(rt.checkRoleReadiness) // the coordinators check the token keys themselves
 	}
 	rt.Metrics = rt.newRegistry()
 	return rt, nil
@@ -126,6 +127,13 @@ func (rt *Runtime) SetReadiness(check func() error) { rt.readiness.Store(&check)
 
 // CheckReadiness returns why the node cannot take new work, or nil.
 func (rt *Runtime) CheckReadiness() error {
+	if err := rt.checkRoleReadiness(); err != nil || rt.Membership == nil {
+		return err
+	}
+	return rt.Membership.CheckTokenKeys()
+}
+
+func (rt *Runtime) checkRoleReadiness() error {
 	check := rt.readiness.Load()
 	switch {
 	case rt.draining.Load():

@@ -38,14 +38,17 @@ type Config struct {
 	Coordinators []string
 	TLS          *tls.Config
 	Logger       *slog.Logger
+	// ListTokenKeys supplies Heartbeat.TokenKeys. It may be nil.
+	ListTokenKeys func() []string
 }
 
 // coordinatorLink is the agent's state for one coordinator.
 type coordinatorLink struct {
-	url        string
-	wake       chan struct{} // requests a heartbeat ahead of the interval
-	reachable  atomic.Bool   // the last heartbeat was answered
-	wasDelayed bool          // see Heartbeat.WasDelayed; owned by runLink
+	url         string
+	wake        chan struct{} // requests a heartbeat ahead of the interval
+	reachable   atomic.Bool   // the last heartbeat was answered
+	wasDelayed  bool          // see Heartbeat.WasDelayed; owned by runLink
+	missingKeys []string      // of the last heartbeat's reply; guarded by Agent.keyMutex
 }
 
 // Agent is a node's client of the coordinators. It is safe for concurrent use.
@@ -67,13 +70,16 @@ type Agent struct {
 	mergerMutex sync.Mutex
 	merger      *merger
 
+	listTokenKeys func() []string
+	keyMutex      sync.Mutex
+
 	sampleMutex sync.Mutex // serializes calls of loadSource and readiness
 }
 
 // New returns an agent that is idle until Run.
 func New(config Config) *Agent {
 	agent := &Agent{
-		self: config.Self, instance: rand.Uint64() | 1, logger: config.Logger,
+		self: config.Self, instance: rand.Uint64() | 1, logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
 	}
@@ -197,7 +203,11 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	var reply HeartbeatReply
 	link, sentAt := a.links[index], clock.Now()
 	heartbeat.WasDelayed = link.wasDelayed
+	if a.listTokenKeys != nil {
+		heartbeat.TokenKeys = a.listTokenKeys()
+	}
 	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, link.url+HeartbeatPath, &heartbeat, &reply)
+	a.setMissingKeys(link, reply.MissingTokenKeys)
 	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Report struct {
 	ReceivedAt time.Duration
 	// Instance is that of the latest Heartbeat, or 0 if there was none.
 	Instance uint64
+	// TokenKeys is that of the latest Heartbeat.
+	TokenKeys []string
 }
 
 type registration struct {
@@ -97,7 +99,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	node := heartbeat.Node
 	node.Draining = node.Draining || entry.drainRequested
 	r.setNode(entry, node)
-	entry.Ready, entry.Load, entry.ReceivedAt = heartbeat.Ready, heartbeat.Load, now
+	entry.Ready, entry.Load, entry.TokenKeys, entry.ReceivedAt = heartbeat.Ready, heartbeat.Load, heartbeat.TokenKeys, now
 	if heartbeat.ID != r.selfID {
 		r.expireNodes(now)
 	}

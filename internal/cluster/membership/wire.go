@@ -43,6 +43,8 @@ type Heartbeat struct {
 	Known Version `json:"known"`
 	// WasDelayed is true if the previous heartbeat to this coordinator was answered late or timed out.
 	WasDelayed bool `json:"was_delayed,omitempty"`
+	// TokenKeys are the IDs of the keys with which the node verifies tokens.
+	TokenKeys []string `json:"token_keys,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -54,6 +56,8 @@ type HeartbeatReply struct {
 	Complete       bool `json:"complete"`
 	RelayFanout    int  `json:"relay_fanout"`
 	DrainRequested bool `json:"drain_requested,omitempty"`
+	// MissingTokenKeys are the keys that the node needs to be ready, beyond Heartbeat.TokenKeys.
+	MissingTokenKeys []string `json:"missing_token_keys,omitempty"`
 }
 
 // MatchReply answers GET MatchesPath/{match}.

@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// keyUse is a token key whose tokens clients present to the nodes of a role.
+type keyUse struct {
+	role  cluster.Role
+	keyID string
+}
+
+// keyUsage knows which token keys origins and relays need. A key counts only while a token
+// that got a ticket or grant with it is valid, so a new key can reach the nodes in any order.
+type keyUsage struct {
+	mutex     sync.Mutex
+	expiresAt map[keyUse]time.Time
+}
+
+// recordToken reports whether the token's key was not in use for role before.
+func (u *keyUsage) recordToken(now time.Time, role cluster.Role, token auth.VerifiedToken) (isNew bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	use := keyUse{role, token.KeyID}
+	previous := u.expiresAt[use]
+	if !token.ExpiresAt.After(previous) {
+		return false
+	}
+	u.expiresAt[use] = token.ExpiresAt
+	return !previous.After(now)
+}
+
+// listMissingKeys returns the keys in use, among the accepted ones, that a node of role with
+// nodeKeys lacks. A node that has no accepted key needs them all, used or not.
+func (u *keyUsage) listMissingKeys(now time.Time, accepted []string, role cluster.Role, nodeKeys []string) []string {
+	if role != cluster.RoleRelay && role != cluster.RoleOrigin {
+		return nil
+	}
+	missing := slices.DeleteFunc(slices.Clone(accepted), func(id string) bool { return hasTokenKey(nodeKeys, id) })
+	if len(missing) == len(accepted) {
+		return missing
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return slices.DeleteFunc(missing, func(id string) bool { return !u.expiresAt[keyUse{role, id}].After(now) })
+}
+
+// hasTokenKey is also true for a node that has reported no keys to this coordinator.
+func hasTokenKey(nodeKeys []string, keyID string) bool {
+	return len(nodeKeys) == 0 || slices.Contains(nodeKeys, keyID)
+}
+
+// recordTokenUse must precede the choice of the nodes of role to which a client will present token.
+func (s *server) recordTokenUse(role cluster.Role, token auth.VerifiedToken) {
+	if s.keyUsage.recordToken(time.Now(), role, token) {
+		s.refreshNodes()
+	}
+}
+
+// listOriginsWithKey returns the origins that can verify a token of keyID.
+func (t *nodeTable) listOriginsWithKey(keyID string) ([]cluster.NodeStatus, error) {
+	all := t.byRole[cluster.RoleOrigin]
+	origins := slices.DeleteFunc(slices.Clone(all), func(origin cluster.NodeStatus) bool { return t.lacksTokenKey(origin.ID, keyID) })
+	if len(origins) < len(all) && !slices.ContainsFunc(origins, cluster.NodeStatus.IsAvailable) {
+		return nil, newMissingKeyError(cluster.RoleOrigin, keyID)
+	}
+	return origins, nil
+}
+
+func (t *nodeTable) lacksTokenKey(nodeID, keyID string) bool {
+	return !hasTokenKey(t.reports[nodeID].TokenKeys, keyID)
+}
+
+func newMissingKeyError(role cluster.Role, keyID string) error {
+	return protocol.Errorf(protocol.CodeUnavailable, "no available %s has token key %s, which signed this token, in its token.pub", role, keyID)
+}
