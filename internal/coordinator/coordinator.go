@@ -35,6 +35,8 @@ const (
 	// minAbandonTimeout lets an origin report a new match before it is abandoned.
 	minAbandonTimeout = 2 * membership.HeartbeatInterval
 	defaultEtcdPrefix = "/tuvalo/"
+	// defaultEtcdQuotaMiB is the largest size that etcd recommends.
+	defaultEtcdQuotaMiB = 8192
 )
 
 // Config holds the coordinator's flags. A zero field means its default.
@@ -47,6 +49,7 @@ type Config struct {
 	ForceNewCluster bool                     `help:"Make this coordinator's disk the only etcd member. Use once, after the other two disks are lost."`
 	Etcd            consensus.ExternalConfig `embed:"" prefix:"etcd-"`
 	EtcdPrefix      string                   `default:"/tuvalo/" help:"Prefix of all etcd keys."`
+	EtcdQuotaMiB    uint32                   `name:"etcd-quota-mib" help:"Size of the embedded etcd database at which no match can start (default: 8192). Give all coordinators the same value." placeholder:"N"`
 }
 
 func (c *Config) applyDefaults() error {
@@ -61,8 +64,8 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("--abandon-timeout %v must be at least %v", c.AbandonTimeout, minAbandonTimeout)
 	case c.ExpectedNodes < 0:
 		return fmt.Errorf("--expected-nodes %d must not be negative", c.ExpectedNodes)
-	case isExternal && c.ForceNewCluster:
-		return errors.New("--force-new-cluster cannot be combined with --etcd-endpoints")
+	case isExternal && (c.ForceNewCluster || c.EtcdQuotaMiB != 0):
+		return errors.New("--force-new-cluster and --etcd-quota-mib cannot be combined with --etcd-endpoints")
 	case !isExternal && c.Etcd.CA+c.Etcd.Cert+c.Etcd.Key != "":
 		return errors.New("--etcd-ca, --etcd-cert and --etcd-key require --etcd-endpoints")
 	}
@@ -149,7 +152,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	}
 	s.refreshNodes()
 	s.registerMetrics(runtime.Metrics)
-	runtime.SetReadiness(s.checkQuorum)
+	runtime.SetReadiness(s.store.CheckWritable)
 	s.agent.SetReadiness(runtime.CheckReadiness)
 	return s, nil
 }
@@ -161,6 +164,7 @@ func (s *server) run(ctx context.Context) error {
 		member, err = consensus.NewMember(consensus.MemberConfig{
 			Directory: s.runtime.DataDirectory, SelfURL: s.runtime.Self.InternalURL, URLs: s.coordinatorURLs,
 			ForceNewCluster: s.config.ForceNewCluster, Security: s.security, Logger: s.logger,
+			QuotaBytes: int64(cmp.Or(s.config.EtcdQuotaMiB, defaultEtcdQuotaMiB)) << 20,
 		})
 		if err != nil {
 			return err
@@ -212,11 +216,4 @@ func repeatTask(ctx context.Context, interval time.Duration, task func(context.C
 			task(ctx)
 		}
 	}
-}
-
-func (s *server) checkQuorum() error {
-	if !s.store.HasQuorum() {
-		return store.ErrNoQuorum
-	}
-	return nil
 }

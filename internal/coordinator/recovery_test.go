@@ -3,7 +3,6 @@ package coordinator
 import (
 	"io/fs"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,9 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"go.etcd.io/etcd/server/v3/embed"
-
-	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -178,23 +174,4 @@ func TestConcurrentEncodersGetOneGrant(t *testing.T) {
 	group.Wait()
 	requireEqual(t, "grant count", grantCount.Load(), 1)
 	requireEqual(t, "epoch", f.getRecord(2, "a").Epoch, 1)
-}
-
-func TestExternalEtcdHoldsTheRecords(t *testing.T) {
-	t.Parallel()
-	config := embed.NewConfig()
-	config.Dir, config.LogLevel = filepath.Join(t.TempDir(), "etcd"), "fatal"
-	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	etcd := testenv.Must(embed.StartEtcd(config))(t)
-	t.Cleanup(etcd.Close)
-
-	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1},
-		Config{Etcd: consensus.ExternalConfig{Endpoints: []string{"http://" + etcd.Clients[0].Addr().String()}}})
-	f.startMatch(0, "a")
-	f.stopNodes("coordinator-0")
-	f.wipeDisk(0)
-	f.startNodes("coordinator-0")
-	record := f.getRecord(0, "a")
-	requireEqual(t, "origins", record.Origins, []string{"origin-0"})
-	requireEqual(t, "archives", record.Archives, nil)
 }

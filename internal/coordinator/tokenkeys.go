@@ -80,3 +80,18 @@ func (t *nodeTable) lacksTokenKey(nodeID, keyID string) bool {
 func newMissingKeyError(role cluster.Role, keyID string) error {
 	return protocol.Errorf(protocol.CodeUnavailable, "no available %s has token key %s, which signed this token, in its token.pub", role, keyID)
 }
+
+// describeTokenKeys lists each key that some live node has, with the live nodes that lack it.
+func (t *nodeTable) describeTokenKeys() (keys []cluster.TokenKeyStatus) {
+	liveIDs := slices.DeleteFunc(slices.Clone(t.sortedIDs), func(id string) bool { return !t.reports[id].Live })
+	var keyIDs []string
+	for _, id := range liveIDs {
+		keyIDs = append(keyIDs, t.reports[id].TokenKeys...)
+	}
+	slices.Sort(keyIDs)
+	for _, keyID := range slices.Compact(keyIDs) {
+		missingOn := slices.DeleteFunc(slices.Clone(liveIDs), func(id string) bool { return slices.Contains(t.reports[id].TokenKeys, keyID) })
+		keys = append(keys, cluster.TokenKeyStatus{ID: keyID, MissingOn: missingOn})
+	}
+	return keys
+}

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
 )
 
 // keepAliveInterval is the least that gRPC permits. It detects a partitioned endpoint.
@@ -29,10 +32,20 @@ type ExternalConfig struct {
 	Key       string   `help:"PEM private key of --etcd-cert." placeholder:"FILE"`
 }
 
-// RunExternal calls use with a client of the external cluster.
+// RunExternal calls use with a client of the external cluster, and again whenever its watch
+// stream breaks. The client would silently resume at the same revision, but a cluster that was
+// restored meanwhile has another history under those numbers.
 func RunExternal(ctx context.Context, config ExternalConfig, use ClientUser) error {
+	var onWatchStream atomic.Pointer[func()]
+	observeStream := func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		if method == etcdserverpb.Watch_Watch_FullMethodName {
+			(*onWatchStream.Load())()
+		}
+		return open(ctx, description, conn, method, options...)
+	}
 	clientConfig := clientv3.Config{
-		Endpoints: config.Endpoints, Logger: zap.NewNop(), // every failure is also returned to the caller
+		DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(observeStream)},
+		Endpoints:   config.Endpoints, Logger: zap.NewNop(), // every failure is also returned to the caller
 		DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: peerTimeout,
 	}
 	if config.CA != "" || config.Cert != "" || config.Key != "" {
@@ -47,7 +60,17 @@ func RunExternal(ctx context.Context, config ExternalConfig, use ClientUser) err
 		return fmt.Errorf("--etcd-endpoints: %w", err)
 	}
 	defer client.Close()
-	use(ctx, client)
+	for ctx.Err() == nil {
+		session, endSession := context.WithCancel(ctx)
+		var hasStream atomic.Bool
+		onWatchStream.Store(new(func() {
+			if hasStream.Swap(true) {
+				endSession()
+			}
+		}))
+		use(session, client)
+		endSession()
+	}
 	return nil
 }
 

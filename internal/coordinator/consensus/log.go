@@ -3,7 +3,11 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -60,4 +64,32 @@ func (m *Member) commitLog() (err error) {
 	}
 	state.Commit = new(entries[len(entries)-1].GetIndex())
 	return log.Save(state, nil)
+}
+
+// truncateTornTail removes an incomplete last record, while etcd is stopped. wal.Repair
+// does so only if a whole sector of it is zero. Other damage is left for readLogEnd to report.
+func (m *Member) truncateTornTail() error {
+	directory := datadir.ToWALDir(m.getEtcdDirectory())
+	names, _ := fileutil.ReadDir(directory, fileutil.WithExt(".wal")) // a new member has no directory
+	if len(names) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(directory, names[len(names)-1]), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := wal.NewDecoder(fileutil.NewFileReader(file))
+	var record walpb.Record
+	for err = decoder.Decode(&record); err == nil; err = decoder.Decode(&record) {
+		if record.GetType() == wal.CrcType {
+			decoder.UpdateCRC(record.GetCrc())
+		}
+	}
+	validSize := decoder.LastOffset()
+	if errors.Is(err, io.EOF) || !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(decoder.Decode(&record), io.EOF) {
+		return nil
+	}
+	m.config.Logger.Warn("discarding the incomplete last record of the etcd log", "path", file.Name(), "offset", validSize)
+	return errors.Join(file.Truncate(validSize), file.Sync())
 }

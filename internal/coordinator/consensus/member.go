@@ -39,10 +39,6 @@ const (
 	// leaderTransferTimeout replaces etcd's 7 s, which a leader waits in full when
 	// all coordinators stop together.
 	leaderTransferTimeout = 500 * time.Millisecond
-	// databaseQuota is the largest size that etcd recommends.
-	databaseQuota = 8 << 30
-	// retainedRevisionCount lets a watch resume after a short interruption.
-	retainedRevisionCount = "10000"
 )
 
 // MemberConfig configures an embedded etcd member.
@@ -52,6 +48,7 @@ type MemberConfig struct {
 	SelfURL         string
 	URLs            []string
 	ForceNewCluster bool
+	QuotaBytes      int64
 	Security        *auth.Security
 	Logger          *slog.Logger
 }
@@ -69,8 +66,8 @@ type Member struct {
 	raftHandler http.Handler
 
 	replaceMutex sync.Mutex // serializes membership changes
-	// isJoining and isRemoved are the fields of memberState that are not on disk.
-	isJoining, isRemoved atomic.Bool
+	// These are the fields of memberState that are not on disk.
+	isJoining, isRemoved, isDefragmenting atomic.Bool
 }
 
 // NewMember validates config. The member is idle until Run.
@@ -102,6 +99,9 @@ func (m *Member) Run(ctx context.Context, use ClientUser) error {
 		return fmt.Errorf("lock --data-dir %s, which only one coordinator may use: %w", m.config.Directory, err)
 	}
 	defer lock.Close()
+	if err := m.truncateTornTail(); err != nil {
+		return fmt.Errorf("repair the log in %s: %w", m.getEtcdDirectory(), err)
+	}
 	for ctx.Err() == nil {
 		etcd, err := m.startWhenSafe(ctx)
 		if err == nil {
@@ -201,8 +201,7 @@ func (m *Member) newEtcdConfig(memberURLs []string) *embed.Config {
 	// The strict check refuses a change for 5 s after any peer connects. Replacing
 	// a member that is already out of the quorum cannot lose the quorum.
 	config.StrictReconfigCheck = false
-	config.QuotaBackendBytes = databaseQuota
-	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModeRevision, retainedRevisionCount
+	config.QuotaBackendBytes = m.config.QuotaBytes
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLogger)
 	if files := m.config.Security.InternalFiles(); m.config.Security.HasCredentials() {
 		config.PeerTLSInfo = transport.TLSInfo{
@@ -229,6 +228,7 @@ func (m *Member) serveClient(ctx context.Context, server *etcdserver.EtcdServer,
 		}
 		use(ctx, client)
 	})
+	server.GoAttach(func() { m.reclaimSpace(ctx, server) }) // etcd waits for it before it closes the database
 	m.waitUntilExcluded(ctx, server)
 	cancel()
 	group.Wait()

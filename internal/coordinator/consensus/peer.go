@@ -75,6 +75,7 @@ func (w raftWriter) Flush() {
 
 func (m *Member) readState() (memberState, error) {
 	state := memberState{URL: m.config.SelfURL, Joined: fileutil.Exist(m.getJoinedPath()), Joining: m.isJoining.Load(), Removed: m.isRemoved.Load()}
+	state.Defragmenting = m.isDefragmenting.Load()
 	if server, _ := m.getServer(); server != nil && server.Leader() != 0 {
 		state.HasLeader = true
 		return state, nil

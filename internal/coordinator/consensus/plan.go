@@ -25,6 +25,7 @@ type memberState struct {
 	// Removed is true if the cluster has removed the identity on disk, which therefore cannot vote.
 	Removed       bool `json:"removed"`
 	LogUnreadable bool `json:"log_unreadable"`
+	Defragmenting bool `json:"defragmenting"`
 	// LogTerm and LogIndex locate the last entry on disk. They are 0 without a
 	// log, and while HasLeader is true.
 	LogTerm  uint64 `json:"log_term"`

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -101,6 +102,12 @@ func (c *Cache) replaceAll(revision int64, pairs []*mvccpb.KeyValue) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for id, match := range replacement.matches {
+		// A reload must not restart the timers of a match that it does not change.
+		if cached := c.matches[id]; cached != nil && reflect.DeepEqual(cached.Record, match.Record) {
+			replacement.matches[id] = cached
+		}
+	}
 	c.loaded, c.revision, c.matches, c.sorted, c.nodes = true, revision, replacement.matches, nil, replacement.nodes
 	return nil
 }

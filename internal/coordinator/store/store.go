@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -31,6 +33,7 @@ const (
 	// requestTimeout covers one leader election.
 	requestTimeout      = 2500 * time.Millisecond
 	quorumCheckInterval = 500 * time.Millisecond
+	spaceCheckInterval  = time.Second
 	retryInterval       = 100 * time.Millisecond
 )
 
@@ -39,6 +42,9 @@ var ErrConflict = errors.New("record was changed concurrently")
 
 // ErrNoQuorum means that a request needs etcd and etcd cannot answer.
 var ErrNoQuorum = protocol.Errorf(protocol.CodeUnavailable, "this coordinator is not part of an etcd quorum")
+
+// ErrFull means that etcd accepts only reads and deletions.
+var ErrFull = protocol.Errorf(protocol.CodeUnavailable, "the coordinators' etcd database has reached its quota; delete matches or raise the quota")
 
 // Match is a stored match record.
 type Match struct {
@@ -78,6 +84,7 @@ type Store struct {
 	*Cache
 	config    Config
 	hasQuorum atomic.Bool
+	isFull    atomic.Bool
 
 	clientMutex sync.RWMutex // read-locked during a request
 	client      *clientv3.Client
@@ -94,6 +101,16 @@ func New(config Config) *Store {
 
 // HasQuorum reports whether the last periodic linearizable read succeeded.
 func (s *Store) HasQuorum() bool { return s.hasQuorum.Load() }
+
+// CheckWritable returns ErrNoQuorum or ErrFull if the periodic checks show that a write would fail.
+func (s *Store) CheckWritable() error {
+	if !s.HasQuorum() {
+		return ErrNoQuorum
+	} else if s.isFull.Load() {
+		return ErrFull
+	}
+	return nil
+}
 
 // UseClient serves requests and updates the cache through client until ctx is cancelled.
 func (s *Store) UseClient(ctx context.Context, client *clientv3.Client) {
@@ -133,7 +150,9 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	defer cancel()
 	group.Go(func() { s.monitorQuorum(ctx, client) })
 	group.Go(func() { s.writeSnapshots(ctx) })
-	for changes := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(response.Header.Revision+1)) {
+	group.Go(func() { s.monitorSpace(ctx) })
+	// A member that is cut off from its leader would otherwise keep a silent watch open.
+	for changes := range client.Watch(clientv3.WithRequireLeader(ctx), prefix, clientv3.WithPrefix(), clientv3.WithRev(response.Header.Revision+1)) {
 		if err := errors.Join(changes.Err(), s.applyEvents(changes.Events)); err != nil {
 			return err
 		}
@@ -162,6 +181,20 @@ func (s *Store) monitorQuorum(ctx context.Context, client *clientv3.Client) {
 	}
 }
 
+// monitorSpace submits a write whose condition never holds, which etcd checks against its quota
+// like any other. Unlike the alarm API, that needs no permission beyond the key prefix.
+func (s *Store) monitorSpace(ctx context.Context) {
+	key := s.config.Prefix + "probe"
+	never := clientv3.Compare(clientv3.ModRevision(key), "<", 0)
+	probe := clientv3.OpTxn([]clientv3.Cmp{never}, []clientv3.Op{clientv3.OpPut(key, "")}, nil)
+	for delay := time.Duration(0); wait.Sleep(ctx, delay) == nil; delay = spaceCheckInterval {
+		_, err := s.executeOperation(ctx, probe)
+		if isFull := errors.Is(err, ErrFull); (isFull || err == nil) && s.isFull.Swap(isFull) != isFull {
+			s.config.Logger.Warn("etcd space alarm changed", "is_full", isFull)
+		}
+	}
+}
+
 func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (clientv3.OpResponse, error) {
 	s.clientMutex.RLock()
 	defer s.clientMutex.RUnlock()
@@ -171,7 +204,9 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := s.client.Do(ctx, operation)
-	if err != nil {
+	if errors.Is(err, rpctypes.ErrNoSpace) {
+		return response, ErrFull
+	} else if err != nil {
 		return response, protocol.Errorf(protocol.CodeUnavailable, "etcd request failed: %v", err)
 	}
 	return response, nil
@@ -216,6 +251,17 @@ func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
 	}
 	s.applyOwnWrite(match)
 	return match, nil
+}
+
+// DeleteMatch removes the record of match, also from a full database, or returns
+// ErrConflict if match.Revision is not current.
+func (s *Store) DeleteMatch(ctx context.Context, match Match) (err error) {
+	historyKey, liveKey := s.config.Prefix+historyPrefix+match.Match, s.config.Prefix+livePrefix+match.Match
+	if match.Revision, err = s.compareAndSwap(ctx, historyKey, match.Revision, clientv3.OpDelete(historyKey), clientv3.OpDelete(liveKey)); err == nil {
+		match.State = protocol.MatchDeleted
+		s.applyOwnWrite(match)
+	}
+	return err
 }
 
 // ScanMatches returns up to limit records in any state whose IDs follow after.
