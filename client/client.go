@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -101,17 +102,34 @@ func (c *Client) Call(ctx context.Context, method, path, match string, result an
 	return httpapi.ReadResponse(response, result)
 }
 
+// Post is Call for a POST request whose body is the JSON encoding of input.
+func (c *Client) Post(ctx context.Context, path, match string, input, result any) error {
+	body, err := json.Marshal(input)
+	if err != nil {
+		return err
+	}
+	response, err := c.sendWithRetries(ctx, http.MethodPost, path, match, body) //nolint:bodyclose // ReadResponse closes it
+	if err != nil {
+		return err
+	}
+	return httpapi.ReadResponse(response, result)
+}
+
 // Do sends a request with a token for match to each coordinator in turn, until
 // one answers, and retries for 5 s while they are overloaded. It returns only a 2xx
 // response, whose body the caller closes.
 func (c *Client) Do(ctx context.Context, method, path, match string) (*http.Response, error) {
+	return c.sendWithRetries(ctx, method, path, match, nil)
+}
+
+func (c *Client) sendWithRetries(ctx context.Context, method, path, match string, body []byte) (*http.Response, error) {
 	token, err := c.getToken(ctx, match)
 	if err != nil {
 		return nil, err
 	}
 	var response *http.Response
 	err = retryRequest(ctx, retryInterval, isOverloaded, func() (err error) {
-		response, err = c.sendToAny(ctx, method, path, token) //nolint:bodyclose // the caller closes it
+		response, err = c.sendToAny(ctx, method, path, token, body) //nolint:bodyclose // the caller closes it
 		return err
 	})
 	return response, err
@@ -125,7 +143,7 @@ func (c *Client) postAction(ctx context.Context, match, action string, result an
 	if token, err = c.getToken(ctx, match); err != nil {
 		return "", err
 	}
-	response, err := c.sendToAny(ctx, http.MethodPost, "/v1/matches/"+match+"/"+action, token) //nolint:bodyclose // ReadResponse closes it
+	response, err := c.sendToAny(ctx, http.MethodPost, "/v1/matches/"+match+"/"+action, token, nil) //nolint:bodyclose // ReadResponse closes it
 	if err != nil {
 		return token, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -62,7 +63,7 @@ func isOverloaded(err error) bool { return protocol.AsError(err).Code == protoco
 
 // sendToAny returns the first response or final error from any coordinator. Every
 // request of the API is idempotent, so several may be in progress at once.
-func (c *Client) sendToAny(ctx context.Context, method, path, token string) (*http.Response, error) {
+func (c *Client) sendToAny(ctx context.Context, method, path, token string, body []byte) (*http.Response, error) {
 	first, count := int(c.preferred.Load()), len(c.options.Coordinators)
 	undecided, decide := context.WithCancel(context.WithoutCancel(ctx))
 	defer decide()
@@ -72,7 +73,7 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string) (*ht
 		if index := (first + startedCount) % count; startedCount < count {
 			startedCount++
 			go func() {
-				response, err := c.sendRequest(ctx, undecided, method, c.options.Coordinators[index]+path, token)
+				response, err := c.sendRequest(ctx, undecided, method, c.options.Coordinators[index]+path, token, body)
 				select {
 				case results <- attemptResult{index, response, err}:
 				case <-undecided.Done():
@@ -100,11 +101,11 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string) (*ht
 }
 
 // sendRequest gives up if undecided ends before the response starts.
-func (c *Client) sendRequest(ctx, undecided context.Context, method, address, token string) (*http.Response, error) {
+func (c *Client) sendRequest(ctx, undecided context.Context, method, address, token string, body []byte) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("no response within %v", responseTimeout)) }).Stop()
 	defer context.AfterFunc(undecided, func() { cancel(nil) })()
-	request, err := http.NewRequestWithContext(ctx, method, address, http.NoBody)
+	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	var response *http.Response
 	if err == nil {
 		if token != "" {

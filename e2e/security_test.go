@@ -160,6 +160,8 @@ func (f *secureFixture) testHTTPEndpoints(t *testing.T) {
 		{"GET", "/v1/matches/final/assignment", "final", []auth.Scope{admin}, ""},
 		{"DELETE", "/v1/matches/obsolete", "obsolete", []auth.Scope{admin}, ""},
 		{"GET", "/v1/status", "*", []auth.Scope{admin}, ""},
+		{"GET", "/v1/backup", "*", []auth.Scope{admin}, ""},
+		{"POST", "/v1/restore", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 		{"POST", "/v1/nodes/unknown/drain", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 		{"DELETE", "/v1/nodes/relay-0", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 	} {

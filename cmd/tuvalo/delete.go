@@ -11,7 +11,7 @@ func init() {
 
 type deleteCommand struct {
 	clientFlags
-	Match string `required:"" placeholder:"ID" help:"Match ID. It cannot be used again."`
+	Match string `required:"" placeholder:"ID" help:"Match ID."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {

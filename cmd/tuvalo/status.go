@@ -65,6 +65,7 @@ func writeStatusTable(output io.Writer, status *cluster.Status) error {
 		quorum = "NO (running matches continue; new ones cannot start)"
 	}
 	fmt.Fprintf(table, "\nNodes: %d   Viewers: %d   Coordinator quorum: %s\n", len(status.Nodes), viewerCount, quorum)
+	fmt.Fprint(table, formatCoordinatorNotes(status))
 	return table.Flush()
 }
 

@@ -120,4 +120,21 @@ type NodeStatus struct {
 type Status struct {
 	HasQuorum bool         `json:"has_quorum"`
 	Nodes     []NodeStatus `json:"nodes"`
+	// EtcdFull is true while etcd is at its quota, so that no match can start or end.
+	EtcdFull bool `json:"etcd_full,omitempty"`
+	// ImportingFrom lists the live archive nodes that may still hold matches without a record.
+	ImportingFrom []string         `json:"importing_from,omitempty"`
+	TokenKeys     []TokenKeyStatus `json:"token_keys,omitempty"`
+}
+
+// TokenKeyStatus describes a key that some live node has in its token.pub.
+type TokenKeyStatus struct {
+	ID string `json:"id"`
+	// MissingOn holds the IDs of the live nodes that lack it.
+	MissingOn []string `json:"missing_on,omitempty"`
+}
+
+// RestoreResult answers POST /v1/restore.
+type RestoreResult struct {
+	RestoredCount int `json:"restored_count"`
 }

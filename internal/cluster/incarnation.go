@@ -24,6 +24,9 @@ func NewMatchKey(id string, createdAt time.Time) MatchKey {
 	return MatchKey(fmt.Sprint(id, keySeparator, strconv.FormatInt(max(createdAt.UnixMilli(), 0), 36), "-", rand.Text()[:randomLength]))
 }
 
+// FormatKeyPrefix returns the start of every key that NewMatchKey returns for id.
+func FormatKeyPrefix(id string) string { return id + keySeparator }
+
 // Name returns the match ID under which the match was created.
 func (k MatchKey) Name() string {
 	name, _, _ := strings.Cut(string(k), keySeparator)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,7 +30,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	for _, live := range s.store.ListLiveMatches() {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
-		if !publishing[live.Record.Match] && !unheard {
+		if !publishing[live.Record.Key()] && !unheard {
 			if !hasQuorum {
 				// This coordinator may be partitioned from the origins, so the idle time does not advance.
 				a.idleTimes[live] = previous[live]
@@ -37,29 +38,34 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 				s.abandonMatch(ctx, live.Record)
 			}
 		}
-		delete(publishing, live.Record.Match)
+		delete(publishing, live.Record.Key())
 	}
 	if !hasQuorum {
 		return
 	}
-	for id := range publishing {
-		s.reviveMatch(ctx, id)
+	for key := range publishing {
+		s.reviveMatch(ctx, key)
 	}
 }
 
-func (t *nodeTable) listPublishingMatches() map[string]bool {
-	publishing := map[string]bool{}
+func (t *nodeTable) listPublishingMatches() map[cluster.MatchKey]bool {
+	publishing := map[cluster.MatchKey]bool{}
 	for _, origin := range t.byRole[cluster.RoleOrigin] {
 		if !isReportCurrent(t.reports[origin.ID]) {
 			continue
 		}
 		for _, load := range origin.Load.Matches {
 			if load.Publishing {
-				publishing[load.Match] = true
+				publishing[getLoadKey(load)] = true
 			}
 		}
 	}
 	return publishing
+}
+
+// getLoadKey covers the origins of a rolling upgrade that report no key yet.
+func getLoadKey(load cluster.MatchLoad) cluster.MatchKey {
+	return cmp.Or(load.Key, cluster.MatchKey(load.Match))
 }
 
 func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
@@ -76,15 +82,15 @@ func (s *server) abandonMatch(ctx context.Context, match store.Match) {
 	}
 }
 
-func (s *server) reviveMatch(ctx context.Context, id string) {
-	err := s.updateMatch(ctx, id, func(match *store.Match) error {
-		if !match.Abandoned {
+func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
+	err := s.updateIncarnation(ctx, key.Name(), key, func(match *store.Match) error {
+		if !match.Abandoned || match.IsRenamed() {
 			return errUnchanged
 		}
 		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
 		return nil
 	})
 	if err != nil {
-		s.logger.Debug("cannot revive a match", "match", id, "error", err)
+		s.logger.Debug("cannot revive a match", "match", key, "error", err)
 	}
 }

@@ -20,14 +20,17 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 	var idle []cluster.Assignment
 	for _, live := range s.store.ListLiveMatches() {
 		// The origin of a new epoch has not had time to report its encoder.
-		if !publishing[live.Record.Match] && clock.Now()-live.SeenAt > grant.ConnectGrace {
+		if !publishing[live.Record.Key()] && clock.Now()-live.SeenAt > grant.ConnectGrace {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	for match, last := range s.replay.FindEndedMatches(ctx, idle) {
-		group.Go(func() error { return s.endMatch(ctx, match, last) })
+	lastFrames := s.replay.FindEndedMatches(ctx, idle)
+	for _, match := range idle {
+		if last, hasEnded := lastFrames[match.Match]; hasEnded {
+			group.Go(func() error { return s.endMatch(ctx, match.Match, match.Key(), last) })
+		}
 	}
 	if err := group.Wait(); err != nil {
 		s.logger.Debug("cannot record an End that the archive holds", "error", err)

@@ -17,10 +17,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/cluster/topology"
+	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/replay"
@@ -35,6 +37,8 @@ const (
 	// minAbandonTimeout lets an origin report a new match before it is abandoned.
 	minAbandonTimeout = 2 * membership.HeartbeatInterval
 	defaultEtcdPrefix = "/tuvalo/"
+	// deletedRecordLimit is how many of the latest deleted matches keep their IDs.
+	deletedRecordLimit = 10_000
 	// defaultEtcdQuotaMiB is the largest size that etcd recommends.
 	defaultEtcdQuotaMiB = 8192
 )
@@ -94,6 +98,7 @@ type server struct {
 	registry        *membership.Registry
 	agent           *membership.Agent
 	store           *store.Store
+	catalog         *catalog.Catalog
 	replay          replayService
 	probeOrigin     probeFunc
 
@@ -121,6 +126,9 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	service := replay.NewService(replay.Config{View: s.agent.View, TLS: tlsConfig, Logger: runtime.Logger})
 	defer service.Close()
 	s.replay = service
+	archiveClient := nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, tlsConfig)
+	defer archiveClient.Close()
+	s.catalog.Nodes = catalog.RemoteNodes{Client: archiveClient}
 	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
 		return probeOrigin(ctx, tlsConfig, target, match, route)
 	}
@@ -150,6 +158,9 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		grantSlots: make(chan struct{}, maxConcurrentGrants),
 		placer:     topology.NewPlacer(len(urls), rand.Uint64()),
 	}
+	s.catalog = catalog.New(catalog.Config{
+		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: deletedRecordLimit, Logger: s.logger,
+	})
 	s.refreshNodes()
 	s.registerMetrics(runtime.Metrics)
 	runtime.SetReadiness(s.store.CheckWritable)
@@ -193,6 +204,7 @@ func (s *server) run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	sweeper := &abandonSweeper{server: s}
 	tasks.Go(func() { s.agent.Run(ctx) })
+	tasks.Go(func() { s.catalog.Run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, func(context.Context) { s.refreshNodes() }) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeRemovals) })

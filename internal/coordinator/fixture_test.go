@@ -134,6 +134,7 @@ func (f *fixture) prepareCoordinator(member *localcluster.Node) func(context.Con
 	runtime := testenv.Must(node.New(member.Role, config, logger))(f.t)
 	s := testenv.Must(newServer(runtime, f.config))(f.t)
 	s.replay, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
+	s.catalog.Nodes = emptyArchives{}
 	return func(ctx context.Context) {
 		if err := runtime.Run(ctx, s.run); err != nil {
 			f.t.Errorf("%s failed: %v", member.ID, err)

@@ -89,7 +89,7 @@ func (s *server) handleEndMatch(request *http.Request, match string) (any, error
 	if err := httpapi.ReadJSON(request, maxMatchRequestSize, &body); err != nil {
 		return nil, err
 	}
-	return nil, s.endMatch(request.Context(), match, body.FrameID)
+	return nil, s.endMatch(request.Context(), match, body.Key, body.FrameID)
 }
 
 // handleVerifyEpoch writes the record unchanged. A grant in progress, which may have fenced
@@ -99,5 +99,5 @@ func (s *server) handleVerifyEpoch(request *http.Request, id string) (any, error
 	if err := httpapi.ReadJSON(request, maxMatchRequestSize, &body); err != nil {
 		return nil, err
 	}
-	return nil, s.updateMatch(request.Context(), id, func(match *store.Match) error { return checkEpoch(match, body.Epoch) })
+	return nil, s.updateIncarnation(request.Context(), id, body.Key, func(match *store.Match) error { return checkEpoch(match, body.Epoch) })
 }

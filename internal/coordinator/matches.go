@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,6 +21,8 @@ const scanPageSize = 5000
 
 // errUnchanged tells updateMatch that there is nothing to write.
 var errUnchanged = errors.New("record is unchanged")
+
+var errStarting = protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
 
 func newUnknownMatchError(id string) error {
 	return protocol.Errorf(protocol.CodeUnknownMatch, "match %q does not exist", id)
@@ -44,18 +47,51 @@ func (s *server) findCurrentMatch(ctx context.Context, id string) (cluster.Match
 	return match.MatchRecord, err
 }
 
-func (s *server) readMatch(ctx context.Context, id string) (store.Match, error) {
+// loadMatch is Store.GetMatch, except that it imports a match that only archive nodes know.
+func (s *server) loadMatch(ctx context.Context, id string) (store.Match, error) {
+	mayLackRecords := len(s.catalog.ListPendingNodes()) > 0 // before the read, which an import could follow
 	match, err := s.store.GetMatch(ctx, id)
+	if err != nil || match.Revision != 0 || !mayLackRecords {
+		return match, err
+	}
+	if err := s.catalog.ImportID(ctx, id); err != nil {
+		return match, err
+	}
+	return s.store.GetMatch(ctx, id)
+}
+
+func (s *server) readMatch(ctx context.Context, id string) (store.Match, error) {
+	missingError := errStarting
+	if s.nodes.Load().hasHeardEveryNode() {
+		missingError = newUnknownMatchError(id)
+	}
+	match, err := s.loadMatch(ctx, id)
 	if err == nil && match.Revision == 0 {
-		err = newUnknownMatchError(id)
+		err = missingError
 	}
 	return match, err
 }
 
+// readIncarnation returns the record of key, or that of id if key is empty.
+func (s *server) readIncarnation(ctx context.Context, id string, key cluster.MatchKey) (store.Match, error) {
+	if key == "" {
+		return s.readMatch(ctx, id)
+	}
+	matches, err := s.store.FindMatches(ctx, key)
+	if err != nil || matches[0].Revision == 0 {
+		return store.Match{}, cmp.Or(err, newUnknownMatchError(string(key)))
+	}
+	return matches[0], nil
+}
+
 // updateMatch applies change to the record of id, again after each conflict.
 func (s *server) updateMatch(ctx context.Context, id string, change func(*store.Match) error) error {
+	return s.updateIncarnation(ctx, id, "", change)
+}
+
+func (s *server) updateIncarnation(ctx context.Context, id string, key cluster.MatchKey, change func(*store.Match) error) error {
 	for {
-		match, err := s.readMatch(ctx, id)
+		match, err := s.readIncarnation(ctx, id, key)
 		if err == nil {
 			err = change(&match)
 		}
@@ -73,7 +109,7 @@ func (s *server) updateMatch(ctx context.Context, id string, change func(*store.
 // signRoute signs once for each revision of a live match.
 func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
 	live := s.store.GetLiveMatch(assignment.Match)
-	if live == nil || live.Record.Epoch != assignment.Epoch {
+	if live == nil || live.Record.Key() != assignment.Key() || live.Record.Epoch != assignment.Epoch {
 		return s.security.SignAssignment(auth.PurposeRoute, assignment)
 	}
 	if route := live.Route.Load(); route != nil {
@@ -112,17 +148,17 @@ func (s *server) issueTicket(ctx context.Context, id string, token auth.Verified
 	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath)}, nil
 }
 
-func (s *server) endMatch(ctx context.Context, id string, last protocol.FrameID) error {
-	return s.updateMatch(ctx, id, func(match *store.Match) error {
+func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
+	return s.updateIncarnation(ctx, id, key, func(match *store.Match) error {
 		if err := checkEpoch(match, last.Epoch); err != nil {
 			return err
 		}
-		if !isPublishable(match) {
+		if !mayHaveEncoder(match) {
 			return errUnchanged
 		}
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
-		match.LastSequence = last.Sequence
-		match.OriginInstances = nil // the record is kept forever
+		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch
+		match.OriginInstances = nil                                 // saves space
 		return nil
 	})
 }
@@ -134,25 +170,26 @@ func checkEpoch(match *store.Match, epoch uint32) error {
 	return nil
 }
 
-func isPublishable(match *store.Match) bool {
+func mayHaveEncoder(match *store.Match) bool {
 	return match.State == protocol.MatchLive || match.Abandoned
 }
 
-// deleteMatch writes a tombstone, which stays so that repair cannot restore the match.
-func (s *server) deleteMatch(ctx context.Context, id string) error {
-	return s.updateMatch(ctx, id, func(match *store.Match) error {
-		if match.State == protocol.MatchDeleted {
-			return errUnchanged
+func isPublishable(match *store.Match) bool { return mayHaveEncoder(match) && !match.IsRenamed() }
+
+// deleteMatch deletes incarnation key, or whichever has id if key is empty. It is idempotent.
+func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKey) error {
+	for {
+		match, err := s.readIncarnation(ctx, id, key)
+		if err == nil && mayHaveEncoder(&match) {
+			err = grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord))
 		}
-		if isPublishable(match) {
-			if err := grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord)); err != nil {
-				return err
-			}
-			match.EndedAt = time.Now().UTC()
+		if err == nil {
+			err = s.catalog.DeleteMatch(ctx, match)
 		}
-		match.State, match.Abandoned = protocol.MatchDeleted, false
-		return nil
-	})
+		if key = match.Key(); !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
 }
 
 func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {

@@ -25,7 +25,7 @@ func (f *fixture) setEncoderStatus(origin string, status protocol.EncoderStatus)
 func (f *fixture) reportPublishing(origin string, matches ...string) {
 	var load cluster.Load
 	for _, match := range matches {
-		load.Matches = append(load.Matches, cluster.MatchLoad{Match: match, Publishing: true})
+		load.Matches = append(load.Matches, cluster.MatchLoad{Match: match, Key: f.getRecord(0, match).Key(), Publishing: true})
 	}
 	f.agents[origin].SetLoadSource(func() cluster.Load { return load })
 }
@@ -53,7 +53,7 @@ func TestRestartedEncoderGetsFencedEpochDespitePartitionedOrigin(t *testing.T) {
 		requireEqual(t, "sealed epoch", f.sealedEpoch, 1)
 		requireEqual(t, "epoch at the reachable origin", f.encoderStatus[standby].Epoch, 2)
 	})
-	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), "a", lastFrame), protocol.CodeEncoderReplaced)
+	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), f.getRecord(0, "a").Key(), lastFrame), protocol.CodeEncoderReplaced)
 }
 
 func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
@@ -139,11 +139,11 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 		f.startMatch(0, match)
 	}
 	for _, match := range []string{"b", "b", "c", "e"} {
-		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), cluster.MatchKey(match), lastFrame))
+		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, match).Key(), lastFrame))
 	}
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/matches/c", nil))
 	testenv.RequireNoError(t, f.agents["archive-0"].DeleteMatch(t.Context(), "c"))
-	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "c", lastFrame))
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "c").Key(), lastFrame))
 	f.stopNodes("coordinator-0")
 	f.startNodes("coordinator-0")
 
@@ -165,8 +165,8 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 func TestMatchWithoutEncoderIsAbandonedAndCanReturn(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, singleSpec, Config{AbandonTimeout: minAbandonTimeout})
-	f.reportPublishing("origin-0", "published")
-	for _, match := range []string{"published", "restarted", "resumed"} {
+	f.reportPublishing("origin-0", f.startMatch(0, "published").Match)
+	for _, match := range []string{"restarted", "resumed"} {
 		f.startMatch(0, match)
 	}
 	f.waitForCondition("only the published match is live", func() bool { return slices.Equal(f.listMatchIDs(0, ""), []string{"published"}) })
@@ -185,7 +185,7 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 	for index := range 8 {
 		before = append(before, f.getRecord(0, f.startMatch(0, fmt.Sprint("match-", index)).Match))
 	}
-	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), "match-0", lastFrame))
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "match-0").Key(), lastFrame))
 	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "is live")
 	f.stopAndWaitUntilDead("archive-0")
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil))
@@ -216,12 +216,13 @@ func TestVerifiedEpochInvalidatesAnEarlierFence(t *testing.T) {
 	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3}, Config{})
 	f.startMatch(0, "a")
 	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, LastTimestamp: 1})
+	key := f.getRecord(0, "a").Key()
 	var verifyErrors []error
 	fenceCount := 0
 	f.withState(func() {
 		f.sealError, f.onFence = errors.New("no quorum"), func(*protocol.EncoderStatus) {
 			if fenceCount++; fenceCount == 1 {
-				verifyErrors = append(verifyErrors, f.agents["origin-0"].VerifyEpoch(t.Context(), "a", 1))
+				verifyErrors = append(verifyErrors, f.agents["origin-0"].VerifyEpoch(t.Context(), key, 1))
 			}
 		}
 	})
@@ -230,5 +231,5 @@ func TestVerifiedEpochInvalidatesAnEarlierFence(t *testing.T) {
 		requireEqual(t, "results of VerifyEpoch", verifyErrors, []error{nil})
 		requireEqual(t, "fence count", fenceCount, 2)
 	})
-	testenv.RequireCode(t, f.agents["origin-0"].VerifyEpoch(t.Context(), "a", 1), protocol.CodeEncoderReplaced)
+	testenv.RequireCode(t, f.agents["origin-0"].VerifyEpoch(t.Context(), key, 1), protocol.CodeEncoderReplaced)
 }

@@ -31,6 +31,9 @@ func (s *server) registerMetrics(registerer prometheus.Registerer) {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_coordinator_live_matches", Help: "Matches in the live list."},
 		func() float64 { return float64(len(s.store.ListLiveMatches())) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tuvalo_coordinator_imported_matches_total", Help: "Match records created or corrected from the archive nodes or a backup.",
+	}, func() float64 { return float64(s.catalog.ImportedCount()) })
 	for _, role := range []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tuvalo_coordinator_ready_nodes", Help: "Nodes that are live, ready and not draining.",

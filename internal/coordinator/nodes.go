@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type nodeTable struct {
 	sortedIDs   []string
 	byRole      map[cluster.Role][]cluster.NodeStatus
 	readyCounts map[cluster.Role]int
+	// archiveView has the archive nodes' addresses up to a heartbeat before the agent's view.
+	archiveView cluster.View
 	// outdated holds the IDs of the live nodes that are unready only for lack of a token key.
 	outdated map[string]bool
 	// complete is true once every live node has had time to appear.
@@ -84,8 +87,12 @@ func isAssignable(role cluster.Role) bool {
 
 func (t *nodeTable) buildIndexes() (readyCount int) {
 	t.sortedIDs = slices.Sorted(maps.Keys(t.reports))
+	t.archiveView.Nodes = map[string]cluster.Node{}
 	for _, id := range t.sortedIDs {
 		status := t.reports[id].NodeStatus
+		if status.Role == cluster.RoleArchive {
+			t.archiveView.Nodes[id] = status.Node
+		}
 		t.byRole[status.Role] = append(t.byRole[status.Role], status)
 		if status.IsAvailable() && status.Ready {
 			t.readyCounts[status.Role]++
@@ -93,6 +100,17 @@ func (t *nodeTable) buildIndexes() (readyCount int) {
 		}
 	}
 	return readyCount
+}
+
+// hasHeardEveryNode reports whether the absence of a node is evidence that it is down.
+func (t *nodeTable) hasHeardEveryNode() bool { return t.complete || t.reachedExpectedNodes }
+
+func (s *server) listArchiveReports() (reports []membership.Report) {
+	table := s.nodes.Load()
+	for _, archive := range table.byRole[cluster.RoleArchive] {
+		reports = append(reports, table.reports[archive.ID])
+	}
+	return reports
 }
 
 // listRelayReports falls back on outdated relays if no relay is ready, because they can
@@ -124,6 +142,8 @@ func (t *nodeTable) listEndpoints(ids []string, path string) []protocol.Endpoint
 func (s *server) getStatus() cluster.Status {
 	table := s.nodes.Load()
 	status := cluster.Status{HasQuorum: s.store.HasQuorum(), Nodes: make([]cluster.NodeStatus, len(table.sortedIDs))}
+	status.EtcdFull, status.ImportingFrom = errors.Is(s.store.CheckWritable(), store.ErrFull), s.catalog.ListPendingNodes()
+	status.TokenKeys = table.describeTokenKeys()
 	for index, id := range table.sortedIDs {
 		node := table.reports[id].NodeStatus
 		node.Live = node.Live && (!table.isolated || id == s.runtime.Self.ID)

@@ -59,6 +59,8 @@ func (s *server) newPublicHandler() http.Handler {
 	mux.Handle("GET /v1/matches/{match}/replay", s.newArchiveHandler(s.replay.ServeReplay))
 	mux.Handle("GET /v1/matches/{match}/recording", s.newArchiveHandler(s.replay.ServeRecording))
 	handle("GET /v1/status", func(*http.Request, string) (any, error) { return s.getStatus(), nil }, auth.ScopeAdmin)
+	handle("GET /v1/backup", s.handleBackup, auth.ScopeAdmin)
+	handle("POST /v1/restore", s.handleRestore, auth.ScopeAdmin)
 	handle("POST /v1/nodes/{id}/drain", func(request *http.Request, _ string) (any, error) {
 		return nil, s.drainNode(request.PathValue("id"))
 	}, auth.ScopeAdmin)
@@ -134,7 +136,7 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 }
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
-	return nil, s.deleteMatch(request.Context(), match)
+	return nil, s.deleteMatch(request.Context(), match, "")
 }
 
 func (s *server) newArchiveHandler(serve func(http.ResponseWriter, *http.Request, cluster.MatchRecord)) http.Handler {

@@ -56,7 +56,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, token aut
 func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) (store.Match, error) {
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
-		match, err := s.store.GetMatch(ctx, id)
+		match, err := s.loadMatch(ctx, id)
 		if attempt == 0 {
 			firstEpoch = match.Epoch
 		}
@@ -86,8 +86,8 @@ func (s *server) createMatch(ctx context.Context, id, requestID, keyID string) (
 	switch {
 	case err != nil:
 		return store.Match{}, err
-	case !table.complete && (len(origins) < grant.OriginCount || len(archives) < grant.ArchiveCount) && !table.reachedExpectedNodes:
-		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
+	case !table.hasHeardEveryNode() && (len(origins) < grant.OriginCount || len(archives) < grant.ArchiveCount):
+		return store.Match{}, errStarting
 	case !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.IsAvailable() }):
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
 	case !slices.ContainsFunc(origins, table.hasRoom):
@@ -199,7 +199,7 @@ func (s *server) closeEpoch(ctx context.Context, match store.Match, evidence *gr
 func (s *server) recordFoundEnd(ctx context.Context, match cluster.Assignment, origins []grant.OriginEvidence) error {
 	for _, origin := range origins {
 		if status := origin.Status; status != nil && status.EndedEpoch == match.Epoch {
-			return s.endMatch(ctx, match.Match, protocol.FrameID{Epoch: match.Epoch, Sequence: status.EndedSequence})
+			return s.endMatch(ctx, match.Match, match.Key(), protocol.FrameID{Epoch: match.Epoch, Sequence: status.EndedSequence})
 		}
 	}
 	search, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -208,7 +208,7 @@ func (s *server) recordFoundEnd(ctx context.Context, match cluster.Assignment, o
 	if !found {
 		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes that hold the End of match %q no longer answer", match.Match)
 	}
-	return s.endMatch(ctx, match.Match, last)
+	return s.endMatch(ctx, match.Match, match.Key(), last)
 }
 
 func (s *server) gatherEvidence(ctx context.Context, record cluster.MatchRecord) grant.Evidence {
@@ -232,7 +232,7 @@ func (s *server) probeOrigins(ctx context.Context, assignment cluster.Assignment
 		origins[index] = grant.OriginEvidence{
 			ID: id, Live: report.Live,
 			ReportedPublishing: isReportCurrent(report) && slices.ContainsFunc(report.Load.Matches, func(load cluster.MatchLoad) bool {
-				return load.Match == assignment.Match && load.Publishing
+				return getLoadKey(load) == assignment.Key() && load.Publishing
 			}),
 		}
 		if !known || signError != nil {

@@ -1,21 +1,15 @@
-package store
+package store_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-
-	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/coordinator/consensus"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
@@ -25,34 +19,15 @@ const (
 	largeRecordSize = 128 << 10
 )
 
-func startStore(t *testing.T, quotaBytes int64) (s *Store, databasePath string) {
-	const selfURL = "http://127.0.0.1:7400" // a single member opens no port and dials no peer
-	directory, logger := t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
-	member := testenv.Must(consensus.NewMember(consensus.MemberConfig{
-		Directory: directory, SelfURL: selfURL, URLs: []string{selfURL}, QuotaBytes: quotaBytes, Security: auth.NewInsecure(), Logger: logger,
-	}))(t)
-	s = New(Config{SnapshotPath: filepath.Join(directory, "live.json"), Logger: logger})
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	group.Go(func() {
-		if err := member.Run(ctx, s.UseClient); err != nil {
-			t.Error(err)
-		}
-	})
-	t.Cleanup(func() { cancel(); group.Wait() })
-	testenv.WaitUntil(t, testTimeout, s.CheckWritable)
-	return s, datadir.ToBackendFileName(filepath.Join(directory, "etcd"))
-}
-
-func newLargeMatch(id string) Match {
-	match := Match{RequestID: strings.Repeat("x", largeRecordSize)}
+func newLargeMatch(id string) store.Match {
+	match := store.Match{RequestID: strings.Repeat("x", largeRecordSize)}
 	match.Match = id
 	return match
 }
 
 func TestDatabaseShrinksToItsCurrentRecords(t *testing.T) {
 	t.Parallel()
-	s, databasePath := startStore(t, 1<<30)
+	s, databasePath := storetest.Start(t, 1<<30)
 	match := newLargeMatch("a")
 	for range 8 << 20 / largeRecordSize {
 		match = testenv.Must(s.PutMatch(t.Context(), match))(t)
@@ -70,13 +45,13 @@ func TestDatabaseShrinksToItsCurrentRecords(t *testing.T) {
 
 func TestFullDatabaseRecoversAfterDeletions(t *testing.T) {
 	t.Parallel()
-	s, _ := startStore(t, 1<<20)
-	var matches []Match
+	s, _ := storetest.Start(t, 1<<20)
+	var matches []store.Match
 	testenv.WaitUntil(t, testTimeout, func() error {
 		if match, err := s.PutMatch(t.Context(), newLargeMatch(fmt.Sprint(len(matches)))); err == nil {
 			matches = append(matches, match)
 		}
-		if err := s.CheckWritable(); !errors.Is(err, ErrFull) {
+		if err := s.CheckWritable(); !errors.Is(err, store.ErrFull) {
 			return fmt.Errorf("database is not full after %d records", len(matches))
 		}
 		return nil

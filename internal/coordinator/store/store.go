@@ -51,10 +51,19 @@ type Match struct {
 	cluster.MatchRecord
 	// RequestID identifies the publish request that won the epoch.
 	RequestID string `json:"request_id,omitempty"`
-	// RevivedEpoch is the last epoch whose encoder returned after it was abandoned.
+	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
+	// after it was abandoned, or its record was imported.
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
+}
+
+// MarkDeleted changes the state of m, which ends at now unless it has ended.
+func (m *Match) MarkDeleted(now time.Time) {
+	m.State, m.Abandoned, m.OriginInstances = protocol.MatchDeleted, false, nil
+	if m.EndedAt.IsZero() {
+		m.EndedAt = now
+	}
 }
 
 // Node is the stored address of an origin or archive node.
@@ -84,6 +93,7 @@ type Store struct {
 	*Cache
 	config    Config
 	hasQuorum atomic.Bool
+	loadCount atomic.Uint64
 	isFull    atomic.Bool
 
 	clientMutex sync.RWMutex // read-locked during a request
@@ -101,6 +111,9 @@ func New(config Config) *Store {
 
 // HasQuorum reports whether the last periodic linearizable read succeeded.
 func (s *Store) HasQuorum() bool { return s.hasQuorum.Load() }
+
+// LoadCount increases whenever the store connects to etcd, which may then have older contents.
+func (s *Store) LoadCount() uint64 { return s.loadCount.Load() }
 
 // CheckWritable returns ErrNoQuorum or ErrFull if the periodic checks show that a write would fail.
 func (s *Store) CheckWritable() error {
@@ -144,6 +157,7 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	if err := s.replaceAll(response.Header.Revision, response.Kvs); err != nil {
 		return err
 	}
+	s.loadCount.Add(1)
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -212,10 +226,17 @@ func (s *Store) executeOperation(ctx context.Context, operation clientv3.Op) (cl
 	return response, nil
 }
 
+func hasRevision(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
 // compareAndSwap applies operations if key has expectedRevision, and returns the new revision.
 func (s *Store) compareAndSwap(ctx context.Context, key string, expectedRevision int64, operations ...clientv3.Op) (int64, error) {
-	unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", expectedRevision)
-	response, err := s.executeOperation(ctx, clientv3.OpTxn([]clientv3.Cmp{unchanged}, operations, nil))
+	return s.commitTransaction(ctx, []clientv3.Cmp{hasRevision(key, expectedRevision)}, operations...)
+}
+
+func (s *Store) commitTransaction(ctx context.Context, conditions []clientv3.Cmp, operations ...clientv3.Op) (int64, error) {
+	response, err := s.executeOperation(ctx, clientv3.OpTxn(conditions, operations, nil))
 	if err != nil {
 		return 0, err
 	}
@@ -236,6 +257,13 @@ func (s *Store) GetMatch(ctx context.Context, id string) (Match, error) {
 
 // PutMatch stores match, or returns ErrConflict if match.Revision is not current.
 func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
+	return s.putMatch(ctx, match)
+}
+
+func (s *Store) putMatch(ctx context.Context, match Match, conditions ...clientv3.Cmp) (Match, error) {
+	if match.State == protocol.MatchLive && match.IsRenamed() {
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+	}
 	value, err := json.Marshal(match)
 	if err != nil {
 		return Match{}, err
@@ -245,7 +273,7 @@ func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
 	if match.State == protocol.MatchLive {
 		updateLive = clientv3.OpPut(liveKey, string(value))
 	}
-	match.Revision, err = s.compareAndSwap(ctx, historyKey, match.Revision, clientv3.OpPut(historyKey, string(value)), updateLive)
+	match.Revision, err = s.commitTransaction(ctx, append(conditions, hasRevision(historyKey, match.Revision)), clientv3.OpPut(historyKey, string(value)), updateLive)
 	if err != nil {
 		return Match{}, err
 	}

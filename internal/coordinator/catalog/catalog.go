@@ -1,0 +1,114 @@
+// Package catalog keeps the coordinators' match records consistent with the archive nodes,
+// which are the authority on what was saved and deleted. It imports the matches that etcd
+// lacks, restores backups, makes deletions durable and forgets old deleted records. Every
+// write is a compare-and-swap, so all coordinators run it. See docs/coordinator.md.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/wait"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// Without a reason for a pass, the pause after one is minPassInterval plus pausePerMatch for each match.
+	minPassInterval = 2 * time.Second
+	pausePerMatch   = 10 * time.Millisecond
+	// writeConcurrency lets raft batch writes without crowding out grants.
+	writeConcurrency = 32
+)
+
+// Config configures a Catalog. Every field is required.
+type Config struct {
+	Store *store.Store
+	Nodes NodeClient
+	// ListArchives returns the archive nodes that were not removed, live or not.
+	ListArchives func() []membership.Report
+	// DeletedRecordLimit is the number of deleted matches whose records stay.
+	DeletedRecordLimit int
+	Logger             *slog.Logger
+}
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	Config
+	importedCount atomic.Int64
+	lookups       singleflight.Group
+	passMutex     sync.Mutex // serializes ImportMatches
+
+	mutex sync.Mutex
+	// compared holds the live nodes whose inventories a pass has imported.
+	compared map[comparison]bool
+}
+
+// comparison identifies both sides of a pass. Either can have lost data when its number changes.
+type comparison struct {
+	node                string
+	instance, loadCount uint64
+}
+
+// New returns a Catalog that imports nothing by itself until Run.
+func New(config Config) *Catalog { return &Catalog{Config: config, compared: map[comparison]bool{}} }
+
+// ImportedCount returns the number of records that this coordinator has created or corrected.
+func (c *Catalog) ImportedCount() int64 { return c.importedCount.Load() }
+
+// ListPendingNodes returns the live archive nodes that may hold matches without a record.
+func (c *Catalog) ListPendingNodes() (ids []string) {
+	current := c.listComparisons()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.compared, func(old comparison, _ bool) bool { return !slices.Contains(current, old) })
+	for _, candidate := range current {
+		if !c.compared[candidate] {
+			ids = append(ids, candidate.node)
+		}
+	}
+	return ids
+}
+
+func (c *Catalog) listComparisons() (comparisons []comparison) {
+	for _, report := range c.ListArchives() {
+		if report.Live {
+			comparisons = append(comparisons, comparison{report.ID, report.Instance, c.Store.LoadCount()})
+		}
+	}
+	return comparisons
+}
+
+// Run repeats ImportMatches until ctx ends: at once after a node or etcd has restarted, and
+// otherwise slowly, for the frames that an origin saves after its match's record was lost.
+func (c *Catalog) Run(ctx context.Context) {
+	logLimiter := rate.Sometimes{Interval: time.Minute}
+	var dueAt time.Time
+	for pause := pollInterval; wait.Sleep(ctx, pause) == nil; {
+		startedAt, storeError := time.Now(), c.Store.CheckWritable()
+		isDue := len(c.ListPendingNodes()) > 0 || startedAt.After(dueAt) || errors.Is(storeError, store.ErrFull)
+		if isDue && !errors.Is(storeError, store.ErrNoQuorum) {
+			matchCount, err := c.runPass(ctx)
+			if dueAt = time.Now().Add(minPassInterval + time.Duration(matchCount)*pausePerMatch); err != nil && ctx.Err() == nil {
+				logLimiter.Do(func() { c.Logger.Warn("cannot compare all match records with the archive nodes", "error", err) })
+			}
+		}
+		pause = pollInterval + time.Since(startedAt)
+	}
+}
+
+// ImportMatches returns nil once every match on a live archive node has a current record.
+func (c *Catalog) ImportMatches(ctx context.Context) error {
+	_, err := c.runPass(ctx)
+	return err
+}

@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+type deletedRecord struct {
+	key      cluster.MatchKey
+	revision int64
+}
+
+// DeleteMatch returns nil once the deletion would survive the loss of etcd, or
+// store.ErrConflict if match is not current. It works while etcd is full.
+func (c *Catalog) DeleteMatch(ctx context.Context, match store.Match) (err error) {
+	if match.State != protocol.MatchDeleted {
+		match.MarkDeleted(time.Now().UTC())
+		_, err = c.Store.PutMatch(ctx, match)
+	}
+	if err == nil {
+		return c.storeTombstone(ctx, match, nodeapi.Quorum-1) // the record is one copy of the deletion
+	} else if !errors.Is(err, store.ErrFull) {
+		return err
+	}
+	if err := c.storeTombstone(ctx, match, nodeapi.Quorum); err != nil {
+		return err
+	}
+	return c.Store.DeleteMatch(ctx, match)
+}
+
+// listTombstoneNodes returns the holders of match, and another live node for each one that is
+// down or removed. Any node serves, because an import asks them all.
+func (c *Catalog) listTombstoneNodes(match store.Match) (ids []string) {
+	holders := match.ListHolders()
+	substituteCount := len(holders)
+	var others []string
+	for _, report := range c.ListArchives() {
+		if slices.Contains(holders, report.ID) {
+			if ids = append(ids, report.ID); report.Live {
+				substituteCount--
+			}
+		} else if report.Live {
+			others = append(others, report.ID)
+		}
+	}
+	return append(ids, others[:min(len(others), substituteCount)]...)
+}
+
+// storeTombstone waits for nodeapi.Quorum nodes. It fails if fewer than minCount store the tombstone.
+func (c *Catalog) storeTombstone(ctx context.Context, match store.Match, minCount int) error {
+	nodes := c.listTombstoneNodes(match)
+	results := make(chan error, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			results <- c.Nodes.StoreTombstones(context.WithoutCancel(ctx), node, []cluster.MatchKey{match.Key()})
+		}()
+	}
+	var failures []error
+	storedCount := 0
+	for range nodes {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		} else if storedCount++; storedCount == nodeapi.Quorum {
+			break
+		}
+	}
+	if storedCount < min(minCount, len(match.Archives)) {
+		return protocol.Errorf(protocol.CodeUnavailable, "%d archive nodes have stored the deletion of match %q, but %d must; repeat it (%v)",
+			storedCount, match.Match, minCount, errors.Join(failures...))
+	}
+	return nil
+}
+
+// forgetDeletedMatches removes all but the latest DeletedRecordLimit of records, or all from a full etcd.
+func (c *Catalog) forgetDeletedMatches(ctx context.Context, records []deletedRecord) (err error) {
+	slices.SortFunc(records, func(first, second deletedRecord) int { return cmp.Compare(first.revision, second.revision) })
+	if !errors.Is(c.Store.CheckWritable(), store.ErrFull) {
+		records = records[:max(0, len(records)-c.DeletedRecordLimit)]
+	}
+	failedNodes := map[string]bool{}
+	for page := range slices.Chunk(records, nodeapi.MaxBatchSize) {
+		keys := make([]cluster.MatchKey, len(page))
+		for index := range page {
+			keys[index] = page[index].key
+		}
+		if err := c.forgetPage(ctx, keys, failedNodes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forgetPage keeps a record until each of its nodes has the tombstone.
+func (c *Catalog) forgetPage(ctx context.Context, keys []cluster.MatchKey, failedNodes map[string]bool) error {
+	matches, err := c.Store.FindMatches(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	matches = slices.DeleteFunc(matches, func(match store.Match) bool { return match.State != protocol.MatchDeleted })
+	keysByNode := map[string][]cluster.MatchKey{}
+	for _, match := range matches {
+		for _, node := range c.listTombstoneNodes(match) {
+			keysByNode[node] = append(keysByNode[node], match.Key())
+		}
+	}
+	for node, keys := range keysByNode {
+		failedNodes[node] = failedNodes[node] || c.Nodes.StoreTombstones(ctx, node, keys) != nil
+	}
+	var group errgroup.Group
+	group.SetLimit(writeConcurrency)
+	for _, match := range matches {
+		if slices.ContainsFunc(c.listTombstoneNodes(match), func(node string) bool { return failedNodes[node] }) {
+			continue
+		}
+		group.Go(func() error {
+			if err := c.Store.DeleteMatch(ctx, match); !errors.Is(err, store.ErrConflict) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

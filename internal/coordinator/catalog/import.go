@@ -1,0 +1,172 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// importBatch makes the records of some matches agree with all their copies on nodes.
+type importBatch struct {
+	*Catalog
+	nodes       []comparison
+	nodeTimeout time.Duration
+	// backup supplies the records that etcd lacks, in place of the nodes.
+	backup map[cluster.MatchKey]cluster.MatchRecord
+
+	now          time.Time
+	nodeError    error // the first failure of a node
+	writtenCount atomic.Int64
+}
+
+// RestoreMatches adds those of records that etcd lacks and that were not deleted since, and
+// returns their number. The archive nodes' later knowledge overrides a record.
+func (c *Catalog) RestoreMatches(ctx context.Context, records []cluster.MatchRecord) (int, error) {
+	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout, backup: map[cluster.MatchKey]cluster.MatchRecord{}}
+	keys := make([]cluster.MatchKey, len(records))
+	for index, match := range records {
+		if err := cmp.Or(protocol.ValidateMatchID(match.Match), record.ValidateKey(match.Key())); err != nil {
+			return 0, err
+		}
+		if match.Epoch == 0 || match.State != protocol.MatchLive && match.State != protocol.MatchEnded || slices.Contains(match.ListHolders(), "") {
+			return 0, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch, the state live or ended, and no empty node ID", match.Match)
+		}
+		keys[index], batch.backup[match.Key()] = match.Key(), match
+	}
+	err := batch.importKeys(ctx, keys)
+	return int(batch.writtenCount.Load()), err
+}
+
+// importKeys starts with the newest match, so live matches return first, and the newest of
+// several incarnations gets their ID. It fails only if etcd does.
+func (b *importBatch) importKeys(ctx context.Context, keys []cluster.MatchKey) (err error) {
+	slices.SortFunc(keys, func(first, second cluster.MatchKey) int {
+		return cmp.Or(second.CreatedAt().Compare(first.CreatedAt()), cmp.Compare(first, second))
+	})
+	b.now = time.Now().UTC()
+	for page := range slices.Chunk(slices.Compact(keys), nodeapi.MaxBatchSize) {
+		for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
+			err = b.importPage(ctx, page)
+		}
+		if err != nil {
+			break
+		}
+	}
+	if count := b.writtenCount.Load(); count > 0 {
+		b.importedCount.Add(count)
+		b.Logger.Warn("imported match records that were missing or outdated", "match_count", count, "from_backup", b.backup != nil)
+	}
+	return err
+}
+
+// importPage reads the records before the replicas, so a replica that is ahead of its record
+// because of a concurrent change causes store.ErrConflict and no write.
+func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) error {
+	matches, err := b.Store.FindMatches(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	changesByName, staleKeysByNode, holders := map[string][]store.Match{}, map[string][]cluster.MatchKey{}, map[string]bool{}
+	for index, replicas := range b.listReplicas(ctx, keys) {
+		key, match := keys[index], matches[index]
+		isChanged := match.Revision == 0
+		if saved, isInBackup := b.backup[key]; isChanged && isInBackup {
+			match = newImportedMatch(saved, nil, b.now)
+		} else if isChanged && len(replicas) > 0 {
+			match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.now)
+		} else if isChanged {
+			continue
+		}
+		isChanged = updateRecord(&match, replicas, b.now) || isChanged
+		if match.State == protocol.MatchDeleted {
+			isChanged = isChanged && match.Revision != 0
+			for _, replica := range replicas {
+				if !replica.Summary.Deleted {
+					staleKeysByNode[replica.Node] = append(staleKeysByNode[replica.Node], key)
+				}
+			}
+		} else if isChanged {
+			for _, id := range match.ListHolders() {
+				holders[id] = true
+			}
+		}
+		if isChanged {
+			changesByName[key.Name()] = append(changesByName[key.Name()], match)
+		}
+	}
+	for node, staleKeys := range staleKeysByNode {
+		b.nodeError = cmp.Or(b.nodeError, b.Nodes.StoreTombstones(ctx, node, staleKeys))
+	}
+	if err := b.registerUnknownNodes(ctx, holders); err != nil {
+		return err
+	}
+	return b.writeChanges(ctx, changesByName)
+}
+
+// listReplicas returns the copies of each key that are not empty.
+func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey) [][]nodeapi.Replica {
+	ctx, cancel := context.WithTimeout(ctx, b.nodeTimeout)
+	defer cancel()
+	answers, err := callNodes(b.nodes, func(node string) ([]nodeapi.Replica, error) { return b.Nodes.ListReplicas(ctx, node, keys) })
+	b.nodeError = cmp.Or(b.nodeError, err)
+	replicas := make([][]nodeapi.Replica, len(keys))
+	for _, answer := range answers {
+		for index, replica := range answer {
+			if !replica.Summary.IsEmpty() {
+				replicas[index] = append(replicas[index], replica)
+			}
+		}
+	}
+	return replicas
+}
+
+// registerUnknownNodes lists as down the holders that no coordinator has heard since etcd lost
+// its data. An operator can then remove them, which gives their matches other nodes.
+func (b *importBatch) registerUnknownNodes(ctx context.Context, ids map[string]bool) error {
+	stored, heard := b.Store.ListNodes(), b.ListArchives()
+	for id := range ids {
+		if _, isStored := stored[id]; isStored || slices.ContainsFunc(heard, func(report membership.Report) bool { return report.ID == id }) {
+			continue
+		}
+		err := b.Store.PutNode(ctx, store.Node{Node: cluster.Node{ID: id, Role: cluster.RoleArchive}})
+		if err != nil && !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeChanges writes the matches of one name in order.
+func (b *importBatch) writeChanges(ctx context.Context, changesByName map[string][]store.Match) error {
+	var group errgroup.Group
+	group.SetLimit(writeConcurrency)
+	for _, matches := range changesByName {
+		group.Go(func() (err error) {
+			for _, match := range matches {
+				if match.Revision == 0 {
+					err = b.Store.InsertMatch(ctx, match)
+				} else {
+					_, err = b.Store.PutMatch(ctx, match)
+				}
+				if err != nil {
+					return err
+				}
+				b.writtenCount.Add(1)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// newImportedMatch completes a record that comes from replicas or a backup. An unknown
+// end becomes now, so that retention never deletes the match early.
+func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, now time.Time) store.Match {
+	if record.State == protocol.MatchLive && len(record.Origins) == 0 {
+		record.State, record.Abandoned = protocol.MatchEnded, true
+	}
+	if record.State != protocol.MatchLive && record.EndedAt.IsZero() {
+		record.EndedAt = now
+	}
+	if record.StartedAt.IsZero() {
+		var duration time.Duration
+		for _, epoch := range nodeapi.MergeSummaries(replicas).Epochs {
+			duration = max(duration, epoch.LastTimestamp.Duration())
+		}
+		record.StartedAt = now.Add(-duration)
+	}
+	return store.Match{MatchRecord: record, RevivedEpoch: record.Epoch}
+}
+
+// updateRecord adds to match what only replicas know. It never moves a match back in its life cycle.
+func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time) (isChanged bool) {
+	if len(replicas) == 0 || match.State == protocol.MatchDeleted {
+		return false
+	}
+	held := nodeapi.RecoverRecord(match.Key(), replicas)
+	if held.State == protocol.MatchDeleted {
+		match.MarkDeleted(now)
+		return true
+	}
+	if resolved := nodeapi.ResolveReplicaSet(match.ReplicaSet, replicas); resolved.Version != match.Version {
+		match.ReplicaSet, isChanged = resolved, true
+	}
+	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
+	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned &&
+		(match.Abandoned || match.State == protocol.MatchLive && !held.EndedAt.IsZero())
+	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
+		held.Match, held.ReplicaSet, held.StartedAt = match.Match, match.ReplicaSet, match.StartedAt
+		revision := match.Revision
+		*match = newImportedMatch(held, replicas, now)
+		match.Revision, isChanged = revision, true
+	}
+	return isChanged
+}

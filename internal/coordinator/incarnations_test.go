@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// emptyArchives stands for archive nodes that hold nothing. Package catalog tests the others.
+type emptyArchives struct{}
+
+func (emptyArchives) ListInventory(context.Context, string, nodeapi.InventoryQuery) (nodeapi.InventoryPage, error) {
+	return nodeapi.InventoryPage{}, nil
+}
+
+func (emptyArchives) ListReplicas(_ context.Context, _ string, keys []cluster.MatchKey) ([]nodeapi.Replica, error) {
+	return make([]nodeapi.Replica, len(keys)), nil
+}
+
+func (emptyArchives) StoreTombstones(context.Context, string, []cluster.MatchKey) error { return nil }
+
+func TestOriginOfAnotherIncarnationChangesNoMatch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: minAbandonTimeout})
+	origin, otherKey := f.agents["origin-0"], cluster.NewMatchKey("a", time.Now())
+	origin.SetLoadSource(func() cluster.Load {
+		return cluster.Load{Matches: []cluster.MatchLoad{{Match: "a", Key: otherKey, Publishing: true}}}
+	})
+	f.startMatch(0, "a")
+	testenv.RequireCode(t, origin.VerifyEpoch(t.Context(), otherKey, 1), protocol.CodeUnknownMatch)
+	testenv.RequireCode(t, origin.EndMatch(t.Context(), otherKey, lastFrame), protocol.CodeUnknownMatch)
+	f.waitForCondition("the match has left the live list", func() bool { return !slices.Contains(f.listMatchIDs(0, ""), "a") })
+	requireEqual(t, "abandoned", f.getRecord(0, "a").Abandoned, true)
+}

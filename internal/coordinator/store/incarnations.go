@@ -1,0 +1,111 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxTransactionSize is etcd's default --max-txn-ops.
+	maxTransactionSize = 128
+	// aliasNameLength leaves room for the suffix in a match ID of 128 characters.
+	aliasNameLength = 115
+)
+
+var aliasPattern = regexp.MustCompile(`^(.+)\.[0-9a-f]{12}$`)
+
+// formatAlias returns the ID of an imported match whose own ID belongs to another incarnation.
+func formatAlias(key cluster.MatchKey) string {
+	digest := sha256.Sum256([]byte(key))
+	return fmt.Sprintf("%.*s.%x", aliasNameLength, key.Name(), digest[:6])
+}
+
+// ListOriginalIDs returns the IDs under which the match that is now id may have been created.
+func ListOriginalIDs(id string) []string {
+	if aliasAndName := aliasPattern.FindStringSubmatch(id); aliasAndName != nil {
+		return aliasAndName
+	}
+	return []string{id}
+}
+
+// IsRenamed reports whether the match has an alias. It is then never live, because
+// origins and relays know it by its original ID.
+func (m *Match) IsRenamed() bool { return m.Match != m.Key().Name() }
+
+// FindMatches returns the record of each key, whose Revision is 0 if there is none.
+func (s *Store) FindMatches(ctx context.Context, keys ...cluster.MatchKey) ([]Match, error) {
+	matches := make([]Match, len(keys))
+	for _, formatID := range []func(cluster.MatchKey) string{cluster.MatchKey.Name, formatAlias} {
+		var ids []string
+		var indexes []int
+		for index, key := range keys {
+			if matches[index].Revision == 0 {
+				ids, indexes = append(ids, formatID(key)), append(indexes, index)
+			}
+		}
+		candidates, err := s.getMatches(ctx, ids...)
+		if err != nil {
+			return nil, err
+		}
+		for position, index := range indexes {
+			if candidates[position].Key() == keys[index] {
+				matches[index] = candidates[position]
+			}
+		}
+	}
+	return matches, nil
+}
+
+func (s *Store) getMatches(ctx context.Context, ids ...string) (matches []Match, err error) {
+	for page := range slices.Chunk(ids, maxTransactionSize) {
+		reads := make([]clientv3.Op, len(page))
+		for index, id := range page {
+			reads[index] = clientv3.OpGet(s.config.Prefix + historyPrefix + id)
+		}
+		response, err := s.executeOperation(ctx, clientv3.OpTxn(nil, reads, nil))
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range response.Txn().Responses {
+			var match Match
+			if pairs := result.GetResponseRange().Kvs; len(pairs) > 0 {
+				if match, err = decodeMatch(pairs[0]); err != nil {
+					return nil, err
+				}
+			}
+			matches = append(matches, match)
+		}
+	}
+	return matches, nil
+}
+
+// InsertMatch stores match under its original ID, or under its alias if it has one or that ID
+// is taken. It returns ErrConflict if its key has a record.
+func (s *Store) InsertMatch(ctx context.Context, match Match) error {
+	key := match.Key()
+	ids := []string{key.Name(), formatAlias(key)}
+	stored, err := s.getMatches(ctx, ids...)
+	if err != nil {
+		return err
+	}
+	target, other := 0, 1
+	if match.IsRenamed() || stored[0].Revision != 0 {
+		target, other = 1, 0
+	}
+	if stored[0].Key() == key || stored[1].Key() == key {
+		return ErrConflict
+	} else if stored[target].Revision != 0 {
+		return protocol.Errorf(protocol.CodeBadRequest, "cannot import match %s, because another match has the ID %q", key, ids[target])
+	}
+	match.Match, match.Incarnation = ids[target], key
+	_, err = s.putMatch(ctx, match, hasRevision(s.config.Prefix+historyPrefix+ids[other], stored[other].Revision))
+	return err
+}
