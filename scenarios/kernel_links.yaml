@@ -1,4 +1,4 @@
-# Checks the simulated link: the same viewers on it and on real TBF queues at MTU 1500.
+# Checks the simulated link: the same viewers on it and on kernel links.
 name: kernel_links
 seed: 12
 duration: 50s

@@ -1,4 +1,4 @@
-# One of four relays is killed while each is about 70% full.
+# One of four relays is killed while each has 2,000 viewers, 6 s after the last join.
 name: loaded_failover
 seed: 32
 duration: 26s
@@ -10,7 +10,7 @@ matches:
 links:
   broadband: {rate_kbps: [50000, 150000], rtt_ms: [10, 50], queue_ms: 50}
 viewers:
-  - {name: fast, count: 7200, matches: ranked, link: broadband, join_at: 2s, join_spread: 8s, initial_relay: all}
+  - {name: fast, count: 8000, matches: ranked, link: broadband, join_at: 2s, join_spread: 8s, initial_relay: all}
 faults:
   - {at: 16s, action: kill, target: "relay:busiest"}
 expect:

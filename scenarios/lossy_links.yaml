@@ -1,4 +1,4 @@
-# No broken, reordered or stale picture on real TBF queues with 1% and 3% packet loss each way.
+# No broken, reordered or stale picture on kernel links with 1% and 3% packet loss each way.
 name: lossy_links
 seed: 12
 duration: 50s

@@ -18,12 +18,20 @@ import (
 
 const loopbackMTU = 1 << 16
 
-// RunIsolated repeats the calling test in a child process whose network has only a loopback
-// device, and calls body there. It needs root.
+// RunIsolated is RunInEmptyNamespace with a working loopback device.
 func RunIsolated(t *testing.T, body func()) {
 	t.Helper()
-	if network.IsIsolated() {
+	RunInEmptyNamespace(t, func() {
 		testenv.Must(network.EnableLoopback(loopbackMTU, network.Config{}))(t)
+		body()
+	})
+}
+
+// RunInEmptyNamespace repeats the calling test in a child process with its own network
+// namespace, and calls body there. It needs root.
+func RunInEmptyNamespace(t *testing.T, body func()) {
+	t.Helper()
+	if network.IsIsolated() {
 		body()
 		return
 	}

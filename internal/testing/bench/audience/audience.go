@@ -102,6 +102,11 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 	if lineError := kernellink.CloseAll(lines); lineError != nil {
 		result.InvalidReasons = append(result.InvalidReasons, lineError.Error())
 	}
+	for _, line := range lines {
+		for lag, count := range line.ListLags() {
+			result.DelayLineLag.AddCount(lag, count)
+		}
+	}
 	return result, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/network"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -153,11 +155,15 @@ func (c *fakeCluster) encodeFrames() []protocol.Frame {
 	}
 }
 
+func (c *fakeConnection) acceptViewer() {
+	now := clock.Now() - c.cluster.start
+	c.Send(&protocol.Accept{ClientTime: c.subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(now), AckIntervalMillis: 100})
+}
+
 // sendFrames accepts the subscription and sends testFrameCount frames, all captured
 // now. editChunk, if not nil, may change a chunk or return false to omit it.
 func (c *fakeConnection) sendFrames(editChunk func(*protocol.Chunk) bool) {
-	now := clock.Now() - c.cluster.start
-	c.Send(&protocol.Accept{ClientTime: c.subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(now), AckIntervalMillis: 100})
+	c.acceptViewer()
 	for _, frame := range c.cluster.encodeFrames() {
 		for chunk := range protocol.SplitFrame(&frame, 1500) {
 			if editChunk == nil || editChunk(&chunk) {
@@ -196,16 +202,23 @@ func (test *viewerCase) run(t *testing.T) {
 	defer cancel()
 	cluster := &fakeCluster{test: test, start: clock.Now(), stopRun: cancel}
 	cluster.server = httptest.NewUnstartedServer(cluster)
+	if network.IsIsolated() { // Behind a kernel link, 127.0.0.1 is the viewer's own address.
+		cluster.server.Listener = testenv.Must(net.Listen("tcp", "127.1.0.1:0"))(t)
+	}
 	if cluster.server.Listener = (rawsocket.Listener{Listener: cluster.server.Listener}); test.withoutTLS {
 		cluster.server.Start()
 	} else {
 		cluster.server.StartTLS()
 	}
 	defer cluster.server.Close()
+	clientTLS := cluster.server.Client().Transport.(*http.Transport).TLSClientConfig
+	if clientTLS != nil {
+		clientTLS.ServerName = "127.0.0.1" // The certificate has no other IPv4 address.
+	}
 	result, err := Run(ctx, Config{
 		Scenario: testenv.Must(scenario.Parse(fmt.Appendf(nil, testScenario, test.viewerFields)))(t), WorkerCount: 1, Start: cluster.start,
 		Coordinators: []string{cluster.server.URL}, Relays: []protocol.Endpoint{cluster.getEndpoint("relay-0"), cluster.getEndpoint("relay-1")},
-		TLS:   cluster.server.Client().Transport.(*http.Transport).TLSClientConfig,
+		TLS:   clientTLS,
 		Token: func(_ context.Context, match string) (string, error) { return "token-" + match, nil },
 	})
 	if !errors.Is(err, context.Canceled) {
@@ -218,6 +231,7 @@ func (test *viewerCase) run(t *testing.T) {
 }
 
 func TestViewers(t *testing.T) {
+	t.Parallel()
 	var group sync.WaitGroup
 	for _, test := range []viewerCase{
 		{"TLS", "link: broadband", false, sendAllFrames, isAllAcked, checkEveryFrame(9 * testRTT / 2)},
@@ -228,6 +242,7 @@ func TestViewers(t *testing.T) {
 		{"no_resume", "link: broadband, initial_relay: 1, behavior: no_resume", false, closeFirstConnection, hasReconnected, checkReconnection(0, 1)},
 		{"stalled", "link: broadband, behavior: stalled", false, sendAfterStall, hasWaitedOneSecond, checkStall},
 		{"keyframe_spam", "link: broadband, behavior: keyframe_spam", false, sendAllFrames, hasSpammed, checkSpam},
+		{"shed at once", "link: broadband", false, shedViewer, isThirdAttempt, checkRefusal},
 		{"refused", "link: broadband", false, refuseViewer, isThirdAttempt, checkRefusal},
 	} {
 		group.Go(func() { t.Run(test.name, test.run) })
@@ -293,6 +308,9 @@ func checkReconnection(baseSequence uint32, requestCount int) func(*testing.T, *
 		if len(connections) != 2 || result.Groups[0].ReconnectCount != 1 || connections[0].relay != "relay-1" || connections[1].relay != "relay-0" {
 			t.Fatalf("%d connections, the first to %s; expected initial_relay and then the ticket's relay", len(connections), connections[0].relay)
 		}
+		if examples := result.Groups[0].ReconnectExamples; !strings.HasPrefix(examples[0].Detail, "moved to relay-0: read: ") {
+			t.Errorf("the example does not name the failed read: %+v", examples)
+		}
 		cursor, requests := connections[1].subscribe.Cursor, listMessages[*protocol.KeyframeRequest](connections[1])
 		if cursor.Sequence != testFrameCount || cursor.BaseSequence != baseSequence || len(requests) != requestCount {
 			t.Errorf("resumed from %+v with %d keyframe requests", cursor, len(requests))
@@ -320,6 +338,13 @@ func checkSpam(t *testing.T, _ *checker.Result, connections []*fakeConnection) {
 
 func refuseViewer(c *fakeConnection) {
 	c.Send(&protocol.Error{Code: protocol.CodeOverloaded, Message: "full"})
+}
+
+func shedViewer(c *fakeConnection) {
+	if c.index == 0 {
+		c.acceptViewer()
+	}
+	refuseViewer(c)
 }
 
 func checkRefusal(t *testing.T, result *checker.Result, _ []*fakeConnection) {

@@ -1,77 +1,76 @@
 package checker
 
 import (
-	"math"
-	"math/bits"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
 const (
 	histogramUnit = 10 * time.Microsecond
-	// histogramBits significant bits per bucket bound a quantile's error by 1.6%.
-	histogramBits = 7
+	// histogramDigits significant digits bound a quantile's error by 1%.
+	histogramDigits = 2
+	// A quantile above maxHistogramValue is reported as the maximum.
+	maxHistogramValue = 10 * time.Minute
 )
 
-// Histogram counts durations in logarithmic buckets. The zero value is empty.
+// Histogram counts durations. The zero value is empty.
 type Histogram struct {
-	Counts []uint64
-	Max    time.Duration
+	Counts *histogramCounts // nil without values
+	Max    time.Duration    // exact
+}
+
+// histogramCounts adapts the library's type to encoding/gob.
+type histogramCounts struct{ *hdrhistogram.Histogram }
+
+func (c *histogramCounts) GobEncode() ([]byte, error) {
+	return c.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+func (c *histogramCounts) GobDecode(data []byte) (err error) {
+	c.Histogram, err = hdrhistogram.Decode(data)
+	return err
+}
+
+func (h *Histogram) getCounts() *histogramCounts {
+	if h.Counts == nil {
+		h.Counts = &histogramCounts{hdrhistogram.New(1, int64(maxHistogramValue/histogramUnit), histogramDigits)}
+	}
+	return h.Counts
 }
 
 // Add counts one value. A negative value counts as zero.
-func (h *Histogram) Add(value time.Duration) {
-	units := uint64(max(value, 0) / histogramUnit)
-	shift := max(bits.Len64(units)-histogramBits, 0)
-	index := shift<<(histogramBits-1) + int(units>>shift)
-	h.growTo(index + 1)
-	h.Counts[index]++
+func (h *Histogram) Add(value time.Duration) { h.AddCount(value, 1) }
+
+// AddCount counts value count times.
+func (h *Histogram) AddCount(value time.Duration, count int) {
+	_ = h.getCounts().RecordValues(int64(min(max(value, 0), maxHistogramValue)/histogramUnit), int64(count)) // It is in range.
 	h.Max = max(h.Max, value)
 }
 
 // Merge adds the values of other.
 func (h *Histogram) Merge(other *Histogram) {
-	h.growTo(len(other.Counts))
-	for index, count := range other.Counts {
-		h.Counts[index] += count
-	}
-	h.Max = max(h.Max, other.Max)
-}
-
-func (h *Histogram) growTo(length int) {
-	if length > len(h.Counts) {
-		h.Counts = append(h.Counts, make([]uint64, length-len(h.Counts))...)
+	if other.Counts != nil {
+		h.getCounts().Merge(other.Counts.Histogram)
+		h.Max = max(h.Max, other.Max)
 	}
 }
 
-// Count returns the number of values.
-func (h *Histogram) Count() (total uint64) {
-	for _, count := range h.Counts {
-		total += count
+// getQuantile returns an upper bound of the given quantile. h must have values.
+func (h *Histogram) getQuantile(quantile float64) time.Duration {
+	if bound := time.Duration(h.Counts.ValueAtPercentile(100*quantile)+1) * histogramUnit; bound < maxHistogramValue {
+		return min(bound, h.Max)
 	}
-	return total
+	return h.Max
 }
 
-// GetQuantile returns an upper bound of the given quantile, or 0 without values.
-func (h *Histogram) GetQuantile(quantile float64) time.Duration {
-	rank := uint64(math.Ceil(quantile * float64(h.Count())))
-	var seen uint64
-	for index, count := range h.Counts {
-		if seen += count; seen >= rank {
-			shift := max(index>>(histogramBits-1)-1, 0)
-			upperBound := (index - shift<<(histogramBits-1) + 1) << shift
-			return min(h.Max, time.Duration(upperBound)*histogramUnit)
-		}
-	}
-	return 0
-}
-
-// GetQuantileMs returns GetQuantile in milliseconds, or nil without values, so
+// GetQuantileMs returns an upper bound of the quantile in milliseconds, or nil without values, so
 // that a report never shows a perfect figure for something that it did not measure.
 func (h *Histogram) GetQuantileMs(quantile float64) *float64 {
-	if len(h.Counts) == 0 {
+	if h.Counts == nil {
 		return nil
 	}
-	return new(toMilliseconds(h.GetQuantile(quantile)))
+	return new(toMilliseconds(h.getQuantile(quantile)))
 }
 
 func toMilliseconds(duration time.Duration) float64 {

@@ -56,7 +56,10 @@ func Judge(evidence *Evidence) *Verdict {
 		j.verdict.Violations[violation] = j.merged.Findings.Counts[violation]
 	}
 	polls := &j.merged.PollIntervals
-	j.verdict.LoadGenerator = LoadGeneratorReport{PollIntervalP99Ms: polls.GetQuantileMs(0.99), PollIntervalMaxMs: polls.GetQuantileMs(1)}
+	j.verdict.LoadGenerator = LoadGeneratorReport{
+		PollIntervalP99Ms: polls.GetQuantileMs(0.99), PollIntervalMaxMs: polls.GetQuantileMs(1),
+		DelayLineLagP99Ms: j.merged.DelayLineLag.GetQuantileMs(0.99),
+	}
 	return &j.verdict
 }
 
@@ -156,7 +159,7 @@ func (j *judge) reportViewerGroups() {
 	for index, group := range j.population.Scenario.Viewers {
 		counters := &j.merged.Groups[index]
 		j.verdict.ViewerGroups[group.Name] = &ViewerGroupReport{
-			RefusedCount: counters.RefusedCount, NoFrameCount: counters.NoFrameCount,
+			RefusedCount: counters.RefusedCount, NoFrameCount: counters.NoFrameCount, LateCount: counters.LateCount,
 			FramesReceived: counters.FramesReceived, BytesReceived: counters.BytesReceived,
 			MeanFPS:           divide(float64(counters.FramesPresented), counters.WatchTime.Seconds()),
 			StaleArrivalRatio: divide(float64(counters.StaleArrivals), float64(counters.FramesReceived)),

@@ -17,8 +17,10 @@ func (r *Recorder) checkStaleArrival(receipt *Receipt) {
 	start := receipt.CapturedAt - excuseLead
 	switch {
 	case receipt.Presented:
+		r.counters.LateCount++
 		r.addViolation(Late, receipt, "was presented late")
 	case receipt.LeftServerAt-receipt.CapturedAt > maxFrameAge:
+		r.counters.LateCount++
 		r.addViolation(Late, receipt, "left the relay's kernel late")
 	case receipt.BeforeFirstAck:
 	case r.viewer.Link.HasSlowed(start, receipt.ArrivedAt):
@@ -36,6 +38,7 @@ func (j *judge) checkLateReceipts(viewer *population.Viewer, record *ViewerRecor
 				j.tree.isOnPath(&fault, viewer.Match, record.findRelay(fault.BeganAt))
 		}
 		if !slices.ContainsFunc(j.faults, isExcuse) {
+			j.verdict.ViewerGroups[viewer.Group.Name].LateCount++
 			j.merged.Findings.add(Late, 1, func() Example {
 				return describeReceipt(viewer, record, receipt, "arrived late without a slowdown, a packet loss or a fault on its path")
 			})

@@ -93,6 +93,7 @@ func (j *judge) checkLoss(match *timeline, viewer *population.Viewer, record *Vi
 		})
 	})
 	if len(windowStarts) > 0 {
+		report.FastFrameLossCount += len(windowStarts)
 		first := gaps[slices.IndexFunc(gaps, func(missed missedFrames) bool { return missed.end > windowStarts[0] })]
 		j.merged.Findings.add(FastFrameLoss, len(windowStarts), func() Example { return describeLoss(match, viewer, record, first) })
 	}

@@ -96,7 +96,7 @@ func TestHistogramQuantilesAreTightUpperBounds(t *testing.T) {
 	}
 	halves[0].Merge(&halves[1])
 	for index, exact := range slices.Sorted(slices.Values(values)) {
-		if actual := halves[0].GetQuantile(float64(index+1) / 1024); actual < exact || actual > exact+exact/64+histogramUnit {
+		if actual := halves[0].getQuantile(float64(index+1) / 1024); actual < exact || actual > exact+exact/64+histogramUnit {
 			t.Fatalf("quantile %d/1024 is %v; the exact value is %v", index+1, actual, exact)
 		}
 	}

@@ -19,6 +19,8 @@ type Result struct {
 	Digests        []Digest
 	// PollIntervals are the times between two polls of the same sockets.
 	PollIntervals Histogram
+	// DelayLineLag is how long after their due times the delay lines handled packets.
+	DelayLineLag Histogram
 }
 
 // RelayCounters are the mergeable measurements of one relay.
@@ -41,6 +43,7 @@ type GroupCounters struct {
 	RefusedCount, NoFrameCount    int
 	AttemptCount, ReconnectCount  int
 	FramesReceived, StaleArrivals int
+	LateCount                     int
 	BytesReceived                 int64
 	// FramesPresented and WatchTime exclude the warmup.
 	FramesPresented      int
@@ -118,6 +121,7 @@ func (r *Result) Merge(other *Result) {
 	}
 	r.Viewers = append(r.Viewers, other.Viewers...)
 	r.Digests = append(r.Digests, other.Digests...)
+	r.DelayLineLag.Merge(&other.DelayLineLag)
 	r.PollIntervals.Merge(&other.PollIntervals)
 }
 
@@ -139,6 +143,7 @@ func (g *GroupCounters) merge(other *GroupCounters) {
 	g.ReconnectExamples = mergeExamples(g.ReconnectExamples, other.ReconnectExamples)
 	g.FramesReceived += other.FramesReceived
 	g.StaleArrivals += other.StaleArrivals
+	g.LateCount += other.LateCount
 	g.BytesReceived += other.BytesReceived
 	g.FramesPresented += other.FramesPresented
 	g.MaxAnswerTime = max(g.MaxAnswerTime, other.MaxAnswerTime)

@@ -40,6 +40,10 @@ type ViewerGroupReport struct {
 	// the two efficiencies from those of the same viewers on the simulated link.
 	ModelGap *float64 `json:"model_gap"`
 
+	// LateCount and FastFrameLossCount are the group's shares of those violations.
+	LateCount          int `json:"late_count"`
+	FastFrameLossCount int `json:"fast_frame_loss_count"`
+
 	ConnectionAttemptCount int            `json:"connection_attempt_count"`
 	ReconnectCount         int            `json:"reconnect_count"`
 	Errors                 map[string]int `json:"errors,omitempty"`
@@ -78,4 +82,5 @@ type RelayReport struct {
 type LoadGeneratorReport struct {
 	PollIntervalP99Ms *float64 `json:"poll_interval_p99_ms"`
 	PollIntervalMaxMs *float64 `json:"poll_interval_max_ms"`
+	DelayLineLagP99Ms *float64 `json:"delay_line_lag_p99_ms"`
 }

@@ -23,6 +23,10 @@ func runCases(t *testing.T, violation Violation, cases []violationCase, implied 
 			run := newTestRun(encodeEpoch(1, 0, testFrameCount))
 			test.editRun(run)
 			verdict := Judge(run.collectEvidence(t))
+			fast, weak := verdict.ViewerGroups["fast"], verdict.ViewerGroups["weak"]
+			if weak.LateCount != verdict.Violations[Late] || fast.FastFrameLossCount != verdict.Violations[FastFrameLoss] {
+				t.Errorf("late_count is %d and fast_frame_loss_count is %d; the totals are %v", weak.LateCount, fast.FastFrameLossCount, verdict.Violations)
+			}
 			for _, counter := range AllViolations {
 				expected := map[Violation]int{violation: test.expectedCount}[counter]
 				actual, found := verdict.Violations[counter]

@@ -37,10 +37,12 @@ type Line struct {
 	thread     sync.WaitGroup
 
 	// The thread owns the remaining fields until it ends.
-	server, client         endpoint
-	packetCount, lateCount int
-	err                    error
-	buffer                 [maxPacketSize]byte
+	server, client endpoint
+	packetCount    int
+	// countsByLag counts packets by their lag in ticks. The last entry has all above maxLateTicks.
+	countsByLag [maxLateTicks + 2]int
+	err         error
+	buffer      [maxPacketSize]byte
 }
 
 // endpoint is one side of a Line.
@@ -87,10 +89,9 @@ func (l *Line) forwardPackets() {
 	}
 }
 
-func (l *Line) countPacket(delayTicks int64) {
-	if l.packetCount++; delayTicks > maxLateTicks {
-		l.lateCount++
-	}
+func (l *Line) countPacket(lagTicks int64) {
+	l.packetCount++
+	l.countsByLag[min(lagTicks, maxLateTicks+1)]++
 }
 
 func (l *Line) writePackets(destination *endpoint, tick int64) {
@@ -147,9 +148,9 @@ func (l *Line) routePacket(now time.Duration, p packet, destination *endpoint) {
 func (l *Line) Close() error {
 	l.isClosed.Store(true)
 	l.thread.Wait()
-	if float64(l.lateCount) > maxLateShare*float64(l.packetCount) {
+	if lateCount := l.countsByLag[maxLateTicks+1]; float64(lateCount) > maxLateShare*float64(l.packetCount) {
 		l.err = errors.Join(l.err, fmt.Errorf("a delay line fell behind: it handled %d of %d packets over %v late",
-			l.lateCount, l.packetCount, (maxLateTicks*tickInterval).Round(time.Millisecond)))
+			lateCount, l.packetCount, (maxLateTicks*tickInterval).Round(time.Millisecond)))
 	}
 	for _, side := range []*endpoint{&l.server, &l.client} {
 		if side.device != nil {
@@ -157,6 +158,17 @@ func (l *Line) Close() error {
 		}
 	}
 	return l.err
+}
+
+// ListLags returns the number of packets by how late the closed Line handled them.
+func (l *Line) ListLags() map[time.Duration]int {
+	counts := map[time.Duration]int{}
+	for ticks, count := range l.countsByLag {
+		if count > 0 {
+			counts[time.Duration(ticks)*tickInterval] = count
+		}
+	}
+	return counts
 }
 
 // CloseAll closes lines concurrently, because removing a device waits for the kernel.
