@@ -28,6 +28,7 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/replay"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
@@ -89,7 +90,7 @@ type probeFunc func(ctx context.Context, origin cluster.Node, match, route strin
 
 type server struct {
 	runtime         *node.Runtime
-	shedder         *node.LoadShedder
+	publicServer    *node.PublicServer
 	config          Config
 	coordinatorURLs []string
 	security        *auth.Security
@@ -153,10 +154,10 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		store: store.New(store.Config{
 			Prefix: config.EtcdPrefix, SnapshotPath: filepath.Join(runtime.DataDirectory, "live.json"), Logger: runtime.Logger,
 		}),
-		keyUsage:   keyUsage{expiresAt: map[keyUse]time.Time{}},
-		shedder:    runtime.NewLoadShedder(),
-		grantSlots: make(chan struct{}, maxConcurrentGrants),
-		placer:     topology.NewPlacer(len(urls), rand.Uint64()),
+		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
+		publicServer: runtime.NewPublicServer(admission.RunningWork{}),
+		grantSlots:   make(chan struct{}, maxConcurrentGrants),
+		placer:       topology.NewPlacer(len(urls), rand.Uint64()),
 	}
 	s.catalog = catalog.New(catalog.Config{
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: deletedRecordLimit, Logger: s.logger,
@@ -190,7 +191,7 @@ func (s *server) run(ctx context.Context) error {
 	internalContext, stopInternal := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopEtcd()
-		return s.shedder.ServePublicHTTP(ctx, s.newPublicHandler())
+		return s.publicServer.Serve(ctx, s.newPublicHandler())
 	})
 	group.Go(func() error {
 		defer stopInternal()

@@ -136,7 +136,7 @@ func (s *server) issueTicket(ctx context.Context, id string, token auth.Verified
 	}
 	s.recordTokenUse(cluster.RoleRelay, token)
 	s.placerMutex.Lock()
-	relayIDs, table := s.placer.Place(id), s.nodes.Load()
+	isFull, relayIDs, table := s.placer.IsFull(), s.placer.Place(id), s.nodes.Load()
 	s.placerMutex.Unlock()
 	if len(relayIDs) == 0 {
 		return protocol.Ticket{}, protocol.Errorf(protocol.CodeUnavailable, "no relay is ready")
@@ -145,7 +145,7 @@ func (s *server) issueTicket(ctx context.Context, id string, token auth.Verified
 		return protocol.Ticket{}, newMissingKeyError(cluster.RoleRelay, token.KeyID)
 	}
 	s.metrics.tickets.Inc()
-	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath)}, nil
+	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath), Full: isFull}, nil
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {

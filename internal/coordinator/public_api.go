@@ -41,7 +41,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}
 	// A whole audience can send these requests at once, so all others go first.
 	handleViewers := func(pattern string, handler jsonHandler, scopes ...auth.Scope) {
-		mux.Handle(pattern, s.shedder.Deprioritize(s.requireScope(handler, scopes...)))
+		mux.Handle(pattern, s.publicServer.Deprioritize(s.requireScope(handler, scopes...)))
 	}
 	handleViewers("GET /v1/matches", s.handleListMatches, auth.ScopeWatch, auth.ScopeReplay)
 	handleViewers("GET /v1/matches/{match}", func(request *http.Request, match string) (any, error) {
@@ -72,7 +72,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}))
 	mux.Handle("GET /healthz", node.NewProbeHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", node.NewProbeHandler(s.checkClusterServes))
-	mux.Handle("/", s.shedder.Deprioritize(web.Handler()))
+	mux.Handle("/", s.publicServer.Deprioritize(web.Handler()))
 	return mux
 }
 

@@ -65,7 +65,7 @@ func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.H
 	}))
 	server.ReadTimeout = requestTimeout
 	server.WriteTimeout = writeStallTimeout
-	server.ConnState = newConnectionLimiter(maxConnections).trackState
+	server.ConnState = limitConnections(maxConnections)
 	return server
 }
 

@@ -14,13 +14,14 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/netio/wsconn"
+	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestPublicRequestChecks(t *testing.T) {
 	rt := testenv.Must(newCoordinator(t, func(*Config) {}))(t)
 	go func() {
-		_ = rt.NewLoadShedder().ServePublicHTTP(t.Context(), NewProbeHandler(func() error { return nil }))
+		_ = rt.NewPublicServer(admission.RunningWork{}).Serve(t.Context(), NewProbeHandler(func() error { return nil }))
 	}()
 	for _, test := range []struct {
 		name, method, host string
@@ -51,7 +52,7 @@ func TestPublicRequestChecks(t *testing.T) {
 func TestPublicHandlerCanUpgradeToWebSocket(t *testing.T) {
 	rt := testenv.Must(newCoordinator(t, func(*Config) {}))(t)
 	go func() {
-		_ = rt.NewLoadShedder().ServePublicHTTP(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		_ = rt.NewPublicServer(admission.RunningWork{}).Serve(t.Context(), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if conn, err := wsconn.Upgrade(w, request); err == nil {
 				conn.SendBytes([]byte("upgraded"))
 				conn.Close()

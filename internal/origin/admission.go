@@ -2,14 +2,14 @@ package origin
 
 import (
 	"cmp"
-	"runtime"
-	"slices"
-	"sync"
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/protocol"
 )
@@ -35,114 +35,93 @@ const (
 	availableCPUShare = 0.8
 
 	// The read delay detects what the costs miss: slow cores, and higher frame rates.
-	// It is the median over delayWindow, so that a pause or a burst of resends does not count.
-	delayWindow      = 2 * time.Second
-	delaySampleCount = int(delayWindow / ingest.TickInterval)
+	// It is the median over 2 s, so that a pause or a burst of resends does not count.
+	delaySampleCount = int(2 * time.Second / ingest.TickInterval)
 	maxNewMatchDelay = 20 * time.Millisecond
-	// handshakeYieldDelay is the momentary read delay above which TLS handshakes wait.
-	handshakeYieldDelay = maxNewMatchDelay / 2
-	// maxRunningMatchDelay means passes as long as the silence at which encoders leave. It
-	// applies after it has lasted for another delayWindow.
+	// maxRunningMatchDelay means passes as long as the silence at which encoders leave. The
+	// median of backlogSampleCount samples must reach it too.
 	maxRunningMatchDelay = 150 * time.Millisecond
+	backlogSampleCount   = 3 * delaySampleCount
 )
 
-// admission decides whether the origin can receive one more match. It is safe for concurrent use.
-type admission struct {
-	maxMatchCount int // 0 for no limit
-	refusals      *prometheus.CounterVec
-
-	mutex          sync.Mutex // guards the fields below
-	coreCount      int
-	availableCores float64 // 0 until it has been estimated
-	activeCount    int
-	// encoderCost and relayCost are CPU time per second.
-	encoderCost, relayCost time.Duration
-	delaySamples           [delaySampleCount]time.Duration
-	sampleIndex            int
-	readDelay              time.Duration
-	// backlogSampleCount counts the consecutive samples after which readDelay exceeded maxRunningMatchDelay.
-	backlogSampleCount int
+// capacity decides whether the origin can receive one more match. It is safe for concurrent use.
+type capacity struct {
+	utilization.Meter
+	cores                   *utilization.CoreSupply
+	readDelay, backlogDelay *utilization.DelayFilter
+	refusals                *prometheus.CounterVec
+	activeCount             atomic.Int64
+	// encoderCost and relayCost are nanoseconds of CPU time per second.
+	encoderCost, relayCost atomic.Int64
 }
 
-func newAdmission(maxMatchCount int, registerer prometheus.Registerer) *admission {
+// newCapacity takes a maxMatchCount of 0 for no limit.
+func newCapacity(coreCount, maxMatchCount int, registerer prometheus.Registerer) *capacity {
+	c := &capacity{
+		cores:     utilization.NewCoreSupply(coreCount),
+		readDelay: utilization.NewDelayFilter(delaySampleCount), backlogDelay: utilization.NewDelayFilter(backlogSampleCount),
+	}
+	c.Meter = utilization.Meter{
+		{Name: "cpu", FailoverLimit: runningMatchCPUShare / newMatchCPUShare, GetUtilization: func() float64 {
+			return time.Duration(c.encoderCost.Load()+c.relayCost.Load()).Seconds() / (newMatchCPUShare * float64(coreCount))
+		}},
+		{Name: "available_cores", FailoverLimit: math.Inf(1), GetUtilization: func() float64 {
+			return time.Duration(c.encoderCost.Load()).Seconds() / (availableCPUShare * c.cores.GetAvailable())
+		}},
+		{Name: "read_delay", FailoverLimit: math.Inf(1), GetUtilization: func() float64 {
+			return utilization.GetRatio(c.readDelay.GetMedian(), maxNewMatchDelay)
+		}},
+		{Name: "backlog", FailoverLimit: 1, GetUtilization: func() float64 {
+			return utilization.GetRatio(min(c.readDelay.GetMedian(), c.backlogDelay.GetMedian()), maxRunningMatchDelay)
+		}},
+		{Name: "max_matches", FailoverLimit: math.Inf(1), GetUtilization: func() float64 {
+			return utilization.GetRatio(c.activeCount.Load(), int64(maxMatchCount))
+		}},
+	}
 	factory := promauto.With(registerer)
-	a := &admission{maxMatchCount: maxMatchCount, coreCount: runtime.GOMAXPROCS(0)}
-	a.refusals = factory.NewCounterVec(prometheus.CounterOpts{
+	c.refusals = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_origin_refusals_total", Help: "Encoder connections refused for load, by whether the match was new or running.",
 	}, []string{"kind"})
-	a.refusals.WithLabelValues("new")
-	a.refusals.WithLabelValues("running")
+	c.refusals.WithLabelValues("new")
+	c.refusals.WithLabelValues("running")
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_origin_utilization", Help: "Load as a fraction of that at which new matches are refused.",
-	}, a.getUtilization)
-	return a
+	}, c.GetUtilization)
+	return c
 }
 
 func getMatchCost(bitrateKbps int) time.Duration {
 	return activeMatchCost + time.Duration(cmp.Or(bitrateKbps, assumedBitrateKbps))*kilobitCost
 }
 
-func (a *admission) addCost(cost time.Duration) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.encoderCost += cost
-}
+func (c *capacity) addCost(cost time.Duration) { c.encoderCost.Add(int64(cost)) }
 
-func (a *admission) addActiveMatches(count, bitrateKbps int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.activeCount += count
-	a.encoderCost += time.Duration(count) * getMatchCost(bitrateKbps)
+func (c *capacity) addActiveMatches(count, bitrateKbps int) {
+	c.activeCount.Add(int64(count))
+	c.addCost(time.Duration(count) * getMatchCost(bitrateKbps))
 }
 
 // addSample must be called every ingest.TickInterval. delay is how overdue the next poll of the
 // encoders' sockets is.
-func (a *admission) addSample(delay time.Duration, subscriberCount int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.relayCost = time.Duration(subscriberCount) * subscriberCost
-	a.delaySamples[a.sampleIndex], a.sampleIndex = delay, (a.sampleIndex+1)%delaySampleCount
-	sorted := a.delaySamples
-	slices.Sort(sorted[:])
-	a.readDelay = sorted[delaySampleCount/2]
-	if a.backlogSampleCount++; a.readDelay <= maxRunningMatchDelay {
-		a.backlogSampleCount = 0
-	}
-}
-
-// getUtilization returns 1 or more while new matches are refused.
-func (a *admission) getUtilization() float64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	utilization := max(a.getCPUShare()/newMatchCPUShare, a.readDelay.Seconds()/maxNewMatchDelay.Seconds())
-	if a.availableCores > 0 {
-		utilization = max(utilization, a.encoderCost.Seconds()/(availableCPUShare*a.availableCores))
-	}
-	if a.maxMatchCount > 0 {
-		utilization = max(utilization, float64(a.activeCount)/float64(a.maxMatchCount))
-	}
-	return utilization
-}
-
-// getCPUShare requires the mutex.
-func (a *admission) getCPUShare() float64 {
-	return (a.encoderCost + a.relayCost).Seconds() / float64(a.coreCount)
+func (c *capacity) addSample(delay time.Duration, subscriberCount int) {
+	c.relayCost.Store(int64(subscriberCount) * int64(subscriberCost))
+	c.readDelay.AddSample(delay)
+	c.backlogDelay.AddSample(delay)
 }
 
 // checkCapacity returns a CodeOverloaded error if the origin has no room for a match.
-func (a *admission) checkCapacity(isNewMatch bool) error {
-	kind, isFull := "running", false
-	if isNewMatch {
-		kind, isFull = "new", a.getUtilization() >= 1
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if !isFull && a.getCPUShare() < runningMatchCPUShare && a.backlogSampleCount < delaySampleCount {
+func (c *capacity) checkCapacity(isNewMatch bool) error {
+	index, exhausted := c.FindExhausted(!isNewMatch)
+	if !exhausted {
 		return nil
 	}
-	a.refusals.WithLabelValues(kind).Inc()
-	return protocol.Errorf(protocol.CodeOverloaded, "this origin has no room for a %s match: match count %d, core count %d (%.2f available), read delay %v",
-		kind, a.activeCount, a.coreCount, a.availableCores, a.readDelay.Round(time.Millisecond))
+	kind := "running"
+	if isNewMatch {
+		kind = "new"
+	}
+	c.refusals.WithLabelValues(kind).Inc()
+	return protocol.Errorf(protocol.CodeOverloaded, "this origin has no room for a %s match: match count %d, at its %s limit",
+		kind, c.activeCount.Load(), c.Meter[index].Name)
 }
 
 // standbyHeartbeatCount heartbeats take longer than a publisher waits for its preferred origin.
@@ -152,20 +131,20 @@ const standbyHeartbeatCount = 2
 // whether a new match activates this origin, it includes that match, so that a burst of
 // them counts at once. Calls must not overlap.
 type reservation struct {
-	admission      *admission
+	capacity       *capacity
 	matchCost      time.Duration
 	heartbeatCount int
 }
 
-func (a *admission) admitConnection(isNewMatch bool, bitrateKbps int) (*reservation, error) {
-	if err := a.checkCapacity(isNewMatch); err != nil {
+func (c *capacity) admitConnection(isNewMatch bool, bitrateKbps int) (*reservation, error) {
+	if err := c.checkCapacity(isNewMatch); err != nil {
 		return nil, err
 	}
-	r := &reservation{admission: a}
+	r := &reservation{capacity: c}
 	if isNewMatch {
 		r.matchCost = getMatchCost(bitrateKbps)
 	}
-	a.addCost(connectionCost + r.matchCost)
+	c.addCost(connectionCost + r.matchCost)
 	return r, nil
 }
 
@@ -174,7 +153,7 @@ func (r *reservation) admitMessage(message protocol.Message) error {
 	switch message.(type) {
 	case *protocol.Activate:
 		if r.matchCost == 0 {
-			return r.admission.checkCapacity(false)
+			return r.capacity.checkCapacity(false)
 		}
 		r.releaseMatch()
 	case *protocol.Heartbeat:
@@ -186,8 +165,8 @@ func (r *reservation) admitMessage(message protocol.Message) error {
 }
 
 func (r *reservation) releaseMatch() {
-	r.admission.addCost(-r.matchCost)
+	r.capacity.addCost(-r.matchCost)
 	r.matchCost = 0
 }
 
-func (r *reservation) releaseConnection() { r.admission.addCost(-connectionCost - r.matchCost) }
+func (r *reservation) releaseConnection() { r.capacity.addCost(-connectionCost - r.matchCost) }

@@ -8,18 +8,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
-func newTestAdmission(coreCount int) *admission {
-	a := newAdmission(0, prometheus.NewRegistry())
-	a.coreCount = coreCount
-	return a
+func newTestAdmission(coreCount int) *capacity {
+	return newCapacity(coreCount, 0, prometheus.NewRegistry())
 }
 
 // admitUntilFull adds matches, each with another's standby connection, and returns how many fitted.
-func admitUntilFull(a *admission, isNewMatch bool, bitrateKbps int) (count int) {
+func admitUntilFull(a *capacity, isNewMatch bool, bitrateKbps int) (count int) {
 	for ; a.checkCapacity(isNewMatch) == nil; count++ {
 		a.addCost(2 * connectionCost)
 		a.addActiveMatches(1, bitrateKbps)
@@ -65,8 +64,8 @@ func TestBurstOfNewMatchesCountsBeforeTheyActivate(t *testing.T) {
 	for _, r := range accepted {
 		r.releaseConnection()
 	}
-	if expected := time.Duration(runningCount) * (2*connectionCost + getMatchCost(2500)); a.encoderCost != expected {
-		t.Errorf("encoderCost = %v; expected %v", a.encoderCost, expected)
+	if expected := time.Duration(runningCount) * (2*connectionCost + getMatchCost(2500)); a.encoderCost.Load() != int64(expected) {
+		t.Errorf("encoderCost = %v; expected %v", time.Duration(a.encoderCost.Load()), expected)
 	}
 }
 
@@ -81,7 +80,7 @@ func TestSharedCoresLowerTheLimit(t *testing.T) {
 		"threads wait for one another": {time.Second, 3 * time.Second, 250},
 	} {
 		a := newTestAdmission(1)
-		a.availableCores = estimateAvailableCores(threadTimes{}, threadTimes{time.Second, test.running, test.waiting}, 1)
+		a.cores.Update(utilization.ThreadTimes{}, utilization.ThreadTimes{ReadAt: time.Second, Running: test.running, Waiting: test.waiting})
 		if count := admitUntilFull(a, true, 2500); count != test.expectedCount || a.checkCapacity(false) != nil {
 			t.Errorf("%s: admitted %d new matches; expected %d, and room for a failover", name, count, test.expectedCount)
 		}

@@ -57,7 +57,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 	if err != nil {
 		return err
 	}
-	reserved, err := o.admission.admitConnection(publish.Starting && peer.assignment.Epoch == 1, publish.Config.BitrateKbps)
+	reserved, err := o.capacity.admitConnection(publish.Starting && peer.assignment.Epoch == 1, publish.Config.BitrateKbps)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/origin/replicator"
@@ -47,7 +48,7 @@ type Config struct {
 type origin struct {
 	*streamhost.Host[*match]
 	encoderLoop *wsconn.Loop
-	admission   *admission
+	capacity    *capacity
 	replicator  *replicator.Replicator
 	commands    *prometheus.CounterVec
 	ends        *endReporter
@@ -61,7 +62,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if config.MaxMatches < 0 {
 		return fmt.Errorf("--max-matches %d must not be negative", config.MaxMatches)
 	}
-	o := &origin{admission: newAdmission(config.MaxMatches, nodeRuntime.Metrics)}
+	o := &origin{capacity: newCapacity(node.GetLimits().CoreCount, config.MaxMatches, nodeRuntime.Metrics)}
 	if o.encoderLoop, err = wsconn.NewLoop(); err != nil {
 		return err
 	}
@@ -69,7 +70,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if o.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, o.createMatch); err != nil {
 		return err
 	}
-	o.GetRoleUtilization = o.admission.getUtilization
+	o.GetRoleUtilization = o.capacity.GetUtilization
 	o.replicator = replicator.New(replicator.Config{
 		View: o.Membership.View, TLS: o.Security.InternalClientTLS(), Logger: o.Logger, Metrics: o.Metrics,
 		BudgetBytes: node.GetLimits().GetMemoryBudget(unsavedMemoryShare),
@@ -82,21 +83,20 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	// Encoders stay connected during the drain.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
-	go o.admission.monitorCores(serving)
+	go o.capacity.cores.Run(serving)
 	o.ends = &endReporter{ctx: serving, endMatch: o.Membership.EndMatch}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+protocol.PublishPath, func(writer http.ResponseWriter, request *http.Request) {
 		o.serveEncoder(serving, writer, request)
 	})
-	shedder := o.NewLoadShedder()
-	shedder.HasBacklog = func() bool { return o.encoderLoop.GetReadDelay() > handshakeYieldDelay }
-	o.Go(func() error { return shedder.ServePublicHTTP(serving, routes) })
+	public := o.NewPublicServer(admission.RunningWork{GetDelay: o.encoderLoop.GetReadDelay, MaxDelay: maxNewMatchDelay})
+	o.Go(func() error { return public.Serve(serving, routes) })
 	o.ServeRelays(o.admitSubscriber)
 
 	activeCount := 0
 	return o.Supervise(ctx, ingest.TickInterval,
 		func() {
-			o.admission.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Stats().RelayCount)
+			o.capacity.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Stats().RelayCount)
 			activeCount = o.tickMatches(ctx.Err() != nil)
 		},
 		func() bool { return activeCount == 0 })

@@ -101,7 +101,7 @@ func (p *encoderPeer) refreshArchives() {
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
-	p.origin.admission.addActiveMatches(1, p.config.BitrateKbps)
+	p.origin.capacity.addActiveMatches(1, p.config.BitrateKbps)
 	if len(p.assignment.Archives) > 0 {
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, savedThrough, replicator.Hooks{
 			OnSaved:  p.reportSaved,
@@ -117,7 +117,7 @@ func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
 }
 
 func (p *encoderPeer) StopSaving() {
-	p.origin.admission.addActiveMatches(-1, p.config.BitrateKbps)
+	p.origin.capacity.addActiveMatches(-1, p.config.BitrateKbps)
 	if p.cancelFinish != nil {
 		p.cancelFinish()
 	}

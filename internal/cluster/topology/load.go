@@ -10,9 +10,9 @@ import (
 
 const (
 	// nominalViewersPerCore prices a viewer on a relay that has fewer than
-	// minCostSample viewers, whose utilization is mostly fixed cost.
+	// minCostSample viewers, whose utilization may be mostly that of child relays.
 	nominalViewersPerCore = 1000
-	minCostSample         = 200
+	minCostSample         = 20
 	// pendingCarryRatio is the share of recent tickets assumed to be missing from
 	// a report because their viewers were still connecting.
 	pendingCarryRatio = 0.25
@@ -40,14 +40,15 @@ type viewerEstimate struct {
 func (e viewerEstimate) getTotal() float64 { return float64(e.reported) + e.pending }
 
 type relayState struct {
-	id          string
-	usable      bool
-	suspect     bool // its report is late while most are not
-	reportedAt  time.Duration
-	coreCount   float64
-	viewerCost  float64 // utilization per viewer
-	utilization float64 // includes pending viewers
-	viewers     map[string]viewerEstimate
+	id                  string
+	usable              bool
+	suspect             bool // its report is late while most are not
+	reportedAt          time.Duration
+	coreCount           float64
+	viewerCost          float64 // utilization per viewer
+	utilization         float64 // includes pending viewers
+	reportedUtilization float64
+	viewers             map[string]viewerEstimate
 }
 
 type matchState struct {
@@ -70,6 +71,7 @@ type Placer struct {
 
 	// Totals of the usable relays.
 	usableCount   int
+	fullCount     int
 	coreCount     float64
 	usedCoreCount float64
 }
@@ -92,14 +94,16 @@ func (p *Placer) Update(now time.Duration, reports []RelayReport) {
 	for _, match := range p.matches {
 		match.viewers, match.firstOpenRank = viewerEstimate{}, 0
 	}
-	p.usableCount, p.coreCount, p.usedCoreCount = 0, 0, 0
+	p.usableCount, p.fullCount, p.coreCount, p.usedCoreCount = 0, 0, 0, 0
 	lateCount := 0
 	for index, relay := range p.relays {
 		relay.applyReport(&reports[index])
 		if !relay.usable {
 			continue
 		}
-		p.usableCount++
+		if p.usableCount++; relay.isFull() {
+			p.fullCount++
+		}
 		p.coreCount += relay.coreCount
 		p.usedCoreCount += relay.utilization * relay.coreCount
 		if now-relay.reportedAt > lateReportAge {
@@ -120,6 +124,9 @@ func (p *Placer) Update(now time.Duration, reports []RelayReport) {
 		}
 	}
 }
+
+// IsFull reports whether no usable relay has room for a new viewer.
+func (p *Placer) IsFull() bool { return p.fullCount == p.usableCount }
 
 // GetViewerCount returns the viewers of match that usable relays have reported.
 func (p *Placer) GetViewerCount(match string) int {
@@ -154,6 +161,12 @@ func (p *Placer) replaceRelays(reports []RelayReport) {
 	}
 }
 
+// isFull reports whether the relay has tickets for twice the room that it reported. Some
+// tickets only renew a viewer's candidates, and the cost of a viewer is an estimate.
+func (r *relayState) isFull() bool {
+	return r.utilization-r.reportedUtilization >= 2*(1-r.reportedUtilization)
+}
+
 func (r *relayState) applyReport(report *RelayReport) {
 	r.usable = report.Usable
 	if r.viewers != nil && report.ReportedAt == r.reportedAt {
@@ -161,6 +174,7 @@ func (r *relayState) applyReport(report *RelayReport) {
 	}
 	load := &report.Load
 	r.reportedAt, r.coreCount = report.ReportedAt, float64(max(load.CoreCount, 1))
+	r.reportedUtilization = load.Utilization
 	r.viewerCost = 1 / (r.coreCount * nominalViewersPerCore)
 	if load.ViewerCount >= minCostSample && load.Utilization > 0 {
 		r.viewerCost = load.Utilization / float64(load.ViewerCount)

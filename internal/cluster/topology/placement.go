@@ -31,7 +31,7 @@ const (
 
 // Place returns the IDs of up to CandidateCount relays for one new viewer of
 // matchID, in the order in which to try them. It returns none only if no relay
-// is usable: refusing a viewer is the relays' decision.
+// is usable: a viewer that is failing over needs candidates even if IsFull.
 func (p *Placer) Place(matchID string) []string {
 	if p.usableCount == 0 {
 		return nil
@@ -41,7 +41,9 @@ func (p *Placer) Place(matchID string) []string {
 	if first == nil {
 		first = p.findOverflowRelay(match)
 	}
-	p.addPendingViewer(match, first)
+	if !first.isFull() {
+		p.addPendingViewer(match, first)
+	}
 	ids := make([]string, 0, CandidateCount)
 	for _, relay := range p.listCandidates(match, first) {
 		ids = append(ids, relay.id)
@@ -70,10 +72,13 @@ func (p *Placer) findOpenRelay(match *matchState) *relayState {
 // findOverflowRelay serves a match that is on every relay, or a cluster that is nearly full.
 func (p *Placer) findOverflowRelay(match *matchState) *relayState {
 	relay := p.sampleRelay(match, max(2*p.estimateWidth(match), CandidateCount))
-	if !relay.hasHeadroom() {
+	if relay.hasHeadroom() {
+		return relay
+	}
+	for _, other := range p.relays {
 		// A full relay gains nothing from the viewer, and would have to pull one more match.
-		if other := p.findUsableRelay(p.random.IntN(len(p.relays))); other.utilization < 1 {
-			relay = chooseLessLoaded(relay, other)
+		if other.usable && !other.isFull() && (relay.isFull() || chooseLessLoaded(relay, other) == other) {
+			relay = other
 		}
 	}
 	return relay
@@ -142,8 +147,9 @@ func (p *Placer) listCandidates(match *matchState, first *relayState) []*relaySt
 		relay := p.getRelayAtRank(match, rank)
 		addCandidate(relay, relay.hasHeadroom())
 	}
-	for rank := 0; len(candidates) < targetCount; rank++ {
-		relay := p.getRelayAtRank(match, rank)
+	// Full relays still take failovers, so the standbys are spread over them too.
+	for rank := p.random.IntN(window); len(candidates) < targetCount; rank++ {
+		relay := p.getRelayAtRank(match, rank%len(p.relays))
 		addCandidate(relay, relay.usable)
 	}
 	return candidates
@@ -156,6 +162,9 @@ func (p *Placer) addPendingViewer(match *matchState, relay *relayState) {
 	match.viewers.pending += p.ticketWeight
 	relay.utilization += p.ticketWeight * relay.viewerCost
 	p.usedCoreCount += p.ticketWeight * relay.viewerCost * relay.coreCount
+	if relay.isFull() {
+		p.fullCount++
+	}
 }
 
 // getRelayAtRank caches only a prefix of the ranking, so memory grows with the

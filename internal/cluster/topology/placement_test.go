@@ -113,3 +113,28 @@ func TestPlacerForgetsMatchesThatNoRelayReports(t *testing.T) {
 		t.Errorf("placer holds %d matches and %d viewers of match-7, expected 1 and 9", len(placer.matches), placer.GetViewerCount("match-7"))
 	}
 }
+
+func TestLastRoomIsFoundAndTicketsAreLimitedToTwiceIt(t *testing.T) {
+	reports := buildReports(120)
+	for index := range reports {
+		reports[index].Load.Utilization, reports[index].Load.ViewerCount = 1, 128
+	}
+	reports[77].Load.Utilization, reports[77].Load.ViewerCount = 0.75, 96
+	placer, standbyCounts := buildPlacer(reports), map[string]int{}
+	for index := range 2 * (128 - 96) {
+		if isFull, first := placer.IsFull(), placer.Place("final")[0]; isFull || first != reports[77].ID {
+			t.Fatalf("ticket %d: full %v, first candidate %s; expected room on %s", index, isFull, first, reports[77].ID)
+		}
+	}
+	for range 100 {
+		standbyCounts[placer.Place("final")[1]]++
+	}
+	if !placer.IsFull() || len(standbyCounts) < 3 {
+		t.Errorf("full %v with second candidates %v; expected true and at least 3 relays", placer.IsFull(), standbyCounts)
+	}
+	reports[77].ReportedAt = time.Second
+	reports[77].Load.Utilization, reports[77].Load.ViewerCount = 0.5, 64
+	if placer.Update(time.Second, reports); placer.IsFull() {
+		t.Error("the cluster is full after a report of room")
+	}
+}

@@ -1,30 +1,25 @@
 package fanout
 
 import (
-	"math"
+	"cmp"
 	"sync"
 	"sync/atomic"
 
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
 
-// resource is something that limits the number of viewers.
-type resource uint8
-
+// Indexes of capacity.Meter.
 const (
-	resourceCPU resource = iota
+	resourceCPU = iota
+	resourceNetwork
 	resourceEgress
 	resourceMemory
 	resourceDescriptors
 	resourceViewers
-	resourceNetwork
 	resourceCount
 )
-
-func (r resource) String() string {
-	return [resourceCount]string{"cpu", "egress", "socket_memory", "file_descriptors", "max_viewers", "network"}[r]
-}
 
 const (
 	// Sessions may use viewerDescriptorShare of RLIMIT_NOFILE before viewers are
@@ -42,68 +37,74 @@ const (
 	defaultByteRate = 2500 * ring.BytesPerKilobit
 )
 
-// admission decides whether the node can serve one more subscriber. It judges the
+// capacity decides whether the node can serve one more subscriber. It judges the
 // steady load of the sessions admitted so far, not the momentary load, so a burst of
 // joins counts at once and its handshakes do not. It is safe for concurrent use.
-type admission struct {
+type capacity struct {
+	utilization.Meter
 	config          Config
 	descriptorLimit float64
-	cpu             cpuModel
-	saturation      saturationEstimator
+	// deviceRate is the speed of the network devices in bytes per second, or 0.
+	deviceRate float64
+	cpu        *utilization.CPUModel
+	uplink     utilization.UplinkModel
+	queueDelay *utilization.DelayFilter
+	ledger     utilization.Ledger
 
 	// mutex makes the check and the reservation of admitSession atomic.
 	mutex         sync.Mutex
 	sessionCounts [kindCount]atomic.Int64
-	// reservationCount counts the sessions that are expected to receive frames, and
-	// reservedRate is the sum of their rates in bytes per second.
-	reservationCount, reservedRate atomic.Int64
 	// unsentBytes is the sum of the sessions' last measured send queues.
 	unsentBytes atomic.Int64
 	refusals    [resourceCount]atomic.Uint64
 }
 
-func newAdmission(config Config, coreCount, descriptorLimit int) *admission {
-	a := &admission{config: config, descriptorLimit: float64(descriptorLimit)}
-	a.cpu.init(coreCount)
-	return a
+func newCapacity(config Config, coreCount, descriptorLimit int) *capacity {
+	c := &capacity{
+		config: config, descriptorLimit: float64(descriptorLimit),
+		cpu: utilization.NewCPUModel(coreCount, utilization.ReadCPUTimes(coreCount)), queueDelay: utilization.NewDelayFilter(queueSampleCount),
+	}
+	newFixedLimit := func(name string, getUsed func() int64, limit int64) utilization.Resource {
+		return utilization.Resource{Name: name, FailoverLimit: 1, GetUtilization: func() float64 { return utilization.GetRatio(getUsed(), limit) }}
+	}
+	c.Meter = utilization.Meter{
+		resourceCPU: {
+			Name: "cpu", FailoverLimit: resumingCPULimit,
+			GetUtilization:  func() float64 { return c.cpu.GetUtilization(c.ledger.GetTotals()) },
+			HasLastingQueue: func() bool { return c.queueDelay.GetMedian() >= maxQueueDelay },
+		},
+		resourceNetwork: {
+			Name: "network", FailoverLimit: utilization.UplinkFailoverLimit, HasLastingQueue: c.uplink.HasLastingQueue,
+			GetUtilization: func() float64 {
+				return utilization.GetRatio(float64(c.getReservedRate()), utilization.UplinkShare*c.getUplinkRate())
+			},
+		},
+		resourceEgress:      newFixedLimit("egress", c.getReservedRate, int64(config.MaxEgressMbps)*bytesPerMegabit),
+		resourceMemory:      newFixedLimit("socket_memory", c.unsentBytes.Load, int64(config.SocketMemoryMiB)<<20),
+		resourceDescriptors: newFixedLimit("file_descriptors", c.countSessions, int64(viewerDescriptorShare*c.descriptorLimit)),
+		resourceViewers:     newFixedLimit("max_viewers", c.sessionCounts[Viewers].Load, int64(config.MaxViewers)),
+	}
+	return c
 }
 
-func (a *admission) countSessions() int64 {
-	return a.sessionCounts[Viewers].Load() + a.sessionCounts[Relays].Load()
+func (c *capacity) getReservedRate() int64 {
+	_, byteRate := c.ledger.GetTotals()
+	return byteRate
+}
+
+// getUplinkRate returns the uplink's capacity in bytes per second, or 0 if it is unknown.
+func (c *capacity) getUplinkRate() float64 {
+	learned := c.uplink.GetCapacity()
+	return min(cmp.Or(learned, c.deviceRate), cmp.Or(c.deviceRate, learned))
+}
+
+func (c *capacity) countSessions() int64 {
+	return c.sessionCounts[Viewers].Load() + c.sessionCounts[Relays].Load()
 }
 
 // countSpareDescriptors returns how many handshakes may be pending.
-func (a *admission) countSpareDescriptors(standbyCount int) int {
-	return max(int(engineDescriptorShare*a.descriptorLimit)-int(a.countSessions())-standbyCount, 1)
-}
-
-func (a *admission) getUtilization(r resource) float64 {
-	var used, limit int64
-	switch r {
-	case resourceCPU:
-		return a.cpu.predictUtilization(a.reservationCount.Load(), a.reservedRate.Load())
-	case resourceNetwork:
-		return a.saturation.getUtilization(a.reservedRate.Load())
-	case resourceEgress:
-		used, limit = a.reservedRate.Load(), int64(a.config.MaxEgressMbps)*bytesPerMegabit
-	case resourceMemory:
-		used, limit = a.unsentBytes.Load(), int64(a.config.SocketMemoryMiB)<<20
-	case resourceDescriptors:
-		used, limit = a.countSessions(), int64(viewerDescriptorShare*a.descriptorLimit)
-	case resourceViewers:
-		used, limit = a.sessionCounts[Viewers].Load(), int64(a.config.MaxViewers)
-	}
-	if limit == 0 {
-		return 0
-	}
-	return float64(used) / float64(limit)
-}
-
-func (a *admission) getHighestUtilization() (highest float64) {
-	for r := range resourceCount {
-		highest = max(highest, a.getUtilization(r))
-	}
-	return highest
+func (c *capacity) countSpareDescriptors(standbyCount int) int {
+	return max(int(engineDescriptorShare*c.descriptorLimit)-int(c.countSessions())-standbyCount, 1)
 }
 
 // admissionClass selects the limits that apply to a new session.
@@ -112,7 +113,7 @@ type admissionClass uint8
 const (
 	newViewer admissionClass = iota
 	// A resumingViewer comes from another connection. Refusing it loses frames, so it
-	// may use the CPU up to resumingCPULimit, which only delays them.
+	// may use each resource up to its FailoverLimit, which only delays them.
 	resumingViewer
 	// A childRelay takes load off this node, so only descriptors limit it.
 	childRelay
@@ -128,88 +129,65 @@ func classifyAdmission(kind Kind, subscribe *protocol.Subscribe) admissionClass 
 	return newViewer
 }
 
-// getRefusalLevel returns the utilization of r at which a viewer is refused.
-func getRefusalLevel(r resource, class admissionClass) float64 {
-	switch {
-	case r == resourceNetwork:
-		return math.Inf(1) // see saturationEstimator
-	case r == resourceCPU && class == resumingViewer:
-		return resumingCPULimit
-	}
-	return 1
-}
-
 // findExhaustedResource reports whether a new session does not fit, and why.
-func (a *admission) findExhaustedResource(class admissionClass) (_ resource, exhausted bool) {
+func (c *capacity) findExhaustedResource(class admissionClass) (resource int, exhausted bool) {
 	if class == childRelay {
-		return resourceDescriptors, float64(a.countSessions()) >= relayDescriptorShare*a.descriptorLimit
+		return resourceDescriptors, float64(c.countSessions()) >= relayDescriptorShare*c.descriptorLimit
 	}
-	for r := range resourceCount {
-		if a.getUtilization(r) >= getRefusalLevel(r, class) {
-			return r, true
-		}
-	}
-	return 0, false
+	return c.FindExhausted(class == resumingViewer)
 }
 
 // checkCapacity returns a CodeOverloaded error if a new session does not fit.
-func (a *admission) checkCapacity(class admissionClass) error {
-	if r, exhausted := a.findExhaustedResource(class); exhausted {
-		return a.recordRefusal(r)
+func (c *capacity) checkCapacity(class admissionClass) error {
+	if r, exhausted := c.findExhaustedResource(class); exhausted {
+		return c.recordRefusal(r)
 	}
 	return nil
 }
 
 // checkStandby is checkCapacity for one of standbyCount standbys, which get the
 // descriptors that sessions leave.
-func (a *admission) checkStandby(standbyCount int64) error {
-	if float64(a.countSessions()+standbyCount) >= viewerDescriptorShare*a.descriptorLimit {
-		return a.recordRefusal(resourceDescriptors)
+func (c *capacity) checkStandby(standbyCount int64) error {
+	if float64(c.countSessions()+standbyCount) >= viewerDescriptorShare*c.descriptorLimit {
+		return c.recordRefusal(resourceDescriptors)
 	}
-	return a.checkCapacity(resumingViewer)
+	return c.checkCapacity(resumingViewer)
 }
 
 // checkThroughput is checkCapacity for a session that resumes after a long pause.
-func (a *admission) checkThroughput(kind Kind) error {
-	for _, r := range [...]resource{resourceCPU, resourceEgress} {
-		if kind == Viewers && a.getUtilization(r) >= 1 {
-			return a.recordRefusal(r)
-		}
+func (c *capacity) checkThroughput(kind Kind) error {
+	if resource, exhausted := c.Meter[:resourceEgress+1].FindExhausted(false); exhausted && kind == Viewers {
+		return c.recordRefusal(resource)
 	}
 	return nil
 }
 
-func (a *admission) recordRefusal(r resource) error {
-	a.refusals[r].Add(1)
-	return protocol.Errorf(protocol.CodeOverloaded, "this node has reached its %v limit; try another", r)
+func (c *capacity) recordRefusal(resource int) error {
+	c.refusals[resource].Add(1)
+	return protocol.Errorf(protocol.CodeOverloaded, "this node has reached its %s limit; try another", c.Meter[resource].Name)
 }
 
-// admitSession counts a session that receives byteRate bytes per second, if it fits.
-func (a *admission) admitSession(kind Kind, subscribe *protocol.Subscribe, byteRate int64) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if err := a.checkCapacity(classifyAdmission(kind, subscribe)); err != nil {
+// admitSession counts a session and reserves byteRate bytes per second for it, if it fits.
+func (c *capacity) admitSession(kind Kind, subscribe *protocol.Subscribe, reservation *utilization.Reservation, byteRate int64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.checkCapacity(classifyAdmission(kind, subscribe)); err != nil {
 		return err
 	}
-	a.sessionCounts[kind].Add(1)
-	a.replaceReservation(0, byteRate)
+	c.sessionCounts[kind].Add(1)
+	c.ledger.SetByteRate(reservation, byteRate, kind == Viewers)
 	return nil
 }
 
-// replaceReservation changes one session's byte rate. A rate of 0 is no reservation.
-func (a *admission) replaceReservation(previous, next int64) {
-	a.reservedRate.Add(next - previous)
-	a.reservationCount.Add(min(next, 1) - min(previous, 1))
-}
-
-// estimateByteRate returns the positive rate of a subscriber that gets every frame.
-// A stream without frames is assumed to be like the mean of the others.
-func (a *admission) estimateByteRate(snapshot *ring.Snapshot) int64 {
-	if snapshot.ByteRate >= 1 {
-		return int64(snapshot.ByteRate)
+// estimateByteRate returns the positive rate that a subscriber needs for every frame. A still
+// picture takes a fraction of the configured bitrate, but can move at any time. A stream
+// that has not started is assumed to be like the mean of the others.
+func (c *capacity) estimateByteRate(stream *Stream) int64 {
+	if byteRate := max(int64(stream.ring.Snapshot().ByteRate), stream.configuredRate.Load()); byteRate > 0 {
+		return byteRate
 	}
-	if count := a.reservationCount.Load(); count > 0 {
-		return max(a.reservedRate.Load()/count, 1)
+	if count, byteRate := c.ledger.GetTotals(); count > 0 {
+		return max(byteRate/count, 1)
 	}
 	return defaultByteRate
 }
@@ -220,7 +198,7 @@ const memoryResetLevel = 0.75
 
 // exceedsMemoryShare reports whether memory is scarce and unsentBytes is more than
 // an equal share of it.
-func (a *admission) exceedsMemoryShare(unsentBytes int64) bool {
-	level := int64(memoryResetLevel * float64(int64(a.config.SocketMemoryMiB)<<20))
-	return a.unsentBytes.Load() > level && unsentBytes*a.countSessions() > level
+func (c *capacity) exceedsMemoryShare(unsentBytes int64) bool {
+	level := int64(memoryResetLevel * float64(int64(c.config.SocketMemoryMiB)<<20))
+	return c.unsentBytes.Load() > level && unsentBytes*c.countSessions() > level
 }

@@ -4,13 +4,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
-	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -27,20 +27,24 @@ func TestFullNodeRefusesViewersButNotRelays(t *testing.T) {
 	})
 }
 
-func TestFullNodeResetsConnectionsThatItCannotAffordToAnswer(t *testing.T) {
+func TestFullNodeResetsViewersThatItCannotAffordToAnswer(t *testing.T) {
 	f := newFixture(t, Config{MaxViewers: 1}, true)
-	acceptedEarlier := f.connect(Viewers)
+	var acceptedEarlier []*testClient
+	for range 100 {
+		acceptedEarlier = append(acceptedEarlier, f.connect(Viewers))
+	}
 	f.subscribe(Viewers, protocol.Subscribe{})
-	f.engine.gate.refusalLimiter.SetBurst(0)
-	if err := acceptedEarlier.Conn.(*tls.Conn).Handshake(); !errors.Is(err, syscall.ECONNRESET) {
-		t.Fatalf("the handshake returned %v; expected a reset", err)
-	}
-	// The reset can arrive before Dial returns.
-	if connection, err := net.Dial("tcp", f.addresses[Viewers]); err == nil {
-		defer connection.Close()
-	}
-	waitForValue(t, "refusals", 2, f.engine.admission.refusals[resourceViewers].Load)
-	requireEqual(t, "key exchanges", f.engine.counters.keyExchanges.Load(), 1)
+	go func() {
+		for t.Context().Err() == nil {
+			f.engine.keyExchanges.RecordRefusal()
+		}
+	}()
+	// The budget refills continuously, so some handshakes may still pass.
+	requireEqual(t, "a viewer is reset", true, slices.ContainsFunc(acceptedEarlier, func(c *testClient) bool {
+		return errors.Is(c.Conn.(*tls.Conn).Handshake(), syscall.ECONNRESET)
+	}))
+	f.subscribe(Relays, protocol.Subscribe{})
+	requireEqual(t, "refusals", f.engine.capacity.refusals[resourceViewers].Load(), 1)
 }
 
 func TestLongPauseReleasesTheReservationAndResumeNeedsANewOne(t *testing.T) {
@@ -60,64 +64,55 @@ func TestLongPauseReleasesTheReservationAndResumeNeedsANewOne(t *testing.T) {
 }
 
 // admitUntilRefused returns how many more viewers fit, and checks which resource ends it.
-func admitUntilRefused(t *testing.T, a *admission, expected resource) (admittedCount int) {
+func admitUntilRefused(t *testing.T, c *capacity, expected int) (admittedCount int) {
 	t.Helper()
 	for ; ; admittedCount++ {
-		if err := a.admitSession(Viewers, &protocol.Subscribe{}, defaultByteRate); err != nil {
-			requireEqual(t, "the error "+err.Error()+" names the resource", strings.Contains(err.Error(), expected.String()), true)
+		if err := c.admitSession(Viewers, &protocol.Subscribe{}, new(utilization.Reservation), defaultByteRate); err != nil {
+			requireEqual(t, "the error "+err.Error()+" names the resource", strings.Contains(err.Error(), c.Meter[expected].Name), true)
 			return admittedCount
 		}
 	}
 }
 
 func TestBurstIsAdmittedUpToEachLimit(t *testing.T) {
-	requireEqual(t, "viewers in 1 Gbit/s", admitUntilRefused(t, newAdmission(Config{MaxEgressMbps: 1000}, 8, 1<<20), resourceEgress), 400)
-	a := newAdmission(Config{}, 8, 1000)
-	requireEqual(t, "viewers in 1,000 descriptors", admitUntilRefused(t, a, resourceDescriptors), 850)
-	requireEqual(t, "spare descriptors", a.countSpareDescriptors(0), 100)
-	testenv.RequireNoError(t, a.admitSession(Relays, &protocol.Subscribe{}, defaultByteRate))
+	requireEqual(t, "viewers in 1 Gbit/s", admitUntilRefused(t, newCapacity(Config{MaxEgressMbps: 1000}, 8, 1<<20), resourceEgress), 400)
+	c := newCapacity(Config{}, 8, 1000)
+	requireEqual(t, "viewers in 1,000 descriptors", admitUntilRefused(t, c, resourceDescriptors), 850)
+	requireEqual(t, "spare descriptors", c.countSpareDescriptors(0), 100)
+	testenv.RequireNoError(t, c.admitSession(Relays, &protocol.Subscribe{}, new(utilization.Reservation), defaultByteRate))
 }
 
 func TestOnlyResumingViewersUseTheCPUHeadroom(t *testing.T) {
-	a := newAdmission(Config{}, 2, 1<<20)
-	admitUntilRefused(t, a, resourceCPU)
-	testenv.RequireNoError(t, a.admitSession(Viewers, &protocol.Subscribe{Paused: true}, defaultByteRate))
+	c := newCapacity(Config{}, 2, 1<<20)
+	admitUntilRefused(t, c, resourceCPU)
+	testenv.RequireNoError(t, c.admitSession(Viewers, &protocol.Subscribe{Paused: true}, new(utilization.Reservation), defaultByteRate))
 	resuming := &protocol.Subscribe{Cursor: protocol.Cursor{FrameID: protocol.FrameID{Epoch: 1, Sequence: 1}}}
-	for a.admitSession(Viewers, resuming, defaultByteRate) == nil {
+	for c.admitSession(Viewers, resuming, new(utilization.Reservation), defaultByteRate) == nil {
 		continue
 	}
-	if utilization := a.getHighestUtilization(); math.Abs(utilization-resumingCPULimit) > 0.001 {
+	if utilization := c.GetUtilization(); math.Abs(utilization-resumingCPULimit) > 0.001 {
 		t.Fatalf("resuming viewers were refused at utilization %.3f; expected %v", utilization, resumingCPULimit)
 	}
 }
 
-// simulateLoad calibrates m on a machine whose costs are costFactor times the nominal ones.
-func simulateLoad(m *cpuModel, duration time.Duration, busyFraction, costFactor float64) {
-	for range duration / calibrationInterval {
-		busyTime := time.Duration(busyFraction * m.coreCount * float64(calibrationInterval))
-		totals := m.lastTotals
-		totals.busyTime += busyTime
-		totals.writeCount += uint64(busyTime.Seconds() / costFactor / writeCost)
-		m.calibrate(m.lastTime+calibrationInterval, m.lastCPUTime+busyTime, totals)
+func TestStillPictureReservesTheConfiguredBitrate(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	for frameSize, expectedKbps := range map[int]int64{500: 2500, 21_000: 5000} {
+		for index := range 1000 {
+			f.appendFrame(getFrameKind(index, 60), frameSize)
+		}
+		requireEqual(t, "reservation in units of 100 kbit/s", f.engine.capacity.estimateByteRate(f.stream)*8/100_000, expectedKbps/100)
 	}
 }
 
-func TestCPULimitFollowsTheMachine(t *testing.T) {
-	nominal, slow := newAdmission(Config{}, 2, 1<<20), newAdmission(Config{}, 2, 1<<20)
-	simulateLoad(&nominal.cpu, time.Minute, 1, 1)
-	simulateLoad(&slow.cpu, time.Minute, 1, 5)
-	ratio := float64(admitUntilRefused(t, nominal, resourceCPU)) / float64(admitUntilRefused(t, slow, resourceCPU))
-	if math.Abs(ratio-5) > 0.1 {
-		t.Fatalf("a machine five times as fast admits %.2f times the viewers", ratio)
-	}
-}
-
-func TestIdleTimeAndSuspensionDoNotChangeTheCPULimit(t *testing.T) {
-	var m cpuModel
-	m.init(2)
-	simulateLoad(&m, time.Minute, 0.05, 10)
-	totals := m.lastTotals
-	totals.busyTime, totals.writeCount = totals.busyTime+10*time.Second, totals.writeCount+1
-	m.calibrate(m.lastTime+5*time.Second, m.lastCPUTime, totals)
-	requireEqual(t, "cost factor", m.getCostFactor(), 1)
+func TestShedViewerIsToldWhileEarlierOnesAndRelaysStay(t *testing.T) {
+	runVariants(t, Config{}, func(_ *testing.T, f *fixture) {
+		earlier, newest, child := f.subscribe(Viewers, protocol.Subscribe{}), f.subscribe(Viewers, protocol.Subscribe{}), f.subscribe(Relays, protocol.Subscribe{})
+		f.engine.capacity.ledger.RevokeNewest(0.1)
+		newest.expectError(protocol.CodeOverloaded, "overloaded")
+		f.waitForCloses(closedShed, 1)
+		f.appendFrame(protocol.Keyframe, 500)
+		earlier.expectFrames(1, 1)
+		child.expectFrames(1, 1)
+	})
 }

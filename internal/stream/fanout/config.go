@@ -47,10 +47,9 @@ type Config struct {
 	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for playing viewers this long, up to 200ms, to save CPU and packets (epoll driver only)."`
 
 	MaxViewers int `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
-	// The egress limit is off by default because a process cannot learn the rate that
-	// its network sustains. Set it wherever the network is scarcer than the CPU. See
-	// journal/admission.md.
-	MaxEgressMbps   int `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0 there is no limit."`
+	// A relay learns its uplink's capacity, so the egress limit is off. Set it where the network
+	// drops the excess without queueing it, or to stay below a billed rate. See journal/node-utilization.md.
+	MaxEgressMbps   int `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0, only the measured capacity of the uplink limits it."`
 	RingMemoryMiB   int `name:"ring-memory-mib" help:"Memory in MiB for the last two seconds of all matches (default: a quarter of the node's memory)."`
 	SocketMemoryMiB int `name:"socket-memory-mib" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset (default: 256, and at most an eighth of the node's memory)."`
 
@@ -89,6 +88,8 @@ type Environment struct {
 	NodeID  string
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// DeviceMbps is the speed of the devices through which subscribers connect, or 0.
+	DeviceMbps int
 }
 
 // Kind says who connects to a listener.

@@ -13,13 +13,16 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
@@ -37,27 +40,32 @@ type driver interface {
 // Engine serves any number of streams on any number of listeners. It is safe for
 // concurrent use.
 type Engine struct {
-	config     Config
-	nodeID     string
-	logger     *slog.Logger
-	driver     driver
-	workspaces []*workspace
-	ringBudget *ring.Budget
-	admission  *admission
-	handshakes handshakePool
-	gate       *keyExchangeGate
-	counters   engineCounters
+	config       Config
+	nodeID       string
+	logger       *slog.Logger
+	driver       driver
+	workspaces   []*workspace
+	ringBudget   *ring.Budget
+	capacity     *capacity
+	handshakes   admission.ConnectionSet
+	keyExchanges *admission.Queue
+	census       socketCensus
+	counters     engineCounters
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
 	standbyStream *Stream
 
 	lastSessionID atomic.Uint64
+	// probePeers holds a change that the monitor has not seen.
+	probePeers atomic.Pointer[[]netip.AddrPort]
+	// overloadedUntil is overloadMemory after the clock reading at which viewers were last shed.
+	overloadedUntil atomic.Int64
 	// drainTime is the clock reading at Drain, or scheduler.Never.
 	drainTime atomic.Int64
 
 	// ctx is cancelled by Close, with mutex held.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// tasks counts listeners, handshakes, sessions and the maintenance goroutine.
+	// tasks counts listeners, handshakes, sessions and the background goroutines.
 	tasks     sync.WaitGroup
 	closeOnce sync.Once
 
@@ -78,10 +86,13 @@ func New(config Config, environment Environment) (*Engine, error) {
 	e := &Engine{
 		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
 		ringBudget: ring.NewBudget(int64(config.RingMemoryMiB) << 20),
-		admission:  newAdmission(config, coreCount, descriptorLimit),
+		capacity:   newCapacity(config, coreCount, descriptorLimit),
 		streams:    map[*Stream]struct{}{},
 	}
-	e.gate = newKeyExchangeGate(coreCount, e.admission, e.getQueueDelay)
+	if config.MaxEgressMbps == 0 {
+		e.capacity.deviceRate = float64(environment.DeviceMbps) * bytesPerMegabit
+	}
+	e.keyExchanges = e.newKeyExchangeQueue(coreCount)
 	e.drainTime.Store(int64(scheduler.Never))
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.standbyStream = e.NewStream("", StreamHooks{})
@@ -97,7 +108,8 @@ func New(config Config, environment Environment) (*Engine, error) {
 			return nil, fmt.Errorf("register the fan-out metrics: %w", err)
 		}
 	}
-	e.tasks.Go(e.runMaintenance)
+	e.tasks.Go(e.runMonitor)
+	e.tasks.Go(e.expireFrames)
 	return e, nil
 }
 
@@ -127,7 +139,7 @@ func (e *Engine) Close() {
 		e.mutex.Lock()
 		e.cancel()
 		e.mutex.Unlock()
-		e.handshakes.close()
+		e.handshakes.EvictBeyond(0)
 		for _, stream := range e.listStreams() {
 			stream.Close()
 		}
@@ -142,7 +154,7 @@ type Stats struct {
 	ViewerCount, RelayCount, StandbyCount int
 	// EgressBytes is the total written to subscribers' sockets.
 	EgressBytes uint64
-	// Utilization is the used fraction of the scarcest resource, the network's estimated limit included.
+	// Utilization is the used fraction of the scarcest resource.
 	Utilization float64
 	// Drops counts the frames not sent, by reason.
 	Drops map[string]uint64
@@ -151,11 +163,11 @@ type Stats struct {
 // Stats returns the current load.
 func (e *Engine) Stats() Stats {
 	stats := Stats{
-		ViewerCount:  int(e.admission.sessionCounts[Viewers].Load()),
-		RelayCount:   int(e.admission.sessionCounts[Relays].Load()),
+		ViewerCount:  int(e.capacity.sessionCounts[Viewers].Load()),
+		RelayCount:   int(e.capacity.sessionCounts[Relays].Load()),
 		StandbyCount: e.standbyStream.SubscriberCount(),
-		EgressBytes:  e.sumWork().byteCount,
-		Utilization:  e.admission.getHighestUtilization(),
+		EgressBytes:  e.sumWork().ByteCount,
+		Utilization:  e.capacity.GetUtilization(),
 		Drops:        map[string]uint64{},
 	}
 	for reason := range scheduler.DropReasonCount {
@@ -164,13 +176,6 @@ func (e *Engine) Stats() Stats {
 		}
 	}
 	return stats
-}
-
-func (e *Engine) getQueueDelay() (longest time.Duration) {
-	for _, w := range e.workspaces {
-		longest = max(longest, time.Duration(w.queueDelay.Load()))
-	}
-	return longest
 }
 
 func (e *Engine) isDraining() bool { return e.drainTime.Load() != int64(scheduler.Never) }
@@ -183,21 +188,10 @@ func (e *Engine) listStreams() []*Stream {
 	return slices.Collect(maps.Keys(e.streams))
 }
 
-func (e *Engine) runMaintenance() {
-	ticker := time.NewTicker(calibrationInterval)
-	defer ticker.Stop()
-	for tickCount := 1; ; tickCount++ {
-		select {
-		case <-e.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		e.admission.cpu.calibrate(clock.Now(), getProcessCPUTime(), e.sumWork())
-		e.checkSaturation()
-		if tickCount%int(ringExpiryInterval/calibrationInterval) == 0 {
-			for _, stream := range e.listStreams() {
-				stream.expireFrames()
-			}
+func (e *Engine) expireFrames() {
+	for wait.Sleep(e.ctx, ringExpiryInterval) == nil {
+		for _, stream := range e.listStreams() {
+			stream.expireFrames()
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (d *epollDriver) addSession(s *session) error {
 	if err := s.socket.enablePolling((*rawsocket.Conn).Detach); err != nil {
 		return err
 	}
-	loopCount := min(int(s.engine.admission.countSessions()/sessionsPerLoopStep)+1, len(d.loops))
+	loopCount := min(int(s.engine.capacity.countSessions()/sessionsPerLoopStep)+1, len(d.loops))
 	target := d.loops[0].table
 	for _, l := range d.loops[1:loopCount] {
 		if l.table.sessionCount.Load() < target.sessionCount.Load() {

@@ -134,12 +134,13 @@ func (e *Engine) findTestStream(subscribe *protocol.Subscribe, _ *protocol.Accep
 }
 
 func (f *fixture) checkTotalsAreZero() {
-	a := f.engine.admission
+	a := f.engine.capacity
+	reservationCount, reservedRate := a.ledger.GetTotals()
 	for name, total := range map[string]int64{
-		"sessions": a.countSessions(), "reservations": a.reservationCount.Load(), "reserved rate": a.reservedRate.Load(),
+		"sessions": a.countSessions(), "reservations": reservationCount, "reserved rate": reservedRate,
 		"unsent bytes": a.unsentBytes.Load(), "ring bytes": f.engine.ringBudget.UsedBytes(),
-		"handshakes": int64(f.engine.handshakes.countPending()), "CPU tokens": int64(len(f.engine.gate.cpuTokens)),
-		"watchers": int64(len(f.stream.watchers)), "viewers": int64(f.stream.audience.viewerCount),
+		"handshakes": int64(f.engine.handshakes.Len()),
+		"watchers":   int64(len(f.stream.watchers)), "viewers": int64(f.stream.audience.viewerCount),
 		"struggling viewers": int64(f.stream.audience.strugglingCount), "standbys": f.engine.standbyStream.subscriberCount.Load(),
 	} {
 		if total != 0 {

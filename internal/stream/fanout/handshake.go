@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"bytes"
-	"container/list"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -14,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
@@ -43,17 +43,17 @@ type handshake struct {
 	io.Writer
 }
 
-func (e *Engine) runHandshake(connection *net.TCPConn, entry *list.Element, config *ListenerConfig) {
+func (e *Engine) runHandshake(connection *net.TCPConn, config *ListenerConfig) {
 	s := newSession(e, config.Kind, connection)
 	h := &handshake{engine: e, config: config, session: s}
 	err := h.negotiate()
-	if err != nil && !errors.Is(err, errRefusedEarly) {
+	if err != nil && !errors.Is(err, admission.ErrReset) {
 		// A reset could overtake the response, so the client closes first.
 		_ = connection.CloseWrite()
 		_ = connection.SetDeadline(time.Now().Add(closeTimeout))
 		_, _ = io.CopyN(io.Discard, connection, maxHandshakeBytes)
 	}
-	if !e.handshakes.remove(entry) && err == nil {
+	if !e.handshakes.Remove(connection) && err == nil {
 		err = net.ErrClosed
 	}
 	if err == nil {
@@ -76,7 +76,7 @@ func (h *handshake) negotiate() error {
 		return err
 	}
 	if h.session.adaptsCongestionControl() {
-		// The handshake pool may close the connection at any time.
+		// An eviction may close the connection at any time.
 		_ = controlDescriptor(socket.Conn, func(int) error {
 			socket.selectInitialAlgorithm(clock.Now())
 			return nil
@@ -96,7 +96,7 @@ func (h *handshake) negotiate() error {
 	err := h.acceptSubscription()
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
 		if refusal.Code == protocol.CodeOverloaded {
-			h.engine.gate.recordWastedHandshake()
+			h.engine.keyExchanges.RecordRefusal()
 		}
 		_ = socket.SetDeadline(time.Now().Add(closeTimeout))
 		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
@@ -106,17 +106,9 @@ func (h *handshake) negotiate() error {
 
 func (h *handshake) exchangeKeys() error {
 	socket := &h.session.socket
-	socket.tls = tls.Server(socket, h.config.TLS)
+	socket.tls = tls.Server(socket.raw, h.config.TLS)
 	h.R, h.Writer = socket.tls, socket.tls
-	if h.config.Kind == Relays {
-		return socket.tls.Handshake() // a relay's failover must not wait behind viewers
-	}
-	gated := &gatedConnection{Conn: socket.Conn, gate: h.engine.gate}
-	socket.Conn = gated
-	err := socket.tls.Handshake()
-	gated.releaseCPU()
-	socket.Conn = gated.Conn
-	return err
+	return socket.tls.Handshake()
 }
 
 func (h *handshake) upgradeToWebSocket() error {

@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,26 +136,14 @@ func TestJoiningViewersShareKeyframeRequests(t *testing.T) {
 
 func TestSilentClientsDoNotBlockHandshakes(t *testing.T) {
 	f := newFixture(t, Config{}, true)
-	for range cap(f.engine.gate.cpuTokens) + 1 {
+	for range len(f.engine.workspaces) + 1 {
 		f.connect(Viewers)
 		_, err := f.connect(Viewers).tcp.Write([]byte{22, 3, 1, 1, 0, 1}) // the start of a ClientHello
 		testenv.RequireNoError(t, err)
 		f.openWebSocket(Viewers)
 	}
 	f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
-	requireEqual(t, "pending handshakes", f.engine.handshakes.countPending(), 3*(cap(f.engine.gate.cpuTokens)+1))
-}
-
-func TestHandshakeWaitsAtTheGateOnce(t *testing.T) {
-	f := newFixture(t, Config{}, true)
-	var waitCount atomic.Int64
-	f.engine.gate.getQueueDelay = func() time.Duration {
-		waitCount.Add(1)
-		return pacingEnd
-	}
-	f.subscribe(Viewers, protocol.Subscribe{})
-	f.subscribe(Relays, protocol.Subscribe{})
-	requireEqual(t, "waits of one viewer and one relay", waitCount.Load(), 1)
+	requireEqual(t, "pending handshakes", f.engine.handshakes.Len(), 3*(len(f.engine.workspaces)+1))
 }
 
 func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {
@@ -166,17 +152,6 @@ func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {
 	beforeUpgrade, beforeSubscribe := f.connect(Viewers), f.openWebSocket(Viewers)
 	beforeSubscribe.expectError(protocol.CodeUnavailable, "handshake timeout")
 	beforeUpgrade.expectEndOfInput()
-}
-
-func TestOldestHandshakeIsEvictedAtTheLimit(t *testing.T) {
-	var pool handshakePool
-	oldest, oldestPeer := net.Pipe()
-	newest, _ := net.Pipe()
-	oldestEntry, newestEntry := pool.add(oldest, 1), pool.add(newest, 1)
-	_, err := oldestPeer.Read(nil)
-	requireEqual(t, "read error", err, io.EOF)
-	requireEqual(t, "oldest is open", pool.remove(oldestEntry), false)
-	requireEqual(t, "newest is open", pool.remove(newestEntry), true)
 }
 
 func TestInvalidConfigurationNamesTheFlag(t *testing.T) {

@@ -2,13 +2,14 @@ package fanout
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"time"
+
+	"tuvalo.example/spectator/internal/node/admission"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -30,8 +31,8 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 	if err := e.selectCongestionControl(listener, config.Kind); err != nil {
 		return err
 	}
-	if config.Kind == Viewers && config.TLS != nil {
-		config.TLS = addGate(config.TLS)
+	if config.Kind == Viewers { // a relay's failover must not wait behind viewers
+		listener, config.TLS = e.keyExchanges.WrapListener(listener), e.keyExchanges.WrapTLS(config.TLS)
 	}
 	if !e.addTask() {
 		return nil
@@ -52,13 +53,13 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 			_ = connection.Close()
 			return fmt.Errorf("listener returned a %T; expected a *net.TCPConn", connection)
 		}
-		if config.Kind == Viewers && e.gate.refuseEarly() {
-			_ = tcpConnection.SetLinger(0)
-			_ = tcpConnection.Close()
-			continue
+		e.handshakes.Add(tcpConnection)
+		limit := min(maxPendingHandshakes, e.capacity.countSpareDescriptors(e.standbyStream.SubscriberCount()))
+		if e.isClosed() {
+			limit = 0
 		}
-		entry := e.handshakes.add(tcpConnection, min(maxPendingHandshakes, e.admission.countSpareDescriptors(e.standbyStream.SubscriberCount())))
-		e.tasks.Go(func() { e.runHandshake(tcpConnection, entry, &config) })
+		e.handshakes.EvictBeyond(limit)
+		e.tasks.Go(func() { e.runHandshake(tcpConnection, &config) })
 	}
 }
 
@@ -92,51 +93,15 @@ func (e *Engine) addTask() bool {
 	return !e.isClosed()
 }
 
-// handshakePool bounds the connections that are not sessions yet.
-type handshakePool struct {
-	mutex       sync.Mutex
-	connections list.List // of net.Conn, oldest first
-	closed      bool
-}
-
-// add registers connection and closes the oldest connections beyond limit.
-func (p *handshakePool) add(connection net.Conn, limit int) *list.Element {
-	p.mutex.Lock()
-	entry := p.connections.PushBack(connection)
-	p.mutex.Unlock()
-	p.evictBeyond(limit)
-	return entry
-}
-
-// remove unregisters entry. It returns false if the pool has closed its connection.
-func (p *handshakePool) remove(entry *list.Element) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.connections.Remove(entry) != nil
-}
-
-func (p *handshakePool) countPending() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.connections.Len()
-}
-
-func (p *handshakePool) close() {
-	p.mutex.Lock()
-	p.closed = true
-	p.mutex.Unlock()
-	p.evictBeyond(0)
-}
-
-func (p *handshakePool) evictBeyond(limit int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.closed {
-		limit = 0
-	}
-	for p.connections.Len() > limit {
-		oldest := p.connections.Front()
-		_ = p.connections.Remove(oldest).(net.Conn).Close()
-		oldest.Value = nil
-	}
+// newKeyExchangeQueue bounds the CPU that viewers' TLS handshakes take from the sessions.
+func (e *Engine) newKeyExchangeQueue(coreCount int) *admission.Queue {
+	return admission.NewQueue(admission.Config{
+		CoreCount: coreCount, MaxLength: maxPendingHandshakes, MaxWait: protocol.MaxFrameAge,
+		RunningWork: admission.RunningWork{GetDelay: e.getQueueDelay, MaxDelay: maxQueueDelay},
+		IsFull:      func() bool { return e.capacity.GetUtilization() >= 1 },
+		OnReset: func() {
+			resource, _ := e.capacity.FindExhausted(false) // resourceCPU if the queue itself is full
+			e.capacity.refusals[resource].Add(1)
+		},
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
 )
@@ -24,10 +25,11 @@ const (
 	closedExpired                        // the kernel held a frame at its deadline
 	closedMemory                         // it was slow while socket memory was scarce
 	closedUnavailable                    // the stream closed, or a resumption did not fit
+	closedShed                           // it was among the newest viewers of an overloaded node
 	closeReasonCount
 )
 
-var closeReasonLabels = [closeReasonCount]string{"peer", "bad_input", "rate_limited", "stalled", "expired", "memory", "unavailable"}
+var closeReasonLabels = [closeReasonCount]string{"peer", "bad_input", "rate_limited", "stalled", "expired", "memory", "unavailable", "shed"}
 
 // handshakeResult says how a handshake ended.
 type handshakeResult uint8
@@ -47,7 +49,7 @@ func classifyHandshake(err error) handshakeResult {
 	switch {
 	case err == nil:
 		return handshakeAccepted
-	case refused || rejected || errors.Is(err, errRefusedEarly):
+	case refused || rejected || errors.Is(err, admission.ErrReset):
 		return handshakeRefused
 	}
 	return handshakeFailed
@@ -107,7 +109,7 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 var (
 	subscribersMetric = describeMetric("subscribers", "Open subscriptions, paused ones included.", "kind")
 	standbysMetric    = describeMetric("standbys", "Idle connections of viewers that watch through another relay.")
-	utilizationMetric = describeMetric("utilization_ratio", "Used fraction of a resource. At 1 new viewers are refused, or for network placed elsewhere.", "resource")
+	utilizationMetric = describeMetric("utilization_ratio", "Used fraction of a resource. At 1 new viewers are refused.", "resource")
 	refusalsMetric    = describeMetric("refusals_total", "Subscribers refused because a resource was exhausted.", "resource")
 	handshakesMetric  = describeMetric("handshakes_total", "Finished handshakes.", "result")
 	pendingMetric     = describeMetric("pending_handshakes", "Connections that have not been accepted or closed yet.")
@@ -118,7 +120,8 @@ var (
 	writesMetric      = describeMetric("writes_total", "Write system calls on subscribers' sockets.")
 	readsMetric       = describeMetric("reads_total", "Read system calls on subscribers' sockets.")
 	queueDelayMetric  = describeMetric("queue_delay_seconds", "Time that viewers at the live edge now wait for their event loop.")
-	saturationsMetric = describeMetric("saturations_total", "Times that many fast viewers were delayed at once.")
+	saturationsMetric = describeMetric("saturations_total", "Times that the node began to shed viewers because its uplink or CPU was overloaded.")
+	uplinkMetric      = describeMetric("uplink_bytes_per_second", "Capacity of the uplink, as learned or as the devices report it. 0 if unknown.")
 	unsentMetric      = describeMetric("unsent_bytes", "Bytes that wait for slow sockets, in the kernel and in the process.")
 	ringMetric        = describeMetric("ring_bytes", "Bytes of frames in all rings.")
 	frameAgeMetric    = describeMetric("frame_age_seconds", "Time from capture until a frame's last byte is written.", "class")
@@ -142,12 +145,13 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	e := c.engine
 	for kind := range kindCount {
-		emitGauge(subscribersMetric, float64(e.admission.sessionCounts[kind].Load()), kind.String())
+		emitGauge(subscribersMetric, float64(e.capacity.sessionCounts[kind].Load()), kind.String())
 	}
-	for r := range resourceCount {
-		emitGauge(utilizationMetric, e.admission.getUtilization(r), r.String())
-		emitCounter(refusalsMetric, e.admission.refusals[r].Load(), r.String())
+	for index, resource := range e.capacity.Meter {
+		emitGauge(utilizationMetric, resource.GetUtilization(), resource.Name)
+		emitCounter(refusalsMetric, e.capacity.refusals[index].Load(), resource.Name)
 	}
+	emitGauge(uplinkMetric, e.capacity.getUplinkRate())
 	emitCounter(saturationsMetric, e.counters.saturations.Load())
 	for result, label := range handshakeResultLabels {
 		emitCounter(handshakesMetric, e.counters.handshakes[result].Load(), label)
@@ -159,14 +163,14 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		emitCounter(dropsMetric, e.counters.drops[reason].Load(), reason.String())
 	}
 	totals := e.sumWork()
-	emitCounter(egressMetric, totals.byteCount)
-	emitCounter(writesMetric, totals.writeCount)
-	emitCounter(readsMetric, totals.readCount)
+	emitCounter(egressMetric, totals.ByteCount)
+	emitCounter(writesMetric, totals.WriteCount)
+	emitCounter(readsMetric, totals.ReadCount)
 	emitCounter(ignoredMetric, e.counters.ignoredKeyframeRequests.Load())
 	emitGauge(standbysMetric, float64(e.standbyStream.SubscriberCount()))
-	emitGauge(pendingMetric, float64(e.handshakes.countPending()))
+	emitGauge(pendingMetric, float64(e.handshakes.Len()))
 	emitGauge(queueDelayMetric, e.getQueueDelay().Seconds())
-	emitGauge(unsentMetric, float64(e.admission.unsentBytes.Load()))
+	emitGauge(unsentMetric, float64(e.capacity.unsentBytes.Load()))
 	emitGauge(ringMetric, float64(e.ringBudget.UsedBytes()))
 	for class := range deliveryClassCount {
 		metrics <- c.mergeFrameAges(class)

@@ -133,7 +133,7 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 	wasBacklogged := q.unsentBytes > 0
 	expectedBytes := q.transmittedBytes + min(q.unsentBytes, int64((now-q.measureTime).Seconds()*snapshot.ByteRate))
 	s.measureSendQueue(now)
-	if s.kind == Viewers && wasBacklogged && q.transmittedBytes < expectedBytes && s.engine.admission.exceedsMemoryShare(q.unsentBytes) {
+	if s.kind == Viewers && wasBacklogged && q.transmittedBytes < expectedBytes && s.engine.capacity.exceedsMemoryShare(q.unsentBytes) {
 		s.closeSocket(closedMemory)
 	}
 }
@@ -154,7 +154,7 @@ func (s *session) measureSendQueue(now time.Duration) {
 
 func (s *session) setUnsentBytes(byteCount int64) {
 	if change := byteCount - s.sendQueue.unsentBytes; change != 0 {
-		s.engine.admission.unsentBytes.Add(change)
+		s.engine.capacity.unsentBytes.Add(change)
 		s.sendQueue.unsentBytes = byteCount
 	}
 }

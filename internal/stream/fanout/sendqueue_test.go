@@ -127,7 +127,7 @@ func TestMemoryBudgetResetsOnlySocketsThatDoNotDrain(t *testing.T) {
 	requireEqual(t, "resets at the first measurement", pollSessions(), 0)
 	f.sendSubscribe(Viewers, protocol.Subscribe{}).expectError(protocol.CodeOverloaded, "socket_memory")
 	pollSessions()
-	closedCount, utilization := pollSessions(), f.engine.admission.getUtilization(resourceMemory)
+	closedCount, utilization := pollSessions(), f.engine.capacity.Meter[resourceMemory].GetUtilization()
 	if closedCount == 30 || utilization > memoryResetLevel || fast.phase == phaseClosed {
 		t.Fatalf("%d of 30 slow sockets were reset, leaving utilization %.2f and the fast one in phase %d", closedCount, utilization, fast.phase)
 	}

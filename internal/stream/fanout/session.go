@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
 )
@@ -75,12 +76,12 @@ type session struct {
 	decoder             wsframe.Decoder
 	inputLimiter        rate.Limiter
 	nextKeyframeRequest time.Duration
-	// drops, audience, delay and reservedRate are the session's part of the engine's totals.
-	drops        scheduler.DropCounts
-	audience     audienceShare
-	delay        delaySample
-	reservedRate int64
-	closeReason  closeReason
+	// drops, audience, reservation and uplinkBytes are the session's part of the engine's totals.
+	drops       scheduler.DropCounts
+	audience    audienceShare
+	reservation utilization.Reservation
+	uplinkBytes int64
+	closeReason closeReason
 }
 
 func newSession(engine *Engine, kind Kind, connection net.Conn) *session {
@@ -109,7 +110,7 @@ func (s *session) adaptsCongestionControl() bool {
 func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request *protocol.Subscribe, accept *protocol.Accept, roundTrip time.Duration) error {
 	// Checked before Admit too, so that a refused viewer starts no upstream subscription.
 	class := classifyAdmission(s.kind, request)
-	if err := s.engine.admission.checkCapacity(class); err != nil {
+	if err := s.engine.capacity.checkCapacity(class); err != nil {
 		return err
 	}
 	stream, err := listener.Admit(request, accept)
@@ -123,13 +124,13 @@ func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request
 }
 
 func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.Subscribe, handshakeRoundTrip time.Duration) error {
-	byteRate := s.engine.admission.estimateByteRate(stream.ring.Snapshot())
-	if err := s.engine.admission.admitSession(s.kind, subscribe, byteRate); err != nil {
+	byteRate := s.engine.capacity.estimateByteRate(stream)
+	if err := s.engine.capacity.admitSession(s.kind, subscribe, &s.reservation, byteRate); err != nil {
 		return err
 	}
 	s.engine.tasks.Add(1)
 	stream.subscriberCount.Add(1)
-	s.stream, s.reservedRate, s.id = stream, byteRate, s.engine.lastSessionID.Add(1)
+	s.stream, s.id = stream, s.engine.lastSessionID.Add(1)
 	s.subscriber = new(scheduler.Subscriber)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
@@ -149,7 +150,6 @@ func (s *session) enterPhase(now time.Duration, next phase) {
 	s.phase, s.phaseTime, s.nextStatusTime = next, now, now+statusInterval
 	s.class = s.classifyDelivery(now, protocol.LevelFull)
 	s.setAudienceShare(scheduler.Status{})
-	s.removeDelaySample()
 }
 
 // run reads the session's input and writes what is due, with at most one system
@@ -158,8 +158,12 @@ func (s *session) enterPhase(now time.Duration, next phase) {
 func (s *session) run(now time.Duration, w *workspace, events readiness) {
 	s.ready |= events
 	s.socket.beginRun(w)
+	defer s.countUplinkBytes(now, s.socket.writtenBytes)
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
 	s.enforceFrameDeadline(now)
+	if s.phase <= phasePaused && s.reservation.IsRevoked() {
+		s.shed(now)
+	}
 	if s.phase != phaseClosed && s.socket.isBlocked() && events&writable != 0 {
 		s.handleWriteResult(s.socket.flushOutput())
 	}
@@ -234,11 +238,10 @@ func (s *session) closeSocket(reason closeReason) {
 func (s *session) finish() {
 	s.publishDrops()
 	s.setAudienceShare(scheduler.Status{})
-	s.removeDelaySample()
 	s.setReservedRate(0)
 	s.engine.counters.closes[s.closeReason].Add(1)
 	if s.standby == nil {
-		s.engine.admission.sessionCounts[s.kind].Add(-1)
+		s.engine.capacity.sessionCounts[s.kind].Add(-1)
 	}
 	s.stream.subscriberCount.Add(-1)
 	s.engine.tasks.Done()

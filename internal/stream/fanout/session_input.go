@@ -153,11 +153,11 @@ func (s *session) answerPing(ping *protocol.Ping) {
 }
 
 func (s *session) resumeDelivery(now time.Duration, cursor protocol.Cursor) error {
-	if s.reservedRate == 0 {
-		if err := s.engine.admission.checkThroughput(s.kind); err != nil {
+	if s.reservation.GetByteRate() == 0 {
+		if err := s.engine.capacity.checkThroughput(s.kind); err != nil {
 			return err
 		}
-		s.setReservedRate(s.engine.admission.estimateByteRate(s.stream.ring.Snapshot()))
+		s.setReservedRate(s.engine.capacity.estimateByteRate(s.stream))
 	}
 	s.subscriber.Resume(now, cursor)
 	s.sentEnd = false

@@ -137,9 +137,5 @@ func (s *session) getSourceState(now time.Duration, status *streamStatus) protoc
 	if status.ended {
 		return protocol.StateHealthy
 	}
-	if s.kind == Viewers && s.phase == phasePaused && s.engine.admission.saturation.isSaturated.Load() {
-		// The viewer has another connection, or needs no frames now.
-		return protocol.StateStarved
-	}
 	return status.state
 }

@@ -46,13 +46,15 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		s.socket.adaptAlgorithm(now)
 	}
 	s.publishDrops()
+	if s.audience.strugglingCount == 0 && s.engine.wasOverloaded(now) {
+		status.Struggling = false // the node slowed it, not its own link
+	}
 	s.setAudienceShare(status)
-	s.sampleDelay(now)
-	byteRate := s.engine.admission.estimateByteRate(snapshot)
+	byteRate := s.engine.capacity.estimateByteRate(s.stream)
 	if status.Struggling && status.RateKbps > 0 {
 		byteRate = min(byteRate, int64(status.RateKbps)*ring.BytesPerKilobit)
 	}
-	if change := byteRate - s.reservedRate; max(change, -change) > s.reservedRate/rateChangeDivisor {
+	if reserved := s.reservation.GetByteRate(); max(byteRate-reserved, reserved-byteRate) > reserved/rateChangeDivisor {
 		s.setReservedRate(byteRate)
 	}
 }
@@ -93,6 +95,5 @@ func (s *session) setAudienceShare(status scheduler.Status) {
 }
 
 func (s *session) setReservedRate(byteRate int64) {
-	s.engine.admission.replaceReservation(s.reservedRate, byteRate)
-	s.reservedRate = byteRate
+	s.engine.capacity.ledger.SetByteRate(&s.reservation, byteRate, s.kind == Viewers)
 }

@@ -9,7 +9,6 @@ import (
 	"math"
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -134,10 +133,4 @@ func getDescriptorLimit() (int, error) {
 		return 0, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
 	return int(min(limit.Cur, math.MaxInt32)), nil
-}
-
-func getProcessCPUTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -41,6 +41,8 @@ func (*socket) pollLoss(time.Duration) (minRoundTrip time.Duration, hasLoss bool
 
 func (*socket) getMinRoundTrip() time.Duration { return 0 }
 
+func (*socket) getExcessRoundTrip(time.Duration) time.Duration { return 0 }
+
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")
 }

@@ -42,9 +42,18 @@ func (s *socket) countUnsentBytes(now time.Duration) (unsent, unacknowledged int
 	return min(int(s.tcp.unsentBytes), unacknowledged), unacknowledged, nil
 }
 
+// getExcessRoundTrip returns the time that the bytes in flight spend in queues. It must
+// follow countUnsentBytes with the same now.
+func (s *socket) getExcessRoundTrip(now time.Duration) time.Duration {
+	if s.tcp.readTime != now {
+		return 0 // nothing is in flight
+	}
+	return s.tcp.roundTrip - s.tcp.minRoundTrip
+}
+
 // tcpState is the part of TCP_INFO that a session uses. A write discards it.
 type tcpState struct {
-	readTime, minRoundTrip time.Duration
+	readTime, minRoundTrip, roundTrip time.Duration
 	// lossCount counts the retransmissions that were not reported as spurious.
 	sentSegmentCount, lossCount, unsentBytes uint32
 	// isRecovering is true while a segment counts as lost, and hasHole if the peer has a later one.
@@ -53,7 +62,7 @@ type tcpState struct {
 
 func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
 	return tcpState{
-		readTime: now, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		readTime: now, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		sentSegmentCount: info.Data_segs_out, lossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 		unsentBytes: info.Notsent_bytes, isRecovering: info.Lost > 0, hasHole: info.Lost > 0 && info.Sacked > 0,
 	}

@@ -32,7 +32,7 @@ func (s *session) startStandby(now time.Duration, request *standby) error {
 
 // checkStandbyCapacity returns an error unless the node could take over the viewer now.
 func (e *Engine) checkStandbyCapacity() error {
-	return e.admission.checkStandby(e.standbyStream.subscriberCount.Load())
+	return e.capacity.checkStandby(e.standbyStream.subscriberCount.Load())
 }
 
 // maintainStandby is the counterpart of produceOutput.

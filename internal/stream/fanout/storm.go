@@ -18,7 +18,7 @@ const (
 )
 
 func (e *Engine) isInStorm() bool {
-	return e.handshakes.countPending() > stormHandshakesPerCore*len(e.workspaces)
+	return e.handshakes.Len() > stormHandshakesPerCore*len(e.workspaces)
 }
 
 // catchUpPacer gives the CPU to the resuming viewers that need it most. During a storm,

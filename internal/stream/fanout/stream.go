@@ -62,6 +62,8 @@ type Stream struct {
 
 	nextJoinRequestTime atomic.Int64
 	subscriberCount     atomic.Int64
+	// configuredRate is the latest epoch's bitrate in bytes per second, or 0.
+	configuredRate atomic.Int64
 
 	audienceMutex sync.Mutex
 	audience      audienceShare
@@ -91,6 +93,7 @@ func (s *Stream) SetConfig(config protocol.StreamConfig) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.ring.SetConfig(config)
+	s.configuredRate.Store(int64(config.BitrateKbps) * ring.BytesPerKilobit)
 }
 
 // Append copies frame, whose CaptureTime is on the local clock, into the ring. It

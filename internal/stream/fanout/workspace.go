@@ -21,6 +21,8 @@ type workspace struct {
 	pong      protocol.Pong
 
 	readCount, writeCount, byteCount atomic.Uint64
+	// uplinkBytes is the part of byteCount that has left the sockets.
+	uplinkBytes atomic.Int64
 	// busyTime is the wall time spent running sessions, in nanoseconds.
 	busyTime atomic.Int64
 	// queueDelay is how long live viewers now wait for their loop, in nanoseconds.

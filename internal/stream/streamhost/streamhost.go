@@ -4,6 +4,7 @@ package streamhost
 
 import (
 	"context"
+	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/stream/fanout"
 	"tuvalo.example/spectator/protocol"
 )
@@ -59,8 +61,11 @@ type entry[M Match] struct {
 
 // New returns a host that closes a match after lingerPeriod without use.
 func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod time.Duration, createMatch func(key cluster.MatchKey) M) (*Host[M], error) {
-	engine, err := fanout.New(config,
-		fanout.Environment{NodeID: nodeRuntime.Self.ID, Logger: nodeRuntime.Logger, Metrics: nodeRuntime.Metrics})
+	environment := fanout.Environment{NodeID: nodeRuntime.Self.ID, Logger: nodeRuntime.Logger, Metrics: nodeRuntime.Metrics}
+	if !nodeRuntime.PublicListener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		environment.DeviceMbps = utilization.ReadDeviceMbps()
+	}
+	engine, err := fanout.New(config, environment)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +109,7 @@ func (h *Host[M]) Supervise(ctx context.Context, interval time.Duration, maintai
 	defer h.closeMatches(func(*entry[M]) bool { return true })
 	h.Membership.SetLoadSource(h.getLoad)
 	h.SetReadiness(h.checkReadiness)
+	go h.followProbePeers(ctx)
 
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node/admission"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestOnlyDeprioritizedRequestsAreRefused(t *testing.T) {
+	turnBegan, release := make(chan struct{}, GetLimits().CoreCount), make(chan struct{})
+	s := testenv.Must(newCoordinator(t, func(*Config) {}))(t).NewPublicServer(admission.RunningWork{
+		MaxDelay: time.Second,
+		GetDelay: func() time.Duration {
+			turnBegan <- struct{}{}
+			<-release
+			return 0
+		},
+	})
+	mux, handler := http.NewServeMux(), NewProbeHandler(func() error { return nil })
+	mux.Handle("/grant", handler)
+	mux.Handle("/join", s.Deprioritize(handler))
+	go func() { _ = s.Serve(t.Context(), mux) }()
+	callPath := func(path string) error {
+		return httpapi.CallJSON(t.Context(), httpapi.NewClient(nil), http.MethodGet, s.runtime.Self.PublicURL+path, nil, nil)
+	}
+	for range cap(turnBegan) {
+		go s.queue.WaitForTurn(admission.PriorityRequest)
+		<-turnBegan
+	}
+	testenv.RequireNoError(t, callPath("/grant"))
+	testenv.RequireCode(t, callPath("/join"), protocol.CodeOverloaded)
+	close(release)
+	testenv.RequireNoError(t, callPath("/join"))
+}

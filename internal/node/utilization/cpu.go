@@ -1,0 +1,113 @@
+package utilization
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/node/stall"
+)
+
+// Nominal CPU costs in seconds, measured over TLS on loopback. See journal/node-utilization.md.
+const (
+	writeCost     = 10e-6
+	readCost      = 4e-6
+	byteCost      = 0.4e-9
+	handshakeCost = 600e-6
+
+	// A session on a full node makes this many system calls per second. At 30 frames
+	// per second, fewer writes would delay frames by more than 100 ms.
+	fullLoadWriteRate = 11
+	fullLoadReadRate  = 4
+)
+
+const (
+	// CPUSampleInterval is the time between two calls of CPUModel.Update.
+	CPUSampleInterval = 250 * time.Millisecond
+	// cpuSampleWeight gives the averages a time constant of about a second.
+	cpuSampleWeight = 0.25
+	// A measurement counts in full from trustedShare of the cores. Below that, it is
+	// increasingly made of wake-ups that a full node does not have.
+	trustedShare = 0.5
+	// minNominalShare is the least work over which unexplained CPU time is spread.
+	minNominalShare = 0.05
+)
+
+// Work counts what a node has done since it started.
+type Work struct {
+	ReadCount, WriteCount, ByteCount, HandshakeCount uint64
+	// BusyTime is the wall time spent on it, which exceeds the CPU time if others take the cores.
+	BusyTime time.Duration
+}
+
+// CPUModel predicts the share of the cores that a set of sessions needs with frames batched as
+// far as latency allows. Busy time cannot serve: it nears 100% at 60% of the capacity, and stays
+// there while writes grow. One goroutine calls Update, and any may call GetUtilization.
+type CPUModel struct {
+	coreCount float64
+	// costFactor is the ratio of this machine's and network's costs to the nominal ones.
+	costFactor atomicFloat
+	// demandLimit is fullDemand with its growth since fullAt, or 0.
+	demandLimit atomicFloat
+
+	stall     stall.Detector
+	lastTimes CPUTimes
+	lastWork  Work
+	// measuredShare is the share of the cores that the recent work would have taken at full
+	// batching, and nominalShare is the same at nominal costs.
+	measuredShare, nominalShare float64
+	// fullDemand is the nominal share at which the node was last full. Costs vary from second
+	// to second, and a node that admitted in each cheap second would be overloaded in the others.
+	fullDemand float64
+	fullAt     time.Duration
+}
+
+// NewCPUModel returns a model with nominal costs. start is the reading before any work.
+func NewCPUModel(coreCount int, start CPUTimes) *CPUModel {
+	m := &CPUModel{coreCount: float64(coreCount), lastTimes: start}
+	m.costFactor.store(1)
+	return m
+}
+
+// GetUtilization returns the share for sessionCount sessions that receive byteRate bytes per second in total.
+func (m *CPUModel) GetUtilization(sessionCount, byteRate int64) float64 {
+	demand := m.getDemand(sessionCount, byteRate)
+	return max(demand*m.costFactor.load(), min(GetRatio(demand, m.demandLimit.load()), 1))
+}
+
+// getDemand is GetUtilization at nominal costs.
+func (m *CPUModel) getDemand(sessionCount, byteRate int64) float64 {
+	count := float64(sessionCount)
+	return getNominalSeconds(count*fullLoadWriteRate, count*fullLoadReadRate, float64(byteRate)) / m.coreCount
+}
+
+func getNominalSeconds(writeCount, readCount, byteCount float64) float64 {
+	return writeCount*writeCost + readCount*readCost + byteCount*byteCost
+}
+
+// Update compares the time spent since the last call with the work done for the
+// sessions. It assumes that batching saves only the system calls, because the kernel's work
+// for packets and acknowledgements follows the bytes.
+func (m *CPUModel) Update(times CPUTimes, work Work, sessionCount, byteRate int64) {
+	lastTimes, last := m.lastTimes, m.lastWork
+	m.lastTimes, m.lastWork = times, work
+	// A stall appears in the BusyTime of this interval or of the next.
+	if m.stall.Observe(times.ReadAt, lastTimes.ReadAt+CPUSampleInterval); m.stall.ExtendDeadline(lastTimes.ReadAt) > lastTimes.ReadAt {
+		return
+	}
+	available := (times.ReadAt - lastTimes.ReadAt).Seconds() * m.coreCount
+	spent := min(max(times.GetSpentSince(lastTimes), work.BusyTime-last.BusyTime).Seconds(), available)
+	writeCount := float64(work.WriteCount - last.WriteCount)
+	batchedCount := min(writeCount, float64(sessionCount)*fullLoadWriteRate*available/m.coreCount)
+	nominal := getNominalSeconds(batchedCount, float64(work.ReadCount-last.ReadCount), float64(work.ByteCount-last.ByteCount))
+	avoidable := (writeCount-batchedCount)*writeCost + float64(work.HandshakeCount-last.HandshakeCount)*handshakeCost
+	if total := nominal + avoidable; spent < total {
+		avoidable *= spent / total // the machine is faster than the nominal one
+	}
+	m.measuredShare += cpuSampleWeight * (GetRatio(spent-avoidable, available) - m.measuredShare)
+	m.nominalShare += cpuSampleWeight * (GetRatio(nominal, available) - m.nominalShare)
+	unexplainedShare := (m.measuredShare - m.nominalShare) * min(m.measuredShare/trustedShare, 1)
+	m.costFactor.store(1 + unexplainedShare/max(m.nominalShare, minNominalShare))
+	if demand := m.getDemand(sessionCount, byteRate); demand*m.costFactor.load() >= 1 {
+		m.fullDemand, m.fullAt = demand, times.ReadAt
+	}
+	m.demandLimit.store(relaxLimit(m.fullDemand, times.ReadAt-m.fullAt))
+}

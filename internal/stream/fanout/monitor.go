@@ -1,0 +1,126 @@
+package fanout
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/utilization"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxQueueDelay is the wait for a loop that is just short of the silence at which viewers fail over.
+	maxQueueDelay = 240 * time.Millisecond
+	// The loops have a lasting queue if viewers wait for maxQueueDelay in half of
+	// queueSampleCount samples, which span more than the catch-up after a failover.
+	queueSampleCount = int(4 * time.Second / utilization.ProbeInterval)
+	// overloadMemory is how long viewers still look slow after the node has slowed them.
+	overloadMemory = 2 * protocol.MaxFrameAge
+)
+
+// socketCensus counts the sockets that are inspected while uplinkDelay is not 0.
+type socketCensus struct{ uplinkDelay, totalCount, delayedCount atomic.Int64 }
+
+// SetProbePeers sets the TCP listeners on other hosts through which the engine measures its uplink.
+func (e *Engine) SetProbePeers(peers []netip.AddrPort) { e.probePeers.Store(&peers) }
+
+// runMonitor feeds the models of the node's resources, and sheds what they cannot carry.
+func (e *Engine) runMonitor() {
+	var prober utilization.Prober
+	defer prober.Close()
+	c := e.capacity
+	for cpuSampledAt, interval := clock.Now(), utilization.CPUSampleInterval; wait.Sleep(e.ctx, interval) == nil; {
+		now := clock.Now()
+		if peers := e.probePeers.Swap(nil); peers != nil {
+			prober.SetPeers(*peers)
+		}
+		if interval = utilization.CPUSampleInterval; c.sessionCounts[Viewers].Load() > 0 {
+			interval = utilization.ProbeInterval
+			prober.Send(e.beginUplinkSample(now))
+		}
+		prober.Collect(now, c.uplink.AddSample)
+		e.census.uplinkDelay.Store(int64(prober.GetQueueDelay(now)))
+		c.uplink.Advance(now)
+		c.queueDelay.AddSample(e.getQueueDelay())
+		if now-cpuSampledAt >= utilization.CPUSampleInterval {
+			sessionCount, byteRate := c.ledger.GetTotals()
+			c.cpu.Update(utilization.ReadCPUTimes(len(e.workspaces)), e.sumWork(), sessionCount, byteRate)
+			cpuSampledAt = now
+		}
+		e.shedExcess(now)
+	}
+}
+
+func (e *Engine) beginUplinkSample(now time.Duration) utilization.UplinkSample {
+	sample := utilization.UplinkSample{SentAt: now, SocketCount: e.census.totalCount.Swap(0), DelayedSocketCount: e.census.delayedCount.Swap(0)}
+	for _, w := range e.workspaces {
+		sample.SentBytes += w.uplinkBytes.Load()
+	}
+	return sample
+}
+
+func (e *Engine) shedExcess(now time.Duration) {
+	index, share := e.capacity.FindOverloaded()
+	if share == 0 {
+		return
+	}
+	wasOverloaded, shedCount := e.wasOverloaded(now), e.capacity.ledger.RevokeNewest(share)
+	if e.overloadedUntil.Store(int64(now + overloadMemory)); !wasOverloaded {
+		e.counters.saturations.Add(1)
+		e.logger.Warn("a resource is overloaded; shedding the newest viewers", "resource", e.capacity.Meter[index].Name,
+			"viewer_count", shedCount, "uplink_mbps", int(e.capacity.getUplinkRate()/bytesPerMegabit))
+	}
+}
+
+func (e *Engine) wasOverloaded(now time.Duration) bool { return int64(now) < e.overloadedUntil.Load() }
+
+func (e *Engine) sumWork() (work utilization.Work) {
+	for _, w := range e.workspaces {
+		work.ReadCount += w.readCount.Load()
+		work.WriteCount += w.writeCount.Load()
+		work.ByteCount += w.byteCount.Load()
+		work.BusyTime += time.Duration(w.busyTime.Load())
+	}
+	work.HandshakeCount = e.counters.keyExchanges.Load()
+	return work
+}
+
+func (e *Engine) getQueueDelay() (longest time.Duration) {
+	for _, w := range e.workspaces {
+		longest = max(longest, time.Duration(w.queueDelay.Load()))
+	}
+	return longest
+}
+
+// countUplinkBytes follows a run, before which the kernel had accepted earlierBytes. While the
+// uplink has a queue, much of what is written stays in the socket, so the kernel is asked.
+func (s *session) countUplinkBytes(now time.Duration, earlierBytes int64) {
+	sentBytes := s.socket.writtenBytes + int64(s.socket.backlogBytes) - s.sendQueue.unsentBytes
+	if delay := time.Duration(s.engine.census.uplinkDelay.Load()); delay > 0 && s.phase == phasePlaying {
+		s.measureSendQueue(now)
+		sentBytes = s.sendQueue.transmittedBytes
+		s.engine.census.totalCount.Add(1)
+		// The kernel's average round trip follows a new queue slowly.
+		if sentBytes < earlierBytes || s.socket.getExcessRoundTrip(now) >= delay/4 {
+			s.engine.census.delayedCount.Add(1)
+		}
+	}
+	if s.phase != phaseClosed {
+		s.socket.workspace.uplinkBytes.Add(sentBytes - s.uplinkBytes)
+		s.uplinkBytes = sentBytes
+	}
+}
+
+// shed ends the session. A viewer that has been watching resumes elsewhere, as after a crash,
+// so a reset spares it the wait for its queued frames, and the uplink their bytes.
+func (s *session) shed(now time.Duration) {
+	if s.measureSendQueue(now); s.sendQueue.unsentBytes > 0 && now-s.phaseTime >= protocol.MaxFrameAge {
+		s.closeSocket(closedShed)
+	}
+	if s.phase != phaseClosed {
+		s.closeWithError(now, closedShed, protocol.Errorf(protocol.CodeOverloaded, "node %s is overloaded; try another", s.engine.nodeID))
+	}
+}
