@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,9 +17,11 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// frameQueueSize is small so that a slow reader stops acknowledgements, and the
-// relay sends it fewer frames.
-const frameQueueSize = 8
+// maxUnreadAge bounds the frames that wait for ReadFrame. Relays send few frames without
+// acknowledgements, but each new connection would add some.
+const maxUnreadAge = 10 * time.Second
+
+var errReaderStalled = errors.New("the caller has stopped reading frames")
 
 // ErrClosed is returned by a Viewer or Publisher after Close.
 var ErrClosed = errors.New("closed by the caller")
@@ -47,20 +50,34 @@ type ViewerStatus struct {
 	Relay           string
 	ConnectionCount int
 	Level           protocol.DeliveryLevel
-	// LastError is set while every candidate relay fails.
+	// IsFull is true while the service has no room for the viewer, which keeps trying.
+	IsFull bool
+	// LastError is set while the viewer has no working connection after a failure.
 	LastError error
 }
 
 // Viewer receives one live match. It moves between relays by itself.
 type Viewer struct {
-	driver *transport.Driver
-	frames chan Frame
+	driver  *transport.Driver
+	session *subscription.Session // guarded by driver
 	// lifetime ends with the reason why no more frames will arrive.
 	lifetime context.Context //nolint:containedctx // the viewer's own lifetime, not a caller's
 	stop     context.CancelCauseFunc
 
-	statusMutex sync.Mutex
-	status      ViewerStatus
+	frameArrived chan struct{}
+
+	mutex  sync.Mutex // guards the remaining fields; taken after the driver's lock
+	status ViewerStatus
+	queue  []queuedFrame
+	// receivedBytes counts the chunk messages of all connections.
+	receivedBytes uint64
+}
+
+type queuedFrame struct {
+	Frame
+	arrivedAt time.Duration
+	// endOffset is Viewer.receivedBytes after the frame's last chunk.
+	endOffset uint64
 }
 
 // Watch starts watching match. ctx bounds only this call.
@@ -74,12 +91,15 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{driver: transport.NewDriver(c.options.TLS), frames: make(chan Frame, frameQueueSize)}
+	v := &Viewer{driver: transport.NewDriver(c.options.TLS), frameArrived: make(chan struct{}, 1)}
 	v.lifetime, v.stop = context.WithCancelCause(context.WithoutCancel(ctx))
-	context.AfterFunc(v.lifetime, v.driver.Stop)
+	context.AfterFunc(v.lifetime, func() {
+		v.Status() // keeps the last one
+		v.driver.Stop()
+	})
 
 	handler := &viewerHandler{Viewer: v, refresher: newRefresher()}
-	config := subscription.Config{Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Seed: rand.Uint64()}
+	config := subscription.Config{Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, DefersAcks: true, Seed: rand.Uint64()}
 	handler.session = subscription.New(config, v.driver, handler)
 	handler.session.SetToken(token)
 	v.driver.Start(handler.session)
@@ -91,26 +111,68 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 // ReadFrame returns the next frame, whose timestamp exceeds the previous one's and
 // whose reference was returned earlier. It returns io.EOF at the end of the match.
 func (v *Viewer) ReadFrame(ctx context.Context) (Frame, error) {
-	var frame Frame
-	select {
-	case frame = <-v.frames:
-	case <-ctx.Done():
-		return Frame{}, ctx.Err()
-	case <-v.lifetime.Done():
-		select {
-		case frame = <-v.frames:
-		default:
+	for {
+		hasEnded := v.lifetime.Err() != nil
+		if frame, ok := v.takeFrame(); ok {
+			frame.Stale = time.Since(frame.CapturedAt) > protocol.MaxFrameAge
+			return frame, nil
+		} else if hasEnded {
 			return Frame{}, context.Cause(v.lifetime)
 		}
+		select {
+		case <-v.frameArrived:
+		case <-v.lifetime.Done():
+		case <-ctx.Done():
+			return Frame{}, ctx.Err()
+		}
 	}
-	frame.Stale = time.Since(frame.CapturedAt) > protocol.MaxFrameAge
-	return frame, nil
+}
+
+// takeFrame acknowledges the frame that it returns, so that the relay takes a slow reader
+// for a slow link and sends it fewer frames.
+func (v *Viewer) takeFrame() (_ Frame, ok bool) {
+	v.mutex.Lock()
+	if len(v.queue) == 0 {
+		v.mutex.Unlock()
+		return Frame{}, false
+	}
+	next := v.queue[0]
+	if v.queue = slices.Delete(v.queue, 0, 1); len(v.queue) > 0 {
+		v.signalFrame() // for a concurrent reader
+	}
+	v.mutex.Unlock()
+	v.driver.Do(func(now time.Duration) {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		unreadBytes := v.receivedBytes - next.endOffset
+		if len(v.queue) == 0 {
+			unreadBytes = 0 // the chunks of an incomplete frame wait for no reader
+		}
+		v.session.MarkConsumed(now, unreadBytes)
+	})
+	return next.Frame, true
+}
+
+func (v *Viewer) signalFrame() {
+	select {
+	case v.frameArrived <- struct{}{}:
+	default:
+	}
 }
 
 // Status returns the state of the connection.
 func (v *Viewer) Status() ViewerStatus {
-	v.statusMutex.Lock()
-	defer v.statusMutex.Unlock()
+	v.driver.Do(func(time.Duration) {
+		current := v.session.Status()
+		if current.Connected {
+			current.LastError = nil
+		}
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.status.Level, v.status.IsFull, v.status.LastError = current.Level, current.IsFull, current.LastError
+	})
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	return v.status
 }
 
@@ -120,7 +182,6 @@ func (v *Viewer) Close() { v.stop(ErrClosed) }
 // viewerHandler is the part of a Viewer that runs under its driver's lock.
 type viewerHandler struct {
 	*Viewer
-	session   *subscription.Session
 	refresher refresher
 	assembler protocol.Assembler
 	cursor    protocol.Cursor
@@ -149,19 +210,22 @@ func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) strin
 	return token
 }
 
-func (h *viewerHandler) updateStatus(update func(*ViewerStatus)) {
-	h.statusMutex.Lock()
-	defer h.statusMutex.Unlock()
-	update(&h.status)
-}
-
 func (h *viewerHandler) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {
-	h.updateStatus(func(status *ViewerStatus) {
-		*status = ViewerStatus{Relay: endpoint.Node, ConnectionCount: status.ConnectionCount + 1, Level: protocol.LevelFull}
-	})
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.status.Relay = endpoint.Node
+	h.status.ConnectionCount++
 }
 
-func (h *viewerHandler) HandleChunk(_ time.Duration, chunk *protocol.Chunk) error {
+func (h *viewerHandler) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.receivedBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
+	if len(h.queue) == 0 {
+		h.session.MarkConsumed(now, 0)
+	} else if now > h.queue[0].arrivedAt+maxUnreadAge {
+		return errReaderStalled
+	}
 	frame, complete, err := h.assembler.Add(chunk)
 	if !complete {
 		return err
@@ -171,26 +235,20 @@ func (h *viewerHandler) HandleChunk(_ time.Duration, chunk *protocol.Chunk) erro
 	}
 	h.cursor.Advance(&frame.FrameHeader)
 	frame.Payload = bytes.Clone(frame.Payload)
-	select {
-	case h.frames <- Frame{Frame: frame, Config: h.config, CapturedAt: clock.ToTime(frame.CaptureTime)}:
-	case <-h.lifetime.Done():
-	}
+	h.queue = append(h.queue, queuedFrame{
+		Frame: Frame{Frame: frame, Config: h.config, CapturedAt: clock.ToTime(frame.CaptureTime)}, arrivedAt: now, endOffset: h.receivedBytes,
+	})
+	h.signalFrame()
 	return nil
 }
 
 func (h *viewerHandler) HandleControl(_ time.Duration, message protocol.Message) {
-	switch message := message.(type) {
-	case *protocol.StreamConfig:
-		h.config = *message
-	case *protocol.Delivery:
-		h.updateStatus(func(status *ViewerStatus) { status.Level = message.Level })
+	if config, ok := message.(*protocol.StreamConfig); ok {
+		h.config = *config
 	}
 }
 
-func (h *viewerHandler) RequestTicket() {
-	h.updateStatus(func(status *ViewerStatus) { status.LastError = h.session.Status().LastError })
-	h.refresher.trigger()
-}
+func (h *viewerHandler) RequestTicket() { h.refresher.trigger() }
 
 func (h *viewerHandler) HandleFinish(err error) {
 	if err != nil && protocol.AsError(err).Code == protocol.CodeMatchEnded {

@@ -33,6 +33,8 @@ type Accept struct {
 	// AckIntervalMillis is the least time between two Ack messages. A subscriber
 	// acknowledges as soon as it has new bytes and the interval has passed.
 	AckIntervalMillis int `json:"ack_interval_ms,omitempty"`
+	// Standby is true if the server honors Subscribe.Standby.
+	Standby bool `json:"standby,omitempty"`
 	// Encoder is set by origins on the internal listener.
 	Encoder *EncoderStatus `json:"encoder,omitempty"`
 }

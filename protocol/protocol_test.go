@@ -32,6 +32,7 @@ func listSampleMessages() []Message {
 		&StreamConfig{Epoch: 1, Codec: "vp8", Width: 2, Height: 2},
 		&Delivery{Level: LevelKeyframes, AckIntervalMillis: 100},
 		&Pause{},
+		&WarmUp{ByteCount: 9},
 		&Resume{Cursor: Cursor{FrameID: id}},
 		&Report{Audience: []Audience{{Relay: "relay-1", ViewerCount: 4}}, Starved: true},
 		&End{Last: id},

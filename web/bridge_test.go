@@ -25,6 +25,9 @@ import (
 // randomNumberCount exceeds the number of backoffs in any session of these tests.
 const randomNumberCount = 1000
 
+// frameInterval separates the timestamps of the frames that a viewer receives.
+const frameInterval = 50 * time.Millisecond
+
 // bridge is a Node.js process that runs test/bridge.js.
 type bridge struct {
 	input  *json.Encoder
@@ -40,6 +43,9 @@ type bridgeResult struct {
 	}
 	// Deadline is in microseconds, or nil for never.
 	Deadline *float64
+	// Level and IsFull are a viewer's status.
+	Level  protocol.DeliveryLevel
+	IsFull bool
 }
 
 func startBridge(t *testing.T) *bridge {
@@ -86,6 +92,11 @@ func (p *pair) callJavaScript(method string, id transport.ConnectionID, value an
 		}
 		effects = append(effects, effect.Text)
 	}
+	if p.viewer != nil {
+		if status := p.viewer.Status(); status.Level != result.Level || status.IsFull != result.IsFull {
+			p.T.Fatalf("%s at %v: Go has status %+v; JavaScript has level %q and isFull %v", method, p.Now, status, result.Level, result.IsFull)
+		}
+	}
 	if result.Deadline == nil {
 		return effects, transport.Never
 	}
@@ -115,8 +126,13 @@ func (p *pair) startViewer(relays []protocol.Endpoint) {
 	p.viewer = subscription.New(subscription.Config{Timing: subscription.ViewerTiming, Seed: p.seed}, p, p)
 	p.viewer.SetToken("token")
 	p.session = p.viewer
-	ticket := protocol.Ticket{Match: "final", Route: "route", Relays: relays}
-	p.callBoth("startViewer", 0, ticket, func() { p.viewer.SetTicket(p.Now, ticket) })
+	p.callJavaScript("startViewer", 0, nil)
+	p.setTicket(relays, false)
+}
+
+func (p *pair) setTicket(relays []protocol.Endpoint, isFull bool) {
+	ticket := protocol.Ticket{Match: "final", Route: "route", Relays: relays, Full: isFull}
+	p.callBoth("setTicket", 0, ticket, func() { p.viewer.SetTicket(p.Now, ticket) })
 }
 
 func (p *pair) startPublisher(origins []protocol.Endpoint) {
@@ -142,7 +158,7 @@ func (p *pair) writeFrame(kind protocol.FrameKind, size int) {
 func (p *pair) newChunk(kind protocol.FrameKind, age time.Duration) *protocol.Chunk {
 	header := protocol.FrameHeader{Kind: protocol.Keyframe, CaptureTime: p.Now - age}
 	header.FrameID = protocol.FrameID{Epoch: 1, Sequence: p.cursor.Sequence + 1}
-	header.Timestamp = time.Duration(header.Sequence) * time.Millisecond
+	header.Timestamp = time.Duration(header.Sequence) * frameInterval
 	if kind != protocol.Keyframe && p.cursor.BaseSequence != 0 {
 		header.Kind, header.Reference = kind, p.cursor.BaseSequence
 	}

@@ -70,6 +70,8 @@ func (p *pair) runCommand(command string, arguments []string) {
 	switch command {
 	case "watch": // NODE...
 		p.startViewer(listEndpoints(arguments...))
+	case "watch-with-standby": // ROUND_TRIP
+		p.startWithStandby(arguments[0])
 	case "publish": // NODE...
 		p.startPublisher(listEndpoints(arguments...))
 	case "advance": // DURATION
@@ -88,32 +90,33 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.FindOpen(arguments[0]).Reset()
 	case "deliver": // NODE KIND AGE, as one message of 100 bytes
 		p.FindOpen(arguments[0]).Send(p.newChunk(kindsByName[arguments[1]], testenv.Must(time.ParseDuration(arguments[2]))(p.T)))
-	case "stream": // NODE COUNT AGE, as T0 frames 100 ms apart, without their acknowledgements
-		p.FindOpen(arguments[0]).Silent = true // frames replace heartbeats
-		for range testenv.Must(strconv.Atoi(arguments[1]))(p.T) {
-			p.Advance(100 * time.Millisecond)
-			p.runCommand("deliver", []string{arguments[0], "T0", arguments[2]})
-		}
-		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
-	case "deliver-keyframe": // NODE TRANSFER_TIME, as two chunks, without their acknowledgements
-		chunk := p.newChunk(protocol.Keyframe, 10*time.Millisecond)
-		chunk.FrameSize *= 2
-		p.FindOpen(arguments[0]).Send(chunk)
-		p.runCommand("advance", arguments[1:])
-		chunk.Offset = chunk.FrameSize / 2
-		p.FindOpen(arguments[0]).Send(chunk)
-		p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
+	case "stream": // NODE COUNT INTERVAL, as T0 frames, without their acknowledgements
+		p.streamChunks(arguments, func(int, int) *protocol.Chunk { return p.newChunk(protocol.T0, 0) })
+	case "stream-keyframe": // NODE COUNT INTERVAL, as the chunks of one keyframe, likewise
+		chunk := p.newChunk(protocol.Keyframe, 0)
+		p.streamChunks(arguments, func(index, count int) *protocol.Chunk {
+			chunk.FrameSize, chunk.Offset = uint32(count*len(chunk.Data)), uint32(index*len(chunk.Data))
+			return chunk
+		})
+	case "ticket", "full-ticket": // NODE...
+		p.setTicket(listEndpoints(arguments...), command == "full-ticket")
+	case "show-status":
+		p.recordEffect("level", p.viewer.Status().Level, "full", p.viewer.Status().IsFull)
 	case "deliver-padding": // NODE, as the first chunk of keyframe 1
 		chunk := p.newChunk(protocol.Keyframe, 0)
-		chunk.Sequence, chunk.Timestamp, chunk.FrameSize = 1, time.Millisecond, 2*chunk.FrameSize
+		chunk.Sequence, chunk.Timestamp, chunk.FrameSize = 1, frameInterval, 2*chunk.FrameSize
 		p.FindOpen(arguments[0]).Send(chunk)
 	case "accept-after": // NODE ROUND_TRIP
 		connection, sentAt := p.FindOpen(arguments[0]).Open(), protocol.ToMicroseconds(p.Now)
 		p.runCommand("advance", arguments[1:])
-		connection.Send(&protocol.Accept{ClientTime: sentAt, ServerTime: sentAt})
+		connection.Send(&protocol.Accept{ClientTime: sentAt, ServerTime: sentAt, Standby: connection.Received[0].(*protocol.Subscribe).Standby})
+	case "answer-ping-after": // NODE ROUND_TRIP, as if the Ping had been sent that long ago
+		sentAt := p.Now - testenv.Must(time.ParseDuration(arguments[1]))(p.T)
+		p.FindOpen(arguments[0]).Send(&protocol.Pong{ClientTime: sentAt, ServerTime: sentAt})
 	case "receive": // NODE TYPE JSON
 		message := map[string]protocol.Message{
-			"Bitrate": &protocol.Bitrate{}, "Delivery": &protocol.Delivery{}, "End": &protocol.End{}, "Error": &protocol.Error{},
+			"Bitrate": &protocol.Bitrate{}, "Delivery": &protocol.Delivery{}, "StreamConfig": &protocol.StreamConfig{},
+			"End": &protocol.End{}, "Error": &protocol.Error{},
 			"KeyframeRequest": &protocol.KeyframeRequest{}, "OriginStatus": &protocol.OriginStatus{}, "Saved": &protocol.Saved{},
 		}[arguments[1]]
 		testenv.RequireNoError(p.T, json.Unmarshal([]byte(arguments[2]), message))
@@ -128,6 +131,31 @@ func (p *pair) runCommand(command string, arguments []string) {
 	default:
 		p.T.Fatalf("unknown command %q", command)
 	}
+}
+
+func (p *pair) streamChunks(arguments []string, createChunk func(index, count int) *protocol.Chunk) {
+	connection, count := p.FindOpen(arguments[0]), testenv.Must(strconv.Atoi(arguments[1]))(p.T)
+	connection.Silent = true // chunks replace heartbeats
+	for index := range count {
+		p.runCommand("advance", arguments[2:])
+		connection.Send(createChunk(index, count))
+	}
+	p.effects = slices.DeleteFunc(p.effects, frameEffectPattern.MatchString)
+}
+
+// startWithStandby leaves a fast viewer at frame 1 on relay a, with its standby on relay b.
+func (p *pair) startWithStandby(roundTrip string) {
+	p.runCommand("watch", []string{"a", "b", "c"})
+	p.runCommand("accept-after", []string{"a", roundTrip})
+	p.runCommand("report", []string{"a", "healthy"})
+	for len(p.Connections) == 1 {
+		p.Advance(time.Millisecond)
+	}
+	p.runCommand("accept-after", []string{"b", roundTrip})
+	p.FindOpen("a").Send(&protocol.StreamConfig{Epoch: 1, BitrateKbps: 10})
+	p.FindOpen("a").Send(&protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: 60_000, LinkKbps: 20})
+	p.runCommand("deliver", []string{"a", "keyframe", "0s"})
+	p.effects = nil
 }
 
 func TestGoAndJavaScriptKeepTheKeyframeBudgetAcrossFailovers(t *testing.T) {
@@ -222,7 +250,10 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 		abandoned := p.newChunk(protocol.Keyframe, 0)
 		abandoned.FrameSize++
 		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(3)), drawDuration(random, 3000)),
-			&protocol.StreamConfig{Epoch: 1}, &protocol.Delivery{AckIntervalMillis: random.IntN(300)})
+			&protocol.StreamConfig{Epoch: 1, BitrateKbps: random.IntN(10)}, &protocol.Heartbeat{Newest: recent}, &protocol.Delivery{
+				Level:             []protocol.DeliveryLevel{protocol.LevelFull, protocol.LevelFull, protocol.LevelKeyframes, protocol.LevelTooSlow}[random.IntN(4)],
+				AckIntervalMillis: random.IntN(300), LinkKbps: random.IntN(50),
+			})
 	} else {
 		messages = append(messages, &protocol.KeyframeRequest{After: recent}, &protocol.Bitrate{TargetKbps: 1000 + 500*random.IntN(3)},
 			&protocol.Saved{Epoch: 1, First: recent.Sequence, Last: recent.Sequence + random.Uint32N(4)},

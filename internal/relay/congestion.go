@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/relay/upstream"
+	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -18,6 +19,8 @@ const (
 	minAffectedCount = 8
 	enterDivisor     = 3
 	exitDivisor      = 8
+	// maxQueueDelay exceeds the jitter of a link between data centres that is not full.
+	maxQueueDelay = 50 * time.Millisecond
 	// minDelayPeriod exceeds the time for which the handshakes of a failover delay everything.
 	minDelayPeriod = time.Second
 	// congestedMatchRate, per second, keeps a congested relay open to matches that may be healthy.
@@ -50,13 +53,13 @@ func newCongestionControl() *congestionControl {
 
 // update takes the status of each of the relay's matches.
 func (c *congestionControl) update(now time.Time, statuses []upstream.Status) {
-	c.isLagging = isWidespread(statuses, c.isLagging, func(status upstream.Status) bool { return status.Lagging })
-	c.isDelayed = isWidespread(statuses, c.isDelayed, func(status upstream.Status) bool { return status.Delayed })
+	c.isLagging = isWidespread(statuses, c.isLagging, isLagging)
+	c.isDelayed = isWidespread(statuses, c.isDelayed, isDelayed)
 	if !c.isDelayed {
 		c.promptAt = now
 	}
 	hasQueue := now.Sub(c.promptAt) > minDelayPeriod
-	if hasQueue && slices.ContainsFunc(statuses, func(status upstream.Status) bool { return status.Lagging && status.Delayed }) {
+	if hasQueue && slices.ContainsFunc(statuses, func(status upstream.Status) bool { return isLagging(status) && isDelayed(status) }) {
 		c.baseOnlyPercent = min(c.baseOnlyPercent+baseOnlyStep, 100)
 	} else {
 		c.baseOnlyPercent = max(c.baseOnlyPercent-baseOnlyStep, 0)
@@ -102,6 +105,10 @@ func (c *congestionControl) shouldDrop(status upstream.Status) bool {
 func (c *congestionControl) countBaseOnly(matchCount int) int {
 	return matchCount * c.baseOnlyPercent / 100
 }
+
+func isLagging(status upstream.Status) bool { return status.Lag >= subscription.RelayTiming.MaxLag }
+
+func isDelayed(status upstream.Status) bool { return status.QueueDelay > maxQueueDelay }
 
 func isWidespread(statuses []upstream.Status, wasWidespread bool, hasSymptom func(upstream.Status) bool) bool {
 	count := 0

@@ -10,9 +10,9 @@ import (
 )
 
 var (
-	starved = upstream.Status{State: protocol.StateStarved, Lagging: true}
-	delayed = upstream.Status{Delayed: true}
-	queued  = upstream.Status{State: protocol.StateStarved, Lagging: true, Delayed: true}
+	starved = upstream.Status{State: protocol.StateStarved, Lag: time.Second}
+	delayed = upstream.Status{QueueDelay: time.Second}
+	queued  = upstream.Status{State: protocol.StateStarved, Lag: time.Second, QueueDelay: time.Second}
 )
 
 const offersPerUpdate = 25

@@ -38,10 +38,10 @@ const handler = {
 };
 
 const methods = {
-  startViewer({ value: ticket }) {
+  startViewer() {
     machine = new Subscription(transport, handler);
-    machine.setTicket(now, ticket);
   },
+  setTicket: ({ value: ticket }) => machine.setTicket(now, ticket),
   startPublisher({ value: { Grant: grant, Stream: config } }) {
     machine = new Publication(grant, config, transport, handler);
     machine.tick(now);
@@ -65,5 +65,5 @@ for await (const line of createInterface({ input: stdin })) {
   effects = [];
   now = call.now;
   methods[call.method](call);
-  stdout.write(`${JSON.stringify({ effects, deadline: machine?.getDeadline() })}\n`);
+  stdout.write(`${JSON.stringify({ effects, deadline: machine?.getDeadline(), level: machine?.level, isFull: machine?.isFull })}\n`);
 }

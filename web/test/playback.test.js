@@ -38,7 +38,7 @@ test('a paused subscription tolerates silence and resumes from its cursor', () =
   subscription.setPaused(0, true);
   assert.equal(subscription.getDeadline(), Infinity);
   subscription.setPaused(60 * SECOND, false);
-  assert.deepEqual(effects.splice(0), [{ type: 'Pause' }, { type: 'Resume', cursor: CURSOR }]);
+  assert.deepEqual(effects.splice(0), [{ type: 'Pause' }, { type: 'Resume', cursor: CURSOR, link_kbps: 0 }]);
   assert.ok(subscription.getDeadline() < 61 * SECOND);
   subscription.tick(subscription.getDeadline());
   assert.deepEqual(effects, ['dial b']);

@@ -37,17 +37,15 @@ func (u *Upstream) SetSources(now time.Duration, sources Sources) {
 	u.reconcileLinks(now)
 }
 
-// updateLinks changes parent on lag, falls back to the origins while no parent
-// is usable, and later restores the tree's shape.
-func (u *Upstream) updateLinks(now, lag time.Duration) {
+// updateLinks falls back to the origins while no parent is usable,
+// and later restores the tree's shape.
+func (u *Upstream) updateLinks(now time.Duration) {
 	usesOrigins := u.usesOrigins
 	if parent := u.findLink(""); parent != nil {
 		status := parent.session.Status()
 		if usable := status.Connected && status.State < protocol.StateStarved; usable != u.parentUsable {
 			u.parentUsable, u.parentChangedAt = usable, now
 		}
-		// A new parent needs time to send the backlog before its link is judged.
-		parent.session.SetDegraded(now, lag >= degradedLag && status.Connected && now >= parent.connectedAt+degradedLag)
 		if u.baseLayerOnly && now < parent.chunkAt+starvedLag {
 			usesOrigins = false // their copy would pass through the same full link
 		} else if elapsed := now - u.parentChangedAt; u.parentUsable && elapsed >= originReleaseDelay {
@@ -93,7 +91,7 @@ func (u *Upstream) ensureLink(now time.Duration, origin string, candidates []pro
 	if l == nil || l.finished {
 		u.seed++
 		l = &link{upstream: u, origin: origin}
-		l.session = subscription.New(subscription.Config{Timing: subscription.RelayTiming, Seed: u.seed}, u.transport, l)
+		l.session = subscription.New(subscription.Config{Timing: subscription.RelayTiming, SourceIsOrigin: origin != "", Seed: u.seed}, u.transport, l)
 	}
 	l.session.SetCursor(u.cursor)
 	l.session.SetTicket(now, protocol.Ticket{Match: u.sources.Match, Route: u.sources.Route, Relays: candidates})

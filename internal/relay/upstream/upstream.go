@@ -3,10 +3,8 @@
 // stream, judges whether the relay is a good source, and merges keyframe requests
 // and audience reports toward the origin.
 //
-// One measure decides the relay's state: its lag, the time since it last held
-// everything that a healthy source held. Pongs name the source's newest frame, so
-// silence, congestion, a starved parent and a pause of this process all raise the
-// lag, while a silent or distant encoder does not.
+// The relay's state follows from its source lag alone: the time since it last held
+// every frame that a healthy source held.
 package upstream
 
 import (
@@ -20,18 +18,15 @@ import (
 )
 
 const (
-	// degradedLag starts the search for another parent, and ends StateStarved when the lag falls below it.
-	degradedLag = 300 * time.Millisecond
 	// starvedLag redirects the relay's subscribers. They then have 1.5 s to resume without loss.
-	starvedLag = 480 * time.Millisecond
+	// StateStarved ends below subscription.RelayTiming.MaxLag.
+	starvedLag = 420 * time.Millisecond
 	// reconnectRoundTrips is what a change of parent takes. Both limits grow by it.
 	reconnectRoundTrips = 5
 	// originFallbackDelay without a usable parent makes a relay subscribe to the origins.
 	originFallbackDelay = 120 * time.Millisecond
 	// originReleaseDelay with a usable parent ends that subscription.
 	originReleaseDelay = 2 * time.Second
-	// noFrameTimeout without a frame makes a relay report that it is starved.
-	noFrameTimeout = 250 * time.Millisecond
 	// rebalanceInterval is how often a relay tries to return to its first parent, which restores the tree's shape.
 	rebalanceInterval = 5 * time.Second
 	reportInterval    = 500 * time.Millisecond
@@ -61,16 +56,16 @@ type Sources struct {
 // Status is an Upstream's observable state.
 type Status struct {
 	State protocol.SourceState
-	// Lagging is true if State is StateStarved because of lag.
-	Lagging bool
-	// Parent is the node that supplied the newest frame.
+	// Lag is the source lag, less the time that a change of parent takes.
+	Lag time.Duration
+	// QueueDelay is the latest round-trip time to Parent, less the least.
+	QueueDelay time.Duration
+	// Parent is the node that supplies the frames.
 	Parent string
 	Newest protocol.FrameID
 	// LastFrameAt is when the newest frame arrived, or when the subscription began.
 	LastFrameAt  time.Duration
 	IngressBytes uint64
-	// Delayed is true if the latest round trip to Parent passed through a queue.
-	Delayed bool
 	// ViewerCount includes the viewers of descendants, but no paused ones.
 	ViewerCount int
 	Ended       bool
@@ -83,8 +78,10 @@ type Upstream struct {
 	transport transport.Transport
 	stream    Stream
 
-	sources       Sources
-	links         []*link
+	sources Sources
+	links   []*link
+	// supplier is the link to Status.Parent. Of two links that both deliver, it is the earlier.
+	supplier      *link
 	usesOrigins   bool
 	baseLayerOnly bool
 	// parentUsable is whether a parent relay could feed this one, since parentChangedAt.
@@ -97,13 +94,16 @@ type Upstream struct {
 	syncedAt    time.Duration // the subscription's start until hasSynced
 	hasSynced   bool
 	minRTT      time.Duration
+	// isIdle is true if frames have stopped since chunkAt, although some source answers.
+	isIdle  bool
+	chunkAt time.Duration
 
-	keyframes       feedback.KeyframeMerger
-	census          feedback.Census
-	reportedStarved bool
-	reportAt        time.Duration
-	rebalanceAt     time.Duration
-	tickAt          time.Duration
+	keyframes    feedback.KeyframeMerger
+	census       feedback.Census
+	reportedIdle bool
+	reportAt     time.Duration
+	rebalanceAt  time.Duration
+	tickAt       time.Duration
 }
 
 // New returns an Upstream that connects once it has sources.
@@ -111,7 +111,7 @@ func New(now time.Duration, nodeID string, seed uint64, connector transport.Tran
 	return &Upstream{
 		nodeID: nodeID, seed: seed, transport: connector, stream: stream,
 		status:   Status{State: protocol.StateConnecting, LastFrameAt: now},
-		syncedAt: now, parentChangedAt: now + subscription.RelayTiming.SilenceTimeout,
+		syncedAt: now, chunkAt: now, parentChangedAt: now + subscription.RelayTiming.SilenceTimeout,
 		rebalanceAt: now + rebalanceInterval, tickAt: now,
 	}
 }
@@ -144,7 +144,7 @@ func (u *Upstream) End(end protocol.End) {
 	if u.status.Ended || end.Last.Epoch < u.cursor.Epoch {
 		return
 	}
-	u.status.Ended, u.status.Lagging, u.status.Delayed, u.tickAt = true, false, false, transport.Never
+	u.status.Ended, u.status.Lag, u.status.QueueDelay, u.tickAt = true, 0, 0, transport.Never
 	u.setState(protocol.StateHealthy)
 	u.stream.End(end)
 	for _, l := range u.links {
@@ -198,31 +198,31 @@ func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.
 	u.stream.Append(frame)
 	u.cursor.Advance(&frame.FrameHeader)
 	u.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
-	status := source.session.Status()
-	u.status.Parent, u.status.Newest, u.status.LastFrameAt = status.Endpoint.Node, frame.FrameID, now
-	u.minRTT = status.MinRTT
+	u.status.Newest, u.status.LastFrameAt = frame.FrameID, now
+	if u.supplier == nil || u.supplier == source || now >= u.supplier.chunkAt+subscription.IdleTimeout {
+		status := source.session.Status()
+		u.supplier, u.status.Parent, u.minRTT = source, status.Endpoint.Node, status.MinRTT
+	}
 }
 
 func (u *Upstream) update(now time.Duration) {
 	if u.status.Ended {
 		return
 	}
-	u.updateSyncedTime()
+	u.updateSyncedTime(now)
 	slack := reconnectRoundTrips * min(u.minRTT, protocol.HeartbeatInterval)
 	lag := now - u.syncedAt - slack
 	u.tickAt = now + tickInterval
 	if lag < starvedLag {
 		u.tickAt = min(u.tickAt, now+starvedLag-lag)
 	}
-	isSynced := lag < degradedLag && u.hasSynced
-	u.status.Lagging = lag >= starvedLag || u.status.Lagging && !isSynced
-	if u.status.Lagging || u.baseLayerOnly {
+	if u.status.Lag = max(lag, 0); lag >= starvedLag || u.baseLayerOnly {
 		u.setState(protocol.StateStarved)
-	} else if isSynced {
+	} else if lag < subscription.RelayTiming.MaxLag && u.hasSynced {
 		u.setState(protocol.StateHealthy)
 	}
-	u.updateLinks(now, lag)
-	if now >= u.reportAt || u.reportedStarved != u.needsOtherOrigin(now) {
+	u.updateLinks(now)
+	if now >= u.reportAt || u.reportedIdle != u.isIdle {
 		u.sendReport(now)
 	}
 	if u.status.State == protocol.StateConnecting {
@@ -233,12 +233,14 @@ func (u *Upstream) update(now time.Duration) {
 	}
 }
 
-func (u *Upstream) updateSyncedTime() {
+func (u *Upstream) updateSyncedTime(now time.Duration) {
 	// While no origin hears new frames, there is nothing to lag behind.
-	syncedAt, noEncoderAt, thinned := time.Duration(0), transport.Never, false
+	syncedAt, skippedAt, noEncoderAt := time.Duration(0), transport.Never, transport.Never
 	for _, l := range u.links {
-		syncedAt = max(syncedAt, l.takeSyncedTime(u.cursor.FrameID))
-		thinned = thinned || l.thinned && l.session.Status().Endpoint.Node == u.status.Parent
+		linkSyncedAt, linkSkippedAt := l.session.GetSyncTimes(now)
+		if syncedAt = max(syncedAt, linkSyncedAt); l == u.supplier {
+			skippedAt = linkSkippedAt
+		}
 		if l.origin != "" {
 			noEncoderAt = min(noEncoderAt, l.noEncoderAt)
 		}
@@ -246,8 +248,8 @@ func (u *Upstream) updateSyncedTime() {
 	if noEncoderAt != transport.Never {
 		syncedAt = max(syncedAt, noEncoderAt)
 	}
-	if syncedAt > 0 && !thinned {
-		u.syncedAt, u.hasSynced = max(u.syncedAt, syncedAt), true
+	if syncedAt > 0 {
+		u.syncedAt, u.hasSynced = max(u.syncedAt, min(syncedAt, skippedAt)), true
 	}
 }
 
@@ -258,15 +260,8 @@ func (u *Upstream) setState(state protocol.SourceState) {
 	}
 }
 
-// needsOtherOrigin reports whether frames have stopped although the path to some source is clear.
-// Otherwise the encoder's move could not help, and the frames that it resends would fill the link further.
-func (u *Upstream) needsOtherOrigin(now time.Duration) bool {
-	return now >= u.status.LastFrameAt+noFrameTimeout &&
-		slices.ContainsFunc(u.links, func(l *link) bool { return !l.delayed && l.session.Status().Connected })
-}
-
 func (u *Upstream) sendReport(now time.Duration) {
-	u.reportAt, u.reportedStarved = now+reportInterval, u.needsOtherOrigin(now)
+	u.reportAt, u.reportedIdle = now+reportInterval, u.isIdle
 	local := u.stream.Audience()
 	local.Relay = u.nodeID
 	if u.status.State != protocol.StateHealthy {
@@ -279,7 +274,7 @@ func (u *Upstream) sendReport(now time.Duration) {
 		u.status.ViewerCount += entry.ViewerCount
 	}
 	for entries := range slices.Chunk(audience, maxReportEntries) {
-		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.reportedStarved, BaseLayerOnly: u.baseLayerOnly})
+		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.isIdle, BaseLayerOnly: u.baseLayerOnly})
 	}
 }
 

@@ -121,14 +121,18 @@ func (f *fixture) waitForReport(c *transporttest.Connection) *protocol.Report {
 func TestRootBehindItsOwnQueueDoesNotMoveTheEncoder(t *testing.T) {
 	f := newFixture(t)
 	active, standby := f.FindOpen("active").Accept(protocol.StateHealthy), f.FindOpen("standby").Accept(protocol.StateHealthy)
-	f.upstream.status.Parent = "active"
-	active.Send(&protocol.Pong{ClientTime: f.Now - 2*maxQueueDelay, ServerTime: f.Now})
-	if !f.waitForReport(standby).Starved || !f.upstream.Status().Delayed {
-		t.Error("a queue on the path to only the active origin was not reported")
+	header := protocol.FrameHeader{FrameID: protocol.FrameID{Epoch: 1, Sequence: 1}}
+	active.Send(&protocol.Chunk{FrameHeader: header, FrameSize: 1, Data: []byte{0}})
+	pingTime := f.Now
+	f.Advance(reportInterval)
+	active.Send(&protocol.Pong{ClientTime: pingTime, ServerTime: f.Now})
+	standby.Send(&protocol.Pong{ClientTime: pingTime, ServerTime: f.Now})
+	if f.waitForReport(standby).Starved || f.upstream.Status().QueueDelay != reportInterval {
+		t.Errorf("the root asks for the standby, whose path has the same queue; status %+v", f.upstream.Status())
 	}
-	standby.Send(&protocol.Pong{ClientTime: f.Now - 2*maxQueueDelay, ServerTime: f.Now})
-	if f.waitForReport(standby).Starved {
-		t.Error("the root asks for the standby, whose path has the same queue")
+	standby.Send(&protocol.Pong{ClientTime: f.Now, ServerTime: f.Now})
+	if !f.waitForReport(standby).Starved {
+		t.Error("a queue on the path to only the active origin was not reported")
 	}
 }
 
@@ -139,7 +143,7 @@ func TestRelayWithoutT1IsStarved(t *testing.T) {
 		f.upstream.SetBaseLayerOnly(f.Now, baseLayerOnly)
 		reports := transporttest.ListReceived[*protocol.Report](parent)
 		f.answerPings(time.Second)
-		if reports[len(reports)-1].BaseLayerOnly != baseLayerOnly || f.upstream.Status().Lagging {
+		if reports[len(reports)-1].BaseLayerOnly != baseLayerOnly || f.upstream.Status().Lag >= starvedLag {
 			t.Errorf("baseLayerOnly %v: reports %+v, status %+v", baseLayerOnly, reports, f.upstream.Status())
 		}
 	}

@@ -8,75 +8,79 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+// journal/standby.md has the measurements behind these values.
 const (
-	// maxSilenceTimeout exceeds the time of one chunk on a 64 kbit/s link.
-	maxSilenceTimeout = 3 * time.Second
-	// gapDecayDivisor makes the remembered gap shrink by 1 s in every 8 s.
-	gapDecayDivisor = 8
+	// A link that loses packets gets a silence timeout of silenceGapRatio times its peak
+	// gap, which covers the loss of a retransmission too.
+	silenceGapRatio = 3
+	// maxPeakGap gives a timeout above the time of one chunk on a 64 kbit/s link.
+	maxPeakGap = time.Second
+	// outageGap exceeds the gaps that packet loss causes on a fast link.
+	outageGap = 750 * time.Millisecond
+	// gapDecayDivisor makes the peak gap shrink by 100 ms in every 3.2 s.
+	gapDecayDivisor = 32
+	// After a longer silence than maxFastTimeout, a distant viewer's failover would lose frames.
+	maxFastTimeout = 600 * time.Millisecond
 	// firstPingInterval doubles up to Timing.PingInterval.
 	firstPingInterval = 250 * time.Millisecond
 )
 
-// connection is the current connection or an attempt to replace it.
+// connection is the current connection or a spare.
 type connection struct {
 	id       transport.ConnectionID
 	endpoint protocol.Endpoint
 	dialedAt time.Duration
-	// voluntary marks an attempt that replaces even a healthy connection.
-	voluntary bool
-
 	accepted bool
 	state    protocol.SourceState
+	heardAt  time.Duration
+	pingedAt time.Duration
 	clock    clocksync.Estimator
-	// config is a StreamConfig that arrived while the connection was an attempt.
-	config *protocol.StreamConfig
+	// roundTrip is that of the latest Accept or Pong.
+	roundTrip time.Duration
+	spareState
 
-	heardAt         time.Duration
-	peakGap         time.Duration // longest recent time between two messages
+	// The remaining fields apply to the current connection.
 	silenceDeadline time.Duration
-	deadlineMoved   bool
 	silent          bool
-	lag             lagDetector
+	level           protocol.DeliveryLevel
+	// isFast is true while the server sends every frame and has measured a rate above the stream's.
+	isFast       bool
+	lag          lagMeter
+	pingInterval time.Duration
 
-	captureTime   time.Duration // of the frame in progress, so that all its chunks agree
-	receivedBytes uint64
-	ackedBytes    uint64
-	chunkAt       time.Duration
-	ackedAt       time.Duration
-	ackInterval   time.Duration
-	pingAt        time.Duration
-	pingInterval  time.Duration
+	captureTime                              time.Duration // of the frame in progress, so that all its chunks agree
+	receivedBytes, consumedBytes, ackedBytes uint64
+	consumedAt, ackedAt, ackInterval         time.Duration
 }
 
-// recordMessage restarts the silence timer, which adapts to the link's recent gaps.
-func (c *connection) recordMessage(now, minTimeout time.Duration) {
-	gap := now - c.heardAt
-	c.peakGap = min(max(gap, c.peakGap-gap/gapDecayDivisor), maxSilenceTimeout/2)
-	c.heardAt, c.silent, c.deadlineMoved = now, false, false
-	c.silenceDeadline = now + max(minTimeout, 2*c.peakGap)
-}
-
-// checkSilence marks the connection silent at its deadline. A check that is
-// itself late means that this process was not running, so unread messages get
-// one more heartbeat interval to arrive.
-func (c *connection) checkSilence(now time.Duration) {
-	switch {
-	case c.silent || now < c.silenceDeadline:
-	case now-c.silenceDeadline > protocol.HeartbeatInterval && !c.deadlineMoved:
-		c.silenceDeadline, c.deadlineMoved = now+protocol.HeartbeatInterval, true
-	default:
-		c.silent = true
-	}
+func (c *connection) addClockSample(now, sentAt, serverTime time.Duration) {
+	c.clock.AddSample(sentAt, serverTime, now)
+	c.roundTrip = now - sentAt
 }
 
 func (c *connection) getAckDeadline() time.Duration {
 	switch {
-	case c.receivedBytes == c.ackedBytes:
+	case c.consumedBytes == c.ackedBytes:
 		return transport.Never
 	case c.ackedBytes == 0:
-		return c.chunkAt
+		return c.consumedAt
 	}
 	return c.ackedAt + c.ackInterval
+}
+
+// getSilenceTimeout adapts to the recent gaps of a viewer's link, but only as far as a viewer
+// that gets every frame can wait without losing one.
+func (s *Session) getSilenceTimeout(c *connection) time.Duration {
+	if !s.config.Timing.IsViewer {
+		return s.config.Timing.SilenceTimeout
+	}
+	// While bbr probes the round-trip time, one chunk takes up to three round trips. The
+	// third passes while the standby answers.
+	timeout := max(silenceGapRatio*s.peakGap, 2*c.clock.MinRTT())
+	if c.level == protocol.LevelFull {
+		timeout = min(timeout, maxFastTimeout)
+	}
+	return max(timeout, s.config.Timing.SilenceTimeout)
 }
 
 // HandleMessage implements transport.Machine.
@@ -85,15 +89,24 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, me
 	if c == nil {
 		return
 	}
-	c.recordMessage(now, s.config.Timing.SilenceTimeout)
+	if gap := now - c.heardAt; c == s.current {
+		s.peakGap = min(max(gap, s.peakGap-gap/gapDecayDivisor), maxPeakGap)
+		c.silent, c.silenceDeadline = false, now+s.getSilenceTimeout(c)
+	}
+	c.heardAt = now
 	var err error
 	if protocol.GetType(message) == protocol.TypeChunk {
 		err = s.receiveChunk(now, c, message)
 	} else {
 		err = s.receiveControl(now, c, message)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		s.failConnection(now, c, err)
+	case c == s.current:
+		s.isFull = false
+	case c.state == protocol.StateHealthy:
+		c.answerDeadline = transport.Never
 	}
 	s.Tick(now)
 }
@@ -110,12 +123,14 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 		c.captureTime = c.clock.ToLocal(now, chunk.CaptureTime)
 	}
 	chunk.CaptureTime = c.captureTime
-	c.receivedBytes += uint64(len(message))
-	c.chunkAt = now
-	s.checkChunkLag(now, chunk)
+	if c.receivedBytes += uint64(len(message)); !s.config.DefersAcks {
+		s.MarkConsumed(now, 0)
+	}
 	if err := s.handler.HandleChunk(now, chunk); err != nil {
 		return err
 	}
+	c.lag.recordChunk(now, chunk, s.getStreamKbps())
+	s.playback.recordChunk(now, chunk)
 	if chunk.IsLast() && s.cursor.Precedes(&chunk.FrameHeader) {
 		s.cursor.Advance(&chunk.FrameHeader)
 		if chunk.Kind == protocol.Keyframe {
@@ -125,6 +140,14 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	return nil
 }
 
+// getStreamKbps returns the configured bitrate, or without one a rate that the link carries easily.
+func (s *Session) getStreamKbps() int {
+	if s.bitrateKbps > 0 {
+		return s.bitrateKbps
+	}
+	return s.linkKbps / 2
+}
+
 func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) error {
 	message, err := protocol.Parse(data)
 	if err != nil {
@@ -132,30 +155,38 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	}
 	switch message := message.(type) {
 	case *protocol.Accept:
-		c.accepted, c.state = true, message.State
+		c.accepted, c.state, c.pingedAt, c.needsWarmUp = true, message.State, now, message.Standby
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
-		c.clock.AddSample(message.ClientTime.Duration(), message.ServerTime.Duration(), now)
+		c.addClockSample(now, message.ClientTime.Duration(), message.ServerTime.Duration())
 		if c == s.current {
-			s.handler.HandleConnect(now, c.endpoint)
+			s.announceConnection(now, c)
 		}
 	case *protocol.Heartbeat:
-		c.state = message.State
-		c.lag.recordHeartbeat()
+		if c.state = message.State; c == s.current && s.config.Timing.IsViewer {
+			c.lag.recordHeartbeat(now, message, s.cursor.FrameID)
+			s.playback.recordHeartbeat(now, message.Newest, c.level)
+		}
 	case *protocol.Pong:
-		c.clock.AddSample(message.ClientTime, message.ServerTime, now)
-		c.lag.recordPong(now, message.ClientTime)
+		if c.addClockSample(now, message.ClientTime, message.ServerTime); c.isStandby {
+			s.standbyBackoff.count = 0
+		} else if c.state == protocol.StateHealthy || c.state == protocol.StateDraining {
+			c.lag.recordPong(*message, s.config.SourceIsOrigin)
+		}
 	case *protocol.Delivery:
-		s.recordDeliveryLevel(c, message.Level)
-		s.linkKbps = message.LinkKbps
+		c.level, s.linkKbps = message.Level, message.LinkKbps
+		c.isFast = c.level == protocol.LevelFull && s.linkKbps > s.bitrateKbps
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
+		if c.level == protocol.LevelTooSlow {
+			s.playback.markTooSlow()
+		}
 	case *protocol.StreamConfig:
-		c.config = message
+		c.config, s.bitrateKbps = message, message.BitrateKbps
 	case *protocol.End:
 		if message.Last.Epoch < s.cursor.Epoch {
 			return protocol.Errorf(protocol.CodeUnavailable, "end of replaced epoch %d", message.Last.Epoch)
 		}
 	case *protocol.Error:
-		return s.receiveError(now, message)
+		return s.receiveError(c, message)
 	}
 	if c == s.current {
 		s.handler.HandleControl(now, message)
@@ -166,12 +197,22 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	return nil
 }
 
+func (s *Session) announceConnection(now time.Duration, c *connection) {
+	c.lag = newLagMeter(now)
+	s.handler.HandleConnect(now, c.endpoint)
+}
+
 // receiveError finishes the session if no server would answer differently, and
-// otherwise returns refusal so that only its connection fails.
-func (s *Session) receiveError(now time.Duration, refusal *protocol.Error) error {
-	if refusal.Code == protocol.CodeUnauthorized {
-		s.requestTicket(now)
-	} else if !refusal.IsRetryable() {
+// otherwise returns refusal so that only its connection fails. A spare's refusal never
+// interrupts a current connection.
+func (s *Session) receiveError(c *connection, refusal *protocol.Error) error {
+	switch {
+	case refusal.Code == protocol.CodeUnauthorized:
+		s.needsTicket = true
+	case s.current != nil && s.current != c:
+	case refusal.Code == protocol.CodeOverloaded:
+		s.isFull = true
+	case !refusal.IsRetryable():
 		s.finish(refusal)
 		return nil
 	}
@@ -183,13 +224,17 @@ func (s *Session) receiveError(now time.Duration, refusal *protocol.Error) error
 // every heartbeat interval.
 func (s *Session) sendFeedback(now time.Duration, c *connection) {
 	if now >= c.getAckDeadline() {
-		c.ackedBytes, c.ackedAt = c.receivedBytes, now
-		s.ack = protocol.Ack{ByteCount: c.receivedBytes, ReceiveTime: c.chunkAt, Delay: now - c.chunkAt}
+		c.ackedBytes, c.ackedAt = c.consumedBytes, now
+		s.ack = protocol.Ack{ByteCount: c.consumedBytes, ReceiveTime: c.consumedAt, Delay: now - c.consumedAt}
 		s.sendOn(c, &s.ack)
 	}
-	if c.accepted && !c.silent && now >= c.pingAt {
+	if c.accepted && !c.silent && (now >= c.pingedAt+c.pingInterval || s.needsLagProbe(now, c)) {
 		c.pingInterval = min(max(2*c.pingInterval, firstPingInterval), s.config.Timing.PingInterval)
-		c.pingAt = now + c.pingInterval
-		s.sendOn(c, &protocol.Ping{ClientTime: now})
+		s.sendPing(now, c)
 	}
+}
+
+func (s *Session) sendPing(now time.Duration, c *connection) {
+	c.pingedAt = now.Truncate(time.Microsecond) // as in the Pong
+	s.sendOn(c, &protocol.Ping{ClientTime: now})
 }

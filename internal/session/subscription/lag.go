@@ -3,132 +3,119 @@ package subscription
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/saturated-relays.md has the measurements behind these values.
 const (
-	// A frame is prompt if its age is within promptTolerance of the baseline.
-	promptTolerance = 100 * time.Millisecond
-	// promptTimeout exceeds the time that a fast link needs for a keyframe and the
-	// frames behind it, and the longest coalescing delay.
-	promptTimeout = 400 * time.Millisecond
-	// A link is fast if a keyframe arrives at fastRateRatio of the previous GOP's rate.
-	// A slower one often lags by itself, and a handshake would delay its frames further.
-	fastRateRatio = 2
-	// lagMoveCooldown bounds the handshakes of a cluster whose relays are all saturated.
-	lagMoveCooldown = 15 * time.Second
-	// probeTimeout is the extra round-trip time that proves a queue on the connection.
-	probeTimeout = 200 * time.Millisecond
-	// maxAttemptQueueTime is the extra round-trip time above which an attempt passed
-	// through the same queue.
-	maxAttemptQueueTime = 150 * time.Millisecond
+	// lagProbeTime before its lag becomes a fault, a viewer asks what its source holds.
+	lagProbeTime = 200 * time.Millisecond
+	// A new TCP connection falls behind for up to slowStartRoundTrips.
+	slowStartRoundTrips = 4
+	// IdleTimeout without a chunk means that a server has nothing left to send.
+	IdleTimeout = 200 * time.Millisecond
 )
 
-// lagDetector finds a connection that is not silent but falls behind, as on a relay
-// whose network or host is saturated. Older frames only raise the suspicion, because
-// the cause may be upstream of every relay. A late Pong confirms it.
-type lagDetector struct {
-	// baselineAge is the least frame age since the last probe that was answered in time.
-	baselineAge, latestAge time.Duration
-	promptAt, probedAt     time.Duration
-	hasBaseline            bool
-	isProbing, isLagging   bool
-	// isReduced is true while the server omits frames.
-	isReduced bool
+// lagMeter measures source lag: the time since the subscriber last held every frame that
+// its source held. A queue, a slow link or a paused process raises it. A silent or distant
+// encoder does not.
+//
+// A Pong names the source's newest frame, and so proves such a time once that frame has
+// arrived. From there, each frame advances the time by its duration.
+type lagMeter struct {
+	// syncedAt is assumed at the connection's start, until isProven.
+	syncedAt time.Duration
+	isProven bool
+	// pong waits for its frame, if hasPong.
+	pong    protocol.Pong
+	hasPong bool
+	// pacedAt is where syncedAt would be if all frames had the same size. A large keyframe
+	// that arrives at the stream's bitrate is no lag.
+	pacedAt time.Duration
 
-	// The first chunk of the latest keyframe arrived at keyframeAt and had keyframeOffset bytes.
-	keyframeAt     time.Duration
-	keyframeOffset int
-	// gopBytes counts the frames since the last whole keyframe, which has gopTimestamp.
-	gopBytes     int
-	gopTimestamp time.Duration
+	chunkAt time.Duration
+	// last and lastTimestamp belong to the connection's last complete frame.
+	last          protocol.FrameID
+	lastTimestamp time.Duration
+	// Since skippedAt, and until skipExpiry, some frame that was skipped could still be presented.
+	skippedAt, skipExpiry time.Duration
 }
 
-// measureRate reports whether chunk completes a keyframe that shows a fast link.
-func (d *lagDetector) measureRate(now time.Duration, chunk *protocol.Chunk) (isFast bool) {
-	isKeyframe, frameSize := chunk.Kind == protocol.Keyframe, int(chunk.FrameSize)
-	if isKeyframe && chunk.Offset == 0 {
-		d.keyframeAt, d.keyframeOffset = now, len(chunk.Data)
+func newLagMeter(now time.Duration) lagMeter { return lagMeter{syncedAt: now, chunkAt: now} }
+
+func (m *lagMeter) recordChunk(now time.Duration, chunk *protocol.Chunk, streamKbps int) {
+	if m.chunkAt = now; streamKbps > 0 {
+		m.pacedAt = min(max(m.pacedAt, m.syncedAt)+time.Duration(len(chunk.Data)*8000/streamKbps)*time.Microsecond, now)
 	}
-	switch {
-	case !chunk.IsLast():
-	case isKeyframe:
-		isFast = d.gopBytes > 0 && !d.isReduced && float64(frameSize-d.keyframeOffset)*float64(chunk.Timestamp-d.gopTimestamp) >
-			fastRateRatio*float64(d.gopBytes)*float64(now-d.keyframeAt)
-		d.gopBytes, d.gopTimestamp = frameSize, chunk.Timestamp
-	case d.gopBytes > 0:
-		d.gopBytes += frameSize
+	if !chunk.IsLast() {
+		return
 	}
-	return isFast
-}
-
-func (d *lagDetector) recordPong(now, pingTime time.Duration) {
-	if d.isProbing && pingTime >= d.probedAt.Truncate(time.Microsecond) {
-		d.isProbing, d.baselineAge, d.promptAt = false, d.latestAge, now
+	if chunk.Epoch == m.last.Epoch {
+		m.syncedAt = min(m.syncedAt+chunk.Timestamp-m.lastTimestamp, now)
+		if chunk.Sequence > m.last.Sequence+1 {
+			if now >= m.skipExpiry {
+				m.skippedAt = now
+			}
+			m.skipExpiry = chunk.CaptureTime + protocol.MaxFrameAge
+		}
 	}
+	m.last, m.lastTimestamp = chunk.FrameID, chunk.Timestamp
 }
 
-// recordHeartbeat discards the baseline. The relay has no frame to send, and the
-// ones that follow a stall upstream are old at every relay.
-func (d *lagDetector) recordHeartbeat() {
-	d.hasBaseline = d.hasBaseline && (d.isProbing || d.isLagging)
-}
-
-// lagBudget is the part of a Session that limits the attempts that lag starts.
-type lagBudget struct {
-	// lagMoveCount is what remains of Timing.LagMoveLimit. It is not restored before lagMoveResetAt.
-	lagMoveCount   int
-	lagMoveResetAt time.Duration
-}
-
-func (s *Session) countLagAttempt() {
-	if s.current != nil && s.current.lag.isLagging {
-		s.lagMoveCount--
+// recordHeartbeat counts an interval in which the source had no frame to send.
+func (m *lagMeter) recordHeartbeat(now time.Duration, heartbeat *protocol.Heartbeat, held protocol.FrameID) {
+	if heartbeat.State == protocol.StateHealthy && heartbeat.Newest.Compare(held) <= 0 {
+		m.syncedAt = min(m.syncedAt+protocol.HeartbeatInterval, now)
 	}
 }
 
-func (s *Session) endLagSearch() { s.current.lag.isLagging, s.lagMoveCount = false, 0 }
-
-func (s *Session) recordDeliveryLevel(c *connection, level protocol.DeliveryLevel) {
-	if c.lag.isReduced = level != protocol.LevelFull; c.lag.isReduced {
-		s.lagMoveCount = 0
+func (m *lagMeter) recordPong(pong protocol.Pong, sourceIsOrigin bool) {
+	if !sourceIsOrigin && pong.ClientTime > m.chunkAt+IdleTimeout {
+		pong.Newest, m.hasPong = protocol.FrameID{}, false // it has expired or has already arrived
+	}
+	if !m.hasPong {
+		m.pong, m.hasPong = pong, true
 	}
 }
 
-// checkChunkLag takes each chunk of the current connection.
-func (s *Session) checkChunkLag(now time.Duration, chunk *protocol.Chunk) {
-	d, age := &s.current.lag, now-chunk.CaptureTime
-	if d.measureRate(now, chunk) && now >= s.lagMoveResetAt {
-		s.lagMoveCount = s.config.Timing.LagMoveLimit
-	}
-	if !d.hasBaseline {
-		d.hasBaseline, d.baselineAge = true, age
-	}
-	d.baselineAge, d.latestAge = min(d.baselineAge, age), age
-	if age-d.baselineAge <= promptTolerance {
-		d.promptAt, d.isProbing, d.isLagging = now, false, false
-	} else if now-d.promptAt > promptTimeout && s.lagMoveCount > 0 && !d.isProbing && !d.isLagging {
-		d.isProbing, d.probedAt, s.current.pingAt = true, now, now
+// resolvePong takes the newest frame that the subscriber has from any connection.
+func (m *lagMeter) resolvePong(held protocol.FrameID) {
+	if m.hasPong && m.pong.Newest.Compare(held) <= 0 {
+		m.syncedAt, m.isProven, m.hasPong = max(m.syncedAt, m.pong.ClientTime), true, false
 	}
 }
 
-// checkLagProbe needs no timer, because a connection without messages becomes silent.
-// The search for another server ends once it can no longer save a frame.
-func (s *Session) checkLagProbe(now time.Duration) {
-	switch d := &s.current.lag; {
-	case d.isProbing && now-d.probedAt > s.current.clock.MinRTT()+probeTimeout:
-		d.isProbing, d.isLagging = false, true
-		s.lagMoveResetAt = now + lagMoveCooldown
-	case now-d.probedAt > protocol.MaxFrameAge || s.lagMoveCount <= 0 && len(s.attempts) == 0:
-		d.isLagging = false
+// getSkipTime returns since when the server has been skipping frames on this connection, or
+// transport.Never. At LevelFull, the server itself lacks the frames that are missing.
+func (c *connection) getSkipTime(now time.Duration) time.Duration {
+	if c.level == protocol.LevelFull || now >= c.lag.skipExpiry {
+		return transport.Never
 	}
+	return c.lag.skippedAt
 }
 
-// sharesBottleneck reports whether lag is the only reason for an accepted attempt,
-// and its round trip shows that the queue is on the subscriber's own link.
-func (s *Session) sharesBottleneck(attempt *connection) bool {
+// getLag returns the source lag beyond what a new connection would have too.
+func (c *connection) getLag(now time.Duration) time.Duration {
+	return now - min(max(c.lag.syncedAt, c.lag.pacedAt), c.getSkipTime(now)) - slowStartRoundTrips*c.clock.MinRTT()
+}
+
+// GetSyncTimes returns when the subscriber last held its source's newest frame, or 0 if
+// that is unproven, and since when the source has been skipping frames, or transport.Never.
+// The source lag counts from the earlier of the two.
+func (s *Session) GetSyncTimes(now time.Duration) (syncedAt, skippedAt time.Duration) {
 	c := s.current
-	return c != nil && c.lag.isLagging && !c.silent && c.state < protocol.StateStarved &&
-		attempt.clock.MinRTT() > c.clock.MinRTT()+maxAttemptQueueTime
+	if c == nil || !c.lag.isProven {
+		return 0, transport.Never
+	}
+	return max(c.lag.syncedAt, c.lag.pacedAt), c.getSkipTime(now)
+}
+
+// isLagging ignores the lag of a viewer whose link is not known to carry the stream.
+func (s *Session) isLagging(now time.Duration, c *connection) bool {
+	return c.accepted && (c.isFast || !s.config.Timing.IsViewer) && c.getLag(now) >= s.config.Timing.MaxLag
+}
+
+// needsLagProbe reports whether only a Pong can tell a queue from a slow encoder in time.
+func (s *Session) needsLagProbe(now time.Duration, c *connection) bool {
+	return c.pingedAt <= c.lag.syncedAt && s.isLagging(now+c.clock.MinRTT()+lagProbeTime, c)
 }

@@ -1,23 +1,25 @@
 // Package subscription is the subscriber's side of the protocol as a pure state
-// machine: handshake, acknowledgements, clock translation, stall detection and
-// failover. Viewers, relays, the load generator and the simulation all run it.
+// machine: handshake, acknowledgements, clock translation and failover. Viewers,
+// relays, the load generator and the simulation all run it.
 //
-// Only the current connection carries frames. To replace it, the session
-// subscribes to another candidate with Paused set, and once that server reports
-// StateHealthy it closes the current connection and resumes from the cursor. No
-// frame is lost or received twice.
+// A session has one current connection, which alone carries frames, and up to two
+// spares. A viewer keeps one spare open as its standby. When the current connection has
+// a fault, a spare that answers replaces it and resumes from the cursor, so no frame is
+// lost or received twice. If no spare answers, the fault is on the subscriber's own
+// link, and the current connection stays.
 package subscription
 
 import (
 	"math/rand/v2"
 	"time"
 
+	"tuvalo.example/spectator/internal/node/stall"
 	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 
 // Handler receives a session's output. Its methods may call only the session's
-// Send, RequestKeyframe and read-only methods.
+// Send, RequestKeyframe, MarkConsumed and read-only methods.
 type Handler interface {
 	// HandleConnect announces the connection that carries frames from now on.
 	HandleConnect(now time.Duration, endpoint protocol.Endpoint)
@@ -41,6 +43,10 @@ type Config struct {
 	// ResetDecoderOnReconnect models a decoder that does not survive a
 	// reconnection, so that delivery continues at a keyframe.
 	ResetDecoderOnReconnect bool
+	// DefersAcks leaves chunks unacknowledged until MarkConsumed.
+	DefersAcks bool
+	// SourceIsOrigin is true if the servers may name frames that they do not hold.
+	SourceIsOrigin bool
 	// Seed seeds the jitter.
 	Seed uint64
 }
@@ -57,10 +63,16 @@ type Session struct {
 	cursor              protocol.Cursor
 	newestKeyframe      protocol.FrameID
 	linkKbps            int // of the latest Delivery
+	bitrateKbps         int // of the latest StreamConfig
 	finished            bool
 
-	current *connection // carries frames; nil while disconnected
+	current *connection // nil while disconnected
+	// peakGap is the longest recent time between two messages of a current connection.
+	peakGap  time.Duration
+	stall    stall.Detector
+	playback playback
 	failover
+	dialer
 
 	chunk   protocol.Chunk // reused so that a chunk does not allocate
 	ack     protocol.Ack   // reused likewise
@@ -75,10 +87,10 @@ func New(config Config, connector transport.Transport, handler Handler) *Session
 // SetToken sets the token for later connections.
 func (s *Session) SetToken(token string) { s.token = token }
 
-// SetTicket replaces the candidates. The current connection stays.
+// SetTicket replaces the candidates. Open connections stay.
 func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
 	s.match, s.route = ticket.Match, ticket.Route
-	s.setCandidates(ticket.Relays)
+	s.setCandidates(now, &ticket)
 	s.Tick(now)
 }
 
@@ -89,23 +101,28 @@ func (s *Session) SetCursor(cursor protocol.Cursor) { s.cursor = cursor }
 type Status struct {
 	// Connected is true while a server has accepted the subscription and is not silent.
 	Connected bool
-	Endpoint  protocol.Endpoint
-	State     protocol.SourceState
-	MinRTT    time.Duration
-	// LastError is why the latest connection or attempt failed.
+	// IsFull is true from a refusal for lack of capacity until a server answers a subscription.
+	IsFull   bool
+	Endpoint protocol.Endpoint
+	State    protocol.SourceState
+	// Level is that of the latest Delivery, unless the session finds its link too slow.
+	Level  protocol.DeliveryLevel
+	MinRTT time.Duration
+	// LastError is why the latest connection failed.
 	LastError error
 }
 
 // Status returns the state of the current connection.
 func (s *Session) Status() Status {
-	c := s.current
-	if c == nil {
-		return Status{LastError: s.lastError}
+	status := Status{IsFull: s.isFull, Level: protocol.LevelFull, LastError: s.lastError}
+	if c := s.current; c != nil {
+		status.Connected = c.accepted && !c.silent
+		status.Endpoint, status.State, status.Level, status.MinRTT = c.endpoint, c.state, c.level, c.clock.MinRTT()
+		if s.playback.isTooSlow {
+			status.Level = protocol.LevelTooSlow
+		}
 	}
-	return Status{
-		Connected: c.accepted && !c.silent, Endpoint: c.endpoint, State: c.state,
-		MinRTT: c.clock.MinRTT(), LastError: s.lastError,
-	}
+	return status
 }
 
 // Send sends message on the current connection, or drops it if there is none.
@@ -118,11 +135,18 @@ func (s *Session) Send(message protocol.Message) {
 // RequestKeyframe asks for a keyframe later than the newest one received.
 func (s *Session) RequestKeyframe() { s.Send(&protocol.KeyframeRequest{After: s.newestKeyframe}) }
 
+// MarkConsumed lets the session acknowledge all chunk messages but the last unreadBytes.
+func (s *Session) MarkConsumed(now time.Duration, unreadBytes uint64) {
+	if c := s.current; c != nil && c.receivedBytes > c.consumedBytes+unreadBytes {
+		c.consumedBytes, c.consumedAt = c.receivedBytes-unreadBytes, now
+	}
+}
+
 // Close closes every connection without calling the handler.
 func (s *Session) Close() {
 	s.finished = true
-	for len(s.attempts) > 0 {
-		s.closeConnection(s.attempts[0])
+	for len(s.spares) > 0 {
+		s.closeConnection(s.spares[0])
 	}
 	if s.current != nil {
 		s.closeConnection(s.current)
@@ -140,20 +164,18 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	if c == nil {
 		return
 	}
-	// A slow handshake is the first evidence of a slow link or a busy server.
-	c.peakGap, c.heardAt = (now-c.dialedAt)/2, now
 	subscribe := protocol.Subscribe{
-		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
-		LinkKbps: s.linkKbps, ClientTime: protocol.ToMicroseconds(now),
+		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly, ClientTime: protocol.ToMicroseconds(now),
 	}
 	switch {
 	case s.current == nil:
-		s.removeAttempt(c)
-		s.current = c
-		c.silenceDeadline = now + max(s.config.Timing.HedgeDelay, now-c.dialedAt)
-		subscribe.Cursor = s.getResumeCursor()
-	case s.isAttemptUseful(c):
+		// A slow handshake is the first evidence of a slow link or a busy server.
+		s.makeCurrent(now, c, max(s.config.Timing.HedgeDelay, now-c.dialedAt))
+		subscribe.Cursor, subscribe.LinkKbps = s.getResumeCursor(), s.getResumeKbps()
+	case s.fault != faultNone || c.isVoluntary:
 		subscribe.Paused = true
+	case s.config.Timing.IsViewer:
+		subscribe.Paused, subscribe.Standby, c.isStandby = true, true, true
 	default:
 		s.closeConnection(c)
 		return
@@ -174,34 +196,47 @@ func (s *Session) Tick(now time.Duration) {
 	if s.finished {
 		return
 	}
-	if c := s.current; c != nil {
-		c.checkSilence(now)
-		s.sendFeedback(now, c)
-	}
-	s.resolveAttempts(now)
+	s.updateFault(now)
+	s.resolveSpares(now)
 	if s.current != nil {
-		s.checkLagProbe(now)
+		s.sendFeedback(now, s.current)
 	}
-	s.startAttempt(now)
+	s.dialIfDue(now)
 }
 
 // Deadline implements transport.Machine.
 func (s *Session) Deadline() time.Duration {
-	deadline := s.getFailoverDeadline()
+	if s.finished {
+		return transport.Never
+	}
+	deadline := min(s.getDialTime(), s.getTicketTime())
+	for _, spare := range s.spares {
+		deadline = min(deadline, spare.answerDeadline)
+	}
 	if c := s.current; c != nil {
 		deadline = min(deadline, c.getAckDeadline())
 		if !c.silent {
-			deadline = min(deadline, c.silenceDeadline)
+			deadline = min(deadline, s.stall.ExtendDeadline(c.silenceDeadline))
 		}
 	}
 	return deadline
 }
 
 func (s *Session) getResumeCursor() protocol.Cursor {
+	cursor := s.cursor
 	if s.config.ResetDecoderOnReconnect {
-		s.cursor.BaseSequence = 0
+		cursor.BaseSequence = 0
 	}
-	return s.cursor
+	return cursor
+}
+
+// getResumeKbps withholds a high rate after an outage or a collapse, which a relay's
+// Delivery could not report.
+func (s *Session) getResumeKbps() int {
+	if s.linkKbps > s.bitrateKbps && (s.peakGap > outageGap || s.playback.isTooSlow) {
+		return 0
+	}
+	return s.linkKbps
 }
 
 func (s *Session) sendOn(c *connection, message protocol.Message) {

@@ -78,13 +78,14 @@ func TestRecoveredConnectionIsKept(t *testing.T) {
 	if attempt.Closed {
 		t.Fatal("the handshake was aborted")
 	}
-	if attempt.Open(); !attempt.Closed || f.first.Closed {
-		t.Error("expected the attempt closed and the first connection open")
+	if !transporttest.ListReceived[*protocol.Subscribe](attempt.Accept(protocol.StateHealthy))[0].Standby || f.first.Closed {
+		t.Error("expected the new connection to be a standby, and the first connection open")
 	}
 }
 
 func TestSilentEncoderAndOwnPauseCauseNoReconnection(t *testing.T) {
 	f := startWatching(t)
+	f.session.SetTicket(0, protocol.Ticket{Relays: []protocol.Endpoint{{Node: "a"}}}) // no standby
 	f.Advance(time.Minute)
 	f.Now += 5 * time.Second
 	f.Advance(time.Second)

@@ -183,7 +183,7 @@ func (h *handshake) acceptSubscription() error {
 		return protocol.AsError(err)
 	}
 	s.ready = readable // the handshake may have buffered input
-	accept.State = s.sentState
+	accept.State, accept.Standby = s.sentState, s.standby != nil
 	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
 		return err
 	}

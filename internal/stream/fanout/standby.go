@@ -1,13 +1,20 @@
 package fanout
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/gobwas/ws"
+
+	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/protocol"
 )
 
 // standbyTimeout without a Ping closes a standby. Viewers send one every 5 s.
 const standbyTimeout = 30 * time.Second
+
+// paddingMessage is a WebSocket message of about three TCP segments.
+var paddingMessage = wsframe.AppendFrame(nil, ws.OpBinary, fmt.Appendf(nil, "%c%-3995s", protocol.TypePadding, "{}"))
 
 // standby is what a session in phaseStandby keeps for its Resume. Until then the session
 // has no scheduler and no reservation, and its stream is the engine's standbyStream.
@@ -15,6 +22,7 @@ type standby struct {
 	subscribe          *protocol.Subscribe
 	listener           *ListenerConfig
 	handshakeRoundTrip time.Duration
+	paddingBytes       int
 }
 
 // startStandby is the counterpart of subscribe for an authorized standby.
@@ -59,13 +67,23 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 		s.phaseTime = now
 		s.answerPing(message)
 		return nil
+	case *protocol.WarmUp:
+		s.writePadding(message.ByteCount)
+		return nil
 	case *protocol.Resume:
 		return s.activateStandby(now, message)
 	}
-	return protocol.Errorf(protocol.CodeBadRequest, "a standby may send Ping or Resume, not a message of type %d", data[0])
+	return protocol.Errorf(protocol.CodeBadRequest, "a standby may send WarmUp, Ping or Resume, not a message of type %d", data[0])
 }
 
-// activateStandby subscribes, and answers with a Heartbeat even if no frame is ready.
+// writePadding raises the connection's total padding to about byteCount.
+func (s *session) writePadding(byteCount int) {
+	for ; s.standby.paddingBytes+len(paddingMessage) <= min(byteCount, protocol.MaxWarmUpBytes); s.standby.paddingBytes += len(paddingMessage) {
+		s.socket.writePlaintext(paddingMessage)
+	}
+}
+
+// activateStandby subscribes, and tells the viewer the state of the match.
 func (s *session) activateStandby(now time.Duration, resume *protocol.Resume) error {
 	request, subscribe := s.standby, s.standby.subscribe
 	subscribe.Cursor, subscribe.LinkKbps, subscribe.Paused, subscribe.Standby = resume.Cursor, resume.LinkKbps, false, false

@@ -54,3 +54,18 @@ func TestStandbyInputIsChecked(t *testing.T) {
 	c.sendMessage(&protocol.Resume{})
 	c.expectError(protocol.CodeUnknownMatch, "missing")
 }
+
+func TestWarmUpPaddingIsLimited(t *testing.T) {
+	c := newFixture(t, Config{}, true).subscribe(Viewers, standbyRequest)
+	totalBytes := 0
+	for _, step := range []struct{ requested, expected int }{{-1, 0}, {40_000, 40_000}, {1 << 40, protocol.MaxWarmUpBytes}, {1 << 40, protocol.MaxWarmUpBytes}} {
+		c.sendMessage(&protocol.WarmUp{ByteCount: step.requested})
+		c.sendMessage(&protocol.Ping{})
+		for isPong := false; !isPong; {
+			if _, isPong = c.readMessage().(*protocol.Pong); !isPong {
+				totalBytes += len(paddingMessage)
+			}
+		}
+		requireEqual(t, "padding bytes", totalBytes, step.expected)
+	}
+}

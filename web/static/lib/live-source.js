@@ -4,6 +4,7 @@ import { FrameDecoder } from './decoder.js';
 import { Driver, getBackoff, sleep } from './driver.js';
 import { SimulatedLink } from './link.js';
 import { FramePacer } from './pacer.js';
+import { MAX_PICTURE_GAP } from './playback-monitor.js';
 import { FrameAssembler, MAX_FRAME_AGE, MILLISECOND, SECOND, toTuvaloError } from './protocol.js';
 import { Subscription } from './subscription.js';
 
@@ -18,8 +19,6 @@ const MAX_TICKET_BACKOFF = 8 * SECOND;
 const KEYFRAME_REQUEST_INTERVAL = SECOND;
 /** A failover that is faster than this is not shown to the viewer. */
 const RECONNECTING_DELAY = SECOND;
-/** Exceeds the gaps of a link that carries only the keyframes of a 2 s GOP. */
-const WAITING_DELAY = 3 * SECOND;
 
 /** Receives and decodes a live match. It implements Source, and runs until its worker ends. */
 export class LiveSource {
@@ -40,7 +39,6 @@ export class LiveSource {
   /** @type {StreamConfig | undefined} */
   #config;
   #relay = '';
-  #level = 'full';
   #connectionCount = 0;
   #paused = false;
   #isFetchingTicket = false;
@@ -63,7 +61,6 @@ export class LiveSource {
       getToken: () => this.#tokens.token,
       handleConnect: ({ node }) => {
         this.#relay = node;
-        this.#level = 'full';
         this.#connectionCount++;
       },
       handleChunk: (chunk, markConsumed) => this.#handleChunk(chunk, markConsumed),
@@ -88,7 +85,7 @@ export class LiveSource {
     return {
       state: this.#getState(readClock()),
       detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
-      relay: this.#relay, level: this.#level, connectionCount: this.#connectionCount,
+      relay: this.#relay, level: this.#subscription.level, connectionCount: this.#connectionCount,
       codec: this.#config?.codec ?? '', decoderErrorCount: this.#decoder.errorCount,
     };
   }
@@ -96,12 +93,13 @@ export class LiveSource {
   /** @param {number} now */
   #getState(now) {
     if (this.#paused) return 'paused';
+    if (this.#subscription.isFull && now - this.#pictureAt > RECONNECTING_DELAY) return 'full';
+    if (this.#subscription.level === 'too_slow') return 'too_slow';
     if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
       return this.#connectionCount === 0 ? 'connecting' : 'reconnecting';
     }
-    if (this.#level === 'too_slow') return 'too_slow';
-    if (now - this.#pictureAt < WAITING_DELAY) return 'playing';
-    return now - this.#startedAt < WAITING_DELAY ? 'connecting' : 'waiting';
+    if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
+    return now - this.#startedAt < MAX_PICTURE_GAP ? 'connecting' : 'waiting';
   }
 
   /** Retries until it has a ticket, a connection or a final refusal. */
@@ -136,6 +134,7 @@ export class LiveSource {
     const frame = this.#assembler.addChunk(chunk);
     this.#output.countBytes(chunk.data.length);
     this.#decodeQueue = this.#decodeQueue.then(async () => {
+      await this.#output.waitForPage();
       await this.#decoder.waitForCapacity();
       const now = readClock();
       markConsumed(now);
@@ -161,7 +160,6 @@ export class LiveSource {
   /** @param {Message} message */
   #handleControl({ type, ...fields }) {
     if (type === 'StreamConfig') this.#config = /** @type {StreamConfig} */ (fields);
-    if (type === 'Delivery') this.#level = fields.level;
   }
 
   /** @param {VideoFrame} picture @param {FrameHeader} header */

@@ -3,7 +3,7 @@
 /**
  * @import {FrameHeader, TuvaloError} from './protocol.js'
  *
- * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
+ * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
  * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean}} SourceOptions
  * @typedef {{paused: boolean, linkKbps: number}} Controls
  *
@@ -27,6 +27,7 @@
  * @property {() => Promise<string>} fetchToken
  * @property {(size: number) => void} countBytes
  * @property {(picture: VideoFrame, header: FrameHeader) => void} presentPicture Takes ownership of `picture`.
+ * @property {() => Promise<void>} waitForPage Resolves once the page can take another picture, or is blocked.
  * @property {(error?: TuvaloError) => void} finish Ends the worker.
  *
  * @typedef {SourceStatus & {frameRate: number, bitrateKbps: number, delayMs: number | undefined, byteCount: number,

@@ -4,6 +4,7 @@
 const MESSAGES = {
   connecting: 'Connecting…',
   reconnecting: 'Reconnecting…',
+  full: 'The service is full. Video starts as soon as there is room.',
   waiting: 'Waiting for video…',
   too_slow: 'Your connection is too slow for this match. Video continues when it improves.',
   ended: 'The match has ended.',

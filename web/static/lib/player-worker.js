@@ -14,6 +14,8 @@ import { ReplaySource } from './replay-source.js';
 const STATUS_INTERVAL_MS = 250;
 /** A hardware decoder stalls when a few of its pictures are open, so a blocked page may hold only these. */
 const MAX_PICTURES_IN_FLIGHT = 2;
+/** A page that takes no picture for this long is blocked. It then gets only the newest one, and decoding continues. */
+const PAGE_TIMEOUT_MS = 200;
 
 /** @type {Source | undefined} */
 let source;
@@ -22,8 +24,10 @@ let reportedState = '';
 /** The page's clock has another origin, and `performance.timeOrigin` does not relate the two after a suspend. */
 const pageClock = new ClockEstimator();
 let inFlightCount = 0;
-/** The newest picture that waits for the page. @type {{picture: VideoFrame, header: FrameHeader} | undefined} */
-let pendingPicture;
+/** The pictures that wait for the page. @type {{picture: VideoFrame, header: FrameHeader, queuedAt: number}[]} */
+const pendingPictures = [];
+let isPageBlocked = false;
+let notifyPageReady = () => {};
 
 function sendStatus() {
   const status = source?.getStatus();
@@ -33,19 +37,34 @@ function sendStatus() {
 }
 
 function sendPendingPicture() {
+  const pendingPicture = pendingPictures.shift();
   if (!pendingPicture) return;
   const { picture, header: { epoch, sequence, kind, capture_time: captureTime } } = pendingPicture;
   const sentAt = readClock();
   const capturedAt = pageClock.toServer(sentAt, captureTime);
-  pendingPicture = undefined;
   inFlightCount++;
   postMessage({ type: 'picture', picture, epoch, sequence, kind, capturedAt, sentAt }, { transfer: [picture] });
 }
 
+function discardOlderPictures() {
+  for (const { picture } of pendingPictures.splice(0, pendingPictures.length - 1)) picture.close();
+}
+
+/** Lets the page draw every frame of a burst, such as the one after a failover. */
+async function waitForPage() {
+  while (pendingPictures.length > 0 && !isPageBlocked) {
+    isPageBlocked = await new Promise((resolve) => {
+      notifyPageReady = () => resolve(false);
+      setTimeout(resolve, PAGE_TIMEOUT_MS, true);
+    });
+  }
+  discardOlderPictures();
+}
+
 /** @param {VideoFrame} picture @param {FrameHeader} header */
 function presentPicture(picture, header) {
-  pendingPicture?.picture.close();
-  pendingPicture = { picture, header };
+  pendingPictures.push({ picture, header, queuedAt: performance.now() });
+  if (isPageBlocked || performance.now() > pendingPictures[0].queuedAt + PAGE_TIMEOUT_MS) discardOlderPictures();
   if (inFlightCount < MAX_PICTURES_IN_FLIGHT) sendPendingPicture();
   if (source?.getStatus().state !== reportedState) sendStatus();
 }
@@ -65,7 +84,7 @@ function fetchToken() {
 
 /** @param {TuvaloError} [error] */
 function finish(error) {
-  sendPendingPicture();
+  while (pendingPictures.length > 0) sendPendingPicture();
   postMessage({ type: 'finish', code: error?.code, message: error?.message });
 }
 
@@ -74,7 +93,7 @@ addEventListener('message', ({ data }) => {
     case 'start':
       try {
         const SourceClass = data.options.replay ? ReplaySource : LiveSource;
-        source = new SourceClass(data.options, { fetchToken, presentPicture, finish, countBytes: (size) => { byteCount += size; } });
+        source = new SourceClass(data.options, { fetchToken, presentPicture, waitForPage, finish, countBytes: (size) => { byteCount += size; } });
         setInterval(sendStatus, STATUS_INTERVAL_MS);
       } catch (error) {
         finish(toTuvaloError(error));
@@ -91,7 +110,9 @@ addEventListener('message', ({ data }) => {
       pageClock.addSample(data.sentAt, data.pageTime, readClock());
       if (data.messageType !== 'picture') break;
       inFlightCount--;
+      isPageBlocked = false;
       sendPendingPicture();
+      notifyPageReady();
       break;
   }
 });

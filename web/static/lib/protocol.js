@@ -26,7 +26,7 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace}} StreamConfig
  * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
  * @typedef {{node: string, url: string}} Endpoint
- * @typedef {{match: string, route: string, relays: Endpoint[]}} Ticket
+ * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean}} Ticket
  * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string}} Grant
  */
 
@@ -54,7 +54,7 @@ export function toTuvaloError(error) {
 /** @type {Record<string, number>} */
 const TYPE_NUMBERS = {
   Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7,
-  Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, End: 39, Error: 40,
+  Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, WarmUp: 48, End: 39, Error: 40,
   Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
 };
 const TYPE_NAMES = new Map(Object.entries(TYPE_NUMBERS).map(([name, number]) => [number, name]));

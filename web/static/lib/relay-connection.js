@@ -1,37 +1,53 @@
 import { ClockEstimator } from './clock.js';
-import { LagDetector } from './lag-detector.js';
-import { HEARTBEAT_INTERVAL, MILLISECOND, SECOND, SourceState } from './protocol.js';
+import { LagMeter } from './lag-meter.js';
+import { MILLISECOND, SECOND, SourceState } from './protocol.js';
 
 /** @import {Endpoint, Message} from './protocol.js' */
 
-/** The least silence after which a session looks for another relay. */
+/** The least silence that is a fault. */
 const SILENCE_TIMEOUT = 300 * MILLISECOND;
-/** Exceeds the time of one chunk on a 64 kbit/s link. */
-const MAX_SILENCE_TIMEOUT = 3 * SECOND;
-/** The remembered gap shrinks by 1 s in every 8 s. */
-const GAP_DECAY_DIVISOR = 8;
+/** Times the peak gap of a link that loses packets, this covers the loss of a retransmission too. */
+const SILENCE_GAP_RATIO = 3;
+/** After a longer silence, a distant viewer's failover would lose frames. */
+const MAX_FAST_TIMEOUT = 600 * MILLISECOND;
+/** A new TCP connection falls behind for up to this many round trips. */
+const SLOW_START_ROUND_TRIPS = 4;
+/** Beyond this, a failover without a standby loses frames. */
+const DISTANT_ROUND_TRIP = 150 * MILLISECOND;
+/** The least source lag that is a fault. */
+const MAX_LAG = 450 * MILLISECOND;
+/** This long before its lag becomes a fault, a viewer asks what its relay holds. */
+const LAG_PROBE_TIME = 200 * MILLISECOND;
+/** How long a new connection may take to report that it is healthy. */
+const ANSWER_TIMEOUT = 8 * SECOND;
 /** Doubles up to PING_INTERVAL. */
 const FIRST_PING_INTERVAL = 250 * MILLISECOND;
 const PING_INTERVAL = 5 * SECOND;
 
-/** The timers and counters of a subscription's current connection, or of an attempt to replace it. */
+/** The timers and counters of a subscription's current connection, or of a spare. */
 export class RelayConnection {
   accepted = false;
   /** Whether the relay was last told to withhold frames. */
-  paused = false;
+  paused = true;
+  /** Whether the relay has not subscribed. */
+  isStandby = false;
+  needsWarmUp = false;
   /** @type {number} */
   state = SourceState.HEALTHY;
   clock = new ClockEstimator();
-  /** A StreamConfig that arrived while the connection was an attempt. @type {Message | undefined} */
+  /** Of the latest Accept or Pong. */
+  roundTrip = 0;
+  heardAt = 0;
+  pingedAt = 0;
+  /** A StreamConfig that arrived while the connection was a spare. @type {Message | undefined} */
   config;
 
-  heardAt = 0;
-  /** The longest recent time between two messages. */
-  peakGap = 0;
   silenceDeadline = 0;
   silent = false;
-  #deadlineMoved = false;
-  lag = new LagDetector();
+  level = 'full';
+  /** Whether the relay sends every frame and has measured a rate above the stream's. */
+  isFast = false;
+  lag = new LagMeter(0);
 
   /** Of the frame in progress, so that all its chunks agree. */
   captureTime = 0;
@@ -40,7 +56,6 @@ export class RelayConnection {
   ackInterval = 0;
   #ackedBytes = 0;
   #ackedAt = 0;
-  #pingAt = 0;
   #pingInterval = 0;
 
   /** @param {number} id @param {Endpoint} endpoint @param {number} dialedAt */
@@ -48,65 +63,60 @@ export class RelayConnection {
     this.id = id;
     this.endpoint = endpoint;
     this.dialedAt = dialedAt;
+    /** Finite while the session waits for a spare's relay. */
+    this.answerDeadline = dialedAt + ANSWER_TIMEOUT;
   }
 
-  /** Restarts the silence timer, which adapts to the link's recent gaps. @param {number} now */
-  recordMessage(now, extraTimeout = 0) {
-    const gap = now - this.heardAt;
-    this.peakGap = Math.min(Math.max(gap, this.peakGap - gap / GAP_DECAY_DIVISOR), MAX_SILENCE_TIMEOUT / 2);
-    this.heardAt = now;
-    this.silent = this.#deadlineMoved = false;
-    this.silenceDeadline = now + Math.max(SILENCE_TIMEOUT + extraTimeout, 2 * this.peakGap);
+  get isDistant() {
+    return this.clock.minRTT > DISTANT_ROUND_TRIP;
   }
 
-  /**
-   * Marks the connection silent at its deadline. A check that is itself late means that
-   * this thread was not running, so unread messages get one more heartbeat interval.
-   * @param {number} now
-   */
-  checkSilence(now) {
-    if (now < this.#getSilenceDeadline()) return;
-    if (now - this.silenceDeadline > HEARTBEAT_INTERVAL && !this.#deadlineMoved) {
-      this.silenceDeadline = now + HEARTBEAT_INTERVAL;
-      this.#deadlineMoved = true;
-    } else {
-      this.silent = true;
-    }
+  /** @param {number} now @param {number} sentAt @param {number} serverTime */
+  addClockSample(now, sentAt, serverTime) {
+    this.clock.addSample(sentAt, serverTime, now);
+    this.roundTrip = now - sentAt;
+  }
+
+  /** @param {number} now @param {Message} pong */
+  recordPong(now, { epoch, sequence, client_time: clientTime, server_time: serverTime }) {
+    this.addClockSample(now, clientTime, serverTime);
+    if (this.state === SourceState.HEALTHY || this.state === SourceState.DRAINING) this.lag.recordPong({ epoch, sequence, client_time: clientTime });
+  }
+
+  /** Adapts to the link's gaps, but only as far as a viewer that gets every frame can wait without losing one. @param {number} peakGap */
+  getSilenceTimeout(peakGap) {
+    // While bbr probes the round-trip time, one chunk takes up to three round trips. The third passes while the standby answers.
+    const timeout = Math.max(SILENCE_GAP_RATIO * peakGap, 2 * this.clock.minRTT, SILENCE_TIMEOUT);
+    return this.level === 'full' ? Math.min(timeout, MAX_FAST_TIMEOUT) : timeout;
+  }
+
+  /** Ignores the lag that a new connection would have too, and a link that is not known to carry the stream. @param {number} now */
+  isLagging(now) {
+    return this.accepted && this.isFast && !this.paused && this.lag.getLag(now) - SLOW_START_ROUND_TRIPS * this.clock.minRTT >= MAX_LAG;
   }
 
   /** Yields the Ack and the Ping if they are due. @param {number} now @returns {Generator<Message>} */
   *takeFeedback(now) {
-    if (now >= this.#getAckDeadline()) {
+    if (now >= this.getAckDeadline()) {
       this.#ackedBytes = this.consumedBytes;
       this.#ackedAt = now;
       yield { type: 'Ack', byte_count: this.consumedBytes, receive_time: this.consumedAt, delay: now - this.consumedAt };
     }
-    if (this.accepted && !this.silent && now >= this.#pingAt) {
+    // Only a Pong can tell a queue from a slow encoder.
+    const needsLagProbe = this.pingedAt <= this.lag.syncedAt && this.isLagging(now + this.clock.minRTT + LAG_PROBE_TIME);
+    if (this.accepted && !this.silent && (now >= this.pingedAt + this.#pingInterval || needsLagProbe)) {
       this.#pingInterval = Math.min(Math.max(2 * this.#pingInterval, FIRST_PING_INTERVAL), PING_INTERVAL);
-      this.#pingAt = now + this.#pingInterval;
+      this.pingedAt = now;
       yield { type: 'Ping', client_time: now };
     }
   }
 
-  /** @param {number} now */
-  schedulePing(now) {
-    this.#pingAt = now;
-  }
-
   /** Samples the clock again, because it stops while a device is suspended. */
   restartPings() {
-    this.#pingAt = this.#pingInterval = 0;
+    this.#pingInterval = 0;
   }
 
-  getDeadline() {
-    return Math.min(this.#getAckDeadline(), this.#getSilenceDeadline());
-  }
-
-  #getSilenceDeadline() {
-    return this.silent || this.paused ? Infinity : this.silenceDeadline;
-  }
-
-  #getAckDeadline() {
+  getAckDeadline() {
     if (this.consumedBytes === this.#ackedBytes) return Infinity;
     return this.#ackedBytes === 0 ? this.consumedAt : this.#ackedAt + this.ackInterval;
   }

@@ -1,22 +1,18 @@
 // The viewer's side of the protocol as a pure state machine. It behaves like
-// internal/session/subscription, as web/testdata/sessions checks, and adds pausing and
-// acknowledgements that wait for the decoder.
+// internal/session/subscription, as web/testdata/sessions checks, and adds pausing.
 
-import { getBackoff } from './driver.js';
+import { Failover } from './failover.js';
+import { LagMeter } from './lag-meter.js';
+import { PlaybackMonitor } from './playback-monitor.js';
 import {
-  ATTEMPT_JITTER, ATTEMPT_TIMEOUT, DEAD_TIMEOUT, FAILURE_PENALTY, HEDGE_DELAY, IMMEDIATE_ATTEMPT_COUNT, INITIAL_BACKOFF,
-  MAX_BACKOFF, MAX_CONCURRENT_ATTEMPTS, MAX_TICKET_INTERVAL, MIN_TICKET_INTERVAL, RESUME_SILENCE_TIMEOUT, STABLE_PERIOD,
-} from './failover-timing.js';
-import { LAG_MOVE_COOLDOWN, LAG_MOVE_LIMIT, LagDetector, MAX_ATTEMPT_QUEUE_TIME } from './lag-detector.js';
-import {
-  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TuvaloError,
-  canFollowCursor, getCursorAfter, isLastChunk, parseMessage, toTuvaloError,
+  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TuvaloError, canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
 } from './protocol.js';
-import { RelayConnection } from './relay-connection.js';
+import { HEDGE_DELAY } from './relay-dialer.js';
 
 /**
  * @import {Transport} from './driver.js'
- * @import {Bytes, Chunk, Endpoint, Message, Ticket} from './protocol.js'
+ * @import {Bytes, Chunk, Endpoint, FrameID, Message, Ticket} from './protocol.js'
+ * @import {RelayConnection} from './relay-connection.js'
  *
  * @typedef {object} SubscriptionHandler
  * @property {() => string} getToken
@@ -28,63 +24,81 @@ import { RelayConnection } from './relay-connection.js';
  * @property {(error?: TuvaloError) => void} handleFinish The last call. It has no error if the match ended.
  */
 
+/** How long a relay may take to answer the Resume that ends a pause. */
+const RESUME_TIMEOUT = 700 * MILLISECOND;
+/** Exceeds the gaps that packet loss causes on a fast link. */
+const OUTAGE_GAP = 750 * MILLISECOND;
+
 /** One subscription to one match. It implements Machine. */
 export class Subscription {
-  /** Why the latest connection or attempt failed. */
-  lastError = '';
+  /** True from a refusal for lack of capacity until a relay answers a subscription. */
+  isFull = false;
 
   #transport;
   #handler;
   #baseLayerOnly;
+  #failover;
+  #playback = new PlaybackMonitor();
   /** @type {Ticket} */
   #ticket = { match: '', route: '', relays: [] };
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
-  /** The link rate of the latest Delivery. @type {{link_kbps?: number}} */
-  #linkRate = {};
+  /** Of the latest Delivery. */
+  #linkKbps = 0;
+  /** Of the latest StreamConfig. */
+  #bitrateKbps = 0;
   #paused = false;
   #finished = false;
-
-  /** The only connection that carries frames. @type {RelayConnection | undefined} */
-  #current;
-  /** @type {RelayConnection[]} */
-  #attempts = [];
-  /** The end of each candidate's penalty, by URL. @type {Map<string, number>} */
-  #penalties = new Map();
-  #attemptCount = 0;
-  #lastAttemptAt = 0;
-  #backoffUntil = 0;
-  #nextTicketAt = 0;
-  #ticketInterval = 0;
-  /** What remains of LAG_MOVE_LIMIT. */
-  #lagMoveCount = 0;
-  #lagMoveResetAt = 0;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
   constructor(transport, handler, { baseLayerOnly = false } = {}) {
     this.#transport = transport;
     this.#handler = handler;
     this.#baseLayerOnly = baseLayerOnly;
+    this.#failover = new Failover(transport, {
+      sendResume: (connection) => this.#sendResume(connection),
+      announceConnection: (now, connection) => this.#announceConnection(now, connection),
+      getStreamKbps: () => this.#getStreamKbps(),
+      isRefused: (now) => this.isFull && !this.#playback.isPlaying(now),
+    });
   }
 
   /** Whether a relay has accepted the subscription and is not silent. */
   get isConnected() {
-    return Boolean(this.#current?.accepted && !this.#current.silent);
+    return Boolean(this.#failover.current?.accepted && !this.#failover.current.silent);
   }
 
-  /** Replaces the candidates. The current connection stays. @param {number} now @param {Ticket} ticket */
+  /** That of the latest Delivery, unless the subscription finds its link too slow. */
+  get level() {
+    const current = this.#failover.current;
+    return current && this.#playback.isTooSlow ? 'too_slow' : current?.level ?? 'full';
+  }
+
+  get lastError() {
+    return this.#failover.lastError;
+  }
+
+  /** Replaces the candidates. Open connections stay. @param {number} now @param {Ticket} ticket */
   setTicket(now, ticket) {
     this.#ticket = ticket;
-    this.#penalties = new Map(ticket.relays.map(({ url }) => [url, this.#penalties.get(url) ?? 0]));
+    this.#failover.dialer.setCandidates(ticket.relays ?? []);
+    if (ticket.full && !this.#failover.current) {
+      this.isFull = true;
+      this.#failover.lastError = 'every relay is full';
+      if (!this.#playback.isPlaying(now)) this.#failover.dialer.waitForRoom(now);
+    }
     this.tick(now);
   }
 
-  /** A paused subscription gets no frames and opens no connection. @param {number} now @param {boolean} paused */
+  /** A paused subscription gets no frames, keeps no standby and opens no connection. @param {number} now @param {boolean} paused */
   setPaused(now, paused) {
-    if (this.#paused && !paused && this.#current) {
-      // The heartbeat gaps of a paused connection say nothing about the link.
-      Object.assign(this.#current, { heardAt: now, peakGap: RESUME_SILENCE_TIMEOUT / 2, lag: new LagDetector() });
-      this.#current.restartPings();
+    const current = this.#failover.current;
+    if (paused) {
+      this.#failover.closeSpares();
+    } else if (this.#paused && current) {
+      this.#failover.makeCurrent(now, current, RESUME_TIMEOUT);
+      current.lag = new LagMeter(now);
+      current.restartPings();
     }
     this.#paused = paused;
     this.tick(now);
@@ -92,297 +106,191 @@ export class Subscription {
 
   /** Asks for a keyframe later than the newest one received. */
   requestKeyframe() {
-    if (this.#current?.accepted) this.#transport.send(this.#current.id, { type: 'KeyframeRequest', ...this.#newestKeyframe });
+    const current = this.#failover.current;
+    if (current?.accepted) this.#transport.send(current.id, { type: 'KeyframeRequest', ...this.#newestKeyframe });
   }
 
   /** @param {number} now @param {number} id */
   handleOpen(now, id) {
-    const connection = this.#findConnection(id);
+    const connection = this.#failover.findConnection(id);
     if (!connection) return;
-    // A slow handshake is the first evidence of a slow link or a busy relay.
-    connection.peakGap = (now - connection.dialedAt) / 2;
-    connection.heardAt = now;
-    if (!this.#current) {
-      this.#makeCurrent(connection);
-      connection.silenceDeadline = now + Math.max(HEDGE_DELAY, now - connection.dialedAt);
-    } else if (this.#needsAttempts()) {
-      connection.paused = true;
+    if (this.#failover.current) {
+      connection.isStandby = this.#failover.fault === 'none';
     } else {
-      this.#closeConnection(connection);
-      return;
+      // A slow handshake is the first evidence of a slow link or a busy relay.
+      this.#failover.makeCurrent(now, connection, Math.max(HEDGE_DELAY, now - connection.dialedAt));
+      connection.paused = false;
     }
     this.#transport.send(id, {
       type: 'Subscribe', match: this.#ticket.match, token: this.#handler.getToken(), route: this.#ticket.route,
-      cursor: connection.paused ? EMPTY_CURSOR : this.#cursor, ...this.#linkRate,
-      base_layer_only: this.#baseLayerOnly, paused: connection.paused, client_time_us: now,
+      ...(connection.paused ? { paused: true, standby: connection.isStandby } : this.#getResumeFields()),
+      base_layer_only: this.#baseLayerOnly, client_time_us: now,
     });
   }
 
   /** @param {number} now @param {number} id @param {Bytes} bytes */
   handleMessage(now, id, bytes) {
-    const connection = this.#findConnection(id);
+    const connection = this.#failover.findConnection(id);
     if (!connection) return;
-    connection.recordMessage(now);
+    this.#failover.recordMessage(now, connection);
     try {
       const message = parseMessage(bytes);
       if (message.type === 'Chunk') this.#receiveChunk(now, connection, /** @type {Chunk} */ (message), bytes.length);
       else this.#receiveControl(now, connection, message);
+      if (connection === this.#failover.current) this.isFull = false;
+      else if (connection.state === SourceState.HEALTHY) connection.answerDeadline = Infinity;
     } catch (error) {
-      this.#failConnection(now, connection, error);
+      this.#failover.failConnection(now, connection, error);
     }
     this.tick(now);
   }
 
   /** @param {number} now @param {number} id @param {unknown} error */
   handleClose(now, id, error) {
-    const connection = this.#findConnection(id);
+    const connection = this.#failover.findConnection(id);
     if (!connection) return;
-    this.#failConnection(now, connection, error);
+    this.#failover.failConnection(now, connection, error);
     this.tick(now);
   }
 
   /** @param {number} now */
   tick(now) {
     if (this.#finished) return;
-    const current = this.#current;
-    if (current) {
-      this.#sendPauseState(now, current);
-      current.checkSilence(now);
-      for (const message of current.takeFeedback(now)) this.#transport.send(current.id, message);
-    }
-    for (const attempt of this.#attempts) this.#resolveAttempt(now, attempt);
-    if (this.#current) this.#checkLagProbe(now, this.#current);
-    this.#startAttempt(now);
-  }
-
-  /** @param {number} now @param {RelayConnection} connection */
-  #checkLagProbe(now, { lag, clock }) {
-    if (lag.checkProbe(now, clock.minRTT)) this.#lagMoveResetAt = now + LAG_MOVE_COOLDOWN;
-    else if (this.#lagMoveCount <= 0 && this.#attempts.length === 0) lag.isLagging = false;
+    const failover = this.#failover;
+    failover.current?.lag.resolvePong(this.#cursor);
+    if (!this.#paused) failover.resolveSpares(now);
+    if (failover.current) this.#sendFeedback(now, failover.current);
+    if (this.#paused) return;
+    failover.dialIfDue(now);
+    if (failover.dialer.takeTicketRequest(now)) this.#handler.requestTicket();
   }
 
   getDeadline() {
-    const attemptDeadlines = this.#attempts.map((attempt) =>
-      Math.min(attempt.dialedAt + ATTEMPT_TIMEOUT, attempt.accepted ? this.#getDeadTime() : Infinity));
-    return Math.min(this.#getAttemptTime(), this.#current?.getDeadline() ?? Infinity, ...attemptDeadlines);
+    const isIdle = this.#finished || this.#paused;
+    return Math.min(this.#failover.current?.getAckDeadline() ?? Infinity, isIdle ? Infinity : this.#failover.getDeadline());
   }
 
   /** @param {number} now @param {RelayConnection} connection @param {Chunk} chunk @param {number} messageSize */
   #receiveChunk(now, connection, chunk, messageSize) {
-    if (connection !== this.#current || !connection.accepted) throw new Error('chunk on a connection that is paused or not accepted');
+    if (connection !== this.#failover.current || !connection.accepted) throw new Error('chunk on a connection that is paused or not accepted');
     // An incomplete frame may be any frame, because relays measure a link with the first chunks of a keyframe.
     if (isLastChunk(chunk) && !canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
     if (chunk.offset === 0) connection.captureTime = connection.clock.toLocal(now, chunk.capture_time);
     chunk.capture_time = connection.captureTime;
-    this.#checkChunkLag(now, connection, chunk);
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
     });
+    connection.lag.recordChunk(now, chunk, this.#getStreamKbps());
+    this.#playback.recordChunk(now, chunk);
     if (!isLastChunk(chunk)) return;
     this.#cursor = getCursorAfter(chunk);
     if (chunk.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { epoch: chunk.epoch, sequence: chunk.sequence };
   }
 
-  /** @param {number} now @param {RelayConnection} connection @param {Chunk} chunk */
-  #checkChunkLag(now, connection, chunk) {
-    if (connection.lag.measureRate(now, chunk) && now >= this.#lagMoveResetAt) this.#lagMoveCount = LAG_MOVE_LIMIT;
-    if (connection.lag.recordAge(now, now - chunk.capture_time) && this.#lagMoveCount > 0) {
-      connection.lag.startProbe(now);
-      connection.schedulePing(now);
-    }
-  }
-
   /** @param {number} now @param {RelayConnection} connection @param {Message} message */
   #receiveControl(now, connection, message) {
+    const isCurrent = connection === this.#failover.current;
+    /** @type {FrameID} */
+    const newest = { epoch: message.epoch, sequence: message.sequence };
     switch (message.type) {
       case 'Accept':
-        connection.accepted = true;
-        connection.state = message.state ?? SourceState.HEALTHY;
+        Object.assign(connection, { accepted: true, state: message.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(message.standby) });
         connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
-        connection.clock.addSample(message.client_time_us ?? 0, message.server_time_us ?? 0, now);
-        if (connection === this.#current) this.#handler.handleConnect(connection.endpoint);
+        connection.addClockSample(now, message.client_time_us ?? 0, message.server_time_us ?? 0);
+        if (isCurrent) this.#announceConnection(now, connection);
         break;
       case 'Heartbeat':
         connection.state = message.state;
-        connection.lag.recordHeartbeat();
+        connection.lag.recordHeartbeat(now, { ...newest, state: message.state }, this.#cursor);
+        if (isCurrent && !connection.paused) this.#playback.recordHeartbeat(now, newest, connection.level);
         break;
       case 'Pong':
-        connection.clock.addSample(message.client_time, message.server_time, now);
-        connection.lag.recordPong(now, message.client_time);
+        connection.recordPong(now, message);
+        if (connection.isStandby) this.#failover.dialer.recordStandbySuccess();
         break;
       case 'Delivery':
-        this.#linkRate = { link_kbps: message.link_kbps };
-        connection.lag.isReduced = message.level !== 'full';
-        if (connection.lag.isReduced) this.#lagMoveCount = 0;
-        connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
+        this.#receiveDelivery(connection, message);
         break;
       case 'StreamConfig':
         connection.config = message;
+        this.#bitrateKbps = message.bitrate_kbps ?? 0;
         break;
       case 'End':
         if (message.last.epoch < this.#cursor.epoch) throw new Error(`end of replaced epoch ${message.last.epoch}`);
         break;
       case 'Error':
-        this.#receiveError(now, new TuvaloError(message.code, message.message));
+        this.#receiveError(connection, new TuvaloError(message.code, message.message));
         return;
     }
-    if (connection !== this.#current) return;
+    if (!isCurrent) return;
     this.#handler.handleControl(message);
     if (message.type === 'End') this.#finish();
   }
 
-  /** Finishes if no relay would answer differently, and otherwise throws. @param {number} now @param {TuvaloError} refusal */
-  #receiveError(now, refusal) {
-    if (refusal.code === 'unauthorized') this.#requestTicket(now);
-    if (refusal.code === 'unauthorized' || refusal.isRetryable) throw refusal;
+  /** @param {RelayConnection} connection @param {Message} delivery */
+  #receiveDelivery(connection, delivery) {
+    this.#linkKbps = delivery.link_kbps ?? 0;
+    connection.level = delivery.level;
+    connection.isFast = delivery.level === 'full' && this.#linkKbps > this.#bitrateKbps;
+    connection.ackInterval = (delivery.ack_interval_ms ?? 0) * MILLISECOND;
+    if (delivery.level === 'too_slow') this.#playback.markTooSlow();
+  }
+
+  /**
+   * Finishes if no relay would answer differently, and otherwise throws. A spare's refusal
+   * never interrupts a current connection.
+   * @param {RelayConnection} connection @param {TuvaloError} refusal
+   */
+  #receiveError(connection, refusal) {
+    const hasOtherConnection = (this.#failover.current ?? connection) !== connection;
+    this.#failover.dialer.needsTicket ||= refusal.code === 'unauthorized';
+    this.isFull ||= refusal.code === 'overloaded' && !hasOtherConnection;
+    if (hasOtherConnection || refusal.code === 'unauthorized' || refusal.isRetryable) throw refusal;
     this.#finish(refusal);
   }
 
   /** @param {number} now @param {RelayConnection} connection */
-  #sendPauseState(now, connection) {
-    if (!connection.accepted || connection.paused === this.#paused) return;
-    connection.paused = this.#paused;
-    connection.recordMessage(now, connection.clock.minRTT);
-    this.#transport.send(connection.id, this.#paused ? { type: 'Pause' } : { type: 'Resume', cursor: this.#cursor, ...this.#linkRate });
+  #announceConnection(now, connection) {
+    connection.lag = new LagMeter(now);
+    this.#handler.handleConnect(connection.endpoint);
+    if (connection.config) this.#handler.handleControl(connection.config);
   }
 
-  #needsReplacement() {
-    return !this.#current || this.#current.silent || this.#current.state >= SourceState.STARVED || this.#current.lag.isLagging;
-  }
-
-  #isOnlyLagging() {
-    return this.#current?.lag.isLagging && !this.#current.silent && this.#current.state < SourceState.STARVED;
-  }
-
-  #needsAttempts() {
-    return this.#needsReplacement() || !this.#current?.accepted;
-  }
-
-  /**
-   * Promotes, closes or times out an attempt. One that is no longer needed still completes
-   * its handshake, because Chromium delays new WebSockets after aborted handshakes.
-   * @param {number} now @param {RelayConnection} attempt
-   */
-  #resolveAttempt(now, attempt) {
-    if (attempt.accepted && !this.#needsAttempts()) {
-      this.#closeConnection(attempt);
-    } else if (attempt.accepted && this.#current && this.#isOnlyLagging() &&
-      attempt.clock.minRTT > this.#current.clock.minRTT + MAX_ATTEMPT_QUEUE_TIME) {
-      // The lag comes from the viewer's own link.
-      this.#current.lag.isLagging = false;
-      this.#lagMoveCount = 0;
-      this.#closeConnection(attempt);
-    } else if (attempt.accepted && (attempt.state === SourceState.HEALTHY || now >= this.#getDeadTime())) {
-      this.#promoteAttempt(now, attempt);
-    } else if (attempt.state >= SourceState.STARVED) {
-      this.#failConnection(now, attempt, 'relay is starved or draining');
-    } else if (now >= attempt.dialedAt + ATTEMPT_TIMEOUT) {
-      this.#failConnection(now, attempt, 'no healthy subscription within the attempt timeout');
+  /** @param {number} now @param {RelayConnection} connection */
+  #sendFeedback(now, connection) {
+    if (connection.accepted && connection.paused !== this.#paused) {
+      if (this.#paused) this.#transport.send(connection.id, { type: 'Pause' });
+      else this.#sendResume(connection);
+      connection.paused = this.#paused;
     }
-  }
-
-  /** @param {number} now @param {RelayConnection} attempt */
-  #promoteAttempt(now, attempt) {
-    if (this.#current) {
-      this.#penalties.set(this.#current.endpoint.url, now + FAILURE_PENALTY);
-      this.#closeConnection(this.#current);
-    }
-    this.#makeCurrent(attempt);
-    this.#sendPauseState(now, attempt);
-    this.#handler.handleConnect(attempt.endpoint);
-    if (attempt.config) this.#handler.handleControl(attempt.config);
-  }
-
-  /** Returns when the current connection counts as lost. */
-  #getDeadTime() {
-    if (!this.#current) return -Infinity;
-    return this.#current.silent ? this.#current.heardAt + DEAD_TIMEOUT : Infinity;
-  }
-
-  /** Returns when `endpoint` may be dialed. @param {Endpoint} endpoint */
-  #getAvailableTime({ url }) {
-    if (this.#attempts.some((attempt) => attempt.endpoint.url === url)) return Infinity;
-    return this.#current?.endpoint.url === url ? this.#getDeadTime() : -Infinity;
-  }
-
-  /** Returns when the next attempt may start. */
-  #getAttemptTime() {
-    if (this.#finished || this.#paused || !this.#needsReplacement() || this.#attempts.length >= MAX_CONCURRENT_ATTEMPTS) return Infinity;
-    const availableAt = Math.min(...this.#ticket.relays.map((endpoint) => this.#getAvailableTime(endpoint)));
-    return Math.max(availableAt, this.#backoffUntil, this.#attempts.length > 0 ? this.#getHedgeStart() + HEDGE_DELAY : 0);
-  }
-
-  /**
-   * Lets messages from a healthy relay postpone a second attempt. On a slow link, the first
-   * attempt's handshake would otherwise cause the silence that starts it.
-   */
-  #getHedgeStart() {
-    return Math.max(this.#lastAttemptAt, this.#current && this.#current.state < SourceState.STARVED ? this.#current.heardAt : 0);
-  }
-
-  /** @param {number} now */
-  #startAttempt(now) {
-    if (!this.#needsAttempts() && now >= this.#lastAttemptAt + STABLE_PERIOD) {
-      this.#attemptCount = 0;
-      this.#backoffUntil = Math.min(this.#backoffUntil, now);
-      this.#ticketInterval = 0;
-      this.#nextTicketAt = Math.min(this.#nextTicketAt, now);
-    }
-    if (now < this.#getAttemptTime()) return;
-    const getPenalty = (/** @type {Endpoint} */ { url }) => Math.max((this.#penalties.get(url) ?? 0) - now, 0);
-    const endpoint = this.#ticket.relays
-      .filter((candidate) => now >= this.#getAvailableTime(candidate))
-      .reduce((best, candidate) => (getPenalty(candidate) < getPenalty(best) ? candidate : best));
-    if (getPenalty(endpoint) > 0) this.#requestTicket(now);
-    this.#attempts.push(new RelayConnection(this.#transport.dial(endpoint), endpoint, now));
-    this.#lastAttemptAt = now;
-    if (this.#current?.lag.isLagging) this.#lagMoveCount--;
-    const exponent = ++this.#attemptCount - IMMEDIATE_ATTEMPT_COUNT;
-    if (exponent >= 0) this.#backoffUntil = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, exponent);
-  }
-
-  /** @param {number} now */
-  #requestTicket(now) {
-    if (now < this.#nextTicketAt) return;
-    this.#ticketInterval = Math.min(Math.max(2 * this.#ticketInterval, MIN_TICKET_INTERVAL), MAX_TICKET_INTERVAL);
-    this.#nextTicketAt = now + this.#ticketInterval;
-    this.#handler.requestTicket();
-  }
-
-  /** @param {number} id */
-  #findConnection(id) {
-    return this.#current?.id === id ? this.#current : this.#attempts.find((attempt) => attempt.id === id);
+    for (const message of connection.takeFeedback(now)) this.#transport.send(connection.id, message);
   }
 
   /** @param {RelayConnection} connection */
-  #makeCurrent(connection) {
-    this.#attempts = this.#attempts.filter((attempt) => attempt !== connection);
-    this.#current = connection;
+  #sendResume(connection) {
+    connection.paused = false;
+    this.#transport.send(connection.id, { type: 'Resume', ...this.#getResumeFields() });
   }
 
-  /** @param {number} now @param {RelayConnection} connection @param {unknown} error */
-  #failConnection(now, connection, error) {
-    this.lastError = `${connection.endpoint.node}: ${toTuvaloError(error).message}`;
-    this.#penalties.set(connection.endpoint.url, now + FAILURE_PENALTY);
-    this.#closeConnection(connection);
-    this.#backoffUntil = Math.max(this.#backoffUntil, now + getBackoff(ATTEMPT_JITTER, ATTEMPT_JITTER, 0));
+  /** Returns the configured bitrate, or without one a rate that the link carries easily. */
+  #getStreamKbps() {
+    return this.#bitrateKbps || Math.floor(this.#linkKbps / 2);
   }
 
-  /** @param {RelayConnection} connection */
-  #closeConnection(connection) {
-    this.#transport.close(connection.id);
-    this.#attempts = this.#attempts.filter((attempt) => attempt !== connection);
-    if (connection === this.#current) this.#current = undefined;
+  /** Withholds a high link rate after an outage or a collapse, which a relay's Delivery could not report. */
+  #getResumeFields() {
+    const isDoubtful = this.#linkKbps > this.#bitrateKbps && (this.#failover.peakGap > OUTAGE_GAP || this.#playback.isTooSlow);
+    return { cursor: this.#cursor, link_kbps: isDoubtful ? 0 : this.#linkKbps };
   }
 
   /** @param {TuvaloError} [error] */
   #finish(error) {
     this.#finished = true;
-    for (const attempt of this.#attempts) this.#closeConnection(attempt);
-    if (this.#current) this.#closeConnection(this.#current);
+    this.#failover.closeSpares();
+    if (this.#failover.current) this.#failover.closeConnection(this.#failover.current);
     this.#handler.handleFinish(error);
   }
 }

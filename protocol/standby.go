@@ -1,0 +1,21 @@
+package protocol
+
+// Message types of a viewer's standby connection.
+const (
+	TypeWarmUp MessageType = iota + 48
+	// TypePadding answers WarmUp. Clients ignore it, like any unknown type.
+	TypePadding
+)
+
+// MaxWarmUpBytes is the most padding that one standby gets.
+const MaxWarmUpBytes = 120_000
+
+// WarmUp asks a relay to send padding on a standby, so that TCP's slow start is over
+// before a failover needs the connection.
+type WarmUp struct {
+	ByteCount int `json:"byte_count"`
+}
+
+func (*WarmUp) messageType() MessageType { return TypeWarmUp }
+
+func init() { register[WarmUp]() }
