@@ -13,10 +13,6 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// lookupInterval is how long a match is silent before the relay asks a
-// coordinator whether it has ended or moved, and the least time between two such questions.
-const lookupInterval = time.Second
-
 // match joins one match's upstream to its local stream.
 type match struct {
 	id     string
@@ -24,13 +20,9 @@ type match struct {
 	relay  *relay
 	stream *fanout.Stream
 
-	driver     *transport.Driver // guards every field below
-	upstream   *upstream.Upstream
-	assignment cluster.Assignment
-	route      string
-	view       *cluster.View // from which the sources were last computed
-	lookupAt   time.Duration
-	observed   upstream.Status // at the last maintenance
+	driver   *transport.Driver // guards every field below
+	upstream *upstream.Upstream
+	observed upstream.Status // at the last maintenance
 }
 
 func (r *relay) createMatch(key cluster.MatchKey) *match {
@@ -48,38 +40,21 @@ func (r *relay) createMatch(key cluster.MatchKey) *match {
 	return m
 }
 
-// offerRoute adopts a verified route if its epoch is the highest so far. It
-// returns false if the stream has ended and its last frames have expired: an
-// encoder can continue a match that the coordinators ended as abandoned.
+// offerRoute returns false if the match must be replaced by a new one.
 func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable bool) {
 	m.driver.Do(func(now time.Duration) {
-		status := m.upstream.Status()
-		usable = !status.Ended || now < status.LastFrameAt+protocol.MaxFrameAge
-		if usable && assignment.Epoch > m.assignment.Epoch {
-			m.assignment, m.route = assignment, route
-			m.updateSources(now)
-		}
+		usable = m.upstream.OfferRoute(now, m.relay.Membership.View(), assignment, route)
 	})
 	return usable
-}
-
-func (m *match) updateSources(now time.Duration) {
-	m.view = m.relay.Membership.View()
-	m.upstream.SetSources(now, upstream.FindSources(m.view, m.relay.Self.ID, &m.assignment, m.route))
 }
 
 // maintain applies membership changes, records metrics, and returns the match's status.
 func (m *match) maintain(ctx context.Context) (status upstream.Status) {
 	m.driver.Do(func(now time.Duration) {
-		if m.view != nil && m.view != m.relay.Membership.View() {
-			m.updateSources(now)
-		}
-		status = m.upstream.Status()
-		if silence := now - status.LastFrameAt; silence >= lookupInterval && now >= m.lookupAt && !status.Ended {
-			const backoffDivisor = 8 // a match silent for a minute is looked up every 8.5 s
-			m.lookupAt = now + lookupInterval + silence/backoffDivisor
+		if m.upstream.Maintain(now, m.relay.Membership.View()) {
 			go m.lookUp(ctx)
 		}
+		status = m.upstream.Status()
 		m.relay.IngressBytes.Add(status.IngressBytes - m.observed.IngressBytes)
 		if m.observed.Parent != "" && status.Parent != m.observed.Parent {
 			m.relay.parentChanges.Inc()
@@ -103,22 +78,11 @@ func (m *match) lookUp(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	record, route, err := m.relay.Membership.LookupMatch(ctx, m.id)
-	switch {
-	case err != nil:
+	if err != nil {
 		m.relay.Logger.Debug("match lookup failed", "match", m.id, "error", err)
-	case record.Key() != m.key: // the ID now names another match
-		m.driver.Do(func(time.Duration) { m.upstream.End(protocol.End{Last: m.upstream.Status().Newest}) })
-	case record.State == protocol.MatchLive:
-		m.offerRoute(record.Assignment, route)
-	default:
-		m.driver.Do(func(time.Duration) {
-			last := protocol.FrameID{Epoch: record.Epoch, Sequence: record.LastSequence}
-			if newest := m.upstream.Status().Newest; newest.Compare(last) > 0 {
-				last = newest // an abandoned match has no End
-			}
-			m.upstream.End(protocol.End{Last: last})
-		})
+		return
 	}
+	m.driver.Do(func(now time.Duration) { m.upstream.HandleLookup(now, &record, route) })
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {

@@ -78,6 +78,7 @@ type Upstream struct {
 	transport transport.Transport
 	stream    Stream
 
+	routing
 	sources Sources
 	links   []*link
 	// supplier is the link to Status.Parent. Of two links that both deliver, it is the earlier.
