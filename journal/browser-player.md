@@ -39,3 +39,31 @@ frame per GOP withheld from the decoder.
 
 A wrong guess: that the archive clamps a replay's start. It refuses a start beyond its end, so a seek past the end
 stopped the player with an error. The player now clamps to the extent of the latest response.
+
+## Decoders that hold pictures
+
+The player assumed one picture per frame. With a decoder that holds four, a keyframes-only viewer drew nothing, because
+each picture left the decoder 8 s late. Chromium's software decoder also holds H.264 pictures once dropped T1 frames leave
+gaps in the picture order, unless the SPS rules out reordering.
+
+| Option | Result |
+|---|---|
+| Fall back to the software decoder | Not built: it costs a phone's battery, and that decoder holds pictures too |
+| Flush after each keyframe at the `keyframes` level | Not built: a flush demands a keyframe next, and a short GOP start or a stopped encoder has the same problem |
+| Flush when idle, and decode the GOP's base frames again if a delta frame follows | Chosen for live. The idle timeout grows with that cost, which bounds the extra work to 100 frames per second |
+| Add `max_num_reorder_frames` 0 to the SPS | Chosen too, because a steady stream is never idle. Alone, it makes each base frame's picture appear before the next frame. It is in the player, so that it covers every publisher and old recordings |
+| Pace a replay's pictures instead of its frames | Chosen for replay, which then needs no flush before its end |
+
+## Colors
+
+| Source | Gray 16, gray 235, and 32,192,64 were drawn as |
+|---|---|
+| Canvas, VP8 and VP9 | 0, 255, and 22,204,63 |
+| ffmpeg, untagged VP8 and H.264 | 16, 235, and 20,169,63 |
+| ffmpeg, H.264 tagged as full-range BT.709 | 0, 255, and 20,205,63 |
+
+A wrong guess: that a tag in the bitstream suffices. The last row shows that it does not. With `color_space` in
+StreamConfig, every channel is within 4 of the source. An untagged stream is declared BT.601 at every size, which is what ffmpeg
+writes and reads. A browser's encoder reports its color space only with a frame, after Publish is due, so the publisher
+encodes one test frame first. Chromium converts GPU and CPU canvases on different paths, and a game's canvas may have no
+context yet. The test frame and every picture therefore pass through one canvas of the publisher's own.

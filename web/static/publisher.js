@@ -9,8 +9,8 @@ import { Publication } from './lib/publication.js';
 
 /**
  * @import {TokenSource} from './lib/api.js'
- * @import {EncoderSettings} from './lib/canvas-encoder.js'
- * @import {Grant} from './lib/protocol.js'
+ * @import {EncoderHandler, EncoderSettings} from './lib/canvas-encoder.js'
+ * @import {Grant, StreamConfig} from './lib/protocol.js'
  *
  * @typedef {{match: string, token?: TokenSource, coordinators?: string[]} & Partial<EncoderSettings>} PublisherOptions
  */
@@ -63,8 +63,16 @@ export class CanvasPublisher extends EventTarget {
     const settings = { codec, width, height, bitrateKbps, frameRate, keyframeIntervalMs };
     try {
       const config = await chooseEncoderConfig(settings);
+      this.#encoder = new CanvasEncoder(config, settings, {
+        handleFrame: (frame) => this.#writeFrame(frame),
+        handleFailure: (error) => this.#stop(error),
+      });
+      const streamConfig = {
+        codec: config.codec, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs,
+        color_space: await this.#encoder.probeColorSpace(),
+      };
       const grant = await this.#requestGrant();
-      if (this.#state === 'starting') this.#startPublication(grant, config, settings);
+      if (this.#state === 'starting') this.#startPublication(grant, streamConfig);
     } catch (error) {
       this.#stop(toTuvaloError(error));
     }
@@ -112,30 +120,27 @@ export class CanvasPublisher extends EventTarget {
     }
   }
 
-  /** @param {Grant} grant @param {VideoEncoderConfig} config @param {EncoderSettings} settings */
-  #startPublication(grant, config, settings) {
-    const { codec, width, height } = config;
-    const streamConfig = { codec, width, height, bitrate_kbps: settings.bitrateKbps, keyframe_interval_ms: settings.keyframeIntervalMs };
+  /** @param {Grant} grant @param {Omit<StreamConfig, 'epoch'>} streamConfig */
+  #startPublication(grant, streamConfig) {
     const publication = new Publication(grant, streamConfig, this.#driver, {
       getToken: () => this.#tokens.token,
       requestToken: () => this.#tokens.refresh().catch(() => {}),
       handleEvent: (type, detail) => this.#handleEvent(type, detail),
       handleFinish: (error) => this.#stop(error),
     });
-    this.#encoder = new CanvasEncoder(config, settings, {
-      handleFrame: (frame) => {
-        try {
-          this.#driver.run((now) => publication.writeFrame(now, frame));
-          this.statistics.frameCount++;
-        } catch (error) {
-          this.#stop(toTuvaloError(error));
-        }
-      },
-      handleFailure: (error) => this.#stop(error),
-    });
-    Object.assign(this.statistics, { codec, targetKbps: settings.bitrateKbps });
+    Object.assign(this.statistics, { codec: streamConfig.codec, targetKbps: streamConfig.bitrate_kbps });
     this.#publication = publication;
     this.#driver.start(publication);
+  }
+
+  /** @type {EncoderHandler['handleFrame']} */
+  #writeFrame(frame) {
+    try {
+      this.#driver.run((now) => this.#publication?.writeFrame(now, frame));
+      this.statistics.frameCount++;
+    } catch (error) {
+      this.#stop(toTuvaloError(error));
+    }
   }
 
   /** @param {string} type @param {Record<string, any>} detail */

@@ -2,7 +2,7 @@ import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
 
 /**
- * @import {Frame} from './protocol.js'
+ * @import {ColorSpace, Frame} from './protocol.js'
  *
  * @typedef {object} EncoderSettings
  * @property {string} [codec] A WebCodecs codec string. The default is H.264, or VP8 if that is unsupported.
@@ -53,6 +53,8 @@ export async function chooseEncoderConfig(settings) {
 export class CanvasEncoder {
   #config;
   #handler;
+  /** Every picture is copied here, because an encoder's color space depends on the kind of canvas that it reads. */
+  #context;
   #frameInterval;
   #keyframeInterval;
   /** Undefined until a capture starts it. @type {VideoEncoder | undefined} */
@@ -68,8 +70,29 @@ export class CanvasEncoder {
   constructor(config, settings, handler) {
     this.#config = config;
     this.#handler = handler;
+    this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(config.width, config.height).getContext('2d'));
+    Object.assign(this.#context, { globalCompositeOperation: 'copy', imageSmoothingQuality: 'medium' });
     this.#frameInterval = SECOND / settings.frameRate;
     this.#keyframeInterval = settings.keyframeIntervalMs * MILLISECOND;
+  }
+
+  /** An encoder reports its color space only with a frame, so this encodes one and discards it. */
+  async probeColorSpace() {
+    /** @type {ColorSpace | undefined} */
+    let colorSpace;
+    const encoder = new VideoEncoder({
+      output: (_chunk, metadata) => {
+        const { primaries, transfer, matrix, fullRange } = metadata?.decoderConfig?.colorSpace ?? {};
+        if (matrix) colorSpace = { primaries, transfer, matrix, full_range: fullRange };
+      },
+      error: () => {}, // flush rejects with the same error
+    });
+    encoder.configure(this.#config);
+    this.#context.fillRect(0, 0, this.#config.width, this.#config.height);
+    this.#encodePicture(encoder, 0, { keyFrame: true });
+    await encoder.flush().catch(({ message }) => { throw new TuvaloError('encode_failed', `the encoder failed at its first frame: ${message}`); });
+    encoder.close();
+    return colorSpace;
   }
 
   /** Returns false if no frame is due or the encoder is busy. @param {number} now @param {HTMLCanvasElement | OffscreenCanvas} canvas */
@@ -80,9 +103,8 @@ export class CanvasEncoder {
     if (encoder.state === 'closed' || encoder.encodeQueueSize >= MAX_QUEUE_SIZE) return false;
     this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
     const timestamp = now - (this.#startedAt ??= now);
-    const picture = new VideoFrame(canvas, { timestamp, alpha: 'discard' });
-    encoder.encode(picture, { keyFrame: this.#isKeyframeRequested || timestamp >= this.#nextKeyframeTimestamp });
-    picture.close();
+    this.#context.drawImage(canvas, 0, 0, this.#config.width, this.#config.height);
+    this.#encodePicture(encoder, timestamp, { keyFrame: this.#isKeyframeRequested || timestamp >= this.#nextKeyframeTimestamp });
     this.#isKeyframeRequested = false;
     this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
     return true;
@@ -105,6 +127,13 @@ export class CanvasEncoder {
 
   close() {
     if (this.#encoder?.state === 'configured') this.#encoder.close();
+  }
+
+  /** @param {VideoEncoder} encoder @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
+  #encodePicture(encoder, timestamp, options) {
+    const picture = new VideoFrame(this.#context.canvas, { timestamp, alpha: 'discard' });
+    encoder.encode(picture, options);
+    picture.close();
   }
 
   #createEncoder() {

@@ -1,7 +1,8 @@
+import { declareNoReordering } from './h264.js';
 import { FrameKind, TuvaloError } from './protocol.js';
 
 /**
- * @import {Frame, FrameHeader, StreamConfig} from './protocol.js'
+ * @import {ColorSpace, Frame, FrameHeader, StreamConfig} from './protocol.js'
  *
  * @typedef {object} DecoderHandler
  * @property {(picture: VideoFrame, header: FrameHeader) => void} handlePicture Takes ownership of `picture`.
@@ -13,8 +14,17 @@ const MAX_QUEUE_SIZE = 2;
 /** Errors without a picture between them, after which a software decoder is tried. */
 const SOFTWARE_FALLBACK_ERROR_COUNT = 2;
 const MAX_CONSECUTIVE_ERROR_COUNT = 5;
+/** Exceeds the interval of base frames, so that a steady stream is never flushed. */
+const IDLE_TIMEOUT_MS = 100;
+/** A flush costs a second decode of the GOP's base frames, so each of them extends the idle timeout by this. */
+const REDECODE_COST_MS = 10;
+/** With more base frames than this, a held picture is stale before the idle timeout ends. */
+const MAX_REFERENCE_COUNT = 200;
 
-/** A VideoDecoder that follows configuration changes and restarts at the next keyframe after an error. */
+/**
+ * A VideoDecoder that follows configuration changes and restarts at the next keyframe after an error.
+ * A picture may leave a VideoDecoder several frames after its own, and a hidden frame has none.
+ */
 export class FrameDecoder {
   errorCount = 0;
 
@@ -25,11 +35,20 @@ export class FrameDecoder {
   #consecutiveErrorCount = 0;
   /** The frames inside the decoder, oldest first. @type {FrameHeader[]} */
   #headers = [];
+  /** The GOP's base frames. After a flush, a VideoDecoder must start at a keyframe again. @type {EncodedVideoChunk[]} */
+  #references = [];
+  #isFlushed = false;
+  #flushesWhenIdle;
+  #idleTimer = 0;
   #notifyCapacity = () => {};
 
-  /** @param {DecoderHandler} handler */
-  constructor(handler) {
+  /**
+   * @param {DecoderHandler} handler
+   * @param {{flushesWhenIdle?: boolean}} [options] `flushesWhenIdle` outputs held pictures if no frame follows soon.
+   */
+  constructor(handler, { flushesWhenIdle = false } = {}) {
     this.#handler = handler;
+    this.#flushesWhenIdle = flushesWhenIdle;
   }
 
   /** Resolves when the decoder can take a frame. Only one caller may wait at a time. */
@@ -49,8 +68,15 @@ export class FrameDecoder {
     const decoder = this.#decoder ??= this.#createDecoder();
     try {
       if (this.#epoch !== config.epoch) this.#configureDecoder(decoder, config);
-      decoder.decode(new EncodedVideoChunk({ type: isKeyframe ? 'key' : 'delta', timestamp: header.timestamp, data: payload }));
+      const data = isKeyframe && config.codec.startsWith('avc') ? declareNoReordering(payload) : payload;
+      const chunk = new EncodedVideoChunk({ type: isKeyframe ? 'key' : 'delta', timestamp: header.timestamp, data });
+      if (isKeyframe) this.#references = [];
+      if (this.#isFlushed) for (const reference of this.#references) decoder.decode(reference);
+      this.#isFlushed = false;
+      decoder.decode(chunk);
+      if (header.kind !== FrameKind.T1 && this.#references.length < MAX_REFERENCE_COUNT) this.#references.push(chunk);
       this.#headers.push(header);
+      this.#restartIdleTimer();
       return true;
     } catch (error) {
       this.#handleError(/** @type {Error} */ (error));
@@ -58,7 +84,7 @@ export class FrameDecoder {
     }
   }
 
-  /** Resolves when every frame has been output, or the decoder has failed. */
+  /** Resolves when every frame has been output, or the decoder has failed. The next frame must be a keyframe. */
   async flush() {
     await this.#decoder?.flush().catch(() => {});
   }
@@ -72,6 +98,15 @@ export class FrameDecoder {
     this.#notifyCapacity();
   }
 
+  #restartIdleTimer() {
+    clearTimeout(this.#idleTimer);
+    if (!this.#flushesWhenIdle || this.#isFlushed || this.#headers.length === 0 || this.#references.length === MAX_REFERENCE_COUNT) return;
+    this.#idleTimer = setTimeout(() => {
+      this.#isFlushed = this.#decoder?.decodeQueueSize === 0; // with a queue, the decoder is slow rather than idle
+      if (this.#isFlushed) this.flush();
+    }, IDLE_TIMEOUT_MS + REDECODE_COST_MS * this.#references.length);
+  }
+
   #createDecoder() {
     const decoder = new VideoDecoder({
       output: (picture) => this.#handleOutput(picture),
@@ -79,14 +114,17 @@ export class FrameDecoder {
         if (decoder === this.#decoder) this.#handleError(error);
       },
     });
-    decoder.addEventListener('dequeue', () => this.#notifyCapacity());
+    decoder.addEventListener('dequeue', () => {
+      this.#restartIdleTimer();
+      this.#notifyCapacity();
+    });
     return decoder;
   }
 
   /** @param {VideoDecoder} decoder @param {StreamConfig} config */
-  #configureDecoder(decoder, { epoch, codec, width, height }) {
+  #configureDecoder(decoder, { epoch, codec, width, height, color_space: colorSpace }) {
     // Without optimizeForLatency, Chromium holds back one H.264 picture.
-    const config = { codec, codedWidth: width, codedHeight: height, optimizeForLatency: true };
+    const config = { codec, codedWidth: width, codedHeight: height, colorSpace: convertColorSpace(colorSpace), optimizeForLatency: true };
     const prefersSoftware = this.#consecutiveErrorCount === SOFTWARE_FALLBACK_ERROR_COUNT;
     decoder.configure({ ...config, hardwareAcceleration: prefersSoftware ? 'prefer-software' : 'no-preference' });
     this.#epoch = epoch;
@@ -99,9 +137,10 @@ export class FrameDecoder {
   /** @param {VideoFrame} picture */
   #handleOutput(picture) {
     this.#consecutiveErrorCount = 0;
-    // A frame may produce no picture, so earlier headers are discarded.
+    // A frame may produce no picture, so earlier headers are discarded. A reference that was decoded again has no header.
     const index = this.#headers.findIndex(({ timestamp }) => timestamp === picture.timestamp);
     const header = this.#headers.splice(0, index + 1).pop();
+    this.#restartIdleTimer();
     if (header) this.#handler.handlePicture(picture, header);
     else picture.close();
   }
@@ -112,5 +151,14 @@ export class FrameDecoder {
     this.errorCount++;
     if (++this.#consecutiveErrorCount < MAX_CONSECUTIVE_ERROR_COUNT) return;
     this.#handler.handleFailure(new TuvaloError('decode_failed', `${MAX_CONSECUTIVE_ERROR_COUNT} decoder errors in a row: ${error.message}`));
+  }
+}
+
+/** Returns undefined if this browser does not know a value, so that the stream still plays. @param {ColorSpace} [colorSpace] */
+function convertColorSpace(colorSpace) {
+  try {
+    return colorSpace && new VideoColorSpace({ ...colorSpace, fullRange: colorSpace.full_range }).toJSON();
+  } catch {
+    return undefined;
   }
 }

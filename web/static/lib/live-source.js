@@ -56,7 +56,7 @@ export class LiveSource {
     this.#decoder = new FrameDecoder({
       handlePicture: (picture, header) => this.#handlePicture(picture, header),
       handleFailure: output.finish,
-    });
+    }, { flushesWhenIdle: true });
     this.#subscription = new Subscription(this.#driver, {
       getToken: () => this.#tokens.token,
       handleConnect: ({ node }) => {

@@ -6,7 +6,7 @@ import { FrameAssembler, SECOND, toTuvaloError } from './protocol.js';
 import { readReplayMessages } from './replay-stream.js';
 
 /**
- * @import {Bytes, Chunk, StreamConfig} from './protocol.js'
+ * @import {Bytes, Chunk, FrameHeader, StreamConfig} from './protocol.js'
  * @import {Controls, PlayerState, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
  */
 
@@ -37,7 +37,9 @@ export class ReplaySource {
   #notifyControls = () => {};
   /** Earlier frames are decoded as references, and not presented. */
   #position = 0;
-  /** The latest frame that was paced since the seek. @type {{timestamp: number, dueAt: number} | undefined} */
+  /** Resolves when every decoded picture has been presented or discarded. */
+  #presentation = Promise.resolve();
+  /** The latest picture that was presented since the seek. @type {{timestamp: number, dueAt: number} | undefined} */
   #previous;
 
   /** @param {SourceOptions} options @param {SourceOutput} output */
@@ -47,13 +49,8 @@ export class ReplaySource {
     this.#path = `${getMatchPath(options.match)}/replay`;
     this.#decoder = new FrameDecoder({
       handlePicture: (picture, header) => {
-        if (header.timestamp < this.#position) {
-          picture.close();
-          return;
-        }
-        this.#position = header.timestamp + 1;
-        this.#state = 'playing';
-        output.presentPicture(picture, header);
+        const { signal } = this.#playback;
+        this.#presentation = this.#presentation.then(() => this.#presentWhenDue(picture, header, signal));
       },
       handleFailure: output.finish,
     });
@@ -83,6 +80,7 @@ export class ReplaySource {
     this.#notifyControls();
     this.#position = timestamp;
     this.#previous = undefined;
+    this.#presentation = Promise.resolve();
     this.#state = 'connecting';
     this.#playToEnd(this.#playback.signal);
   }
@@ -97,6 +95,7 @@ export class ReplaySource {
         if (!isLive) return;
         await sleep(LIVE_POLL_INTERVAL);
       } catch (cause) {
+        await this.#presentation;
         if (signal.aborted) return;
         const error = toTuvaloError(cause);
         if (!error.isRetryable) {
@@ -141,7 +140,7 @@ export class ReplaySource {
       }
       const frame = type === 'Chunk' && assembler.addChunk(/** @type {Chunk} */ (fields));
       if (!frame || !config) continue;
-      if (frame.timestamp >= this.#position) await this.#waitUntilDue(frame.timestamp, signal);
+      await this.#presentation;
       await this.#decoder.waitForCapacity();
       signal.throwIfAborted();
       this.#output.countBytes(frame.payload.length);
@@ -149,8 +148,25 @@ export class ReplaySource {
     }
     signal.throwIfAborted();
     await this.#decoder.flush();
+    await this.#presentation;
     signal.throwIfAborted();
     return isLive;
+  }
+
+  /**
+   * Pictures are paced, not frames, because a decoder may need several later frames before it outputs one.
+   * @param {VideoFrame} picture @param {FrameHeader} header @param {AbortSignal} signal
+   */
+  async #presentWhenDue(picture, header, signal) {
+    const isReferenceOnly = header.timestamp < this.#position;
+    if (!isReferenceOnly && !signal.aborted) await this.#waitUntilDue(header.timestamp, signal);
+    if (isReferenceOnly || signal.aborted) {
+      picture.close();
+      return;
+    }
+    this.#position = header.timestamp + 1;
+    this.#state = 'playing';
+    this.#output.presentPicture(picture, header);
   }
 
   /** @param {number} timestamp @param {AbortSignal} signal */
@@ -165,7 +181,6 @@ export class ReplaySource {
         dueAt = readClock();
       }
     }
-    signal.throwIfAborted();
-    this.#previous = { timestamp, dueAt };
+    if (!signal.aborted) this.#previous = { timestamp, dueAt };
   }
 }

@@ -1,0 +1,3 @@
+// Ignores flush, so that a picture that the real decoder holds is never drawn.
+
+VideoDecoder.prototype.flush = async () => {};
