@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,9 +14,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/media/synthetic"
@@ -30,15 +30,11 @@ import (
 
 func readVideoFrames(t *testing.T, content []byte) (frames []media.Frame) {
 	t.Helper()
-	reader := testenv.Must(media.NewReader(bytes.NewReader(content), 0))(t)
-	for {
-		frame, err := reader.ReadFrame()
-		if errors.Is(err, io.EOF) {
-			return frames
-		}
-		testenv.RequireNoError(t, err)
+	testenv.RequireNoError(t, media.ReadFrames(bytes.NewReader(content), media.ReadOptions{OnWarning: func(string) {}, OnFrame: func(frame media.Frame) error {
 		frames = append(frames, frame)
-	}
+		return nil
+	}}))
+	return frames
 }
 
 func writeVideoInput(t *testing.T, content []byte) string {
@@ -145,7 +141,7 @@ func TestSyntheticPicturesAreIdenticalOverWeakLink(t *testing.T) {
 	}
 }
 
-func TestFramesBeforeBadInputAreSaved(t *testing.T) {
+func TestBadInputSavesEarlierFramesAndLeavesMatchOpen(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
 	content := mediatest.EncodePattern(t, 20, mediatest.TwoLayerVP8)
 	cluster := testcluster.Start(t, localcluster.Spec{Archives: 3})
@@ -158,6 +154,46 @@ func TestFramesBeforeBadInputAreSaved(t *testing.T) {
 	for _, expected := range []string{"published 19 frames, saved 19", lastHash, `"last":19`} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("output and log lack %s:\n%s", expected, output)
+		}
+	}
+
+	// The codec changes in the middle of this input.
+	content = append(content, mediatest.EncodePattern(t, 10, "-c:v libvpx-vp9 -deadline realtime -f ivf")...)
+	output = testenv.Must(cluster.RunCommand(t, "publish", "--match", "truncated", "--input", writeVideoInput(t, content)))(t)
+	for _, expected := range []string{"epoch 2: vp8", "epoch 3: vp09", "published 30 frames, saved 30"} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("output lacks %s:\n%s", expected, output)
+		}
+	}
+	if counts := countReplayedFrames(t, cluster, "truncated"); counts[protocol.Keyframe] != 3 || counts[protocol.T0]+counts[protocol.T1] != 46 {
+		t.Errorf("replayed frame counts by kind are %v, expected 3 keyframes of 49 frames", counts)
+	}
+}
+
+func TestLivePipeWithStartupBurstReachesLiveEdge(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	const burstDuration = 5 * time.Second
+	cluster := testcluster.Start(t, localcluster.Spec{})
+	path := filepath.Join(t.TempDir(), "pipe")
+	testenv.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	pipe := testenv.Must(os.OpenFile(path, os.O_RDWR, 0))(t)
+	defer pipe.Close()
+	encoder := testenv.Must(synthetic.NewEncoder(synthetic.DefaultConfig("live")))(t)
+	startTime := time.Now().Add(-burstDuration)
+	go func() {
+		for index, err := 0, error(nil); err == nil; index++ {
+			time.Sleep(time.Until(startTime.Add(synthetic.GetFrameTime(index))))
+			_, err = pipe.Write(encoder.Encode(0).Payload)
+		}
+	}()
+	cluster.StartMatch(t, "live", "--input", path)
+	viewer := testenv.Must(cluster.Client.Watch(testcluster.NewContext(t), "live", client.WatchOptions{}))(t)
+	defer viewer.Close()
+	for range 45 {
+		frame := testenv.Must(viewer.ReadFrame(testcluster.NewContext(t)))(t)
+		// An Annex B frame is complete only when the next one starts.
+		if hiddenAge := frame.CapturedAt.Sub(startTime.Add(frame.Timestamp)); hiddenAge > 500*time.Millisecond {
+			t.Fatalf("frame %d is %v older than reported", frame.Sequence, hiddenAge)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/media/synthetic"
 )
@@ -18,8 +19,8 @@ func init() {
 type publishCommand struct {
 	clientFlags
 	Match       string        `required:"" placeholder:"ID" help:"Match to create or continue."`
-	Input       string        `placeholder:"FILE" help:"VP8 IVF or H.264 Annex B file, or - for standard input. Default: the synthetic encoder."`
-	FrameRate   float64       `placeholder:"FPS" help:"Frame rate of H.264 input. Default: the rate in the stream, or else 30."`
+	Input       string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, or - for standard input. Default: the synthetic encoder."`
+	FrameRate   float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
 	Duration    time.Duration `help:"End the match after this much video. Default: at the end of the input, or on SIGINT or SIGTERM."`
 	SaveTimeout time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
 	AckLog      string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
@@ -54,7 +55,7 @@ func (c *publishCommand) checkFlags() error {
 	case c.Input != "" && (c.BitrateKbps != nil || c.KeyframeInterval != nil || c.Seed != 0):
 		return errors.New("--bitrate-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; --input is never re-encoded")
 	case c.Input == "" && c.FrameRate != 0:
-		return errors.New("--frame-rate applies only to an H.264 --input")
+		return errors.New("--frame-rate applies only to --input")
 	}
 	return nil
 }
@@ -74,13 +75,26 @@ func (c *publishCommand) openSource(ctx context.Context) (source.Source, error) 
 	return source.NewSynthetic(config)
 }
 
-// publishFrames ends the match and waits for saving even after an input error or a signal.
 func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source, log *ackLog) error {
 	clusterClient, err := c.newClient()
 	if err != nil {
 		return err
 	}
 	defer clusterClient.Close()
+	for err = source.ErrConfigChanged; errors.Is(err, source.ErrConfigChanged); {
+		err = c.publishEpoch(ctx, clusterClient, frames, log)
+	}
+	if log.frameCount > 0 || err == nil {
+		fmt.Printf("published %d frames, saved %d\n", log.frameCount, log.savedCount)
+	}
+	if err == nil && log.savedCount < log.frameCount {
+		return fmt.Errorf("%d frames of earlier epochs were not saved", log.frameCount-log.savedCount)
+	}
+	return err
+}
+
+// publishEpoch waits for saving even after a signal or an error. It leaves the match open after a source.InputError.
+func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client.Client, frames source.Source, log *ackLog) error {
 	options := frames.GetOptions()
 	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
 	options.OnSaveError = func(reason string) {
@@ -94,15 +108,18 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 	if err != nil {
 		return err
 	}
+	defer publisher.Close()
 	fmt.Printf("publishing match %s, epoch %d: %s %dx%d\n",
 		c.Match, publisher.Grant().Epoch, options.Config.Codec, options.Config.Width, options.Config.Height)
 	copyErr := source.CopyFrames(ctx, publisher, frames, c.Duration, log.recordFrame)
 
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
 	defer cancel()
+	if _, isInputError := errors.AsType[*source.InputError](copyErr); isInputError {
+		log.waitForAcknowledgements(finishCtx)
+		return fmt.Errorf("%w; match %s has not ended, so publishing it again continues it", copyErr, c.Match)
+	}
 	finishErr := publisher.Finish(finishCtx)
-	publisher.Close()
-	fmt.Printf("published %d frames, saved %d\n", log.frameCount, log.savedCount)
 	switch {
 	case errors.Is(finishErr, context.DeadlineExceeded):
 		finishErr = fmt.Errorf("the match was not saved within --save-timeout %v: %w", c.SaveTimeout, finishErr)

@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -16,10 +18,10 @@ import (
 type ackLog struct {
 	file       *os.File // nil without --ack-log
 	frameCount int      // owned by the goroutine that writes frames
-	savedCount int      // owned by the publisher's callbacks until it is closed
 
-	mutex    sync.Mutex
-	writeErr error
+	mutex                sync.Mutex
+	savedCount, gapCount int
+	writeErr             error
 }
 
 func createAckLog(path string) (*ackLog, error) {
@@ -45,12 +47,27 @@ func (l *ackLog) recordFrame(frame *protocol.Frame) {
 }
 
 func (l *ackLog) recordSaved(saved protocol.Saved) {
+	l.mutex.Lock()
 	l.savedCount += int(saved.Last-saved.First) + 1
+	l.mutex.Unlock()
 	l.writeLine(map[string]any{"event": "saved", "epoch": saved.Epoch, "first": saved.First, "last": saved.Last})
 }
 
 func (l *ackLog) recordGap(first, last uint32) {
+	l.mutex.Lock()
+	l.gapCount += int(last-first) + 1
+	l.mutex.Unlock()
 	l.writeLine(map[string]any{"event": "gap", "first": first, "last": last})
+}
+
+// waitForAcknowledgements returns when every frame is saved or in a gap, or when ctx ends.
+func (l *ackLog) waitForAcknowledgements(ctx context.Context) {
+	const pollInterval = 10 * time.Millisecond
+	for isComplete := false; !isComplete && ctx.Err() == nil; time.Sleep(pollInterval) {
+		l.mutex.Lock()
+		isComplete = l.savedCount+l.gapCount >= l.frameCount
+		l.mutex.Unlock()
+	}
 }
 
 func (l *ackLog) writeLine(fields map[string]any) {

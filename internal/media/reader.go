@@ -1,22 +1,32 @@
-// Package media reads encoded video from IVF and H.264 Annex B streams, derives
-// each frame's temporal layer from its bitstream, and writes such files.
+// Package media turns a video file or pipe into frames that can be published, and
+// writes received frames as IVF or H.264 Annex B files.
 package media
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/protocol"
 )
 
-// ErrUnsupported marks input that may be valid video but cannot be published.
-var ErrUnsupported = errors.New("unsupported input")
+const (
+	// slowJoinInterval is the keyframe interval above which joins wait noticeably. The
+	// margin admits 60 frames at 29.97 frames per second.
+	slowJoinInterval = protocol.MaxFrameAge + 100*time.Millisecond
+	// maxSkippedDuration is how much video may be skipped in search of a keyframe.
+	maxSkippedDuration = time.Minute
 
-var errFrameTooLarge = fmt.Errorf("frame size exceeds the limit of %d bytes", protocol.MaxFrameSize)
+	keyframeAdvice = "encode a keyframe at least every 2s (ffmpeg -g 60 at 30 fps; in OBS, Keyframe Interval 2 s)"
+	recoveryAdvice = "turn off intra refresh and open GOPs (ffmpeg -x264-params intra-refresh=0:open-gop=0)"
+)
+
+var errNotJoinable = fmt.Errorf("%w: the H.264 stream has recovery points in place of keyframes (IDR), and browsers cannot join at those; %s",
+	codec.ErrUnsupported, recoveryAdvice)
 
 // Frame is one encoded picture.
 type Frame struct {
@@ -24,121 +34,166 @@ type Frame struct {
 	Kind protocol.FrameKind
 	// Timestamp starts at 0 and strictly increases, in whole microseconds.
 	Timestamp time.Duration
-	// Payload belongs to the caller.
+	// Payload belongs to the receiver.
 	Payload []byte
+	// Config describes the latest keyframe.
+	Config protocol.StreamConfig
 }
 
-// demuxer splits one format into frames.
-type demuxer interface {
-	readFrame() (Frame, error)
-	// getConfig describes the latest keyframe.
-	getConfig() protocol.StreamConfig
+// ReadOptions configures ReadFrames.
+type ReadOptions struct {
+	// FrameRate replaces the input's timestamps unless it is 0.
+	FrameRate float64
+	// OnFrame stops the reading by returning an error.
+	OnFrame   func(frame Frame) error
+	OnWarning func(message string)
 }
 
-// Reader reads frames from a file or a pipe, in bounded memory.
-type Reader struct {
-	demuxer    demuxer
-	config     protocol.StreamConfig
-	first      *Frame // read by NewReader and not yet returned
-	frameCount int
-	err        error
-}
-
-// NewReader identifies the format of input and reads its first frame, which must
-// be a keyframe. frameRate sets the timestamps of H.264, which has none; 0 means
-// the rate in its SPS, or else 30.
-func NewReader(input io.Reader, frameRate float64) (*Reader, error) {
-	if frameRate != 0 && !isValidFrameRate(frameRate) {
-		return nil, fmt.Errorf("frame rate %v must be between 1 and %d", frameRate, protocol.MaxFrameRate)
+// ReadFrames passes on the decodable frames of a file or a pipe, in bounded memory, and returns
+// nil at its end. It skips to the next keyframe at the start and after damaged data.
+func ReadFrames(input io.Reader, options ReadOptions) error {
+	if options.FrameRate != 0 && !isValidFrameRate(options.FrameRate) {
+		return fmt.Errorf("frame rate %v must be between 1 and %d", options.FrameRate, protocol.MaxFrameRate)
 	}
-	demuxer, err := openDemuxer(bufio.NewReader(input), frameRate)
-	if err != nil {
-		return nil, err
+	r := &reader{
+		ReadOptions: options, timeline: timeline{interval: 1.0 / defaultFrameRate}, nominalFrameRate: defaultFrameRate,
+		skipReason: "input does not start with a keyframe", warnings: map[string]bool{},
 	}
-	first, err := demuxer.readFrame()
+	err := container.ReadPackets(input, r.handlePacket)
 	switch {
-	case errors.Is(err, io.EOF):
-		return nil, errors.New("input contains no frames")
-	case err != nil:
-		return nil, fmt.Errorf("frame 1: %w", err)
-	case first.Kind != protocol.Keyframe:
-		return nil, errors.New("frame 1 is not a keyframe")
+	case err != nil && r.frameCount > 0:
+		return fmt.Errorf("frame %d: %w", r.frameCount+1, err)
+	case err != nil || r.keyframeCount > 0:
+		r.reportSkippedFrames()
+		return err
+	case r.skippedCount > 0:
+		return r.newNoKeyframeError()
 	}
-	reader := &Reader{demuxer: demuxer, config: demuxer.getConfig(), first: &first}
-	if err := reader.config.Validate(); err != nil {
-		return nil, fmt.Errorf("frame 1: %w", err)
-	}
-	return reader, nil
-}
-
-// StreamConfig returns the codec and the size of the first frame.
-func (r *Reader) StreamConfig() protocol.StreamConfig { return r.config }
-
-// ReadFrame returns the next frame, or io.EOF after the last. Errors are final.
-func (r *Reader) ReadFrame() (Frame, error) {
-	if r.err != nil {
-		return Frame{}, r.err
-	}
-	r.frameCount++
-	if first := r.first; first != nil {
-		r.first = nil
-		return *first, nil
-	}
-	frame, err := r.demuxer.readFrame()
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = fmt.Errorf("frame %d: %w", r.frameCount, err)
-	}
-	r.err = err
-	return frame, err
-}
-
-// signatureSize covers every signature.
-const signatureSize = 16
-
-// unsupportedFormats lets the error name a format that users are likely to try.
-var unsupportedFormats = []struct {
-	offset          int
-	signature, name string
-}{
-	{4, "ftyp", "an MP4 or QuickTime container"},
-	{0, "\x1a\x45\xdf\xa3", "a WebM or Matroska container"},
-	{0, "RIFF", "an AVI container"},
-	{0, "FLV", "an FLV container"},
-	{0, "OggS", "an Ogg container"},
-	{0, "\x47\x40", "an MPEG transport stream"},
-	{0, "\x00\x00\x01\xba", "an MPEG program stream"},
-	{0, "\x00\x00\x00\x01\x40\x01", "H.265"},
-	{0, "\x00\x00\x00\x01\x46\x01", "H.265"},
-}
-
-func openDemuxer(input *bufio.Reader, frameRate float64) (demuxer, error) {
-	prefix, err := input.Peek(signatureSize)
-	switch {
-	case err != nil && !errors.Is(err, io.EOF):
-		return nil, err
-	case len(prefix) == 0:
-		return nil, errors.New("input is empty")
-	case bytes.HasPrefix(prefix, []byte(ivfSignature)) && frameRate != 0:
-		return nil, errors.New("a frame rate applies only to H.264; IVF has its own timestamps")
-	case bytes.HasPrefix(prefix, []byte(ivfSignature)):
-		return newIVFDemuxer(input)
-	}
-	const expected = "expected VP8 in IVF (ffmpeg -c:v libvpx -f ivf) or H.264 Annex B (ffmpeg -c:v libx264 -bf 0 -f h264)"
-	for _, format := range unsupportedFormats {
-		if bytes.HasPrefix(prefix[min(format.offset, len(prefix)):], []byte(format.signature)) {
-			return nil, fmt.Errorf("%w: found %s; %s", ErrUnsupported, format.name, expected)
-		}
-	}
-	if zeroCount := len(prefix) - len(bytes.TrimLeft(prefix, "\x00")); zeroCount >= 2 && bytes.HasPrefix(prefix[zeroCount:], []byte{1}) {
-		return newH264Demuxer(input, frameRate), nil
-	}
-	return nil, fmt.Errorf("%w: unknown format that starts with %q; %s", ErrUnsupported, prefix, expected)
+	return errors.New("input contains no frames of video")
 }
 
 func isValidFrameRate(frameRate float64) bool {
 	return 1 <= frameRate && frameRate <= protocol.MaxFrameRate
 }
 
-func convertSeconds(seconds float64) time.Duration {
-	return time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
+type reader struct {
+	ReadOptions
+	codec            codec.Name
+	parser           codec.Parser
+	config           protocol.StreamConfig
+	timeline         timeline
+	nominalFrameRate float64 // for frames without a timestamp
+	warnings         map[string]bool
+
+	frameCount, keyframeCount, recoveryPointCount int // the last since the latest keyframe
+	firstTimestamp, keyframeTimestamp             time.Duration
+
+	// skipReason says why frames are skipped until the next keyframe, or is empty.
+	skipReason   string
+	skippedCount int
+}
+
+func (r *reader) handlePacket(packet container.Packet) error {
+	if packet.Codec != r.codec {
+		r.codec, r.parser = packet.Codec, codec.NewParser(packet.Codec)
+		r.skipReason = cmp.Or(r.skipReason, "the codec changes")
+	}
+	if packet.IsRotated {
+		r.warnOnce("the video is stored rotated, and viewers see it as stored; encode it again (ffmpeg rotates it then)")
+	}
+	var frame codec.Frame
+	err := packet.Damage
+	if err == nil && len(packet.Data) > 0 {
+		frame, err = r.parser.ParseFrame(packet.Data)
+	}
+	switch {
+	// After a whole GOP without it, an unsupported feature is taken for damage until it recurs.
+	case errors.Is(err, codec.ErrUnsupported) && (r.keyframeCount < 2 || r.skipReason == err.Error()):
+		return err
+	case err != nil:
+		r.skipReason, frame.Kind = err.Error(), protocol.T0
+		if len(packet.Data) == 0 {
+			return nil
+		}
+	case frame.Payload == nil:
+		return nil
+	case len(frame.Payload) > protocol.MaxFrameSize:
+		return container.ErrFrameTooLarge
+	}
+	timestamp := r.assignTimestamp(&packet, &frame)
+	if err := r.checkJoinability(timestamp, &frame); err != nil {
+		return err
+	}
+	if frame.Kind == protocol.Keyframe {
+		if err := r.startGOP(timestamp, frame.Sequence, packet.Color); err != nil {
+			return err
+		}
+	}
+	if r.frameCount++; r.skipReason != "" {
+		r.skippedCount++
+		return nil
+	}
+	return r.OnFrame(Frame{Kind: frame.Kind, Timestamp: timestamp - r.firstTimestamp, Payload: frame.Payload, Config: r.config})
+}
+
+func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) time.Duration {
+	switch {
+	case frame.IsHidden: // encoders give it the timestamp of a neighbor
+		return r.timeline.advance(0)
+	case r.FrameRate == 0 && packet.HasTimestamp:
+		return r.timeline.mapTimestamp(packet.Seconds)
+	}
+	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
+}
+
+// checkJoinability refuses a stream that offers no keyframe after its first, and warns of rare ones.
+func (r *reader) checkJoinability(timestamp time.Duration, frame *codec.Frame) error {
+	isDelta, interval := frame.Kind != protocol.Keyframe, timestamp-r.keyframeTimestamp
+	if isDelta && frame.IsRecoveryPoint {
+		r.recoveryPointCount++
+	}
+	switch {
+	case interval <= slowJoinInterval:
+	case isDelta && r.recoveryPointCount >= 2 && r.keyframeCount < 2:
+		return errNotJoinable
+	case isDelta && r.skipReason != "" && interval > maxSkippedDuration:
+		return r.newNoKeyframeError()
+	case r.recoveryPointCount > 0:
+		r.warnOnce("joins are slow, because a new viewer waits for a keyframe (IDR) and cannot use a recovery point; " + recoveryAdvice)
+	case r.skipReason == "" || r.keyframeCount == 0:
+		r.warnOnce("joins are slow, because the keyframe interval (GOP) exceeds 2s and a new viewer waits for the next keyframe; " + keyframeAdvice)
+	}
+	return nil
+}
+
+func (r *reader) startGOP(timestamp time.Duration, sequence codec.Sequence, containerColor codec.Color) error {
+	r.reportSkippedFrames()
+	if r.keyframeCount++; r.keyframeCount == 1 {
+		r.firstTimestamp = timestamp
+	}
+	r.keyframeTimestamp, r.recoveryPointCount, r.skipReason, r.skippedCount = timestamp, 0, "", 0
+	if isValidFrameRate(sequence.FrameRate) {
+		r.nominalFrameRate = sequence.FrameRate
+	}
+	r.config = protocol.StreamConfig{
+		Codec: sequence.Codec, Width: sequence.Width, Height: sequence.Height, ColorSpace: codec.ResolveColorSpace(sequence.Color, containerColor),
+	}
+	return r.config.Validate()
+}
+
+func (r *reader) newNoKeyframeError() error {
+	return fmt.Errorf("%s, and none of %d frames is a usable keyframe; %s", r.skipReason, r.skippedCount, keyframeAdvice)
+}
+
+func (r *reader) reportSkippedFrames() {
+	if r.skippedCount > 0 {
+		r.OnWarning(fmt.Sprintf("skipped frames %d to %d, which cannot be decoded: %s", r.frameCount-r.skippedCount+1, r.frameCount, r.skipReason))
+	}
+}
+
+func (r *reader) warnOnce(message string) {
+	if !r.warnings[message] {
+		r.warnings[message] = true
+		r.OnWarning(message)
+	}
 }

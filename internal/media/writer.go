@@ -1,11 +1,12 @@
 package media
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"strings"
 	"time"
+
+	"github.com/Eyevinn/mp4ff/ivf"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -20,11 +21,11 @@ func getFourCC(codec string) (string, error) {
 	case "avc1", "avc3":
 		return "", nil
 	case "vp8":
-		return vp8FourCC, nil
+		return ivf.CodecVP8, nil
 	case "vp09":
-		return "VP90", nil
+		return ivf.CodecVP9, nil
 	case "av01":
-		return "AV01", nil
+		return ivf.CodecAV1, nil
 	}
 	return "", protocol.Errorf(protocol.CodeBadRequest, "codec %q has no file format; H.264, VP8, VP9 and AV1 do", codec)
 }
@@ -45,7 +46,7 @@ func GetFileType(codec string) (extension, contentType string, err error) {
 // so the output is complete after every frame.
 type Writer struct {
 	output         io.Writer
-	isIVF          bool
+	ivfWriter      *ivf.Writer // nil for H.264
 	started        bool
 	firstTimestamp time.Duration
 }
@@ -56,31 +57,26 @@ func NewWriter(output io.Writer, config protocol.StreamConfig) (*Writer, error) 
 	if err != nil {
 		return nil, err
 	}
+	writer := &Writer{output: output}
 	if fourCC != "" {
-		header := ivfFileHeader{
-			Signature: [4]byte([]byte(ivfSignature)), HeaderSize: ivfHeaderSize, FourCC: [4]byte([]byte(fourCC)),
-			Width: uint16(config.Width), Height: uint16(config.Height),
-			TimeBaseDenominator: ivfTicksPerSecond, TimeBaseNumerator: 1,
-		}
-		if err := binary.Write(output, binary.LittleEndian, &header); err != nil {
-			return nil, fmt.Errorf("write IVF header: %w", err)
-		}
+		writer.ivfWriter, err = ivf.NewWriter(output, ivf.FileHeader{
+			FourCC: fourCC, Width: uint16(config.Width), Height: uint16(config.Height), Rate: ivfTicksPerSecond, Scale: 1,
+		})
 	}
-	return &Writer{output: output, isIVF: fourCC != ""}, nil
+	return writer, err
 }
 
 // WriteFrame appends frame, whose reference must have been written.
-func (w *Writer) WriteFrame(frame *protocol.Frame) error {
+func (w *Writer) WriteFrame(frame *protocol.Frame) (err error) {
 	if !w.started {
 		w.started, w.firstTimestamp = true, frame.Timestamp
 	}
-	if w.isIVF {
-		header := ivfFrameHeader{Size: uint32(len(frame.Payload)), Ticks: (frame.Timestamp - w.firstTimestamp).Microseconds()}
-		if err := binary.Write(w.output, binary.LittleEndian, &header); err != nil {
-			return fmt.Errorf("write header of frame %d: %w", frame.Sequence, err)
-		}
+	if w.ivfWriter != nil {
+		err = w.ivfWriter.WriteFrame(ivf.Frame{Timestamp: uint64((frame.Timestamp - w.firstTimestamp).Microseconds()), Data: frame.Payload})
+	} else {
+		_, err = w.output.Write(frame.Payload)
 	}
-	if _, err := w.output.Write(frame.Payload); err != nil {
+	if err != nil {
 		return fmt.Errorf("write frame %d: %w", frame.Sequence, err)
 	}
 	return nil

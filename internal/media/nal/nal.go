@@ -1,4 +1,4 @@
-// Package nal reads and writes the bit-level syntax of H.264 NAL units (ITU-T
+// Package nal identifies H.264 NAL units and writes their bit-level syntax (ITU-T
 // H.264 sections 7.2, 7.3.1 and 9.1).
 package nal
 
@@ -19,6 +19,14 @@ const (
 	TypePPS       = 8
 	TypeDelimiter = 9
 )
+
+// GetType returns the type of unit, which must not be empty.
+func GetType(unit []byte) byte { return unit[0] & 0x1f }
+
+// IsSlice reports whether unit holds picture data.
+func IsSlice(unit []byte) bool {
+	return len(unit) > 0 && TypeSlice <= GetType(unit) && GetType(unit) <= TypeIDRSlice
+}
 
 // AppendEscaped appends data with emulation prevention bytes. buffer must not end
 // in a zero byte.
@@ -81,64 +89,4 @@ func (w *Writer) AppendUnit(buffer []byte, referenceIDC, unitType byte) []byte {
 	buffer = append(append(buffer, StartCode...), referenceIDC<<5|unitType)
 	buffer, w.data = AppendEscaped(buffer, w.data), w.data[:0]
 	return buffer
-}
-
-// Reader reads the fields of one NAL unit. After a failure every field reads as 0.
-type Reader struct {
-	data      []byte
-	bitOffset int
-	failed    bool
-}
-
-// NewReader returns a Reader positioned after the first byte of unit.
-func NewReader(unit []byte) *Reader { return &Reader{data: AppendUnescaped(nil, unit), bitOffset: 8} }
-
-// HasFailed reports whether a field was truncated or out of range.
-func (r *Reader) HasFailed() bool { return r.failed }
-
-// ReadBits reads u(bitCount).
-func (r *Reader) ReadBits(bitCount int) (value int) {
-	if r.failed = r.failed || r.bitOffset+bitCount > 8*len(r.data); r.failed {
-		return 0
-	}
-	for range bitCount {
-		value = value<<1 | int(r.data[r.bitOffset/8]>>(7-r.bitOffset%8)&1)
-		r.bitOffset++
-	}
-	return value
-}
-
-// ReadFlag reads u(1).
-func (r *Reader) ReadFlag() bool { return r.ReadBits(1) == 1 }
-
-// MaxUnsigned is the largest value of ue(v).
-const MaxUnsigned = 1<<32 - 2
-
-// ReadUnsigned reads ue(v), and fails if it exceeds limit.
-func (r *Reader) ReadUnsigned(limit int) int {
-	zeroCount := 0
-	for zeroCount < 32 && !r.ReadFlag() {
-		zeroCount++
-	}
-	value := 1<<zeroCount - 1 + r.ReadBits(zeroCount)
-	if r.failed = r.failed || value > limit; r.failed {
-		return 0
-	}
-	return value
-}
-
-// ReadSigned reads se(v).
-func (r *Reader) ReadSigned() int {
-	code := r.ReadUnsigned(MaxUnsigned)
-	if code%2 == 0 {
-		return -code / 2
-	}
-	return (code + 1) / 2
-}
-
-// SkipCodes skips count fields of type ue(v) or se(v).
-func (r *Reader) SkipCodes(count int) {
-	for range count {
-		r.ReadUnsigned(MaxUnsigned)
-	}
 }

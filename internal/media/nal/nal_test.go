@@ -3,6 +3,8 @@ package nal
 import (
 	"bytes"
 	"testing"
+
+	"github.com/Eyevinn/mp4ff/bits"
 )
 
 func FuzzUnitRoundTrip(f *testing.F) {
@@ -18,16 +20,16 @@ func FuzzUnitRoundTrip(f *testing.F) {
 				t.Fatalf("unit %x contains 0000%02x", unit, last)
 			}
 		}
-		reader := NewReader(unit)
+		reader := bits.NewEBSPReaderFromSlice(unit[1:])
 		for index, expected := range data {
-			if actual := reader.ReadBits(8); actual != int(expected) {
+			if actual := reader.Read(8); actual != uint(expected) {
 				t.Fatalf("byte %d is %d, expected %d", index, actual, expected)
 			}
 		}
-		if reader.ReadUnsigned(MaxUnsigned) != int(unsigned) || reader.ReadSigned() != int(signed) || reader.HasFailed() {
+		if reader.ReadExpGolomb() != uint(unsigned) || reader.ReadSignedGolomb() != int(signed) || reader.AccError() != nil {
 			t.Errorf("unit %x does not end in %d and %d", unit, unsigned, signed)
 		}
-		if reader.ReadBits(9); !reader.HasFailed() {
+		if reader.Read(9); reader.AccError() == nil {
 			t.Error("a read beyond the unit did not fail")
 		}
 	})

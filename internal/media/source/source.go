@@ -3,6 +3,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,8 +14,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// catchUpSpeed is the fastest that frames are sent after a stall, relative to real
-// time. An unlimited burst would exceed the origin's rate limits.
+// catchUpSpeed is the fastest that the synthetic encoder runs after a stall, relative to
+// real time. An unlimited burst would exceed the origin's rate limits.
 const catchUpSpeed = 2
 
 // Source produces a stream's frames for CopyFrames.
@@ -24,10 +25,8 @@ type Source interface {
 	Close()
 
 	startEpoch(grant protocol.Grant)
-	// prepareFrame returns the next frame's timestamp, or io.EOF.
-	prepareFrame() (time.Duration, error)
-	// takeFrame returns the prepared frame when it is due.
-	takeFrame() (protocol.FrameKind, []byte)
+	// waitForFrame returns the next frame when it is due, or io.EOF at the end of the source or at endTimestamp.
+	waitForFrame(ctx context.Context, endTimestamp time.Duration) (client.EncodedFrame, error)
 }
 
 // Publisher is the part of client.Publisher that CopyFrames uses.
@@ -36,41 +35,32 @@ type Publisher interface {
 	WriteFrame(frame client.EncodedFrame) (protocol.FrameHeader, error)
 }
 
-// CopyFrames writes each frame at its timestamp and then passes it to onFrame. It
+// CopyFrames writes each frame when it is due and then passes it to onFrame. It
 // returns nil at the end of the source, when ctx ends, or, if duration is not 0,
 // at the first timestamp that reaches duration.
 func CopyFrames(ctx context.Context, publisher Publisher, source Source, duration time.Duration, onFrame func(*protocol.Frame)) error {
 	source.startEpoch(publisher.Grant())
-	startTime := time.Now()
-	previous := client.EncodedFrame{CapturedAt: startTime}
 	for {
-		timestamp, err := source.prepareFrame()
+		frame, err := source.waitForFrame(ctx, cmp.Or(duration, noDeadline))
 		switch {
-		case errors.Is(err, io.EOF), err != nil && errors.Is(err, ctx.Err()), duration > 0 && timestamp >= duration:
+		case errors.Is(err, io.EOF), err != nil && ctx.Err() != nil: // a signal may also truncate the input
 			return nil
 		case err != nil:
 			return err
 		}
-		earliestTime := previous.CapturedAt.Add((timestamp - previous.Timestamp) / catchUpSpeed)
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(max(time.Until(startTime.Add(timestamp)), time.Until(earliestTime))):
-		}
-		frame := client.EncodedFrame{Timestamp: timestamp, CapturedAt: time.Now()}
-		frame.Kind, frame.Payload = source.takeFrame()
 		header, err := publisher.WriteFrame(frame)
 		if err != nil {
 			return err
 		}
 		onFrame(&protocol.Frame{FrameHeader: header, Payload: frame.Payload})
-		previous = frame
 	}
 }
 
 type syntheticSource struct {
 	encoder    *synthetic.Encoder
 	frameCount int
+	startTime  time.Time
+	previous   client.EncodedFrame
 }
 
 // NewSynthetic returns an endless Source that obeys keyframe and bitrate commands.
@@ -91,14 +81,23 @@ func (s *syntheticSource) Close() {}
 
 func (s *syntheticSource) startEpoch(grant protocol.Grant) {
 	s.encoder.StartEpoch(grant.Epoch, grant.TimestampBase.Duration())
+	s.startTime = time.Now()
 }
 
-func (s *syntheticSource) prepareFrame() (time.Duration, error) {
-	return synthetic.GetFrameTime(s.frameCount), nil
-}
-
-func (s *syntheticSource) takeFrame() (protocol.FrameKind, []byte) {
+func (s *syntheticSource) waitForFrame(ctx context.Context, endTimestamp time.Duration) (client.EncodedFrame, error) {
+	timestamp := synthetic.GetFrameTime(s.frameCount)
+	if timestamp >= endTimestamp {
+		return client.EncodedFrame{}, io.EOF
+	}
+	earliestTime := s.previous.CapturedAt.Add((timestamp - s.previous.Timestamp) / catchUpSpeed)
+	select {
+	case <-ctx.Done():
+		return client.EncodedFrame{}, ctx.Err()
+	case <-time.After(max(time.Until(s.startTime.Add(timestamp)), time.Until(earliestTime))):
+	}
 	s.frameCount++
-	frame := s.encoder.Encode(time.Duration(time.Now().UnixNano()))
-	return frame.Kind, frame.Payload
+	now := time.Now()
+	frame := s.encoder.Encode(time.Duration(now.UnixNano()))
+	s.previous = client.EncodedFrame{Kind: frame.Kind, Timestamp: timestamp, CapturedAt: now, Payload: frame.Payload}
+	return s.previous, nil
 }

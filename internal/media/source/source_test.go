@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/media"
+	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/internal/testing/mediatest"
 	"tuvalo.example/spectator/protocol"
@@ -81,7 +81,7 @@ func TestTruncatedFileWithLongGOP(t *testing.T) {
 
 func TestBFramesAreRefusedBeforePublishing(t *testing.T) {
 	_, err := openContent(t.Context(), t, mediatest.EncodePattern(t, 10, "-c:v libx264 -f h264"), nil)
-	if !errors.Is(err, media.ErrUnsupported) {
+	if !errors.Is(err, codec.ErrUnsupported) {
 		t.Errorf("error is %v, expected ErrUnsupported", err)
 	}
 }

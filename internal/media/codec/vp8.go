@@ -1,9 +1,9 @@
-package media
+package codec
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
+
+	"github.com/Eyevinn/mp4ff/vp8"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -12,53 +12,40 @@ import (
 const (
 	vp8TagSize         = 3
 	vp8KeyframeTagSize = 10
-	vp8StartCode       = "\x9d\x01\x2a"
-	vp8DimensionMask   = 0x3fff
 )
 
 // vp8Parser tracks the decoder state that decides whether a frame is droppable.
 type vp8Parser struct {
-	config       protocol.StreamConfig
 	filterDeltas [8]int // persist until the next keyframe
 }
 
-func (p *vp8Parser) getConfig() protocol.StreamConfig { return p.config }
-
-func isVP8FrameShown(payload []byte) bool { return payload[0]&0x10 != 0 }
-
-func (p *vp8Parser) classifyFrame(payload []byte) (protocol.FrameKind, error) {
-	if len(payload) < vp8TagSize {
-		return 0, fmt.Errorf("VP8 frame of %d bytes is shorter than its header", len(payload))
+func (p *vp8Parser) ParseFrame(packet []byte) (Frame, error) {
+	tag, err := vp8.ParseFrameHeader(packet)
+	if err != nil {
+		return Frame{}, fmt.Errorf("VP8 frame of %d bytes is corrupt: %w", len(packet), err)
 	}
-	isKeyframe, tagSize := payload[0]&1 == 0, vp8TagSize
-	if isKeyframe {
-		tagSize = vp8KeyframeTagSize
+	partitions := packet[vp8TagSize:]
+	if tag.KeyFrame {
+		partitions = packet[vp8KeyframeTagSize:]
 	}
-	partitionSize := (int(binary.LittleEndian.Uint16(payload)) | int(payload[2])<<16) >> 5
-	if partitionSize == 0 || tagSize+partitionSize > len(payload) {
-		return 0, fmt.Errorf("VP8 frame of %d bytes is corrupt: its first partition has %d bytes", len(payload), partitionSize)
+	if tag.FirstPartSize == 0 || int(tag.FirstPartSize) > len(partitions) {
+		return Frame{}, fmt.Errorf("VP8 frame of %d bytes is corrupt: its first partition has %d bytes", len(packet), tag.FirstPartSize)
 	}
-	if isKeyframe && string(payload[3:6]) != vp8StartCode {
-		return 0, errors.New("VP8 keyframe is corrupt: it lacks the start code 9d 01 2a")
-	}
-	header := newBoolDecoder(payload[tagSize:][:partitionSize])
-	if isKeyframe {
-		*p = vp8Parser{config: protocol.StreamConfig{
-			Codec:  "vp8",
-			Width:  int(binary.LittleEndian.Uint16(payload[6:]) & vp8DimensionMask),
-			Height: int(binary.LittleEndian.Uint16(payload[8:]) & vp8DimensionMask),
-		}}
+	header := newBoolDecoder(partitions[:tag.FirstPartSize])
+	if tag.KeyFrame {
+		*p = vp8Parser{}
 		header.readBits(2) // color_space, clamping_type
 	}
 	updatesSegments := readVP8Segmentation(header)
 	changesFilter := p.readLoopFilter(header)
+	frame := Frame{Kind: protocol.T1, Payload: packet, IsHidden: !tag.ShowFrame}
 	switch {
-	case isKeyframe:
-		return protocol.Keyframe, nil
+	case tag.KeyFrame:
+		frame.Kind, frame.Sequence = protocol.Keyframe, Sequence{Codec: "vp8", Width: int(tag.Width), Height: int(tag.Height)}
 	case updatesSegments || changesFilter || readVP8RefreshFlags(header):
-		return protocol.T0, nil
+		frame.Kind = protocol.T0
 	}
-	return protocol.T1, nil
+	return frame, nil
 }
 
 // readVP8Segmentation reports whether the frame updates the persistent segment map or data.

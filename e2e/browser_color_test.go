@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/mediatest"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// barColors shows a wrong range in its grays, and a wrong matrix in its other colors.
+var barColors = [][3]int{{16, 16, 16}, {235, 235, 235}, {32, 192, 64}, {200, 40, 120}}
+
+// checkBarColors plays match live and then from the archive, and compares the player's canvas with barColors.
+func (b *browserTab) checkBarColors(coordinatorURL, match string) {
+	const tolerance = 4 // rounding to 8-bit YUV and quantization
+	for _, attributes := range []string{"", "replay: ''"} {
+		b.runScript("await embedPlayer(%q, {match: %q, %s})", coordinatorURL, match, attributes)
+		b.waitForPictures(3)
+		actual := testenv.Must(evaluateScript[[][3]int](b, "readBars(4)"))(b.t)
+		for index := range 3 * len(barColors) {
+			if difference := actual[index/3][index%3] - barColors[index/3][index%3]; max(difference, -difference) > tolerance {
+				b.t.Errorf("%s {%s} is drawn as %v, expected %v", match, attributes, actual, barColors)
+				break
+			}
+		}
+	}
+}
+
+func TestBrowserDrawsCanvasColors(t *testing.T) {
+	runInParallel(t, browserCoreCount)
+	tab, coordinatorURL := startBrowser(t), testcluster.Start(t, localcluster.Spec{Archives: 3}).CoordinatorURLs()[0]
+	tab.openGame(coordinatorURL, http.NewServeMux())
+	for _, codec := range []string{"vp8", "vp09.00.10.08", "av01.0.04M.08", "avc1.42e01f"} {
+		tab.runScript("await publishBars(%q, {match: %q, codec: %[2]q}, %s)", coordinatorURL, codec, testenv.Must(json.Marshal(barColors))(t))
+		tab.waitUntil("publisher.statistics.savedCount > 5")
+		tab.checkBarColors(coordinatorURL, codec)
+	}
+}
+
+func TestBrowserDrawsFFmpegColors(t *testing.T) {
+	runInParallel(t, browserCoreCount)
+	tab, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{Archives: 3})
+	tab.openGame(c.CoordinatorURLs()[0], http.NewServeMux())
+	var row []byte
+	for _, color := range barColors {
+		row = append(row, bytes.Repeat([]byte{byte(color[0]), byte(color[1]), byte(color[2])}, 64)...)
+	}
+	const fullBT709 = "-vf scale=out_color_matrix=bt709:out_range=pc -colorspace bt709 -color_range pc "
+	for match, options := range map[string]string{
+		"vp8":             "-c:v libvpx -f ivf",
+		"h264":            "-c:v libx264 -bf 0 -f h264",
+		"h264-full":       fullBT709 + "-c:v libx264 -bf 0 -f h264",
+		"h264-interlaced": "-c:v libx264 -bf 0 -flags +ildct -f mpegts",
+		"vp8-full-webm":   fullBT709 + "-c:v libvpx -f webm",
+		"vp9-full-mp4":    fullBT709 + "-c:v libvpx-vp9 -deadline realtime -movflags empty_moov -f mp4",
+		"av1":             "-c:v libaom-av1 -usage realtime -cpu-used 8 -f ivf",
+	} {
+		content := mediatest.RunFFmpeg(t, bytes.Repeat(row, 64*300), "-f rawvideo -pix_fmt rgb24 -s 256x64 -r 15 -i - -pix_fmt yuv420p -g 5 -threads 1 "+options+" -")
+		publisher := c.StartMatch(t, match, "--input", writeVideoInput(t, content))
+		tab.checkBarColors(c.CoordinatorURLs()[0], match)
+		publisher.Kill()
+	}
+}

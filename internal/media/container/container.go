@@ -1,0 +1,138 @@
+// Package container extracts the first video track of MP4, Matroska, WebM, MPEG-TS,
+// FLV, IVF and H.264 Annex B input. It reads a pipe no further than the next packet needs.
+package container
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	remuxAdvice  = "repackage it (ffmpeg -i FILE -c:v copy -an -f matroska -)"
+	encodeAdvice = "encode H.264, VP8, VP9 or AV1 (ffmpeg -i FILE -c:v libx264 -bf 0 -g 60 -an -f flv -)"
+)
+
+// ErrFrameTooLarge reports a frame above protocol.MaxFrameSize.
+var ErrFrameTooLarge = fmt.Errorf("%w: frame size exceeds the limit of %d bytes; limit the bitrate (ffmpeg -maxrate 16M -bufsize 16M)",
+	codec.ErrUnsupported, protocol.MaxFrameSize)
+
+// Track is what a container says about its video.
+type Track struct {
+	Codec codec.Name
+	Color codec.Color
+	// IsRotated is true if a player should rotate the pictures.
+	IsRotated bool
+}
+
+// Packet is the input of a codec.Parser. Headers that a container stores apart from
+// the frames are a packet too.
+type Packet struct {
+	Track
+	// Data belongs to the receiver, and may be empty.
+	Data []byte
+	// Seconds is the container's timestamp, if HasTimestamp is true. It may repeat or jump.
+	Seconds      float64
+	HasTimestamp bool
+	// Damage replaces Data if part of the track is missing or unreadable here.
+	Damage error
+}
+
+// packetHandler stops a demuxer by returning an error.
+type packetHandler = func(Packet) error
+
+// stream is the input of a demuxer.
+type stream struct {
+	*bufio.Reader
+	unbuffered io.Reader
+}
+
+type demuxer func(input stream, handle packetHandler) error
+
+// signatureSize covers every signature.
+const signatureSize = 8
+
+var formats = []struct {
+	offset    int
+	signature string
+	demux     demuxer
+}{
+	{0, ivfSignature, readIVF},
+	{0, "\x1a\x45\xdf\xa3", readMatroska},
+	{0, flvSignature, readFLV},
+	{4, "ftyp", readMP4},
+	{4, "moov", readMP4},
+	{0, "RIFF", refuseFormat("an AVI container", remuxAdvice)},
+	{0, "OggS", refuseFormat("an Ogg container", remuxAdvice)},
+	{0, "nut/", refuseFormat("a NUT container", remuxAdvice)},
+	{0, "\x30\x26\xb2\x75", refuseFormat("an ASF container", remuxAdvice)},
+	{0, "\x06\x0e\x2b\x34", refuseFormat("an MXF container", remuxAdvice)},
+	{0, "\x00\x00\x01\xba", refuseFormat("an MPEG program stream", remuxAdvice)},
+	{0, "\x12\x00\x0a", refuseFormat("AV1 without a container", remuxAdvice)},
+	{0, "\x00\x00\x00\x01\x40\x01", refuseFormat("H.265", encodeAdvice)},
+	{0, "\x00\x00\x00\x01\x46\x01", refuseFormat("H.265", encodeAdvice)},
+	{0, "\x00\x00\x01\xb3", refuseFormat("MPEG-2 video", encodeAdvice)},
+	{0, "YUV4MPEG", refuseFormat("uncompressed video", encodeAdvice)},
+}
+
+func refuseFormat(name, advice string) demuxer {
+	return func(stream, packetHandler) error {
+		return fmt.Errorf("%w: found %s; %s", codec.ErrUnsupported, name, advice)
+	}
+}
+
+func newCodecError(description string) error {
+	return fmt.Errorf("%w: found %s; %s", codec.ErrUnsupported, description, encodeAdvice)
+}
+
+// ReadPackets identifies the format of input and passes each packet to handle. It returns
+// nil at the end of input, and any error of handle unchanged.
+func ReadPackets(input io.Reader, handle func(Packet) error) error {
+	buffered := stream{bufio.NewReader(input), input}
+	prefix, err := buffered.Peek(signatureSize)
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return err
+	case len(prefix) == 0:
+		return errors.New("input is empty")
+	}
+	err = selectDemuxer(buffered, prefix)(buffered, handle)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("input is truncated")
+	}
+	return err
+}
+
+func selectDemuxer(input stream, prefix []byte) demuxer {
+	for _, format := range formats {
+		if bytes.HasPrefix(prefix[min(format.offset, len(prefix)):], []byte(format.signature)) {
+			return format.demux
+		}
+	}
+	// These two have no file header, so a pipe may start at any byte.
+	if findTransportStride(input) != 0 {
+		return readTransportStream
+	}
+	return readAnnexB
+}
+
+// readFrameData reads size bytes, and refuses a size that no frame may have before it allocates them.
+func readFrameData(input io.Reader, size uint32) ([]byte, error) {
+	if size > protocol.MaxFrameSize {
+		return nil, ErrFrameTooLarge
+	}
+	data := make([]byte, size)
+	_, err := io.ReadFull(input, data)
+	return data, err
+}
+
+// isAtEnd waits for the next byte or the end of the input.
+func (s stream) isAtEnd() bool {
+	_, err := s.Peek(1)
+	return errors.Is(err, io.EOF)
+}

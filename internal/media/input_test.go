@@ -1,0 +1,226 @@
+package media
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/nal"
+	"tuvalo.example/spectator/internal/testing/mediatest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// remuxWithAudio writes a seekable file whose first track is audio, and returns its content.
+func remuxWithAudio(t testing.TB, content []byte, options string) []byte {
+	path := filepath.Join(t.TempDir(), "output")
+	mediatest.RunFFmpeg(t, content, "-i - -f lavfi -i sine=d=1 -map 1 -map 0 -c:a aac -c:v copy "+options+" "+path)
+	return testenv.Must(os.ReadFile(path))(t)
+}
+
+func decodeFrames(t *testing.T, frames []Frame) []string {
+	return mediatest.DecodePictures(t, writeAllFrames(t, frames[0].Config, frames))
+}
+
+func TestContainersKeepPicturesAndTimestamps(t *testing.T) {
+	const pause = ` -vf setpts=PTS+gte(N\,40)*15 -fps_mode vfr ` // of 500 ms
+	h264 := mediatest.EncodePattern(t, 60, x264Options+pause+"-f nut")
+	vp9, av1 := mediatest.EncodePattern(t, 60, twoLayerVP9+pause), mediatest.EncodePattern(t, 60, av1Options+pause+"-f ivf")
+	for _, test := range []struct {
+		name    string
+		content []byte
+		options string
+	}{
+		{"MP4 with a final index", h264, "-f mp4"},
+		{"QuickTime", h264, "-f mov -movflags faststart"},
+		{"fragmented MP4", h264, "-f mp4 -movflags frag_keyframe"},
+		{"MP4 with implicit offsets", h264, "-f mp4 -movflags frag_keyframe+empty_moov+omit_tfhd_offset"},
+		{"MP4 with a fragment per frame", h264, "-f mp4 -movflags frag_every_frame+empty_moov+default_base_moof"},
+		{"MPEG-TS with padding and a wrapping clock", h264, "-f mpegts -muxrate 2M -output_ts_offset 95441.8"},
+		{"MPEG-TS with two programs", h264, "-f mpegts -program st=0 -program st=1 -omit_video_pes_length 0"},
+		{"M2TS", h264, "-f mpegts -mpegts_m2ts_mode 1"},
+		{"Matroska", h264, "-f matroska"},
+		{"FLV", h264, "-f flv"},
+		{"VP9 in MP4", vp9, "-f mp4 -movflags faststart"},
+		{"VP9 in live WebM", vp9, "-c:a libopus -f webm -live 1"},
+		{"AV1 in MP4", av1, "-f mp4 -movflags faststart"},
+		{"AV1 in Matroska", av1, "-f matroska"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			content := remuxWithAudio(t, test.content, test.options)
+			frames, warnings, err := readAllFrames(bytes.NewReader(content))
+			if err != nil || warnings != "" || len(frames) != 60 {
+				t.Fatalf("read %d frames, warnings %q, error %v", len(frames), warnings, err)
+			}
+			if duration := frames[46].Timestamp - frames[1].Timestamp; (duration - 2*time.Second).Abs() > time.Millisecond {
+				t.Errorf("45 frames and the pause last %v, expected 2s", duration)
+			}
+			if !slices.Equal(decodeFrames(t, frames[30:]), mediatest.DecodePictures(t, test.content)[30:]) {
+				t.Error("the pictures after a join at the second keyframe differ from the source's")
+			}
+			piped, _, err := readAllFrames(iotest.OneByteReader(bytes.NewReader(content)))
+			if test.options == "-f mp4" {
+				testenv.RequireErrorContains(t, err, "faststart")
+			} else if err != nil || !slices.EqualFunc(frames, piped, areFramesEqual) {
+				t.Errorf("a pipe yields %d different frames, error %v", len(piped), err)
+			}
+		})
+	}
+}
+
+func areFramesEqual(a, b Frame) bool {
+	return a.Kind == b.Kind && a.Timestamp == b.Timestamp && bytes.Equal(a.Payload, b.Payload)
+}
+
+func TestRestartedEncoderContinues(t *testing.T) {
+	for _, format := range []string{"h264", "mpegts", "flv", "matroska", "ivf -c:v libvpx", "mp4 -movflags empty_moov+default_base_moof"} {
+		content := mediatest.EncodePattern(t, 10, x264Options+"-f "+format)
+		frames, _, err := readAllFrames(bytes.NewReader(slices.Concat(content, content)))
+		if err != nil || len(frames) != 20 || frames[18].Timestamp.Round(10*time.Millisecond) != 600*time.Millisecond {
+			t.Errorf("%s: read %d frames, error %v; expected 20 at 30 per second", format, len(frames), err)
+		}
+	}
+}
+
+func TestCutStreamResumesAtKeyframe(t *testing.T) {
+	for _, format := range []string{"h264", "mpegts"} {
+		content := mediatest.EncodePattern(t, 90, x264Options+"-f "+format)
+		whole, _, _ := readAllFrames(bytes.NewReader(content))
+		for offset := len(content) / 10; offset < len(content)/2; offset += 1001 {
+			packetOffset := offset - offset%188
+			cuts := [][]byte{content[offset:]}
+			if format == "mpegts" { // Annex B cannot show that a frame is incomplete
+				cuts = append(cuts, slices.Concat(content[:packetOffset], content[packetOffset+7*188:]), slices.Concat(content[:offset], content[offset+3000:]))
+			}
+			for _, cut := range cuts {
+				frames, warnings, err := readAllFrames(bytes.NewReader(cut))
+				if err != nil || len(frames) < 30 {
+					t.Fatalf("%s cut at %d: read %d frames, warnings %q, error %v", format, offset, len(frames), warnings, err)
+				}
+				requireDecodable(t, frames, whole)
+			}
+		}
+	}
+}
+
+// requireDecodable requires that each frame is one of whole, and is a keyframe or follows its predecessor.
+func requireDecodable(t *testing.T, frames, whole []Frame) {
+	t.Helper()
+	previous := -1
+	for _, frame := range frames {
+		index := slices.IndexFunc(whole, func(other Frame) bool { return bytes.Equal(frame.Payload, other.Payload) })
+		if index < 0 || index != previous+1 && frame.Kind != protocol.Keyframe {
+			t.Fatalf("source frame %d follows frame %d", index, previous)
+		}
+		previous = index
+	}
+}
+
+func TestIrregularTimestamps(t *testing.T) {
+	for name, test := range map[string]struct{ inputMillis, expectedMillis []time.Duration }{
+		"repeated":  {[]time.Duration{40, 40, 80, 120}, []time.Duration{40, 60, 80, 120}},
+		"coarse":    {[]time.Duration{40, 40, 80, 80, 120}, []time.Duration{40, 60, 80, 100, 120}},
+		"wrapped":   {[]time.Duration{40, 80 - 1<<32, 120 - 1<<32}, []time.Duration{40, 80, 120}},
+		"restarted": {[]time.Duration{40, 80, 120, 0, 40}, []time.Duration{40, 80, 120, 160, 200}},
+		"outlier":   {[]time.Duration{40, 1 << 32, 120, 160}, []time.Duration{40, 80, 120, 160}},
+		"stopped":   {[]time.Duration{40, 40, 40, 40}, []time.Duration{40, 60, 100, 140}},
+		"paused":    {[]time.Duration{40, 20040, 20080}, []time.Duration{40, 20040, 20080}},
+	} {
+		var input, actual []time.Duration
+		for _, millis := range test.inputMillis {
+			input = append(input, millis*1e6)
+		}
+		frames, _, err := readAllFrames(bytes.NewReader(buildIVF(t, input...)))
+		for _, frame := range frames[1:] {
+			actual = append(actual, frame.Timestamp/time.Millisecond)
+		}
+		if err != nil || !slices.Equal(actual, test.expectedMillis) {
+			t.Errorf("%s: timestamps are %d ms, expected %d; error %v", name, actual, test.expectedMillis, err)
+		}
+	}
+}
+
+func TestInvalidInput(t *testing.T) {
+	ivf, h264 := buildIVF(t, time.Second), encodeSynthetic(t, 5)
+	parameterSets, _, _ := bytes.Cut(h264[0], []byte(nal.StartCode+"\x06"))
+	corruptFrame := slices.Concat(ivf[len(ivf)-16:len(ivf)-4], []byte("\xff\xff\xff\xff"))
+	for _, test := range []struct {
+		content          []byte
+		frameCount       int
+		message, warning string
+	}{
+		{nil, 0, "empty", ""},
+		{[]byte("text"), 0, "unknown format", ""},
+		{ivf[:20], 0, "truncated", ""},
+		{ivf[:32], 0, "no frames", ""},
+		{ivf[:len(ivf)-4], 1, "frame 2: input is truncated", ""},
+		{ivf[:len(ivf)-5], 1, "frame 2: input is truncated", ""},
+		{slices.Concat(ivf, bytes.Repeat([]byte{0xff}, 12)), 2, "exceeds the limit", ""},
+		{slices.Concat(ivf, make([]byte, 12), ivf[32:]), 4, "", ""},
+		{slices.Concat(ivf, corruptFrame, ivf[len(ivf)-16:], ivf[32:]), 4, "", "skipped frames 3 to 4, which cannot be decoded: VP8 frame"},
+		{slices.Concat(ivf[:32], ivf[len(ivf)-16:], ivf[32:]), 2, "", "does not start with a keyframe"},
+		{slices.Concat(ivf[:32], ivf[len(ivf)-16:]), 0, "does not start with a keyframe", ""},
+		{bytes.Replace(ivf, []byte("VP80"), []byte("HEVC"), 1), 0, `codec "HEVC"`, ""},
+		{h264[1], 0, "with an SPS", ""},
+		{slices.Concat(parameterSets, h264[1]), 0, "does not start with a keyframe", ""},
+		{h264[0][:10], 0, "truncated", ""},
+		{slices.Concat(h264[0], h264[1][:30]), 1, "truncated", ""},
+		{slices.Concat(h264[0], h264[4], h264[0]), 2, "", "a reference frame is missing"},
+		{slices.Concat(h264[0], h264[1], bytes.Repeat([]byte{7}, 3<<20)), 1, "exceeds the limit", ""},
+	} {
+		frames, warnings, err := readAllFrames(bytes.NewReader(test.content))
+		if len(frames) != test.frameCount || (err == nil) != (test.message == "") || err != nil && !strings.Contains(err.Error(), test.message) ||
+			!strings.Contains(warnings, test.warning) {
+			t.Errorf("read %d frames, error %v, warnings %q; expected %d, %q, %q", len(frames), err, warnings, test.frameCount, test.message, test.warning)
+		}
+	}
+}
+
+func TestUnsupportedInputNamesTheOptionToChange(t *testing.T) {
+	for options, advice := range map[string]string{
+		"-c:v libx264 -f h264":                                   "-bf 0",
+		x264Options + "-intra-refresh 1":                         "intra-refresh=0",
+		x264Options + "-bf 1 -x264-params open-gop=1:b-bias=-90": "open-gop=0",
+		x264Options + "-f avi":                                   "AVI container; repackage it",
+		"-c:v mpeg2video -f mpegts":                              "-c:v libx264",
+		"-c:v mpeg4 -movflags empty_moov -f mp4":                 "-c:v libx264",
+		"-c:v mjpeg -strict -1 -f matroska":                      "-c:v libx264",
+	} {
+		_, _, err := readAllFrames(bytes.NewReader(mediatest.EncodePattern(t, 70, "-s 64x64 "+options)))
+		if !errors.Is(err, codec.ErrUnsupported) || !strings.Contains(err.Error(), advice) {
+			t.Errorf("%s: error is %v, expected %q", options, err, advice)
+		}
+	}
+}
+
+func FuzzReadFrames(f *testing.F) {
+	f.Add(buildIVF(f, time.Second, 2*time.Second))
+	const h264 = x264Options + "-bsf:v filter_units=remove_types=6 "
+	for _, options := range []string{
+		h264, h264 + "-f mpegts", h264 + "-f flv", h264 + "-f matroska", h264 + "-f mp4 -g 2 -movflags frag_keyframe", twoLayerVP9, av1Options + "-f ivf",
+	} {
+		f.Add(mediatest.EncodePattern(f, 4, "-s 16x16 "+options))
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		frames, _, _ := readAllFrames(struct{ io.Reader }{bytes.NewReader(content)})
+		streamed, _, _ := readAllFrames(iotest.OneByteReader(bytes.NewReader(content)))
+		if !slices.EqualFunc(frames, streamed, areFramesEqual) {
+			t.Fatal("frames depend on the size of reads")
+		}
+		frames, _, _ = readAllFrames(bytes.NewReader(content))
+		for index, frame := range frames {
+			if len(frame.Payload) == 0 || index == 0 && frame.Kind != protocol.Keyframe || index > 0 && frame.Timestamp <= frames[index-1].Timestamp {
+				t.Fatalf("frame %d is invalid: %+v", index, frame)
+			}
+		}
+	})
+}

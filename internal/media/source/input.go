@@ -1,0 +1,239 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/media"
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// The queue must hold the startup burst of a live source.
+	maxQueuedFrames = 1800
+	maxQueuedBytes  = 64 << 20
+	// probeTimeout exceeds the time in which the pacer recognizes a live source whose bursts last up to maxLateness.
+	probeTimeout = windowCount*maxLateness + windowDuration
+	noDeadline   = time.Duration(math.MaxInt64)
+)
+
+// InputError is a failure of the input and not of the publisher.
+type InputError struct {
+	Name string
+	Err  error
+}
+
+func (e *InputError) Error() string { return e.Name + ": " + e.Err.Error() }
+
+func (e *InputError) Unwrap() error { return e.Err }
+
+// ErrConfigChanged is the cause of the InputError before a keyframe with another codec or
+// color space. The Source can then be copied to a new publisher.
+var ErrConfigChanged = errors.New("the codec or the color space changed")
+
+// inputSource reads ahead in a goroutine, so that the pacer sees when each frame arrives.
+type inputSource struct {
+	name      string
+	input     io.ReadCloser
+	openedAt  time.Time
+	onWarning func(message string)
+	// frameRate and byteRate keep a backlog within the origin's limits.
+	frameRate, byteRate *rate.Limiter
+	stopReading         context.CancelFunc
+	// arrived and taken signal changes by the reading and by the sending goroutine.
+	arrived, taken chan struct{}
+	burstWarning   sync.Once
+	epochStart     media.Frame // owned by the sending goroutine
+
+	mutex       sync.Mutex
+	queue       []media.Frame
+	queuedBytes int
+	pacer       pacer
+	readErr     error // follows the queue; io.EOF at the end of the input
+}
+
+// OpenFile returns a Source that reads path, or standard input if path is "-". It reads far enough to
+// tell a live source from a recording, and fails if that part cannot be published. frameRate is that of
+// media.ReadOptions. ctx bounds only this call.
+func OpenFile(ctx context.Context, path string, frameRate float64, onWarning func(message string)) (Source, error) {
+	if path == "-" {
+		return openInput(ctx, "standard input", os.Stdin, frameRate, onWarning)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return openInput(ctx, path, file, frameRate, onWarning)
+}
+
+func openInput(ctx context.Context, name string, input io.ReadCloser, frameRate float64, onWarning func(string)) (Source, error) {
+	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
+	s := &inputSource{
+		name: name, input: input, openedAt: time.Now(), onWarning: func(message string) { onWarning(name + ": " + message) },
+		frameRate:   rate.NewLimiter(protocol.MaxFrameRate, protocol.MaxFrameRate),
+		byteRate:    rate.NewLimiter(protocol.MaxBitrateKbps*1000/8, protocol.MaxBitrateKbps*1000/8),
+		stopReading: stopReading, arrived: make(chan struct{}, 1), taken: make(chan struct{}, 1),
+	}
+	go func() {
+		err := media.ReadFrames(input, media.ReadOptions{
+			FrameRate: frameRate, OnWarning: s.onWarning, OnFrame: func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
+		})
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.readErr = &InputError{name, cmp.Or(err, io.EOF)}
+		wait.Notify(s.arrived)
+	}()
+	if err := s.probeInput(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// waitUntil calls getDeadline with the mutex held, and again after each signal, until its result has passed.
+func (s *inputSource) waitUntil(ctx context.Context, signal chan struct{}, getDeadline func(now time.Duration) time.Duration) error {
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		now := time.Since(s.openedAt)
+		deadline := getDeadline(now)
+		s.mutex.Unlock()
+		if deadline <= now {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-signal:
+		case <-time.After(deadline - now):
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *inputSource) isQueueFull() bool {
+	return len(s.queue) >= maxQueuedFrames || s.queuedBytes >= maxQueuedBytes
+}
+
+// enqueueFrame returns when the queue has room for another frame.
+func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error {
+	s.mutex.Lock()
+	s.queue, s.queuedBytes = append(s.queue, frame), s.queuedBytes+len(frame.Payload)
+	s.pacer.observeArrival(time.Since(s.openedAt), frame.Timestamp)
+	s.mutex.Unlock()
+	wait.Notify(s.arrived)
+	return s.waitUntil(ctx, s.taken, func(now time.Duration) time.Duration {
+		if !s.isQueueFull() {
+			return now
+		}
+		s.pacer.observeFullQueue(now, s.queue[0].Timestamp)
+		return noDeadline
+	})
+}
+
+func (s *inputSource) probeInput(ctx context.Context) error {
+	var inputErr error
+	deadline := noDeadline
+	err := s.waitUntil(ctx, s.arrived, func(now time.Duration) time.Duration {
+		if len(s.queue) == 0 || errors.Is(s.readErr, codec.ErrUnsupported) {
+			inputErr = s.readErr // any other error is returned after the frames before it
+		} else {
+			s.selectEpochStart()
+			deadline = min(deadline, now+probeTimeout)
+		}
+		if s.readErr != nil || s.isQueueFull() || s.pacer.isLive {
+			return now
+		}
+		return deadline
+	})
+	return cmp.Or(err, inputErr)
+}
+
+// selectEpochStart starts the next epoch at the oldest queued frame, which is a keyframe. The mutex is held.
+func (s *inputSource) selectEpochStart() {
+	first, later := s.queue[0], s.queue[1:]
+	if index := slices.IndexFunc(later, func(frame media.Frame) bool { return frame.Kind == protocol.Keyframe }); index >= 0 {
+		first.Config.KeyframeIntervalMillis = int(min(later[index].Timestamp-first.Timestamp, time.Hour).Milliseconds())
+	}
+	s.epochStart = first
+}
+
+func (s *inputSource) GetOptions() client.PublishOptions {
+	return client.PublishOptions{Config: s.epochStart.Config}
+}
+
+func (s *inputSource) Close() {
+	s.stopReading()
+	_ = s.input.Close() // it was only read
+}
+
+func (s *inputSource) startEpoch(protocol.Grant) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pacer.startEpoch(time.Since(s.openedAt), s.epochStart.Timestamp)
+}
+
+func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Duration) (client.EncodedFrame, error) {
+	var frame client.EncodedFrame
+	var inputErr error
+	err := s.waitUntil(ctx, s.arrived, func(now time.Duration) time.Duration {
+		switch {
+		case len(s.queue) == 0 && s.readErr == nil:
+			return noDeadline
+		case len(s.queue) == 0:
+			inputErr = s.readErr
+		case s.queue[0].Timestamp >= endTimestamp:
+			inputErr = io.EOF
+		case !canDecoderFollow(s.epochStart.Config, s.queue[0].Config):
+			s.selectEpochStart()
+			inputErr = &InputError{s.name, ErrConfigChanged}
+		default:
+			sendTime, captureTime := s.pacer.scheduleFrame(now, s.queue[0].Timestamp)
+			if sendTime > now {
+				return sendTime
+			}
+			frame = s.dequeueFrame(captureTime)
+		}
+		return now
+	})
+	if err = cmp.Or(err, inputErr); err != nil {
+		return frame, err
+	}
+	now := time.Now()
+	time.Sleep(max(s.frameRate.ReserveN(now, 1).Delay(), s.byteRate.ReserveN(now, len(frame.Payload)).Delay()))
+	return frame, nil
+}
+
+// canDecoderFollow is true for a new size, profile or level, which a decoder takes from the bitstream.
+func canDecoderFollow(announced, current protocol.StreamConfig) bool {
+	family, _, _ := strings.Cut(announced.Codec, ".")
+	return strings.HasPrefix(current.Codec, family) && current.ColorSpace == announced.ColorSpace
+}
+
+func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFrame {
+	frame := s.queue[0]
+	s.queue[0] = media.Frame{}
+	s.queue, s.queuedBytes = s.queue[1:], s.queuedBytes-len(frame.Payload)
+	wait.Notify(s.taken)
+	if s.pacer.burstDuration > maxLateness {
+		s.burstWarning.Do(func() {
+			s.onWarning(fmt.Sprintf("frames arrive in bursts of %v, which delays viewers as much although their frame age counts only %v; "+
+				"use a container without segments (ffmpeg -f flv or -f ivf)", s.pacer.burstDuration.Round(100*time.Millisecond), maxLateness))
+		})
+	}
+	return client.EncodedFrame{
+		Kind: frame.Kind, Timestamp: frame.Timestamp - s.epochStart.Timestamp, CapturedAt: s.openedAt.Add(captureTime), Payload: frame.Payload,
+	}
+}

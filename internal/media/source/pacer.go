@@ -1,0 +1,96 @@
+package source
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// An input is live if its smallest offset is steady over windowCount windows.
+	windowDuration = 400 * time.Millisecond
+	windowCount    = 3
+	// maxRateError is how far a live source's speed may be from real time. It admits
+	// 30 frames per second that are declared as 25.
+	maxRateError = 0.25
+	// maxLateness is how far a recording may fall behind and still catch up. It also bounds the part
+	// of a live frame's wait that counts as age, because viewers get no frame that is 2 s old.
+	maxLateness = time.Second
+)
+
+// pacer decides when each frame of an input is sent, and when it was captured. Its times are
+// readings of one clock. A frame's offset is a time minus the frame's timestamp.
+//
+// A recording arrives as fast as it is read, so the offsets of its arrivals keep falling, and it is
+// sent in real time from its start. A live source cannot run ahead of its captures, so its offsets
+// level off, and the schedule follows them. That removes a startup burst and any clock drift.
+type pacer struct {
+	// sendOffset is the schedule: a frame is sent at its timestamp plus this.
+	sendOffset time.Duration
+	// windows holds up to windowCount complete windows, and then the current one.
+	windows     []arrivalWindow
+	isLive      bool
+	isRecording bool // final
+	// burstDuration is how much video a live source regularly delivers at once.
+	burstDuration time.Duration
+}
+
+// arrivalWindow summarizes the arrivals within windowDuration of a first one.
+type arrivalWindow struct {
+	startTime            time.Duration
+	minOffset, maxOffset time.Duration
+}
+
+func (p *pacer) observeArrival(now, timestamp time.Duration) {
+	offset := now - timestamp
+	if len(p.windows) == 0 {
+		p.sendOffset = offset
+	} else if current := &p.windows[len(p.windows)-1]; now-current.startTime < windowDuration {
+		current.minOffset, current.maxOffset = min(current.minOffset, offset), max(current.maxOffset, offset)
+		return
+	}
+	p.windows = p.windows[max(0, len(p.windows)-windowCount):]
+	if !p.isRecording && p.isSteady() {
+		// The delay that every window needed evens out regular bursts, and ignores a single stall.
+		p.isLive, p.sendOffset, p.burstDuration = true, math.MaxInt64, math.MaxInt64
+		for _, window := range p.windows {
+			p.sendOffset = min(p.sendOffset, window.maxOffset)
+			p.burstDuration = min(p.burstDuration, window.maxOffset-window.minOffset)
+		}
+	}
+	p.windows = append(p.windows, arrivalWindow{startTime: now, minOffset: offset, maxOffset: offset})
+}
+
+func (p *pacer) isSteady() bool {
+	for index := 1; index < len(p.windows); index++ {
+		earlier, later := p.windows[index-1], p.windows[index]
+		if (later.minOffset - earlier.minOffset).Abs().Seconds() > maxRateError*(later.startTime-earlier.startTime).Seconds() {
+			return false
+		}
+	}
+	return len(p.windows) == windowCount
+}
+
+// observeFullQueue reports that reading has paused while the frame with oldestTimestamp waits.
+// No live source is a whole queue ahead of its schedule.
+func (p *pacer) observeFullQueue(now, oldestTimestamp time.Duration) {
+	if now < oldestTimestamp+p.sendOffset {
+		p.isLive, p.isRecording = false, true
+	}
+}
+
+// startEpoch makes a recording start or continue now, at timestamp.
+func (p *pacer) startEpoch(now, timestamp time.Duration) {
+	if !p.isLive {
+		p.sendOffset = now - timestamp
+	}
+}
+
+// scheduleFrame returns the times of the oldest frame that has arrived and was not sent.
+func (p *pacer) scheduleFrame(now, timestamp time.Duration) (sendTime, captureTime time.Duration) {
+	if !p.isLive {
+		p.sendOffset = max(p.sendOffset, now-timestamp-maxLateness)
+		return timestamp + p.sendOffset, now
+	}
+	captureOffset := min(p.windows[windowCount-1].minOffset, p.windows[windowCount].minOffset)
+	return timestamp + p.sendOffset, timestamp + max(captureOffset, p.sendOffset-maxLateness)
+}
