@@ -20,7 +20,7 @@ type ReplayOptions struct {
 	From time.Duration
 	// To is the highest timestamp to return, or 0 for no limit.
 	To time.Duration
-	// OnGap, if set, is called by ReadFrame for each range of frames that was not saved.
+	// OnGap, if set, is called by ReadFrame for each range of frames that was not saved or is lost.
 	OnGap func(protocol.ReplayGap)
 }
 
@@ -86,7 +86,8 @@ func (r *ReplayReader) Close() error { return r.body.Close() }
 
 // ReadFrame returns the next frame, whose payload is valid until the next call. It
 // returns io.EOF only after every saved frame of the requested range. After another
-// error the frames read so far are valid, but more may exist.
+// error the frames read so far are valid, but more may exist. If saved frames are lost, it
+// returns all others and then a *protocol.Error with protocol.CodeDataLoss.
 func (r *ReplayReader) ReadFrame() (protocol.Frame, error) {
 	for r.result == nil {
 		frame, isComplete, err := r.readMessage()

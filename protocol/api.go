@@ -13,6 +13,8 @@ type Endpoint struct {
 // Ticket answers POST /v1/matches/{match}/watch.
 type Ticket struct {
 	Match string `json:"match"`
+	// Incarnation is opaque. It differs between two matches that have had the same ID.
+	Incarnation string `json:"incarnation,omitempty"`
 	// Route is opaque and signed. It lets a relay find the match's origins
 	// without a coordinator.
 	Route string `json:"route"`

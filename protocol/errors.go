@@ -24,6 +24,7 @@ const (
 	CodeRateLimited        ErrorCode = "rate_limited"     // the client exceeded a documented rate
 	CodeOverloaded         ErrorCode = "overloaded"       // this node admits nobody now
 	CodeUnavailable        ErrorCode = "unavailable"      // draining, or too few nodes answer
+	CodeDataLoss           ErrorCode = "data_loss"        // saved frames are gone from every archive node
 )
 
 var httpStatusByCode = map[ErrorCode]int{
@@ -31,6 +32,7 @@ var httpStatusByCode = map[ErrorCode]int{
 	CodeForbidden:       http.StatusForbidden,
 	CodeUnknownMatch:    http.StatusNotFound,
 	CodeMatchEnded:      http.StatusGone,
+	CodeDataLoss:        http.StatusGone,
 	CodeEncoderActive:   http.StatusConflict,
 	CodeEncoderReplaced: http.StatusConflict,
 	CodeRateLimited:     http.StatusTooManyRequests,

@@ -35,11 +35,14 @@ type ReplayInfo struct {
 	End   Microseconds `json:"end_us"`
 }
 
-// ReplayGap says that the frames from First to Last inclusive were not saved.
+// ReplayGap says that the frames from First to Last inclusive are absent.
 type ReplayGap struct {
 	Epoch uint32 `json:"epoch"`
 	First uint32 `json:"first"`
 	Last  uint32 `json:"last"`
+	// Lost is false if they were never saved. Otherwise the archive has lost copies that may have
+	// been acknowledged, also after Last at the end of an epoch, and the replay ends with CodeDataLoss.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // ReplayEnd says that the replay contained every saved frame of the requested range.

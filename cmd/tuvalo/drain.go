@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
 )
 
 const drainPollInterval = 100 * time.Millisecond
@@ -83,12 +86,22 @@ func waitForNodeExit(ctx context.Context, adminClient *client.Client, id string)
 
 type removeNodeCommand struct {
 	nodeFlags
+	AcceptDataLoss bool `help:"Remove an archive node although matches need its copies. Frames that only it holds are lost."`
 }
 
 func (c *removeNodeCommand) Run(ctx context.Context) error {
-	if _, err := c.callNodeAPI(ctx, http.MethodDelete, ""); err != nil {
-		return err
+	query := fmt.Sprint("?accept_data_loss=", c.AcceptDataLoss)
+	// The check is unavailable while a node that has stopped still counts as live, and overloaded while it is in progress.
+	for deadline := time.Now().Add(2 * membership.LivenessTimeout); ; {
+		_, err := c.callNodeAPI(ctx, http.MethodDelete, query)
+		if err == nil {
+			_, err = fmt.Printf("Removed %s.\n", c.Node)
+			return err
+		}
+		if code := protocol.AsError(err).Code; code == protocol.CodeOverloaded {
+			fmt.Fprintln(os.Stderr, err)
+		} else if code != protocol.CodeUnavailable || time.Now().After(deadline) || wait.Sleep(ctx, progressInterval) != nil {
+			return err
+		}
 	}
-	_, err := fmt.Printf("Removed %s.\n", c.Node)
-	return err
 }

@@ -31,7 +31,11 @@ func (c *replayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	reader, err := replayClient.Replay(ctx, c.Match, client.ReplayOptions{From: c.From, To: c.To, OnGap: func(gap protocol.ReplayGap) {
-		fmt.Fprintf(os.Stderr, "Gap: frames %d to %d of epoch %d were not saved.\n", gap.First, gap.Last, gap.Epoch)
+		cause := "were not saved"
+		if gap.Lost {
+			cause = "are lost"
+		}
+		fmt.Fprintf(os.Stderr, "Gap: frames %d to %d of epoch %d %s.\n", gap.First, gap.Last, gap.Epoch, cause)
 	}})
 	if err != nil {
 		return err

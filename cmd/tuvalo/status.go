@@ -65,7 +65,7 @@ func writeStatusTable(output io.Writer, status *cluster.Status) error {
 		quorum = "NO (running matches continue; new ones cannot start)"
 	}
 	fmt.Fprintf(table, "\nNodes: %d   Viewers: %d   Coordinator quorum: %s\n", len(status.Nodes), viewerCount, quorum)
-	fmt.Fprint(table, formatCoordinatorNotes(status))
+	fmt.Fprint(table, formatReplication(status.Replication), formatCoordinatorNotes(status))
 	return table.Flush()
 }
 
@@ -73,6 +73,8 @@ func formatLiveState(node cluster.NodeStatus) string {
 	switch {
 	case node.Draining:
 		return "draining"
+	case node.Decommissioning:
+		return "decommissioning"
 	case node.Ready:
 		return "ready"
 	}

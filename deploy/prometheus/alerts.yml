@@ -103,6 +103,20 @@ groups:
         annotations:
           summary: The archive disk is full or failing, and this node saves nothing.
 
+      # The maximum is NaN, which is not 0, while no coordinator knows the count.
+      - alert: TuvaloMatchesUnderReplicated
+        expr: max(tuvalo_coordinator_under_replicated_matches) != 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Matches have fewer than three complete copies, or their number is unknown. Stop no archive node.
+
+      - alert: TuvaloSavedFramesLost
+        expr: max(tuvalo_coordinator_matches_with_lost_frames) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Saved frames are gone from every archive node. The status names their matches.
+
       - alert: TuvaloArchiveRepairStalled
         expr: tuvalo_archive_repair_backlog > 0 and rate(tuvalo_archive_repaired_frames_total[5m]) == 0
         for: 20m

@@ -214,3 +214,24 @@ tests:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
               summary: The node keeps refusing connections or requests for lack of CPU.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_coordinator_under_replicated_matches{instance="a"}', values: '0x19 4x9 NaN NaN NaN NaN NaN NaN NaN'}
+      - {series: 'tuvalo_coordinator_under_replicated_matches{instance="b"}', values: 'NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN'}
+      - {series: 'tuvalo_coordinator_matches_with_lost_frames{instance="a"}', values: '0x19 1x39'}
+    alert_rule_test:
+      - {alertname: TuvaloMatchesUnderReplicated, eval_time: 19m}
+      - {alertname: TuvaloSavedFramesLost, eval_time: 19m}
+      - alertname: TuvaloMatchesUnderReplicated
+        eval_time: 36m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Matches have fewer than three complete copies, or their number is unknown. Stop no archive node.
+      - alertname: TuvaloSavedFramesLost
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Saved frames are gone from every archive node. The status names their matches.

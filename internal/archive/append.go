@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -100,12 +99,14 @@ func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
 	if err != nil {
 		return record.TrustNone, err
 	}
-	return a.server.store.GetTrust(start.Match, slices.Contains(descriptor.AddedArchives, a.server.id))
+	return a.server.store.GetTrust(start.Match, descriptor.ReplicaSet)
 }
 
 func (a *appendSession) addVerdict(verdict nodeapi.Verdict, err error) {
 	if errors.Is(err, store.ErrFenced) {
 		verdict, err = nodeapi.VerdictFenced, nil
+	} else if errors.Is(err, store.ErrMoved) {
+		verdict, err = nodeapi.VerdictMoved, nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

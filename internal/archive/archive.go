@@ -101,7 +101,7 @@ func openServer(config Config, env environment) (*server, error) {
 	}
 	s := &server{environment: env, config: config}
 	options := store.Options{
-		Directory: env.directory, FileSystem: env.fileSystem, Logger: env.logger,
+		Node: env.id, Directory: env.directory, FileSystem: env.fileSystem, Logger: env.logger,
 		SegmentBytes: env.segmentBytes, ReserveBytes: uint64(config.ReserveMiB) << 20,
 	}
 	s.setStoreHooks(&options)
@@ -111,7 +111,6 @@ func openServer(config Config, env environment) (*server, error) {
 	s.repairer = repair.New(repair.Config{
 		Node: env.id, Store: s.store, Catalog: env.catalog, Peers: env.peers, Logger: env.logger,
 		SweepInterval: config.SweepInterval, BytesPerSecond: rate.Limit(int64(config.RepairMiBs) << 20),
-		Retention: repair.Retention{MaxAge: config.RetentionAge, MaxBytes: int64(config.RetentionMiB) << 20},
 	})
 	s.registerGauges()
 	env.logger.Info("archive opened", "incarnation", s.store.Incarnation(), "stored_bytes", s.store.GetUsage().Stored)
@@ -158,7 +157,10 @@ func (s *server) checkReadiness() error {
 
 func (s *server) getLoad() cluster.Load {
 	usage := s.store.GetUsage()
-	health := &cluster.ArchiveHealth{StoredBytes: uint64(usage.Stored), FreeBytes: usage.Free, RepairBacklog: s.repairer.Backlog()}
+	health := &cluster.ArchiveHealth{
+		StoredBytes: uint64(usage.Stored), FreeBytes: usage.Free, RepairBacklog: s.repairer.Backlog(),
+		Retention: cluster.Retention{MaxAge: s.config.RetentionAge, MaxBytes: int64(s.config.RetentionMiB) << 20},
+	}
 	if err := cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()); err != nil {
 		health.Error = err.Error()
 		return cluster.Load{Utilization: 1, Archive: health}

@@ -23,7 +23,6 @@ import (
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 const testTimeout = 30 * time.Second
@@ -127,11 +126,7 @@ func (c *testCluster) setAddress(id, url string) {
 func (c *testCluster) cutPower(ids ...string) {
 	for _, id := range ids {
 		node := c.nodes[id]
-		node.disk.SyncMutex.Lock()
-		survivor := node.disk.CloneAfterPowerLoss(nil)
-		node.disk.FailWrites.Store(true)
-		node.disk.FailNextSync.Store(true)
-		node.disk.SyncMutex.Unlock()
+		survivor := node.disk.CutPower()
 		node.stop()
 		node.disk = survivor
 	}
@@ -204,9 +199,4 @@ func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) 
 		}
 	}
 	return page, "", nil
-}
-
-func (c *testCluster) DeleteMatch(_ context.Context, id string) error {
-	c.updateMatch(id, func(match *cluster.MatchRecord) { match.State = protocol.MatchDeleted })
-	return nil
 }

@@ -32,6 +32,8 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
 			if err := checkCaller(request, callers); err != nil {
 				httpapi.WriteError(w, err)
+			} else if expected := request.URL.Query().Get(nodeapi.NodeParameter); expected != "" && expected != s.id {
+				httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable, "its address belongs to node %q", s.id))
 			} else if !s.requestMutex.TryRLock() {
 				httpapi.WriteError(w, store.ErrClosed)
 			} else {
@@ -77,10 +79,9 @@ func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Outp
 // getReplica reads the trust on both sides of the summary, because repair raises it
 // after adding frames and corruption lowers it before removing one.
 func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error) {
-	isAdded := slices.Contains(query.AddedArchives, s.id)
-	trustBefore, errBefore := s.store.GetTrust(query.Match, isAdded)
+	trustBefore, errBefore := s.store.GetTrust(query.Match, query.ReplicaSet)
 	summary, err := s.store.GetSummary(query.Match)
-	trustAfter, errAfter := s.store.GetTrust(query.Match, isAdded)
+	trustAfter, errAfter := s.store.GetTrust(query.Match, query.ReplicaSet)
 	return nodeapi.Replica{Node: s.id, Trust: min(trustBefore, trustAfter), Summary: summary}, errors.Join(errBefore, err, errAfter)
 }
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -32,6 +34,7 @@ type testWriter struct {
 	mutex    sync.Mutex
 	saved    record.RangeSet
 	isFenced bool
+	hasMoved atomic.Bool
 }
 
 // startEpoch creates match or replaces its epoch.
@@ -56,6 +59,7 @@ func (c *testCluster) openWriter(assignment cluster.Assignment, savedThrough uin
 			}
 			w.saved, savedThrough = w.saved.Add(record.Range{First: saved.First, Last: saved.Last}), saved.Last
 		},
+		OnMoved: func() { w.hasMoved.Store(true) },
 		OnFenced: func() {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
@@ -80,6 +84,8 @@ func (w *testWriter) formatState() string {
 	defer w.mutex.Unlock()
 	if w.isFenced {
 		return fmt.Sprint(w.saved, " fenced")
+	} else if w.hasMoved.Load() {
+		return fmt.Sprint(w.saved, " moved")
 	}
 	return fmt.Sprint(w.saved)
 }
@@ -108,14 +114,18 @@ func (w *testWriter) finishMatch(last uint32) {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	testenv.RequireNoError(w.cluster.t, w.Finish(ctx, protocol.FrameID{Epoch: w.assignment.Epoch, Sequence: last}))
-	w.cluster.updateMatch(w.assignment.Match, func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, time.Now() })
+	w.cluster.updateMatch(w.assignment.Match, func(match *cluster.MatchRecord) {
+		match.State, match.EndedAt, match.LastSequence = protocol.MatchEnded, time.Now(), last
+	})
 }
 
 // formatReplay verifies the content and order of a replay, and returns its frames
 // by epoch, its gaps and its result, for example "map[1:[{1 5}]] [{1 6 9}] complete".
 func (c *testCluster) formatReplay(match string, options client.ReplayOptions) string {
-	frames, gaps := map[uint32]record.RangeSet{}, []protocol.ReplayGap{}
-	options.OnGap = func(gap protocol.ReplayGap) { gaps = append(gaps, gap) }
+	frames, gaps := map[uint32]record.RangeSet{}, []string{}
+	options.OnGap = func(gap protocol.ReplayGap) {
+		gaps = append(gaps, strings.NewReplacer(" false", "", "true", "lost").Replace(fmt.Sprint(gap)))
+	}
 	reader, err := c.client.Replay(c.t.Context(), match, options)
 	if err != nil {
 		return string(protocol.AsError(err).Code)

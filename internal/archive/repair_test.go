@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -48,7 +49,7 @@ func TestReplacementNodeCopiesAMatchBeforeItDenies(t *testing.T) {
 	c.waitForRepair("m", 30, nodeIDs...)
 	c.cutPower("b", "c")
 	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Archives, match.AddedArchives = []string{"a", "b", "d"}, []string{"d"}
+		match.Archives, match.AddedArchives, match.Version = []string{"a", "b", "d"}, []string{"d"}, 1
 	})
 	c.requireReplay("m", "map[1:[{1 30}]] [] unavailable")
 	c.restorePower("b")
@@ -85,7 +86,7 @@ func TestRepairDoesNotUndoADeletion(t *testing.T) {
 	w := c.startEpoch("deleted", 0).appendFrames(1, 500).waitForState("[{1 500}]")
 	c.waitForRepair("deleted", 500, nodeIDs...)
 	c.cutPower("a")
-	testenv.RequireNoError(t, c.DeleteMatch(t.Context(), "deleted"))
+	c.updateMatch("deleted", func(match *cluster.MatchRecord) { match.State = protocol.MatchDeleted })
 	c.waitForFrameOnDisk("b", "deleted", 400, false)
 	c.waitForFrameOnDisk("c", "deleted", 400, false)
 	w.appendFrames(501, 502).waitForState("[{1 500}] fenced")
@@ -97,28 +98,22 @@ func TestRepairDoesNotUndoADeletion(t *testing.T) {
 	c.requireReplay("kept", "map[1:[{1 5}]] [] complete")
 }
 
-func TestRetentionDeletesOnlyTheOldestEndedMatches(t *testing.T) {
-	// One match takes about 0.4 MiB.
-	const frameCount = 1400
-	for name, config := range map[string]Config{"none": {}, "age": {RetentionAge: 90 * time.Minute}, "size": {RetentionMiB: 1}} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, config)
-			c.startEpoch("m0", 0).appendFrames(1, frameCount).waitForState("[{1 1400}]") // stays live
-			for hours := 3; hours > 0; hours-- {
-				match := fmt.Sprint("m", hours)
-				c.startEpoch(match, 0).appendFrames(1, frameCount).finishMatch(frameCount)
-				c.updateMatch(match, func(match *cluster.MatchRecord) { match.EndedAt = time.Now().Add(-time.Duration(hours) * time.Hour) })
-			}
-			const complete = "map[1:[{1 1400}]] [] complete"
-			expectedOldest := complete
-			if name != "none" {
-				c.waitForFrameOnDisk("a", "m2", frameCount/2, false)
-				expectedOldest = "unknown_match"
-			}
-			time.Sleep(observationPeriod)
-			for match, expected := range map[string]string{"m0": complete, "m1": complete, "m2": expectedOldest, "m3": expectedOldest} {
-				c.requireReplay(match, expected)
-			}
-		})
-	}
+func TestBacklogCountsAMatchWhileItIsCopied(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startNode("d", archivetest.NewDisk())
+	c.startEpoch("m", 0).appendFrames(1, 30).finishMatch(30)
+	c.nodes["d"].disk.SyncMutex.Lock()
+	resumeSyncs := sync.OnceFunc(c.nodes["d"].disk.SyncMutex.Unlock)
+	defer resumeSyncs()
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.ReplicaSet = cluster.ReplicaSet{Archives: []string{"a", "b", "d"}, AddedArchives: []string{"d"}, Version: 1}
+	})
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if backlog := c.nodes["d"].repairer.Backlog(); backlog != 1 {
+			return fmt.Errorf("the repair backlog is %d; expected 1", backlog)
+		}
+		return nil
+	})
+	resumeSyncs()
+	c.waitForEmptyBacklog("d")
 }

@@ -85,7 +85,7 @@ func TestEpochGrantedWithoutQuorumKeepsOverlappingSavedFrames(t *testing.T) {
 	old := c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]")
 	c.cutPower(nodeIDs...)
 	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
-	testenv.RequireErrorContains(t, err, "only 0 archive nodes")
+	testenv.RequireErrorContains(t, err, "too few reconciled archive nodes")
 	c.requireReplay("m", "unavailable")
 	c.restorePower(nodeIDs...)
 	c.startEpoch("m", time.Second).appendFrames(1, 30).finishMatch(30)

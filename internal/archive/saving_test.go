@@ -90,7 +90,7 @@ func TestReplacementVotesInALiveEpochOnlyOnceReconciled(t *testing.T) {
 	w.appendFrames(6, 9)
 	c.waitForRepair("m", 9, "a") // its pending votes must not count for the replacement
 	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Archives, match.AddedArchives = []string{"d", "b", "c"}, []string{"d"}
+		match.Archives, match.AddedArchives, match.Version = []string{"d", "b", "c"}, []string{"d"}, 1
 	})
 	w.SetArchives(c.getMatch("m").ReplicaSet)
 	c.restorePower("c")

@@ -85,6 +85,8 @@ type Load struct {
 	Drops        map[string]uint64 `json:"drops,omitempty"` // frames not sent, by reason
 	Matches      []MatchLoad       `json:"matches,omitempty"`
 	Archive      *ArchiveHealth    `json:"archive,omitempty"`
+	// WallTime is the node's clock at the heartbeat.
+	WallTime time.Time `json:"wall_time,omitzero"`
 }
 
 // MatchLoad is a relay's or origin's part in one match.
@@ -105,8 +107,9 @@ type ArchiveHealth struct {
 	StoredBytes uint64 `json:"stored_bytes"`
 	FreeBytes   uint64 `json:"free_bytes"`
 	// RepairBacklog is the number of matches not yet reconciled with peers.
-	RepairBacklog int    `json:"repair_backlog"`
-	Error         string `json:"error,omitempty"`
+	RepairBacklog int       `json:"repair_backlog"`
+	Error         string    `json:"error,omitempty"`
+	Retention     Retention `json:"retention,omitzero"`
 }
 
 // NodeStatus is a node with its last report.
@@ -114,12 +117,16 @@ type NodeStatus struct {
 	Node
 	Ready bool `json:"ready"`
 	Load  Load `json:"load"`
+	// Decommissioning is true for an archive node whose matches move to other nodes.
+	Decommissioning bool `json:"decommissioning,omitempty"`
 }
 
 // Status answers GET /v1/status.
 type Status struct {
 	HasQuorum bool         `json:"has_quorum"`
 	Nodes     []NodeStatus `json:"nodes"`
+	// Replication is nil while it is unknown.
+	Replication *ReplicationStatus `json:"replication"`
 	// EtcdFull is true while etcd is at its quota, so that no match can start or end.
 	EtcdFull bool `json:"etcd_full,omitempty"`
 	// ImportingFrom lists the live archive nodes that may still hold matches without a record.

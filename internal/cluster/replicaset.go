@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // ReplicaSet names the archive nodes of a match. The nodes store it with the match, so
 // a coordinator with an older version learns the current one from them.
@@ -8,8 +11,9 @@ type ReplicaSet struct {
 	// Archives are the nodes that vote.
 	Archives []string `json:"archives,omitempty"`
 	// AddedArchives are the members of Archives that replaced another node. They neither
-	// vote nor deny a frame until they have reconciled the match in this version.
-	AddedArchives []string `json:"added_archives,omitempty"`
+	// vote nor deny a frame until they have reconciled the match in their entry of AddedVersions, or later.
+	AddedArchives []string          `json:"added_archives,omitempty"`
+	AddedVersions map[string]uint32 `json:"added_versions,omitempty"`
 	// RetiringArchives are former members. They serve their copies until Archives hold them.
 	RetiringArchives []string `json:"retiring_archives,omitempty"`
 	// Version increases with each change.
@@ -22,3 +26,33 @@ type ReplicaSet struct {
 
 // ListHolders returns every node that may hold a saved frame of the match.
 func (r ReplicaSet) ListHolders() []string { return slices.Concat(r.Archives, r.RetiringArchives) }
+
+// Retention is an archive node's limit on ended matches. The zero value deletes nothing.
+type Retention struct {
+	// MaxAge counts from the end of a match.
+	MaxAge time.Duration `json:"max_age_ns,omitempty"`
+	// MaxBytes bounds the frames of the matches on which the node votes.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
+}
+
+// ReplicationStatus is the result of comparing the replicas of all matches.
+type ReplicationStatus struct {
+	// AgeSeconds is the time since the comparison began.
+	AgeSeconds int `json:"age_seconds"`
+	// UnderReplicatedCount is the number of matches of which fewer than three nodes are known to hold every saved frame.
+	UnderReplicatedCount int `json:"under_replicated_matches"`
+	// LostCount is the number of matches with lost frames, and LostMatches names the first of them.
+	LostCount   int      `json:"matches_with_lost_frames"`
+	LostMatches []string `json:"lost_match_ids,omitempty"`
+	// Decommissions has an entry for each node that is being decommissioned.
+	Decommissions map[string]*DecommissionProgress `json:"decommissions,omitempty"`
+}
+
+// DecommissionProgress counts what still depends on a node.
+type DecommissionProgress struct {
+	MatchCount int `json:"remaining_matches"`
+	// ByteCount is what the node's replacements have yet to copy.
+	ByteCount int64 `json:"remaining_bytes"`
+	// Error says why one of the matches cannot move now.
+	Error string `json:"error,omitempty"`
+}

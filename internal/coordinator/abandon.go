@@ -73,7 +73,7 @@ func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
 }
 
 func (s *server) abandonMatch(ctx context.Context, match store.Match) {
-	match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+	match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, s.getEndTime()
 	if _, err := s.store.PutMatch(ctx, match); err == nil {
 		s.metrics.abandonedMatches.Inc()
 		s.logger.Info("ended a match that has no encoder", "match", match.Match, "abandon_timeout", s.config.AbandonTimeout)

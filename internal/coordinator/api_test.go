@@ -61,7 +61,6 @@ func TestRelayCertificateCannotActAsAnotherRole(t *testing.T) {
 	f := startFixture(t, secureSpec, Config{})
 	f.startMatch(0, "a")
 	testenv.RequireCode(t, f.agents["relay-0"].EndMatch(t.Context(), "a", lastFrame), protocol.CodeForbidden)
-	testenv.RequireCode(t, f.agents["relay-0"].DeleteMatch(t.Context(), "a"), protocol.CodeForbidden)
 	relayClient := httpapi.NewClient(f.loadSecurity(cluster.RoleRelay).InternalClientTLS())
 	defer relayClient.CloseIdleConnections()
 	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "origin-9", Role: cluster.RoleOrigin}}}

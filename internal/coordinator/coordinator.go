@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
@@ -26,6 +27,7 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/replay"
+	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
@@ -100,6 +102,9 @@ type server struct {
 	agent           *membership.Agent
 	store           *store.Store
 	catalog         *catalog.Catalog
+	auditor         *replication.Auditor
+	archiveClient   *nodeapi.Client
+	removals        singleflight.Group
 	replay          replayService
 	probeOrigin     probeFunc
 
@@ -127,9 +132,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	service := replay.NewService(replay.Config{View: s.agent.View, TLS: tlsConfig, Logger: runtime.Logger})
 	defer service.Close()
 	s.replay = service
-	archiveClient := nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, tlsConfig)
-	defer archiveClient.Close()
-	s.catalog.Nodes = catalog.RemoteNodes{Client: archiveClient}
 	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
 		return probeOrigin(ctx, tlsConfig, target, match, route)
 	}
@@ -159,7 +161,10 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		grantSlots:   make(chan struct{}, maxConcurrentGrants),
 		placer:       topology.NewPlacer(len(urls), rand.Uint64()),
 	}
+	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS())
+	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
+		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime,
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: deletedRecordLimit, Logger: s.logger,
 	})
 	s.refreshNodes()
@@ -170,6 +175,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 }
 
 func (s *server) run(ctx context.Context) error {
+	defer s.archiveClient.Close()
 	var member *consensus.Member
 	if len(s.config.Etcd.Endpoints) == 0 {
 		var err error
@@ -206,9 +212,10 @@ func (s *server) run(ctx context.Context) error {
 	sweeper := &abandonSweeper{server: s}
 	tasks.Go(func() { s.agent.Run(ctx) })
 	tasks.Go(func() { s.catalog.Run(ctx) })
+	tasks.Go(func() { s.auditor.Run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, func(context.Context) { s.refreshNodes() }) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
-	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeRemovals) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, sweeper.sweepMatches) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
 	select {

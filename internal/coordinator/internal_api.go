@@ -31,7 +31,6 @@ func (s *server) newInternalHandler(member *consensus.Member) http.Handler {
 	}))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))
 	mux.Handle("POST "+matchPath+"/verify", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleVerifyEpoch)))
-	mux.Handle("DELETE "+matchPath, s.requireRole(cluster.RoleArchive, jsonHandler(s.handleDeleteMatch)))
 	if member != nil {
 		mux.Handle("/", s.requireRole(cluster.RoleCoordinator, member))
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sort"
-	"time"
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
@@ -19,7 +18,7 @@ import (
 // scanPageSize is the most records that one request reads from etcd.
 const scanPageSize = 5000
 
-// errUnchanged tells updateMatch that there is nothing to write.
+// errUnchanged tells updateIncarnation that there is nothing to write.
 var errUnchanged = errors.New("record is unchanged")
 
 var errStarting = protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
@@ -84,11 +83,7 @@ func (s *server) readIncarnation(ctx context.Context, id string, key cluster.Mat
 	return matches[0], nil
 }
 
-// updateMatch applies change to the record of id, again after each conflict.
-func (s *server) updateMatch(ctx context.Context, id string, change func(*store.Match) error) error {
-	return s.updateIncarnation(ctx, id, "", change)
-}
-
+// updateIncarnation applies change to the record that readIncarnation returns, again after each conflict.
 func (s *server) updateIncarnation(ctx context.Context, id string, key cluster.MatchKey, change func(*store.Match) error) error {
 	for {
 		match, err := s.readIncarnation(ctx, id, key)
@@ -145,7 +140,7 @@ func (s *server) issueTicket(ctx context.Context, id string, token auth.Verified
 		return protocol.Ticket{}, newMissingKeyError(cluster.RoleRelay, token.KeyID)
 	}
 	s.metrics.tickets.Inc()
-	return protocol.Ticket{Match: id, Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath), Full: isFull}, nil
+	return protocol.Ticket{Match: id, Incarnation: string(record.Key()), Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath), Full: isFull}, nil
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
@@ -156,7 +151,7 @@ func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, 
 		if !mayHaveEncoder(match) {
 			return errUnchanged
 		}
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, s.getEndTime()
 		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch
 		match.OriginInstances = nil                                 // saves space
 		return nil

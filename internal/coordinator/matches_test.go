@@ -142,7 +142,7 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 		testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, match).Key(), lastFrame))
 	}
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/matches/c", nil))
-	testenv.RequireNoError(t, f.agents["archive-0"].DeleteMatch(t.Context(), "c"))
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/matches/c", nil))
 	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "c").Key(), lastFrame))
 	f.stopNodes("coordinator-0")
 	f.startNodes("coordinator-0")
@@ -188,7 +188,8 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "match-0").Key(), lastFrame))
 	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "is live")
 	f.stopAndWaitUntilDead("archive-0")
-	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil))
+	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "6 matches have fewer than two copies")
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0?accept_data_loss=true", nil))
 
 	for _, old := range before {
 		f.waitForCondition(old.Match+" is reassigned", func() bool { return !slices.Contains(f.getRecord(0, old.Match).Archives, "archive-0") })

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -34,6 +36,18 @@ func (s *server) registerMetrics(registerer prometheus.Registerer) {
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tuvalo_coordinator_imported_matches_total", Help: "Match records created or corrected from the archive nodes or a backup.",
 	}, func() float64 { return float64(s.catalog.ImportedCount()) })
+	addReplicationGauge := func(name, help string, getCount func(*cluster.ReplicationStatus) int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " NaN while unknown."}, func() float64 {
+			if status := s.auditor.GetStatus(); status != nil {
+				return float64(getCount(status))
+			}
+			return math.NaN()
+		})
+	}
+	addReplicationGauge("tuvalo_coordinator_under_replicated_matches", "Matches with fewer than three copies that are known to be complete.",
+		func(status *cluster.ReplicationStatus) int { return status.UnderReplicatedCount })
+	addReplicationGauge("tuvalo_coordinator_matches_with_lost_frames", "Matches of which saved frames are gone from every archive node.",
+		func(status *cluster.ReplicationStatus) int { return status.LostCount })
 	for _, role := range []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tuvalo_coordinator_ready_nodes", Help: "Nodes that are live, ready and not draining.",

@@ -64,6 +64,8 @@ func (s *server) refreshNodes() {
 	}
 	for id, report := range table.reports {
 		stored, isStored := storedNodes[id]
+		report.Decommissioning = stored.Decommissioning
+		table.reports[id] = report
 		if !report.Live && (stored.Removed || !isStored && isAssignable(report.Role) && s.store.HasQuorum()) {
 			s.registry.RemoveDeadNode(id)
 			delete(table.reports, id)
@@ -143,7 +145,7 @@ func (s *server) getStatus() cluster.Status {
 	table := s.nodes.Load()
 	status := cluster.Status{HasQuorum: s.store.HasQuorum(), Nodes: make([]cluster.NodeStatus, len(table.sortedIDs))}
 	status.EtcdFull, status.ImportingFrom = errors.Is(s.store.CheckWritable(), store.ErrFull), s.catalog.ListPendingNodes()
-	status.TokenKeys = table.describeTokenKeys()
+	status.TokenKeys, status.Replication = table.describeTokenKeys(), s.auditor.GetStatus()
 	for index, id := range table.sortedIDs {
 		node := table.reports[id].NodeStatus
 		node.Live = node.Live && (!table.isolated || id == s.runtime.Self.ID)

@@ -64,9 +64,12 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("POST /v1/nodes/{id}/drain", func(request *http.Request, _ string) (any, error) {
 		return nil, s.drainNode(request.PathValue("id"))
 	}, auth.ScopeAdmin)
-	handle("DELETE /v1/nodes/{id}", func(request *http.Request, _ string) (any, error) {
-		return nil, s.removeNode(request.Context(), request.PathValue("id"))
-	}, auth.ScopeAdmin)
+	for _, method := range []string{http.MethodPost, http.MethodDelete} {
+		handle(method+" /v1/nodes/{id}/decommission", func(request *http.Request, _ string) (any, error) {
+			return nil, s.setDecommissioning(request.Context(), request.PathValue("id"), method == http.MethodPost)
+		}, auth.ScopeAdmin)
+	}
+	handle("DELETE /v1/nodes/{id}", s.handleRemoveNode, auth.ScopeAdmin)
 	mux.Handle("/v1/", jsonHandler(func(request *http.Request, _ string) (any, error) {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "the API has no endpoint %.20s %.200q", request.Method, request.URL.Path)
 	}))

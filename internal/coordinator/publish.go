@@ -99,11 +99,24 @@ func (s *server) createMatch(ctx context.Context, id, requestID, keyID string) (
 	match := store.Match{RequestID: requestID}
 	match.Assignment = cluster.Assignment{Match: id, Epoch: 1, Nonce: rand.Uint32()}
 	match.State, match.StartedAt = protocol.MatchLive, time.Now().UTC()
-	match.Incarnation = cluster.NewMatchKey(id, match.StartedAt)
+	if table.supportsMatchKeys() {
+		match.Incarnation = cluster.NewMatchKey(id, match.StartedAt)
+	}
 	s.useSelector(func(selector *grant.Selector) {
 		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
 	})
 	return s.commitEpoch(ctx, match)
+}
+
+// supportsMatchKeys is false during a rolling upgrade from segment format 1, whose nodes report
+// no clock. They would drop the incarnation from a grant, route or record, and so split the match.
+func (t *nodeTable) supportsMatchKeys() bool {
+	for _, report := range t.reports {
+		if report.Live && report.ReceivedAt != 0 && report.Load.WallTime.IsZero() {
+			return false
+		}
+	}
+	return true
 }
 
 // hasRoom leaves the decision to the origin if its last report here is old.

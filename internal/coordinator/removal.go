@@ -1,24 +1,25 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"net/http"
+	"strconv"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	// removalDelay lets every coordinator see a removal, and lets grants that had
-	// chosen the node commit, before its matches are reassigned.
-	removalDelay = time.Second
+	// removalResponseTimeout is below a client's timeout for a response.
+	removalResponseTimeout = 10 * time.Second
 	// backgroundWriteConcurrency lets raft batch writes without crowding out grants.
 	backgroundWriteConcurrency = 32
 )
@@ -41,89 +42,122 @@ func (s *server) drainNode(id string) error {
 	return nil
 }
 
-// removeNode records that a dead node will not return. completeRemovals does the rest.
-func (s *server) removeNode(ctx context.Context, id string) error {
+func (s *server) newAuditor() *replication.Auditor {
+	return &replication.Auditor{Config: replication.Config{
+		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, GetClusterTime: s.getClusterTime, Logger: s.logger,
+		IsImporting: func() bool { return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0 },
+		DeleteMatch: func(ctx context.Context, key cluster.MatchKey) error { return s.deleteMatch(ctx, key.Name(), key) },
+		ChooseArchive: func(candidates []cluster.NodeStatus) (id string) {
+			s.useSelector(func(selector *grant.Selector) { id = selector.ChooseArchive(candidates) })
+			return id
+		},
+	}}
+}
+
+// checkArchiveCount returns an error unless enough archive nodes stay without node id.
+func (s *server) checkArchiveCount(id string, isStaying func(cluster.NodeStatus) bool) error {
+	count := 0
+	for _, node := range s.nodes.Load().byRole[cluster.RoleArchive] {
+		if node.ID != id && isStaying(node) {
+			count++
+		}
+	}
+	if count < grant.ArchiveCount {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"removing %q would leave fewer than %d archive nodes; start its replacement first", id, grant.ArchiveCount)
+	}
+	return nil
+}
+
+// setDecommissioning starts or stops the auditor's moving of matches away from archive node id.
+func (s *server) setDecommissioning(ctx context.Context, id string, isDecommissioning bool) error {
+	s.refreshNodes()
+	node, err := s.findNode(id)
+	if err == nil && node.Role != cluster.RoleArchive {
+		return protocol.Errorf(protocol.CodeBadRequest, "node %q has the role %s and stores no matches; drain it instead", id, node.Role)
+	} else if err == nil && isDecommissioning {
+		err = s.checkArchiveCount(id, func(other cluster.NodeStatus) bool { return !other.Decommissioning })
+	}
+	if err != nil {
+		return err
+	}
+	return s.updateNode(ctx, node, func(stored *store.Node) { stored.Decommissioning = isDecommissioning })
+}
+
+// updateNode applies change to the record of node, again after each conflict.
+func (s *server) updateNode(ctx context.Context, node cluster.Node, change func(*store.Node)) error {
+	node.Live, node.Draining = false, false
+	for {
+		stored := s.store.ListNodes()[node.ID]
+		stored.Node = node
+		change(&stored)
+		if err := s.store.PutNode(ctx, stored); !errors.Is(err, store.ErrConflict) || wait.Sleep(ctx, refreshInterval) != nil {
+			return err
+		}
+	}
+}
+
+// handleRemoveNode lets the check of a large archive continue after a response that asks for a retry.
+func (s *server) handleRemoveNode(request *http.Request, _ string) (any, error) {
+	id, text := request.PathValue("id"), cmp.Or(request.URL.Query().Get("accept_data_loss"), "false")
+	acceptsLoss, err := strconv.ParseBool(text)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "accept_data_loss %.40q must be true or false", text)
+	}
+	ctx := context.WithoutCancel(request.Context())
+	select {
+	case result := <-s.removals.DoChan(fmt.Sprint(acceptsLoss, id), func() (any, error) { return nil, s.removeNode(ctx, id, acceptsLoss) }):
+		return nil, result.Err
+	case <-time.After(removalResponseTimeout):
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "the matches of node %q are still being checked", id)
+	}
+}
+
+// removeNode records that a node will not return. The auditor then gives its matches other nodes.
+func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool) error {
 	stored := s.store.ListNodes()[id]
 	if stored.Removed {
 		return nil
 	}
+	s.refreshNodes()
 	node, err := s.findNode(id)
-	archiveCount := len(s.nodes.Load().byRole[cluster.RoleArchive])
 	switch {
 	case err != nil:
 		return err
-	case node.Live:
-		return protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it", id)
-	case node.Role == cluster.RoleArchive && archiveCount == grant.ArchiveCount:
-		return protocol.Errorf(protocol.CodeBadRequest,
-			"removing %q would leave fewer than %d archive nodes; start its replacement first", id, grant.ArchiveCount)
-	}
-	stored.Node, stored.Removed = node, true
-	return s.store.PutNode(ctx, stored)
-}
-
-// completeRemovals runs on every coordinator, so a removal survives the failure
-// of any one. Compare-and-swap makes the concurrent runs safe.
-func (s *server) completeRemovals(ctx context.Context) {
-	for id, stored := range s.store.ListNodes() {
-		if !stored.Removed || stored.Reassigned || !s.store.HasQuorum() {
-			continue
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(removalDelay):
-		}
-		var err error
-		if stored.Role != cluster.RoleArchive {
-			err = s.store.DeleteNode(ctx, stored)
-		} else if err = s.reassignArchive(ctx, id); err == nil {
-			stored.Reassigned = true
-			err = s.store.PutNode(ctx, stored)
-		}
-		if err == nil {
-			s.logger.Info("removed node", "id", id)
-		} else if !errors.Is(err, store.ErrConflict) {
-			s.logger.Warn("node removal is incomplete and will be retried", "id", id, "error", err)
-		}
-	}
-}
-
-func (s *server) reassignArchive(ctx context.Context, removedID string) error {
-	for after := ""; ; {
-		page, err := s.listArchiveMatches(ctx, removedID, after)
-		if err != nil {
+	case node.Live && !stored.Decommissioning: // a supervisor may have restarted a decommissioned node
+		return protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", id)
+	case node.Role == cluster.RoleArchive:
+		if err := s.checkArchiveRemoval(ctx, id, acceptsLoss); err != nil {
 			return err
 		}
-		var group errgroup.Group
-		group.SetLimit(backgroundWriteConcurrency)
-		for _, record := range page.Records {
-			group.Go(func() error {
-				return s.updateMatch(ctx, record.Match, func(match *store.Match) error { return s.replaceArchive(match, removedID) })
-			})
-		}
-		if err := group.Wait(); err != nil || page.Next == "" {
-			return err
-		}
-		after = page.Next
 	}
+	if err = s.updateNode(ctx, node, func(stored *store.Node) { stored.Removed = true }); err == nil {
+		s.logger.Info("removed node", "id", id, "accept_data_loss", acceptsLoss)
+	}
+	return err
 }
 
-func (s *server) replaceArchive(match *store.Match, removedID string) error {
-	index := slices.Index(match.Archives, removedID)
-	if index < 0 || match.State == protocol.MatchDeleted {
-		return errUnchanged
+func (s *server) checkArchiveRemoval(ctx context.Context, id string, acceptsLoss bool) error {
+	table := s.nodes.Load()
+	// A cluster that already has too few archive nodes may remove them, to run without saving.
+	if err := s.checkArchiveCount(id, func(cluster.NodeStatus) bool { return true }); err != nil && len(table.byRole[cluster.RoleArchive]) == grant.ArchiveCount {
+		return err
+	} else if acceptsLoss {
+		return nil
+	} else if !table.hasHeardEveryNode() {
+		return errStarting
+	} else if err := s.catalog.ImportMatches(ctx); err != nil {
+		return err
 	}
-	isRemoved := func(id string) bool { return id == removedID }
-	candidates := slices.DeleteFunc(slices.Clone(s.nodes.Load().byRole[cluster.RoleArchive]),
-		func(node cluster.NodeStatus) bool { return isRemoved(node.ID) })
-	selected := slices.DeleteFunc(slices.Clone(match.Archives), isRemoved)
-	s.useSelector(func(selector *grant.Selector) { selected = selector.ChooseArchives(candidates, selected) })
-	if len(selected) < grant.ArchiveCount {
-		return fmt.Errorf("no archive node can replace %q in match %q", removedID, match.Match)
+	return s.auditor.CheckRemoval(ctx, id)
+}
+
+// forgetRemovedNodes deletes the records of removed nodes once every coordinator has seen
+// them. That of an archive node stays, so that its ID is refused if it returns.
+func (s *server) forgetRemovedNodes(ctx context.Context) {
+	for _, stored := range s.store.ListNodes() {
+		if stored.Removed && stored.Role != cluster.RoleArchive && wait.Sleep(ctx, sweepInterval) == nil {
+			_ = s.store.DeleteNode(ctx, stored) // the next call repeats it
+		}
 	}
-	match.Archives[index] = selected[grant.ArchiveCount-1]
-	match.Version++
-	match.AddedArchives = append(slices.DeleteFunc(match.AddedArchives, isRemoved), match.Archives[index])
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -14,7 +15,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// archiveRefreshInterval separates two checks whether an archive node of a match has left the cluster.
+// archiveRefreshInterval separates two checks whether an archive node has left the match or the cluster.
 const archiveRefreshInterval = 2 * time.Second
 
 var (
@@ -30,6 +31,7 @@ type encoderPeer struct {
 	assignment cluster.Assignment // its archive nodes are guarded by the match's mutex
 	config     protocol.StreamConfig
 	output     encoderOutput
+	hasMoved   atomic.Bool // an archive node has left the replica set since the last check
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer       *replicator.Writer
@@ -69,7 +71,7 @@ func (p *encoderPeer) CheckArchive() error {
 	if now := clock.Now(); now >= p.refreshAt {
 		p.refreshAt = now + archiveRefreshInterval
 		members := p.origin.Membership.View().Nodes
-		if slices.ContainsFunc(p.assignment.Archives, func(id string) bool { return members[id].ID == "" }) {
+		if p.hasMoved.Swap(false) || slices.ContainsFunc(p.assignment.Archives, func(id string) bool { return members[id].ID == "" }) {
 			go p.refreshArchives()
 		}
 	}
@@ -83,7 +85,7 @@ func (p *encoderPeer) CheckVotes() error {
 	return p.writer.CheckQuorum()
 }
 
-// refreshArchives replaces the grant's archive nodes with those that the match has after a node's removal.
+// refreshArchives replaces the grant's archive nodes with those that the match has now.
 func (p *encoderPeer) refreshArchives() {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveRefreshInterval)
 	defer cancel()
@@ -105,6 +107,7 @@ func (p *encoderPeer) StartSaving(savedThrough uint32) {
 	if len(p.assignment.Archives) > 0 {
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, savedThrough, replicator.Hooks{
 			OnSaved:  p.reportSaved,
+			OnMoved:  func() { p.hasMoved.Store(true) },
 			OnFenced: func() { p.Refuse(errFenced) },
 		})
 	}

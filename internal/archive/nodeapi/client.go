@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -45,7 +46,7 @@ func (c *Client) getURL(node, path string) (string, error) {
 	if !isMember {
 		return "", errors.New("not a member of the cluster")
 	}
-	return member.InternalURL + path, nil
+	return member.InternalURL + path + "?" + url.Values{NodeParameter: {node}}.Encode(), nil
 }
 
 // Response is one node's answer to CallNodes. Err names the node.
@@ -64,9 +65,9 @@ func CallNodes[T any](ctx context.Context, c *Client, nodes []string, path strin
 			ctx, cancel := context.WithTimeout(ctx, ResponseTimeout)
 			defer cancel()
 			response := Response[T]{Node: node}
-			url, err := c.getURL(node, path)
+			address, err := c.getURL(node, path)
 			if err == nil {
-				err = httpapi.CallJSON(ctx, c.httpClient, http.MethodPost, url, request, &response.Body)
+				err = httpapi.CallJSON(ctx, c.httpClient, http.MethodPost, address, request, &response.Body)
 			}
 			if err != nil {
 				response.Err = fmt.Errorf("%s: %w", node, err)
@@ -150,12 +151,12 @@ func (c *Client) readFromNode(ctx context.Context, node string, query FramesQuer
 }
 
 func (c *Client) requestFrames(ctx context.Context, node string, query FramesQuery) (io.ReadCloser, error) {
-	url, err := c.getURL(node, FramesPath)
+	address, err := c.getURL(node, FramesPath)
 	if err != nil {
 		return nil, err
 	}
 	body, _ := json.Marshal(query) // strings and integers are always encodable
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

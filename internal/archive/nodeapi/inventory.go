@@ -42,13 +42,12 @@ func RecoverRecord(key cluster.MatchKey, replicas []Replica) cluster.MatchRecord
 	union := MergeSummaries(replicas)
 	match := cluster.MatchRecord{State: protocol.MatchLive, StartedAt: union.Manifest.StartedAt}
 	match.Assignment = cluster.Assignment{
-		Match: key.Name(), Incarnation: key, Epoch: max(union.SealedEpoch, 1), ReplicaSet: ResolveReplicaSet(cluster.ReplicaSet{}, replicas),
+		Match: key.Name(), Incarnation: key, Epoch: max(union.GetLastEpoch(), 1), ReplicaSet: ResolveReplicaSet(cluster.ReplicaSet{}, replicas),
 	}
 	if match.StartedAt.IsZero() {
 		match.StartedAt = key.CreatedAt()
 	}
 	for _, epoch := range union.Epochs {
-		match.Epoch = max(match.Epoch, epoch.Epoch)
 		if start := epoch.Descriptor; start != nil {
 			match.TimestampBase, match.Origins, match.Nonce = start.TimestampBase, start.Origins, start.Nonce
 		}
@@ -91,7 +90,8 @@ func ResolveReplicaSet(recorded cluster.ReplicaSet, replicas []Replica) cluster.
 		}
 	}
 	for index := range replicas {
-		if len(holders) == 0 || !held.Deleted && !held.HasFrames(&replicas[index].Summary) {
+		isNeeded := len(latest.Archives) < ReplicaCount || !held.Deleted && !held.HasFrames(&replicas[index].Summary)
+		if isNeeded && !slices.Contains(holders, replicas[index].Node) {
 			others = append(others, replicas[index].Node)
 		}
 	}

@@ -18,6 +18,10 @@ const (
 	// MaxBatchSize is the most matches in one request or page. It keeps a response well within ResponseTimeout.
 	MaxBatchSize = 1000
 
+	// NodeParameter is the query parameter that names the node for which a request is meant.
+	// A replacement at the same address must not answer for its predecessor.
+	NodeParameter = "node"
+
 	// AppendPath upgrades to AppendProtocol: the origin sends records, and the node
 	// sends one Receipt per line.
 	AppendPath = "/v1/archive/append"
@@ -66,6 +70,8 @@ const (
 	VerdictCatchingUp
 	// VerdictFenced says that the epoch is sealed or the match is deleted.
 	VerdictFenced
+	// VerdictMoved says that the node has left the match's replica set. The origin looks up the new one.
+	VerdictMoved
 )
 
 // ReplicaQuery asks what a node holds of a match.

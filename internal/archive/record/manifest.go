@@ -45,9 +45,9 @@ func (r *Record) parseManifest() (manifest Manifest) {
 	return manifest
 }
 
-// merge keeps the later value of each part. Of two replica sets with one version it keeps
+// Merge keeps the later value of each part. Of two replica sets with one version it keeps
 // the first, so that at most one of them is stored by all nodes that they share.
-func (m *Manifest) merge(other Manifest) (isChanged bool) {
+func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	if len(other.Archives) == 0 {
 		return false
 	}
@@ -78,8 +78,8 @@ func (s *Summary) GetReplicaSet() cluster.ReplicaSet {
 // GetLastFrame returns the highest frame, or zero without one.
 func (s *Summary) GetLastFrame() protocol.FrameID {
 	for _, epoch := range slices.Backward(s.Epochs) {
-		if count := len(epoch.Frames); count > 0 {
-			return protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames[count-1].Last}
+		if len(epoch.Frames) > 0 {
+			return protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames.GetLast()}
 		}
 	}
 	return protocol.FrameID{}

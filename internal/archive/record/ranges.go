@@ -25,6 +25,14 @@ func (s RangeSet) Contains(sequence uint32) bool {
 	return index < len(s) && s[index].First <= sequence
 }
 
+// GetLast returns the highest sequence, or 0 for an empty set.
+func (s RangeSet) GetLast() uint32 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].Last
+}
+
 // Add returns the union of s and added. It reuses the memory of s.
 func (s RangeSet) Add(added Range) RangeSet {
 	start := s.findIndex(max(added.First, 1) - 1)

@@ -54,6 +54,9 @@ const (
 	TypeTombstone
 	// TypeManifest repeats what the coordinators know of the match. Its payload is a Manifest.
 	TypeManifest
+	// TypeLoss says that the frames from Reference to Sequence may have been acknowledged,
+	// and that copies of them are gone. Those that no node holds are lost.
+	TypeLoss
 )
 
 // Record is an immutable fact about a match. Fields that its type does not use are zero.
@@ -142,6 +145,11 @@ func ParseSize(header []byte) (int, error) {
 	return int(size), nil
 }
 
+// HasKnownType reports whether the first HeaderSize bytes of a record name a Type.
+func HasKnownType(header []byte) bool {
+	return Type(header[8]) >= TypeFrame && Type(header[8]) <= TypeLoss
+}
+
 // Parse decodes and verifies exactly one record. Its payload aliases data.
 func Parse(data []byte) (Record, error) {
 	if len(data) < HeaderSize {
@@ -161,7 +169,7 @@ func Parse(data []byte) (Record, error) {
 	parsed.Reference = binary.BigEndian.Uint32(data[19:])
 	timestamp := protocol.Microseconds(binary.BigEndian.Uint64(data[23:]))
 	parsed.Timestamp, parsed.Payload = timestamp.Duration(), data[payloadOffset:]
-	if parsed.Type < TypeFrame || parsed.Type > TypeManifest || protocol.ToMicroseconds(parsed.Timestamp) != timestamp {
+	if !HasKnownType(data) || protocol.ToMicroseconds(parsed.Timestamp) != timestamp {
 		return Record{}, fmt.Errorf("%w: type %d or timestamp %d is out of range", ErrCorrupt, parsed.Type, timestamp)
 	}
 	return parsed, nil

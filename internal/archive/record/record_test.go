@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"math"
@@ -15,6 +16,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/protocol"
 )
@@ -44,6 +46,7 @@ func FuzzRead(f *testing.F) {
 	start := NewEpoch("final", 2, &Descriptor{TimestampBase: 5})
 	f.Add(sampleRecord.Append(nil))
 	f.Add(start.Append(nil))
+	f.Add(new(NewManifest("final", Manifest{ReplicaSet: cluster.ReplicaSet{Archives: []string{"a"}}})).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) >= checksumSize { // or no mutation would pass the checksum
 			data = bytes.Clone(data)
@@ -85,8 +88,13 @@ func TestRangeSetMatchesABitmap(t *testing.T) {
 
 func drawRecord(t *rapid.T) Record {
 	id := protocol.FrameID{Epoch: rapid.Uint32Range(1, 3).Draw(t, "epoch"), Sequence: rapid.Uint32Range(0, 9).Draw(t, "sequence")}
-	drawn := NewMarker(rapid.SampledFrom([]Type{TypeFrame, TypeFrame, TypeEpoch, TypeEnd, TypeSeal}).Draw(t, "type"), "", id)
+	drawn := NewMarker(rapid.SampledFrom([]Type{TypeFrame, TypeFrame, TypeEpoch, TypeEnd, TypeSeal, TypeManifest, TypeLoss}).Draw(t, "type"), "", id)
 	drawn.Timestamp, drawn.Payload = time.Duration(id.Sequence)*time.Second, []byte("{}")
+	drawn.Reference = rapid.Uint32Range(0, 9).Draw(t, "reference")
+	if drawn.Type == TypeManifest {
+		set := cluster.ReplicaSet{Archives: []string{fmt.Sprint(drawn.Reference)}, Version: drawn.Reference}
+		return NewManifest("", Manifest{ReplicaSet: set, LastFrame: id, EndedAt: time.Unix(rapid.Int64Range(1, 3).Draw(t, "ended_at"), 0).UTC()})
+	}
 	return drawn
 }
 

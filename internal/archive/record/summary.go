@@ -15,6 +15,8 @@ type Summary struct {
 	// SealedEpoch is the highest epoch that gets no more votes.
 	SealedEpoch uint32   `json:"sealed_epoch,omitempty"`
 	Manifest    Manifest `json:"manifest,omitzero"`
+	// FrameBytes is the size of the frames on one node. Its store sets it; Add and Merge do not.
+	FrameBytes int64 `json:"frame_bytes,omitempty"`
 	// Epochs is in increasing order.
 	Epochs []EpochSummary `json:"epochs,omitempty"`
 }
@@ -30,6 +32,8 @@ type EpochSummary struct {
 	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
 	Ended          bool                  `json:"ended,omitempty"`
 	EndSequence    uint32                `json:"end_sequence,omitempty"`
+	// Undeniable holds the sequences that records of TypeLoss name.
+	Undeniable RangeSet `json:"undeniable,omitempty"`
 }
 
 func (s *Summary) findEpoch(epoch uint32) (index int, found bool) {
@@ -77,7 +81,9 @@ func (s *Summary) Contains(candidate *Record) bool {
 		return s.SealedEpoch >= candidate.Epoch && (limit == 0 || epoch.TimestampLimit != 0 && epoch.TimestampLimit <= limit)
 	case TypeManifest:
 		merged := s.Manifest
-		return !merged.merge(candidate.parseManifest())
+		return !merged.Merge(candidate.parseManifest())
+	case TypeLoss:
+		return candidate.Reference > candidate.Sequence || len(RangeSet{{candidate.Reference, candidate.Sequence}}.Subtract(epoch.Undeniable)) == 0
 	default:
 		return false
 	}
@@ -119,7 +125,10 @@ func (s *Summary) Add(added *Record) {
 	case TypeTombstone:
 		*s = Summary{Deleted: true}
 	case TypeManifest:
-		s.Manifest.merge(added.parseManifest())
+		s.Manifest.Merge(added.parseManifest())
+	case TypeLoss:
+		epoch := s.ensureEpoch(added.Epoch)
+		epoch.Undeniable = epoch.Undeniable.Add(Range{added.Reference, added.Sequence})
 	}
 }
 
@@ -139,6 +148,9 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 		}
 		if epoch.TimestampLimit != 0 {
 			markers = append(markers, NewSeal(match, epoch.Epoch, epoch.TimestampLimit))
+		}
+		for _, sequences := range epoch.Undeniable {
+			markers = append(markers, NewLoss(match, epoch.Epoch, sequences))
 		}
 		if epoch.Ended {
 			markers = append(markers, NewMarker(TypeEnd, match, protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}))
@@ -174,6 +186,7 @@ func (s *Summary) Clone() Summary {
 	clone.Epochs = slices.Clone(s.Epochs)
 	for index := range clone.Epochs {
 		clone.Epochs[index].Frames = slices.Clone(clone.Epochs[index].Frames)
+		clone.Epochs[index].Undeniable = slices.Clone(clone.Epochs[index].Undeniable)
 	}
 	return clone
 }

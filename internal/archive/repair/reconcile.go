@@ -21,8 +21,6 @@ import (
 const (
 	// workerCount is the number of matches that one round copies concurrently.
 	workerCount = 8
-	// maxQueryMatches keeps one request to a peer well within nodeapi.ResponseTimeout.
-	maxQueryMatches = 1000
 	// inFlightDelay lets a live match's frames that a peer has synced first arrive from
 	// the origin, so that they are not copied as well.
 	inFlightDelay = 100 * time.Millisecond
@@ -33,26 +31,42 @@ var errInProgress = errors.New("another round is repairing the match")
 // round is one pass over some matches.
 type round struct {
 	*Repairer
-	roundMutex sync.Mutex // guards the fields below
-	// peerErrors holds the peers that have failed. The round does not ask them again.
-	peerErrors   map[string]error
+	// skipped holds this node, and the peers that have failed. The round does not ask them.
+	skipped map[string]bool
+
+	roundMutex   sync.Mutex // guards the fields below
 	pendingCount int
 	firstError   error
 }
 
-func (r *Repairer) newRound() *round { return &round{Repairer: r, peerErrors: map[string]error{}} }
+func (r *Repairer) newRound() *round {
+	return &round{Repairer: r, skipped: map[string]bool{r.Node: true}}
+}
 
 func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
-	for matches := range slices.Chunk(page, maxQueryMatches) {
-		replicas := r.queryPeers(ctx, matches)
+	// A retiring node only serves its copy. It votes until its replacement stores the manifest on it.
+	page = slices.DeleteFunc(page, func(match cluster.MatchRecord) bool {
+		return match.State != protocol.MatchDeleted && !slices.Contains(match.Archives, r.Node)
+	})
+	for matches := range slices.Chunk(page, nodeapi.MaxBatchSize) {
+		replicas := r.Peers.QueryReplicas(ctx, matches, r.skipped)
 		if slices.ContainsFunc(matches, func(match cluster.MatchRecord) bool { return match.State == protocol.MatchLive }) {
 			_ = wait.Sleep(ctx, inFlightDelay)
 		}
+		isIncomplete := make([]bool, len(matches))
+		for index := range matches {
+			held, _ := r.Store.GetSummary(matches[index].Key()) // reconcileMatch reports the error
+			if isIncomplete[index] = !held.Deleted && !held.HasFrames(new(nodeapi.MergeSummaries(replicas[index]))); isIncomplete[index] {
+				r.copyingCount.Add(1)
+			}
+		}
 		var workers errgroup.Group
 		workers.SetLimit(workerCount)
-		for _, match := range matches {
+		for index, match := range matches {
 			workers.Go(func() error {
-				r.recordResult(match.Key(), r.reconcileMatch(ctx, &match, replicas[match.Key()]))
+				if r.recordResult(match.Key(), r.reconcileMatch(ctx, &match, replicas[index])); isIncomplete[index] {
+					r.copyingCount.Add(-1)
+				}
 				return nil
 			})
 		}
@@ -72,63 +86,68 @@ func (r *round) recordResult(match cluster.MatchKey, err error) {
 	}
 }
 
-// queryPeers returns, by match, the replicas of the peers that answer.
-func (r *round) queryPeers(ctx context.Context, matches []cluster.MatchRecord) map[cluster.MatchKey][]nodeapi.Replica {
-	queriesByPeer := map[string][]nodeapi.ReplicaQuery{}
-	for _, match := range matches {
-		for _, peer := range match.Archives {
-			if peer != r.Node && r.peerErrors[peer] == nil && match.State != protocol.MatchDeleted {
-				queriesByPeer[peer] = append(queriesByPeer[peer], nodeapi.ReplicaQuery{Match: match.Key()})
-			}
-		}
-	}
-	replicas := map[cluster.MatchKey][]nodeapi.Replica{}
-	var calls sync.WaitGroup
-	for peer, queries := range queriesByPeer {
-		calls.Go(func() {
-			response := <-nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, []string{peer}, nodeapi.ReplicasPath, queries)
-			r.roundMutex.Lock()
-			defer r.roundMutex.Unlock()
-			if r.peerErrors[peer] = response.Err; response.Err == nil && len(response.Body) == len(queries) {
-				for index, query := range queries {
-					replicas[query.Match] = append(replicas[query.Match], response.Body[index])
-				}
-			}
-		})
-	}
-	calls.Wait()
-	return replicas
-}
-
 // reconcileMatch copies what peers hold and this node lacks. It returns nil only if
-// the match is then equal to the union of all its nodes.
+// the match is then equal to the union of all its holders.
 func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, peers []nodeapi.Replica) error {
-	if _, isInProgress := r.inProgress.LoadOrStore(match.Key(), struct{}{}); isInProgress {
+	key := match.Key()
+	if _, isInProgress := r.inProgress.LoadOrStore(key, struct{}{}); isInProgress {
 		return errInProgress
 	}
-	defer r.inProgress.Delete(match.Key())
-	union := nodeapi.MergeSummaries(peers)
+	defer r.inProgress.Delete(key)
 	if match.State == protocol.MatchDeleted {
-		union = record.Summary{Deleted: true}
+		return r.copyMissing(ctx, key, &record.Summary{Deleted: true}, nil)
 	}
-	union.Add(new(record.NewManifest(match.Key(), record.DescribeMatch(match, &union))))
-	if err := r.copyMissing(ctx, match.Key(), &union, peers); err != nil || union.Deleted {
+	trust, err := r.Store.GetTrust(key, match.ReplicaSet)
+	if err != nil {
 		return err
 	}
-	// A record that this node lost may have only one other copy, on either peer.
-	for _, peer := range match.Archives {
-		if peer != r.Node && !slices.ContainsFunc(peers, func(replica nodeapi.Replica) bool { return replica.Node == peer }) {
-			return fmt.Errorf("peer %s did not answer", peer)
+	union, err := r.mergePeers(ctx, match, trust, peers)
+	if err != nil || union.Deleted || trust == record.TrustFull {
+		return err
+	}
+	if slices.Contains(match.AddedArchives, r.Node) {
+		// The predecessor has voted during the copy. This node inherits those votes once it has stopped.
+		if union, err = r.mergePeers(ctx, match, trust, r.storeManifestOnPeers(ctx, match)); err != nil {
+			return err
 		}
 	}
-	trust, err := r.Store.GetTrust(match.Key(), slices.Contains(match.AddedArchives, r.Node))
-	if err != nil || trust == record.TrustFull {
-		return err
-	}
-	if err = r.Store.RestoreTrust(match.Key(), &union); err == nil {
+	if err = r.Store.RestoreTrust(key, match.Version, &union); err == nil {
 		r.backlog.Add(-1)
 	}
 	return err
+}
+
+// storeManifestOnPeers returns the replicas of the peers that have synced the replica set.
+func (r *round) storeManifestOnPeers(ctx context.Context, match *cluster.MatchRecord) (peers []nodeapi.Replica) {
+	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
+	request.Markers.Manifest.ReplicaSet = match.ReplicaSet
+	nodes := slices.DeleteFunc(match.ListHolders(), func(node string) bool { return node == r.Node })
+	responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, nodes, nodeapi.MergePath, []nodeapi.MergeRequest{request})
+	for range nodes {
+		if response := <-responses; response.Err == nil {
+			peers = append(peers, response.Body...)
+		}
+	}
+	return peers
+}
+
+// mergePeers stores the union of peers and the match's manifest. It fails unless that union
+// covers all holders, because a record that this node lost may have only one other copy.
+func (r *round) mergePeers(ctx context.Context, match *cluster.MatchRecord, trust record.Trust, peers []nodeapi.Replica) (record.Summary, error) {
+	held, err := r.Store.GetSummary(match.Key())
+	if err != nil {
+		return held, err
+	}
+	replicas := append(slices.Clip(peers), nodeapi.Replica{Node: r.Node, Trust: trust, Summary: held})
+	if nodeapi.IsOutdated(match.ReplicaSet, replicas) {
+		return held, fmt.Errorf("version %d of its replica set is outdated", match.Version)
+	}
+	union, _ := nodeapi.MergeReplicas(match, replicas)
+	union.Manifest.Merge(record.DescribeMatch(match, &union))
+	if err := r.copyMissing(ctx, match.Key(), &union, peers); err != nil || union.Deleted {
+		return union, err
+	}
+	return union, nodeapi.CheckAllAnswered(match.ReplicaSet, replicas)
 }
 
 func (r *round) copyMissing(ctx context.Context, match cluster.MatchKey, union *record.Summary, peers []nodeapi.Replica) error {

@@ -1,6 +1,6 @@
 // Package repair keeps one archive node's store equal to the union of its peers'
 // stores, for the matches that the coordinators assign to it. It also applies
-// deletions and retention. Each node only pulls, so nodes need not coordinate.
+// deletions. Each node only pulls frames, so nodes need not coordinate.
 package repair
 
 import (
@@ -37,10 +37,9 @@ const (
 type Catalog interface {
 	LookupMatch(ctx context.Context, match string) (found cluster.MatchRecord, route string, err error)
 	ListArchiveMatches(ctx context.Context, archiveID, after string) (page []cluster.MatchRecord, next string, err error)
-	DeleteMatch(ctx context.Context, match string) error
 }
 
-// Config configures a Repairer. Every field but Retention is required.
+// Config configures a Repairer. Every field is required.
 type Config struct {
 	Node    string
 	Store   *store.Store
@@ -50,16 +49,16 @@ type Config struct {
 	// SweepInterval is the least pause between two comparisons of all matches.
 	SweepInterval  time.Duration
 	BytesPerSecond rate.Limit
-	Retention      Retention
 }
 
 // Repairer is safe for concurrent use.
 type Repairer struct {
 	Config
 	limiter       *rate.Limiter
-	backlog       atomic.Int64
+	backlog       atomic.Int64 // as of the survey or the last sweep
+	copyingCount  atomic.Int64 // matches that running rounds have found incomplete
 	copiedFrames  atomic.Int64
-	inProgress    sync.Map // match ID -> struct{}
+	inProgress    sync.Map // cluster.MatchKey -> struct{}
 	requestsReady chan struct{}
 
 	mutex     sync.Mutex
@@ -75,7 +74,7 @@ func New(config Config) *Repairer {
 }
 
 // Backlog returns the number of matches that are not reconciled with all peers.
-func (r *Repairer) Backlog() int { return int(max(r.backlog.Load(), 0)) }
+func (r *Repairer) Backlog() int { return int(max(r.backlog.Load(), r.copyingCount.Load())) }
 
 // CopiedFrameCount returns the number of frames copied from peers.
 func (r *Repairer) CopiedFrameCount() int64 { return r.copiedFrames.Load() }
@@ -147,19 +146,16 @@ func (r *Repairer) surveyMatches(ctx context.Context) error {
 	return r.Store.FinishSurvey()
 }
 
-// sweepMatches reconciles every assigned match, and then applies retention.
+// sweepMatches reconciles every assigned match.
 func (r *Repairer) sweepMatches(ctx context.Context) (matchCount int, err error) {
 	current := r.newRound()
-	var oldest oldestMatches
 	err = r.visitPages(ctx, func(page []cluster.MatchRecord) error {
 		matchCount += len(page)
-		oldest.addEnded(page)
 		current.reconcilePage(ctx, page)
-		return r.deleteExpired(ctx, page)
+		return nil
 	})
 	if err == nil {
 		r.backlog.Store(int64(current.pendingCount))
-		err = r.deleteOldest(ctx, oldest)
 	}
 	return matchCount, errors.Join(err, current.firstError)
 }

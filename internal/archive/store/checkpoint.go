@@ -28,7 +28,7 @@ func (x *index) writeCheckpoint(frozen *table) error {
 	batch := x.database.NewBatch()
 	defer batch.Close()
 	deletedBytes := map[uint32]int64{}
-	for id := range frozen.segments {
+	for id := range frozen.segmentSizes {
 		deletedBytes[id] = 0
 	}
 	for match, state := range frozen.matches {
@@ -42,23 +42,21 @@ func (x *index) writeCheckpoint(frozen *table) error {
 			return err
 		}
 	}
-	var storedChange, liveChange int64
+	var storedChange int64
 	for id, deleted := range deletedBytes {
 		var old segmentUsage
 		err := x.readJSON(newSegmentKey(id), &old)
-		added := frozen.segments[id]
-		usage := segmentUsage{max(old.Size, added.Size), old.FrameBytes + added.FrameBytes, old.DeletedBytes + deleted}
+		usage := segmentUsage{max(old.Size, frozen.segmentSizes[id]), old.DeletedBytes + deleted}
 		if err := errors.Join(err, writeJSON(batch, newSegmentKey(id), usage, nil)); err != nil {
 			return err
 		}
 		storedChange += usage.Size - old.Size
-		liveChange += added.FrameBytes - deleted
 	}
 	if frozen.recordCount > 0 {
 		x.end = frozen.end
 	}
 	frozen.isIndexed.Store(true)
-	err := x.commitBatch(batch, storedChange, liveChange)
+	err := x.commitBatch(batch, storedChange)
 	if frozen.hasTombstone {
 		x.isReclaimed.Store(false)
 	}
@@ -66,8 +64,8 @@ func (x *index) writeCheckpoint(frozen *table) error {
 }
 
 // commitBatch requires the mutex.
-func (x *index) commitBatch(batch *pebble.Batch, storedChange, liveChange int64) error {
-	current := checkpoint{End: x.end, StoredBytes: x.storedBytes.Add(storedChange), LiveBytes: x.liveBytes.Add(liveChange)}
+func (x *index) commitBatch(batch *pebble.Batch, storedChange int64) error {
+	current := checkpoint{End: x.end, StoredBytes: x.storedBytes.Add(storedChange)}
 	if err := writeJSON(batch, []byte{prefixCheckpoint}, current, nil); err != nil {
 		return err
 	}
@@ -118,8 +116,10 @@ type matchBlock struct {
 	blockID
 }
 
+type blockSet map[matchBlock]struct{}
+
 // deleteSegment removes a segment's usage and its blocks from the index.
-func (x *index) deleteSegment(id uint32, blocks map[matchBlock]struct{}) error {
+func (x *index) deleteSegment(id uint32, blocks blockSet) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	batch := x.database.NewBatch()
@@ -134,5 +134,5 @@ func (x *index) deleteSegment(id uint32, blocks map[matchBlock]struct{}) error {
 			return err
 		}
 	}
-	return x.commitBatch(batch, -usage.Size, usage.DeletedBytes-usage.FrameBytes)
+	return x.commitBatch(batch, -usage.Size)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -216,6 +217,9 @@ func (c *committer) admitRecord(next *submission) bool {
 	switch {
 	case next.operation == operationVote && summary.IsFenced(&next.record):
 		next.err = ErrFenced
+		return false
+	case next.operation == operationVote && len(summary.Manifest.Archives) > 0 && !slices.Contains(summary.Manifest.Archives, c.store.options.Node):
+		next.err = ErrMoved
 		return false
 	case next.operation == operationRelocate:
 		return !summary.Deleted || next.record.Type == record.TypeTombstone

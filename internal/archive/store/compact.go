@@ -1,19 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
-
-	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/protocol"
 )
 
 // copyBatchBytes bounds what one copying goroutine adds to a commit.
@@ -65,8 +62,8 @@ func (s *Store) listSegments(isSelected func(segmentUsage) bool) (segments []ind
 	return segments, err
 }
 
-// CountDeletions makes GetUsage reflect all durable tombstones.
-func (s *Store) CountDeletions(ctx context.Context) error {
+// countDeletions makes the index reflect all durable tombstones.
+func (s *Store) countDeletions(ctx context.Context) error {
 	s.mutex.RLock()
 	hasTombstone := s.active.hasTombstone || s.frozen.hasTombstone && !s.frozen.isIndexed.Load()
 	s.mutex.RUnlock()
@@ -81,8 +78,9 @@ func (s *Store) CountDeletions(ctx context.Context) error {
 
 // Reclaim compacts every segment of which at least half is deleted, so it copies at
 // most one byte for each byte that it frees. On a full disk a sixteenth is enough.
+// It also removes each damaged segment whose frames have been copied again.
 func (s *Store) Reclaim(ctx context.Context) error {
-	if err := s.CountDeletions(ctx); err != nil {
+	if err := cmp.Or(s.countDeletions(ctx), s.removeRepairedSegments(ctx)); err != nil {
 		return err
 	}
 	divisor := int64(2)
@@ -93,7 +91,7 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	}
 	segments, err := s.listSegments(func(usage segmentUsage) bool { return usage.DeletedBytes >= usage.Size/divisor })
 	for index := 0; index < len(segments) && err == nil; index++ {
-		err = s.compactSegment(ctx, segments[index].id)
+		err = s.compactSegment(ctx, segments[index].id, false)
 	}
 	if err != nil {
 		s.index.isReclaimed.Store(false)
@@ -101,37 +99,15 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	return err
 }
 
-// Scrub verifies the checksums of all segments, at most bytesPerSecond. It
-// replaces a damaged segment with its valid records, and forgets the others.
-func (s *Store) Scrub(ctx context.Context, bytesPerSecond rate.Limit) error {
-	if err := s.awaitCheckpoint(ctx); err != nil {
-		return err
-	}
-	limiter := rate.NewLimiter(bytesPerSecond, record.MaxSize)
-	segments, firstError := s.listSegments(func(segmentUsage) bool { return true })
-	// In random order, a node that restarts before a scrub ends still covers every segment over time.
-	for _, index := range rand.Perm(len(segments)) {
-		segment := segments[index]
-		result, err := s.segments.scanSegment(segment.id, 0, func(found *record.Record, _ int64) error {
-			return limiter.WaitN(ctx, found.Size())
-		})
-		if isDataLoss(err) || err == nil && (result.isDamaged || result.end < segment.Size) {
-			err = s.compactSegment(ctx, segment.id)
-		}
-		if ctx.Err() != nil {
-			return ctx.Err()
-		} else if firstError == nil {
-			firstError = err
-		}
-	}
-	return firstError
-}
-
 // compactSegment copies the valid records that are not deleted to the end of the
 // log, and then removes the segment. A crash at any point leaves duplicates at worst.
-func (s *Store) compactSegment(ctx context.Context, id uint32) error {
+// A damaged segment stays, and is read again only if shouldReread.
+func (s *Store) compactSegment(ctx context.Context, id uint32, shouldReread bool) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	if s.damaged[id] != nil && !shouldReread {
+		return nil
+	}
 	s.index.mutex.Lock()
 	mayBeOpen := id >= s.index.end.Segment
 	s.index.mutex.Unlock()
@@ -145,38 +121,60 @@ func (s *Store) compactSegment(ctx context.Context, id uint32) error {
 		return err // nil if another goroutine has compacted it
 	}
 	blocks, isDamaged, err := s.relocateRecords(ctx, indexedSegment{id, usage})
-	if err == nil && isDamaged {
-		s.options.Logger.Error("segment is damaged", "path", s.segments.getPath(id))
-		err = s.forgetRemainingFrames(ctx, id, blocks)
-	}
 	if err != nil {
 		return err
+	} else if isDamaged {
+		return s.quarantineSegment(ctx, id, blocks)
 	}
+	return s.removeSegment(id, blocks)
+}
+
+// removeSegment requires maintenanceMutex.
+func (s *Store) removeSegment(id uint32, blocks blockSet) error {
 	if err := s.options.FileSystem.Remove(s.segments.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := syncDirectory(s.options.FileSystem, s.segments.path); err != nil {
 		return err
 	}
+	delete(s.damaged, id)
 	return s.index.deleteSegment(id, blocks)
 }
 
-// relocateRecords also returns the blocks in which it found a frame.
-func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (blocks map[matchBlock]struct{}, isDamaged bool, err error) {
-	blocks = map[matchBlock]struct{}{}
-	copier := Copier{store: s, operation: operationRelocate}
-	isDeleted := map[cluster.MatchKey]bool{}
-	relocateRecord := func(found record.Record) error {
-		if _, isKnown := isDeleted[found.Match]; !isKnown {
-			summary, err := s.GetSummary(found.Match)
+// newSummaryCache returns a GetSummary that reads each match once.
+func (s *Store) newSummaryCache() func(cluster.MatchKey) (*record.Summary, error) {
+	summaries := map[cluster.MatchKey]*record.Summary{}
+	return func(match cluster.MatchKey) (*record.Summary, error) {
+		if summaries[match] == nil {
+			summary, err := s.GetSummary(match)
 			if err != nil {
+				return nil, err
+			}
+			summaries[match] = &summary
+		}
+		return summaries[match], nil
+	}
+}
+
+// relocateRecords also returns the blocks in which it found a frame.
+func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (blocks blockSet, isDamaged bool, err error) {
+	blocks = blockSet{}
+	copier, getSummary := Copier{store: s, operation: operationRelocate}, s.newSummaryCache()
+	newest := map[matchBlock]*blockLocations{}
+	relocateRecord := func(found record.Record) error {
+		block := matchBlock{found.Match, location{FrameID: found.FrameID, segment: segment.id}.getBlockID()}
+		blocks[block] = struct{}{}
+		summary, err := getSummary(found.Match)
+		if err != nil || summary.Deleted && found.Type != record.TypeTombstone {
+			return cmp.Or(err, ctx.Err())
+		}
+		if found.Type == record.TypeFrame && summary.Contains(&found) {
+			if newest[block] == nil {
+				newest[block], err = s.locateBlock(found.Match, found.FrameID)
+			}
+			if err != nil || newest[block][found.Sequence%blockFrameCount].segment > segment.id {
 				return err
 			}
-			isDeleted[found.Match] = summary.Deleted
-		}
-		blocks[matchBlock{found.Match, location{FrameID: found.FrameID, segment: segment.id}.getBlockID()}] = struct{}{}
-		if isDeleted[found.Match] && found.Type != record.TypeTombstone {
-			return ctx.Err()
 		}
 		found.Payload = slices.Clone(found.Payload)
 		return copier.Add(ctx, &found)
@@ -191,30 +189,4 @@ func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (bl
 		return nil, false, err
 	}
 	return blocks, err != nil || result.isDamaged || result.end < segment.Size, copier.Flush(ctx)
-}
-
-// forgetRemainingFrames forgets the frames whose newest copy is still in a damaged
-// segment, and adds their blocks to blocks. Damage is rare, so it reads the whole index.
-func (s *Store) forgetRemainingFrames(ctx context.Context, id uint32, blocks map[matchBlock]struct{}) error {
-	err := s.index.visitLocations([]byte{prefixFrames}, []byte{prefixFrames + 1}, func(match cluster.MatchKey, found location) {
-		if found.segment == id {
-			blocks[matchBlock{match, found.getBlockID()}] = struct{}{}
-		}
-	})
-	if err != nil {
-		return err
-	}
-	for block := range blocks {
-		first := protocol.FrameID{Epoch: block.epoch, Sequence: block.block * blockFrameCount}
-		locations, err := s.locateBlock(block.match, first)
-		for _, newest := range locations {
-			if err == nil && newest.segment == id {
-				err = s.forgetFrame(block.match, newest.FrameID, record.ErrCorrupt)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return s.awaitCheckpoint(ctx) // without the segment, no scrub would find the loss again
 }

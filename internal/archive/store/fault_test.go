@@ -117,7 +117,7 @@ func TestFlippedBitCostsOneFrameUntilItIsMergedAgain(t *testing.T) {
 				s = findDamage(s)
 				s.requireFrames("a", 300, 33)
 				s.requireFrames("b", 300)
-				requireEqual(t, "can deny", testenv.Must(s.GetTrust("a", false))(t) == record.TrustFull, false)
+				requireEqual(t, "can deny", testenv.Must(s.GetTrust("a", cluster.ReplicaSet{}))(t) == record.TrustFull, false)
 				testenv.RequireNoError(t, s.Merge(t.Context(), damaged))
 				testenv.RequireNoError(t, s.Scrub(t.Context(), rate.Inf))
 				s.cutPower().requireFrames("a", 300)

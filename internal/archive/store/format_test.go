@@ -25,13 +25,24 @@ func TestOpensFormatVersion1(t *testing.T) {
 	newDescriptor := func(epoch uint32, base protocol.Microseconds) *record.Descriptor {
 		return &record.Descriptor{Config: protocol.StreamConfig{Epoch: epoch, Codec: "vp8", Width: 64, Height: 48}, TimestampBase: base}
 	}
-	requireEqual(t, "summary", testenv.Must(s.GetSummary("final"))(t), record.Summary{SealedEpoch: 1, Epochs: []record.EpochSummary{
+	requireEqual(t, "summary", testenv.Must(s.GetSummary("final"))(t), record.Summary{SealedEpoch: 1, FrameBytes: 3*(8+31+5) + (31+32+20)*12, Epochs: []record.EpochSummary{
 		{Epoch: 1, Descriptor: newDescriptor(1, 0), Frames: record.RangeSet{{First: 11, Last: 13}}, LastTimestamp: 1_200_000, TimestampLimit: 1_200_001},
 		{Epoch: 2, Descriptor: newDescriptor(2, 2_000_000), Ended: true},
 	}})
 	requireEqual(t, "readable frames", s.countReadable("final", 11), 3)
 	requireEqual(t, "keyframe", testenv.Must(s.FindKeyframe("final", 1, 1_100_000))(t), 11)
 	requireEqual(t, "deleted match", testenv.Must(s.GetSummary("deleted"))(t), record.Summary{Deleted: true})
+}
+
+func TestIndexOfFormatVersion1YieldsMatchSizes(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 600, "a")
+	s = s.restart()
+	expected := testenv.Must(s.GetSummary("a"))(t)
+	released := expected
+	released.FrameBytes = 0
+	testenv.RequireNoError(t, writeJSON(s.index.database, newMatchKey(prefixSummary, "a"), released, nil))
+	requireEqual(t, "summary", testenv.Must(s.GetSummary("a"))(t), expected)
 }
 
 func TestRefusesALaterFormatVersion(t *testing.T) {

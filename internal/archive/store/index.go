@@ -17,7 +17,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// The first byte of an index key. Integers are big-endian, and a match ID ends with a zero byte.
+// The first byte of an index key. Integers are big-endian, and a match key ends with a zero byte.
 const (
 	prefixCheckpoint = 'c' // -> checkpoint
 	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset, size u32)...
@@ -48,13 +48,11 @@ type position struct {
 type checkpoint struct {
 	End         position `json:"end"`
 	StoredBytes int64    `json:"stored_bytes"`
-	LiveBytes   int64    `json:"live_bytes"`
 }
 
-// segmentUsage counts the bytes of a segment, of its frames, and of its deleted frames.
+// segmentUsage counts the bytes of a segment and of its deleted frames.
 type segmentUsage struct {
 	Size         int64 `json:"size"`
-	FrameBytes   int64 `json:"frame_bytes"`
 	DeletedBytes int64 `json:"deleted_bytes"`
 }
 
@@ -66,9 +64,9 @@ type index struct {
 	fail   context.CancelCauseFunc
 
 	// mutex serializes changes to the checkpoint and to segment usage.
-	mutex                  sync.Mutex
-	end                    position
-	storedBytes, liveBytes atomic.Int64
+	mutex       sync.Mutex
+	end         position
+	storedBytes atomic.Int64
 	// isReclaimed is true if nothing was deleted since Reclaim last succeeded.
 	isReclaimed atomic.Bool
 }
@@ -116,7 +114,6 @@ func (x *index) loadCheckpoint() error {
 	err := x.readJSON([]byte{prefixCheckpoint}, &loaded)
 	x.end = loaded.End
 	x.storedBytes.Store(loaded.StoredBytes)
-	x.liveBytes.Store(loaded.LiveBytes)
 	return err
 }
 

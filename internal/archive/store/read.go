@@ -116,7 +116,7 @@ func (r *frameReader) readFrame(id protocol.FrameID) (err error) {
 		if r.locations[id.Sequence%blockFrameCount] != tried {
 			continue
 		}
-		if err := r.store.forgetFrame(r.match, id, fmt.Errorf("segment %d at offset %d: %w", tried.segment, tried.offset, readError)); err != nil {
+		if err := r.store.forgetFrame(r.match, location{FrameID: id, size: tried.size}, fmt.Errorf("segment %d at offset %d: %w", tried.segment, tried.offset, readError)); err != nil {
 			return err
 		}
 		return ErrNotHeld
@@ -133,7 +133,7 @@ func (r *frameReader) readLocation(source location) error {
 		r.file, r.segment = file, source.segment
 	}
 	r.buffer = slices.Grow(r.buffer[:0], int(source.size))[:source.size]
-	if size, err := r.file.ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
+	if size, err := (tolerantReader{r.file}).ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
 		return err
 	}
 	found, err := record.Parse(r.buffer)
@@ -144,8 +144,9 @@ func (r *frameReader) readLocation(source location) error {
 }
 
 // forgetFrame removes an unreadable frame from the summary, so that repair copies
-// it again. Until then the node denies no frame of the match.
-func (s *Store) forgetFrame(match cluster.MatchKey, id protocol.FrameID, cause error) error {
+// it again. Until then the node denies no frame of the match, and it never denies this one.
+func (s *Store) forgetFrame(match cluster.MatchKey, unreadable location, cause error) error {
+	id := unreadable.FrameID
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state, err := s.loadMatch(match)
@@ -159,7 +160,10 @@ func (s *Store) forgetFrame(match cluster.MatchKey, id protocol.FrameID, cause e
 		if err := s.LowerTrust(match); err != nil {
 			return err
 		}
-		state.summary.Epochs[index].Frames = epoch.Frames.Subtract(record.RangeSet{{First: id.Sequence, Last: id.Sequence}})
+		sequences := record.Range{First: id.Sequence, Last: id.Sequence}
+		state.summary.Epochs[index].Frames = epoch.Frames.Subtract(record.RangeSet{sequences})
+		state.summary.Add(new(record.NewLoss(match, id.Epoch, sequences)))
+		state.summary.FrameBytes -= separatorSize + int64(unreadable.size)
 		s.options.Logger.Error("stored frame is unreadable", "match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
 		if s.options.OnCorruption != nil {
 			s.options.OnCorruption(match)

@@ -5,10 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 // recoverState opens the files and indexes the records after the last checkpoint.
@@ -41,7 +44,9 @@ func (s *Store) recoverState() (err error) {
 			s.committer.lastSegmentID = id
 			err = s.recoverSegment(id, 0)
 		}
-		if err != nil {
+		if isMediumError(err) { // the survey lowers the trust, so peers supply its records
+			s.options.Logger.Error("segment is unreadable", "path", s.segments.getPath(id), "error", err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -71,12 +76,32 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
 		return err
 	}
-	_, err = s.segments.scanSegment(id, start, func(found *record.Record, offset int64) error {
+	result, err := s.segments.scanSegment(id, start, func(found *record.Record, offset int64) error {
 		return s.indexRecord(found, id, offset)
 	})
 	if err != nil {
 		return err
 	}
+	if result.hasSyncedDamage {
+		for match, state := range s.active.matches {
+			state.markHolesAsLost(match, result.damageOffset)
+		}
+	}
 	s.committer.startCheckpoint()
 	return nil
+}
+
+// markHolesAsLost covers the frames that were damaged before they were indexed. They can be in
+// any range of absent frames that precedes the End, or a frame stored after damageOffset.
+func (m *matchState) markHolesAsLost(match cluster.MatchKey, damageOffset int64) {
+	for _, epoch := range m.summary.Epochs {
+		for _, hole := range epoch.ListUnproven() {
+			next := protocol.FrameID{Epoch: epoch.Epoch, Sequence: hole.Last + 1}
+			if hole.Last == epoch.EndSequence || slices.ContainsFunc(m.locations, func(found location) bool {
+				return found.FrameID == next && int64(found.offset) > damageOffset
+			}) {
+				m.summary.Add(new(record.NewLoss(match, epoch.Epoch, hole)))
+			}
+		}
+	}
 }

@@ -1,19 +1,14 @@
 package store
 
 import (
-	"bufio"
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,6 +21,7 @@ import (
 //
 // The separator is random for each segment. A scan finds the next record after
 // damage by it, and cannot mistake a payload that contains an encoded record for one.
+// The first separator of each commit has its last byte inverted: all earlier bytes were synced.
 // Every record of version 1 is a record of version 2 with the same meaning.
 const (
 	segmentMagic      = "TUVALOSG"
@@ -36,9 +32,6 @@ const (
 	segmentHeaderSize = checksumOffset + 4
 	segmentSuffix     = ".segment"
 
-	scanBufferSize = 2 * record.MaxSize
-	// searchWindowSize is the step of the search for a separator.
-	searchWindowSize = 64 << 10
 	// writeBufferSize is the amount after which a large commit starts the writeback, so
 	// that the disk works while the rest is copied.
 	writeBufferSize = 1 << 20
@@ -102,9 +95,12 @@ func (d segmentDirectory) createSegment(id uint32) (*segmentWriter, error) {
 
 // appendRecord returns the offset of the record, which follows its separator.
 func (w *segmentWriter) appendRecord(appended *record.Record) (offset int64, err error) {
+	if w.buffer = append(w.buffer, w.separator[:]...); w.size == w.syncedSize {
+		w.buffer[len(w.buffer)-1] ^= 0xff
+	}
 	offset = w.size + separatorSize
 	w.size = offset + int64(appended.Size())
-	w.buffer = appended.Append(append(w.buffer, w.separator[:]...))
+	w.buffer = appended.Append(w.buffer)
 	if len(w.buffer) < writeBufferSize {
 		return offset, nil
 	}
@@ -143,98 +139,4 @@ func (d segmentDirectory) discardUnsynced(w *segmentWriter) error {
 		_, err = w.file.WriteAt(make([]byte, info.Size()-w.syncedSize), w.syncedSize)
 	}
 	return errors.Join(err, w.file.Close())
-}
-
-// scanResult says where the last valid record of a segment ends, and whether
-// invalid bytes precede it. Invalid bytes after it are a torn tail.
-type scanResult struct {
-	end       int64
-	isDamaged bool
-}
-
-// scanSegment calls visit for every valid record that starts after offset start.
-// The payload is valid during the call.
-func (d segmentDirectory) scanSegment(id uint32, start int64, visit func(found *record.Record, offset int64) error) (scanResult, error) {
-	file, err := d.fileSystem.Open(d.getPath(id), vfs.SequentialReadsOption)
-	if err != nil {
-		return scanResult{}, err
-	}
-	defer file.Close()
-	separator, isHeaderValid, err := readSegmentHeader(file)
-	if err != nil {
-		return scanResult{}, fmt.Errorf("%s: %w", d.getPath(id), err)
-	}
-	position := max(start, int64(segmentHeaderSize))
-	result := scanResult{end: position, isDamaged: !isHeaderValid}
-	source := bufio.NewReaderSize(io.NewSectionReader(file, position, 1<<62), scanBufferSize)
-	for {
-		found, err := peekRecord(source)
-		size := separatorSize + found.Size()
-		switch {
-		case err == nil:
-			result = scanResult{end: position + int64(size), isDamaged: result.isDamaged || position != result.end}
-			if err := visit(&found, position+separatorSize); err != nil {
-				return result, err
-			}
-			_, err = source.Discard(size)
-		case errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF):
-			size, err = skipToSeparator(source, separator)
-		}
-		if errors.Is(err, io.EOF) {
-			return result, nil
-		} else if err != nil {
-			return result, err
-		}
-		position += int64(size)
-	}
-}
-
-// readSegmentHeader fails for an intact header of an unknown version. A damaged
-// header is not an error, because the records have their own checksums.
-func readSegmentHeader(file io.ReaderAt) (separator []byte, isValid bool, err error) {
-	header := make([]byte, segmentHeaderSize)
-	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, false, err
-	}
-	isValid = crc32.ChecksumIEEE(header[:checksumOffset]) == binary.BigEndian.Uint32(header[checksumOffset:])
-	if version := binary.BigEndian.Uint32(header[len(segmentMagic):]); isValid && (version < 1 || version > segmentVersion) {
-		return nil, false, fmt.Errorf("segment format version is %d; this release reads versions 1 to %d", version, segmentVersion)
-	}
-	return header[separatorOffset:checksumOffset], isValid, nil
-}
-
-func peekRecord(source *bufio.Reader) (record.Record, error) {
-	data, err := source.Peek(separatorSize + record.HeaderSize)
-	if err != nil {
-		return record.Record{}, err
-	}
-	size, err := record.ParseSize(data[separatorSize:])
-	if err != nil {
-		return record.Record{}, err
-	}
-	if data, err = source.Peek(separatorSize + size); err != nil {
-		return record.Record{}, err
-	}
-	return record.Parse(data[separatorSize:])
-}
-
-// skipToSeparator discards at least one byte, up to the next separator.
-func skipToSeparator(source *bufio.Reader, separator []byte) (skippedSize int, err error) {
-	for {
-		window, err := source.Peek(searchWindowSize)
-		index := bytes.Index(window[min(1, len(window)):], separator)
-		if index >= 0 {
-			size, err := source.Discard(1 + index)
-			return skippedSize + size, err
-		} else if err != nil {
-			return skippedSize, err
-		}
-		size, _ := source.Discard(len(window) - separatorSize) // these bytes are buffered
-		skippedSize += size
-	}
-}
-
-// isDataLoss distinguishes bytes that are gone from errors such as a lack of file descriptors.
-func isDataLoss(err error) bool {
-	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }

@@ -45,6 +45,7 @@ const (
 // Errors that callers distinguish.
 var (
 	ErrFenced   = errors.New("the epoch is sealed or the match is deleted")
+	ErrMoved    = errors.New("the node has left the replica set of the match")
 	ErrDiskFull = errors.New("the archive disk is full")
 	ErrClosed   = errors.New("the archive store is closed")
 	ErrNotHeld  = errors.New("the frame is not on this node")
@@ -52,6 +53,8 @@ var (
 
 // Options configures a Store. Only Directory is required.
 type Options struct {
+	// Node is the ID by which replica sets name this node.
+	Node       string
 	Directory  string
 	FileSystem vfs.FS
 	Logger     *slog.Logger
@@ -99,6 +102,8 @@ type Store struct {
 	throttle       *rate.Limiter
 	// maintenanceMutex lets one goroutine at a time remove segments.
 	maintenanceMutex sync.Mutex
+	// damaged holds the blocks of each segment that waits for copies of its unreadable frames.
+	damaged map[uint32]blockSet // guarded by maintenanceMutex
 }
 
 // failure is a disk error that stops writes until a clock reading.
@@ -122,7 +127,7 @@ func Open(options Options) (*Store, error) {
 
 func openOnce(options Options) (*Store, error) {
 	s := &Store{
-		options: options, active: newTable(), frozen: newTable(),
+		options: options, active: newTable(), frozen: newTable(), damaged: map[uint32]blockSet{},
 		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},
 		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
 		throttle: rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
@@ -161,20 +166,19 @@ func (s *Store) Incarnation() string { return s.identity.Incarnation }
 
 // Usage is the use of the disk in bytes.
 type Usage struct {
-	// Stored is the size of all segments, and Live that of their frames that are not deleted.
-	Stored, Live int64
+	// Stored is the size of all segments.
+	Stored int64
 	// Free excludes the reserve.
 	Free uint64
 }
 
-// GetUsage returns the current use of the disk. Live reflects a deletion after Reclaim.
+// GetUsage returns the current use of the disk.
 func (s *Store) GetUsage() Usage {
 	s.mutex.RLock()
-	usage := Usage{Stored: s.index.storedBytes.Load(), Live: s.index.liveBytes.Load()}
+	usage := Usage{Stored: s.index.storedBytes.Load()}
 	for _, unindexed := range []*table{s.active, s.frozen} {
 		if !unindexed.isIndexed.Load() {
 			usage.Stored += unindexed.frameBytes
-			usage.Live += unindexed.frameBytes
 		}
 	}
 	s.mutex.RUnlock()

@@ -30,14 +30,19 @@ type testStore struct {
 
 func newOptions(disk *archivetest.Disk) Options {
 	return Options{
-		Directory: archivetest.Directory, FileSystem: disk, Logger: slog.New(slog.DiscardHandler),
+		Node: "self", Directory: archivetest.Directory, FileSystem: disk, Logger: slog.New(slog.DiscardHandler),
 		SegmentBytes: testSegmentBytes, ReserveBytes: testReserveBytes,
 	}
 }
 
 func openStore(t *testing.T, disk *archivetest.Disk) *testStore {
 	t.Helper()
-	opened := testenv.Must(Open(newOptions(disk)))(t)
+	return openStoreWithOptions(t, newOptions(disk))
+}
+
+func openStoreWithOptions(t *testing.T, options Options) *testStore {
+	t.Helper()
+	opened, disk := testenv.Must(Open(options))(t), options.FileSystem.(*archivetest.Disk)
 	s := &testStore{Store: opened, t: t, disk: disk, closeOnce: sync.OnceValue(opened.Close)}
 	t.Cleanup(func() { testenv.RequireNoError(t, s.closeOnce()) })
 	return s
@@ -119,7 +124,11 @@ func (s *testStore) requireFrames(match cluster.MatchKey, last uint32, missing .
 
 func (s *testStore) requireTrust(match cluster.MatchKey, isAdded bool, expected record.Trust) {
 	s.t.Helper()
-	requireEqual(s.t, "trust of "+string(match), testenv.Must(s.GetTrust(match, isAdded))(s.t), expected)
+	var set cluster.ReplicaSet
+	if isAdded {
+		set.AddedArchives = []string{"self"}
+	}
+	requireEqual(s.t, "trust of "+string(match), testenv.Must(s.GetTrust(match, set))(s.t), expected)
 }
 
 func requireEqual[T any](t *testing.T, name string, actual, expected T) {
@@ -198,10 +207,10 @@ func TestTrustFollowsTheDiskAndTheProcess(t *testing.T) {
 	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("repaired"), s.FinishSurvey()))
 	s.requireTrust("new", false, record.TrustFull)
 	s.requireTrust("new", true, record.TrustNone)
-	testenv.RequireNoError(t, s.RestoreTrust("repaired", &record.Summary{}))
+	testenv.RequireNoError(t, s.RestoreTrust("repaired", 0, &record.Summary{}))
 	s.requireTrust("repaired", true, record.TrustFull)
 	unmerged := record.Summary{Epochs: []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 1}}}}}
-	testenv.RequireErrorContains(t, s.RestoreTrust("old", &unmerged), "lost")
+	testenv.RequireErrorContains(t, s.RestoreTrust("old", 0, &unmerged), "lost")
 
 	s = s.cutPower()
 	requireEqual(t, "incarnation", s.Incarnation(), incarnation)
@@ -218,7 +227,7 @@ func TestTrustFollowsTheDiskAndTheProcess(t *testing.T) {
 func TestDeletionFreesSegmentsAndIsPermanent(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
 	s.saveFrames(1, 500, "a", "b", "c")
-	before := s.GetUsage()
+	before, summary := s.GetUsage(), testenv.Must(s.GetSummary("c"))(t)
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for range 20 {
@@ -230,16 +239,17 @@ func TestDeletionFreesSegmentsAndIsPermanent(t *testing.T) {
 	s.deleteMatch("a")
 	s.deleteMatch("b")
 	reader.Wait()
-	if after := s.GetUsage(); after.Live != before.Live/3 || after.Stored > before.Stored/2 {
+	if after := s.GetUsage(); after.Stored > before.Stored/2 {
 		t.Fatalf("usage went from %+v to %+v; expected a third", before, after)
 	}
+	requireEqual(t, "summary and size after compaction", testenv.Must(s.GetSummary("c"))(t), summary)
 	requireEqual(t, "copies of a deleted frame", s.disk.CountCopies(t, newFrameRecord("a", 250).Payload), 0)
 	s = s.cutPower()
 	s.requireFrames("c", 500)
 
 	s.deleteMatch("c")
 	s = s.rebuildIndex()
-	if usage := s.GetUsage(); usage.Live != 0 || usage.Stored > 1000 {
+	if usage := s.GetUsage(); usage.Stored > 1000 {
 		t.Fatalf("usage is %+v; expected only tombstones", usage)
 	}
 	requireErrorIs(t, s.submitRecords(newFrameRecord("a", 1)), ErrFenced)
@@ -250,4 +260,17 @@ func TestDeletionFreesSegmentsAndIsPermanent(t *testing.T) {
 func TestSecondOpenOfADirectoryFails(t *testing.T) {
 	_, err := Open(newOptions(openStore(t, archivetest.NewDisk()).disk))
 	testenv.RequireErrorContains(t, err, "another process")
+}
+
+func TestListMatchesPagesThroughTheIndexAndTheTables(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(2, 2, "a@2", "a.b", "b")
+	s = s.restart()
+	s.saveFrames(3, 3, "a", "a@1", "a@2")
+	var keys []cluster.MatchKey
+	for page := testenv.Must(s.ListMatches("", "", 2))(t); len(page) > 0; page = testenv.Must(s.ListMatches("", keys[len(keys)-1], 2))(t) {
+		keys = append(keys, page...)
+	}
+	requireEqual(t, "keys", keys, []cluster.MatchKey{"a", "a.b", "a@1", "a@2", "b"})
+	requireEqual(t, "keys with a prefix", testenv.Must(s.ListMatches("a@", "", 9))(t), keys[2:4])
 }

@@ -41,8 +41,8 @@ type matchState struct {
 // table is the in-memory index of the records between two checkpoints.
 type table struct {
 	matches map[cluster.MatchKey]*matchState
-	// segments holds the sizes of the segments written to, and their added frame bytes.
-	segments     map[uint32]segmentUsage
+	// segmentSizes holds the sizes of the segments written to.
+	segmentSizes map[uint32]int64
 	end          position
 	recordCount  int
 	frameBytes   int64
@@ -51,7 +51,7 @@ type table struct {
 }
 
 func newTable() *table {
-	return &table{matches: map[cluster.MatchKey]*matchState{}, segments: map[uint32]segmentUsage{}}
+	return &table{matches: map[cluster.MatchKey]*matchState{}, segmentSizes: map[uint32]int64{}}
 }
 
 // loadMatch returns the match's state in the active table. It requires the write lock.
@@ -74,19 +74,19 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 	if err != nil {
 		return err
 	}
-	state.summary.Add(durable)
 	active, size := s.active, int64(durable.Size())
-	usage := active.segments[segment]
 	if durable.Type == record.TypeFrame {
+		if !state.summary.Contains(durable) {
+			state.summary.FrameBytes += separatorSize + size
+		}
 		state.locations = append(state.locations, location{durable.FrameID, segment, uint32(offset), uint32(size)})
 		if durable.Kind == protocol.Keyframe {
 			state.keyframes = append(state.keyframes, keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp)})
 		}
-		usage.FrameBytes += separatorSize + size
 		active.frameBytes += separatorSize + size
 	}
-	usage.Size = offset + size
-	active.segments[segment], active.end = usage, position{segment, usage.Size}
+	state.summary.Add(durable)
+	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
 	active.recordCount++
 	active.hasTombstone = active.hasTombstone || durable.Type == record.TypeTombstone
 	return nil
@@ -133,6 +133,17 @@ func (s *Store) readSummary(match cluster.MatchKey) (summary record.Summary, err
 		return states[0].summary.Clone(), nil
 	}
 	err = s.index.readJSON(newMatchKey(prefixSummary, match), &summary)
+	if err != nil || summary.FrameBytes > 0 || summary.GetLastFrame().Epoch == 0 {
+		return summary, err
+	}
+	// The index of segment format 1 has no sizes. The match's next record stores this one.
+	var counted record.Summary
+	err = s.index.visitLocations(newMatchKey(prefixFrames, match), newMatchEndKey(prefixFrames, match), func(_ cluster.MatchKey, found location) {
+		if frame := record.NewMarker(record.TypeFrame, match, found.FrameID); summary.Contains(&frame) && !counted.Contains(&frame) {
+			counted.Add(&frame)
+			summary.FrameBytes += separatorSize + int64(found.size)
+		}
+	})
 	return summary, err
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -11,7 +12,8 @@ import (
 
 // After each start the node surveys the matches that are assigned to it, and stores
 // a lowered trust for each. A match without a stored trust therefore began while
-// this process was running, unless the node was added to it as a replacement.
+// this process was running, unless its cluster.ReplicaSet says that the node was added
+// to it or that the coordinators had lost it.
 
 // identity is stored in the index, so a rebuilt index counts as a new disk.
 type identity struct {
@@ -23,18 +25,19 @@ type identity struct {
 // IsSurveyed reports whether FinishSurvey has succeeded since Open.
 func (s *Store) IsSurveyed() bool { return s.isSurveyed.Load() }
 
-// GetTrust returns the trust of match. isAdded says that this node replaced another in it.
-func (s *Store) GetTrust(match cluster.MatchKey, isAdded bool) (record.Trust, error) {
+// GetTrust returns the trust of match, whose nodes are set.
+func (s *Store) GetTrust(match cluster.MatchKey, set cluster.ReplicaSet) (record.Trust, error) {
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
-	return s.readTrust(match, isAdded)
+	return s.readTrust(match, set)
 }
 
 // storedTrust is the value of a key with prefixTrust.
 type storedTrust struct {
 	Limit record.Trust `json:"limit"`
-	// WasReconciled is true if the match was ever reconciled on this disk.
-	WasReconciled bool `json:"was_reconciled,omitempty"`
+	// WasReconciled is true if the match was ever reconciled on this disk, last in Version of its replica set.
+	WasReconciled bool   `json:"was_reconciled,omitempty"`
+	Version       uint32 `json:"version,omitempty"`
 }
 
 func (s *Store) readStoredTrust(match cluster.MatchKey) (storedTrust, error) {
@@ -43,10 +46,13 @@ func (s *Store) readStoredTrust(match cluster.MatchKey) (storedTrust, error) {
 	return stored, err
 }
 
-func (s *Store) readTrust(match cluster.MatchKey, isAdded bool) (record.Trust, error) {
+func (s *Store) readTrust(match cluster.MatchKey, set cluster.ReplicaSet) (record.Trust, error) {
 	stored, err := s.readStoredTrust(match)
-	if err != nil || isAdded && !stored.WasReconciled {
+	if err != nil || slices.Contains(set.AddedArchives, s.options.Node) && (!stored.WasReconciled || stored.Version < set.AddedVersions[s.options.Node]) {
 		return record.TrustNone, err
+	}
+	if stored.Version < set.RecoveredVersion {
+		stored.Limit = min(stored.Limit, record.TrustVote)
 	}
 	if !s.IsSurveyed() {
 		return min(stored.Limit, s.getLoweredTrust()), nil
@@ -95,30 +101,28 @@ func (s *Store) FinishSurvey() error {
 }
 
 // RestoreTrust gives match record.TrustFull. peers is the union of the summaries that
-// all peers returned after the survey, and the caller has merged its records.
-func (s *Store) RestoreTrust(match cluster.MatchKey, peers *record.Summary) error {
+// all holders in version returned after the survey, and the caller has merged its records.
+func (s *Store) RestoreTrust(match cluster.MatchKey, version uint32, peers *record.Summary) error {
 	if err := s.checkReserve(); err != nil {
 		return err
 	}
-	if err := s.writeFullTrust(match, peers); err != nil {
+	if err := s.writeFullTrust(match, version, peers); err != nil {
 		return err
 	}
 	return s.index.database.LogData(nil, pebble.Sync) // or a crash would take the node's vote away again
 }
 
-func (s *Store) writeFullTrust(match cluster.MatchKey, peers *record.Summary) error {
+func (s *Store) writeFullTrust(match cluster.MatchKey, version uint32, peers *record.Summary) error {
 	s.mutex.RLock() // excludes forgetFrame
 	defer s.mutex.RUnlock()
 	held, err := s.readSummary(match)
 	if err != nil {
 		return err
 	}
-	for _, epoch := range peers.Epochs {
-		if !held.Deleted && len(epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames)) > 0 {
-			return errors.New("a frame was lost during the repair")
-		}
+	if !held.Deleted && !held.HasFrames(peers) {
+		return errors.New("a frame was lost during the repair")
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
-	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), storedTrust{record.TrustFull, true}, pebble.NoSync)
+	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), storedTrust{record.TrustFull, true, version}, pebble.NoSync)
 }

@@ -176,7 +176,7 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	status := cluster.NodeStatus{Node: a.self}
-	status.Live = false
+	status.Live, status.Load.WallTime = false, time.Now().UTC()
 	_ = a.sendHeartbeat(leaveContext, index, status) // on failure the node expires after LivenessTimeout
 }
 
@@ -190,6 +190,9 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 	}
 	if source := a.loadSource.Load(); source != nil {
 		status.Load = (*source)()
+	}
+	if status.Load.WallTime.IsZero() {
+		status.Load.WallTime = time.Now().UTC()
 	}
 	return status
 }

@@ -35,12 +35,6 @@ func (a *Agent) VerifyEpoch(ctx context.Context, match cluster.MatchKey, epoch u
 	return a.callAny(ctx, http.MethodPost, formatMatchPath(match.Name())+"/verify", &VerifyRequest{Key: match, Epoch: epoch}, nil)
 }
 
-// DeleteMatch replaces the record of an ended match with a tombstone. It is
-// idempotent, and fails with CodeEncoderActive while an encoder publishes the match.
-func (a *Agent) DeleteMatch(ctx context.Context, match string) error {
-	return a.callAny(ctx, http.MethodDelete, formatMatchPath(match), nil, nil)
-}
-
 // ListArchiveMatches returns one linearizable page of the matches assigned to
 // archiveID, tombstones included, in ID order. next is the value of after for
 // the following page, or empty on the last. Any page may be empty.

@@ -37,6 +37,8 @@ type Config struct {
 	Nodes NodeClient
 	// ListArchives returns the archive nodes that were not removed, live or not.
 	ListArchives func() []membership.Report
+	// GetTime dates the end of an imported match whose nodes do not know it.
+	GetTime func() time.Time
 	// DeletedRecordLimit is the number of deleted matches whose records stay.
 	DeletedRecordLimit int
 	Logger             *slog.Logger

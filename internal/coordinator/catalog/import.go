@@ -55,7 +55,7 @@ func (b *importBatch) importKeys(ctx context.Context, keys []cluster.MatchKey) (
 	slices.SortFunc(keys, func(first, second cluster.MatchKey) int {
 		return cmp.Or(second.CreatedAt().Compare(first.CreatedAt()), cmp.Compare(first, second))
 	})
-	b.now = time.Now().UTC()
+	b.now = b.GetTime()
 	for page := range slices.Chunk(slices.Compact(keys), nodeapi.MaxBatchSize) {
 		for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
 			err = b.importPage(ctx, page)

@@ -53,8 +53,15 @@ func (s *Selector) ChooseOrigins(origins []cluster.NodeStatus, kept []string) []
 
 // ChooseArchives extends kept to ArchiveCount IDs, or as far as archives allow.
 func (s *Selector) ChooseArchives(archives []cluster.NodeStatus, kept []string) []string {
-	return s.extendSelection(archives, kept, ArchiveCount, func(id string, _ []string) duty { return duty{node: id} })
+	return s.extendSelection(archives, kept, ArchiveCount, getArchiveDuty)
 }
+
+// ChooseArchive returns one of archives, which must not be empty.
+func (s *Selector) ChooseArchive(archives []cluster.NodeStatus) string {
+	return s.extendSelection(archives, nil, 1, getArchiveDuty)[0]
+}
+
+func getArchiveDuty(id string, _ []string) duty { return duty{node: id} }
 
 // extendSelection takes a dead node only if no other remains: it may return
 // during the match, and an assignment cannot grow within an epoch.
@@ -82,6 +89,8 @@ func (s *Selector) extendSelection(nodes []cluster.NodeStatus, kept []string, co
 func rankHealth(node cluster.NodeStatus) int {
 	switch {
 	case !node.IsAvailable():
+		return 3
+	case node.Decommissioning:
 		return 2
 	case !node.Ready || node.Load.Utilization >= 1 || node.Load.Archive != nil && node.Load.Archive.Error != "":
 		return 1

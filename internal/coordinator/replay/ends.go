@@ -2,9 +2,6 @@ package replay
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
@@ -15,44 +12,16 @@ import (
 // marker on a node that answers. It seals nothing. One marker suffices, because only the
 // encoder's End creates one.
 func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
-	matchesByNode := map[string][]cluster.Assignment{}
-	for _, match := range matches {
-		for _, node := range match.Archives {
-			matchesByNode[node] = append(matchesByNode[node], match)
-		}
+	records := make([]cluster.MatchRecord, len(matches))
+	for index, match := range matches {
+		records[index].Assignment = match
 	}
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
 	lastFrames := map[string]protocol.FrameID{}
-	for node, assigned := range matchesByNode {
-		calls.Go(func() {
-			ended := s.findEndsOnNode(ctx, node, assigned)
-			mutex.Lock()
-			defer mutex.Unlock()
-			maps.Copy(lastFrames, ended)
-		})
+	for index, replicas := range s.nodes.QueryReplicas(ctx, records, map[string]bool{}) {
+		union := nodeapi.MergeSummaries(replicas)
+		if epoch := union.GetEpoch(matches[index].Epoch); epoch.Ended {
+			lastFrames[matches[index].Match] = protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}
+		}
 	}
-	calls.Wait()
 	return lastFrames
-}
-
-// findEndsOnNode stops at the first request that fails.
-func (s *Service) findEndsOnNode(ctx context.Context, node string, matches []cluster.Assignment) map[string]protocol.FrameID {
-	ended := map[string]protocol.FrameID{}
-	for page := range slices.Chunk(matches, nodeapi.MaxBatchSize) {
-		queries := make([]nodeapi.ReplicaQuery, len(page))
-		for index, match := range page {
-			queries[index].Match = match.Key()
-		}
-		response := <-nodeapi.CallNodes[[]nodeapi.Replica](ctx, s.nodes, []string{node}, nodeapi.ReplicasPath, queries)
-		if response.Err != nil || len(response.Body) != len(page) {
-			break
-		}
-		for index, match := range page {
-			if epoch := response.Body[index].Summary.GetEpoch(match.Epoch); epoch.Ended {
-				ended[match.Match] = protocol.FrameID{Epoch: match.Epoch, Sequence: epoch.EndSequence}
-			}
-		}
-	}
-	return ended
 }

@@ -43,8 +43,9 @@ func checkSameCodec(codec string, config protocol.StreamConfig) error {
 // checkFile returns the codec of the plan's file, or an error that would otherwise
 // abort the response later.
 func (p *plan) checkFile() (codec string, err error) {
-	if p.requested == (interval{to: unbounded}) && p.quorumError != nil && !isSelfContained(&p.union, p.lastEpoch) {
-		return "", p.quorumError
+	lossError := p.checkLoss(protocol.FrameID{})
+	if err := cmp.Or(p.quorumError, lossError); err != nil && p.requested == (interval{to: unbounded}) {
+		return "", err
 	}
 	for _, epoch := range p.epochs[p.firstIndex:] {
 		if epoch.start > p.requested.to {
@@ -56,7 +57,7 @@ func (p *plan) checkFile() (codec string, err error) {
 		}
 	}
 	if codec == "" {
-		return "", cmp.Or(p.quorumError, protocol.Errorf(protocol.CodeBadRequest, "match %s has no saved frame in the requested range", p.info.Match))
+		return "", cmp.Or(p.quorumError, lossError, protocol.Errorf(protocol.CodeBadRequest, "match %s has no saved frame in the requested range", p.info.Match))
 	}
 	return codec, nil
 }

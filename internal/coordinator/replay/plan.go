@@ -34,8 +34,10 @@ type plan struct {
 	lastEpoch uint32
 	sources   []nodeapi.Replica
 	// quorumError is the error for any frame that is absent from union, or nil if the
-	// nodes that answered can deny it.
+	// nodes that answered can deny it or know that it is lost.
 	quorumError error
+	// lossError describes the first lost frames that the replay has passed.
+	lossError error
 	// epochs holds the epochs that have frames. The replay starts at firstSequence
 	// of the one at firstIndex.
 	epochs        []plannedEpoch
@@ -61,12 +63,12 @@ func (s *Service) createPlan(ctx context.Context, match *cluster.MatchRecord, re
 	} else if len(match.Archives) == 0 {
 		return nil, protocol.Errorf(protocol.CodeUnknownMatch, "match %s was published without archive nodes", match.Match)
 	}
-	answers := s.queryReplicas(ctx, match)
+	answers, union, isFinal := s.queryReplicas(ctx, match)
 	p := &plan{
 		nodes: s.nodes, key: match.Key(), info: protocol.ReplayInfo{Match: match.Match, State: match.State}, requested: requested,
-		union: nodeapi.MergeSummaries(answers.replicas), sources: answers.replicas, lastEpoch: match.Epoch, firstSequence: 1,
+		union: union, sources: answers.replicas, lastEpoch: max(match.Epoch, union.GetLastEpoch()), firstSequence: 1,
 	}
-	if !answers.canDeny() {
+	if !isFinal {
 		p.quorumError = protocol.Errorf(protocol.CodeUnavailable, "too few archive nodes answered to be sure that the replay of match %s is complete (%s)",
 			match.Match, strings.Join(answers.reasons, "; "))
 	}
@@ -82,7 +84,7 @@ func (s *Service) createPlan(ctx context.Context, match *cluster.MatchRecord, re
 	if err := p.findStart(ctx); err != nil {
 		return nil, err
 	}
-	for _, node := range match.Archives { // a node that was slower to answer is still a fallback
+	for _, node := range match.ListHolders() { // a node that was slower to answer is still a fallback
 		if !slices.ContainsFunc(p.sources, func(source nodeapi.Replica) bool { return source.Node == node }) {
 			p.sources = append(p.sources, nodeapi.Replica{Node: node, Summary: p.union})
 		}
@@ -122,7 +124,7 @@ func (p *plan) planEpochs() error {
 func (p *plan) findStart(ctx context.Context) error {
 	from := p.requested.from
 	if from > p.info.End.Duration() {
-		return cmp.Or(p.quorumError, protocol.Errorf(protocol.CodeBadRequest,
+		return cmp.Or(p.quorumError, p.checkLoss(p.union.GetLastFrame()), protocol.Errorf(protocol.CodeBadRequest,
 			"from %v is after the last saved frame of match %s, at %v", from, p.info.Match, p.info.End.Duration()))
 	} else if from <= p.info.Start.Duration() {
 		return nil
@@ -153,27 +155,51 @@ func (p *plan) findStart(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
+// checkLoss returns an error if a frame after the given one is lost.
+func (p *plan) checkLoss(after protocol.FrameID) error {
+	for _, epoch := range p.union.Epochs {
+		for _, lost := range epoch.ListLost() {
+			if first := (protocol.FrameID{Epoch: epoch.Epoch, Sequence: lost.First}); first.Compare(after) > 0 {
+				return protocol.Errorf(protocol.CodeDataLoss, "the archive has lost saved frames of match %s, the first at frame %d of epoch %d",
+					p.info.Match, first.Sequence, first.Epoch)
+			}
+		}
+	}
+	return nil
+}
+
 // streamEpochs writes the requested range to output. It returns nil only if that was
-// every saved frame in the range.
+// every saved frame in the range. It continues after lost frames, and fails at the end.
 func (p *plan) streamEpochs(ctx context.Context, output sink) error {
 	expectedEpoch, firstSequence := uint32(1), p.firstSequence
 	if p.requested.from > p.info.Start.Duration() {
 		expectedEpoch = p.epochs[p.firstIndex].Epoch
 	}
 	for _, epoch := range p.epochs[p.firstIndex:] {
-		if epoch.Epoch != expectedEpoch && p.quorumError != nil {
-			return p.quorumError
+		if err := p.skipEpochs(expectedEpoch, epoch.Epoch-1, output); err != nil {
+			return err
 		}
 		stream := epochStream{plan: p, epoch: &epoch, output: output, nextSequence: firstSequence}
 		if err := stream.streamFrames(ctx); errors.Is(err, errRangeComplete) {
-			return nil
+			return p.lossError
 		} else if err != nil && !errors.Is(err, errEpochComplete) {
 			return err
 		}
 		expectedEpoch, firstSequence = epoch.Epoch+1, 1
 	}
-	if expectedEpoch <= p.lastEpoch {
-		return p.quorumError
+	if err := p.skipEpochs(expectedEpoch, p.lastEpoch, output); err != nil {
+		return err
+	}
+	return p.lossError
+}
+
+// skipEpochs accounts for the epochs from first to last, of which no node that answered has a frame.
+func (p *plan) skipEpochs(first, last uint32, output sink) error {
+	for epoch := first; epoch <= last; epoch++ {
+		stream := epochStream{plan: p, epoch: &plannedEpoch{EpochSummary: p.union.GetEpoch(epoch)}, output: output, nextSequence: 1}
+		if err := stream.writeFinalGap(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -201,22 +227,43 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 		}
 		expected = sequences.Last + 1
 	}
-	if (!s.epoch.Ended || expected <= s.epoch.EndSequence) && p.quorumError != nil {
-		return p.quorumError
+	return s.writeFinalGap()
+}
+
+// writeFinalGap accounts for the frames after the last one that a node holds.
+func (s *epochStream) writeFinalGap() error {
+	if (!s.epoch.Ended || s.epoch.Frames.GetLast() < s.epoch.EndSequence) && s.plan.quorumError != nil {
+		return s.plan.quorumError
 	}
-	return s.writeGapThrough(s.epoch.EndSequence)
+	last := s.epoch.EndSequence
+	if lastLost := s.epoch.ListLost().GetLast(); lastLost >= s.nextSequence {
+		last = max(last, lastLost, s.epoch.Frames.GetLast())
+	}
+	return s.writeGapThrough(last)
+}
+
+// isLostThrough reports whether the gap that ends at last contains a lost frame.
+func (s *epochStream) isLostThrough(last uint32) bool {
+	return slices.ContainsFunc(s.epoch.ListLost(), func(lost record.Range) bool { return lost.First <= last && lost.Last >= s.nextSequence })
 }
 
 func (s *epochStream) writeGapThrough(last uint32) error {
 	if last < s.nextSequence {
 		return nil
 	}
-	return s.output.writeGap(protocol.ReplayGap{Epoch: s.epoch.Epoch, First: s.nextSequence, Last: last})
+	gap := protocol.ReplayGap{Epoch: s.epoch.Epoch, First: s.nextSequence, Last: last, Lost: s.isLostThrough(last)}
+	if gap.Lost && s.plan.lossError == nil {
+		s.plan.lossError = s.plan.checkLoss(protocol.FrameID{Epoch: gap.Epoch, Sequence: gap.First - 1})
+	}
+	return s.output.writeGap(gap)
 }
 
 func (s *epochStream) writeFrame(stored *record.Record) error {
 	frame := &stored.Frame
 	if frame.Timestamp >= s.epoch.limit {
+		if s.isLostThrough(frame.Sequence - 1) {
+			return cmp.Or(s.writeGapThrough(frame.Sequence-1), errEpochComplete)
+		}
 		return errEpochComplete
 	}
 	frame.Timestamp += s.epoch.shift

@@ -17,8 +17,8 @@ const sealTimeout = time.Second
 
 // quorum collects the answers of a match's nodes.
 type quorum struct {
-	nodeCount int
-	replicas  []nodeapi.Replica
+	set      cluster.ReplicaSet
+	replicas []nodeapi.Replica
 	// reasons says why each node that has answered or failed cannot deny a frame.
 	reasons []string
 }
@@ -31,50 +31,27 @@ func (q *quorum) addAnswer(replica nodeapi.Replica, err error) {
 	q.replicas = append(q.replicas, replica)
 	if replica.Trust != record.TrustFull {
 		q.reasons = append(q.reasons, replica.Node+": not reconciled with its peers yet")
+	} else if nodeapi.IsOutdated(q.set, []nodeapi.Replica{replica}) {
+		q.reasons = append(q.reasons, replica.Node+": the match has moved to other nodes")
 	}
 }
 
-func (q *quorum) countReplicas(minTrust record.Trust) (count int) {
-	for _, replica := range q.replicas {
-		if replica.Trust >= minTrust {
-			count++
-		}
-	}
-	return count
-}
+func (q *quorum) canDeny() bool { return nodeapi.CanDeny(q.set, q.replicas) }
 
-// canDeny reports whether a frame that none of the replicas holds was never saved.
-// Two nodes that lost nothing overlap with every pair that saved a frame. The union of
-// all nodes is what reconciling would give, so restarted nodes count in it.
-func (q *quorum) canDeny() bool {
-	return q.countReplicas(record.TrustFull) >= nodeapi.Quorum ||
-		len(q.replicas) == q.nodeCount && q.countReplicas(record.TrustVote) >= nodeapi.Quorum
-}
-
-// isSelfContained reports whether a summary proves by itself that no frame is missing.
-func isSelfContained(summary *record.Summary, lastEpoch uint32) bool {
-	for index := range lastEpoch {
-		epoch := summary.GetEpoch(index + 1)
-		if !epoch.Ended || epoch.EndSequence > 0 && len(record.RangeSet{{First: 1, Last: epoch.EndSequence}}.Subtract(epoch.Frames)) > 0 {
-			return false
-		}
-	}
-	return true
-}
-
-// queryReplicas returns as soon as further answers could add no saved frame.
-func (s *Service) queryReplicas(ctx context.Context, match *cluster.MatchRecord) *quorum {
+// queryReplicas returns as soon as further answers could add no saved frame. If not
+// isFinal, the union may lack saved frames.
+func (s *Service) queryReplicas(ctx context.Context, match *cluster.MatchRecord) (answers *quorum, union record.Summary, isFinal bool) {
 	queries := []nodeapi.ReplicaQuery{nodeapi.NewReplicaQuery(&match.Assignment)}
-	responses := nodeapi.CallNodes[[1]nodeapi.Replica](ctx, s.nodes, match.Archives, nodeapi.ReplicasPath, queries)
-	answers := &quorum{nodeCount: len(match.Archives)}
-	for range match.Archives {
+	responses := nodeapi.CallNodes[[1]nodeapi.Replica](ctx, s.nodes, match.ListHolders(), nodeapi.ReplicasPath, queries)
+	answers = &quorum{set: match.ReplicaSet}
+	for range match.ListHolders() {
 		response := <-responses
 		answers.addAnswer(response.Body[0], response.Err)
-		if union := nodeapi.MergeSummaries(answers.replicas); answers.canDeny() || isSelfContained(&union, match.Epoch) {
+		if union, isFinal = nodeapi.MergeReplicas(match, answers.replicas); isFinal && !union.HasLostFrames() {
 			break
 		}
 	}
-	return answers
+	return answers, union, isFinal
 }
 
 // SealEpoch stops the acknowledgements of match.Epoch, and returns a timestamp that
@@ -85,7 +62,7 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
 	defer cancel()
 	request := nodeapi.SealRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment), Epoch: match.Epoch}
-	answers := s.sendSeal(ctx, match.Archives, request)
+	answers := s.sendSeal(ctx, request)
 	union := nodeapi.MergeSummaries(answers.replicas)
 	for _, epoch := range union.Epochs {
 		last = max(last, epoch.LastTimestamp)
@@ -94,18 +71,19 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 		return last, protocol.Errorf(protocol.CodeMatchEnded, "the encoder of epoch %d ended match %q", match.Epoch, match.Match)
 	}
 	if !answers.canDeny() {
-		return last, fmt.Errorf("only %d archive nodes that are reconciled sealed epoch %d of match %s (%s)",
-			answers.countReplicas(record.TrustFull), match.Epoch, match.Match, strings.Join(answers.reasons, "; "))
+		return last, fmt.Errorf("too few reconciled archive nodes sealed epoch %d of match %s (%s)",
+			match.Epoch, match.Match, strings.Join(answers.reasons, "; "))
 	}
 	// The third node may hold later frames. The limit tells replays that they were not saved.
 	request.TimestampLimit = last + 1
-	s.sendSeal(ctx, match.Archives, request)
+	s.sendSeal(ctx, request)
 	return last, nil
 }
 
-func (s *Service) sendSeal(ctx context.Context, nodes []string, request nodeapi.SealRequest) *quorum {
+func (s *Service) sendSeal(ctx context.Context, request nodeapi.SealRequest) *quorum {
+	nodes := request.ListHolders()
 	responses := nodeapi.CallNodes[nodeapi.Replica](context.WithoutCancel(ctx), s.nodes, nodes, nodeapi.SealPath, request)
-	answers := &quorum{nodeCount: len(nodes)}
+	answers := &quorum{set: request.ReplicaSet}
 	for count := 0; count < len(nodes) && !answers.canDeny(); count++ {
 		select {
 		case response := <-responses:

@@ -71,9 +71,8 @@ type Node struct {
 	cluster.Node
 	// Removed is true once an operator has declared that the node will not return.
 	Removed bool `json:"removed,omitempty"`
-	// Reassigned is true once no match depends on a removed archive node. Its
-	// record stays, so that the ID is refused if it returns.
-	Reassigned bool `json:"reassigned,omitempty"`
+	// Decommissioning is true while the matches of an archive node move to other nodes.
+	Decommissioning bool `json:"decommissioning,omitempty"`
 	// Revision is as in Match.
 	Revision int64 `json:"-"`
 }

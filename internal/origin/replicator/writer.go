@@ -32,6 +32,8 @@ type Hooks struct {
 	OnSaved func(protocol.Saved)
 	// OnFenced says that the epoch was sealed or the match deleted. The writer is closed.
 	OnFenced func()
+	// OnMoved says that a node has left the replica set. It repeats until SetArchives.
+	OnMoved func()
 }
 
 // entry is an encoded record on its way to the nodes.
@@ -246,9 +248,13 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 		}
 		w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
 			"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
+	case verdict != nodeapi.VerdictSynced && !r.isVoting && subject != w.start: // the link already repeats the start
 	case verdict != nodeapi.VerdictSynced:
-		r.wasRefused = true
+		r.isVoting, r.wasRefused = false, true
 		r.link.refused = append(r.link.refused, r)
+		if verdict == nodeapi.VerdictMoved && w.hooks.OnMoved != nil {
+			w.replicator.queueHook(w.hooks.OnMoved)
+		}
 	case subject == w.start:
 		r.isVoting = true
 		if r.wasRefused {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,8 @@ type Disk struct {
 	DiscardWrites atomic.Bool
 	// SyncMutex stalls all syncs while it is locked.
 	SyncMutex sync.RWMutex
+
+	unreadableBlocks sync.Map // path -> []int64
 }
 
 // NewDisk returns an empty disk.
@@ -84,6 +87,15 @@ func (d *Disk) CloneAfterPowerLoss(random *rand.Rand) *Disk {
 	return wrapFileSystem(d.CrashClone(config))
 }
 
+// CutPower is CloneAfterPowerLoss, after which no commit on d succeeds.
+func (d *Disk) CutPower() *Disk {
+	d.SyncMutex.Lock()
+	defer d.SyncMutex.Unlock()
+	d.FailWrites.Store(true)
+	d.FailNextSync.Store(true)
+	return d.CloneAfterPowerLoss(nil)
+}
+
 // GetDiskUsage implements vfs.FS.
 func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: d.FreeBytes.Load()}, nil
@@ -96,6 +108,35 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 		return file, err
 	}
 	return &segmentFile{File: file, disk: d}, nil
+}
+
+// SetUnreadable replaces the indexes of the 4 KiB blocks of a file whose reads fail.
+func (d *Disk) SetUnreadable(path string, blocks ...int64) { d.unreadableBlocks.Store(path, blocks) }
+
+// Open implements vfs.FS.
+func (d *Disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.Open(name, options...)
+	if blocks, hasBlocks := d.unreadableBlocks.Load(name); hasBlocks && err == nil {
+		return damagedFile{file, blocks.([]int64)}, nil
+	}
+	return file, err
+}
+
+type damagedFile struct {
+	vfs.File
+	unreadableBlocks []int64
+}
+
+// ReadAt returns the bytes before the first unreadable block, as on Linux.
+func (f damagedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	const blockSize = 4 << 10
+	size, err := f.File.ReadAt(buffer, offset)
+	for block := offset / blockSize; size > 0 && block*blockSize < offset+int64(size); block++ {
+		if slices.Contains(f.unreadableBlocks, block) {
+			return int(max(block*blockSize-offset, 0)), syscall.EIO
+		}
+	}
+	return size, err
 }
 
 type segmentFile struct {
@@ -130,7 +171,7 @@ func (d *Disk) ReadFiles(t testing.TB, directory string) map[string][]byte {
 	t.Helper()
 	contents := map[string][]byte{}
 	for _, name := range testenv.Must(d.List(directory))(t) {
-		if file, err := d.Open(d.PathJoin(directory, name)); err == nil { // unless compaction has just removed it
+		if file, err := d.MemFS.Open(d.PathJoin(directory, name)); err == nil { // unless compaction has just removed it
 			contents[d.PathJoin(directory, name)] = testenv.Must(io.ReadAll(file))(t)
 			testenv.RequireNoError(t, file.Close())
 		}

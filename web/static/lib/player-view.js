@@ -10,6 +10,7 @@ const MESSAGES = {
   ended: 'The match has ended.',
   error: 'This match cannot be played.',
   unknown_match: 'This match does not exist.',
+  data_loss: 'Part of this recording is lost.',
   unauthorized: 'You need a valid token to watch this match.',
   forbidden: 'You do not have access to this match.',
   unsupported_browser: 'This browser cannot play the match.',

@@ -119,8 +119,11 @@ function showClusterHealth(label, severity) {
   Object.assign(getElement('health'), { textContent: label, className: `badge ${severity}` });
 }
 
-/** @param {{has_quorum: boolean, nodes: NodeStatus[]}} status */
-function showStatus({ has_quorum: hasQuorum, nodes }) {
+/**
+ * @param {{has_quorum: boolean, nodes: NodeStatus[],
+ *   replication: {under_replicated_matches: number, matches_with_lost_frames: number} | null}} status
+ */
+function showStatus({ has_quorum: hasQuorum, nodes, replication }) {
   nodes.sort((first, second) => Number(isHealthy(first)) - Number(isHealthy(second)) || first.id.localeCompare(second.id, 'en', { numeric: true }));
   const bytesByNode = new Map(nodes.map(({ id, load }) => [id, load.egress_bytes ?? 0]));
   egressSamples = [{ timeMs: performance.now(), bytesByNode }, ...egressSamples].slice(0, RATE_SAMPLE_COUNT);
@@ -129,14 +132,17 @@ function showStatus({ has_quorum: hasQuorum, nodes }) {
   const liveRelays = listNodes('relay').filter(({ live }) => live);
 
   if (!hasQuorum) showClusterHealth('No quorum', 'danger');
-  else if (nodes.every(isHealthy)) showClusterHealth('Healthy', 'healthy');
-  else showClusterHealth('Degraded', 'warning');
+  else if (replication?.matches_with_lost_frames) showClusterHealth('Frames lost', 'danger');
+  else if (!nodes.every(isHealthy) || replication?.under_replicated_matches) showClusterHealth('Degraded', 'warning');
+  else if (replication) showClusterHealth('Healthy', 'healthy');
+  else showClusterHealth('Checking the archive', '');
   showMetrics(getElement('metrics'), {
     'Active encoders': formatNumber(trees.filter(({ members }) => members.some(({ publishing }) => publishing)).length),
     'Viewers': formatNumber(sumNodes(liveRelays, ({ load }) => load.viewer_count)),
     'Relay egress': egressSamples.length > 1 ? formatBitrate(sumNodes(liveRelays, getEgressKbps)) : '',
     'Nodes ready': `${nodes.filter(isHealthy).length} of ${nodes.length}`,
     'Archive size': formatBytes(sumNodes(nodes, ({ load }) => load.archive?.stored_bytes)),
+    'Under-replicated': replication ? formatNumber(replication.under_replicated_matches) : 'Unknown',
   });
   showTrees();
   showRows('relays', listNodes('relay').map(createRelayRow), 'No relays.');

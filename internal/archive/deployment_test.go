@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/origin"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	coordinatorID   = "coordinator-0"
+	originID        = "origin-0"
+	maxArchiveCount = 12
+)
+
+// deployment runs a real coordinator, origin and archive nodes in this process. Only the
+// archive nodes' disks and wall clocks are simulated. One goroutine starts and stops nodes.
+type deployment struct {
+	t        *testing.T
+	config   Config
+	layout   *localcluster.Cluster // reserves the ports
+	client   *client.Client
+	archives []*deployedArchive
+	stopByID map[string]func() // of the running nodes
+}
+
+type deployedArchive struct {
+	id          string
+	disk        *archivetest.Disk // nil once destroyed
+	clockOffset atomic.Int64
+}
+
+func startDeployment(t *testing.T, config Config) *deployment {
+	config.SweepInterval = 300 * time.Millisecond
+	layout := testenv.Must(localcluster.New(localcluster.Spec{Directory: t.TempDir(), Coordinators: 1, Origins: 1, Archives: maxArchiveCount}))(t)
+	d := &deployment{t: t, config: config, layout: layout, client: testenv.Must(layout.NewClient())(t), stopByID: map[string]func(){}}
+	t.Cleanup(func() {
+		d.client.Close()
+		for id := range d.stopByID {
+			d.stopNode(id)
+		}
+		layout.Close()
+	})
+	d.startCoordinator()
+	d.startOrigin()
+	for range nodeapi.ReplicaCount {
+		d.addArchive()
+	}
+	d.waitForFullReplication()
+	return d
+}
+
+func (d *deployment) startNode(id string, run func(context.Context, *node.Runtime) error) {
+	member := d.layout.FindNode(id)
+	config := node.Config{
+		ID: id, DataDirectory: member.DataDirectory, Coordinators: []string{d.layout.FindNode(coordinatorID).InternalURL},
+		PublicListen: member.Public.String(), InternalListen: member.Internal.String(), AdminListen: member.Admin.String(),
+	}
+	logger := slog.New(slog.NewTextHandler(d.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	runtime := testenv.Must(node.New(member.Role, config, logger))(d.t)
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := runtime.Run(ctx, func(ctx context.Context) error { return run(ctx, runtime) }); err != nil {
+			d.t.Errorf("%s failed: %v", id, err)
+		}
+	})
+	d.stopByID[id] = func() { cancel(); group.Wait() }
+}
+
+func (d *deployment) stopNode(id string) {
+	d.stopByID[id]()
+	delete(d.stopByID, id)
+}
+
+func (d *deployment) startCoordinator() {
+	const initialNodeCount = 2 + nodeapi.ReplicaCount
+	d.startNode(coordinatorID, func(ctx context.Context, runtime *node.Runtime) error {
+		return coordinator.Run(ctx, runtime, coordinator.Config{AbandonTimeout: 2 * time.Second, ExpectedNodes: initialNodeCount})
+	})
+}
+
+func (d *deployment) startOrigin() {
+	d.startNode(originID, func(ctx context.Context, runtime *node.Runtime) error {
+		return origin.Run(ctx, runtime, origin.Config{})
+	})
+}
+
+func (d *deployment) addArchive() {
+	added := &deployedArchive{id: localcluster.FormatNodeID(cluster.RoleArchive, len(d.archives)), disk: archivetest.NewDisk()}
+	d.archives = append(d.archives, added)
+	d.startArchive(added)
+}
+
+func (d *deployment) startArchive(a *deployedArchive) {
+	disk := a.disk
+	opened := make(chan struct{})
+	d.startNode(a.id, func(ctx context.Context, runtime *node.Runtime) error {
+		peers := nodeapi.NewClient(runtime.Membership.View, nil)
+		defer peers.Close()
+		s, err := openServer(d.config, environment{
+			id: a.id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 256 << 10,
+			catalog: runtime.Membership, peers: peers, logger: runtime.Logger,
+		})
+		if close(opened); err != nil {
+			return err
+		}
+		runtime.SetReadiness(s.checkReadiness)
+		runtime.Membership.SetLoadSource(func() cluster.Load {
+			load := s.getLoad()
+			load.WallTime = time.Now().Add(time.Duration(a.clockOffset.Load()))
+			return load
+		})
+		return s.run(ctx, func(ctx context.Context) error { return runtime.ServeInternalHTTP(ctx, s.newHandler(ctx)) })
+	})
+	<-opened
+}
+
+func (d *deployment) cutPower(a *deployedArchive) {
+	a.disk = a.disk.CutPower()
+	d.stopNode(a.id)
+}
+
+func (d *deployment) callAPI(method, path string, result any) error {
+	return d.client.Call(d.t.Context(), method, path, auth.AnyMatch, result)
+}
+
+func (d *deployment) fetchStatus() (status cluster.Status) {
+	_ = d.callAPI(http.MethodGet, "/v1/status", &status) // the zero status says that nothing is known
+	return status
+}
+
+func (d *deployment) waitForFullReplication() {
+	d.t.Helper()
+	testenv.WaitUntil(d.t, testTimeout, d.checkFullReplication)
+}
+
+func (d *deployment) checkFullReplication() error {
+	status, readyCount := d.fetchStatus(), 0
+	for _, member := range status.Nodes {
+		if member.Ready {
+			readyCount++
+		}
+	}
+	if replication := status.Replication; readyCount != len(d.stopByID) || replication == nil || replication.UnderReplicatedCount > 0 {
+		return fmt.Errorf("%d of %d nodes are ready, and the replication status is %+v", readyCount, len(d.stopByID), replication)
+	}
+	return nil
+}
+
+// listRecords returns the matches in state, as GET /v1/matches defines it.
+func (d *deployment) listRecords(state string) (records []cluster.MatchRecord, err error) {
+	var list protocol.MatchList
+	err = d.callAPI(http.MethodGet, "/v1/matches?limit=1000&state="+state, &list)
+	records = make([]cluster.MatchRecord, len(list.Matches))
+	for index := 0; index < len(records) && err == nil; index++ {
+		err = d.callAPI(http.MethodGet, "/v1/matches/"+list.Matches[index].Match+"/assignment", &records[index])
+	}
+	return records, err
+}

@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/protocol"
+)
+
+// history records what encoders have sent and what was acknowledged. It is safe for concurrent use.
+type history struct {
+	client *client.Client
+
+	mutex        sync.Mutex
+	matches      map[cluster.MatchKey]*matchHistory
+	encoderCount int
+}
+
+type matchHistory struct {
+	// sent holds the payloads, each of which names its encoder. saved holds the acknowledged ones.
+	sent  map[string]protocol.FrameID
+	saved map[protocol.FrameID]string
+	// endedAfter precedes the match's end: it is when the last acknowledged frame was sent.
+	endedAfter time.Time
+	// listedEnd is the EndedAt of its record, which was first read at endedBefore.
+	listedEnd, endedBefore time.Time
+	mayBeDeleted           bool
+}
+
+// recordedEncoder writes one epoch.
+type recordedEncoder struct {
+	*client.Publisher
+	history  *history
+	match    *matchHistory
+	name     string
+	payloads []string    // guarded by history.mutex
+	sentAt   []time.Time // guarded by history.mutex
+}
+
+func newHistory(d *deployment) *history {
+	return &history{client: d.client, matches: map[cluster.MatchKey]*matchHistory{}}
+}
+
+// ensureMatch requires the mutex.
+func (h *history) ensureMatch(key cluster.MatchKey) *matchHistory {
+	if h.matches[key] == nil {
+		h.matches[key] = &matchHistory{sent: map[string]protocol.FrameID{}, saved: map[protocol.FrameID]string{}}
+	}
+	return h.matches[key]
+}
+
+func (h *history) startEncoder(ctx context.Context, id string) (*recordedEncoder, error) {
+	e := &recordedEncoder{history: h}
+	var err error
+	e.Publisher, err = h.client.Publish(ctx, id, client.PublishOptions{Config: testConfig, OnSaved: func(saved protocol.Saved) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		for sequence := saved.First; sequence <= saved.Last; sequence++ {
+			// If two encoders get one frame acknowledged, no replay equals the concatenation.
+			e.match.saved[protocol.FrameID{Epoch: saved.Epoch, Sequence: sequence}] += e.payloads[sequence-1]
+		}
+		e.match.endedAfter = e.sentAt[saved.Last-1]
+	}})
+	if err != nil {
+		return nil, err
+	}
+	assignment, err := auth.NewInsecure().VerifyAssignment(auth.PurposeGrant, e.Grant().Signed)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.encoderCount++
+	e.match, e.name = h.ensureMatch(assignment.Key()), fmt.Sprint("encoder-", h.encoderCount)
+	return e, err
+}
+
+// writeFrame sends a frame of size bytes, which is a multiple of 100.
+func (e *recordedEncoder) writeFrame(size int) error {
+	e.history.mutex.Lock()
+	frame := archivetest.NewFrame(e.name, e.Grant().Epoch, uint32(len(e.payloads)+1))
+	payload := bytes.Repeat(frame.Payload[:100], size/100)
+	e.payloads, e.sentAt, e.match.sent[string(payload)] = append(e.payloads, string(payload)), append(e.sentAt, time.Now()), frame.FrameID
+	e.history.mutex.Unlock()
+	_, err := e.WriteFrame(client.EncodedFrame{Kind: frame.Kind, Timestamp: frame.Timestamp / 10, Payload: payload})
+	return err
+}
+
+// checkReplay returns a violation if the replay of match is wrong, and otherwise the reason why it failed, if it did.
+func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (violation, failure error) {
+	h.mutex.Lock()
+	recorded := h.ensureMatch(match.Key())
+	missing := maps.Clone(recorded.saved)
+	if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
+		recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
+	}
+	h.mutex.Unlock()
+	reader, err := h.client.Replay(ctx, match.Match, client.ReplayOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	for {
+		frame, err := reader.ReadFrame()
+		switch {
+		case errors.Is(err, io.EOF) && len(missing) > 0:
+			return fmt.Errorf("the replay of %s succeeded without %d acknowledged frames", match.Key(), len(missing)), nil
+		case errors.Is(err, io.EOF):
+			return nil, nil
+		case err != nil:
+			return nil, fmt.Errorf("the replay of %s lacks %d acknowledged frames: %w", match.Key(), len(missing), err)
+		}
+		h.mutex.Lock()
+		sentID := recorded.sent[string(frame.Payload)]
+		h.mutex.Unlock()
+		if expected, isSaved := missing[frame.FrameID]; sentID != frame.FrameID || isSaved && expected != string(frame.Payload) {
+			return fmt.Errorf("frame %v of %s is %.30q, from another match or encoder", frame.FrameID, match.Key(), frame.Payload), nil
+		}
+		delete(missing, frame.FrameID)
+	}
+}
+
+// permitsDeletion reports whether the operator has deleted key, or true clocks and sizes let retention do so.
+func (h *history) permitsDeletion(key cluster.MatchKey, config Config) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	match := h.ensureMatch(key)
+	const maxRecordOverhead = 100
+	laterBytes := 0
+	for _, other := range h.matches {
+		for payload := range other.sent {
+			if other == match || other.listedEnd.IsZero() || other.endedAfter.After(other.endedBefore) || other.endedBefore.After(match.endedAfter) {
+				laterBytes += len(payload) + maxRecordOverhead
+			}
+		}
+	}
+	return match.mayBeDeleted || config.RetentionAge > 0 && time.Since(match.endedAfter) > config.RetentionAge ||
+		config.RetentionMiB > 0 && laterBytes > int(config.RetentionMiB)<<20
+}

@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func (c *testCluster) waitForEmptyBacklog(ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		testenv.WaitUntil(c.t, testTimeout, func() error {
+			if c.nodes[id].repairer.Backlog() > 0 {
+				return errors.New(id + " has a repair backlog")
+			}
+			return nil
+		})
+	}
+}
+
+func TestFramesOfTwoLostDisksAreReportedAsLost(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("intact", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	last := testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("intact")))(t).Duration()
+	c.startEpoch("intact", last+time.Second).appendFrames(1, 5).finishMatch(5)
+	ended, live := c.startEpoch("ended", 0).appendFrames(1, 10), c.startEpoch("live", 0).appendFrames(1, 10)
+	c.waitForRepair("ended", 10, nodeIDs...)
+	c.waitForRepair("live", 10, nodeIDs...)
+	c.cutPower("c")
+	c.restorePower("c")
+	c.waitForEmptyBacklog("c") // it has every record so far
+	c.cutPower("c")
+	ended.appendFrames(11, 30).finishMatch(30)
+	live.appendFrames(11, 30).waitForState("[{1 30}]").Close()
+	c.startEpoch("absent", 0).appendFrames(1, 20).finishMatch(20)
+	c.cutPower("a", "b")
+	c.startNode("a", archivetest.NewDisk())
+	c.startNode("b", archivetest.NewDisk())
+	c.requireReplay("absent", "unavailable")
+	c.restorePower("c")
+	for range 2 { // reconciling must not turn the loss into a denial
+		c.requireReplay("intact", "map[1:[{1 10}] 2:[{1 5}]] [] complete")
+		c.requireReplay("ended", "map[1:[{1 10}]] [{1 11 30 lost}] data_loss")
+		c.requireReplay("live", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
+		c.requireReplay("absent", "map[] [{1 1 20 lost}] data_loss")
+		c.requireRange("ended", 0, 450*time.Millisecond, "map[1:[{1 5}]] [] complete")
+		c.requireRange("ended", 2*time.Second, 0, "data_loss")
+		testenv.RequireCode(t, c.client.Call(t.Context(), http.MethodGet, "/v1/matches/ended/recording", "ended", nil), protocol.CodeDataLoss)
+		c.waitForEmptyBacklog(nodeIDs...)
+	}
+}
+
+func TestFrameThatIsCorruptOnEveryNodeIsLostAndAnUnsavedGapIsNot(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: 100 * time.Millisecond})
+	c.startEpoch("m", 0).appendFrames(1, 25).appendFrames(31, 40).finishMatch(40)
+	c.waitForRepair("m", 25, nodeIDs...)
+	c.startEpoch("later", 0).appendFrames(1, 1) // damage to a segment's last commit looks like a power loss
+	c.waitForRepair("later", 1, nodeIDs...)
+	c.cutPower(nodeIDs...)
+	for _, node := range c.nodes {
+		node.disk.FlipBit(t, archivetest.NewFrame("m", 1, 15).Payload, 0)
+	}
+	c.restorePower(nodeIDs...)
+	testenv.WaitUntil(t, testTimeout, func() error {
+		actual := c.formatReplay("m", client.ReplayOptions{})
+		if actual == "map[1:[{1 14}]] [] unavailable" { // until each node has found the damage
+			return errors.New(actual)
+		} else if expected := "map[1:[{1 14} {21 25} {31 40}]] [{1 15 20 lost} {1 26 30}] data_loss"; actual != expected {
+			t.Fatalf("replay is %q; expected %q", actual, expected)
+		}
+		return nil
+	})
+}
+
+func TestNodeThatSurveyedAnEmptyCatalogDoesNotDenyARecoveredMatch(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 10)
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.cutPower("c")
+	w.appendFrames(11, 30).waitForState("[{1 30}]").Close()
+	c.cutPower("a", "b")
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.Archives = nil })
+	c.startNode("a", archivetest.NewDisk())
+	c.restorePower("c")
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.ReplicaSet = cluster.ReplicaSet{Archives: nodeIDs, Version: 1, RecoveredVersion: 1}
+	})
+	c.requireReplay("m", "map[1:[{1 10}]] [] unavailable")
+	c.restorePower("b")
+	c.waitForRepair("m", 30, "a", "c")
+}
+
+func TestRetiringNodeVotesUntilItsReplacementHasInheritedItsFrames(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startNode("d", archivetest.NewDisk())
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	outdated := c.getMatch("m")
+	c.cutPower("c")
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.ReplicaSet = cluster.ReplicaSet{Archives: []string{"d", "b", "c"}, AddedArchives: []string{"d"}, RetiringArchives: []string{"a"}, Version: 1}
+	})
+	c.waitForFrameOnDisk("d", "m", 10, true)
+	w.appendFrames(11, 20).waitForState("[{1 20}]")
+	c.restorePower("c")
+	c.waitForRepair("m", 20, "c", "d")
+	c.cutPower("c")
+	// Nodes c and d could deny a frame that was saved on a and b.
+	w.appendFrames(21, 30).requireUnchangedState("[{1 20}] moved")
+	w.SetArchives(c.getMatch("m").ReplicaSet)
+	w.waitForState("[{1 30}] moved")
+
+	c.cutPower("d")
+	c.updateMatch("m", func(match *cluster.MatchRecord) { *match = outdated })
+	c.requireReplay("m", "map[1:[{1 30}]] [] unavailable") // a and b are no quorum any more
+}

@@ -1,0 +1,120 @@
+package nodeapi
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// QueryReplicas returns, for each of matches, the replicas of the holders that answer. It
+// asks no node in skipped, and adds each node that fails to it.
+func (c *Client) QueryReplicas(ctx context.Context, matches []cluster.MatchRecord, skipped map[string]bool) [][]Replica {
+	indexesByNode := map[string][]int{}
+	for index := range matches {
+		for _, node := range matches[index].ListHolders() {
+			if !skipped[node] && matches[index].State != protocol.MatchDeleted {
+				indexesByNode[node] = append(indexesByNode[node], index)
+			}
+		}
+	}
+	replicas := make([][]Replica, len(matches))
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	queryBatch := func(node string, indexes []int) bool {
+		queries := make([]ReplicaQuery, len(indexes))
+		for position, index := range indexes {
+			queries[position] = NewReplicaQuery(&matches[index].Assignment)
+		}
+		response := <-CallNodes[[]Replica](ctx, c, []string{node}, ReplicasPath, queries)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if response.Err != nil || len(response.Body) != len(queries) {
+			skipped[node] = true
+			return false
+		}
+		for position, index := range indexes {
+			replicas[index] = append(replicas[index], response.Body[position])
+		}
+		return true
+	}
+	for node, indexes := range indexesByNode {
+		calls.Go(func() {
+			for batch := range slices.Chunk(indexes, MaxBatchSize) {
+				if !queryBatch(node, batch) {
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return replicas
+}
+
+// CheckAllAnswered returns an error that names a holder without a replica.
+func CheckAllAnswered(set cluster.ReplicaSet, replicas []Replica) error {
+	for _, node := range set.ListHolders() {
+		if !slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Node == node }) {
+			return fmt.Errorf("%s did not answer", node)
+		}
+	}
+	return nil
+}
+
+// CanDeny reports whether a frame that none of replicas holds or marks as lost was never saved.
+// Two voters that lost nothing overlap with every pair that saved a frame. The union of all
+// holders is what reconciling would give, so restarted nodes count in it, and so does a
+// retiring node for its replacement.
+func CanDeny(set cluster.ReplicaSet, replicas []Replica) bool {
+	var fullCount, voterCount, replacementCount, retiringCount int
+	for index := range replicas {
+		switch node, trust := replicas[index].Node, replicas[index].Trust; {
+		case !slices.Contains(set.Archives, node):
+			if trust >= record.TrustVote {
+				retiringCount++
+			}
+		case trust >= record.TrustVote:
+			if voterCount++; trust == record.TrustFull {
+				fullCount++
+			}
+		case slices.Contains(set.AddedArchives, node):
+			replacementCount++
+		}
+	}
+	hasQuorum := fullCount >= Quorum || voterCount+min(replacementCount, retiringCount) >= Quorum && CheckAllAnswered(set, replicas) == nil
+	return hasQuorum && !IsOutdated(set, replicas)
+}
+
+// IsOutdated reports whether one of replicas knows another replica set, whose nodes may hold more.
+func IsOutdated(set cluster.ReplicaSet, replicas []Replica) bool {
+	return ResolveReplicaSet(set, replicas).Version != set.Version
+}
+
+// MergeReplicas returns the union of the replicas of match. If isFinal, no other answer
+// could add a saved frame. If every holder has answered and they still cannot deny, more
+// than one disk was lost, and the union marks the frames that it lacks as lost.
+func MergeReplicas(match *cluster.MatchRecord, replicas []Replica) (union record.Summary, isFinal bool) {
+	union = MergeSummaries(replicas)
+	// Coordinators record only an End that a node has stored.
+	lacksEnd := match.State == protocol.MatchEnded && !match.Abandoned && !union.HasEnd()
+	switch {
+	case union.Deleted || union.IsSelfContained(match.Epoch) || !lacksEnd && CanDeny(match.ReplicaSet, replicas):
+		return union, true
+	case len(match.Archives) < ReplicaCount || CheckAllAnswered(match.ReplicaSet, replicas) != nil || IsOutdated(match.ReplicaSet, replicas):
+		return union, false
+	}
+	lastEpoch := max(match.Epoch, union.GetLastEpoch())
+	if lacksEnd {
+		union.Add(new(record.NewMarker(record.TypeEnd, "", protocol.FrameID{Epoch: lastEpoch, Sequence: match.LastSequence})))
+	}
+	for epoch := uint32(1); epoch <= lastEpoch; epoch++ {
+		for _, sequences := range union.GetEpoch(epoch).ListUnproven() {
+			union.Add(new(record.NewLoss("", epoch, sequences)))
+		}
+	}
+	return union, true
+}

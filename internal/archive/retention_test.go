@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// auditPeriod covers a heartbeat and the audit after it.
+const auditPeriod = 5 * membership.HeartbeatInterval / 2
+
+// publishMatch saves 0.4 MiB.
+func (d *deployment) publishMatch(id string) *recordedEncoder {
+	encoder := testenv.Must(newHistory(d).startEncoder(d.t.Context(), id))(d.t)
+	d.t.Cleanup(encoder.Close)
+	for range 10 {
+		testenv.RequireNoError(d.t, encoder.writeFrame(42_000))
+	}
+	return encoder
+}
+
+func (d *deployment) requireMatches(expected string) {
+	d.t.Helper()
+	checkMatches := func() error {
+		records, err := d.listRecords("all")
+		var ids []string
+		for _, match := range records {
+			ids = append(ids, match.Match)
+		}
+		if actual := fmt.Sprint(ids); err == nil && actual != expected {
+			return fmt.Errorf("the matches are %s; expected %s", actual, expected)
+		}
+		return err
+	}
+	testenv.WaitUntil(d.t, testTimeout, checkMatches)
+	time.Sleep(auditPeriod)
+	testenv.RequireNoError(d.t, checkMatches())
+}
+
+func TestRetentionBySizeDeletesOnlyTheOldestEndedMatches(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, Config{RetentionMiB: 1})
+	d.publishMatch("live")
+	for _, id := range []string{"m3", "m2", "m1"} {
+		testenv.RequireNoError(t, d.publishMatch(id).Finish(t.Context()))
+	}
+	d.requireMatches("[live m1]")
+}
+
+func TestRetentionByAgeIgnoresAMinorityOfClocks(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, Config{RetentionAge: 90 * time.Minute})
+	d.publishMatch("live")
+	testenv.RequireNoError(t, d.publishMatch("old").Finish(t.Context()))
+	d.archives[0].clockOffset.Store(int64(1000 * time.Hour))
+	d.requireMatches("[live old]")
+
+	for _, a := range d.archives { // now the coordinator's clock is slow
+		a.clockOffset.Store(int64(2 * time.Hour))
+	}
+	d.requireMatches("[live]")
+	testenv.RequireNoError(t, d.publishMatch("new").Finish(t.Context()))
+	d.requireMatches("[live new]")
+}

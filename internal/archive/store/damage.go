@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// A damaged segment is quarantined: its valid records are copied to the end of the log, and
+// the others are forgotten, so that repair fetches them. The file stays until repair has,
+// because a read error can be temporary and the file may hold the last copy.
+
+// Scrub verifies the checksums of all segments, at most bytesPerSecond. It quarantines
+// the damaged ones, and recovers forgotten frames that are readable again.
+func (s *Store) Scrub(ctx context.Context, bytesPerSecond rate.Limit) error {
+	if err := s.awaitCheckpoint(ctx); err != nil {
+		return err
+	}
+	limiter := rate.NewLimiter(bytesPerSecond, record.MaxSize)
+	segments, firstError := s.listSegments(func(segmentUsage) bool { return true })
+	// In random order, a node that restarts before a scrub ends still covers every segment over time.
+	for _, index := range rand.Perm(len(segments)) {
+		segment, getSummary, hasForgottenFrame := segments[index], s.newSummaryCache(), false
+		result, err := s.segments.scanSegment(segment.id, 0, func(found *record.Record, offset int64) error {
+			summary, err := getSummary(found.Match)
+			if err == nil && offset < segment.Size && found.Type == record.TypeFrame && !summary.Contains(found) {
+				hasForgottenFrame = true
+			}
+			return cmp.Or(err, limiter.WaitN(ctx, found.Size()))
+		})
+		if isDataLoss(err) || err == nil && (result.isDamaged || result.end < segment.Size || hasForgottenFrame) {
+			err = s.compactSegment(ctx, segment.id, true)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		firstError = cmp.Or(firstError, err)
+	}
+	return firstError
+}
+
+// listRemainingFrames returns the frames of block whose newest copy is in the block's segment.
+func (s *Store) listRemainingFrames(block matchBlock) (remaining []location, err error) {
+	locations, err := s.locateBlock(block.match, protocol.FrameID{Epoch: block.epoch, Sequence: block.block * blockFrameCount})
+	for _, newest := range locations {
+		if newest.segment == block.segment {
+			remaining = append(remaining, newest)
+		}
+	}
+	return remaining, err
+}
+
+// quarantineSegment forgets the frames that relocation has left in a segment, and adds their
+// blocks to blocks. Damage is rare, so it reads the whole index. It requires maintenanceMutex.
+func (s *Store) quarantineSegment(ctx context.Context, id uint32, blocks blockSet) error {
+	s.options.Logger.Error("segment is damaged", "path", s.segments.getPath(id))
+	err := s.index.visitLocations([]byte{prefixFrames}, []byte{prefixFrames + 1}, func(match cluster.MatchKey, found location) {
+		if found.segment == id {
+			blocks[matchBlock{match, found.getBlockID()}] = struct{}{}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for block := range blocks {
+		remaining, err := s.listRemainingFrames(block)
+		for index := 0; index < len(remaining) && err == nil; index++ {
+			err = s.forgetFrame(block.match, remaining[index], record.ErrCorrupt)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.damaged[id] = blocks
+	return s.awaitCheckpoint(ctx) // or a crash would make the node claim the frames again
+}
+
+func (s *Store) removeRepairedSegments(ctx context.Context) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	for id, blocks := range s.damaged {
+		isRepaired, err := s.isRepaired(blocks)
+		if isRepaired {
+			if err = s.rewriteMarkers(ctx); err == nil {
+				err = s.removeSegment(id, blocks)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isRepaired reports whether every frame of blocks is deleted or has a copy in another segment.
+// Its match must be reconciled too, because the index lacks what was damaged before it was indexed.
+func (s *Store) isRepaired(blocks blockSet) (bool, error) {
+	getSummary := s.newSummaryCache()
+	for block := range blocks {
+		summary, err := getSummary(block.match)
+		if err != nil {
+			return false, err
+		} else if summary.Deleted {
+			continue
+		}
+		trust, trustError := s.GetTrust(block.match, cluster.ReplicaSet{})
+		remaining, err := s.listRemainingFrames(block)
+		if err = cmp.Or(trustError, err); err != nil || trust != record.TrustFull || len(remaining) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// rewriteMarkers writes every record other than a frame again, because the index does not say
+// which of them a damaged segment held. They take about a kilobyte per match.
+func (s *Store) rewriteMarkers(ctx context.Context) error {
+	const pageSize = 1000
+	copier := Copier{store: s, operation: operationRelocate}
+	for after := cluster.MatchKey(""); ; {
+		matches, err := s.ListMatches("", after, pageSize)
+		if err != nil || len(matches) == 0 {
+			return cmp.Or(err, copier.Flush(ctx))
+		}
+		for _, after = range matches {
+			summary, err := s.GetSummary(after)
+			for _, marker := range summary.ListMarkers(after) {
+				err = cmp.Or(err, copier.Add(ctx, &marker))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}

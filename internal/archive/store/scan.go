@@ -1,0 +1,198 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tuvalo.example/spectator/internal/archive/record"
+)
+
+const (
+	scanBufferSize = 2 * record.MaxSize
+	// searchWindowSize is the step of the search for a separator.
+	searchWindowSize = 64 << 10
+	// diskBlockSize is the unit in which the page cache fails a read.
+	diskBlockSize = 4 << 10
+)
+
+// tolerantReader returns zeros for each unreadable block, so that only the records
+// that overlap it fail their checksums.
+type tolerantReader struct{ file io.ReaderAt }
+
+func (r tolerantReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	total, err := r.file.ReadAt(buffer, offset)
+	if !isMediumError(err) {
+		return total, err
+	}
+	for total < len(buffer) {
+		position := offset + int64(total)
+		block := buffer[total:min(len(buffer), total+diskBlockSize-int(position%diskBlockSize))]
+		if size, err := r.file.ReadAt(block, position); isMediumError(err) {
+			clear(block)
+		} else if err != nil {
+			return total + size, err
+		}
+		total += len(block)
+	}
+	return total, nil
+}
+
+func isMediumError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// scanResult says where the last valid record of a segment ends, and whether
+// invalid bytes precede it. Invalid bytes after it are a torn tail.
+type scanResult struct {
+	end       int64
+	isDamaged bool
+	// damageOffset is that of the first invalid entry, or 0. If hasSyncedDamage, a later commit
+	// follows it, so it is not the effect of a power loss, and its records may have had votes.
+	damageOffset    int64
+	hasSyncedDamage bool
+}
+
+func (r *scanResult) addEntry(offset int64, size int, startsCommit bool) {
+	if offset != r.end {
+		r.isDamaged, r.damageOffset = true, cmp.Or(r.damageOffset, r.end)
+	}
+	r.end, r.hasSyncedDamage = offset+int64(size), r.hasSyncedDamage || startsCommit && r.damageOffset != 0
+}
+
+// scanSegment calls visit for every valid record that starts after offset start.
+// The payload is valid during the call.
+func (d segmentDirectory) scanSegment(id uint32, start int64, visit func(found *record.Record, offset int64) error) (scanResult, error) {
+	file, err := d.fileSystem.Open(d.getPath(id), vfs.SequentialReadsOption)
+	if err != nil {
+		return scanResult{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return scanResult{}, err
+	}
+	content := io.NewSectionReader(tolerantReader{file}, 0, info.Size())
+	newSource := func(offset int64) *bufio.Reader {
+		return bufio.NewReaderSize(io.NewSectionReader(content, offset, content.Size()), scanBufferSize)
+	}
+	separator, isHeaderValid, err := readSegmentHeader(content)
+	if err == nil && !isHeaderValid {
+		separator, err = inferSeparator(newSource(int64(segmentHeaderSize)))
+	}
+	if err != nil {
+		return scanResult{}, fmt.Errorf("%s: %w", d.getPath(id), err)
+	}
+	position := max(start, int64(segmentHeaderSize))
+	result, source := scanResult{end: position, isDamaged: !isHeaderValid}, newSource(position)
+	if len(separator) == 0 {
+		return result, nil
+	}
+	for {
+		found, err := peekRecord(source)
+		size := separatorSize + found.Size()
+		switch {
+		case err == nil:
+			entry, _ := source.Peek(separatorSize) // these bytes are buffered
+			result.addEntry(position, size, entry[separatorSize-1] == ^separator[separatorSize-1])
+			if err := visit(&found, position+separatorSize); err != nil {
+				return result, err
+			}
+			_, err = source.Discard(size)
+		case errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF):
+			size, err = skipToSeparator(source, separator[:separatorSize-1])
+		}
+		if errors.Is(err, io.EOF) {
+			return result, nil
+		} else if err != nil {
+			return result, err
+		}
+		position += int64(size)
+	}
+}
+
+// readSegmentHeader fails for an intact header of an unknown version. A damaged
+// header is not an error, because the records have their own checksums.
+func readSegmentHeader(file io.ReaderAt) (separator []byte, isValid bool, err error) {
+	header := make([]byte, segmentHeaderSize)
+	if _, err := file.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, false, err
+	}
+	isValid = crc32.ChecksumIEEE(header[:checksumOffset]) == binary.BigEndian.Uint32(header[checksumOffset:])
+	if version := binary.BigEndian.Uint32(header[len(segmentMagic):]); isValid && (version < 1 || version > segmentVersion) {
+		return nil, false, fmt.Errorf("segment format version is %d; this release reads versions 1 to %d", version, segmentVersion)
+	}
+	return header[separatorOffset:checksumOffset], isValid, nil
+}
+
+// inferSeparator returns the separator of a segment whose header is damaged, or none if
+// no record is valid. It is the one that precedes the most bytes of valid records, because
+// records that a publisher has embedded are visible only within a damaged record.
+func inferSeparator(source *bufio.Reader) ([]byte, error) {
+	coveredBytes, best := map[string]int{}, ""
+	for coveredBytes[best] <= 2*record.MaxSize {
+		header, err := source.Peek(separatorSize + record.HeaderSize)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		size := 1
+		if record.HasKnownType(header[separatorSize:]) {
+			separator := string(header[:separatorSize])
+			if found, err := peekRecord(source); err == nil {
+				size = separatorSize + found.Size()
+				if coveredBytes[separator] += size; coveredBytes[separator] > coveredBytes[best] {
+					best = separator
+				}
+			}
+		}
+		_, _ = source.Discard(size) // these bytes are buffered
+	}
+	return []byte(best), nil
+}
+
+func peekRecord(source *bufio.Reader) (record.Record, error) {
+	data, err := source.Peek(separatorSize + record.HeaderSize)
+	if err != nil {
+		return record.Record{}, err
+	}
+	size, err := record.ParseSize(data[separatorSize:])
+	if err != nil {
+		return record.Record{}, err
+	}
+	if data, err = source.Peek(separatorSize + size); err != nil {
+		return record.Record{}, err
+	}
+	return record.Parse(data[separatorSize:])
+}
+
+// skipToSeparator discards at least one byte, up to the next separator.
+func skipToSeparator(source *bufio.Reader, separator []byte) (skippedSize int, err error) {
+	for {
+		window, err := source.Peek(searchWindowSize)
+		index := bytes.Index(window[min(1, len(window)):], separator)
+		if index >= 0 {
+			size, err := source.Discard(1 + index)
+			return skippedSize + size, err
+		} else if err != nil {
+			return skippedSize, err
+		}
+		size, _ := source.Discard(len(window) - separatorSize) // these bytes are buffered
+		skippedSize += size
+	}
+}
+
+// isDataLoss distinguishes bytes that are gone from errors such as a lack of file descriptors.
+func isDataLoss(err error) bool {
+	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || isMediumError(err)
+}

@@ -1,0 +1,215 @@
+// Package replication audits the archive from a coordinator. It compares the replicas of
+// every match, moves matches away from removed and decommissioned nodes, and applies
+// retention. Every write is a compare-and-swap, so all coordinators run it. See docs/archive.md.
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// pollInterval is also how long the nodes must be unchanged before an audit. That lets origins
+	// disconnect from a removed node, and lets grants that had chosen it commit.
+	pollInterval = membership.HeartbeatInterval
+	// pausePerMatch limits a coordinator to 1,000 matches per second on average.
+	pausePerMatch = time.Millisecond
+	scanPageSize  = 5000
+	// writeConcurrency lets raft batch writes without crowding out grants.
+	writeConcurrency = 32
+	// maxNamedMatches bounds the match IDs in a status or an error.
+	maxNamedMatches = 10
+)
+
+// Config configures an Auditor. Every field is required.
+type Config struct {
+	Store *store.Store
+	Nodes *nodeapi.Client
+	// ListArchives returns the archive nodes that were not removed, in a stable order.
+	ListArchives func() []membership.Report
+	// IsImporting reports whether archive nodes may hold matches without a record.
+	IsImporting func() bool
+	// ChooseArchive returns the least loaded of candidates.
+	ChooseArchive func(candidates []cluster.NodeStatus) string
+	// GetClusterTime also reports whether one wrong clock cannot have determined the time.
+	GetClusterTime func() (now time.Time, isReliable bool)
+	DeleteMatch    func(ctx context.Context, key cluster.MatchKey) error
+	Logger         *slog.Logger
+}
+
+// Auditor is safe for concurrent use.
+type Auditor struct {
+	Config
+	latest     atomic.Pointer[audit]
+	importedAt sync.Map // node ID -> Store.LoadCount when its matches last had records
+}
+
+// audit is one pass over all matches. It is immutable once it is Auditor.latest.
+type audit struct {
+	planner
+	nodeStates string
+	startedAt  time.Duration
+	status     cluster.ReplicationStatus
+}
+
+// formatNodeStates returns a value that changes with every event that can invalidate an audit.
+func (a *Auditor) formatNodeStates() string {
+	var states strings.Builder
+	fmt.Fprintln(&states, a.Store.LoadCount(), a.IsImporting())
+	for _, report := range a.ListArchives() {
+		fmt.Fprintln(&states, report.ID, report.Instance, report.Live, report.Ready, report.Decommissioning, a.Store.IsRemovedArchive(report.ID))
+	}
+	return states.String()
+}
+
+// GetStatus returns nil unless an audit has run entirely since the last change to an archive node.
+func (a *Auditor) GetStatus() *cluster.ReplicationStatus {
+	latest := a.latest.Load()
+	if latest == nil || latest.nodeStates != a.formatNodeStates() || a.IsImporting() || !a.Store.HasQuorum() {
+		return nil
+	}
+	status := latest.status
+	status.AgeSeconds = int((clock.Now() - latest.startedAt).Seconds())
+	return &status
+}
+
+// Run repeats the audit until ctx ends.
+func (a *Auditor) Run(ctx context.Context) {
+	logLimiter := rate.Sometimes{Interval: time.Minute}
+	var nodeStates string
+	var dueAt time.Duration
+	for wait.Sleep(ctx, pollInterval) == nil {
+		a.listUnimportedNodes()
+		if current := a.formatNodeStates(); current != nodeStates {
+			nodeStates, dueAt = current, 0
+		} else if clock.Now() >= dueAt && a.Store.HasQuorum() {
+			matchCount, err := a.auditMatches(ctx, nodeStates)
+			if dueAt = clock.Now() + time.Duration(matchCount)*pausePerMatch; err != nil && ctx.Err() == nil {
+				logLimiter.Do(func() { a.Logger.Warn("the audit of the archive is incomplete", "error", err) })
+			}
+		}
+	}
+}
+
+// visitMatches calls visit with each selected match that has archive nodes and is not deleted.
+func (a *Auditor) visitMatches(ctx context.Context, isSelected func(*store.Match) bool, visit func(store.Match, *matchCopies)) error {
+	failedNodes := map[string]bool{}
+	for after := ""; ; {
+		matches, next, err := a.Store.ScanMatches(ctx, after, scanPageSize)
+		matches = slices.DeleteFunc(matches, func(match store.Match) bool {
+			return match.State == protocol.MatchDeleted || len(match.Archives) == 0 || !isSelected(&match)
+		})
+		records := make([]cluster.MatchRecord, len(matches))
+		for index := range matches {
+			records[index] = matches[index].MatchRecord
+		}
+		for index, replicas := range a.Nodes.QueryReplicas(ctx, records, failedNodes) {
+			if copies := newMatchCopies(&records[index], replicas); !copies.union.Deleted {
+				visit(matches[index], copies)
+			}
+		}
+		if after = next; err != nil || after == "" {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
+func (a *Auditor) newAudit(nodeStates string) *audit {
+	current := &audit{nodeStates: nodeStates, startedAt: clock.Now()}
+	current.planner = planner{removed: map[string]bool{}, decommissioning: map[string]bool{}, chooseArchive: a.ChooseArchive}
+	current.status.Decommissions = map[string]*cluster.DecommissionProgress{}
+	for id, stored := range a.Store.ListNodes() {
+		current.removed[id] = stored.Removed
+	}
+	for _, report := range a.ListArchives() {
+		if current.archives = append(current.archives, report.NodeStatus); report.Decommissioning {
+			current.decommissioning[report.ID], current.status.Decommissions[report.ID] = true, &cluster.DecommissionProgress{}
+		}
+	}
+	return current
+}
+
+func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCount int, err error) {
+	current := a.newAudit(nodeStates)
+	usages := newRetention(current.archives)
+	var writes errgroup.Group
+	writes.SetLimit(writeConcurrency)
+	err = a.visitMatches(ctx, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
+		matchCount++
+		next, planError := current.planReplicaSet(copies)
+		current.countMatch(copies, planError)
+		usages.addMatch(copies)
+		if next.Version != match.Version {
+			writes.Go(func() error {
+				match.ReplicaSet = next
+				if _, err := a.Store.PutMatch(ctx, match); !errors.Is(err, store.ErrConflict) {
+					return err
+				}
+				return nil // the next audit decides again
+			})
+		}
+	})
+	for _, node := range current.archives {
+		if err == nil && node.Decommissioning && node.IsAvailable() && current.status.Decommissions[node.ID].MatchCount == 0 {
+			err = a.copyTombstones(ctx, node.ID, current)
+		}
+	}
+	if err != nil {
+		a.latest.Store(nil)
+		return matchCount, errors.Join(err, writes.Wait())
+	}
+	a.latest.Store(current)
+	now, isReliable := a.GetClusterTime()
+	if !isReliable {
+		now = time.Time{}
+	}
+	for key, node := range usages.listExpired(now) {
+		writes.Go(func() error {
+			err := a.DeleteMatch(ctx, key)
+			if err == nil {
+				a.Logger.Info("match deleted by retention", "match", key, "archive", node)
+			}
+			return err
+		})
+	}
+	return matchCount, writes.Wait()
+}
+
+func (a *audit) countMatch(m *matchCopies, planError error) {
+	if m.countComplete(m.ListHolders()) < nodeapi.ReplicaCount {
+		a.status.UnderReplicatedCount++
+	}
+	if m.isFinal && m.union.HasLostFrames() {
+		if a.status.LostCount++; a.status.LostCount <= maxNamedMatches {
+			a.status.LostMatches = append(a.status.LostMatches, m.Match)
+		}
+	}
+	for _, node := range m.ListHolders() {
+		if progress := a.status.Decommissions[node]; progress != nil {
+			progress.MatchCount++
+			progress.ByteCount += m.countUncopiedBytes(node)
+			if planError != nil && progress.Error == "" {
+				progress.Error = fmt.Sprintf("match %s: %v", m.Match, planError)
+			}
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// CheckRemoval returns a CodeBadRequest error unless two other nodes are known to
+// hold every saved frame of each match of node. It asks them now.
+func (a *Auditor) CheckRemoval(ctx context.Context, node string) error {
+	if others := a.listUnimportedNodes(); len(others) >= nodeapi.Quorum && slices.Contains(others, node) {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"nodes %s have been down since this coordinator started, so only they may know some matches; start them, or give up the copies of %q with --accept-data-loss",
+			strings.Join(others, ", "), node)
+	}
+	var needed []string
+	neededCount := 0
+	err := a.visitMatches(ctx, func(match *store.Match) bool { return slices.Contains(match.ListHolders(), node) }, func(_ store.Match, copies *matchCopies) {
+		if copies.needsNode(node) {
+			if neededCount++; neededCount <= maxNamedMatches {
+				needed = append(needed, copies.Match)
+			}
+		}
+	})
+	if err != nil || neededCount == 0 {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeBadRequest,
+		"without node %q, %d matches have fewer than two copies that are known to be complete, among them %s; "+
+			"wait for repair, or start the node and run 'tuvalo decommission', or give up its copies with --accept-data-loss",
+		node, neededCount, strings.Join(needed, ", "))
+}
+
+// listUnimportedNodes returns the nodes whose matches may have no record, because etcd may
+// have lost data since they were last live. Each call notes the nodes that are imported now.
+func (a *Auditor) listUnimportedNodes() (ids []string) {
+	loadCount, reports := a.Store.LoadCount(), a.ListArchives()
+	isImported := !a.IsImporting() && a.Store.HasQuorum()
+	for _, report := range reports {
+		if report.Live && isImported {
+			a.importedAt.Store(report.ID, loadCount)
+		} else if importedAt, _ := a.importedAt.Load(report.ID); importedAt != loadCount {
+			ids = append(ids, report.ID)
+		}
+	}
+	return ids
+}
+
+// copyTombstones stores the tombstones of node on other nodes. Coordinators forget deleted
+// matches, so without a tombstone a restored backup would list them again.
+func (a *Auditor) copyTombstones(ctx context.Context, node string, current *audit) error {
+	var targets []string
+	for _, candidate := range current.archives {
+		if current.isHealthy(candidate) && len(targets) < nodeapi.ReplicaCount {
+			targets = append(targets, candidate.ID)
+		}
+	}
+	for query := (nodeapi.InventoryQuery{}); ; {
+		page, err := a.Nodes.ListInventory(ctx, node, query)
+		var requests []nodeapi.MergeRequest
+		for _, entry := range page.Entries {
+			if entry.Summary.Deleted {
+				requests = append(requests, nodeapi.MergeRequest{ReplicaQuery: nodeapi.ReplicaQuery{Match: entry.Match}, Markers: entry.Summary})
+			}
+		}
+		responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, a.Nodes, targets, nodeapi.MergePath, requests)
+		for range targets {
+			err = cmp.Or(err, (<-responses).Err)
+		}
+		if query.After = page.Next; err != nil || query.After == "" {
+			return err
+		}
+	}
+}
