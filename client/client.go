@@ -102,13 +102,14 @@ func (c *Client) Call(ctx context.Context, method, path, match string, result an
 	return httpapi.ReadResponse(response, result)
 }
 
-// Post is Call for a POST request whose body is the JSON encoding of input.
+// Post is Call for a POST request whose body is the JSON encoding of input. It retries
+// every temporary error, so the request must be idempotent.
 func (c *Client) Post(ctx context.Context, path, match string, input, result any) error {
 	body, err := json.Marshal(input)
 	if err != nil {
 		return err
 	}
-	response, err := c.sendWithRetries(ctx, http.MethodPost, path, match, body) //nolint:bodyclose // ReadResponse closes it
+	response, err := c.sendWithRetries(ctx, http.MethodPost, path, match, body, func(err error) bool { return !isFinal(err) }) //nolint:bodyclose // ReadResponse closes it
 	if err != nil {
 		return err
 	}
@@ -119,16 +120,16 @@ func (c *Client) Post(ctx context.Context, path, match string, input, result any
 // one answers, and retries for 5 s while they are overloaded. It returns only a 2xx
 // response, whose body the caller closes.
 func (c *Client) Do(ctx context.Context, method, path, match string) (*http.Response, error) {
-	return c.sendWithRetries(ctx, method, path, match, nil)
+	return c.sendWithRetries(ctx, method, path, match, nil, isOverloaded)
 }
 
-func (c *Client) sendWithRetries(ctx context.Context, method, path, match string, body []byte) (*http.Response, error) {
+func (c *Client) sendWithRetries(ctx context.Context, method, path, match string, body []byte, shouldRetry func(error) bool) (*http.Response, error) {
 	token, err := c.getToken(ctx, match)
 	if err != nil {
 		return nil, err
 	}
 	var response *http.Response
-	err = retryRequest(ctx, retryInterval, isOverloaded, func() (err error) {
+	err = retryRequest(ctx, retryInterval, shouldRetry, func() (err error) {
 		response, err = c.sendToAny(ctx, method, path, token, body) //nolint:bodyclose // the caller closes it
 		return err
 	})

@@ -9,21 +9,23 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// newImportedMatch completes a record that comes from replicas or a backup. An unknown
-// end becomes now, so that retention never deletes the match early.
+// newImportedMatch completes a record that comes from replicas or a backup. A missing time follows
+// from the video's duration. Epochs can be any time apart, so several end now, which is never too early for retention.
 func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, now time.Time) store.Match {
 	if record.State == protocol.MatchLive && len(record.Origins) == 0 {
 		record.State, record.Abandoned = protocol.MatchEnded, true
 	}
-	if record.State != protocol.MatchLive && record.EndedAt.IsZero() {
-		record.EndedAt = now
+	var duration time.Duration
+	for _, epoch := range nodeapi.MergeSummaries(replicas).Epochs {
+		duration = max(duration, epoch.LastTimestamp.Duration())
 	}
 	if record.StartedAt.IsZero() {
-		var duration time.Duration
-		for _, epoch := range nodeapi.MergeSummaries(replicas).Epochs {
-			duration = max(duration, epoch.LastTimestamp.Duration())
-		}
 		record.StartedAt = now.Add(-duration)
+	}
+	if record.State != protocol.MatchLive && record.EndedAt.IsZero() {
+		if record.EndedAt = record.StartedAt.Add(duration); record.Epoch > 1 || record.EndedAt.After(now) {
+			record.EndedAt = now
+		}
 	}
 	return store.Match{MatchRecord: record, RevivedEpoch: record.Epoch}
 }
