@@ -24,6 +24,8 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
+	// pauseFactor limits the share of time that passes take while one node keeps failing.
+	pauseFactor = 2
 	// Without a reason for a pass, the pause after one is minPassInterval plus pausePerMatch for each match.
 	minPassInterval = 2 * time.Second
 	pausePerMatch   = 10 * time.Millisecond
@@ -105,7 +107,7 @@ func (c *Catalog) Run(ctx context.Context) {
 				logLimiter.Do(func() { c.Logger.Warn("cannot compare all match records with the archive nodes", "error", err) })
 			}
 		}
-		pause = pollInterval + time.Since(startedAt)
+		pause = pollInterval + pauseFactor*time.Since(startedAt)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -157,14 +158,7 @@ func TestMatchIsDeletedWhileEtcdIsFull(t *testing.T) {
 	f := newFixture(t, 1<<20)
 	key := f.saveMatch("a")
 	f.requireImport("a live")
-	filler := store.Match{RequestID: strings.Repeat("x", 128<<10)}
-	testenv.WaitUntil(t, time.Minute, func() error {
-		filler.Match += "x"
-		if _, err := f.Store.PutMatch(t.Context(), filler); !errors.Is(err, store.ErrFull) {
-			return errors.New("etcd is not full")
-		}
-		return nil
-	})
+	storetest.FillDatabase(t, f.Store)
 	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.findMatch(key)))
 	testenv.RequireNoError(t, f.ImportMatches(t.Context()))
 	if match := f.findMatch(key); match.State == protocol.MatchLive || f.Store.GetLiveMatch("a") != nil {

@@ -33,13 +33,15 @@ type fixture struct {
 	t          testing.TB
 	matchCount int
 
-	nodeMutex sync.Mutex
-	summaries map[string]map[cluster.MatchKey]record.Summary // by node
-	downIDs   []string
+	nodeMutex  sync.Mutex
+	summaries  map[string]map[cluster.MatchKey]record.Summary // by node
+	sortedKeys map[string][]cluster.MatchKey                  // by node, at the first page of its inventory
+	downIDs    []string
 }
 
 func newFixture(t testing.TB, quotaBytes int64) *fixture {
 	f := &fixture{t: t, summaries: map[string]map[cluster.MatchKey]record.Summary{"a0": {}, "a1": {}, "a2": {}, "a3": {}}}
+	f.sortedKeys = map[string][]cluster.MatchKey{}
 	matchStore, _ := storetest.Start(t, quotaBytes)
 	f.Catalog = New(Config{Store: matchStore, Nodes: f, ListArchives: f.listReports, GetTime: time.Now, DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler)})
 	return f
@@ -74,7 +76,11 @@ func (f *fixture) withNode(id string, action func(map[cluster.MatchKey]record.Su
 
 func (f *fixture) ListInventory(_ context.Context, node string, query nodeapi.InventoryQuery) (page nodeapi.InventoryPage, err error) {
 	err = f.withNode(node, func(held map[cluster.MatchKey]record.Summary) {
-		for _, key := range slices.Sorted(maps.Keys(held)) {
+		if query.After == "" {
+			f.sortedKeys[node] = slices.Sorted(maps.Keys(held))
+		}
+		start, _ := slices.BinarySearch(f.sortedKeys[node], query.After)
+		for _, key := range f.sortedKeys[node][start:] {
 			if summary := held[key]; key > query.After && strings.HasPrefix(string(key), query.Prefix) && !summary.Deleted {
 				page.Entries = append(page.Entries, nodeapi.InventoryEntry{Match: key, Replica: nodeapi.Replica{Node: node, Summary: summary.Clone()}})
 			}

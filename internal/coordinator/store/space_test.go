@@ -1,10 +1,10 @@
 package store_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,7 +15,7 @@ import (
 
 const (
 	testTimeout = 45 * time.Second
-	// largeRecordSize fills a database in few writes.
+	// largeRecordSize makes a long history in few writes.
 	largeRecordSize = 128 << 10
 )
 
@@ -33,7 +33,8 @@ func TestDatabaseShrinksToItsCurrentRecords(t *testing.T) {
 		match = testenv.Must(s.PutMatch(t.Context(), match))(t)
 	}
 	testenv.WaitUntil(t, testTimeout, func() error {
-		if size := testenv.Must(os.Stat(databasePath))(t).Size(); size > 4<<20 {
+		// bbolt extends its file by a sparse 16 MiB, so only the allocated blocks show its size.
+		if size := testenv.Must(os.Stat(databasePath))(t).Sys().(*syscall.Stat_t).Blocks * 512; size > 4<<20 {
 			return fmt.Errorf("database has %d bytes for one record of %d", size, largeRecordSize)
 		}
 		return nil
@@ -46,19 +47,18 @@ func TestDatabaseShrinksToItsCurrentRecords(t *testing.T) {
 func TestFullDatabaseRecoversAfterDeletions(t *testing.T) {
 	t.Parallel()
 	s, _ := storetest.Start(t, 1<<20)
-	var matches []store.Match
-	testenv.WaitUntil(t, testTimeout, func() error {
-		if match, err := s.PutMatch(t.Context(), newLargeMatch(fmt.Sprint(len(matches)))); err == nil {
-			matches = append(matches, match)
-		}
-		if err := s.CheckWritable(); !errors.Is(err, store.ErrFull) {
-			return fmt.Errorf("database is not full after %d records", len(matches))
-		}
-		return nil
-	})
+	storetest.FillDatabase(t, s)
+	matches, _, err := s.ScanMatches(t.Context(), "", 1000)
+	testenv.RequireNoError(t, err)
 	for _, match := range matches {
 		testenv.RequireNoError(t, s.DeleteMatch(t.Context(), match))
 	}
+	// CheckWritable may still show the state from before the deletions, so a write comes first.
+	attemptCount := 0
+	testenv.WaitUntil(t, testTimeout, func() error {
+		attemptCount++
+		_, err := s.PutMatch(t.Context(), newLargeMatch(fmt.Sprint("next-", attemptCount)))
+		return err
+	})
 	testenv.WaitUntil(t, testTimeout, s.CheckWritable)
-	testenv.Must(s.PutMatch(t.Context(), newLargeMatch("next")))(t)
 }

@@ -3,8 +3,11 @@ package storetest
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,4 +38,17 @@ func Start(t testing.TB, quotaBytes int64) (s *store.Store, databasePath string)
 	t.Cleanup(func() { cancel(); group.Wait() })
 	testenv.WaitUntil(t, time.Minute, s.CheckWritable)
 	return s, datadir.ToBackendFileName(filepath.Join(directory, "etcd"))
+}
+
+// FillDatabase stores large records until s reports store.ErrFull.
+func FillDatabase(t testing.TB, s *store.Store) {
+	filler, writeCount := store.Match{RequestID: strings.Repeat("x", 128<<10)}, 0
+	testenv.WaitUntil(t, time.Minute, func() error {
+		writeCount++ // also after a failure: etcd applies the write that raises its alarm
+		filler.Match = fmt.Sprint("filler-", writeCount)
+		if _, err := s.PutMatch(t.Context(), filler); !errors.Is(err, store.ErrFull) || !errors.Is(s.CheckWritable(), store.ErrFull) {
+			return fmt.Errorf("database is not full after %d writes", writeCount)
+		}
+		return nil
+	})
 }
