@@ -29,12 +29,14 @@ const (
 	trustedShare = 0.5
 	// minNominalShare is the least work over which unexplained CPU time is spread.
 	minNominalShare = 0.05
+	// joinSettleTime after the last join, the averages no longer show the cost of joining.
+	joinSettleTime = 1500 * time.Millisecond
 )
 
 // Work counts what a node has done since it started.
 type Work struct {
 	ReadCount, WriteCount, ByteCount, HandshakeCount uint64
-	// BusyTime is the wall time spent on it, which exceeds the CPU time if others take the cores.
+	// BusyTime is the wall time spent running sessions, which exceeds the CPU time if others take the cores.
 	BusyTime time.Duration
 }
 
@@ -51,13 +53,13 @@ type CPUModel struct {
 	stall     stall.Detector
 	lastTimes CPUTimes
 	lastWork  Work
-	// measuredShare is the share of the cores that the recent work would have taken at full
-	// batching, and nominalShare is the same at nominal costs.
-	measuredShare, nominalShare float64
+	// The recent work took spentShare of the cores. It would have taken measuredShare at full
+	// batching, and nominalShare also at nominal costs.
+	spentShare, measuredShare, nominalShare float64
 	// fullDemand is the nominal share at which the node was last full. Costs vary from second
 	// to second, and a node that admitted in each cheap second would be overloaded in the others.
-	fullDemand float64
-	fullAt     time.Duration
+	fullDemand        float64
+	fullAt, hadRoomAt time.Duration
 }
 
 // NewCPUModel returns a model with nominal costs. start is the reading before any work.
@@ -83,9 +85,7 @@ func getNominalSeconds(writeCount, readCount, byteCount float64) float64 {
 	return writeCount*writeCost + readCount*readCost + byteCount*byteCost
 }
 
-// Update compares the time spent since the last call with the work done for the
-// sessions. It assumes that batching saves only the system calls, because the kernel's work
-// for packets and acknowledgements follows the bytes.
+// Update compares the time spent since the last call with the work done for the sessions.
 func (m *CPUModel) Update(times CPUTimes, work Work, sessionCount, byteRate int64) {
 	lastTimes, last := m.lastTimes, m.lastWork
 	m.lastTimes, m.lastWork = times, work
@@ -93,20 +93,25 @@ func (m *CPUModel) Update(times CPUTimes, work Work, sessionCount, byteRate int6
 	if m.stall.Observe(times.ReadAt, lastTimes.ReadAt+CPUSampleInterval); m.stall.ExtendDeadline(lastTimes.ReadAt) > lastTimes.ReadAt {
 		return
 	}
-	available := (times.ReadAt - lastTimes.ReadAt).Seconds() * m.coreCount
-	spent := min(max(times.GetSpentSince(lastTimes), work.BusyTime-last.BusyTime).Seconds(), available)
+	elapsed, busyTime := (times.ReadAt - lastTimes.ReadAt).Seconds(), work.BusyTime-last.BusyTime
+	available := elapsed * m.coreCount
+	spent := min(max(times.GetSpentSince(lastTimes), busyTime).Seconds(), available)
 	writeCount := float64(work.WriteCount - last.WriteCount)
-	batchedCount := min(writeCount, float64(sessionCount)*fullLoadWriteRate*available/m.coreCount)
+	batchedCount := min(writeCount, float64(sessionCount)*fullLoadWriteRate*elapsed)
 	nominal := getNominalSeconds(batchedCount, float64(work.ReadCount-last.ReadCount), float64(work.ByteCount-last.ByteCount))
-	avoidable := (writeCount-batchedCount)*writeCost + float64(work.HandshakeCount-last.HandshakeCount)*handshakeCost
-	if total := nominal + avoidable; spent < total {
-		avoidable *= spent / total // the machine is faster than the nominal one
-	}
-	m.measuredShare += cpuSampleWeight * (GetRatio(spent-avoidable, available) - m.measuredShare)
+	// The sessions' own time shows the machine's speed, and shrinks with batching. The rest,
+	// such as the kernel's work for acknowledgements, does not. Only its handshakes will end.
+	sessionSeconds := min(busyTime.Seconds(), spent)
+	slowdown := GetRatio(sessionSeconds, nominal+(writeCount-batchedCount)*writeCost)
+	otherSeconds := max(spent-sessionSeconds-slowdown*handshakeCost*float64(work.HandshakeCount-last.HandshakeCount), 0)
+	m.spentShare += cpuSampleWeight * (GetRatio(spent, available) - m.spentShare)
+	m.measuredShare += cpuSampleWeight * (GetRatio(slowdown*nominal+otherSeconds, available) - m.measuredShare)
 	m.nominalShare += cpuSampleWeight * (GetRatio(nominal, available) - m.nominalShare)
-	unexplainedShare := (m.measuredShare - m.nominalShare) * min(m.measuredShare/trustedShare, 1)
+	unexplainedShare := (m.measuredShare - m.nominalShare) * min(m.spentShare/trustedShare, 1)
 	m.costFactor.store(1 + unexplainedShare/max(m.nominalShare, minNominalShare))
-	if demand := m.getDemand(sessionCount, byteRate); demand*m.costFactor.load() >= 1 {
+	if demand := m.getDemand(sessionCount, byteRate); demand*m.costFactor.load() < 1 {
+		m.hadRoomAt = times.ReadAt
+	} else if times.ReadAt-m.hadRoomAt >= joinSettleTime {
 		m.fullDemand, m.fullAt = demand, times.ReadAt
 	}
 	m.demandLimit.store(relaxLimit(m.fullDemand, times.ReadAt-m.fullAt))
