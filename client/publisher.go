@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/session/publication"
 	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
@@ -39,10 +41,13 @@ type PublishOptions struct {
 	// OnSaved reports each frame that two archive nodes hold, once and in order.
 	OnSaved func(saved protocol.Saved)
 	// OnGap reports sequences, inclusive, that will never be acknowledged because
-	// the archive was unavailable for longer than the resend buffer lasts.
+	// the archive or the uplink was unavailable for longer than the resend buffer lasts.
 	OnGap func(first, last uint32)
 	// OnSaveError reports why saving has stopped, and "" when it continues.
 	OnSaveError func(reason string)
+	// OnConnectionError reports why no frame has reached an origin for 2 s, and "" when
+	// frames arrive again. The publisher keeps its frames and reconnects meanwhile.
+	OnConnectionError func(reason string)
 }
 
 // EncodedFrame is an encoder's output for one picture.
@@ -73,13 +78,16 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}
-	p := &Publisher{handler: &publisherHandler{options: options, refresher: newRefresher(), activated: make(chan struct{}, 1)}}
+	p := &Publisher{handler: &publisherHandler{
+		options: options, refresher: newRefresher(), activated: make(chan struct{}, 1), lookups: make(chan struct{}, 1),
+	}}
 	token, err := c.requestGrant(ctx, match, &p.grant)
 	if err != nil {
 		return nil, err
 	}
 	p.lifetime, p.handler.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	p.driver = transport.NewDriver(c.options.TLS)
+	p.driver.DiscardsOnClose = true
 	p.session = publication.New(publication.Config{Grant: p.grant, Stream: options.Config, Token: token, Seed: rand.Uint64()}, p.driver, p.handler)
 	p.driver.Start(p.session)
 	context.AfterFunc(p.lifetime, p.driver.Stop)
@@ -90,6 +98,7 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 		}
 		return fresh
 	})
+	go p.serveLookups(c)
 
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -112,6 +121,21 @@ func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol
 		return err
 	})
 	return token, err
+}
+
+// serveLookups answers the session's requests for its origins' addresses. The session repeats one that fails.
+func (p *Publisher) serveLookups(c *Client) {
+	for {
+		select {
+		case <-p.lifetime.Done():
+			return
+		case <-p.handler.lookups:
+		}
+		var list protocol.OriginList
+		if err := c.Call(p.lifetime, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins", p.grant.Match, &list); err == nil {
+			p.driver.Do(func(time.Duration) { p.session.SetOrigins(list.Origins) })
+		}
+	}
 }
 
 // Grant returns the epoch, timestamp base and origins that the publisher holds.
@@ -165,19 +189,14 @@ func (p *Publisher) abort(summary string, cause error) error {
 
 // publisherHandler passes the session's output to the caller's callbacks.
 type publisherHandler struct {
-	options   PublishOptions
-	refresher refresher
-	activated chan struct{}
-	saveError string
-	stop      context.CancelCauseFunc
+	options            PublishOptions
+	refresher          refresher
+	activated, lookups chan struct{}
+	saveError          string
+	stop               context.CancelCauseFunc
 }
 
-func (h *publisherHandler) HandleActivate(protocol.Endpoint) {
-	select {
-	case h.activated <- struct{}{}:
-	default:
-	}
-}
+func (h *publisherHandler) HandleActivate(protocol.Endpoint) { wait.Notify(h.activated) }
 
 func (h *publisherHandler) HandleKeyframeRequest() {
 	if h.options.OnKeyframeRequest != nil {
@@ -209,6 +228,14 @@ func (h *publisherHandler) HandleSaveError(reason string) {
 		h.options.OnSaveError(reason)
 	}
 }
+
+func (h *publisherHandler) HandleConnectionError(reason string) {
+	if h.options.OnConnectionError != nil {
+		h.options.OnConnectionError(reason)
+	}
+}
+
+func (h *publisherHandler) RequestOrigins() { wait.Notify(h.lookups) }
 
 func (h *publisherHandler) RequestToken() { h.refresher.trigger() }
 

@@ -37,6 +37,11 @@ type Grant struct {
 	Signed string `json:"signed"`
 }
 
+// OriginList answers GET /v1/matches/{match}/origins with the current addresses of the match's origins.
+type OriginList struct {
+	Origins []Endpoint `json:"origins"`
+}
+
 // MatchState is a match's position in its life cycle.
 type MatchState string
 

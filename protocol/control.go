@@ -87,6 +87,10 @@ const (
 	MaxBitrateKbps = 50_000
 	// MaxFrameRate is the highest sustained frame rate of a match, per second.
 	MaxFrameRate = 240
+	// MaxResendBytes bounds a publisher's resend buffer, and so the burst that an origin allows.
+	MaxResendBytes = 64 << 20
+	// MaxResendFrameCount is the same bound in frames.
+	MaxResendFrameCount = 30 * MaxFrameRate
 
 	maxDimension              = 16384
 	maxKeyframeIntervalMillis = 3_600_000
@@ -190,6 +194,8 @@ type Publish struct {
 	// Starting is true until the publisher has activated an origin. A full origin refuses
 	// a match that is starting before one that is running.
 	Starting bool `json:"starting,omitempty"`
+	// Backfill asks for Receipt messages. If they come, live frames may skip sequences.
+	Backfill bool `json:"backfill,omitempty"`
 }
 
 // Activate makes this connection the one that carries frames.
@@ -213,10 +219,10 @@ type Bitrate struct {
 type OriginStatus struct {
 	// HasRoots is true if the origin hears from at least one relay.
 	HasRoots bool `json:"has_roots,omitempty"`
-	// RootsStarved is true if there are such relays and every one of them is
-	// starved. RootsNewest is then the newest frame that any has.
-	RootsStarved bool    `json:"roots_starved,omitempty"`
-	RootsNewest  FrameID `json:"roots_newest,omitzero"`
+	// RootsIdle is true if there are such relays and none of them receives frames.
+	// RootsNewest is then the newest frame that any has.
+	RootsIdle   bool    `json:"roots_starved,omitempty"`
+	RootsNewest FrameID `json:"roots_newest,omitzero"`
 	// SaveError says why this origin cannot save frames now, or is empty.
 	SaveError string `json:"save_error,omitempty"`
 }

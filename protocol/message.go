@@ -12,8 +12,8 @@ import (
 //
 //	subscriber -> server:  Subscribe, then Ack, Ping, Pause, Resume, KeyframeRequest, Report (relays only)
 //	server -> subscriber:  Accept, then StreamConfig, Chunk, Heartbeat, Pong, Delivery, End
-//	publisher -> origin:   Publish, then Activate, Pause, Chunk, Heartbeat, Ping, End
-//	origin -> publisher:   Accept, then Heartbeat, Pong, Saved, KeyframeRequest, Bitrate, OriginStatus, End
+//	publisher -> origin:   Publish, then Activate, Pause, Chunk, Backfill, Discard, Heartbeat, Ping, End
+//	origin -> publisher:   Accept, then Heartbeat, Pong, Receipt, Saved, KeyframeRequest, Bitrate, OriginStatus, End
 //
 // A server may send Error at any time, and then closes the connection.
 
@@ -37,6 +37,8 @@ const (
 	TypePong
 	TypeSaved
 	TypeKeyframeRequest
+	TypeBackfill
+	TypeReceipt
 )
 
 // Message types with a JSON body.
@@ -54,6 +56,7 @@ const (
 	TypeActivate
 	TypeBitrate
 	TypeOriginStatus
+	TypeDiscard
 )
 
 // Message is a pointer to one of this package's message structs.
@@ -81,6 +84,9 @@ func (*Publish) messageType() MessageType         { return TypePublish }
 func (*Activate) messageType() MessageType        { return TypeActivate }
 func (*Bitrate) messageType() MessageType         { return TypeBitrate }
 func (*OriginStatus) messageType() MessageType    { return TypeOriginStatus }
+func (*Backfill) messageType() MessageType        { return TypeBackfill }
+func (*Receipt) messageType() MessageType         { return TypeReceipt }
+func (*Discard) messageType() MessageType         { return TypeDiscard }
 func (u *Unknown) messageType() MessageType       { return u.Type }
 
 // Unknown is a message of a type that this version does not define. Clients
@@ -104,6 +110,7 @@ func init() {
 		register[Subscribe], register[Accept], register[StreamConfig], register[Delivery], register[Pause],
 		register[Resume], register[Report], register[End], register[Error], register[Publish],
 		register[Activate], register[Bitrate], register[OriginStatus], register[Ack], register[Chunk],
+		register[Backfill], register[Receipt], register[Discard],
 	} {
 		registerType()
 	}

@@ -21,6 +21,9 @@ func listSampleMessages() []Message {
 	id := FrameID{Epoch: 3, Sequence: 41}
 	return []Message{
 		&Chunk{FrameHeader: newTestFrame(1).FrameHeader, FrameSize: 9, Offset: 6, Data: []byte{1, 2, 3}},
+		&Backfill{Chunk{FrameHeader: newTestFrame(1).FrameHeader, FrameSize: 9, Data: []byte{1}}},
+		&Receipt{ByteCount: 1 << 40, ActivationCount: 3, DeliveredThrough: 9, MissingFirst: 2, MissingLast: 5},
+		&Discard{Through: 4},
 		&Ack{ByteCount: 1 << 40, ReceiveTime: time.Hour, Delay: time.Millisecond},
 		&Heartbeat{State: StateStarved, Newest: id},
 		&Ping{ClientTime: -time.Second},
@@ -43,7 +46,7 @@ func listSampleMessages() []Message {
 		&ReplayInfo{},
 		&ReplayGap{},
 		&ReplayEnd{},
-		&OriginStatus{HasRoots: true, RootsStarved: true, RootsNewest: id},
+		&OriginStatus{HasRoots: true, RootsIdle: true, RootsNewest: id},
 	}
 }
 
@@ -60,7 +63,7 @@ func TestEveryMessageTypeRoundTrips(t *testing.T) {
 }
 
 func TestParseRefusesWrongLengths(t *testing.T) {
-	for _, message := range listSampleMessages()[1:] {
+	for _, message := range listSampleMessages()[2:] {
 		encoded := Append(nil, message)
 		for _, damaged := range [][]byte{encoded[:len(encoded)-1], append(encoded, 1)} {
 			if _, err := Parse(damaged); err == nil {

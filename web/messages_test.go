@@ -30,6 +30,8 @@ var binaryVectors = map[string]protocol.Message{
 	"Heartbeat":       &protocol.Heartbeat{State: protocol.StateDraining, Newest: vectorFrameID},
 	"Ping":            &protocol.Ping{ClientTime: -protocol.MaxTime},
 	"Pong":            &protocol.Pong{ClientTime: 3 * time.Microsecond, ServerTime: 4 * time.Microsecond, Newest: vectorFrameID},
+	"Backfill":        &protocol.Backfill{Chunk: protocol.Chunk{FrameHeader: protocol.FrameHeader{FrameID: vectorFrameID}, FrameSize: 1, Data: []byte{7}}},
+	"Receipt":         &protocol.Receipt{ByteCount: 5_000_000_000, ActivationCount: 3, DeliveredThrough: 1, MissingFirst: 2, MissingLast: 1<<32 - 1},
 	"Saved":           &protocol.Saved{Epoch: 1, First: 2, Last: 3},
 	"KeyframeRequest": &protocol.KeyframeRequest{After: vectorFrameID},
 }

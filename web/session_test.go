@@ -121,6 +121,10 @@ func (p *pair) runCommand(command string, arguments []string) {
 		}[arguments[1]]
 		testenv.RequireNoError(p.T, json.Unmarshal([]byte(arguments[2]), message))
 		p.FindOpen(arguments[0]).Send(message)
+	case "acknowledge": // NODE JSON, as a Receipt for every byte
+		var receipt protocol.Receipt
+		testenv.RequireNoError(p.T, json.Unmarshal([]byte(arguments[1]), &receipt))
+		p.FindOpen(arguments[0]).SendReceipt(receipt)
 	case "request-keyframe":
 		p.callBoth("requestKeyframe", 0, nil, p.viewer.RequestKeyframe)
 	case "write": // KIND, after 1 ms
@@ -235,6 +239,9 @@ func (p *pair) runRandomStep(random *rand.Rand) {
 		}
 	case choice < 5:
 		connection.State, connection.Silent = state, choice == 1
+	case p.publisher != nil && choice < 10:
+		drawSequence := func() uint32 { return p.cursor.Sequence - random.Uint32N(min(p.cursor.Sequence, 20)+1) }
+		connection.SendReceipt(protocol.Receipt{DeliveredThrough: drawSequence(), MissingFirst: drawSequence(), MissingLast: drawSequence()})
 	case !connection.Silent:
 		connection.Send(p.drawMessage(random))
 	}
@@ -258,7 +265,7 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 		messages = append(messages, &protocol.KeyframeRequest{After: recent}, &protocol.Bitrate{TargetKbps: 1000 + 500*random.IntN(3)},
 			&protocol.Saved{Epoch: 1, First: recent.Sequence, Last: recent.Sequence + random.Uint32N(4)},
 			&protocol.OriginStatus{
-				HasRoots: random.IntN(2) == 0, RootsStarved: random.IntN(3) == 0, RootsNewest: recent,
+				HasRoots: random.IntN(2) == 0, RootsIdle: random.IntN(3) == 0, RootsNewest: recent,
 				SaveError: []string{"", "disk full"}[random.IntN(2)],
 			})
 	}

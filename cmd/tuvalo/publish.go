@@ -104,6 +104,13 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 			printWarning("frames are live but not being saved: " + reason)
 		}
 	}
+	options.OnConnectionError = func(reason string) {
+		if reason == "" {
+			fmt.Fprintln(os.Stderr, "frames reach an origin again")
+		} else {
+			printWarning("no frame reaches an origin; reconnecting: " + reason)
+		}
+	}
 	publisher, err := clusterClient.Publish(ctx, c.Match, options)
 	if err != nil {
 		return err

@@ -53,6 +53,10 @@ func (s *server) newPublicHandler() http.Handler {
 		return s.issueTicket(request.Context(), match, getVerifiedToken(request))
 	}, auth.ScopeWatch)
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
+	handle("GET /v1/matches/{match}/origins", func(request *http.Request, match string) (any, error) {
+		record, err := s.findMatch(request.Context(), match)
+		return protocol.OriginList{Origins: s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath)}, err
+	}, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
 		return s.findCurrentMatch(request.Context(), match)
 	}, auth.ScopeAdmin)

@@ -12,7 +12,6 @@ import (
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/origin/ingest"
-	"tuvalo.example/spectator/internal/session/publication"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -24,11 +23,11 @@ const (
 
 	// Each rate limit allows a burst of one whole resend buffer.
 	maxBytesPerSecond = protocol.MaxBitrateKbps * 1000 / 8
-	maxByteBurst      = publication.MaxBufferedBytes + maxBytesPerSecond
+	maxByteBurst      = protocol.MaxResendBytes + maxBytesPerSecond
 	// A frame counts as one message, however many chunks it has.
 	maxControlRate       = 30
 	maxMessagesPerSecond = protocol.MaxFrameRate + maxControlRate
-	maxMessageBurst      = maxMessagesPerSecond * int(publication.MaxBufferedDuration/time.Second)
+	maxMessageBurst      = maxMessagesPerSecond * protocol.MaxResendFrameCount / protocol.MaxFrameRate
 	// minChunkCost is the least that a chunk counts toward the byte rate.
 	minChunkCost = 512
 )
@@ -78,16 +77,21 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 		go peer.verifyEpoch(ctx)
 	}
 
-	limiter := newEncoderLimiter()
+	// A frame that the origin had no room to save comes twice, so backfill has its own limits.
+	liveLimiter, backfillLimiter := newEncoderLimiter(), newEncoderLimiter()
 	return o.encoderLoop.Serve(peer.socket, idleTimeout, func(data []byte) error {
 		message, err := protocol.Parse(data)
 		if err != nil {
 			return err
 		}
-		if err := limiter.chargeMessage(message); err != nil {
+		limiter, charged := liveLimiter, message
+		if backfill, ok := message.(*protocol.Backfill); ok {
+			limiter, charged = backfillLimiter, &backfill.Chunk
+		}
+		if err := limiter.chargeMessage(charged); err != nil {
 			return err
 		}
-		if chunk, ok := message.(*protocol.Chunk); ok {
+		if chunk, ok := charged.(*protocol.Chunk); ok {
 			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
 		}
 		m.withState(func(now time.Duration, state *ingest.Match) {
@@ -123,7 +127,7 @@ func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
 		return nil, err
 	}
 	publish.Config.Epoch = peer.assignment.Epoch
-	peer.config = publish.Config
+	peer.config, peer.usesBackfill = publish.Config, publish.Backfill
 	return publish, publish.Config.Validate()
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -25,13 +26,14 @@ var (
 
 // encoderPeer implements ingest.Peer on a WebSocket and the replicator.
 type encoderPeer struct {
-	origin     *origin
-	socket     *wsconn.Conn
-	match      *match
-	assignment cluster.Assignment // its archive nodes are guarded by the match's mutex
-	config     protocol.StreamConfig
-	output     encoderOutput
-	hasMoved   atomic.Bool // an archive node has left the replica set since the last check
+	origin       *origin
+	socket       *wsconn.Conn
+	match        *match
+	assignment   cluster.Assignment // its archive nodes are guarded by the match's mutex
+	config       protocol.StreamConfig
+	output       encoderOutput
+	usesBackfill bool
+	hasMoved     atomic.Bool // an archive node has left the replica set since the last check
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer       *replicator.Writer
@@ -114,8 +116,25 @@ func (p *encoderPeer) StartSaving(savedThrough uint32) {
 }
 
 func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
-	if p.writer != nil {
+	switch {
+	case p.writer == nil:
+	case p.usesBackfill:
+		p.writer.Insert(frame)
+	default:
 		p.writer.Append(frame)
+	}
+}
+
+func (p *encoderPeer) FindMissing() (missing record.Range, hasRoom bool) {
+	if p.writer == nil {
+		return record.Range{}, false
+	}
+	return p.writer.FindMissing()
+}
+
+func (p *encoderPeer) AbandonFrames(through uint32) {
+	if p.writer != nil {
+		p.writer.Abandon(through)
 	}
 }
 

@@ -19,7 +19,6 @@ import { Publication } from './lib/publication.js';
 const GRANT_RETRY_DURATION = 5 * SECOND;
 const GRANT_RETRY_INTERVAL = 250 * MILLISECOND;
 const CONNECT_TIMEOUT_MS = 10_000;
-/** The time for which the resend buffer keeps an unsaved frame. */
 const FINISH_TIMEOUT_MS = 30_000;
 /** With more video than this waiting for the uplink, pictures are skipped before they are encoded. */
 const MAX_UNSENT_MS = 250;
@@ -87,7 +86,7 @@ export class CanvasPublisher extends EventTarget {
    */
   captureFrame() {
     if (this.#state !== 'publishing' || !this.#encoder || this.#canvas.width * this.#canvas.height === 0) return false;
-    const unsentMs = this.#driver.getUnsentSize(this.#publication?.activeID ?? 0) * 8 / this.statistics.targetKbps;
+    const unsentMs = (this.#publication?.backlogSize ?? 0) * 8 / this.statistics.targetKbps;
     return unsentMs <= MAX_UNSENT_MS && this.#encoder.captureFrame(readClock(), this.#canvas);
   }
 
@@ -107,9 +106,19 @@ export class CanvasPublisher extends EventTarget {
     this.#stop(new TuvaloError('closed', 'the publisher was closed by the caller'));
   }
 
+  #createCoordinatorClient() {
+    return new CoordinatorClient(this.#options.coordinators ?? [new URL(import.meta.url).origin]);
+  }
+
+  async #refreshOrigins() {
+    const path = `${getMatchPath(this.#options.match)}/origins`;
+    const { origins } = await this.#createCoordinatorClient().fetchJSON('GET', path, this.#tokens.token);
+    this.#publication?.setOrigins(origins);
+  }
+
   /** Every attempt has the same request ID, so a retry after a lost response yields the same grant. @returns {Promise<Grant>} */
   async #requestGrant() {
-    const coordinators = new CoordinatorClient(this.#options.coordinators ?? [new URL(import.meta.url).origin]);
+    const coordinators = this.#createCoordinatorClient();
     const path = `${getMatchPath(this.#options.match)}/publish?request_id=${crypto.randomUUID()}`;
     for (const deadline = readClock() + GRANT_RETRY_DURATION; ; await sleep(GRANT_RETRY_INTERVAL)) {
       try {
@@ -125,6 +134,7 @@ export class CanvasPublisher extends EventTarget {
     const publication = new Publication(grant, streamConfig, this.#driver, {
       getToken: () => this.#tokens.token,
       requestToken: () => this.#tokens.refresh().catch(() => {}),
+      requestOrigins: () => this.#refreshOrigins().catch(() => {}), // the publication asks again
       handleEvent: (type, detail) => this.#handleEvent(type, detail),
       handleFinish: (error) => this.#stop(error),
     });

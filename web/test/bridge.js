@@ -31,7 +31,8 @@ const handler = {
     markConsumed(now);
   },
   handleControl: ({ type, epoch }) => type === 'StreamConfig' && recordEffect('config', epoch),
-  handleEvent: (type, detail) => recordEffect(type, ...Object.values(detail)),
+  handleEvent: (type, detail) => recordEffect(type, ...(type === 'connectionerror' ? [detail.reason !== ''] : Object.values(detail))),
+  requestOrigins: () => recordEffect('request origins'),
   requestTicket: () => recordEffect('request ticket'),
   requestToken: () => recordEffect('request token'),
   handleFinish: (error) => recordEffect('finish', error?.code ?? 'ok'),

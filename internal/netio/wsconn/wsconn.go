@@ -116,6 +116,13 @@ func (c *Conn) SendBytes(message []byte) { c.sendFrame(ws.OpBinary, message) }
 // Close writes the queued messages in the background and then closes the socket. It is idempotent.
 func (c *Conn) Close() { c.sendFrame(ws.OpClose, ws.NewCloseFrameBody(ws.StatusNormalClosure, "")) }
 
+// Reset closes a dialed connection at once, and discards what it has not sent.
+func (c *Conn) Reset() {
+	_ = c.socket.Conn.(*net.TCPConn).SetLinger(0) // fails only if the socket is closed
+	c.Close()
+	_ = c.socket.Conn.Close() // ends a flush in the background
+}
+
 func (c *Conn) sendFrame(opCode ws.OpCode, payload []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

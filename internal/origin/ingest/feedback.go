@@ -90,12 +90,14 @@ func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.
 	}
 	if status != encoder.sentStatus {
 		encoder.sentStatus = status
+		m.sendReceipt(now, encoder, 0) // the status may cause a move
 		encoder.peer.Send(new(status))
 	}
 	interval := protocol.StandbyHeartbeatInterval
 	if encoder.active {
 		interval = protocol.HeartbeatInterval
 	}
+	m.sendReceipt(now, encoder, interval-TickInterval/2)
 	if state := m.getOriginState(archiveError); state != encoder.sentState || now+TickInterval/2 >= encoder.peer.LastSendTime()+interval {
 		encoder.sentState = state
 		encoder.peer.Send(&protocol.Heartbeat{State: state, Newest: m.newest})

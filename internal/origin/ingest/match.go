@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/stream/feedback"
 	"tuvalo.example/spectator/protocol"
@@ -36,29 +37,14 @@ type Peer interface {
 	StartSaving(savedThrough uint32)
 	// SaveFrame takes ownership of frame, and later sends Saved.
 	SaveFrame(frame *protocol.Frame)
+	// FindMissing returns the first range of sequences that SaveFrame has not taken, or zero if
+	// nothing is saved. hasRoom says whether it would take them now.
+	FindMissing() (missing record.Range, hasRoom bool)
+	// AbandonFrames makes a gap of the missing frames up to the sequence through.
+	AbandonFrames(through uint32)
 	// FinishMatch makes the end durable, ends the stream and echoes end.
 	FinishMatch(end protocol.End)
 	StopSaving()
-}
-
-// Encoder is one accepted encoder connection.
-type Encoder struct {
-	peer       Peer
-	assignment cluster.Assignment
-	config     protocol.StreamConfig
-
-	active       bool
-	activatedAt  time.Duration
-	ending       bool
-	savedThrough uint32
-	assembler    protocol.Assembler
-	// cursor follows the frames since Activate, which may start mid-GOP.
-	cursor  protocol.Cursor
-	bitrate *feedback.BitrateController
-
-	heardAt    time.Duration
-	sentState  protocol.SourceState
-	sentStatus protocol.OriginStatus
 }
 
 // Match is the state of one match on one origin. Calls must not overlap.
@@ -72,6 +58,7 @@ type Match struct {
 	draining       bool
 
 	newest        protocol.FrameID // received, or announced by the encoder
+	appended      protocol.FrameID // the newest frame of the stream
 	advancedAt    time.Duration    // when newest last changed
 	lastTimestamp time.Duration
 	streamState   protocol.SourceState
@@ -106,10 +93,13 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 		return nil, m.newReplacedError()
 	}
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
-	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, heardAt: now}
+	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, heardAt: now}
 	encoder.sentState = m.getOriginState(peer.CheckArchive())
 	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
 	m.stream.SetConfig(publish.Config)
+	if encoder.usesBackfill {
+		peer.Send(new(m.newReceipt(now, encoder)))
+	}
 	peer.Send(&protocol.Accept{
 		Node: m.nodeID, State: encoder.sentState, ClientTime: publish.ClientTime, ServerTime: protocol.ToMicroseconds(now),
 	})
@@ -144,7 +134,14 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 	encoder.heardAt = now
 	switch message := message.(type) {
 	case *protocol.Chunk:
+		defer m.sendReceipt(now, encoder, receiptInterval)
 		return m.receiveChunk(now, encoder, message)
+	case *protocol.Backfill:
+		defer m.sendReceipt(now, encoder, 0) // receipts pace the backfill
+		return m.receiveBackfill(encoder, &message.Chunk)
+	case *protocol.Discard:
+		encoder.peer.AbandonFrames(message.Through)
+		encoder.finishIfComplete()
 	case *protocol.Heartbeat:
 		if message.Newest.Epoch == m.epoch && message.Newest.Sequence > 0 && m.advance(now, message.Newest) {
 			m.stream.AnnounceNewest(message.Newest)
@@ -179,25 +176,26 @@ func (m *Match) receiveChunk(now time.Duration, encoder *Encoder, chunk *protoco
 	if !encoder.active || encoder.ending {
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d was sent before Activate or after End", chunk.Sequence)
 	}
-	frame, complete, err := encoder.assembler.Add(chunk)
+	frame, complete, err := encoder.assembleFrame(&encoder.live, chunk)
 	if !complete {
 		return err
 	}
-	if err := encoder.validateFrame(&frame.FrameHeader); err != nil {
-		return err
-	}
-	encoder.cursor.Advance(&frame.FrameHeader)
 	frame.CaptureTime = min(frame.CaptureTime, now)
-	m.lastTimestamp = max(m.lastTimestamp, frame.Timestamp)
 	if m.stream.Append(&frame) {
+		m.appended = frame.FrameID
 		m.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 		m.checkReferenceAge(now, &frame.FrameHeader)
 	}
 	m.advance(now, frame.FrameID)
+	m.saveFrame(encoder, &frame)
+	return nil
+}
+
+func (m *Match) saveFrame(encoder *Encoder, frame *protocol.Frame) {
+	m.lastTimestamp = max(m.lastTimestamp, frame.Timestamp)
 	if frame.Sequence > encoder.savedThrough {
 		encoder.peer.SaveFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: bytes.Clone(frame.Payload)})
 	}
-	return nil
 }
 
 // advance records id if it is the newest so far.
@@ -215,60 +213,4 @@ func (m *Match) setStreamState(state protocol.SourceState) {
 		m.streamState = state
 		m.stream.SetState(state)
 	}
-}
-
-func (e *Encoder) activate(now time.Duration, message *protocol.Activate) {
-	e.deactivate()
-	e.active, e.activatedAt, e.savedThrough = true, now, message.SavedThrough
-	if configured := e.config.BitrateKbps; configured > 0 {
-		current := message.TargetKbps
-		if current <= 0 || current > configured {
-			current = configured
-		}
-		e.bitrate = feedback.NewBitrateController(configured, current)
-	}
-	e.peer.StartSaving(message.SavedThrough)
-}
-
-func (e *Encoder) deactivate() {
-	if e.active {
-		e.peer.StopSaving()
-	}
-	e.active, e.ending, e.bitrate = false, false, nil
-	e.cursor, e.assembler = protocol.Cursor{}, protocol.Assembler{}
-}
-
-func (e *Encoder) end(message *protocol.End) error {
-	last := message.Last
-	if !e.active || e.ending || last.Epoch != e.assignment.Epoch || e.cursor.Epoch != 0 && last != e.cursor.FrameID {
-		return protocol.Errorf(protocol.CodeBadRequest,
-			"End names epoch %d, sequence %d; it must name the last frame, once, on the active connection", last.Epoch, last.Sequence)
-	}
-	e.ending = true
-	e.peer.FinishMatch(*message)
-	return nil
-}
-
-// validateFrame checks header against the grant and the L1T2 structure.
-func (e *Encoder) validateFrame(header *protocol.FrameHeader) error {
-	switch {
-	case header.Epoch != e.assignment.Epoch:
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has epoch %d; the grant is for epoch %d",
-			header.Sequence, header.Epoch, e.assignment.Epoch)
-	case header.Timestamp < e.assignment.TimestampBase.Duration():
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, below the grant's base %v",
-			header.Sequence, header.Timestamp, e.assignment.TimestampBase.Duration())
-	case e.cursor.Epoch == 0:
-		return nil
-	case header.Sequence != e.cursor.Sequence+1:
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d follows frame %d; sequences must be consecutive",
-			header.Sequence, e.cursor.Sequence)
-	case !e.cursor.Precedes(header):
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, which is not after the previous %v",
-			header.Sequence, header.Timestamp, e.cursor.Timestamp.Duration())
-	case !e.cursor.CanDecode(header):
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d; the latest base frame is %d",
-			header.Sequence, header.Reference, e.cursor.BaseSequence)
-	}
-	return nil
 }

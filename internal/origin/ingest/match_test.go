@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -17,20 +18,24 @@ type recorder struct {
 	appended, saved    []uint32
 	sent               []protocol.Message
 	refusal, voteError error
+	missing            record.Range
+	isFinished         bool
 }
 
-func (*recorder) SetConfig(protocol.StreamConfig)   {}
-func (*recorder) SetState(protocol.SourceState)     {}
-func (*recorder) AnnounceNewest(protocol.FrameID)   {}
-func (*recorder) LastSendTime() time.Duration       { return 0 }
-func (*recorder) CheckArchive() error               { return nil }
-func (*recorder) StartSaving(uint32)                {}
-func (*recorder) StopSaving()                       {}
-func (*recorder) FinishMatch(protocol.End)          {}
-func (r *recorder) CheckVotes() error               { return r.voteError }
-func (r *recorder) Send(message protocol.Message)   { r.sent = append(r.sent, message) }
-func (r *recorder) Refuse(err error)                { r.refusal = err }
-func (r *recorder) SaveFrame(frame *protocol.Frame) { r.saved = append(r.saved, frame.Sequence) }
+func (*recorder) SetConfig(protocol.StreamConfig)     {}
+func (*recorder) SetState(protocol.SourceState)       {}
+func (*recorder) AnnounceNewest(protocol.FrameID)     {}
+func (*recorder) LastSendTime() time.Duration         { return 0 }
+func (*recorder) CheckArchive() error                 { return nil }
+func (*recorder) StartSaving(uint32)                  {}
+func (*recorder) StopSaving()                         {}
+func (r *recorder) FinishMatch(protocol.End)          { r.isFinished = true }
+func (r *recorder) AbandonFrames(through uint32)      { r.missing.First = through + 1 }
+func (r *recorder) FindMissing() (record.Range, bool) { return r.missing, true }
+func (r *recorder) CheckVotes() error                 { return r.voteError }
+func (r *recorder) Send(message protocol.Message)     { r.sent = append(r.sent, message) }
+func (r *recorder) Refuse(err error)                  { r.refusal = err }
+func (r *recorder) SaveFrame(frame *protocol.Frame)   { r.saved = append(r.saved, frame.Sequence) }
 
 func (r *recorder) Append(frame *protocol.Frame) bool {
 	r.appended = append(r.appended, frame.Sequence)
@@ -126,7 +131,7 @@ func TestRootsAreStarvedOnlyIfEveryRootHeardIs(t *testing.T) {
 	match, _, _ := activateMidGOP(t)
 	match.HandleReport(0, 1, &protocol.Report{})
 	match.HandleReport(time.Millisecond, 2, &protocol.Report{Starved: true})
-	if match.roots.summarizeReports(time.Millisecond).RootsStarved || !match.roots.summarizeReports(rootReportTimeout).RootsStarved {
+	if match.roots.summarizeReports(time.Millisecond).RootsIdle || !match.roots.summarizeReports(rootReportTimeout).RootsIdle {
 		t.Error("expected the healthy root to count until its report expires")
 	}
 }

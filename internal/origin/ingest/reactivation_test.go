@@ -53,7 +53,7 @@ func TestDelayedReportDoesNotCountAsStarvation(t *testing.T) {
 		now      time.Duration
 		expected bool
 	}{{0, true}, {3000 * time.Millisecond, false}, {3010 * time.Millisecond, false}, {3500 * time.Millisecond, true}} {
-		if match.HandleReport(step.now, 1, &protocol.Report{Starved: true}); encoder.sentStatus.RootsStarved != step.expected {
+		if match.HandleReport(step.now, 1, &protocol.Report{Starved: true}); encoder.sentStatus.RootsIdle != step.expected {
 			t.Errorf("status at %v is %+v", step.now, encoder.sentStatus)
 		}
 	}

@@ -20,7 +20,7 @@ type rootReport struct {
 	receivedAt   time.Duration
 	backlogUntil time.Duration
 	newest       protocol.FrameID
-	starved      bool
+	isIdle       bool
 }
 
 func (r rootReport) isHeard(now time.Duration) bool { return now < r.receivedAt+rootReportTimeout }
@@ -38,7 +38,7 @@ func (r rootReports) addReport(now time.Duration, subscriberID uint64, report *p
 	if isKnown && !root.isHeard(now) {
 		root.backlogUntil = now + backlogPeriod
 	}
-	root.receivedAt, root.newest, root.starved = now, report.Newest, report.Starved
+	root.receivedAt, root.newest, root.isIdle = now, report.Newest, report.Starved
 	r[subscriberID] = root
 }
 
@@ -64,19 +64,31 @@ func (r rootReports) isFrameMissing(id protocol.FrameID) bool {
 // summarizeReports also discards the reports that are older than rootRetention.
 func (r rootReports) summarizeReports(now time.Duration) protocol.OriginStatus {
 	var newest protocol.FrameID
-	hasRoots, allStarved := false, true
+	hasRoots, allIdle := false, true
 	for id, root := range r {
 		if now >= root.receivedAt+rootRetention {
 			delete(r, id)
 		} else if root.isHeard(now) {
-			hasRoots, allStarved = true, allStarved && root.starved
+			hasRoots, allIdle = true, allIdle && root.isIdle
 			if root.newest.Compare(newest) > 0 {
 				newest = root.newest
 			}
 		}
 	}
-	if !allStarved || !r.hasCurrentReport(now) {
+	if !allIdle || !r.hasCurrentReport(now) {
 		return protocol.OriginStatus{HasRoots: hasRoots}
 	}
-	return protocol.OriginStatus{HasRoots: true, RootsStarved: true, RootsNewest: newest}
+	return protocol.OriginStatus{HasRoots: true, RootsIdle: true, RootsNewest: newest}
+}
+
+// findOldestPosition returns the newest frame of the root that is furthest behind, or zero without
+// a recent report. A root that has just failed still counts, because its viewers resume elsewhere.
+func (r rootReports) findOldestPosition(now time.Duration) (oldest protocol.FrameID) {
+	isFirst := true
+	for _, root := range r {
+		if now < root.receivedAt+protocol.MaxFrameAge && (isFirst || root.newest.Compare(oldest) < 0) {
+			oldest, isFirst = root.newest, false
+		}
+	}
+	return oldest
 }

@@ -84,7 +84,7 @@ func (r *Replicator) registerMetrics() {
 		Name: "tuvalo_replicator_saved_frames_total", Help: "Frames synced by two archive nodes.",
 	})
 	r.droppedFrames = factory.NewCounter(prometheus.CounterOpts{
-		Name: "tuvalo_replicator_dropped_frames_total", Help: "Frames not saved because a buffer was full or a reference was missing.",
+		Name: "tuvalo_replicator_dropped_frames_total", Help: "Frames not taken because a buffer was full or a reference was missing. A publisher may backfill them.",
 	})
 	r.saveLatency = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_replicator_save_seconds", Help: "Time from a frame's arrival at the origin until it is saved.",

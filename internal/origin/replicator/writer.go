@@ -79,13 +79,12 @@ type Writer struct {
 	replicas   []*replica
 	done       chan struct{} // closed with the writer, after result is set
 
-	unsaved       []*entry
-	unsavedBytes  int64
-	lastSequence  uint32
-	needsKeyframe bool
-	isFinishing   bool
-	isClosed      bool
-	result        error
+	unsaved      []*entry // without a quorum, in order of arrival
+	unsavedBytes int64
+	ledger       *Ledger
+	isFinishing  bool
+	isClosed     bool
+	result       error
 }
 
 // Open returns a writer for the frames after savedThrough, which an earlier
@@ -94,7 +93,7 @@ func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamC
 	config.Epoch = assignment.Epoch
 	w := &Writer{
 		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
-		lastSequence: savedThrough, needsKeyframe: savedThrough == 0,
+		ledger: NewLedger(savedThrough),
 	}
 	w.SetArchives(assignment.ReplicaSet)
 	return w
@@ -130,31 +129,56 @@ func (w *Writer) detachReplicas() {
 	w.replicas = nil
 }
 
-// Append takes ownership of the payload of frame and never blocks. It ignores a
-// sequence that is not above all earlier ones. After a skipped sequence or a full
-// buffer, saving continues at a keyframe.
+// Append is Insert for a publisher that sends no backfill. After a skipped sequence or a
+// full buffer, saving continues at a keyframe.
 func (w *Writer) Append(frame *protocol.Frame) {
+	w.Abandon(frame.Sequence - 1)
+	w.Insert(frame)
+}
+
+// Insert takes ownership of the payload of frame and never blocks. It takes frames in any
+// order, and ignores duplicates. A frame for which there is no room remains missing.
+func (w *Writer) Insert(frame *protocol.Frame) {
 	added := newEntry(record.Record{Type: record.TypeFrame, Match: w.assignment.Key(), Frame: *frame})
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
-	if w.isClosed || w.isFinishing || frame.Sequence <= w.lastSequence {
-		return
-	}
-	lacksReference := frame.Kind != protocol.Keyframe && (w.needsKeyframe || frame.Sequence != w.lastSequence+1)
-	w.lastSequence = frame.Sequence
-	if w.needsKeyframe = lacksReference || !w.hasCapacity(added); w.needsKeyframe {
+	switch {
+	case w.isClosed || w.isFinishing || !w.ledger.IsMissing(frame.Sequence):
+	case w.hasCapacity(added.createdAt, added.getMemorySize()) && w.ledger.Add(&frame.FrameHeader):
+		w.addEntry(added)
+	default:
 		w.replicator.droppedFrames.Inc()
-		return
 	}
-	w.addEntry(added)
 }
 
-func (w *Writer) hasCapacity(added *entry) bool {
+// Abandon makes a gap of the missing frames up to the sequence through.
+func (w *Writer) Abandon(through uint32) {
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	if !w.isClosed {
+		w.ledger.Abandon(through)
+		w.reportSaved()
+	}
+}
+
+// FindMissing returns the first range of sequences that Insert has not taken. hasRoom is false
+// while the archive is behind, so that a backlog stays in the publisher's memory.
+func (w *Writer) FindMissing() (missing record.Range, hasRoom bool) {
+	w.replicator.mutex.Lock()
+	defer w.replicator.mutex.Unlock()
+	now := clock.Now()
+	return w.ledger.FindMissing(), !w.isStalled(now) && w.hasCapacity(now, protocol.MaxFrameSize)
+}
+
+func (w *Writer) isStalled(now time.Duration) bool {
+	return len(w.unsaved) > 0 && now-w.unsaved[0].createdAt > stallAge
+}
+
+func (w *Writer) hasCapacity(now time.Duration, size int64) bool {
 	budget := w.replicator.config.BudgetBytes
-	if len(w.unsaved) > 0 && added.createdAt-w.unsaved[0].createdAt > stallAge {
+	if w.isStalled(now) {
 		budget -= budget / reserveDivisor
 	}
-	size := added.getMemorySize()
 	return w.unsavedBytes+size <= maxWriterBytes && w.replicator.unsavedBytes+size <= budget
 }
 
@@ -266,26 +290,28 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 	}
 }
 
-// releaseSaved reports the longest prefix of the unsaved entries that has a quorum.
+// releaseSaved releases the longest prefix of the unsaved entries that has a quorum.
 func (w *Writer) releaseSaved(now time.Duration) {
-	var saved record.RangeSet
 	isEndSaved := false
 	for len(w.unsaved) > 0 && bits.OnesCount8(w.unsaved[0].votes) >= nodeapi.Quorum {
 		oldest := w.releaseOldest()
 		if isEndSaved = oldest.recordType == record.TypeEnd; !isEndSaved {
-			saved = saved.Add(record.Range{First: oldest.sequence, Last: oldest.sequence})
+			w.ledger.MarkDurable(oldest.sequence)
 			w.replicator.savedFrames.Inc()
 			w.replicator.saveLatency.Observe((now - oldest.createdAt).Seconds())
 		}
 	}
-	if w.hooks.OnSaved != nil {
-		for _, sequences := range saved {
+	if w.reportSaved(); isEndSaved {
+		w.closeWithResult(nil)
+	}
+}
+
+func (w *Writer) reportSaved() {
+	for _, sequences := range w.ledger.TakeSaved() {
+		if w.hooks.OnSaved != nil {
 			w.replicator.queueHook(func() {
 				w.hooks.OnSaved(protocol.Saved{Epoch: w.assignment.Epoch, First: sequences.First, Last: sequences.Last})
 			})
 		}
-	}
-	if isEndSaved {
-		w.closeWithResult(nil)
 	}
 }

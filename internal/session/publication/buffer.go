@@ -6,19 +6,14 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Limits of the resend buffer. Unsaved frames beyond either become a gap unless
-// the active origin still saves them.
-const (
-	MaxBufferedDuration = 30 * time.Second
-	MaxBufferedBytes    = 64 << 20
-)
-
-// resendBuffer holds the frames that a new origin needs: those that are unsaved,
-// and those young enough for viewers, because a saved frame may never have been
-// forwarded.
+// resendBuffer holds the frames that an origin may still need, with consecutive sequences:
+// those that are unsaved, and those young enough for viewers, because a saved frame may never
+// have been forwarded. Beyond the protocol's limits it drops the oldest.
 type resendBuffer struct {
-	frames    []protocol.Frame
-	byteCount int
+	frames []protocol.Frame
+	// droppedThrough is the sequence before that of frames[0].
+	droppedThrough uint32
+	byteCount      int
 }
 
 func (b *resendBuffer) append(frame protocol.Frame) {
@@ -26,18 +21,21 @@ func (b *resendBuffer) append(frame protocol.Frame) {
 	b.byteCount += len(frame.Payload)
 }
 
+// trim drops the expired frames up to savedThrough, and those beyond the limits.
 func (b *resendBuffer) trim(now time.Duration, savedThrough uint32) {
 	for len(b.frames) > 0 {
 		oldest := &b.frames[0]
-		maxAge := MaxBufferedDuration
-		if oldest.Sequence <= savedThrough {
-			maxAge = protocol.MaxFrameAge
-		}
-		if now-oldest.CaptureTime <= maxAge && b.byteCount <= MaxBufferedBytes {
+		isNeeded := oldest.Sequence > savedThrough || now-oldest.CaptureTime <= protocol.MaxFrameAge
+		if isNeeded && b.byteCount <= protocol.MaxResendBytes && len(b.frames) <= protocol.MaxResendFrameCount {
 			return
 		}
 		b.byteCount -= len(oldest.Payload)
 		oldest.Payload = nil
-		b.frames = b.frames[1:]
+		b.frames, b.droppedThrough = b.frames[1:], oldest.Sequence
 	}
+}
+
+// listFramesAfter returns the buffered frames whose sequences exceed sequence.
+func (b *resendBuffer) listFramesAfter(sequence uint32) []protocol.Frame {
+	return b.frames[min(max(sequence, b.droppedThrough)-b.droppedThrough, uint32(len(b.frames))):]
 }

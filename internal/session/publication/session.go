@@ -1,20 +1,19 @@
 // Package publication is the encoder's side of the protocol as a pure state
 // machine. It numbers frames, keeps a connection to every origin of the grant,
-// sends frames on one of them, and resends its buffer when it moves to another.
+// sends frames on one of them, and moves to another when that one fails.
 package publication
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"tuvalo.example/spectator/internal/node/stall"
 	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/internal/stream/feedback"
 	"tuvalo.example/spectator/protocol"
 )
-
-// chunkDataSize leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame.
-const chunkDataSize = protocol.MaxChunkDataSize - 4
 
 // Handler receives a session's output. Its methods must not call the session.
 type Handler interface {
@@ -29,6 +28,10 @@ type Handler interface {
 	HandleGap(first, last uint32)
 	// HandleSaveError reports why saving has stopped, and "" when it continues.
 	HandleSaveError(reason string)
+	// HandleConnectionError reports why no frame has reached an origin for protocol.MaxFrameAge, and "" when one does.
+	HandleConnectionError(reason string)
+	// RequestOrigins asks for the origins' current addresses, to be supplied later through SetOrigins.
+	RequestOrigins()
 	// RequestToken asks for a fresh token, to be supplied later through SetToken.
 	RequestToken()
 	// HandleFinish is the last call. err is nil if the match ended with every frame saved.
@@ -47,41 +50,44 @@ type Config struct {
 
 // Session publishes one epoch of a match. It implements transport.Machine.
 type Session struct {
-	config    Config
-	transport transport.Transport
-	handler   Handler
-	random    *rand.Rand
+	config  Config
+	handler Handler
+	random  *rand.Rand
 
-	newest       protocol.Cursor // position after the last frame written
-	buffer       resendBuffer
-	savedThrough uint32
-	gapCount     uint32
-	saveError    string
-	targetKbps   int
-	keyframes    feedback.KeyframeLimiter
-	hasActivated bool
-	ending       bool
-	finished     bool
+	newest         protocol.Cursor // position after the last frame written
+	newestKeyframe protocol.FrameHeader
+	buffer         resendBuffer
+	savedThrough   uint32
+	// takenThrough is the sequence up to which the active origin needs no frame. It does not
+	// know of the frames that its predecessor saved after the move.
+	takenThrough                 uint32
+	gapCount                     uint32
+	saveError                    string
+	targetKbps                   int
+	keyframes                    feedback.KeyframeLimiter
+	ending, hasSentEnd, finished bool
 
 	origins []*originLink
 	active  *originLink // nil while no origin is usable
-	movedAt time.Duration
-	// nextMoveAt ends the backoff of moves away from an origin that is still connected.
-	nextMoveAt time.Duration
-	moveCount  int
-	scratch    []byte
+	sender  *sender     // of the latest activation, or nil before the first
+	// reachedAt is when an origin last acknowledged bytes or had every frame.
+	reachedAt          time.Duration
+	hasConnectionError bool
+	lookupAt           time.Duration // the earliest time of the next RequestOrigins
+	deadline           time.Duration
+	localStall         stall.Detector
 }
 
 // New returns a session that connects at its first Tick.
 func New(config Config, connector transport.Transport, handler Handler) *Session {
 	config.Stream.Epoch = config.Grant.Epoch
 	s := &Session{
-		config: config, transport: connector, handler: handler,
+		config: config, handler: handler,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), targetKbps: config.Stream.BitrateKbps,
 	}
 	s.newest.Epoch = config.Grant.Epoch
 	for _, endpoint := range config.Grant.Origins {
-		s.origins = append(s.origins, &originLink{endpoint: endpoint})
+		s.origins = append(s.origins, &originLink{transport: connector, endpoint: endpoint, roundTrip: connectionTimeout})
 	}
 	return s
 }
@@ -103,13 +109,17 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	if err := s.validateFrame(&frame); err != nil {
 		return protocol.FrameHeader{}, err
 	}
-	s.discountOwnPause(now)
+	s.updateReachedTime(now)
 	s.newest.Advance(&frame.FrameHeader)
+	if frame.Kind == protocol.Keyframe {
+		s.newestKeyframe = frame.FrameHeader
+	}
 	s.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	s.buffer.append(frame)
-	s.buffer.trim(now, s.savedThrough)
-	if s.active != nil {
-		s.sendFrame(now, &frame)
+	if s.active != nil && s.active.acceptsBackfill {
+		s.buffer.trim(now, min(s.savedThrough, s.takenThrough))
+	} else {
+		s.buffer.trim(now, s.savedThrough)
 	}
 	s.Tick(now)
 	return frame.FrameHeader, nil
@@ -139,40 +149,91 @@ func (s *Session) validateFrame(frame *protocol.Frame) error {
 // End ends the match after the frames written so far. HandleFinish follows once
 // an origin confirms it.
 func (s *Session) End() {
-	if !s.ending && s.active != nil {
-		s.send(s.active, &protocol.End{Last: s.newest.FrameID})
-	}
 	s.ending = true
+	s.sendEnd()
+}
+
+// sendEnd lets End follow the last live frame. The origin waits for the backfill.
+func (s *Session) sendEnd() {
+	if s.ending && !s.hasSentEnd && s.active != nil && !s.sender.hasWaitingFrames() {
+		s.hasSentEnd = true
+		s.active.send(&protocol.End{Last: s.newest.FrameID})
+	}
+}
+
+// Tick implements transport.Machine.
+func (s *Session) Tick(now time.Duration) {
+	if s.finished {
+		return
+	}
+	s.localStall.Observe(now, s.deadline)
+	if s.active != nil {
+		s.maintainLink(now, s.active) // first, because its loss shortens the others' timeouts
+	}
+	for _, link := range s.origins {
+		s.maintainLink(now, link)
+	}
+	if next := s.chooseOrigin(now); next != nil {
+		s.activate(now, next)
+	}
+	if s.active != nil {
+		if s.sender.sendFrames(now, &s.newestKeyframe) {
+			s.keyframes.Request(now, s.newest.FrameID)
+		}
+		if s.sendEnd(); s.active.status.SaveError != s.saveError {
+			s.saveError = s.active.status.SaveError
+			s.handler.HandleSaveError(s.saveError)
+		}
+	}
+	s.reportConnectionError(now)
+	if s.keyframes.Poll(now) {
+		s.handler.HandleKeyframeRequest()
+	}
+	s.deadline = s.findDeadline()
+}
+
+// Deadline implements transport.Machine.
+func (s *Session) Deadline() time.Duration { return s.deadline }
+
+// getReceivedSequence returns the newest live frame that an origin has acknowledged.
+func (s *Session) getReceivedSequence() uint32 {
+	if s.sender == nil {
+		return 0
+	}
+	return s.sender.receivedThrough
+}
+
+func (s *Session) updateReachedTime(now time.Duration) {
+	if s.sender == nil || s.active != nil && max(s.sender.receivedThrough, s.savedThrough) == s.newest.Sequence {
+		s.reachedAt = now
+	}
+}
+
+func (s *Session) reportConnectionError(now time.Duration) {
+	s.updateReachedTime(now)
+	switch timeoutAt := s.reachedAt + protocol.MaxFrameAge; {
+	case s.hasConnectionError && now < timeoutAt:
+		s.hasConnectionError = false
+		s.handler.HandleConnectionError("")
+	case !s.hasConnectionError && now >= s.localStall.ExtendDeadline(timeoutAt):
+		s.hasConnectionError = true
+		s.handler.HandleConnectionError(cmp.Or(s.LastError(), errTimeout).Error())
+	}
 }
 
 // Close closes every connection without calling the handler.
 func (s *Session) Close() {
 	for _, link := range s.origins {
 		if link.connected {
-			s.transport.Close(link.id)
+			link.transport.Close(link.id)
 		}
 	}
-	s.finished, s.origins, s.active = true, nil, nil
+	s.finished, s.origins, s.active, s.deadline = true, nil, nil, transport.Never
 }
 
 func (s *Session) finish(err error) {
 	s.Close()
 	s.handler.HandleFinish(err)
-}
-
-func (s *Session) sendFrame(now time.Duration, frame *protocol.Frame) {
-	captureTime := s.active.clock.ToServer(now, frame.CaptureTime)
-	for chunk := range protocol.SplitFrame(frame, chunkDataSize) {
-		chunk.CaptureTime = captureTime
-		s.scratch = protocol.AppendChunk(s.scratch[:0], &chunk)
-		s.transport.Send(s.active.id, s.scratch)
-	}
-	s.active.heartbeatAt = now + heartbeatInterval
-}
-
-func (s *Session) send(link *originLink, message protocol.Message) {
-	s.scratch = protocol.Append(s.scratch[:0], message)
-	s.transport.Send(link.id, s.scratch)
 }
 
 // receiveCommand handles the messages that count only from the active origin.

@@ -13,13 +13,17 @@ import (
 
 const frameInterval = 100 * time.Millisecond
 
+var testGrant = protocol.Grant{Epoch: 1, Origins: []protocol.Endpoint{{Node: "a"}, {Node: "b"}}}
+
 type fixture struct {
 	transporttest.Network
-	session         *Session
-	active, standby *transporttest.Connection
-	events          []string
-	finishErrors    []error
-	activatedNodes  []string
+	session          *Session
+	active, standby  *transporttest.Connection
+	events           []string
+	finishErrors     []error
+	activatedNodes   []string
+	connectionErrors []string
+	lookupCount      int
 }
 
 func (f *fixture) HandleActivate(origin protocol.Endpoint) {
@@ -31,6 +35,12 @@ func (*fixture) HandleBitrate(int)        {}
 func (*fixture) HandleSaveError(string)   {}
 func (*fixture) RequestToken()            {}
 func (f *fixture) HandleFinish(err error) { f.finishErrors = append(f.finishErrors, err) }
+
+func (f *fixture) RequestOrigins() { f.lookupCount++ }
+
+func (f *fixture) HandleConnectionError(reason string) {
+	f.connectionErrors = append(f.connectionErrors, reason)
+}
 
 func (f *fixture) HandleSaved(saved protocol.Saved) {
 	f.events = append(f.events, fmt.Sprintf("saved %d-%d", saved.First, saved.Last))
@@ -44,7 +54,7 @@ func (f *fixture) HandleGap(first, last uint32) {
 func startPublishing(t *testing.T) *fixture {
 	t.Helper()
 	f := &fixture{Network: transporttest.Network{T: t}}
-	f.session = New(Config{Grant: protocol.Grant{Epoch: 1, Origins: []protocol.Endpoint{{Node: "a"}, {Node: "b"}}}}, f, f)
+	f.session = New(Config{Grant: testGrant}, f, f)
 	f.Machine = f.session
 	f.session.Tick(0)
 	f.standby = f.FindOpen("b").Accept(protocol.StateHealthy)
@@ -59,7 +69,21 @@ func (f *fixture) writeFrames(count int) {
 		if _, err := f.session.WriteFrame(f.Now, frame); err != nil {
 			f.T.Fatal(err)
 		}
-		f.Advance(frameInterval)
+		f.answerPings(frameInterval)
+	}
+}
+
+// answerPings is Advance with origins that answer each Ping unless they are silent.
+func (f *fixture) answerPings(duration time.Duration) {
+	for range duration / time.Millisecond {
+		f.Advance(time.Millisecond)
+		for _, c := range f.Connections {
+			if !c.Silent && !c.Closed {
+				if ping, ok := c.Received[len(c.Received)-1].(*protocol.Ping); ok && ping.ClientTime >= f.Now-time.Millisecond {
+					c.Send(&protocol.Pong{ClientTime: ping.ClientTime, ServerTime: f.Now})
+				}
+			}
+		}
 	}
 }
 
@@ -69,17 +93,18 @@ func listChunks(c *transporttest.Connection) []*protocol.Chunk {
 
 func TestReasonsToMove(t *testing.T) {
 	newStarvedStatus := func(sequence uint32) *protocol.OriginStatus {
-		return &protocol.OriginStatus{HasRoots: true, RootsStarved: true, RootsNewest: protocol.FrameID{Epoch: 1, Sequence: sequence}}
+		return &protocol.OriginStatus{HasRoots: true, RootsIdle: true, RootsNewest: protocol.FrameID{Epoch: 1, Sequence: sequence}}
 	}
 	for name, testCase := range map[string]struct {
 		inject       func(*fixture)
 		expectedMove bool
 	}{
-		"no fault":  {func(*fixture) {}, false},
-		"reset":     {func(f *fixture) { f.active.Reset() }, true},
-		"silence":   {func(f *fixture) { f.active.Silent = true }, true},
-		"drain":     {func(f *fixture) { f.active.State = protocol.StateDraining }, true},
-		"isolation": {func(f *fixture) { f.active.State = protocol.StateStarved }, true},
+		"no fault":                    {func(*fixture) {}, false},
+		"reset":                       {func(f *fixture) { f.active.Reset() }, true},
+		"silence":                     {func(f *fixture) { f.active.Silent = true }, true},
+		"silence on both connections": {func(f *fixture) { f.active.Silent, f.standby.Silent = true, true }, false},
+		"drain":                       {func(f *fixture) { f.active.State = protocol.StateDraining }, true},
+		"isolation":                   {func(f *fixture) { f.active.State = protocol.StateStarved }, true},
 		"archive down": {func(f *fixture) {
 			f.standby.State = protocol.StateStarved
 			f.Advance(frameInterval)
@@ -102,7 +127,7 @@ func TestReasonsToMove(t *testing.T) {
 	} {
 		f := startPublishing(t)
 		testCase.inject(f)
-		f.Advance(600 * time.Millisecond)
+		f.answerPings(600 * time.Millisecond)
 		if moved := len(listChunks(f.standby)) > 0; moved != testCase.expectedMove {
 			t.Errorf("%s: moved = %v", name, moved)
 		}
@@ -124,10 +149,10 @@ func TestMoveResendsUnsavedFramesAndTheLastTwoSeconds(t *testing.T) {
 
 func TestResendBufferIsBounded(t *testing.T) {
 	f := startPublishing(t)
-	f.writeFrames(1000)
+	f.writeFrames(protocol.MaxResendFrameCount)
 	f.active.Reset()
-	if count := len(listChunks(f.standby)); count != int(MaxBufferedDuration/frameInterval)+1 {
-		t.Errorf("resent %d frames; expected those of the last %v", count, MaxBufferedDuration)
+	if count := len(listChunks(f.standby)); count != protocol.MaxResendFrameCount {
+		t.Errorf("resent %d frames; expected %d", count, protocol.MaxResendFrameCount)
 	}
 }
 
@@ -171,13 +196,51 @@ func TestInvalidFrameChangesNothing(t *testing.T) {
 	}
 }
 
-func TestMovesBetweenTwoFailingOriginsBackOff(t *testing.T) {
+func TestEachOriginIsTriedOnceForRootsThatStayBehind(t *testing.T) {
 	f := startPublishing(t)
 	for _, origin := range f.Connections {
-		origin.Send(&protocol.OriginStatus{HasRoots: true, RootsStarved: true})
+		origin.Send(&protocol.OriginStatus{HasRoots: true, RootsIdle: true})
 	}
-	f.writeFrames(600)
-	if count := len(transporttest.ListReceived[*protocol.Activate](f.standby)); count < 4 || count > 9 {
-		t.Errorf("the second origin was activated %d times in a minute", count)
+	if f.writeFrames(600); !slices.Equal(f.activatedNodes, []string{"a", "b"}) {
+		t.Errorf("activated %v in a minute", f.activatedNodes)
+	}
+}
+
+func TestEachOfFrequentFaultsCausesAMoveWithinHalfASecond(t *testing.T) {
+	f := startPublishing(t)
+	origins := []*transporttest.Connection{f.active, f.standby}
+	for faultIndex := range 10 {
+		origins[0].Silent = true
+		if f.writeFrames(5); len(f.activatedNodes) != faultIndex+2 {
+			t.Fatalf("activated %v by fault %d", f.activatedNodes, faultIndex)
+		}
+		origins[0].Silent = false
+		f.writeFrames(5)
+		slices.Reverse(origins)
+	}
+}
+
+func TestRunningMatchBacksOffFromAFullOrigin(t *testing.T) {
+	f := startPublishing(t)
+	f.standby.Send(&protocol.Error{Code: protocol.CodeOverloaded})
+	if f.Advance(initialBackoff*overloadBackoffFactor/2 - time.Millisecond); len(f.Connections) != 2 {
+		t.Fatalf("dialed %d connections; expected 2", len(f.Connections))
+	}
+	f.Advance(time.Second)
+	for origin, expected := range map[*transporttest.Connection]bool{f.standby: true, f.FindOpen("b").Accept(protocol.StateHealthy): false} {
+		if publish := transporttest.ListReceived[*protocol.Publish](origin)[0]; publish.Starting != expected {
+			t.Errorf("starting = %v; expected %v", publish.Starting, expected)
+		}
+	}
+}
+
+func TestAddressesAreLookedUpWhileAnOriginCannotBeDialed(t *testing.T) {
+	f := startPublishing(t)
+	for range 14 {
+		f.FindOpen("b").Reset()
+		f.Advance(maxBackoff)
+	}
+	if f.lookupCount != 2 {
+		t.Errorf("%d lookups in 7 s; expected 2", f.lookupCount)
 	}
 }

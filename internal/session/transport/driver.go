@@ -14,7 +14,10 @@ import (
 // Driver runs one Machine on WebSocket connections and the process clock. It is
 // that machine's Transport, and serializes every call into it.
 type Driver struct {
-	tlsConfig *tls.Config
+	// DiscardsOnClose makes Close reset a connection, so that its unsent bytes do not
+	// compete with the next one for the uplink. Stop still flushes them. Set it before Start.
+	DiscardsOnClose bool
+	tlsConfig       *tls.Config
 
 	mutex       sync.Mutex // guards the machine and every field below
 	machine     Machine    // nil before Start and after Stop
@@ -69,7 +72,7 @@ func (d *Driver) Do(action func(now time.Duration)) {
 func (d *Driver) Stop() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.machine = nil
+	d.machine, d.DiscardsOnClose = nil, false
 	d.timer.Stop()
 	for id := range d.connections {
 		d.Close(id)
@@ -107,7 +110,9 @@ func (d *Driver) Close(id ConnectionID) {
 	}
 	delete(d.connections, id)
 	c.cancelDial()
-	if c.socket != nil {
+	if c.socket != nil && d.DiscardsOnClose {
+		c.socket.Reset()
+	} else if c.socket != nil {
 		c.socket.Close()
 	}
 }

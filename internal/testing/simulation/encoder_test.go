@@ -122,10 +122,12 @@ func (e *encoder) HandleFinish(err error) {
 	e.killProcess()
 }
 
-func (e *encoder) HandleKeyframeRequest()     { e.forceKeyframe = true }
-func (e *encoder) HandleSaved(protocol.Saved) {}
-func (e *encoder) HandleSaveError(string)     {}
-func (e *encoder) RequestToken()              {}
+func (e *encoder) HandleKeyframeRequest()       { e.forceKeyframe = true }
+func (e *encoder) HandleSaved(protocol.Saved)   {}
+func (e *encoder) HandleSaveError(string)       {}
+func (e *encoder) HandleConnectionError(string) {}
+func (e *encoder) RequestOrigins()              {}
+func (e *encoder) RequestToken()                {}
 
 // HandleGap is a violation because every outage is shorter than the resend buffer.
 func (e *encoder) HandleGap(first, last uint32) {

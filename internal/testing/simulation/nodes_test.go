@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/relay/upstream"
+	"tuvalo.example/spectator/internal/testing/origintest"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -137,7 +138,8 @@ func (o *origin) admitEncoder(connection *socket, request *protocol.Publish) {
 // encoderPeer implements ingest.Peer on the archive model.
 type encoderPeer struct {
 	*socket
-	sentAt  time.Duration
+	sentAt time.Duration
+	origintest.Archive
 	unsaved []protocol.FrameID
 }
 
@@ -152,8 +154,6 @@ func (p *encoderPeer) Refuse(err error) {
 	p.owner.scheduleAfter(0, p.onClose)
 }
 
-func (*encoderPeer) CheckVotes() error { return nil }
-
 func (p *encoderPeer) CheckArchive() error {
 	if p.owner.world.partitions[p.owner.id] == partitionFromAll {
 		return protocol.Errorf(protocol.CodeUnavailable, "no archive node answers")
@@ -162,6 +162,7 @@ func (p *encoderPeer) CheckArchive() error {
 }
 
 func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
+	p.AddFrame(&frame.FrameHeader)
 	if p.unsaved = append(p.unsaved, frame.FrameID); p.CheckArchive() != nil {
 		return
 	}
@@ -169,14 +170,14 @@ func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
 		p.Refuse(protocol.Errorf(protocol.CodeEncoderReplaced, "epoch %d is sealed", frame.Epoch))
 		return
 	}
-	p.Send(&protocol.Saved{Epoch: frame.Epoch, First: p.unsaved[0].Sequence, Last: frame.Sequence})
+	p.MarkDurable(p.unsaved...)
 	p.unsaved = p.unsaved[:0]
 }
 
-func (p *encoderPeer) LastSendTime() time.Duration { return p.sentAt }
-func (p *encoderPeer) StartSaving(uint32)          {}
-func (p *encoderPeer) FinishMatch(protocol.End)    {}
-func (p *encoderPeer) StopSaving()                 { p.unsaved = nil }
+func (p *encoderPeer) LastSendTime() time.Duration     { return p.sentAt }
+func (p *encoderPeer) StartSaving(savedThrough uint32) { p.Open(savedThrough, p.Send) }
+func (p *encoderPeer) FinishMatch(protocol.End)        {}
+func (p *encoderPeer) StopSaving()                     { p.unsaved = nil }
 
 // formatRoute stands in for a signature. The simulation has one match, so the epoch identifies an assignment.
 func formatRoute(assignment cluster.Assignment) string { return strconv.Itoa(int(assignment.Epoch)) }

@@ -101,6 +101,19 @@ func (c *Connection) Send(message protocol.Message) {
 	c.network.Machine.HandleMessage(c.network.Now, c.id, protocol.Append(nil, message))
 }
 
+// SendReceipt completes receipt, so that it covers every message so far, and delivers it.
+func (c *Connection) SendReceipt(receipt protocol.Receipt) {
+	for _, message := range c.Received {
+		switch message.(type) {
+		case *protocol.Chunk, *protocol.Backfill:
+			receipt.ByteCount += uint64(len(protocol.Append(nil, message)))
+		case *protocol.Activate:
+			receipt.ActivationCount++
+		}
+	}
+	c.Send(&receipt)
+}
+
 // Reset closes the connection from the server's side.
 func (c *Connection) Reset() {
 	c.Closed = true

@@ -107,11 +107,6 @@ export class Driver {
     if (socket?.readyState === WebSocket.OPEN) socket.send(encodeMessage(message));
   }
 
-  /** Returns the bytes that the browser has not yet passed to the network. @param {number} id */
-  getUnsentSize(id) {
-    return this.#sockets.get(id)?.bufferedAmount ?? 0;
-  }
-
   /** Does not wait for the close event, which takes 60 s if the server is paused. @param {number} id */
   close(id) {
     const socket = this.#sockets.get(id);

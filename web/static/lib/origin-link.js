@@ -1,13 +1,15 @@
 import { ClockEstimator } from './clock.js';
-import { MILLISECOND, SECOND, SourceState } from './protocol.js';
+import { CHUNK_HEADER_SIZE, MILLISECOND, SECOND, SourceState } from './protocol.js';
 
-/** @import {Endpoint, Message} from './protocol.js' */
+/**
+ * @import {Transport} from './driver.js'
+ * @import {Chunk, Endpoint, Message} from './protocol.js'
+ */
 
-/** The silence after which a connection is dialed again. */
+/** The time without progress after which a connection is dialed again. */
 export const CONNECTION_TIMEOUT = 4 * SECOND;
-/** An origin has no backlog once this many consecutive Pongs take at most MAX_PONG_DELAY beyond the least round trip. */
-export const MIN_TIMELY_PONG_COUNT = 2;
-const MAX_PONG_DELAY = 100 * MILLISECOND;
+/** How often an origin that gets no frames hears the newest frame's identifier. */
+export const PUBLISHER_HEARTBEAT_INTERVAL = 200 * MILLISECOND;
 
 /** The part of an OriginLink that a disconnection resets. */
 export class OriginConnection {
@@ -19,16 +21,24 @@ export class OriginConnection {
   state = SourceState.HEALTHY;
   /** @type {Message} */
   status = { type: 'OriginStatus' };
-  clock = new ClockEstimator();
+  statusAt = 0;
   heardAt = 0;
+  /** When it last ceased to be active, and its successor's status then. */
+  leftAt = 0;
+  successorStatus = this.status;
+  clock = new ClockEstimator();
   heartbeatAt = 0;
-  pingAt = 0;
+  pingedAt = 0;
   pingInterval = 0;
-  /** The latest consecutive Pongs within MAX_PONG_DELAY. Each move resets the count. */
-  timelyPongCount = 0;
-  timelyPongAt = 0;
-  /** Whether the count has reached MIN_TIMELY_PONG_COUNT since the last move. */
-  hasCaughtUp = false;
+  /** When the latest Ping that has its Pong was sent. */
+  answeredAt = 0;
+  acceptsBackfill = false;
+  /** @type {Message} */
+  receipt = { type: 'Receipt', byte_count: 0, delivered_through: 0, missing_first: 0, missing_last: 0 };
+  sentBytes = 0;
+  activationCount = 0;
+  /** When the origin last acknowledged bytes, or had none to acknowledge. */
+  progressAt = 0;
 }
 
 /** A publication's relation to one origin. */
@@ -37,27 +47,31 @@ export class OriginLink extends OriginConnection {
   recoveredAt = 0;
   /** Of the next connection, or of the open one. */
   dialAt = 0;
+  /** Of the last Accept. */
+  roundTrip = CONNECTION_TIMEOUT;
   lastError = '';
 
-  /** @param {Endpoint} endpoint */
-  constructor(endpoint) {
+  /** @param {Endpoint} endpoint @param {Transport} transport */
+  constructor(endpoint, transport) {
     super();
     this.endpoint = endpoint;
+    this.transport = transport;
   }
 
-  /** @param {number} now @param {number} delay */
-  recordPongDelay(now, delay) {
-    if (delay > MAX_PONG_DELAY) {
-      this.timelyPongCount = 0;
-      return;
-    }
-    this.timelyPongCount++;
-    this.timelyPongAt = now;
-    this.hasCaughtUp ||= this.timelyPongCount >= MIN_TIMELY_PONG_COUNT;
+  get awaitsReceipt() {
+    return this.acceptsBackfill && this.receipt.byte_count < this.sentBytes;
   }
 
-  getDeadline() {
-    if (this.accepted) return this.heartbeatAt;
-    return this.connected ? this.heardAt + CONNECTION_TIMEOUT : this.dialAt;
+  /** @param {Message} message */
+  send(message) {
+    this.transport.send(this.id, message);
+  }
+
+  /** @param {number} now @param {Chunk} chunk a Chunk or a Backfill */
+  sendVideo(now, chunk) {
+    if (!this.awaitsReceipt) this.progressAt = now;
+    this.send(chunk);
+    this.sentBytes += CHUNK_HEADER_SIZE + chunk.data.length;
+    this.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
   }
 }

@@ -8,7 +8,9 @@ export const MAX_FRAME_AGE = 2 * SECOND;
 export const HEARTBEAT_INTERVAL = 100 * MILLISECOND;
 export const MAX_FRAME_SIZE = 2 << 20;
 export const MAX_MESSAGE_SIZE = 16380;
-const CHUNK_HEADER_SIZE = 38;
+export const CHUNK_HEADER_SIZE = 38;
+/** Leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame. */
+export const CHUNK_DATA_SIZE = MAX_MESSAGE_SIZE - CHUNK_HEADER_SIZE - 4;
 const MAX_TIME = 2 ** 51;
 
 export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2 });
@@ -53,21 +55,24 @@ export function toTuvaloError(error) {
 
 /** @type {Record<string, number>} */
 const TYPE_NUMBERS = {
-  Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7,
+  Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7, Backfill: 8, Receipt: 9,
   Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, WarmUp: 48, End: 39, Error: 40,
-  Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
+  Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, Discard: 45, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
 };
 const TYPE_NAMES = new Map(Object.entries(TYPE_NUMBERS).map(([name, number]) => [number, name]));
 
+const CHUNK_LAYOUT = { kind: 1, epoch: 4, sequence: 4, reference: 4, timestamp: 8, capture_time: 8, frame_size: 4, offset: 4 };
 /** Field sizes in bytes of the binary messages, in wire order. @type {Record<string, Record<string, number>>} */
 const LAYOUTS = {
-  Chunk: { kind: 1, epoch: 4, sequence: 4, reference: 4, timestamp: 8, capture_time: 8, frame_size: 4, offset: 4 },
+  Chunk: CHUNK_LAYOUT,
   Ack: { byte_count: 8, receive_time: 8, delay: 8 },
   Heartbeat: { state: 1, epoch: 4, sequence: 4 },
   Ping: { client_time: 8 },
   Pong: { client_time: 8, server_time: 8, epoch: 4, sequence: 4 },
   Saved: { epoch: 4, first: 4, last: 4 },
   KeyframeRequest: { epoch: 4, sequence: 4 },
+  Backfill: CHUNK_LAYOUT,
+  Receipt: { byte_count: 8, activation_count: 4, delivered_through: 4, missing_first: 4, missing_last: 4 },
 };
 
 /** @param {Record<string, number>} layout */
@@ -108,7 +113,7 @@ export function parseMessage(bytes) {
 
 /** @param {string} type @param {Bytes} bytes @returns {Message} */
 function parseBinaryMessage(type, bytes) {
-  const isChunk = type === 'Chunk';
+  const isChunk = LAYOUTS[type] === CHUNK_LAYOUT;
   const code = isChunk ? 'bad_frame' : 'bad_request';
   const dataSize = bytes.length - getLayoutSize(LAYOUTS[type]);
   if (isChunk ? dataSize < 1 || bytes.length > MAX_MESSAGE_SIZE : dataSize !== 0) {
@@ -144,10 +149,8 @@ function validateChunk({ data, ...header }) {
 
 /** Yields the chunk messages of a frame. @param {Frame} frame @returns {Generator<Chunk>} */
 export function* splitFrame({ payload, ...header }) {
-  const maskSize = 4; // of a client's WebSocket frame, which should fit in one TLS record
-  const dataSize = MAX_MESSAGE_SIZE - CHUNK_HEADER_SIZE - maskSize;
-  for (let offset = 0; offset < payload.length; offset += dataSize) {
-    yield { ...header, type: 'Chunk', frame_size: payload.length, offset, data: payload.subarray(offset, offset + dataSize) };
+  for (let offset = 0; offset < payload.length; offset += CHUNK_DATA_SIZE) {
+    yield { ...header, type: 'Chunk', frame_size: payload.length, offset, data: payload.subarray(offset, offset + CHUNK_DATA_SIZE) };
   }
 }
 

@@ -2,58 +2,44 @@
 // internal/session/publication, as the session tests in web/ check.
 
 import { getBackoff } from './driver.js';
+import { FrameSender } from './frame-sender.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
-import { CONNECTION_TIMEOUT, MIN_TIMELY_PONG_COUNT, OriginConnection, OriginLink } from './origin-link.js';
+import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin } from './origin-choice.js';
+import { CONNECTION_TIMEOUT, OriginConnection, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL } from './origin-link.js';
 import {
-  EMPTY_CURSOR, FrameKind, HEARTBEAT_INTERVAL, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
-  canFollowCursor, compareFrameIDs, getCursorAfter, parseMessage, splitFrame, toTuvaloError,
+  EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
+  canFollowCursor, getCursorAfter, parseMessage, toTuvaloError,
 } from './protocol.js';
+import { ResendBuffer } from './resend-buffer.js';
+import { StallDetector } from './stall.js';
 
 /**
  * @import {Transport} from './driver.js'
- * @import {Bytes, Frame, Grant, Message, StreamConfig} from './protocol.js'
+ * @import {Bytes, Endpoint, Frame, Grant, Message, StreamConfig} from './protocol.js'
  *
  * @typedef {object} PublicationHandler Its methods must not call the publication.
  * @property {() => string} getToken
  * @property {() => void} requestToken Asks for a fresh token.
- * @property {(type: 'origin' | 'keyframerequest' | 'bitrate' | 'saved' | 'gap' | 'saveerror', detail: object) => void} handleEvent
+ * @property {() => void} requestOrigins Asks for the origins' current addresses, for `setOrigins`.
+ * @property {(type: 'origin' | 'keyframerequest' | 'bitrate' | 'saved' | 'gap' | 'saveerror' | 'connectionerror',
+ *   detail: object) => void} handleEvent
  * @property {(error?: TuvaloError) => void} handleFinish The last call. It has no error if the match ended with every frame saved.
  */
 
-/** How often an origin that gets no frames hears the newest frame's identifier. */
-const PUBLISHER_HEARTBEAT_INTERVAL = 200 * MILLISECOND;
 const FIRST_PING_INTERVAL = 200 * MILLISECOND;
 const MAX_PING_INTERVAL = 5 * SECOND;
-/** The silence, beyond one round trip, that moves the frames to a standby. */
-const ACTIVE_SILENCE_TIMEOUT = 300 * MILLISECOND;
-/** The silence after which a standby, which speaks every 500 ms, is not worth moving to. */
-const STANDBY_SILENCE_TIMEOUT = 500 * MILLISECOND + ACTIVE_SILENCE_TIMEOUT;
-/** How long the first frames wait for a preferred origin that is still connecting. */
-const PREFERENCE_TIMEOUT = 300 * MILLISECOND;
+/** With a round trip, it replaces CONNECTION_TIMEOUT while frames wait. Each failure adds TIMEOUT_INCREMENT. */
+const OUTAGE_TIMEOUT = MAX_FRAME_AGE;
+const TIMEOUT_INCREMENT = 100 * MILLISECOND;
+const TIMEOUT_REASON = 'no response';
 const INITIAL_BACKOFF = 100 * MILLISECOND;
 const MAX_BACKOFF = 500 * MILLISECOND;
 /** Keeps the TLS handshakes of a refused encoder cheaper than its frames would be. */
 const OVERLOAD_BACKOFF_FACTOR = 8;
-/** The age of a frame that no starved root has, at which the active origin counts as cut off. */
-const ROOT_LAG_LIMIT = 200 * MILLISECOND;
-/** Each move resends the buffer, so the least time between moves doubles, until STABLE_PERIOD passes beyond it. */
-const INITIAL_MOVE_BACKOFF = SECOND;
-const MAX_MOVE_BACKOFF = 8 * SECOND;
-const STABLE_PERIOD = 2 * SECOND;
-/** The silence or root lag that causes a move during the backoff, if neither origin is overloaded. */
-const BACKOFF_OUTAGE_TIMEOUT = 700 * MILLISECOND;
+/** Separates two requests for the origins' addresses while one cannot be dialed. */
+const LOOKUP_INTERVAL = 5 * SECOND;
 /** How long a standby that was starved must be healthy to replace a starved origin. */
 const RECOVERY_PERIOD = 3 * SECOND;
-const MAX_BUFFERED_DURATION = 30 * SECOND;
-const MAX_BUFFERED_BYTES = 64 << 20;
-
-/**
- * Returns whether neither origin is overloaded by earlier moves: `active` read the last resend, and `standby` has no backlog now.
- * @param {number} now @param {OriginLink} active @param {OriginLink} standby
- */
-function canBypassBackoff(now, active, standby) {
-  return active.hasCaughtUp && standby.timelyPongCount >= MIN_TIMELY_PONG_COUNT && now < standby.timelyPongAt + 2 * FIRST_PING_INTERVAL;
-}
 
 /** Publishes one epoch of a match. It implements Machine. */
 export class Publication {
@@ -63,23 +49,27 @@ export class Publication {
 
   #grant;
   #config;
-  #transport;
   #handler;
   #links;
   /** @type {OriginLink | undefined} */
   #active;
   #newest;
-  /** What a new origin needs: unsaved frames, and those young enough for viewers. @type {Frame[]} */
-  #frames = [];
-  #bufferedBytes = 0;
+  #newestKeyframe = { sequence: 0, capture_time: 0 };
+  /** Of the latest activation. @type {FrameSender | undefined} */
+  #sender;
+  #buffer = new ResendBuffer();
   #savedThrough = 0;
+  /** The sequence up to which the active origin needs no frame. */
+  #takenThrough = 0;
   #gapCount = 0;
   #keyframes = new KeyframeLimiter();
-  #movedAt = 0;
-  /** Ends the backoff of moves away from an origin that is still connected. */
-  #nextMoveAt = 0;
-  #moveCount = 0;
-  #hasActivated = false;
+  #localStall = new StallDetector();
+  #deadline = 0;
+  #lookupAt = 0;
+  /** When an origin last acknowledged bytes or had every frame. */
+  #reachedAt = 0;
+  #hasConnectionError = false;
+  #hasSentEnd = false;
   #ending = false;
   #finished = false;
 
@@ -88,18 +78,17 @@ export class Publication {
     this.targetKbps = config.bitrate_kbps ?? 0;
     this.#grant = grant;
     this.#config = { ...config, epoch: grant.epoch };
-    this.#transport = transport;
     this.#handler = handler;
-    this.#links = grant.origins.map((endpoint) => new OriginLink(endpoint));
+    this.#links = grant.origins.map((endpoint) => new OriginLink(endpoint, transport));
     this.#newest = { ...EMPTY_CURSOR, epoch: grant.epoch };
   }
 
-  /** The connection that carries frames, if any. */
-  get activeID() {
-    return this.#active?.id;
+  /** The bytes of video that wait for an uplink that is too slow. */
+  get backlogSize() {
+    return (this.#active && this.#sender?.getBacklogSize()) ?? 0;
   }
 
-  /** Why the connection to some origin last failed, or "". */
+  /** Why the connection to some origin is down, or "". */
   get lastError() {
     return this.#links.find((link) => link.lastError)?.lastError ?? '';
   }
@@ -121,26 +110,35 @@ export class Publication {
     if (!canFollowCursor(frame.sequence === 1 ? EMPTY_CURSOR : this.#newest, frame)) {
       throw new TuvaloError('bad_frame', `frame ${frame.sequence} has no reference, or its timestamp ${frame.timestamp} does not increase`);
     }
-    this.#discountOwnPause(now);
+    this.#updateReachedTime(now);
     this.#newest = getCursorAfter(frame);
+    if (frame.kind === FrameKind.KEYFRAME) this.#newestKeyframe = frame;
     this.#keyframes.observeFrame(now, frame);
-    this.#bufferFrame(now, frame);
-    if (this.#active) this.#sendFrame(now, this.#active, frame);
+    this.#buffer.append(frame);
+    this.#buffer.trim(now, Math.min(this.#savedThrough, this.#active?.acceptsBackfill ? this.#takenThrough : Infinity));
     this.tick(now);
   }
 
   /** Ends the match after the frames written so far. `handleFinish` follows once an origin confirms it. */
   endMatch() {
-    if (!this.#ending) this.#sendEnd();
     this.#ending = true;
+    this.#sendEnd();
+  }
+
+  /** Replaces the addresses of the grant's origins, for later connections. @param {Endpoint[]} origins */
+  setOrigins(origins) {
+    for (const link of this.#links) link.endpoint = origins.find(({ node }) => node === link.endpoint.node) ?? link.endpoint;
   }
 
   /** @param {number} now @param {number} id */
   handleOpen(now, id) {
+    const link = this.#findLink(id);
+    if (!link) return;
     const { match, signed: grant } = this.#grant;
-    this.#transport.send(id, {
+    link.heardAt = now;
+    link.send({
       type: 'Publish', match, token: this.#handler.getToken(), grant, config: this.#config, client_time_us: now,
-      starting: !this.#hasActivated,
+      starting: !this.#sender, backfill: true,
     });
   }
 
@@ -148,7 +146,6 @@ export class Publication {
   handleMessage(now, id, bytes) {
     const link = this.#findLink(id);
     if (!link) return;
-    this.#discountOwnPause(now);
     link.heardAt = now;
     try {
       this.#receiveMessage(now, link, parseMessage(bytes));
@@ -169,20 +166,26 @@ export class Publication {
   /** @param {number} now */
   tick(now) {
     if (this.#finished) return;
-    this.#discountOwnPause(now);
+    this.#localStall.observe(now, this.#deadline);
+    // The active link is first, because its loss shortens the others' timeouts.
+    if (this.#active) this.#maintainLink(now, this.#active);
     for (const link of this.#links) this.#maintainLink(now, link);
-    const next = this.#chooseOrigin(now);
+    const next = chooseOrigin(now, this.#links, this.#describeActive());
     if (next) this.#activateOrigin(now, next);
+    if (this.#active && this.#sender?.sendFrames(now, this.#newestKeyframe)) this.#keyframes.addRequest(now, this.#newest);
+    this.#sendEnd();
     const reason = this.#active?.status.save_error ?? '';
     if (this.#active && reason !== this.saveError) {
       this.saveError = reason;
       this.#handler.handleEvent('saveerror', { reason });
     }
+    this.#reportConnectionError(now);
     if (this.#keyframes.pollCommand(now)) this.#handler.handleEvent('keyframerequest', {});
+    this.#deadline = Math.min(...this.#links.map((link) => this.#findDeadline(link)));
   }
 
   getDeadline() {
-    return Math.min(...this.#links.map((link) => link.getDeadline()));
+    return this.#deadline;
   }
 
   /** @param {number} id */
@@ -194,18 +197,22 @@ export class Publication {
   #receiveMessage(now, link, message) {
     switch (message.type) {
       case 'Accept':
-        Object.assign(link, { accepted: true, state: message.state ?? SourceState.HEALTHY, failureCount: 0, heartbeatAt: now });
+        Object.assign(link, { accepted: true, state: message.state ?? SourceState.HEALTHY, failureCount: 0, lastError: '', heartbeatAt: now });
         link.clock.addSample(message.client_time_us ?? 0, message.server_time_us ?? 0, now);
+        link.roundTrip = link.clock.minRTT;
         break;
       case 'Heartbeat':
         link.state = message.state;
         break;
       case 'Pong':
         link.clock.addSample(message.client_time, message.server_time, now);
-        if (message.client_time > this.#movedAt) link.recordPongDelay(now, now - message.client_time - link.clock.minRTT);
+        link.answeredAt = message.client_time;
         break;
       case 'OriginStatus':
-        link.status = message;
+        Object.assign(link, { status: message, statusAt: now });
+        break;
+      case 'Receipt':
+        this.#receiveReceipt(now, link, message);
         break;
       case 'Saved':
         // An origin that was left may still acknowledge frames, but only the active one declares a gap.
@@ -217,6 +224,22 @@ export class Publication {
       default:
         if (link === this.#active) this.#receiveCommand(now, message);
     }
+  }
+
+  /** @param {number} now @param {OriginLink} link @param {Message} receipt */
+  #receiveReceipt(now, link, receipt) {
+    const previousByteCount = link.receipt.byte_count;
+    if (receipt.byte_count < previousByteCount || receipt.byte_count > link.sentBytes) {
+      throw new Error(`the receipt has byte_count ${receipt.byte_count}; expected ${previousByteCount} to ${link.sentBytes}`);
+    }
+    if (receipt.activation_count !== link.activationCount) receipt.missing_first = 0;
+    if (link === this.#active && receipt.missing_first > 0) this.#takenThrough = receipt.missing_first - 1;
+    Object.assign(link, { receipt, acceptsBackfill: true });
+    if (receipt.byte_count === previousByteCount) return;
+    link.progressAt = now;
+    if (link !== this.#active) return;
+    this.#reachedAt = now;
+    this.#sender?.recordProgress(now, previousByteCount);
   }
 
   /** @param {number} now @param {OriginLink} link @param {TuvaloError} refusal */
@@ -258,130 +281,114 @@ export class Publication {
     this.#handler.handleEvent('gap', { first, last: sequence - 1 });
   }
 
-  /** @param {number} now @param {Frame} frame */
-  #bufferFrame(now, frame) {
-    this.#frames.push(frame);
-    this.#bufferedBytes += frame.payload.length;
-    while (this.#frames.length > 0) {
-      const [oldest] = this.#frames;
-      const maxAge = oldest.sequence <= this.#savedThrough ? MAX_FRAME_AGE : MAX_BUFFERED_DURATION;
-      if (now - oldest.capture_time <= maxAge && this.#bufferedBytes <= MAX_BUFFERED_BYTES) return;
-      this.#bufferedBytes -= oldest.payload.length;
-      this.#frames.shift();
+  /** @param {number} now */
+  #updateReachedTime(now) {
+    if (!this.#sender || (this.#active && Math.max(this.#sender.receivedThrough, this.#savedThrough) === this.#newest.sequence)) {
+      this.#reachedAt = now;
     }
   }
 
-  /** An overdue heartbeat means that this thread was not running, and the origins' messages are unread. @param {number} now */
-  #discountOwnPause(now) {
-    for (const link of this.#links) {
-      if (link.accepted && now > link.heartbeatAt + HEARTBEAT_INTERVAL) link.heardAt = now;
-    }
+  /** @param {number} now */
+  #reportConnectionError(now) {
+    this.#updateReachedTime(now);
+    const timeoutAt = this.#reachedAt + MAX_FRAME_AGE;
+    if (this.#hasConnectionError ? now >= timeoutAt : now < this.#localStall.extendDeadline(timeoutAt)) return;
+    this.#hasConnectionError = !this.#hasConnectionError;
+    this.#handler.handleEvent('connectionerror', { reason: this.#hasConnectionError ? this.lastError || TIMEOUT_REASON : '' });
   }
 
   /** @param {number} now @param {OriginLink} link */
   #maintainLink(now, link) {
-    if (link.connected && now >= link.heardAt + CONNECTION_TIMEOUT) {
-      this.#disconnectLink(now, link, `no message for ${CONNECTION_TIMEOUT / SECOND} s`);
+    if (link.connected && now >= this.#getExpiryTime(link)) {
+      this.#disconnectLink(now, link, TIMEOUT_REASON);
+      link.dialAt = now; // the timeout was the backoff
     }
     if (!link.connected && now >= link.dialAt) {
-      Object.assign(link, { connected: true, id: this.#transport.dial(link.endpoint), dialAt: now, heardAt: now });
+      Object.assign(link, { connected: true, id: link.transport.dial(link.endpoint), dialAt: now, heardAt: now });
     }
     if (link.state === SourceState.STARVED) link.recoveredAt = now + RECOVERY_PERIOD;
     if (link.accepted && now >= link.heartbeatAt) {
       link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
-      this.#transport.send(link.id, { type: 'Heartbeat', state: SourceState.HEALTHY, ...this.#newest });
+      link.send({ type: 'Heartbeat', state: SourceState.HEALTHY, epoch: this.#newest.epoch, sequence: this.#sender?.receivedThrough ?? 0 });
     }
-    if (link.accepted && now >= link.pingAt) {
+    if (link.accepted && now >= this.#getPingTime(link)) {
+      link.pingedAt = now;
       link.pingInterval = Math.min(Math.max(2 * link.pingInterval, FIRST_PING_INTERVAL), MAX_PING_INTERVAL);
-      if (now < this.#nextMoveAt) link.pingInterval = FIRST_PING_INTERVAL;
-      link.pingAt = now + link.pingInterval;
-      this.#transport.send(link.id, { type: 'Ping', client_time: now });
+      link.send({ type: 'Ping', client_time: now });
     }
+  }
+
+  /** @param {OriginLink} link */
+  #getExpiryTime(link) {
+    const since = Math.min(link.heardAt, link.awaitsReceipt ? link.progressAt : Infinity);
+    const isStandby = this.#active && this.#active !== link;
+    const timeout = isStandby ? Infinity : OUTAGE_TIMEOUT + link.roundTrip + link.failureCount * TIMEOUT_INCREMENT;
+    return this.#localStall.extendDeadline(since + Math.min(timeout, CONNECTION_TIMEOUT));
+  }
+
+  /** Returns the time of the next clock sample, or of an earlier probe of a standby. @param {OriginLink} link */
+  #getPingTime(link) {
+    const probeTime = this.#describeActive()?.probeTime ?? Infinity;
+    return Math.min(link.pingedAt + link.pingInterval, link !== this.#active && link.pingedAt < probeTime ? probeTime : Infinity);
+  }
+
+  /** Omits the timers for which frames and heartbeats provide enough calls. @param {OriginLink} link */
+  #findDeadline(link) {
+    if (link.accepted) return Math.min(this.#getExpiryTime(link), link.heartbeatAt, this.#getPingTime(link));
+    return link.connected ? this.#getExpiryTime(link) : link.dialAt;
+  }
+
+  #describeActive() {
+    const [link, sender] = [this.#active, this.#sender];
+    if (!link || !sender) return undefined;
+    const silentSince = Math.max(link.heardAt, sender.activatedAt + link.clock.minRTT);
+    return { link, sender, epoch: this.#newest.epoch, probeTime: this.#localStall.extendDeadline(silentSince) + ACTIVE_SILENCE_TIMEOUT };
   }
 
   /** @param {number} now @param {OriginLink} link @param {unknown} error */
   #disconnectLink(now, link, error) {
-    this.#transport.close(link.id);
+    link.transport.close(link.id);
     Object.assign(link, new OriginConnection());
     link.lastError = `${link.endpoint.node}: ${toTuvaloError(error).message}`;
     const factor = toTuvaloError(error).code === 'overloaded' ? OVERLOAD_BACKOFF_FACTOR : 1;
     link.dialAt = now + getBackoff(factor * INITIAL_BACKOFF, factor * MAX_BACKOFF, link.failureCount++);
+    if (link.failureCount > 1 && now >= this.#lookupAt) {
+      this.#lookupAt = now + LOOKUP_INTERVAL;
+      this.#handler.requestOrigins();
+    }
     if (link === this.#active) this.#active = undefined;
-  }
-
-  /** Returns the origin to move to, if any. @param {number} now */
-  #chooseOrigin(now) {
-    for (const link of this.#links) {
-      if (link.connected && !link.accepted && !link.lastError && now < link.dialAt + PREFERENCE_TIMEOUT) break;
-      const isStandby = link !== this.#active && link.accepted && now < link.heardAt + STANDBY_SILENCE_TIMEOUT;
-      if (isStandby && this.#isBetterThanActive(now, link)) return link;
-    }
-    return undefined;
-  }
-
-  /** @param {number} now @param {OriginLink} standby */
-  #isBetterThanActive(now, standby) {
-    const active = this.#active;
-    if (!active || (active.state === SourceState.DRAINING && standby.state !== SourceState.DRAINING)) return true;
-    const isBackingOff = now < this.#nextMoveAt;
-    if (isBackingOff && !canBypassBackoff(now, active, standby)) return false;
-    if (now >= active.heardAt + (isBackingOff ? BACKOFF_OUTAGE_TIMEOUT : ACTIVE_SILENCE_TIMEOUT) + active.clock.minRTT) return true;
-    if (standby.state === SourceState.DRAINING) return false;
-    const { roots_starved: rootsStarved, roots_newest: rootsNewest = EMPTY_CURSOR } = standby.status;
-    const missingFrame = rootsStarved && this.#frames.find((frame) => compareFrameIDs(frame, rootsNewest) > 0);
-    if (missingFrame && missingFrame.capture_time < now - (isBackingOff ? BACKOFF_OUTAGE_TIMEOUT : ROOT_LAG_LIMIT)) {
-      // If the last move did not bring the roots up to date, another is unlikely to.
-      return !isBackingOff || missingFrame.capture_time >= this.#movedAt;
-    }
-    if (isBackingOff) return false;
-    // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-    return active.state === SourceState.STARVED && standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
-      (standby.status.has_roots || !active.status.has_roots);
   }
 
   /** @param {number} now @param {OriginLink} link */
   #activateOrigin(now, link) {
     if (this.#active) {
-      if (now >= this.#nextMoveAt + STABLE_PERIOD) this.#moveCount = 0;
-      this.#nextMoveAt = now + getBackoff(INITIAL_MOVE_BACKOFF, MAX_MOVE_BACKOFF, this.#moveCount++);
-      this.#transport.send(this.#active.id, { type: 'Pause' });
-      // The origin that was left must speak again before it can be chosen.
-      this.#active.heardAt = Math.min(this.#active.heardAt, now - STANDBY_SILENCE_TIMEOUT);
+      this.#active.send({ type: 'Pause' });
+      Object.assign(this.#active, { leftAt: now, successorStatus: link.status });
     }
     this.#active = link;
-    this.#hasActivated = true;
-    this.#movedAt = now;
-    for (const origin of this.#links) {
-      Object.assign(origin, { timelyPongCount: 0, hasCaughtUp: false, pingAt: Math.min(origin.pingAt, now + FIRST_PING_INTERVAL) });
-    }
-    link.heardAt = now;
-    this.#transport.send(link.id, {
-      type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps, has_keyframe_budget: true,
-    });
-    for (const frame of this.#frames) this.#sendFrame(now, link, frame);
-    if (this.#ending) this.#sendEnd();
+    this.#sender = new FrameSender(now, link, this.#buffer, this.#sender?.receivedThrough ?? 0);
+    link.activationCount++;
+    this.#hasSentEnd = false;
+    this.#takenThrough = this.#savedThrough;
+    link.send({ type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps, has_keyframe_budget: true });
     this.#handler.handleEvent('origin', { node: link.endpoint.node });
   }
 
-  /** @param {number} now @param {OriginLink} link @param {Frame} frame */
-  #sendFrame(now, link, frame) {
-    for (const chunk of splitFrame({ ...frame, capture_time: link.clock.toServer(now, frame.capture_time) })) {
-      this.#transport.send(link.id, chunk);
-    }
-    link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
-  }
-
+  /** Lets End follow the last live frame. The origin waits for the backfill. */
   #sendEnd() {
+    if (!this.#ending || this.#hasSentEnd || !this.#active || this.#sender?.hasWaitingFrames) return;
     const { epoch, sequence } = this.#newest;
-    if (this.#active) this.#transport.send(this.#active.id, { type: 'End', last: { epoch, sequence } });
+    this.#hasSentEnd = true;
+    this.#active.send({ type: 'End', last: { epoch, sequence } });
   }
 
   /** @param {TuvaloError} [error] */
   #finish(error) {
     for (const link of this.#links.splice(0)) {
-      if (link.connected) this.#transport.close(link.id);
+      if (link.connected) link.transport.close(link.id);
     }
     this.#finished = true;
+    this.#deadline = Infinity;
     this.#active = undefined;
     this.#handler.handleFinish(error);
   }

@@ -1,0 +1,111 @@
+package ingest
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/stream/feedback"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Encoder is one accepted encoder connection.
+type Encoder struct {
+	peer         Peer
+	assignment   cluster.Assignment
+	config       protocol.StreamConfig
+	usesBackfill bool
+	connectedAt  time.Duration
+
+	active         bool
+	activatedAt    time.Duration
+	ending         bool
+	pendingEnd     *protocol.End // waits for backfill
+	savedThrough   uint32
+	live, backfill frameReader
+	bitrate        *feedback.BitrateController
+
+	activationCount    uint32
+	byteCount          uint64
+	heardAt, receiptAt time.Duration
+	sentState          protocol.SourceState
+	sentStatus         protocol.OriginStatus
+	sentReceipt        protocol.Receipt
+}
+
+// frameReader follows the live frames, or the backfill, since Activate. Both may start in mid-GOP.
+type frameReader struct {
+	assembler protocol.Assembler
+	cursor    protocol.Cursor
+}
+
+func (e *Encoder) activate(now time.Duration, message *protocol.Activate) {
+	e.deactivate()
+	e.activationCount++
+	e.active, e.activatedAt, e.savedThrough = true, now, message.SavedThrough
+	if configured := e.config.BitrateKbps; configured > 0 {
+		current := message.TargetKbps
+		if current <= 0 || current > configured {
+			current = configured
+		}
+		e.bitrate = feedback.NewBitrateController(configured, current)
+	}
+	e.peer.StartSaving(message.SavedThrough)
+}
+
+func (e *Encoder) deactivate() {
+	if e.active {
+		e.peer.StopSaving()
+	}
+	e.active, e.ending, e.pendingEnd, e.bitrate = false, false, nil, nil
+	e.live, e.backfill = frameReader{}, frameReader{}
+}
+
+func (e *Encoder) end(message *protocol.End) error {
+	last, liveSequence := message.Last, e.live.cursor.Sequence
+	isLast := last.Sequence == liveSequence || last.Sequence > liveSequence && (liveSequence == 0 || e.usesBackfill)
+	if !e.active || e.ending || last.Epoch != e.assignment.Epoch || !isLast {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"End names epoch %d, sequence %d; it must name the last frame, once, on the active connection", last.Epoch, last.Sequence)
+	}
+	e.ending, e.pendingEnd = true, message
+	e.finishIfComplete()
+	return nil
+}
+
+// assembleFrame adds chunk to reader, and returns its frame if that is complete and valid.
+func (e *Encoder) assembleFrame(reader *frameReader, chunk *protocol.Chunk) (frame protocol.Frame, complete bool, err error) {
+	e.byteCount += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
+	if frame, complete, err = reader.assembler.Add(chunk); !complete {
+		return frame, false, err
+	}
+	if err := e.validateFrame(reader.cursor, &frame.FrameHeader, reader == &e.backfill); err != nil {
+		return frame, false, err
+	}
+	reader.cursor.Advance(&frame.FrameHeader)
+	return frame, true, nil
+}
+
+// validateFrame checks header against the grant and the L1T2 structure.
+func (e *Encoder) validateFrame(cursor protocol.Cursor, header *protocol.FrameHeader, isBackfill bool) error {
+	isConsecutive := header.Sequence == cursor.Sequence+1
+	switch {
+	case header.Epoch != e.assignment.Epoch:
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has epoch %d; the grant is for epoch %d",
+			header.Sequence, header.Epoch, e.assignment.Epoch)
+	case header.Timestamp < e.assignment.TimestampBase.Duration():
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, below the grant's base %v",
+			header.Sequence, header.Timestamp, e.assignment.TimestampBase.Duration())
+	case cursor.Epoch == 0 || isBackfill && !isConsecutive:
+		return nil
+	case header.Sequence <= cursor.Sequence || !isConsecutive && !e.usesBackfill:
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d follows frame %d; sequences must be consecutive, or with backfill increasing",
+			header.Sequence, cursor.Sequence)
+	case !cursor.Precedes(header):
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, which is not after the previous %v",
+			header.Sequence, header.Timestamp, cursor.Timestamp.Duration())
+	case isConsecutive && !cursor.CanDecode(header):
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d; the latest base frame is %d",
+			header.Sequence, header.Reference, cursor.BaseSequence)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package replicator
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+func newHeader(sequence uint32) *protocol.FrameHeader {
+	const gopLength = 5
+	header := &protocol.FrameHeader{FrameID: protocol.FrameID{Sequence: sequence}, Kind: protocol.T0}
+	if sequence%gopLength == 1 {
+		header.Kind = protocol.Keyframe
+	}
+	return header
+}
+
+func listDecodable(sequences []uint32) (decodable []uint32) {
+	for _, sequence := range slices.Sorted(slices.Values(sequences)) {
+		if newHeader(sequence).Kind == protocol.Keyframe || slices.Contains(decodable, sequence-1) {
+			decodable = append(decodable, sequence)
+		}
+	}
+	return decodable
+}
+
+func TestLedgerSavesExactlyTheDecodableFramesInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const frameCount = 20
+		arrivals := rapid.SliceOfNDistinct(rapid.Uint32Range(1, frameCount), 0, frameCount, rapid.ID).Draw(t, "arrivals")
+		ledger, isDurable := NewLedger(0), map[uint32]bool{}
+		var saved []uint32
+		takeSaved := func() {
+			for _, sequences := range ledger.TakeSaved() {
+				for sequence := sequences.First; sequence <= sequences.Last; sequence++ {
+					if saved = append(saved, sequence); !isDurable[sequence] {
+						t.Fatalf("frame %d is saved but not durable", sequence)
+					}
+				}
+			}
+		}
+		for _, sequence := range arrivals {
+			if !ledger.Add(newHeader(sequence)) || ledger.Add(newHeader(sequence)) {
+				t.Fatalf("frame %d was not added exactly once", sequence)
+			}
+			if isDurable[sequence] = rapid.Bool().Draw(t, "isDurable"); isDurable[sequence] {
+				ledger.MarkDurable(sequence)
+			}
+			takeSaved()
+		}
+		ledger.Abandon(frameCount)
+		for _, sequence := range arrivals {
+			ledger.MarkDurable(sequence)
+			isDurable[sequence] = true
+			takeSaved()
+		}
+		if expected := listDecodable(arrivals); !slices.Equal(saved, expected) {
+			t.Fatalf("saved %v; expected %v", saved, expected)
+		}
+	})
+}
+
+func TestLedgerBoundsTheFramesAfterAMissingOne(t *testing.T) {
+	ledger := NewLedger(0)
+	for sequence := range uint32(maxUnorderedCount + 10) {
+		ledger.Add(newHeader(sequence + 2))
+	}
+	if !ledger.Add(newHeader(1)) || ledger.FindMissing().First != maxUnorderedCount+2 {
+		t.Errorf("frames %v are missing; expected those from %d", ledger.FindMissing(), maxUnorderedCount+2)
+	}
+}

@@ -1,0 +1,171 @@
+import { CHUNK_DATA_SIZE, FrameKind, MAX_FRAME_AGE, MILLISECOND, splitFrame } from './protocol.js';
+
+/**
+ * @import {OriginLink} from './origin-link.js'
+ * @import {Frame} from './protocol.js'
+ * @import {ResendBuffer} from './resend-buffer.js'
+ */
+
+/** The age on arrival at the origin beyond which a frame is too late for viewers. */
+const MAX_LIVE_AGE = MAX_FRAME_AGE - 200 * MILLISECOND;
+/** With a round trip, the duration of the video that may be unacknowledged. */
+const LIVE_WINDOW = 700 * MILLISECOND;
+/** The queueing delay that backfill may add to live frames. */
+const BACKFILL_DELAY = 50 * MILLISECOND;
+
+/** Decides what the active origin is sent, from one Activate to the next, like internal/session/publication/sender.go. */
+export class FrameSender {
+  /** The recent frames that arrived in time for viewers. @type {{sequence: number, receivedAt: number}[]} */
+  timelyFrames = [];
+
+  #link;
+  #buffer;
+  /** The last sequence that was sent live or skipped. */
+  #liveThrough;
+  #skippedThrough = 0;
+  /** @type {{sequence: number, endOffset: number, captureTime: number}[]} */
+  #inFlight = [];
+  #isLate = false;
+  #needsKeyframe = false;
+  /** The next chunk to backfill. */
+  #backfill = { sequence: 0, offset: 0, captureTime: 0 };
+  #backfillEndOffset = 0;
+  #discardedThrough = 0;
+  /** @type {{receivedAt: number, startOffset: number}[]} */
+  #recentProgress = [];
+
+  /** @param {number} now @param {OriginLink} link @param {ResendBuffer} buffer @param {number} receivedThrough */
+  constructor(now, link, buffer, receivedThrough) {
+    this.#link = link;
+    this.#buffer = buffer;
+    this.#liveThrough = Math.min(link.receipt.delivered_through, buffer.lastSequence);
+    this.activatedAt = now;
+    /** The newest live frame that any origin has acknowledged. */
+    this.receivedThrough = Math.max(receivedThrough, this.#liveThrough);
+    this.inheritedThrough = this.receivedThrough;
+    for (const { sequence, capture_time: captureTime } of buffer.listFramesAfter(this.#liveThrough)) {
+      if (link.acceptsBackfill && sequence <= this.receivedThrough && this.#getArrivalAge(now, captureTime) > MAX_LIVE_AGE) {
+        this.#liveThrough = sequence;
+      }
+    }
+  }
+
+  /** Returns the bytes of new frames that wait for a link that delivers, but too slowly. */
+  getBacklogSize() {
+    if (this.#isLate || this.#recentProgress.length === 0) return 0;
+    const waiting = [...this.#buffer.listFramesAfter(Math.max(this.#liveThrough, this.receivedThrough))];
+    return waiting.reduce((size, frame) => size + (frame.capture_time > this.activatedAt ? frame.payload.length : 0), 0);
+  }
+
+  /** Takes the link's new receipt. @param {number} now @param {number} previousByteCount */
+  recordProgress(now, previousByteCount) {
+    this.#recentProgress.push({ receivedAt: now, startOffset: previousByteCount });
+    while (this.#inFlight[0]?.endOffset <= this.#link.receipt.byte_count) this.#acknowledgeOldestFrame(now);
+  }
+
+  /**
+   * Sends what the windows allow, and returns whether the encoder should emit a keyframe.
+   * @param {number} now @param {Pick<Frame, 'sequence' | 'capture_time'>} newestKeyframe
+   */
+  sendFrames(now, newestKeyframe) {
+    if (!this.#link.acceptsBackfill) {
+      // Such an origin sends no receipts, and takes only consecutive frames.
+      for (const frame of this.#buffer.listFramesAfter(this.#liveThrough)) {
+        this.#sendLiveFrame(now, frame);
+        this.#acknowledgeOldestFrame(now);
+      }
+      return false;
+    }
+    this.#skipLateFrames(now, newestKeyframe);
+    for (const frame of this.#buffer.listFramesAfter(this.#liveThrough)) {
+      if (this.#isLate || frame.capture_time - this.#inFlight[0]?.captureTime >= LIVE_WINDOW + this.#link.clock.minRTT) break;
+      this.#sendLiveFrame(now, frame);
+    }
+    this.#sendBackfill(now);
+    // A keyframe that is encoded earlier would age behind the late frames.
+    if (!this.#needsKeyframe || (this.#isLate && this.#inFlight.length > 0)) return false;
+    this.#needsKeyframe = false;
+    return true;
+  }
+
+  /** Whether live frames wait for a receipt. */
+  get hasWaitingFrames() {
+    return (!this.#isLate || this.#inFlight.length > 0) && this.#buffer.getFrameAfter(this.#liveThrough) !== undefined;
+  }
+
+  /** @param {number} now @param {number} captureTime */
+  #getArrivalAge(now, captureTime) {
+    return now - captureTime - this.#link.clock.minRTT / 2;
+  }
+
+  /** @param {number} now */
+  #acknowledgeOldestFrame(now) {
+    const [{ sequence, captureTime }] = this.#inFlight.splice(0, 1);
+    this.receivedThrough = Math.max(this.receivedThrough, sequence);
+    while (now - this.timelyFrames[0]?.receivedAt > MAX_FRAME_AGE) this.timelyFrames.shift();
+    if (this.#getArrivalAge(now, captureTime) <= MAX_LIVE_AGE) this.timelyFrames.push({ sequence, receivedAt: now });
+  }
+
+  /** @param {number} now @param {Pick<Frame, 'sequence' | 'capture_time'>} keyframe */
+  #skipLateFrames(now, keyframe) {
+    const position = Math.max(this.receivedThrough, this.#skippedThrough);
+    const pending = this.#buffer.getFrameAfter(position);
+    this.#isLate = position < this.#buffer.droppedThrough || this.#getArrivalAge(now, pending?.capture_time ?? now) > MAX_LIVE_AGE;
+    if (!this.#isLate) return;
+    this.#needsKeyframe = true;
+    // An older keyframe leaves too little time for TCP to regain its rate.
+    if (keyframe.sequence <= this.#liveThrough || this.#getArrivalAge(now, keyframe.capture_time) > MAX_LIVE_AGE / 2) return;
+    this.#liveThrough = this.#skippedThrough = keyframe.sequence - 1;
+    this.#isLate = this.#needsKeyframe = false;
+  }
+
+  /** @param {number} now @param {Frame} frame */
+  #sendLiveFrame(now, frame) {
+    const link = this.#link;
+    for (const chunk of splitFrame({ ...frame, capture_time: link.clock.toServer(now, frame.capture_time) })) link.sendVideo(now, chunk);
+    this.#liveThrough = frame.sequence;
+    this.#inFlight.push({ sequence: frame.sequence, endOffset: link.sentBytes, captureTime: frame.capture_time });
+  }
+
+  /** Keeps as many bytes in flight as the link delivered in the last round trip plus BACKFILL_DELAY. @param {number} now */
+  #sendBackfill(now) {
+    const [link, next, { receipt }] = [this.#link, this.#backfill, this.#link];
+    while (now - this.#recentProgress[0]?.receivedAt > link.clock.minRTT + BACKFILL_DELAY) this.#recentProgress.shift();
+    const [first, last] = [receipt.missing_first, Math.min(receipt.missing_last, this.#findBackfillLimit())];
+    if (first === 0 || first > last) return;
+    if (first <= this.#buffer.droppedThrough) {
+      this.#discardFrames(first, last);
+      return;
+    }
+    // With nothing in flight, a frame that is still missing was dropped by the origin.
+    if (next.sequence < first || (next.sequence > first && receipt.byte_count >= this.#backfillEndOffset)) {
+      Object.assign(next, { sequence: first, offset: 0 });
+    }
+    const windowSize = receipt.byte_count - (this.#recentProgress[0]?.startOffset ?? receipt.byte_count);
+    // One chunk may always be in flight, or a queue of other traffic would stop the backfill.
+    const hasRoom = () => link.sentBytes - receipt.byte_count < windowSize || receipt.byte_count >= this.#backfillEndOffset;
+    while (next.sequence <= last && !this.hasWaitingFrames && hasRoom()) {
+      const { payload, ...header } = this.#buffer.frames[next.sequence - 1 - this.#buffer.droppedThrough];
+      if (next.offset === 0) next.captureTime = link.clock.toServer(now, header.capture_time);
+      const data = payload.subarray(next.offset, next.offset + CHUNK_DATA_SIZE);
+      link.sendVideo(now, { ...header, type: 'Backfill', capture_time: next.captureTime, frame_size: payload.length, offset: next.offset, data });
+      this.#backfillEndOffset = link.sentBytes;
+      next.offset += data.length;
+      if (next.offset === payload.length) Object.assign(next, { sequence: next.sequence + 1, offset: 0 });
+    }
+  }
+
+  /** Returns the sequence before the frames that the origin will get live. */
+  #findBackfillLimit() {
+    if (this.#inFlight.length > 0) return this.#inFlight[0].sequence - 1;
+    return this.#isLate ? this.#buffer.lastSequence : this.#liveThrough;
+  }
+
+  /** Gives up the start of a missing range, which has left the buffer, with the rest of its GOP. @param {number} first @param {number} last */
+  #discardFrames(first, last) {
+    if (first <= this.#discardedThrough) return;
+    const keyframe = this.#buffer.frames.find(({ kind }) => kind === FrameKind.KEYFRAME);
+    this.#discardedThrough = Math.min(last, (keyframe?.sequence ?? Infinity) - 1);
+    this.#link.send({ type: 'Discard', through: this.#discardedThrough });
+  }
+}

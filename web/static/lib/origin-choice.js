@@ -1,0 +1,55 @@
+// When a publication changes origin, like internal/session/publication/origins.go.
+
+import { EMPTY_CURSOR, MILLISECOND, SourceState, compareFrameIDs } from './protocol.js';
+
+/**
+ * @import {FrameSender} from './frame-sender.js'
+ * @import {OriginLink} from './origin-link.js'
+ *
+ * @typedef {{link: OriginLink, sender: FrameSender, epoch: number, probeTime: number}} ActiveOrigin
+ */
+
+/** The silence of the active origin at which the standbys are probed. */
+export const ACTIVE_SILENCE_TIMEOUT = 300 * MILLISECOND;
+/** The silence after which a standby, which speaks every 500 ms, is not worth moving to. */
+const STANDBY_SILENCE_TIMEOUT = 500 * MILLISECOND + ACTIVE_SILENCE_TIMEOUT;
+/** How long the first frames wait for a preferred origin that is still connecting. */
+const PREFERENCE_TIMEOUT = 300 * MILLISECOND;
+/** How long the roots may lack a frame that the active origin holds. */
+const MAX_SOURCE_LAG = 200 * MILLISECOND;
+/** Replaces it unless they got the previous frame from that origin just before. */
+const MAX_INITIAL_SOURCE_LAG = 700 * MILLISECOND;
+
+/** Returns the origin to move to, if any. @param {number} now @param {OriginLink[]} links @param {ActiveOrigin} [active] */
+export function chooseOrigin(now, links, active) {
+  for (const link of links) {
+    if (link.connected && !link.accepted && !link.lastError && now < link.dialAt + PREFERENCE_TIMEOUT) break;
+    // An origin that was left must speak again before it can be chosen.
+    const isHeard = link.heardAt >= link.leftAt && now < link.heardAt + STANDBY_SILENCE_TIMEOUT;
+    if (link !== active?.link && link.accepted && isHeard && (!active || isBetterThanActive(now, link, active))) return link;
+  }
+  return undefined;
+}
+
+/** @param {number} now @param {OriginLink} standby @param {ActiveOrigin} active */
+function isBetterThanActive(now, standby, active) {
+  // The probe passed through the encoder's own link, so that link is not the cause of the silence.
+  if (standby.answeredAt >= active.probeTime) return true;
+  if (standby.state === SourceState.DRAINING) return false;
+  if (active.link.state === SourceState.DRAINING || exceedsSourceLag(now, standby, active)) return true;
+  // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
+  return active.link.state === SourceState.STARVED && standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
+    (standby.status.has_roots || !active.link.status.has_roots);
+}
+
+/** @param {number} now @param {OriginLink} standby @param {ActiveOrigin} active */
+function exceedsSourceLag(now, { status, statusAt, successorStatus }, { link, sender, epoch }) {
+  const position = status.roots_newest ?? EMPTY_CURSOR;
+  const hasFailedToo = successorStatus.roots_starved && compareFrameIDs(successorStatus.roots_newest ?? EMPTY_CURSOR, position) === 0;
+  if (!status.roots_starved || (hasFailedToo && link.status.has_roots)) return false;
+  const index = sender.timelyFrames.findIndex(({ sequence }) => compareFrameIDs(position, { epoch, sequence }) < 0);
+  if (index < 0) return false;
+  const { receivedAt } = sender.timelyFrames[index];
+  if (index > 0 && position.sequence > sender.inheritedThrough) return now >= receivedAt + MAX_SOURCE_LAG;
+  return now >= Math.max(receivedAt, statusAt) + MAX_INITIAL_SOURCE_LAG;
+}
