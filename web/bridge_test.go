@@ -127,11 +127,11 @@ func (p *pair) startViewer(relays []protocol.Endpoint) {
 	p.viewer.SetToken("token")
 	p.session = p.viewer
 	p.callJavaScript("startViewer", 0, nil)
-	p.setTicket(relays, false)
+	p.setTicket(protocol.Ticket{Relays: relays, Incarnation: "first"})
 }
 
-func (p *pair) setTicket(relays []protocol.Endpoint, isFull bool) {
-	ticket := protocol.Ticket{Match: "final", Route: "route", Relays: relays, Full: isFull}
+func (p *pair) setTicket(ticket protocol.Ticket) {
+	ticket.Match, ticket.Route = "final", "route"
 	p.callBoth("setTicket", 0, ticket, func() { p.viewer.SetTicket(p.Now, ticket) })
 }
 

@@ -99,7 +99,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 			return chunk
 		})
 	case "ticket", "full-ticket": // NODE...
-		p.setTicket(listEndpoints(arguments...), command == "full-ticket")
+		p.setTicket(protocol.Ticket{Relays: listEndpoints(arguments...), Full: command == "full-ticket"})
+	case "ticket-of": // INCARNATION
+		p.setTicket(protocol.Ticket{Incarnation: arguments[0]})
 	case "show-status":
 		p.recordEffect("level", p.viewer.Status().Level, "full", p.viewer.Status().IsFull)
 	case "deliver-padding": // NODE, as the first chunk of keyframe 1

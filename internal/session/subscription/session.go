@@ -10,6 +10,7 @@
 package subscription
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -59,12 +60,12 @@ type Session struct {
 	handler   Handler
 	random    *rand.Rand
 
-	match, route, token string
-	cursor              protocol.Cursor
-	newestKeyframe      protocol.FrameID
-	linkKbps            int // of the latest Delivery
-	bitrateKbps         int // of the latest StreamConfig
-	finished            bool
+	match, incarnation, route, token string
+	cursor                           protocol.Cursor
+	newestKeyframe                   protocol.FrameID
+	linkKbps                         int // of the latest Delivery
+	bitrateKbps                      int // of the latest StreamConfig
+	finished                         bool
 
 	current *connection // nil while disconnected
 	// peakGap is the longest recent time between two messages of a current connection.
@@ -87,8 +88,12 @@ func New(config Config, connector transport.Transport, handler Handler) *Session
 // SetToken sets the token for later connections.
 func (s *Session) SetToken(token string) { s.token = token }
 
-// SetTicket replaces the candidates. Open connections stay.
+// SetTicket replaces the candidates. Open connections stay. A ticket for another
+// incarnation of the match ends the session.
 func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
+	if s.incarnation = cmp.Or(s.incarnation, ticket.Incarnation); !s.finished && cmp.Or(ticket.Incarnation, s.incarnation) != s.incarnation {
+		s.finish(protocol.Errorf(protocol.CodeMatchEnded, "the ID %s now names another match", s.match))
+	}
 	s.match, s.route = ticket.Match, ticket.Route
 	s.setCandidates(now, &ticket)
 	s.Tick(now)

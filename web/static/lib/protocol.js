@@ -28,7 +28,7 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace}} StreamConfig
  * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
  * @typedef {{node: string, url: string}} Endpoint
- * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean}} Ticket
+ * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean, incarnation?: string}} Ticket
  * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string}} Grant
  */
 

@@ -41,6 +41,7 @@ export class Subscription {
   #playback = new PlaybackMonitor();
   /** @type {Ticket} */
   #ticket = { match: '', route: '', relays: [] };
+  #incarnation = '';
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
   /** Of the latest Delivery. */
@@ -80,6 +81,10 @@ export class Subscription {
 
   /** Replaces the candidates. Open connections stay. @param {number} now @param {Ticket} ticket */
   setTicket(now, ticket) {
+    this.#incarnation ||= ticket.incarnation ?? '';
+    if (!this.#finished && ticket.incarnation && ticket.incarnation !== this.#incarnation) {
+      this.#finish(new TuvaloError('match_ended', `the ID ${ticket.match} now names another match`));
+    }
     this.#ticket = ticket;
     this.#failover.dialer.setCandidates(ticket.relays ?? []);
     if (ticket.full && !this.#failover.current) {
