@@ -101,4 +101,7 @@ func TestBrowserDecodesH264WithoutVUIAtOnce(t *testing.T) {
 		testenv.Must(publisher.WriteFrame(encodeWithoutVUI(index)))(t)
 		m.waitUntil("records.length === %d", index+1)
 	}
+	testenv.RequireNoError(t, publisher.Finish(testcluster.NewContext(t)))
+	m.runScript("player.pause(); player.toggleAttribute('replay'); player.seek(9999)")
+	m.waitUntil("records.length === 13 && player.currentTime === player.statistics.endSeconds")
 }

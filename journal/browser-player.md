@@ -62,8 +62,10 @@ gaps in the picture order, unless the SPS rules out reordering.
 | ffmpeg, untagged VP8 and H.264 | 16, 235, and 20,169,63 |
 | ffmpeg, H.264 tagged as full-range BT.709 | 0, 255, and 20,205,63 |
 
-A wrong guess: that a tag in the bitstream suffices. The last row shows that it does not. With `color_space` in
+A wrong guess: that a tag in the bitstream suffices. Chromium ignores VP9's, and the last row's, which lacks primaries. With `color_space` in
 StreamConfig, every channel is within 4 of the source. An untagged stream is declared BT.601 at every size, which is what ffmpeg
 writes and reads. A browser's encoder reports its color space only with a frame, after Publish is due, so the publisher
 encodes one test frame first. Chromium converts GPU and CPU canvases on different paths, and a game's canvas may have no
-context yet. The test frame and every picture therefore pass through one canvas of the publisher's own.
+context yet. The test frame and every picture therefore pass through one canvas of the publisher's own, which costs 0.3 ms per
+720p picture without a GPU. Headless Firefox 153 outputs RGB pictures that it converted as limited range, whatever the
+configuration or the bitstream says, so the player cannot correct them.

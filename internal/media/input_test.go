@@ -12,6 +12,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/at-wat/ebml-go"
+
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/nal"
 	"tuvalo.example/spectator/internal/testing/mediatest"
@@ -79,6 +81,37 @@ func TestContainersKeepPicturesAndTimestamps(t *testing.T) {
 
 func areFramesEqual(a, b Frame) bool {
 	return a.Kind == b.Kind && a.Timestamp == b.Timestamp && bytes.Equal(a.Payload, b.Payload)
+}
+
+func TestMatroskaWithAnnexBFromMediaRecorder(t *testing.T) {
+	type element = map[string]any
+	payload := encodeSynthetic(t, 1)[0]
+	content := bytes.NewBufferString("\x1a\x45\xdf\xa3\x80\x18\x53\x80\x67\xff") // a header, and a segment of unknown size
+	for _, child := range []element{
+		{"Tracks": element{"TrackEntry": element{"TrackNumber": uint64(1), "TrackType": uint64(1), "CodecID": "V_MPEG4/ISO/AVC"}}},
+		{"Cluster": element{"SimpleBlock": ebml.Block{TrackNumber: 1, Data: [][]byte{payload}}}},
+	} {
+		testenv.RequireNoError(t, ebml.Marshal(&child, content))
+	}
+	if frames, _, err := readAllFrames(content); err != nil || len(frames) != 1 || !bytes.Equal(frames[0].Payload, payload) {
+		t.Errorf("read %d frames, error %v; expected the keyframe", len(frames), err)
+	}
+}
+
+func TestRatesAboveTheLimitsAreRefused(t *testing.T) {
+	keyframe := buildIVF(t)[32+12:]
+	for _, test := range []struct {
+		frameRate, frameSize, frameCount int
+		isRefused                        bool
+	}{{240, 100, 5000, false}, {1000, 100, 5000, true}, {30, 200_000, 100, false}, {30, 2_000_000, 25, true}} {
+		frames := slices.Repeat([]Frame{{Payload: slices.Concat(keyframe, make([]byte, test.frameSize))}}, test.frameCount)
+		for index := range frames {
+			frames[index].Timestamp = time.Duration(index) * time.Second / time.Duration(test.frameRate)
+		}
+		if _, _, err := readAllFrames(bytes.NewReader(writeAllFrames(t, vp8Config, frames))); errors.Is(err, codec.ErrUnsupported) != test.isRefused {
+			t.Errorf("%+v: error %v", test, err)
+		}
+	}
 }
 
 func TestRestartedEncoderContinues(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	slowJoinInterval = protocol.MaxFrameAge + 100*time.Millisecond
 	// maxSkippedDuration is how much video may be skipped in search of a keyframe.
 	maxSkippedDuration = time.Minute
+	// maxRateExcess is how long a peak above a match's rate limits may delay a frame.
+	maxRateExcess = 5 * time.Second
 
 	keyframeAdvice = "encode a keyframe at least every 2s (ffmpeg -g 60 at 30 fps; in OBS, Keyframe Interval 2 s)"
 	recoveryAdvice = "turn off intra refresh and open GOPs (ffmpeg -x264-params intra-refresh=0:open-gop=0)"
@@ -82,6 +84,7 @@ type reader struct {
 	parser           codec.Parser
 	config           protocol.StreamConfig
 	timeline         timeline
+	limiter          RateLimiter
 	nominalFrameRate float64 // for frames without a timestamp
 	warnings         map[string]bool
 
@@ -121,7 +124,7 @@ func (r *reader) handlePacket(packet container.Packet) error {
 		return container.ErrFrameTooLarge
 	}
 	timestamp := r.assignTimestamp(&packet, &frame)
-	if err := r.checkJoinability(timestamp, &frame); err != nil {
+	if err := cmp.Or(r.checkRates(timestamp, &frame), r.checkJoinability(timestamp, &frame)); err != nil {
 		return err
 	}
 	if frame.Kind == protocol.Keyframe {
@@ -144,6 +147,14 @@ func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) t
 		return r.timeline.mapTimestamp(packet.Seconds)
 	}
 	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
+}
+
+func (r *reader) checkRates(timestamp time.Duration, frame *codec.Frame) error {
+	if r.limiter.ReserveFrame(timestamp, len(frame.Payload)) > maxRateExcess {
+		return fmt.Errorf("%w: the video exceeds %d frames per second or %d kbit/s; lower them (ffmpeg -r 60 -maxrate 16M -bufsize 16M), "+
+			"or correct its timestamps with --frame-rate", codec.ErrUnsupported, protocol.MaxFrameRate, protocol.MaxBitrateKbps)
+	}
+	return nil
 }
 
 // checkJoinability refuses a stream that offers no keyframe after its first, and warns of rare ones.
@@ -188,6 +199,8 @@ func (r *reader) newNoKeyframeError() error {
 func (r *reader) reportSkippedFrames() {
 	if r.skippedCount > 0 {
 		r.OnWarning(fmt.Sprintf("skipped frames %d to %d, which cannot be decoded: %s", r.frameCount-r.skippedCount+1, r.frameCount, r.skipReason))
+	} else if r.skipReason != "" && r.keyframeCount > 0 {
+		r.OnWarning(fmt.Sprintf("after frame %d: %s", r.frameCount, r.skipReason))
 	}
 }
 

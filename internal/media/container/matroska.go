@@ -48,6 +48,7 @@ type matroskaDemuxer struct {
 	document    matroskaDocument
 	track       Track
 	trackNumber uint64 // 0 before the video track
+	isAnnexB    bool   // H.264 without length prefixes, as Chromium's MediaRecorder writes it
 	err         error  // of handleElement, which can stop the parser only through Read
 }
 
@@ -103,11 +104,14 @@ func (d *matroskaDemuxer) selectTrack(entry matroskaTrack) error {
 	case "":
 		return newCodecError(fmt.Sprintf("the Matroska codec %.80q", entry.CodecID))
 	case codec.H264:
+		if d.isAnnexB = len(entry.CodecPrivate) == 0; d.isAnnexB {
+			break
+		}
 		record, err := avc.DecodeAVCDecConfRec(entry.CodecPrivate)
 		headers.Data, headers.Damage = joinParameterSets(record), err
 	case codec.AV1:
-		record, err := av1.DecodeAV1CodecConfRec(entry.CodecPrivate)
-		headers.Data, headers.Damage = record.ConfigOBUs, err
+		record, _ := av1.DecodeAV1CodecConfRec(entry.CodecPrivate) // optional, because keyframes repeat it
+		headers.Data = record.ConfigOBUs
 	}
 	return d.handle(headers)
 }
@@ -119,7 +123,11 @@ func (d *matroskaDemuxer) handleBlock(block ebml.Block) error {
 	segment := &d.document.Segment
 	seconds := (float64(segment.Cluster.Timestamp) + float64(block.Timecode)) * float64(segment.Info.TimestampScale) / float64(time.Second)
 	for _, sample := range block.Data {
-		if err := d.handle(convertSample(d.track, sample, seconds)); err != nil {
+		packet := Packet{Track: d.track, Data: sample, Seconds: seconds, HasTimestamp: true}
+		if !d.isAnnexB {
+			packet = convertSample(d.track, sample, seconds)
+		}
+		if err := d.handle(packet); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/media/codec"
@@ -47,13 +45,12 @@ var ErrConfigChanged = errors.New("the codec or the color space changed")
 
 // inputSource reads ahead in a goroutine, so that the pacer sees when each frame arrives.
 type inputSource struct {
-	name      string
-	input     io.ReadCloser
-	openedAt  time.Time
-	onWarning func(message string)
-	// frameRate and byteRate keep a backlog within the origin's limits.
-	frameRate, byteRate *rate.Limiter
-	stopReading         context.CancelFunc
+	name        string
+	input       io.ReadCloser
+	openedAt    time.Time
+	onWarning   func(message string)
+	limiter     media.RateLimiter // keeps a backlog within the origin's limits
+	stopReading context.CancelFunc
 	// arrived and taken signal changes by the reading and by the sending goroutine.
 	arrived, taken chan struct{}
 	burstWarning   sync.Once
@@ -84,8 +81,6 @@ func openInput(ctx context.Context, name string, input io.ReadCloser, frameRate 
 	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
 	s := &inputSource{
 		name: name, input: input, openedAt: time.Now(), onWarning: func(message string) { onWarning(name + ": " + message) },
-		frameRate:   rate.NewLimiter(protocol.MaxFrameRate, protocol.MaxFrameRate),
-		byteRate:    rate.NewLimiter(protocol.MaxBitrateKbps*1000/8, protocol.MaxBitrateKbps*1000/8),
 		stopReading: stopReading, arrived: make(chan struct{}, 1), taken: make(chan struct{}, 1),
 	}
 	go func() {
@@ -211,8 +206,7 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 	if err = cmp.Or(err, inputErr); err != nil {
 		return frame, err
 	}
-	now := time.Now()
-	time.Sleep(max(s.frameRate.ReserveN(now, 1).Delay(), s.byteRate.ReserveN(now, len(frame.Payload)).Delay()))
+	time.Sleep(s.limiter.ReserveFrame(time.Since(s.openedAt), len(frame.Payload)))
 	return frame, nil
 }
 
