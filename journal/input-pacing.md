@@ -27,7 +27,8 @@ The match is created only after this decision or a timeout, so the first frames 
 timeout of 2 s suffices. Bursts of 360 ms make each window last 720 ms, and the first frames were sent before the decision.
 
 Segments of 2 s with true ages would never be shown, because each keyframe is already stale when it arrives. Such a source is
-evened out, its age counts at most 1 s of that, and the warning says so.
+evened out, its age counts at most 500 ms of that, and the warning says so. A first limit of 1 s was too high:
+a publisher that has fallen behind resumes only at a younger keyframe.
 
 ## Libraries
 

@@ -24,8 +24,8 @@ const (
 	// The queue must hold the startup burst of a live source.
 	maxQueuedFrames = 1800
 	maxQueuedBytes  = 64 << 20
-	// probeTimeout exceeds the time in which the pacer recognizes a live source whose bursts last up to maxLateness.
-	probeTimeout = windowCount*maxLateness + windowDuration
+	// probeTimeout exceeds the time in which the pacer recognizes a live source whose bursts last up to a second.
+	probeTimeout = windowCount*time.Second + windowDuration
 	noDeadline   = time.Duration(math.MaxInt64)
 )
 
@@ -221,10 +221,10 @@ func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFram
 	s.queue[0] = media.Frame{}
 	s.queue, s.queuedBytes = s.queue[1:], s.queuedBytes-len(frame.Payload)
 	wait.Notify(s.taken)
-	if s.pacer.burstDuration > maxLateness {
+	if s.pacer.burstDuration > maxCountedWait {
 		s.burstWarning.Do(func() {
 			s.onWarning(fmt.Sprintf("frames arrive in bursts of %v, which delays viewers as much although their frame age counts only %v; "+
-				"use a container without segments (ffmpeg -f flv or -f ivf)", s.pacer.burstDuration.Round(100*time.Millisecond), maxLateness))
+				"use a container without segments (ffmpeg -f flv or -f ivf)", s.pacer.burstDuration.Round(100*time.Millisecond), maxCountedWait))
 		})
 	}
 	return client.EncodedFrame{

@@ -3,6 +3,8 @@ package source
 import (
 	"math"
 	"time"
+
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -12,9 +14,11 @@ const (
 	// maxRateError is how far a live source's speed may be from real time. It admits
 	// 30 frames per second that are declared as 25.
 	maxRateError = 0.25
-	// maxLateness is how far a recording may fall behind and still catch up. It also bounds the part
-	// of a live frame's wait that counts as age, because viewers get no frame that is 2 s old.
+	// maxLateness is how far a recording may fall behind and still catch up.
 	maxLateness = time.Second
+	// maxCountedWait bounds the part of a live frame's wait that counts as age. With their
+	// true age, the keyframes of a source with long segments would reach no viewer.
+	maxCountedWait = protocol.MaxFrameAge / 4
 )
 
 // pacer decides when each frame of an input is sent, and when it was captured. Its times are
@@ -92,5 +96,5 @@ func (p *pacer) scheduleFrame(now, timestamp time.Duration) (sendTime, captureTi
 		return timestamp + p.sendOffset, now
 	}
 	captureOffset := min(p.windows[windowCount-1].minOffset, p.windows[windowCount].minOffset)
-	return timestamp + p.sendOffset, timestamp + max(captureOffset, p.sendOffset-maxLateness)
+	return timestamp + p.sendOffset, timestamp + max(captureOffset, p.sendOffset-maxCountedWait)
 }

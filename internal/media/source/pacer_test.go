@@ -124,7 +124,7 @@ func TestSegmentedLiveSourcePlaysEvenlyWithWarning(t *testing.T) {
 		return max(at.Truncate(segmentDuration), 2*segmentDuration) + segmentDuration
 	})
 	for _, frame := range sent[pipedFrameCount/4:] {
-		if frame.sendTime != frame.timestamp+segmentDuration || frame.sendTime-frame.captureTime != maxLateness || !strings.Contains(warnings, "bursts of 4s") {
+		if frame.sendTime != frame.timestamp+segmentDuration || frame.sendTime-frame.captureTime != maxCountedWait || !strings.Contains(warnings, "bursts of 4s") {
 			t.Fatalf("frame %+v, warnings %q", frame, warnings)
 		}
 	}

@@ -40,7 +40,8 @@ export class FrameDecoder {
   #isFlushed = false;
   #flushesWhenIdle;
   #idleTimer = 0;
-  #notifyCapacity = () => {};
+  /** @type {((value: void) => void)[]} */
+  #capacityWaiters = [];
 
   /**
    * @param {DecoderHandler} handler
@@ -51,10 +52,10 @@ export class FrameDecoder {
     this.#flushesWhenIdle = flushesWhenIdle;
   }
 
-  /** Resolves when the decoder can take a frame. Only one caller may wait at a time. */
+  /** Resolves when the decoder can take a frame. */
   async waitForCapacity() {
     while (this.#decoder && this.#decoder.decodeQueueSize >= MAX_QUEUE_SIZE) {
-      await new Promise((resolve) => { this.#notifyCapacity = () => resolve(undefined); });
+      await new Promise((resolve) => { this.#capacityWaiters.push(resolve); });
     }
   }
 
@@ -96,6 +97,10 @@ export class FrameDecoder {
     this.#epoch = 0;
     this.#headers = [];
     this.#notifyCapacity();
+  }
+
+  #notifyCapacity() {
+    for (const resolve of this.#capacityWaiters.splice(0)) resolve();
   }
 
   #restartIdleTimer() {
