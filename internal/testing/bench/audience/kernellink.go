@@ -8,7 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
 
-// maxLinePacketRate packets a second to viewers take about half of a delay line's core.
+// maxLinePacketRate packets a second in one direction take about half of a delay line's core.
 const maxLinePacketRate = 14_000
 
 // startDelayLines gives each viewer with kernel_link its link. After an error it also returns

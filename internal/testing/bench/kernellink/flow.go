@@ -16,6 +16,8 @@ type Flow struct {
 	// nextSequence follows the last byte that the server has sent, and is at byteCount in the stream.
 	nextSequence uint32
 	byteCount    int64
+	// ackedSequence is that of the client's latest acknowledgement.
+	ackedSequence uint32
 	// departures is recorded only if isObserved, because only GetDepartureTime shortens it.
 	departures []departure
 	isObserved bool
@@ -50,13 +52,22 @@ func (l *Link) findFlow(clientPort uint16) int {
 	return slices.IndexFunc(l.flows, func(flow *Flow) bool { return flow.clientPort == clientPort })
 }
 
-// observeClientPacket forgets the flow that p ends.
-func (l *Link) observeClientPacket(p packet) {
+// observeClientPacket returns the number of bytes that p is the first to acknowledge, or 0 if
+// they may have waited for a retransmission.
+func (l *Link) observeClientPacket(now time.Duration, p packet) (ackedSize int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	clientPort := p.getUint16(sourcePortOffset)
 	if p.hasAnyFlag(flagFIN | flagRST) {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.removeFlow(p.getUint16(sourcePortOffset))
+		l.removeFlow(clientPort)
+	} else if index := l.findFlow(clientPort); index >= 0 && !p.hasAnyFlag(flagSYN) {
+		flow := l.flows[index]
+		if flow.repairedAt == 0 || now > flow.repairedAt+l.config.RTT {
+			ackedSize = int(int32(p.getUint32(ackOffset) - flow.ackedSequence))
+		}
+		flow.ackedSequence = p.getUint32(ackOffset)
 	}
+	return ackedSize
 }
 
 func (l *Link) removeFlow(clientPort uint16) {
@@ -74,7 +85,7 @@ func (l *Link) observeServerPacket(now time.Duration, p packet, arrivesAt time.D
 		l.flows[index].addPayload(now, sequence, p.getPayloadSize(), arrivesAt)
 	} else if p.hasAnyFlag(flagSYN) && (index < 0 || l.flows[index].nextSequence != sequence+1) {
 		l.removeFlow(clientPort)
-		l.flows = append(l.flows, &Flow{link: l, clientPort: clientPort, nextSequence: sequence + 1})
+		l.flows = append(l.flows, &Flow{link: l, clientPort: clientPort, nextSequence: sequence + 1, ackedSequence: sequence + 1})
 	}
 	if p.hasAnyFlag(flagRST) {
 		l.removeFlow(clientPort)

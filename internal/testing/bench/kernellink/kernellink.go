@@ -22,9 +22,12 @@ const (
 	// packetOverhead is the size of the IP and TCP headers, with timestamps.
 	packetOverhead = 52
 	segmentSize    = mtu - packetOverhead
-	// The segments that a link carries in one tickInterval arrive as one packet, as after
-	// receive offload, up to maxAggregatedSegments. Each such packet is acknowledged.
-	maxAggregatedSegments = 4
+	// A fast link has one acknowledgement for the segments that it carries in one tickInterval,
+	// as after receive offload, and at least one for maxSegmentsPerAck.
+	maxSegmentsPerAck = 4
+	// To save system calls, it delivers up to maxAcksPerPacket such groups of one offload packet
+	// together, and the Line inserts the acknowledgements of all but the last.
+	maxAcksPerPacket = 4
 )
 
 // Config describes the link of one client.
@@ -43,6 +46,7 @@ type Config struct {
 type Link struct {
 	config                        Config
 	queueBytes, segmentsPerPacket int
+	bytesPerAck                   int // 0 unless the link aggregates segments
 	line                          *Line
 	address                       netip.Addr // the client's
 
@@ -61,9 +65,9 @@ func NewLink(config Config) *Link {
 		config: config, segmentsPerPacket: 1,
 		bottleneck: link.Link{Profile: config.Profile}, random: rand.New(rand.NewPCG(config.Seed, 0)),
 	}
-	if config.LossPercent == 0 {
-		slowest := link.NewConstant(config.MinRateKbps(), 0, 0)
-		l.segmentsPerPacket = min(max(slowest.CountBytes(0, tickInterval)/segmentSize, 1), maxAggregatedSegments)
+	slowest := link.NewConstant(config.MinRateKbps(), 0, 0)
+	if count := min(slowest.CountBytes(0, tickInterval)/segmentSize, maxSegmentsPerAck); count > 1 && config.LossPercent == 0 && !config.IsUplink {
+		l.segmentsPerPacket, l.bytesPerAck = count*maxAcksPerPacket, count*segmentSize
 	}
 	l.queueBytes = max(config.QueueBytes(), 2*l.segmentsPerPacket*segmentSize)
 	return l
@@ -72,9 +76,9 @@ func NewLink(config Config) *Link {
 // AggregatesSegments reports whether the link delivers several segments as one packet.
 func (l *Link) AggregatesSegments() bool { return l.segmentsPerPacket > 1 }
 
-// EstimatePacketRate returns the packets per second in which the link delivers a stream of bitrateKbps.
+// EstimatePacketRate returns the packets per second in the busier direction, for a stream of bitrateKbps.
 func (l *Link) EstimatePacketRate(bitrateKbps int) int {
-	return min(bitrateKbps, int(l.config.MeanRateKbps())) * 1000 / 8 / (l.segmentsPerPacket * segmentSize)
+	return min(bitrateKbps, int(l.config.MeanRateKbps())) * 1000 / 8 / max(l.bytesPerAck, segmentSize)
 }
 
 // GetLastLossTime returns when Config.LossPercent last dropped a packet, or 0.

@@ -1,6 +1,7 @@
 package kernellink
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -127,6 +128,9 @@ func (l *Line) routePacket(now time.Duration, p packet, destination *endpoint) {
 		addressOffset = sourceAddressOffset
 	}
 	path := l.links[int(p.getUint32(addressOffset)%MaxLinkCount)%len(l.links)]
+	if isFromClient {
+		l.insertAcks(now, path, p, path.observeClientPacket(now, p))
+	}
 	payloadSize, partSize := p.getPayloadSize(), path.segmentsPerPacket*p.getSegmentSize()
 	var lastArrival time.Duration
 	for start := 0; start == 0 || start < payloadSize; start += partSize {
@@ -137,10 +141,22 @@ func (l *Line) routePacket(now time.Duration, p packet, destination *endpoint) {
 			lastArrival = arrivesAt
 		}
 	}
-	if isFromClient {
-		path.observeClientPacket(p)
-	} else {
+	if !isFromClient {
 		path.observeServerPacket(now, p, lastArrival)
+	}
+}
+
+// insertAcks sends the acknowledgements that would have preceded p, which acknowledges
+// ackedSize bytes, if the client had received those in several packets.
+func (l *Line) insertAcks(now time.Duration, path *Link, p packet, ackedSize int) {
+	if !path.AggregatesSegments() || p.getPayloadSize() > 0 {
+		return
+	}
+	for remaining := ackedSize - path.bytesPerAck; remaining > 0; remaining -= path.bytesPerAck {
+		ack := p.copyPart(l.server.arrivals.getBuffer(len(p)), 0, 0)
+		binary.BigEndian.PutUint32(ack[ackOffset:], p.getUint32(ackOffset)-uint32(remaining))
+		lead := path.config.GetFinishTime(now, remaining) - now
+		l.server.arrivals.addPacket(convertToTick(path.bottleneck.SendUp(now)-lead), ack)
 	}
 }
 

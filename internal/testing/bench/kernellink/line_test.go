@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,7 +65,7 @@ func TestSplitPacketsCarryTheSameStream(t *testing.T) {
 			p, sequence := entry.data, firstSequence+uint32(len(received))
 			received = append(received, p[minHeaderSize:]...)
 			if sumIPHeader(p) != 0xffff || int(p.getUint16(ipLengthOffset)) != len(p)-ipOffset || p.getUint32(sequenceOffset) != sequence ||
-				p.hasAnyFlag(flagFIN) != (len(received) == len(sent)) || p.getPayloadSize() > maxAggregatedSegments*segmentSize {
+				p.hasAnyFlag(flagFIN) != (len(received) == len(sent)) || p.getPayloadSize() > line.links[0].segmentsPerPacket*segmentSize {
 				t.Fatalf("round %d: the part that ends at byte %d of %d has the header %x", round, len(received), len(sent), p[:minHeaderSize])
 			}
 		})
@@ -130,6 +131,22 @@ func TestFlowKeepsTheFirstDepartureOfEachByte(t *testing.T) {
 	}
 	if line.routePacket(4*time.Second, buildPacket(0, flagRST, nil), &line.server); len(line.links[0].flows) > 0 {
 		t.Error("the link keeps the flow after the client's reset")
+	}
+}
+
+func TestAggregatedSegmentsAreAcknowledgedAtTheRateOfTheLink(t *testing.T) {
+	const groupSize = maxSegmentsPerAck * segmentSize // 0.93 ms on this link
+	line := newTestLine(Config{Profile: link.NewConstant(50_000, 20*tickInterval, time.Second)})
+	line.routePacket(0, buildPacket(-1, flagSYN, nil), &line.client)
+	ack, ackedSize := buildPacket(0, 0, nil), uint32(3*groupSize)
+	binary.BigEndian.PutUint32(ack[ackOffset:], firstSequence+ackedSize)
+	line.routePacket(100*tickInterval, ack, &line.server)
+	var actual [][2]int64
+	line.server.arrivals.releasePackets(200, func(entry delayedPacket) {
+		actual = append(actual, [2]int64{entry.dueTick, int64(entry.data.getUint32(ackOffset) - firstSequence)})
+	})
+	if expected := [][2]int64{{108, groupSize}, {109, 2 * groupSize}, {110, 3 * groupSize}}; !slices.Equal(actual, expected) {
+		t.Errorf("the ticks and byte counts of the acknowledgements are %v; expected %v", actual, expected)
 	}
 }
 

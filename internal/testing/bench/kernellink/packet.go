@@ -19,6 +19,7 @@ const (
 	sourcePortOffset      = tcpOffset
 	destinationPortOffset = tcpOffset + 2
 	sequenceOffset        = tcpOffset + 4
+	ackOffset             = tcpOffset + 8
 	tcpHeaderSizeOffset   = tcpOffset + 12
 	flagsOffset           = tcpOffset + 13
 	minHeaderSize         = tcpOffset + 20
