@@ -27,7 +27,7 @@ const (
 type connection struct {
 	viewer     *viewer
 	id         transport.ConnectionID
-	relay      string
+	endpoint   protocol.Endpoint
 	socket     *socket // nil before the handshake and after closeSocket
 	cancelDial context.CancelFunc
 	// abandoned is set once the session has closed the connection. The socket
@@ -54,7 +54,7 @@ func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	v.recorder.RecordAttempt()
 	ctx, cancel := context.WithCancel(v.loop.lifetime)
 	c := &connection{
-		viewer: v, relay: endpoint.Node, id: transport.ConnectionID(v.dialCount), cancelDial: cancel, firstAckAt: link.Never,
+		viewer: v, endpoint: endpoint, id: transport.ConnectionID(v.dialCount), cancelDial: cancel, firstAckAt: link.Never,
 		decoder:   wsframe.NewDecoder(ws.StateClientSide, protocol.MaxFrameSize),
 		inspector: frameInspector{matchHash: synthetic.HashMatch(v.plan.Match.ID)},
 	}

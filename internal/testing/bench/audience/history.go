@@ -2,6 +2,7 @@ package audience
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -29,12 +30,20 @@ func (c *connection) recordControl(now time.Duration, data []byte) {
 		c.history.sourceState = message.State
 	case *protocol.Error:
 		c.recordEnd(now, c.viewer.recordError("relay", message)+": "+message.Message)
-		if message.Code != protocol.CodeOverloaded {
-			return
+		if message.Code == protocol.CodeOverloaded {
+			c.recordOverload(now)
 		}
-		if c.viewer.recorder.RecordAnswer(now); c == c.viewer.current {
-			c.viewer.recorder.RecordShed(now)
-		}
+	}
+}
+
+// recordOverload ignores the refusal of a standby while another connection carries frames.
+func (c *connection) recordOverload(now time.Duration) {
+	v := c.viewer
+	if v.current == nil || v.current.history.end != "" {
+		v.recorder.RecordAnswer(now)
+	}
+	if c == v.current {
+		v.recorder.RecordShed(now)
 	}
 }
 
@@ -47,17 +56,17 @@ func (c *connection) recordEnd(now time.Duration, cause string) {
 	}
 }
 
-// recordConnect makes the newest connection to relay the one that carries frames.
-func (v *viewer) recordConnect(now time.Duration, relay string) {
+// recordConnect makes the newest connection to endpoint the one that carries frames.
+func (v *viewer) recordConnect(now time.Duration, endpoint protocol.Endpoint) {
 	var cause string
 	if v.current != nil {
 		v.current.recordEnd(now, causeClient)
 		cause = v.current.history.end
 	}
 	for _, c := range v.connections {
-		if c.relay == relay && !c.abandoned {
+		if c.endpoint == endpoint && !c.abandoned {
 			v.current = c
 		}
 	}
-	v.recorder.RecordConnect(now, relay, cause)
+	v.recorder.RecordConnect(now, strings.TrimSuffix(endpoint.Node, aliasSuffix), cause)
 }

@@ -24,6 +24,8 @@ const (
 	ticketResponseSize = 1000
 	// matchStartTimeout after a match's scheduled start, unknown_match is an error.
 	matchStartTimeout = time.Second
+	// aliasSuffix makes the client take one relay for two. No node ID contains it.
+	aliasSuffix = "#alias"
 	// unshapedRateKbps makes the simulated link transparent behind a kernel link.
 	unshapedRateKbps = 10_000_000
 )
@@ -235,6 +237,11 @@ func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
 		v.recordError("ticket", errServiceFull)
 		v.recorder.RecordAnswer(v.now)
 	}
+	if v.plan.Group.StandbyOnSameRelay && len(ticket.Relays) > 0 {
+		alias := ticket.Relays[0]
+		alias.Node += aliasSuffix
+		ticket.Relays = slices.Insert(ticket.Relays, 1, alias)
+	}
 	v.session.SetToken(token)
 	if !v.hasTicket && v.plan.InitialRelay != population.NormalPlacement {
 		initial := ticket
@@ -247,7 +254,7 @@ func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
 
 // HandleConnect implements subscription.Handler.
 func (v *viewer) HandleConnect(now time.Duration, endpoint protocol.Endpoint) {
-	v.recordConnect(now, endpoint.Node)
+	v.recordConnect(now, endpoint)
 	switch behavior := v.plan.Group.Behavior; {
 	case behavior == scenario.BehaviorStalled:
 		v.stallAt = max(now, v.plan.JoinAt+population.StallDelay)

@@ -41,6 +41,8 @@ type Options struct {
 	ViewerCount int
 	// Mixed gives a third of the viewers phone links, and all a mean session of 60 s.
 	Mixed bool
+	// NoStandby leaves out the standby connection that each viewer otherwise opens to the same relay.
+	NoStandby bool
 }
 
 // Report is the JSON report of the capacity command.

@@ -68,6 +68,8 @@ type Trial struct {
 	CPUMicroseconds float64 `json:"cpu_us_per_viewer_frame"`
 	// RSSPeakMiB is summed over the server's processes.
 	RSSPeakMiB float64 `json:"rss_peak_mib"`
+	// ConnectionCountPeak includes standby connections. It is measured for Tuvalo only.
+	ConnectionCountPeak *int `json:"connection_count_peak"`
 	// CongestionControl holds each algorithm's share of the server's sockets.
 	CongestionControl map[string]float64 `json:"congestion_control"`
 	// HostSettings holds the sysctl values that the server's namespace was given.
@@ -81,6 +83,7 @@ type measurement struct {
 	checker.Verdict
 	ServerErrors                       []string
 	CoreSecondsAfterWarmup, RSSPeakMiB float64
+	ConnectionCountPeak                *int
 	CongestionControl                  map[string]float64
 	HostSettings                       map[string]string
 }
@@ -89,9 +92,9 @@ func (b *benchmark) buildScenario(seed, viewerCount int) (*scenario.Scenario, er
 	coreCount := len(b.Runner.RelayCores)
 	joinSpread := time.Duration(1000*viewerCount/(joinsPerCoreSecond*coreCount)) * time.Millisecond
 	warmup, window := matchStartSpread+joinSpread+settleTime, measurementWindow
-	var fields string
+	fields := fmt.Sprintf(", standby_on_same_relay: %t", !b.NoStandby)
 	if b.Network == WAN {
-		fields, window = ", kernel_link: true", wanWindow
+		fields, window = fields+", kernel_link: true", wanWindow
 	}
 	groups := fmt.Sprintf(groupFormat, fastGroup, viewerCount, "broadband", matchStartSpread, joinSpread, fields)
 	if b.Mixed {
@@ -124,7 +127,7 @@ func (b *benchmark) runTrial(ctx context.Context, system System, run, viewerCoun
 		CPUUtilization:  busyCores / float64(source.Cluster.RelayCores),
 		CPUMicroseconds: 1e6 * busyCores / float64(viewerCount*synthetic.FrameRate),
 		RSSPeakMiB:      result.RSSPeakMiB, ViewerGroups: result.ViewerGroups, LoadGenerator: result.LoadGenerator,
-		CongestionControl: result.CongestionControl, HostSettings: result.HostSettings,
+		CongestionControl: result.CongestionControl, HostSettings: result.HostSettings, ConnectionCountPeak: result.ConnectionCountPeak,
 	}
 	trial.Passed = len(trial.Failures) == 0
 	b.report.Trials = append(b.report.Trials, trial)
@@ -186,7 +189,7 @@ func measureTuvalo(ctx context.Context, source *scenario.Scenario, options runne
 	result := &measurement{
 		Verdict:      checker.Verdict{Violations: run.Violations, ViewerGroups: run.ViewerGroups, LoadGenerator: run.LoadGenerator},
 		ServerErrors: run.Errors, CoreSecondsAfterWarmup: getValue(relay.CoreSecondsAfterWarmup), RSSPeakMiB: getValue(relay.RSSPeakMiB),
-		CongestionControl: relay.CongestionControl,
+		CongestionControl: relay.CongestionControl, ConnectionCountPeak: relay.ConnectionCountPeak,
 	}
 	for _, host := range run.Hosts {
 		result.HostSettings = host.Settings

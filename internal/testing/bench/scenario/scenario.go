@@ -156,6 +156,9 @@ type ViewerGroup struct {
 	MeanSession  time.Duration `yaml:"mean_session"`
 	Behavior     Behavior      `yaml:"behavior"`
 	InitialRelay InitialRelay  `yaml:"initial_relay"`
+	// StandbyOnSameRelay lists a ticket's first relay twice. A single relay then holds as many
+	// standby connections as viewers, as the average relay of a cluster does.
+	StandbyOnSameRelay bool `yaml:"standby_on_same_relay"`
 	// KernelLink replaces the simulated link with a real queue, on which the relay's
 	// TCP stack meets delay and LossPercent of packet loss each way. It is off by
 	// default because it costs more CPU and needs network namespaces. Use it for
