@@ -22,8 +22,8 @@ const (
 	ticketRetryInterval = 250 * time.Millisecond
 	// ticketResponseSize approximates the coordinator's response on the wire.
 	ticketResponseSize = 1000
-	// matchStartTimeout after a match's scheduled start, unknown_match is an error.
-	matchStartTimeout = time.Second
+	// Within scheduleTolerance of a match's start or end, a coordinator may answer that it is not live.
+	scheduleTolerance = time.Second
 	// aliasSuffix makes the client take one relay for two. No node ID contains it.
 	aliasSuffix = "#alias"
 	// unshapedRateKbps makes the simulated link transparent behind a kernel link.
@@ -223,9 +223,16 @@ func (v *viewer) RequestTicket() {
 	})
 }
 
+// isOutsideMatch reports whether err only says that the match is about to start, or has just ended.
+func (v *viewer) isOutsideMatch(err error) bool {
+	code, match := protocol.AsError(err).Code, v.plan.Match
+	return code == protocol.CodeUnknownMatch && v.now <= match.Start+scheduleTolerance ||
+		code == protocol.CodeMatchEnded && v.now >= match.End-scheduleTolerance
+}
+
 func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
 	if err != nil {
-		if protocol.AsError(err).Code != protocol.CodeUnknownMatch || v.now > v.plan.Match.Start+matchStartTimeout {
+		if !v.isOutsideMatch(err) {
 			v.recordError("ticket", err)
 		}
 		if !v.hasTicket {
