@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"tuvalo.example/spectator/internal/testing/bench/runner"
@@ -97,6 +98,8 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("--runs is %d; expected at least 1", o.RunCount)
 	case o.ViewerCount != 0 && (o.ViewerCount < viewerCountStep || o.ViewerCount > maxViewerCount):
 		return fmt.Errorf("--viewers is %d; expected %d to %d", o.ViewerCount, viewerCountStep, maxViewerCount)
+	case o.Network == WAN && os.Geteuid() != 0:
+		return fmt.Errorf("--network %s needs root", WAN)
 	case o.Mixed && slices.Contains(o.Systems, Nchan):
 		return fmt.Errorf("--mixed cannot be combined with --peer %s, which drops no frames for weak viewers", Nchan)
 	}

@@ -22,6 +22,12 @@ const (
 // moderateInterrupts makes the veth pair called name deliver to n in batches, as a network card
 // does. Otherwise Config.ReceiveCores get an interrupt for every few packets. See journal/delay-line.md.
 func (n *Namespace) moderateInterrupts(name string) error {
+	if err := n.Do(func() error { return deferPolls(name) }); errors.Is(err, os.ErrPermission) {
+		n.LacksModeration = true
+		return nil
+	} else if err != nil {
+		return err
+	}
 	sender, err := netlink.LinkByName(name)
 	if err != nil {
 		return err
@@ -29,7 +35,7 @@ func (n *Namespace) moderateInterrupts(name string) error {
 	overflow := &netlink.GenericQdisc{QdiscType: "pfifo", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: sender.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
 	// A veth device polls its queues only if it has receive offload and its peer has no segmentation offload.
 	return errors.Join(netlink.LinkSetTxQLen(sender, overflowPacketCount), netlink.QdiscAdd(overflow), setOffload(name, unix.ETHTOOL_STSO, 0),
-		n.Do(func() error { return errors.Join(deferPolls(name), setOffload(name, unix.ETHTOOL_SGRO, 1)) }))
+		n.Do(func() error { return setOffload(name, unix.ETHTOOL_SGRO, 1) }))
 }
 
 // setOffload runs an ethtool command that takes one value.

@@ -32,11 +32,11 @@ const (
 // without TLS credentials refuses any other.
 var hubAddress = netip.AddrFrom4([4]byte{127, 1, 0, 1})
 
-// IsolateCommand makes command start in a new, empty network namespace, with a mount namespace
-// for its sysfs. Without root it also gets a user namespace, in which it may configure that network.
+// IsolateCommand makes command start in a new, empty network namespace. Without
+// root it also gets a user namespace, in which it may configure that network.
 func IsolateCommand(command *exec.Cmd) error {
 	command.Env = append(command.Environ(), isolatedVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGTERM}
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGTERM}
 	if os.Geteuid() != 0 {
 		command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
 		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}

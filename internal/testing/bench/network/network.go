@@ -28,6 +28,8 @@ type Namespace struct {
 	Address netip.Addr
 	// HostSettings holds the entries of Config.HostSettings that the namespace accepted.
 	HostSettings map[string]string
+	// LacksModeration is true if Config.ReceiveCores have no interrupt moderation, which needs root.
+	LacksModeration bool
 
 	// descriptor refers to the namespace; 0 means that of this process.
 	descriptor int

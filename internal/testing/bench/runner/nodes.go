@@ -62,10 +62,13 @@ func (r *shardRun) createNamespaces(nodeCount int) ([]*network.Namespace, error)
 		clear(configs)
 	}
 	namespaces, err := network.CreateNamespaces(configs)
-	if err == nil {
-		r.shard.Host.Settings = namespaces[0].HostSettings
+	if err != nil {
+		return nil, err
 	}
-	return namespaces, err
+	if r.shard.Host.Settings = namespaces[0].HostSettings; namespaces[nodeCount-1].LacksModeration {
+		r.shard.Warnings = append(r.shard.Warnings, "without root, relays have no interrupt moderation and use more CPU than on a real host")
+	}
+	return namespaces, nil
 }
 
 // linkLogDirectory makes the processes write to Options.LogDirectory directly, so

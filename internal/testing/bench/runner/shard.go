@@ -264,6 +264,6 @@ func (r *shardRun) summarizeMatches() {
 		r.shard.Matches = append(r.shard.Matches, summary)
 		r.shard.ExtraKeyframes[group] = append(r.shard.ExtraKeyframes[group], log.ExtraKeyframes...)
 	}
-	r.shard.Stalls, r.shard.Warnings = r.log.Stalls, r.log.Warnings
+	r.shard.Stalls, r.shard.Warnings = r.log.Stalls, append(r.shard.Warnings, r.log.Warnings...)
 	r.shard.Errors = append(r.shard.Errors, r.log.Errors...)
 }
