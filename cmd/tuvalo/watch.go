@@ -25,7 +25,7 @@ type watchCommand struct {
 	Match    string        `required:"" placeholder:"ID" help:"Match to watch."`
 	MaxLayer int           `default:"1" enum:"0,1" help:"Highest temporal layer to receive. 0 halves the frame rate."`
 	Duration time.Duration `help:"Stop after this time. Default: at the end of the match, or on SIGINT or SIGTERM."`
-	Output   string        `placeholder:"FILE" help:"Write the frames to a file, or - for standard output: Annex B for H.264, otherwise IVF."`
+	Output   string        `placeholder:"FILE" help:"Write the frames to a .mp4, .h264 or .ivf file, or - for standard output."`
 }
 
 func (c *watchCommand) Run(ctx context.Context) error {

@@ -1,21 +1,54 @@
 package media
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
+	"strings"
 
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
 )
+
+// MP4Extension names the only container other than that of GetFileType.
+const MP4Extension = ".mp4"
+
+// containersByExtension maps the extensions of video files to the usual one of their container.
+var containersByExtension = map[string]string{
+	".mp4": MP4Extension, ".m4v": MP4Extension, ".mov": MP4Extension, ".h264": ".h264", ".264": ".h264", ".ivf": ".ivf",
+	".webm": ".webm", ".mkv": ".mkv", ".ts": ".ts", ".flv": ".flv", ".avi": ".avi",
+}
+
+// ChooseContainer returns MP4Extension or the extension of GetFileType, which is also the
+// result for a fileName that names no container.
+func ChooseContainer(fileName, codecString string) (extension string, err error) {
+	if extension, _, err = GetFileType(codecString); err != nil {
+		return "", err
+	}
+	requested, name := containersByExtension[strings.ToLower(filepath.Ext(fileName))], codec.FindName(codecString)
+	switch {
+	case requested == "" || requested == extension:
+		return extension, nil
+	case name == codec.VP8: // browsers and ffmpeg's own muxer refuse it in MP4
+		return "", protocol.Errorf(protocol.CodeBadRequest, "%s cannot be written as %s; use %s", name, requested, extension)
+	case requested != MP4Extension:
+		return "", protocol.Errorf(protocol.CodeBadRequest, "%s cannot be written as %s; use %s or %s", name, requested, MP4Extension, extension)
+	}
+	return requested, nil
+}
 
 // OutputFile is a command's video output. The file is created at the first frame,
 // so a command that fails earlier leaves an existing file intact.
 type OutputFile struct {
-	// Path is a file name, "-" for standard output, or "" to discard the frames.
+	// Path is a file name, which chooses the container, "-" for standard output, or "" to discard the frames.
 	Path string
 
 	file   *os.File
-	writer *Writer
-	fourCC string
+	writer interface{ WriteFrame(*protocol.Frame) error }
+	codec  codec.Name
 }
 
 // WriteFrame appends frame, whose epoch has config. All epochs must use one codec.
@@ -23,34 +56,43 @@ func (o *OutputFile) WriteFrame(config protocol.StreamConfig, frame *protocol.Fr
 	if o.Path == "" {
 		return nil
 	}
-	fourCC, err := getFourCC(config.Codec)
-	if err == nil && o.writer == nil {
-		o.fourCC, err = fourCC, o.createWriter(config)
+	if o.writer == nil {
+		if err := o.createWriter(config, frame); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
-	}
-	if fourCC != o.fourCC {
+	if codec.FindName(config.Codec) != o.codec {
 		return fmt.Errorf("epoch %d changes the codec to %q, and a file holds only one codec", frame.Epoch, config.Codec)
 	}
 	return o.writer.WriteFrame(frame)
 }
 
-func (o *OutputFile) createWriter(config protocol.StreamConfig) (err error) {
-	o.file = os.Stdout
-	if o.Path != "-" {
-		if o.file, err = os.Create(o.Path); err != nil {
-			return err
-		}
+func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protocol.Frame) error {
+	var movie *isobmff.Movie
+	extension, err := ChooseContainer(o.Path, config.Codec)
+	if extension == MP4Extension {
+		movie, err = isobmff.NewMovie(config, keyframe.Payload)
 	}
-	o.writer, err = NewWriter(o.file, config)
+	if o.codec, o.file = codec.FindName(config.Codec), os.Stdout; err == nil && o.Path != "-" {
+		o.file, err = os.Create(o.Path)
+	}
+	switch {
+	case err != nil:
+	case movie != nil:
+		o.writer, err = isobmff.NewWriter(o.file, movie, o.codec)
+	default:
+		o.writer, err = NewWriter(o.file, config)
+	}
 	return err
 }
 
-// Close closes the file, if one was created.
-func (o *OutputFile) Close() error {
-	if o.file == nil || o.file == os.Stdout {
-		return nil
+// Close completes and closes the file, if one was created.
+func (o *OutputFile) Close() (err error) {
+	if closer, hasIndex := o.writer.(io.Closer); hasIndex {
+		err = closer.Close()
 	}
-	return o.file.Close()
+	if o.file == nil || o.file == os.Stdout {
+		return err
+	}
+	return errors.Join(err, o.file.Close())
 }

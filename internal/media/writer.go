@@ -3,11 +3,11 @@ package media
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/ivf"
 
+	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -16,23 +16,23 @@ import (
 const ivfTicksPerSecond = 1_000_000
 
 // getFourCC returns the IVF code of a WebCodecs codec string, or "" for H.264.
-func getFourCC(codec string) (string, error) {
-	switch family, _, _ := strings.Cut(codec, "."); family {
-	case "avc1", "avc3":
+func getFourCC(codecString string) (string, error) {
+	switch codec.FindName(codecString) {
+	case codec.H264:
 		return "", nil
-	case "vp8":
+	case codec.VP8:
 		return ivf.CodecVP8, nil
-	case "vp09":
+	case codec.VP9:
 		return ivf.CodecVP9, nil
-	case "av01":
+	case codec.AV1:
 		return ivf.CodecAV1, nil
 	}
-	return "", protocol.Errorf(protocol.CodeBadRequest, "codec %q has no file format; H.264, VP8, VP9 and AV1 do", codec)
+	return "", protocol.Errorf(protocol.CodeBadRequest, "codec %q has no file format; H.264, VP8, VP9 and AV1 do", codecString)
 }
 
-// GetFileType describes the files that Writer produces for codec. extension includes the dot.
-func GetFileType(codec string) (extension, contentType string, err error) {
-	switch fourCC, err := getFourCC(codec); {
+// GetFileType describes the files that Writer produces for a codec. extension includes the dot.
+func GetFileType(codecString string) (extension, contentType string, err error) {
+	switch fourCC, err := getFourCC(codecString); {
 	case err != nil:
 		return "", "", err
 	case fourCC == "":

@@ -11,8 +11,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// av1TemporalDelimiter starts a temporal unit. MP4 and Matroska omit it, and IVF needs it.
-const av1TemporalDelimiter = "\x12\x00"
+// AV1TemporalDelimiter starts a temporal unit. MP4 and Matroska omit it, and IVF needs it.
+const AV1TemporalDelimiter = "\x12\x00"
 
 type av1Parser struct {
 	sequence    *av1.SequenceHeader
@@ -60,10 +60,10 @@ func (p *av1Parser) parseTemporalUnit(packet []byte) (Frame, error) {
 		return Frame{}, nil
 	}
 	if kinds[0] != protocol.Keyframe {
-		return Frame{Kind: max(slices.Min(kinds), protocol.T0), Payload: slices.Concat([]byte(av1TemporalDelimiter), body)}, nil
+		return Frame{Kind: max(slices.Min(kinds), protocol.T0), Payload: slices.Concat([]byte(AV1TemporalDelimiter), body)}, nil
 	}
 	header := p.sequence
-	return Frame{Kind: protocol.Keyframe, Payload: slices.Concat([]byte(av1TemporalDelimiter), p.sequenceOBU, body), Sequence: Sequence{
+	return Frame{Kind: protocol.Keyframe, Payload: slices.Concat([]byte(AV1TemporalDelimiter), p.sequenceOBU, body), Sequence: Sequence{
 		Codec: header.CodecString("av01")[:len("av01.P.LLT.DD")], Width: int(header.Width()), Height: int(header.Height()),
 		Color: NewColor(int(header.ColorPrimaries), int(header.TransferCharacteristics), int(header.MatrixCoefficients), header.ColorRange),
 	}}, nil

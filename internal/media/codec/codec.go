@@ -4,6 +4,7 @@ package codec
 
 import (
 	"errors"
+	"strings"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -57,3 +58,11 @@ type Parser interface {
 func NewParser(name Name) Parser {
 	return map[Name]Parser{H264: &h264Parser{}, VP8: &vp8Parser{}, VP9: &vp9Parser{}, AV1: &av1Parser{}}[name]
 }
+
+// FindName returns the codec of a WebCodecs codec string, or "" for any other.
+func FindName(codecString string) Name {
+	family, _, _ := strings.Cut(codecString, ".")
+	return namesByFamily[family]
+}
+
+var namesByFamily = map[string]Name{"avc1": H264, "avc3": H264, "vp8": VP8, "vp09": VP9, "av01": AV1}

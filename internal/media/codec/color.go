@@ -2,6 +2,8 @@ package codec
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -33,4 +35,18 @@ func ResolveColorSpace(bitstream, container Color) protocol.ColorSpace {
 		Matrix:    cmp.Or(bitstream.Matrix, container.Matrix, "smpte170m"),
 		FullRange: bitstream.FullRange || container.FullRange,
 	}
+}
+
+// GetCodePoints is the inverse of NewColor.
+func (c Color) GetCodePoints() (primaries, transfer, matrix uint16) {
+	return findCodePoint(primariesNames, c.Primaries), findCodePoint(transferNames, c.Transfer), findCodePoint(matrixNames, c.Matrix)
+}
+
+func findCodePoint(names map[int]string, name string) uint16 {
+	for _, codePoint := range slices.Sorted(maps.Keys(names)) {
+		if names[codePoint] == name {
+			return uint16(codePoint)
+		}
+	}
+	return UnspecifiedColor
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -45,8 +46,26 @@ func HashPicture(picture []byte) string { return fmt.Sprintf("%08x", crc32.Check
 // DecodePictures returns the hash of each picture in the content of a video file.
 func DecodePictures(t testing.TB, content []byte) []string {
 	t.Helper()
-	var hashes []string
-	output := RunFFmpeg(t, content, "-threads 1 -err_detect +bitstream+buffer+explode -i - -f framehash -hash crc32 -")
+	return hashPictures(t, content, "-i -")
+}
+
+// DecodeInput is DecodePictures for the file or URL that ffmpeg's inputOptions name.
+func DecodeInput(t testing.TB, inputOptions string) []string {
+	t.Helper()
+	return hashPictures(t, nil, inputOptions+" -fps_mode passthrough")
+}
+
+// ProbeDuration returns the duration that the container declares.
+func ProbeDuration(t testing.TB, inputOptions string) time.Duration {
+	t.Helper()
+	arguments := strings.Fields("-v error -show_entries format=duration -of csv=p=0 " + inputOptions)
+	output := testenv.Must(exec.CommandContext(t.Context(), "ffprobe", arguments...).CombinedOutput())(t)
+	return testenv.Must(time.ParseDuration(strings.TrimSpace(string(output)) + "s"))(t)
+}
+
+func hashPictures(t testing.TB, content []byte, inputOptions string) (hashes []string) {
+	t.Helper()
+	output := RunFFmpeg(t, content, "-threads 1 -err_detect +bitstream+buffer+explode "+inputOptions+" -f framehash -hash crc32 -")
 	for line := range strings.Lines(string(output)) {
 		if !strings.HasPrefix(line, "#") {
 			hashes = append(hashes, strings.TrimSpace(line[strings.LastIndex(line, ",")+1:]))
