@@ -72,51 +72,28 @@ func (q *sendQueue) getCheckTime() time.Duration {
 	return q.marks[0].deadline - deadlineMargin
 }
 
-// removeDueFrames forgets the frames that had to be transmitted by dueTime, and reports
-// whether they all were. On a link that has stopped, a transmission does not count.
-func (q *sendQueue) removeDueFrames(dueTime time.Duration, linkHasStopped bool) (ok bool) {
-	for q.getCheckTime() <= dueTime {
-		if linkHasStopped || q.marks[0].endOffset > q.transmittedBytes {
-			return false
-		}
-		q.removeTransmitted(q.marks[0].endOffset)
-	}
-	return true
-}
-
 // recordFrameEnd notes that the output so far ends a frame.
 func (s *session) recordFrameEnd(now, deadline time.Duration) {
 	if s.sendQueue.markCount == maxMarkCount && s.sendQueue.measureTime != now {
 		s.measureSendQueue(now)
-		s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
 	}
 	s.sendQueue.addFrame(now, deadline, s.socket.getOutputOffset())
 }
 
-// handleAck first tells the scheduler of packet loss, which distorts the times of
-// acknowledgements. A viewer that gets every frame at once needs no such system call.
 func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
-	if s.kind == Viewers && (s.class != classLive || !s.caughtUp) && now != s.sendQueue.lastAckTime {
-		if minRoundTrip, hasLoss := s.socket.pollLoss(now); hasLoss {
-			s.subscriber.HandleLoss(now, minRoundTrip)
-		}
-	}
 	s.sendQueue.lastAckTime = now
 	return s.subscriber.HandleAck(now, ack)
 }
 
-// enforceFrameDeadline resets the connection if the kernel could otherwise transmit
-// a frame after its deadline. It needs no workspace, so a driver may call it while
+// enforceFrameDeadline resets the connection if the kernel could otherwise first transmit
+// the end of a frame after its deadline. A retransmission is no reason: a reset costs a lossy
+// link more frames than it saves. It needs no workspace, so a driver may call it while
 // the session waits to run.
 func (s *session) enforceFrameDeadline(now time.Duration) {
-	if s.sendQueue.markCount == 0 {
+	if s.phase == phaseClosed || now < s.sendQueue.getCheckTime() {
 		return
 	}
-	margin, hasStopped := s.subscriber.GetTransmitMargin(now)
-	if s.phase == phaseClosed || now+margin < s.sendQueue.getCheckTime() {
-		return
-	}
-	if s.measureSendQueue(now); !s.sendQueue.removeDueFrames(now+margin, hasStopped) {
+	if s.measureSendQueue(now); now >= s.sendQueue.getCheckTime() {
 		s.closeSocket(closedExpired)
 	}
 }
@@ -138,17 +115,16 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 	}
 }
 
-// measureSendQueue forgets only the frames that the peer's TCP has acknowledged,
-// because any other may still be retransmitted.
+// measureSendQueue forgets the frames that the kernel has transmitted.
 func (s *session) measureSendQueue(now time.Duration) {
 	s.sendQueue.measureTime = now
-	kernelBytes, unacknowledgedBytes, err := s.socket.countUnsentBytes(now)
+	kernelBytes, err := s.socket.countUnsentBytes(now)
 	if err != nil {
 		s.closeSocket(closedByPeer)
 		return
 	}
-	s.sendQueue.removeTransmitted(s.socket.writtenBytes - int64(unacknowledgedBytes))
 	s.sendQueue.transmittedBytes = s.socket.writtenBytes - int64(kernelBytes)
+	s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
 	s.setUnsentBytes(int64(kernelBytes + s.socket.backlogBytes))
 }
 

@@ -156,15 +156,3 @@ func TestStalledViewersAreClosedWhileAnotherGetsEveryFrame(t *testing.T) {
 		requireEqual(t, "most struggling viewers", mostStruggling, stalledCount)
 	})
 }
-
-func TestAnUnacknowledgedFrameExpiresOnAStoppedLink(t *testing.T) {
-	queue := sendQueue{transmittedBytes: 200}
-	queue.addFrame(0, time.Second, 100)
-	queue.addFrame(0, 2*time.Second, 200)
-	if !queue.removeDueFrames(time.Second, false) || queue.markCount != 1 {
-		t.Fatalf("%d marks remain after the first frame's deadline; expected the second frame's", queue.markCount)
-	}
-	if queue.removeDueFrames(2*time.Second, true) {
-		t.Error("removeDueFrames = true although the second frame may be retransmitted after its deadline")
-	}
-}

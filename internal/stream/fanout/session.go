@@ -134,7 +134,7 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 	s.subscriber = new(scheduler.Subscriber)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: subscribe.Cursor, Relay: s.kind == Relays, BaseLayerOnly: subscribe.BaseLayerOnly, Drops: &s.drops,
-		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip, TransportRoundTrip: s.socket.getMinRoundTrip(),
+		WriteInterval: s.getCoalesceDelay(), HandshakeRoundTrip: handshakeRoundTrip,
 	})
 	s.subscriber.SetPreviousRate(subscribe.LinkKbps)
 	if subscribe.Paused {

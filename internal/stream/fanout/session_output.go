@@ -67,6 +67,7 @@ func (s *session) writeHeartbeat(state protocol.SourceState) {
 
 func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 	w := s.socket.workspace
+	s.reportTransportState(now)
 	for !s.outputTruncated {
 		send, ok := s.subscriber.Next(now, snapshot)
 		if !ok {
@@ -87,6 +88,17 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 		s.outputTruncated = len(w.output) >= maxWriteSize
 	}
 	s.caughtUp = s.subscriber.IsCaughtUp(snapshot)
+}
+
+func (s *session) reportTransportState(now time.Duration) {
+	if !s.subscriber.NeedsTransportState(now) {
+		return
+	}
+	if state, err := s.socket.readTransportState(now); err == nil {
+		if shouldRestart := s.subscriber.SetTransportState(now, state); s.adaptsCongestionControl() {
+			s.socket.adaptAlgorithm(shouldRestart)
+		}
+	}
 }
 
 func (s *session) writeMessage(message protocol.Message) {

@@ -42,9 +42,6 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 		s.writeMessage(new(status.Delivery))
 	}
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
-	if s.class == classReduced && s.adaptsCongestionControl() {
-		s.socket.adaptAlgorithm(now)
-	}
 	s.publishDrops()
 	if s.audience.strugglingCount == 0 && s.engine.wasOverloaded(now) {
 		status.Struggling = false // the node slowed it, not its own link

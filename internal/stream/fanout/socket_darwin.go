@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
 const (
@@ -24,9 +26,8 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 }
 
 // countUnsentBytes returns the length of the send buffer, bytes in flight included.
-func (s *socket) countUnsentBytes(time.Duration) (unsent, unacknowledged int, err error) {
-	unsent, err = unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
-	return unsent, unsent, err
+func (s *socket) countUnsentBytes(time.Duration) (int, error) {
+	return unix.GetsockoptInt(s.descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
 }
 
 type (
@@ -35,11 +36,11 @@ type (
 )
 
 func (*socket) selectInitialAlgorithm(time.Duration) {}
-func (*socket) adaptAlgorithm(time.Duration)         {}
+func (*socket) adaptAlgorithm(bool)                  {}
 
-func (*socket) pollLoss(time.Duration) (minRoundTrip time.Duration, hasLoss bool) { return 0, false }
-
-func (*socket) getMinRoundTrip() time.Duration { return 0 }
+func (*socket) readTransportState(time.Duration) (scheduler.TransportState, error) {
+	return scheduler.TransportState{}, errors.ErrUnsupported
+}
 
 func (*socket) getExcessRoundTrip(time.Duration) time.Duration { return 0 }
 

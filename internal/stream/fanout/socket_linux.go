@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
 const (
@@ -29,17 +30,14 @@ func limitSendQueue(descriptor, maxUnsentBytes int) error {
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds())))
 }
 
-// countUnsentBytes returns how many of the last bytes written the kernel may still
-// transmit: those never sent, and after a packet loss all unacknowledged ones.
-func (s *socket) countUnsentBytes(now time.Duration) (unsent, unacknowledged int, err error) {
-	unacknowledged, err = rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
+// countUnsentBytes returns how many of the last bytes written the kernel has never transmitted.
+func (s *socket) countUnsentBytes(now time.Duration) (int, error) {
+	unacknowledged, err := rawsocket.GetQueueLength(s.descriptor, unix.SIOCOUTQ)
 	if err != nil || unacknowledged == 0 {
-		return 0, 0, err
+		return 0, err
 	}
-	if err := s.updateTCPState(now); err != nil || s.tcp.isRecovering {
-		return unacknowledged, unacknowledged, err
-	}
-	return min(int(s.tcp.unsentBytes), unacknowledged), unacknowledged, nil
+	err = s.updateTCPState(now)
+	return min(s.tcp.UnsentBytes, unacknowledged), err
 }
 
 // getExcessRoundTrip returns the time that the bytes in flight spend in queues. It must
@@ -48,24 +46,23 @@ func (s *socket) getExcessRoundTrip(now time.Duration) time.Duration {
 	if s.tcp.readTime != now {
 		return 0 // nothing is in flight
 	}
-	return s.tcp.roundTrip - s.tcp.minRoundTrip
+	return s.tcp.roundTrip - s.tcp.MinRoundTrip
 }
 
 // tcpState is the part of TCP_INFO that a session uses. A write discards it.
 type tcpState struct {
-	readTime, minRoundTrip, roundTrip time.Duration
-	// lossCount counts the retransmissions that were not reported as spurious.
-	sentSegmentCount, lossCount, unsentBytes uint32
-	// isRecovering is true while a segment counts as lost, and hasHole if the peer has a later one.
-	isRecovering, hasHole bool
+	readTime, roundTrip time.Duration
+	scheduler.TransportState
 }
 
 func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
-	return tcpState{
-		readTime: now, minRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, roundTrip: time.Duration(info.Rtt) * time.Microsecond,
-		sentSegmentCount: info.Data_segs_out, lossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
-		unsentBytes: info.Notsent_bytes, isRecovering: info.Lost > 0, hasHole: info.Lost > 0 && info.Sacked > 0,
-	}
+	unacknowledgedBytes := int(info.Bytes_sent-info.Bytes_retrans) - int(info.Bytes_acked) - int(info.Sacked*info.Snd_mss)
+	return tcpState{readTime: now, roundTrip: time.Duration(info.Rtt) * time.Microsecond, TransportState: scheduler.TransportState{
+		PendingBytes: max(unacknowledgedBytes, 0) + int(info.Notsent_bytes), UnsentBytes: int(info.Notsent_bytes),
+		WindowBytes: int(info.Snd_cwnd) * int(info.Snd_mss), MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		// A retransmission is no loss if the peer reported it as a duplicate.
+		PacketCount: info.Data_segs_out, LossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
+	}}
 }
 
 // updateTCPState reads TCP_INFO into s.tcp, once for all calls with the same now.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -53,7 +54,7 @@ func TestDelaysRarelyCauseViolations(t *testing.T) {
 			return viewer
 		}},
 		{"slow start", 2500, 0, func(g generator) conditions {
-			viewer := conditions{seed: g.Uint64(), joinTime: g.drawMillis(2000, 4000), slowStart: true}
+			viewer := conditions{seed: g.Uint64(), joinTime: g.drawMillis(2000, 4000), tcp: &tcplink.Config{}}
 			viewer.link = link.NewConstant(g.drawLogUniform(5000, 12_000), g.drawMillis(150, 350), 200*millisecond)
 			useIdleDriver(&viewer)
 			return viewer
@@ -81,6 +82,7 @@ func TestDelaysRarelyCauseViolations(t *testing.T) {
 					fast := viewer.link.MinRateKbps() >= fastRateRatio*float64(test.bitrateKbps)
 					if result.countLate(&viewer) > 0 || fast && result.countMissed(stream, &viewer) > 0 {
 						count++
+						printTrace(stream, viewer, test.name)
 					}
 				}
 			}

@@ -19,7 +19,6 @@ type deliveryHistory struct {
 	// sent and shed count the frames since windowStart.
 	sent, shed  frameCounts
 	windowStart time.Duration
-	level       protocol.DeliveryLevel
 	// shedTime and bitrateKbps are those of the latest frame shed, and
 	// keyframeBytes is the size of the latest keyframe shed.
 	shedTime                   time.Duration
@@ -34,14 +33,16 @@ func (h *deliveryHistory) recordShed(now time.Duration, frame *ring.Frame) {
 	}
 }
 
-func (h *deliveryHistory) updateLevel(now time.Duration, link *linkModel) {
-	if now-h.windowStart >= levelWindow {
-		h.level = h.computeLevel(link)
+// updateLevel returns the level that follows current. It leaves LevelFull without waiting for the window's end.
+func (h *deliveryHistory) updateLevel(now time.Duration, current protocol.DeliveryLevel, link *estimator) protocol.DeliveryLevel {
+	if now-h.windowStart >= levelWindow || current == protocol.LevelFull && h.shed != (frameCounts{}) {
+		current = h.computeLevel(current, link)
 		h.sent, h.shed, h.windowStart = frameCounts{}, frameCounts{}, now
 	}
+	return current
 }
 
-func (h *deliveryHistory) computeLevel(link *linkModel) protocol.DeliveryLevel {
+func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, link *estimator) protocol.DeliveryLevel {
 	shedKeyframe, sentNothing := h.shed[protocol.Keyframe] > 0, h.sent == frameCounts{}
 	keptBaseLayer := !shedKeyframe && h.shed[protocol.T0] == 0
 	switch {
@@ -54,10 +55,10 @@ func (h *deliveryHistory) computeLevel(link *linkModel) protocol.DeliveryLevel {
 	case h.sent[protocol.T0] > 0:
 		return protocol.LevelGOPStart
 	case sentNothing && !shedKeyframe:
-		return h.level // the window lies in the tail of a long GOP
+		return current // the window lies in the tail of a long GOP
 	case !shedKeyframe:
 		return protocol.LevelKeyframes
-	case sentNothing && link.roundTrip.getPropagationTime()+link.rate.getTransferTime(h.keyframeBytes) > protocol.MaxFrameAge:
+	case sentNothing && link.roundTrip+divideByRate(h.keyframeBytes, link.rate)+maxSlack > protocol.MaxFrameAge:
 		return protocol.LevelTooSlow
 	}
 	return protocol.LevelSomeKeyframes

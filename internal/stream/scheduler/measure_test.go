@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/optimum"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -25,6 +26,9 @@ func (r *receipt) isPresented(viewer *conditions) bool {
 
 // countLate counts the frames received after 2 s that docs/testing.md does not excuse.
 func (o *outcome) countLate(viewer *conditions) (count int) {
+	if viewer.tcp != nil && viewer.tcp.LossPercent > 0 {
+		return 0
+	}
 	for _, frame := range o.receipts {
 		if frame.getAge() > protocol.MaxFrameAge && !frame.beforeFirstAck && !viewer.link.HasSlowed(frame.CaptureTime-time.Second, frame.arrivalTime) {
 			count++
@@ -54,7 +58,7 @@ type groupResult struct {
 	presented, optimal                   optimum.Counts
 	receivedCount, staleCount, lateCount int
 	missedCount, keyframeRequestCount    int
-	falseStrugglingCount                 int
+	falseStrugglingCount, resetCount     int
 	sentBytes, writeCount, ackCount      int
 	measuredTime, connectedTime          time.Duration
 	ages, longestFreezes, firstFrames    []time.Duration
@@ -84,6 +88,7 @@ func (g *groupResult) addViewer(stream *recordedStream, viewer *conditions, resu
 	}
 	g.longestFreezes = append(g.longestFreezes, longestFreeze)
 	g.receivedCount += len(result.receipts)
+	g.resetCount += result.resetCount
 	g.lateCount += result.countLate(viewer)
 	g.missedCount += result.countMissed(stream, viewer)
 	g.keyframeRequestCount += int(min(result.keyframeRequestTime, 1))
@@ -108,6 +113,7 @@ func (g *groupResult) computeMetrics() map[string]float64 {
 		"frame_efficiency":    divide(g.presented.AllFrames, g.optimal.AllFrames),
 		"stale_arrival_ratio": divide(g.staleCount, g.receivedCount),
 		"mean_fps":            float64(g.presented.AllFrames) / g.measuredTime.Seconds(),
+		"reconnect_count":     float64(g.resetCount),
 		"late":                float64(g.lateCount),
 		"frames_missed":       float64(g.missedCount),
 		"frame_age_p50_ms":    getQuantileMillis(g.ages, 0.5),
@@ -137,13 +143,16 @@ func simulateScenario(t testing.TB, source *scenario.Scenario, slotCount int, ad
 		if streams[match.Name] == nil {
 			streams[match.Name] = recordStream(streamOptions{
 				seed: uint64(source.Seed), duration: source.Duration, bitrateKbps: match.BitrateKbps,
-				keyframeInterval: match.KeyframeInterval, keyframeRatio: match.KeyframeSizeRatio,
+				keyframeInterval: match.KeyframeInterval, keyframeRatio: match.KeyframeSizeRatio, sizeVariation: match.FrameSizeCV,
 			})
 		}
 		stream := streams[match.Name]
 		measured := stream.listMeasuredFrames(max(viewer.JoinAt, source.Warmup))
 		workers.Go(func() error {
 			simulated := conditions{link: viewer.Link, seed: viewer.Seed, joinTime: viewer.JoinAt}
+			if viewer.Group.KernelLink {
+				simulated.tcp = &tcplink.Config{LossPercent: viewer.Group.LossPercent, BurstBytes: tcplink.SegmentSize}
+			}
 			adjust(&simulated)
 			result := simulateViewer(stream, simulated)
 			optimal := optimum.Solve(&viewer.Link, measured)

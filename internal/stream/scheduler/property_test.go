@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -77,6 +78,7 @@ func checkProperty(t *testing.T, adjustStream func(generator, *streamOptions), d
 				t.Errorf("%v\nstream %+v\nviewer %+v", result.err, options, viewer)
 			} else if violation := findViolation(stream, &viewer, result); violation != "" {
 				t.Errorf("%s\nstream %+v\nviewer %+v", violation, options, viewer)
+				printTrace(stream, viewer, violation)
 			}
 		}
 	}
@@ -155,7 +157,7 @@ func TestDeliveryRecoversFromArbitraryConditions(t *testing.T) {
 		viewer.link.Steps = append(steps, viewer.link.Steps...)
 		viewer.options = Options{Relay: g.IntN(4) == 0}
 		viewer.disconnections, viewer.readPauses = g.drawIntervals(0, 3000), g.drawIntervals(0, 3000)
-		viewer.extraDelay, viewer.extraDelayTime, viewer.slowStart = g.drawMillis(0, 300), g.drawMillis(0, 20_000), g.IntN(2) == 0
+		viewer.extraDelay, viewer.extraDelayTime, viewer.tcp = g.drawMillis(0, 300), g.drawMillis(0, 20_000), drawOneOf(g, &tcplink.Config{}, nil)
 		return viewer
 	}, func(stream *recordedStream, _ *conditions, result *outcome) string {
 		const lastFrameCount = 60

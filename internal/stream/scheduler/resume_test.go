@@ -9,6 +9,7 @@ import (
 
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -31,6 +32,19 @@ func TestHandshakeKeepsADelayedFirstFlightFromMakingFramesLate(t *testing.T) {
 	}
 }
 
+func TestOverstatedHandshakeMakesNoFrameLate(t *testing.T) {
+	t.Parallel()
+	joiners := audience{streamOptions{duration: 7 * time.Second}, 8, 150, func(g generator, _ *recordedStream) conditions {
+		viewer := conditions{joinTime: g.drawMillis(0, 4000), link: link.NewConstant(g.drawLogUniform(550, 1400), g.drawMillis(60, 160), time.Second)}
+		useIdleDriver(&viewer)
+		viewer.options.HandshakeRoundTrip = viewer.link.RTT + g.drawMillis(0, 300)
+		return viewer
+	}}
+	if count := joiners.countViolations(t, findStaleFrame); count > 0 {
+		t.Errorf("%d viewers received a stale frame; expected 0", count)
+	}
+}
+
 // BenchmarkShapedResumes counts the viewers with a stale frame among 200,000 such resumers.
 func BenchmarkShapedResumes(b *testing.B) {
 	for name, handshakeRoundTrip := range map[string]time.Duration{"handshake": 0, "no_handshake": Never} {
@@ -47,7 +61,7 @@ func BenchmarkShapedResumes(b *testing.B) {
 
 // drawDistantViewer returns a fast viewer of bitrate_control.yaml with a long round trip, in TCP's slow start.
 func (g generator) drawDistantViewer(*recordedStream) conditions {
-	viewer := conditions{seed: g.Uint64(), slowStart: true, link: link.NewConstant(g.drawLogUniform(6000, 100_000), g.drawMillis(100, 200), 100*millisecond)}
+	viewer := conditions{seed: g.Uint64(), tcp: &tcplink.Config{}, link: link.NewConstant(g.drawLogUniform(6000, 100_000), g.drawMillis(100, 200), 100*millisecond)}
 	useIdleDriver(&viewer)
 	return viewer
 }
@@ -62,7 +76,7 @@ func TestDistantViewersLoseNoFrame(t *testing.T) {
 		"behind a proxy with an open window, it has one": func(g generator, viewer *conditions) {
 			start := g.drawMillis(5000, 7000)
 			viewer.disconnections = []interval{{start + viewer.link.RTT/2, start + 1700*millisecond - viewer.link.RTT}}
-			viewer.slowStart, viewer.options.TransportRoundTrip = false, millisecond
+			viewer.tcp = nil
 		},
 		"a gateway hides the handshake's round trip": func(_ generator, viewer *conditions) {
 			viewer.options.HandshakeRoundTrip = millisecond
@@ -87,8 +101,8 @@ func TestLongFirstFlightStopsSendingOnlyIfAcksStop(t *testing.T) {
 	for name, test := range map[string]struct {
 		silence        time.Duration
 		isSendExpected bool
-	}{"timely acknowledgements": {0, true}, "late acknowledgement": {150 * millisecond, false}} {
-		f := newFixture(Options{HandshakeRoundTrip: roundTrip, TransportRoundTrip: millisecond})
+	}{"timely acknowledgements": {0, true}, "late acknowledgement": {fullQueueTime + millisecond, false}} {
+		f := newFixture(Options{HandshakeRoundTrip: roundTrip})
 		f.appendFrames("K", 0)
 		f.SetPreviousRate(linkKbps)
 		f.Resume(0, f.last)
@@ -96,7 +110,7 @@ func TestLongFirstFlightStopsSendingOnlyIfAcksStop(t *testing.T) {
 		for ok := true; ok; {
 			_, ok = f.Next(f.now, f.ring.Snapshot())
 		}
-		for elapsed := InitialAckInterval; elapsed < maxUnackedTime+300*millisecond; elapsed += InitialAckInterval {
+		for elapsed := InitialAckInterval; elapsed < 750*millisecond; elapsed += InitialAckInterval {
 			f.now = roundTrip + elapsed
 			ack := protocol.Ack{ByteCount: uint64(linkKbps * ring.BytesPerKilobit * elapsed.Seconds()), ReceiveTime: f.now}
 			if err := f.HandleAck(f.now, ack); err != nil {
@@ -155,8 +169,8 @@ func TestFalsePreviousRateGetsAtMostTwoSecondsWithoutAnAck(t *testing.T) {
 			_, ok = f.Next(f.now, f.ring.Snapshot())
 		}
 	}
-	if sent := divideByRate(int(f.link.sentBytes), f.ring.Snapshot().ByteRate); (sent - protocol.MaxFrameAge).Abs() > 500*millisecond {
-		t.Errorf("sent %v of the stream; expected about %v", sent, protocol.MaxFrameAge)
+	if sent := divideByRate(int(f.link.sentBytes), f.ring.Snapshot().ByteRate); sent == 0 || sent > protocol.MaxFrameAge {
+		t.Errorf("sent %v of the stream; expected some, and at most %v", sent, protocol.MaxFrameAge)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-const scaleDuration = 150 * time.Second
+const scaleRunTime = 150 * time.Second
 
 // drawNarrowPhone returns a viewer on the phone link of peak_full_counts.yaml, whose
 // process pauses for 100 to 200 ms about every 30 s.
@@ -33,7 +33,7 @@ func (g generator) drawNarrowPhone(reconnects bool) conditions {
 		start := g.drawMillis(10_000, 90_000)
 		viewer.disconnections = []interval{{start, start + g.drawMillis(30, 1200)}}
 	}
-	for start := g.drawMillis(0, 60_000); start < scaleDuration; start += g.drawMillis(1000, 60_000) {
+	for start := g.drawMillis(0, 60_000); start < scaleRunTime; start += g.drawMillis(1000, 60_000) {
 		viewer.readPauses = append(viewer.readPauses, interval{start, start + g.drawMillis(100, 200)})
 	}
 	return viewer
@@ -98,8 +98,9 @@ func (a audience) countViolations(t testing.TB, findViolation func(*recordedStre
 				if result.err != nil {
 					return result.err
 				}
-				if violation := findViolation(stream, &viewer, result); violation != "" && count.Add(1) <= *traceCount {
-					fmt.Printf("%s\nviewer %+v\n%s", violation, viewer, traceViewer(stream, viewer))
+				if violation := findViolation(stream, &viewer, result); violation != "" {
+					count.Add(1)
+					printTrace(stream, viewer, violation)
 				}
 			}
 			return nil
@@ -120,7 +121,7 @@ func findLateFrame(_ *recordedStream, viewer *conditions, result *outcome) strin
 func BenchmarkLateFramesAtScale(b *testing.B) {
 	for _, bitrateKbps := range []int{250, 2500} {
 		b.Run(fmt.Sprintf("%dkbps", bitrateKbps), func(b *testing.B) {
-			phones := audience{streamOptions{duration: scaleDuration, bitrateKbps: bitrateKbps}, 200, 500, generator.drawPhone}
+			phones := audience{streamOptions{duration: scaleRunTime, bitrateKbps: bitrateKbps}, 200, 500, generator.drawPhone}
 			b.ReportMetric(float64(phones.countViolations(b, findLateFrame)), "late")
 		})
 	}

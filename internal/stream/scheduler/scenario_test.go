@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,8 +10,6 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-var kernelFeedback = flag.Bool("kernel-feedback", false, "BenchmarkLinks: replace acknowledgements with TCP's view from behind a proxy")
-
 const (
 	weakLinksPath    = "../../../scenarios/weak_links.yaml"
 	untunedLinksPath = "testdata/untuned_links.yaml"
@@ -20,7 +17,7 @@ const (
 
 // useIdleDriver has the timer resolution of internal/stream/fanout.
 func useIdleDriver(viewer *conditions) {
-	viewer.driverTick, viewer.jitter, viewer.kernelFeedback = 10*millisecond, 2*millisecond, *kernelFeedback
+	viewer.driverTick, viewer.jitter = 10*millisecond, 2*millisecond
 }
 
 var environments = []struct {

@@ -5,7 +5,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -34,8 +33,6 @@ type Options struct {
 	// HandshakeRoundTrip, if not 0, is the time from the WebSocket handshake's response
 	// to a viewer's Subscribe. Unlike TCP's round-trip time, it includes the path behind a proxy.
 	HandshakeRoundTrip time.Duration
-	// TransportRoundTrip is TCP's least round-trip time, or 0 if it is unknown.
-	TransportRoundTrip time.Duration
 	// Drops, if not nil, is incremented by Next for each dropped frame.
 	Drops *DropCounts
 }
@@ -50,8 +47,7 @@ type Send struct {
 	// Data is an unmasked WebSocket message. It is shared and read-only.
 	Data  []byte
 	Frame *ring.Frame
-	// Complete is true if Data is the frame's last chunk. Until then the frame may be
-	// abandoned, or be padding: a keyframe that is not next, or was already sent.
+	// Complete is true if Data is the frame's last chunk. Until then the frame may be abandoned.
 	Complete bool
 }
 
@@ -68,52 +64,42 @@ type Subscriber struct {
 	configEpoch uint32
 	relay       bool
 	baseOnly    bool
-	// isResumer is true for a viewer that had a reference when its connection first played.
-	isResumer bool
 	// started is true once a frame was completed since Init or Resume.
 	started bool
 	// referenceLost is true from a dropped base frame until the next whole frame.
 	// sheddingGOP is true if the link was the cause.
 	referenceLost, sheddingGOP bool
-	lastSendTime               time.Duration
-	// The times of the latest evidence that the link is weak, is fast, has dipped or has changed its rate.
-	weakTime, fastTime, dipTime, changeTime time.Duration
-	history                                 deliveryHistory
-
-	startTime, weakStartTime, probeTime time.Duration
-	padding                             paddingState
-	// previousRate is what the previous connection reported, and reportedKbps what this one does.
-	previousRate float64
-	reportedKbps int
-	// wakeDelay is the recent peak of how late the driver called after WakeTime.
-	wakeDelay     time.Duration
+	state                      linkState
+	// slowTime grows while the link is slow, and shrinks while it is not.
+	slowTime time.Duration
+	// lag is that of the latest frame considered.
+	lag time.Duration
+	// streamRate is the latest Snapshot.ByteRate.
+	streamRate float64
+	// startTime is that of Init or the latest Resume.
+	startTime     time.Duration
 	writeInterval time.Duration
-	drops         *DropCounts
-	link          linkModel
+	link          estimator
+	transport     transportEstimate
+
+	// delivery is what the subscriber was last told.
+	delivery protocol.Delivery
+	// meanRate smooths link.rate for reports.
+	meanRate float64
+	history  deliveryHistory
+	drops    *DropCounts
 }
 
 // Init starts a connection. Send InitialAckInterval in its Accept message.
 func (s *Subscriber) Init(now time.Duration, options Options) {
 	*s = Subscriber{
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops, writeInterval: options.WriteInterval,
-		weakTime: distantPast, fastTime: distantPast, dipTime: distantPast, probeTime: distantPast, lastSendTime: distantPast,
-		startTime: now, padding: paddingState{sendTime: distantPast},
-		history: deliveryHistory{windowStart: now, shedTime: distantPast, level: protocol.LevelFull},
-		link: linkModel{
-			roundTrip: roundTripEstimator{limit: Never}, transportRoundTrip: cmp.Or(options.TransportRoundTrip, Never),
-			ackInterval: InitialAckInterval, busyRate: maxByteRate,
-			lastAckTime: distantPast, drainTime: distantPast, pauseExpiryTime: distantPast, lossTime: distantPast,
-		},
+		delivery:  protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: int(InitialAckInterval.Milliseconds())},
+		history:   deliveryHistory{windowStart: now, shedTime: distantPast},
+		transport: transportEstimate{restartTime: distantPast},
+		link:      newEstimator(options.HandshakeRoundTrip),
 	}
-	s.limitRoundTrip(options.HandshakeRoundTrip)
 	s.Resume(now, options.Cursor)
-}
-
-// limitRoundTrip takes the time in which a viewer answered a small message, or 0.
-func (s *Subscriber) limitRoundTrip(roundTrip time.Duration) {
-	if roundTrip > 0 && !s.relay {
-		s.link.roundTrip.limit = min(s.link.roundTrip.limit, roundTrip)
-	}
 }
 
 // SetBaseLayerOnly changes Options.BaseLayerOnly.
@@ -129,10 +115,6 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 		// the subscriber may have discarded them, so it continues at a keyframe.
 		s.cursor.BaseSequence = 0
 	}
-	if s.link.sentBytes == 0 {
-		s.isResumer = !s.relay && !s.isJoining()
-		s.limitRoundTrip(now - s.startTime) // the first Resume answers Accept
-	}
 	s.index, s.chunkIndex, s.startTime, s.wakeTime = 0, 0, now, Never
 	s.started, s.referenceLost, s.sheddingGOP = false, false, false
 }
@@ -140,34 +122,35 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 // HandleAck consumes an acknowledgement read at now. It returns a CodeBadAck
 // error if ack.ByteCount decreases or exceeds the bytes sent.
 func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
-	return s.link.handleAck(now, ack)
-}
-
-// HandleLoss reports that the transport has lost a packet since the previous call.
-// minRoundTrip is the least round-trip time that the transport has measured.
-func (s *Subscriber) HandleLoss(now, minRoundTrip time.Duration) {
-	s.link.lossTime, s.link.transportRoundTrip = now, minRoundTrip
+	link := &s.link
+	if ack.ByteCount > link.sentBytes || ack.ByteCount < link.ackedBytes {
+		return protocol.Errorf(protocol.CodeBadAck, "acknowledgement has byte_count %d; expected %d (already acknowledged) to %d (sent)",
+			ack.ByteCount, link.ackedBytes, link.sentBytes)
+	}
+	if ack.ByteCount > link.ackedBytes {
+		s.updateSlowTime(link.addSample(now, ack, s.streamRate))
+	}
+	return nil
 }
 
 // Next returns the next chunk and records it as sent at now, which must be the same
 // for all chunks of one write. If ok is false there is nothing to send until a
 // frame is appended, an acknowledgement arrives or WakeTime passes.
 func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send, ok bool) {
-	if now >= s.wakeTime {
-		s.wakeDelay = trackPeak(s.wakeDelay, min(max(now-s.wakeTime, s.writeInterval), maxDriverDelay))
-		s.link.recordPause(now, now-s.wakeTime-s.writeInterval)
-	}
 	frame := s.selectFrame(now, snapshot)
 	if frame == nil {
 		s.wakeTime = Never
 		return Send{}, false
 	}
-	s.wakeTime = s.getExpiryTime(frame)
-	s.padding.isAvailable = canPad(snapshot, frame)
-	if now == s.padding.sendTime || !s.canSendChunk(now, frame) {
-		return s.takePaddingChunk(now, snapshot, frame)
+	if s.wakeTime = s.getExpiryTime(frame); s.isKeyframeDue(now, snapshot) || !s.canSendChunk(now, frame) {
+		return Send{}, false
 	}
-	send = s.takeChunk(now, frame, s.chunkIndex)
+	data, messageBytes := frame.GetChunk(s.chunkIndex)
+	s.link.recordSend(now, messageBytes)
+	send = Send{Data: data, Frame: frame, Complete: s.chunkIndex == frame.ChunkCount-1}
+	if frame.Epoch != s.configEpoch {
+		send.Config, s.configEpoch = frame.Config, frame.Epoch
+	}
 	if s.chunkIndex++; send.Complete {
 		s.cursor.Advance(&frame.FrameHeader)
 		s.index, s.chunkIndex = s.index+1, 0
@@ -175,18 +158,6 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 		s.history.sent[frame.Kind]++
 	}
 	return send, true
-}
-
-// takeChunk records a chunk of frame as sent.
-func (s *Subscriber) takeChunk(now time.Duration, frame *ring.Frame, chunkIndex int) Send {
-	data, messageBytes := frame.GetChunk(chunkIndex)
-	s.link.recordSend(now, messageBytes)
-	s.lastSendTime = now
-	send := Send{Data: data, Frame: frame, Complete: chunkIndex == frame.ChunkCount-1}
-	if frame.Epoch != s.configEpoch {
-		send.Config, s.configEpoch = frame.Config, frame.Epoch
-	}
-	return send
 }
 
 // WakeTime returns when to call Next again after it returned false, or Never.

@@ -198,8 +198,8 @@ func TestClockDriftIsNotTakenForAQueue(t *testing.T) {
 			send, _ := f.Next(f.now, f.ring.Snapshot())
 			f.now += millisecond
 			testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.sentBytes, ReceiveTime: f.now + f.now/driftDivisor}))
-			if f.now += time.Second; !send.Complete || f.link.rate.current < 1e6 {
-				t.Fatalf("drift 1/%d at %v: complete = %v, rate %.0f bytes/s", driftDivisor, f.now, send.Complete, f.link.rate.current)
+			if f.now += time.Second; !send.Complete || f.link.rate < 1e6 {
+				t.Fatalf("drift 1/%d at %v: complete = %v, rate %.0f bytes/s", driftDivisor, f.now, send.Complete, f.link.rate)
 			}
 		}
 	}

@@ -4,20 +4,22 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	tlsRecordOverhead = 22
-	tcpInitialWindow  = 14600
-	statusInterval    = 100 * millisecond
+	tlsRecordOverhead  = 22
+	controlMessageSize = 30
+	// handshakeTripCount is the one-way trips from a SYN to the arrival of Subscribe.
+	handshakeTripCount = 7
+	statusInterval     = 100 * millisecond
 	// viewerClockOffset makes the viewer's clock unrelated to the server's.
 	viewerClockOffset = 77 * time.Hour
 )
@@ -35,9 +37,8 @@ type conditions struct {
 	// jitter is the upper bound of a uniform extra delay of each record, and
 	// uplinkJitter that of each acknowledgement.
 	jitter, uplinkJitter time.Duration
-	// slowStart limits a new connection to 10 packets in its first round trip, and
-	// doubles the limit with each one.
-	slowStart bool
+	// tcp, if not nil, is the TCP that crosses link, which replaces its Profile. With nil, a proxy hides the link.
+	tcp *tcplink.Config
 	// extraDelay is added to the path from extraDelayTime on.
 	extraDelay, extraDelayTime time.Duration
 	// disconnections end the connection; the viewer resumes at each one's end.
@@ -46,15 +47,8 @@ type conditions struct {
 	// recoveryBytes of other traffic, such as the handshakes of a viewer that tries
 	// other relays, enter the link at the end of each outage.
 	recoveryBytes int
-	// kernelFeedback replaces the viewer's acknowledgements with the count of
-	// bytes that the link's queue has accepted, as TCP reports behind a proxy.
-	kernelFeedback bool
-	// bucket, if not nil, replaces the link's lossless queue. The rate must be constant.
-	bucket *tokenBucket
 	// uplinkStalls delay only the acknowledgements, and driverPauses stop the relay's process.
 	uplinkStalls, driverPauses []interval
-	// proxyLossTime, if not 0, is when TCP loses a packet on its way to a nearby proxy.
-	proxyLossTime time.Duration
 	// ackTick, if not 0, is the resolution of the viewer's acknowledgement timer.
 	ackTick time.Duration
 	// omitsLinkRate models a client that does not pass Delivery.LinkKbps to its next connection.
@@ -80,37 +74,26 @@ type outcome struct {
 	writeCount          int
 	ackCount            int
 	deliveryCount       int
+	resetCount          int
 	keyframeRequestTime time.Duration // of the first request, or 0
 	strugglingTimes     []time.Duration
 	status              Status // the last one
 	drops               DropCounts
 }
 
-// event is a message in transit.
-type event struct {
-	sendTime, arrivalTime time.Duration
-	message               []byte // a chunk, if not nil
-	endOffset             int    // in a tailDropPath
-	delivery              protocol.Delivery
-	ack                   protocol.Ack
-}
-
 // simulation runs one Subscriber against one viewer on virtual time.
 type simulation struct {
 	conditions
 	outcome
-	stream      *recordedStream
-	appendCount int
-	path        link.Link
-	tailDrop    tailDropPath
-	random      *rand.Rand
+	stream            *recordedStream
+	appendCount       int
+	path, reversePath *tcplink.Link
+	random            *rand.Rand
 
 	subscriber                     Subscriber
-	downlink, uplink               []event
+	downlink, uplink               pipe
 	wakeTime, statusTime           time.Duration
 	lastOutputTime                 time.Duration
-	connectionBytes                int
-	firstSendTime                  time.Duration
 	waitsForLink, wasInOutage      bool
 	cursor                         protocol.Cursor
 	linkKbps                       int
@@ -121,19 +104,23 @@ type simulation struct {
 }
 
 func simulateViewer(stream *recordedStream, viewer conditions) *outcome {
-	s := &simulation{conditions: viewer, stream: stream, path: link.Link{Profile: viewer.link}, random: rand.New(rand.NewPCG(viewer.seed, 1))}
-	if viewer.bucket != nil {
-		s.tailDrop = tailDropPath{
-			tokenBucket: *viewer.bucket, byteRate: viewer.link.MinRateKbps() * ring.BytesPerKilobit, rtt: viewer.link.RTT, queueTime: viewer.link.Queue,
+	config := *cmp.Or(viewer.tcp, &tcplink.Config{Algorithm: tcplink.Proxy})
+	config.Profile, config.Seed = viewer.link, viewer.seed
+	s := &simulation{conditions: viewer, stream: stream, path: tcplink.New(config), random: rand.New(rand.NewPCG(viewer.seed, 1))}
+	s.reversePath = s.path.NewReverse()
+	now := viewer.joinTime
+	for _, gap := range slices.Concat(viewer.disconnections, []interval{{start: stream.duration + 2*protocol.MaxFrameAge}}) {
+		for now < gap.start && s.err == nil {
+			if now = s.runConnection(now, gap.start); now < gap.start {
+				s.resetCount++
+				now = s.path.GetArrivalTime(now) + handshakeTripCount*viewer.link.RTT/2
+			}
+		}
+		if now = max(now, gap.end); viewer.tcp != nil {
+			// The handshake passes through the queue.
+			now = s.path.GetArrivalTime(now) - viewer.link.RTT/2
 		}
 	}
-	start := viewer.joinTime
-	for _, gap := range viewer.disconnections {
-		s.runConnection(start, gap.start)
-		// A handshake passes through the token bucket's queue.
-		start = max(start, gap.end, s.tailDrop.drainTime)
-	}
-	s.runConnection(start, stream.duration+2*protocol.MaxFrameAge)
 	return &s.outcome
 }
 
@@ -144,42 +131,50 @@ func roundUp(instant, period time.Duration) time.Duration {
 	return (instant + period - 1).Truncate(period)
 }
 
-func getArrivalTime(queue []event) time.Duration {
-	if len(queue) == 0 {
-		return Never
-	}
-	return queue[0].arrivalTime
-}
-
-func (s *simulation) runConnection(now, end time.Duration) {
+// runConnection returns end, or the earlier time at which the driver reset the connection.
+func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	options := s.options
 	options.Cursor, options.Drops = s.cursor, &s.drops
 	options.HandshakeRoundTrip = cmp.Or(options.HandshakeRoundTrip, s.drawHandshakeRoundTrip(now))
 	s.subscriber.Init(now, options)
 	s.subscriber.SetPreviousRate(s.linkKbps)
-	s.tailDrop.resetConnection()
-	s.downlink, s.uplink, s.pendingAck = nil, nil, protocol.Ack{}
-	s.connectionBytes, s.firstSendTime = 0, Never
+	s.downlink, s.uplink, s.pendingAck = pipe{Connection: s.path.Connect(now)}, pipe{Connection: s.reversePath.Connect(now)}, protocol.Ack{}
 	s.wakeTime, s.statusTime = now, now+statusInterval
 	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, distantPast, InitialAckInterval
 	for s.err == nil {
 		serverTime := min(s.getDriverWakeTime(), s.getAckReadTime())
 		serverTime = deferPast(roundUp(max(serverTime, now), s.driverTick), s.driverPauses)
-		receiveTime := deferPast(getArrivalTime(s.downlink), s.readPauses)
-		now = max(now, min(serverTime, receiveTime, s.tailDrop.wakeTime, deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)))
+		receiveTime, tcpTime := deferPast(s.downlink.getArrivalTime(), s.readPauses), min(s.downlink.WakeTime(), s.uplink.WakeTime())
+		now = max(now, min(serverTime, receiveTime, tcpTime, deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)))
 		switch {
 		case now >= end:
-			return
-		case now >= s.tailDrop.wakeTime:
-			s.tailDrop.runSender(now, s.downlink)
+			return end
+		case now >= tcpTime:
+			s.runTCP(now)
 		case now >= receiveTime:
 			s.receiveMessage(now)
-		case now >= serverTime:
-			s.runDriver(now)
-		default:
+		case now < serverTime:
 			s.sendAck(now)
+		case s.tcp != nil && s.downlink.holdsExpiredFrame(now):
+			return now
+		default:
+			s.runDriver(now)
 		}
 	}
+	return end
+}
+
+func (s *simulation) runTCP(now time.Duration) {
+	s.downlink.runTCP(now, func() time.Duration {
+		delay := time.Duration(s.random.Int64N(int64(s.jitter) + 1))
+		if now >= s.extraDelayTime {
+			delay += s.extraDelay
+		}
+		return delay
+	})
+	s.uplink.runTCP(now, func() time.Duration {
+		return deferPast(now, s.uplinkStalls) - now + time.Duration(s.random.Int64N(int64(s.uplinkJitter)+1))
+	})
 }
 
 // drawHandshakeRoundTrip includes the whole of any pause or outage that overlaps a handshake that ends at now.
@@ -211,9 +206,9 @@ func (s *simulation) getDriverWakeTime() time.Duration {
 
 func (s *simulation) getAckReadTime() time.Duration {
 	if s.waitsForLink {
-		return getArrivalTime(s.uplink)
+		return s.uplink.getArrivalTime()
 	}
-	return roundUp(getArrivalTime(s.uplink), s.ackReadTick)
+	return roundUp(s.uplink.getArrivalTime(), s.ackReadTick)
 }
 
 func (s *simulation) runDriver(now time.Duration) {
@@ -222,9 +217,12 @@ func (s *simulation) runDriver(now time.Duration) {
 	}
 	snapshot := s.stream.snapshots[s.appendCount]
 	for s.getAckReadTime() <= now && s.err == nil {
-		s.reportLoss(now)
-		s.err, s.uplink = s.subscriber.HandleAck(now, s.uplink[0].ack), s.uplink[1:]
+		s.firstAckTime = min(s.firstAckTime, s.uplink.getArrivalTime())
+		s.err = s.subscriber.HandleAck(now, s.uplink.readRecord().ack)
 		s.traceAck(now)
+	}
+	if s.tcp != nil && s.subscriber.NeedsTransportState(now) {
+		s.reportTransportState(now)
 	}
 	previousBytes := s.sentBytes
 	for {
@@ -233,10 +231,13 @@ func (s *simulation) runDriver(now time.Duration) {
 			break
 		}
 		s.traceSend(now, send)
-		s.writeChunk(now, send.Data)
+		s.writeChunk(now, send)
 	}
-	if s.sentBytes > previousBytes || now-s.lastOutputTime >= protocol.HeartbeatInterval {
+	if s.sentBytes > previousBytes {
 		s.lastOutputTime = now
+	} else if now-s.lastOutputTime >= protocol.HeartbeatInterval {
+		s.lastOutputTime = now
+		s.downlink.writeRecord(now, controlMessageSize, record{})
 	}
 	s.writeCount += min(s.sentBytes-previousBytes, 1)
 	if s.wakeTime = s.subscriber.WakeTime(); s.wakeTime <= now {
@@ -251,13 +252,13 @@ func (s *simulation) runDriver(now time.Duration) {
 	}
 }
 
-func (s *simulation) reportLoss(now time.Duration) {
-	if s.tailDrop.hasUnreportedLoss {
-		s.tailDrop.hasUnreportedLoss = false
-		s.subscriber.HandleLoss(now, s.link.RTT)
-	} else if s.proxyLossTime != 0 && now >= s.proxyLossTime {
-		s.proxyLossTime = 0
-		s.subscriber.HandleLoss(now, millisecond)
+func (s *simulation) reportTransportState(now time.Duration) {
+	packetCount, lossCount := s.downlink.CountPackets()
+	if s.subscriber.SetTransportState(now, TransportState{
+		PendingBytes: s.downlink.CountPendingBytes(), UnsentBytes: int(s.downlink.writtenBytes - s.downlink.CountTransmittedBytes()),
+		PacketCount: uint32(packetCount), LossCount: uint32(lossCount), MinRoundTrip: s.link.RTT, WindowBytes: s.downlink.GetWindowBytes(),
+	}) && s.tcp.Algorithm == tcplink.BBR {
+		s.downlink.SetAlgorithm(now, tcplink.BBR)
 	}
 }
 
@@ -267,7 +268,7 @@ func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	rateKbps, _ := s.link.GetRate(now)
 	if s.wasInOutage && rateKbps > 0 && s.recoveryBytes > 0 {
-		s.path.SendDown(now, s.recoveryBytes)
+		s.path.Connect(now).Write(now, s.recoveryBytes)
 	}
 	s.wasInOutage = rateKbps == 0
 	s.status = s.subscriber.PollStatus(now, snapshot)
@@ -276,62 +277,35 @@ func (s *simulation) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	if s.status.DeliveryChanged {
 		s.deliveryCount++
-		s.writeRecord(now, 50, event{delivery: s.status.Delivery})
+		s.downlink.writeRecord(now, controlMessageSize, record{delivery: new(s.status.Delivery)})
 	}
 }
 
-func (s *simulation) writeChunk(now time.Duration, wire []byte) {
+func (s *simulation) writeChunk(now time.Duration, send Send) {
 	const extendedLength = 126
-	message := wire[2:]
-	if wire[1] == extendedLength {
-		message = wire[4:]
+	written := record{chunk: send.Data[2:]}
+	if send.Data[1] == extendedLength {
+		written.chunk = send.Data[4:]
 	}
-	arrivalTime := s.writeRecord(now, len(wire), event{sendTime: now, message: message})
-	s.sentBytes += len(wire)
-	if s.kernelFeedback {
-		acceptTime := s.link.GetFinishTime(now, max(s.path.GetBacklog(now)-s.link.QueueBytes(), 0))
-		s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(message)), ReceiveTime: acceptTime}
-		s.uplink = append(s.uplink, event{arrivalTime: acceptTime + millisecond, ack: s.pendingAck})
-		s.firstAckTime = min(s.firstAckTime, arrivalTime)
+	if send.Complete {
+		written.deadline = send.Frame.Deadline()
 	}
-}
-
-// writeRecord returns the arrival time of record, or Never if that depends on later writes.
-func (s *simulation) writeRecord(now time.Duration, size int, record event) time.Duration {
-	if s.bucket != nil {
-		record.arrivalTime, record.endOffset = Never, s.tailDrop.writeRecord(now, size+tlsRecordOverhead)
-	} else {
-		record.arrivalTime = s.transmitRecord(now, size)
-	}
-	s.downlink = append(s.downlink, record)
-	return record.arrivalTime
-}
-
-func (s *simulation) transmitRecord(now time.Duration, size int) time.Duration {
-	s.connectionBytes += size
-	if s.slowStart {
-		s.firstSendTime = min(s.firstSendTime, now)
-		roundTripCount := bits.Len(uint(s.connectionBytes/tcpInitialWindow+1)) - 1
-		now = max(now, s.firstSendTime+time.Duration(roundTripCount)*s.link.RTT)
-	}
-	arrivalTime := s.path.SendDown(now, size+tlsRecordOverhead) + time.Duration(s.random.Int64N(int64(s.jitter)+1))
-	if now >= s.extraDelayTime {
-		arrivalTime += s.extraDelay
-	}
-	return arrivalTime
+	s.downlink.writeRecord(now, len(send.Data), written)
+	s.sentBytes += len(send.Data)
 }
 
 func (s *simulation) receiveMessage(now time.Duration) {
-	received := s.downlink[0]
-	s.downlink = s.downlink[1:]
-	if received.message == nil {
-		s.viewerAckSpacing = time.Duration(received.delivery.AckIntervalMillis) * millisecond
+	received := s.downlink.readRecord()
+	if delivery := received.delivery; delivery != nil {
+		s.viewerAckSpacing = time.Duration(delivery.AckIntervalMillis) * millisecond
 		if !s.omitsLinkRate {
-			s.linkKbps = received.delivery.LinkKbps
+			s.linkKbps = delivery.LinkKbps
 		}
+	}
+	if received.chunk == nil {
 		return
 	}
-	chunk, err := protocol.ParseChunk(received.message)
+	chunk, err := protocol.ParseChunk(received.chunk)
 	switch {
 	case err != nil:
 		s.err = err
@@ -346,10 +320,7 @@ func (s *simulation) receiveMessage(now time.Duration) {
 		s.traceReceipt(now)
 	}
 	s.chunkOffset = chunk.Offset + uint32(len(chunk.Data))
-	if s.kernelFeedback {
-		return
-	}
-	s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(received.message)), ReceiveTime: now + viewerClockOffset}
+	s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(received.chunk)), ReceiveTime: now + viewerClockOffset}
 	if s.ackTime = s.lastAckTime + s.viewerAckSpacing; now >= s.ackTime {
 		s.sendAck(now)
 	}
@@ -357,11 +328,7 @@ func (s *simulation) receiveMessage(now time.Duration) {
 
 func (s *simulation) sendAck(now time.Duration) {
 	s.pendingAck.Delay = now + viewerClockOffset - s.pendingAck.ReceiveTime
-	arrivalTime := s.path.SendUp(deferPast(now, s.uplinkStalls))
-	if s.uplinkJitter > 0 {
-		arrivalTime += time.Duration(s.random.Int64N(int64(s.uplinkJitter)))
-	}
-	s.uplink = append(s.uplink, event{arrivalTime: arrivalTime, ack: s.pendingAck})
-	s.ackTime, s.lastAckTime, s.firstAckTime = Never, now, min(s.firstAckTime, arrivalTime)
+	s.uplink.writeRecord(now, controlMessageSize, record{ack: s.pendingAck})
+	s.ackTime, s.lastAckTime = Never, now
 	s.ackCount++
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -32,7 +33,7 @@ var stallKinds = []struct {
 	}},
 	{"retransmissions", func(g generator, viewer *conditions, stall interval, _ float64) {
 		// Each timeout releases a few segments.
-		const kbpsPerSegment = segmentSize * 8
+		const kbpsPerSegment = tcplink.SegmentSize * 8
 		var steps []link.Step
 		for remaining := stall.end - stall.start; remaining > 0; {
 			timeout := min(g.drawMillis(200, 500), remaining)
@@ -40,7 +41,6 @@ var stallKinds = []struct {
 			remaining -= timeout + millisecond
 		}
 		insertSteps(&viewer.link, stall.start, steps...)
-		viewer.proxyLossTime = stall.start
 	}},
 }
 
@@ -70,7 +70,7 @@ func insertSteps(profile *link.Profile, start time.Duration, steps ...link.Step)
 func (g generator) drawBroadbandViewer(stream *recordedStream) conditions {
 	jitter := drawOneOf(g, 2*millisecond, 20*millisecond)
 	return conditions{
-		seed: g.Uint64(), joinTime: g.drawMillis(2000, 4000), jitter: jitter, uplinkJitter: jitter, slowStart: true,
+		seed: g.Uint64(), joinTime: g.drawMillis(2000, 4000), jitter: jitter, uplinkJitter: jitter, tcp: &tcplink.Config{},
 		link:       link.NewConstant(g.drawLogUniform(20, 60)*float64(stream.bitrateKbps), g.drawMillis(10, 50), 50*millisecond),
 		driverTick: 10 * millisecond, options: Options{WriteInterval: drawOneOf(g, 0, 100*millisecond, 200*millisecond)},
 	}

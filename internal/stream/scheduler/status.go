@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"tuvalo.example/spectator/internal/stream/ring"
@@ -11,36 +12,28 @@ const (
 	// InitialAckInterval is the acknowledgement interval of a new connection. It
 	// is short because the first keyframe waits for a rate sample.
 	InitialAckInterval = 20 * time.Millisecond
-	// startupAckInterval follows it, because jitter makes shorter samples too noisy to prove a link slow.
-	startupAckInterval = 40 * time.Millisecond
-	weakAckInterval    = 80 * time.Millisecond
-	fastAckInterval    = 250 * time.Millisecond
-	// Only a link with a proven rareAckRateRatio of the stream's rate acknowledges more rarely.
-	rareAckRateRatio = 1.7
-	// A connection keeps InitialAckInterval until it has acknowledged startupTime of the stream.
-	startupTime = 500 * time.Millisecond
+	reducedAckInterval = 50 * time.Millisecond
+	fullAckInterval    = 250 * time.Millisecond
 
 	// StallTimeout is how long an acknowledgement is overdue on a stalled
 	// connection. It exceeds the usual outage of a phone.
 	StallTimeout = 5 * time.Second
-	// strugglingOverdueTime exceeds any delay that a busy driver adds. A link that is
-	// not weak is given maxStallTime.
-	strugglingOverdueTime = time.Second
+	// maxStallTime is the longest stall that a fast viewer survives. It is not struggling until then.
+	maxStallTime = 1500 * time.Millisecond
 	// strugglingMemory exceeds the time for which a deferred keyframe delays drops.
 	strugglingMemory = 2500 * time.Millisecond
-	// maxSampleAge ends the verdict on an idle link, which may have recovered.
-	maxSampleAge = 1500 * time.Millisecond
 	// strugglingRateRatio bounds a struggling link by the configured bitrate, which
 	// a stream with many extra keyframes exceeds.
 	strugglingRateRatio = 1.2
 
-	// A link has stopped if an acknowledgement is overdue by stoppedOverdueTime, which
-	// exceeds a distant viewer's round trip. stoppedLinkMargin is the time of a short queue.
-	stoppedOverdueTime = 400 * time.Millisecond
-	stoppedLinkMargin  = 400 * time.Millisecond
+	// meanRateRetention is the weight that the reported rate keeps in each poll.
+	meanRateRetention = 0.8
+	// reportChangeRatio is the change of rate that causes another Delivery message.
+	reportChangeRatio = 1.5
 
-	// keyframeDueSoon is how long a joiner waits for a periodic keyframe. With
-	// maxJoinAge, a GOP of up to 2.2 s never needs a request.
+	// A GOP of up to maxShortGOP never needs a request.
+	maxShortGOP = 2200 * time.Millisecond
+	// keyframeDueSoon is how long a joiner waits for a periodic keyframe.
 	keyframeDueSoon = 700 * time.Millisecond
 	// resumerKeyframeDueSoon is longer, because it is mostly slow viewers that
 	// resume without a reference, and their links are not measured yet.
@@ -69,52 +62,73 @@ type Status struct {
 // PollStatus returns the current verdicts. Call it every 100 to 250 ms for each
 // subscriber that is not paused, after reading its acknowledgements.
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
-	link, previous := &s.link, s.getDelivery()
-	s.updateReportedRate(now, snapshot.ByteRate)
-	s.history.updateLevel(now, link)
-	if link.rate.sampledTime >= weakEvidence {
-		link.ackInterval = max(link.ackInterval, startupAckInterval)
+	link, previous := &s.link, s.delivery
+	if byteRate := s.getRateRatio() * s.streamRate; link.ackedBytes > 0 {
+		s.meanRate = byteRate + meanRateRetention*(cmp.Or(s.meanRate, byteRate)-byteRate)
 	}
-	switch {
-	case s.isWeak(now):
-		link.ackInterval = max(weakAckInterval, s.writeInterval)
-	case link.rate.isSlow():
-		// After a stall, each acknowledgement releases the next flight.
-		link.ackInterval = min(link.ackInterval, weakAckInterval)
-	case s.started && float64(link.ackedBytes) > snapshot.ByteRate*startupTime.Seconds() && s.IsCaughtUp(snapshot):
-		// A link that barely keeps up must report a slowdown before a second of frames is queued.
-		if link.ackInterval = fastAckInterval; link.capacity.byteRate > rareAckRateRatio*snapshot.ByteRate {
-			link.ackInterval = max(fastAckInterval, 2*s.writeInterval)
-		}
+	s.delivery = protocol.Delivery{
+		Level:             s.history.updateLevel(now, previous.Level, link),
+		AckIntervalMillis: int(s.selectAckInterval(s.IsCaughtUp(snapshot)).Milliseconds()),
+		LinkKbps:          s.selectReportedRate(),
 	}
-	overdue, rateKbps := link.getOverdueTime(now), int(link.rate.sustained/ring.BytesPerKilobit)
-	shedding := link.rate.isSlowOnAverage() && now-link.lastAckTime < maxSampleAge && now-s.history.shedTime < strugglingMemory &&
+	overdue, rateKbps := s.getOverdueTime(now), int(s.meanRate/ring.BytesPerKilobit)
+	isShedding := s.isSlow() && now-s.history.shedTime < strugglingMemory && now-link.lastArrival < maxStallTime &&
 		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
 	return Status{
-		Delivery:        s.getDelivery(),
-		DeliveryChanged: s.getDelivery() != previous,
-		Struggling:      shedding || overdue > strugglingOverdueTime && (s.isWeak(now) || overdue > maxStallTime),
+		Delivery:        s.delivery,
+		DeliveryChanged: s.delivery != previous,
+		Struggling:      isShedding || overdue > maxStallTime+fullAckInterval,
 		RateKbps:        rateKbps,
 		Stalled:         overdue > StallTimeout,
 	}
 }
 
-func (s *Subscriber) getDelivery() protocol.Delivery {
-	return protocol.Delivery{Level: s.history.level, AckIntervalMillis: int(s.link.ackInterval.Milliseconds()), LinkKbps: s.reportedKbps}
+func (s *Subscriber) getAckInterval() time.Duration {
+	return time.Duration(s.delivery.AckIntervalMillis) * time.Millisecond
 }
 
-// GetTransmitMargin reports whether the link has stopped, so that every unacknowledged
-// byte may be transmitted again. margin is how long before its deadline a frame must then
-// have left the sender for the last time, to pass the queue of a slow link.
-func (s *Subscriber) GetTransmitMargin(now time.Duration) (margin time.Duration, hasStopped bool) {
-	link := &s.link
-	if s.relay || link.getOverdueTime(now) <= stoppedOverdueTime {
-		return 0, false
+// getOverdueTime returns by how much the next acknowledgement is late. It may be negative.
+func (s *Subscriber) getOverdueTime(now time.Duration) time.Duration {
+	return s.link.getSilence(now) - s.getAckInterval()
+}
+
+func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
+	switch {
+	case s.state == stateReduced:
+		return max(reducedAckInterval, s.writeInterval)
+	case s.state == stateFull && isCaughtUp && s.slowTime == 0:
+		return fullAckInterval
+	case s.isSlow():
+		// Each acknowledgement releases the next flight.
+		return min(s.getAckInterval(), reducedAckInterval)
 	}
-	if s.isWeak(now) || link.ackedBytes > 0 && link.capacity.byteRate < adequateRateRatio*link.rate.streamRate {
-		margin = stoppedLinkMargin
+	return s.getAckInterval()
+}
+
+// selectReportedRate returns Delivery.LinkKbps. It is below the stream's rate in stateReduced, above
+// it once the link has proven more, and otherwise 0.
+func (s *Subscriber) selectReportedRate() (rateKbps int) {
+	byteRate, reportedRate := s.getRateRatio()*s.streamRate, float64(s.delivery.LinkKbps)*ring.BytesPerKilobit
+	switch {
+	case s.link.ackedBytes == 0:
+		return s.delivery.LinkKbps
+	case s.relay || s.state != stateReduced && s.slowTime > maxStallTime:
+		return 0
+	case s.state == stateReduced:
+		byteRate = min(s.meanRate, lowerBoundRatio*s.streamRate)
+	case s.link.getLowerRate() < max(s.streamRate, reportedRate) || !s.isMeasured():
+		return s.delivery.LinkKbps
 	}
-	return margin, true
+	if max(byteRate, reportedRate) < reportChangeRatio*min(byteRate, reportedRate) && byteRate > s.streamRate == (reportedRate > s.streamRate) {
+		return s.delivery.LinkKbps
+	}
+	return int(byteRate / ring.BytesPerKilobit)
+}
+
+// GetExcessDelay returns how much longer the oldest byte in flight has been
+// unacknowledged than a path without a queue would explain.
+func (s *Subscriber) GetExcessDelay(now time.Duration) time.Duration {
+	return max(now-s.link.getOldestSendTime(now)-s.link.roundTrip-s.getAckInterval(), 0)
 }
 
 // NeedsKeyframe reports whether the driver should request a keyframe later than
@@ -126,11 +140,11 @@ func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) b
 		return false
 	}
 	newest := snapshot.Frames[len(snapshot.Frames)-1]
-	if s.isWeak(now) || s.link.rate.isSlow() || s.link.countBytesInFlight() > 0 || now-newest.CaptureTime > maxLiveEdgeAge {
+	if s.state == stateReduced || s.slowTime > maxStallTime || s.link.countBytesInFlight() > 0 || now-newest.CaptureTime > maxLiveEdgeAge {
 		return false
 	}
 	interval := snapshot.KeyframeInterval
-	if interval <= maxJoinAge+keyframeDueSoon {
+	if interval <= maxShortGOP {
 		return interval == 0
 	}
 	maxWait := keyframeDueSoon

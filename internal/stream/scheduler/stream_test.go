@@ -39,6 +39,7 @@ type streamOptions struct {
 	bitrateKbps      int
 	keyframeInterval time.Duration
 	keyframeRatio    float64
+	sizeVariation    float64
 	// stalls delay the frames captured in them until their end, and holes lose them.
 	stalls, holes []interval
 }
@@ -59,6 +60,7 @@ func recordStream(options streamOptions) *recordedStream {
 	config.Seed, config.BitrateKbps = options.seed, options.bitrateKbps
 	config.KeyframeInterval = cmp.Or(options.keyframeInterval, config.KeyframeInterval)
 	config.KeyframeSizeRatio = cmp.Or(options.keyframeRatio, config.KeyframeSizeRatio)
+	config.FrameSizeCV = cmp.Or(options.sizeVariation, config.FrameSizeCV)
 	encoder, err := synthetic.NewEncoder(config)
 	if err != nil {
 		panic(err)

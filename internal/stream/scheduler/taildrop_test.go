@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -16,14 +16,14 @@ func (g generator) drawShapedViewer(stream *recordedStream) conditions {
 	return conditions{
 		seed: g.Uint64(), joinTime: g.drawMillis(0, 4000), driverTick: 10 * millisecond, ackTick: drawOneOf(g, 0, 40*millisecond),
 		link:           link.NewConstant(g.drawLogUniform(0.3, 0.75)*float64(stream.bitrateKbps), millisecond, 200*millisecond),
-		bucket:         &tokenBucket{burstBytes: 3072, ignoresLoss: g.IntN(2) == 0},
+		tcp:            &tcplink.Config{BurstBytes: 3072, Algorithm: drawOneOf(g, tcplink.BBR, tcplink.Cubic)},
 		disconnections: g.drawIntervals(0, 1500),
 	}
 }
 
 func useShapedLinkStream(g generator, options *streamOptions) {
 	options.bitrateKbps, options.keyframeInterval, options.keyframeRatio = drawOneOf(g, 250, 600, 1500), 2*time.Second, 8
-	options.duration = drawOneOf(g, propertyDuration, 3*linkMemory)
+	options.duration = drawOneOf(g, propertyDuration, 45*time.Second)
 	options.stalls = drawOneOf(g, nil, g.drawIntervals(0, 2500))
 }
 
@@ -51,30 +51,7 @@ func TestNoFrameIsLateBehindATailDropQueue(t *testing.T) {
 func TestNoFrameIsLateAtASlowReader(t *testing.T) {
 	checkProperty(t, useShapedLinkStream, func(g generator, stream *recordedStream) conditions {
 		viewer := g.drawShapedViewer(stream)
-		viewer.bucket.burstBytes, viewer.link.Queue = 0, time.Minute
+		viewer.tcp.BurstBytes, viewer.link.Queue = 0, time.Minute
 		return viewer
 	}, findShapedViewerViolation)
-}
-
-func TestRepeatedBurstsDoNotHideAWeakLink(t *testing.T) {
-	const streamRate, linkRate, sampleTime = 62500, 37500, 50 * millisecond
-	var s Subscriber
-	s.Init(0, Options{})
-	s.link.rate.streamRate = streamRate
-	s.link.rate.setLowerBound(linkRate, time.Second)
-	var now time.Duration
-	for _, expected := range []bool{false, true} { // 1.5 s may still be a stall
-		for index := range 30 {
-			sample := rateSample{byteRate: linkRate, upperBound: linkRate, deliveryRate: linkRate, elapsed: sampleTime, busyTime: sampleTime}
-			if index%5 == 0 {
-				sample.byteRate, sample.upperBound = 1.2*streamRate, 1.2*streamRate
-			}
-			s.link.rate.addSample(sample)
-			now += sampleTime
-		}
-		waitingFrame := &ring.Frame{MessageBytes: linkRate}
-		if isWeak := s.isProvenWeak(now, new(ring.Snapshot), waitingFrame); isWeak != expected {
-			t.Errorf("weak after %v: %v; expected %v", now, isWeak, expected)
-		}
-	}
 }

@@ -4,19 +4,26 @@ import (
 	"flag"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/stream/ring"
 )
 
-var traceCount = flag.Int64("traces", 0, "print the events of this many viewers with a violation in each audience")
+var (
+	maxTraceCount = flag.Int64("traces", 0, "print the events of this many viewers with a violation")
+	traceCount    atomic.Int64
+)
 
-// traceViewer repeats a simulation and returns its events. Times are in ms and rates in kbit/s.
-func traceViewer(stream *recordedStream, viewer conditions) string {
-	var trace strings.Builder
-	viewer.trace = &trace
-	simulateViewer(stream, viewer)
-	return trace.String()
+// printTrace repeats a simulation and prints its events. Times are in ms and rates in kbit/s.
+func printTrace(stream *recordedStream, viewer conditions, violation string) {
+	if traceCount.Add(1) <= *maxTraceCount {
+		var trace strings.Builder
+		fmt.Fprintf(&trace, "violation: %s\nstream %+v\nviewer %+v %+v\n", violation, stream.streamOptions, viewer, viewer.tcp)
+		viewer.trace = &trace
+		simulateViewer(stream, viewer)
+		fmt.Print(trace.String())
+	}
 }
 
 func (s *simulation) traceSend(now time.Duration, send Send) {
@@ -38,8 +45,7 @@ func (s *simulation) traceAck(now time.Duration) {
 		return
 	}
 	model, toKbps := &s.subscriber.link, func(byteRate float64) int { return int(byteRate / ring.BytesPerKilobit) }
-	fmt.Fprintf(s.trace, "%6d ack %d in_flight=%d current=%d sustained=%d proven=%d propagation=%d/%d sampled=%d pause=%d slow=%v weak=%v\n",
-		now.Milliseconds(), model.ackedBytes, model.countBytesInFlight(), toKbps(model.rate.current), toKbps(model.rate.sustained),
-		toKbps(model.getProvenRate(now)), model.roundTrip.getPropagationTime().Milliseconds(), model.roundTrip.least.duration.Milliseconds(),
-		model.rate.sampledTime.Milliseconds(), model.getExpectedPause(now).Milliseconds(), model.rate.isSlow(), s.subscriber.isWeak(now))
+	fmt.Fprintf(s.trace, "%6d ack %d in_flight=%d rate=%d lower_rate=%d round_trip=%d jitter=%d slow_time=%d state=%d\n",
+		now.Milliseconds(), model.ackedBytes, model.countBytesInFlight(), toKbps(model.rate), toKbps(model.getLowerRate()),
+		model.roundTrip.Milliseconds(), model.jitter.Milliseconds(), s.subscriber.slowTime.Milliseconds(), s.subscriber.state)
 }

@@ -104,7 +104,7 @@ func (s *stream) addSubscriber(connection *socket, request *protocol.Subscribe) 
 	}
 	added.scheduler.Init(now, scheduler.Options{
 		Cursor: s.chooseCursor(request.Cursor), Relay: added.isRelay || s.world.defect == defectIgnoreReferences, BaseLayerOnly: request.BaseLayerOnly,
-		HandshakeRoundTrip: now - connection.acceptedAt, TransportRoundTrip: 2 * (s.delay + connection.peer.owner.delay),
+		HandshakeRoundTrip: now - connection.acceptedAt,
 	})
 	added.scheduler.SetPreviousRate(request.LinkKbps)
 	s.subscribers = append(s.subscribers, added)

@@ -49,8 +49,8 @@ type cubic struct {
 	peakInFlightCount          int
 }
 
-func newCubic() *cubic {
-	return &cubic{window: initialWindow, slowStartThreshold: math.Inf(1), minRoundTrip: Never}
+func newCubic(window float64) *cubic {
+	return &cubic{window: window, slowStartThreshold: math.Inf(1), minRoundTrip: Never}
 }
 
 func (c *cubic) getWindow() int                    { return int(c.window) }
@@ -129,13 +129,6 @@ type bbr struct {
 	// probeEndTime is Never while the flight drains for a round-trip probe, and 0 outside one.
 	probeEndTime time.Duration
 	wasIdle      bool
-}
-
-func newBBR(now, roundTrip time.Duration, random *rand.Rand) *bbr {
-	return &bbr{
-		random: random, window: initialWindow, pacingRate: startupGain * initialWindow / roundTrip.Seconds(),
-		minRoundTrip: roundTrip, minRoundTripTime: now,
-	}
 }
 
 func (b *bbr) getWindow() int {

@@ -83,10 +83,23 @@ type Connection struct {
 func (l *Link) Connect(now time.Duration) *Connection {
 	roundTrip := max(l.config.Profile.RTT, time.Microsecond)
 	c := &Connection{link: l, smoothedRoundTrip: roundTrip, roundTripDeviation: roundTrip / 2, nextSendTime: now, wakeTime: Never}
-	if c.controller = newCubic(); l.config.Algorithm == BBR {
-		c.controller = newBBR(now, roundTrip, l.random)
-	}
+	c.controller = newCubic(initialWindow)
+	c.SetAlgorithm(now, l.config.Algorithm)
 	return c
+}
+
+// SetAlgorithm starts BBR or Cubic anew with the current window, as the socket option TCP_CONGESTION does.
+func (c *Connection) SetAlgorithm(now time.Duration, algorithm Algorithm) {
+	c.Advance(now)
+	window := float64(c.controller.getWindow())
+	if c.controller = newCubic(window); algorithm == BBR {
+		c.controller = &bbr{
+			random: c.link.random, window: window, pacingRate: startupGain * window / c.smoothedRoundTrip.Seconds(),
+			minRoundTrip: c.link.config.Profile.RTT, minRoundTripTime: now,
+		}
+	}
+	c.nextSendTime = max(c.nextSendTime, now)
+	c.updateWakeTime()
 }
 
 // Write appends byteCount bytes to the stream, and returns the stream's length. It changes WakeTime.
@@ -125,6 +138,25 @@ func (c *Connection) Advance(now time.Duration) (receivedBytes int64) {
 
 // CountTransmittedBytes returns how many bytes of the stream have left the sender at least once.
 func (c *Connection) CountTransmittedBytes() int64 { return c.transmittedBytes }
+
+// CountPackets returns how many packets were sent, and how many of them were retransmissions.
+func (c *Connection) CountPackets() (sentCount, retransmittedCount int) {
+	return c.packetCount, c.packetCount - c.firstIndex - len(c.segments)
+}
+
+// CountPendingBytes returns the bytes that the receiver has acknowledged neither cumulatively nor selectively.
+func (c *Connection) CountPendingBytes() int {
+	byteCount := int(c.writtenBytes - c.transmittedBytes)
+	for _, sent := range c.segments {
+		if sent.state != stateAcked {
+			byteCount += sent.size
+		}
+	}
+	return byteCount
+}
+
+// GetWindowBytes returns the congestion window.
+func (c *Connection) GetWindowBytes() int { return c.controller.getWindow() * SegmentSize }
 
 func (c *Connection) updateWakeTime() {
 	_, ackTime := c.findNextAck()
@@ -213,7 +245,9 @@ func (c *Connection) transmitSegment(now time.Duration, index int) {
 	sent := c.getSegment(index)
 	c.packetCount++
 	c.setState(sent, stateInFlight)
-	sent.packetNumber, c.nextSendTime = c.packetCount, now+c.controller.getPacingInterval(sent.size)
+	if sent.packetNumber, c.nextSendTime = c.packetCount, now; c.packetCount >= initialWindow {
+		c.nextSendTime += c.controller.getPacingInterval(sent.size)
+	}
 	arrivalTime, ackTime := c.link.sendPacket(now, sent.size)
 	c.packets = append(c.packets, packet{
 		number: c.packetCount, segmentIndex: index, sendTime: now, arrivalTime: arrivalTime, ackTime: ackTime,

@@ -1,0 +1,222 @@
+package scheduler
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// The bounds keep predictions finite whatever a subscriber reports. maxRoundTrip also leaves
+	// a new keyframe time to be sent, so that a wrong estimate can always be corrected.
+	minByteRate  = 1e3
+	maxRoundTrip = time.Second
+	// timingNoise is the least interval that two clock readings can resolve.
+	timingNoise = 2 * time.Millisecond
+	// clockDriftDivisor allows the subscriber's clock to drift by 200 ppm.
+	clockDriftDivisor = 5000
+
+	// rateMemory is the time constant of the rate, and jitterMemory that of the jitter.
+	rateMemory   = 160 * time.Millisecond
+	jitterMemory = 3 * time.Second
+	// On a lossy link the rate is averaged over recoveryMemoryFactor more recovery times,
+	// because each retransmission causes a gap and then a burst.
+	recoveryMemoryFactor = 4
+	// maxSampleDelay bounds the unexpected delay that one sample counts, so that an outage
+	// does not dominate the estimates after it has ended.
+	maxSampleDelay = 250 * time.Millisecond
+	// The rate at most doubles for each doublingBytes acknowledged, because a token
+	// bucket passes a few packets at any speed.
+	doublingBytes = 8000
+	// lowerBoundRatio of the expected rate is its lower bound.
+	lowerBoundRatio = 0.8
+
+	// The least round-trip sample expires roundTripLifetime after another was within roundTripTolerance of it.
+	roundTripLifetime  = 10 * time.Second
+	roundTripTolerance = 40 * time.Millisecond
+	// The handshake is only an upper bound of a round trip above maxInitialRoundTrip: it may
+	// have waited for a busy host, or behind an earlier connection's bytes.
+	maxInitialRoundTrip = 100 * time.Millisecond
+)
+
+// roundTripSample is the time from a write to the arrival of its first byteCount bytes.
+type roundTripSample struct {
+	duration  time.Duration
+	byteCount int
+}
+
+// estimator models a connection's path as one first-in, first-out queue followed by a delay.
+//
+// The arrival time of a byte is defined on the server's clock, as the time at which an
+// immediate acknowledgement of it would be back. That needs no synchronized clocks, and it
+// is the time that a viewer compares with the deadline.
+type estimator struct {
+	// rate is the expected bytes per second while the link is busy.
+	rate float64
+	// roundTrip is that of a message of no size on an idle link.
+	roundTrip time.Duration
+	// jitter is the mean time by which acknowledgements are read later than predicted.
+	jitter time.Duration
+	// recoveryTime is how long retransmissions may hold up a byte.
+	recoveryTime time.Duration
+
+	sentBytes, ackedBytes uint64
+	// byteSum and busySeconds are exponentially decayed sums over the samples.
+	byteSum, busySeconds float64
+	// least is the shortest recent sample. Another last came close to it at leastTime.
+	least     roundTripSample
+	leastTime time.Duration
+	// longer, if not zero, is a later sample of an idle link that did not.
+	longer roundTripSample
+	// roundTripLimit is the handshake's round trip, until a write on an idle link has replaced least.
+	roundTripLimit time.Duration
+	// idleOffset is where the latest write that found nothing in flight begins.
+	idleOffset uint64
+	// lastArrival is the arrival time of ackedBytes. clockOffset translates the subscriber's clock into such times.
+	lastArrival, clockOffset time.Duration
+	log                      sendLog
+}
+
+func newEstimator(handshakeRoundTrip time.Duration) estimator {
+	limit := min(max(handshakeRoundTrip, 0), maxRoundTrip)
+	return estimator{
+		rate: minByteRate, roundTrip: min(limit, maxInitialRoundTrip), roundTripLimit: limit,
+		least: roundTripSample{duration: protocol.MaxFrameAge}, leastTime: distantPast, lastArrival: distantPast,
+	}
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
+
+func divideByRate(byteCount int, byteRate float64) time.Duration {
+	return time.Duration(float64(byteCount) * float64(time.Second) / byteRate)
+}
+
+// getRetention returns the weight that an average with the given time constant keeps after elapsed.
+func getRetention(timeConstant, elapsed time.Duration) float64 {
+	return float64(timeConstant) / float64(timeConstant+elapsed)
+}
+
+func (e *estimator) getLowerRate() float64 { return lowerBoundRatio * e.rate }
+
+func (e *estimator) countBytesInFlight() int { return int(e.sentBytes - e.ackedBytes) }
+
+// getOldestSendTime returns when the oldest byte in flight was sent, or now if there is none.
+func (e *estimator) getOldestSendTime(now time.Duration) time.Duration {
+	if e.log.length == 0 {
+		return now
+	}
+	return e.log.getWrite(0).sendTime
+}
+
+// getFlightStart returns the earliest arrival time of the oldest byte in flight.
+func (e *estimator) getFlightStart(now time.Duration) time.Duration {
+	return max(e.getOldestSendTime(now)+e.roundTrip, e.lastArrival)
+}
+
+// predictArrival returns the arrival time of byteCount more bytes that are sent now, if the link has byteRate.
+func (e *estimator) predictArrival(now time.Duration, byteCount int, byteRate float64) time.Duration {
+	flightEnd := e.getFlightStart(now) + divideByRate(e.countBytesInFlight(), byteRate)
+	return max(flightEnd, now+e.roundTrip) + divideByRate(byteCount, byteRate)
+}
+
+// getSilence returns for how long bytes could have been acknowledged, and none was.
+func (e *estimator) getSilence(now time.Duration) time.Duration {
+	return now - e.getFlightStart(now)
+}
+
+func (e *estimator) needsRoundTripSample(now time.Duration) bool {
+	return now-e.leastTime > roundTripLifetime
+}
+
+func (e *estimator) recordSend(now time.Duration, byteCount int) {
+	if e.sentBytes == e.ackedBytes {
+		e.idleOffset = e.sentBytes
+	}
+	e.sentBytes += uint64(byteCount)
+	e.log.appendWrite(now, e.sentBytes)
+}
+
+// addSample takes an acknowledgement of new bytes, and returns for how long they were the oldest in flight.
+func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate float64) (flightTime time.Duration) {
+	readDelay := e.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
+	last, lastStart := e.log.findWrite(ack.ByteCount)
+	arrival := max(ack.ReceiveTime+e.clockOffset, last.sendTime)
+	previousArrival := min(max(e.lastArrival, arrival-protocol.MaxFrameAge), arrival)
+	sample := roundTripSample{arrival - last.sendTime, int(ack.ByteCount - lastStart)}
+	isUnqueued := lastStart == e.idleOffset && lastStart >= e.ackedBytes
+	e.updateRoundTrip(now, sample, isUnqueued)
+
+	byteCount, busyTime := e.measureTransfer(ack.ByteCount, previousArrival, arrival)
+	delay := busyTime - divideByRate(byteCount, e.rate)
+	outage := max(delay-maxSampleDelay-e.recoveryTime, 0)
+	if e.ackedBytes == 0 {
+		// The initial rate is an assumption, so no delay is unexpected.
+		delay, outage, previousArrival = 0, 0, arrival-busyTime
+	}
+	elapsed := arrival - previousArrival - outage
+	flightTime = max(min(elapsed, arrival-e.getFlightStart(now)), 0)
+	retention := getRetention(rateMemory+recoveryMemoryFactor*e.recoveryTime, elapsed)
+	e.byteSum, e.busySeconds = retention*e.byteSum+float64(byteCount), retention*e.busySeconds+(busyTime-outage).Seconds()
+	maxRate := max(e.rate, initialRateRatio*streamRate) * (1 + float64(byteCount)/doublingBytes)
+	e.rate = max(min(e.byteSum/(e.busySeconds+timingNoise.Seconds()), maxRate), minByteRate)
+
+	delay = min(max(delay, 0)+readDelay, maxSampleDelay)
+	e.jitter = delay + scaleDuration(e.jitter-delay, getRetention(jitterMemory, elapsed))
+
+	e.log.removeWrites(ack.ByteCount)
+	e.ackedBytes, e.lastArrival = ack.ByteCount, arrival
+	return flightTime
+}
+
+// updateClockOffset takes the fastest acknowledgement as the one without extra delay, and
+// returns the extra delay of this one. sendTime is on the subscriber's clock.
+func (e *estimator) updateClockOffset(now, sendTime time.Duration) (readDelay time.Duration) {
+	sample := now - sendTime
+	if e.ackedBytes == 0 {
+		e.clockOffset = sample
+	}
+	e.clockOffset = min(sample, e.clockOffset+max(now-e.lastArrival, 0)/clockDriftDivisor)
+	return sample - e.clockOffset
+}
+
+// measureTransfer returns the bytes up to endOffset that kept the link busy until arrival, and the
+// time that they took. Each write gives a lower bound of the rate, because its bytes could start
+// neither before it was sent nor before previousArrival. The highest bound is the sample.
+func (e *estimator) measureTransfer(endOffset uint64, previousArrival, arrival time.Duration) (byteCount int, busyTime time.Duration) {
+	var highestRate float64
+	for index, start := 0, e.ackedBytes; start < endOffset; index++ {
+		sent := e.log.getWrite(index)
+		duration := min(max(arrival-sent.sendTime-e.roundTrip, timingNoise), arrival-previousArrival)
+		if rate := float64(endOffset-start) / float64(duration+timingNoise); rate > highestRate {
+			highestRate, byteCount, busyTime = rate, int(endOffset-start), duration
+		}
+		start = sent.endOffset
+	}
+	return byteCount, busyTime
+}
+
+// updateRoundTrip accepts a longer route only from two writes on an idle link. Otherwise a
+// standing queue or a pause would count as distance.
+func (e *estimator) updateRoundTrip(now time.Duration, sample roundTripSample, isUnqueued bool) {
+	if sample.duration < e.least.duration {
+		e.least = sample
+	}
+	if sample.duration < e.roundTrip {
+		e.roundTrip = min(sample.duration, maxInitialRoundTrip)
+	}
+	switch {
+	case sample.duration < min(e.least.duration, e.roundTripLimit)+roundTripTolerance:
+		e.leastTime, e.longer = now, roundTripSample{}
+	case isUnqueued && e.longer.duration == 0:
+		e.longer = sample
+	case isUnqueued:
+		if e.least = sample; e.longer.duration < sample.duration {
+			e.least = e.longer
+		}
+		e.leastTime, e.longer, e.roundTripLimit = now, roundTripSample{}, maxRoundTrip
+	}
+	// A later dip of the rate says nothing about the transfer time of that sample.
+	e.roundTrip = min(max(e.roundTrip, e.least.duration-divideByRate(e.least.byteCount, e.getLowerRate())), e.roundTripLimit)
+}

@@ -1,0 +1,114 @@
+package scheduler
+
+import (
+	"time"
+
+	"tuvalo.example/spectator/internal/stream/ring"
+)
+
+// linkState is what a subscriber's link is known to carry. A connection starts in the
+// state that assumeInitialState selects. The transitions are:
+//
+//	probing, full    -> reduced   slowTime exceeds any stall, and the next frame lags (checkLag)
+//	probing, reduced -> full      slowTime is 0, and the link is measured (updateSlowTime)
+type linkState uint8
+
+const (
+	// stateProbing gets every frame that arrives in time at the lower bound of the rate.
+	stateProbing linkState = iota
+	// stateFull gets every frame that arrives in time at the expected rate.
+	stateFull
+	// stateReduced gets the frames that keep it well inside the deadline.
+	stateReduced
+)
+
+const (
+	// A link is slow below slowRateRatio of the stream's rate.
+	slowRateRatio = 1.1
+	// No decision distinguishes rates above ampleRateRatio of the stream's.
+	ampleRateRatio = 4.0
+	// fastRateRatio is the least ratio of link rate to stream rate at which a viewer is promised every frame.
+	fastRateRatio = 1.5
+	// An unknown link is assumed to have initialRateRatio of the stream's rate.
+	initialRateRatio = 0.3
+	// A link is measured once it has acknowledged probingTime of the stream, divided by its rate ratio.
+	probingTime = 2 * time.Second
+	// A link that keeps up delivers at the stream's rate, whatever its own. So a low
+	// rate is evidence only at a lag above keepUpLag.
+	keepUpLag = 300 * time.Millisecond
+
+	// A fast link can be slow for minSlowTime without losing a frame, and for
+	// slowStartRoundTrips more while TCP finds its rate.
+	minSlowTime         = 1800 * time.Millisecond
+	slowStartRoundTrips = 4
+	// maxSlowTime keeps a link reduced through the good phases of a phone's link.
+	maxSlowTime = 8 * time.Second
+	// A slow link is reduced at reducedLag. A child relay loses no frame before
+	// relayReducedLag, so that it can first move its viewers.
+	reducedLag      = 600 * time.Millisecond
+	relayReducedLag = 1500 * time.Millisecond
+)
+
+// SetPreviousRate takes the LinkKbps of a Subscribe or Resume message. It has no effect on a
+// child relay or once the connection has sent a chunk. A false value affects only its sender.
+func (s *Subscriber) SetPreviousRate(rateKbps int) {
+	if !s.relay && s.link.sentBytes == 0 {
+		s.delivery.LinkKbps = max(rateKbps, 0)
+	}
+}
+
+// assumeInitialState sets the state and the rate of a link that has been sent nothing.
+func (s *Subscriber) assumeInitialState() {
+	link, previousRate := &s.link, float64(s.delivery.LinkKbps)*ring.BytesPerKilobit
+	switch {
+	case s.relay:
+		s.state, link.rate = stateFull, ampleRateRatio*s.streamRate
+	case previousRate > s.streamRate && !s.isJoining() && !s.referenceLost:
+		s.state, link.rate = stateFull, min(max(previousRate, fastRateRatio*s.streamRate), ampleRateRatio*s.streamRate)
+	case 0 < previousRate && previousRate < s.streamRate:
+		s.state, link.rate, s.slowTime = stateReduced, max(previousRate, minByteRate), maxSlowTime
+	default:
+		s.state, link.rate = stateProbing, initialRateRatio*s.streamRate
+	}
+}
+
+func (s *Subscriber) getRateRatio() float64 { return min(s.link.rate/s.streamRate, ampleRateRatio) }
+
+func (s *Subscriber) isMeasured() bool {
+	return float64(s.link.ackedBytes)*s.getRateRatio() > s.streamRate*probingTime.Seconds()
+}
+
+func (s *Subscriber) isSlow() bool { return s.link.rate < slowRateRatio*s.streamRate }
+
+// updateSlowTime takes the time that a new sample covers.
+func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
+	if s.isSlow() && (s.state == stateReduced || s.lag > keepUpLag) {
+		s.slowTime = min(s.slowTime+elapsed, maxSlowTime)
+		return
+	}
+	s.slowTime = max(s.slowTime-scaleDuration(elapsed, s.getRateRatio()), 0)
+	if s.slowTime == 0 && s.isMeasured() && !s.isJoining() {
+		s.state = stateFull
+	}
+}
+
+// checkLag reduces a slow link. frame is the next one to send.
+func (s *Subscriber) checkLag(now time.Duration, frame *ring.Frame) {
+	if s.lag = s.getLag(now, frame); s.slowTime < minSlowTime+slowStartRoundTrips*s.link.roundTrip || !s.isSlow() {
+		return
+	}
+	if s.lag > relayReducedLag || !s.relay && s.lag > reducedLag {
+		s.state, s.slowTime = stateReduced, maxSlowTime
+	}
+}
+
+// getLag returns how long after it entered the ring the link is expected to start on frame.
+func (s *Subscriber) getLag(now time.Duration, frame *ring.Frame) time.Duration {
+	return now - frame.AppendTime + s.getQueueTime(now)
+}
+
+// getQueueTime returns how long a byte sent now is expected to wait for the link.
+func (s *Subscriber) getQueueTime(now time.Duration) time.Duration {
+	link := &s.link
+	return max(min(link.predictArrival(now, 0, link.rate)-now, divideByRate(s.countQueuedBytes(), link.rate))-link.roundTrip, 0)
+}
