@@ -138,7 +138,7 @@ func (p *pair) setTicket(ticket protocol.Ticket) {
 func (p *pair) startPublisher(origins []protocol.Endpoint) {
 	config := publication.Config{
 		Grant:  protocol.Grant{Match: "final", Epoch: 1, TimestampBase: 7, Origins: origins, Signed: "grant"},
-		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500},
+		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500, KeyframeIntervalMillis: 4000},
 		Token:  "token", Seed: p.seed,
 	}
 	p.publisher = publication.New(config, p, p)

@@ -190,6 +190,27 @@ func TestGoAndJavaScriptKeepTheKeyframeBudgetAcrossFailovers(t *testing.T) {
 	}
 }
 
+func TestGoAndJavaScriptSpaceLargeKeyframes(t *testing.T) {
+	const keyframeSize = 140_000 // takes 0.9 s at half of 2,500 kbit/s
+	p := newPair(t, startBridge(t), 1)
+	p.runCommand("publish", []string{"a"})
+	start, commandCount := p.Now, 0
+	p.writeFrame(protocol.Keyframe, keyframeSize)
+	origin := p.FindOpen("a").Accept(protocol.StateHealthy)
+	for p.Now < start+4*time.Second {
+		p.Advance(50 * time.Millisecond)
+		origin.Send(&protocol.KeyframeRequest{After: p.cursor.FrameID})
+		if p.writeFrame(protocol.T0, 1); slices.Contains(p.effects, "keyframerequest") {
+			commandCount, p.effects = commandCount+1, nil
+			p.Advance(time.Millisecond)
+			p.writeFrame(protocol.Keyframe, keyframeSize)
+		}
+	}
+	if commandCount != 3 {
+		t.Errorf("%d keyframes were commanded within the period of 4 s; expected 3", commandCount)
+	}
+}
+
 func TestGoAndJavaScriptAgreeOnRandomSessions(t *testing.T) {
 	const seedCount, stepCount = 16, 400
 	b := startBridge(t)

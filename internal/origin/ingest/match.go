@@ -97,6 +97,7 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	encoder.sentState = m.getOriginState(peer.CheckArchive())
 	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
 	m.stream.SetConfig(publish.Config)
+	m.keyframes.EnforceBudget(publish.Config)
 	if encoder.usesBackfill {
 		peer.Send(new(m.newReceipt(now, encoder)))
 	}

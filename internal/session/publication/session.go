@@ -86,6 +86,7 @@ func New(config Config, connector transport.Transport, handler Handler) *Session
 		random: rand.New(rand.NewPCG(config.Seed, 0)), targetKbps: config.Stream.BitrateKbps,
 	}
 	s.newest.Epoch = config.Grant.Epoch
+	s.keyframes.SetConfig(config.Stream)
 	for _, endpoint := range config.Grant.Origins {
 		s.origins = append(s.origins, &originLink{transport: connector, endpoint: endpoint, roundTrip: connectionTimeout})
 	}

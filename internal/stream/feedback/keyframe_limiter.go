@@ -23,6 +23,9 @@ type KeyframeLimiter struct {
 	budget          budget
 }
 
+// SetConfig gives the budget the stream's bitrate and keyframe interval.
+func (l *KeyframeLimiter) SetConfig(config protocol.StreamConfig) { l.budget.config = config }
+
 // Request asks for a keyframe later than after. It stays pending until any
 // keyframe is observed.
 func (l *KeyframeLimiter) Request(now time.Duration, after protocol.FrameID) {
@@ -32,7 +35,7 @@ func (l *KeyframeLimiter) Request(now time.Duration, after protocol.FrameID) {
 // ObserveFrame records a frame of size payload bytes that the encoder emitted at now.
 func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
 	if header.Kind == protocol.Keyframe {
-		l.budget.addKeyframe(size, l.commanded)
+		l.budget.addKeyframe(now, size, l.commanded)
 		// A periodic keyframe may precede the commanded one, so every keyframe
 		// soon after a command counts as extra.
 		if l.commanded || l.remainingFrames > 0 {
@@ -49,7 +52,7 @@ func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.Frame
 // Poll reports whether to command a keyframe now. Call it after Request and
 // after ObserveFrame.
 func (l *KeyframeLimiter) Poll(now time.Duration) bool {
-	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 || l.budget.isExhausted() {
+	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 || !l.budget.allowsRequest(now) {
 		return false
 	}
 	l.commanded, l.remainingFrames = true, commandFrameCount

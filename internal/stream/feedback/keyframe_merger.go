@@ -32,9 +32,10 @@ func (k newestKeyframe) satisfiesRequest(now time.Duration, after protocol.Frame
 // KeyframeMerger reduces the keyframe requests for one match at one node to at most one
 // open request. The zero value is ready to use.
 type KeyframeMerger struct {
-	newest     newestKeyframe
-	deltaBytes int // observed since newest
-	budget     budget
+	newest         newestKeyframe
+	deltaBytes     int // observed since newest
+	budget         budget
+	enforcesBudget bool
 	// exhaustedAt is the time of ExhaustBudget, or 0. Older frames repay nothing.
 	exhaustedAt time.Duration
 
@@ -44,6 +45,12 @@ type KeyframeMerger struct {
 	nextSendTime time.Duration
 }
 
+// EnforceBudget makes requests wait for the budget, as an origin must for a publisher that keeps
+// none. A relay does not, because it cannot tell a requested keyframe from a periodic one.
+func (m *KeyframeMerger) EnforceBudget(config protocol.StreamConfig) {
+	m.budget.config, m.enforcesBudget = config, true
+}
+
 // Request asks for a keyframe later than after. urgent means that a viewer has
 // no picture until one arrives. after is never stored or forwarded, so a forged
 // value has no more effect than a true one.
@@ -51,7 +58,7 @@ func (m *KeyframeMerger) Request(now time.Duration, after protocol.FrameID, urge
 	if m.newest.satisfiesRequest(now, after) {
 		return
 	}
-	if !urgent && (m.budget.keyframeSize == 0 || float64(m.deltaBytes)*nonUrgentShare < float64(m.budget.keyframeSize)) {
+	if !urgent && (m.newest == newestKeyframe{} || float64(m.deltaBytes)*nonUrgentShare < m.budget.expectedSize) {
 		return
 	}
 	m.open, m.expiryTime = true, now+requestTimeout
@@ -70,7 +77,7 @@ func (m *KeyframeMerger) ObserveFrame(now time.Duration, header *protocol.FrameH
 		}
 		return
 	}
-	m.budget.addKeyframe(size, m.sent)
+	m.budget.addKeyframe(min(now, header.CaptureTime), size, m.sent)
 	m.newest = newestKeyframe{id: header.FrameID, captureTime: min(now, header.CaptureTime)}
 	m.deltaBytes = 0
 	m.CancelRequest()
@@ -81,7 +88,8 @@ func (m *KeyframeMerger) CancelRequest() { m.open, m.sent = false, false }
 
 // ExhaustBudget assumes that another node has spent the whole burst by now.
 func (m *KeyframeMerger) ExhaustBudget(now time.Duration) {
-	m.budget.debt, m.exhaustedAt = burstKeyframeCount, now
+	m.budget.exhaust()
+	m.exhaustedAt = now
 }
 
 // Poll reports whether to send KeyframeRequest{After: after} upstream now. Call
@@ -91,7 +99,7 @@ func (m *KeyframeMerger) Poll(now time.Duration) (after protocol.FrameID, send b
 	if m.sent && now >= m.expiryTime {
 		m.CancelRequest()
 	}
-	if !m.open || now < m.nextSendTime || m.budget.isExhausted() {
+	if !m.open || now < m.nextSendTime || m.enforcesBudget && !m.budget.allowsRequest(now) {
 		return protocol.FrameID{}, false
 	}
 	m.sent, m.nextSendTime = true, now+protocol.MinKeyframeSpacing

@@ -30,6 +30,7 @@ type tree struct {
 
 func newTree(relayCount, gopLength int) *tree {
 	tree := &tree{relays: make([]KeyframeMerger, relayCount), gopLength: gopLength}
+	tree.origin.EnforceBudget(protocol.StreamConfig{})
 	tree.emitFrame()
 	return tree
 }

@@ -62,7 +62,7 @@ export class Publication {
   /** The sequence up to which the active origin needs no frame. */
   #takenThrough = 0;
   #gapCount = 0;
-  #keyframes = new KeyframeLimiter();
+  #keyframes;
   #localStall = new StallDetector();
   #deadline = 0;
   #lookupAt = 0;
@@ -79,6 +79,7 @@ export class Publication {
     this.#grant = grant;
     this.#config = { ...config, epoch: grant.epoch };
     this.#handler = handler;
+    this.#keyframes = new KeyframeLimiter(config);
     this.#links = grant.origins.map((endpoint) => new OriginLink(endpoint, transport));
     this.#newest = { ...EMPTY_CURSOR, epoch: grant.epoch };
   }
