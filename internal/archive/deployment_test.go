@@ -26,7 +26,7 @@ import (
 const (
 	coordinatorID   = "coordinator-0"
 	originID        = "origin-0"
-	maxArchiveCount = 12
+	maxArchiveCount = 16
 )
 
 // deployment runs a real coordinator, origin and archive nodes in this process. Only the
@@ -151,14 +151,18 @@ func (d *deployment) waitForFullReplication() {
 	testenv.WaitUntil(d.t, testTimeout, d.checkFullReplication)
 }
 
-func (d *deployment) checkFullReplication() error {
-	status, readyCount := d.fetchStatus(), 0
+func countReadyNodes(status cluster.Status) (readyCount int) {
 	for _, member := range status.Nodes {
 		if member.Ready {
 			readyCount++
 		}
 	}
-	if replication := status.Replication; readyCount != len(d.stopByID) || replication == nil || replication.UnderReplicatedCount > 0 {
+	return readyCount
+}
+
+func (d *deployment) checkFullReplication() error {
+	status := d.fetchStatus()
+	if replication, readyCount := status.Replication, countReadyNodes(status); readyCount != len(d.stopByID) || replication == nil || replication.UnderReplicatedCount > 0 {
 		return fmt.Errorf("%d of %d nodes are ready, and the replication status is %+v", readyCount, len(d.stopByID), replication)
 	}
 	return nil

@@ -97,7 +97,7 @@ func (e *recordedEncoder) writeFrame(size int) error {
 func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (violation, failure error) {
 	h.mutex.Lock()
 	recorded := h.ensureMatch(match.Key())
-	missing := maps.Clone(recorded.saved)
+	missing, isDeleted := maps.Clone(recorded.saved), recorded.mayBeDeleted
 	if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
 		recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
 	}
@@ -114,6 +114,8 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 			return fmt.Errorf("the replay of %s succeeded without %d acknowledged frames", match.Key(), len(missing)), nil
 		case errors.Is(err, io.EOF):
 			return nil, nil
+		case err != nil && protocol.AsError(err).Code == protocol.CodeDataLoss && !isDeleted:
+			return fmt.Errorf("%w, and lacks %d acknowledged frames", err, len(missing)), nil
 		case err != nil:
 			return nil, fmt.Errorf("the replay of %s lacks %d acknowledged frames: %w", match.Key(), len(missing), err)
 		}
@@ -125,6 +127,12 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 		}
 		delete(missing, frame.FrameID)
 	}
+}
+
+func (h *history) markDeleted(key cluster.MatchKey) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.ensureMatch(key).mayBeDeleted = true
 }
 
 // permitsDeletion reports whether the operator has deleted key, or true clocks and sizes let retention do so.

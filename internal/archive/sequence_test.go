@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -17,16 +16,13 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/node/wait"
-	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestOperatorSequences")
-	seedCount = flag.Uint64("seed-count", 3, "seeds that TestOperatorSequences runs concurrently")
-	stepCount = flag.Int("step-count", 30, "actions in each sequence of TestOperatorSequences")
+	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestOperatorSequences")
+	seedCount  = flag.Uint64("seed-count", 4, "seeds that TestOperatorSequences runs concurrently")
+	roundCount = flag.Int("round-count", 1, "rounds of actions in each sequence of TestOperatorSequences")
 )
 
 // sequence is an operator who does whatever the cluster accepts, without waiting for repair.
@@ -48,21 +44,23 @@ var (
 	errMatchOver     = errors.New("the match is over")
 )
 
+// A round runs each action count times, in random order.
 var actions = []struct {
-	name   string
-	weight int
-	run    func(*sequence) error
+	name  string
+	count int
+	run   func(*sequence) error
 }{
-	{"start an encoder", 8, (*sequence).startEncoder},
-	{"finish a match", 5, func(s *sequence) error { return s.stopEncoder(errMatchOver) }},
+	{"start an encoder", 6, (*sequence).startEncoder},
+	{"finish a match", 4, func(s *sequence) error { return s.stopEncoder(errMatchOver) }},
 	{"crash an encoder", 1, func(s *sequence) error { return s.stopEncoder(nil) }},
-	{"cut power", 4, (*sequence).crashArchives},
-	{"restore power", 7, (*sequence).restartArchives},
-	{"lose a disk", 3, (*sequence).loseDisk},
-	{"decommission", 3, (*sequence).decommissionArchive},
-	{"remove", 4, (*sequence).removeArchive},
+	{"cut power", 2, (*sequence).crashArchives},
+	{"restore power", 4, (*sequence).restartArchives},
+	{"lose a disk", 1, (*sequence).loseDisk},
+	{"decommission", 1, (*sequence).decommissionArchive},
+	{"remove", 1, (*sequence).removeArchives},
 	{"back up the coordinator", 1, (*sequence).backUpCoordinator},
-	{"restore the coordinator", 2, (*sequence).restoreCoordinator},
+	{"restore the coordinator", 1, (*sequence).restoreCoordinator},
+	{"restore it during an archive outage", 1, (*sequence).restoreDuringOutage},
 	{"delete", 2, (*sequence).deleteMatch},
 	{"set a clock", 2, (*sequence).setClock},
 }
@@ -77,17 +75,21 @@ func TestOperatorSequences(t *testing.T) {
 }
 
 func runSequence(t *testing.T, seed uint64) {
-	d := startDeployment(t, []Config{{RetentionAge: time.Hour}, {RetentionAge: 12 * time.Second}, {RetentionMiB: 1}}[seed%3])
+	// Half of the seeds let retention delete nothing, because a deletion can hide a loss.
+	configs := []Config{{RetentionAge: 20 * time.Second}, {RetentionAge: time.Hour}, {RetentionMiB: 3}, {RetentionAge: time.Hour}}
+	d := startDeployment(t, configs[seed%uint64(len(configs))])
 	s := &sequence{deployment: d, history: newHistory(d), random: rand.New(rand.NewPCG(seed, 0)), backups: []string{t.TempDir()}}
 	t.Cleanup(s.encoders.Wait)
+	testenv.RequireNoError(t, s.backUpCoordinator())
+	d.waitForFullReplication()
 	var indexes []int
 	for index, action := range actions {
-		indexes = append(indexes, slices.Repeat([]int{index}, action.weight)...)
+		indexes = append(indexes, slices.Repeat([]int{index}, action.count**roundCount)...)
 	}
-	for step := 0; step < *stepCount; {
-		action := actions[indexes[s.random.IntN(len(indexes))]]
+	s.random.Shuffle(len(indexes), func(first, second int) { indexes[first], indexes[second] = indexes[second], indexes[first] })
+	for _, index := range append([]int{0, 0, 1}, indexes...) { // begins with an ended and a live match
+		action := actions[index]
 		if err := action.run(s); !errors.Is(err, errNotApplicable) {
-			step++
 			t.Logf("%s %s: %v", time.Now().Format("15:04:05.000"), action.name, err)
 			time.Sleep(time.Duration(s.random.IntN(400)) * time.Millisecond)
 			s.finishDecommissions()
@@ -109,14 +111,18 @@ func (s *sequence) recoverCluster() {
 }
 
 func (s *sequence) recoverNodes() {
+	for _, stopped := range s.listArchives(false) {
+		s.startArchive(stopped)
+	}
+	time.Sleep(100 * time.Millisecond)
+	if status := s.fetchStatus(); status.Replication == nil || countReadyNodes(status) != len(s.stopByID) {
+		return
+	}
 	for _, a := range s.archives {
 		if a.disk == nil { // a restored coordinator can have forgotten the removal
 			_ = s.callAPI(http.MethodDelete, "/v1/nodes/"+a.id+"?accept_data_loss=true", nil)
-		} else if s.stopByID[a.id] == nil {
-			s.startArchive(a)
 		}
 	}
-	time.Sleep(100 * time.Millisecond)
 }
 
 // retryAction repeats an action while the coordinator has not noticed that a node started or stopped.
@@ -140,6 +146,7 @@ func (s *sequence) checkMatches() error {
 		if !s.history.permitsDeletion(match.Key(), s.config) {
 			s.t.Fatalf("match %s was deleted without a reason", match.Key())
 		}
+		s.history.markDeleted(match.Key())
 	}
 	s.history.mutex.Lock()
 	unlisted := maps.Clone(s.history.matches)
@@ -160,178 +167,4 @@ func (s *sequence) checkMatches() error {
 		}
 	}
 	return err
-}
-
-// startEncoder draws from few IDs, so that a restored coordinator grants one again.
-func (s *sequence) startEncoder() error {
-	ctx, stop := context.WithCancelCause(s.t.Context())
-	s.stopEncoders = append(s.stopEncoders, stop)
-	id := fmt.Sprint("match-", s.random.IntN(8))
-	s.encoders.Go(func() {
-		encoder, err := s.history.startEncoder(ctx, id)
-		if err != nil {
-			return
-		}
-		defer encoder.Close()
-		for err == nil {
-			err = cmp.Or(encoder.writeFrame(1500), wait.Sleep(ctx, 30*time.Millisecond))
-		}
-		if errors.Is(context.Cause(ctx), errMatchOver) {
-			_ = encoder.Finish(s.t.Context()) // only acknowledged frames count
-		}
-	})
-	return nil
-}
-
-func (s *sequence) stopEncoder(cause error) error {
-	if len(s.stopEncoders) == 0 {
-		return errNotApplicable
-	}
-	s.stopEncoders[0](cause)
-	s.stopEncoders = s.stopEncoders[1:]
-	return nil
-}
-
-// listArchives returns nodes that have a disk, in random order.
-func (s *sequence) listArchives(isRunning bool) []*deployedArchive {
-	selected := slices.DeleteFunc(slices.Clone(s.archives), func(a *deployedArchive) bool {
-		return a.disk == nil || (s.stopByID[a.id] != nil) != isRunning
-	})
-	s.random.Shuffle(len(selected), func(first, second int) { selected[first], selected[second] = selected[second], selected[first] })
-	return selected
-}
-
-// visitArchives calls visit with one random node, or with all in one of allOdds cases.
-func (s *sequence) visitArchives(isRunning bool, allOdds int, visit func(*deployedArchive)) error {
-	selected := s.listArchives(isRunning)
-	if len(selected) == 0 {
-		return errNotApplicable
-	} else if s.random.IntN(allOdds) > 0 {
-		selected = selected[:1]
-	}
-	for _, a := range selected {
-		s.t.Log(a.id)
-		visit(a)
-	}
-	return nil
-}
-
-func (s *sequence) crashArchives() error { return s.visitArchives(true, 4, s.cutPower) }
-
-func (s *sequence) restartArchives() error { return s.visitArchives(false, 2, s.startArchive) }
-
-// loseDisk relies on the status to keep the losses to one at a time.
-func (s *sequence) loseDisk() error {
-	err := retryAction(func() error {
-		s.recoverNodes()
-		s.finishDecommissions()
-		// The newest frames of a live match count as replicated before the next sweep has copied them.
-		if time.Since(s.diskLostAt) < 2*time.Second {
-			return errors.New("a disk has just been lost")
-		}
-		return s.checkFullReplication()
-	})
-	if err != nil {
-		return err
-	}
-	running := s.listArchives(true)
-	s.t.Log(running[0].id)
-	s.cutPower(running[0])
-	running[0].disk, s.diskLostAt = archivetest.NewDisk(), time.Now()
-	s.startArchive(running[0])
-	return nil
-}
-
-// chooseLeavingArchive starts a node if otherwise fewer than three would remain.
-func (s *sequence) chooseLeavingArchive() *deployedArchive {
-	candidates := slices.Concat(s.listArchives(true), s.listArchives(false))
-	if len(candidates) <= 4 && len(s.archives) < maxArchiveCount {
-		s.addArchive()
-	} else if len(candidates) <= 3 {
-		return nil
-	}
-	chosen := candidates[s.random.IntN(len(candidates))]
-	s.t.Log(chosen.id)
-	return chosen
-}
-
-func (s *sequence) decommissionArchive() error {
-	if leaving := s.chooseLeavingArchive(); leaving != nil {
-		return retryAction(func() error { return s.callAPI(http.MethodPost, "/v1/nodes/"+leaving.id+"/decommission", nil) })
-	}
-	return errNotApplicable
-}
-
-func (s *sequence) finishDecommissions() {
-	replication := s.fetchStatus().Replication
-	for _, a := range s.archives {
-		if replication == nil || a.disk == nil {
-			continue
-		}
-		if progress := replication.Decommissions[a.id]; progress != nil && progress.MatchCount == 0 {
-			s.t.Logf("finish the decommissioning of %s: %v", a.id, s.stopAndRemove(a))
-		}
-	}
-}
-
-func (s *sequence) removeArchive() error {
-	if leaving := s.chooseLeavingArchive(); leaving != nil {
-		return s.stopAndRemove(leaving)
-	}
-	return errNotApplicable
-}
-
-// stopAndRemove destroys the node's disk if the coordinator accepts its removal.
-func (s *sequence) stopAndRemove(a *deployedArchive) error {
-	if len(s.listArchives(true))+len(s.listArchives(false)) <= 3 {
-		return errNotApplicable
-	}
-	if s.stopByID[a.id] != nil {
-		s.cutPower(a)
-	}
-	err := retryAction(func() error { return s.callAPI(http.MethodDelete, "/v1/nodes/"+a.id, nil) })
-	if err == nil {
-		a.disk, s.diskLostAt = nil, time.Now()
-	}
-	return err
-}
-
-func (s *sequence) backUpCoordinator() error {
-	s.stopNode(coordinatorID)
-	s.backups = append(s.backups, s.t.TempDir())
-	testenv.RequireNoError(s.t, os.CopyFS(s.backups[len(s.backups)-1], os.DirFS(s.layout.FindNode(coordinatorID).DataDirectory)))
-	s.startCoordinator()
-	return nil
-}
-
-func (s *sequence) restoreCoordinator() error {
-	s.stopNode(coordinatorID)
-	directory, index := s.layout.FindNode(coordinatorID).DataDirectory, s.random.IntN(len(s.backups))
-	s.t.Log("backup", index)
-	testenv.RequireNoError(s.t, cmp.Or(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(s.backups[index]))))
-	s.startCoordinator()
-	return nil
-}
-
-func (s *sequence) deleteMatch() error {
-	ended, err := s.listRecords(string(protocol.MatchEnded))
-	if err != nil || len(ended) == 0 {
-		return errNotApplicable
-	}
-	match := ended[s.random.IntN(len(ended))]
-	s.t.Log(match.Key())
-	s.history.mutex.Lock()
-	s.history.ensureMatch(match.Key()).mayBeDeleted = true
-	s.history.mutex.Unlock()
-	return s.client.DeleteMatch(s.t.Context(), match.Match)
-}
-
-// setClock makes one node's clock wrong by up to ten years, and corrects the others.
-func (s *sequence) setClock() error {
-	const tenYears = 10 * 365 * 24 * time.Hour
-	if slices.ContainsFunc(s.archives, func(a *deployedArchive) bool { return a.clockOffset.Swap(0) != 0 }) {
-		time.Sleep(1300 * time.Millisecond) // until the coordinator has the corrected reading
-	}
-	s.archives[s.random.IntN(len(s.archives))].clockOffset.Store(s.random.Int64N(int64(2*tenYears)) - int64(tenYears))
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -84,10 +85,11 @@ func (s *Store) quarantineSegment(ctx context.Context, id uint32, blocks blockSe
 func (s *Store) removeRepairedSegments(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
+	rewriteMarkers := sync.OnceValue(func() error { return s.rewriteMarkers(ctx) })
 	for id, blocks := range s.damaged {
 		isRepaired, err := s.isRepaired(blocks)
 		if isRepaired {
-			if err = s.rewriteMarkers(ctx); err == nil {
+			if err = rewriteMarkers(); err == nil {
 				err = s.removeSegment(id, blocks)
 			}
 		}

@@ -49,6 +49,7 @@ func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
 		if count := recovered.countReadable("a", 1); count < acknowledged {
 			t.Fatalf("recovered %d frames of %d acknowledged", count, acknowledged)
 		}
+		requireEqual(t, "a torn commit counts as a loss", new(testenv.Must(recovered.GetSummary("a"))(t)).HasLostFrames(), false)
 		testenv.RequireNoError(t, recovered.closeOnce())
 	}
 }

@@ -5,17 +5,20 @@ import (
 	"hash/crc32"
 	"os"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
-// The fixture was written by format version 1. Never regenerate it: add one per version.
+// Each fixture was written by its format version. Never regenerate one: add one per version.
 const (
-	fixturePath      = "testdata/format-v1/segments/0000000001.segment"
-	firstSegmentPath = archivetest.SegmentDirectory + "/0000000001.segment"
+	fixturePath         = "testdata/format-v1/segments/0000000001.segment"
+	version2FixturePath = "testdata/format-v2/segments/0000000001.segment"
+	firstSegmentPath    = archivetest.SegmentDirectory + "/0000000001.segment"
 )
 
 func TestOpensFormatVersion1(t *testing.T) {
@@ -32,6 +35,25 @@ func TestOpensFormatVersion1(t *testing.T) {
 	requireEqual(t, "readable frames", s.countReadable("final", 11), 3)
 	requireEqual(t, "keyframe", testenv.Must(s.FindKeyframe("final", 1, 1_100_000))(t), 11)
 	requireEqual(t, "deleted match", testenv.Must(s.GetSummary("deleted"))(t), record.Summary{Deleted: true})
+}
+
+func TestOpensFormatVersion2AfterVersion1(t *testing.T) {
+	disk := archivetest.NewDisk()
+	disk.WriteFile(t, firstSegmentPath, testenv.Must(os.ReadFile(fixturePath))(t))
+	disk.WriteFile(t, archivetest.SegmentDirectory+"/0000000002.segment", testenv.Must(os.ReadFile(version2FixturePath))(t))
+	s := openStore(t, disk)
+	summary := testenv.Must(s.GetSummary("final@1-A"))(t)
+	requireEqual(t, "manifest", summary.Manifest, record.Manifest{
+		ReplicaSet: cluster.ReplicaSet{
+			Archives: []string{"d", "b", "c"}, AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 2},
+			RetiringArchives: []string{"a"}, Version: 3, RecoveredVersion: 1,
+		},
+		StartedAt: time.Unix(10, 0).UTC(), EndedAt: time.Unix(20, 0).UTC(), LastFrame: protocol.FrameID{Epoch: 1, Sequence: 12},
+	})
+	requireEqual(t, "lost frames", summary.GetEpoch(1).ListLost(), record.RangeSet{{First: 9, Last: 10}})
+	requireEqual(t, "readable frames", s.countReadable("final@1-A", 11), 2)
+	requireEqual(t, "readable frames of version 1", s.countReadable("final", 11), 3)
+	requireEqual(t, "deleted incarnation", testenv.Must(s.GetSummary("final@2-B"))(t), record.Summary{Deleted: true})
 }
 
 func TestIndexOfFormatVersion1YieldsMatchSizes(t *testing.T) {
@@ -56,6 +78,7 @@ func TestRefusesALaterFormatVersion(t *testing.T) {
 
 func FuzzScanSegment(f *testing.F) {
 	f.Add(testenv.Must(os.ReadFile(fixturePath))(f))
+	f.Add(testenv.Must(os.ReadFile(version2FixturePath))(f))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		disk := archivetest.NewDisk()
 		disk.WriteFile(t, firstSegmentPath, content)

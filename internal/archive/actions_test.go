@@ -1,0 +1,210 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// startEncoder draws from few IDs, so that some matches get several epochs.
+func (s *sequence) startEncoder() error {
+	s.runEncoder(fmt.Sprint("match-", s.random.IntN(8**roundCount)))
+	return nil
+}
+
+func (s *sequence) runEncoder(id string) {
+	ctx, stop := context.WithCancelCause(s.t.Context())
+	s.stopEncoders = append(s.stopEncoders, stop)
+	s.encoders.Go(func() {
+		encoder, err := s.history.startEncoder(ctx, id)
+		if err != nil {
+			return
+		}
+		defer encoder.Close()
+		for err == nil {
+			err = cmp.Or(encoder.writeFrame(1500), wait.Sleep(ctx, 30*time.Millisecond))
+		}
+		if errors.Is(context.Cause(ctx), errMatchOver) {
+			_ = encoder.Finish(s.t.Context()) // only acknowledged frames count
+		}
+	})
+}
+
+func (s *sequence) stopEncoder(cause error) error {
+	if len(s.stopEncoders) == 0 {
+		return errNotApplicable
+	}
+	s.stopEncoders[0](cause)
+	s.stopEncoders = s.stopEncoders[1:]
+	return nil
+}
+
+// listArchives returns nodes that have a disk, in random order.
+func (s *sequence) listArchives(isRunning bool) []*deployedArchive {
+	selected := slices.DeleteFunc(slices.Clone(s.archives), func(a *deployedArchive) bool {
+		return a.disk == nil || (s.stopByID[a.id] != nil) != isRunning
+	})
+	s.random.Shuffle(len(selected), func(first, second int) { selected[first], selected[second] = selected[second], selected[first] })
+	return selected
+}
+
+// visitArchives calls visit with one random node, or with all in one of allOdds cases.
+func (s *sequence) visitArchives(isRunning bool, allOdds int, visit func(*deployedArchive)) error {
+	selected := s.listArchives(isRunning)
+	if len(selected) == 0 {
+		return errNotApplicable
+	} else if s.random.IntN(allOdds) > 0 {
+		selected = selected[:1]
+	}
+	for _, a := range selected {
+		s.t.Log(a.id)
+		visit(a)
+	}
+	return nil
+}
+
+func (s *sequence) crashArchives() error { return s.visitArchives(true, 4, s.cutPower) }
+
+func (s *sequence) restartArchives() error { return s.visitArchives(false, 2, s.startArchive) }
+
+// loseDisk relies on the status to keep the losses to one at a time.
+func (s *sequence) loseDisk() error {
+	err := retryAction(func() error {
+		s.recoverNodes()
+		s.finishDecommissions()
+		// The newest frames of a live match count as replicated before the next sweep has copied them.
+		if time.Since(s.diskLostAt) < 2*time.Second {
+			return errors.New("a disk has just been lost")
+		}
+		return s.checkFullReplication()
+	})
+	if err != nil {
+		return err
+	}
+	running := s.listArchives(true)
+	s.t.Log(running[0].id)
+	s.cutPower(running[0])
+	running[0].disk, s.diskLostAt = archivetest.NewDisk(), time.Now()
+	s.startArchive(running[0])
+	return nil
+}
+
+// addReplacement reports whether three nodes remain when one leaves.
+func (s *sequence) addReplacement() bool {
+	count := len(s.listArchives(true)) + len(s.listArchives(false))
+	if count <= nodeapi.ReplicaCount+1 && len(s.archives) < maxArchiveCount {
+		s.addArchive()
+		count++
+	}
+	return count > nodeapi.ReplicaCount
+}
+
+func (s *sequence) decommissionArchive() error {
+	running := s.listArchives(true)
+	if len(running) == 0 || !s.addReplacement() {
+		return errNotApplicable
+	}
+	s.t.Log(running[0].id)
+	return retryAction(func() error { return s.callAPI(http.MethodPost, "/v1/nodes/"+running[0].id+"/decommission", nil) })
+}
+
+func (s *sequence) finishDecommissions() {
+	replication := s.fetchStatus().Replication
+	for _, a := range s.archives {
+		if replication == nil || a.disk == nil {
+			continue
+		}
+		if progress := replication.Decommissions[a.id]; progress != nil && progress.MatchCount == 0 {
+			s.t.Logf("finish the decommissioning of %s: %v", a.id, s.stopAndRemove(a))
+		}
+	}
+}
+
+// removeArchives replaces up to three of the oldest nodes, as fast as the coordinator allows.
+func (s *sequence) removeArchives() (err error) {
+	for count := 0; count < nodeapi.ReplicaCount && err == nil; count++ {
+		err = s.stopAndRemove(s.archives[slices.IndexFunc(s.archives, func(a *deployedArchive) bool { return a.disk != nil })])
+	}
+	return err
+}
+
+// stopAndRemove destroys the node's disk if the coordinator accepts its removal.
+func (s *sequence) stopAndRemove(a *deployedArchive) error {
+	if !s.addReplacement() {
+		return errNotApplicable
+	}
+	s.t.Log(a.id)
+	if s.stopByID[a.id] != nil {
+		s.cutPower(a)
+	}
+	err := retryAction(func() error { return s.callAPI(http.MethodDelete, "/v1/nodes/"+a.id, nil) })
+	if err == nil {
+		a.disk, s.diskLostAt = nil, time.Now()
+	}
+	return err
+}
+
+func (s *sequence) backUpCoordinator() error {
+	s.stopNode(coordinatorID)
+	s.backups = append(s.backups, s.t.TempDir())
+	testenv.RequireNoError(s.t, os.CopyFS(s.backups[len(s.backups)-1], os.DirFS(s.layout.FindNode(coordinatorID).DataDirectory)))
+	s.startCoordinator()
+	return nil
+}
+
+func (s *sequence) restoreCoordinator() error {
+	s.stopNode(coordinatorID)
+	directory, index := s.layout.FindNode(coordinatorID).DataDirectory, s.random.IntN(len(s.backups))
+	s.t.Log("backup", index)
+	testenv.RequireNoError(s.t, cmp.Or(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(s.backups[index]))))
+	s.startCoordinator()
+	return nil
+}
+
+// restoreDuringOutage asks for some IDs again while no archive node can tell the coordinator that they are taken.
+func (s *sequence) restoreDuringOutage() error {
+	_ = s.visitArchives(true, 1, s.cutPower)
+	err := s.restoreCoordinator()
+	s.history.mutex.Lock()
+	keys := slices.Sorted(maps.Keys(s.history.matches))
+	s.history.mutex.Unlock()
+	for _, key := range keys[:min(len(keys), 4)] {
+		s.runEncoder(key.Name())
+	}
+	time.Sleep(membership.LivenessTimeout + 1500*time.Millisecond) // until it has given up on the nodes, and grants
+	return cmp.Or(err, s.visitArchives(false, 1, s.startArchive))
+}
+
+func (s *sequence) deleteMatch() error {
+	ended, err := s.listRecords(string(protocol.MatchEnded))
+	if err != nil || len(ended) == 0 {
+		return errNotApplicable
+	}
+	match := ended[s.random.IntN(len(ended))]
+	s.t.Log(match.Key())
+	s.history.markDeleted(match.Key())
+	return s.client.DeleteMatch(s.t.Context(), match.Match)
+}
+
+// setClock makes one node's clock wrong by up to ten years, and corrects the others.
+func (s *sequence) setClock() error {
+	const tenYears = 10 * 365 * 24 * time.Hour
+	if slices.ContainsFunc(s.archives, func(a *deployedArchive) bool { return a.clockOffset.Swap(0) != 0 }) {
+		time.Sleep(1300 * time.Millisecond) // until the coordinator has the corrected reading
+	}
+	s.archives[s.random.IntN(len(s.archives))].clockOffset.Store(s.random.Int64N(int64(2*tenYears)) - int64(tenYears))
+	return nil
+}
