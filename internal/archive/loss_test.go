@@ -58,13 +58,20 @@ func TestFramesOfTwoLostDisksAreReportedAsLost(t *testing.T) {
 }
 
 func TestFrameThatIsCorruptOnEveryNodeIsLostAndAnUnsavedGapIsNot(t *testing.T) {
-	c := startCluster(t, Config{ScrubInterval: 100 * time.Millisecond})
+	t.Run("before it is indexed", func(t *testing.T) { checkCorruptionOfEveryCopy(t, func(c *testCluster, id string) { c.cutPower(id) }) })
+	t.Run("after it is indexed", func(t *testing.T) {
+		checkCorruptionOfEveryCopy(t, func(c *testCluster, id string) { c.nodes[id].stop() })
+	})
+}
+
+func checkCorruptionOfEveryCopy(t *testing.T, stopNode func(c *testCluster, id string)) {
+	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 25).appendFrames(31, 40).finishMatch(40)
 	c.waitForRepair("m", 25, nodeIDs...)
 	c.startEpoch("later", 0).appendFrames(1, 1) // damage to a segment's last commit looks like a power loss
 	c.waitForRepair("later", 1, nodeIDs...)
-	c.cutPower(nodeIDs...)
-	for _, node := range c.nodes {
+	for id, node := range c.nodes {
+		stopNode(c, id)
 		node.disk.FlipBit(t, archivetest.NewFrame("m", 1, 15).Payload, 0)
 	}
 	c.restorePower(nodeIDs...)

@@ -82,9 +82,9 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	if err != nil {
 		return err
 	}
-	if result.hasSyncedDamage {
+	if result.syncedDamageCount > 0 {
 		for match, state := range s.active.matches {
-			state.markHolesAsLost(match, result.damageOffset)
+			state.markHolesAsLost(match, result.damageOffsets[:result.syncedDamageCount])
 		}
 	}
 	s.committer.startCheckpoint()
@@ -92,14 +92,19 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 }
 
 // markHolesAsLost covers the frames that were damaged before they were indexed. They can be in
-// any range of absent frames that precedes the End, or a frame stored after damageOffset.
-func (m *matchState) markHolesAsLost(match cluster.MatchKey, damageOffset int64) {
+// any range of absent frames whose two neighbors have one of damageOffsets between them.
+func (m *matchState) markHolesAsLost(match cluster.MatchKey, damageOffsets []int64) {
+	offsets := map[protocol.FrameID]int64{} // 0 for a frame of an earlier segment
+	for _, found := range m.locations {
+		offsets[found.FrameID] = int64(found.offset)
+	}
 	for _, epoch := range m.summary.Epochs {
 		for _, hole := range epoch.ListUnproven() {
-			next := protocol.FrameID{Epoch: epoch.Epoch, Sequence: hole.Last + 1}
-			if hole.Last == epoch.EndSequence || slices.ContainsFunc(m.locations, func(found location) bool {
-				return found.FrameID == next && int64(found.offset) > damageOffset
-			}) {
+			previous := offsets[protocol.FrameID{Epoch: epoch.Epoch, Sequence: hole.First - 1}]
+			next := offsets[protocol.FrameID{Epoch: epoch.Epoch, Sequence: hole.Last + 1}]
+			isBetween := func(offset int64) bool { return offset > previous && (offset < next || next <= previous) }
+			if hole.Last <= max(epoch.Frames.GetLast(), epoch.EndSequence) && (previous+next > 0 || hole.Last == epoch.EndSequence) &&
+				slices.ContainsFunc(damageOffsets, isBetween) {
 				m.summary.Add(new(record.NewLoss(match, epoch.Epoch, hole)))
 			}
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,17 +55,19 @@ func isMediumError(err error) bool {
 type scanResult struct {
 	end       int64
 	isDamaged bool
-	// damageOffset is that of the first invalid entry, or 0. If hasSyncedDamage, a later commit
-	// follows it, so it is not the effect of a power loss, and its records may have had votes.
-	damageOffset    int64
-	hasSyncedDamage bool
+	// damageOffsets holds the start of each run of invalid bytes. A later commit follows the first
+	// syncedDamageCount, so they are not the effect of a power loss, and their records may have had votes.
+	damageOffsets     []int64
+	syncedDamageCount int
 }
 
 func (r *scanResult) addEntry(offset int64, size int, startsCommit bool) {
 	if offset != r.end {
-		r.isDamaged, r.damageOffset = true, cmp.Or(r.damageOffset, r.end)
+		r.isDamaged, r.damageOffsets = true, append(r.damageOffsets, r.end)
 	}
-	r.end, r.hasSyncedDamage = offset+int64(size), r.hasSyncedDamage || startsCommit && r.damageOffset != 0
+	if r.end = offset + int64(size); startsCommit {
+		r.syncedDamageCount = len(r.damageOffsets)
+	}
 }
 
 // scanSegment calls visit for every valid record that starts after offset start.
