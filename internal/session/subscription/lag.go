@@ -29,9 +29,12 @@ type lagMeter struct {
 	// pong waits for its frame, if hasPong.
 	pong    protocol.Pong
 	hasPong bool
+	newest  protocol.FrameID // of the latest Pong
 	// pacedAt is where syncedAt would be if all frames had the same size. A large keyframe
 	// that arrives at the stream's bitrate is no lag.
 	pacedAt time.Duration
+	// peakSize is that of the largest frame since the latest keyframe began.
+	peakSize int
 
 	chunkAt time.Duration
 	// last and lastTimestamp belong to the connection's last complete frame.
@@ -43,9 +46,16 @@ type lagMeter struct {
 
 func newLagMeter(now time.Duration) lagMeter { return lagMeter{syncedAt: now, chunkAt: now} }
 
+func getDuration(byteCount, rateKbps int) time.Duration {
+	return time.Duration(byteCount*8000/rateKbps) * time.Microsecond
+}
+
 func (m *lagMeter) recordChunk(now time.Duration, chunk *protocol.Chunk, streamKbps int) {
+	if chunk.Kind == protocol.Keyframe || int(chunk.FrameSize) > m.peakSize {
+		m.peakSize = int(chunk.FrameSize)
+	}
 	if m.chunkAt = now; streamKbps > 0 {
-		m.pacedAt = min(max(m.pacedAt, m.syncedAt)+time.Duration(len(chunk.Data)*8000/streamKbps)*time.Microsecond, now)
+		m.pacedAt = min(max(m.pacedAt, m.syncedAt)+getDuration(len(chunk.Data), streamKbps), m.syncedAt+getDuration(m.peakSize, streamKbps), now)
 	}
 	if !chunk.IsLast() {
 		return
@@ -70,7 +80,8 @@ func (m *lagMeter) recordHeartbeat(now time.Duration, heartbeat *protocol.Heartb
 }
 
 func (m *lagMeter) recordPong(pong protocol.Pong, sourceIsOrigin bool) {
-	if !sourceIsOrigin && pong.ClientTime > m.chunkAt+IdleTimeout {
+	isIdle := pong.Newest == m.newest && pong.ClientTime > m.chunkAt+IdleTimeout
+	if m.newest = pong.Newest; isIdle && !sourceIsOrigin {
 		pong.Newest, m.hasPong = protocol.FrameID{}, false // it has expired or has already arrived
 	}
 	if !m.hasPong {

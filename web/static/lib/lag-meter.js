@@ -1,4 +1,4 @@
-import { HEARTBEAT_INTERVAL, MILLISECOND, SourceState, compareFrameIDs, isLastChunk } from './protocol.js';
+import { FrameKind, HEARTBEAT_INTERVAL, MILLISECOND, SourceState, compareFrameIDs, isLastChunk } from './protocol.js';
 
 /** @import {Chunk, FrameID} from './protocol.js' */
 
@@ -14,7 +14,11 @@ const NO_FRAME = Object.freeze({ epoch: 0, sequence: 0 });
 export class LagMeter {
   /** Where `syncedAt` would be if all frames had the same size, so that a large keyframe is no lag. */
   #pacedAt = 0;
+  /** Of the largest frame since the latest keyframe began. */
+  #peakSize = 0;
   #chunkAt;
+  /** Of the latest Pong. @type {FrameID} */
+  #newest = NO_FRAME;
   /** Waits for its frame. @type {FrameID & {client_time: number} | undefined} */
   #pong;
   #lastEpoch = 0;
@@ -34,8 +38,10 @@ export class LagMeter {
   /** @param {number} now @param {Chunk} chunk @param {number} streamKbps */
   recordChunk(now, chunk, streamKbps) {
     this.#chunkAt = now;
+    if (chunk.kind === FrameKind.KEYFRAME || chunk.frame_size > this.#peakSize) this.#peakSize = chunk.frame_size;
     if (streamKbps > 0) {
-      this.#pacedAt = Math.min(Math.max(this.#pacedAt, this.syncedAt) + Math.floor(chunk.data.length * 8000 / streamKbps), now);
+      const getDuration = (/** @type {number} */ byteCount) => Math.floor(byteCount * 8000 / streamKbps);
+      this.#pacedAt = Math.min(Math.max(this.#pacedAt, this.syncedAt) + getDuration(chunk.data.length), this.syncedAt + getDuration(this.#peakSize), now);
     }
     if (!isLastChunk(chunk)) return;
     if (chunk.epoch === this.#lastEpoch) this.syncedAt = Math.min(this.syncedAt + chunk.timestamp - this.#lastTimestamp, now);
@@ -56,7 +62,8 @@ export class LagMeter {
   /** @param {FrameID & {client_time: number}} pong */
   recordPong(pong) {
     // The newest frame of an idle relay has expired or has already arrived.
-    if (pong.client_time > this.#chunkAt + IDLE_TIMEOUT) this.#pong = { ...pong, ...NO_FRAME };
+    if (compareFrameIDs(pong, this.#newest) === 0 && pong.client_time > this.#chunkAt + IDLE_TIMEOUT) this.#pong = { ...pong, ...NO_FRAME };
+    this.#newest = pong;
     this.#pong ??= pong;
   }
 
