@@ -8,12 +8,13 @@ A real-process fault scenario takes a minute and tries one ordering. Failover bu
 
 Every role's decisions are pure state machines, so the simulation supplies only sockets, clocks and process states, and
 passes real protocol bytes between them. Running the real event loops under `testing/synctest` was rejected without a
-trial: they use epoll, and goroutine order would not repeat from a seed. The cost is about 200 lines that mirror the
-fan-out session.
+trial: they use epoll, and goroutine order would not repeat from a seed. At first about 200 lines mirrored the fan-out session. That copy
+had no send-queue resets, no limit on keyframe requests and no standby, so `fanout.VirtualEngine` now runs the real sessions on
+a modeled socket and clock. Viewers' downlinks are the TCP model with bbr, a tail-drop queue and up to 3% loss.
 
 Even seeds inject two faults apart and require that fast viewers miss nothing. Odd seeds overlap three to eight and
 require recovery. Safety checks apply to both. A second encoder asks for the match every 300 ms throughout, each clock is
-offset by up to ten minutes, and each relay's view lists a fifth of the live relays as dead. Nine deliberate defects prove
+offset by up to ten minutes, and each relay's view lists a fifth of the live relays as dead. Ten deliberate defects prove
 that the checks can fail.
 
 ## Findings
@@ -57,3 +58,20 @@ A temporary variant throttled that viewer's relay in every fault, with round tri
 9 failed on commit 0c28fc3 with the corrected throttle, 11 before this fix and 5 after it. Four of those five have round
 trips above 350 ms. In the fifth, a broadband viewer lost T1 frames while another relay was throttled for the second time.
 Their causes were not established.
+
+## Real sessions over modeled TCP
+
+With no exemption for faults and a freeze limit of 1.5 s for every fast viewer:
+
+| Model | Seeds with a lost frame or a freeze |
+|---|---|
+| Links between nodes reported a congestion window of 0, by mistake | 46 of 400 |
+| Corrected; the queue of the marginal viewer (1.5 times the bitrate, up to 400 ms) holds 100 to 500 ms | 16 of 400, all that viewer's |
+| Its queue holds two round trips more (kept; it was unbounded before) | 13 of 3,000 |
+
+- The mistake made relays lag by 2 s, and one of them reported `healthy`: abandoned chunks had counted as progress. Bytes now
+  excuse at most one large frame.
+- In the traces of the second row, bbr's startup overflowed a queue shorter than the round trip and lost a fifth of its packets.
+- Of the last 13, nine have a round trip above 300 ms. The other four have one above 200 ms and a fault within 3 s of
+  the join, before the relay has reported the link's rate. A fault therefore still exempts those two cases, and no other.
+- With that, 2 of 5,000 seeds lose frames, without a fault: at 360 and 391 ms, a joiner gets a cached keyframe but not its GOP.

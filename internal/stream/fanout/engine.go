@@ -43,6 +43,7 @@ type Engine struct {
 	config       Config
 	nodeID       string
 	logger       *slog.Logger
+	readClock    func() time.Duration
 	driver       driver
 	workspaces   []*workspace
 	ringBudget   *ring.Budget
@@ -75,6 +76,30 @@ type Engine struct {
 
 // New starts an engine that uses up to GOMAXPROCS cores.
 func New(config Config, environment Environment) (*Engine, error) {
+	e, err := newEngine(config, environment, runtime.GOMAXPROCS(0), clock.Now)
+	if err != nil {
+		return nil, err
+	}
+	if e.driver, err = e.newDriver(); err != nil {
+		return nil, err
+	}
+	if environment.Metrics != nil {
+		if err := environment.Metrics.Register(collector{e}); err != nil {
+			e.driver.stop()
+			return nil, fmt.Errorf("register the fan-out metrics: %w", err)
+		}
+	}
+	e.tasks.Go(e.runMonitor)
+	e.tasks.Go(func() {
+		for wait.Sleep(e.ctx, ringExpiryInterval) == nil {
+			e.expireFrames()
+		}
+	})
+	return e, nil
+}
+
+// newEngine returns an engine without a driver or goroutines.
+func newEngine(config Config, environment Environment, coreCount int, readClock func() time.Duration) (*Engine, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
@@ -82,9 +107,9 @@ func New(config Config, environment Environment) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	coreCount := runtime.GOMAXPROCS(0)
 	e := &Engine{
 		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
+		readClock:  readClock,
 		ringBudget: ring.NewBudget(int64(config.RingMemoryMiB) << 20),
 		capacity:   newCapacity(config, coreCount, descriptorLimit),
 		streams:    map[*Stream]struct{}{},
@@ -99,17 +124,6 @@ func New(config Config, environment Environment) (*Engine, error) {
 	for range coreCount {
 		e.workspaces = append(e.workspaces, new(workspace))
 	}
-	if e.driver, err = e.newDriver(); err != nil {
-		return nil, err
-	}
-	if environment.Metrics != nil {
-		if err := environment.Metrics.Register(collector{e}); err != nil {
-			e.driver.stop()
-			return nil, fmt.Errorf("register the fan-out metrics: %w", err)
-		}
-	}
-	e.tasks.Go(e.runMonitor)
-	e.tasks.Go(e.expireFrames)
 	return e, nil
 }
 
@@ -126,7 +140,7 @@ func (e *Engine) newDriver() (driver, error) {
 // Drain refuses new subscribers and tells current ones to move, relays at once and
 // viewers within drainSpread. They are served until they leave.
 func (e *Engine) Drain() {
-	e.drainTime.CompareAndSwap(int64(scheduler.Never), int64(clock.Now()))
+	e.drainTime.CompareAndSwap(int64(scheduler.Never), int64(e.readClock()))
 	for _, stream := range e.listStreams() {
 		stream.notifyWatchers(statusChanged)
 	}
@@ -189,9 +203,7 @@ func (e *Engine) listStreams() []*Stream {
 }
 
 func (e *Engine) expireFrames() {
-	for wait.Sleep(e.ctx, ringExpiryInterval) == nil {
-		for _, stream := range e.listStreams() {
-			stream.expireFrames()
-		}
+	for _, stream := range e.listStreams() {
+		stream.expireFrames()
 	}
 }

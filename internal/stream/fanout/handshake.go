@@ -14,7 +14,6 @@ import (
 
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/node/admission"
-	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
 )
@@ -78,7 +77,7 @@ func (h *handshake) negotiate() error {
 	if h.session.adaptsCongestionControl() {
 		// An eviction may close the connection at any time.
 		_ = controlDescriptor(socket.Conn, func(int) error {
-			socket.selectInitialAlgorithm(clock.Now())
+			socket.selectInitialAlgorithm(h.engine.readClock())
 			return nil
 		})
 	}
@@ -135,7 +134,7 @@ func (h *handshake) upgradeToWebSocket() error {
 			return versionOffered
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
-			h.upgradeTime = clock.Now()
+			h.upgradeTime = h.engine.readClock()
 			return nil, toRejection(h.checkRequest(path, host, origin, versionOffered))
 		},
 	}
@@ -174,9 +173,9 @@ func (h *handshake) acceptSubscription() error {
 	if err != nil {
 		return err
 	}
-	s, roundTrip := h.session, clock.Now()-h.upgradeTime
+	s, roundTrip := h.session, h.engine.readClock()-h.upgradeTime
 	accept := &protocol.Accept{
-		Node: h.engine.nodeID, ClientTime: subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(clock.Now()),
+		Node: h.engine.nodeID, ClientTime: subscribe.ClientTime, ServerTime: protocol.ToMicroseconds(h.engine.readClock()),
 		AckIntervalMillis: int(scheduler.InitialAckInterval.Milliseconds()),
 	}
 	if err := h.startSession(subscribe, accept, roundTrip); err != nil {
@@ -199,10 +198,10 @@ func (h *handshake) startSession(subscribe *protocol.Subscribe, accept *protocol
 			return err
 		}
 		if subscribe.Standby && subscribe.Paused {
-			return h.session.startStandby(clock.Now(), &standby{subscribe: subscribe, listener: h.config, handshakeRoundTrip: roundTrip})
+			return h.session.startStandby(h.engine.readClock(), &standby{subscribe: subscribe, listener: h.config, handshakeRoundTrip: roundTrip})
 		}
 	}
-	return h.session.subscribe(clock.Now(), h.config, subscribe, accept, roundTrip)
+	return h.session.subscribe(h.engine.readClock(), h.config, subscribe, accept, roundTrip)
 }
 
 // readSubscribe leaves any later input in the session's decoder.

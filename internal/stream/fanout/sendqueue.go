@@ -118,7 +118,7 @@ func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot
 // measureSendQueue forgets the frames that the kernel has transmitted.
 func (s *session) measureSendQueue(now time.Duration) {
 	s.sendQueue.measureTime = now
-	kernelBytes, err := s.socket.countUnsentBytes(now)
+	kernelBytes, err := s.socket.control.countUnsentBytes(now)
 	if err != nil {
 		s.closeSocket(closedByPeer)
 		return

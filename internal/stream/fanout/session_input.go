@@ -24,9 +24,9 @@ func (s *session) readInput(now time.Duration) {
 		return
 	}
 	s.socket.workspace.readCount.Add(1)
-	s.socket.raw.SetReadBudget(inputBufferSize)
+	s.socket.wire.SetReadBudget(inputBufferSize)
 	err := s.consumeInput(now)
-	byteCount := s.socket.raw.CountReceivedBytes()
+	byteCount := s.socket.wire.CountReceivedBytes()
 	if byteCount == 0 || byteCount < inputBufferSize && s.ready&mayBeClosed == 0 {
 		s.ready = 0
 	}
@@ -41,7 +41,7 @@ func (s *session) readInput(now time.Duration) {
 // consumeInput reads until the socket would block. A closing session discards its input.
 func (s *session) consumeInput(now time.Duration) (err error) {
 	if s.phase == phaseClosing {
-		_, err = s.socket.raw.Read(s.socket.workspace.inputBuffer[:])
+		_, err = s.socket.wire.Read(s.socket.workspace.inputBuffer[:])
 	}
 	for err == nil && s.phase < phaseClosing {
 		var plaintext []byte
@@ -148,7 +148,7 @@ func (s *session) handleMessage(now time.Duration, data []byte) error {
 func (s *session) answerPing(ping *protocol.Ping) {
 	pong := &s.socket.workspace.pong
 	// now may precede the Ping's arrival, which would make frames look too young.
-	*pong = protocol.Pong{ClientTime: ping.ClientTime, ServerTime: clock.Now(), Newest: s.stream.getNewest()}
+	*pong = protocol.Pong{ClientTime: ping.ClientTime, ServerTime: s.engine.readClock(), Newest: s.stream.getNewest()}
 	s.writeMessage(pong)
 }
 

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/wsframe"
-	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
@@ -94,9 +93,9 @@ func (s *session) reportTransportState(now time.Duration) {
 	if !s.subscriber.NeedsTransportState(now) {
 		return
 	}
-	if state, err := s.socket.readTransportState(now); err == nil {
+	if state, err := s.socket.control.readTransportState(now); err == nil {
 		if shouldRestart := s.subscriber.SetTransportState(now, state); s.adaptsCongestionControl() {
-			s.socket.adaptAlgorithm(shouldRestart)
+			s.socket.control.adaptAlgorithm(shouldRestart)
 		}
 	}
 }
@@ -109,7 +108,7 @@ func (s *session) writeMessage(message protocol.Message) {
 
 func (s *session) flushOutput(now time.Duration) {
 	// The process may have been suspended since the frames were selected.
-	if current := clock.Now(); current-now > deadlineMargin {
+	if current := s.engine.readClock(); current-now > deadlineMargin {
 		if s.enforceFrameDeadline(current); s.phase == phaseClosed {
 			return
 		}

@@ -9,18 +9,40 @@ import (
 	"math"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/stream/scheduler"
 )
+
+// wire is the non-blocking byte stream beneath a session and its TLS, as rawsocket.Conn defines it.
+type wire interface {
+	io.ReadWriter
+	SetReadBudget(byteCount int)
+	CountReceivedBytes() int
+	BeginBatch(buffer *[]byte)
+	Flush() error
+	CountQueuedBytes() int
+}
+
+// tcpControl is what a running session asks of the kernel.
+type tcpControl interface {
+	countUnsentBytes(now time.Duration) (int, error)
+	readTransportState(now time.Duration) (scheduler.TransportState, error)
+	adaptAlgorithm(shouldRestart bool)
+}
 
 // socket is a subscriber's TCP connection. The handshake uses it as a blocking net.Conn.
 // After enablePolling nothing blocks, and each run's output leaves in one system call.
 type socket struct {
 	// workspace is set while the session runs.
-	workspace  *workspace
-	tls        *tls.Conn // nil on a plain listener
+	workspace *workspace
+	tls       *tls.Conn // nil on a plain listener
+	// wire is raw and control is the socket itself, except in a VirtualEngine.
+	wire       wire
+	control    tcpControl
 	raw        *rawsocket.Conn
 	descriptor int
 	congestion congestionSelector
@@ -38,7 +60,7 @@ func (s *socket) configure(maxUnsentBytes int) (err error) {
 	if s.raw, err = rawsocket.Wrap(s.Conn); err != nil {
 		return err
 	}
-	s.Conn = s.raw
+	s.Conn, s.wire, s.control = s.raw, s.raw, s
 	return controlDescriptor(s.Conn, func(descriptor int) error {
 		s.descriptor = descriptor
 		return errors.Join(
@@ -58,13 +80,13 @@ func (s *socket) enablePolling(enable func(*rawsocket.Conn) (int, error)) (err e
 // beginRun lends w to the socket.
 func (s *socket) beginRun(w *workspace) {
 	s.workspace = w
-	s.raw.BeginBatch(&w.output)
+	s.wire.BeginBatch(&w.output)
 }
 
 // readPlaintext returns the next part of the input, which is valid until the next call.
 // At the end of the input or of the read budget the error is rawsocket.ErrWouldBlock.
 func (s *socket) readPlaintext() (data []byte, err error) {
-	var source io.Reader = s.raw
+	var source io.Reader = s.wire
 	if s.tls != nil {
 		source = s.tls
 	}
@@ -78,7 +100,7 @@ func (s *socket) writePlaintext(data []byte) {
 	if s.tls != nil {
 		_, _ = s.tls.Write(data)
 	} else {
-		_, _ = s.raw.Write(data)
+		_, _ = s.wire.Write(data)
 	}
 }
 
@@ -94,10 +116,10 @@ func (s *socket) flushOutput() error {
 	pendingBytes := s.backlogBytes + len(s.workspace.output)
 	s.workspace.writeCount.Add(1)
 	s.tcp = tcpState{}
-	if err := s.raw.Flush(); err != nil {
+	if err := s.wire.Flush(); err != nil {
 		return err
 	}
-	s.backlogBytes = s.raw.CountQueuedBytes()
+	s.backlogBytes = s.wire.CountQueuedBytes()
 	s.writtenBytes += int64(pendingBytes - s.backlogBytes)
 	s.workspace.byteCount.Add(uint64(pendingBytes - s.backlogBytes))
 	return nil

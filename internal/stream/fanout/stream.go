@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/protocol"
 )
@@ -101,7 +100,7 @@ func (s *Stream) SetConfig(config protocol.StreamConfig) {
 // epoch has no configuration.
 func (s *Stream) Append(frame *protocol.Frame) bool {
 	s.writeMutex.Lock()
-	appended := s.ring.Append(clock.Now(), frame)
+	appended := s.ring.Append(s.engine.readClock(), frame)
 	s.writeMutex.Unlock()
 	if appended {
 		s.notifyWatchers(frameAppended)
@@ -183,7 +182,7 @@ func (s *Stream) getNewest() protocol.FrameID {
 func (s *Stream) expireFrames() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.ring.Expire(clock.Now())
+	s.ring.Expire(s.engine.readClock())
 }
 
 func (s *Stream) requestKeyframe(after protocol.FrameID, urgent bool) {

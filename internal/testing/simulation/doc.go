@@ -1,9 +1,8 @@
 // Package simulation tests the product's pure logic on virtual time. It has only tests.
 //
-// The fault simulation runs the real ring, scheduler, topology, keyframe,
-// bitrate, subscription, publication, upstream, ingest and grant packages through
-// seeded fault schedules. Sockets, processes, the fan-out driver, etcd and the
-// archive are models. To repeat one seed with its event log:
+// The fault simulation runs the real fan-out sessions, scheduler, clients, upstream,
+// ingest, topology and grants through seeded fault schedules. Processes, event loops,
+// TCP, etcd and the archive are models. To repeat one seed with its event log:
 //
 //	go test ./internal/testing/simulation -run TestFaultSchedules -seed 17 -v
 //

@@ -89,7 +89,7 @@ func TestEveryCheckDetectsItsDefect(t *testing.T) {
 		violationCorrupt:         defectTruncatePayloads,
 		violationOutOfOrder:      defectIgnoreCursor,
 		violationLate:            defectRestampFrames,
-		violationFastFrameLoss:   defectSingleCandidate,
+		violationFastFrameLoss:   defectLoseT1Frames,
 		violationBitrateDecrease: defectCountOnlyStruggling,
 		violationDuplicateEncode: defectGrantEveryEncoder,
 		violationKeyframeSpacing: defectBypassKeyframeLimits,

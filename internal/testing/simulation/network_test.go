@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/session/transport"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -41,6 +42,7 @@ type socket struct {
 	onMessage func(message []byte)
 	onClose   func()
 
+	tcp         *tcpSender    // toward a viewer only
 	acceptedAt  time.Duration // on the server's clock, when it answered the WebSocket handshake
 	lastArrival time.Duration
 	undelivered []func() // sent by this end, and held up by a partition
@@ -67,14 +69,23 @@ func (s *socket) closeSocket() {
 
 func (s *socket) transmitPacket(size int, deliver func()) {
 	w, receiver := s.owner.world, s.peer.owner
-	arrival := w.now
-	if receiver.downlink != nil {
-		arrival = min(receiver.downlink.SendDown(w.now, size), receiver.downlinkEnd)
-	} else if s.owner.downlink != nil {
-		arrival = s.owner.downlink.SendUp(w.now)
+	switch delay := s.owner.delay + receiver.delay; {
+	case s.tcp != nil && size > 0:
+		s.tcp.writeMessage(size, deliver)
+	case receiver.accessLink != nil:
+		s.scheduleArrival(receiver.accessLink.GetArrivalTime(w.now)+s.owner.delay, deliver)
+	case receiver.throttle != nil:
+		s.scheduleArrival(min(receiver.throttle.SendDown(w.now, size), receiver.throttleEnd)+delay, deliver)
+	case s.owner.uplink != nil:
+		s.scheduleArrival(s.owner.uplink.GetArrivalTime(w.now)+receiver.delay, deliver)
+	default:
+		s.scheduleArrival(w.now+delay, deliver)
 	}
-	s.lastArrival = max(s.lastArrival, arrival+s.owner.delay+receiver.delay)
-	w.scheduleEvent(s.lastArrival, nil, func() {
+}
+
+func (s *socket) scheduleArrival(arrival time.Duration, deliver func()) {
+	s.lastArrival = max(s.lastArrival, arrival)
+	s.owner.world.scheduleEvent(s.lastArrival, nil, func() {
 		if s.undelivered = append(s.undelivered, deliver); len(s.undelivered) == 1 {
 			s.deliverPackets()
 		}
@@ -99,6 +110,43 @@ func (s *socket) deliverPackets() {
 	}
 }
 
+// tcpSender carries a relay's messages to a viewer through the model of TCP.
+type tcpSender struct {
+	*tcplink.Connection
+	socket       *socket
+	writtenBytes int64
+	messages     []pendingMessage
+	wakeAt       time.Duration
+}
+
+type pendingMessage struct {
+	endOffset int64
+	deliver   func()
+}
+
+func (t *tcpSender) writeMessage(size int, deliver func()) {
+	t.writtenBytes = t.Write(t.socket.owner.world.now, size)
+	t.messages = append(t.messages, pendingMessage{t.writtenBytes, deliver})
+	t.advanceTime()
+}
+
+// advanceTime delivers what has arrived. After a reset, the model is no longer called.
+func (t *tcpSender) advanceTime() {
+	w := t.socket.owner.world
+	for receivedBytes := t.Advance(w.now); len(t.messages) > 0 && t.messages[0].endOffset <= receivedBytes; t.messages = t.messages[1:] {
+		t.socket.scheduleArrival(w.now+t.socket.owner.delay, t.messages[0].deliver)
+	}
+	if wakeAt := t.WakeTime(); wakeAt < t.wakeAt {
+		t.wakeAt = wakeAt
+		w.scheduleEvent(wakeAt, nil, func() {
+			if t.wakeAt == wakeAt && !t.socket.closed {
+				t.wakeAt = tcplink.Never
+				t.advanceTime()
+			}
+		})
+	}
+}
+
 // connector is the transport.Transport of one machine.
 type connector struct {
 	*process
@@ -117,6 +165,9 @@ func (c *connector) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	local.onClose = func() { c.machine.HandleClose(c.readClock(), id, io.EOF) }
 	local.transmitPacket(0, func() {
 		remote.acceptedAt = target.readClock()
+		if c.accessLink != nil {
+			remote.tcp = &tcpSender{Connection: c.accessLink.Connect(c.world.now), socket: remote, wakeAt: tcplink.Never}
+		}
 		target.accept(remote)
 		remote.transmitPacket(0, func() { c.machine.HandleOpen(c.readClock(), id) })
 	})

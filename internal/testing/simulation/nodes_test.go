@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/relay/upstream"
+	"tuvalo.example/spectator/internal/stream/fanout"
 	"tuvalo.example/spectator/internal/testing/origintest"
 	"tuvalo.example/spectator/protocol"
 )
@@ -15,105 +16,102 @@ import (
 const (
 	// falseDeathProbability is the chance that a relay's view lists a given live relay as dead.
 	falseDeathProbability = 0.2
-	// lookupInterval is package relay's.
-	lookupInterval = time.Second
+	// maintenanceInterval is package relay's.
+	maintenanceInterval = 250 * time.Millisecond
 )
 
-// relay wires the real upstream to a stream, as package relay does.
+// relay joins the real upstream to the real fan-out, as package relay does with sockets.
 type relay struct {
 	connector
-	stream     *stream
-	upstream   *upstream.Upstream // nil until the first subscriber
-	assignment cluster.Assignment
+	stream   *stream
+	upstream *upstream.Upstream // nil until the first subscriber
+	view     *cluster.View
 }
 
 func (w *world) startRelay(id string) {
 	r := &relay{connector: connector{process: w.startProcess(id, roleRelay, w.drawDuration(0, w.maxNodeDelay))}}
-	r.stream, w.relays[id] = newStream(r.process), r
+	r.stream = newStream(r.process, fanout.StreamHooks{
+		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) { r.upstream.RequestKeyframe(r.readClock(), after, urgent) },
+		OnReport:          func(_ uint64, report *protocol.Report) { r.upstream.HandleReport(r.readClock(), report) },
+	})
+	r.afterEvent, w.relays[id] = r.stream.engine.RunSessions, r
 	r.accept = func(connection *socket) {
 		connection.onClose = func() {}
-		connection.onMessage = func(data []byte) { r.admitSubscriber(connection, parseMessage(data).(*protocol.Subscribe)) }
+		connection.onMessage = func(data []byte) {
+			r.stream.addSubscriber(connection, data, r.admitSubscriber)
+			if child := connection.peer.owner; child.role == roleRelay && w.relays[child.id].stream.hasDescendant(r.id, len(w.relays)) {
+				w.reportViolation(violationRelayLoop, "%s subscribed to its descendant %s", child.id, r.id)
+			}
+		}
 	}
 }
 
-func (r *relay) admitSubscriber(connection *socket, request *protocol.Subscribe) {
+func (r *relay) admitSubscriber(request *protocol.Subscribe) {
 	if r.upstream == nil {
 		r.startUpstream()
 	}
-	r.offerAssignment(r.world.parseRoute(request.Route))
-	r.stream.addSubscriber(connection, request)
-	if child := connection.peer.owner; child.role == roleRelay && r.world.relays[child.id].hasDescendant(r.id, len(r.world.relays)) {
-		r.world.reportViolation(violationRelayLoop, "%s subscribed to its descendant %s", child.id, r.id)
-	}
+	r.upstream.OfferRoute(r.readClock(), r.view, r.applyDefect(r.world.parseRoute(request.Route)), request.Route)
 }
 
-func (r *relay) hasDescendant(id string, maxDepth int) bool {
-	return maxDepth > 0 && slices.ContainsFunc(r.stream.subscribers, func(child *subscriber) bool {
-		childID := child.peer.owner.id
-		return child.isRelay && (childID == id || r.world.relays[childID].hasDescendant(id, maxDepth-1))
-	})
+func (r *relay) applyDefect(assignment cluster.Assignment) cluster.Assignment {
+	if r.world.defect == defectDisagreeOnScores {
+		assignment.Match += r.id
+	}
+	return assignment
 }
 
 func (r *relay) startUpstream() {
 	w := r.world
 	r.upstream = upstream.New(r.readClock(), r.id, w.random.Uint64(), &r.connector, r.stream)
-	r.machine, r.stream.onKeyframeRequest = r.upstream, r.upstream.RequestKeyframe
-	r.stream.onReport = func(now time.Duration, _ uint64, report *protocol.Report) { r.upstream.HandleReport(now, report) }
+	r.machine = r.upstream
 	r.afterEvent = func() time.Duration {
 		r.tickMachine()
-		return min(r.stream.serveSubscribers(), r.upstream.Deadline())
+		return min(r.stream.engine.RunSessions(), r.upstream.Deadline())
 	}
-	r.repeatAction(w.drawDuration(time.Second, 4*time.Second), r.updateSources)
-	r.repeatAction(lookupInterval, func() {
-		if r.readClock()-r.upstream.Status().LastFrameAt >= lookupInterval && w.partitions[r.id] != partitionFromAll {
-			r.offerAssignment(w.getAssignment())
+	r.drawView()
+	r.repeatAction(w.drawDuration(time.Second, 4*time.Second), r.drawView)
+	r.repeatAction(maintenanceInterval, func() {
+		if r.upstream.Maintain(r.readClock(), r.view) && w.partitions[r.id] != partitionFromAll {
+			record := cluster.MatchRecord{Assignment: r.applyDefect(w.getAssignment()), State: protocol.MatchLive}
+			r.upstream.HandleLookup(r.readClock(), &record, formatRoute(record.Assignment))
 		}
 	})
 }
 
-func (r *relay) offerAssignment(assignment cluster.Assignment) {
-	if assignment.Epoch > r.assignment.Epoch {
-		r.assignment = assignment
-		r.updateSources()
-	}
-}
-
-// updateSources draws a new view, which agrees neither with the truth nor with other relays' views.
-func (r *relay) updateSources() {
+// drawView draws a view that agrees neither with the truth nor with other relays' views.
+func (r *relay) drawView() {
 	w := r.world
-	view := &cluster.View{Nodes: map[string]cluster.Node{}, RelayFanout: w.relayFanout}
+	r.view = &cluster.View{Nodes: map[string]cluster.Node{}, RelayFanout: w.relayFanout}
 	for _, id := range slices.Concat(w.relayIDs, w.originIDs) {
-		view.Nodes[id] = cluster.Node{
+		r.view.Nodes[id] = cluster.Node{
 			ID: id, Role: cluster.Role(w.processes[id].role), InternalURL: "http://" + id, Live: w.random.Float64() >= falseDeathProbability,
 		}
 	}
-	assignment := r.assignment
-	if w.defect == defectDisagreeOnScores {
-		assignment.Match += r.id
-	}
-	r.upstream.SetSources(r.readClock(), upstream.FindSources(view, r.id, &assignment, formatRoute(assignment)))
 }
 
-// origin wires the real ingest to a stream, as package origin does.
+// origin joins the real ingest to the real fan-out, as package origin does with sockets.
 type origin struct {
 	*stream
 	match *ingest.Match
 }
 
 func (w *world) startOrigin(id string) {
-	o := &origin{stream: newStream(w.startProcess(id, roleOrigin, w.drawDuration(0, w.maxNodeDelay)))}
-	o.match, w.origins[id] = ingest.NewMatch(id, o.stream), o
-	o.onKeyframeRequest, o.onReport, o.afterEvent = o.match.RequestKeyframe, o.match.HandleReport, o.serveSubscribers
+	o := new(origin)
+	o.stream = newStream(w.startProcess(id, roleOrigin, w.drawDuration(0, w.maxNodeDelay)), fanout.StreamHooks{
+		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) { o.match.RequestKeyframe(o.readClock(), after, urgent) },
+		OnReport: func(subscriberID uint64, report *protocol.Report) {
+			o.match.HandleReport(o.readClock(), subscriberID, report)
+		},
+	})
+	o.match, o.afterEvent, w.origins[id] = ingest.NewMatch(id, o.stream), o.engine.RunSessions, o
 	o.repeatAction(ingest.TickInterval, func() { o.match.Tick(o.readClock()) })
 	o.accept = func(connection *socket) {
 		connection.onClose = func() {}
 		connection.onMessage = func(data []byte) {
-			switch request := parseMessage(data).(type) {
-			case *protocol.Subscribe:
-				o.match.ObserveEpoch(w.parseRoute(request.Route).Epoch)
-				o.addSubscriber(connection, request)
-			case *protocol.Publish:
+			if request, ok := parseMessage(data).(*protocol.Publish); ok {
 				o.admitEncoder(connection, request)
+			} else {
+				o.addSubscriber(connection, data, func(request *protocol.Subscribe) { o.match.ObserveEpoch(w.parseRoute(request.Route).Epoch) })
 			}
 		}
 	}

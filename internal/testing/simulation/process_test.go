@@ -6,6 +6,7 @@ import (
 
 	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 )
 
 const (
@@ -76,8 +77,11 @@ type process struct {
 	role        role
 	clockOffset time.Duration
 	delay       time.Duration // one way, to the network's core
-	downlink    *link.Link    // nil if unlimited
-	downlinkEnd time.Duration // when downlink becomes unlimited, which empties its queue
+	// accessLink and uplink are a viewer's. They include delay.
+	accessLink, uplink *tcplink.Link
+	// throttle, if not nil, limits a node's input until throttleEnd, which empties its queue.
+	throttle    *link.Link
+	throttleEnd time.Duration
 	sockets     []*socket
 	accept      func(*socket)
 	// afterEvent does the work that is due and returns the local time of the next.
@@ -90,7 +94,7 @@ type process struct {
 
 func (w *world) startProcess(id string, processRole role, delay time.Duration) *process {
 	p := &process{
-		world: w, id: id, role: processRole, delay: delay, downlinkEnd: transport.Never, wakeAt: transport.Never,
+		world: w, id: id, role: processRole, delay: delay, wakeAt: transport.Never,
 		clockOffset: w.drawDuration(time.Second, maxClockSkew), afterEvent: func() time.Duration { return transport.Never },
 	}
 	w.processes[id] = p

@@ -8,6 +8,7 @@ import (
 
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -16,8 +17,12 @@ const (
 	ticketDelay          = 50 * time.Millisecond
 	// maxFreeze is the acceptance scenarios' limit for origin faults and congested links.
 	maxFreeze = 1500 * time.Millisecond
-	// faultExemption is how long after a fault on its path a marginal viewer may get fewer than 29 of 30 frames.
-	faultExemption = 5 * time.Second
+	// A fault on its path may cost a marginal viewer frames for faultExemption if its round trip
+	// exceeds maxRoundTrip, or exceeds maxColdRoundTrip and it joined less than standbySetupTime ago.
+	faultExemption   = 5 * time.Second
+	maxRoundTrip     = 300 * time.Millisecond
+	maxColdRoundTrip = 150 * time.Millisecond
+	standbySetupTime = 4 * time.Second
 	// clockRoundingError is the truncation of capture times to microseconds over all hops.
 	clockRoundingError = 20 * time.Microsecond
 )
@@ -31,8 +36,9 @@ type viewer struct {
 	isMarginal bool
 	assembler  protocol.Assembler
 
-	relayID         string
-	pathFaultStarts []time.Duration
+	joinedAt          time.Duration
+	relayID           string
+	exemptFaultStarts []time.Duration
 
 	configEpoch uint32
 	presentedAt time.Duration
@@ -42,26 +48,32 @@ type viewer struct {
 }
 
 func (w *world) startViewer(index int) {
-	v := &viewer{isFast: index >= w.weakViewerCount, received: map[protocol.FrameID]bool{}}
+	v := &viewer{isFast: index >= w.weakViewerCount, joinedAt: w.now, received: map[protocol.FrameID]bool{}}
 	id, bitrate := fmt.Sprint("viewer-", index), float64(w.bitrateKbps)
 	config := subscription.Config{Timing: subscription.ViewerTiming, Seed: w.random.Uint64()}
-	switch {
+	access := tcplink.Config{Seed: w.random.Uint64()}
+	switch queue := w.drawDuration(100*time.Millisecond, 500*time.Millisecond); {
 	case index == w.viewerCount-1:
 		v.isMarginal = true
-		v.process = w.startProcess(id, roleViewer, w.drawDuration(5*time.Millisecond, 200*time.Millisecond))
-		v.downlink = &link.Link{Profile: link.NewConstant(bitrate*1.5, 0, 0)}
+		access.Profile = link.NewConstant(bitrate*1.5, w.drawDuration(10*time.Millisecond, 400*time.Millisecond), queue)
+		access.Profile.Queue += 2 * access.Profile.RTT // bbr's startup overflows a shorter one
 	case v.isFast:
-		v.process = w.startProcess(id, roleViewer, w.drawDuration(5*time.Millisecond, 25*time.Millisecond))
-		v.downlink = &link.Link{Profile: link.NewConstant(bitrate*(20+40*w.random.Float64()), 0, 0)}
+		access.Profile = link.NewConstant(bitrate*(20+40*w.random.Float64()), w.drawDuration(10*time.Millisecond, 50*time.Millisecond), queue)
+		access.LossPercent = drawItem(w.random, 0, 0, 1.0)
 	default:
-		v.process = w.startProcess(id, roleViewer, w.drawDuration(30*time.Millisecond, 80*time.Millisecond))
-		v.downlink = &link.Link{Profile: link.Profile{Phase: w.drawDuration(0, 5*time.Second), Steps: []link.Step{
+		access.Profile = link.Profile{RTT: w.drawDuration(60*time.Millisecond, 160*time.Millisecond), Queue: 2 * queue, Phase: w.drawDuration(0, 5*time.Second)}
+		access.Profile.Steps = []link.Step{
 			{Duration: w.drawDuration(3*time.Second, 6*time.Second), RateKbps: bitrate * (0.6 + 0.6*w.random.Float64())},
 			{Duration: w.drawDuration(3*time.Second, 6*time.Second), RateKbps: bitrate * (0.2 + 0.4*w.random.Float64())},
 			{Duration: w.drawDuration(time.Millisecond, 2500*time.Millisecond)},
-		}}}
+		}
+		access.LossPercent = drawItem(w.random, 0, 1, 3.0)
 		config.ResetDecoderOnReconnect, config.BaseLayerOnly = w.random.IntN(4) == 0, w.random.IntN(8) == 0
 	}
+	v.process = w.startProcess(id, roleViewer, access.Profile.RTT/2)
+	v.accessLink = tcplink.New(access)
+	v.uplink = v.accessLink.NewReverse()
+	w.logEvent("%s has RTT %v, a queue of %v and %v%% loss", id, access.Profile.RTT, access.Profile.Queue, access.LossPercent)
 	v.session = subscription.New(config, &v.connector, v)
 	v.machine, v.afterEvent, w.viewers = v.session, v.tickMachine, append(w.viewers, v)
 
@@ -91,8 +103,11 @@ func (v *viewer) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {
 }
 
 func (v *viewer) HandleControl(_ time.Duration, message protocol.Message) {
-	if config, ok := message.(*protocol.StreamConfig); ok {
-		v.configEpoch = config.Epoch
+	switch message := message.(type) {
+	case *protocol.StreamConfig:
+		v.configEpoch = message.Epoch
+	case *protocol.Delivery:
+		v.world.logEvent("%s is at level %s, with %d kbit/s", v.id, message.Level, message.LinkKbps)
 	}
 }
 
@@ -140,15 +155,14 @@ func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
 	v.last, v.received[frame.FrameID] = encoded.FrameHeader, presented
 }
 
-// checkFreeze does not count the time in which no encoder captured a frame. A
-// marginal viewer is allowed faultExemption, because its reconnection alone takes up to 2 s.
+// checkFreeze does not count the time in which no encoder captured a frame.
 func (v *viewer) checkFreeze(next *protocol.Frame) {
 	w := v.world
 	if next.Epoch == v.last.Epoch && next.Sequence > v.last.Sequence {
 		next = w.getEncodedFrame(protocol.FrameID{Epoch: next.Epoch, Sequence: v.last.Sequence + 1})
 	}
 	limit := maxFreeze
-	if v.isMarginal {
+	if v.isExempt(next.CaptureTime) {
 		limit = faultExemption
 	}
 	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && len(v.received) > 0 && freeze > limit {
@@ -178,7 +192,7 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 		}
 		previousMissIndex := -frameRate
 		for index, frame := range frames {
-			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isMarginal && v.isExempt(frame.CaptureTime) {
+			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isExempt(frame.CaptureTime) {
 				continue
 			}
 			if !v.isMarginal || index-previousMissIndex < frameRate {
@@ -191,17 +205,18 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 }
 
 // isExempt reports whether a frame captured at captureTime was deliverable during the first
-// faultExemption of a fault on this viewer's path.
+// faultExemption of an exempt fault.
 func (v *viewer) isExempt(captureTime time.Duration) bool {
-	return slices.ContainsFunc(v.pathFaultStarts, func(start time.Duration) bool {
+	return slices.ContainsFunc(v.exemptFaultStarts, func(start time.Duration) bool {
 		return captureTime+protocol.MaxFrameAge >= start && captureTime < start+faultExemption
 	})
 }
 
 // recordFault is called when a fault of target begins.
 func (v *viewer) recordFault(target *process) {
-	w := v.world
-	if target.role != roleRelay || target.id == v.relayID || w.relays[target.id].hasDescendant(v.relayID, len(w.relays)) {
-		v.pathFaultStarts = append(v.pathFaultStarts, w.now)
+	w, roundTrip := v.world, 2*v.delay
+	isOnPath := target.role != roleRelay || target.id == v.relayID || w.relays[target.id].stream.hasDescendant(v.relayID, len(w.relays))
+	if isOnPath && (roundTrip > maxRoundTrip || roundTrip > maxColdRoundTrip && w.now < v.joinedAt+standbySetupTime) {
+		v.exemptFaultStarts = append(v.exemptFaultStarts, w.now)
 	}
 }

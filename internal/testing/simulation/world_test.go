@@ -49,6 +49,7 @@ const (
 	defectTruncatePayloads
 	defectIgnoreCursor
 	defectRestampFrames
+	defectLoseT1Frames
 	defectSingleCandidate
 	defectCountOnlyStruggling
 	defectGrantEveryEncoder
@@ -211,8 +212,9 @@ func (w *world) injectFault(target *process, end time.Duration) (action string, 
 		target.runAction(func() {
 			if target.role == roleOrigin {
 				w.origins[target.id].match.Drain()
+				w.origins[target.id].engine.Drain()
 			} else {
-				w.relays[target.id].stream.SetState(protocol.StateDraining)
+				w.relays[target.id].stream.engine.Drain()
 			}
 		})
 		return action, func() { w.restartNode(target) }
@@ -220,9 +222,9 @@ func (w *world) injectFault(target *process, end time.Duration) (action string, 
 		target.paused = true
 		return action, target.resumeProcess
 	case "throttle":
-		target.downlink = &link.Link{Profile: link.NewConstant(float64(w.bitrateKbps)*(0.1+0.8*w.random.Float64()), 0, 0)}
-		target.downlinkEnd = end
-		return action, func() { target.downlink = nil }
+		target.throttle = &link.Link{Profile: link.NewConstant(float64(w.bitrateKbps)*(0.1+0.8*w.random.Float64()), 0, 0)}
+		target.throttleEnd = end
+		return action, func() { target.throttle = nil }
 	case "partition":
 		w.partitions[target.id] = partitionFromAll
 	default:
