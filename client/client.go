@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
@@ -39,8 +38,7 @@ type Client struct {
 	options Options
 	// joinClient sends ticket requests, and priorityClient all others.
 	joinClient, priorityClient *http.Client
-	// preferred is the index of the coordinator that answered last.
-	preferred atomic.Int64
+	coordinators               serverList
 }
 
 // New returns a client. It makes no connection yet.
@@ -61,7 +59,8 @@ func New(options Options) (*Client, error) {
 	priorityTLS := cmp.Or(options.TLS.Clone(), new(tls.Config))
 	priorityTLS.NextProtos = []string{"http/1.1", protocol.PriorityALPN}
 	c := &Client{options: options, joinClient: httpapi.NewClient(options.TLS.Clone()), priorityClient: httpapi.NewClient(priorityTLS)}
-	c.preferred.Store(rand.Int64N(int64(len(addresses))))
+	c.coordinators.urls = addresses
+	c.coordinators.preferred.Store(rand.Int64N(int64(len(addresses))))
 	return c, nil
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -32,25 +33,46 @@ type ReplayReader struct {
 	info       protocol.ReplayInfo
 	config     protocol.StreamConfig
 	assembler  protocol.Assembler
-	frameCount int
+	frameCount int // in body
 	result     error
 	buffer     [protocol.MaxMessageSize]byte
+
+	// openBody requests the replay again, from a timestamp.
+	openBody func(from time.Duration) (io.ReadCloser, error)
+	// cursor is the last frame returned, and gapEnd the last one reported absent. hasAdvanced
+	// is true if body has supplied a frame after the previous body's last.
+	cursor      protocol.Cursor
+	gapEnd      protocol.FrameID
+	hasAdvanced bool
 }
 
-// Replay opens the archive of a live or finished match. ctx applies until Close.
+// Replay opens the archive of a live or finished match. If its relay fails, it continues on
+// another. ctx applies until Close.
 func (c *Client) Replay(ctx context.Context, match string, options ReplayOptions) (*ReplayReader, error) {
-	if err := protocol.ValidateMatchID(match); err != nil {
-		return nil, err
-	}
-	query := url.Values{"from": {options.From.String()}}
-	if options.To != 0 {
-		query.Set("to", options.To.String())
-	}
-	response, err := c.Do(ctx, http.MethodGet, "/v1/matches/"+match+"/replay?"+query.Encode(), match)
+	recording, err := c.OpenRecording(ctx, match)
 	if err != nil {
 		return nil, err
 	}
-	return newReplayReader(response.Body, options.OnGap)
+	openBody := func(from time.Duration) (io.ReadCloser, error) {
+		query := url.Values{"from": {from.String()}}
+		if options.To != 0 {
+			query.Set("to", options.To.String())
+		}
+		response, err := recording.Get(ctx, "replay?"+query.Encode())
+		if err != nil {
+			return nil, err
+		}
+		return response.Body, nil
+	}
+	body, err := openBody(options.From)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := newReplayReader(body, options.OnGap)
+	if err == nil {
+		reader.openBody = openBody
+	}
+	return reader, err
 }
 
 // DeleteMatch permanently deletes a match that no encoder is publishing.
@@ -59,6 +81,18 @@ func (c *Client) DeleteMatch(ctx context.Context, match string) error {
 		return err
 	}
 	return c.Call(ctx, http.MethodDelete, "/v1/matches/"+match, match, nil)
+}
+
+// SetKept exempts a live or finished match from retention, or ends that.
+func (c *Client) SetKept(ctx context.Context, match string, isKept bool) error {
+	if err := protocol.ValidateMatchID(match); err != nil {
+		return err
+	}
+	method := http.MethodDelete
+	if isKept {
+		method = http.MethodPost
+	}
+	return c.Call(ctx, method, "/v1/matches/"+match+"/keep", match, nil)
 }
 
 func newReplayReader(body io.ReadCloser, onGap func(protocol.ReplayGap)) (*ReplayReader, error) {
@@ -82,7 +116,10 @@ func (r *ReplayReader) Info() protocol.ReplayInfo { return r.info }
 func (r *ReplayReader) Config() protocol.StreamConfig { return r.config }
 
 // Close ends the replay.
-func (r *ReplayReader) Close() error { return r.body.Close() }
+func (r *ReplayReader) Close() error {
+	r.openBody = nil
+	return r.body.Close()
+}
 
 // ReadFrame returns the next frame, whose payload is valid until the next call. It
 // returns io.EOF only after every saved frame of the requested range. After another
@@ -93,6 +130,10 @@ func (r *ReplayReader) ReadFrame() (protocol.Frame, error) {
 		frame, isComplete, err := r.readMessage()
 		if r.result = err; isComplete {
 			r.frameCount++
+		}
+		if isComplete && frame.Compare(r.cursor.FrameID) > 0 {
+			r.cursor.Advance(&frame.FrameHeader)
+			r.hasAdvanced = true
 			return frame, nil
 		}
 	}
@@ -102,7 +143,7 @@ func (r *ReplayReader) ReadFrame() (protocol.Frame, error) {
 func (r *ReplayReader) readMessage() (frame protocol.Frame, isComplete bool, err error) {
 	message, err := protocol.ReadPrefixed(r.source, &r.buffer)
 	if err != nil {
-		return frame, false, fmt.Errorf("the replay was interrupted after %d frames: %w", r.frameCount, err)
+		return frame, false, r.resumeBody(fmt.Errorf("the replay was interrupted after %d frames: %w", r.frameCount, err))
 	}
 	switch message := message.(type) {
 	case *protocol.Chunk:
@@ -110,7 +151,8 @@ func (r *ReplayReader) readMessage() (frame protocol.Frame, isComplete bool, err
 	case *protocol.StreamConfig:
 		r.config = *message
 	case *protocol.ReplayGap:
-		if r.onGap != nil {
+		if last := (protocol.FrameID{Epoch: message.Epoch, Sequence: message.Last}); r.onGap != nil && last.Compare(r.gapEnd) > 0 {
+			r.gapEnd = last
 			r.onGap(*message)
 		}
 	case *protocol.Error:
@@ -121,4 +163,19 @@ func (r *ReplayReader) readMessage() (frame protocol.Frame, isComplete bool, err
 		}
 	}
 	return frame, false, err
+}
+
+// resumeBody replaces a truncated body with one that starts at the cursor's GOP, or returns cause.
+func (r *ReplayReader) resumeBody(cause error) error {
+	if r.openBody == nil || !r.hasAdvanced {
+		return cause
+	}
+	body, err := r.openBody(r.cursor.Timestamp.Duration())
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	_ = r.body.Close()
+	r.source.Reset(body)
+	r.body, r.assembler, r.frameCount, r.hasAdvanced = body, protocol.Assembler{}, 0, false
+	return nil
 }

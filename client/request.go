@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,9 +19,9 @@ import (
 )
 
 const (
-	// hedgeDelay is how long a coordinator may take before the next is asked as well.
+	// hedgeDelay is how long a server may take before the next is asked as well.
 	hedgeDelay = time.Second
-	// responseTimeout is how long one coordinator may take to start its response.
+	// responseTimeout is how long one server may take to start its response, or to continue it.
 	responseTimeout = 15 * time.Second
 	// retryDuration outlasts a cluster's start or the election of a coordinator.
 	retryDuration = 5 * time.Second
@@ -61,19 +62,42 @@ func explainReset(err error) error {
 
 func isOverloaded(err error) bool { return protocol.AsError(err).Code == protocol.CodeOverloaded }
 
-// sendToAny returns the first response or final error from any coordinator. Every
-// request of the API is idempotent, so several may be in progress at once.
+// serverList holds equivalent servers: the coordinators, or the relays of a recording.
+type serverList struct {
+	urls []string
+	// preferred is the index of the server that answered last.
+	preferred atomic.Int64
+}
+
+// apiRequest is a request without its server. token and body may be empty.
+type apiRequest struct {
+	httpClient          *http.Client
+	method, path, token string
+	body                []byte
+}
+
+// sendToAny sends a request to the coordinators. Those that a whole audience makes have the lower priority.
 func (c *Client) sendToAny(ctx context.Context, method, path, token string, body []byte) (*http.Response, error) {
-	first, count := int(c.preferred.Load()), len(c.options.Coordinators)
+	request := apiRequest{httpClient: c.priorityClient, method: method, path: path, token: token, body: body}
+	if method == http.MethodPost && strings.HasSuffix(path, "/watch") || method == http.MethodGet && strings.HasSuffix(path, "/replay-ticket") {
+		request.httpClient = c.joinClient
+	}
+	return c.coordinators.sendToAny(ctx, request)
+}
+
+// sendToAny returns the first response or final error from any server. Every
+// request of the API is idempotent, so several may be in progress at once.
+func (l *serverList) sendToAny(ctx context.Context, request apiRequest) (*http.Response, error) {
+	first, count := int(l.preferred.Load()), len(l.urls)
 	undecided, decide := context.WithCancel(context.WithoutCancel(ctx))
 	defer decide()
 	results := make(chan attemptResult)
-	var overloadError error // takes precedence over the error of a coordinator that is down
+	var overloadError error // takes precedence over the error of a server that is down
 	for startedCount, failedCount := 0, 0; ; {
 		if index := (first + startedCount) % count; startedCount < count {
 			startedCount++
 			go func() {
-				response, err := c.sendRequest(ctx, undecided, method, c.options.Coordinators[index]+path, token, body)
+				response, err := request.send(ctx, undecided, l.urls[index])
 				select {
 				case results <- attemptResult{index, response, err}:
 				case <-undecided.Done():
@@ -87,7 +111,7 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string, body
 		case <-time.After(hedgeDelay):
 		case result := <-results:
 			if result.err == nil || isFinal(result.err) {
-				c.preferred.Store(int64(result.index))
+				l.preferred.Store(int64(result.index))
 				return result.response, result.err
 			}
 			if isOverloaded(result.err) {
@@ -100,22 +124,18 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string, body
 	}
 }
 
-// sendRequest gives up if undecided ends before the response starts.
-func (c *Client) sendRequest(ctx, undecided context.Context, method, address, token string, body []byte) (*http.Response, error) {
+// send gives up if undecided ends before the response starts.
+func (r *apiRequest) send(ctx, undecided context.Context, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("no response within %v", responseTimeout)) }).Stop()
 	defer context.AfterFunc(undecided, func() { cancel(nil) })()
-	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, r.method, serverURL+r.path, bytes.NewReader(r.body))
 	var response *http.Response
 	if err == nil {
-		if token != "" {
-			request.Header.Set("Authorization", "Bearer "+token)
+		if r.token != "" {
+			request.Header.Set("Authorization", "Bearer "+r.token)
 		}
-		httpClient := c.priorityClient
-		if method == http.MethodPost && strings.HasSuffix(address, "/watch") {
-			httpClient = c.joinClient
-		}
-		response, err = httpClient.Do(request)
+		response, err = r.httpClient.Do(request)
 	}
 	if err != nil {
 		cancel(nil)
@@ -129,10 +149,15 @@ func (c *Client) sendRequest(ctx, undecided context.Context, method, address, to
 	return response, nil
 }
 
-// cancelingBody releases a request's context when its response is closed.
+// cancelingBody releases a request's context when its response is closed or stalls.
 type cancelingBody struct {
 	io.ReadCloser
 	cancel context.CancelCauseFunc
+}
+
+func (b cancelingBody) Read(buffer []byte) (int, error) {
+	defer time.AfterFunc(responseTimeout, func() { b.cancel(fmt.Errorf("no data for %v", responseTimeout)) }).Stop()
+	return b.ReadCloser.Read(buffer)
 }
 
 func (b cancelingBody) Close() error {

@@ -24,7 +24,7 @@ func newTestClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 		options.Coordinators = append(options.Coordinators, server.URL)
 	}
 	c := testenv.Must(New(options))(t)
-	c.preferred.Store(0)
+	c.coordinators.preferred.Store(0)
 	return c
 }
 

@@ -53,7 +53,7 @@ func startRefusingProxy(t *testing.T, coordinatorURL string, names ...string) st
 func TestBrowserRetriesOverloadedCoordinator(t *testing.T) {
 	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{Archives: 3}, smallMatchKbps)
-	proxyURL := startRefusingProxy(t, m.coordinatorURL, "live-source.js", "replay", "watch", "publish")
+	proxyURL := startRefusingProxy(t, m.coordinatorURL, "live-source.js", "replay-ticket", "watch", "publish")
 	m.openGame(proxyURL, http.NewServeMux())
 
 	// The seek is sent to a worker that fails to load.

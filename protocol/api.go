@@ -63,6 +63,10 @@ type MatchInfo struct {
 	// Abandoned marks an ended match whose encoder did not return. Unlike other
 	// ended matches, it may be published again.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Duration is the length of an ended match's recording, or 0 while that is unknown.
+	Duration Microseconds `json:"duration_us,omitempty"`
+	// Kept marks a match that retention does not delete.
+	Kept bool `json:"kept,omitempty"`
 }
 
 // MatchList answers GET /v1/matches?state=&limit=&after=.

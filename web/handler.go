@@ -23,7 +23,7 @@ var files embed.FS
 // contentSecurityPolicy allows no inline or third-party code. WebSockets may go to
 // any host, because relays and origins join the cluster after a page has loaded.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; worker-src 'self'; style-src 'self'; img-src 'self'; " +
-	"connect-src 'self' ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"connect-src 'self' http: https: ws: wss:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // contentTypes does not depend on the host's MIME database: browsers refuse a module of another type.
 var contentTypes = map[string]string{

@@ -1,5 +1,5 @@
 // Package archive is the archive role: it stores the records that origins send,
-// serves them to coordinators and peers, and runs repair. docs/archive.md explains
+// serves them to relays and peers, and runs repair. docs/archive.md explains
 // the design.
 package archive
 

@@ -18,11 +18,15 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/coordinator/replay"
+	"tuvalo.example/spectator/internal/coordinator/seal"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/origin/replicator"
+	"tuvalo.example/spectator/internal/relay/replay"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 const testTimeout = 30 * time.Second
@@ -39,7 +43,7 @@ type testCluster struct {
 	config     Config
 	nodes      map[string]*testNode
 	replicator *replicator.Replicator
-	service    *replay.Service
+	service    *seal.Service
 	client     *client.Client
 
 	mutex   sync.Mutex
@@ -65,21 +69,40 @@ func startCluster(t testing.TB, config Config) *testCluster {
 		c.startNode(id, archivetest.NewDisk())
 	}
 	c.startReplicator(0)
-	c.service = replay.NewService(replay.Config{View: c.getView, Logger: discardLogger})
-	t.Cleanup(c.service.Close)
-	mux := http.NewServeMux()
-	for name, serve := range map[string]func(http.ResponseWriter, *http.Request, cluster.MatchRecord){
-		"replay": c.service.ServeReplay, "recording": c.service.ServeRecording,
-	} {
-		mux.HandleFunc("/v1/matches/{match}/"+name, func(w http.ResponseWriter, request *http.Request) {
-			serve(w, request, c.getMatch(request.PathValue("match")))
-		})
-	}
-	coordinator := httptest.NewServer(mux)
+	c.service = &seal.Service{Nodes: nodeapi.NewClient(c.getView, nil)}
+	t.Cleanup(c.service.Nodes.Close)
+	coordinator := httptest.NewServer(c.newReplayHandler())
 	t.Cleanup(coordinator.Close)
 	c.client = testenv.Must(client.New(client.Options{Coordinators: []string{coordinator.URL}}))(t)
 	return c
 }
+
+// newReplayHandler serves as a relay, and issues a coordinator's tickets for itself.
+func (c *testCluster) newReplayHandler() http.Handler {
+	security, mux := auth.NewInsecure(), http.NewServeMux()
+	relay := replay.NewService(replay.Config{
+		View: c.getView, VerifyPass: security.VerifyReplayPass, Capacity: unlimitedCapacity{}, CacheBytes: 64 << 20, Logger: discardLogger,
+		LookupMatch: func(_ context.Context, id string) (cluster.MatchRecord, error) { return c.getMatch(id), nil },
+	})
+	c.t.Cleanup(relay.Close)
+	mux.Handle(protocol.RecordingPath, relay)
+	mux.HandleFunc("/v1/matches/{match}/{resource}", func(w http.ResponseWriter, request *http.Request) {
+		match := c.getMatch(request.PathValue("match"))
+		pass, _, _ := security.SignReplayPass(&match.Assignment, time.Now())
+		address := "http://" + request.Host + protocol.RecordingPath + pass + "/"
+		if resource := request.PathValue("resource"); resource != "replay-ticket" {
+			http.Redirect(w, request, address+resource, http.StatusTemporaryRedirect)
+			return
+		}
+		httpapi.WriteJSON(w, http.StatusOK, protocol.ReplayTicket{Match: match.Match, Incarnation: string(match.Key()), URLs: []string{address}})
+	})
+	return mux
+}
+
+type unlimitedCapacity struct{}
+
+func (unlimitedCapacity) CheckCapacity() error                  { return nil }
+func (unlimitedCapacity) WaitForCPU(context.Context, int) error { return nil }
 
 // startReplicator makes later writers use a new origin.
 func (c *testCluster) startReplicator(budgetBytes int64) {

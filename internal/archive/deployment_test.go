@@ -18,6 +18,7 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/origin"
+	"tuvalo.example/spectator/internal/relay"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -48,7 +49,7 @@ type deployedArchive struct {
 
 func startDeployment(t *testing.T, config Config) *deployment {
 	config.SweepInterval = 300 * time.Millisecond
-	layout := testenv.Must(localcluster.New(localcluster.Spec{Directory: t.TempDir(), Coordinators: 1, Origins: 1, Archives: maxArchiveCount}))(t)
+	layout := testenv.Must(localcluster.New(localcluster.Spec{Directory: t.TempDir(), Coordinators: 1, Origins: 1, Relays: 1, Archives: maxArchiveCount}))(t)
 	d := &deployment{t: t, config: config, layout: layout, client: testenv.Must(layout.NewClient())(t), stopByID: map[string]func(){}}
 	t.Cleanup(func() {
 		d.client.Close()
@@ -59,6 +60,7 @@ func startDeployment(t *testing.T, config Config) *deployment {
 	})
 	d.startCoordinator()
 	d.startOrigin()
+	d.startNode("relay-0", func(ctx context.Context, runtime *node.Runtime) error { return relay.Run(ctx, runtime, relay.Config{}) })
 	for range nodeapi.ReplicaCount {
 		d.addArchive()
 	}
@@ -90,7 +92,7 @@ func (d *deployment) stopNode(id string) {
 }
 
 func (d *deployment) startCoordinator() {
-	const initialNodeCount = 2 + nodeapi.ReplicaCount
+	const initialNodeCount = 3 + nodeapi.ReplicaCount
 	d.startNode(coordinatorID, func(ctx context.Context, runtime *node.Runtime) error {
 		return coordinator.Run(ctx, runtime, coordinator.Config{AbandonTimeout: 2 * time.Second, ExpectedNodes: initialNodeCount})
 	})

@@ -21,7 +21,7 @@ const (
 	maxRequestSize     = 4 << 20
 	responseBufferSize = 32 << 10
 	// readerStallTimeout ends a response that its reader has stopped consuming. It
-	// exceeds the coordinators' timeout for a stalled replay.
+	// exceeds the relays' timeout for a stalled replay.
 	readerStallTimeout = 5 * time.Minute
 )
 
@@ -43,12 +43,13 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 		})
 	}
 	addRoute("GET "+nodeapi.AppendPath, func(w http.ResponseWriter, request *http.Request) { s.serveAppend(ctx, w, request) }, cluster.RoleOrigin)
-	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas), cluster.RoleCoordinator, cluster.RoleArchive)
-	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleCoordinator, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas), cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleRelay, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.SealPath, newJSONHandler(s.sealEpoch), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
-	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay)
 	return mux
 }
 
@@ -134,6 +135,10 @@ func (s *server) listInventory(_ context.Context, query nodeapi.InventoryQuery) 
 
 func (s *server) findKeyframe(_ context.Context, query nodeapi.KeyframeQuery) (uint32, error) {
 	return s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
+}
+
+func (s *server) listKeyframes(_ context.Context, query nodeapi.KeyframeQuery) ([]record.Keyframe, error) {
+	return s.store.ListKeyframes(query.Match, query.Epoch, max(query.Timestamp, 0), nodeapi.MaxKeyframeCount)
 }
 
 func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {

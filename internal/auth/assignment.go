@@ -40,34 +40,43 @@ type assignmentClaims struct {
 // SignAssignment returns the same string for the same arguments. With
 // credentials, only a coordinator has the key.
 func (s *Security) SignAssignment(purpose Purpose, assignment cluster.Assignment) (string, error) {
-	if s.assignmentPrivateKey == nil {
-		return "", protocol.Errorf(protocol.CodeForbidden, "only a coordinator can sign a %s", purpose)
-	}
 	if purpose == PurposeRoute {
 		assignment.OriginInstances = nil
 	}
-	claims := assignmentClaims{Assignment: assignment, Purpose: purpose}
+	return s.signClaims(&assignmentClaims{Assignment: assignment, Purpose: purpose})
+}
+
+func (s *Security) signClaims(claims *assignmentClaims) (string, error) {
+	if s.assignmentPrivateKey == nil {
+		return "", protocol.Errorf(protocol.CodeForbidden, "only a coordinator can sign a %s", claims.Purpose)
+	}
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(s.assignmentPrivateKey)
 }
 
 // VerifyAssignment returns the assignment that a coordinator signed for purpose.
 // The caller must compare its Match with the requested match.
 func (s *Security) VerifyAssignment(purpose Purpose, signed string) (cluster.Assignment, error) {
-	if len(signed) > MaxTokenSize {
-		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnauthorized,
-			"%s has %d bytes; the limit is %d", purpose, len(signed), MaxTokenSize)
-	}
-	claims, err := s.parseAssignment(signed)
+	claims, err := s.verifyClaims(purpose, signed)
 	if err != nil {
-		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnauthorized,
-			"%s is missing or was not signed by a coordinator of this cluster", purpose)
-	}
-	if claims.Purpose != purpose {
-		return cluster.Assignment{}, protocol.Errorf(protocol.CodeForbidden, "got a %s, expected a %s", claims.Purpose, purpose)
+		return cluster.Assignment{}, err
 	}
 	assignment := claims.Assignment
 	assignment.Origins, assignment.Archives = slices.Clone(assignment.Origins), slices.Clone(assignment.Archives)
 	return assignment, nil
+}
+
+func (s *Security) verifyClaims(purpose Purpose, signed string) (*assignmentClaims, error) {
+	if len(signed) > MaxTokenSize {
+		return nil, protocol.Errorf(protocol.CodeUnauthorized, "%s has %d bytes; the limit is %d", purpose, len(signed), MaxTokenSize)
+	}
+	claims, err := s.parseAssignment(signed)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.CodeUnauthorized, "%s is missing or was not signed by a coordinator of this cluster", purpose)
+	}
+	if claims.Purpose != purpose {
+		return nil, protocol.Errorf(protocol.CodeForbidden, "got a %s, expected a %s", claims.Purpose, purpose)
+	}
+	return claims, nil
 }
 
 // parseAssignment caches valid signatures, because all viewers of a match present

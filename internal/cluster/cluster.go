@@ -71,6 +71,23 @@ type MatchRecord struct {
 	// Abandoned marks a match that ended because its encoder did not return. It
 	// becomes live again if an encoder publishes it.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Duration is the length of an ended match's recording, or 0 until an audit has measured it.
+	Duration protocol.Microseconds `json:"duration_us,omitempty"`
+	// KeepVersion counts the changes of IsKept, so the higher of two values is the later.
+	KeepVersion uint32 `json:"keep_version,omitempty"`
+}
+
+// IsKept reports whether an operator has exempted the match from retention.
+func (m *MatchRecord) IsKept() bool { return m.KeepVersion%2 == 1 }
+
+// CheckRecorded returns a CodeUnknownMatch error if the match has no recording.
+func (m *MatchRecord) CheckRecorded() error {
+	if m.State == protocol.MatchDeleted {
+		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", m.Match)
+	} else if len(m.Archives) == 0 {
+		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was published without archive nodes", m.Match)
+	}
+	return nil
 }
 
 // Load is what a node reports about itself with each heartbeat.
@@ -85,6 +102,8 @@ type Load struct {
 	Drops        map[string]uint64 `json:"drops,omitempty"` // frames not sent, by reason
 	Matches      []MatchLoad       `json:"matches,omitempty"`
 	Archive      *ArchiveHealth    `json:"archive,omitempty"`
+	// SpareByteRate is how many more bytes per second of replays a relay could send.
+	SpareByteRate int64 `json:"spare_bytes_per_second,omitempty"`
 	// WallTime is the node's clock at the heartbeat.
 	WallTime time.Time `json:"wall_time,omitzero"`
 }

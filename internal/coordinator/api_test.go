@@ -15,7 +15,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-var secureSpec = localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, TLS: true}
+var secureSpec = localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3, TLS: true}
 
 func TestEveryEndpointChecksItsToken(t *testing.T) {
 	t.Parallel()
@@ -31,6 +31,11 @@ func TestEveryEndpointChecksItsToken(t *testing.T) {
 		{http.MethodPost, "/v1/matches/a/watch", []auth.Scope{watch}},
 		{http.MethodGet, "/v1/matches/a/replay", []auth.Scope{replay}},
 		{http.MethodGet, "/v1/matches/a/recording", []auth.Scope{replay}},
+		{http.MethodGet, "/v1/matches/a/recording.mp4", []auth.Scope{replay}},
+		{http.MethodGet, "/v1/matches/a/index.m3u8", []auth.Scope{replay}},
+		{http.MethodGet, "/v1/matches/a/replay-ticket", []auth.Scope{replay}},
+		{http.MethodPost, "/v1/matches/a/keep", nil},
+		{http.MethodDelete, "/v1/matches/a/keep", nil},
 		{http.MethodGet, "/v1/matches/a/assignment", nil},
 		{http.MethodDelete, "/v1/matches/a", nil},
 		{http.MethodGet, "/v1/status", nil},

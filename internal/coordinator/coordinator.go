@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -26,8 +25,8 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/grant"
-	"tuvalo.example/spectator/internal/coordinator/replay"
 	"tuvalo.example/spectator/internal/coordinator/replication"
+	"tuvalo.example/spectator/internal/coordinator/seal"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
@@ -51,6 +50,7 @@ type Config struct {
 	RelayFanout    int           `default:"12" help:"Children per relay in a match's tree. Give all coordinators the same value."`
 	AbandonTimeout time.Duration `default:"2m" help:"Remove a match from the live list after this long without an encoder."`
 	ExpectedNodes  int           `help:"At startup, the public /readyz waits until this many nodes of all roles are ready." placeholder:"N"`
+	ReplayURL      string        `help:"URL of a CDN or shared cache in front of the relays, which replays then try first." placeholder:"URL"`
 	// ForceNewCluster recovers from the loss of two coordinators' disks. It is off
 	// because it discards writes that only those two had. See journal/coordinator-rejoin.md.
 	ForceNewCluster bool                     `help:"Make this coordinator's disk the only etcd member. Use once, after the other two disks are lost."`
@@ -76,13 +76,11 @@ func (c *Config) applyDefaults() error {
 	case !isExternal && c.Etcd.CA+c.Etcd.Cert+c.Etcd.Key != "":
 		return errors.New("--etcd-ca, --etcd-cert and --etcd-key require --etcd-endpoints")
 	}
-	return nil
+	return validateReplayURL(c.ReplayURL)
 }
 
-// replayService reads matches from their archive nodes.
-type replayService interface {
-	ServeReplay(http.ResponseWriter, *http.Request, cluster.MatchRecord)
-	ServeRecording(http.ResponseWriter, *http.Request, cluster.MatchRecord)
+// epochSealer closes epochs on their archive nodes.
+type epochSealer interface {
 	SealEpoch(context.Context, cluster.MatchRecord) (last protocol.Microseconds, err error)
 	FindEndedMatches(context.Context, []cluster.Assignment) map[string]protocol.FrameID
 }
@@ -105,7 +103,7 @@ type server struct {
 	auditor         *replication.Auditor
 	archiveClient   *nodeapi.Client
 	removals        singleflight.Group
-	replay          replayService
+	sealer          epochSealer
 	probeOrigin     probeFunc
 
 	nodes      atomic.Pointer[nodeTable] // replaced by refreshNodes
@@ -129,9 +127,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	tlsConfig := runtime.Security.InternalClientTLS()
-	service := replay.NewService(replay.Config{View: s.agent.View, TLS: tlsConfig, Logger: runtime.Logger})
-	defer service.Close()
-	s.replay = service
+	s.sealer = &seal.Service{Nodes: s.archiveClient}
 	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
 		return probeOrigin(ctx, tlsConfig, target, match, route)
 	}

@@ -133,7 +133,7 @@ func (f *fixture) prepareCoordinator(member *localcluster.Node) func(context.Con
 	}
 	runtime := testenv.Must(node.New(member.Role, config, logger))(f.t)
 	s := testenv.Must(newServer(runtime, f.config))(f.t)
-	s.replay, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
+	s.sealer, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
 	s.catalog.Nodes = emptyArchives{}
 	return func(ctx context.Context) {
 		if err := runtime.Run(ctx, s.run); err != nil {
@@ -188,14 +188,6 @@ func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignme
 	return ended
 }
 
-func (f *fixture) ServeReplay(w http.ResponseWriter, _ *http.Request, record cluster.MatchRecord) {
-	httpapi.WriteJSON(w, http.StatusOK, record)
-}
-
-func (f *fixture) ServeRecording(w http.ResponseWriter, request *http.Request, record cluster.MatchRecord) {
-	f.ServeReplay(w, request, record)
-}
-
 func (f *fixture) callAPI(coordinatorIndex int, method, path string, reply any) error {
 	return f.callWithToken(coordinatorIndex, f.adminToken, method, path, reply)
 }
@@ -206,9 +198,11 @@ func (f *fixture) callWithToken(coordinatorIndex int, token, method, path string
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := f.httpClient.Do(request)
+	response, err := f.httpClient.Transport.RoundTrip(request)
 	if err != nil {
 		return err
+	} else if response.StatusCode == http.StatusTemporaryRedirect { // to a relay, which only sends heartbeats here
+		return response.Body.Close()
 	}
 	return httpapi.ReadResponse(response, reply)
 }

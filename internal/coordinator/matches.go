@@ -171,10 +171,13 @@ func mayHaveEncoder(match *store.Match) bool {
 
 func isPublishable(match *store.Match) bool { return mayHaveEncoder(match) && !match.IsRenamed() }
 
-// deleteMatch deletes incarnation key, or whichever has id if key is empty. It is idempotent.
+// deleteMatch deletes whichever match has id. Retention names an incarnation by key, which stays if it is kept. It is idempotent.
 func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKey) error {
-	for {
+	for isRetention := key != ""; ; {
 		match, err := s.readIncarnation(ctx, id, key)
+		if err == nil && isRetention && match.IsKept() {
+			return protocol.Errorf(protocol.CodeForbidden, "match %q is now kept", id)
+		}
 		if err == nil && mayHaveEncoder(&match) {
 			err = grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord))
 		}
@@ -190,7 +193,10 @@ func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKe
 func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
 	info := protocol.MatchInfo{
 		Match: record.Match, State: record.State, Abandoned: record.Abandoned, Epoch: record.Epoch,
-		StartedAt: record.StartedAt, EndedAt: record.EndedAt,
+		StartedAt: record.StartedAt, EndedAt: record.EndedAt, Kept: record.IsKept(),
+	}
+	if record.State == protocol.MatchEnded {
+		info.Duration = record.Duration
 	}
 	if record.State == protocol.MatchLive {
 		s.placerMutex.Lock()

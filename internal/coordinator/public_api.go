@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
@@ -60,8 +59,12 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
 		return s.findCurrentMatch(request.Context(), match)
 	}, auth.ScopeAdmin)
-	mux.Handle("GET /v1/matches/{match}/replay", s.newArchiveHandler(s.replay.ServeReplay))
-	mux.Handle("GET /v1/matches/{match}/recording", s.newArchiveHandler(s.replay.ServeRecording))
+	for name, respond := range map[string]func(http.ResponseWriter, *http.Request, protocol.ReplayTicket){
+		"replay-ticket": writeReplayTicket, "index.m3u8": writeMultivariantPlaylist,
+		"replay": redirectToRelay, "recording": redirectToRelay, "recording.mp4": redirectToRelay,
+	} {
+		mux.Handle("GET /v1/matches/{match}/"+name, s.publicServer.Deprioritize(s.requireScope(s.newReplayHandler(respond), auth.ScopeReplay)))
+	}
 	handle("GET /v1/status", func(*http.Request, string) (any, error) { return s.getStatus(), nil }, auth.ScopeAdmin)
 	handle("GET /v1/backup", s.handleBackup, auth.ScopeAdmin)
 	handle("POST /v1/restore", s.handleRestore, auth.ScopeAdmin)
@@ -69,6 +72,9 @@ func (s *server) newPublicHandler() http.Handler {
 		return nil, s.drainNode(request.PathValue("id"))
 	}, auth.ScopeAdmin)
 	for _, method := range []string{http.MethodPost, http.MethodDelete} {
+		handle(method+" /v1/matches/{match}/keep", func(request *http.Request, match string) (any, error) {
+			return nil, s.setKept(request.Context(), match, method == http.MethodPost)
+		}, auth.ScopeAdmin)
 		handle(method+" /v1/nodes/{id}/decommission", func(request *http.Request, _ string) (any, error) {
 			return nil, s.setDecommissioning(request.Context(), request.PathValue("id"), method == http.MethodPost)
 		}, auth.ScopeAdmin)
@@ -144,18 +150,4 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
 	return nil, s.deleteMatch(request.Context(), match, "")
-}
-
-func (s *server) newArchiveHandler(serve func(http.ResponseWriter, *http.Request, cluster.MatchRecord)) http.Handler {
-	return s.requireScope(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		record, err := s.findCurrentMatch(request.Context(), request.PathValue("match"))
-		if err == nil && record.State == protocol.MatchDeleted {
-			err = protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", record.Match)
-		}
-		if err != nil {
-			httpapi.WriteError(w, err)
-			return
-		}
-		serve(w, request, record)
-	}), auth.ScopeReplay)
 }

@@ -190,7 +190,7 @@ func (s *server) closeEpoch(ctx context.Context, match store.Match, evidence *gr
 	}
 	sealing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	last, err := s.replay.SealEpoch(sealing, match.MatchRecord)
+	last, err := s.sealer.SealEpoch(sealing, match.MatchRecord)
 	evidence.ArchivedTimestamp, evidence.ArchivesAnswered = last.Duration(), err == nil
 	if err == nil || protocol.AsError(err).Code == protocol.CodeMatchEnded {
 		return err
@@ -217,7 +217,7 @@ func (s *server) recordFoundEnd(ctx context.Context, match cluster.Assignment, o
 	}
 	search, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	last, found := s.replay.FindEndedMatches(search, []cluster.Assignment{match})[match.Match]
+	last, found := s.sealer.FindEndedMatches(search, []cluster.Assignment{match})[match.Match]
 	if !found {
 		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes that hold the End of match %q no longer answer", match.Match)
 	}

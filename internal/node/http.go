@@ -34,7 +34,9 @@ const (
 	preflightMaxAgeSeconds = "7200"
 )
 
-func (rt *Runtime) servePublicHTTP(ctx context.Context, handler http.Handler, tlsConfig *tls.Config, listeners ...net.Listener) error {
+// ServePublicHTTP serves clients on listeners until ctx is cancelled, with limits, the Host and Origin
+// checks and CORS. It may be called once.
+func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler, tlsConfig *tls.Config, listeners ...net.Listener) error {
 	server := rt.newClientFacingServer(rt.Security, allowCrossOrigin(handler), maxPublicConnections)
 	requestCount := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_requests_total", Help: "Requests to the public HTTP API, by status code.",

@@ -54,7 +54,7 @@ func (s *PublicServer) Serve(ctx context.Context, handler http.Handler) error {
 	for index := range listeners {
 		listeners[index] = rawsocket.Listener{Listener: s.queue.WrapListener(s.runtime.PublicListener)}
 	}
-	return s.runtime.servePublicHTTP(ctx, handler, s.queue.WrapTLS(s.runtime.Security.PublicServerTLS()), listeners...)
+	return s.runtime.ServePublicHTTP(ctx, handler, s.queue.WrapTLS(s.runtime.Security.PublicServerTLS()), listeners...)
 }
 
 // Deprioritize returns a handler that calls next in its turn, or answers CodeOverloaded.

@@ -29,7 +29,8 @@ const (
 
 // Config holds the relay's own flags.
 type Config struct {
-	Fanout fanout.Config `embed:""`
+	Fanout         fanout.Config `embed:""`
+	ReplayCacheMiB uint32        `name:"replay-cache-mib" help:"Memory in MiB for segments of recordings (default: a quarter of the node's memory)." placeholder:"N"`
 }
 
 type relay struct {
@@ -55,6 +56,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	r.congestions = promauto.With(r.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_relay_congestions_total", Help: "Times that the relay began to limit new matches because its own link seemed full.",
 	})
+	defer r.startReplays(ctx, config.ReplayCacheMiB)()
 	r.ServeRelays(r.admitChild)
 	r.Go(func() error {
 		return r.Engine.Serve(r.PublicListener, fanout.ListenerConfig{

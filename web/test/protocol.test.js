@@ -4,7 +4,6 @@ import { createHash } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { FrameAssembler, TuvaloError, encodeMessage, parseMessage, splitFrame } from '../static/lib/protocol.js';
-import { readReplayMessages } from '../static/lib/replay-stream.js';
 
 const vectors = JSON.parse(readFileSync(new URL('../testdata/messages.json', import.meta.url), 'utf8'),
   (key, value) => (key === 'data' ? Uint8Array.from(value) : value));
@@ -48,34 +47,4 @@ test('the assembler discards an abandoned frame and refuses a missing chunk', ()
     assembler.addChunk(first);
     assert.throws(() => assembler.addChunk(second), { code: 'bad_frame' });
   }
-});
-
-function encodeReplay(...messages) {
-  return messages.map(encodeMessage).flatMap((bytes) => [0, 0, 0, bytes.length, ...bytes]);
-}
-
-async function readReplay(bytes, readSize) {
-  const body = new ReadableStream({
-    start(controller) {
-      for (let offset = 0; offset < bytes.length; offset += readSize) controller.enqueue(Uint8Array.from(bytes.slice(offset, offset + readSize)));
-      controller.close();
-    },
-  });
-  const messages = [];
-  for await (const message of readReplayMessages(body)) messages.push(message);
-  return messages;
-}
-
-test('a replay is read at any read size, and refused at any truncation', async () => {
-  const messages = vectors.filter(({ name }) => ['ReplayInfo', 'Chunk', 'ReplayGap'].includes(name)).map(({ message }) => message);
-  const bytes = encodeReplay(...messages, { type: 'ReplayEnd' });
-  for (let size = 1; size < bytes.length; size++) {
-    assert.deepEqual(await readReplay(bytes, size), messages);
-    await assert.rejects(readReplay(bytes.slice(0, size), 7), /truncated/);
-  }
-});
-
-test('a replay reports an Error message and an oversized length', async () => {
-  await assert.rejects(readReplay(encodeReplay({ type: 'Error', code: 'overloaded' }), 7), { code: 'overloaded' });
-  await assert.rejects(readReplay([255, 255, 255, 255], 7), /the limit is 16380/);
 });

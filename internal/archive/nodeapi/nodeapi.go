@@ -17,6 +17,8 @@ const (
 
 	// MaxBatchSize is the most matches in one request or page. It keeps a response well within ResponseTimeout.
 	MaxBatchSize = 1000
+	// MaxKeyframeCount is the most keyframes in one page.
+	MaxKeyframeCount = 16384
 
 	// NodeParameter is the query parameter that names the node for which a request is meant.
 	// A replacement at the same address must not answer for its predecessor.
@@ -35,8 +37,10 @@ const (
 	MergePath = "/v1/archive/merge"
 	// InventoryPath maps an InventoryQuery to an InventoryPage.
 	InventoryPath = "/v1/archive/inventory"
-	// KeyframePath maps a KeyframeQuery to a sequence, or to 0 if there is none.
+	// KeyframePath maps a KeyframeQuery to the sequence of the last keyframe at or before it, or to 0.
 	KeyframePath = "/v1/archive/keyframe"
+	// KeyframeListPath maps a KeyframeQuery to the first MaxKeyframeCount of record.Keyframe at or after its Timestamp.
+	KeyframeListPath = "/v1/archive/keyframes"
 	// FramesPath maps a FramesQuery to consecutive records. The response ends before
 	// the first frame that the node cannot read.
 	FramesPath = "/v1/archive/frames"
@@ -106,7 +110,7 @@ type SealRequest struct {
 	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
 }
 
-// KeyframeQuery asks for the last keyframe of an epoch at or before Timestamp.
+// KeyframeQuery names a moment of an epoch.
 type KeyframeQuery struct {
 	Match     cluster.MatchKey      `json:"match"`
 	Epoch     uint32                `json:"epoch"`

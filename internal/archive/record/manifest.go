@@ -17,13 +17,14 @@ type Manifest struct {
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// EndedAt is when the match ended or was abandoned with LastFrame as its last stored
 	// frame. A later frame voids it, because an abandoned match can become live again.
-	EndedAt   time.Time        `json:"ended_at,omitzero"`
-	LastFrame protocol.FrameID `json:"last_frame,omitzero"`
+	EndedAt     time.Time        `json:"ended_at,omitzero"`
+	LastFrame   protocol.FrameID `json:"last_frame,omitzero"`
+	KeepVersion uint32           `json:"keep_version,omitempty"`
 }
 
 // DescribeMatch returns the manifest of match, whose records have the summary stored.
 func DescribeMatch(match *cluster.MatchRecord, stored *Summary) Manifest {
-	manifest := Manifest{ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt}
+	manifest := Manifest{ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, KeepVersion: match.KeepVersion}
 	if match.State == protocol.MatchEnded {
 		manifest.EndedAt, manifest.LastFrame = match.EndedAt, stored.GetLastFrame()
 	}
@@ -60,6 +61,9 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	if cmp.Or(other.LastFrame.Compare(m.LastFrame), other.EndedAt.Compare(m.EndedAt)) > 0 {
 		m.EndedAt, m.LastFrame, isChanged = other.EndedAt, other.LastFrame, true
 	}
+	if other.KeepVersion > m.KeepVersion {
+		m.KeepVersion, isChanged = other.KeepVersion, true
+	}
 	return isChanged
 }
 
@@ -83,6 +87,16 @@ func (s *Summary) GetLastFrame() protocol.FrameID {
 		}
 	}
 	return protocol.FrameID{}
+}
+
+// GetDuration returns the time from the start of the first epoch with frames to the last frame.
+func (s *Summary) GetDuration() protocol.Microseconds {
+	for _, epoch := range s.Epochs {
+		if len(epoch.Frames) > 0 && epoch.Descriptor != nil {
+			return s.GetEpoch(s.GetLastFrame().Epoch).LastTimestamp - epoch.Descriptor.TimestampBase
+		}
+	}
+	return 0
 }
 
 // HasFrames reports whether s has every frame of other.

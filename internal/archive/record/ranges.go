@@ -1,8 +1,11 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 	"sort"
+
+	"tuvalo.example/spectator/protocol"
 )
 
 // Range is the sequences from First to Last inclusive.
@@ -62,4 +65,16 @@ func (s RangeSet) Subtract(other RangeSet) RangeSet {
 		}
 	}
 	return difference
+}
+
+// Keyframe locates a keyframe within its epoch.
+type Keyframe struct {
+	Sequence  uint32                `json:"sequence"`
+	Timestamp protocol.Microseconds `json:"timestamp_us"`
+}
+
+// SortKeyframes orders keyframes and removes duplicates, in place.
+func SortKeyframes(keyframes []Keyframe) []Keyframe {
+	slices.SortFunc(keyframes, func(a, b Keyframe) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return slices.Compact(keyframes)
 }

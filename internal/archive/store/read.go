@@ -2,9 +2,12 @@ package store
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -30,6 +33,32 @@ func (s *Store) FindKeyframe(match cluster.MatchKey, epoch uint32, timestamp pro
 	s.mutex.RUnlock()
 	indexed, err := s.index.findKeyframe(match, epoch, timestamp)
 	return max(recent, indexed), err
+}
+
+// ListKeyframes returns the epoch's first limit keyframes at or after timestamp, which must not be negative.
+func (s *Store) ListKeyframes(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds, limit int) ([]record.Keyframe, error) {
+	var recent, indexed []record.Keyframe
+	s.mutex.RLock()
+	for _, state := range s.listStates(match) {
+		for _, candidate := range state.keyframes {
+			if candidate.Epoch == epoch && candidate.timestamp >= timestamp {
+				recent = append(recent, record.Keyframe{Sequence: candidate.Sequence, Timestamp: candidate.timestamp})
+			}
+		}
+	}
+	s.mutex.RUnlock()
+	iterator, err := s.index.database.NewIter(&pebble.IterOptions{
+		LowerBound: newKeyframeKey(match, epoch, timestamp), UpperBound: newKeyframeKey(match, epoch, math.MaxInt64),
+	})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid() && len(indexed) < limit; iterator.Next() {
+		stored := binary.BigEndian.Uint64(iterator.Key()[len(iterator.Key())-8:])
+		indexed = append(indexed, record.Keyframe{Sequence: binary.BigEndian.Uint32(iterator.Value()), Timestamp: protocol.Microseconds(stored)})
+	}
+	keyframes := record.SortKeyframes(append(indexed, recent...))
+	return keyframes[:min(len(keyframes), limit)], iterator.Close()
 }
 
 // blockLocations holds the newest location of each frame of a block, or the zero location.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"sync"
@@ -170,6 +171,8 @@ func TestFramesAndKeyframesSurviveEveryKindOfRestart(t *testing.T) {
 			timestamp := protocol.ToMicroseconds(newFrameRecord("a", sequence).Timestamp)
 			requireEqual(t, "keyframe", testenv.Must(s.FindKeyframe("a", 1, timestamp))(t), expected)
 		}
+		requireEqual(t, "keyframe count", len(testenv.Must(s.ListKeyframes("a", 1, 0, 100))(t)), 60)
+		requireEqual(t, "keyframes", fmt.Sprint(testenv.Must(s.ListKeyframes("a", 1, 28_000_001, 2))(t)), "[{291 29000000} {301 30000000}]")
 	}
 }
 

@@ -43,11 +43,14 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	if resolved := nodeapi.ResolveReplicaSet(match.ReplicaSet, replicas); resolved.Version != match.Version {
 		match.ReplicaSet, isChanged = resolved, true
 	}
+	if held.KeepVersion > match.KeepVersion {
+		match.KeepVersion, isChanged = held.KeepVersion, true
+	}
 	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
 	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned &&
 		(match.Abandoned || match.State == protocol.MatchLive && !held.EndedAt.IsZero())
 	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
-		held.Match, held.ReplicaSet, held.StartedAt = match.Match, match.ReplicaSet, match.StartedAt
+		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, match.StartedAt, match.KeepVersion
 		revision := match.Revision
 		*match = newImportedMatch(held, replicas, now)
 		match.Revision, isChanged = revision, true

@@ -158,9 +158,13 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		next, planError := current.planReplicaSet(copies)
 		current.countMatch(copies, planError)
 		usages.addMatch(copies)
-		if next.Version != match.Version {
+		duration := match.Duration
+		if match.State == protocol.MatchEnded && copies.isFinal {
+			duration = copies.union.GetDuration()
+		}
+		if next.Version != match.Version || duration != match.Duration {
 			writes.Go(func() error {
-				match.ReplicaSet = next
+				match.ReplicaSet, match.Duration = next, duration
 				if _, err := a.Store.PutMatch(ctx, match); !errors.Is(err, store.ErrConflict) {
 					return err
 				}

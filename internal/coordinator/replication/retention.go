@@ -45,7 +45,7 @@ func (r retention) addMatch(m *matchCopies) {
 			continue
 		}
 		usage.byteCount += replica.Summary.FrameBytes
-		if m.State != protocol.MatchEnded || m.isOutdated {
+		if m.State != protocol.MatchEnded || m.isOutdated || m.IsKept() || m.union.Manifest.KeepVersion > m.KeepVersion {
 			continue
 		}
 		// A restored record can have the time at which a match was abandoned before it continued.

@@ -34,6 +34,7 @@ type Conn struct {
 	// The reading goroutine owns readBudget and receivedBytes.
 	readBudget, receivedBytes int
 	queue                     writeQueue
+	cork                      *cork // set by EnableCorking
 
 	net.Conn
 	raw            syscall.RawConn
@@ -169,7 +170,7 @@ func (c *Conn) receiveWithinBudget(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (c *Conn) Write(data []byte) (total int, err error) {
+func (c *Conn) Write(data []byte) (int, error) {
 	if batch := c.queue.batch; batch != nil {
 		*batch = append(*batch, data...)
 		return len(data), nil
@@ -177,6 +178,13 @@ func (c *Conn) Write(data []byte) (total int, err error) {
 	if c.queue.limit > 0 {
 		return c.writeOrQueue(data)
 	}
+	if c.cork != nil {
+		return c.writeCorked(data)
+	}
+	return c.writeBlocking(data)
+}
+
+func (c *Conn) writeBlocking(data []byte) (total int, err error) {
 	if !hasNonBlockingCalls {
 		return c.Conn.Write(data)
 	}

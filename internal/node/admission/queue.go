@@ -23,6 +23,8 @@ const (
 	// PriorityRequest precedes handshakes, so that a finished one is not wasted.
 	PriorityRequest
 	PriorityHandshake
+	// PriorityBackground is a part of a replay.
+	PriorityBackground
 	priorityCount
 )
 

@@ -50,6 +50,7 @@ type Engine struct {
 	capacity     *capacity
 	handshakes   admission.ConnectionSet
 	keyExchanges *admission.Queue
+	background   *Background
 	census       socketCensus
 	counters     engineCounters
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
@@ -124,6 +125,8 @@ func newEngine(config Config, environment Environment, coreCount int, readClock 
 	for range coreCount {
 		e.workspaces = append(e.workspaces, new(workspace))
 	}
+	e.background = newBackground(e)
+	e.background.updateRates(clock.Now())
 	return e, nil
 }
 
@@ -166,8 +169,10 @@ func (e *Engine) Close() {
 type Stats struct {
 	// ViewerCount and RelayCount count subscriptions, paused ones included.
 	ViewerCount, RelayCount, StandbyCount int
-	// EgressBytes is the total written to subscribers' sockets.
+	// EgressBytes is the total written to subscribers and to Background's connections.
 	EgressBytes uint64
+	// SpareByteRate is how many more bytes per second Background could send.
+	SpareByteRate int64
 	// Utilization is the used fraction of the scarcest resource.
 	Utilization float64
 	// Drops counts the frames not sent, by reason.
@@ -177,12 +182,13 @@ type Stats struct {
 // Stats returns the current load.
 func (e *Engine) Stats() Stats {
 	stats := Stats{
-		ViewerCount:  int(e.capacity.sessionCounts[Viewers].Load()),
-		RelayCount:   int(e.capacity.sessionCounts[Relays].Load()),
-		StandbyCount: e.standbyStream.SubscriberCount(),
-		EgressBytes:  e.sumWork().ByteCount,
-		Utilization:  e.capacity.GetUtilization(),
-		Drops:        map[string]uint64{},
+		ViewerCount:   int(e.capacity.sessionCounts[Viewers].Load()),
+		RelayCount:    int(e.capacity.sessionCounts[Relays].Load()),
+		StandbyCount:  e.standbyStream.SubscriberCount(),
+		EgressBytes:   e.sumWork().ByteCount + e.background.sentBytes.Load(),
+		SpareByteRate: max(e.background.spareRate.Load(), 0),
+		Utilization:   e.capacity.GetUtilization(),
+		Drops:         map[string]uint64{},
 	}
 	for reason := range scheduler.DropReasonCount {
 		if count := e.counters.drops[reason].Load(); count > 0 {

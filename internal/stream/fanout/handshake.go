@@ -45,7 +45,10 @@ type handshake struct {
 func (e *Engine) runHandshake(connection *net.TCPConn, config *ListenerConfig) {
 	s := newSession(e, config.Kind, connection)
 	h := &handshake{engine: e, config: config, session: s}
-	err := h.negotiate()
+	err := h.negotiate(connection)
+	if errors.Is(err, errHandedOver) {
+		return
+	}
 	if err != nil && !errors.Is(err, admission.ErrReset) {
 		// A reset could overtake the response, so the client closes first.
 		_ = connection.CloseWrite()
@@ -69,7 +72,7 @@ func (e *Engine) runHandshake(connection *net.TCPConn, config *ListenerConfig) {
 }
 
 // negotiate returns nil once it has sent Accept.
-func (h *handshake) negotiate() error {
+func (h *handshake) negotiate(connection *net.TCPConn) error {
 	socket := &h.session.socket
 	if err := socket.configure(h.session.getLimits().maxUnsentBytes); err != nil {
 		return err
@@ -88,6 +91,9 @@ func (h *handshake) negotiate() error {
 			return err
 		}
 		h.engine.counters.keyExchanges.Add(1)
+	}
+	if err := h.handOverBackground(connection); err != nil {
+		return err
 	}
 	if err := h.upgradeToWebSocket(); err != nil {
 		return err

@@ -59,6 +59,7 @@ func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
 			limit = 0
 		}
 		e.handshakes.EvictBeyond(limit)
+		e.background.releaseDescriptors()
 		e.tasks.Go(func() { e.runHandshake(tcpConnection, &config) })
 	}
 }

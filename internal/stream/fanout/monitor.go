@@ -51,6 +51,7 @@ func (e *Engine) runMonitor() {
 			cpuSampledAt = now
 		}
 		e.shedExcess(now)
+		e.background.updateRates(now)
 	}
 }
 
@@ -59,6 +60,7 @@ func (e *Engine) beginUplinkSample(now time.Duration) utilization.UplinkSample {
 	for _, w := range e.workspaces {
 		sample.SentBytes += w.uplinkBytes.Load()
 	}
+	sample.SentBytes += int64(e.background.sentBytes.Load())
 	return sample
 }
 
@@ -85,6 +87,7 @@ func (e *Engine) sumWork() (work utilization.Work) {
 		work.BusyTime += time.Duration(w.busyTime.Load())
 	}
 	work.HandshakeCount = e.counters.keyExchanges.Load()
+	work.BackgroundByteCount = e.background.processedBytes.Load()
 	return work
 }
 

@@ -31,15 +31,18 @@ export function getMatchPath(match) {
   return `/v1/matches/${match}`;
 }
 
+/** Sends each request to any of several equivalent servers. */
 export class CoordinatorClient {
   #urls;
+  #role;
   /** The index of the coordinator that answered last. */
   #preferredIndex;
 
-  /** @param {string[]} urls */
-  constructor(urls) {
+  /** @param {string[]} urls @param {string} role names the servers in errors. */
+  constructor(urls, role = 'coordinator') {
+    this.#role = role;
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
-      throw new TuvaloError('bad_request', `coordinator URLs ${JSON.stringify(urls)} must be one or more http or https URLs`);
+      throw new TuvaloError('bad_request', `${role} URLs ${JSON.stringify(urls)} must be one or more http or https URLs`);
     }
     this.#urls = urls.map((url) => url.replace(/\/+$/, ''));
     this.#preferredIndex = Math.floor(Math.random() * urls.length);
@@ -59,7 +62,7 @@ export class CoordinatorClient {
         const index = indexes.shift();
         if (index === undefined || remainingCount <= 0) return;
         const hedgeTimer = setTimeout(askNext, HEDGE_DELAY_MS);
-        const result = await fetchResponse(method, this.#urls[index], path, token).catch(toTuvaloError);
+        const result = await fetchResponse(method, this.#urls[index] + path, token, this.#role).catch(toTuvaloError);
         clearTimeout(hedgeTimer);
         const isError = result instanceof TuvaloError;
         if (--remainingCount < 0) {
@@ -77,24 +80,30 @@ export class CoordinatorClient {
     });
   }
 
+  /** Makes requests start at another server than the one that answered at `url`. @param {string} url */
+  avoidServer(url) {
+    if (url.startsWith(this.#urls[this.#preferredIndex])) this.#preferredIndex = (this.#preferredIndex + 1) % this.#urls.length;
+  }
+
   /** @param {string} method @param {string} path @param {string} token */
   async fetchJSON(method, path, token) {
     return (await this.sendRequest(method, path, token)).json();
   }
 }
 
-/** @param {string} method @param {string} url @param {string} path @param {string} token */
-async function fetchResponse(method, url, path, token) {
+/** @param {string} method @param {string} url @param {string} token @param {string} role */
+async function fetchResponse(method, url, token, role) {
+  const server = `${role} ${new URL(url).origin}`;
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), RESPONSE_TIMEOUT_MS);
   const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
   try {
-    const response = await fetch(url + path, { method, headers, signal: controller.signal, cache: 'no-store' }).catch(() => {
-      throw new TuvaloError('unavailable', `coordinator ${url} is unreachable, or refuses this web origin`);
+    const response = await fetch(url, { method, headers, signal: controller.signal, cache: role === 'relay' ? 'default' : 'no-store' }).catch(() => {
+      throw new TuvaloError('unavailable', `${server} is unreachable, or refuses this web origin`);
     });
     if (response.ok) return response;
     const body = await response.json().catch(() => undefined);
-    throw new TuvaloError(body?.code ?? 'unavailable', body?.message ?? `coordinator ${url} answered HTTP ${response.status}`);
+    throw new TuvaloError(body?.code ?? 'unavailable', body?.message ?? `${server} answered HTTP ${response.status}`);
   } finally {
     clearTimeout(timer);
   }

@@ -6,6 +6,7 @@
  * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
  * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean}} SourceOptions
  * @typedef {{paused: boolean, linkKbps: number}} Controls
+ * @typedef {{startSeconds: number, endSeconds: number, lost: boolean}} ReplayGap
  *
  * @typedef {object} SourceStatus
  * @property {PlayerState} state
@@ -17,6 +18,8 @@
  * @property {number} [connectionCount] Live only.
  * @property {number} [startSeconds] Replay only: the first stored timestamp.
  * @property {number} [endSeconds] Replay only: the last stored timestamp.
+ * @property {ReplayGap[]} [gaps] Replay only: the times without frames, in order.
+ * @property {boolean} [isLive] Replay only: the match continues, so endSeconds grows.
  *
  * @typedef {object} Source
  * @property {(controls: Controls) => void} setControls

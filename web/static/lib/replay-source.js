@@ -1,12 +1,13 @@
-import { CoordinatorClient, getMatchPath } from './api.js';
 import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { getBackoff, sleep } from './driver.js';
-import { FrameAssembler, SECOND, toTuvaloError } from './protocol.js';
-import { readReplayMessages } from './replay-stream.js';
+import { parseFragment } from './fragment.js';
+import { SECOND, TuvaloError, toTuvaloError } from './protocol.js';
+import { RecordingClient } from './recording.js';
+import { ReplayTimeline } from './replay-timeline.js';
 
 /**
- * @import {Bytes, Chunk, FrameHeader, StreamConfig} from './protocol.js'
+ * @import {Frame, FrameHeader, StreamConfig} from './protocol.js'
  * @import {Controls, PlayerState, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
  */
 
@@ -16,14 +17,19 @@ const MAX_BACKOFF = 8 * SECOND;
 const MAX_FRAME_INTERVAL = SECOND;
 /** After a longer stall, playback continues at normal speed instead of catching up. */
 const MAX_LATENESS = SECOND / 10;
-/** How long playback waits for more frames at the end of a match that is still live. */
-const LIVE_POLL_INTERVAL = 2 * SECOND;
+/** How often the timeline of a match that is still live is extended. */
+const LIVE_POLL_INTERVAL = SECOND;
+/** How far ahead segments are fetched. It outlasts the move to another relay. */
+const PREFETCH_DURATION = 4 * SECOND;
 
 /** Plays a match from the archive at the pace of its timestamps. It implements Source. */
 export class ReplaySource {
   #output;
-  #coordinators;
-  #path;
+  #recording;
+  #timeline = new ReplayTimeline();
+  /** Resolves when the timeline is next extended. @type {Promise<void>} */
+  #timelineUpdate;
+  #hasTimeline = false;
   #decoder;
   /** Aborted by the next seek. */
   #playback = new AbortController();
@@ -31,8 +37,6 @@ export class ReplaySource {
   #state = 'connecting';
   #detail = '';
   #codec = '';
-  /** The first and last stored timestamps, as of the latest response. */
-  #extent = { start: 0, end: 0 };
   #paused = false;
   #notifyControls = () => {};
   /** Earlier frames are decoded as references, and not presented. */
@@ -45,8 +49,8 @@ export class ReplaySource {
   /** @param {SourceOptions} options @param {SourceOutput} output */
   constructor(options, output) {
     this.#output = output;
-    this.#coordinators = new CoordinatorClient(options.coordinators);
-    this.#path = `${getMatchPath(options.match)}/replay`;
+    this.#recording = new RecordingClient(options.coordinators, options.match, output.fetchToken);
+    this.#timelineUpdate = this.#updateTimeline();
     this.#decoder = new FrameDecoder({
       handlePicture: (picture, header) => {
         const { signal } = this.#playback;
@@ -68,7 +72,8 @@ export class ReplaySource {
     return {
       state: this.#paused && this.#state === 'playing' ? 'paused' : this.#state, detail: this.#detail,
       codec: this.#codec, decoderErrorCount: this.#decoder.errorCount,
-      startSeconds: this.#extent.start / SECOND, endSeconds: this.#extent.end / SECOND,
+      startSeconds: this.#timeline.start / SECOND, endSeconds: this.#timeline.end / SECOND,
+      gaps: this.#timeline.gaps, isLive: this.#hasTimeline && !this.#timeline.isComplete,
     };
   }
 
@@ -78,79 +83,138 @@ export class ReplaySource {
     this.#playback = new AbortController();
     this.#decoder.reset();
     this.#notifyControls();
-    this.#position = timestamp;
+    this.#position = this.#hasTimeline ? this.#timeline.resolveSeek(this.#position, timestamp) : timestamp;
     this.#previous = undefined;
     this.#presentation = Promise.resolve();
     this.#state = 'connecting';
-    this.#playToEnd(this.#playback.signal);
+    const { signal } = this.#playback;
+    this.#repeatUntilDone(() => this.#playToEnd(signal), signal);
   }
 
-  /** @param {AbortSignal} signal */
-  async #playToEnd(signal) {
+  /** Repeats `task` after temporary errors, and returns whether it succeeded. @param {() => Promise<void>} task @param {AbortSignal} signal */
+  async #repeatUntilDone(task, signal) {
     for (let failureCount = 0; !signal.aborted;) {
       const startPosition = this.#position;
       try {
-        const isLive = await this.#playResponse(signal);
-        this.#state = isLive ? 'waiting' : 'ended';
-        if (!isLive) return;
-        await sleep(LIVE_POLL_INTERVAL);
+        await task();
+        return true;
       } catch (cause) {
-        await this.#presentation;
-        if (signal.aborted) return;
         const error = toTuvaloError(cause);
+        if (signal.aborted) break;
         if (!error.isRetryable) {
           this.#output.finish(error);
-          return;
+          break;
         }
-        this.#decoder.reset();
-        this.#state = 'reconnecting';
+        if (this.#state !== 'playing') this.#state = 'reconnecting';
         this.#detail = error.message;
         failureCount = this.#position === startPosition ? failureCount + 1 : 0;
         await sleep(getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, failureCount));
       }
     }
+    return false;
   }
 
-  /**
-   * Plays one response from the current position, and returns whether the match was live.
-   * @param {AbortSignal} signal @returns {Promise<boolean>}
-   */
-  async #playResponse(signal) {
-    const token = await this.#output.fetchToken();
-    signal.throwIfAborted();
-    // The archive refuses a start beyond its end.
-    const from = Math.min(this.#position, this.#extent.end);
-    const { body } = await this.#coordinators.sendRequest('GET', `${this.#path}?from=${from}us`, token);
-    const assembler = new FrameAssembler();
-    let config;
-    let isLive = false;
-    for await (const { type, ...fields } of readReplayMessages(/** @type {ReadableStream<Bytes>} */ (body))) {
-      signal.throwIfAborted();
-      if (type === 'ReplayInfo') {
-        isLive = fields.state === 'live';
-        this.#extent = { start: fields.start_us, end: fields.end_us };
-        this.#detail = '';
-        if (this.#previous) continue;
-        // A seek can precede the first response, or exceed the end that was known.
-        this.#position = Math.min(this.#position, fields.end_us);
-        if (this.#position > from) return this.#playResponse(signal);
-      } else if (type === 'StreamConfig') {
-        config = /** @type {StreamConfig} */ (fields);
-        this.#codec = config.codec;
-      }
-      const frame = type === 'Chunk' && assembler.addChunk(/** @type {Chunk} */ (fields));
-      if (!frame || !config) continue;
+  /** Extends the timeline, and schedules the next update. That continues while playback is paused. */
+  async #updateTimeline() {
+    const { signal } = new AbortController();
+    const hasSucceeded = await this.#repeatUntilDone(async () => {
+      const timeline = this.#timeline;
+      const index = await this.#fetchIndex(timeline.segments.at(-1)?.name ?? '', signal);
+      if (index.error && index.segments.length === 0) throw new TuvaloError(index.error.code, index.error.message);
+      timeline.extend(index);
+    }, signal);
+    if (!hasSucceeded) this.#playback.abort();
+    if (!this.#hasTimeline) this.#position = Math.min(this.#position, this.#timeline.end);
+    this.#hasTimeline = true;
+    if (hasSucceeded && !this.#timeline.isComplete) this.#timelineUpdate = sleep(LIVE_POLL_INTERVAL).then(() => this.#updateTimeline());
+  }
+
+  /** @param {string} after @param {AbortSignal} signal @returns {Promise<import('./replay-timeline.js').RecordingIndex>} */
+  async #fetchIndex(after, signal) {
+    return JSON.parse(new TextDecoder().decode(await this.#recording.fetchResource(`index.json?after=${encodeURIComponent(after)}`, signal)));
+  }
+
+  /** Follows a repair that has filled a gap, and so replaced the segment before it. @param {AbortSignal} signal */
+  async #reloadTimeline(signal) {
+    const index = await this.#fetchIndex('', signal);
+    if (index.error || (this.#timeline.isComplete && !index.complete)) return;
+    this.#timeline = new ReplayTimeline();
+    this.#timeline.extend(index);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #playToEnd(signal) {
+    if (!this.#hasTimeline) await this.#timelineUpdate;
+    else if (this.#state === 'reconnecting') await this.#reloadTimeline(signal);
+    try {
+      const hasPassedLoss = await this.#playSegments(signal);
+      await this.#decoder.flush();
       await this.#presentation;
+      signal.throwIfAborted();
+      if (hasPassedLoss) throw new TuvaloError('data_loss', 'the archive has lost saved frames of this match');
+      this.#state = 'ended';
+    } catch (error) {
+      await this.#presentation;
+      signal.throwIfAborted();
+      this.#decoder.reset();
+      this.#state = 'reconnecting';
+      throw error;
+    }
+  }
+
+  /** Decodes from the current position on, and returns whether frames were lost. @param {AbortSignal} signal */
+  async #playSegments(signal) {
+    const timeline = this.#timeline;
+    const { segments } = timeline;
+    const firstIndex = timeline.findStart(this.#position);
+    /** Those of the segments from the current one on. @type {Promise<Frame[]>[]} */
+    const downloads = [];
+    for (let index = firstIndex; ; index++) {
+      while (index >= segments.length && !timeline.isComplete && !signal.aborted) {
+        await this.#presentation;
+        if (!signal.aborted && index >= segments.length) this.#state = 'waiting';
+        if (index >= segments.length) await this.#timelineUpdate;
+      }
+      signal.throwIfAborted();
+      if (index >= segments.length) return segments.slice(firstIndex).some(({ lost }) => lost);
+      // After a seek, the first segment has the link to itself.
+      const frames = await (downloads.shift() ?? this.#fetchFrames(segments[index], signal));
+      signal.throwIfAborted();
+      while (segments[index + 1 + downloads.length]?.start_us < segments[index + 1]?.start_us + PREFETCH_DURATION) {
+        downloads.push(this.#fetchFrames(segments[index + 1 + downloads.length], signal));
+        downloads.at(-1)?.catch(() => {}); // it fails again in its turn
+      }
+      // A seek shows the last frame before a gap or the end, rather than nothing.
+      if (!this.#previous && frames.length > 0 && segments[index + 1]?.start_us !== segments[index].end_us) {
+        this.#position = Math.min(this.#position, frames[frames.length - 1].timestamp);
+      }
+      await this.#decodeFrames(frames, signal);
+    }
+  }
+
+  /** @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal */
+  async #fetchFrames({ name, epoch, lost }, signal) {
+    return lost ? [] : parseFragment(await this.#recording.fetchResource(name, signal), this.#getConfig(epoch));
+  }
+
+  /** @param {number} epoch */
+  #getConfig(epoch) {
+    return /** @type {StreamConfig} */ (this.#timeline.configs.get(epoch));
+  }
+
+  /** @param {Frame[]} frames @param {AbortSignal} signal */
+  async #decodeFrames(frames, signal) {
+    for (const frame of frames) {
+      await this.#presentation;
+      signal.throwIfAborted();
       await this.#decoder.waitForCapacity();
       signal.throwIfAborted();
+      const config = this.#getConfig(frame.epoch);
+      this.#codec = config.codec;
+      this.#detail = '';
       this.#output.countBytes(frame.payload.length);
       this.#decoder.decodeFrame(frame, config);
     }
-    signal.throwIfAborted();
-    await this.#decoder.flush();
-    await this.#presentation;
-    signal.throwIfAborted();
-    return isLive;
   }
 
   /**

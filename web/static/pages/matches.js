@@ -19,10 +19,11 @@ let shownState = 'live';
 let cardLimit = CARDS_PER_PAGE;
 
 /** @param {MatchInfo} info */
-function createCard({ match, state, started_at: startedAt, ended_at: endedAt = startedAt, viewer_count: viewerCount }) {
+function createCard({ match, state, started_at: startedAt, duration_us: duration, viewer_count: viewerCount }) {
   const isLive = state === 'live';
   const badge = isLive ? createElement('span', 'badge live', 'Live') : createElement('span', 'badge', 'Replay');
-  const summary = isLive ? formatCount(viewerCount, 'viewer') : formatDuration((Date.parse(endedAt) - Date.parse(startedAt)) / 1000);
+  const length = duration ? formatDuration(duration / 1e6) : '';
+  const summary = isLive ? formatCount(viewerCount, 'viewer') : length;
   const card = createElement('a', 'card',
     createElement('div', 'toolbar', badge, createElement('span', 'muted', summary)),
     createElement('h2', '', match),

@@ -4,7 +4,7 @@ import { CoordinatorClient, resolveToken } from '../lib/api.js';
 import { toTuvaloError } from '../lib/protocol.js';
 import { getElement } from './dom.js';
 
-/** @typedef {{match: string, state: string, started_at: string, ended_at?: string, viewer_count: number}} MatchInfo */
+/** @typedef {{match: string, state: string, started_at: string, ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo */
 
 const TOKEN_KEY = 'tuvalo-token';
 const LIST_PAGE_SIZE = 1000;

@@ -1,8 +1,12 @@
 package replay
 
 import (
+	"bufio"
 	"cmp"
+	"context"
 	"io"
+	"mime"
+	"net/http"
 	"strings"
 
 	"tuvalo.example/spectator/internal/media"
@@ -60,4 +64,28 @@ func (p *plan) checkFile() (codec string, err error) {
 		return "", cmp.Or(p.quorumError, lossError, protocol.Errorf(protocol.CodeBadRequest, "match %s has no saved frame in the requested range", p.info.Match))
 	}
 	return codec, nil
+}
+
+// writeFile aborts the response after a failure that it could not foresee.
+func (s *Service) writeFile(ctx context.Context, w http.ResponseWriter, planned *plan) error {
+	codec, err := planned.checkFile()
+	if err != nil {
+		return err
+	}
+	extension, contentType, err := media.GetFileType(codec)
+	if err != nil {
+		return protocol.Errorf(protocol.CodeBadRequest, "%v", err)
+	}
+	w.Header().Set("Content-Type", contentType)
+	setFileName(w, planned.info.Match+extension)
+	output := bufio.NewWriterSize(w, outputBufferSize)
+	if err := planned.streamEpochs(ctx, &fileWriter{output: output}); err != nil {
+		s.abortResponse(ctx, planned.info.Match, err)
+	}
+	_ = output.Flush() // fails only if the client has disconnected
+	return nil
+}
+
+func setFileName(w http.ResponseWriter, name string) {
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
 }

@@ -1,4 +1,4 @@
-package replay
+package seal
 
 import (
 	"context"
@@ -17,7 +17,7 @@ func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assign
 		records[index].Assignment = match
 	}
 	lastFrames := map[string]protocol.FrameID{}
-	for index, replicas := range s.nodes.QueryReplicas(ctx, records, map[string]bool{}) {
+	for index, replicas := range s.Nodes.QueryReplicas(ctx, records, map[string]bool{}) {
 		union := nodeapi.MergeSummaries(replicas)
 		if epoch := union.GetEpoch(matches[index].Epoch); epoch.Ended {
 			lastFrames[matches[index].Match] = protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}

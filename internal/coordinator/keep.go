@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"context"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// setKept also tells the archive nodes, so that a rebuilt record keeps the match out of retention.
+func (s *server) setKept(ctx context.Context, id string, isKept bool) error {
+	var stored cluster.MatchRecord
+	err := s.updateIncarnation(ctx, id, "", func(match *store.Match) error {
+		if match.IsKept() != isKept {
+			match.KeepVersion++
+		}
+		stored = match.MatchRecord
+		return match.CheckRecorded()
+	})
+	if err != nil {
+		return err
+	}
+	manifest := record.Manifest{ReplicaSet: stored.ReplicaSet, KeepVersion: stored.KeepVersion}
+	request := []nodeapi.MergeRequest{{ReplicaQuery: nodeapi.NewReplicaQuery(&stored.Assignment), Markers: record.Summary{Manifest: manifest}}}
+	responses := nodeapi.CallNodes[[1]nodeapi.Replica](context.WithoutCancel(ctx), s.archiveClient, stored.Archives, nodeapi.MergePath, request)
+	answers := nodeapi.Answers{Set: stored.ReplicaSet}
+	for range stored.Archives {
+		response := <-responses
+		if answers.Add(response.Body[0], response.Err); len(answers.Replicas) == nodeapi.Quorum {
+			return nil
+		}
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "the change is in force, but too few archive nodes have stored it yet (%s)", answers.FormatReasons())
+}

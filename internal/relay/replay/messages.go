@@ -1,0 +1,87 @@
+package replay
+
+import (
+	"bufio"
+	"context"
+	"math"
+	"net/http"
+	"net/url"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const outputBufferSize = 64 << 10
+
+// interval is a range of timestamps, inclusive at both ends.
+type interval struct{ from, to time.Duration }
+
+const unbounded = time.Duration(math.MaxInt64)
+
+func parseInterval(query url.Values) (interval, error) {
+	parsed := interval{to: unbounded}
+	for name, bound := range map[string]*time.Duration{"from": &parsed.from, "to": &parsed.to} {
+		if text := query.Get(name); text != "" {
+			var err error
+			if *bound, err = time.ParseDuration(text); err != nil || *bound < 0 {
+				return parsed, protocol.Errorf(protocol.CodeBadRequest, "%s %.40q must be a duration such as 10s or 1500ms, and not negative", name, text)
+			}
+		}
+	}
+	if parsed.to < parsed.from {
+		return parsed, protocol.Errorf(protocol.CodeBadRequest, "to %v is before from %v", parsed.to, parsed.from)
+	}
+	return parsed, nil
+}
+
+// sink consumes a replay.
+type sink interface {
+	writeConfig(config protocol.StreamConfig) error
+	writeFrame(frame *protocol.Frame) error
+	writeGap(gap protocol.ReplayGap) error
+}
+
+// messageWriter is the sink for the length-prefixed format.
+type messageWriter struct {
+	output     *bufio.Writer
+	buffer     []byte
+	frameCount int
+}
+
+func (m *messageWriter) writeMessage(message protocol.Message) error {
+	m.buffer = protocol.AppendPrefixed(m.buffer[:0], message)
+	_, err := m.output.Write(m.buffer)
+	return err
+}
+
+func (m *messageWriter) writeConfig(config protocol.StreamConfig) error {
+	return m.writeMessage(&config)
+}
+
+func (m *messageWriter) writeGap(gap protocol.ReplayGap) error { return m.writeMessage(&gap) }
+
+func (m *messageWriter) writeFrame(frame *protocol.Frame) error {
+	m.frameCount++
+	for chunk := range protocol.SplitFrame(frame, protocol.MaxChunkDataSize) {
+		if err := m.writeMessage(&chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeMessages(ctx context.Context, w http.ResponseWriter, planned *plan) error {
+	w.Header().Set("Content-Type", protocol.ReplayContentType)
+	writer := messageWriter{output: bufio.NewWriterSize(w, outputBufferSize)}
+	// The ignored errors mean that the client has disconnected.
+	_ = writer.writeMessage(&planned.info)
+	_ = writer.output.Flush()
+	_ = http.NewResponseController(w).Flush()
+	if err := planned.streamEpochs(ctx, &writer); err != nil {
+		_ = writer.writeMessage(protocol.AsError(err))
+	} else {
+		_ = writer.writeMessage(&protocol.ReplayEnd{FrameCount: writer.frameCount})
+	}
+	_ = writer.output.Flush()
+	return nil
+}

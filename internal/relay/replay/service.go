@@ -1,0 +1,158 @@
+// Package replay serves recordings from a relay. It reads them from their archive nodes, and
+// offers them as cached HLS segments, as files and as protocol messages. A response contains
+// every saved frame of its range, or fails. See docs/replay.md.
+package replay
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+// These bound the memory outside the cache, and the connections to archive nodes.
+const (
+	maxConcurrentStreams = 512
+	maxConcurrentLoads   = 16
+	maxConcurrentScans   = 2
+)
+
+// Capacity is the part of the node that live work leaves.
+type Capacity interface {
+	// CheckCapacity returns a CodeOverloaded error if nothing is left for another response.
+	CheckCapacity() error
+	// WaitForCPU returns when the CPU time that sending byteCount bytes would take is spare.
+	WaitForCPU(ctx context.Context, byteCount int) error
+}
+
+// Config configures a Service. Only TLS and Metrics may be nil.
+type Config struct {
+	View        func() *cluster.View
+	LookupMatch func(ctx context.Context, id string) (cluster.MatchRecord, error)
+	VerifyPass  func(pass string, now time.Time) (auth.ReplayPass, error)
+	Capacity    Capacity
+	CacheBytes  int64
+	TLS         *tls.Config
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// Service is the http.Handler for protocol.RecordingPath.
+type Service struct {
+	Config
+	nodes                 *nodeapi.Client
+	cache                 *cache
+	streams, loads, scans *semaphore.Weighted
+	requestCount          prometheus.Counter
+	loadCount             prometheus.Counter
+	// ctx is that of the work that several requests share. Close cancels it.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex      sync.Mutex
+	recordings map[auth.ReplayPass]*recording // by pass without its expiry
+}
+
+// NewService returns a Service. It makes no connection yet.
+func NewService(config Config) *Service {
+	metrics := promauto.With(config.Metrics)
+	s := &Service{
+		Config: config, nodes: nodeapi.NewClient(config.View, config.TLS), cache: newCache(config.CacheBytes), recordings: map[auth.ReplayPass]*recording{},
+		streams: semaphore.NewWeighted(maxConcurrentStreams), loads: semaphore.NewWeighted(maxConcurrentLoads), scans: semaphore.NewWeighted(maxConcurrentScans),
+		requestCount: metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_uses_total", Help: "Segments that replays and downloads needed."}),
+		loadCount:    metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_loads_total", Help: "Segments read from archive nodes."}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_replay_cache_bytes", Help: "Size of the replay cache."},
+		func() float64 { return float64(s.cache.countBytes()) })
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Close stops the shared work and releases idle connections.
+func (s *Service) Close() {
+	s.cancel()
+	s.nodes.Close()
+}
+
+// exchange is one request with a valid pass. Its serve methods return an error only if they have written nothing.
+type exchange struct {
+	*recording
+	writer    http.ResponseWriter
+	request   *http.Request
+	expiresAt time.Time
+}
+
+func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if err := s.serveRequest(w, request); err != nil {
+		httpapi.WriteError(w, err)
+	}
+}
+
+func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) error {
+	path, hasPrefix := strings.CutPrefix(request.URL.Path, protocol.RecordingPath)
+	if !hasPrefix || request.Method != http.MethodGet && request.Method != http.MethodHead {
+		return protocol.Errorf(protocol.CodeBadRequest, "this connection serves only GET and HEAD below %s", protocol.RecordingPath)
+	}
+	signed, name, _ := strings.Cut(path, "/")
+	pass, err := s.VerifyPass(signed, time.Now())
+	if err == nil {
+		err = s.Capacity.CheckCapacity()
+	}
+	if err != nil {
+		return err
+	}
+	e := &exchange{recording: s.getRecording(pass), writer: w, request: request, expiresAt: pass.ExpiresAt}
+	switch name {
+	case "media.m3u8":
+		return e.servePlaylist()
+	case "index.json":
+		return e.serveIndex()
+	case "replay":
+		return e.serveStream(writeMessages)
+	case "recording":
+		return e.serveStream(s.writeFile)
+	case "recording.mp4":
+		return e.serveMovie()
+	}
+	return e.serveSegment(name)
+}
+
+// serveStream reads past the cache, because it returns the payloads unchanged and up to the last saved frame.
+func (e *exchange) serveStream(respond func(context.Context, http.ResponseWriter, *plan) error) error {
+	if !e.service.streams.TryAcquire(1) {
+		return protocol.Errorf(protocol.CodeOverloaded, "this relay is serving its limit of %d exports; try another", maxConcurrentStreams)
+	}
+	defer e.service.streams.Release(1)
+	requested, err := parseInterval(e.request.URL.Query())
+	if err != nil {
+		return err
+	}
+	ctx := e.request.Context()
+	planned, err := e.createPlan(ctx, requested, 0)
+	if err != nil {
+		return err
+	}
+	e.writer.Header().Set("Cache-Control", "no-store")
+	return respond(ctx, e.writer, planned)
+}
+
+// abortResponse ends a file, which cannot carry an error, so that the client sees it as truncated.
+func (s *Service) abortResponse(ctx context.Context, match string, err error) {
+	if ctx.Err() == nil {
+		s.Logger.Warn("download aborted", "match", match, "error", err)
+	}
+	panic(http.ErrAbortHandler)
+}

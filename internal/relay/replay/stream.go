@@ -1,0 +1,132 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Sentinels that stop a read early.
+var (
+	errRangeComplete = errors.New("the requested range is complete")
+	errEpochComplete = errors.New("the epoch has no further saved frame")
+)
+
+// streamEpochs writes the requested range to output. It returns nil only if that was
+// every saved frame in the range. It continues after lost frames, and fails at the end.
+func (p *plan) streamEpochs(ctx context.Context, output sink) error {
+	expectedEpoch, firstSequence := uint32(1), p.firstSequence
+	if p.requested.from > p.info.Start.Duration() {
+		expectedEpoch = p.epochs[p.firstIndex].Epoch
+	}
+	for _, epoch := range p.epochs[p.firstIndex:] {
+		if err := p.skipEpochs(expectedEpoch, epoch.Epoch-1, output); err != nil {
+			return err
+		}
+		stream := epochStream{plan: p, epoch: &epoch, output: output, nextSequence: firstSequence}
+		if err := stream.streamFrames(ctx); errors.Is(err, errRangeComplete) {
+			return p.lossError
+		} else if err != nil && !errors.Is(err, errEpochComplete) {
+			return err
+		}
+		expectedEpoch, firstSequence = epoch.Epoch+1, 1
+	}
+	if err := p.skipEpochs(expectedEpoch, p.lastEpoch, output); err != nil {
+		return err
+	}
+	return p.lossError
+}
+
+// skipEpochs accounts for the epochs from first to last, of which no node that answered has a frame.
+func (p *plan) skipEpochs(first, last uint32, output sink) error {
+	for epoch := first; epoch <= last; epoch++ {
+		stream := epochStream{plan: p, epoch: &plannedEpoch{EpochSummary: p.union.GetEpoch(epoch)}, output: output, nextSequence: 1}
+		if err := stream.writeFinalGap(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// epochStream writes the decodable frames of one epoch, and the gaps between them.
+type epochStream struct {
+	plan   *plan
+	epoch  *plannedEpoch
+	output sink
+	// nextSequence follows the last frame or gap that was written.
+	nextSequence uint32
+	cursor       protocol.Cursor
+}
+
+func (s *epochStream) streamFrames(ctx context.Context) error {
+	p := s.plan
+	expected := s.nextSequence
+	for _, sequences := range s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: expected - 1}}) {
+		if sequences.First != expected && p.quorumError != nil {
+			return p.quorumError
+		}
+		if err := p.readFrames(ctx, protocol.FrameID{Epoch: s.epoch.Epoch, Sequence: sequences.First}, sequences.Last, s.writeFrame); err != nil {
+			return err
+		}
+		expected = sequences.Last + 1
+	}
+	return s.writeFinalGap()
+}
+
+// writeFinalGap accounts for the frames after the last one that a node holds.
+func (s *epochStream) writeFinalGap() error {
+	if (!s.epoch.Ended || s.epoch.Frames.GetLast() < s.epoch.EndSequence) && s.plan.quorumError != nil {
+		return s.plan.quorumError
+	}
+	last := s.epoch.EndSequence
+	if lastLost := s.epoch.ListLost().GetLast(); lastLost >= s.nextSequence {
+		last = max(last, lastLost, s.epoch.Frames.GetLast())
+	}
+	return s.writeGapThrough(last)
+}
+
+// isLostThrough reports whether the gap that ends at last contains a lost frame.
+func (s *epochStream) isLostThrough(last uint32) bool {
+	return slices.ContainsFunc(s.epoch.ListLost(), func(lost record.Range) bool { return lost.First <= last && lost.Last >= s.nextSequence })
+}
+
+func (s *epochStream) writeGapThrough(last uint32) error {
+	if last < s.nextSequence {
+		return nil
+	}
+	gap := protocol.ReplayGap{Epoch: s.epoch.Epoch, First: s.nextSequence, Last: last, Lost: s.isLostThrough(last)}
+	if gap.Lost && s.plan.lossError == nil {
+		s.plan.lossError = s.plan.checkLoss(protocol.FrameID{Epoch: gap.Epoch, Sequence: gap.First - 1})
+	}
+	return s.output.writeGap(gap)
+}
+
+func (s *epochStream) writeFrame(stored *record.Record) error {
+	frame := &stored.Frame
+	if frame.Timestamp >= s.epoch.limit {
+		if s.isLostThrough(frame.Sequence - 1) {
+			return cmp.Or(s.writeGapThrough(frame.Sequence-1), errEpochComplete)
+		}
+		return errEpochComplete
+	}
+	frame.Timestamp += s.epoch.shift
+	isBeyondRange := frame.Timestamp > s.plan.requested.to
+	if !isBeyondRange && !s.cursor.CanDecode(&frame.FrameHeader) {
+		return nil // part of a gap: it cannot have been acknowledged without its reference
+	}
+	if err := s.writeGapThrough(frame.Sequence - 1); err != nil || isBeyondRange {
+		return cmp.Or(err, errRangeComplete)
+	}
+	if s.cursor.Epoch == 0 {
+		if err := s.output.writeConfig(s.epoch.Descriptor.Config); err != nil {
+			return err
+		}
+	}
+	s.cursor.Advance(&frame.FrameHeader)
+	s.nextSequence = frame.Sequence + 1
+	return s.output.writeFrame(frame)
+}

@@ -1,0 +1,192 @@
+package fanout
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/node/admission"
+	"tuvalo.example/spectator/internal/node/utilization"
+	"tuvalo.example/spectator/protocol"
+)
+
+// journal/replay-capacity.md has the measurements behind these values.
+const (
+	// backgroundCPULimit is the CPU utilization up to which background work fills a node.
+	backgroundCPULimit = 0.8
+	// maxBackgroundDelay leaves each response at least 5 Mbit/s. Beyond it, new requests are refused.
+	maxBackgroundDelay = 100 * time.Millisecond
+	// maxUnpacedSize holds a refusal, which must not wait behind the responses that caused it.
+	maxUnpacedSize = 1 << 10
+)
+
+// errHandedOver ends a handshake whose connection now belongs to Background.
+var errHandedOver = errors.New("the connection carries background requests")
+
+// Background is a net.Listener for the connections on the viewers' listener whose first request
+// is for protocol.RecordingPath. Their TLS handshakes are complete. They get only the CPU, uplink
+// and file descriptors that subscribers leave. It is safe for concurrent use.
+type Background struct {
+	engine      *Engine
+	address     net.Addr
+	accepted    chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+	connections admission.ConnectionSet
+	cpu, uplink *admission.Pacer
+	// processedBytes counts all work, in units of sending one byte.
+	sentBytes, processedBytes atomic.Uint64
+	spareRate                 atomic.Int64
+
+	// The monitor owns the following.
+	updatedAt     time.Duration
+	previousBytes uint64
+}
+
+func newBackground(engine *Engine) *Background {
+	return &Background{engine: engine, closed: make(chan struct{}), cpu: admission.NewPacer(), uplink: admission.NewPacer()}
+}
+
+// ListenInBackground must precede Serve. address is that of the viewers' listener.
+func (e *Engine) ListenInBackground(address net.Addr) *Background {
+	e.background.address, e.background.accepted = address, make(chan net.Conn)
+	return e.background
+}
+
+// Accept implements net.Listener.
+func (b *Background) Accept() (net.Conn, error) {
+	select {
+	case connection := <-b.accepted:
+		return connection, nil
+	case <-b.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener.
+func (b *Background) Close() error {
+	b.closeOnce.Do(func() { close(b.closed) })
+	return nil
+}
+
+// Addr implements net.Listener.
+func (b *Background) Addr() net.Addr { return b.address }
+
+// CheckCapacity returns a CodeOverloaded error if the responses in progress use all that is spare.
+func (b *Background) CheckCapacity() error {
+	if b.spareRate.Load() < 0 || b.cpu.GetDelay()+b.uplink.GetDelay() > maxBackgroundDelay {
+		return protocol.Errorf(protocol.CodeOverloaded, "node %s has no capacity left for replays; try another", b.engine.nodeID)
+	}
+	return nil
+}
+
+// WaitForCPU returns when the CPU time that sending byteCount bytes would take is spare.
+func (b *Background) WaitForCPU(ctx context.Context, byteCount int) error {
+	err := b.cpu.Wait(ctx, byteCount)
+	for err == nil && !b.engine.keyExchanges.WaitForTurn(admission.PriorityBackground) {
+		err = ctx.Err()
+	}
+	b.processedBytes.Add(uint64(byteCount))
+	return err
+}
+
+// updateRates follows the subscribers' reservations. spareRate is negative if they leave nothing.
+func (b *Background) updateRates(now time.Duration) {
+	const unlimitedRate = 1e12
+	c := b.engine.capacity
+	spareCores := (backgroundCPULimit - c.Meter[resourceCPU].GetUtilization()) * float64(len(b.engine.workspaces))
+	cpuRate, uplinkRate := spareCores/utilization.BackgroundByteCost, unlimitedRate
+	for _, limit := range []float64{utilization.UplinkShare * c.getUplinkRate(), float64(c.config.MaxEgressMbps) * bytesPerMegabit} {
+		if limit > 0 {
+			uplinkRate = min(uplinkRate, limit-float64(c.getReservedRate()))
+		}
+	}
+	b.cpu.SetRate(cpuRate)
+	b.uplink.SetRate(uplinkRate)
+	if totalRate, elapsed := min(cpuRate, uplinkRate), now-b.updatedAt; totalRate <= 0 {
+		b.spareRate.Store(-1)
+	} else if sentBytes := b.sentBytes.Load(); elapsed >= utilization.CPUSampleInterval {
+		b.spareRate.Store(int64(max(totalRate-float64(sentBytes-b.previousBytes)/elapsed.Seconds(), 0)))
+		b.updatedAt, b.previousBytes = now, sentBytes
+	}
+}
+
+// releaseDescriptors closes the oldest connections beyond what subscribers and their handshakes leave.
+func (b *Background) releaseDescriptors() {
+	e := b.engine
+	usedCount := int(e.capacity.countSessions()) + e.standbyStream.SubscriberCount() + e.handshakes.Len()
+	b.connections.EvictBeyond(int(viewerDescriptorShare*e.capacity.descriptorLimit) - usedCount)
+}
+
+// handOverBackground reads the start of the request. Unless it returns an error, the handshake reads that again.
+func (h *handshake) handOverBackground(connection *net.TCPConn) error {
+	b, socket := h.engine.background, &h.session.socket
+	if h.config.Kind != Viewers || b.accepted == nil {
+		return nil
+	}
+	start := make([]byte, len("OPTIONS "+protocol.RecordingPath)) // any valid request is longer
+	count, err := io.ReadFull(h.R, start)
+	h.R = io.MultiReader(bytes.NewReader(start[:count]), h.R)
+	if _, target, _ := bytes.Cut(start, []byte(" ")); err != nil || !bytes.HasPrefix(target, []byte(protocol.RecordingPath)) {
+		return err
+	}
+	handedOver := &backgroundConn{Conn: socket.raw, background: b, raw: socket.raw, input: h.R, output: h.Writer}
+	handedOver.ctx, handedOver.cancel = context.WithCancel(context.Background())
+	socket.raw.EnableCorking()
+	_ = connection.SetLinger(-1) // a response must outlive its connection; if this fails, so does the next read
+	h.engine.handshakes.Remove(connection)
+	b.connections.Add(socket.raw)
+	select {
+	case b.accepted <- handedOver:
+	case <-b.closed:
+		_ = handedOver.Close()
+	}
+	return errHandedOver
+}
+
+// backgroundConn carries plaintext, and paces its output.
+type backgroundConn struct {
+	net.Conn
+	background *Background
+	raw        *rawsocket.Conn
+	input      io.Reader
+	output     io.Writer
+	ctx        context.Context // cancelled by Close
+	cancel     context.CancelFunc
+}
+
+func (c *backgroundConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
+
+func (c *backgroundConn) Write(data []byte) (count int, err error) {
+	b := c.background
+	for chunk := range slices.Chunk(data, admission.PacerChunkSize) {
+		if len(chunk) > maxUnpacedSize {
+			err = errors.Join(b.uplink.Wait(c.ctx, len(chunk)), b.WaitForCPU(c.ctx, len(chunk)))
+		}
+		if err == nil {
+			err = c.raw.WriteTogether(func() error {
+				_, err := c.output.Write(chunk)
+				return err
+			})
+		}
+		if err != nil {
+			break
+		}
+		count += len(chunk)
+		b.sentBytes.Add(uint64(len(chunk)))
+	}
+	return count, err
+}
+
+func (c *backgroundConn) Close() error {
+	c.cancel()
+	c.background.connections.Remove(c.raw)
+	return c.raw.Close()
+}

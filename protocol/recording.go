@@ -1,0 +1,51 @@
+package protocol
+
+import "time"
+
+// RecordingPath starts the path of every replay resource on a relay. A signed pass
+// for one match follows, then a slash and the resource's name.
+const RecordingPath = "/v1/recordings/"
+
+// PlaylistContentType is the media type of an HLS playlist.
+const PlaylistContentType = "application/vnd.apple.mpegurl"
+
+// ReplayTicket answers GET /v1/matches/{match}/replay-ticket.
+type ReplayTicket struct {
+	Match string `json:"match"`
+	// Incarnation is opaque. It differs between two matches that have had the same ID.
+	Incarnation string `json:"incarnation"`
+	// URLs are equivalent, and in the order in which to try them. Each ends with a slash, and needs no token.
+	URLs      []string  `json:"urls"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// RecordingIndex is the resource index.json. It lists what the HLS playlist lists.
+type RecordingIndex struct {
+	// Complete is true if no segment will follow.
+	Complete bool `json:"complete"`
+	// LastTimestamp is that of the last stored frame, which a live match lists only later.
+	LastTimestamp Microseconds `json:"last_timestamp_us"`
+	// Configs has one entry for each epoch with frames.
+	Configs  []StreamConfig `json:"configs"`
+	Segments []Segment      `json:"segments"`
+	// Error, which is temporary, says why segments that may exist are not listed.
+	Error *Error `json:"error,omitempty"`
+}
+
+// Segment describes the frames of Epoch from First to Last inclusive.
+type Segment struct {
+	// Name is that of an immutable fragment of an MP4 file.
+	Name  string       `json:"name"`
+	Epoch uint32       `json:"epoch"`
+	First uint32       `json:"first"`
+	Last  uint32       `json:"last"`
+	Start Microseconds `json:"start_us"`
+	End   Microseconds `json:"end_us"`
+	// Dependent is true if the segment continues the previous one's GOP. Any other starts with a keyframe.
+	Dependent bool `json:"dependent,omitempty"`
+	// Lost is true if the frames are lost. A request for the segment fails with CodeDataLoss.
+	Lost bool `json:"lost,omitempty"`
+}
+
+// GetFirstFrame returns the ID by which segments are ordered.
+func (s *Segment) GetFirstFrame() FrameID { return FrameID{Epoch: s.Epoch, Sequence: s.First} }

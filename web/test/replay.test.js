@@ -1,0 +1,58 @@
+import assert from 'node:assert/strict';
+import { Buffer } from 'node:buffer';
+import { test } from 'node:test';
+import { parseFragment } from '../static/lib/fragment.js';
+import { SECOND } from '../static/lib/protocol.js';
+import { ReplayTimeline } from '../static/lib/replay-timeline.js';
+import { parseTime } from '../static/pages/format.js';
+
+const encodeIntegers = (...values) => Buffer.from(Uint32Array.from(values).buffer).swap32();
+
+function encodeBox(type, ...children) {
+  const content = Buffer.concat(children);
+  return Buffer.concat([encodeIntegers(8 + content.length), Buffer.from(type), content]);
+}
+
+const fragment = Uint8Array.from(Buffer.concat([
+  encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, 61)), encodeBox('traf',
+    encodeBox('tfdt', encodeIntegers(1 << 24, 1, 0)),
+    encodeBox('trun', encodeIntegers(0xf01, 2, 112, 40, 8, 0x2000000, 0, 50, 8, 0x1810000, 0)))),
+  encodeBox('mdat', encodeIntegers(4, 5, 4, 6)),
+]));
+const config = { epoch: 2, codec: 'avc1.42c01f' };
+
+test('a fragment gives its frames in Annex B form', () => {
+  const frames = parseFragment(fragment.buffer, config).map(({ sequence, kind, timestamp, payload }) => [sequence, kind, timestamp, payload.join('')]);
+  assert.deepEqual(frames, [[61, 0, 2 ** 32, '00010005'], [62, 2, 2 ** 32 + 40, '00010006']]);
+});
+
+test('any truncation or change of a byte gives frames or a temporary error', () => {
+  for (let offset = 0; offset < fragment.length; offset++) {
+    assert.throws(() => parseFragment(fragment.slice(0, offset).buffer, config), { code: 'unavailable' });
+    for (const value of [0, 1, 8, 128, 255]) {
+      try {
+        assert.ok(parseFragment(fragment.with(offset, value).buffer, config).length > 0);
+      } catch (error) {
+        assert.equal(error.code, 'unavailable');
+      }
+    }
+  }
+});
+
+test('the timeline grows, marks gaps, and lets a seek cross them in its direction', () => {
+  const createSegment = (start, end, fields) => ({ start_us: start * SECOND, end_us: end * SECOND, ...fields });
+  const timeline = new ReplayTimeline();
+  const extend = (...segments) => timeline.extend({ configs: [], last_timestamp_us: 131 * SECOND, segments });
+  extend(createSegment(0, 8), createSegment(8, 10, { dependent: true }), createSegment(100, 102));
+  assert.equal(timeline.end, 102 * SECOND);
+  extend(createSegment(102, 102, { lost: true }), createSegment(130, 132));
+  assert.deepEqual(timeline.gaps, [{ startSeconds: 10, endSeconds: 100, lost: false }, { startSeconds: 102, endSeconds: 130, lost: true }]);
+  for (const [origin, target, expected, expectedIndex] of [[0, 50, 50, 2], [101, 99, 9, 0], [101, 50, 5, 0], [0, 999, 131, 4]]) {
+    const position = timeline.resolveSeek(origin * SECOND, target * SECOND);
+    assert.deepEqual([position / SECOND, timeline.findStart(position)], [expected, expectedIndex]);
+  }
+});
+
+test('a link names a moment in seconds, with colons or with units', () => {
+  assert.deepEqual(['90', '90.5', '1:30', '1:01:30', '1h1m30s', '2m', '', '-1', 'x'].map(parseTime), [90, 90.5, 90, 3690, 3690, 120, 0, NaN, NaN]);
+});
