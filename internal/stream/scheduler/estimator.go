@@ -126,6 +126,15 @@ func (e *estimator) getSilence(now time.Duration) time.Duration {
 	return now - e.getFlightStart(now)
 }
 
+// getResponseTime returns the least time in which the subscriber has answered. Unlike
+// roundTrip, it includes the transfer of a chunk and the delay of a busy driver.
+func (e *estimator) getResponseTime() time.Duration {
+	if e.ackedBytes == 0 {
+		return e.roundTripLimit
+	}
+	return e.least.duration
+}
+
 func (e *estimator) needsRoundTripSample(now time.Duration) bool {
 	return now-e.leastTime > roundTripLifetime
 }

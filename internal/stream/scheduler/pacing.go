@@ -21,17 +21,13 @@ const (
 	// A joiner's cached keyframe must leave joinRoundTrips for TCP's slow start.
 	joinRoundTrips = 2
 
-	// initialWindow is how much of a keyframe, in time of the stream, is sent before the first acknowledgement.
-	initialWindow = 300 * time.Millisecond
 	// The queue that each state's window allows. It includes the wait for the next acknowledgement.
 	probingQueueTime = 170 * time.Millisecond
 	fullQueueTime    = 700 * time.Millisecond
-	reducedQueueTime = 110 * time.Millisecond
-	shortQueueTime   = 60 * time.Millisecond
+	reducedQueueTime = 135 * time.Millisecond
+	shortQueueTime   = 80 * time.Millisecond
 	// A reduced link may also queue jitterQueueFactor times its jitter, so that a late driver does not leave it idle.
 	jitterQueueFactor = 1.5
-	// minWindow lets small chunks follow each other, which measures the rate whatever the round trip.
-	minWindow = 3000
 	// The first chunks of a keyframe probe for a higher rate with a larger window.
 	keyframeWindowGain = 1.5
 )
@@ -41,24 +37,25 @@ func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
 	return frame.Deadline() - max(s.link.roundTrip+timerMargin, s.link.roundTrip/2+receiptMargin)
 }
 
+func (s *Subscriber) carriesStream() bool { return s.state == stateFull || s.isProvenFast() }
+
 // getSafeRate returns the rate that a frame's deadline may rely on.
 func (s *Subscriber) getSafeRate() float64 {
-	if s.state == stateFull {
+	if s.carriesStream() {
 		return s.link.rate
 	}
 	return s.link.getLowerRate()
 }
 
 // getMargin returns how long before its expiry the link should have transferred frame.
-func (s *Subscriber) getMargin(frame *ring.Frame) time.Duration {
-	if s.state == stateFull {
+func (s *Subscriber) getMargin(frame *ring.Frame) (margin time.Duration) {
+	link, byteRate := &s.link, s.getSafeRate()
+	if s.isJoining() && frame.CaptureTime < s.startTime {
+		margin = joinRoundTrips * link.getResponseTime()
+	} else if s.carriesStream() {
 		return 0
 	}
-	link, byteRate := &s.link, s.getSafeRate()
-	margin := link.jitter + link.recoveryTime + min(divideByRate(marginBytes, byteRate), maxByteMargin)
-	if s.isJoining() && frame.CaptureTime < s.startTime {
-		margin += joinRoundTrips * min(link.least.duration, link.roundTripLimit)
-	}
+	margin += link.jitter + link.recoveryTime + min(divideByRate(marginBytes, byteRate), maxByteMargin)
 	if frame.Kind == protocol.Keyframe && s.state == stateReduced {
 		return margin // slack would cost the whole GOP
 	}
@@ -88,34 +85,32 @@ func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 
 // hasWindow reports whether more bytes may be in flight. A probe is a chunk of a keyframe that does not complete it.
 func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
-	link, inFlight := &s.link, float64(s.link.countBytesInFlight())
+	link := &s.link
 	switch {
-	case inFlight == 0:
+	case link.countBytesInFlight() == 0:
 		return true
 	case link.getSilence(now) > fullQueueTime:
 		return false
-	case link.ackedBytes == 0 && s.state == stateFull:
-		return true // a failover has no round trip to spare
-	case link.ackedBytes == 0 && s.state == stateProbing && isProbe:
-		return inFlight < s.streamRate*initialWindow.Seconds()
 	case link.ackedBytes > 0 && s.isSlow() && link.needsRoundTripSample(now) && link.getOldestSendTime(now) < now:
 		return false
 	}
-	window := link.rate * (link.roundTrip + s.getMaxQueueTime()).Seconds()
-	if isProbe && !s.transport.hasShortQueue() {
-		window *= keyframeWindowGain
-	}
-	return float64(s.countQueuedBytes()) < max(window, minWindow)
+	return float64(s.countQueuedBytes()) < s.getWindow(isProbe)
 }
 
-func (s *Subscriber) getMaxQueueTime() time.Duration {
+// getWindow returns how many bytes may be on the link.
+func (s *Subscriber) getWindow(isProbe bool) float64 {
+	link, queueTime, gain := &s.link, fullQueueTime, 1.0
 	switch {
 	case s.state == stateFull:
-		return fullQueueTime
 	case s.state == stateProbing:
-		return min(probingQueueTime+s.writeInterval+s.link.jitter+2*s.link.roundTrip, fullQueueTime)
+		// Two more round trips leave room for TCP's slow start.
+		queueTime = min(probingQueueTime+link.jitter+2*link.roundTrip+s.writeInterval, fullQueueTime)
 	case s.transport.hasShortQueue():
-		return shortQueueTime + s.writeInterval
+		queueTime = shortQueueTime + s.writeInterval
+	default:
+		if queueTime = max(reducedQueueTime, scaleDuration(link.jitter, jitterQueueFactor)) + s.writeInterval; isProbe {
+			gain = keyframeWindowGain
+		}
 	}
-	return max(reducedQueueTime, scaleDuration(s.link.jitter, jitterQueueFactor)) + s.writeInterval
+	return gain * link.rate * (link.roundTrip + queueTime).Seconds()
 }

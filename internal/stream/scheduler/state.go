@@ -9,7 +9,7 @@ import (
 // linkState is what a subscriber's link is known to carry. A connection starts in the
 // state that assumeInitialState selects. The transitions are:
 //
-//	probing, full    -> reduced   slowTime exceeds any stall, and the next frame lags (checkLag)
+//	probing, full    -> reduced   slowTime exceeds any stall (checkLag)
 //	probing, reduced -> full      slowTime is 0, and the link is measured (updateSlowTime)
 type linkState uint8
 
@@ -23,8 +23,6 @@ const (
 )
 
 const (
-	// A link is slow below slowRateRatio of the stream's rate.
-	slowRateRatio = 1.1
 	// No decision distinguishes rates above ampleRateRatio of the stream's.
 	ampleRateRatio = 4.0
 	// fastRateRatio is the least ratio of link rate to stream rate at which a viewer is promised every frame.
@@ -43,9 +41,7 @@ const (
 	slowStartRoundTrips = 4
 	// maxSlowTime keeps a link reduced through the good phases of a phone's link.
 	maxSlowTime = 8 * time.Second
-	// A slow link is reduced at reducedLag. A child relay loses no frame before
-	// relayReducedLag, so that it can first move its viewers.
-	reducedLag      = 600 * time.Millisecond
+	// A child relay loses no frame before relayReducedLag, so that it can first move its viewers.
 	relayReducedLag = 1500 * time.Millisecond
 )
 
@@ -78,7 +74,11 @@ func (s *Subscriber) isMeasured() bool {
 	return float64(s.link.ackedBytes)*s.getRateRatio() > s.streamRate*probingTime.Seconds()
 }
 
-func (s *Subscriber) isSlow() bool { return s.link.rate < slowRateRatio*s.streamRate }
+func (s *Subscriber) isProvenFast() bool {
+	return s.link.getLowerRate() > s.streamRate && s.isMeasured()
+}
+
+func (s *Subscriber) isSlow() bool { return s.link.rate < s.streamRate }
 
 // updateSlowTime takes the time that a new sample covers.
 func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
@@ -97,7 +97,7 @@ func (s *Subscriber) checkLag(now time.Duration, frame *ring.Frame) {
 	if s.lag = s.getLag(now, frame); s.slowTime < minSlowTime+slowStartRoundTrips*s.link.roundTrip || !s.isSlow() {
 		return
 	}
-	if s.lag > relayReducedLag || !s.relay && s.lag > reducedLag {
+	if !s.relay || s.lag > relayReducedLag {
 		s.state, s.slowTime = stateReduced, maxSlowTime
 	}
 }

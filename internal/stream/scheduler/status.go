@@ -116,7 +116,7 @@ func (s *Subscriber) selectReportedRate() (rateKbps int) {
 		return 0
 	case s.state == stateReduced:
 		byteRate = min(s.meanRate, lowerBoundRatio*s.streamRate)
-	case s.link.getLowerRate() < max(s.streamRate, reportedRate) || !s.isMeasured():
+	case !s.isProvenFast() || byteRate < reportedRate:
 		return s.delivery.LinkKbps
 	}
 	if max(byteRate, reportedRate) < reportChangeRatio*min(byteRate, reportedRate) && byteRate > s.streamRate == (reportedRate > s.streamRate) {

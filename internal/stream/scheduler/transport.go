@@ -11,10 +11,12 @@ const (
 	lossMemory = 4000
 	// A path that loses more than shortQueueLossRatio of its packets is taken to have a queue that overflows.
 	shortQueueLossRatio = 0.045
-	// Retransmissions hold up a byte for a round trip for each lossPerRoundTrip of the
-	// loss ratio, and for at most maxRecoveryRoundTrips.
-	lossPerRoundTrip      = 0.015
-	maxRecoveryRoundTrips = 3
+	// Retransmissions hold up a byte for a round trip for each lossPerRoundTrip of the loss
+	// ratio. A margin above maxRecoveryTime would leave a distant viewer no frames.
+	lossPerRoundTrip = 0.015
+	maxRecoveryTime  = 300 * time.Millisecond
+	// The bytes of at most maxHeldRoundTrips count as held up.
+	maxHeldRoundTrips = 3
 	// Congestion control is restarted within these intervals. After 10 s without
 	// a restart, bbr nearly stops for two round trips to measure the least one.
 	minRestartInterval = 500 * time.Millisecond
@@ -54,8 +56,10 @@ func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) (shouldRestart bool) {
 	link, transport := &s.link, &s.transport
 	// A proxy acknowledges bytes that have not crossed the link, but its round trip is short.
-	maxHeldBytes := int(max(link.rate, s.streamRate) * maxRecoveryRoundTrips * state.MinRoundTrip.Seconds())
-	transport.crossedBytes = link.ackedBytes + uint64(max(min(link.countBytesInFlight()-state.PendingBytes, maxHeldBytes), 0))
+	maxHeldBytes := int(max(link.rate, s.streamRate) * maxHeldRoundTrips * state.MinRoundTrip.Seconds())
+	// The window already allows for the bytes that wait for the next Ack message.
+	heldBytes := link.countBytesInFlight() - state.PendingBytes - int(link.rate*reducedAckInterval.Seconds())
+	transport.crossedBytes = link.ackedBytes + uint64(max(min(heldBytes, maxHeldBytes), 0))
 
 	// LossCount decreases when a retransmission turns out to be spurious.
 	packetCount, lossCount := float64(state.PacketCount-transport.latest.PacketCount), float64(int32(state.LossCount-transport.latest.LossCount))
@@ -63,7 +67,8 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	transport.lossRatio = max(transport.lossRatio*weight+lossCount, 0) / max(weight+packetCount, 1)
 	transport.latest = state
 	link.roundTrip = max(link.roundTrip, min(state.MinRoundTrip, link.roundTripLimit))
-	link.recoveryTime = scaleDuration(state.MinRoundTrip, min(transport.lossRatio/lossPerRoundTrip, maxRecoveryRoundTrips))
+	// A retransmission also waits in the queue.
+	link.recoveryTime = min(scaleDuration(max(state.MinRoundTrip, shortQueueTime), transport.lossRatio/lossPerRoundTrip), maxRecoveryTime)
 
 	interval := maxRestartInterval
 	if state.UnsentBytes > 0 && s.slowTime > 0 {
