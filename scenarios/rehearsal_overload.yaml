@@ -1,5 +1,5 @@
 # rehearsal_density.yaml with more matches and no coalescing delay, so that hosts which carry that one exceed their packet rate.
-# Fast viewers lose frames, so judge it by its expectations.
+# The limit of fast_frame_loss is every window of the last 43 s, in which the hosts can be overloaded.
 name: rehearsal_overload
 seed: 10
 duration: 75s
@@ -24,3 +24,4 @@ viewers:
 expect:
   viewer_groups.ranked_fast.mean_fps: {min: 15}
   match_groups.ranked.saved_ratio: {min: 1}
+  violations.fast_frame_loss: {max: 26000000}

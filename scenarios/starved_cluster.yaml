@@ -1,5 +1,5 @@
 # Every relay is starved for 6 s. Its inbound link then has room for its own matches, but not for all that viewers try.
-# Fast viewers lose frames, so judge it by mean_fps.
+# Fast viewers lose frames until it recovers. About 110 sessions lie wholly between the fault and the end of the warmup, and may be refused.
 name: starved_cluster
 seed: 19
 duration: 44s
@@ -55,3 +55,5 @@ faults:
   - {at: 16s, action: throttle, target: "relay:19", rate_kbps: 7000}
 expect:
   viewer_groups.fast.mean_fps: {min: 29}
+  viewer_groups.fast.refused_count: {max: 110}
+  violations.fast_frame_loss: {max: 2400000}

@@ -1,5 +1,5 @@
 # Every relay is starved for 6 s. Its inbound link then carries about 85% of what its matches need, and every match
-# must keep its base layer. Fast viewers lose frames, so judge it by its expectations.
+# must keep its base layer.
 name: undersized_links
 seed: 19
 duration: 40s
@@ -36,3 +36,4 @@ faults:
 expect:
   viewer_groups.fast.mean_fps: {min: 25}
   viewer_groups.fast.base_efficiency: {min: 0.95}
+  violations.fast_frame_loss: {max: 380000}

@@ -19,7 +19,7 @@ type capacityCommand struct {
 	Runs           int              `default:"3" help:"Number of searches per system."`
 	Viewers        int              `placeholder:"N" help:"Run one trial with this many viewers in place of each search, and fail unless all pass."`
 	Mixed          bool             `help:"Give a third of the viewers phone links, and all a mean session of 60 s."`
-	ServerCores    []int            `placeholder:"CORE" help:"Cores of the relay or peer. Default: the last two."`
+	ServerCores    []int            `placeholder:"CORE" help:"Cores of the relay or peer. Default: the last two with few device interrupts."`
 	OtherCores     []int            `placeholder:"CORE" help:"Cores of everything else. Default: the rest."`
 	Binary         string           `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
 	reportFlags

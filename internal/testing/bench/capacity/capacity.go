@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"tuvalo.example/spectator/internal/testing/bench/monitor"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 )
 
@@ -32,7 +33,7 @@ const (
 
 // Options configures Run.
 type Options struct {
-	// Runner.RelayCores are the cores of either server; the default is the last two.
+	// Runner.RelayCores are the cores of either server; selectServerCores has the default.
 	Runner  runner.Options
 	Network Network
 	// Systems take turns in this order, RunCount times.
@@ -120,7 +121,7 @@ func divideCores(options *runner.Options, available []int) error {
 		}
 	}
 	if len(options.RelayCores) == 0 {
-		options.RelayCores = available[max(len(available)-defaultServerCoreCount, 0):]
+		options.RelayCores = selectServerCores(available, monitor.CountDeviceInterrupts())
 	}
 	options.RelayCores = slices.Compact(slices.Sorted(slices.Values(options.RelayCores)))
 	if len(options.OtherCores) == 0 {
@@ -131,6 +132,22 @@ func divideCores(options *runner.Options, available []int) error {
 		return fmt.Errorf("server cores %v leave no core for the load generator; use a larger Linux machine or fewer --server-cores", options.RelayCores)
 	}
 	return nil
+}
+
+// selectServerCores returns the last cores of available that have had no more than their share
+// of the device interrupts. A disk's interrupts would charge the archive nodes' writes to the server.
+func selectServerCores(available []int, interruptCounts map[int]int) []int {
+	total := 0
+	for _, count := range interruptCounts {
+		total += count
+	}
+	isInterrupted := func(core int) bool { return interruptCounts[core]*len(interruptCounts) > total }
+	for end := len(available); end >= defaultServerCoreCount; end -= defaultServerCoreCount {
+		if cores := available[end-defaultServerCoreCount : end]; !slices.ContainsFunc(cores, isInterrupted) {
+			return cores
+		}
+	}
+	return available[max(len(available)-defaultServerCoreCount, 0):]
 }
 
 func (b *benchmark) runSearch(ctx context.Context, system System, run int) error {

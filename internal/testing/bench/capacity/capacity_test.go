@@ -61,7 +61,10 @@ func TestEachCriterionFailsATrial(t *testing.T) {
 }
 
 func TestServerGetsItsOwnCores(t *testing.T) {
-	var options runner.Options
+	if cores := selectServerCores([]int{0, 1, 4, 5}, map[int]int{0: 9, 1: 0, 4: 0, 5: 900}); !slices.Equal(cores, []int{0, 1}) {
+		t.Errorf("with the interrupts on core 5, the server cores are %v", cores)
+	}
+	options := runner.Options{RelayCores: selectServerCores([]int{0, 1, 4, 5}, nil)}
 	testenv.RequireNoError(t, divideCores(&options, []int{0, 1, 4, 5}))
 	if !slices.Equal(options.RelayCores, []int{4, 5}) || !slices.Equal(options.OtherCores, []int{0, 1}) {
 		t.Errorf("server cores are %v and other cores are %v", options.RelayCores, options.OtherCores)

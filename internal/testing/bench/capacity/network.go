@@ -78,7 +78,9 @@ func (j *trialJob) prepareNetwork() (*network.Namespace, error) {
 		j.Options.RelayEnvironment = append(j.Options.RelayEnvironment, "TUVALO_CONGESTION_CONTROL=bbr")
 		return network.EnableLoopback(ethernetMTU, network.Config{HostSettings: settings})
 	case j.Network == WAN && j.System == Nchan:
-		namespaces, err := network.CreateNamespaces([]network.Config{{HostSettings: j.Options.GetHostSettings(), ReceiveCores: j.Options.RelayCores}})
+		namespaces, err := network.CreateNamespaces([]network.Config{
+			{HostSettings: j.Options.GetHostSettings(), ReceiveCores: j.Options.RelayCores, ModeratesInterrupts: true},
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package monitor
 import (
 	"math"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -36,6 +37,21 @@ func readIdleSeconds(cores []int) (seconds float64) {
 		seconds += stat.CPU[int64(core)].Idle + stat.CPU[int64(core)].Iowait
 	}
 	return seconds
+}
+
+// CountDeviceInterrupts returns each core's interrupts from devices since boot, or nothing without /proc.
+func CountDeviceInterrupts() map[int]int {
+	counts := map[int]int{}
+	process, _ := procfs.Self()
+	interrupts, _ := process.Interrupts()
+	for _, interrupt := range interrupts {
+		for core, text := range interrupt.Values {
+			if count, err := strconv.Atoi(text); err == nil && interrupt.Devices != "" {
+				counts[core] += count
+			}
+		}
+	}
+	return counts
 }
 
 // AlgorithmCounts counts sockets by their TCP congestion control algorithm.

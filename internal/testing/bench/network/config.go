@@ -16,6 +16,8 @@ type Config struct {
 	// ReceiveCores, if set, process the packets that the namespace receives, as the cores of a
 	// real host do. Otherwise the sender's core does.
 	ReceiveCores []int
+	// ModeratesInterrupts gives ReceiveCores their packets in batches.
+	ModeratesInterrupts bool
 }
 
 // applyConfig runs inside the namespace, before its devices exist.

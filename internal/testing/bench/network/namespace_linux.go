@@ -115,7 +115,9 @@ func (n *Namespace) create(deviceName string, config Config) error {
 	}
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.MTU = deviceName, clientMTU
-	attributes.NumRxQueues, attributes.NumTxQueues = len(config.ReceiveCores), len(config.ReceiveCores)
+	if config.ModeratesInterrupts {
+		attributes.NumRxQueues, attributes.NumTxQueues = len(config.ReceiveCores), len(config.ReceiveCores)
+	}
 	pair := netlink.NewVeth(attributes)
 	pair.PeerName, pair.PeerNamespace = deviceName, netlink.NsFd(n.descriptor)
 	if err := netlink.LinkAdd(pair); err != nil {
@@ -124,7 +126,7 @@ func (n *Namespace) create(deviceName string, config Config) error {
 	if _, err := configureDevice(deviceName, hubAddress, n.Address); err != nil {
 		return err
 	}
-	if len(config.ReceiveCores) > 0 {
+	if config.ModeratesInterrupts {
 		if err := n.moderateInterrupts(deviceName); err != nil {
 			return err
 		}

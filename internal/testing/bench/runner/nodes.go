@@ -54,9 +54,14 @@ func (r *shardRun) prepareHost() (namespaces []*network.Namespace, err error) {
 // createNamespaces gives each node a namespace. With kernel_link, each is configured like a
 // production host, and a pinned relay's cores also process the packets that it receives.
 func (r *shardRun) createNamespaces(nodeCount int) ([]*network.Namespace, error) {
-	configs := slices.Repeat([]network.Config{{HostSettings: r.options.GetHostSettings()}}, nodeCount)
+	common := network.Config{HostSettings: r.options.GetHostSettings()}
+	if len(r.cores.relays) > 0 {
+		common.ReceiveCores = r.cores.others // A relay's cores do not process what it sends to other nodes.
+	}
+	configs := slices.Repeat([]network.Config{common}, nodeCount)
 	for index, cores := range r.cores.relays[:min(len(r.cores.relays), r.scenario.Cluster.Relays)] {
-		configs[nodeCount-r.scenario.Cluster.Relays+index].ReceiveCores = cores // The relays are the last nodes.
+		relay := &configs[nodeCount-r.scenario.Cluster.Relays+index] // The relays are the last nodes.
+		relay.ReceiveCores, relay.ModeratesInterrupts = cores, true
 	}
 	if !r.scenario.HasKernelLinks() {
 		clear(configs)
