@@ -36,6 +36,8 @@ type Options struct {
 	// Runner.RelayCores are the cores of either server; selectServerCores has the default.
 	Runner  runner.Options
 	Network Network
+	// PeerCongestionControl is part of Nchan's host settings on the WAN, because it cannot choose one per socket.
+	PeerCongestionControl string
 	// Systems take turns in this order, RunCount times.
 	Systems  []System
 	RunCount int

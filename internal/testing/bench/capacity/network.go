@@ -28,10 +28,11 @@ const TrialCommand = "trial"
 
 // trialJob is one trial of one server.
 type trialJob struct {
-	System         System
-	Network        Network
-	ScenarioSource []byte
-	Options        runner.Options
+	System                System
+	Network               Network
+	ScenarioSource        []byte
+	PeerCongestionControl string
+	Options               runner.Options
 }
 
 // RunTrialJob executes the job file that a parent process wrote at path.
@@ -68,18 +69,28 @@ func (j *trialJob) measureServer(ctx context.Context) (result *measurement, err 
 	return result, err
 }
 
+// getSettings returns the host settings with a default congestion control algorithm.
+func (j *trialJob) getSettings(algorithm string) map[string]string {
+	settings := map[string]string{}
+	maps.Copy(settings, j.Options.GetHostSettings())
+	settings["net.ipv4.tcp_congestion_control"] = algorithm
+	return settings
+}
+
 // prepareNetwork returns the namespace for Nchan. On the WAN, package runner creates Tuvalo's.
 func (j *trialJob) prepareNetwork() (*network.Namespace, error) {
 	const ethernetMTU = 1500
 	switch {
 	case j.Network == LoopbackMTU1500:
-		settings := map[string]string{"net.ipv4.tcp_congestion_control": "bbr"}
-		maps.Copy(settings, j.Options.GetHostSettings())
 		j.Options.RelayEnvironment = append(j.Options.RelayEnvironment, "TUVALO_CONGESTION_CONTROL=bbr")
-		return network.EnableLoopback(ethernetMTU, network.Config{HostSettings: settings})
+		return network.EnableLoopback(ethernetMTU, network.Config{HostSettings: j.getSettings("bbr")})
 	case j.Network == WAN && j.System == Nchan:
+		var settings map[string]string
+		if !j.Options.NoHostSettings {
+			settings = j.getSettings(j.PeerCongestionControl)
+		}
 		namespaces, err := network.CreateNamespaces([]network.Config{
-			{HostSettings: j.Options.GetHostSettings(), ReceiveCores: j.Options.RelayCores, ModeratesInterrupts: true},
+			{HostSettings: settings, ReceiveCores: j.Options.RelayCores, ModeratesInterrupts: true},
 		})
 		if err != nil {
 			return nil, err

@@ -110,7 +110,7 @@ func (b *benchmark) runTrial(ctx context.Context, system System, run, viewerCoun
 	if err != nil {
 		return Trial{}, err
 	}
-	job := &trialJob{System: system, Network: b.Network, ScenarioSource: source.Source, Options: b.Runner}
+	job := &trialJob{System: system, Network: b.Network, ScenarioSource: source.Source, Options: b.Runner, PeerCongestionControl: b.PeerCongestionControl}
 	job.Options.Progress = nil
 	var result *measurement
 	if b.Network == Loopback {

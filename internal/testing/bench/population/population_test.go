@@ -86,3 +86,18 @@ func TestStalledViewerStrugglesAfterOneSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaveAtEndsEverySessionOfItsGroup(t *testing.T) {
+	source, err := scenario.Parse([]byte(`{duration: 60s, matches: [{name: final}], links: {cable: {rate_kbps: 9000}},
+  viewers: [{name: crowd, count: 9, matches: final, link: cable, mean_session: 5s, leave_at: 20s}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var watchTime time.Duration
+	for viewer := range New(source).ListViewers(0, 1) {
+		watchTime += viewer.LeaveAt - viewer.JoinAt
+	}
+	if watchTime != 9*20*time.Second {
+		t.Errorf("9 slots watch for %v in total; expected 20s each", watchTime)
+	}
+}
