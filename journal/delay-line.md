@@ -14,6 +14,8 @@ viewers' process, so the checker reads departure and loss times from memory. Rej
   packets instead, so Chromium needs no configuration.
 - A dial hook in the Go client for encoder uplinks. One process per encoder, started in the link's namespace, needs no product change.
 
+With the released code, `kernel_links` differs from the simulated link by at most 2.5 points of efficiency; with TBF it was 3.0.
+
 ## Cost
 
 All figures are from a shared 32-vCPU KVM guest with `tcp_tso_rtt_log=20`, except the first row.
