@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/linktest"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestDistantBrowserDrawsEveryFrameThroughRelayKillAndPause(t *testing.T) {
@@ -97,5 +98,23 @@ func TestRefusedViewersAreToldAndJoinWhenThereIsRoom(t *testing.T) {
 	m.runScript("player.remove()")
 	if testenv.Must(last.ReadFrame(testcluster.NewContext(t)))(t); last.Status().IsFull {
 		t.Error("the viewer has a frame, and still reports a full service")
+	}
+}
+
+func TestSlowReaderIsSentFewerFramesAndNoStaleOne(t *testing.T) {
+	const frameCount, timePerFrame = 130, 60 * time.Millisecond
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{})
+	c.StartMatch(t, "final")
+	viewer := testenv.Must(c.Client.Watch(t.Context(), "final", client.WatchOptions{}))(t)
+	defer viewer.Close()
+	var maxAge time.Duration
+	for range frameCount {
+		maxAge = max(maxAge, time.Since(testenv.Must(viewer.ReadFrame(testcluster.NewContext(t)))(t).CapturedAt))
+		time.Sleep(timePerFrame)
+	}
+	t.Logf("the oldest frame had an age of %v", maxAge)
+	if status := viewer.Status(); maxAge > protocol.MaxFrameAge || status.ConnectionCount != 1 {
+		t.Errorf("expected no stale frame and one connection; status %+v", status)
 	}
 }
