@@ -106,7 +106,7 @@ func (c *congestionControl) countBaseOnly(matchCount int) int {
 	return matchCount * c.baseOnlyPercent / 100
 }
 
-func isLagging(status upstream.Status) bool { return status.Lag >= subscription.RelayTiming.MaxLag }
+func isLagging(status upstream.Status) bool { return status.Lag >= subscription.MaxLag }
 
 func isDelayed(status upstream.Status) bool { return status.QueueDelay > maxQueueDelay }
 

@@ -19,7 +19,7 @@ import (
 
 const (
 	// starvedLag redirects the relay's subscribers. They then have 1.5 s to resume without loss.
-	// StateStarved ends below subscription.RelayTiming.MaxLag.
+	// StateStarved ends below subscription.MaxLag.
 	starvedLag = 420 * time.Millisecond
 	// reconnectRoundTrips is what a change of parent takes. Both limits grow by it.
 	reconnectRoundTrips = 5
@@ -219,7 +219,7 @@ func (u *Upstream) update(now time.Duration) {
 	}
 	if u.status.Lag = max(lag, 0); lag >= starvedLag || u.baseLayerOnly {
 		u.setState(protocol.StateStarved)
-	} else if lag < subscription.RelayTiming.MaxLag && u.hasSynced {
+	} else if lag < subscription.MaxLag && u.hasSynced {
 		u.setState(protocol.StateHealthy)
 	}
 	u.updateLinks(now)

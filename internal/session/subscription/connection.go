@@ -129,8 +129,11 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	if err := s.handler.HandleChunk(now, chunk); err != nil {
 		return err
 	}
-	c.lag.recordChunk(now, chunk, s.getStreamKbps())
-	s.playback.recordChunk(now, chunk)
+	if s.config.Timing.IsViewer {
+		s.playback.recordChunk(now, chunk)
+	} else {
+		c.lag.recordChunk(now, chunk, s.bitrateKbps)
+	}
 	if chunk.IsLast() && s.cursor.Precedes(&chunk.FrameHeader) {
 		s.cursor.Advance(&chunk.FrameHeader)
 		if chunk.Kind == protocol.Keyframe {
@@ -138,14 +141,6 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 		}
 	}
 	return nil
-}
-
-// getStreamKbps returns the configured bitrate, or without one a rate that the link carries easily.
-func (s *Session) getStreamKbps() int {
-	if s.bitrateKbps > 0 {
-		return s.bitrateKbps
-	}
-	return s.linkKbps / 2
 }
 
 func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) error {
@@ -162,8 +157,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 			s.announceConnection(now, c)
 		}
 	case *protocol.Heartbeat:
-		if c.state = message.State; c == s.current && s.config.Timing.IsViewer {
-			c.lag.recordHeartbeat(now, message, s.cursor.FrameID)
+		if c.state = message.State; c == s.current {
 			s.playback.recordHeartbeat(now, message.Newest, c.level)
 		}
 	case *protocol.Pong:
@@ -228,13 +222,13 @@ func (s *Session) sendFeedback(now time.Duration, c *connection) {
 		s.ack = protocol.Ack{ByteCount: c.consumedBytes, ReceiveTime: c.consumedAt, Delay: now - c.consumedAt}
 		s.sendOn(c, &s.ack)
 	}
-	if c.accepted && !c.silent && (now >= c.pingedAt+c.pingInterval || s.needsLagProbe(now, c)) {
+	if c.accepted && !c.silent && now >= c.pingedAt+c.pingInterval {
 		c.pingInterval = min(max(2*c.pingInterval, firstPingInterval), s.config.Timing.PingInterval)
 		s.sendPing(now, c)
 	}
 }
 
 func (s *Session) sendPing(now time.Duration, c *connection) {
-	c.pingedAt = now.Truncate(time.Microsecond) // as in the Pong
+	c.pingedAt = now
 	s.sendOn(c, &protocol.Ping{ClientTime: now})
 }

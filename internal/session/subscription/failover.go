@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,7 @@ type fault uint8
 
 const (
 	faultNone fault = iota
+	// faultLag applies to relays. A viewer's lag is nearly always its own link's (journal/standby.md).
 	faultLag
 	// faultState is StateStarved or StateDraining.
 	faultState
@@ -82,7 +84,7 @@ func (s *Session) updateFault(now time.Duration) {
 		next = faultSilence
 	case c.state >= protocol.StateStarved:
 		next = faultState
-	case s.isLagging(now, c):
+	case !s.config.Timing.IsViewer && c.accepted && c.getLag(now) >= MaxLag:
 		next = faultLag
 	}
 	if next != s.fault {
@@ -117,7 +119,7 @@ func (s *Session) resolveSpare(now time.Duration, spare *connection) {
 		s.sendWarmUp(spare)
 	case isNeeded && spare.pingedAt < s.faultAt, now >= spare.pingedAt+keepaliveInterval:
 		s.sendPing(now, spare)
-		spare.pingedAt, spare.answerDeadline = now, min(spare.answerDeadline, now+keepaliveInterval)
+		spare.answerDeadline = min(spare.answerDeadline, now+keepaliveInterval)
 	}
 }
 
@@ -133,7 +135,8 @@ func (s *Session) findStandby() *connection {
 // sendWarmUp opens the standby's congestion window to 1.5 times the stream's bitrate.
 func (s *Session) sendWarmUp(standby *connection) {
 	standby.needsWarmUp = false
-	if byteCount := s.getStreamKbps()*int(s.current.clock.MinRTT().Milliseconds())*3/16 - initialWindow; byteCount > initialWindow {
+	streamKbps := cmp.Or(s.bitrateKbps, s.linkKbps/2) // a stream may have no configured bitrate
+	if byteCount := streamKbps*int(s.current.clock.MinRTT().Milliseconds())*3/16 - initialWindow; byteCount > initialWindow {
 		s.sendOn(standby, &protocol.WarmUp{ByteCount: byteCount})
 	}
 }

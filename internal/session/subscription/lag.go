@@ -8,15 +8,15 @@ import (
 )
 
 const (
-	// lagProbeTime before its lag becomes a fault, a viewer asks what its source holds.
-	lagProbeTime = 200 * time.Millisecond
+	// MaxLag is the source lag at which a relay looks for another parent.
+	MaxLag = 300 * time.Millisecond
 	// A new TCP connection falls behind for up to slowStartRoundTrips.
 	slowStartRoundTrips = 4
 	// IdleTimeout without a chunk means that a server has nothing left to send.
 	IdleTimeout = 200 * time.Millisecond
 )
 
-// lagMeter measures source lag: the time since the subscriber last held every frame that
+// lagMeter measures a relay's source lag: the time since it last held every frame that
 // its source held. A queue, a slow link or a paused process raises it. A silent or distant
 // encoder does not.
 //
@@ -72,13 +72,6 @@ func (m *lagMeter) recordChunk(now time.Duration, chunk *protocol.Chunk, streamK
 	m.last, m.lastTimestamp = chunk.FrameID, chunk.Timestamp
 }
 
-// recordHeartbeat counts an interval in which the source had no frame to send.
-func (m *lagMeter) recordHeartbeat(now time.Duration, heartbeat *protocol.Heartbeat, held protocol.FrameID) {
-	if heartbeat.State == protocol.StateHealthy && heartbeat.Newest.Compare(held) <= 0 {
-		m.syncedAt = min(m.syncedAt+protocol.HeartbeatInterval, now)
-	}
-}
-
 func (m *lagMeter) recordPong(pong protocol.Pong, sourceIsOrigin bool) {
 	isIdle := pong.Newest == m.newest && pong.ClientTime > m.chunkAt+IdleTimeout
 	if m.newest = pong.Newest; isIdle && !sourceIsOrigin {
@@ -119,14 +112,4 @@ func (s *Session) GetSyncTimes(now time.Duration) (syncedAt, skippedAt time.Dura
 		return 0, transport.Never
 	}
 	return max(c.lag.syncedAt, c.lag.pacedAt), c.getSkipTime(now)
-}
-
-// isLagging ignores the lag of a viewer whose link is not known to carry the stream.
-func (s *Session) isLagging(now time.Duration, c *connection) bool {
-	return c.accepted && (c.isFast || !s.config.Timing.IsViewer) && c.getLag(now) >= s.config.Timing.MaxLag
-}
-
-// needsLagProbe reports whether only a Pong can tell a queue from a slow encoder in time.
-func (s *Session) needsLagProbe(now time.Duration, c *connection) bool {
-	return c.pingedAt <= c.lag.syncedAt && s.isLagging(now+c.clock.MinRTT()+lagProbeTime, c)
 }

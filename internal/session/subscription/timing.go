@@ -6,8 +6,6 @@ import "time"
 type Timing struct {
 	// SilenceTimeout is the least silence that is a fault.
 	SilenceTimeout time.Duration
-	// MaxLag is the least source lag that is a fault.
-	MaxLag time.Duration
 	// HedgeDelay is how long a spare may take to replace the current connection before
 	// a second one is dialed.
 	HedgeDelay time.Duration
@@ -21,11 +19,9 @@ type Timing struct {
 }
 
 // ViewerTiming suits links from fibre to 3G. HedgeDelay exceeds the handshake queue of a
-// reconnection storm, so that hedging does not double the storm. MaxLag exceeds
-// lagProbeTime by more than the longest coalescing delay.
+// reconnection storm, so that hedging does not double the storm.
 var ViewerTiming = &Timing{
 	SilenceTimeout: 300 * time.Millisecond,
-	MaxLag:         450 * time.Millisecond,
 	HedgeDelay:     1100 * time.Millisecond,
 	AnswerTimeout:  8 * time.Second,
 	MaxBackoff:     8 * time.Second,
@@ -37,7 +33,6 @@ var ViewerTiming = &Timing{
 // subscribers notice.
 var RelayTiming = &Timing{
 	SilenceTimeout: 250 * time.Millisecond,
-	MaxLag:         300 * time.Millisecond,
 	HedgeDelay:     100 * time.Millisecond,
 	AnswerTimeout:  1500 * time.Millisecond,
 	MaxBackoff:     time.Second,

@@ -16,8 +16,6 @@ import { StallDetector } from './stall.js';
  * @property {(now: number) => boolean} isRefused Whether a relay has refused the viewer as a new one.
  */
 
-/** The extra round-trip time above which a spare's answer passed through the same queue as the frames. */
-const SHARED_QUEUE_DELAY = 100 * MILLISECOND;
 /** What a new TCP connection sends in its first round trip. */
 const INITIAL_WINDOW = 14600;
 /** A standby is warmed up while frames are younger than this, because its padding delays them. */
@@ -129,16 +127,15 @@ export class Failover {
       this.#stall.observe(now, current.silenceDeadline);
       current.silent = now >= this.#stall.extendDeadline(current.silenceDeadline);
     }
-    const fault = this.#findFault(now);
+    const fault = this.#findFault();
     if (fault !== this.fault) [this.fault, this.faultAt] = [fault, now];
   }
 
-  /** @param {number} now @returns {Fault} */
-  #findFault(now) {
+  /** @returns {Fault} */
+  #findFault() {
     if (!this.current) return 'disconnected';
     if (this.current.silent) return 'silence';
-    if (this.current.state >= SourceState.STARVED) return 'state';
-    return this.current.isLagging(now) ? 'lag' : 'none';
+    return this.current.state >= SourceState.STARVED ? 'state' : 'none';
   }
 
   /**
@@ -176,13 +173,7 @@ export class Failover {
 
   /** Only an answer since the fault began shows that the viewer's own link works. @param {RelayConnection} spare */
   #shouldPromote(spare) {
-    const current = this.current;
-    const hasAnswered = spare.heardAt >= this.faultAt;
-    if (!current) return true;
-    if (this.fault === 'silence') return hasAnswered;
-    if (spare.state !== SourceState.HEALTHY) return false;
-    if (this.fault === 'state') return hasAnswered;
-    return hasAnswered && spare.roundTrip <= current.clock.minRTT + SHARED_QUEUE_DELAY;
+    return !this.current || (spare.heardAt >= this.faultAt && (this.fault === 'silence' || spare.state === SourceState.HEALTHY));
   }
 
   /** @param {number} now @param {RelayConnection} spare */

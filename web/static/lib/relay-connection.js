@@ -1,5 +1,4 @@
 import { ClockEstimator } from './clock.js';
-import { LagMeter } from './lag-meter.js';
 import { MILLISECOND, SECOND, SourceState } from './protocol.js';
 
 /** @import {Endpoint, Message} from './protocol.js' */
@@ -10,14 +9,8 @@ const SILENCE_TIMEOUT = 300 * MILLISECOND;
 const SILENCE_GAP_RATIO = 3;
 /** After a longer silence, a distant viewer's failover would lose frames. */
 const MAX_FAST_TIMEOUT = 600 * MILLISECOND;
-/** A new TCP connection falls behind for up to this many round trips. */
-const SLOW_START_ROUND_TRIPS = 4;
 /** Beyond this, a failover without a standby loses frames. */
 const DISTANT_ROUND_TRIP = 150 * MILLISECOND;
-/** The least source lag that is a fault. */
-const MAX_LAG = 450 * MILLISECOND;
-/** This long before its lag becomes a fault, a viewer asks what its relay holds. */
-const LAG_PROBE_TIME = 200 * MILLISECOND;
 /** How long a new connection may take to report that it is healthy. */
 const ANSWER_TIMEOUT = 8 * SECOND;
 /** Doubles up to PING_INTERVAL. */
@@ -35,8 +28,6 @@ export class RelayConnection {
   /** @type {number} */
   state = SourceState.HEALTHY;
   clock = new ClockEstimator();
-  /** Of the latest Accept or Pong. */
-  roundTrip = 0;
   heardAt = 0;
   pingedAt = 0;
   /** A StreamConfig that arrived while the connection was a spare. @type {Message | undefined} */
@@ -47,7 +38,6 @@ export class RelayConnection {
   level = 'full';
   /** Whether the relay sends every frame and has measured a rate above the stream's. */
   isFast = false;
-  lag = new LagMeter(0);
 
   /** Of the frame in progress, so that all its chunks agree. */
   captureTime = 0;
@@ -71,28 +61,11 @@ export class RelayConnection {
     return this.clock.minRTT > DISTANT_ROUND_TRIP;
   }
 
-  /** @param {number} now @param {number} sentAt @param {number} serverTime */
-  addClockSample(now, sentAt, serverTime) {
-    this.clock.addSample(sentAt, serverTime, now);
-    this.roundTrip = now - sentAt;
-  }
-
-  /** @param {number} now @param {Message} pong */
-  recordPong(now, { epoch, sequence, client_time: clientTime, server_time: serverTime }) {
-    this.addClockSample(now, clientTime, serverTime);
-    if (this.state === SourceState.HEALTHY || this.state === SourceState.DRAINING) this.lag.recordPong({ epoch, sequence, client_time: clientTime });
-  }
-
   /** Adapts to the link's gaps, but only as far as a viewer that gets every frame can wait without losing one. @param {number} peakGap */
   getSilenceTimeout(peakGap) {
     // While bbr probes the round-trip time, one chunk takes up to three round trips. The third passes while the standby answers.
     const timeout = Math.max(SILENCE_GAP_RATIO * peakGap, 2 * this.clock.minRTT, SILENCE_TIMEOUT);
     return this.level === 'full' ? Math.min(timeout, MAX_FAST_TIMEOUT) : timeout;
-  }
-
-  /** Ignores the lag that a new connection would have too, and a link that is not known to carry the stream. @param {number} now */
-  isLagging(now) {
-    return this.accepted && this.isFast && !this.paused && this.lag.getLag(now) - SLOW_START_ROUND_TRIPS * this.clock.minRTT >= MAX_LAG;
   }
 
   /** Yields the Ack and the Ping if they are due. @param {number} now @returns {Generator<Message>} */
@@ -102,9 +75,7 @@ export class RelayConnection {
       this.#ackedAt = now;
       yield { type: 'Ack', byte_count: this.consumedBytes, receive_time: this.consumedAt, delay: now - this.consumedAt };
     }
-    // Only a Pong can tell a queue from a slow encoder.
-    const needsLagProbe = this.pingedAt <= this.lag.syncedAt && this.isLagging(now + this.clock.minRTT + LAG_PROBE_TIME);
-    if (this.accepted && !this.silent && (now >= this.pingedAt + this.#pingInterval || needsLagProbe)) {
+    if (this.accepted && !this.silent && now >= this.pingedAt + this.#pingInterval) {
       this.#pingInterval = Math.min(Math.max(2 * this.#pingInterval, FIRST_PING_INTERVAL), PING_INTERVAL);
       this.pingedAt = now;
       yield { type: 'Ping', client_time: now };

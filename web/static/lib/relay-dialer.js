@@ -7,7 +7,7 @@ import { MILLISECOND, SECOND } from './protocol.js';
  * @import {Endpoint} from './protocol.js'
  * @import {RelayConnection} from './relay-connection.js'
  *
- * @typedef {'none' | 'lag' | 'state' | 'silence' | 'disconnected'} Fault Why the current connection should be replaced.
+ * @typedef {'none' | 'state' | 'silence' | 'disconnected'} Fault Why the current connection should be replaced.
  *
  * @typedef {object} Connections
  * @property {RelayConnection | undefined} current The only connection that carries frames.
@@ -142,8 +142,7 @@ export class RelayDialer {
     const { spares, fault, faultAt } = this.#connections;
     const availableAt = Math.min(...this.#candidates.map(({ endpoint }) => this.#getAvailableTime(endpoint)));
     if (fault === 'none') return Math.max(availableAt, this.#standbyBackoff.dueAt);
-    // After lag, a second handshake would wait in the same queue.
-    if (spares.length >= (fault === 'lag' ? 1 : MAX_SPARE_COUNT)) return Infinity;
+    if (spares.length >= MAX_SPARE_COUNT) return Infinity;
     const hedgeTimes = spares.map((spare) => (spare.isStandby ? faultAt : spare.dialedAt) + HEDGE_DELAY);
     return Math.max(availableAt, this.#faultBackoff.dueAt, this.#fullUntil, ...hedgeTimes);
   }

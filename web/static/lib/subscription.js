@@ -2,7 +2,6 @@
 // internal/session/subscription, as web/testdata/sessions checks, and adds pausing.
 
 import { Failover } from './failover.js';
-import { LagMeter } from './lag-meter.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TuvaloError, canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
@@ -102,7 +101,6 @@ export class Subscription {
       this.#failover.closeSpares();
     } else if (this.#paused && current) {
       this.#failover.makeCurrent(now, current, RESUME_TIMEOUT);
-      current.lag = new LagMeter(now);
       current.restartPings();
     }
     this.#paused = paused;
@@ -162,7 +160,6 @@ export class Subscription {
   tick(now) {
     if (this.#finished) return;
     const failover = this.#failover;
-    failover.current?.lag.resolvePong(this.#cursor);
     if (!this.#paused) failover.resolveSpares(now);
     if (failover.current) this.#sendFeedback(now, failover.current);
     if (this.#paused) return;
@@ -188,7 +185,6 @@ export class Subscription {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
     });
-    connection.lag.recordChunk(now, chunk, this.#getStreamKbps());
     this.#playback.recordChunk(now, chunk);
     if (!isLastChunk(chunk)) return;
     this.#cursor = getCursorAfter(chunk);
@@ -198,22 +194,19 @@ export class Subscription {
   /** @param {number} now @param {RelayConnection} connection @param {Message} message */
   #receiveControl(now, connection, message) {
     const isCurrent = connection === this.#failover.current;
-    /** @type {FrameID} */
-    const newest = { epoch: message.epoch, sequence: message.sequence };
     switch (message.type) {
       case 'Accept':
         Object.assign(connection, { accepted: true, state: message.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(message.standby) });
         connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
-        connection.addClockSample(now, message.client_time_us ?? 0, message.server_time_us ?? 0);
+        connection.clock.addSample(message.client_time_us ?? 0, message.server_time_us ?? 0, now);
         if (isCurrent) this.#announceConnection(now, connection);
         break;
       case 'Heartbeat':
         connection.state = message.state;
-        connection.lag.recordHeartbeat(now, { ...newest, state: message.state }, this.#cursor);
-        if (isCurrent && !connection.paused) this.#playback.recordHeartbeat(now, newest, connection.level);
+        if (isCurrent && !connection.paused) this.#playback.recordHeartbeat(now, /** @type {Message & FrameID} */ (message), connection.level);
         break;
       case 'Pong':
-        connection.recordPong(now, message);
+        connection.clock.addSample(message.client_time, message.server_time, now);
         if (connection.isStandby) this.#failover.dialer.recordStandbySuccess();
         break;
       case 'Delivery':
@@ -259,7 +252,6 @@ export class Subscription {
 
   /** @param {number} now @param {RelayConnection} connection */
   #announceConnection(now, connection) {
-    connection.lag = new LagMeter(now);
     this.#handler.handleConnect(connection.endpoint);
     if (connection.config) this.#handler.handleControl(connection.config);
   }
