@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,8 +17,9 @@ var ErrQueueFull = errors.New("the write queue is full because the peer does not
 
 // writeQueue holds the output that the kernel has not accepted yet.
 type writeQueue struct {
-	limit int     // 0 while Write blocks
-	batch *[]byte // set by BeginBatch
+	limit     int     // 0 while Write blocks
+	batch     *[]byte // set by BeginBatch
+	burstSize int     // set by SetBurstSize
 
 	mutex   sync.Mutex // guards the fields below
 	backlog []byte
@@ -56,11 +58,32 @@ func (c *Conn) CountQueuedBytes() int {
 
 // sendAvailable is Send, except that a full send buffer is not an error.
 func sendAvailable(descriptor int, data []byte) (int, error) {
-	count, err := Send(descriptor, data)
+	return ignoreWouldBlock(Send(descriptor, data))
+}
+
+func ignoreWouldBlock(count int, err error) (int, error) {
 	if errors.Is(err, ErrWouldBlock) {
 		return 0, nil
 	}
 	return count, err
+}
+
+// SetBurstSize limits a polled connection's offload packets, between which TCP paces, to
+// byteCount. It costs a system call for each. With 0 the kernel chooses their size.
+func (c *Conn) SetBurstSize(byteCount int) { c.queue.burstSize = byteCount }
+
+// sendPolled is sendAvailable for a polled connection.
+func (c *Conn) sendPolled(data []byte) (total int, err error) {
+	if c.queue.burstSize == 0 {
+		return sendAvailable(c.descriptor, data)
+	}
+	for burst := range slices.Chunk(data, c.queue.burstSize) {
+		count, err := ignoreWouldBlock(sendBurst(c.descriptor, burst))
+		if total += count; count < len(burst) {
+			return total, err
+		}
+	}
+	return total, nil
 }
 
 func (c *Conn) writeOrQueue(data []byte) (int, error) {
@@ -79,11 +102,11 @@ func (c *Conn) writeOrQueue(data []byte) (int, error) {
 			go c.flushBacklog()
 		}
 	case len(q.backlog) == 0:
-		count, q.failure = sendAvailable(c.descriptor, data)
+		count, q.failure = c.sendPolled(data)
 		q.backlog = append([]byte(nil), data[count:]...)
 	default:
 		q.backlog = append(q.backlog, data...)
-		count, q.failure = sendAvailable(c.descriptor, q.backlog)
+		count, q.failure = c.sendPolled(q.backlog)
 		if q.backlog = q.backlog[count:]; len(q.backlog) == 0 {
 			q.backlog = nil
 		}

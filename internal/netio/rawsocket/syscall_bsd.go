@@ -15,3 +15,5 @@ func Send(descriptor int, data []byte) (int, error) {
 	count, err := unix.Write(descriptor, data)
 	return max(count, 0), err
 }
+
+func sendBurst(descriptor int, data []byte) (int, error) { return Send(descriptor, data) }

@@ -8,18 +8,23 @@ import (
 
 // Receive reads from a socket without blocking. It returns 0 and no error at the end of the stream.
 func Receive(descriptor int, buffer []byte) (int, error) {
-	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
+	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)
 }
 
 // Send writes the part of data that fits into a socket's send buffer.
 func Send(descriptor int, data []byte) (int, error) {
-	return transferBytes(unix.SYS_SENDTO, descriptor, data)
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, 0)
+}
+
+// sendBurst is Send, and keeps later data out of the offload packets that hold this data.
+func sendBurst(descriptor int, data []byte) (int, error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, unix.MSG_EOR)
 }
 
 // transferBytes calls sendto or recvfrom, which skip the file layer of write and read.
-func transferBytes(systemCall uintptr, descriptor int, data []byte) (int, error) {
+func transferBytes(systemCall uintptr, descriptor int, data []byte, flags uintptr) (int, error) {
 	count, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

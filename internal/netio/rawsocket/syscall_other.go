@@ -17,3 +17,5 @@ func Send(int, []byte) (int, error) { return 0, ErrWouldBlock }
 func duplicateDescriptor(uintptr) (int, error) { return 0, errors.ErrUnsupported }
 
 func closeDescriptor(int) error { return errors.ErrUnsupported }
+
+func sendBurst(descriptor int, data []byte) (int, error) { return Send(descriptor, data) }

@@ -54,7 +54,7 @@ type Config struct {
 	SocketMemoryMiB int `name:"socket-memory-mib" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset (default: 256, and at most an eighth of the node's memory)."`
 
 	// See journal/congestion-control.md.
-	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: bbr, and cubic on short paths and on weak links that lose no packets."`
+	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: reno on short paths until they lose a packet, and otherwise bbr."`
 }
 
 func (c *Config) applyDefaults() error {

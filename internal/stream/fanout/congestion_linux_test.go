@@ -1,12 +1,19 @@
 package fanout
 
 import (
+	"io"
+	"net"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/scheduler"
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/linktest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestTransportStateOmitsSelectiveAcksAndSpuriousRetransmissions(t *testing.T) {
@@ -17,4 +24,63 @@ func TestTransportStateOmitsSelectiveAcksAndSpuriousRetransmissions(t *testing.T
 	requireEqual(t, "state", newTCPState(0, &info).TransportState, scheduler.TransportState{
 		PendingBytes: 8500, UnsentBytes: 500, WindowBytes: 10_000, PacketCount: 107, LossCount: 3, MinRoundTrip: 30 * time.Millisecond,
 	})
+}
+
+// transferThroughLink returns a viewer socket's algorithm before and after it has sent 70 segments.
+func transferThroughLink(t *testing.T, config kernellink.Config) (algorithms [2]string) {
+	const byteCount = 100_000
+	listener := testenv.Must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer listener.Close()
+	testenv.RequireNoError(t, new(Engine).selectCongestionControl(listener, Viewers))
+	linktest.ShapePorts(t, config, listener.Addr().(*net.TCPAddr).Port)
+	client := testenv.Must(net.DialTimeout("tcp", listener.Addr().String(), testTimeout))(t)
+	defer client.Close()
+	s := &socket{Conn: testenv.Must(listener.Accept())(t)}
+	testenv.RequireNoError(t, s.configure(byteCount))
+	defer s.Close()
+	getAlgorithm := func() string {
+		return testenv.Must(unix.GetsockoptString(s.descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION))(t)
+	}
+
+	s.selectInitialAlgorithm(clock.Now())
+	initial := getAlgorithm()
+	go func() { _, _ = s.Write(make([]byte, byteCount)) }() // a failure ends the read
+	testenv.RequireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+	testenv.Must(io.CopyN(io.Discard, client, byteCount))(t)
+	testenv.Must(s.readTransportState(clock.Now()))(t)
+	s.adaptAlgorithm(true)
+	return [2]string{initial, getAlgorithm()}
+}
+
+func TestOnlyNearbyViewersWithoutLossAreUnpaced(t *testing.T) {
+	const rateKbps, near, far = 10_000, maxUnpacedRoundTrip / 10, maxUnpacedRoundTrip * 5 / 4
+	for name, test := range map[string]struct {
+		profile  link.Profile
+		expected [2]string
+	}{
+		"near":        {link.NewConstant(rateKbps, near, time.Second), [2]string{"reno", "reno"}},
+		"short_queue": {link.NewConstant(rateKbps, near, near), [2]string{"reno", "bbr"}},
+		"far":         {link.NewConstant(rateKbps, far, time.Second), [2]string{"bbr", "bbr"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			linktest.RunIsolated(t, func() {
+				requireEqual(t, "algorithms", transferThroughLink(t, kernellink.Config{Profile: test.profile}), test.expected)
+			})
+		})
+	}
+}
+
+func TestOnlyFrequentLossLimitsBursts(t *testing.T) {
+	for name, test := range map[string]struct {
+		lossCount  uint32
+		pacingRate uint64
+		expected   int
+	}{
+		"rare loss": {10, 200_000, 0},
+		"slow link": {50, 200_000, 2000},
+		"fast link": {50, 5_500_000, 5000},
+	} {
+		state := newTCPState(0, &unix.TCPInfo{Snd_mss: 1000, Data_segs_out: 1000, Total_retrans: test.lossCount, Pacing_rate: test.pacingRate})
+		requireEqual(t, name, state.selectBurstSize(), test.expected)
+	}
 }

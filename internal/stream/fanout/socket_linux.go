@@ -3,6 +3,7 @@ package fanout
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 	"unsafe"
 
@@ -52,17 +53,26 @@ func (s *socket) getExcessRoundTrip(now time.Duration) time.Duration {
 // tcpState is the part of TCP_INFO that a session uses. A write discards it.
 type tcpState struct {
 	readTime, roundTrip time.Duration
+	// hasLeftSlowStart is false during a retransmission timeout, which may prove spurious.
+	hasLeftSlowStart bool
+	// pacedBurstSize is about a millisecond of the pacing rate, as the kernel chooses by default.
+	pacedBurstSize int
 	scheduler.TransportState
 }
 
 func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
+	const stateLoss = 4 // TCP_CA_Loss
 	unacknowledgedBytes := int(info.Bytes_sent-info.Bytes_retrans) - int(info.Bytes_acked) - int(info.Sacked*info.Snd_mss)
-	return tcpState{readTime: now, roundTrip: time.Duration(info.Rtt) * time.Microsecond, TransportState: scheduler.TransportState{
+	state := tcpState{readTime: now, roundTrip: time.Duration(info.Rtt) * time.Microsecond, TransportState: scheduler.TransportState{
 		PendingBytes: max(unacknowledgedBytes, 0) + int(info.Notsent_bytes), UnsentBytes: int(info.Notsent_bytes),
 		WindowBytes: int(info.Snd_cwnd) * int(info.Snd_mss), MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		// A retransmission is no loss if the peer reported it as a duplicate.
 		PacketCount: info.Data_segs_out, LossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
 	}}
+	state.hasLeftSlowStart = info.Snd_ssthresh < math.MaxInt32 && info.Ca_state != stateLoss
+	segmentSize := max(int(info.Snd_mss), 1)
+	state.pacedBurstSize = max(int(info.Pacing_rate/1000)/segmentSize, minBurstSegmentCount) * segmentSize
+	return state
 }
 
 // updateTCPState reads TCP_INFO into s.tcp, once for all calls with the same now.
