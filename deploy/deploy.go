@@ -3,19 +3,69 @@ package deploy
 
 import (
 	_ "embed"
+	"io/fs"
+	"slices"
+	"strconv"
 	"strings"
 )
 
 //go:embed sysctl.conf
 var sysctlFile string
 
+// HostSetting is one entry of sysctl.conf.
+type HostSetting struct {
+	Name, Value string
+	// Reason is the entry's comment, which says what a host loses without it.
+	Reason string
+}
+
+func listHostSettings() (entries []HostSetting) {
+	var words []string
+	for line := range strings.Lines(sysctlFile) {
+		if comment, isComment := strings.CutPrefix(line, "#"); isComment {
+			words = append(words, strings.Fields(comment)...)
+			continue
+		}
+		if name, value, isSetting := strings.Cut(line, "="); isSetting {
+			entries = append(entries, HostSetting{strings.TrimSpace(name), strings.TrimSpace(value), strings.Join(words, " ")})
+		}
+		words = nil
+	}
+	return entries
+}
+
 // GetHostSettings returns the values of sysctl.conf by name.
 func GetHostSettings() map[string]string {
 	settings := map[string]string{}
-	for line := range strings.Lines(sysctlFile) {
-		if name, value, isSetting := strings.Cut(line, "="); isSetting && !strings.HasPrefix(line, "#") {
-			settings[strings.TrimSpace(name)] = strings.TrimSpace(value)
-		}
+	for _, setting := range listHostSettings() {
+		settings[setting.Name] = setting.Value
 	}
 	return settings
+}
+
+// MissingSetting is a HostSetting for which the host has an insufficient value.
+type MissingSetting struct {
+	HostSetting
+	ActualValue string
+}
+
+// FindMissingSettings compares sysctl.conf with sysctls, a tree like /proc/sys. It skips the
+// settings that it cannot read, such as all on systems other than Linux.
+func FindMissingSettings(sysctls fs.FS) (missing []MissingSetting) {
+	for _, setting := range listHostSettings() {
+		content, err := fs.ReadFile(sysctls, strings.ReplaceAll(setting.Name, ".", "/"))
+		if actual := strings.TrimSpace(string(content)); err == nil && !setting.isSatisfiedBy(actual) {
+			missing = append(missing, MissingSetting{setting, actual})
+		}
+	}
+	return missing
+}
+
+// isSatisfiedBy takes a positive number as a minimum, and any other value as a set of required words.
+func (s HostSetting) isSatisfiedBy(actual string) bool {
+	if minimum, err := strconv.Atoi(s.Value); err == nil && minimum > 0 {
+		number, err := strconv.Atoi(actual)
+		return err == nil && number >= minimum
+	}
+	return !slices.ContainsFunc(strings.Fields(s.Value), func(word string) bool { return !slices.Contains(strings.Fields(actual), word) })
 }

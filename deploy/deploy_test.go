@@ -1,0 +1,48 @@
+package deploy
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+)
+
+func buildSysctls(values map[string]string) fstest.MapFS {
+	files := fstest.MapFS{}
+	for name, value := range values {
+		files[strings.ReplaceAll(name, ".", "/")] = &fstest.MapFile{Data: []byte(value + "\n")}
+	}
+	return files
+}
+
+func TestOnlyInsufficientValuesAreMissing(t *testing.T) {
+	const algorithms, backlog, idle = "net.ipv4.tcp_allowed_congestion_control", "net.core.somaxconn", "net.ipv4.tcp_slow_start_after_idle"
+	for name, test := range map[string]struct {
+		values   map[string]string
+		expected []string
+	}{
+		"installed":  {values: GetHostSettings()},
+		"unreadable": {},
+		"larger":     {values: map[string]string{backlog: "65535", algorithms: "bbr dctcp reno cubic"}},
+		"defaults":   {map[string]string{backlog: "4096", idle: "1", algorithms: "reno cubic"}, []string{backlog, idle, algorithms}},
+	} {
+		var names []string
+		for _, setting := range FindMissingSettings(buildSysctls(test.values)) {
+			names = append(names, setting.Name)
+			if setting.ActualValue != test.values[setting.Name] {
+				t.Errorf("%s: ActualValue of %s is %q; expected %q", name, setting.Name, setting.ActualValue, test.values[setting.Name])
+			}
+		}
+		if !slices.Equal(names, test.expected) {
+			t.Errorf("%s: missing settings are %v; expected %v", name, names, test.expected)
+		}
+	}
+}
+
+func TestEachSettingHasItsOwnReason(t *testing.T) {
+	for _, setting := range listHostSettings() {
+		if strings.LastIndex(setting.Reason, "Without it, ") != 0 {
+			t.Errorf("Reason of %s is %q; expected one comment that starts with \"Without it\"", setting.Name, setting.Reason)
+		}
+	}
+}
