@@ -56,7 +56,11 @@ func TestEntryIsRefusedAfterMaxWaitOrAtOnceBeyondMaxLength(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		time.Sleep(2 * time.Second)
+		for _, expected := range []float64{0, 1, 0} {
+			if time.Sleep(750 * time.Millisecond); q.GetUtilization() != expected {
+				t.Errorf("utilization after %v = %v, expected %v", time.Since(start), q.GetUtilization(), expected)
+			}
+		}
 		if q.endTurn(); !q.WaitForTurn(PriorityHandshake) || q.activeCount != 0 {
 			t.Errorf("the queue did not recover: %d active turns", q.activeCount)
 		}
@@ -65,7 +69,7 @@ func TestEntryIsRefusedAfterMaxWaitOrAtOnceBeyondMaxLength(t *testing.T) {
 
 func TestTurnsPauseOnlyWhileRunningWorkIsDelayed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for delay, expected := range map[time.Duration]time.Duration{0: 0, time.Second / 2: 0, time.Second: maxPause, time.Minute: maxPause} {
+		for delay, expected := range map[time.Duration]time.Duration{0: 0, time.Second / 2: 0, time.Second: nominalPause, time.Minute: maxPause} {
 			work, start := RunningWork{GetDelay: func() time.Duration { return delay }, MaxDelay: time.Second}, time.Now()
 			if NewQueue(Config{CoreCount: 1, RunningWork: work}).WaitForTurn(PriorityHandshake); time.Since(start) != expected {
 				t.Errorf("pause at a delay of %v = %v, expected %v", delay, time.Since(start), expected)
@@ -77,12 +81,17 @@ func TestTurnsPauseOnlyWhileRunningWorkIsDelayed(t *testing.T) {
 func TestRefusalsLeaveNoDebt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := NewQueue(Config{CoreCount: 2, IsFull: func() bool { return true }})
-		for range 8000 {
-			q.RecordRefusal()
-		}
-		couldAfford := q.canAffordHandshake()
-		if time.Sleep(time.Second / refusalsPerCore); couldAfford || !q.canAffordHandshake() {
-			t.Errorf("canAffordHandshake = %v and then %v, expected false and true", couldAfford, q.canAffordHandshake())
+		for _, expectedCount := range []int{2*refusalsPerCore + 1, refusalsPerCore} {
+			answeredCount := 0
+			for range 8000 {
+				if q.chargeHandshake() {
+					answeredCount++
+				}
+				q.RecordRefusal()
+			}
+			if time.Sleep(time.Second / 2); answeredCount != expectedCount {
+				t.Errorf("%d of 8,000 clients were answered, expected %d", answeredCount, expectedCount)
+			}
 		}
 	})
 }
@@ -152,6 +161,7 @@ func TestFullNodeResetsConnectionsThatItCannotAffordToAnswer(t *testing.T) {
 	// The node fills up before the accept, before the key exchange, and after both.
 	for count, expectsReset := range []bool{true, true, false} {
 		roomCount.Store(int64(count))
+		q.RecordRefusal()
 		requireHandshake(expectsReset)
 	}
 	if resetCount.Load() != 2 {

@@ -40,7 +40,7 @@ func (q *Queue) WrapTLS(config *tls.Config) *tls.Config {
 			priority = PriorityUrgent
 		}
 		var err error
-		if !q.waitForTurn(priority, q.canAffordHandshake) {
+		if !q.waitForTurn(priority, q.chargeHandshake) {
 			q.resetConnection(hello.Conn) // or crypto/tls would send a misleading "internal error" alert
 			err = ErrReset
 		}
@@ -51,6 +51,8 @@ func (q *Queue) WrapTLS(config *tls.Config) *tls.Config {
 	}
 	return queued
 }
+
+func (q *Queue) chargeHandshake() bool { return !q.isRefusing() || q.refusalBudget.Allow() }
 
 func (q *Queue) resetConnection(connection net.Conn) {
 	if q.config.OnReset != nil {
@@ -97,7 +99,10 @@ func (l *listener) Accept() (net.Conn, error) {
 
 func (l *listener) mayAdmit(connection net.Conn) bool {
 	q := l.queue
-	return q.canAffordHandshake() && (q.hasRoom(PriorityHandshake) || q.hasRoom(PriorityUrgent) && l.mayBeUrgent(connection))
+	if q.isRefusing() && q.refusalBudget.Tokens() < 1 {
+		return false
+	}
+	return q.hasRoom(PriorityHandshake) || q.hasRoom(PriorityUrgent) && l.mayBeUrgent(connection)
 }
 
 // mayBeUrgent returns false only if the whole first TLS record has arrived and lacks

@@ -32,13 +32,15 @@ const (
 	// priorityStep is how much longer each priority waits than the one above it. It is
 	// finite, because any client can claim the highest.
 	priorityStep = 250 * time.Millisecond
-	// An entry's turn begins with a pause that rises steeply to maxPause as the running work's
-	// delay nears RunningWork.MaxDelay. It stays short, because a viewer that waits 2 s loses frames.
-	maxPause      = 8 * time.Millisecond
+	// An entry's turn begins with a pause that rises steeply with the running work's delay. It
+	// is nominalPause at RunningWork.MaxDelay.
+	nominalPause  = 8 * time.Millisecond
+	maxPause      = 4 * nominalPause
 	pauseExponent = 5
 	// refusalsPerCore is how many handshakes per second a full node spends on saying so, about
 	// 1% of its CPU. It resets other connections.
 	refusalsPerCore = 20
+	refusalMemory   = time.Second
 )
 
 // RunningWork is the work that a node has already admitted.
@@ -56,7 +58,7 @@ type Config struct {
 	MaxLength int
 	MaxWait   time.Duration
 	RunningWork
-	// IsFull reports whether a new client would be refused after its handshake.
+	// IsFull reports whether a new client would be refused after its handshake. RecordRefusal requires it.
 	IsFull func() bool
 	// OnReset is called for each connection that is reset instead of a handshake.
 	OnReset func()
@@ -68,9 +70,10 @@ type Queue struct {
 	config        Config
 	refusalBudget *rate.Limiter
 
-	mutex       sync.Mutex
-	activeCount int
-	waiting     [priorityCount]list.List // of *entry, oldest first
+	mutex                 sync.Mutex
+	activeCount           int
+	timedOutAt, refusedAt time.Time
+	waiting               [priorityCount]list.List // of *entry, oldest first
 }
 
 type entry struct {
@@ -100,9 +103,9 @@ func (q *Queue) waitForTurn(priority Priority, isWorthwhile func() bool) bool {
 		return false
 	}
 	if q.config.GetDelay != nil {
-		pressure := min(q.config.GetDelay().Seconds()/q.config.MaxDelay.Seconds(), 1)
+		pressure := math.Pow(q.config.GetDelay().Seconds()/q.config.MaxDelay.Seconds(), pauseExponent)
 		// An idle thread would extend a shorter sleep to a millisecond.
-		time.Sleep(time.Duration(math.Pow(pressure, pauseExponent) * float64(maxPause)).Truncate(time.Millisecond))
+		time.Sleep(time.Duration(min(pressure*float64(nominalPause), float64(maxPause))).Truncate(time.Millisecond))
 	}
 	runtime.Gosched() // a goroutine woken by a channel would otherwise run before all others
 	return true
@@ -131,6 +134,7 @@ func (q *Queue) beginTurn(priority Priority) bool {
 		return true
 	default:
 		q.waiting[priority].Remove(element)
+		q.timedOutAt = time.Now()
 		return false
 	}
 }
@@ -159,12 +163,28 @@ func (q *Queue) hasRoom(priority Priority) bool {
 	return q.waiting[priority].Len() < q.config.MaxLength
 }
 
-// RecordRefusal counts a handshake whose client was then refused for load. A burst of
-// failovers that fits has none, so none of its connections is reset. Refusals beyond
-// the budget leave no debt.
-func (q *Queue) RecordRefusal() { q.refusalBudget.Allow() }
+// GetUtilization returns 1 while entries time out, and otherwise 0.
+func (q *Queue) GetUtilization() float64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if time.Since(q.timedOutAt) < q.config.MaxWait {
+		return 1
+	}
+	return 0
+}
 
-// canAffordHandshake returns false if the node is full and has no budget left to say so.
-func (q *Queue) canAffordHandshake() bool {
-	return q.config.IsFull == nil || q.refusalBudget.Tokens() >= 1 || !q.config.IsFull()
+// RecordRefusal notes that a handshake was wasted, because its client was then refused for load.
+func (q *Queue) RecordRefusal() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.refusedAt = time.Now()
+}
+
+// isRefusing reports whether handshakes are limited by refusalBudget. A burst of failovers
+// that fits causes no refusal, so it is not.
+func (q *Queue) isRefusing() bool {
+	q.mutex.Lock()
+	refusedAt := q.refusedAt
+	q.mutex.Unlock()
+	return time.Since(refusedAt) < refusalMemory && q.config.IsFull()
 }

@@ -51,8 +51,9 @@ type CPUModel struct {
 	coreCount float64
 	// costFactor is the ratio of this machine's and network's costs to the nominal ones.
 	costFactor atomicFloat
-	// demandLimit is fullDemand with its growth since fullAt, or 0.
-	demandLimit atomicFloat
+	// demandLimit is the nominal share at which the node was last full. Costs vary from second
+	// to second, and a node that admitted in each cheap second would be overloaded in the others.
+	demandLimit LearnedLimit
 
 	stall     stall.Detector
 	lastTimes CPUTimes
@@ -60,10 +61,7 @@ type CPUModel struct {
 	// The recent work took spentShare of the cores. It would have taken measuredShare at full
 	// batching, and nominalShare also at nominal costs.
 	spentShare, measuredShare, nominalShare float64
-	// fullDemand is the nominal share at which the node was last full. Costs vary from second
-	// to second, and a node that admitted in each cheap second would be overloaded in the others.
-	fullDemand        float64
-	fullAt, hadRoomAt time.Duration
+	hadRoomAt                               time.Duration
 }
 
 // NewCPUModel returns a model with nominal costs. start is the reading before any work.
@@ -76,7 +74,7 @@ func NewCPUModel(coreCount int, start CPUTimes) *CPUModel {
 // GetUtilization returns the share for sessionCount sessions that receive byteRate bytes per second in total.
 func (m *CPUModel) GetUtilization(sessionCount, byteRate int64) float64 {
 	demand := m.getDemand(sessionCount, byteRate)
-	return max(demand*m.costFactor.load(), min(GetRatio(demand, m.demandLimit.load()), 1))
+	return max(demand*m.costFactor.load(), min(GetRatio(demand, m.demandLimit.Get()), 1))
 }
 
 // getDemand is GetUtilization at nominal costs.
@@ -105,7 +103,7 @@ func (m *CPUModel) Update(times CPUTimes, work Work, sessionCount, byteRate int6
 	nominal := getNominalSeconds(batchedCount, float64(work.ReadCount-last.ReadCount), float64(work.ByteCount-last.ByteCount))
 	// The sessions' own time shows the machine's speed, and shrinks with batching. The rest,
 	// such as the kernel's work for acknowledgements, does not. Only its handshakes will end.
-	sessionSeconds := min(busyTime.Seconds(), spent)
+	sessionSeconds := min(busyTime.Seconds(), spent) * (1 - times.getInterruptShareSince(lastTimes))
 	slowdown := GetRatio(sessionSeconds, nominal+(writeCount-batchedCount)*writeCost)
 	backgroundSeconds := max(slowdown, 1) * BackgroundByteCost * float64(work.BackgroundByteCount-last.BackgroundByteCount)
 	otherSeconds := max(spent-sessionSeconds-backgroundSeconds-slowdown*handshakeCost*float64(work.HandshakeCount-last.HandshakeCount), 0)
@@ -117,7 +115,7 @@ func (m *CPUModel) Update(times CPUTimes, work Work, sessionCount, byteRate int6
 	if demand := m.getDemand(sessionCount, byteRate); demand*m.costFactor.load() < 1 {
 		m.hadRoomAt = times.ReadAt
 	} else if times.ReadAt-m.hadRoomAt >= joinSettleTime {
-		m.fullDemand, m.fullAt = demand, times.ReadAt
+		m.demandLimit.Set(times.ReadAt, demand)
 	}
-	m.demandLimit.store(relaxLimit(m.fullDemand, times.ReadAt-m.fullAt))
+	m.demandLimit.Advance(times.ReadAt)
 }

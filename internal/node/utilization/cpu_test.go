@@ -35,7 +35,7 @@ func (m *testMachine) serveSessions(sessionCount, handshakeCount int64, duration
 		work.WriteCount += uint64(sessionSeconds * writeRate)
 		work.ReadCount += uint64(sessionSeconds * fullLoadReadRate)
 		work.ByteCount += uint64(sessionSeconds * testByteRate)
-		work.BusyTime += time.Duration(served*m.getSessionCost(writeRate)*interval) - interrupts
+		work.BusyTime += time.Duration((served*m.getSessionCost(writeRate)*interval - float64(interrupts)) * GetRatio(process+interrupts, process))
 		work.HandshakeCount += uint64(handshakeCount)
 		m.Update(CPUTimes{times.ReadAt + CPUSampleInterval, times.Process + process, times.Tasks + process, times.Interrupts + interrupts}, work, sessionCount, sessionCount*testByteRate)
 	}

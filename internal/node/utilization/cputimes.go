@@ -32,3 +32,9 @@ func (t CPUTimes) GetSpentSince(earlier CPUTimes) time.Duration {
 	ownShare := min(GetRatio(process, tasks), 1)
 	return max(process, time.Duration(ownShare*float64(tasks+t.Interrupts-earlier.Interrupts)))
 }
+
+// getInterruptShareSince returns the share of the cores' busy time that interrupts took.
+func (t CPUTimes) getInterruptShareSince(earlier CPUTimes) float64 {
+	interrupts := t.Interrupts - earlier.Interrupts
+	return GetRatio(interrupts, t.Tasks-earlier.Tasks+interrupts)
+}

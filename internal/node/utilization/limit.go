@@ -14,13 +14,28 @@ const (
 	limitLifetime = 4 * recoveryTime
 )
 
-// relaxLimit returns what a limit that was learned age ago amounts to now. 0 is no limit.
-func relaxLimit(limit float64, age time.Duration) float64 {
-	if age >= limitLifetime {
-		return 0
+// LearnedLimit is the load at which a resource was found to be full. Its zero value is no limit.
+// One goroutine calls Set and Advance, and any may call Get.
+type LearnedLimit struct {
+	current   atomicFloat
+	learned   float64
+	learnedAt time.Duration
+}
+
+// Get returns the limit at the latest Advance, or 0 for none.
+func (l *LearnedLimit) Get() float64 { return l.current.load() }
+
+// Set takes effect at the next Advance.
+func (l *LearnedLimit) Set(now time.Duration, limit float64) { l.learned, l.learnedAt = limit, now }
+
+// Advance lets the limit grow with its age.
+func (l *LearnedLimit) Advance(now time.Duration) {
+	age := min(now-l.learnedAt, limitLifetime)
+	if age == limitLifetime {
+		l.learned = 0
 	}
 	ratio := GetRatio(age, recoveryTime)
-	return limit * math.Exp2(ratio*ratio)
+	l.current.store(l.learned * math.Exp2(ratio*ratio))
 }
 
 type atomicFloat struct{ bits atomic.Uint64 }

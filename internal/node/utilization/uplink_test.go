@@ -31,9 +31,11 @@ func (u *testUplink) serveViewers(viewerCount int64, duration time.Duration) {
 		u.queuedBytes = max(u.queuedBytes-u.byteRate/1000, 0) + float64(viewerCount*size)
 		if u.now%ProbeInterval == 0 {
 			delay := time.Duration(u.queuedBytes / u.byteRate * float64(time.Second))
-			sample := UplinkSample{SentAt: u.now, SentBytes: u.sentBytes, Delay: delay + u.probeDelay, SocketCount: viewerCount}
+			sample := UplinkSample{SentAt: u.now, SentBytes: u.sentBytes, Delay: delay + u.probeDelay, SessionCount: viewerCount}
 			if delay+u.socketDelay >= sample.Delay/2 {
-				sample.DelayedSocketCount = viewerCount
+				sample.DelayedCount = viewerCount
+			} else { // weak links and delayed acknowledgements
+				sample.PromptCount, sample.DelayedCount = viewerCount/4, viewerCount*3/4
 			}
 			u.AddSample(sample)
 			u.Advance(u.now)

@@ -4,8 +4,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"math"
-	"slices"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -28,23 +30,27 @@ func TestFullNodeRefusesViewersButNotRelays(t *testing.T) {
 }
 
 func TestFullNodeResetsViewersThatItCannotAffordToAnswer(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the budget grows with the cores
 	f := newFixture(t, Config{MaxViewers: 1}, true)
-	var acceptedEarlier []*testClient
-	for range 100 {
-		acceptedEarlier = append(acceptedEarlier, f.connect(Viewers))
+	acceptedEarlier := make([]*testClient, 100)
+	for index := range acceptedEarlier {
+		acceptedEarlier[index] = f.connect(Viewers)
 	}
 	f.subscribe(Viewers, protocol.Subscribe{})
-	go func() {
-		for t.Context().Err() == nil {
-			f.engine.keyExchanges.RecordRefusal()
-		}
-	}()
-	// The budget refills continuously, so some handshakes may still pass.
-	requireEqual(t, "a viewer is reset", true, slices.ContainsFunc(acceptedEarlier, func(c *testClient) bool {
-		return errors.Is(c.Conn.(*tls.Conn).Handshake(), syscall.ECONNRESET)
-	}))
+	f.sendSubscribe(Viewers, protocol.Subscribe{}).expectError(protocol.CodeOverloaded, "max_viewers")
+	var handshakes sync.WaitGroup
+	var resetCount atomic.Uint64
+	for _, c := range acceptedEarlier {
+		handshakes.Go(func() {
+			if errors.Is(c.Conn.(*tls.Conn).Handshake(), syscall.ECONNRESET) {
+				resetCount.Add(1)
+			}
+		})
+	}
 	f.subscribe(Relays, protocol.Subscribe{})
-	requireEqual(t, "refusals", f.engine.capacity.refusals[resourceViewers].Load(), 1)
+	handshakes.Wait()
+	requireEqual(t, "some viewers were reset", resetCount.Load() > 0, true)
+	requireEqual(t, "refusals", f.engine.capacity.refusals[resourceViewers].Load(), 1+resetCount.Load())
 }
 
 func TestLongPauseReleasesTheReservationAndResumeNeedsANewOne(t *testing.T) {

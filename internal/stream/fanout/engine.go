@@ -51,7 +51,7 @@ type Engine struct {
 	handshakes   admission.ConnectionSet
 	keyExchanges *admission.Queue
 	background   *Background
-	census       socketCensus
+	census       uplinkCensus
 	counters     engineCounters
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
 	standbyStream *Stream
@@ -173,7 +173,7 @@ type Stats struct {
 	EgressBytes uint64
 	// SpareByteRate is how many more bytes per second Background could send.
 	SpareByteRate int64
-	// Utilization is the used fraction of the scarcest resource.
+	// Utilization is the used fraction of the scarcest resource, the queue of handshakes included.
 	Utilization float64
 	// Drops counts the frames not sent, by reason.
 	Drops map[string]uint64
@@ -187,7 +187,7 @@ func (e *Engine) Stats() Stats {
 		StandbyCount:  e.standbyStream.SubscriberCount(),
 		EgressBytes:   e.sumWork().ByteCount + e.background.sentBytes.Load(),
 		SpareByteRate: max(e.background.spareRate.Load(), 0),
-		Utilization:   e.capacity.GetUtilization(),
+		Utilization:   max(e.capacity.GetUtilization(), e.keyExchanges.GetUtilization()),
 		Drops:         map[string]uint64{},
 	}
 	for reason := range scheduler.DropReasonCount {

@@ -99,6 +99,9 @@ func (h *handshake) negotiate(connection *net.TCPConn) error {
 		return err
 	}
 	err := h.acceptSubscription()
+	if h.session.phase == phaseStandby && h.engine.capacity.GetUtilization() >= 1 {
+		h.engine.keyExchanges.RecordRefusal() // a standby gets only the CPU that is left
+	}
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
 		if refusal.Code == protocol.CodeOverloaded {
 			h.engine.keyExchanges.RecordRefusal()

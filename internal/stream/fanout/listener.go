@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/node/admission"
-	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -17,6 +16,8 @@ const (
 	// relay is designed for. Beyond it the oldest handshake is closed, so silent
 	// clients cannot keep others out.
 	maxPendingHandshakes = 8192
+	// maxKeyExchangeWait lets a viewer try two relays and learn within 2 s that the service is full.
+	maxKeyExchangeWait = 750 * time.Millisecond
 	// acceptRetryDelay lets descriptors or memory become free after a failed accept.
 	acceptRetryDelay = 100 * time.Millisecond
 )
@@ -97,7 +98,7 @@ func (e *Engine) addTask() bool {
 // newKeyExchangeQueue bounds the CPU that viewers' TLS handshakes take from the sessions.
 func (e *Engine) newKeyExchangeQueue(coreCount int) *admission.Queue {
 	return admission.NewQueue(admission.Config{
-		CoreCount: coreCount, MaxLength: maxPendingHandshakes, MaxWait: protocol.MaxFrameAge,
+		CoreCount: coreCount, MaxLength: maxPendingHandshakes, MaxWait: maxKeyExchangeWait,
 		RunningWork: admission.RunningWork{GetDelay: e.getQueueDelay, MaxDelay: maxQueueDelay},
 		IsFull:      func() bool { return e.capacity.GetUtilization() >= 1 },
 		OnReset: func() {

@@ -1,8 +1,6 @@
 package fanout
 
 import (
-	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/clock"
@@ -12,20 +10,14 @@ import (
 )
 
 const (
-	// maxQueueDelay is the wait for a loop that is just short of the silence at which viewers fail over.
-	maxQueueDelay = 240 * time.Millisecond
+	// maxQueueDelay is the wait for a loop that leaves a margin to the silence at which viewers fail over.
+	maxQueueDelay = 200 * time.Millisecond
 	// The loops have a lasting queue if viewers wait for maxQueueDelay in half of
 	// queueSampleCount samples, which span more than the catch-up after a failover.
 	queueSampleCount = int(4 * time.Second / utilization.ProbeInterval)
 	// overloadMemory is how long viewers still look slow after the node has slowed them.
 	overloadMemory = 2 * protocol.MaxFrameAge
 )
-
-// socketCensus counts the sockets that are inspected while uplinkDelay is not 0.
-type socketCensus struct{ uplinkDelay, totalCount, delayedCount atomic.Int64 }
-
-// SetProbePeers sets the TCP listeners on other hosts through which the engine measures its uplink.
-func (e *Engine) SetProbePeers(peers []netip.AddrPort) { e.probePeers.Store(&peers) }
 
 // runMonitor feeds the models of the node's resources, and sheds what they cannot carry.
 func (e *Engine) runMonitor() {
@@ -42,7 +34,7 @@ func (e *Engine) runMonitor() {
 			prober.Send(e.beginUplinkSample(now))
 		}
 		prober.Collect(now, c.uplink.AddSample)
-		e.census.uplinkDelay.Store(int64(prober.GetQueueDelay(now)))
+		e.census.queueDelay.Store(int64(prober.GetQueueDelay(now)))
 		c.uplink.Advance(now)
 		c.queueDelay.AddSample(e.getQueueDelay())
 		if now-cpuSampledAt >= utilization.CPUSampleInterval {
@@ -53,15 +45,6 @@ func (e *Engine) runMonitor() {
 		e.shedExcess(now)
 		e.background.updateRates(now)
 	}
-}
-
-func (e *Engine) beginUplinkSample(now time.Duration) utilization.UplinkSample {
-	sample := utilization.UplinkSample{SentAt: now, SocketCount: e.census.totalCount.Swap(0), DelayedSocketCount: e.census.delayedCount.Swap(0)}
-	for _, w := range e.workspaces {
-		sample.SentBytes += w.uplinkBytes.Load()
-	}
-	sample.SentBytes += int64(e.background.sentBytes.Load())
-	return sample
 }
 
 func (e *Engine) shedExcess(now time.Duration) {
@@ -96,25 +79,6 @@ func (e *Engine) getQueueDelay() (longest time.Duration) {
 		longest = max(longest, time.Duration(w.queueDelay.Load()))
 	}
 	return longest
-}
-
-// countUplinkBytes follows a run, before which the kernel had accepted earlierBytes. While the
-// uplink has a queue, much of what is written stays in the socket, so the kernel is asked.
-func (s *session) countUplinkBytes(now time.Duration, earlierBytes int64) {
-	sentBytes := s.socket.writtenBytes + int64(s.socket.backlogBytes) - s.sendQueue.unsentBytes
-	if delay := time.Duration(s.engine.census.uplinkDelay.Load()); delay > 0 && s.phase == phasePlaying {
-		s.measureSendQueue(now)
-		sentBytes = s.sendQueue.transmittedBytes
-		s.engine.census.totalCount.Add(1)
-		// The kernel's average round trip follows a new queue slowly.
-		if sentBytes < earlierBytes || s.socket.getExcessRoundTrip(now) >= delay/4 {
-			s.engine.census.delayedCount.Add(1)
-		}
-	}
-	if s.phase != phaseClosed {
-		s.socket.workspace.uplinkBytes.Add(sentBytes - s.uplinkBytes)
-		s.uplinkBytes = sentBytes
-	}
 }
 
 // shed ends the session. A viewer that has been watching resumes elsewhere, as after a crash,

@@ -76,11 +76,11 @@ type session struct {
 	decoder             wsframe.Decoder
 	inputLimiter        rate.Limiter
 	nextKeyframeRequest time.Duration
-	// drops, audience, reservation and uplinkBytes are the session's part of the engine's totals.
+	// drops, audience, reservation and uplink are the session's part of the engine's totals.
 	drops       scheduler.DropCounts
 	audience    audienceShare
 	reservation utilization.Reservation
-	uplinkBytes int64
+	uplink      uplinkUse
 	closeReason closeReason
 }
 
@@ -158,7 +158,7 @@ func (s *session) enterPhase(now time.Duration, next phase) {
 func (s *session) run(now time.Duration, w *workspace, events readiness) {
 	s.ready |= events
 	s.socket.beginRun(w)
-	defer s.countUplinkBytes(now, s.socket.writtenBytes)
+	defer s.recordUplinkUse(now, s.socket.writtenBytes)
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
 	s.enforceFrameDeadline(now)
 	if s.phase <= phasePaused && s.reservation.IsRevoked() {

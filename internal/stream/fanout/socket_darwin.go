@@ -42,8 +42,6 @@ func (*socket) readTransportState(time.Duration) (scheduler.TransportState, erro
 	return scheduler.TransportState{}, errors.ErrUnsupported
 }
 
-func (*socket) getExcessRoundTrip(time.Duration) time.Duration { return 0 }
-
 func setCongestionControl(int, string) error {
 	return errors.New("--congestion-control requires Linux")
 }

@@ -41,18 +41,9 @@ func (s *socket) countUnsentBytes(now time.Duration) (int, error) {
 	return min(s.tcp.UnsentBytes, unacknowledged), err
 }
 
-// getExcessRoundTrip returns the time that the bytes in flight spend in queues. It must
-// follow countUnsentBytes with the same now.
-func (s *socket) getExcessRoundTrip(now time.Duration) time.Duration {
-	if s.tcp.readTime != now {
-		return 0 // nothing is in flight
-	}
-	return s.tcp.roundTrip - s.tcp.MinRoundTrip
-}
-
 // tcpState is the part of TCP_INFO that a session uses. A write discards it.
 type tcpState struct {
-	readTime, roundTrip time.Duration
+	readTime time.Duration
 	// hasLeftSlowStart is false during a retransmission timeout, which may prove spurious.
 	hasLeftSlowStart bool
 	// pacedBurstSize is about a millisecond of the pacing rate, as the kernel chooses by default.
@@ -63,7 +54,7 @@ type tcpState struct {
 func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
 	const stateLoss = 4 // TCP_CA_Loss
 	unacknowledgedBytes := int(info.Bytes_sent-info.Bytes_retrans) - int(info.Bytes_acked) - int(info.Sacked*info.Snd_mss)
-	state := tcpState{readTime: now, roundTrip: time.Duration(info.Rtt) * time.Microsecond, TransportState: scheduler.TransportState{
+	state := tcpState{readTime: now, TransportState: scheduler.TransportState{
 		PendingBytes: max(unacknowledgedBytes, 0) + int(info.Notsent_bytes), UnsentBytes: int(info.Notsent_bytes),
 		WindowBytes: int(info.Snd_cwnd) * int(info.Snd_mss), MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 		// A retransmission is no loss if the peer reported it as a duplicate.
