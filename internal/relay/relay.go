@@ -14,6 +14,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/relay/upstream"
 	"tuvalo.example/spectator/internal/stream/fanout"
 	"tuvalo.example/spectator/internal/stream/streamhost"
@@ -35,7 +36,7 @@ type Config struct {
 
 type relay struct {
 	*streamhost.Host[*match]
-	congestion    *congestionControl
+	downlink      *downlink
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
 	congestions   prometheus.Counter
@@ -43,7 +44,7 @@ type relay struct {
 
 // Run serves until ctx ends, then moves its subscribers to other relays and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
-	r := &relay{congestion: newCongestionControl()}
+	r := &relay{downlink: newDownlink()}
 	if r.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, r.createMatch); err != nil {
 		return err
 	}
@@ -57,11 +58,11 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 		Name: "tuvalo_relay_congestions_total", Help: "Times that the relay began to limit new matches because its own link seemed full.",
 	})
 	defer r.startReplays(ctx, config.ReplayCacheMiB)()
-	r.ServeRelays(r.admitChild)
+	r.ServeRelays(r.admitSubscriber)
 	r.Go(func() error {
 		return r.Engine.Serve(r.PublicListener, fanout.ListenerConfig{
 			Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
-			Authorize: r.authorizeViewer, Admit: r.admitViewer,
+			Authorize: r.authorizeViewer, Admit: r.admitSubscriber,
 		})
 	})
 	return r.Supervise(ctx, maintenanceInterval, func() { r.maintainMatches(ctx) }, func() bool {
@@ -78,21 +79,12 @@ func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) error {
 	return err
 }
 
-func (r *relay) admitViewer(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
-	return r.admitSubscriber(subscribe, subscribe.Paused)
-}
-
-func (r *relay) admitChild(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
-	const hasOtherSource = true // the origins
-	return r.admitSubscriber(subscribe, hasOtherSource)
-}
-
-func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, hasOtherSource bool) (*fanout.Stream, error) {
+func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {
 	assignment, err := r.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
 	if err != nil {
 		return nil, err
 	}
-	if !r.HasMatch(assignment.Key()) && !r.congestion.allowMatch(time.Now(), hasOtherSource) {
+	if !r.HasMatch(assignment.Key()) && !r.downlink.hasRoom(len(r.ListMatches())) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is congested and starts no more matches now; try another")
 	}
 	for {
@@ -113,28 +105,28 @@ func (r *relay) maintainMatches(ctx context.Context) {
 		}
 	}
 	r.starvedCount.Set(float64(starvedCount))
-	r.controlCongestion(statuses)
+	r.shareDownlink(statuses)
 }
 
-// controlCongestion takes T1 from the matches with the fewest viewers first.
-func (r *relay) controlCongestion(statuses map[*match]upstream.Status) {
-	wasLimiting := r.congestion.isLimiting()
-	r.congestion.update(time.Now(), slices.Collect(maps.Values(statuses)))
-	if !wasLimiting && !r.congestion.isLimiting() {
+// shareDownlink takes T1 from the matches with the fewest viewers first.
+func (r *relay) shareDownlink(statuses map[*match]upstream.Status) {
+	wasFull := r.downlink.isFull()
+	r.downlink.update(clock.Now(), slices.Collect(maps.Values(statuses)))
+	if !wasFull && !r.downlink.isFull() {
 		return
 	}
-	if !wasLimiting {
+	if !wasFull {
 		r.congestions.Inc()
-		r.Logger.Warn("many matches are starved or delayed at once; limiting new matches", "match_count", len(statuses))
+		r.Logger.Warn("the link from other nodes has a lasting queue; limiting new matches", "match_count", len(statuses))
 	}
 	matches := slices.SortedFunc(maps.Keys(statuses), func(a, b *match) int {
 		return cmp.Or(cmp.Compare(statuses[a].ViewerCount, statuses[b].ViewerCount), cmp.Compare(a.id, b.id))
 	})
 	for index, m := range matches {
-		if r.congestion.shouldDrop(statuses[m]) {
+		if r.downlink.shouldDrop(statuses[m]) {
 			r.DiscardMatch(m)
 		} else {
-			m.setBaseLayerOnly(index < r.congestion.countBaseOnly(len(matches)))
+			m.setBaseLayerOnly(index < r.downlink.countBaseOnly(len(matches)))
 		}
 	}
 }
