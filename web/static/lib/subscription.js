@@ -101,6 +101,7 @@ export class Subscription {
       this.#failover.closeSpares();
     } else if (this.#paused && current) {
       this.#failover.makeCurrent(now, current, RESUME_TIMEOUT);
+      this.#playback = new PlaybackMonitor();
       current.restartPings();
     }
     this.#paused = paused;
