@@ -27,7 +27,7 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 
 	m.runActions(chromedp.EmulateViewport(360, 740))
 	openPage("/")
-	m.waitForText("error", "Access denied")
+	m.waitForText("error", "Enter a token")
 	m.runScript("document.getElementById('open-token').click(); document.getElementById('token').value = %q", token)
 	clickElement("dialog .primary")
 	m.waitForText("metrics", "relay-0")
@@ -52,11 +52,11 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	clickElement("#finish")
 	m.waitForText("status", "every frame is saved")
 	openPage("/")
-	m.waitUntil("document.getElementById('show-ended').click() || document.querySelector('.card[href^=\"/replay\"]')")
+	m.waitUntil("document.getElementById('show-ended').click() || document.querySelector('.card[href^=\"replay\"]')")
 	m.waitForText("matches", longMatch)
 	clickElement(".card")
-	m.waitForText("toggle", "Play")
-	m.runScript("player.pause(); position.value = 0.2; position.dispatchEvent(new Event('change'))")
+	m.waitUntil("window.player?.state === 'ended'")
+	m.runScript("player.pause(); const position = player.shadowRoot.querySelector('input'); position.value = 0.2; position.dispatchEvent(new Event('change'))")
 	m.waitUntil("player.state === 'paused' && player.currentTime >= 0.2 && player.currentTime < player.statistics.endSeconds")
 
 	const markup = `<img id="injected" src="/icon.svg">`

@@ -140,14 +140,15 @@ func TestBrowserRefreshesTokensAndExplainsRefusals(t *testing.T) {
 	m.checkLivePictures()
 
 	otherToken := testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "other"))(t)
-	for _, refusal := range []struct{ setup, match, token, code, message string }{
-		{"", "final", "", "unauthorized", "valid token"},
-		{"", "final", otherToken, "forbidden", "do not have access"},
-		{"", "other", otherToken, "unknown_match", "does not exist"},
-		{"", "../status", otherToken, "bad_request", "match ID"},
-		{"delete window.VideoDecoder", "other", otherToken, "unsupported_browser", "WebCodecs"},
+	for _, refusal := range []struct{ setup, match, token, code, message, cause string }{
+		{"", "final", "", "unauthorized", "Sign in again", "token"},
+		{"", "final", otherToken, "forbidden", "do not have access", "other"},
+		{"", "other", otherToken, "unknown_match", "does not exist", "other"},
+		{"", "../status", otherToken, "bad_request", "match ID", "../status"},
+		{"delete window.VideoDecoder", "other", otherToken, "unsupported_browser", "current version", "WebCodecs"},
 	} {
 		m.runScript("%s; await embedPlayer(%q, {match: %q, token: %q})", refusal.setup, m.coordinatorURL, refusal.match, refusal.token)
-		m.waitUntil("window.errorCode === %q && getMessage().includes(%q)", refusal.code, refusal.message)
+		m.waitUntil("window.errorCode === %q && getMessage().includes(%q) && errorMessage.includes(%q) && !getMessage().includes(%[3]q)",
+			refusal.code, refusal.message, refusal.cause)
 	}
 }

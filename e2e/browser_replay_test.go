@@ -70,7 +70,8 @@ func TestBrowserReplayPageFollowsALiveMatchWithAGap(t *testing.T) {
 	video := mediatest.EncodePattern(t, 301, replayX264Options+"-g 60")
 	publisher := saveEpoch(t, c, "final", video, 0)
 	browser.runActions(chromedp.Navigate(c.CoordinatorURLs()[0] + "/replay?match=final&t=0:07"))
-	browser.waitUntil("player.currentTime >= 7 && player.statistics.presentedCount < 100 && !live.hidden && live.href.endsWith('/watch?match=final')")
+	browser.runScript("for (const part of ['live', 'position', 'gaps']) window[part] = player.shadowRoot.querySelector(`[part=${part}]`)")
+	browser.waitUntil("player.currentTime >= 7 && player.statistics.presentedCount < 100 && !live.hidden")
 	browser.runScript("player.pause()")
 
 	publisher.Close()

@@ -25,10 +25,10 @@ func TestEveryPageAndItsReferencesAreServed(t *testing.T) {
 			t.Errorf("%s has status %d and the policy %q", current.Path, response.Code, policy)
 		}
 		for _, reference := range referencePattern.FindAllStringSubmatch(response.Body.String(), -1) {
-			target := sendRequest(handler, http.MethodGet, reference[1], "")
+			target := sendRequest(handler, http.MethodGet, path.Join("/", reference[1]), "")
 			contentType := target.Header().Get("Content-Type")
-			if target.Code != http.StatusOK || (path.Ext(reference[1]) == ".js") != strings.HasPrefix(contentType, "text/javascript") {
-				t.Errorf("%s refers to %s, which has status %d and type %q", current.Path, reference[1], target.Code, contentType)
+			if path.IsAbs(reference[1]) || target.Code != http.StatusOK || (path.Ext(reference[1]) == ".js") != strings.HasPrefix(contentType, "text/javascript") {
+				t.Errorf("%s refers to %s, which must be relative, and has status %d and type %q", current.Path, reference[1], target.Code, contentType)
 			}
 		}
 	}

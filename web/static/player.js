@@ -3,57 +3,81 @@
 import { resolveToken } from './lib/api.js';
 import { readClock } from './lib/clock.js';
 import { getBackoff } from './lib/driver.js';
+import { DEFAULT_COORDINATORS } from './lib/hosting.js';
+import { isTokenError } from './lib/messages.js';
 import { StatisticsCollector } from './lib/player-statistics.js';
 import { PlayerView } from './lib/player-view.js';
 import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
-import { requireWebCodecs } from './lib/support.js';
+import { createWorker, createWorkerError, requireWebCodecs } from './lib/support.js';
 
 /**
  * @typedef {import('./lib/api.js').TokenSource} TokenSource
  * @typedef {import('./lib/player-types.js').PlayerState} PlayerState
  * @typedef {import('./lib/player-types.js').PlayerStatistics} PlayerStatistics
  * @typedef {import('./lib/player-types.js').PresentedFrame} PresentedFrame
+ * @typedef {import('./lib/player-types.js').PlayerEvents} PlayerEvents
  */
 
 /** A drawn picture takes up to three 60 Hz refreshes to reach the screen. */
 const DISPLAY_LATENCY = 50 * MILLISECOND;
 /** A change of these attributes does not restart playback. */
-const CONTROL_ATTRIBUTES = ['paused', 'simulate-kbps'];
+const CONTROL_ATTRIBUTES = ['paused', 'simulate-kbps', 'controls'];
 const INITIAL_WORKER_BACKOFF = SECOND;
 const MAX_WORKER_BACKOFF = 8 * SECOND;
 /** Finite, because a Content-Security-Policy causes the same error event as an overloaded coordinator. */
 const MAX_WORKER_RETRY_COUNT = 5;
 
-const workerModuleURL = new URL('./lib/player-worker.js', import.meta.url);
-/** A worker's script must have the page's origin. A blob has it, and may import from any origin. */
-const workerURL = workerModuleURL.origin === location.origin
-  ? workerModuleURL
-  : URL.createObjectURL(new Blob([`import ${JSON.stringify(workerModuleURL)};`], { type: 'text/javascript' }));
+/** A server can import this module, although it has no DOM. */
+const BaseElement = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PlayerEvents> & HTMLElement} */ (globalThis.HTMLElement ?? Object);
 
-export class TuvaloPlayer extends HTMLElement {
-  static observedAttributes = ['match', 'coordinators', 'replay', 'max-layer', ...CONTROL_ATTRIBUTES];
+export class TuvaloPlayer extends BaseElement {
+  static observedAttributes = ['match', 'coordinators', 'replay', 'max-layer', 'token', ...CONTROL_ATTRIBUTES];
 
-  /**
-   * A token, or a function that returns a fresh one. It overrides the attribute. The
-   * initializer keeps a value that the page assigned before this module loaded.
-   * @type {TokenSource | undefined}
-   */
-  token = Reflect.get(this, 'token');
   /** The detail of the latest "statistics" event. @type {PlayerStatistics | undefined} */
   statistics;
 
-  #view = new PlayerView(this);
+  /** @type {TokenSource | undefined} */
+  #token;
+  /** Where the worker's latest token came from. @type {TokenSource | undefined} */
+  #usedTokenSource;
   #collector = new StatisticsCollector();
   /** @type {Worker | undefined} */
   #worker;
   #workerRetryTimer = 0;
   /** The latest seek since `load`, which a restarted worker needs again. @type {number | undefined} */
   #seekTimestamp;
+  #isSeeking = false;
+  /** The viewer has inverted the page's `replay` attribute, which lasts only for this match. */
+  #isReplayOverridden = false;
   /** @type {PlayerState} */
   #state = 'idle';
-  #detail = '';
+  /** @type {TuvaloError | undefined} */
+  #error;
   #currentTime = 0;
   #isLoadScheduled = false;
+  #view = new PlayerView(this, (action) => this.#runAction(action));
+
+  constructor() {
+    super();
+    // A value that the page assigned before this module loaded hides the accessor.
+    this.#token = this.token;
+    Reflect.deleteProperty(this, 'token');
+  }
+
+  /** A token, or a function that returns a fresh one. It overrides the attribute. */
+  get token() {
+    return this.#token;
+  }
+
+  set token(source) {
+    this.#token = source;
+    this.#retryWithNewToken(this.#error);
+  }
+
+  /** The cause of the state "error". */
+  get error() {
+    return this.#error;
+  }
 
   get state() {
     return this.#state;
@@ -79,7 +103,10 @@ export class TuvaloPlayer extends HTMLElement {
     // The microtask runs after a load that is already scheduled.
     queueMicrotask(() => {
       this.#seekTimestamp = Math.round(Math.max(seconds, 0) * SECOND);
+      this.#isSeeking = true;
       this.#sendSeek();
+      this.#updateView();
+      this.#emitEvent('seek', { seconds: this.#seekTimestamp / SECOND });
     });
   }
 
@@ -94,7 +121,8 @@ export class TuvaloPlayer extends HTMLElement {
       this.#collector = new StatisticsCollector();
       this.#currentTime = 0;
       this.#seekTimestamp = undefined;
-      this.statistics = undefined;
+      this.#isSeeking = false;
+      this.statistics = this.#error = undefined;
       try {
         if (this.isConnected && this.hasAttribute('match')) this.#startWorker();
         else this.#setState('idle');
@@ -116,8 +144,51 @@ export class TuvaloPlayer extends HTMLElement {
 
   /** @param {string} name @param {string | null} oldValue @param {string | null} newValue */
   attributeChangedCallback(name, oldValue, newValue) {
+    if (name === 'replay') this.#isReplayOverridden = false;
+    if (name === 'match' && oldValue !== newValue && this.#isReplayOverridden) this.#toggleReplay();
     if (CONTROL_ATTRIBUTES.includes(name)) this.#sendControls();
+    else if (name === 'token') this.#retryWithNewToken(this.#error);
     else if (oldValue !== newValue) this.load();
+  }
+
+  /** @param {import('./lib/messages.js').Action} action */
+  #runAction(action) {
+    if (!this.dispatchEvent(new CustomEvent('action', { detail: { action }, cancelable: true }))) return;
+    this.play();
+    if (action === 'retry') this.#reloadAtPosition();
+    else if (action === 'restart') this.#reloadAtPosition(0);
+    else this.#toggleReplay();
+  }
+
+  #toggleReplay() {
+    const isReplayOverridden = !this.#isReplayOverridden;
+    this.toggleAttribute('replay');
+    this.#isReplayOverridden = isReplayOverridden;
+  }
+
+  #getPosition() {
+    return this.#isSeeking ? (this.#seekTimestamp ?? 0) / SECOND : this.#currentTime;
+  }
+
+  #reloadAtPosition(seconds = this.#getPosition()) {
+    const match = this.getAttribute('match');
+    // The page may choose another match in the same task, which then starts at its beginning.
+    queueMicrotask(() => {
+      if (match !== this.getAttribute('match')) return;
+      this.load();
+      if (this.hasAttribute('replay')) this.seek(seconds);
+    });
+  }
+
+  #getTokenSource() {
+    return this.#token ?? this.getAttribute('token') ?? '';
+  }
+
+  /** Reloads and returns true if `error` refuses a token that the page has since replaced. @param {TuvaloError | undefined} error */
+  #retryWithNewToken(error) {
+    const hasNewToken = isTokenError(error) && this.#getTokenSource() !== this.#usedTokenSource;
+    if (hasNewToken) this.#reloadAtPosition();
+    return hasNewToken;
   }
 
   #startWorker(retryCount = 0) {
@@ -126,11 +197,11 @@ export class TuvaloPlayer extends HTMLElement {
     if (maxLayer !== '0' && maxLayer !== '1') throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0 or 1`);
     const options = {
       match: this.getAttribute('match'),
-      coordinators: this.getAttribute('coordinators')?.match(/[^\s,]+/g) ?? [workerModuleURL.origin],
+      coordinators: this.getAttribute('coordinators')?.match(/[^\s,]+/g) ?? DEFAULT_COORDINATORS,
       replay: this.hasAttribute('replay'),
       baseLayerOnly: maxLayer === '0',
     };
-    this.#worker = new Worker(workerURL, { type: 'module', name: 'tuvalo-player' });
+    this.#worker = createWorker('player');
     this.#worker.onmessage = (event) => this.#handleWorkerMessage(event);
     this.#worker.onerror = ({ message }) => this.#handleWorkerError(message, retryCount);
     this.#worker.postMessage({ type: 'start', options });
@@ -147,8 +218,7 @@ export class TuvaloPlayer extends HTMLElement {
       this.#workerRetryTimer = setTimeout(() => this.#startWorker(retryCount + 1), backoff / MILLISECOND);
       return;
     }
-    this.#finish(new TuvaloError('worker_failed', message ?? `${workerModuleURL} did not load; its server is unavailable, ` +
-      `or a Content-Security-Policy needs "worker-src blob: ${workerModuleURL.origin}"`));
+    this.#finish(createWorkerError(message));
   }
 
   #sendSeek() {
@@ -167,6 +237,7 @@ export class TuvaloPlayer extends HTMLElement {
     const paused = document.hidden || this.hasAttribute('paused');
     const linkKbps = Math.max(Number(this.getAttribute('simulate-kbps')) || 0, 0);
     this.#worker?.postMessage({ type: 'controls', controls: { paused, linkKbps } });
+    this.#updateView();
   };
 
   /** @param {MessageEvent} event */
@@ -183,13 +254,13 @@ export class TuvaloPlayer extends HTMLElement {
       this.#sendToken(ports[0]);
     } else {
       this.statistics = this.#collector.takeSample(data.status, data.byteCount);
-      this.#setState(data.status.state, data.status.detail);
+      this.#setState(data.status.state);
       this.#emitEvent('statistics', this.statistics);
     }
   }
 
-  /** @param {{picture: VideoFrame, epoch: number, sequence: number, kind: number, capturedAt: number}} message */
-  #presentPicture({ picture, epoch, sequence, kind, capturedAt }) {
+  /** @param {{picture: VideoFrame, epoch: number, sequence: number, kind: number, capturedAt: number, seekTimestamp?: number}} message */
+  #presentPicture({ picture, epoch, sequence, kind, capturedAt, seekTimestamp }) {
     const isLive = !this.hasAttribute('replay');
     const age = readClock() - capturedAt;
     if (isLive && age > MAX_FRAME_AGE - DISPLAY_LATENCY) {
@@ -200,13 +271,15 @@ export class TuvaloPlayer extends HTMLElement {
     this.#view.drawPicture(picture);
     this.#collector.recordPicture(picture, delayMs);
     this.#currentTime = picture.timestamp / SECOND;
+    if (seekTimestamp === this.#seekTimestamp) this.#isSeeking = false;
     this.#emitEvent('frame', { picture, epoch, sequence, layer: kind === FrameKind.T1 ? 1 : 0, delayMs });
   }
 
   /** @param {MessagePort} port */
   async #sendToken(port) {
+    this.#usedTokenSource = this.#getTokenSource();
     try {
-      port.postMessage({ token: await resolveToken(this.token ?? this.getAttribute('token') ?? '', this.getAttribute('match') ?? '') });
+      port.postMessage({ token: await resolveToken(this.#usedTokenSource, this.getAttribute('match') ?? '') });
     } catch (cause) {
       const { code, message } = toTuvaloError(cause);
       port.postMessage({ code, message: `get token: ${message}` });
@@ -216,25 +289,32 @@ export class TuvaloPlayer extends HTMLElement {
   /** @param {TuvaloError} [error] */
   #finish(error) {
     this.#stopWorker();
-    this.#setState(error ? 'error' : 'ended', error?.message, error?.code);
-    if (error) this.#emitEvent('error', error);
+    if (this.#retryWithNewToken(error)) return;
+    this.#error = error;
+    this.#setState(error ? 'error' : 'ended');
+    if (!error) return;
+    console.warn(`tuvalo-player: ${error.code}: ${error.message}`);
+    this.#emitEvent('error', error);
   }
 
-  /** @param {PlayerState} state @param {string} [detail] @param {string} [code] */
-  #setState(state, detail = '', code = '') {
+  #updateView() {
+    this.#view.update(this.#getPosition());
+  }
+
+  /** @param {PlayerState} state */
+  #setState(state) {
     const isNewState = state !== this.#state;
-    if (isNewState || detail !== this.#detail) this.#view.showState(state, detail, code);
     this.#state = state;
-    this.#detail = detail;
+    this.#updateView();
     if (!isNewState) return;
     this.#emitEvent('statechange', { state });
     if (state === 'ended') this.#emitEvent('ended');
   }
 
-  /** @param {string} type @param {unknown} [detail] */
+  /** @param {keyof PlayerEvents} type @param {unknown} [detail] */
   #emitEvent(type, detail) {
     this.dispatchEvent(new CustomEvent(type, { detail }));
   }
 }
 
-if (!customElements.get('tuvalo-player')) customElements.define('tuvalo-player', TuvaloPlayer);
+if (globalThis.customElements && !customElements.get('tuvalo-player')) customElements.define('tuvalo-player', TuvaloPlayer);

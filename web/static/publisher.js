@@ -4,8 +4,11 @@ import { CoordinatorClient, TokenRefresher, getMatchPath, resolveToken } from '.
 import { CanvasEncoder, chooseEncoderConfig } from './lib/canvas-encoder.js';
 import { readClock } from './lib/clock.js';
 import { Driver, sleep } from './lib/driver.js';
+import { DEFAULT_COORDINATORS } from './lib/hosting.js';
 import { MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
 import { Publication } from './lib/publication.js';
+
+export { startFrameTimer } from './lib/frame-timer.js';
 
 /**
  * @import {TokenSource} from './lib/api.js'
@@ -13,6 +16,8 @@ import { Publication } from './lib/publication.js';
  * @import {Grant, StreamConfig} from './lib/protocol.js'
  *
  * @typedef {{match: string, token?: TokenSource, coordinators?: string[]} & Partial<EncoderSettings>} PublisherOptions
+ * @typedef {{saved: {first: number, last: number}, gap: {first: number, last: number}, connectionerror: {reason: string},
+ *   saveerror: {reason: string}, origin: {node: string}, bitrate: {targetKbps: number}, keyframerequest: {}, error: TuvaloError}} PublisherEvents
  */
 
 /** Outlasts a cluster's start or the election of a coordinator. */
@@ -23,7 +28,9 @@ const FINISH_TIMEOUT_MS = 30_000;
 /** With more video than this waiting for the uplink, pictures are skipped before they are encoded. */
 const MAX_UNSENT_MS = 250;
 
-export class CanvasPublisher extends EventTarget {
+const BaseTarget = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PublisherEvents> & EventTarget} */ (EventTarget);
+
+export class CanvasPublisher extends BaseTarget {
   /** Counters since `start`. */
   statistics = { codec: '', origin: '', targetKbps: 0, frameCount: 0, savedCount: 0 };
 
@@ -85,6 +92,8 @@ export class CanvasPublisher extends EventTarget {
    * each drawing and in the same task, while a WebGL canvas still holds the picture.
    */
   captureFrame() {
+    // A hidden tab delays the driver's own timer by up to a minute.
+    this.#driver.run((now, machine) => now >= machine.getDeadline() && machine.tick(now));
     if (this.#state !== 'publishing' || !this.#encoder || this.#canvas.width * this.#canvas.height === 0) return false;
     const unsentMs = (this.#publication?.backlogSize ?? 0) * 8 / this.statistics.targetKbps;
     return unsentMs <= MAX_UNSENT_MS && this.#encoder.captureFrame(readClock(), this.#canvas);
@@ -107,7 +116,7 @@ export class CanvasPublisher extends EventTarget {
   }
 
   #createCoordinatorClient() {
-    return new CoordinatorClient(this.#options.coordinators ?? [new URL(import.meta.url).origin]);
+    return new CoordinatorClient(this.#options.coordinators ?? DEFAULT_COORDINATORS);
   }
 
   async #refreshOrigins() {

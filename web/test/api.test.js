@@ -35,7 +35,11 @@ test('invalid match IDs, coordinator URLs and tokens are refused', async () => {
     assert.throws(() => getMatchPath(match), { code: 'bad_request' });
   }
   for (const urls of [[], ['localhost:8080']]) assert.throws(() => new CoordinatorClient(urls), { code: 'bad_request' });
-  for (const token of ['<html>', { token: 'a.b.c' }]) await assert.rejects(resolveToken(() => token, 'final'), { code: 'unauthorized' });
+  for (const token of ['<html>', { token: 'a.b.c' }]) {
+    await assert.rejects(resolveToken(token, 'final'), { code: 'unauthorized' });
+    await assert.rejects(resolveToken(() => token, 'final'), { code: 'unavailable' });
+  }
+  for (const token of ['Bearer a.b.c', 'authorization: bearer  a.b.c', '"a.b.c"']) assert.equal(await resolveToken(token, 'final'), 'a.b.c');
   assert.equal(await resolveToken(async (match) => `\uFEFF${match}.b.c\r\n`, 'final'), 'final.b.c');
 });
 

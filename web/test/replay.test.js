@@ -4,7 +4,7 @@ import { test } from 'node:test';
 import { parseFragment } from '../static/lib/fragment.js';
 import { SECOND } from '../static/lib/protocol.js';
 import { ReplayTimeline } from '../static/lib/replay-timeline.js';
-import { parseTime } from '../static/pages/format.js';
+import { parseTime } from '../static/lib/duration.js';
 
 const encodeIntegers = (...values) => Buffer.from(Uint32Array.from(values).buffer).swap32();
 

@@ -28,7 +28,7 @@ Object.assign(window, {
     const player = Object.assign(document.createElement('tuvalo-player'), { token });
     for (const [name, value] of Object.entries(attributes)) player.setAttribute(name, value);
     player.addEventListener('statechange', ({ detail }) => window.states.push(detail.state));
-    player.addEventListener('error', ({ detail }) => { window.errorCode = detail.code; });
+    player.addEventListener('error', ({ detail }) => { Object.assign(window, { errorCode: detail.code, errorMessage: detail.message }); });
     document.body.replaceChildren(player);
     window.player = player;
     await import(`${coordinatorURL}/player.js`);

@@ -6,6 +6,9 @@ import { TuvaloError, toTuvaloError } from './protocol.js';
 const HEDGE_DELAY_MS = 1000;
 /** How long a coordinator may take to start its response. */
 const RESPONSE_TIMEOUT_MS = 5000;
+/** How long a token function may take. It leaves a publisher's `start` time for a second call. */
+const TOKEN_TIMEOUT_MS = 4000;
+const MAX_MATCH_ID_LENGTH = 128;
 const MIN_REFRESH_INTERVAL_MS = 1000;
 const MAX_REFRESH_INTERVAL_MS = 600_000;
 /** On a device whose wall clock is ahead, every token looks expired. It must not ask for one each second. */
@@ -13,21 +16,53 @@ const EXPIRED_REFRESH_INTERVAL_MS = 30_000;
 
 /** @typedef {string | ((match: string) => string | Promise<string>)} TokenSource */
 
-/** @param {TokenSource | undefined} source @param {string} match */
-export async function resolveToken(source, match) {
-  const token = (typeof source === 'function' ? await source(match) : source) ?? '';
-  if (typeof token !== 'string' || !/^[\w.-]*$/.test(token.trim())) {
-    throw new TuvaloError('unauthorized', 'token must be a string that holds one JWT');
+/** Returns the JWT in `text`, which may be an Authorization header or be quoted; "" if it is blank; or else undefined. @param {unknown} text */
+export function parseToken(text) {
+  if (typeof text !== 'string') return undefined;
+  return /^["']?(?:authorization:\s*)?(?:bearer\s+)?([\w.-]*)["']?$/i.exec(text.trim())?.[1];
+}
+
+/** Returns the unverified claims of `token`, or undefined if it is not a JWT. @param {string} token @returns {Record<string, any> | undefined} */
+export function parseClaims(token) {
+  try {
+    return JSON.parse(atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/'))) ?? undefined;
+  } catch {
+    return undefined;
   }
-  return token.trim();
+}
+
+/**
+ * A function that throws, hangs or returns an error page causes a retryable error.
+ * @param {TokenSource | undefined} source @param {string} match
+ */
+export async function resolveToken(source, match) {
+  const isFunction = typeof source === 'function';
+  const token = parseToken((isFunction ? await callTokenFunction(source, match) : source) ?? '');
+  if (token === undefined) throw new TuvaloError(isFunction ? 'unavailable' : 'unauthorized', 'token must be a string that holds one JWT');
+  return token;
+}
+
+/** @param {Exclude<TokenSource, string>} fetchToken @param {string} match */
+function callTokenFunction(fetchToken, match) {
+  let timer = 0;
+  return new Promise((resolve, reject) => {
+    timer = setTimeout(reject, TOKEN_TIMEOUT_MS, new TuvaloError('unavailable', `the token function took over ${TOKEN_TIMEOUT_MS} ms`));
+    Promise.resolve(fetchToken(match)).then(resolve, reject);
+  }).finally(() => clearTimeout(timer));
+}
+
+/** Returns a sentence that says why `match` is not a match ID, or "". @param {string} match */
+export function validateMatchID(match) {
+  const [character] = /[^\w.-]/u.exec(match) ?? [];
+  if (character) return `A match ID cannot contain ${character === ' ' ? 'a space' : `“${character}”`}. Use A–Z, a–z, 0–9, dots, hyphens and underscores.`;
+  if (match.length > MAX_MATCH_ID_LENGTH) return `A match ID has at most ${MAX_MATCH_ID_LENGTH} characters, and this one has ${match.length}.`;
+  return /^[A-Za-z0-9]/.test(match) ? '' : 'A match ID must start with A–Z, a–z or 0–9.';
 }
 
 /** Returns the API path of `match`, or throws if it is not a match ID. @param {string} match */
 export function getMatchPath(match) {
-  if (!/^[A-Za-z0-9][\w.-]{0,127}$/.test(match ?? '')) {
-    throw new TuvaloError('bad_request', `match ID ${JSON.stringify(match?.slice(0, 140))} must be 1 to 128 letters, ` +
-      "digits, '.', '_' or '-', starting with a letter or digit");
-  }
+  const problem = validateMatchID(match ?? '');
+  if (problem) throw new TuvaloError('bad_request', `match ${JSON.stringify(match?.slice(0, 140))} is invalid. ${problem}`);
   return `/v1/matches/${match}`;
 }
 
@@ -111,14 +146,9 @@ async function fetchResponse(method, url, token, role) {
 
 /** Returns half of the token's remaining lifetime in milliseconds, within limits. @param {string} token */
 export function getRefreshInterval(token) {
-  try {
-    const claims = JSON.parse(atob(token.split('.')[1].replaceAll('-', '+').replaceAll('_', '/')));
-    const remaining = claims.exp * 1000 - Date.now();
-    if (remaining < 0) return EXPIRED_REFRESH_INTERVAL_MS;
-    return Math.min(Math.max(remaining / 2, MIN_REFRESH_INTERVAL_MS), MAX_REFRESH_INTERVAL_MS) || MAX_REFRESH_INTERVAL_MS;
-  } catch {
-    return MAX_REFRESH_INTERVAL_MS;
-  }
+  const remaining = parseClaims(token)?.exp * 1000 - Date.now();
+  if (remaining < 0) return EXPIRED_REFRESH_INTERVAL_MS;
+  return Math.min(Math.max(remaining / 2, MIN_REFRESH_INTERVAL_MS), MAX_REFRESH_INTERVAL_MS) || MAX_REFRESH_INTERVAL_MS;
 }
 
 /** Keeps a token valid, so that a late failover waits for neither the token source nor a coordinator. */

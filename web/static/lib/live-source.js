@@ -9,7 +9,7 @@ import { FrameAssembler, MAX_FRAME_AGE, MILLISECOND, SECOND, toTuvaloError } fro
 import { Subscription } from './subscription.js';
 
 /**
- * @import {Chunk, Frame, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
+ * @import {Chunk, Endpoint, Frame, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
  * @import {Controls, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
  */
 
@@ -39,6 +39,8 @@ export class LiveSource {
   /** @type {StreamConfig | undefined} */
   #config;
   #relay = '';
+  /** @type {string[]} */
+  #relayURLs = [];
   #connectionCount = 0;
   #paused = false;
   #isFetchingTicket = false;
@@ -85,7 +87,7 @@ export class LiveSource {
     return {
       state: this.#getState(readClock()),
       detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
-      relay: this.#relay, level: this.#subscription.level, connectionCount: this.#connectionCount,
+      relay: this.#relay, relayURLs: this.#relayURLs, level: this.#subscription.level, connectionCount: this.#connectionCount,
       codec: this.#config?.codec ?? '', decoderErrorCount: this.#decoder.errorCount,
     };
   }
@@ -96,7 +98,8 @@ export class LiveSource {
     if (this.#subscription.isFull && now - this.#pictureAt > RECONNECTING_DELAY) return 'full';
     if (this.#subscription.level === 'too_slow') return 'too_slow';
     if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
-      return this.#connectionCount === 0 ? 'connecting' : 'reconnecting';
+      if (this.#connectionCount > 0) return 'reconnecting';
+      return this.#subscription.lastError && now - this.#startedAt > MAX_PICTURE_GAP ? 'unreachable' : 'connecting';
     }
     if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
     return now - this.#startedAt < MAX_PICTURE_GAP ? 'connecting' : 'waiting';
@@ -110,6 +113,7 @@ export class LiveSource {
       try {
         const path = `${getMatchPath(this.#options.match)}/watch`;
         const ticket = await this.#coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+        this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
         this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
         break;
       } catch (cause) {

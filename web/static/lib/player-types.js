@@ -3,7 +3,7 @@
 /**
  * @import {FrameHeader, TuvaloError} from './protocol.js'
  *
- * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
+ * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
  * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean}} SourceOptions
  * @typedef {{paused: boolean, linkKbps: number}} Controls
  * @typedef {{startSeconds: number, endSeconds: number, lost: boolean}} ReplayGap
@@ -16,6 +16,7 @@
  * @property {string} [relay] Live only: the node of the latest connection.
  * @property {string} [level] Live only: the delivery level of docs/protocol.md.
  * @property {number} [connectionCount] Live only.
+ * @property {string[]} [relayURLs] Live only: the relays of the latest ticket.
  * @property {number} [startSeconds] Replay only: the first stored timestamp.
  * @property {number} [endSeconds] Replay only: the last stored timestamp.
  * @property {ReplayGap[]} [gaps] Replay only: the times without frames, in order.
@@ -42,6 +43,16 @@
  * @property {number} sequence
  * @property {number} layer 0 for a base frame, 1 for T1.
  * @property {number | undefined} delayMs Live only: an upper bound of the time since capture.
+ *
+ * @typedef {{statechange: {state: PlayerState}, statistics: PlayerStatistics, frame: PresentedFrame, seek: {seconds: number},
+ *   action: {action: import('./messages.js').Action}, ended: null, error: TuvaloError}} PlayerEvents
+ */
+
+/**
+ * Types the listeners of an EventTarget. `Details` maps each event type to its `detail`.
+ * @template Details
+ * @typedef {Record<'addEventListener' | 'removeEventListener', <Type extends keyof Details>(type: Type,
+ *   listener: (event: CustomEvent<Details[Type]>) => void, options?: boolean | AddEventListenerOptions) => void>} TypedEventTarget
  */
 
 export {};

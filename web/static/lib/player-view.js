@@ -1,56 +1,43 @@
-/** @import {PlayerState} from './player-types.js' */
+import { ACTION_LABELS, describeError, describeState } from './messages.js';
+import { PlayerControls } from './player-controls.js';
+import { PLAYER_STYLE, createPart } from './player-style.js';
 
-/** What a viewer reads, by state or error code. @type {Record<string, string>} */
-const MESSAGES = {
-  connecting: 'Connecting…',
-  reconnecting: 'Reconnecting…',
-  full: 'The service is full. Video starts as soon as there is room.',
-  waiting: 'Waiting for video…',
-  too_slow: 'Your connection is too slow for this match. Video continues when it improves.',
-  ended: 'The match has ended.',
-  error: 'This match cannot be played.',
-  unknown_match: 'This match does not exist.',
-  data_loss: 'Part of this recording is lost.',
-  unauthorized: 'You need a valid token to watch this match.',
-  forbidden: 'You do not have access to this match.',
-  unsupported_browser: 'This browser cannot play the match.',
-  unsupported_codec: 'This browser does not support the video format of this match.',
-};
+/**
+ * @import {TuvaloPlayer} from '../player.js'
+ * @import {Action, SpectatorMessage} from './messages.js'
+ */
 
-const STYLE = `
-  :host { display: block; position: relative; width: 100%; container-type: inline-size;
-    aspect-ratio: 16 / 9; overflow: hidden; background: #05070c; color: #fff; }
-  :host([hidden]), [hidden] { display: none; }
-  canvas { position: absolute; width: 100%; height: 100%; object-fit: contain; }
-  div { position: absolute; inset: 0; display: grid; place-content: center; gap: 6px; padding: 4%; text-align: center;
-    font: 600 clamp(11px, 4cqw, 16px)/1.4 system-ui, sans-serif; background: #05070cb8; overflow-wrap: anywhere; animation: appear .2s .3s backwards; }
-  small { font-weight: 400; opacity: .75; }
-  @keyframes appear { from { opacity: 0; } }`;
-
-/** The player's shadow tree: a canvas under a message. It needs no inline style or HTML, which a page's CSP may forbid. */
+/** The player's shadow tree: a canvas under a message and the controls. It needs no inline style or HTML, which a page's CSP may forbid. */
 export class PlayerView {
-  #canvas = document.createElement('canvas');
+  #player;
+  #controls;
+  #canvas = createPart('canvas', 'canvas', { 'role': 'img', 'aria-label': 'Match video' });
   #context = this.#canvas.getContext('2d');
-  #overlay = document.createElement('div');
-  #message = document.createElement('span');
-  #detail = document.createElement('small');
+  #overlay = createPart('div', 'message');
+  #text = createPart('span', 'text', { role: 'status' });
+  #actionButton = createPart('button', 'action');
 
-  /** @param {HTMLElement} host */
-  constructor(host) {
-    const root = host.attachShadow({ mode: 'open' });
+  /** @param {TuvaloPlayer} player @param {(action: Action) => void} runAction */
+  constructor(player, runAction) {
+    this.#player = player;
+    const root = player.attachShadow({ mode: 'open', delegatesFocus: true });
     if (root.adoptedStyleSheets) {
       const sheet = new CSSStyleSheet();
-      sheet.replaceSync(STYLE);
+      sheet.replaceSync(PLAYER_STYLE);
       root.adoptedStyleSheets = [sheet];
     }
-    this.#canvas.setAttribute('part', 'canvas');
-    this.#canvas.setAttribute('role', 'img');
-    this.#canvas.setAttribute('aria-label', 'Match video');
-    this.#overlay.setAttribute('part', 'message');
-    this.#overlay.setAttribute('role', 'status');
-    this.#overlay.append(this.#message, this.#detail);
-    root.append(this.#canvas, this.#overlay);
-    this.showState('idle', '');
+    const actionSlot = Object.assign(document.createElement('slot'), { name: 'action' });
+    actionSlot.append(this.#actionButton);
+    this.#overlay.append(this.#text, actionSlot);
+    const frame = root.appendChild(createPart('div', 'frame', { 'role': 'group', 'aria-label': 'Match player' }));
+    frame.append(this.#canvas, this.#overlay);
+    this.#controls = new PlayerControls(player, frame, runAction);
+    this.#actionButton.onclick = () => {
+      const action = this.#getMessage()?.action;
+      frame.focus(); // the button is about to be hidden
+      if (action) runAction(action);
+    };
+    this.update(0);
   }
 
   /** @param {VideoFrame} picture */
@@ -64,11 +51,23 @@ export class PlayerView {
     this.#context?.clearRect(0, 0, this.#canvas.width, this.#canvas.height);
   }
 
-  /** @param {PlayerState} state @param {string} detail @param {string} [code] */
-  showState(state, detail, code = '') {
-    const message = MESSAGES[code] ?? MESSAGES[state] ?? '';
-    this.#overlay.hidden = !message;
-    this.#message.textContent = message;
-    this.#detail.textContent = detail;
+  /** Shows the player's current state. @param {number} positionSeconds is the target of a pending seek, or else the current time. */
+  update(positionSeconds) {
+    const { text = '', action } = this.#getMessage() ?? {};
+    this.#overlay.hidden = !text;
+    // A screen reader announces every write.
+    if (this.#text.textContent !== text) {
+      this.#text.textContent = text;
+      this.#actionButton.textContent = action ? ACTION_LABELS[action] : '';
+    }
+    // Without controls, only the page chooses what plays.
+    this.#actionButton.hidden = !action || (action !== 'retry' && !this.#player.hasAttribute('controls'));
+    this.#controls.update(positionSeconds);
+  }
+
+  /** @returns {SpectatorMessage | undefined} */
+  #getMessage() {
+    const { error, state } = this.#player;
+    return error ? describeError(error) : describeState(state, this.#player.hasAttribute('replay'));
   }
 }

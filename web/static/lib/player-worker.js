@@ -21,10 +21,12 @@ const PAGE_TIMEOUT_MS = 200;
 let source;
 let byteCount = 0;
 let reportedState = '';
+/** The latest seek. Each picture carries it, so the page knows when the seek is complete. @type {number | undefined} */
+let seekTimestamp;
 /** The page's clock has another origin, and `performance.timeOrigin` does not relate the two after a suspend. */
 const pageClock = new ClockEstimator();
 let inFlightCount = 0;
-/** The pictures that wait for the page. @type {{picture: VideoFrame, header: FrameHeader, queuedAt: number}[]} */
+/** The pictures that wait for the page. @type {{picture: VideoFrame, header: FrameHeader, queuedAt: number, seekTimestamp?: number}[]} */
 const pendingPictures = [];
 let isPageBlocked = false;
 let notifyPageReady = () => {};
@@ -43,7 +45,7 @@ function sendPendingPicture() {
   const sentAt = readClock();
   const capturedAt = pageClock.toServer(sentAt, captureTime);
   inFlightCount++;
-  postMessage({ type: 'picture', picture, epoch, sequence, kind, capturedAt, sentAt }, { transfer: [picture] });
+  postMessage({ type: 'picture', picture, epoch, sequence, kind, capturedAt, sentAt, seekTimestamp: pendingPicture.seekTimestamp }, { transfer: [picture] });
 }
 
 function discardOlderPictures() {
@@ -63,7 +65,7 @@ async function waitForPage() {
 
 /** @param {VideoFrame} picture @param {FrameHeader} header */
 function presentPicture(picture, header) {
-  pendingPictures.push({ picture, header, queuedAt: performance.now() });
+  pendingPictures.push({ picture, header, queuedAt: performance.now(), seekTimestamp });
   if (isPageBlocked || performance.now() > pendingPictures[0].queuedAt + PAGE_TIMEOUT_MS) discardOlderPictures();
   if (inFlightCount < MAX_PICTURES_IN_FLIGHT) sendPendingPicture();
   if (source?.getStatus().state !== reportedState) sendStatus();
@@ -104,6 +106,7 @@ addEventListener('message', ({ data }) => {
       sendStatus();
       break;
     case 'seek':
+      seekTimestamp = data.timestamp;
       source?.seek?.(data.timestamp);
       break;
     case 'ack':

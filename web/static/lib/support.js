@@ -1,4 +1,8 @@
+import { getWorkerScript } from './hosting.js';
 import { TuvaloError } from './protocol.js';
+
+/** @type {Record<string, string>} */
+const blobURLsByWorkerName = {};
 
 /** Throws an error that names the cause if this page lacks a WebCodecs class. @param {'VideoDecoder' | 'VideoEncoder'} className */
 export function requireWebCodecs(className) {
@@ -6,4 +10,17 @@ export function requireWebCodecs(className) {
   throw new TuvaloError('unsupported_browser', isSecureContext
     ? `WebCodecs (${className}) is missing; use a current version of Chrome, Edge, Firefox or Safari`
     : 'WebCodecs needs a page that is served over https or from localhost');
+}
+
+/** A worker's script must have the page's origin. A blob has it, and may import from any origin. @param {'player' | 'timer'} name */
+export function createWorker(name) {
+  const script = getWorkerScript(name);
+  const url = script instanceof URL ? script : blobURLsByWorkerName[name] ??= URL.createObjectURL(new Blob([script], { type: 'text/javascript' }));
+  return new Worker(url, { type: 'module', name: `tuvalo-${name}` });
+}
+
+/** @param {string | undefined} message is that of the worker's error event, and undefined if a module did not load. */
+export function createWorkerError(message) {
+  return new TuvaloError('worker_failed', message ?? 'the worker did not load; its server is unavailable, ' +
+    'or a Content-Security-Policy needs blob: and that server in worker-src');
 }

@@ -1,52 +1,54 @@
 import { getElement } from './dom.js';
 import { formatBitrate } from './format.js';
-import { setUpPlayer } from './playback.js';
-import { listMatches, requestedMatch, startPolling } from './site.js';
+import { createMatchChooser, setUpPlayer } from './playback.js';
+import { listMatches, requestedMatch, setMatchLinks, setQueryParameters, startPolling } from './site.js';
 
-/** @import {PresentedFrame} from '../player.js' */
-
-const TIMELINE_FRAME_COUNT = 120;
+const STRIP_DURATION_MS = 4000;
+const BAR_DURATION_MS = 22;
 const POLL_INTERVAL_MS = 2000;
 
 const slider = getElement('rate', HTMLInputElement);
 const presets = getElement('presets').querySelectorAll('button');
 const rootStyle = getComputedStyle(document.documentElement);
-/** The bars of layer 0, of layer 1, and of a frame that was not presented. */
+/** The bars of layers 0 and 1. */
 const BAR_STYLES = [
   { color: rootStyle.getPropertyValue('--accent'), heightRatio: 1 },
   { color: rootStyle.getPropertyValue('--secondary'), heightRatio: 0.65 },
-  { color: rootStyle.getPropertyValue('--border'), heightRatio: 0.25 },
 ];
-const NOT_PRESENTED = 2;
 
-/** @param {HTMLCanvasElement} canvas @param {number[]} bars indexes of BAR_STYLES */
-function drawTimeline(canvas, bars) {
+/** @param {HTMLCanvasElement} canvas @param {{capturedAtMs: number, layer: number}[]} frames @param {number} startMs */
+function drawStrip(canvas, frames, startMs) {
   const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
-  const step = canvas.width / TIMELINE_FRAME_COUNT;
+  const pixelsPerMs = canvas.width / STRIP_DURATION_MS;
   context.clearRect(0, 0, canvas.width, canvas.height);
-  bars.forEach((bar, index) => {
-    context.fillStyle = BAR_STYLES[bar].color;
-    context.fillRect(index * step, canvas.height, step * 0.7, -canvas.height * BAR_STYLES[bar].heightRatio);
-  });
+  for (const { capturedAtMs, layer } of frames) {
+    context.fillStyle = BAR_STYLES[layer].color;
+    context.fillRect((capturedAtMs - startMs) * pixelsPerMs, canvas.height, BAR_DURATION_MS * pixelsPerMs, -canvas.height * BAR_STYLES[layer].heightRatio);
+  }
 }
 
-/** @param {string} idPrefix */
+/** The strip moves with the clock, so a link that delivers nothing shows a growing gap. @param {string} idPrefix */
 function setUpSide(idPrefix) {
   const player = setUpPlayer(idPrefix);
-  let bars = Array(TIMELINE_FRAME_COUNT).fill(NOT_PRESENTED);
-  let previousSequence = 0;
-  player.addEventListener('frame', (event) => {
-    const { sequence, layer } = /** @type {CustomEvent<PresentedFrame>} */ (event).detail;
-    const skippedCount = Math.min(Math.max(sequence - previousSequence - 1, 0), TIMELINE_FRAME_COUNT);
-    bars = [...bars, ...Array(skippedCount).fill(NOT_PRESENTED), layer].slice(-TIMELINE_FRAME_COUNT);
-    previousSequence = sequence;
-    drawTimeline(getElement(`${idPrefix}timeline`, HTMLCanvasElement), bars);
-  });
+  /** @type {Parameters<typeof drawStrip>[1]} */
+  const frames = [];
+  player.addEventListener('frame', ({ detail: { layer, delayMs = 0 } }) => frames.push({ capturedAtMs: performance.now() - delayMs, layer }));
+  const animateStrip = () => {
+    const startMs = performance.now() - STRIP_DURATION_MS;
+    while (frames[0]?.capturedAtMs < startMs - BAR_DURATION_MS) frames.shift();
+    drawStrip(getElement(`${idPrefix}timeline`, HTMLCanvasElement), frames, startMs);
+    requestAnimationFrame(animateStrip);
+  };
+  animateStrip();
   return player;
 }
 
 const fastPlayer = setUpSide('fast-');
 const slowPlayer = setUpSide('slow-');
+const chooseMatch = createMatchChooser(fastPlayer);
+/** Once the visitor has named or seen a match, only the visitor replaces it. */
+let isMatchFixed = Boolean(requestedMatch);
+fastPlayer.addEventListener('frame', () => { isMatchFixed = true; });
 
 /** @param {string} rateKbps */
 function setLinkRate(rateKbps) {
@@ -59,18 +61,31 @@ function setLinkRate(rateKbps) {
 /** @param {string} match */
 function playMatch(match) {
   getElement('title').textContent = match;
+  setMatchLinks(match);
   for (const player of [fastPlayer, slowPlayer]) player.setAttribute('match', match);
 }
 
-async function replaceEndedMatch() {
-  if (fastPlayer.hasAttribute('match') && fastPlayer.state !== 'ended') return;
-  const { matches } = await listMatches('live');
-  if (matches.length === 0) throw new Error('no match is live; start one on the Publish page');
-  playMatch(matches[0].match);
+async function refreshMatch() {
+  const hasEnded = fastPlayer.state === 'ended';
+  const match = isMatchFixed && !hasEnded ? undefined : chooseMatch((await listMatches('live')).matches);
+  let notice = '';
+  if (isMatchFixed) notice = hasEnded ? `${fastPlayer.getAttribute('match')} has ended.` : '';
+  else if (match) playMatch(match);
+  else notice = 'No match has video now. The comparison starts as soon as one does.';
+  getElement('notice').hidden = !notice;
+  getElement('notice-text').textContent = notice;
+  getElement('replay').hidden = !isMatchFixed;
+  getElement('next-match').hidden = !match;
 }
 
 slider.oninput = () => setLinkRate(slider.value);
 for (const preset of presets) preset.onclick = () => setLinkRate(preset.value);
 setLinkRate(slider.value);
 if (requestedMatch) playMatch(requestedMatch);
-startPolling(replaceEndedMatch, () => POLL_INTERVAL_MS);
+const requestRefresh = startPolling(refreshMatch, () => POLL_INTERVAL_MS);
+fastPlayer.addEventListener('ended', requestRefresh);
+getElement('next-match').onclick = () => {
+  isMatchFixed = false;
+  setQueryParameters({ match: '' });
+  requestRefresh();
+};

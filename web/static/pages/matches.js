@@ -1,92 +1,131 @@
-import { createElement, getElement, updateChildren } from './dom.js';
-import { formatCount, formatDuration, formatNumber } from './format.js';
-import { setUpPlayer } from './playback.js';
-import { getMatchURL, listMatches, setMatchLinks, showError, startPolling } from './site.js';
+import { getMatchPath } from '../lib/api.js';
+import { getElement } from './dom.js';
+import { formatCount, formatNumber } from './format.js';
+import { clearCards, getPlaybackURL, showCards } from './match-cards.js';
+import { createMatchChooser, setUpPlayer } from './playback.js';
+import { fetchJSON, listMatches, setMatchLinks, setQueryParameters, startPolling } from './site.js';
 
 /** @import {MatchInfo} from './site.js' */
 
+const STATES = ['live', 'ended'];
 const CARDS_PER_PAGE = 24;
 const MIN_POLL_INTERVAL_MS = 3000;
 /** A long list is polled less often, which bounds a visitor's traffic at about 10 kB/s. */
 const POLL_INTERVAL_PER_MATCH_MS = 10;
+const POSITION_KEY = 'tuvalo-list-position';
 
 const player = setUpPlayer();
+const chooseMatch = createMatchChooser(player);
 const search = getElement('search', HTMLInputElement);
-const timeFormat = new Intl.DateTimeFormat(undefined, { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' });
+const parameters = new URLSearchParams(location.search);
 /** @type {Record<string, {matches: MatchInfo[], isComplete: boolean} | undefined>} */
 const listsByState = {};
-let shownState = 'live';
-let cardLimit = CARDS_PER_PAGE;
+let selectedState = parameters.get('state') === 'ended' ? 'ended' : 'live';
+/** Applied once the lists have loaded. */
+let savedPosition = loadPosition();
+let cardLimit = savedPosition?.cardLimit ?? CARDS_PER_PAGE;
 
-/** @param {MatchInfo} info */
-function createCard({ match, state, started_at: startedAt, duration_us: duration, viewer_count: viewerCount }) {
-  const isLive = state === 'live';
-  const badge = isLive ? createElement('span', 'badge live', 'Live') : createElement('span', 'badge', 'Replay');
-  const length = duration ? formatDuration(duration / 1e6) : '';
-  const summary = isLive ? formatCount(viewerCount, 'viewer') : length;
-  const card = createElement('a', 'card',
-    createElement('div', 'toolbar', badge, createElement('span', 'muted', summary)),
-    createElement('h2', '', match),
-    createElement('span', 'muted', `Started ${timeFormat.format(new Date(startedAt))}`));
-  return Object.assign(card, { href: getMatchURL(isLive ? '/watch' : '/replay', match) });
+/** @returns {{cardLimit: number, scrollY: number} | undefined} */
+function loadPosition() {
+  const [entry] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType('navigation'));
+  return entry?.type === 'navigate' ? undefined : JSON.parse(sessionStorage.getItem(POSITION_KEY) ?? 'null');
 }
 
-function showList() {
-  const { matches = [], isComplete = true } = listsByState[shownState] ?? {};
-  const query = search.value.trim().toLowerCase();
-  const results = matches.filter(({ match }) => match.toLowerCase().includes(query));
-  const cards = results.slice(0, cardLimit).map(createCard);
-  updateChildren(getElement('matches'), cards);
-  let summary = `Showing ${formatNumber(cards.length)} of ${formatCount(results.length, 'match', 'matches')}.`;
-  if (results.length === 0) summary = `No ${shownState === 'live' ? 'live' : 'finished'} matches${query && ' with this ID'}.`;
-  if (!isComplete) summary += ' The list is incomplete: type a whole match ID and press Enter to open it.';
-  getElement('summary').textContent = listsByState[shownState] ? summary : '';
-  getElement('show-more').hidden = cards.length === results.length;
+function getQuery() {
+  return search.value.trim();
 }
 
-/** @param {string} state */
-async function refreshList(state) {
-  try {
-    listsByState[state] = await listMatches(state);
-  } finally {
-    showList();
+/** A search covers every state. */
+function getShownStates() {
+  return getQuery() ? STATES : [selectedState];
+}
+
+function isLoaded() {
+  return getShownStates().every((state) => listsByState[state]);
+}
+
+/** Returns the matches to show, with an exact ID first. */
+function findResults() {
+  const query = getQuery().toLowerCase();
+  const results = getShownStates().flatMap((state) => listsByState[state]?.matches ?? []).filter(({ match }) => match.toLowerCase().includes(query));
+  return results.sort((first, second) => Number(second.match.toLowerCase() === query) - Number(first.match.toLowerCase() === query));
+}
+
+/** @param {number} resultCount */
+function summarizeResults(resultCount) {
+  if (!isLoaded()) return '';
+  const isComplete = getShownStates().every((state) => listsByState[state]?.isComplete);
+  const suffix = isComplete ? '' : ' The list is incomplete: type a whole match ID and press Enter to open it.';
+  if (resultCount > 0) return `Showing ${formatNumber(Math.min(resultCount, cardLimit))} of ${formatCount(resultCount, 'match', 'matches')}.${suffix}`;
+  if (getQuery()) return `No match was found.${suffix}`;
+  return selectedState === 'live' ? 'No match is live. New ones appear here as they start.' : 'No match has finished yet.';
+}
+
+function showFeaturedMatch() {
+  const isShown = !getQuery() && selectedState === 'live';
+  const match = isShown ? chooseMatch(listsByState.live?.matches ?? []) : undefined;
+  // Showing or hiding the section moves the cards.
+  if (!isShown || !getElement('matches').matches(':hover')) getElement('featured').hidden = !match;
+  if (!match) {
+    if (getElement('featured').hidden) player.removeAttribute('match');
+    return;
+  }
+  player.setAttribute('match', match);
+  getElement('featured-title').textContent = match;
+  setMatchLinks(match);
+}
+
+function showPage() {
+  for (const state of STATES) getElement(`show-${state}`).setAttribute('aria-pressed', String(!getQuery() && state === selectedState));
+  showFeaturedMatch();
+  const results = findResults();
+  showCards(results, cardLimit);
+  getElement('summary').textContent = summarizeResults(results.length);
+  getElement('show-more').hidden = results.length <= cardLimit;
+  if (savedPosition && isLoaded()) {
+    scrollTo(0, savedPosition.scrollY);
+    savedPosition = undefined;
   }
 }
 
-/** Features the most watched match, and keeps it until it ends. */
-function updateFeaturedMatch() {
-  const matches = listsByState.live?.matches ?? [];
-  getElement('featured').hidden = matches.length === 0;
-  if (matches.length === 0) {
-    player.removeAttribute('match');
-  } else if (!matches.some(({ match }) => match === player.getAttribute('match'))) {
-    const [{ match }] = matches;
-    player.setAttribute('match', match);
-    getElement('featured-title').textContent = match;
-    setMatchLinks(match);
-  }
+function changeFilter() {
+  setQueryParameters({ state: selectedState === 'live' ? '' : selectedState, q: getQuery() });
+  cardLimit = CARDS_PER_PAGE;
+  clearCards();
+  showPage();
 }
 
-for (const state of ['live', 'ended']) {
+async function openFirstResult() {
+  if (!isLoaded()) await refreshLists();
+  // An incomplete or outdated list can lack the exact ID.
+  const fetchExactMatch = async () => fetchJSON(getMatchPath(getQuery()));
+  const info = await fetchExactMatch().catch(() => findResults()[0]);
+  if (info) location.assign(getPlaybackURL(info));
+}
+
+const refreshLists = startPolling(
+  () => Promise.all(getShownStates().map(async (state) => { listsByState[state] = await listMatches(state); })).finally(showPage),
+  () => getShownStates().reduce((total, state) => total + (listsByState[state]?.matches.length ?? 0) * POLL_INTERVAL_PER_MATCH_MS, MIN_POLL_INTERVAL_MS));
+
+for (const state of STATES) {
   getElement(`show-${state}`).onclick = () => {
-    getElement(`show-${shownState}`).setAttribute('aria-pressed', 'false');
-    getElement(`show-${state}`).setAttribute('aria-pressed', 'true');
-    shownState = state;
-    cardLimit = CARDS_PER_PAGE;
-    showList();
-    refreshList(state).catch(showError);
+    selectedState = state;
+    search.value = '';
+    changeFilter();
+    refreshLists();
   };
 }
 getElement('show-more').onclick = () => {
   cardLimit *= 2;
-  showList();
+  showPage();
 };
-search.oninput = showList;
-search.onkeydown = ({ key }) => {
-  if (key === 'Enter' && search.value && listsByState[shownState]?.isComplete === false) {
-    location.assign(getMatchURL(shownState === 'live' ? '/watch' : '/replay', search.value.trim()));
-  }
+search.value = parameters.get('q') ?? '';
+search.oninput = () => {
+  if (!new URLSearchParams(location.search).has('q')) refreshLists();
+  changeFilter();
 };
-startPolling(
-  () => refreshList('live').then(updateFeaturedMatch),
-  () => Math.max(MIN_POLL_INTERVAL_MS, (listsByState.live?.matches.length ?? 0) * POLL_INTERVAL_PER_MATCH_MS));
+search.onkeydown = ({ key, isComposing }) => {
+  if (key === 'Enter' && !isComposing && getQuery()) openFirstResult();
+};
+player.addEventListener('statechange', showFeaturedMatch);
+addEventListener('pagehide', () => sessionStorage.setItem(POSITION_KEY, JSON.stringify({ cardLimit, scrollY })));

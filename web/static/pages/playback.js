@@ -1,9 +1,16 @@
 // What the pages with a player share.
 
+import { isTokenError } from '../lib/messages.js';
 import { TuvaloPlayer } from '../player.js';
-import { getElement, showMetrics } from './dom.js';
+import { createElement, getElement, showMetrics } from './dom.js';
 import { formatBitrate, formatNumber } from './format.js';
-import { getToken, requestedMatch, setMatchLinks } from './site.js';
+import { getMatchURL, requestedMatch, setMatchLinks } from './site.js';
+import { createTokenButton, getToken } from './token.js';
+
+/** In these states the match has no video for anyone. */
+const STATES_WITHOUT_VIDEO = ['waiting', 'interrupted', 'ended'];
+/** How long a match without video is not chosen again. */
+const EXCLUSION_DURATION_MS = 60_000;
 
 /** @type {Record<string, string>} */
 const LEVEL_LABELS = {
@@ -32,11 +39,36 @@ function describePlayback(player) {
   };
 }
 
-/** Connects a player to the page's token and to its list of metrics. */
+/** Returns the next step that these pages offer in place of the player's own, if any. @param {TuvaloPlayer} player */
+function createAction({ error, state, statistics }) {
+  if (isTokenError(error)) return createTokenButton();
+  if (error?.code === 'unknown_match' || error?.code === 'bad_request') return Object.assign(createElement('a', 'button primary', 'See all matches'), { href: './' });
+  const [relayURL = ''] = statistics?.relayURLs ?? [];
+  if (state !== 'unreachable' || !relayURL.startsWith('wss:')) return undefined;
+  // A browser explains a certificate error, and offers an exception, only in a navigation.
+  const href = new URL('../healthz', relayURL.replace('wss:', 'https:'));
+  return Object.assign(createElement('a', 'button primary', 'Check the certificate'), { href, target: '_blank' });
+}
+
+/** Connects a player to the page's token, links and list of metrics. */
 export function setUpPlayer(idPrefix = '') {
   const player = getElement(`${idPrefix}player`, TuvaloPlayer);
   const updateMetrics = () => showMetrics(getElement(`${idPrefix}metrics`), describePlayback(player));
-  player.token = getToken;
+  player.token = getToken();
+  addEventListener('tokenchange', () => {
+    player.token = getToken();
+    if (!player.token) player.load();
+  });
+  player.addEventListener('statechange', () => {
+    const action = createAction(player);
+    player.replaceChildren(...action ? [Object.assign(action, { slot: 'action' })] : []);
+  });
+  player.addEventListener('action', (event) => {
+    const { action } = event.detail;
+    if (action !== 'replay' && action !== 'live') return;
+    event.preventDefault();
+    location.assign(getMatchURL(action === 'live' ? 'watch' : 'replay', player.getAttribute('match') ?? ''));
+  });
   player.addEventListener('statistics', updateMetrics);
   player.addEventListener('statechange', updateMetrics);
   updateMetrics();
@@ -50,6 +82,26 @@ export function playRequestedMatch() {
   setMatchLinks(requestedMatch);
   document.title = `${requestedMatch} · ${document.title}`;
   getElement('title').textContent = requestedMatch;
-  Object.assign(getElement('fullscreen'), { hidden: !document.fullscreenEnabled, onclick: () => player.requestFullscreen() });
+  player.focus({ preventScroll: true, focusVisible: false });
   return player;
+}
+
+/**
+ * Returns a function that chooses a match for `player`: its current one while that
+ * has video, or else the first that has not recently been without video.
+ * @param {TuvaloPlayer} player
+ */
+export function createMatchChooser(player) {
+  /** @type {Set<string | null>} */
+  const excludedMatches = new Set();
+  player.addEventListener('statechange', () => {
+    if (!STATES_WITHOUT_VIDEO.includes(player.state)) return;
+    const match = player.getAttribute('match');
+    excludedMatches.add(match);
+    setTimeout(() => excludedMatches.delete(match), EXCLUSION_DURATION_MS);
+  });
+  return (/** @type {import('./site.js').MatchInfo[]} */ matches) => {
+    const candidates = matches.map(({ match }) => match).filter((match) => !excludedMatches.has(match));
+    return candidates.find((match) => match === player.getAttribute('match')) ?? candidates.at(0);
+  };
 }

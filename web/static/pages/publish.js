@@ -1,11 +1,14 @@
-import { CanvasPublisher } from '../publisher.js';
+import { validateMatchID } from '../lib/api.js';
+import { describeState } from '../lib/messages.js';
+import { toTuvaloError } from '../lib/protocol.js';
+import { CanvasPublisher, startFrameTimer } from '../publisher.js';
 import { getElement, showMetrics } from './dom.js';
 import { createGame } from './example-game.js';
 import { formatBitrate, formatNumber } from './format.js';
-import { getMatchURL, getToken, requestedMatch, setMatchLinks, showError } from './site.js';
+import { requestedMatch, setMatchLinks, setQueryParameters, showBanner, showError } from './site.js';
+import { getToken } from './token.js';
 
 const METRICS_INTERVAL_MS = 250;
-const LIVE_STATUS = 'Live. Keep this window visible: a hidden tab draws nothing.';
 
 const canvas = getElement('game', HTMLCanvasElement);
 const matchInput = getElement('match', HTMLInputElement);
@@ -13,28 +16,31 @@ const drawGame = createGame(canvas);
 /** @type {CanvasPublisher | undefined} */
 let publisher;
 
-/** @param {number} timeMs */
-function renderFrame(timeMs) {
-  requestAnimationFrame(renderFrame);
-  drawGame(timeMs);
-  publisher?.captureFrame();
+/** Puts `match` in the form, and in the address for a reload. */
+function setMatchID(match = `canvas-${Math.random().toString(36).slice(2, 8)}`) {
+  matchInput.value = match;
+  setQueryParameters({ match });
 }
 
-function generateMatchID() {
-  return `canvas-${Math.random().toString(36).slice(2, 8)}`;
-}
-
-/** @param {string} status @param {string[]} visibleControls */
-function showStatus(status, ...visibleControls) {
+/**
+ * The buttons never move, so the second click of a double click hits a disabled one.
+ * @param {string} status @param {string[]} enabledControls
+ */
+function showStatus(status, ...enabledControls) {
   getElement('status').textContent = status;
-  for (const id of ['start', 'finish', 'watch', 'replay']) getElement(id).hidden = !visibleControls.includes(id);
-  matchInput.disabled = !visibleControls.includes('start');
+  for (const id of ['start', 'finish']) getElement(id, HTMLButtonElement).disabled = !enabledControls.includes(id);
+  for (const id of ['watch', 'replay']) getElement(id).hidden = !enabledControls.includes(id);
+  matchInput.disabled = !enabledControls.includes('start');
 }
 
 /** @param {unknown} error */
 function showFailure(error) {
-  showError(error);
+  // The coordinator gave a grant, which sets the codec, and no origin answered.
+  const isOriginUnreachable = toTuvaloError(error).code === 'unavailable' && publisher?.statistics.codec && !publisher.statistics.origin;
+  if (isOriginUnreachable) showBanner(describeState('unreachable', false)?.text ?? '');
+  else showError(error);
   showStatus('Not publishing.', 'start');
+  getElement('error').scrollIntoView({ block: 'nearest' });
 }
 
 function showStatistics() {
@@ -48,35 +54,52 @@ function showStatistics() {
   });
 }
 
-async function startMatch() {
-  showError();
+/** Shows what is wrong with the match ID, and returns whether it is valid. */
+function checkMatchID() {
+  const problem = validateMatchID(matchInput.value.trim());
+  matchInput.setAttribute('aria-invalid', String(Boolean(problem)));
+  showBanner(problem);
+  getElement('error').scrollIntoView({ block: 'nearest' });
+  return !problem;
+}
+
+/** @param {string} match */
+async function startMatch(match) {
+  setMatchID(match);
+  setMatchLinks(match);
   showStatus('Connecting…');
-  publisher = new CanvasPublisher(canvas, { match: matchInput.value, token: getToken });
-  publisher.addEventListener('error', (event) => showFailure(/** @type {CustomEvent} */ (event).detail));
-  publisher.addEventListener('saveerror', (event) => {
-    const { reason } = /** @type {CustomEvent} */ (event).detail;
-    showError(reason && `frames are not being saved: ${reason}`);
+  publisher = new CanvasPublisher(canvas, { match, token: getToken });
+  publisher.addEventListener('error', ({ detail }) => showFailure(detail));
+  publisher.addEventListener('saveerror', ({ detail: { reason } }) => showBanner(reason && `Frames are not being saved: ${reason}.`));
+  publisher.addEventListener('connectionerror', ({ detail: { reason } }) => {
+    if (getElement('finish', HTMLButtonElement).disabled) return;
+    showStatus(reason ? 'Disconnected: viewers get no video. Reconnecting…' : 'Live.', 'finish', 'watch');
   });
   await publisher.start();
-  showStatus(LIVE_STATUS, 'finish', 'watch');
+  showStatus('Live.', 'finish', 'watch');
 }
 
 async function finishMatch() {
   showStatus('Saving…');
   await publisher?.finish();
-  setMatchLinks(matchInput.value);
   showStatus(`${matchInput.value} has ended, and every frame is saved.`, 'start', 'replay');
-  matchInput.value = generateMatchID();
+  setMatchID();
 }
 
-matchInput.value = requestedMatch || generateMatchID();
+setMatchID(requestedMatch || undefined);
+matchInput.oninput = () => {
+  setQueryParameters({ match: matchInput.value });
+  if (matchInput.value) checkMatchID();
+};
 getElement('form').onsubmit = (event) => {
   event.preventDefault();
-  startMatch().catch(showFailure);
+  if (checkMatchID()) startMatch(matchInput.value.trim()).catch(showFailure);
 };
 getElement('finish').onclick = () => finishMatch().catch(showFailure);
-// A new tab would hide this one.
-getElement('watch').onclick = () => open(getMatchURL('/watch', matchInput.value), '', 'popup,width=720,height=720');
+addEventListener('tokenchange', () => matchInput.disabled || checkMatchID());
 showStatistics();
 setInterval(showStatistics, METRICS_INTERVAL_MS);
-requestAnimationFrame(renderFrame);
+startFrameTimer((timeMs) => {
+  drawGame(timeMs);
+  publisher?.captureFrame();
+}).catch(showError);

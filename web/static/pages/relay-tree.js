@@ -50,7 +50,7 @@ export function createTree({ match, viewerCount, members }) {
     // Reports have different ages, so a parent may be missing or may close a cycle.
     (parentList && !item.contains(parentList) ? parentList : rootList).append(item);
   }
-  const link = Object.assign(createElement('a', '', match), { href: getMatchURL('/watch', match) });
+  const link = Object.assign(createElement('a', '', match), { href: getMatchURL('watch', match) });
   const heading = createElement('div', 'toolbar', createElement('h3', '', link), createElement('span', 'muted', formatCount(viewerCount, 'viewer')));
   return createElement('div', 'tree', heading, rootList);
 }

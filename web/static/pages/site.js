@@ -1,28 +1,27 @@
-// What every page shares: the token, API requests, polling and the error banner.
+// What every page shares: API requests, polling, links and the error banner.
+// Every URL is relative, so the pages work behind a proxy's path prefix.
 
 import { CoordinatorClient, resolveToken } from '../lib/api.js';
+import { DEFAULT_COORDINATORS } from '../lib/hosting.js';
+import { describeError, isTokenError } from '../lib/messages.js';
 import { toTuvaloError } from '../lib/protocol.js';
-import { getElement } from './dom.js';
+import { createElement, getElement, updateChildren } from './dom.js';
+import { createTokenButton, getToken } from './token.js';
 
 /** @typedef {{match: string, state: string, started_at: string, ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo */
 
-const TOKEN_KEY = 'tuvalo-token';
 const LIST_PAGE_SIZE = 1000;
 /** Covers ten times the peak number of live matches. */
 const MAX_LIST_PAGE_COUNT = 20;
 
-const coordinator = new CoordinatorClient([location.origin]);
+const coordinator = new CoordinatorClient(DEFAULT_COORDINATORS);
 
 /** The match that the page's URL names, or "". */
 export const requestedMatch = new URLSearchParams(location.search).get('match') ?? '';
 
-export function getToken() {
-  return sessionStorage.getItem(TOKEN_KEY) ?? '';
-}
-
 /** @param {string} path */
 export async function fetchJSON(path) {
-  return coordinator.fetchJSON('GET', path, await resolveToken(getToken, '*'));
+  return coordinator.fetchJSON('GET', path, await resolveToken(getToken(), '*'));
 }
 
 /** Returns the matches in `state`, the most watched and then the newest first. @param {string} state */
@@ -39,28 +38,60 @@ export async function listMatches(state) {
   return { matches, isComplete: !after };
 }
 
-/** Shows `cause` in the banner, or hides the banner. @param {unknown} [cause] */
+/** Shows `text` and `actions` in the banner, or hides it if `text` is empty. @param {string} text @param {Element[]} actions */
+export function showBanner(text, ...actions) {
+  getElement('error').hidden = !text;
+  updateChildren(getElement('error'), [createElement('span', '', text), ...actions]);
+}
+
+/** Shows `cause` in a spectator's words, and logs its technical message. @param {unknown} cause */
 export function showError(cause) {
-  const banner = getElement('error');
-  banner.hidden = !cause;
-  const { code, message } = toTuvaloError(cause);
-  const text = ['unauthorized', 'forbidden'].includes(code) ? `Access denied: ${message}. Choose Token to enter one.` : `Error: ${message}.`;
-  if (cause && banner.textContent !== text) banner.textContent = text;
+  const error = toTuvaloError(cause);
+  console.warn(cause);
+  showBanner(describeError(error).text, ...isTokenError(error) ? [createTokenButton()] : []);
 }
 
-/** Calls `refresh` repeatedly while the page is visible. @param {() => Promise<void>} refresh @param {() => number} getIntervalMs */
-export async function startPolling(refresh, getIntervalMs) {
-  await refresh().then(() => showError(), showError);
-  const pollAgain = () => startPolling(refresh, getIntervalMs);
-  setTimeout(() => {
-    if (document.hidden) document.addEventListener('visibilitychange', pollAgain, { once: true });
-    else pollAgain();
-  }, getIntervalMs());
+/**
+ * Calls `refresh` repeatedly while the page is visible, and after a token change. Calls never overlap.
+ * Returns a function that requests a call now and resolves after it.
+ * @param {() => Promise<unknown>} refresh @param {() => number} getIntervalMs
+ */
+export function startPolling(refresh, getIntervalMs) {
+  let timer = 0;
+  let latestPoll = Promise.resolve();
+  let isQueued = false;
+  const runPoll = async () => {
+    isQueued = false;
+    clearTimeout(timer);
+    await refresh().then(() => showBanner(''), showError);
+    timer = setTimeout(() => {
+      if (document.hidden) document.addEventListener('visibilitychange', requestPoll, { once: true });
+      else requestPoll();
+    }, getIntervalMs());
+  };
+  const requestPoll = () => {
+    if (!isQueued) latestPoll = latestPoll.then(runPoll);
+    isQueued = true;
+    return latestPoll;
+  };
+  addEventListener('tokenchange', requestPoll);
+  requestPoll();
+  return requestPoll;
 }
 
-/** @param {string} path @param {string} match */
-export function getMatchURL(path, match) {
-  return `${path}?${new URLSearchParams({ match })}`;
+/** Edits the address without a new history entry. An empty value removes its parameter. @param {Record<string, string>} parameters */
+export function setQueryParameters(parameters) {
+  const url = new URL(location.href);
+  for (const [name, value] of Object.entries(parameters)) {
+    if (value) url.searchParams.set(name, value);
+    else url.searchParams.delete(name);
+  }
+  if (url.href !== location.href) history.replaceState(null, '', url);
+}
+
+/** @param {string} page such as "watch" @param {string} match */
+export function getMatchURL(page, match) {
+  return `${page}?${new URLSearchParams({ match })}`;
 }
 
 /** Points each link with a data-match-path attribute at `match`. @param {string} match */
@@ -69,23 +100,3 @@ export function setMatchLinks(match) {
     if (link.dataset.matchPath) link.href = getMatchURL(link.dataset.matchPath, match);
   }
 }
-
-/** Stores the token of a #token= fragment, which browsers send to no server, and returns whether there was one. */
-function importFragmentToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get('token');
-  if (!token) return false;
-  sessionStorage.setItem(TOKEN_KEY, token);
-  history.replaceState(null, '', location.pathname + location.search);
-  return true;
-}
-
-importFragmentToken();
-addEventListener('hashchange', () => importFragmentToken() && location.reload());
-
-const tokenDialog = getElement('token-dialog', HTMLDialogElement);
-getElement('open-token').onclick = () => tokenDialog.showModal();
-tokenDialog.onclose = () => {
-  if (tokenDialog.returnValue !== 'save') return;
-  sessionStorage.setItem(TOKEN_KEY, getElement('token', HTMLInputElement).value);
-  location.reload();
-};

@@ -11,5 +11,5 @@ player.addEventListener('statechange', () => {
 });
 
 // Encoding leaves a legal match ID unchanged, and keeps any other text from becoming markup where it is pasted.
-getElement('embed').textContent = `<script type="module" src="${location.origin}/player.js"></script>
-<tuvalo-player match="${encodeURIComponent(requestedMatch)}"></tuvalo-player>`;
+getElement('embed').textContent = `<script type="module" src="${new URL('../player.js', import.meta.url)}"></script>
+<tuvalo-player match="${encodeURIComponent(requestedMatch)}" controls></tuvalo-player>`;

@@ -1,0 +1,10 @@
+// What depends on the URL of these modules. The npm package replaces this file.
+
+/** The directory of player.js, which includes a proxy's path prefix. */
+export const DEFAULT_COORDINATORS = [new URL('..', import.meta.url).href];
+
+/** Returns the worker's URL if the page may use it directly, and otherwise its source. @param {string} name @returns {URL | string} */
+export function getWorkerScript(name) {
+  const url = new URL(`${name}-worker.js`, import.meta.url);
+  return url.origin === location.origin ? url : `import ${JSON.stringify(url)};`;
+}

@@ -1,0 +1,57 @@
+// What a spectator reads for each state and error code, in the player and on every page.
+// Technical causes stay in events and in the console.
+
+/**
+ * @typedef {keyof typeof ACTION_LABELS} Action
+ * @typedef {{text: string, action?: Action}} SpectatorMessage
+ */
+
+export const ACTION_LABELS = { retry: 'Try again', replay: 'Watch the replay', restart: 'Watch again', live: 'Back to live' };
+
+/** A state without an entry shows only the picture. @type {Record<string, SpectatorMessage | undefined>} */
+const STATE_MESSAGES = {
+  connecting: { text: 'Connecting…' },
+  reconnecting: { text: 'Reconnecting…' },
+  unreachable: { text: 'The video servers cannot be reached. Your network may block them, or this browser may not trust their certificate.' },
+  full: { text: 'The service is full. Video starts as soon as there is room.' },
+  waiting: { text: 'Waiting for video…' },
+  too_slow: { text: 'Your connection is too slow for this match. Video continues when it improves.' },
+  ended: { text: 'The match has ended.', action: 'replay' },
+};
+
+/** @type {Record<string, SpectatorMessage | undefined>} */
+const REPLAY_STATE_MESSAGES = {
+  ...STATE_MESSAGES,
+  connecting: { text: 'Loading…' },
+  ended: { text: 'The replay has ended.', action: 'restart' },
+};
+
+/** @type {Record<string, SpectatorMessage | undefined>} */
+const ERROR_MESSAGES = {
+  bad_request: { text: 'This link is not valid. Check its match ID.' },
+  unknown_match: { text: 'This match does not exist. Check the link.', action: 'retry' },
+  match_ended: STATE_MESSAGES.ended,
+  data_loss: { text: 'Part of this recording is lost.', action: 'restart' },
+  unauthorized: { text: 'Your access is missing or has expired. Sign in again, or ask for a new link.', action: 'retry' },
+  forbidden: { text: 'You do not have access to this. Ask the organizer for a link.', action: 'retry' },
+  unavailable: { text: 'The service cannot be reached. Check your connection.', action: 'retry' },
+  overloaded: { text: 'The service is busy. Wait a moment.', action: 'retry' },
+  unsupported_browser: { text: 'Video needs an https address and a current version of Chrome, Edge, Firefox or Safari.' },
+  unsupported_codec: { text: 'This browser does not support the video format of this match. Try another browser.' },
+  encoder_active: { text: 'This match is already being published. Stop that broadcast, or choose another ID.' },
+};
+
+/** @param {import('./player-types.js').PlayerState} state @param {boolean} isReplay */
+export function describeState(state, isReplay) {
+  return (isReplay ? REPLAY_STATE_MESSAGES : STATE_MESSAGES)[state];
+}
+
+/** @param {{code: string}} error @returns {SpectatorMessage} */
+export function describeError({ code }) {
+  return ERROR_MESSAGES[code] ?? { text: 'Something went wrong.', action: 'retry' };
+}
+
+/** Whether another token can resolve `error`. @param {{code: string} | undefined} error */
+export function isTokenError(error) {
+  return error?.code === 'unauthorized' || error?.code === 'forbidden';
+}

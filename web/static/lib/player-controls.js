@@ -1,0 +1,183 @@
+import { formatDuration } from './duration.js';
+import { ACTION_LABELS } from './messages.js';
+import { createPart } from './player-style.js';
+
+/**
+ * @import {TuvaloPlayer} from '../player.js'
+ * @import {Action} from './messages.js'
+ */
+
+const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
+/** SVG paths by accessible name. */
+const ICONS = {
+  'Play': 'M7 4l13 8-13 8z',
+  'Pause': 'M6 4h4v16H6zM14 4h4v16h-4z',
+  'Full screen': 'M3 3h7v2H5v5H3zM21 3v7h-2V5h-5V3zM21 21h-7v-2h5v-5h2zM3 21v-7h2v5h5v2z',
+  'Exit full screen': 'M10 10H3V8h5V3h2zM14 10V3h2v5h5v2zM14 14h7v2h-5v5h-2zM10 14v7H8v-5H3v-2z',
+};
+/** @type {Record<string, number>} */
+const SEEK_SECONDS_BY_KEY = { arrowleft: -5, arrowright: 5, j: -10, l: 10, home: -Infinity, end: Infinity };
+const INACTIVITY_TIMEOUT_MS = 3000;
+
+/** @param {HTMLButtonElement} button @param {keyof typeof ICONS} name */
+function setIcon(button, name) {
+  if (button.title === name) return;
+  button.title = name;
+  button.setAttribute('aria-label', name);
+  const icon = document.createElementNS(SVG_NAMESPACE, 'svg');
+  icon.appendChild(document.createElementNS(SVG_NAMESPACE, 'path')).setAttribute('d', ICONS[name]);
+  icon.setAttribute('aria-hidden', 'true');
+  button.replaceChildren(icon);
+}
+
+/** The control bar, keys and pointer gestures of a player with the `controls` attribute. */
+export class PlayerControls {
+  #player;
+  #frame;
+  #runAction;
+  #bar = createPart('div', 'controls');
+  #playButton = createPart('button', 'play');
+  #time = createPart('span', 'time');
+  #timeline = createPart('div', 'timeline');
+  #slider = createPart('input', 'position', { 'type': 'range', 'step': 'any', 'aria-label': 'Position' });
+  #gaps = createPart('div', 'gaps');
+  #liveButton = createPart('button', 'live');
+  #fullscreenButton = createPart('button', 'fullscreen');
+  #positionSeconds = 0;
+  #isDragging = false;
+  #activeAtMs = 0;
+
+  /** @param {TuvaloPlayer} player @param {HTMLElement} frame @param {(action: Action) => void} runAction */
+  constructor(player, frame, runAction) {
+    this.#player = player;
+    this.#frame = frame;
+    this.#runAction = runAction;
+    this.#liveButton.textContent = ACTION_LABELS.live;
+    this.#timeline.append(this.#slider, this.#gaps);
+    this.#bar.append(this.#playButton, this.#time, this.#timeline, this.#liveButton, this.#fullscreenButton);
+    frame.append(this.#bar);
+
+    this.#playButton.onclick = () => this.#togglePlayback();
+    this.#liveButton.onclick = () => runAction('live');
+    this.#fullscreenButton.onclick = () => this.#toggleFullscreen();
+    this.#slider.oninput = () => {
+      this.#isDragging = true;
+      this.#markActive();
+    };
+    // A drag that ends where it began has no change event.
+    this.#slider.onpointerup = this.#slider.onblur = () => setTimeout(() => { this.#isDragging = false; });
+    this.#slider.onchange = () => {
+      this.#isDragging = false;
+      this.#seekTo(this.#slider.valueAsNumber);
+    };
+    frame.onkeydown = (event) => this.#handleKey(event);
+    frame.onpointermove = ({ pointerType }) => {
+      if (pointerType === 'mouse') this.#markActive();
+    };
+    this.#listenForClicks();
+    player.addEventListener('fullscreenchange', () => this.#markActive());
+  }
+
+  update(positionSeconds = this.#positionSeconds) {
+    this.#positionSeconds = positionSeconds;
+    const player = this.#player;
+    this.#bar.hidden = !player.hasAttribute('controls');
+    if (this.#bar.hidden) {
+      this.#frame.removeAttribute('tabindex');
+      return;
+    }
+    this.#frame.tabIndex = 0;
+    const isPlaying = player.state === 'playing' && !player.hasAttribute('paused');
+    if (!isPlaying || this.#isDragging) this.#activeAtMs = performance.now();
+    this.#bar.classList.toggle('inactive', performance.now() > this.#activeAtMs + INACTIVITY_TIMEOUT_MS);
+    setIcon(this.#playButton, player.hasAttribute('paused') || ['ended', 'error'].includes(player.state) ? 'Play' : 'Pause');
+    this.#fullscreenButton.hidden = !document.fullscreenEnabled;
+    setIcon(this.#fullscreenButton, this.#isFullscreen() ? 'Exit full screen' : 'Full screen');
+    const isReplay = player.hasAttribute('replay');
+    this.#timeline.hidden = !isReplay;
+    this.#liveButton.hidden = !player.statistics?.isLive;
+    this.#time.classList.toggle('live', isPlaying && !isReplay);
+    if (isReplay) this.#updateTimeline();
+    else if (isPlaying) this.#time.textContent = 'Live';
+    else this.#time.textContent = player.state === 'paused' ? 'Paused' : '';
+  }
+
+  #updateTimeline() {
+    const { startSeconds = 0, endSeconds = 0, gaps = [] } = this.#player.statistics ?? {};
+    const slider = this.#slider;
+    Object.assign(slider, { min: startSeconds, max: endSeconds });
+    if (!this.#isDragging) slider.valueAsNumber = this.#positionSeconds;
+    const times = [slider.valueAsNumber, endSeconds].map(formatDuration);
+    this.#time.textContent = times.join(' / ');
+    slider.setAttribute('aria-valuetext', times.join(' of '));
+    slider.title = gaps.map((gap) => `${gap.lost ? 'Lost' : 'Not recorded'}: ${formatDuration(gap.startSeconds)} to ${formatDuration(gap.endSeconds)}`).join('\n');
+    const formatShare = (/** @type {number} */ seconds) => `${100 * seconds / (endSeconds - startSeconds)}%`;
+    this.#gaps.replaceChildren(...gaps.map((gap) => {
+      const mark = createPart('span', gap.lost ? 'gap lost' : 'gap');
+      Object.assign(mark.style, { left: formatShare(gap.startSeconds - startSeconds), width: formatShare(gap.endSeconds - gap.startSeconds) });
+      return mark;
+    }));
+  }
+
+  #markActive() {
+    this.#activeAtMs = performance.now();
+    this.update();
+  }
+
+  #listenForClicks() {
+    const isOnPicture = (/** @type {Event} */ { target }) => !this.#bar.hidden && target instanceof Element && target.matches('canvas, [part=message], [part=text]');
+    this.#frame.onclick = (event) => {
+      // A tap on hidden controls only shows them. A mouse has already done that by moving.
+      const isRevealing = this.#bar.classList.contains('inactive') && event.pointerType !== 'mouse';
+      if (isOnPicture(event) && !isRevealing && !['ended', 'error'].includes(this.#player.state)) this.#togglePlayback();
+      this.#markActive();
+    };
+    this.#frame.ondblclick = (event) => {
+      if (isOnPicture(event)) this.#toggleFullscreen();
+    };
+  }
+
+  /** @param {KeyboardEvent} event */
+  #handleKey(event) {
+    if (this.#bar.hidden || event.ctrlKey || event.metaKey || event.altKey) return;
+    const key = event.key.toLowerCase();
+    const isPlaybackKey = key === 'k' || (key === ' ' && !(event.target instanceof HTMLButtonElement));
+    const targetSeconds = this.#getSeekTarget(key);
+    if (targetSeconds !== undefined) this.#seekTo(targetSeconds);
+    else if (!isPlaybackKey && key !== 'f') return;
+    else if (isPlaybackKey && !event.repeat) this.#togglePlayback();
+    else if (!event.repeat) this.#toggleFullscreen();
+    event.preventDefault();
+    this.#markActive();
+  }
+
+  /** @param {string} key */
+  #getSeekTarget(key) {
+    const { startSeconds = 0, endSeconds } = this.#player.statistics ?? {};
+    if (!endSeconds) return undefined;
+    if (/^\d$/.test(key)) return startSeconds + (endSeconds - startSeconds) * Number(key) / 10;
+    return key in SEEK_SECONDS_BY_KEY ? Math.min(Math.max(this.#positionSeconds + SEEK_SECONDS_BY_KEY[key], startSeconds), endSeconds) : undefined;
+  }
+
+  /** @param {number} seconds */
+  #seekTo(seconds) {
+    if (this.#player.error) this.#player.load();
+    this.#player.seek(seconds);
+  }
+
+  #togglePlayback() {
+    const player = this.#player;
+    if (player.error) this.#runAction('retry');
+    else if (player.state === 'ended') this.#runAction(player.hasAttribute('replay') ? 'restart' : 'replay');
+    else player.toggleAttribute('paused');
+  }
+
+  #isFullscreen() {
+    return document.fullscreenEnabled && this.#player.matches(':fullscreen');
+  }
+
+  #toggleFullscreen() {
+    if (this.#isFullscreen()) document.exitFullscreen();
+    else if (document.fullscreenEnabled) this.#player.requestFullscreen();
+  }
+}

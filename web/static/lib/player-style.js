@@ -1,0 +1,48 @@
+/** The style sheet of the player's shadow tree. `:host::before` gives a natural width that can shrink. */
+export const PLAYER_STYLE = `
+  :host { display: block; position: relative; width: 100%; aspect-ratio: 16 / 9; overflow: hidden; background: #05070c; color: #fff; }
+  :host::before { content: ""; display: grid; grid-template-columns: minmax(0, 640px); }
+  :host([hidden]), [hidden] { display: none !important; }
+  :focus-visible { outline: 2px solid #fff; outline-offset: -2px; }
+  [part=frame], canvas { position: absolute; inset: 0; width: 100%; height: 100%; object-fit: contain; }
+  [part=frame] { --accent: var(--tuvalo-accent, #34d8ae); container-type: inline-size; touch-action: manipulation;
+    font: 600 14px/1.4 system-ui, sans-serif; font-variant-numeric: tabular-nums; -webkit-tap-highlight-color: transparent; }
+  button { flex: none; min-width: 44px; height: 44px; padding: 0 10px; border: 0; border-radius: 10px; background: none; color: inherit;
+    font: inherit; cursor: pointer; }
+  svg { display: block; width: 24px; height: 24px; fill: currentcolor; }
+
+  [part=message] { position: absolute; inset: 0; display: grid; place-content: center; justify-items: center; gap: 12px; padding: 4% 8%;
+    text-align: center; font-size: clamp(11px, 4cqw, 17px); background: #05070cb8; overflow-wrap: anywhere; animation: appear .2s .3s backwards; }
+  [part=action] { height: min(40px, 2.8em); padding: 0 1.1em; background: var(--accent); color: #04231b; }
+  @keyframes appear { from { opacity: 0; } }
+
+  [part=controls] { position: absolute; inset: auto 0 0; display: flex; align-items: center; gap: 4px; padding: 14px 6px 2px; direction: ltr;
+    background: linear-gradient(transparent, #000c 60%); white-space: nowrap; user-select: none; transition: opacity .2s; pointer-events: none; }
+  [part=controls]:not(.inactive) > * { pointer-events: auto; }
+  .inactive:not(:has(:focus-visible)) { opacity: 0; }
+  [part=frame]:has(.inactive:not([hidden])) { cursor: none; }
+  @media (hover) { [part=controls] button:hover { background: #fff3; } }
+  [part=time] { margin-right: auto; }
+  .live::before { content: "● "; color: #ff7a88; }
+  [part=timeline] { position: relative; display: flex; flex: 1; min-width: 0; margin: 0 8px; }
+  input { width: 100%; height: 44px; margin: 0; accent-color: var(--accent); cursor: pointer; }
+  [part=gaps] { position: absolute; inset: calc(50% + 8px) 8px auto; height: 4px; pointer-events: none; }
+  [part~=gap] { position: absolute; height: 100%; min-width: 4px; border-radius: 2px; background: #ffc857; }
+  [part~=lost] { background: #ff7a88; }
+  @container (max-width: 520px) {
+    [part=timeline] { position: absolute; inset: auto 6px 38px; }
+    input { height: 28px; }
+    [part=controls]:has([part=timeline]:not([hidden])) { padding-top: 36px; }
+    [part=message]:has(~ :not([hidden]) > [part=timeline]:not([hidden])) { padding-bottom: 60px; }
+  }`;
+
+/**
+ * Creates an element that a page can style with `::part(part)`.
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag @param {string} part @param {Record<string, string>} attributes
+ */
+export function createPart(tag, part, attributes = {}) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries({ part, ...attributes })) element.setAttribute(name, value);
+  return element;
+}

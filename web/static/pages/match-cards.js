@@ -1,0 +1,59 @@
+// The grid of match cards. A card keeps its element and its relative order across refreshes.
+
+import { formatDuration } from '../lib/duration.js';
+import { createElement, getElement, updateChildren } from './dom.js';
+import { formatCount } from './format.js';
+import { getMatchURL } from './site.js';
+
+/** @import {MatchInfo} from './site.js' */
+
+const grid = getElement('matches');
+const timeFormat = new Intl.DateTimeFormat(undefined, { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' });
+/** @type {Map<string, HTMLElement>} */
+const cardsByMatch = new Map();
+
+/** @param {MatchInfo} info */
+export function getPlaybackURL({ match, state }) {
+  return getMatchURL(state === 'ended' ? 'replay' : 'watch', match);
+}
+
+/** @param {HTMLElement} card @param {MatchInfo} info */
+function updateCard(card, info) {
+  const { match, state, started_at: startedAt, duration_us: duration, viewer_count: viewerCount } = info;
+  const isLive = state === 'live';
+  const badge = isLive ? createElement('span', 'badge live', 'Live') : createElement('span', 'badge', 'Replay');
+  const length = duration ? formatDuration(duration / 1e6) : '';
+  card.setAttribute('href', getPlaybackURL(info));
+  updateChildren(card, [
+    createElement('div', 'toolbar', badge, createElement('span', 'muted', isLive ? formatCount(viewerCount, 'viewer') : length)),
+    createElement('h2', '', match),
+    createElement('span', 'muted', `Started ${timeFormat.format(new Date(startedAt))}`),
+  ]);
+}
+
+/** Makes the next `showCards` use the order of its argument. */
+export function clearCards() {
+  cardsByMatch.clear();
+  grid.replaceChildren();
+}
+
+/**
+ * Shows the first `limit` of `matches`. While the grid has the pointer or the focus,
+ * no card moves: new cards are appended, and those of unlisted matches are dimmed.
+ * @param {MatchInfo[]} matches @param {number} limit
+ */
+export function showCards(matches, limit) {
+  const isInUse = grid.matches(':hover, :focus-within');
+  const indexesByMatch = new Map(matches.map(({ match }, index) => [match, index]));
+  for (const [match, card] of cardsByMatch) {
+    card.classList.toggle('unlisted', !indexesByMatch.has(match));
+    if (isInUse || (indexesByMatch.get(match) ?? limit) < limit) continue;
+    card.remove();
+    cardsByMatch.delete(match);
+  }
+  matches.slice(0, limit).forEach((info, index) => {
+    const card = cardsByMatch.get(info.match) ?? grid.insertBefore(createElement('a', 'card'), isInUse ? null : grid.children.item(index));
+    cardsByMatch.set(info.match, card);
+    updateCard(card, info);
+  });
+}
