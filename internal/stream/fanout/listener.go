@@ -71,18 +71,9 @@ func (e *Engine) selectCongestionControl(listener net.Listener, kind Kind) error
 	if configured == "" && (kind == Relays || viewerCongestionControl == "") {
 		return nil
 	}
-	err := controlDescriptor(listener, func(descriptor int) error {
-		err := setCongestionControl(descriptor, cmp.Or(configured, viewerCongestionControl))
-		if err == nil && configured == "" {
-			_ = setCongestionControl(descriptor, losslessCongestionControl) // if refused, every viewer uses bbr
-		}
-		return err
+	return controlDescriptor(listener, func(descriptor int) error {
+		return setCongestionControl(descriptor, cmp.Or(configured, losslessCongestionControl))
 	})
-	if err != nil && configured == "" {
-		e.logger.Info("using the system's congestion control; viewers on lossy links get fewer frames", "error", err)
-		return nil
-	}
-	return err
 }
 
 // addTask increments e.tasks and returns true, unless the engine is closed.

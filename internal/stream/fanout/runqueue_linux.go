@@ -7,7 +7,7 @@ type priority uint8
 
 const (
 	priorityRelay  priority = iota // a child relay: its delay adds to that of all its viewers
-	priorityUrgent                 // a resumed viewer that is frozen or far behind, or a live one whose write reached maxWriteSize
+	priorityUrgent                 // a new or resumed viewer that is frozen or far behind, or a live one whose write reached maxWriteSize
 	priorityLive                   // a viewer at the live edge
 	priorityBehind                 // a viewer that is catching up or limited by its link
 	priorityCount

@@ -117,7 +117,7 @@ func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request
 	if err != nil {
 		return protocol.AsError(err)
 	}
-	if class == resumingViewer {
+	if class != childRelay {
 		s.pacer = newCatchUpPacer()
 	}
 	return s.start(now, stream, request, roundTrip)

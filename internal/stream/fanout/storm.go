@@ -10,7 +10,7 @@ import (
 const (
 	// With more than stormHandshakesPerCore pending handshakes, the node is in a storm.
 	stormHandshakesPerCore = 16
-	// maxHoldTime after a resume, a viewer catches up even if the storm continues.
+	// maxHoldTime after it subscribes, a viewer catches up even if the storm continues.
 	maxHoldTime = time.Second
 	// A viewer is never held at a frame age above maxHeldAge, which leaves the rest of
 	// protocol.MaxFrameAge for a busy loop and the link.
@@ -21,10 +21,10 @@ func (e *Engine) isInStorm() bool {
 	return e.handshakes.Len() > stormHandshakesPerCore*len(e.workspaces)
 }
 
-// catchUpPacer gives the CPU to the resuming viewers that need it most. During a storm,
+// catchUpPacer gives the CPU to the joining and resuming viewers that need it most. During a storm,
 // one that has a picture again gets frames at about real-time speed, several in each
-// write, and catches up afterwards. Its session owns it. The zero value, for any other
-// subscriber, does nothing.
+// write, and catches up afterwards. Its session owns it. The zero value, for a child
+// relay, does nothing.
 type catchUpPacer struct {
 	// heldAge is the least frame age at which output was held.
 	heldAge time.Duration

@@ -29,7 +29,7 @@ func TestPacerHoldsOnlyARecentResumerDuringAStorm(t *testing.T) {
 		"above maxHeldAge":  {simulatePacer(newCatchUpPacer(), 2*maxHeldAge, end, true), maxHeldAge - gain, maxHeldAge},
 		"after maxHoldTime": {simulatePacer(newCatchUpPacer(), age, maxHoldTime, true), 0, testFrameInterval},
 		"no storm":          {simulatePacer(newCatchUpPacer(), age, 0, false), 0, testFrameInterval},
-		"new viewer":        {simulatePacer(catchUpPacer{}, age, 0, true), 0, testFrameInterval},
+		"child relay":       {simulatePacer(catchUpPacer{}, age, 0, true), 0, testFrameInterval},
 	} {
 		if test.actual < test.least || test.actual > test.most {
 			t.Errorf("%s: the frame age is %v; expected %v to %v", name, test.actual, test.least, test.most)
