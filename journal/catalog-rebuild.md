@@ -42,7 +42,8 @@ reloaded whenever the watch stream breaks.
 - A deletion first required two tombstones. That refused deletions that the release accepted while two nodes were down. The
   deleted record is a copy too, so one suffices when no more nodes answer.
 - A match without a stored end time first ended at the rebuild. In a run with real processes that made the middle one of three
-  matches the newest for retention. The time now follows from the video.
+  matches the newest for retention. Deriving the time from the video instead [deleted matches early](archive-operations.md#operator-sequences),
+  so archive nodes now store the time as soon as it is recorded.
 - The test of defragmentation failed in 3 of 40 runs with a file of 17 MB. The guess was that bbolt's pending pages hid the
   free space, but forcing a commit left it at 3 of 40. bbolt extends its file by a sparse 16 MiB, and the test read the apparent size.
 - `wal.Repair` takes a record for torn only if a whole sector of it is zero, so the last record is truncated without it.

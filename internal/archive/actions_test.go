@@ -153,6 +153,9 @@ func (s *sequence) stopAndRemove(a *deployedArchive) error {
 	err := retryAction(func() error { return s.callAPI(http.MethodDelete, "/v1/nodes/"+a.id, nil) })
 	if err == nil {
 		a.disk, s.diskLostAt = nil, time.Now()
+		s.history.mutex.Lock()
+		defer s.history.mutex.Unlock()
+		s.history.destroyedNodes = append(s.history.destroyedNodes, a.id)
 	}
 	return err
 }

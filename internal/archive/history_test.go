@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
@@ -21,9 +23,10 @@ import (
 type history struct {
 	client *client.Client
 
-	mutex        sync.Mutex
-	matches      map[cluster.MatchKey]*matchHistory
-	encoderCount int
+	mutex          sync.Mutex
+	matches        map[cluster.MatchKey]*matchHistory
+	encoderCount   int
+	destroyedNodes []string
 }
 
 type matchHistory struct {
@@ -34,7 +37,10 @@ type matchHistory struct {
 	endedAfter time.Time
 	// listedEnd is the EndedAt of its record, which was first read at endedBefore.
 	listedEnd, endedBefore time.Time
-	mayBeDeleted           bool
+	// lacksQuorum is true if a restored coordinator gave the match two nodes that no longer existed.
+	// Removing them takes accept_data_loss, after which nobody can tell that they held nothing.
+	lacksQuorum  bool
+	mayBeDeleted bool
 }
 
 // recordedEncoder writes one epoch.
@@ -79,6 +85,8 @@ func (h *history) startEncoder(ctx context.Context, id string) (*recordedEncoder
 	defer h.mutex.Unlock()
 	h.encoderCount++
 	e.match, e.name = h.ensureMatch(assignment.Key()), fmt.Sprint("encoder-", h.encoderCount)
+	existing := slices.DeleteFunc(assignment.Archives, func(id string) bool { return slices.Contains(h.destroyedNodes, id) })
+	e.match.lacksQuorum = e.match.lacksQuorum || len(existing) < nodeapi.Quorum
 	return e, err
 }
 
@@ -97,7 +105,7 @@ func (e *recordedEncoder) writeFrame(size int) error {
 func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (violation, failure error) {
 	h.mutex.Lock()
 	recorded := h.ensureMatch(match.Key())
-	missing, isDeleted := maps.Clone(recorded.saved), recorded.mayBeDeleted
+	missing, isDeleted, lacksQuorum := maps.Clone(recorded.saved), recorded.mayBeDeleted, recorded.lacksQuorum
 	if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
 		recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
 	}
@@ -109,12 +117,12 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 	defer reader.Close()
 	for {
 		frame, err := reader.ReadFrame()
-		switch {
+		switch isLoss := err != nil && protocol.AsError(err).Code == protocol.CodeDataLoss; {
 		case errors.Is(err, io.EOF) && len(missing) > 0:
 			return fmt.Errorf("the replay of %s succeeded without %d acknowledged frames", match.Key(), len(missing)), nil
-		case errors.Is(err, io.EOF):
+		case errors.Is(err, io.EOF), isLoss && lacksQuorum && len(missing) == 0:
 			return nil, nil
-		case err != nil && protocol.AsError(err).Code == protocol.CodeDataLoss && !isDeleted:
+		case isLoss && !isDeleted:
 			return fmt.Errorf("%w, and lacks %d acknowledged frames", err, len(missing)), nil
 		case err != nil:
 			return nil, fmt.Errorf("the replay of %s lacks %d acknowledged frames: %w", match.Key(), len(missing), err)

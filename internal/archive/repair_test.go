@@ -117,3 +117,17 @@ func TestBacklogCountsAMatchWhileItIsCopied(t *testing.T) {
 	resumeSyncs()
 	c.waitForEmptyBacklog("d")
 }
+
+func TestEndTimeIsStoredWithoutASweep(t *testing.T) {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	testenv.RequireNoError(t, c.startEpoch("m", 0).appendFrames(1, 5).Finish(t.Context(), protocol.FrameID{Epoch: 1, Sequence: 5}))
+	time.Sleep(observationPeriod) // the nodes look the match up before its End is recorded
+	endedAt := time.Now()
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, endedAt })
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if actual := testenv.Must(c.nodes["a"].store.GetSummary("m"))(t).Manifest.EndedAt; !actual.Equal(endedAt) {
+			return fmt.Errorf("the stored end is %v; expected %v", actual, endedAt)
+		}
+		return nil
+	})
+}

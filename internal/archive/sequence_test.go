@@ -144,7 +144,7 @@ func (s *sequence) checkMatches() error {
 	}
 	for _, match := range deleted {
 		if !s.history.permitsDeletion(match.Key(), s.config) {
-			s.t.Fatalf("match %s was deleted without a reason", match.Key())
+			s.t.Fatalf("at %v, a match was deleted without a reason; its record is %+v", time.Now(), match)
 		}
 		s.history.markDeleted(match.Key())
 	}

@@ -84,8 +84,11 @@ func (s *server) abandonMatch(ctx context.Context, match store.Match) {
 
 func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 	err := s.updateIncarnation(ctx, key.Name(), key, func(match *store.Match) error {
-		if !match.Abandoned || match.IsRenamed() {
+		if !match.Abandoned {
 			return errUnchanged
+		} else if match.IsRenamed() { // it cannot be live, but retention must not count from before its last frame
+			match.EndedAt = s.getEndTime()
+			return nil
 		}
 		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
 		return nil

@@ -20,6 +20,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/store"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -180,8 +181,14 @@ func (r *Repairer) lookupMatches(ctx context.Context, matches []cluster.MatchKey
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	for _, match := range matches {
-		if found, _, err := r.Catalog.LookupMatch(ctx, match.Name()); err == nil && slices.Contains(found.Archives, r.Node) {
-			page = append(page, found)
+		found, _, err := r.Catalog.LookupMatch(ctx, match.Name())
+		if err != nil || found.Key() != match || !slices.Contains(found.Archives, r.Node) {
+			continue
+		}
+		page = append(page, found)
+		// The End reaches this node first. Its time must reach the manifest, which a rebuild relies on.
+		if held, _ := r.Store.GetSummary(match); found.State == protocol.MatchLive && held.GetEpoch(found.Epoch).Ended {
+			r.Request(match)
 		}
 	}
 	return page

@@ -140,16 +140,17 @@ func TestMatchIsImportedOnDemandWithItsUnknownHolders(t *testing.T) {
 	})
 }
 
-func TestMissingEndTimeFollowsFromTheVideo(t *testing.T) {
+func TestMissingEndTimeIsNeverTooEarly(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	key, last := f.saveMatch("a"), protocol.FrameID{Epoch: 1, Sequence: 2}
 	frame := record.NewMarker(record.TypeFrame, key, last)
 	frame.Timestamp = time.Minute
 	f.addRecords(holderIDs, frame, record.NewMarker(record.TypeEnd, key, last))
+	importedAfter := time.Now()
 	f.requireImport("a ended")
-	if actual, expected := f.findMatch(key).EndedAt, firstTime.Add(time.Minute); !actual.Equal(expected) {
-		t.Errorf("end = %v, expected %v", actual, expected)
+	if actual := f.findMatch(key).EndedAt; actual.Before(importedAfter) || actual.After(time.Now()) {
+		t.Errorf("end = %v, expected the time of the import, %v", actual, importedAfter)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// newImportedMatch completes a record that comes from replicas or a backup. A missing time follows
-// from the video's duration. Epochs can be any time apart, so several end now, which is never too early for retention.
+// newImportedMatch completes a record that comes from replicas or a backup. A missing end becomes
+// now, which is never too early for retention. The start plus the video's duration is, if the source was slow.
 func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, now time.Time) store.Match {
 	if record.State == protocol.MatchLive && len(record.Origins) == 0 {
 		record.State, record.Abandoned = protocol.MatchEnded, true
@@ -23,9 +23,7 @@ func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, no
 		record.StartedAt = now.Add(-duration)
 	}
 	if record.State != protocol.MatchLive && record.EndedAt.IsZero() {
-		if record.EndedAt = record.StartedAt.Add(duration); record.Epoch > 1 || record.EndedAt.After(now) {
-			record.EndedAt = now
-		}
+		record.EndedAt = now
 	}
 	return store.Match{MatchRecord: record, RevivedEpoch: record.Epoch}
 }
