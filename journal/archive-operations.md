@@ -63,7 +63,8 @@ median of all nodes' clocks does both. Sizes are summed per listed match, so orp
   deleted it early (4 of 40 seeds).
 - Found while reading for that one: a match under an alias kept the time of its import while it was still published.
 
-Its check was wrong once. A restored coordinator can give a new match two nodes that no longer exist. Removing those takes
+Its check was wrong twice. An empty coordinator that hears no archive node starts matches that save nothing, and so have no replay.
+A restored coordinator can give a new match two nodes that no longer exist. Removing those takes
 `--accept-data-loss`, and `data_loss` is then a correct answer, provided that no acknowledged frame is missing.
 
 Independent random draws were too weak: most removals hit a node that still counted as live, and an ID was rarely granted

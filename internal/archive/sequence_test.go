@@ -153,6 +153,9 @@ func (s *sequence) checkMatches() error {
 	maps.DeleteFunc(unlisted, func(_ cluster.MatchKey, match *matchHistory) bool { return len(match.saved) == 0 })
 	s.history.mutex.Unlock()
 	for _, match := range records {
+		if len(match.Archives) == 0 {
+			continue // an empty coordinator knew no archive node; an acknowledged frame keeps the match in unlisted
+		}
 		delete(unlisted, match.Key())
 		violation, failure := s.history.checkReplay(s.t.Context(), &match)
 		if violation != nil {
