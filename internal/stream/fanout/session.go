@@ -118,7 +118,7 @@ func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request
 		return protocol.AsError(err)
 	}
 	if class != childRelay {
-		s.pacer = newCatchUpPacer()
+		s.pacer = newCatchUpPacer(class)
 	}
 	return s.start(now, stream, request, roundTrip)
 }

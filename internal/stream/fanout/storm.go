@@ -10,7 +10,7 @@ import (
 const (
 	// With more than stormHandshakesPerCore pending handshakes, the node is in a storm.
 	stormHandshakesPerCore = 16
-	// maxHoldTime after it subscribes, a viewer catches up even if the storm continues.
+	// maxHoldTime after a resume, a viewer catches up even if the storm continues.
 	maxHoldTime = time.Second
 	// A viewer is never held at a frame age above maxHeldAge, which leaves the rest of
 	// protocol.MaxFrameAge for a busy loop and the link.
@@ -21,25 +21,28 @@ func (e *Engine) isInStorm() bool {
 	return e.handshakes.Len() > stormHandshakesPerCore*len(e.workspaces)
 }
 
-// catchUpPacer gives the CPU to the joining and resuming viewers that need it most. During a storm,
-// one that has a picture again gets frames at about real-time speed, several in each
-// write, and catches up afterwards. Its session owns it. The zero value, for a child
+// catchUpPacer gives the CPU to the new and resuming viewers that need it most. During a
+// storm, a resumed one that has a picture again gets frames at about real-time speed, several
+// in each write, and catches up afterwards. Its session owns it. The zero value, for a child
 // relay, does nothing.
 type catchUpPacer struct {
 	// heldAge is the least frame age at which output was held.
 	heldAge time.Duration
 	// isBehind is true until a frame is sent, and while the last exceeded maxHeldAge.
-	isBehind bool
+	isBehind   bool
+	hasResumed bool
 	// isRecent and isActive are set by update.
 	isRecent, isActive bool
 }
 
-func newCatchUpPacer() catchUpPacer { return catchUpPacer{heldAge: maxHeldAge, isBehind: true} }
+func newCatchUpPacer(class admissionClass) catchUpPacer {
+	return catchUpPacer{heldAge: maxHeldAge, isBehind: true, hasResumed: class == resumingViewer}
+}
 
 // update precedes each run. A driver that does not call it gets no pacing.
 func (p *catchUpPacer) update(sinceResume time.Duration, isInStorm bool) {
 	p.isRecent = p.heldAge > 0 && sinceResume < protocol.MaxFrameAge
-	p.isActive = p.isRecent && isInStorm && sinceResume < maxHoldTime
+	p.isActive = p.hasResumed && isInStorm && sinceResume < maxHoldTime
 }
 
 // holdAfterFrame reports whether the output must end after a frame of the given age.

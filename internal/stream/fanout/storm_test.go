@@ -25,11 +25,11 @@ func TestPacerHoldsOnlyARecentResumerDuringAStorm(t *testing.T) {
 	const age, end = 500 * time.Millisecond, 3 * protocol.HeartbeatInterval
 	const gain = 4 * testFrameInterval // at most one frame in each run
 	for name, test := range map[string]struct{ actual, least, most time.Duration }{
-		"storm":             {simulatePacer(newCatchUpPacer(), age, end, true), age - gain, age},
-		"above maxHeldAge":  {simulatePacer(newCatchUpPacer(), 2*maxHeldAge, end, true), maxHeldAge - gain, maxHeldAge},
-		"after maxHoldTime": {simulatePacer(newCatchUpPacer(), age, maxHoldTime, true), 0, testFrameInterval},
-		"no storm":          {simulatePacer(newCatchUpPacer(), age, 0, false), 0, testFrameInterval},
-		"child relay":       {simulatePacer(catchUpPacer{}, age, 0, true), 0, testFrameInterval},
+		"storm":             {simulatePacer(newCatchUpPacer(resumingViewer), age, end, true), age - gain, age},
+		"above maxHeldAge":  {simulatePacer(newCatchUpPacer(resumingViewer), 2*maxHeldAge, end, true), maxHeldAge - gain, maxHeldAge},
+		"after maxHoldTime": {simulatePacer(newCatchUpPacer(resumingViewer), age, maxHoldTime, true), 0, testFrameInterval},
+		"no storm":          {simulatePacer(newCatchUpPacer(resumingViewer), age, 0, false), 0, testFrameInterval},
+		"new viewer":        {simulatePacer(newCatchUpPacer(newViewer), age, 0, true), 0, testFrameInterval},
 	} {
 		if test.actual < test.least || test.actual > test.most {
 			t.Errorf("%s: the frame age is %v; expected %v to %v", name, test.actual, test.least, test.most)
@@ -38,7 +38,7 @@ func TestPacerHoldsOnlyARecentResumerDuringAStorm(t *testing.T) {
 }
 
 func TestResumerIsUrgentWhileFrozenOrFarBehindForALimitedTime(t *testing.T) {
-	pacer := newCatchUpPacer()
+	pacer := newCatchUpPacer(resumingViewer)
 	getState := func() [2]bool { return [2]bool{pacer.isUrgent(), pacer.isHolding()} }
 	urgent, holding := [2]bool{true, false}, [2]bool{false, true}
 	pacer.update(0, true)
@@ -66,4 +66,13 @@ func TestResumerGetsEveryFrameAndAnswerDuringAStorm(t *testing.T) {
 		c.expectFrames(first, first+3)
 		c.exchangePing()
 	}
+}
+
+func TestNewViewerIsUrgentUntilItsFramesAreYoung(t *testing.T) {
+	pacer := newCatchUpPacer(newViewer)
+	pacer.update(0, false)
+	pacer.holdAfterFrame(2 * maxHeldAge)
+	requireEqual(t, "isUrgent after an old frame", pacer.isUrgent(), true)
+	pacer.holdAfterFrame(maxHeldAge / 2)
+	requireEqual(t, "isUrgent after a young frame", pacer.isUrgent(), false)
 }
