@@ -170,6 +170,8 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 	e.byteSum, e.busySeconds = retention*e.byteSum+float64(byteCount), retention*e.busySeconds+(busyTime-outage).Seconds()
 	maxRate := max(e.rate, initialRateRatio*streamRate) * (1 + float64(byteCount)/doublingBytes)
 	e.rate = max(min(e.byteSum/(e.busySeconds+timingNoise.Seconds()), maxRate), minByteRate)
+	// A later dip of the rate says nothing about the transfer time of the least sample.
+	e.roundTrip = min(max(e.roundTrip, e.least.duration-divideByRate(e.least.byteCount, e.getLowerRate())), e.roundTripLimit)
 
 	delay = min(max(delay, 0)+readDelay, maxSampleDelay)
 	e.jitter = delay + scaleDuration(e.jitter-delay, getRetention(jitterMemory, elapsed))
@@ -226,6 +228,4 @@ func (e *estimator) updateRoundTrip(now time.Duration, sample roundTripSample, i
 		}
 		e.leastTime, e.longer, e.roundTripLimit = now, roundTripSample{}, maxRoundTrip
 	}
-	// A later dip of the rate says nothing about the transfer time of that sample.
-	e.roundTrip = min(max(e.roundTrip, e.least.duration-divideByRate(e.least.byteCount, e.getLowerRate())), e.roundTripLimit)
 }

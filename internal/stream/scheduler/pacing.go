@@ -17,7 +17,7 @@ const (
 	maxSlack = 150 * time.Millisecond
 	// marginBytes covers control messages and retransmissions, which matter on a narrow link.
 	marginBytes   = 3000
-	maxByteMargin = 300 * time.Millisecond
+	maxByteMargin = 200 * time.Millisecond
 	// A joiner's cached keyframe must leave joinRoundTrips for TCP's slow start.
 	joinRoundTrips = 2
 
@@ -28,6 +28,8 @@ const (
 	shortQueueTime   = 80 * time.Millisecond
 	// A reduced link may also queue jitterQueueFactor times its jitter, so that a late driver does not leave it idle.
 	jitterQueueFactor = 1.5
+	// minWindow lets small chunks follow each other, which measures the rate whatever the round trip.
+	minWindow = 4500
 	// The first chunks of a keyframe probe for a higher rate with a larger window.
 	keyframeWindowGain = 1.5
 )
@@ -37,6 +39,7 @@ func (s *Subscriber) getExpiryTime(frame *ring.Frame) time.Duration {
 	return frame.Deadline() - max(s.link.roundTrip+timerMargin, s.link.roundTrip/2+receiptMargin)
 }
 
+// carriesStream reports whether only a slowdown can make a prediction wrong, so that no margin may cost a frame.
 func (s *Subscriber) carriesStream() bool { return s.state == stateFull || s.isProvenFast() }
 
 // getSafeRate returns the rate that a frame's deadline may rely on.
@@ -101,6 +104,8 @@ func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 func (s *Subscriber) getWindow(isProbe bool) float64 {
 	link, queueTime, gain := &s.link, fullQueueTime, 1.0
 	switch {
+	case s.state == stateFull && link.ackedBytes == 0:
+		queueTime = probingQueueTime // link_kbps may be outdated
 	case s.state == stateFull:
 	case s.state == stateProbing:
 		// Two more round trips leave room for TCP's slow start.
@@ -112,5 +117,5 @@ func (s *Subscriber) getWindow(isProbe bool) float64 {
 			gain = keyframeWindowGain
 		}
 	}
-	return gain * link.rate * (link.roundTrip + queueTime).Seconds()
+	return max(gain*link.rate*(link.roundTrip+queueTime).Seconds(), minWindow)
 }

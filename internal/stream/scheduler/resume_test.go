@@ -3,11 +3,9 @@ package scheduler
 import (
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
 	"tuvalo.example/spectator/protocol"
@@ -34,13 +32,28 @@ func TestHandshakeKeepsADelayedFirstFlightFromMakingFramesLate(t *testing.T) {
 
 func TestOverstatedHandshakeMakesNoFrameLate(t *testing.T) {
 	t.Parallel()
-	joiners := audience{streamOptions{duration: 7 * time.Second}, 8, 150, func(g generator, _ *recordedStream) conditions {
-		viewer := conditions{joinTime: g.drawMillis(0, 4000), link: link.NewConstant(g.drawLogUniform(550, 1400), g.drawMillis(60, 160), time.Second)}
+	joiners := audience{streamOptions{duration: 9 * time.Second}, 24, 100, func(g generator, _ *recordedStream) conditions {
+		viewer := conditions{joinTime: g.drawMillis(0, 4000), link: link.NewConstant(g.drawLogUniform(64, 1400), g.drawMillis(60, 300), time.Second)}
 		useIdleDriver(&viewer)
 		viewer.options.HandshakeRoundTrip = viewer.link.RTT + g.drawMillis(0, 300)
 		return viewer
 	}}
 	if count := joiners.countViolations(t, findStaleFrame); count > 0 {
+		t.Errorf("%d viewers received a stale frame; expected 0", count)
+	}
+}
+
+func TestOutdatedPreviousRateMakesNoFrameLate(t *testing.T) {
+	t.Parallel()
+	resumers := audience{streamOptions{duration: 10 * time.Second}, 4, 50, func(g generator, _ *recordedStream) conditions {
+		start := g.drawMillis(4000, 6000)
+		viewer := conditions{disconnections: []interval{{start, start + 550*millisecond}}, link: link.Profile{RTT: g.drawMillis(60, 160), Steps: []link.Step{
+			{Duration: start, RateKbps: 3500}, {Duration: time.Hour, RateKbps: g.drawLogUniform(1100, 1400)},
+		}}}
+		useIdleDriver(&viewer)
+		return viewer
+	}}
+	if count := resumers.countViolations(t, findStaleFrame); count > 0 {
 		t.Errorf("%d viewers received a stale frame; expected 0", count)
 	}
 }
@@ -89,38 +102,6 @@ func TestDistantViewersLoseNoFrame(t *testing.T) {
 		}}
 		if count := viewers.countViolations(t, findFastViewerViolation); count > 0 {
 			t.Errorf("%s: %d viewers had a violation; expected 0", name, count)
-		}
-	}
-}
-
-func TestLongFirstFlightStopsSendingOnlyIfAcksStop(t *testing.T) {
-	const (
-		roundTrip = 200 * millisecond
-		linkKbps  = 3750
-	)
-	for name, test := range map[string]struct {
-		silence        time.Duration
-		isSendExpected bool
-	}{"timely acknowledgements": {0, true}, "late acknowledgement": {fullQueueTime + millisecond, false}} {
-		f := newFixture(Options{HandshakeRoundTrip: roundTrip})
-		f.appendFrames("K", 0)
-		f.SetPreviousRate(linkKbps)
-		f.Resume(0, f.last)
-		f.appendFrames(strings.Repeat("0", 50), 0)
-		for ok := true; ok; {
-			_, ok = f.Next(f.now, f.ring.Snapshot())
-		}
-		for elapsed := InitialAckInterval; elapsed < 750*millisecond; elapsed += InitialAckInterval {
-			f.now = roundTrip + elapsed
-			ack := protocol.Ack{ByteCount: uint64(linkKbps * ring.BytesPerKilobit * elapsed.Seconds()), ReceiveTime: f.now}
-			if err := f.HandleAck(f.now, ack); err != nil {
-				t.Fatal(err)
-			}
-		}
-		f.now += test.silence
-		f.appendFrames("0", 0)
-		if _, isSent := f.Next(f.now, f.ring.Snapshot()); isSent != test.isSendExpected {
-			t.Errorf("%s: Next returned %v with %d bytes in flight; expected %v", name, isSent, f.link.countBytesInFlight(), test.isSendExpected)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *Subscriber) isProvenFast() bool {
 
 func (s *Subscriber) isSlow() bool { return s.link.rate < s.streamRate }
 
-// updateSlowTime takes the time that a new sample covers.
+// updateSlowTime takes the time for which a new sample's bytes were awaited.
 func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
 	if s.isSlow() && (s.state == stateReduced || s.lag > keepUpLag) {
 		s.slowTime = min(s.slowTime+elapsed, maxSlowTime)
