@@ -2,6 +2,7 @@ package relay
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/utilization"
@@ -28,6 +29,8 @@ const (
 // compete for a full link leave some matches without any frame.
 type downlink struct {
 	matchLimit utilization.LearnedLimit
+	// isLagging stops new matches before the queue has lasted, because viewers move within a second.
+	isLagging atomic.Bool
 
 	// The caller of update owns the remaining fields.
 	queueDelay *utilization.DelayFilter
@@ -41,8 +44,11 @@ func newDownlink() *downlink {
 
 // update takes the status of each of the relay's matches.
 func (d *downlink) update(now time.Duration, statuses []upstream.Status) {
-	d.queueDelay.AddSample(getCommonDelay(statuses))
-	if d.hasQueue() && slices.ContainsFunc(statuses, isHeldBackByQueue) {
+	d.queueDelay.AddSample(getCommonDelay(statuses, func(status upstream.Status) time.Duration { return status.QueueDelay }))
+	lag := getCommonDelay(statuses, func(status upstream.Status) time.Duration { return status.Lag })
+	holdsMatchBack := slices.ContainsFunc(statuses, isHeldBackByQueue)
+	d.isLagging.Store(holdsMatchBack && lag >= subscription.MaxLag)
+	if holdsMatchBack && d.hasQueue() {
 		d.baseOnlyPercent = min(d.baseOnlyPercent+baseOnlyStep, 100)
 	} else {
 		d.baseOnlyPercent = max(d.baseOnlyPercent-baseOnlyStep, 0)
@@ -53,10 +59,10 @@ func (d *downlink) update(now time.Duration, statuses []upstream.Status) {
 	d.matchLimit.Advance(now)
 }
 
-func getCommonDelay(statuses []upstream.Status) time.Duration {
+func getCommonDelay(statuses []upstream.Status, getDelay func(upstream.Status) time.Duration) time.Duration {
 	delays := make([]time.Duration, len(statuses)+minAffectedCount)
 	for index, status := range statuses {
-		delays[index] = status.QueueDelay
+		delays[index] = getDelay(status)
 	}
 	slices.Sort(delays)
 	return delays[len(delays)-max(minAffectedCount, len(statuses)/3+1)]
@@ -72,7 +78,7 @@ func (d *downlink) isFull() bool { return d.hasQueue() || d.baseOnlyPercent > 0 
 
 // hasRoom reports whether a relay with matchCount matches may start one more. It is safe for concurrent use.
 func (d *downlink) hasRoom(matchCount int) bool {
-	return utilization.GetRatio(float64(matchCount), d.matchLimit.Get()) < 1
+	return !d.isLagging.Load() && utilization.GetRatio(float64(matchCount), d.matchLimit.Get()) < 1
 }
 
 // shouldDrop reports whether a match only takes a share of a full link. Paused

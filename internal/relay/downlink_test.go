@@ -38,7 +38,7 @@ func TestOnlyALastingCommonQueueLimitsNewMatches(t *testing.T) {
 	}{
 		{delayed, 2, 0, 0, true}, {delayed, 2, 7, 7, true}, {delayed, 2, 13, 40, true}, {delayed, 1, 40, 40, true},
 		{starved, 10, 40, 40, true}, // the origins have failed
-		{delayed, 2, 8, 8, false}, {delayed, 2, 14, 40, false},
+		{delayed, 2, 8, 8, false}, {delayed, 2, 14, 40, false}, {queued, 1, 14, 40, false},
 	} {
 		f := newDownlinkFixture()
 		if f.runMatches(time.Duration(test.seconds)*time.Second, test.symptom, test.affectedCount, test.matchCount); f.hasRoom(test.matchCount) != test.expectsRoom {
