@@ -1,5 +1,7 @@
 # Admission and handshake pacing
 
+[node-utilization.md](node-utilization.md) and [admission-queue.md](admission-queue.md) continue this entry.
+
 A relay must refuse a surplus quickly and still take a failover burst. Two obvious signals fail. CPU use is 99% both at
 4,000 and at 6,000 viewers on two cores, because writes grow instead. Queue delay is highest during a storm's
 handshakes, when refusing is wrong. So the engine predicts the steady cost of the admitted sessions from writes, reads and

@@ -1,5 +1,7 @@
 # A relay whose network or host is saturated
 
+The estimate below was replaced: see [node-utilization.md](node-utilization.md).
+
 ## Problem
 
 On many machines, every frame that fast viewers missed at the full bitrate was on one relay whose host stole 45% of its

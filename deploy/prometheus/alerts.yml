@@ -68,7 +68,7 @@ groups:
         expr: increase(tuvalo_fanout_saturations_total[10m]) > 2
         labels: {severity: warning}
         annotations:
-          summary: Many fast viewers are repeatedly delayed at once. Check the relay's network and host.
+          summary: The relay repeatedly sheds viewers. Check the relay's network and host.
 
       - alert: TuvaloRelayStarved
         expr: tuvalo_relay_starved_matches > 0

@@ -101,7 +101,7 @@ tests:
         exp_alerts:
           - exp_labels: {instance: faulty, severity: warning}
             exp_annotations:
-              summary: Many fast viewers are repeatedly delayed at once. Check the relay's network and host.
+              summary: The relay repeatedly sheds viewers. Check the relay's network and host.
 
   - interval: 1m
     input_series:

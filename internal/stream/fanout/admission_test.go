@@ -10,9 +10,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/utilization"
+	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -121,4 +123,18 @@ func TestShedViewerIsToldWhileEarlierOnesAndRelaysStay(t *testing.T) {
 		earlier.expectFrames(1, 1)
 		child.expectFrames(1, 1)
 	})
+}
+
+func TestViewerThatTheNodeSlowedIsNotStruggling(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	m := f.newManualSession()
+	f.appendFrame(protocol.Keyframe, 500)
+	now := clock.Now()
+	m.run(now, m.socket.workspace, 0)
+	overloadEnd := now + scheduler.StallTimeout - 2*statusInterval
+	f.engine.overloadedUntil.Store(int64(overloadEnd))
+	for expectedCount, pollTime := range []time.Duration{overloadEnd - statusInterval, overloadEnd} {
+		m.run(pollTime, m.socket.workspace, 0)
+		requireEqual(t, "struggling viewers", f.stream.Audience().StrugglingCount, expectedCount)
+	}
 }

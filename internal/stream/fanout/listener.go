@@ -16,8 +16,8 @@ const (
 	// relay is designed for. Beyond it the oldest handshake is closed, so silent
 	// clients cannot keep others out.
 	maxPendingHandshakes = 8192
-	// maxKeyExchangeWait lets a viewer try two relays and learn within 2 s that the service is full.
-	maxKeyExchangeWait = 750 * time.Millisecond
+	// maxKeyExchangeWait exceeds the wait in a burst of joins that fits.
+	maxKeyExchangeWait = 1500 * time.Millisecond
 	// acceptRetryDelay lets descriptors or memory become free after a failed accept.
 	acceptRetryDelay = 100 * time.Millisecond
 )
