@@ -1,5 +1,7 @@
 # What a new connection knows about its link
 
+This describes the scheduler of `8af61b8`. [scheduler-rewrite.md](scheduler-rewrite.md) has its replacement.
+
 ## Problem
 
 Three faults had one cause: a connection learned everything from its first flights.

@@ -1,5 +1,7 @@
 # Telling a delay from a slow link
 
+This describes the scheduler of `8af61b8`. [scheduler-rewrite.md](scheduler-rewrite.md) has its replacement.
+
 ## Problem
 
 With 70,000 viewers of 250 kbit/s streams on 140 busy machines, about 10 of 26,000 fast viewers lost frames, and weak

@@ -50,3 +50,17 @@ between rows, so each row is its own comparison. One run each.
 - Outages cost more on real TCP: 23 reconnections against none, and a longest freeze of 8.6 s against 6.1 s.
 - In one 30 s run with bbr and 15 to 20 viewers per link, the model was optimistic by 12 points for a 100 ms queue, where
   TBF drops packets, and by 6 to 9 points on links of 64 to 800 kbit/s.
+
+## A model of TCP for virtual time
+
+`internal/testing/tcplink` has packets, a tail-drop queue, random loss, selective acknowledgements, probes and timeouts, and bbr or cubic.
+Its parameters are Linux's; none was fitted. Cells are frame efficiency in the model / on kernel links, for 40 viewers of `phone_networks.yaml`.
+The model has three streams, and the kernel one run.
+
+| Scheduler | `policed` | `below_base` | `above_base`, 1% | `varying`, 1% | `varying`, 3% | `outages`, 1% |
+|---|---|---|---|---|---|---|
+| `8af61b8` (in the model without its loss reports, cubic and client moves) | 0.70 / 0.68 | 0.69 / 0.74 | 0.81 / 0.81 | 0.64 / 0.63 | 0.57 / 0.53 | 0.70 / 0.71 |
+| The rewrite, at `fca818f` (75 kernel links) | 0.70 / 0.66 | 0.70 / 0.70 | 0.87 / 0.88 | 0.72 / 0.72 | 0.66 / 0.65 | 0.78 / 0.77 |
+
+Of 14 groups of fast viewers with large keyframes, loss or short queues, the same four lost frames in both. The model is optimistic
+about stale arrivals, by a factor of 1.5 to 2 in the second row, and up to 5 with larger windows.

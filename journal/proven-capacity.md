@@ -1,5 +1,7 @@
 # Deadlines from a proven rate
 
+This describes the scheduler of `8af61b8`. [scheduler-rewrite.md](scheduler-rewrite.md) has its replacement.
+
 ## Problem
 
 The rate estimate erred in both directions.

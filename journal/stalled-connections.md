@@ -25,3 +25,10 @@ there, and because a kept connection transmits expired frames, which breaks the 
 - `TCP_NOTSENT_LOWAT` bounds each socket. `SO_SNDBUF` would also cap fast viewers with a long round trip.
 
 In `scenarios/slow_sockets.yaml`, 3,000 slow sockets beside 5,000 fast ones peaked at 47 MiB of socket memory and 220 MiB of RSS.
+
+## Only unsent bytes count
+
+The relay later also reset a connection for bytes that waited for a retransmission, or whose link had stopped. With 40 viewers
+per group of `phone_networks.yaml`, dropping both rules together with the [rewrite](scheduler-rewrite.md) lowered the reconnections
+from 229 to 2 at 3% loss, from 158 to 3 at 1%, and from 116 to 19 with outages. Stale arrivals rose from 0.4-0.6% to 1.0-2.2%,
+until the window omitted selectively acknowledged bytes.

@@ -1,5 +1,7 @@
 # Which frames a weak link gets
 
+This describes the scheduler of `8af61b8`. [scheduler-rewrite.md](scheduler-rewrite.md) has its replacement.
+
 ## Problem
 
 `weak_links.yaml` asks for 0.90 of the offline optimum's base frames on steady links below the base layer, and 0.85 on

@@ -38,8 +38,6 @@ type Snapshot struct {
 	KeyframeIndex int64
 	// ByteRate is the stream's recent mean in message bytes per second.
 	ByteRate float64
-	// T0ByteRate is the part of ByteRate in T0 frames.
-	T0ByteRate float64
 	// MeanT1Bytes is the recent mean of MessageBytes in T1 frames.
 	MeanT1Bytes float64
 	// KeyframeInterval is the configured period of keyframes. Without one it is the

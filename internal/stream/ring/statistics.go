@@ -17,16 +17,14 @@ const (
 	maxFrameInterval = 250 * time.Millisecond
 	// defaultBitrateKbps applies to an epoch's first frame if StreamConfig has no bitrate.
 	defaultBitrateKbps = 2500
-	// typicalT0Share is the share of the bytes that L1T2 encoders put in T0 frames.
-	typicalT0Share = 0.53
 )
 
 // statistics holds exponentially decayed sums over one epoch. Its time is the
 // frames' timestamps, not their arrival, so a backfill does not look like a burst.
 type statistics struct {
-	lastTimestamp                time.Duration
-	seconds, totalBytes, t0Bytes float64
-	t1Bytes, t1Count             float64
+	lastTimestamp       time.Duration
+	seconds, totalBytes float64
+	t1Bytes, t1Count    float64
 }
 
 // updateSnapshot sets the statistics of next, to which frame is about to be appended.
@@ -37,7 +35,7 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 		s.startEpoch(frame)
 		next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
 	}
-	next.ByteRate, next.T0ByteRate = s.totalBytes/s.seconds, s.t0Bytes/s.seconds
+	next.ByteRate = s.totalBytes / s.seconds
 	if frame.Kind == protocol.T1 {
 		s.t1Bytes, s.t1Count = s.t1Bytes+float64(frame.MessageBytes), s.t1Count+1
 		next.MeanT1Bytes = s.t1Bytes / s.t1Count
@@ -54,18 +52,15 @@ func (s *statistics) startEpoch(frame *Frame) {
 		kbps, weight = defaultBitrateKbps, time.Millisecond
 	}
 	totalBytes := float64(kbps) * BytesPerKilobit * weight.Seconds()
-	*s = statistics{lastTimestamp: frame.Timestamp, seconds: weight.Seconds(), totalBytes: totalBytes, t0Bytes: typicalT0Share * totalBytes}
+	*s = statistics{lastTimestamp: frame.Timestamp, seconds: weight.Seconds(), totalBytes: totalBytes}
 }
 
 func (s *statistics) addFrame(frame *Frame) {
 	interval := min(max(frame.Timestamp-s.lastTimestamp, time.Millisecond), maxFrameInterval)
 	decay := 1 - float64(interval)/float64(rateWindow)
-	for _, sum := range [...]*float64{&s.seconds, &s.totalBytes, &s.t0Bytes, &s.t1Bytes, &s.t1Count} {
+	for _, sum := range [...]*float64{&s.seconds, &s.totalBytes, &s.t1Bytes, &s.t1Count} {
 		*sum *= decay
 	}
 	size := float64(frame.MessageBytes)
 	s.lastTimestamp, s.seconds, s.totalBytes = frame.Timestamp, s.seconds+interval.Seconds(), s.totalBytes+size
-	if frame.Kind == protocol.T0 {
-		s.t0Bytes += size
-	}
 }

@@ -7,7 +7,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/weak-link-policy.md has the measurements behind these constants.
+// journal/scheduler-rewrite.md has the measurements behind these constants.
 const (
 	// A frame must reach the viewer receiptMargin before its deadline, and timerMargin before the
 	// viewer would discard it. The viewer counts the uplink's delay as age.

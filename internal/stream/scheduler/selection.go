@@ -7,7 +7,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// journal/weak-link-policy.md has the measurements behind these constants.
+// journal/scheduler-rewrite.md has the measurements behind these constants.
 const (
 	// A reduced link gets a T1 frame if its lag plus the frame's cost is below t1Budget. A frame
 	// of mean size costs t1Cost at the stream's rate, and others in proportion to their transfer time.

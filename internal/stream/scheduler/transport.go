@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/congestion-control.md has the measurements behind these constants.
+// journal/scheduler-rewrite.md has the measurements behind these constants.
 const (
 	// lossMemory is the number of packets over which the loss ratio is averaged.
 	lossMemory = 4000
