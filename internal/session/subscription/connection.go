@@ -20,7 +20,7 @@ const (
 	// gapDecayDivisor makes the peak gap shrink by 100 ms in every 3.2 s.
 	gapDecayDivisor = 32
 	// After a longer silence than maxFastTimeout, a distant viewer's failover would lose frames.
-	maxFastTimeout = 600 * time.Millisecond
+	maxFastTimeout = 500 * time.Millisecond
 	// firstPingInterval doubles up to Timing.PingInterval.
 	firstPingInterval = 250 * time.Millisecond
 )
@@ -74,6 +74,9 @@ func (s *Session) getSilenceTimeout(c *connection) time.Duration {
 	if !s.config.Timing.IsViewer {
 		return s.config.Timing.SilenceTimeout
 	}
+	if !s.playback.hasPicture {
+		return protocol.MaxFrameAge // no frame is owed yet, and the link may be very slow
+	}
 	// While bbr probes the round-trip time, one chunk takes up to three round trips. The
 	// third passes while the standby answers.
 	timeout := max(silenceGapRatio*s.peakGap, 2*c.clock.MinRTT())
@@ -86,14 +89,14 @@ func (s *Session) getSilenceTimeout(c *connection) time.Duration {
 // HandleMessage implements transport.Machine.
 func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, message []byte) {
 	c := s.findConnection(id)
-	if c == nil {
+	// Padding is no answer: it may itself have delayed the current connection.
+	if c == nil || protocol.GetType(message) == protocol.TypePadding {
 		return
 	}
 	if gap := now - c.heardAt; c == s.current {
 		s.peakGap = min(max(gap, s.peakGap-gap/gapDecayDivisor), maxPeakGap)
-		c.silent, c.silenceDeadline = false, now+s.getSilenceTimeout(c)
 	}
-	c.heardAt = now
+	c.heardAt, c.silent = now, false
 	var err error
 	if protocol.GetType(message) == protocol.TypeChunk {
 		err = s.receiveChunk(now, c, message)
@@ -104,7 +107,7 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, me
 	case err != nil:
 		s.failConnection(now, c, err)
 	case c == s.current:
-		s.isFull = false
+		s.isFull, c.silenceDeadline = false, now+s.getSilenceTimeout(c)
 	case c.state == protocol.StateHealthy:
 		c.answerDeadline = transport.Never
 	}

@@ -12,6 +12,7 @@ import { StallDetector } from './stall.js';
  * @typedef {object} FailoverHandler
  * @property {(connection: RelayConnection) => void} sendResume
  * @property {(now: number, connection: RelayConnection) => void} announceConnection
+ * @property {(connection: RelayConnection) => number} getSilenceTimeout
  * @property {() => number} getStreamKbps
  * @property {(now: number) => boolean} isRefused Whether a relay has refused the viewer as a new one.
  */
@@ -70,7 +71,6 @@ export class Failover {
     // The heartbeat gaps of a paused connection say nothing about the link.
     if (!connection.paused) this.peakGap = Math.min(Math.max(gap, this.peakGap - gap / GAP_DECAY_DIVISOR), MAX_PEAK_GAP);
     connection.silent = false;
-    connection.silenceDeadline = now + connection.getSilenceTimeout(this.peakGap);
   }
 
   /** @param {number} now */
@@ -182,7 +182,7 @@ export class Failover {
       this.dialer.recordFailure(now, this.current.endpoint);
       this.closeConnection(this.current);
     }
-    this.makeCurrent(now, spare, spare.getSilenceTimeout(this.peakGap) + spare.clock.minRTT);
+    this.makeCurrent(now, spare, this.#handler.getSilenceTimeout(spare) + spare.clock.minRTT);
     this.#handler.sendResume(spare);
     this.#handler.announceConnection(now, spare);
     this.#updateFault(now);

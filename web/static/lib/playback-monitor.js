@@ -21,6 +21,10 @@ export class PlaybackMonitor {
   #keyframeSize = 0;
   #newest = { epoch: 0, sequence: 0 };
 
+  get hasPicture() {
+    return Number.isFinite(this.#pictureAt);
+  }
+
   markTooSlow() {
     this.isTooSlow = true;
     this.#pictureCount = 0;
@@ -52,7 +56,7 @@ export class PlaybackMonitor {
 
   /** Finds a link too slow if the relay gets frames and sends it none. @param {number} now @param {FrameID} newest @param {string} level */
   recordHeartbeat(now, newest, level) {
-    const isFrozen = Number.isFinite(this.#pictureAt) && now > this.#pictureAt + MAX_PICTURE_GAP;
+    const isFrozen = this.hasPicture && now > this.#pictureAt + MAX_PICTURE_GAP;
     if (isFrozen && level !== 'full' && compareFrameIDs(newest, this.#newest) !== 0) this.markTooSlow();
     this.#newest = newest;
   }

@@ -8,7 +8,7 @@ const SILENCE_TIMEOUT = 300 * MILLISECOND;
 /** Times the peak gap of a link that loses packets, this covers the loss of a retransmission too. */
 const SILENCE_GAP_RATIO = 3;
 /** After a longer silence, a distant viewer's failover would lose frames. */
-const MAX_FAST_TIMEOUT = 600 * MILLISECOND;
+const MAX_FAST_TIMEOUT = 500 * MILLISECOND;
 /** Beyond this, a failover without a standby loses frames. */
 const DISTANT_ROUND_TRIP = 150 * MILLISECOND;
 /** How long a new connection may take to report that it is healthy. */

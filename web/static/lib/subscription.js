@@ -4,7 +4,8 @@
 import { Failover } from './failover.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
-  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TuvaloError, canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
+  EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
+  canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
 } from './protocol.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
 
@@ -36,6 +37,7 @@ export class Subscription {
   #transport;
   #handler;
   #baseLayerOnly;
+  /** @type {Failover} */
   #failover;
   #playback = new PlaybackMonitor();
   /** @type {Ticket} */
@@ -58,6 +60,7 @@ export class Subscription {
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
+      getSilenceTimeout: (connection) => this.#getSilenceTimeout(connection),
       getStreamKbps: () => this.#getStreamKbps(),
       isRefused: (now) => this.isFull && !this.#playback.isPlaying(now),
     });
@@ -135,14 +138,19 @@ export class Subscription {
   /** @param {number} now @param {number} id @param {Bytes} bytes */
   handleMessage(now, id, bytes) {
     const connection = this.#failover.findConnection(id);
-    if (!connection) return;
+    // Padding is no answer: it may itself have delayed the current connection.
+    if (!connection || bytes[0] === TYPE_NUMBERS.Padding) return;
     this.#failover.recordMessage(now, connection);
     try {
       const message = parseMessage(bytes);
       if (message.type === 'Chunk') this.#receiveChunk(now, connection, /** @type {Chunk} */ (message), bytes.length);
       else this.#receiveControl(now, connection, message);
-      if (connection === this.#failover.current) this.isFull = false;
-      else if (connection.state === SourceState.HEALTHY) connection.answerDeadline = Infinity;
+      if (connection === this.#failover.current) {
+        this.isFull = false;
+        connection.silenceDeadline = now + this.#getSilenceTimeout(connection);
+      } else if (connection.state === SourceState.HEALTHY) {
+        connection.answerDeadline = Infinity;
+      }
     } catch (error) {
       this.#failover.failConnection(now, connection, error);
     }
@@ -271,6 +279,11 @@ export class Subscription {
   #sendResume(connection) {
     connection.paused = false;
     this.#transport.send(connection.id, { type: 'Resume', ...this.#getResumeFields() });
+  }
+
+  /** Before the first picture no frame is owed, and the link may be very slow. @param {RelayConnection} connection */
+  #getSilenceTimeout(connection) {
+    return this.#playback.hasPicture ? connection.getSilenceTimeout(this.#failover.peakGap) : MAX_FRAME_AGE;
   }
 
   /** Returns the configured bitrate, or without one a rate that the link carries easily. */
