@@ -58,6 +58,7 @@ func Merge(shards []*Shard) (*Report, error) {
 	}
 	m.addVerdict(checker.Judge(&m.evidence))
 	m.addFaults()
+	m.addReplays(shards)
 	m.checkStalls()
 	m.setOutcome(source, m.invalidReasons)
 	return m.Report, nil

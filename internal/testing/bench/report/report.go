@@ -12,6 +12,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
+	"tuvalo.example/spectator/internal/testing/bench/replayer"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
 
@@ -34,6 +35,9 @@ type Report struct {
 	Expectations      []Expectation                           `json:"expectations,omitempty"`
 	ViewerGroups      map[string]*checker.ViewerGroupReport   `json:"viewer_groups"`
 	MatchGroups       map[string]*MatchGroup                  `json:"match_groups"`
+	ReplayGroups      map[string]*replayer.GroupReport        `json:"replay_groups,omitempty"`
+	// LoadsPerSegmentMax is the most segments that a relay says it read from the archive, over the distinct ones that viewers received.
+	LoadsPerSegmentMax *float64 `json:"loads_per_segment_max"`
 	// Nodes is keyed by ROLE:INDEX.
 	Nodes         map[string]*Node            `json:"nodes"`
 	Faults        []Fault                     `json:"faults,omitempty"`
@@ -144,6 +148,10 @@ func newReport(source *scenario.Scenario) *Report {
 	}
 	for _, violation := range checker.AllViolations {
 		r.Violations[violation] = 0
+	}
+	r.ReplayGroups = map[string]*replayer.GroupReport{}
+	for _, group := range source.ReplayViewers {
+		r.ReplayGroups[group.Name] = &replayer.GroupReport{}
 	}
 	for _, group := range source.Viewers {
 		r.ViewerGroups[group.Name] = &checker.ViewerGroupReport{}

@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
 	"tuvalo.example/spectator/internal/testing/bench/fault"
 	"tuvalo.example/spectator/internal/testing/bench/monitor"
+	"tuvalo.example/spectator/internal/testing/bench/replayer"
 )
 
 // Shard is everything that one host recorded. A local run has one shard.
@@ -32,6 +33,9 @@ type Shard struct {
 	Results []*checker.Result
 	Matches []checker.MatchSummary
 	Stalls  []encoder.Stall
+	Replays []*replayer.Result
+	// SegmentLoadCounts has an entry for each of the host's relays that ran at the end.
+	SegmentLoadCounts []float64
 	// ExtraKeyframes holds capture times by match group.
 	ExtraKeyframes map[string][]time.Duration
 	Faults         []*fault.Record

@@ -24,7 +24,7 @@ const (
 // nonzero violation with examples, and finally the outcome.
 func (r *Report) PrintSummary(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, printTable := range []func(io.Writer){r.printViewerGroups, r.printMatchGroups, r.printNodes, r.printFaults, r.printExpectations} {
+	for _, printTable := range []func(io.Writer){r.printViewerGroups, r.printReplayGroups, r.printMatchGroups, r.printNodes, r.printFaults, r.printExpectations} {
 		printTable(table)
 		table.Flush()
 	}

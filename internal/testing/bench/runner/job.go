@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/bench/audience"
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
+	"tuvalo.example/spectator/internal/testing/bench/replayer"
 	"tuvalo.example/spectator/internal/testing/bench/report"
 	"tuvalo.example/spectator/internal/testing/bench/runclock"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
@@ -26,7 +27,7 @@ const (
 	tokenLifetime = 48 * time.Hour
 )
 
-// job is the input of a child process. One of Encoder, Audience and Shard is set.
+// job is the input of a child process. One of Encoder, Audience, Replay and Shard is set.
 type job struct {
 	ScenarioName   string
 	ScenarioSource []byte
@@ -38,6 +39,7 @@ type job struct {
 
 	Encoder  *encoderJob
 	Audience *audienceJob
+	Replay   *replayer.Config
 	Shard    *Options
 }
 
@@ -106,6 +108,8 @@ func RunJob(ctx context.Context, path string) error {
 		return work.runEncoders(ctx, source, GetOutputPath(path))
 	case work.Audience != nil:
 		output, err = work.runAudience(ctx, source)
+	case work.Replay != nil:
+		output, err = work.runReplayViewers(ctx)
 	default:
 		work.Shard.Progress = os.Stderr
 		output, err = RunShard(ctx, source, nil, *work.Shard)

@@ -52,6 +52,7 @@ type shardRun struct {
 	log         *encoder.Log
 	encoders    []*encoderWorker
 	audience    []worker
+	replayers   []worker
 	uplinks     []*kernellink.Line
 	cleanups    []func()
 
@@ -139,6 +140,9 @@ func (r *shardRun) startProcesses(ctx context.Context) error {
 	if err := r.startEncoders(); err != nil {
 		return err
 	}
+	if err := r.startReplayViewers(); err != nil {
+		return err
+	}
 	return r.startAudience()
 }
 
@@ -163,7 +167,8 @@ func (r *shardRun) observeRun(ctx context.Context) error {
 	}
 	r.sampleKernel(ctx, kernel)
 	r.collectEncoders(ctx)
-	r.collectAudience(ctx)
+	r.shard.Results = collectResults[checker.Result](ctx, r, r.audience)
+	r.collectReplayViewers(ctx)
 	r.invalidateOnError(r.replayMatches(ctx))
 	if r.clockServer != nil {
 		r.waitForReplays(ctx)

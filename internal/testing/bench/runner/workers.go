@@ -19,7 +19,6 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
 	"tuvalo.example/spectator/internal/testing/bench/kernellink"
 	"tuvalo.example/spectator/internal/testing/bench/link"
@@ -85,22 +84,6 @@ func (r *shardRun) startAudience() error {
 		r.audience = append(r.audience, process)
 	}
 	return nil
-}
-
-// collectAudience waits for the audience workers and adds their results to the shard.
-func (r *shardRun) collectAudience(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, r.clock.ToTime(r.scenario.Duration+audienceExitTimeout))
-	defer cancel()
-	for _, process := range r.audience {
-		var result *checker.Result
-		err := process.Wait(ctx)
-		if err == nil {
-			result, err = report.ReadGobFile[checker.Result](process.outputPath)
-		}
-		if r.invalidateOnError(err); err == nil {
-			r.shard.Results = append(r.shard.Results, result)
-		}
-	}
 }
 
 // encoderWorker publishes matches of one group. It sends its log through a named

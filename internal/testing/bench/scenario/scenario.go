@@ -24,6 +24,8 @@ type Scenario struct {
 	Links    map[string]Link `yaml:"links"`
 	Viewers  []ViewerGroup   `yaml:"viewers"`
 	Faults   []Fault         `yaml:"faults"`
+
+	ReplayViewers []ReplayGroup `yaml:"replay_viewers"`
 	// Expect maps a path into the report to its bounds.
 	Expect map[string]Bounds `yaml:"expect"`
 

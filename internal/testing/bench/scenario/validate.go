@@ -78,6 +78,7 @@ func (s *Scenario) validate() error {
 		v.validateLink("links."+name, s.Links[name])
 	}
 	v.validateViewers()
+	v.validateReplayViewers()
 	for index, fault := range s.Faults {
 		v.validateFault(fmt.Sprintf("faults[%d]", index), fault)
 	}

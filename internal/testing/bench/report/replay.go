@@ -1,0 +1,42 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"tuvalo.example/spectator/internal/testing/bench/replayer"
+)
+
+func (m *merger) addReplays(shards []*Shard) {
+	var results []*replayer.Result
+	var loadCounts []float64
+	for _, shard := range shards {
+		results, loadCounts = append(results, shard.Replays...), append(loadCounts, shard.SegmentLoadCounts...)
+	}
+	segments := map[string]uint64{}
+	for _, group := range m.scenario.ReplayViewers {
+		merged := replayer.MergeResults(group.Name, results)
+		m.ReplayGroups[group.Name] = merged.Summarize()
+		if maps.Copy(segments, merged.Digests); merged.Corruption != "" {
+			m.Errors = append(m.Errors, merged.Corruption)
+		}
+		if merged.ViewerCount < group.Count {
+			m.Errors = append(m.Errors, fmt.Sprintf("only %d of %d replay viewers of %s got a segment: %s", merged.ViewerCount, group.Count, group.Name, merged.LastFailure))
+		}
+	}
+	if len(segments) > 0 && len(loadCounts) > 0 {
+		m.LoadsPerSegmentMax = new(slices.Max(loadCounts) / float64(len(segments)))
+	}
+}
+
+func (r *Report) printReplayGroups(table io.Writer) {
+	if len(r.ReplayGroups) > 0 {
+		printRow(table, "\nREPLAY GROUP", "VIEWERS", "SEGMENTS", "FAILURES", "START P99", "SEEK P50", "SEEK P99", "STALL MAX")
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.ReplayGroups)) {
+		group := r.ReplayGroups[name]
+		printRow(table, name, group.ViewerCount, group.SegmentsReceived, group.FailedRequestCount, group.StartP99Ms, group.SeekP50Ms, group.SeekP99Ms, group.StallMaxMs)
+	}
+}
