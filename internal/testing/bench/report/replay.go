@@ -33,7 +33,7 @@ func (m *merger) addReplays(shards []*Shard) {
 
 func (r *Report) printReplayGroups(table io.Writer) {
 	if len(r.ReplayGroups) > 0 {
-		printRow(table, "\nREPLAY GROUP", "VIEWERS", "SEGMENTS", "FAILURES", "START P99", "SEEK P50", "SEEK P99", "STALL MAX")
+		printRow(table, "\nreplay viewers", "count", "segments", "failures", "start p99", "seek p50", "seek p99", "stall max")
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.ReplayGroups)) {
 		group := r.ReplayGroups[name]
