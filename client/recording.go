@@ -44,7 +44,7 @@ func (r *Recording) renewTicket(ctx context.Context) error {
 	return nil
 }
 
-// Get returns the 2xx response for a resource, such as a segment's name or "recording.mp4". The
+// Get returns the 2xx response for a resource, such as a segment's name. The
 // caller closes its body, and calls Get again if reading it fails.
 func (r *Recording) Get(ctx context.Context, resource string) (*http.Response, error) {
 	request := apiRequest{httpClient: r.client.joinClient, method: http.MethodGet, path: resource}

@@ -101,7 +101,7 @@ func (c *testCluster) newReplayHandler() http.Handler {
 
 type unlimitedCapacity struct{}
 
-func (unlimitedCapacity) CheckCapacity() error                  { return nil }
+func (unlimitedCapacity) CheckCapacity(context.Context) error   { return nil }
 func (unlimitedCapacity) WaitForCPU(context.Context, int) error { return nil }
 
 // startReplicator makes later writers use a new origin.

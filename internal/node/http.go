@@ -67,9 +67,17 @@ func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.H
 	}))
 	server.ReadTimeout = requestTimeout
 	server.WriteTimeout = writeStallTimeout
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
 	server.ConnState = limitConnections(maxConnections)
 	return server
 }
+
+type connectionKey struct{}
+
+// GetConnection returns the connection of the client's request that has ctx.
+func GetConnection(ctx context.Context) net.Conn { return ctx.Value(connectionKey{}).(net.Conn) }
 
 // serveHTTP speaks only HTTP/1.1, because WebSocket handlers take over the connection.
 func serveHTTP(ctx context.Context, server *http.Server, tlsConfig *tls.Config, listeners ...net.Listener) error {

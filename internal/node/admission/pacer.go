@@ -23,7 +23,7 @@ type Pacer struct {
 	limiter *rate.Limiter
 	// Only the holder of turn has a reservation, so a new rate applies to all others at once.
 	turn         *semaphore.Weighted
-	waitingBytes atomic.Int64
+	waitingCount atomic.Int64
 }
 
 // NewPacer returns a pacer with the lowest rate.
@@ -37,11 +37,6 @@ func (p *Pacer) SetRate(byteRate float64) {
 	p.limiter.SetBurst(max(int(byteRate*pacerBurstTime.Seconds()), PacerChunkSize))
 }
 
-// GetDelay returns how long a new caller would wait for its first chunk.
-func (p *Pacer) GetDelay() time.Duration {
-	return time.Duration(float64(p.waitingBytes.Load()) / float64(p.limiter.Limit()) * float64(time.Second))
-}
-
 // Wait returns when byteCount bytes have been granted, or ctx has ended.
 func (p *Pacer) Wait(ctx context.Context, byteCount int) (err error) {
 	for ; byteCount > 0 && err == nil; byteCount -= PacerChunkSize {
@@ -51,11 +46,11 @@ func (p *Pacer) Wait(ctx context.Context, byteCount int) (err error) {
 }
 
 func (p *Pacer) waitForChunk(ctx context.Context, size int) error {
-	if p.waitingBytes.Load() == 0 && p.limiter.AllowN(time.Now(), size) {
+	if p.waitingCount.Load() == 0 && p.limiter.AllowN(time.Now(), size) {
 		return nil
 	}
-	p.waitingBytes.Add(int64(size))
-	defer p.waitingBytes.Add(-int64(size))
+	p.waitingCount.Add(1)
+	defer p.waitingCount.Add(-1)
 	if err := p.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -22,10 +22,6 @@ func TestPacerSharesItsRateAndAppliesAChangeToWaitingCallers(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Second)
-		synctest.Wait()
-		if delay := pacer.GetDelay(); delay != 100*time.Millisecond {
-			t.Errorf("the delay is %v; expected one chunk for each caller", delay)
-		}
 		pacer.SetRate(2 * byteRate)
 		callers.Wait()
 	})

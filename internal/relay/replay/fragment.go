@@ -36,24 +36,30 @@ func (f *fragment) getMemorySize() int64 {
 	return int64(cap(f.content)) + int64(cap(f.samples))*sampleSize
 }
 
-func (s *Service) useFragment(ctx context.Context, p *plan, segment *protocol.Segment, use func(*fragment) error) error {
+func (r *recording) useFragment(ctx context.Context, p *plan, segment *protocol.Segment, use func(*fragment) error) error {
 	if segment.Lost {
 		return p.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
 	}
-	s.requestCount.Inc()
-	return useCached(ctx, s.cache, cacheKey{p.key, segment.Name}, func() (*fragment, error) { return s.loadFragment(p, segment) }, use)
+	r.service.useCount.Inc()
+	return useCached(ctx, r.service.cache, cacheKey{p.key, segment.Name}, func() (*fragment, error) { return r.loadFragment(p, segment) }, use)
 }
 
-func (s *Service) loadFragment(p *plan, segment *protocol.Segment) (*fragment, error) {
+// loadFragment reads from the nodes that answered last, because a download can outlast those of p.
+func (r *recording) loadFragment(p *plan, segment *protocol.Segment) (*fragment, error) {
+	s := r.service
 	if err := s.loads.Acquire(s.ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.loads.Release(1)
+	latest, err := r.getSnapshot(s.ctx, maxSnapshotAge)
+	if err != nil {
+		return nil, err
+	}
 	s.loadCount.Inc()
 	epoch := p.getEpoch(segment.Epoch)
 	name := codec.FindName(epoch.Descriptor.Config.Codec)
 	samples, parts := make([]isobmff.Sample, 0, segment.Last-segment.First+1), [][]byte{nil}
-	err := p.readFrames(s.ctx, segment.GetFirstFrame(), segment.Last, func(frame *record.Record) error {
+	err = latest.plan.readFrames(s.ctx, segment.GetFirstFrame(), segment.Last, func(frame *record.Record) error {
 		data := isobmff.AppendSampleData(nil, name, frame.Payload)
 		samples, parts = append(samples, isobmff.Sample{Timestamp: frame.Timestamp + epoch.shift, Size: uint32(len(data)), Kind: frame.Kind}), append(parts, data)
 		return nil
@@ -101,7 +107,7 @@ func (e *exchange) serveSegment(name string) error {
 			continue
 		}
 		if segment := &view.index.Segments[position]; name == segment.Name {
-			return s.useFragment(ctx, view.plan, segment, writeFragment)
+			return e.useFragment(ctx, view.plan, segment, writeFragment)
 		} else if name == formatInitializationName(segment) && !segment.Dependent && !segment.Lost {
 			return useCached(ctx, s.cache, cacheKey{e.pass.Key, name}, func() (*fragment, error) { return s.loadInitialization(view.plan, id) }, writeFragment)
 		}

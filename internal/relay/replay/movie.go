@@ -90,12 +90,12 @@ func (e *exchange) serveMovie() error {
 		_, _ = digest.WriteString(segment.Name) // a hash never fails
 	}
 	name := fmt.Sprintf("%x-%x-%x.mp4", digest.Sum64(), int64(requested.from), int64(requested.to))
-	load := func() (*movie, error) { return s.scanMovie(view.plan, segments, requested) }
+	load := func() (*movie, error) { return e.scanMovie(view.plan, segments, requested) }
 	return useCached(ctx, s.cache, cacheKey{e.pass.Key, name}, load, func(layout *movie) error {
 		e.setImmutableHeaders(name)
 		e.setCacheControl(refreshInterval, "") // the same URL gives a longer file while the match continues
 		setFileName(e.writer, e.pass.Match+media.MP4Extension)
-		reader := &movieReader{movie: layout, ctx: ctx, service: s, plan: view.plan, segments: segments}
+		reader := &movieReader{movie: layout, ctx: ctx, source: e.recording, plan: view.plan, segments: segments}
 		if http.ServeContent(e.writer, e.request, "", time.Time{}, io.NewSectionReader(reader, 0, layout.size)); reader.err.Load() != nil {
 			s.abortResponse(ctx, e.pass.Match, *reader.err.Load())
 		}
@@ -104,9 +104,10 @@ func (e *exchange) serveMovie() error {
 }
 
 // scanMovie reads every segment once, because the header needs the size of each sample.
-func (s *Service) scanMovie(p *plan, segments []protocol.Segment, requested interval) (*movie, error) {
-	if err := s.scans.Acquire(s.ctx, 1); err != nil {
-		return nil, err
+func (r *recording) scanMovie(p *plan, segments []protocol.Segment, requested interval) (*movie, error) {
+	s := r.service
+	if !s.scans.TryAcquire(1) {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is preparing its limit of %d MP4 files; try another", maxConcurrentScans)
 	}
 	defer s.scans.Release(1)
 	layout, samples := &movie{extents: make([]extent, len(segments))}, make([][]isobmff.Sample, len(segments))
@@ -115,7 +116,7 @@ func (s *Service) scanMovie(p *plan, segments []protocol.Segment, requested inte
 	scans.SetLimit(scanConcurrency)
 	for index := 0; index < len(segments) && ctx.Err() == nil; index++ {
 		scans.Go(func() error {
-			return s.useFragment(ctx, p, &segments[index], func(loaded *fragment) error {
+			return r.useFragment(ctx, p, &segments[index], func(loaded *fragment) error {
 				first, end := selectSamples(loaded.samples, requested)
 				if index == 0 {
 					keyframe.Sequence += uint32(first)
@@ -166,7 +167,7 @@ func sumSizes(samples []isobmff.Sample) (total int) {
 type movieReader struct {
 	*movie
 	ctx      context.Context
-	service  *Service
+	source   *recording
 	plan     *plan
 	segments []protocol.Segment
 	// err is atomic because http.ServeContent reads a multipart response in another goroutine.
@@ -182,7 +183,7 @@ func (r *movieReader) ReadAt(buffer []byte, offset int64) (count int, err error)
 		position := offset + int64(count)
 		index := sort.Search(len(r.extents), func(index int) bool { return r.extents[index].fileOffset > position }) - 1
 		part := r.extents[index]
-		err = r.service.useFragment(r.ctx, r.plan, &r.segments[index], func(loaded *fragment) error {
+		err = r.source.useFragment(r.ctx, r.plan, &r.segments[index], func(loaded *fragment) error {
 			count += copy(buffer[count:], loaded.content[part.start+int(position-part.fileOffset):part.end])
 			return nil
 		})

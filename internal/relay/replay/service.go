@@ -27,13 +27,13 @@ import (
 const (
 	maxConcurrentStreams = 512
 	maxConcurrentLoads   = 16
-	maxConcurrentScans   = 2
+	maxConcurrentScans   = 16
 )
 
 // Capacity is the part of the node that live work leaves.
 type Capacity interface {
-	// CheckCapacity returns a CodeOverloaded error if nothing is left for another response.
-	CheckCapacity() error
+	// CheckCapacity returns a CodeOverloaded error if nothing is left for the request that has ctx.
+	CheckCapacity(ctx context.Context) error
 	// WaitForCPU returns when the CPU time that sending byteCount bytes would take is spare.
 	WaitForCPU(ctx context.Context, byteCount int) error
 }
@@ -56,7 +56,7 @@ type Service struct {
 	nodes                 *nodeapi.Client
 	cache                 *cache
 	streams, loads, scans *semaphore.Weighted
-	requestCount          prometheus.Counter
+	useCount              prometheus.Counter
 	loadCount             prometheus.Counter
 	// ctx is that of the work that several requests share. Close cancels it.
 	ctx    context.Context
@@ -72,8 +72,8 @@ func NewService(config Config) *Service {
 	s := &Service{
 		Config: config, nodes: nodeapi.NewClient(config.View, config.TLS), cache: newCache(config.CacheBytes), recordings: map[auth.ReplayPass]*recording{},
 		streams: semaphore.NewWeighted(maxConcurrentStreams), loads: semaphore.NewWeighted(maxConcurrentLoads), scans: semaphore.NewWeighted(maxConcurrentScans),
-		requestCount: metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_uses_total", Help: "Segments that replays and downloads needed."}),
-		loadCount:    metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_loads_total", Help: "Segments read from archive nodes."}),
+		useCount:  metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_uses_total", Help: "Segments that replays and downloads needed."}),
+		loadCount: metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_loads_total", Help: "Segments read from archive nodes."}),
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_replay_cache_bytes", Help: "Size of the replay cache."},
 		func() float64 { return float64(s.cache.countBytes()) })
@@ -109,7 +109,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	signed, name, _ := strings.Cut(path, "/")
 	pass, err := s.VerifyPass(signed, time.Now())
 	if err == nil {
-		err = s.Capacity.CheckCapacity()
+		err = s.Capacity.CheckCapacity(request.Context())
 	}
 	if err != nil {
 		return err

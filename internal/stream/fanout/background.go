@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/protocol"
 )
@@ -21,8 +23,10 @@ import (
 const (
 	// backgroundCPULimit is the CPU utilization up to which background work fills a node.
 	backgroundCPULimit = 0.8
-	// maxBackgroundDelay leaves each response at least 5 Mbit/s. Beyond it, new requests are refused.
-	maxBackgroundDelay = 100 * time.Millisecond
+	// A connection's request is refused while every chunk waits this long. Those that have been served
+	// continue down to 2.6 Mbit/s for each response, so that newcomers do not stall them.
+	maxNewcomerDelay = 25 * time.Millisecond
+	maxAdmittedDelay = 200 * time.Millisecond
 	// maxUnpacedSize holds a refusal, which must not wait behind the responses that caused it.
 	maxUnpacedSize = 1 << 10
 )
@@ -44,6 +48,9 @@ type Background struct {
 	// processedBytes counts all work, in units of sending one byte.
 	sentBytes, processedBytes atomic.Uint64
 	spareRate                 atomic.Int64
+	// lastingDelay is the least that a chunk waited in the previous interval, so no burst raises it.
+	// leastDelay is that of the current interval, or 0 without a chunk.
+	lastingDelay, leastDelay atomic.Int64
 
 	// The monitor owns the following.
 	updatedAt     time.Duration
@@ -80,8 +87,13 @@ func (b *Background) Close() error {
 func (b *Background) Addr() net.Addr { return b.address }
 
 // CheckCapacity returns a CodeOverloaded error if the responses in progress use all that is spare.
-func (b *Background) CheckCapacity() error {
-	if b.spareRate.Load() < 0 || b.cpu.GetDelay()+b.uplink.GetDelay() > maxBackgroundDelay {
+// ctx is that of a request on one of the connections.
+func (b *Background) CheckCapacity(ctx context.Context) error {
+	connection, maxDelay := node.GetConnection(ctx).(*backgroundConn), maxNewcomerDelay
+	if connection.isAdmitted {
+		maxDelay = maxAdmittedDelay
+	}
+	if connection.isAdmitted = b.spareRate.Load() >= 0 && time.Duration(b.lastingDelay.Load()) <= maxDelay; !connection.isAdmitted {
 		return protocol.Errorf(protocol.CodeOverloaded, "node %s has no capacity left for replays; try another", b.engine.nodeID)
 	}
 	return nil
@@ -94,6 +106,15 @@ func (b *Background) WaitForCPU(ctx context.Context, byteCount int) error {
 		err = ctx.Err()
 	}
 	b.processedBytes.Add(uint64(byteCount))
+	return err
+}
+
+func (b *Background) waitToSend(ctx context.Context, byteCount int) error {
+	start := clock.Now()
+	err := errors.Join(b.uplink.Wait(ctx, byteCount), b.WaitForCPU(ctx, byteCount))
+	if delay, least := max(int64(clock.Now()-start), 1), b.leastDelay.Load(); least == 0 || delay < least {
+		b.leastDelay.CompareAndSwap(least, delay) // a concurrent sample is as good
+	}
 	return err
 }
 
@@ -113,6 +134,9 @@ func (b *Background) updateRates(now time.Duration) {
 	if totalRate, elapsed := min(cpuRate, uplinkRate), now-b.updatedAt; totalRate <= 0 {
 		b.spareRate.Store(-1)
 	} else if sentBytes := b.sentBytes.Load(); elapsed >= utilization.CPUSampleInterval {
+		if b.lastingDelay.Store(b.leastDelay.Swap(0)); time.Duration(b.lastingDelay.Load()) > maxNewcomerDelay {
+			totalRate = 0 // the machine is slower than estimated
+		}
 		b.spareRate.Store(int64(max(totalRate-float64(sentBytes-b.previousBytes)/elapsed.Seconds(), 0)))
 		b.updatedAt, b.previousBytes = now, sentBytes
 	}
@@ -160,6 +184,8 @@ type backgroundConn struct {
 	output     io.Writer
 	ctx        context.Context // cancelled by Close
 	cancel     context.CancelFunc
+	// isAdmitted is true if the latest request was served. Requests do not overlap.
+	isAdmitted bool
 }
 
 func (c *backgroundConn) Read(buffer []byte) (int, error) { return c.input.Read(buffer) }
@@ -168,7 +194,7 @@ func (c *backgroundConn) Write(data []byte) (count int, err error) {
 	b := c.background
 	for chunk := range slices.Chunk(data, admission.PacerChunkSize) {
 		if len(chunk) > maxUnpacedSize {
-			err = errors.Join(b.uplink.Wait(c.ctx, len(chunk)), b.WaitForCPU(c.ctx, len(chunk)))
+			err = b.waitToSend(c.ctx, len(chunk))
 		}
 		if err == nil {
 			err = c.raw.WriteTogether(func() error {
