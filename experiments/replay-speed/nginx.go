@@ -83,5 +83,5 @@ func measureServer(ctx context.Context, c *localcluster.Cluster, name, address s
 	}, client.Options{Coordinators: []string{coordinator.URL}, TLS: c.ClientTLS}))
 	share, summary := <-busyShare, result.Summarize()
 	fmt.Printf("%s: %d viewers, %.0f%% busy, %.0f per busy core, seek p99 %.0f ms, stall %.0f ms, %d failures %s\n", name, summary.ViewerCount, 100*share,
-		float64(summary.ViewerCount)/share, *summary.SeekP99Ms, *summary.StallMaxMs, summary.FailedRequestCount, result.Corruption)
+		float64(summary.ViewerCount)/share, *summary.SeekP99Ms, *summary.StallMaxMs, summary.FailedRequestCount, result.Corruption+result.LastFailure)
 }
