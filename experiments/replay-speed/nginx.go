@@ -76,7 +76,9 @@ func measureServer(ctx context.Context, c *localcluster.Cluster, name, address s
 		times := must(must(procfs.NewDefaultFS()).Stat()).CPU[int64(*serverCore)]
 		return times.Idle + times.Iowait
 	}
-	go func() { busyShare <- 1 + (readIdleSeconds(warmup)-readIdleSeconds(duration))/(duration-warmup).Seconds() }()
+	go func() {
+		busyShare <- 1 + (readIdleSeconds(warmup)-readIdleSeconds(duration))/(duration-warmup).Seconds()
+	}()
 	result := must(replayer.Run(ctx, replayer.Config{
 		Group:    scenario.ReplayGroup{JoinSpread: joinSpread, MeanSeekInterval: time.Minute},
 		EndIndex: *viewerCount, MatchIDs: []string{match}, Seed: seed, Clock: clock, LeaveAt: duration,
