@@ -79,7 +79,7 @@ type apiRequest struct {
 // sendToAny sends a request to the coordinators. Those that a whole audience makes have the lower priority.
 func (c *Client) sendToAny(ctx context.Context, method, path, token string, body []byte) (*http.Response, error) {
 	request := apiRequest{httpClient: c.priorityClient, method: method, path: path, token: token, body: body}
-	if method == http.MethodPost && strings.HasSuffix(path, "/watch") || method == http.MethodGet && strings.HasSuffix(path, "/replay-ticket") {
+	if path, _, _ = strings.Cut(path, "?"); method == http.MethodPost && strings.HasSuffix(path, "/watch") || method == http.MethodGet && strings.HasSuffix(path, "/replay-ticket") {
 		request.httpClient = c.joinClient
 	}
 	return c.coordinators.sendToAny(ctx, request)

@@ -30,6 +30,9 @@ var ErrClosed = errors.New("closed by the caller")
 type WatchOptions struct {
 	// BaseLayerOnly excludes T1 frames, which halves the frame rate.
 	BaseLayerOnly bool
+	// Wait makes Watch block until the match exists, and ReadFrame block while it is
+	// scheduled or interrupted.
+	Wait bool
 }
 
 // Frame is a frame that the viewer can decode.
@@ -52,6 +55,8 @@ type ViewerStatus struct {
 	Level           protocol.DeliveryLevel
 	// IsFull is true while the service has no room for the viewer, which keeps trying.
 	IsFull bool
+	// WaitState is protocol.MatchScheduled or protocol.MatchInterrupted until the next frame, and otherwise empty.
+	WaitState protocol.MatchState
 	// LastError is set while the viewer has no working connection after a failure.
 	LastError error
 }
@@ -84,10 +89,18 @@ type queuedFrame struct {
 func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) (*Viewer, error) {
 	var ticket protocol.Ticket
 	var token string
-	err := retryRequest(ctx, joinRetryInterval, isOverloaded, func() (err error) {
-		token, err = c.postAction(ctx, match, "watch", &ticket)
+	action := "watch"
+	if options.Wait {
+		action = waitAction
+	}
+	requestTicket := func() (err error) {
+		token, err = c.postAction(ctx, match, action, &ticket)
 		return err
-	})
+	}
+	err := retryRequest(ctx, joinRetryInterval, isOverloaded, requestTicket)
+	if err != nil && options.Wait {
+		err = pollForMatch(ctx, err, requestTicket)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -98,8 +111,9 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 		v.driver.Stop()
 	})
 
-	handler := &viewerHandler{Viewer: v, refresher: newRefresher()}
-	config := subscription.Config{Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, DefersAcks: true, Seed: rand.Uint64()}
+	handler := &viewerHandler{Viewer: v, refresher: newRefresher(), ticketAction: action}
+	v.status.WaitState = ticket.State
+	config := subscription.Config{Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64()}
 	handler.session = subscription.New(config, v.driver, handler)
 	handler.session.SetToken(token)
 	v.driver.Start(handler.session)
@@ -182,10 +196,11 @@ func (v *Viewer) Close() { v.stop(ErrClosed) }
 // viewerHandler is the part of a Viewer that runs under its driver's lock.
 type viewerHandler struct {
 	*Viewer
-	refresher refresher
-	assembler protocol.Assembler
-	cursor    protocol.Cursor
-	config    protocol.StreamConfig
+	refresher    refresher
+	ticketAction string
+	assembler    protocol.Assembler
+	cursor       protocol.Cursor
+	config       protocol.StreamConfig
 }
 
 // refresh renews the token, and the candidates too if the session asked for them.
@@ -198,7 +213,8 @@ func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) strin
 	if !renewTicket {
 		return token
 	}
-	ticket, err := c.GetTicket(h.lifetime, match)
+	var ticket protocol.Ticket
+	_, err = c.postAction(h.lifetime, match, h.ticketAction, &ticket)
 	h.driver.Do(func(now time.Duration) {
 		switch {
 		case err == nil:
@@ -233,6 +249,7 @@ func (h *viewerHandler) HandleChunk(now time.Duration, chunk *protocol.Chunk) er
 	if !h.cursor.Precedes(&frame.FrameHeader) || !h.cursor.CanDecode(&frame.FrameHeader) || frame.Epoch != h.config.Epoch {
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %v is out of order or undecodable at cursor %v", frame.FrameID, h.cursor)
 	}
+	h.status.WaitState = ""
 	h.cursor.Advance(&frame.FrameHeader)
 	frame.Payload = bytes.Clone(frame.Payload)
 	h.queue = append(h.queue, queuedFrame{
@@ -245,6 +262,10 @@ func (h *viewerHandler) HandleChunk(now time.Duration, chunk *protocol.Chunk) er
 func (h *viewerHandler) HandleControl(_ time.Duration, message protocol.Message) {
 	if config, ok := message.(*protocol.StreamConfig); ok {
 		h.config = *config
+	} else if end, ok := message.(*protocol.End); ok && end.Interrupted {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.status.WaitState = protocol.MatchInterrupted
 	}
 }
 

@@ -147,7 +147,7 @@ func TestBrowserRefreshesTokensAndExplainsRefusals(t *testing.T) {
 		{"", "../status", otherToken, "bad_request", "match ID", "../status"},
 		{"delete window.VideoDecoder", "other", otherToken, "unsupported_browser", "current version", "WebCodecs"},
 	} {
-		m.runScript("%s; await embedPlayer(%q, {match: %q, token: %q})", refusal.setup, m.coordinatorURL, refusal.match, refusal.token)
+		m.runScript("%s; await embedPlayer(%q, {match: %q, token: %q, 'no-wait': ''})", refusal.setup, m.coordinatorURL, refusal.match, refusal.token)
 		m.waitUntil("window.errorCode === %q && getMessage().includes(%q) && errorMessage.includes(%q) && !getMessage().includes(%[3]q)",
 			refusal.code, refusal.message, refusal.cause)
 	}

@@ -23,6 +23,8 @@ type Ticket struct {
 	// Full is true if no relay has room for a new viewer. A viewer without a picture
 	// then dials none of them, and asks for another ticket after a backoff.
 	Full bool `json:"full,omitempty"`
+	// State is MatchScheduled or MatchInterrupted if the viewer has to wait, and otherwise empty.
+	State MatchState `json:"state,omitempty"`
 }
 
 // Grant answers POST /v1/matches/{match}/publish.
@@ -50,16 +52,33 @@ const (
 	MatchLive    MatchState = "live"
 	MatchEnded   MatchState = "ended"
 	MatchDeleted MatchState = "deleted"
+	// MatchScheduled precedes the first encoder.
+	MatchScheduled MatchState = "scheduled"
+	// MatchInterrupted occurs in tickets and selects a list. A MatchInfo has MatchEnded and Abandoned instead.
+	MatchInterrupted MatchState = "interrupted"
 )
+
+// Schedule is the body of POST /v1/matches/{match}/schedule. Every field is optional.
+type Schedule struct {
+	// Title is plain text of at most 200 characters.
+	Title string `json:"title,omitempty"`
+	// StartsAt only informs viewers. The match starts when an encoder publishes it.
+	StartsAt time.Time `json:"starts_at,omitzero"`
+	// BitrateKbps is what relays reserve for each waiting viewer. The default is 2,500.
+	BitrateKbps int `json:"bitrate_kbps,omitempty"`
+}
 
 // MatchInfo answers GET /v1/matches/{match}.
 type MatchInfo struct {
 	Match       string     `json:"match"`
 	State       MatchState `json:"state"`
 	Epoch       uint32     `json:"epoch"`
-	StartedAt   time.Time  `json:"started_at"`
+	StartedAt   time.Time  `json:"started_at,omitzero"`
 	EndedAt     time.Time  `json:"ended_at,omitzero"`
 	ViewerCount int        `json:"viewer_count"`
+	// Title and StartsAt come from the match's Schedule.
+	Title    string    `json:"title,omitempty"`
+	StartsAt time.Time `json:"starts_at,omitzero"`
 	// Abandoned marks an ended match whose encoder did not return. Unlike other
 	// ended matches, it may be published again.
 	Abandoned bool `json:"abandoned,omitempty"`

@@ -181,6 +181,9 @@ type Audience struct {
 // publisher once the end is durable.
 type End struct {
 	Last FrameID `json:"last"`
+	// Interrupted, from a relay, says that an encoder may still continue the match. A subscriber
+	// that keeps its connection then gets the new frames, or another End.
+	Interrupted bool `json:"interrupted,omitempty"`
 }
 
 // Publish is an encoder's first message to each origin of its grant.

@@ -22,6 +22,7 @@ type publishCommand struct {
 	Input       string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, or - for standard input. Default: the synthetic encoder."`
 	FrameRate   float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
 	Duration    time.Duration `help:"End the match after this much video. Default: at the end of the input, or on SIGINT or SIGTERM."`
+	KeepOpen    bool          `help:"Never end the match, so that another publish can continue it. End it with 'tuvalo end'."`
 	SaveTimeout time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
 	AckLog      string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
 
@@ -88,12 +89,13 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 		fmt.Printf("published %d frames, saved %d\n", log.frameCount, log.savedCount)
 	}
 	if err == nil && log.savedCount < log.frameCount {
-		return fmt.Errorf("%d frames of earlier epochs were not saved", log.frameCount-log.savedCount)
+		return fmt.Errorf("%d frames were not saved", log.frameCount-log.savedCount)
 	}
 	return err
 }
 
-// publishEpoch waits for saving even after a signal or an error. It leaves the match open after a source.InputError.
+// publishEpoch waits for saving even after a signal or an error. It leaves the match open
+// after a source.InputError, and with --keep-open.
 func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client.Client, frames source.Source, log *ackLog) error {
 	options := frames.GetOptions()
 	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
@@ -125,6 +127,13 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 	if _, isInputError := errors.AsType[*source.InputError](copyErr); isInputError {
 		log.waitForAcknowledgements(finishCtx)
 		return fmt.Errorf("%w; match %s has not ended, so publishing it again continues it", copyErr, c.Match)
+	}
+	if c.KeepOpen {
+		if copyErr == nil {
+			log.waitForAcknowledgements(finishCtx)
+			fmt.Printf("match %s stays open; end it with: tuvalo end --match %[1]s\n", c.Match)
+		}
+		return copyErr
 	}
 	finishErr := publisher.Finish(finishCtx)
 	switch {

@@ -25,6 +25,7 @@ type watchCommand struct {
 	Match    string        `required:"" placeholder:"ID" help:"Match to watch."`
 	MaxLayer int           `default:"1" enum:"0,1" help:"Highest temporal layer to receive. 0 halves the frame rate."`
 	Duration time.Duration `help:"Stop after this time. Default: at the end of the match, or on SIGINT or SIGTERM."`
+	Wait     bool          `help:"Wait for the match to start, and through interruptions. --duration then counts from the first frame."`
 	Output   string        `placeholder:"FILE" help:"Write the frames to a .mp4, .h264 or .ivf file, or - for standard output."`
 }
 
@@ -38,18 +39,32 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	}
 	defer clusterClient.Close()
 	total := watchStatistics{startTime: time.Now()}
-	viewer, err := clusterClient.Watch(ctx, c.Match, client.WatchOptions{BaseLayerOnly: c.MaxLayer == 0})
+	if c.Wait {
+		fmt.Fprintln(os.Stderr, "waiting for the first frame of match", c.Match)
+	}
+	viewer, err := clusterClient.Watch(ctx, c.Match, client.WatchOptions{BaseLayerOnly: c.MaxLayer == 0, Wait: c.Wait})
 	if err != nil {
 		return err
 	}
 	defer viewer.Close()
+	output := media.OutputFile{Path: c.Output}
+	if c.Wait {
+		frame, err := viewer.ReadFrame(ctx)
+		if errors.Is(err, io.EOF) {
+			err = fmt.Errorf("match %s has ended before a frame arrived", c.Match)
+		} else if total.startTime = time.Now(); err == nil {
+			err = recordFrame(&frame, &output, &total)
+		}
+		if err != nil {
+			return errors.Join(err, output.Close())
+		}
+	}
 	if c.Duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.Duration)
 		defer cancel()
 	}
 
-	output := media.OutputFile{Path: c.Output}
 	err = errors.Join(receiveFrames(ctx, viewer, &output, &total), output.Close())
 	if total.frameCount == 0 {
 		if err != nil {
@@ -75,11 +90,9 @@ func receiveFrames(ctx context.Context, viewer *client.Viewer, output *media.Out
 		cancel()
 		switch {
 		case err == nil:
-			total.addFrame(&frame)
 			recent.addFrame(&frame)
-			// A stale frame is written too, because later frames may reference it.
-			if err := output.WriteFrame(frame.Config, &frame.Frame); err != nil {
-				return fmt.Errorf("--output: %w", err)
+			if err := recordFrame(&frame, output, total); err != nil {
+				return err
 			}
 		case errors.Is(err, io.EOF) || errors.Is(err, ctx.Err()):
 			return nil
@@ -89,6 +102,15 @@ func receiveFrames(ctx context.Context, viewer *client.Viewer, output *media.Out
 		default:
 			return err
 		}
+	}
+	return nil
+}
+
+// recordFrame writes a stale frame too, because later frames may reference it.
+func recordFrame(frame *client.Frame, output *media.OutputFile, total *watchStatistics) error {
+	total.addFrame(frame)
+	if err := output.WriteFrame(frame.Config, &frame.Frame); err != nil {
+		return fmt.Errorf("--output: %w", err)
 	}
 	return nil
 }
@@ -120,6 +142,9 @@ func (s *watchStatistics) formatLine(status client.ViewerStatus) string {
 		s.ageSum.Milliseconds()/int64(max(1, s.frameCount)), s.maxAge.Milliseconds(), status.Relay, status.Level)
 	if status.ConnectionCount > 1 {
 		line += fmt.Sprintf(", %d connections", status.ConnectionCount)
+	}
+	if status.WaitState != "" {
+		line += fmt.Sprintf(", the match is %s", status.WaitState)
 	}
 	if status.LastError != nil {
 		line += fmt.Sprintf(", reconnecting after %q", status.LastError)

@@ -58,6 +58,8 @@ type Assignment struct {
 	// OriginInstances identify the processes of Origins that were heard before the epoch
 	// was granted. Routes omit them.
 	OriginInstances []uint64 `json:"origin_instances,omitempty"`
+	// ScheduledKbps is the bitrate that relays reserve for a viewer until they know the encoder's.
+	ScheduledKbps int `json:"scheduled_kbps,omitempty"`
 }
 
 // MatchRecord is the coordinators' durable record of a match.
@@ -66,6 +68,9 @@ type MatchRecord struct {
 	State     protocol.MatchState `json:"state"`
 	StartedAt time.Time           `json:"started_at"`
 	EndedAt   time.Time           `json:"ended_at,omitzero"`
+	// Title and StartsAt come from the match's protocol.Schedule.
+	Title    string    `json:"title,omitempty"`
+	StartsAt time.Time `json:"starts_at,omitzero"`
 	// LastSequence is the frame that the encoder's End named, or 0 without one.
 	LastSequence uint32 `json:"last_sequence,omitempty"`
 	// Abandoned marks a match that ended because its encoder did not return. It
@@ -80,10 +85,24 @@ type MatchRecord struct {
 // IsKept reports whether an operator has exempted the match from retention.
 func (m *MatchRecord) IsKept() bool { return m.KeepVersion%2 == 1 }
 
+// Describe returns what the API shows of the record.
+func (m *MatchRecord) Describe() protocol.MatchInfo {
+	info := protocol.MatchInfo{
+		Match: m.Match, State: m.State, Abandoned: m.Abandoned, Epoch: m.Epoch, Title: m.Title,
+		StartsAt: m.StartsAt, StartedAt: m.StartedAt, EndedAt: m.EndedAt, Kept: m.IsKept(),
+	}
+	if m.State == protocol.MatchEnded {
+		info.Duration = m.Duration
+	}
+	return info
+}
+
 // CheckRecorded returns a CodeUnknownMatch error if the match has no recording.
 func (m *MatchRecord) CheckRecorded() error {
 	if m.State == protocol.MatchDeleted {
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", m.Match)
+	} else if m.State == protocol.MatchScheduled {
+		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q has not started", m.Match)
 	} else if len(m.Archives) == 0 {
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was published without archive nodes", m.Match)
 	}

@@ -30,7 +30,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	for _, live := range s.store.ListLiveMatches() {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
-		if !publishing[live.Record.Key()] && !unheard {
+		if !publishing[live.Record.Key()] && !unheard && !live.Record.Ending {
 			if !hasQuorum {
 				// This coordinator may be partitioned from the origins, so the idle time does not advance.
 				a.idleTimes[live] = previous[live]

@@ -28,6 +28,7 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/seal"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/coordinator/webhook"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -47,10 +48,11 @@ const (
 
 // Config holds the coordinator's flags. A zero field means its default.
 type Config struct {
-	RelayFanout    int           `default:"12" help:"Children per relay in a match's tree. Give all coordinators the same value."`
-	AbandonTimeout time.Duration `default:"2m" help:"Remove a match from the live list after this long without an encoder."`
-	ExpectedNodes  int           `help:"At startup, the public /readyz waits until this many nodes of all roles are ready." placeholder:"N"`
-	ReplayURL      string        `help:"URL of a CDN or shared cache in front of the relays, which replays then try first." placeholder:"URL"`
+	RelayFanout    int            `default:"12" help:"Children per relay in a match's tree. Give all coordinators the same value."`
+	AbandonTimeout time.Duration  `default:"2m" help:"Remove a match from the live list after this long without an encoder."`
+	ExpectedNodes  int            `help:"At startup, the public /readyz waits until this many nodes of all roles are ready." placeholder:"N"`
+	ReplayURL      string         `help:"URL of a CDN or shared cache in front of the relays, which replays then try first." placeholder:"URL"`
+	Webhook        webhook.Config `embed:"" prefix:"webhook-"`
 	// ForceNewCluster recovers from the loss of two coordinators' disks. It is off
 	// because it discards writes that only those two had. See journal/coordinator-rejoin.md.
 	ForceNewCluster bool                     `help:"Make this coordinator's disk the only etcd member. Use once, after the other two disks are lost."`
@@ -101,6 +103,7 @@ type server struct {
 	store           *store.Store
 	catalog         *catalog.Catalog
 	auditor         *replication.Auditor
+	webhooks        *webhook.Dispatcher // nil without --webhook-url
 	archiveClient   *nodeapi.Client
 	removals        singleflight.Group
 	sealer          epochSealer
@@ -142,6 +145,14 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	if len(urls) == 0 {
 		urls = []string{runtime.Self.InternalURL}
 	}
+	sender, err := webhook.NewSender(config.Webhook)
+	if err != nil {
+		return nil, err
+	}
+	storeConfig := store.Config{Prefix: config.EtcdPrefix, SnapshotPath: filepath.Join(runtime.DataDirectory, "live.json"), Logger: runtime.Logger}
+	if sender != nil {
+		storeConfig.DeriveEvents = webhook.DeriveEvents
+	}
 	s := &server{
 		runtime: runtime, config: config, coordinatorURLs: urls, security: runtime.Security, logger: runtime.Logger,
 		registry: membership.NewRegistry(clock.Now(), runtime.Self.ID, rand.Uint64(), config.RelayFanout),
@@ -149,9 +160,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(), Logger: runtime.Logger,
 			ListTokenKeys: runtime.Security.ListTokenKeys,
 		}),
-		store: store.New(store.Config{
-			Prefix: config.EtcdPrefix, SnapshotPath: filepath.Join(runtime.DataDirectory, "live.json"), Logger: runtime.Logger,
-		}),
+		store:        store.New(storeConfig),
 		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
 		publicServer: runtime.NewPublicServer(admission.RunningWork{}),
 		grantSlots:   make(chan struct{}, maxConcurrentGrants),
@@ -163,6 +172,11 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime,
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: deletedRecordLimit, Logger: s.logger,
 	})
+	if sender != nil {
+		s.webhooks = &webhook.Dispatcher{
+			Outbox: s.store, Send: sender.Send, GetRank: s.getCoordinatorRank, DescribeRecording: s.auditor.DescribeRecording, Logger: s.logger,
+		}
+	}
 	s.refreshNodes()
 	s.registerMetrics(runtime.Metrics)
 	runtime.SetReadiness(s.store.CheckWritable)
@@ -214,6 +228,10 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, sweeper.sweepMatches) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeForcedEnds) })
+	if s.webhooks != nil {
+		tasks.Go(func() { s.webhooks.Run(ctx, s.runtime.Metrics) })
+	}
 	select {
 	case <-ctx.Done():
 	case <-s.agent.DrainRequested():

@@ -24,7 +24,12 @@ func (s *server) setKept(ctx context.Context, id string, isKept bool) error {
 		return err
 	}
 	manifest := record.Manifest{ReplicaSet: stored.ReplicaSet, KeepVersion: stored.KeepVersion}
-	request := []nodeapi.MergeRequest{{ReplicaQuery: nodeapi.NewReplicaQuery(&stored.Assignment), Markers: record.Summary{Manifest: manifest}}}
+	return s.storeMarkers(ctx, &stored, record.Summary{Manifest: manifest})
+}
+
+// storeMarkers returns nil once a quorum of the archive nodes of stored have markers.
+func (s *server) storeMarkers(ctx context.Context, stored *cluster.MatchRecord, markers record.Summary) error {
+	request := []nodeapi.MergeRequest{{ReplicaQuery: nodeapi.NewReplicaQuery(&stored.Assignment), Markers: markers}}
 	responses := nodeapi.CallNodes[[1]nodeapi.Replica](context.WithoutCancel(ctx), s.archiveClient, stored.Archives, nodeapi.MergePath, request)
 	answers := nodeapi.Answers{Set: stored.ReplicaSet}
 	for range stored.Archives {

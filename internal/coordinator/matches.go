@@ -117,13 +117,29 @@ func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
 	return route, err
 }
 
-func (s *server) issueTicket(ctx context.Context, id string, token auth.VerifiedToken) (protocol.Ticket, error) {
+// checkWatchable returns the state in which a viewer of record has to wait, if any.
+func checkWatchable(record *cluster.MatchRecord, canWait bool) (protocol.MatchState, error) {
+	switch {
+	case record.State == protocol.MatchLive:
+		return "", nil
+	case record.State == protocol.MatchScheduled && canWait:
+		return protocol.MatchScheduled, nil
+	case record.State == protocol.MatchScheduled:
+		return "", protocol.Errorf(protocol.CodeUnknownMatch, "match %q is scheduled and has not started", record.Match)
+	case record.Abandoned && canWait && record.Match == record.Key().Name():
+		return protocol.MatchInterrupted, nil
+	}
+	return "", protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s", record.Match, record.State)
+}
+
+func (s *server) issueTicket(ctx context.Context, id string, canWait bool, token auth.VerifiedToken) (protocol.Ticket, error) {
 	record, err := s.findMatch(ctx, id)
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
-	if record.State != protocol.MatchLive {
-		return protocol.Ticket{}, protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s", id, record.State)
+	state, err := checkWatchable(&record, canWait)
+	if err != nil {
+		return protocol.Ticket{}, err
 	}
 	route, err := s.signRoute(record.Assignment)
 	if err != nil {
@@ -140,7 +156,9 @@ func (s *server) issueTicket(ctx context.Context, id string, token auth.Verified
 		return protocol.Ticket{}, newMissingKeyError(cluster.RoleRelay, token.KeyID)
 	}
 	s.metrics.tickets.Inc()
-	return protocol.Ticket{Match: id, Incarnation: string(record.Key()), Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath), Full: isFull}, nil
+	return protocol.Ticket{
+		Match: id, Incarnation: string(record.Key()), Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath), Full: isFull, State: state,
+	}, nil
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
@@ -153,7 +171,7 @@ func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, 
 		}
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, s.getEndTime()
 		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch
-		match.OriginInstances = nil                                 // saves space
+		match.OriginInstances, match.Ending = nil, false            // saves space
 		return nil
 	})
 }
@@ -191,14 +209,8 @@ func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKe
 }
 
 func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
-	info := protocol.MatchInfo{
-		Match: record.Match, State: record.State, Abandoned: record.Abandoned, Epoch: record.Epoch,
-		StartedAt: record.StartedAt, EndedAt: record.EndedAt, Kept: record.IsKept(),
-	}
-	if record.State == protocol.MatchEnded {
-		info.Duration = record.Duration
-	}
-	if record.State == protocol.MatchLive {
+	info := record.Describe()
+	if record.State != protocol.MatchDeleted && (record.State != protocol.MatchEnded || record.Abandoned) {
 		s.placerMutex.Lock()
 		defer s.placerMutex.Unlock()
 		info.ViewerCount = s.placer.GetViewerCount(record.Match)
@@ -206,11 +218,11 @@ func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
 	return info
 }
 
-func (s *server) listLiveMatches(after string, limit int) (protocol.MatchList, error) {
+func (s *server) listCachedMatches(state protocol.MatchState, after string, limit int) (protocol.MatchList, error) {
 	if !s.store.IsLoaded() {
 		return protocol.MatchList{}, store.ErrNoQuorum
 	}
-	matches := s.store.ListLiveMatches()
+	matches := s.store.ListMatches(state)
 	matches = matches[sort.Search(len(matches), func(index int) bool { return matches[index].Record.Match > after }):]
 	list := protocol.MatchList{Matches: []protocol.MatchInfo{}}
 	if len(matches) > limit {
@@ -232,7 +244,7 @@ func (s *server) listStoredMatches(ctx context.Context, after string, limit int,
 			return protocol.MatchList{}, err
 		}
 		for _, match := range matches {
-			if !slices.Contains(states, match.State) {
+			if isInterrupted := match.Abandoned && slices.Contains(states, protocol.MatchInterrupted); !isInterrupted && !slices.Contains(states, match.State) {
 				continue
 			}
 			if len(list.Matches) == limit {

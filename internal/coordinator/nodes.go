@@ -196,3 +196,13 @@ func (s *server) storeNodeAddresses(ctx context.Context) {
 func isReportCurrent(report membership.Report) bool {
 	return report.Live && report.ReceivedAt > 0 && clock.Now()-report.ReceivedAt < membership.HeartbeatInterval*3/2
 }
+
+// getCoordinatorRank counts the live and ready coordinators with a lower ID than this one.
+func (s *server) getCoordinatorRank() (rank int) {
+	for _, peer := range s.nodes.Load().byRole[cluster.RoleCoordinator] {
+		if peer.ID < s.runtime.Self.ID && peer.Live && peer.Ready {
+			rank++
+		}
+	}
+	return rank
+}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -49,9 +50,11 @@ func (s *server) newPublicHandler() http.Handler {
 	}, auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish)
 	handle("DELETE /v1/matches/{match}", s.handleDeleteMatch, auth.ScopeAdmin)
 	handleViewers("POST /v1/matches/{match}/watch", func(request *http.Request, match string) (any, error) {
-		return s.issueTicket(request.Context(), match, getVerifiedToken(request))
+		return s.issueTicket(request.Context(), match, request.URL.Query().Get("wait") == "true", getVerifiedToken(request))
 	}, auth.ScopeWatch)
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
+	handle("POST /v1/matches/{match}/schedule", s.handleSchedule, auth.ScopePublish)
+	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/origins", func(request *http.Request, match string) (any, error) {
 		record, err := s.findMatch(request.Context(), match)
 		return protocol.OriginList{Origins: s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath)}, err
@@ -129,14 +132,14 @@ func (s *server) handleListMatches(request *http.Request, _ string) (any, error)
 	}
 	after := query.Get("after")
 	switch state := protocol.MatchState(query.Get("state")); state {
-	case "", protocol.MatchLive:
-		return s.listLiveMatches(after, limit)
-	case protocol.MatchEnded, protocol.MatchDeleted:
+	case "", protocol.MatchLive, protocol.MatchScheduled:
+		return s.listCachedMatches(cmp.Or(state, protocol.MatchLive), after, limit)
+	case protocol.MatchInterrupted, protocol.MatchEnded, protocol.MatchDeleted:
 		return s.listStoredMatches(request.Context(), after, limit, state)
 	case "all":
 		return s.listStoredMatches(request.Context(), after, limit, protocol.MatchLive, protocol.MatchEnded)
 	default:
-		return nil, protocol.Errorf(protocol.CodeBadRequest, "state %.40q must be live, ended, deleted or all", state)
+		return nil, protocol.Errorf(protocol.CodeBadRequest, "state %.40q must be scheduled, live, interrupted, ended, deleted or all", state)
 	}
 }
 

@@ -62,8 +62,11 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) 
 		}
 		switch {
 		case err != nil:
-		case match.Revision == 0:
-			match, err = s.createMatch(ctx, id, requestID, keyID)
+		case match.Revision == 0 || match.State == protocol.MatchScheduled:
+			match.Match, match.RequestID = id, requestID
+			match, err = s.startMatch(ctx, match, keyID)
+		case match.Ending:
+			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", id)
 		case !isPublishable(&match):
 			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s; publish under a new match ID", id, match.State)
 		case requestID != "" && requestID == match.RequestID && !match.Abandoned:
@@ -71,7 +74,7 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) 
 			err = protocol.Errorf(protocol.CodeEncoderActive, "another encoder has just won epoch %d of match %q", match.Epoch, id)
 		default:
 			match.RequestID = requestID
-			match, err = s.replaceEncoder(ctx, match, keyID)
+			match, err = s.replaceEncoder(ctx, match, keyID, grant.CheckEncoderAbsent)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return match, err
@@ -79,7 +82,8 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) 
 	}
 }
 
-func (s *server) createMatch(ctx context.Context, id, requestID, keyID string) (store.Match, error) {
+// startMatch commits the first epoch of a new or scheduled match.
+func (s *server) startMatch(ctx context.Context, match store.Match, keyID string) (store.Match, error) {
 	table := s.nodes.Load()
 	archives := table.byRole[cluster.RoleArchive]
 	origins, err := table.listOriginsWithKey(keyID)
@@ -96,14 +100,17 @@ func (s *server) createMatch(ctx context.Context, id, requestID, keyID string) (
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable,
 			"the cluster has %d archive nodes; it needs at least %d, or none to run without saving", len(archives), grant.ArchiveCount)
 	}
-	match := store.Match{RequestID: requestID}
-	match.Assignment = cluster.Assignment{Match: id, Epoch: 1, Nonce: rand.Uint32()}
+	match.Epoch, match.Nonce = 1, rand.Uint32()
 	match.State, match.StartedAt = protocol.MatchLive, time.Now().UTC()
-	if table.supportsMatchKeys() {
-		match.Incarnation = cluster.NewMatchKey(id, match.StartedAt)
+	if match.Incarnation == "" && table.supportsMatchKeys() {
+		match.Incarnation = cluster.NewMatchKey(match.Match, match.StartedAt)
 	}
+	// The relays of waiting viewers already subscribe to a scheduled match's origins.
+	kept := slices.DeleteFunc(match.Origins, func(id string) bool {
+		return !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.ID == id && table.hasRoom(origin) })
+	})
 	s.useSelector(func(selector *grant.Selector) {
-		match.Origins, match.Archives = selector.ChooseOrigins(origins, nil), selector.ChooseArchives(archives, nil)
+		match.Origins, match.Archives = selector.ChooseOrigins(origins, kept), selector.ChooseArchives(archives, nil)
 	})
 	return s.commitEpoch(ctx, match)
 }
@@ -132,16 +139,18 @@ func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Matc
 	return s.store.PutMatch(ctx, match)
 }
 
+type encoderCheck func(cluster.Assignment, grant.Evidence) error
+
 // replaceEncoder closes the old epoch, commits the next one,
-// and fences the old one on the origins.
-func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID string) (store.Match, error) {
+// and fences the old one on the origins, unless checkEncoder refuses.
+func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID string, checkEncoder encoderCheck) (store.Match, error) {
 	table := s.nodes.Load()
 	origins, err := table.listOriginsWithKey(keyID)
 	if err != nil {
 		return store.Match{}, err
 	}
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
-	if err := grant.CheckEncoderAbsent(match.Assignment, evidence); err != nil {
+	if err := checkEncoder(match.Assignment, evidence); err != nil {
 		return store.Match{}, err
 	}
 	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
@@ -274,7 +283,7 @@ func (s *server) useSelector(use func(*grant.Selector)) {
 	defer s.selectorMutex.Unlock()
 	if now := clock.Now(); s.selector == nil || now-s.selectorBuiltAt > selectorLifetime {
 		s.selector, s.selectorBuiltAt = grant.NewSelector(), now
-		for _, match := range s.store.ListLiveMatches() {
+		for _, match := range s.store.ListCachedMatches() {
 			s.selector.AddAssignment(match.Record.Assignment)
 		}
 	}

@@ -22,6 +22,7 @@ const (
 )
 
 func (p *encoderPeer) FinishMatch(end protocol.End) {
+	end.Interrupted = false // an encoder's End is final
 	ctx, cancel := context.WithCancel(context.Background())
 	p.cancelFinish = cancel
 	go func(writer *replicator.Writer) {

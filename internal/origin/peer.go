@@ -21,7 +21,7 @@ const archiveRefreshInterval = 2 * time.Second
 
 var (
 	errNoArchive = errors.New("the cluster had no archive nodes when the match started")
-	errFenced    = protocol.Errorf(protocol.CodeEncoderReplaced, "another encoder holds a higher epoch of this match")
+	errFenced    = protocol.Errorf(protocol.CodeEncoderReplaced, "the match was ended on request, or another encoder holds a higher epoch of it")
 )
 
 // encoderPeer implements ingest.Peer on a WebSocket and the replicator.

@@ -42,6 +42,9 @@ func (r *relay) createMatch(key cluster.MatchKey) *match {
 
 // offerRoute returns false if the match must be replaced by a new one.
 func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable bool) {
+	if assignment.ScheduledKbps > 0 {
+		m.stream.ExpectBitrate(assignment.ScheduledKbps)
+	}
 	m.driver.Do(func(now time.Duration) {
 		usable = m.upstream.OfferRoute(now, m.relay.Membership.View(), assignment, route)
 	})

@@ -31,7 +31,7 @@ const MAX_WORKER_RETRY_COUNT = 5;
 const BaseElement = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PlayerEvents> & HTMLElement} */ (globalThis.HTMLElement ?? Object);
 
 export class TuvaloPlayer extends BaseElement {
-  static observedAttributes = ['match', 'coordinators', 'replay', 'max-layer', 'token', ...CONTROL_ATTRIBUTES];
+  static observedAttributes = ['match', 'coordinators', 'replay', 'max-layer', 'no-wait', 'token', ...CONTROL_ATTRIBUTES];
 
   /** The detail of the latest "statistics" event. @type {PlayerStatistics | undefined} */
   statistics;
@@ -200,6 +200,7 @@ export class TuvaloPlayer extends BaseElement {
       coordinators: this.getAttribute('coordinators')?.match(/[^\s,]+/g) ?? DEFAULT_COORDINATORS,
       replay: this.hasAttribute('replay'),
       baseLayerOnly: maxLayer === '0',
+      waits: !this.hasAttribute('no-wait'),
     };
     this.#worker = createWorker('player');
     this.#worker.onmessage = (event) => this.#handleWorkerMessage(event);

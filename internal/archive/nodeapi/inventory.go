@@ -40,7 +40,7 @@ func (c *Client) ListInventory(ctx context.Context, node string, query Inventory
 // unless they hold its End, its abandonment or its tombstone. A time that they lack is zero.
 func RecoverRecord(key cluster.MatchKey, replicas []Replica) cluster.MatchRecord {
 	union := MergeSummaries(replicas)
-	match := cluster.MatchRecord{State: protocol.MatchLive, StartedAt: union.Manifest.StartedAt, KeepVersion: union.Manifest.KeepVersion}
+	match := cluster.MatchRecord{State: protocol.MatchLive, StartedAt: union.Manifest.StartedAt, Title: union.Manifest.Title, KeepVersion: union.Manifest.KeepVersion}
 	match.Assignment = cluster.Assignment{
 		Match: key.Name(), Incarnation: key, Epoch: max(union.GetLastEpoch(), 1), ReplicaSet: ResolveReplicaSet(cluster.ReplicaSet{}, replicas),
 	}

@@ -15,6 +15,7 @@ import (
 type Manifest struct {
 	cluster.ReplicaSet
 	StartedAt time.Time `json:"started_at,omitzero"`
+	Title     string    `json:"title,omitempty"`
 	// EndedAt is when the match ended or was abandoned with LastFrame as its last stored
 	// frame. A later frame voids it, because an abandoned match can become live again.
 	EndedAt     time.Time        `json:"ended_at,omitzero"`
@@ -24,7 +25,7 @@ type Manifest struct {
 
 // DescribeMatch returns the manifest of match, whose records have the summary stored.
 func DescribeMatch(match *cluster.MatchRecord, stored *Summary) Manifest {
-	manifest := Manifest{ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, KeepVersion: match.KeepVersion}
+	manifest := Manifest{ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, Title: match.Title, KeepVersion: match.KeepVersion}
 	if match.State == protocol.MatchEnded {
 		manifest.EndedAt, manifest.LastFrame = match.EndedAt, stored.GetLastFrame()
 	}
@@ -57,6 +58,9 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	}
 	if m.StartedAt.IsZero() && !other.StartedAt.IsZero() {
 		m.StartedAt, isChanged = other.StartedAt, true
+	}
+	if m.Title == "" && other.Title != "" {
+		m.Title, isChanged = other.Title, true
 	}
 	if cmp.Or(other.LastFrame.Compare(m.LastFrame), other.EndedAt.Compare(m.EndedAt)) > 0 {
 		m.EndedAt, m.LastFrame, isChanged = other.EndedAt, other.LastFrame, true

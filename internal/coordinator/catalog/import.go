@@ -40,8 +40,9 @@ func (c *Catalog) RestoreMatches(ctx context.Context, records []cluster.MatchRec
 		if err := cmp.Or(protocol.ValidateMatchID(match.Match), record.ValidateKey(match.Key())); err != nil {
 			return 0, err
 		}
-		if match.Epoch == 0 || match.State != protocol.MatchLive && match.State != protocol.MatchEnded || slices.Contains(match.ListHolders(), "") {
-			return 0, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch, the state live or ended, and no empty node ID", match.Match)
+		hasStarted := match.Epoch > 0 && (match.State == protocol.MatchLive || match.State == protocol.MatchEnded)
+		if isScheduled := match.Epoch == 0 && match.State == protocol.MatchScheduled; !hasStarted && !isScheduled || slices.Contains(match.ListHolders(), "") {
+			return 0, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch and the state live or ended, or else the state scheduled, and no empty node ID", match.Match)
 		}
 		keys[index], batch.backup[match.Key()] = match.Key(), match
 	}

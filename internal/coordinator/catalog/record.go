@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -12,7 +13,9 @@ import (
 // newImportedMatch completes a record that comes from replicas or a backup. A missing end becomes
 // now, which is never too early for retention. The start plus the video's duration is, if the source was slow.
 func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, now time.Time) store.Match {
-	if record.State == protocol.MatchLive && len(record.Origins) == 0 {
+	if record.State == protocol.MatchScheduled {
+		return store.Match{MatchRecord: record}
+	} else if record.State == protocol.MatchLive && len(record.Origins) == 0 {
 		record.State, record.Abandoned = protocol.MatchEnded, true
 	}
 	var duration time.Duration
@@ -48,7 +51,8 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned &&
 		(match.Abandoned || match.State == protocol.MatchLive && !held.EndedAt.IsZero())
 	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
-		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, match.StartedAt, match.KeepVersion
+		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, cmp.Or(match.StartedAt, held.StartedAt), match.KeepVersion
+		held.Title, held.StartsAt = match.Title, match.StartsAt
 		revision := match.Revision
 		*match = newImportedMatch(held, replicas, now)
 		match.Revision, isChanged = revision, true

@@ -9,8 +9,8 @@ import (
 )
 
 // FindEndedMatches returns, by match, the last frame of each epoch that has an end
-// marker on a node that answers. It seals nothing. One marker suffices, because only the
-// encoder's End creates one.
+// marker on a node that answers. It seals nothing. One marker suffices, because only an
+// End creates one.
 func (s *Service) FindEndedMatches(ctx context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
 	records := make([]cluster.MatchRecord, len(matches))
 	for index, match := range matches {

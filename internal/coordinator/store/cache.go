@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -18,7 +17,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// LiveMatch is one cached revision of a live match. Only Route may be modified.
+// LiveMatch is one cached revision of a live or scheduled match. Only Route may be modified.
 type LiveMatch struct {
 	Record Match
 	// SeenAt is the clock reading at which this process learned of the epoch.
@@ -30,7 +29,7 @@ type LiveMatch struct {
 	Route atomic.Pointer[string]
 }
 
-// Cache holds the live matches and the stored nodes. Without a quorum it keeps
+// Cache holds the live and scheduled matches, and the stored nodes. Without a quorum it keeps
 // its last contents. It is safe for concurrent use.
 type Cache struct {
 	prefix string
@@ -39,7 +38,7 @@ type Cache struct {
 	loaded   bool
 	revision int64 // every change up to this one has been applied
 	matches  map[string]*LiveMatch
-	sorted   []*LiveMatch // nil after a change
+	sorted   map[protocol.MatchState][]*LiveMatch // nil after a change
 	nodes    map[string]Node
 }
 
@@ -54,7 +53,7 @@ func (c *Cache) IsLoaded() bool {
 	return c.loaded
 }
 
-// GetLiveMatch returns nil if match id is not known to be live.
+// GetLiveMatch returns nil if match id is not known to be live or scheduled.
 func (c *Cache) GetLiveMatch(id string) *LiveMatch {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -62,15 +61,25 @@ func (c *Cache) GetLiveMatch(id string) *LiveMatch {
 }
 
 // ListLiveMatches returns a shared slice, ordered by ID.
-func (c *Cache) ListLiveMatches() []*LiveMatch {
+func (c *Cache) ListLiveMatches() []*LiveMatch { return c.ListMatches(protocol.MatchLive) }
+
+// ListCachedMatches returns the live matches, and then the scheduled ones.
+func (c *Cache) ListCachedMatches() []*LiveMatch {
+	return slices.Concat(c.ListLiveMatches(), c.ListMatches(protocol.MatchScheduled))
+}
+
+// ListMatches returns the cached matches in state as a shared slice, ordered by ID.
+func (c *Cache) ListMatches(state protocol.MatchState) []*LiveMatch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sorted == nil {
-		c.sorted = slices.SortedFunc(maps.Values(c.matches), func(a, b *LiveMatch) int {
-			return cmp.Compare(a.Record.Match, b.Record.Match)
-		})
+		c.sorted = map[protocol.MatchState][]*LiveMatch{}
+		for _, id := range slices.Sorted(maps.Keys(c.matches)) {
+			match := c.matches[id]
+			c.sorted[match.Record.State] = append(c.sorted[match.Record.State], match)
+		}
 	}
-	return c.sorted
+	return c.sorted[state]
 }
 
 // ListNodes returns a copy of the stored nodes, by ID.
@@ -160,7 +169,7 @@ func (c *Cache) putMatch(match Match) {
 	}
 	c.sorted = nil
 	switch {
-	case match.State != protocol.MatchLive:
+	case !match.isCached():
 		delete(c.matches, match.Match)
 	case cached != nil && cached.Record.Epoch == match.Epoch:
 		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: cached.SeenAt, Witnessed: cached.Witnessed}

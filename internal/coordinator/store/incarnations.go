@@ -106,6 +106,6 @@ func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 		return protocol.Errorf(protocol.CodeBadRequest, "cannot import match %s, because another match has the ID %q", key, ids[target])
 	}
 	match.Match, match.Incarnation = ids[target], key
-	_, err = s.putMatch(ctx, match, hasRevision(s.config.Prefix+historyPrefix+ids[other], stored[other].Revision))
+	_, err = s.putMatch(ctx, match, nil, hasRevision(s.config.Prefix+historyPrefix+ids[other], stored[other].Revision))
 	return err
 }

@@ -41,7 +41,7 @@ func (c *Cache) readSnapshot(path string) error {
 
 func (c *Cache) writeSnapshot(path string) error {
 	saved := snapshot{Nodes: c.ListNodes()}
-	for _, match := range c.ListLiveMatches() {
+	for _, match := range c.ListCachedMatches() {
 		saved.Matches = append(saved.Matches, match.Record)
 	}
 	content, err := json.Marshal(saved)

@@ -24,8 +24,9 @@ import (
 // Key prefixes below Config.Prefix. Only currentPrefix is cached.
 const (
 	historyPrefix = "history/" // every match
+	eventPrefix   = "events/"  // undelivered webhooks
 	currentPrefix = "current/"
-	livePrefix    = currentPrefix + "match/" // a copy of each live match's record
+	livePrefix    = currentPrefix + "match/" // a copy of each live or scheduled match's record
 	nodePrefix    = currentPrefix + "node/"  // origins and archive nodes
 )
 
@@ -54,8 +55,14 @@ type Match struct {
 	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
 	// after it was abandoned, or its record was imported.
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
+	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
+	Ending bool `json:"ending,omitempty"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
+}
+
+func (m *Match) isCached() bool {
+	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled
 }
 
 // MarkDeleted changes the state of m, which ends at now unless it has ended.
@@ -83,6 +90,8 @@ type Config struct {
 	Prefix string
 	// SnapshotPath is the file that holds a copy of the cache.
 	SnapshotPath string
+	// DeriveEvents, if set, returns the events that PutMatch stores together with a change.
+	DeriveEvents func(previous, next *Match) []Event
 	Logger       *slog.Logger
 }
 
@@ -256,12 +265,18 @@ func (s *Store) GetMatch(ctx context.Context, id string) (Match, error) {
 
 // PutMatch stores match, or returns ErrConflict if match.Revision is not current.
 func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
-	return s.putMatch(ctx, match)
+	events, err := s.prepareEvents(ctx, &match)
+	if err != nil {
+		return Match{}, err
+	}
+	return s.putMatch(ctx, match, events)
 }
 
-func (s *Store) putMatch(ctx context.Context, match Match, conditions ...clientv3.Cmp) (Match, error) {
+func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3.Op, conditions ...clientv3.Cmp) (Match, error) {
 	if match.State == protocol.MatchLive && match.IsRenamed() {
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+	} else if match.State == protocol.MatchScheduled && match.IsRenamed() {
+		match.MarkDeleted(time.Now().UTC())
 	}
 	value, err := json.Marshal(match)
 	if err != nil {
@@ -269,10 +284,11 @@ func (s *Store) putMatch(ctx context.Context, match Match, conditions ...clientv
 	}
 	historyKey, liveKey := s.config.Prefix+historyPrefix+match.Match, s.config.Prefix+livePrefix+match.Match
 	updateLive := clientv3.OpDelete(liveKey)
-	if match.State == protocol.MatchLive {
+	if match.isCached() {
 		updateLive = clientv3.OpPut(liveKey, string(value))
 	}
-	match.Revision, err = s.commitTransaction(ctx, append(conditions, hasRevision(historyKey, match.Revision)), clientv3.OpPut(historyKey, string(value)), updateLive)
+	operations = append(operations, clientv3.OpPut(historyKey, string(value)), updateLive)
+	match.Revision, err = s.commitTransaction(ctx, append(conditions, hasRevision(historyKey, match.Revision)), operations...)
 	if err != nil {
 		return Match{}, err
 	}

@@ -123,7 +123,7 @@ func (m *Match) refuseEncoder(err error) {
 }
 
 func (m *Match) newReplacedError() error {
-	return protocol.Errorf(protocol.CodeEncoderReplaced, "another encoder holds epoch %d of this match", m.epoch)
+	return protocol.Errorf(protocol.CodeEncoderReplaced, "the match was ended on request, or another encoder holds epoch %d of it", m.epoch)
 }
 
 // HandleMessage processes one message from encoder. After an error the caller

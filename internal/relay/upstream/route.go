@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -13,22 +14,26 @@ const (
 	lookupInterval = time.Second
 	// lookupBackoffDivisor makes a match that is silent for a minute be looked up every 8.5 s.
 	lookupBackoffDivisor = 8
+	// rootLookupInterval replaces that backoff on a relay that pulls from the origins. Only a lookup
+	// tells it that the next encoder has other origins, or that the match was ended on request.
+	rootLookupInterval = 1500 * time.Millisecond
 )
 
 // routing is what an Upstream computes its sources from.
 type routing struct {
-	assignment cluster.Assignment
-	route      string        // assignment, signed
-	view       *cluster.View // nil until the first route
-	lookupAt   time.Duration
+	assignment           cluster.Assignment
+	route                string        // assignment, signed
+	view                 *cluster.View // nil until the first route
+	lookedUpAt, lookupAt time.Duration
 }
 
 // OfferRoute adopts a verified route if its epoch is the highest so far. It returns false
-// if the stream has ended and its last frames have expired: an encoder can continue a match
-// that the coordinators ended as abandoned.
+// if the stream has ended and its last frames have expired: a parent of an earlier release
+// ends an interrupted match, which an encoder can continue.
 func (u *Upstream) OfferRoute(now time.Duration, view *cluster.View, assignment cluster.Assignment, route string) (usable bool) {
 	usable = !u.status.Ended || now < u.status.LastFrameAt+protocol.MaxFrameAge
-	if usable && assignment.Epoch > u.assignment.Epoch {
+	if usable && (assignment.Epoch > u.assignment.Epoch || u.view == nil) {
+		u.clearInterruption()
 		u.assignment, u.route = assignment, route
 		u.updateSources(now, view)
 	}
@@ -42,27 +47,38 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 		u.updateSources(now, view)
 	}
 	silence := now - u.status.LastFrameAt
-	if needsLookup = silence >= lookupInterval && now >= u.lookupAt && !u.status.Ended; needsLookup {
-		u.lookupAt = now + lookupInterval + silence/lookupBackoffDivisor
+	isDue := now >= u.lookupAt || u.usesOrigins && now >= u.lookedUpAt+rootLookupInterval
+	// A route from before the current epoch may name other origins than a failover needs.
+	isRouteOutdated := u.cursor.Epoch > u.assignment.Epoch && now >= u.lookedUpAt+lookupInterval
+	if needsLookup = (silence >= lookupInterval && isDue || isRouteOutdated) && !u.status.Ended; needsLookup {
+		u.lookedUpAt, u.lookupAt = now, now+lookupInterval+silence/lookupBackoffDivisor
 	}
 	return needsLookup
 }
 
 // HandleLookup takes a coordinator's record of the match's ID, and its signed route.
 func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, route string) {
-	last := u.status.Newest // an abandoned match has no End
-	switch recorded := (protocol.FrameID{Epoch: record.Epoch, Sequence: record.LastSequence}); {
-	case record.Key() != u.assignment.Key(): // the ID now names another match
-	case record.State == protocol.MatchLive:
+	isSameMatch := record.Key() == u.assignment.Key()
+	switch {
+	case isSameMatch && (record.State == protocol.MatchLive || record.State == protocol.MatchScheduled):
 		u.OfferRoute(now, u.view, record.Assignment, route)
-		return
-	case recorded.Compare(last) > 0:
-		last = recorded
+	case now < u.status.LastFrameAt+lookupInterval: // an End must not overtake frames
+	case isSameMatch:
+		recorded := protocol.FrameID{Epoch: record.Epoch, Sequence: record.LastSequence} // an abandoned match has no End
+		u.End(protocol.End{Last: slices.MaxFunc([]protocol.FrameID{recorded, u.status.Newest}, protocol.FrameID.Compare), Interrupted: record.Abandoned})
+	default:
+		u.End(protocol.End{Last: u.status.Newest})
 	}
-	u.End(protocol.End{Last: last})
 }
 
 func (u *Upstream) updateSources(now time.Duration, view *cluster.View) {
 	u.view = view
 	u.SetSources(now, FindSources(view, u.nodeID, &u.assignment, u.route))
+}
+
+// awaitsOtherOrigins reports whether this is a root of a scheduled or interrupted match whose
+// origins are all dead. No other relay has frames then, and the next grant names other origins.
+func (u *Upstream) awaitsOtherOrigins() bool {
+	return (u.assignment.Epoch == 0 || u.isInterrupted) && u.view != nil && len(u.sources.Parents) == 0 &&
+		!slices.ContainsFunc(u.assignment.Origins, func(id string) bool { return u.view.Nodes[id].IsAvailable() })
 }

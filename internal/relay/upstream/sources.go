@@ -91,7 +91,7 @@ func (u *Upstream) ensureLink(now time.Duration, origin string, candidates []pro
 	if l == nil || l.finished {
 		u.seed++
 		l = &link{upstream: u, origin: origin}
-		l.session = subscription.New(subscription.Config{Timing: subscription.RelayTiming, SourceIsOrigin: origin != "", Seed: u.seed}, u.transport, l)
+		l.session = subscription.New(subscription.Config{Timing: subscription.RelayTiming, SourceIsOrigin: origin != "", Waits: true, Seed: u.seed}, u.transport, l)
 	}
 	l.session.SetCursor(u.cursor)
 	l.session.SetTicket(now, protocol.Ticket{Match: u.sources.Match, Route: u.sources.Route, Relays: candidates})

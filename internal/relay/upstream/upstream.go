@@ -41,6 +41,7 @@ type Stream interface {
 	Append(frame *protocol.Frame) bool
 	SetState(state protocol.SourceState)
 	End(end protocol.End)
+	ClearInterruption()
 	Audience() protocol.Audience
 }
 
@@ -99,12 +100,13 @@ type Upstream struct {
 	isIdle  bool
 	chunkAt time.Duration
 
-	keyframes    feedback.KeyframeMerger
-	census       feedback.Census
-	reportedIdle bool
-	reportAt     time.Duration
-	rebalanceAt  time.Duration
-	tickAt       time.Duration
+	isInterrupted bool
+	keyframes     feedback.KeyframeMerger
+	census        feedback.Census
+	reportedIdle  bool
+	reportAt      time.Duration
+	rebalanceAt   time.Duration
+	tickAt        time.Duration
 }
 
 // New returns an Upstream that connects once it has sources.
@@ -141,8 +143,16 @@ func (u *Upstream) HandleReport(now time.Duration, report *protocol.Report) {
 }
 
 // End ends the stream and closes every link, unless end belongs to a replaced epoch.
+// An interruption is only passed on, so the tree stays in place for the encoder's return.
 func (u *Upstream) End(end protocol.End) {
 	if u.status.Ended || end.Last.Epoch < u.cursor.Epoch {
+		return
+	}
+	if end.Interrupted {
+		if !u.isInterrupted && end.Last.Epoch >= u.assignment.Epoch {
+			u.isInterrupted = true
+			u.stream.End(end)
+		}
 		return
 	}
 	u.status.Ended, u.status.Lag, u.status.QueueDelay, u.tickAt = true, 0, 0, transport.Never
@@ -150,6 +160,13 @@ func (u *Upstream) End(end protocol.End) {
 	u.stream.End(end)
 	for _, l := range u.links {
 		l.session.Close()
+	}
+}
+
+func (u *Upstream) clearInterruption() {
+	if u.isInterrupted {
+		u.isInterrupted = false
+		u.stream.ClearInterruption()
 	}
 }
 
@@ -196,6 +213,7 @@ func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.
 	if frame.Compare(u.cursor.FrameID) <= 0 {
 		return
 	}
+	u.clearInterruption()
 	u.stream.Append(frame)
 	u.cursor.Advance(&frame.FrameHeader)
 	u.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
@@ -248,6 +266,9 @@ func (u *Upstream) updateSyncedTime(now time.Duration) {
 	}
 	if noEncoderAt != transport.Never {
 		syncedAt = max(syncedAt, noEncoderAt)
+	}
+	if u.awaitsOtherOrigins() {
+		syncedAt = now
 	}
 	if syncedAt > 0 {
 		u.syncedAt, u.hasSynced = max(u.syncedAt, min(syncedAt, skippedAt)), true

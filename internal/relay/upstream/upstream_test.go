@@ -19,6 +19,7 @@ type fixture struct {
 
 func (*fixture) SetConfig(protocol.StreamConfig)       {}
 func (*fixture) Append(*protocol.Frame) bool           { return true }
+func (*fixture) ClearInterruption()                    {}
 func (*fixture) End(protocol.End)                      {}
 func (*fixture) Audience() protocol.Audience           { return protocol.Audience{} }
 func (f *fixture) SetState(state protocol.SourceState) { f.states = append(f.states, state) }

@@ -187,7 +187,7 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	}
 	if c == s.current {
 		s.handler.HandleControl(now, message)
-		if _, ended := message.(*protocol.End); ended {
+		if end, isEnd := message.(*protocol.End); isEnd && (!end.Interrupted || !s.config.Waits) {
 			s.finish(nil)
 		}
 	}

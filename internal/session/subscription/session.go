@@ -48,6 +48,8 @@ type Config struct {
 	DefersAcks bool
 	// SourceIsOrigin is true if the servers may name frames that they do not hold.
 	SourceIsOrigin bool
+	// Waits keeps the session open while the match is interrupted.
+	Waits bool
 	// Seed seeds the jitter.
 	Seed uint64
 }

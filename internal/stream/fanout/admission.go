@@ -181,9 +181,12 @@ func (c *capacity) admitSession(kind Kind, subscribe *protocol.Subscribe, reserv
 
 // estimateByteRate returns the positive rate that a subscriber needs for every frame. A still
 // picture takes a fraction of the configured bitrate, but can move at any time. A stream
-// that has not started is assumed to be like the mean of the others.
+// that has neither started nor a schedule is assumed to be like the mean of the others.
 func (c *capacity) estimateByteRate(stream *Stream) int64 {
 	if byteRate := max(int64(stream.ring.Snapshot().ByteRate), stream.configuredRate.Load()); byteRate > 0 {
+		return byteRate
+	}
+	if byteRate := stream.expectedRate.Load(); byteRate > 0 {
 		return byteRate
 	}
 	if count, byteRate := c.ledger.GetTotals(); count > 0 {

@@ -49,9 +49,9 @@ type session struct {
 	kind   Kind
 	phase  phase
 	// ready accumulates the driver's events until the session has acted on them.
-	ready     readiness
-	sentState protocol.SourceState
-	sentEnd   bool
+	ready        readiness
+	sentState    protocol.SourceState
+	sentEndCount uint32
 	// caughtUp is true if the last run left no frame to send.
 	caughtUp bool
 	// outputTruncated is true if the last run stopped at maxWriteSize.

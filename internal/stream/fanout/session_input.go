@@ -160,7 +160,7 @@ func (s *session) resumeDelivery(now time.Duration, cursor protocol.Cursor) erro
 		s.setReservedRate(s.engine.capacity.estimateByteRate(s.stream))
 	}
 	s.subscriber.Resume(now, cursor)
-	s.sentEnd = false
+	s.sentEndCount = 0
 	if s.phase == phasePaused {
 		s.enterPhase(now, phasePlaying)
 	}

@@ -42,8 +42,8 @@ func (s *session) produceOutput(now time.Duration) {
 	}
 	if s.phase == phasePlaying && !s.socket.isBlocked() {
 		s.writeFrames(now, snapshot)
-		if status.ended && s.caughtUp && !s.sentEnd {
-			s.sentEnd = true
+		if (status.ended || status.end.Interrupted) && s.caughtUp && s.sentEndCount != status.endCount {
+			s.sentEndCount = status.endCount
 			s.writeMessage(&status.end)
 		} else if !status.ended && s.subscriber.NeedsKeyframe(now, snapshot) {
 			s.stream.requestJoinKeyframe(now, snapshot.Keyframe.FrameID)

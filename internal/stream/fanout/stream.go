@@ -39,8 +39,10 @@ type watcher interface {
 
 // streamStatus is immutable once it is published.
 type streamStatus struct {
-	state         protocol.SourceState
-	end           protocol.End
+	state protocol.SourceState
+	end   protocol.End
+	// endCount counts the interruptions, and the final end.
+	endCount      uint32
 	ended, closed bool
 }
 
@@ -63,6 +65,8 @@ type Stream struct {
 	subscriberCount     atomic.Int64
 	// configuredRate is the latest epoch's bitrate in bytes per second, or 0.
 	configuredRate atomic.Int64
+	// expectedRate applies while there is neither that nor a frame.
+	expectedRate atomic.Int64
 
 	audienceMutex sync.Mutex
 	audience      audienceShare
@@ -95,6 +99,13 @@ func (s *Stream) SetConfig(config protocol.StreamConfig) {
 	s.configuredRate.Store(int64(config.BitrateKbps) * ring.BytesPerKilobit)
 }
 
+// ExpectBitrate raises the rate that subscribers reserve while the stream has not started.
+func (s *Stream) ExpectBitrate(kbps int) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.expectedRate.Store(max(s.expectedRate.Load(), int64(kbps)*ring.BytesPerKilobit))
+}
+
 // Append copies frame, whose CaptureTime is on the local clock, into the ring. It
 // never waits for a subscriber. It returns false if frame is not the newest or its
 // epoch has no configuration.
@@ -125,7 +136,17 @@ func (s *Stream) AnnounceNewest(id protocol.FrameID) {
 
 // End sends end to each current and later subscriber, after its remaining frames.
 func (s *Stream) End(end protocol.End) {
-	s.updateStatus(func(status *streamStatus) { status.end, status.ended = end, true })
+	s.updateStatus(func(status *streamStatus) {
+		if !status.ended {
+			status.endCount++
+		}
+		status.end, status.ended = end, !end.Interrupted
+	})
+}
+
+// ClearInterruption keeps an End with Interrupted from later subscribers.
+func (s *Stream) ClearInterruption() {
+	s.updateStatus(func(status *streamStatus) { status.end.Interrupted = false })
 }
 
 // Close releases the frames. Remaining subscribers get CodeUnavailable.

@@ -51,6 +51,8 @@ func (s *stream) SetState(state protocol.SourceState) {
 	s.world.logEvent("%s is %v", s.id, state)
 }
 
+func (*stream) ClearInterruption() {}
+
 func (s *stream) End(protocol.End) {
 	s.world.reportViolation(violationProtocol, "%s ended a match that no encoder ended", s.id)
 }

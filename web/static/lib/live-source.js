@@ -15,6 +15,10 @@ import { Subscription } from './subscription.js';
 
 const INITIAL_TICKET_BACKOFF = SECOND / 2;
 const MAX_TICKET_BACKOFF = 8 * SECOND;
+/** The time between requests for a match that does not exist grows with the wait, as in client/lifecycle.go. */
+const MIN_POLL_INTERVAL = SECOND;
+const MAX_POLL_INTERVAL = 15 * SECOND;
+const POLL_BACKOFF_DIVISOR = 8;
 /** A relay ignores some keyframe requests, so a decoder that still needs one asks again. */
 const KEYFRAME_REQUEST_INTERVAL = SECOND;
 /** A failover that is faster than this is not shown to the viewer. */
@@ -45,6 +49,8 @@ export class LiveSource {
   #paused = false;
   #isFetchingTicket = false;
   #ticketError = '';
+  /** Why the match has no video, until the next chunk. @type {'not_found' | 'scheduled' | 'interrupted' | undefined} */
+  #waitState;
   #pictureAt = -Infinity;
   #startedAt = readClock();
   #nextKeyframeRequestAt = 0;
@@ -95,14 +101,22 @@ export class LiveSource {
   /** @param {number} now */
   #getState(now) {
     if (this.#paused) return 'paused';
+    if (this.#waitState === 'not_found') return 'not_found';
     if (this.#subscription.isFull && now - this.#pictureAt > RECONNECTING_DELAY) return 'full';
     if (this.#subscription.level === 'too_slow') return 'too_slow';
     if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
       if (this.#connectionCount > 0) return 'reconnecting';
-      return this.#subscription.lastError && now - this.#startedAt > MAX_PICTURE_GAP ? 'unreachable' : 'connecting';
+      return (this.#ticketError || this.#subscription.lastError) && now - this.#startedAt > MAX_PICTURE_GAP ? 'unreachable' : 'connecting';
     }
+    if (this.#waitState) return this.#waitState;
     if (now - this.#pictureAt < MAX_PICTURE_GAP) return 'playing';
     return now - this.#startedAt < MAX_PICTURE_GAP ? 'connecting' : 'waiting';
+  }
+
+  /** @param {'not_found' | 'scheduled' | 'interrupted' | undefined} state */
+  #setWaitState(state) {
+    if (state !== this.#waitState) this.#startedAt = readClock();
+    this.#waitState = state;
   }
 
   /** Retries until it has a ticket, a connection or a final refusal. */
@@ -111,14 +125,21 @@ export class LiveSource {
     this.#isFetchingTicket = true;
     for (let failureCount = 0; ; failureCount++) {
       try {
-        const path = `${getMatchPath(this.#options.match)}/watch`;
+        const path = `${getMatchPath(this.#options.match)}/watch?wait=${this.#options.waits}`;
         const ticket = await this.#coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+        this.#setWaitState(ticket.state);
         this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
         this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
         break;
       } catch (cause) {
         const error = toTuvaloError(cause);
         if (this.#subscription.isConnected) break;
+        if (error.code === 'unknown_match' && this.#options.waits) {
+          this.#setWaitState('not_found');
+          this.#ticketError = '';
+          await sleep(getBackoff(MIN_POLL_INTERVAL + (readClock() - this.#startedAt) / POLL_BACKOFF_DIVISOR, MAX_POLL_INTERVAL, 0));
+          continue;
+        }
         if (!error.isRetryable) {
           this.#finish(error);
           return;
@@ -136,6 +157,7 @@ export class LiveSource {
     const config = this.#config;
     if (config?.epoch !== chunk.epoch) throw new Error(`chunk of epoch ${chunk.epoch} precedes its StreamConfig`);
     const frame = this.#assembler.addChunk(chunk);
+    this.#setWaitState(undefined);
     this.#output.countBytes(chunk.data.length);
     this.#decodeQueue = this.#decodeQueue.then(async () => {
       await this.#output.waitForPage();
@@ -164,6 +186,7 @@ export class LiveSource {
   /** @param {Message} message */
   #handleControl({ type, ...fields }) {
     if (type === 'StreamConfig') this.#config = /** @type {StreamConfig} */ (fields);
+    if (type === 'End' && fields.interrupted && this.#options.waits) this.#setWaitState('interrupted');
   }
 
   /** @param {VideoFrame} picture @param {FrameHeader} header */

@@ -12,9 +12,12 @@ export const ACTION_LABELS = { retry: 'Try again', replay: 'Watch the replay', r
 const STATE_MESSAGES = {
   connecting: { text: 'Connecting…' },
   reconnecting: { text: 'Reconnecting…' },
-  unreachable: { text: 'The video servers cannot be reached. Your network may block them, or this browser may not trust their certificate.' },
+  unreachable: { text: 'The service cannot be reached. It may be down, your network may block it, or this browser may not trust its certificate.' },
   full: { text: 'The service is full. Video starts as soon as there is room.' },
   waiting: { text: 'Waiting for video…' },
+  not_found: { text: 'This match does not exist yet. If your link is right, video starts by itself when the match does.' },
+  scheduled: { text: 'The match has not started yet. Video starts by itself.' },
+  interrupted: { text: 'The broadcast is interrupted. Video continues by itself when it is back.', action: 'replay' },
   too_slow: { text: 'Your connection is too slow for this match. Video continues when it improves.' },
   ended: { text: 'The match has ended.', action: 'replay' },
 };
@@ -30,7 +33,7 @@ const REPLAY_STATE_MESSAGES = {
 const ERROR_MESSAGES = {
   bad_request: { text: 'This link is not valid. Check its match ID.' },
   unknown_match: { text: 'This match does not exist. Check the link.', action: 'retry' },
-  match_ended: STATE_MESSAGES.ended,
+  match_ended: { text: 'This match has ended. A new match needs another ID.' },
   data_loss: { text: 'Part of this recording is lost.', action: 'restart' },
   unauthorized: { text: 'Your access is missing or has expired. Sign in again, or ask for a new link.', action: 'retry' },
   forbidden: { text: 'You do not have access to this. Ask the organizer for a link.', action: 'retry' },

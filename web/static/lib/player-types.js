@@ -3,8 +3,9 @@
 /**
  * @import {FrameHeader, TuvaloError} from './protocol.js'
  *
- * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
- * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean}} SourceOptions
+ * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'not_found' | 'scheduled' | 'interrupted' |
+ *   'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
+ * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean, waits: boolean}} SourceOptions
  * @typedef {{paused: boolean, linkKbps: number}} Controls
  * @typedef {{startSeconds: number, endSeconds: number, lost: boolean}} ReplayGap
  *

@@ -37,6 +37,7 @@ export class Subscription {
   #transport;
   #handler;
   #baseLayerOnly;
+  #waits;
   /** @type {Failover} */
   #failover;
   #playback = new PlaybackMonitor();
@@ -53,10 +54,11 @@ export class Subscription {
   #finished = false;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
-  constructor(transport, handler, { baseLayerOnly = false } = {}) {
+  constructor(transport, handler, { baseLayerOnly = false, waits = false } = {}) {
     this.#transport = transport;
     this.#handler = handler;
     this.#baseLayerOnly = baseLayerOnly;
+    this.#waits = waits;
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
@@ -234,7 +236,12 @@ export class Subscription {
     }
     if (!isCurrent) return;
     this.#handler.handleControl(message);
-    if (message.type === 'End') this.#finish();
+    if (message.type === 'End') this.#receiveEnd(message);
+  }
+
+  /** @param {Message} end */
+  #receiveEnd({ interrupted }) {
+    if (!interrupted || !this.#waits) this.#finish();
   }
 
   /** @param {RelayConnection} connection @param {Message} delivery */

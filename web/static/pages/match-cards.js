@@ -13,21 +13,23 @@ const timeFormat = new Intl.DateTimeFormat(undefined, { month: 'short', day: 'nu
 const cardsByMatch = new Map();
 
 /** @param {MatchInfo} info */
-export function getPlaybackURL({ match, state }) {
-  return getMatchURL(state === 'ended' ? 'replay' : 'watch', match);
+export function getPlaybackURL({ match, state, abandoned }) {
+  return getMatchURL(state === 'ended' && !abandoned ? 'replay' : 'watch', match);
 }
 
 /** @param {HTMLElement} card @param {MatchInfo} info */
 function updateCard(card, info) {
-  const { match, state, started_at: startedAt, duration_us: duration, viewer_count: viewerCount } = info;
+  const { match, title, state, starts_at: startsAt, started_at: startedAt, duration_us: duration, viewer_count: viewerCount } = info;
   const isLive = state === 'live';
-  const badge = isLive ? createElement('span', 'badge live', 'Live') : createElement('span', 'badge', 'Replay');
+  const label = state === 'scheduled' ? 'Upcoming' : info.abandoned ? 'Interrupted' : 'Replay';
+  const time = startedAt ?? startsAt;
+  const badge = isLive ? createElement('span', 'badge live', 'Live') : createElement('span', 'badge', label);
   const length = duration ? formatDuration(duration / 1e6) : '';
   card.setAttribute('href', getPlaybackURL(info));
   updateChildren(card, [
     createElement('div', 'toolbar', badge, createElement('span', 'muted', isLive ? formatCount(viewerCount, 'viewer') : length)),
-    createElement('h2', '', match),
-    createElement('span', 'muted', `Started ${timeFormat.format(new Date(startedAt))}`),
+    createElement('h2', '', title ?? match),
+    createElement('span', 'muted', time ? `${startedAt ? 'Started' : 'Starts'} ${timeFormat.format(new Date(time))}` : 'Not started yet'),
   ]);
 }
 

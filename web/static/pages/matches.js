@@ -7,7 +7,7 @@ import { fetchJSON, listMatches, setMatchLinks, setQueryParameters, startPolling
 
 /** @import {MatchInfo} from './site.js' */
 
-const STATES = ['live', 'ended'];
+const STATES = ['live', 'scheduled', 'ended'];
 const CARDS_PER_PAGE = 24;
 const MIN_POLL_INTERVAL_MS = 3000;
 /** A long list is polled less often, which bounds a visitor's traffic at about 10 kB/s. */
@@ -20,7 +20,7 @@ const search = getElement('search', HTMLInputElement);
 const parameters = new URLSearchParams(location.search);
 /** @type {Record<string, {matches: MatchInfo[], isComplete: boolean} | undefined>} */
 const listsByState = {};
-let selectedState = parameters.get('state') === 'ended' ? 'ended' : 'live';
+let selectedState = STATES.find((state) => state === parameters.get('state')) ?? 'live';
 /** Applied once the lists have loaded. */
 let savedPosition = loadPosition();
 let cardLimit = savedPosition?.cardLimit ?? CARDS_PER_PAGE;
@@ -47,7 +47,8 @@ function isLoaded() {
 /** Returns the matches to show, with an exact ID first. */
 function findResults() {
   const query = getQuery().toLowerCase();
-  const results = getShownStates().flatMap((state) => listsByState[state]?.matches ?? []).filter(({ match }) => match.toLowerCase().includes(query));
+  const results = getShownStates().flatMap((state) => listsByState[state]?.matches ?? [])
+    .filter(({ match, title = '' }) => `${match}\n${title}`.toLowerCase().includes(query));
   return results.sort((first, second) => Number(second.match.toLowerCase() === query) - Number(first.match.toLowerCase() === query));
 }
 
@@ -58,6 +59,7 @@ function summarizeResults(resultCount) {
   const suffix = isComplete ? '' : ' The list is incomplete: type a whole match ID and press Enter to open it.';
   if (resultCount > 0) return `Showing ${formatNumber(Math.min(resultCount, cardLimit))} of ${formatCount(resultCount, 'match', 'matches')}.${suffix}`;
   if (getQuery()) return `No match was found.${suffix}`;
+  if (selectedState === 'scheduled') return 'No match is scheduled.';
   return selectedState === 'live' ? 'No match is live. New ones appear here as they start.' : 'No match has finished yet.';
 }
 
@@ -71,7 +73,7 @@ function showFeaturedMatch() {
     return;
   }
   player.setAttribute('match', match);
-  getElement('featured-title').textContent = match;
+  getElement('featured-title').textContent = listsByState.live?.matches.find((info) => info.match === match)?.title ?? match;
   setMatchLinks(match);
 }
 

@@ -1,10 +1,11 @@
 // What the pages with a player share.
 
+import { getMatchPath } from '../lib/api.js';
 import { isTokenError } from '../lib/messages.js';
 import { TuvaloPlayer } from '../player.js';
 import { createElement, getElement, showMetrics } from './dom.js';
 import { formatBitrate, formatNumber } from './format.js';
-import { getMatchURL, requestedMatch, setMatchLinks } from './site.js';
+import { fetchJSON, getMatchURL, requestedMatch, setMatchLinks } from './site.js';
 import { createTokenButton, getToken } from './token.js';
 
 /** In these states the match has no video for anyone. */
@@ -80,8 +81,19 @@ export function playRequestedMatch() {
   const player = setUpPlayer();
   player.setAttribute('match', requestedMatch);
   setMatchLinks(requestedMatch);
-  document.title = `${requestedMatch} · ${document.title}`;
-  getElement('title').textContent = requestedMatch;
+  const pageTitle = document.title;
+  const showTitle = (title = requestedMatch) => {
+    document.title = `${title} · ${pageTitle}`;
+    getElement('title').textContent = title;
+  };
+  showTitle();
+  let needsTitle = true;
+  // In these states the match exists and the token is valid.
+  player.addEventListener('statechange', () => {
+    if (!needsTitle || !['scheduled', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
+    needsTitle = false;
+    fetchJSON(getMatchPath(requestedMatch)).then(({ title }) => showTitle(title), () => { needsTitle = true; });
+  });
   player.focus({ preventScroll: true, focusVisible: false });
   return player;
 }

@@ -8,7 +8,10 @@ import { toTuvaloError } from '../lib/protocol.js';
 import { createElement, getElement, updateChildren } from './dom.js';
 import { createTokenButton, getToken } from './token.js';
 
-/** @typedef {{match: string, state: string, started_at: string, ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo */
+/**
+ * @typedef {{match: string, title?: string, state: string, abandoned?: boolean, starts_at?: string, started_at?: string,
+ *   ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo
+ */
 
 const LIST_PAGE_SIZE = 1000;
 /** Covers ten times the peak number of live matches. */
@@ -34,7 +37,9 @@ export async function listMatches(state) {
     matches.push(...page.matches);
     after = page.next ?? '';
   }
-  matches.sort((first, second) => second.viewer_count - first.viewer_count || Date.parse(second.started_at) - Date.parse(first.started_at));
+  // The latest of the started matches comes first, and the earliest of the scheduled ones.
+  const getTimeOrder = (/** @type {MatchInfo} */ info) => -Date.parse(info.started_at ?? '') || Date.parse(info.starts_at ?? '') || Number.MAX_SAFE_INTEGER;
+  matches.sort((first, second) => second.viewer_count - first.viewer_count || getTimeOrder(first) - getTimeOrder(second));
   return { matches, isComplete: !after };
 }
 

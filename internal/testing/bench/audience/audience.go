@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 	}
 	everyone := population.New(config.Scenario)
 	viewers := slices.SortedFunc(everyone.ListViewers(config.WorkerIndex, config.WorkerCount),
-		func(a, b *population.Viewer) int { return cmp.Compare(a.JoinAt, b.JoinAt) })
+		func(a, b *population.Viewer) int { return cmp.Compare(a.GetArrivalTime(), b.GetArrivalTime()) })
 	for _, viewer := range viewers {
 		if viewer.InitialRelay >= len(config.Relays) {
 			return nil, fmt.Errorf("viewer %v has initial_relay %d, but Relays has %d entries", viewer, viewer.InitialRelay, len(config.Relays))
@@ -137,7 +137,7 @@ func (w *worker) runLoops(ctx context.Context, loops []loop, viewers []*populati
 }
 
 // fetchTicket returns a ticket and a watch token for match.
-func (w *worker) fetchTicket(ctx context.Context, match string) (ticket protocol.Ticket, token string, err error) {
+func (w *worker) fetchTicket(ctx context.Context, match string, canWait bool) (ticket protocol.Ticket, token string, err error) {
 	if w.PeerURL != "" {
 		return protocol.Ticket{Relays: []protocol.Endpoint{{Node: "peer", URL: w.PeerURL + match}}}, "", nil
 	}
@@ -146,6 +146,10 @@ func (w *worker) fetchTicket(ctx context.Context, match string) (ticket protocol
 			return ticket, "", err
 		}
 	}
-	ticket, err = w.client.GetTicket(ctx, match)
+	getTicket := w.client.GetTicket
+	if canWait {
+		getTicket = w.client.GetWaitingTicket
+	}
+	ticket, err = getTicket(ctx, match)
 	return ticket, token, err
 }

@@ -27,7 +27,7 @@ type loop struct {
 
 	poller      *poller
 	connections map[int]*connection  // by descriptor
-	arrivals    []*population.Viewer // not yet joined, in order of JoinAt
+	arrivals    []*population.Viewer // not yet joined, in order of arrival
 	viewers     viewerHeap
 
 	buffers          buffers
@@ -56,7 +56,7 @@ func (l *loop) run(ctx context.Context, w *worker) (err error) {
 	var polledAt time.Duration
 	for len(l.arrivals)+len(l.viewers) > 0 && ctx.Err() == nil {
 		if len(l.viewers) == 0 {
-			polledAt = max(polledAt, l.arrivals[0].JoinAt)
+			polledAt = max(polledAt, l.arrivals[0].GetArrivalTime())
 			select {
 			case <-ctx.Done():
 			case <-time.After(polledAt - l.getRunTime()):
@@ -77,7 +77,7 @@ func (l *loop) runTick(now time.Duration) {
 	for range len(l.completions) {
 		(<-l.completions)()
 	}
-	for ; len(l.arrivals) > 0 && l.arrivals[0].JoinAt <= now; l.arrivals = l.arrivals[1:] {
+	for ; len(l.arrivals) > 0 && l.arrivals[0].GetArrivalTime() <= now; l.arrivals = l.arrivals[1:] {
 		heap.Push(&l.viewers, newViewer(l, l.arrivals[0]))
 	}
 	for len(l.viewers) > 0 && l.viewers[0].wakeAt <= now {

@@ -76,7 +76,7 @@ type viewer struct {
 }
 
 func newViewer(l *loop, plan *population.Viewer) *viewer {
-	profile, ticketAt := plan.Link, plan.JoinAt
+	profile, ticketAt := plan.Link, plan.GetArrivalTime()
 	if plan.Group.KernelLink {
 		profile = link.NewConstant(unshapedRateKbps, 0, 0)
 		ticketAt += plan.Link.RTT // Ticket requests share the worker's connections, which cross no kernel link.
@@ -84,7 +84,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
 		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile, plan.Match.Group.BitrateKbps),
-		now: plan.JoinAt, ticketAt: ticketAt, kernelLink: l.kernelLinks[plan.ID],
+		now: plan.GetArrivalTime(), ticketAt: ticketAt, kernelLink: l.kernelLinks[plan.ID],
 		sessionAt: link.Never, readAt: link.Never, spamAt: link.Never, stallAt: link.Never,
 	}
 	if l.PeerURL != "" {
@@ -215,7 +215,7 @@ func (v *viewer) RequestTicket() {
 	l, match := v.loop, v.plan.Match.ID
 	v.sendUp(func(time.Duration) {
 		l.startTask(v, func() action {
-			ticket, token, err := l.fetchTicket(l.lifetime, match)
+			ticket, token, err := l.fetchTicket(l.lifetime, match, v.plan.Match.Group.Scheduled)
 			return func(now time.Duration) {
 				v.sendDown(now, ticketResponseSize, func(time.Duration) { v.handleTicket(ticket, token, err) })
 			}

@@ -170,6 +170,7 @@ func (j *judge) reportViewerGroups() {
 			FreezeMaxMs:       counters.Freeze.GetQuantileMs(1),
 			FirstFrameP50Ms:   counters.FirstFrame.GetQuantileMs(0.5),
 			AnswerMaxMs:       toMilliseconds(counters.MaxAnswerTime),
+			FirstFrameMaxMs:   counters.FirstFrame.GetQuantileMs(1),
 			FirstFrameP99Ms:   counters.FirstFrame.GetQuantileMs(0.99),
 
 			ConnectionAttemptCount: counters.AttemptCount, ReconnectCount: counters.ReconnectCount,

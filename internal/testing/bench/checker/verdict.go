@@ -33,6 +33,7 @@ type ViewerGroupReport struct {
 	FreezeMaxMs       *float64 `json:"freeze_max_ms"`
 	FirstFrameP50Ms   *float64 `json:"first_frame_p50_ms"`
 	FirstFrameP99Ms   *float64 `json:"first_frame_p99_ms"`
+	FirstFrameMaxMs   *float64 `json:"first_frame_max_ms"`
 	AnswerMaxMs       float64  `json:"answer_max_ms"`
 	BaseEfficiency    *float64 `json:"base_efficiency"`
 	FrameEfficiency   *float64 `json:"frame_efficiency"`

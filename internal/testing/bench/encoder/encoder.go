@@ -105,6 +105,11 @@ func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if group.Scheduled && e.Clock.Now() < e.match.Start-connectLead {
+		if err := e.Client.ScheduleMatch(ctx, e.match.ID, protocol.Schedule{BitrateKbps: group.BitrateKbps}); err != nil {
+			return err
+		}
+	}
 	e.Clock.SleepUntil(ctx, e.match.Start-connectLead)
 	if err := e.connectPublisher(ctx); err != nil {
 		return err

@@ -44,7 +44,9 @@ type Viewer struct {
 	Match           *scenario.Match
 	Link            link.Profile
 	JoinAt, LeaveAt time.Duration
-	Warmup          time.Duration // the scenario's
+	// WaitTime is how long before JoinAt the viewer connects to a scheduled match.
+	WaitTime time.Duration
+	Warmup   time.Duration // the scenario's
 	// InitialRelay is the index of the first connection's relay, or NormalPlacement.
 	InitialRelay int
 	Seed         uint64
@@ -68,6 +70,9 @@ func (v *Viewer) IsStruggling(instant time.Duration) (struggling bool, until tim
 	}
 	return rate < strugglingRateRatio*float64(v.Match.Group.BitrateKbps), until
 }
+
+// GetArrivalTime returns when the viewer asks for its first ticket.
+func (v *Viewer) GetArrivalTime() time.Duration { return v.JoinAt - v.WaitTime }
 
 // IsSampled reports whether the viewer counts toward its group's efficiency.
 func (v *Viewer) IsSampled() bool { return v.Slot < sampledSlotCount }
@@ -170,6 +175,9 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
 			JoinAt: max(arrival, match.Start), LeaveAt: min(match.End, end), Warmup: p.Scenario.Warmup,
 			InitialRelay: NormalPlacement, Seed: random.Uint64(),
+		}
+		if match.Group.Scheduled {
+			viewer.WaitTime = viewer.JoinAt - arrival
 		}
 		if group.MeanSession > 0 {
 			length := max(time.Millisecond, time.Duration(random.ExpFloat64()*float64(group.MeanSession)))

@@ -89,6 +89,8 @@ type MatchGroup struct {
 	FrameSizeCV       float64       `yaml:"frame_size_cv"`
 	StartAt           time.Duration `yaml:"start_at"`
 	StartSpread       time.Duration `yaml:"start_spread"`
+	// Scheduled creates the matches at the start of the run, and lets their viewers wait on relays.
+	Scheduled bool `yaml:"scheduled"`
 	// Duration is 0 for the rest of the run. ListMatches resolves it.
 	Duration time.Duration `yaml:"duration"`
 	// StillUntil is the run time until which the frames have the sizes of a still picture.

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	waitAction = "watch?wait=true"
+	// The time between two requests for a match that does not exist grows with the
+	// wait, so polling adds about an eighth to it at most.
+	minPollInterval    = time.Second
+	maxPollInterval    = 15 * time.Second
+	pollBackoffDivisor = 8
+)
+
+// ScheduleMatch creates match before its encoder starts, so that viewers can wait on relays.
+// Until then another call replaces the schedule.
+func (c *Client) ScheduleMatch(ctx context.Context, match string, schedule protocol.Schedule) error {
+	if err := protocol.ValidateMatchID(match); err != nil {
+		return err
+	}
+	return c.Post(ctx, "/v1/matches/"+match+"/schedule", match, schedule, nil)
+}
+
+// EndMatch ends a live or interrupted match, or deletes a scheduled one. Stopping an
+// active encoder needs an admin token.
+func (c *Client) EndMatch(ctx context.Context, match string) error {
+	if err := protocol.ValidateMatchID(match); err != nil {
+		return err
+	}
+	return c.Post(ctx, "/v1/matches/"+match+"/end", match, struct{}{}, nil)
+}
+
+// GetWaitingTicket is GetTicket for a match that may also be scheduled or interrupted.
+func (c *Client) GetWaitingTicket(ctx context.Context, match string) (ticket protocol.Ticket, err error) {
+	_, err = c.postAction(ctx, match, waitAction, &ticket)
+	return ticket, err
+}
+
+// pollForMatch repeats requestTicket, which has failed with err, until the match exists. If err
+// is not a coordinator's answer, it may be a wrong address or certificate, and is returned.
+func pollForMatch(ctx context.Context, err error, requestTicket func() error) error {
+	if _, isAnswer := errors.AsType[*protocol.Error](err); !isAnswer {
+		return err
+	}
+	for startTime := time.Now(); err != nil && (!isFinal(err) || protocol.AsError(err).Code == protocol.CodeUnknownMatch); err = requestTicket() {
+		interval := min(minPollInterval+time.Since(startTime)/pollBackoffDivisor, maxPollInterval)
+		if cause := wait.Sleep(ctx, interval/2+rand.N(interval/2)); cause != nil {
+			return fmt.Errorf("%w (%w)", cause, err)
+		}
+	}
+	return err
+}

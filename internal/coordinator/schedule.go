@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxScheduledMatches bounds the records that no retention limit covers.
+	maxScheduledMatches  = 10_000
+	maxTitleLength       = 200
+	maxScheduleSize      = 8 << 10
+	defaultScheduledKbps = 2500
+)
+
+// handleSchedule creates a scheduled match, or replaces the schedule of one.
+func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
+	schedule, err := readSchedule(request)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		match, err := s.loadMatch(request.Context(), id)
+		switch {
+		case err != nil:
+		case match.Revision == 0:
+			match, err = s.newScheduledMatch(id)
+		case match.State == protocol.MatchLive:
+			err = protocol.Errorf(protocol.CodeEncoderActive, "match %q has already started", id)
+		case match.State != protocol.MatchScheduled:
+			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s; schedule a new match ID", id, match.State)
+		}
+		if err != nil {
+			return nil, err
+		}
+		match.Title, match.StartsAt, match.ScheduledKbps = schedule.Title, schedule.StartsAt, cmp.Or(schedule.BitrateKbps, defaultScheduledKbps)
+		if _, err = s.store.PutMatch(request.Context(), match); !errors.Is(err, store.ErrConflict) {
+			return s.describeMatch(match.MatchRecord), err
+		}
+	}
+}
+
+func readSchedule(request *http.Request) (schedule protocol.Schedule, err error) {
+	if request.ContentLength != 0 {
+		err = httpapi.ReadJSON(request, maxScheduleSize, &schedule)
+	}
+	switch {
+	case err != nil:
+	case utf8.RuneCountInString(schedule.Title) > maxTitleLength || strings.ContainsFunc(schedule.Title, unicode.IsControl):
+		err = protocol.Errorf(protocol.CodeBadRequest, "title %.40q must have at most %d characters, and no control character", schedule.Title, maxTitleLength)
+	case schedule.BitrateKbps < 0 || schedule.BitrateKbps > protocol.MaxBitrateKbps:
+		err = protocol.Errorf(protocol.CodeBadRequest, "bitrate_kbps %d must be between 0 and %d", schedule.BitrateKbps, protocol.MaxBitrateKbps)
+	}
+	return schedule, err
+}
+
+// newScheduledMatch returns epoch 0 of a match. It has origins, so that relays can build its tree
+// for waiting viewers, but no archive nodes yet.
+func (s *server) newScheduledMatch(id string) (match store.Match, err error) {
+	table := s.nodes.Load()
+	origins := table.byRole[cluster.RoleOrigin]
+	switch {
+	case len(s.store.ListMatches(protocol.MatchScheduled)) >= maxScheduledMatches:
+		return match, protocol.Errorf(protocol.CodeBadRequest, "%d matches are already scheduled; publish or delete some first", maxScheduledMatches)
+	case !table.hasHeardEveryNode() && len(origins) < grant.OriginCount:
+		return match, errStarting
+	case !table.supportsMatchKeys():
+		return match, protocol.Errorf(protocol.CodeUnavailable, "matches cannot be scheduled until every node is upgraded")
+	}
+	match.Match, match.Incarnation, match.State = id, cluster.NewMatchKey(id, time.Now()), protocol.MatchScheduled
+	if s.useSelector(func(selector *grant.Selector) { match.Origins = selector.ChooseOrigins(origins, nil) }); len(match.Origins) == 0 {
+		return match, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
+	}
+	return match, nil
+}

@@ -1,0 +1,33 @@
+// Package webhook tells a backend of changes in matches' life cycles. Each event is stored in
+// the transaction of its change, and deleted after its delivery. See docs/webhooks.md.
+package webhook
+
+import (
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// DeriveEvents returns the events of a change from previous, which is zero for a new match, to next.
+func DeriveEvents(previous, next *store.Match) (events []store.Event) {
+	addEvent := func(eventType protocol.EventType) {
+		events = append(events, store.Event{Type: eventType, Key: next.Key(), Match: next.Describe()})
+	}
+	if previous.Epoch == 0 && next.Epoch > 0 {
+		addEvent(protocol.EventStarted)
+	}
+	switch {
+	case next.Abandoned && !previous.Abandoned:
+		addEvent(protocol.EventInterrupted)
+	case previous.Abandoned && next.State == protocol.MatchLive && !next.Ending:
+		addEvent(protocol.EventResumed)
+	case hasEnded(next) && !hasEnded(previous):
+		if addEvent(protocol.EventEnded); next.CheckRecorded() == nil {
+			addEvent(protocol.EventSaved) // the dispatcher holds it until it is true
+		}
+	}
+	return events
+}
+
+func hasEnded(match *store.Match) bool {
+	return match.Epoch > 0 && match.State != protocol.MatchLive && !match.Abandoned
+}

@@ -1,0 +1,31 @@
+package protocol
+
+import "time"
+
+// EventType names a change in a match's life cycle.
+type EventType string
+
+// Event types.
+const (
+	EventStarted     EventType = "match.started"
+	EventInterrupted EventType = "match.interrupted"
+	EventResumed     EventType = "match.resumed"
+	EventEnded       EventType = "match.ended"
+	EventSaved       EventType = "match.saved"
+)
+
+// Event is the body of a webhook request.
+type Event struct {
+	Type      EventType `json:"type"`
+	Timestamp time.Time `json:"timestamp"`
+	Data      EventData `json:"data"`
+}
+
+// EventData describes a match as it was after the change.
+type EventData struct {
+	MatchInfo
+	// Incarnation is as in Ticket.
+	Incarnation string `json:"incarnation"`
+	// MissingFrameCount, in EventSaved, counts the frames in the recording's gaps.
+	MissingFrameCount int `json:"missing_frame_count,omitempty"`
+}
