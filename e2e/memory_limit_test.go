@@ -31,7 +31,7 @@ func readUnlabeledMetric(t *testing.T, node *localcluster.Node, name string) flo
 
 func TestOriginStaysWithinItsMemoryLimitDuringAnArchiveOutage(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
-	const memoryLimit, matchCount, frameCount, frameSize = 96 << 20, 4, 150, 200 << 10
+	const memoryLimit, matchCount, frameSize = 96 << 20, 4, 200 << 10
 	c := testcluster.Start(t, localcluster.Spec{Archives: 3, ConfigureNode: func(node *localcluster.NodeSpec) {
 		if node.Role == cluster.RoleOrigin {
 			node.Environment = []string{"GOMEMLIMIT=" + strconv.Itoa(memoryLimit)}
@@ -48,7 +48,9 @@ func TestOriginStaysWithinItsMemoryLimitDuringAnArchiveOutage(t *testing.T) {
 	for _, node := range c.ListNodes(cluster.RoleArchive) {
 		node.Kill()
 	}
-	for index := range frameCount {
+	origin, ctx := c.FindNode("origin-0"), testcluster.NewContext(t)
+	for index := 0; index%30 != 0 || readUnlabeledMetric(t, origin, "tuvalo_ingress_bytes_total") < 1.2*memoryLimit; index++ {
+		testenv.RequireNoError(t, ctx.Err())
 		for _, publisher := range publishers {
 			testenv.Must(publisher.WriteFrame(client.EncodedFrame{Timestamp: time.Duration(index) * time.Second / 30, Payload: make([]byte, frameSize)}))(t)
 		}
@@ -56,10 +58,6 @@ func TestOriginStaysWithinItsMemoryLimitDuringAnArchiveOutage(t *testing.T) {
 	}
 
 	viewer.RequireEveryFrame(t, 30)
-	origin := c.FindNode("origin-0")
-	if received := readUnlabeledMetric(t, origin, "tuvalo_ingress_bytes_total"); received <= memoryLimit {
-		t.Errorf("the origin received %.0f bytes; expected more than its limit of %d", received, memoryLimit)
-	}
 	if heapSize := readUnlabeledMetric(t, origin, "go_memstats_heap_inuse_bytes"); heapSize > memoryLimit {
 		t.Errorf("the origin's heap has %.0f bytes; its limit is %d", heapSize, memoryLimit)
 	}

@@ -33,6 +33,8 @@ With a twelfth of each scenario's viewers, the first version lost no fast viewer
 
 ## Moving during the backoff
 
+Receipts later replaced this backoff and its exception ([encoder-uplinks.md](encoder-uplinks.md)).
+
 The publisher's backoff protects two overloaded origins from repeated resends, but it also held an encoder on an origin that
 had simply failed. An origin answers a Ping only after the frames before it, so timely Pongs tell the two cases apart.
 `go test ./internal/simulation -run RepeatedOriginFaults -seeds 5000` fails the active origin eight times in each of 200 runs:

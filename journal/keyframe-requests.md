@@ -47,3 +47,17 @@ Each origin had its own burst, so in the [audit](audit.md) (F4) requested keyfra
 
 An origin that takes over mid-GOP has seen no keyframe, so its first delta frame would have repaid any debt. It now assumes
 that a keyframe is ten delta frames.
+
+## Large keyframes
+
+A burst of eight keyframes of 500 kB is 13 s of the stream. In `large_keyframes` (seed 42), joiners cost settled viewers on links
+of 1.6 times the bitrate 8,301 frames.
+
+| Option | Outcome |
+|---|---|
+| A burst of 1 MB alone | Not built. At 250 kbit/s it is 120 ordinary keyframes, so the limit of eight stays beside it |
+| Also a model of a fast viewer's queue, which allows a keyframe every 2.3 s | Not built. On paper the first GOP spends the burst, and joiners in the next wait 8.5 s |
+| Spacing by the transfer time in the link's spare capacity, 3.2 s | Not built alone. On paper the last affordable keyframe comes early, and later joiners wait 5.3 s |
+| The same, with that keyframe at the midpoint. Chosen | No frame missed with seeds 42 to 44. The joiners' p99 time to a picture rose from 1.0 s to 4.5 to 4.6 s |
+
+Relays no longer apply the budget. They would charge a periodic keyframe that answers a waiting request, and then withhold the next one.
