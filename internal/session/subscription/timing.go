@@ -33,7 +33,7 @@ var ViewerTiming = &Timing{
 // subscribers notice.
 var RelayTiming = &Timing{
 	SilenceTimeout: 250 * time.Millisecond,
-	HedgeDelay:     100 * time.Millisecond,
+	HedgeDelay:     50 * time.Millisecond,
 	AnswerTimeout:  1500 * time.Millisecond,
 	MaxBackoff:     time.Second,
 	PingInterval:   80 * time.Millisecond,
