@@ -111,7 +111,8 @@ func (s *Session) resolveSpare(now time.Duration, spare *connection) {
 	case !spare.accepted:
 	case isNeeded && s.shouldPromote(spare):
 		s.promoteSpare(now, spare)
-	case spare.state >= protocol.StateStarved:
+	case spare.state >= protocol.StateStarved && (!isNeeded || !spare.isStandby):
+		// If both relays are starved, all may be, and the next dial waits for HedgeDelay.
 		s.failConnection(now, spare, fmt.Errorf("server is %v", spare.state))
 	case !isNeeded && spare != s.findStandby():
 		s.closeConnection(spare)

@@ -55,6 +55,8 @@ type Engine struct {
 	counters     engineCounters
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
 	standbyStream *Stream
+	// streamsByMatch holds the newest *Stream of each match ID, for standbys.
+	streamsByMatch sync.Map
 
 	lastSessionID atomic.Uint64
 	// probePeers holds a change that the monitor has not seen.

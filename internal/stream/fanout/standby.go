@@ -65,6 +65,7 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 			return err
 		}
 		s.phaseTime = now
+		s.reportMatchState()
 		s.answerPing(message)
 		return nil
 	case *protocol.WarmUp:
@@ -74,6 +75,17 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 		return s.activateStandby(now, message)
 	}
 	return protocol.Errorf(protocol.CodeBadRequest, "a standby may send WarmUp, Ping or Resume, not a message of type %d", data[0])
+}
+
+// reportMatchState keeps the viewer from moving to a relay where its match is starved.
+func (s *session) reportMatchState() {
+	state := protocol.StateHealthy
+	if stream, ok := s.engine.streamsByMatch.Load(s.standby.subscribe.Match); ok && stream.(*Stream).status.Load().state == protocol.StateStarved {
+		state = protocol.StateStarved
+	}
+	if state != s.sentState {
+		s.writeHeartbeat(state)
+	}
 }
 
 // writePadding raises the connection's total padding to about byteCount.

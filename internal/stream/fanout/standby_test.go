@@ -69,3 +69,14 @@ func TestWarmUpPaddingIsLimited(t *testing.T) {
 		requireEqual(t, "padding bytes", totalBytes, step.expected)
 	}
 }
+
+func TestStandbyLearnsAtItsPingThatTheMatchIsStarved(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	c := f.subscribe(Viewers, standbyRequest)
+	for _, state := range []protocol.SourceState{protocol.StateStarved, protocol.StateHealthy} {
+		f.stream.SetState(state)
+		c.sendMessage(&protocol.Ping{})
+		requireEqual(t, "state before the Pong", readUntil[*protocol.Heartbeat](c).State, state)
+		readUntil[*protocol.Pong](c)
+	}
+}

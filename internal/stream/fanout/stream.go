@@ -88,6 +88,7 @@ func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
 	defer e.mutex.Unlock()
 	s.status.Store(&streamStatus{state: protocol.StateConnecting, closed: e.isClosed()})
 	e.streams[s] = struct{}{}
+	e.streamsByMatch.Store(match, s)
 	return s
 }
 
@@ -158,6 +159,7 @@ func (s *Stream) Close() {
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	delete(s.engine.streams, s)
+	s.engine.streamsByMatch.CompareAndDelete(s.match, s)
 }
 
 // Audience counts this node's viewers that are not paused.

@@ -151,7 +151,8 @@ export class Failover {
       return;
     } else if (isNeeded && this.#shouldPromote(spare)) {
       this.#promoteSpare(now, spare);
-    } else if (spare.state >= SourceState.STARVED) {
+    } else if (spare.state >= SourceState.STARVED && (!isNeeded || !spare.isStandby)) {
+      // If both relays are starved, all may be, and the next dial waits for HEDGE_DELAY.
       this.failConnection(now, spare, 'relay is starved or draining');
     } else if (!isNeeded && spare !== this.spares.find(({ isStandby, accepted }) => isStandby && accepted)) {
       this.closeConnection(spare);
