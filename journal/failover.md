@@ -13,7 +13,7 @@ receive a frame twice. Rings hold 2 s, so detection, reconnection and catch-up t
 | Close the old connection when the new handshake completes | Not built. If the new relay refuses or is starved too, the viewer has given up a connection that still carried something |
 | Subscribe paused, and resume once the new relay is healthy | Chosen. It costs one round trip, and only when the old connection is still open |
 
-The same state field then serves as stall report, redirect and drain notice, so there is no redirect message.
+Viewers now open that connection in advance ([standby.md](standby.md)). The same state field then serves as stall report, redirect and drain notice, so there is no redirect message.
 
 ## What makes a relay starved
 
