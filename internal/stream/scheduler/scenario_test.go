@@ -55,9 +55,18 @@ func repeatInterval(seed uint64, period, length time.Duration) (intervals []inte
 }
 
 func TestWeakLinksMeetTheirTargets(t *testing.T) {
+	checkTargets(t, weakLinksPath, 50)
+}
+
+func TestPhoneNetworksMeetTheirTargets(t *testing.T) {
+	checkTargets(t, "../../../scenarios/phone_networks.yaml", 20)
+}
+
+func checkTargets(t *testing.T, path string, slotCount int) {
+	t.Helper()
 	t.Parallel()
-	source, checkedCount := testenv.Must(scenario.Load(weakLinksPath))(t), 0
-	for _, group := range simulateScenario(t, source, 50, useIdleDriver) {
+	source, checkedCount := testenv.Must(scenario.Load(path))(t), 0
+	for _, group := range simulateScenario(t, source, slotCount, useIdleDriver) {
 		for name, value := range group.computeMetrics() {
 			bounds, found := source.Expect["viewer_groups."+group.name+"."+name]
 			if bounds.Min != nil && value < *bounds.Min || bounds.Max != nil && value > *bounds.Max {
