@@ -11,12 +11,12 @@ reconnected for their own link's loss and queue, because silence was all they co
 `distant_failover` (320 viewers on kernel links, three relay faults) with seeds 1 and 2, on an idle 8-core machine. The last
 column is `resume_8000_settled` with 3,000 viewers within 50 ms, on the same machine.
 
-| Standby | Frames missed | Worst freeze within 60 ms; beyond 250 ms | Handshakes | Connections of the busiest relay | Worst freeze of 3,000 |
+| Standby | Frames missed | Worst freeze in ms, within 60 ms; beyond 250 ms | Handshakes, seed 1 | Connections of the busiest relay | Worst freeze of 3,000 |
 |---|---|---|---|---|---|
-| None | 5,308, 4,686 | 748, 731; 3,002, 3,202 | 837, 819 | 202, 179 | As in the next row |
-| Beyond 150 ms | 0, 0 | 741, 734; 1,217, 1,217 | 985, about 1,000 | 247, 254 | 897, 972 |
-| All, without warm-up | 337, 1,695 | 595, 592; 1,239, 1,236 | 1,244, about 1,220 | 320, 320 | Not run |
-| All (chosen) | 0, 0 | 583, 587; 1,227, 1,220 | 1,239, 1,230 | 320, 320 | 205, 285 |
+| None | 5,308, 4,686 | 748, 731; 3,002, 3,202 | 837 | 202, 179 | As in the next row |
+| Beyond 150 ms | 0, 0 | 741, 734; 1,217, 1,217 | 985 | 247, 254 | 897, 972 |
+| All, without warm-up | 337, 1,695 | 595, 592; 1,239, 1,236 | 1,244 | 320, 320 | Not run |
+| All (chosen) | 0, 0 | 583, 587; 1,227, 1,220 | 1,239 | 320, 320 | 205, 285 |
 
 Distant viewers need the standby to keep their frames. Near ones need it only because there are many of them.
 
