@@ -66,17 +66,19 @@ func TestWebhooksArriveSignedAndInOrderAcrossFailures(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "secret")
 	testenv.RequireNoError(t, os.WriteFile(secretPath, []byte(secret+"\r\n"), 0o600))
 	c := testcluster.Start(t, localcluster.Spec{Coordinators: 3, Archives: 3, ConfigureNode: withFlags(cluster.RoleCoordinator,
-		"--abandon-timeout=3s", "--webhook-url="+receiver.URL, "--webhook-secret-file="+secretPath)})
+		"--abandon-timeout=2s", "--webhook-url="+receiver.URL, "--webhook-secret-file="+secretPath)})
 
 	testenv.RequireNoError(t, c.Client.ScheduleMatch(t.Context(), "final", protocol.Schedule{Title: "Final"}))
-	testenv.Must(c.RunCommand(t, "publish", "--match=final", "--duration=200ms", "--bitrate-kbps=300", "--keep-open"))(t)
-	waitForEvents(protocol.EventStarted, protocol.EventInterrupted)
+	for _, first := range []protocol.EventType{protocol.EventStarted, protocol.EventResumed} {
+		testenv.Must(c.RunCommand(t, "publish", "--match=final", "--duration=200ms", "--bitrate-kbps=300", "--keep-open"))(t)
+		waitForEvents(first, protocol.EventInterrupted)
+	}
 
 	isRefusing.Store(true)
-	testenv.Must(c.RunCommand(t, "publish", "--match=final", "--duration=200ms", "--bitrate-kbps=300"))(t)
+	testenv.RequireNoError(t, c.Client.EndMatch(t.Context(), "final"))
 	c.FindNode("coordinator-0").Kill() // the first to attempt each event
 	isRefusing.Store(false)
-	saved := waitForEvents(protocol.EventResumed, protocol.EventEnded, protocol.EventSaved)
+	saved := waitForEvents(protocol.EventEnded, protocol.EventSaved)
 	if saved.Match != "final" || saved.Title != "Final" || saved.Duration == 0 || saved.MissingFrameCount != 0 {
 		t.Errorf("the last event has %+v, expected the whole recording of final", saved)
 	}

@@ -211,3 +211,13 @@ func (s *sequence) setClock() error {
 	s.archives[s.random.IntN(len(s.archives))].clockOffset.Store(s.random.Int64N(int64(2*tenYears)) - int64(tenYears))
 	return nil
 }
+
+func (s *sequence) endMatch() error {
+	live, err := s.listRecords(string(protocol.MatchLive))
+	if err != nil || len(live) == 0 {
+		return errNotApplicable
+	}
+	match := live[s.random.IntN(len(live))]
+	s.t.Log(match.Key())
+	return s.callAPI(http.MethodPost, "/v1/matches/"+match.Match+"/end", nil)
+}

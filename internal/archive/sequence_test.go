@@ -63,6 +63,7 @@ var actions = []struct {
 	{"restore it during an archive outage", 1, (*sequence).restoreDuringOutage},
 	{"delete", 2, (*sequence).deleteMatch},
 	{"set a clock", 2, (*sequence).setClock},
+	{"end on request", 2, (*sequence).endMatch},
 }
 
 func TestOperatorSequences(t *testing.T) {

@@ -91,6 +91,7 @@ func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 			return nil
 		}
 		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
+		match.Duration = 0
 		return nil
 	})
 	if err != nil {

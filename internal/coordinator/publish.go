@@ -168,7 +168,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID st
 		next.Nonce = rand.Uint32()
 		next.Origins = slices.DeleteFunc(next.Origins, func(id string) bool { return table.lacksTokenKey(id, keyID) })
 		s.useSelector(func(selector *grant.Selector) { next.Origins = selector.ChooseOrigins(origins, next.Origins) })
-		match.Assignment, match.State, match.Abandoned, match.EndedAt = next, protocol.MatchLive, false, time.Time{}
+		match.Assignment, match.State, match.Abandoned, match.EndedAt, match.Duration = next, protocol.MatchLive, false, time.Time{}, 0
 		if match, err = s.commitEpoch(ctx, match); err != nil {
 			return store.Match{}, err
 		}
