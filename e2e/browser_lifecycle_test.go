@@ -36,7 +36,11 @@ func TestBrowserFollowsAMatchFromBeforeItExistsToItsEnd(t *testing.T) {
 	watch.waitUntil("player.state === 'playing'")
 	publisher.Kill()
 	watch.waitUntil("player.state === 'interrupted' && player.shadowRoot.textContent.includes('interrupted')")
+	// Without archive nodes, waiting for saves would keep a restarted encoder out.
+	_, err := c.RunCommand(t, "publish", "--match=final", "--duration=500ms", "--keep-open", "--save-timeout=1h")
+	testenv.RequireErrorContains(t, err, "not saved")
 	c.StartMatch(t, "final", "--bitrate-kbps=300")
+	watch.runScript("await new Promise((resolve) => player.addEventListener('frame', ({detail}) => detail.epoch > 2 && resolve()))")
 	watch.waitUntil("player.state === 'playing'")
 	testenv.RequireNoError(t, c.Client.EndMatch(t.Context(), "final"))
 	watch.waitUntil("player.state === 'ended' && !window.injected")

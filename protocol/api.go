@@ -37,6 +37,8 @@ type Grant struct {
 	Origins []Endpoint `json:"origins"`
 	// Signed is opaque. It proves the grant to an origin without a coordinator.
 	Signed string `json:"signed"`
+	// Unrecorded is true if the match has no archive nodes, so that no frame will be saved.
+	Unrecorded bool `json:"unrecorded,omitempty"`
 }
 
 // OriginList answers GET /v1/matches/{match}/origins with the current addresses of the match's origins.

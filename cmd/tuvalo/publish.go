@@ -124,13 +124,15 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
 	defer cancel()
-	if _, isInputError := errors.AsType[*source.InputError](copyErr); isInputError {
+	_, isInputError := errors.AsType[*source.InputError](copyErr)
+	if (isInputError || c.KeepOpen && copyErr == nil) && !publisher.Grant().Unrecorded {
 		log.waitForAcknowledgements(finishCtx)
+	}
+	if isInputError {
 		return fmt.Errorf("%w; match %s has not ended, so publishing it again continues it", copyErr, c.Match)
 	}
 	if c.KeepOpen {
 		if copyErr == nil {
-			log.waitForAcknowledgements(finishCtx)
 			fmt.Printf("match %s stays open; end it with: tuvalo end --match %[1]s\n", c.Match)
 		}
 		return copyErr
