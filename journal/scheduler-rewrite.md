@@ -106,6 +106,7 @@ Some rules matter only in cases that are rare in that sample. They were measured
 |---|---|---|---|
 | The keyframe's exemption from slack | Median longest freeze with 2.5 s outages | 4.0 s | 4.4 s |
 | The zero margin of a proven rate | Efficiency with 500 kB keyframes at 1.5 times the bitrate and 300 ms | 72% | 1-15% |
+| The return from full to probing | Phones of 8,000 with a late frame in 150 s | 1 | 36 |
 | The prediction of slow start | Subscribers of 600 that never recover | 1 | 6 |
 | The larger window of state probing | Fast viewers of 240 that lose frames at 1% loss, 1.5 to 2 times the bitrate and 100 to 300 ms | 13 | 30 |
 | Periodic restarts | The same without loss, in a failover | 3 | 9 |

@@ -68,7 +68,7 @@ type estimator struct {
 	leastTime time.Duration
 	// longer, if not zero, is a later sample of an idle link that did not.
 	longer roundTripSample
-	// roundTripLimit is the handshake's round trip, until a write on an idle link has replaced least.
+	// roundTripLimit is the handshake's round trip, until writes on an idle link have shown a longer one.
 	roundTripLimit time.Duration
 	// idleOffset is where the latest write that found nothing in flight begins.
 	idleOffset uint64

@@ -9,7 +9,8 @@ import (
 // linkState is what a subscriber's link is known to carry. A connection starts in the
 // state that assumeInitialState selects. The transitions are:
 //
-//	probing, full    -> reduced   slowTime exceeds any stall (checkLag)
+//	full             -> probing   a viewer's slowTime exceeds maxStallTime (updateSlowTime)
+//	probing, full    -> reduced   slowTime also exceeds TCP's slow start (checkLag)
 //	probing, reduced -> full      slowTime is 0, and the link is measured (updateSlowTime)
 type linkState uint8
 
@@ -83,7 +84,9 @@ func (s *Subscriber) isSlow() bool { return s.link.rate < s.streamRate }
 // updateSlowTime takes the time for which a new sample's bytes were awaited.
 func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
 	if s.isSlow() && (s.state == stateReduced || s.lag > keepUpLag) {
-		s.slowTime = min(s.slowTime+elapsed, maxSlowTime)
+		if s.slowTime = min(s.slowTime+elapsed, maxSlowTime); s.state == stateFull && s.slowTime > maxStallTime && !s.relay {
+			s.state = stateProbing
+		}
 		return
 	}
 	s.slowTime = max(s.slowTime-scaleDuration(elapsed, s.getRateRatio()), 0)
