@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/relay/upstream"
 	"tuvalo.example/spectator/internal/session/subscription"
@@ -22,6 +24,8 @@ const (
 	delaySampleCount = int(2500 * time.Millisecond / maintenanceInterval)
 	// baseOnlyStep is the change of baseOnlyPercent per maintenanceInterval.
 	baseOnlyStep = 4
+	// fullLinkJoinRate, in matches per second, gives a picture to viewers whose match no relay holds.
+	fullLinkJoinRate = 0.5
 )
 
 // downlink is the resource that limits a relay's matches. When every relay is starved, viewers
@@ -30,7 +34,8 @@ const (
 type downlink struct {
 	matchLimit utilization.LearnedLimit
 	// isLagging stops new matches before the queue has lasted, because viewers move within a second.
-	isLagging atomic.Bool
+	isLagging   atomic.Bool
+	joinLimiter *rate.Limiter
 
 	// The caller of update owns the remaining fields.
 	queueDelay *utilization.DelayFilter
@@ -39,16 +44,15 @@ type downlink struct {
 }
 
 func newDownlink() *downlink {
-	return &downlink{queueDelay: utilization.NewDelayFilter(delaySampleCount)}
+	return &downlink{joinLimiter: rate.NewLimiter(fullLinkJoinRate, 1), queueDelay: utilization.NewDelayFilter(delaySampleCount)}
 }
 
 // update takes the status of each of the relay's matches.
 func (d *downlink) update(now time.Duration, statuses []upstream.Status) {
 	d.queueDelay.AddSample(getCommonDelay(statuses, func(status upstream.Status) time.Duration { return status.QueueDelay }))
 	lag := getCommonDelay(statuses, func(status upstream.Status) time.Duration { return status.Lag })
-	holdsMatchBack := slices.ContainsFunc(statuses, isHeldBackByQueue)
-	d.isLagging.Store(holdsMatchBack && lag >= subscription.MaxLag)
-	if holdsMatchBack && d.hasQueue() {
+	d.isLagging.Store(lag >= subscription.MaxLag/2 && slices.ContainsFunc(statuses, isDelayed))
+	if d.hasQueue() && slices.ContainsFunc(statuses, isHeldBackByQueue) {
 		d.baseOnlyPercent = min(d.baseOnlyPercent+baseOnlyStep, 100)
 	} else {
 		d.baseOnlyPercent = max(d.baseOnlyPercent-baseOnlyStep, 0)
@@ -68,15 +72,22 @@ func getCommonDelay(statuses []upstream.Status, getDelay func(upstream.Status) t
 	return delays[len(delays)-max(minAffectedCount, len(statuses)/3+1)]
 }
 
+func isDelayed(status upstream.Status) bool { return status.QueueDelay > maxQueueDelay }
+
+// isHeldBackByQueue reports whether a match lags by more than the queue's own delay explains.
 func isHeldBackByQueue(status upstream.Status) bool {
-	return status.Lag >= subscription.MaxLag && status.QueueDelay > maxQueueDelay
+	return isDelayed(status) && status.Lag >= subscription.MaxLag+status.QueueDelay
 }
 
 func (d *downlink) hasQueue() bool { return d.queueDelay.GetMedian() > maxQueueDelay }
 
 func (d *downlink) isFull() bool { return d.hasQueue() || d.baseOnlyPercent > 0 }
 
-// hasRoom reports whether a relay with matchCount matches may start one more. It is safe for concurrent use.
+// admitMatch reports whether a subscriber may start one more than matchCount matches. It is safe for concurrent use.
+func (d *downlink) admitMatch(matchCount int, subscribe *protocol.Subscribe) bool {
+	return d.hasRoom(matchCount) || !subscribe.Paused && subscribe.Cursor.Epoch == 0 && d.joinLimiter.Allow()
+}
+
 func (d *downlink) hasRoom(matchCount int) bool {
 	return !d.isLagging.Load() && utilization.GetRatio(float64(matchCount), d.matchLimit.Get()) < 1
 }

@@ -12,7 +12,7 @@ import (
 var (
 	starved = upstream.Status{State: protocol.StateStarved, Lag: time.Second}
 	delayed = upstream.Status{QueueDelay: time.Second}
-	queued  = upstream.Status{State: protocol.StateStarved, Lag: time.Second, QueueDelay: time.Second}
+	queued  = upstream.Status{State: protocol.StateStarved, Lag: 2 * time.Second, QueueDelay: time.Second}
 )
 
 type downlinkFixture struct {
@@ -80,6 +80,17 @@ func TestMatchesLoseT1OnlyWhileAQueueMakesOneLag(t *testing.T) {
 		f.runMatches(4*time.Second, step.symptom, 50, 50)
 		if count := f.countBaseOnly(50); count != step.expectedCount || count > 0 && f.hasRoom(50) {
 			t.Fatalf("%+v: %d matches without T1, hasRoom = %v", step, count, f.hasRoom(50))
+		}
+	}
+}
+
+func TestFullLinkStartsAFewMatchesOnlyForNewViewers(t *testing.T) {
+	f := newDownlinkFixture()
+	f.runMatches(2*time.Second, queued, 40, 40)
+	resume := protocol.Subscribe{Cursor: protocol.Cursor{FrameID: protocol.FrameID{Epoch: 1}}}
+	for index, subscribe := range []protocol.Subscribe{{Paused: true}, resume, {}, {}} {
+		if actual := f.admitMatch(40, &subscribe); actual != (index == 2) {
+			t.Errorf("request %d: admitMatch = %v, expected only the first new viewer to be admitted", index, actual)
 		}
 	}
 }

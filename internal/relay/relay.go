@@ -84,7 +84,7 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	if err != nil {
 		return nil, err
 	}
-	if !r.HasMatch(assignment.Key()) && !r.downlink.hasRoom(len(r.ListMatches())) {
+	if !r.HasMatch(assignment.Key()) && !r.downlink.admitMatch(len(r.ListMatches()), subscribe) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is congested and starts no more matches now; try another")
 	}
 	for {

@@ -71,7 +71,7 @@ func newCapacity(config Config, coreCount, descriptorLimit int) *capacity {
 		resourceCPU: {
 			Name: "cpu", FailoverLimit: resumingCPULimit,
 			GetUtilization:  func() float64 { return c.cpu.GetUtilization(c.ledger.GetTotals()) },
-			HasLastingQueue: func() bool { return c.queueDelay.GetMedian() >= maxQueueDelay },
+			HasLastingQueue: func() bool { return c.queueDelay.GetMedian() >= sheddingQueueDelay },
 		},
 		resourceNetwork: {
 			Name: "network", FailoverLimit: utilization.UplinkFailoverLimit, HasLastingQueue: c.uplink.HasLastingQueue,

@@ -12,9 +12,10 @@ import (
 const (
 	// maxQueueDelay is the wait for a loop that leaves a margin to the silence at which viewers fail over.
 	maxQueueDelay = 200 * time.Millisecond
-	// The loops have a lasting queue if viewers wait for maxQueueDelay in half of
-	// queueSampleCount samples, which span more than the catch-up after a failover.
-	queueSampleCount = int(4 * time.Second / utilization.ProbeInterval)
+	// The loops have a lasting queue if viewers wait for sheddingQueueDelay in half of
+	// queueSampleCount samples. A shorter wait loses no frame, whereas shedding may.
+	sheddingQueueDelay = protocol.MaxFrameAge / 4
+	queueSampleCount   = int(protocol.MaxFrameAge / utilization.ProbeInterval)
 	// overloadMemory is how long viewers still look slow after the node has slowed them.
 	overloadMemory = 2 * protocol.MaxFrameAge
 )
