@@ -50,6 +50,8 @@ type capacity struct {
 	uplink     utilization.UplinkModel
 	queueDelay *utilization.DelayFilter
 	ledger     utilization.Ledger
+	// recovering is the resource whose queue may still be draining after an overload, or nil.
+	recovering atomic.Pointer[int]
 
 	// mutex makes the check and the reservation of admitSession atomic.
 	mutex         sync.Mutex
@@ -133,6 +135,9 @@ func classifyAdmission(kind Kind, subscribe *protocol.Subscribe) admissionClass 
 func (c *capacity) findExhaustedResource(class admissionClass) (resource int, exhausted bool) {
 	if class == childRelay {
 		return resourceDescriptors, float64(c.countSessions()) >= relayDescriptorShare*c.descriptorLimit
+	}
+	if resource := c.recovering.Load(); resource != nil && class == newViewer {
+		return *resource, true
 	}
 	return c.FindExhausted(class == resumingViewer)
 }

@@ -138,3 +138,18 @@ func TestViewerThatTheNodeSlowedIsNotStruggling(t *testing.T) {
 		requireEqual(t, "struggling viewers", f.stream.Audience().StrugglingCount, expectedCount)
 	}
 }
+
+func TestOverloadedNodeRefusesNewViewersUntilItsQueueHasDrained(t *testing.T) {
+	e := testenv.Must(NewVirtual("relay-0", clock.Now))(t)
+	network := e.capacity.Meter[resourceNetwork]
+	e.capacity.Meter[resourceNetwork] = utilization.Resource{
+		FailoverLimit: 1, GetUtilization: func() float64 { return 2 }, HasLastingQueue: func() bool { return true },
+	}
+	e.shedExcess(0)
+	e.capacity.Meter[resourceNetwork] = network
+	e.shedExcess(overloadMemory - 1)
+	testenv.RequireErrorContains(t, e.capacity.checkCapacity(newViewer), "network")
+	testenv.RequireNoError(t, e.capacity.checkCapacity(resumingViewer))
+	e.shedExcess(overloadMemory)
+	testenv.RequireNoError(t, e.capacity.checkCapacity(newViewer))
+}

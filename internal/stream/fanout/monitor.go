@@ -51,8 +51,12 @@ func (e *Engine) runMonitor() {
 func (e *Engine) shedExcess(now time.Duration) {
 	index, share := e.capacity.FindOverloaded()
 	if share == 0 {
+		if !e.wasOverloaded(now) {
+			e.capacity.recovering.Store(nil)
+		}
 		return
 	}
+	e.capacity.recovering.Store(new(index))
 	wasOverloaded, shedCount := e.wasOverloaded(now), e.capacity.ledger.RevokeNewest(share)
 	if e.overloadedUntil.Store(int64(now + overloadMemory)); !wasOverloaded {
 		e.counters.saturations.Add(1)
