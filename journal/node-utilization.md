@@ -29,6 +29,9 @@ Wrong guesses, in order:
   and a few prompt acknowledgements refute the queue. No relay of that scenario then learned a limit.
 - **`bytes_sent` in TCP_INFO** counts a packet each time that the host's own queue drops it: 243,840 for 80,000 bytes, without a retransmission.
 
+Once most viewers had left a saturated relay, joiners were admitted into its remaining queue, and `saturated_relay_joins` had 118 and 59 violations. With new
+viewers refused for 4 s after shedding, it had none.
+
 Asking viewers to move before closing them was not built. With a standby, a close costs them one round trip, and frees the link at once.
 
 ## CPU
@@ -46,7 +49,25 @@ time by batching. One core, 200 viewers and then 1,000 more within 2 s, with bbr
 In capacity trials on loopback, the third version and the previous model admitted 4,300 and 4,206 of 4,300 viewers, 3,943 and 3,890 of 4,800, and 3,916
 and 4,150 of 5,300.
 
+Shedding first began at a lasting delay of 200 ms. With bbr for all viewers, a relay then shed about 130 of 617 viewers while it still sent the whole bitrate
+at a delay of 300 to 450 ms, which caused 13,243 violations. At 500 ms, two runs with other seeds had none.
+
 Origins keep their nominal costs. Their CPU use is 50% at a tenth of their capacity, and no counter shows what batching would save.
+
+## The downlink
+
+`undersized_links` with seed 19. The release's clients had no standby. None of the later versions meets all of its expectations (25 and 0.95).
+
+| Version | Frames per second | Base efficiency | Never admitted |
+|---|---|---|---|
+| `8af61b8` | 28.4 | 1.00 | 0 |
+| Its detector and limiters, with standbys and the new scheduler | 11.4 | 0.70 | 0 |
+| The shared delay filter and learned limit instead | 16.2, 13.3 | 0.84, 0.82 | 3, 0 |
+| Also no new match once a third lag by 300 ms. Standbys had doubled the matches within a second | 23.1, 20.7 | 0.97, 0.93 | 5, 8 |
+| The same from 150 ms, and T1 is removed only for lag beyond the queue's delay | 25.4 | 0.91 | 19 |
+| Also one match in 2 s for new viewers. Chosen | 23.6, 23.2 | 0.91, 0.94 | 2, 1 |
+
+Some viewers still get no frame for 30 s, and viewers change relay about five times as often as with the release. The cause is not known.
 
 ## Placement
 
