@@ -53,7 +53,7 @@ func (r *Recording) Get(ctx context.Context, resource string) (*http.Response, e
 		return response, err
 	}
 	// The ticket has expired, or all its relays have failed.
-	err = retryRequest(ctx, retryInterval, isOverloaded, func() (err error) {
+	err = retryRequest(ctx, joinRetryInterval, isOverloaded, func() (err error) {
 		if err = r.renewTicket(ctx); err == nil {
 			response, err = r.relays.sendToAny(ctx, request) //nolint:bodyclose // the caller closes it
 		}

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -16,7 +18,12 @@ const (
 	minPacerRate = 4 * PacerChunkSize
 	// pacerBurstTime is how long paced work may occupy a resource that it has not used lately.
 	pacerBurstTime = 10 * time.Millisecond
+	// maxPacerWait ends a response that only trickles, so that its client moves to another node.
+	maxPacerWait = time.Second
 )
+
+// ErrNothingSpare is the error of paced work that has waited too long.
+var ErrNothingSpare = protocol.Errorf(protocol.CodeOverloaded, "this node has no spare capacity; try another")
 
 // Pacer shares a changing byte rate equally among its callers. It is safe for concurrent use.
 type Pacer struct {
@@ -37,7 +44,7 @@ func (p *Pacer) SetRate(byteRate float64) {
 	p.limiter.SetBurst(max(int(byteRate*pacerBurstTime.Seconds()), PacerChunkSize))
 }
 
-// Wait returns when byteCount bytes have been granted, or ctx has ended.
+// Wait returns when byteCount bytes have been granted. It fails with ErrNothingSpare, or when ctx ends.
 func (p *Pacer) Wait(ctx context.Context, byteCount int) (err error) {
 	for ; byteCount > 0 && err == nil; byteCount -= PacerChunkSize {
 		err = p.waitForChunk(ctx, min(byteCount, PacerChunkSize))
@@ -51,8 +58,10 @@ func (p *Pacer) waitForChunk(ctx context.Context, size int) error {
 	}
 	p.waitingCount.Add(1)
 	defer p.waitingCount.Add(-1)
-	if err := p.turn.Acquire(ctx, 1); err != nil {
-		return err
+	turnContext, cancel := context.WithTimeoutCause(ctx, maxPacerWait, ErrNothingSpare)
+	defer cancel()
+	if p.turn.Acquire(turnContext, 1) != nil {
+		return context.Cause(turnContext)
 	}
 	defer p.turn.Release(1)
 	return p.limiter.WaitN(ctx, size)

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,5 +26,23 @@ func TestPacerSharesItsRateAndAppliesAChangeToWaitingCallers(t *testing.T) {
 		time.Sleep(time.Second)
 		pacer.SetRate(2 * byteRate)
 		callers.Wait()
+	})
+}
+
+func TestPacerFailsTheCallersThatWouldWaitTooLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, start := NewPacer(), time.Now()
+		var callers sync.WaitGroup
+		var failedCount atomic.Int64
+		for range 100 {
+			callers.Go(func() {
+				if errors.Is(pacer.Wait(t.Context(), PacerChunkSize), ErrNothingSpare) {
+					failedCount.Add(1)
+				}
+			})
+		}
+		if callers.Wait(); failedCount.Load() < 90 || failedCount.Load() > 96 || time.Since(start) > 2*maxPacerWait {
+			t.Errorf("%d of 100 callers failed within %v at four chunks per second", failedCount.Load(), time.Since(start))
+		}
 	})
 }

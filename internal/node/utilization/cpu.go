@@ -12,8 +12,6 @@ const (
 	readCost      = 4e-6
 	byteCost      = 0.4e-9
 	handshakeCost = 600e-6
-	// BackgroundByteCost is that of sending a byte of a replay, with its share of the request.
-	BackgroundByteCost = 0.8e-9
 
 	// A session on a full node makes this many system calls per second. At 30 frames
 	// per second, fewer writes would delay frames by more than 100 ms.
@@ -38,8 +36,8 @@ const (
 // Work counts what a node has done since it started.
 type Work struct {
 	ReadCount, WriteCount, ByteCount, HandshakeCount uint64
-	// BackgroundByteCount is the work for replays, which yields to sessions and so is not part of their cost.
-	BackgroundByteCount uint64
+	// BackgroundTime is that of replays, which yield to sessions and so are not part of their cost.
+	BackgroundTime time.Duration
 	// BusyTime is the wall time spent running sessions, which exceeds the CPU time if others take the cores.
 	BusyTime time.Duration
 }
@@ -105,7 +103,7 @@ func (m *CPUModel) Update(times CPUTimes, work Work, sessionCount, byteRate int6
 	// such as the kernel's work for acknowledgements, does not. Only its handshakes will end.
 	sessionSeconds := min(busyTime.Seconds(), spent) * (1 - times.getInterruptShareSince(lastTimes))
 	slowdown := GetRatio(sessionSeconds, nominal+(writeCount-batchedCount)*writeCost)
-	backgroundSeconds := max(slowdown, 1) * BackgroundByteCost * float64(work.BackgroundByteCount-last.BackgroundByteCount)
+	backgroundSeconds := (work.BackgroundTime - last.BackgroundTime).Seconds()
 	otherSeconds := max(spent-sessionSeconds-backgroundSeconds-slowdown*handshakeCost*float64(work.HandshakeCount-last.HandshakeCount), 0)
 	m.spentShare += cpuSampleWeight * (GetRatio(spent, available) - m.spentShare)
 	m.measuredShare += cpuSampleWeight * (GetRatio(slowdown*nominal+otherSeconds, available) - m.measuredShare)

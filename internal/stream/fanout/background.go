@@ -27,6 +27,9 @@ const (
 	// continue down to 2.6 Mbit/s for each response, so that newcomers do not stall them.
 	maxNewcomerDelay = 25 * time.Millisecond
 	maxAdmittedDelay = 200 * time.Millisecond
+	// initialChunkCost is the CPU time of a chunk until it has been measured. The mean spans costWindow chunks.
+	initialChunkCost = 100 * time.Microsecond
+	costWindow       = 1000
 	// maxUnpacedSize holds a refusal, which must not wait behind the responses that caused it.
 	maxUnpacedSize = 1 << 10
 )
@@ -45,9 +48,10 @@ type Background struct {
 	closeOnce   sync.Once
 	connections admission.ConnectionSet
 	cpu, uplink *admission.Pacer
-	// processedBytes counts all work, in units of sending one byte.
-	sentBytes, processedBytes atomic.Uint64
-	spareRate                 atomic.Int64
+	sentBytes   atomic.Uint64
+	// sendTime is measured, and chunkCost is its recent mean for a whole chunk. otherTime is estimated from that.
+	sendTime, otherTime, chunkCost atomic.Int64
+	spareRate                      atomic.Int64
 	// lastingDelay is the least that a chunk waited in the previous interval, so no burst raises it.
 	// leastDelay is that of the current interval, or 0 without a chunk.
 	lastingDelay, leastDelay atomic.Int64
@@ -55,10 +59,13 @@ type Background struct {
 	// The monitor owns the following.
 	updatedAt     time.Duration
 	previousBytes uint64
+	previousTime  int64
 }
 
 func newBackground(engine *Engine) *Background {
-	return &Background{engine: engine, closed: make(chan struct{}), cpu: admission.NewPacer(), uplink: admission.NewPacer()}
+	b := &Background{engine: engine, closed: make(chan struct{}), cpu: admission.NewPacer(), uplink: admission.NewPacer()}
+	b.chunkCost.Store(int64(initialChunkCost))
+	return b
 }
 
 // ListenInBackground must precede Serve. address is that of the viewers' listener.
@@ -101,17 +108,23 @@ func (b *Background) CheckCapacity(ctx context.Context) error {
 
 // WaitForCPU returns when the CPU time that sending byteCount bytes would take is spare.
 func (b *Background) WaitForCPU(ctx context.Context, byteCount int) error {
-	err := b.cpu.Wait(ctx, byteCount)
-	for err == nil && !b.engine.keyExchanges.WaitForTurn(admission.PriorityBackground) {
-		err = ctx.Err()
+	b.otherTime.Add(b.chunkCost.Load() * int64(byteCount) / admission.PacerChunkSize)
+	return b.waitForTurn(ctx, byteCount)
+}
+
+func (b *Background) waitForTurn(ctx context.Context, byteCount int) error {
+	if err := b.cpu.Wait(ctx, byteCount); err != nil {
+		return err
 	}
-	b.processedBytes.Add(uint64(byteCount))
-	return err
+	if !b.engine.keyExchanges.WaitForTurn(admission.PriorityBackground) {
+		return admission.ErrNothingSpare
+	}
+	return nil
 }
 
 func (b *Background) waitToSend(ctx context.Context, byteCount int) error {
 	start := clock.Now()
-	err := errors.Join(b.uplink.Wait(ctx, byteCount), b.WaitForCPU(ctx, byteCount))
+	err := errors.Join(b.uplink.Wait(ctx, byteCount), b.waitForTurn(ctx, byteCount))
 	if delay, least := max(int64(clock.Now()-start), 1), b.leastDelay.Load(); least == 0 || delay < least {
 		b.leastDelay.CompareAndSwap(least, delay) // a concurrent sample is as good
 	}
@@ -123,7 +136,7 @@ func (b *Background) updateRates(now time.Duration) {
 	const unlimitedRate = 1e12
 	c := b.engine.capacity
 	spareCores := (backgroundCPULimit - c.Meter[resourceCPU].GetUtilization()) * float64(len(b.engine.workspaces))
-	cpuRate, uplinkRate := spareCores/utilization.BackgroundByteCost, unlimitedRate
+	cpuRate, uplinkRate := spareCores*admission.PacerChunkSize/time.Duration(b.chunkCost.Load()).Seconds(), unlimitedRate
 	for _, limit := range []float64{utilization.UplinkShare * c.getUplinkRate(), float64(c.config.MaxEgressMbps) * bytesPerMegabit} {
 		if limit > 0 {
 			uplinkRate = min(uplinkRate, limit-float64(c.getReservedRate()))
@@ -138,7 +151,11 @@ func (b *Background) updateRates(now time.Duration) {
 			totalRate = 0 // the machine is slower than estimated
 		}
 		b.spareRate.Store(int64(max(totalRate-float64(sentBytes-b.previousBytes)/elapsed.Seconds(), 0)))
-		b.updatedAt, b.previousBytes = now, sentBytes
+		sendTime, chunkCount := b.sendTime.Load(), float64(sentBytes-b.previousBytes)/admission.PacerChunkSize
+		if chunkCount >= 1 { // or refusals alone would raise the cost
+			b.chunkCost.Store(int64(float64(costWindow*b.chunkCost.Load()+sendTime-b.previousTime) / (costWindow + chunkCount)))
+		}
+		b.updatedAt, b.previousBytes, b.previousTime = now, sentBytes, sendTime
 	}
 }
 
@@ -197,10 +214,12 @@ func (c *backgroundConn) Write(data []byte) (count int, err error) {
 			err = b.waitToSend(c.ctx, len(chunk))
 		}
 		if err == nil {
-			err = c.raw.WriteTogether(func() error {
+			var busyTime time.Duration
+			busyTime, err = c.raw.WriteTogether(func() error {
 				_, err := c.output.Write(chunk)
 				return err
 			})
+			b.sendTime.Add(int64(busyTime))
 		}
 		if err != nil {
 			break

@@ -75,7 +75,7 @@ func (e *Engine) sumWork() (work utilization.Work) {
 		work.BusyTime += time.Duration(w.busyTime.Load())
 	}
 	work.HandshakeCount = e.counters.keyExchanges.Load()
-	work.BackgroundByteCount = e.background.processedBytes.Load()
+	work.BackgroundTime = time.Duration(e.background.sendTime.Load() + e.background.otherTime.Load())
 	return work
 }
 
