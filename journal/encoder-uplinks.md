@@ -47,12 +47,15 @@ bitrate, over 120 ms of round trip and a queue under 100 ms.
 | Build, seed | Steady: frames missed | Dip: fps, longest freeze | Outage of 8 s: fps, longest freeze | Least saved |
 |---|---|---|---|---|
 | 8af61b8, 45 | 57,831 | 1.5, 69.6 s | 0.9, 71.6 s | 48% |
-| Chosen, 45 | 0 | 29.5, 1.2 s | 26.6, 8.7 s | All |
-| Chosen, 46 | 0 | 29.7, 1.3 s | 26.5, 9.0 s | All |
-| Chosen, 47 | 0 | 29.3, 2.0 s | 26.6, 9.0 s | All |
+| Chosen, 45 | 0 | 29.6, 1.2 s | 26.6, 8.7 s | All |
+| Chosen, 46 | 0 | 29.7, 1.1 s | 26.5, 9.0 s | All |
+| Chosen, 47 | 0 | 29.3, 2.1 s | 26.6, 9.0 s | All |
 
 `distant_uplinks` adds long round trips, a flapping link and three kinds of origin fault. The first version failed its seed 5 with one
-match that needed 3.4 s to recover, which led to the limit on the keyframe's age. The chosen version passed seed 6.
+match that needed 3.4 s to recover, which led to the limit on the keyframe's age. A later run of that seed lost a long GOP until
+4.2 s after a dip. A traced rerun passed, but showed two weaknesses. Up to 400 kB of backfill went ahead of the forced keyframe, which then
+arrived 1.5 s old: too late for distant viewers, but not late enough for anyone to request another. Backfill now restarts from one chunk,
+and the origin requests a keyframe after a reference of that age. With both changes, not measured apart, seeds 5 to 7 pass.
 
 Receipts are not free. With 700 matches of 150 kbit/s, two origins used 43 to 45 CPU seconds in 30 s instead of 39 (three alternating
 runs, which include the release's other changes). Above 500 matches per origin, a receipt shares its write with the merged Saved.

@@ -53,3 +53,16 @@ func TestStandbyAsksForTheFramesOfTheRootThatIsFurthestBehind(t *testing.T) {
 		t.Errorf("sent %+v; expected frame 10", encoder.sentReceipt)
 	}
 }
+
+func TestReferenceThatIsTooLateForDistantViewersCausesAKeyframeRequest(t *testing.T) {
+	const now = 3 * time.Second
+	for age, expectedCount := range map[time.Duration]int{time.Second: 0, 1600 * time.Millisecond: 1} {
+		match, encoder, r := activateMidGOP(t)
+		match.HandleReport(now, 1, &protocol.Report{})
+		testenv.RequireNoError(t, match.HandleMessage(now, encoder, newChunkAt(now-age, protocol.T0, 10)))
+		testenv.RequireNoError(t, match.HandleMessage(now, encoder, newChunkAt(now, protocol.T0, 11)))
+		if count := r.countKeyframeRequests(); count != expectedCount {
+			t.Errorf("%d keyframe requests after a reference of age %v; expected %d", count, age, expectedCount)
+		}
+	}
+}

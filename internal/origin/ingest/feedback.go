@@ -13,6 +13,8 @@ const (
 	// publishing, so that a restarted one can take over.
 	encoderTimeout  = 700 * time.Millisecond
 	bitrateInterval = 250 * time.Millisecond
+	// maxReferenceAge leaves a base frame the time to reach a distant viewer.
+	maxReferenceAge = protocol.MaxFrameAge - 500*time.Millisecond
 )
 
 // GetEncoderStatus returns what a coordinator needs to decide on a new epoch.
@@ -42,11 +44,11 @@ func (m *Match) RequestKeyframe(now time.Duration, after protocol.FrameID, urgen
 	}
 }
 
-// checkReferenceAge requests a keyframe when fresh frames depend on one that no
-// viewer can get, as after a stall of the encoder or of its link.
+// checkReferenceAge requests a keyframe when fresh frames depend on one that distant
+// viewers cannot get, as after a stall of the encoder or of its link.
 func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeader) {
 	switch age := now - header.CaptureTime; {
-	case age >= protocol.MaxFrameAge:
+	case age >= maxReferenceAge:
 		// A frame from before the activation may have reached the roots through the other origin.
 		isResent := header.CaptureTime < m.encoder.activatedAt
 		if header.Kind.IsBase() && m.roots.isFrameMissing(header.FrameID) && (!isResent || m.roots.hasCurrentReport(now)) {

@@ -80,7 +80,9 @@ func (s *sender) getArrivalAge(now, captureTime time.Duration) time.Duration {
 
 // recordProgress takes the link's new receipt, whose predecessor had previousByteCount.
 func (s *sender) recordProgress(now time.Duration, previousByteCount uint64) {
-	s.recentProgress = append(s.recentProgress, progress{now, previousByteCount})
+	if s.recentProgress = append(s.recentProgress, progress{now, previousByteCount}); s.isLate && len(s.inFlight) > 0 {
+		s.recentProgress = nil // a keyframe is about to need the link
+	}
 	for len(s.inFlight) > 0 && s.inFlight[0].endOffset <= s.link.receipt.ByteCount {
 		s.acknowledgeOldestFrame(now)
 	}

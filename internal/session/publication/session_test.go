@@ -23,6 +23,7 @@ type fixture struct {
 	finishErrors     []error
 	activatedNodes   []string
 	connectionErrors []string
+	frameKind        protocol.FrameKind
 	lookupCount      int
 }
 
@@ -65,7 +66,7 @@ func startPublishing(t *testing.T) *fixture {
 
 func (f *fixture) writeFrames(count int) {
 	for range count {
-		frame := protocol.Frame{FrameHeader: protocol.FrameHeader{Timestamp: f.Now, CaptureTime: f.Now}, Payload: []byte{1}}
+		frame := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: f.frameKind, Timestamp: f.Now, CaptureTime: f.Now}, Payload: []byte{1}}
 		if _, err := f.session.WriteFrame(f.Now, frame); err != nil {
 			f.T.Fatal(err)
 		}
@@ -242,5 +243,18 @@ func TestAddressesAreLookedUpWhileAnOriginCannotBeDialed(t *testing.T) {
 	}
 	if f.lookupCount != 2 {
 		t.Errorf("%d lookups in 7 s; expected 2", f.lookupCount)
+	}
+}
+
+func TestBackfillDoesNotQueueAheadOfTheRequestedKeyframe(t *testing.T) {
+	f := startPublishing(t)
+	f.active.SendReceipt(protocol.Receipt{})
+	f.frameKind = protocol.T0
+	f.writeFrames(19)
+	f.active.SendReceipt(protocol.Receipt{})
+	f.writeFrames(19)
+	f.active.SendReceipt(protocol.Receipt{MissingFirst: 65, MissingLast: 99})
+	if count := len(transporttest.ListReceived[*protocol.Backfill](f.active)); count != 1 {
+		t.Errorf("%d chunks were backfilled when the late frames had arrived; expected 1", count)
 	}
 }

@@ -60,6 +60,7 @@ export class FrameSender {
   /** Takes the link's new receipt. @param {number} now @param {number} previousByteCount */
   recordProgress(now, previousByteCount) {
     this.#recentProgress.push({ receivedAt: now, startOffset: previousByteCount });
+    if (this.#isLate && this.#inFlight.length > 0) this.#recentProgress = []; // a keyframe is about to need the link
     while (this.#inFlight[0]?.endOffset <= this.#link.receipt.byte_count) this.#acknowledgeOldestFrame(now);
   }
 
