@@ -53,52 +53,53 @@ an outage, a rate average that grows with jitter, and more acknowledgements from
 
 ## Ablation
 
-`experiments/scheduler/compare.sh . 8000`: 2,000 weak and 2,000 fast viewers on random streams, links, queues and faults, from seeds
-that were not used before. Counts vary by about 5 from noise.
+`experiments/scheduler/compare.sh . 9000`: 2,000 weak and 2,000 fast viewers on random streams, links, queues and faults, from seeds
+that were not used before. Counts vary by about 5 from noise. This run had the last variant under "Targets".
 
 | Without | Weak: base efficiency, % | Frame efficiency, % | Median age, ms | Stale, % | Viewers with a late frame | Resets | Fast: viewers that lost a frame | p99 age, ms |
 |---|---|---|---|---|---|---|---|---|
-| nothing | 76.8 | 72.2 | 348 | 0.41 | 22 | 64 | 29 | 915 |
-| the bound on a sample's delay | 76.1 | 71.5 | 342 | 0.35 | 18 | 58 | 30 | 917 |
-| the bound on a rise of the rate | 76.6 | 72.1 | 348 | 0.48 | 52 | 97 | 29 | 933 |
-| longer averages on lossy links | 76.4 | 72.3 | 356 | 0.55 | 43 | 70 | 27 | 912 |
-| distrust of a long handshake | 76.6 | 72.4 | 354 | 0.47 | 39 | 70 | 29 | 915 |
-| accepting a longer route | 63.3 | 59.3 | 349 | 0.42 | 17 | 51 | 162 | 985 |
-| draining for a round-trip sample | 76.8 | 71.8 | 338 | 0.40 | 21 | 61 | 68 | 908 |
-| the lower bound of the rate | 78.2 | 73.2 | 352 | 0.45 | 33 | 70 | 29 | 922 |
-| slack in the margin | 78.7 | 73.5 | 353 | 0.43 | 32 | 65 | 27 | 954 |
-| the keyframe's exemption from slack | 76.8 | 72.2 | 348 | 0.41 | 22 | 64 | 29 | 915 |
-| jitter in the margin | 77.5 | 72.7 | 349 | 0.42 | 24 | 60 | 29 | 916 |
-| recovery time in the margin | 78.3 | 73.3 | 352 | 0.44 | 28 | 72 | 29 | 919 |
-| bytes in the margin | 78.2 | 73.2 | 352 | 0.42 | 27 | 65 | 30 | 934 |
-| the joiner's margin | 76.6 | 71.9 | 348 | 0.43 | 29 | 70 | 60 | 991 |
-| the joiner's wait for a sample | 76.7 | 72.1 | 348 | 0.41 | 21 | 63 | 35 | 920 |
-| the zero margin of state full | 76.5 | 71.9 | 347 | 0.37 | 12 | 59 | 41 | 905 |
-| the zero margin of a proven rate | 76.8 | 72.2 | 348 | 0.41 | 22 | 64 | 29 | 915 |
-| the prediction of slow start | 76.8 | 72.2 | 348 | 0.41 | 22 | 65 | 29 | 918 |
-| the stop after silence | 76.8 | 72.2 | 348 | 0.43 | 25 | 66 | 29 | 908 |
-| the larger window of state probing | 77.0 | 72.3 | 346 | 0.35 | 22 | 53 | 28 | 933 |
-| the larger keyframe window | 76.8 | 72.2 | 348 | 0.41 | 22 | 65 | 29 | 915 |
-| jitter in the window | 76.8 | 72.1 | 348 | 0.40 | 22 | 62 | 29 | 915 |
-| the least window | 76.6 | 72.0 | 348 | 0.41 | 22 | 65 | 37 | 917 |
-| the small first window of state full | 76.8 | 72.2 | 348 | 0.41 | 21 | 64 | 26 | 908 |
-| the window of a short queue | 76.8 | 72.4 | 345 | 0.43 | 24 | 72 | 29 | 915 |
-| selective acknowledgements | 73.7 | 68.9 | 360 | 0.40 | 19 | 49 | 30 | 923 |
-| restarts for a backlog | 76.8 | 72.3 | 347 | 0.44 | 25 | 58 | 29 | 929 |
-| periodic restarts | 76.8 | 72.2 | 349 | 0.41 | 21 | 67 | 29 | 915 |
-| sparing a short queue restarts | 77.0 | 72.5 | 347 | 0.37 | 20 | 78 | 28 | 914 |
-| a fast link_kbps | 76.8 | 72.1 | 348 | 0.41 | 21 | 64 | 98 | 926 |
-| a slow link_kbps | 75.9 | 71.9 | 354 | 0.45 | 25 | 66 | 29 | 915 |
-| the lag condition of slow time | 76.9 | 72.1 | 342 | 0.38 | 20 | 59 | 34 | 909 |
-| waiting out a stall | 79.0 | 72.8 | 328 | 0.27 | 7 | 35 | 261 | 869 |
-| waiting out slow start | 77.7 | 72.5 | 341 | 0.35 | 13 | 59 | 34 | 905 |
-| the memory of state reduced | 76.2 | 72.1 | 353 | 0.52 | 29 | 70 | 29 | 915 |
-| the size of a T1 frame | 76.9 | 71.3 | 357 | 0.43 | 21 | 59 | 29 | 915 |
-| the rate in a T1 frame's cost | 77.0 | 71.7 | 307 | 0.41 | 21 | 64 | 29 | 915 |
-| the least lag for shedding | 76.8 | 72.2 | 347 | 0.41 | 21 | 64 | 29 | 915 |
-| finishing a GOP at a small lag | 74.9 | 71.9 | 304 | 0.41 | 22 | 62 | 29 | 915 |
-| omitting a keyframe | 73.4 | 70.1 | 335 | 0.42 | 22 | 62 | 29 | 915 |
-| the pause before a keyframe | 76.9 | 72.1 | 356 | 0.41 | 23 | 63 | 29 | 915 |
+| nothing | 77.9 | 74.1 | 336 | 0.40 | 15 | 53 | 25 | 896 |
+| the bound on a sample's delay | 77.2 | 73.5 | 327 | 0.34 | 8 | 52 | 34 | 897 |
+| the bound on a rise of the rate | 77.8 | 74.0 | 336 | 0.46 | 30 | 60 | 24 | 930 |
+| longer averages on lossy links | 77.5 | 74.1 | 343 | 0.55 | 48 | 83 | 23 | 898 |
+| distrust of a long handshake | 77.8 | 74.4 | 342 | 0.46 | 36 | 86 | 25 | 894 |
+| accepting a longer route | 64.5 | 60.8 | 338 | 0.39 | 14 | 59 | 141 | 964 |
+| draining for a round-trip sample | 78.0 | 73.8 | 325 | 0.38 | 14 | 60 | 46 | 896 |
+| the lower bound of the rate | 79.3 | 75.2 | 338 | 0.46 | 30 | 60 | 26 | 908 |
+| slack in the margin | 80.0 | 75.6 | 340 | 0.45 | 25 | 63 | 26 | 933 |
+| the keyframe's exemption from slack | 77.9 | 74.1 | 335 | 0.41 | 15 | 55 | 25 | 896 |
+| jitter in the margin | 78.5 | 74.5 | 337 | 0.41 | 18 | 61 | 24 | 896 |
+| recovery time in the margin | 79.0 | 74.9 | 338 | 0.44 | 24 | 64 | 24 | 899 |
+| bytes in the margin | 79.2 | 75.1 | 337 | 0.42 | 19 | 56 | 27 | 917 |
+| the joiner's margin | 77.8 | 73.9 | 336 | 0.42 | 16 | 53 | 54 | 987 |
+| the joiner's wait for a sample | 77.8 | 74.0 | 335 | 0.42 | 18 | 55 | 29 | 899 |
+| the zero margin of state full | 77.9 | 74.1 | 335 | 0.40 | 15 | 48 | 32 | 891 |
+| the zero margin of a proven rate | 77.9 | 74.1 | 336 | 0.40 | 15 | 52 | 25 | 896 |
+| the prediction of slow start | 78.0 | 74.2 | 336 | 0.41 | 16 | 53 | 25 | 896 |
+| the stop after silence | 77.9 | 74.2 | 336 | 0.43 | 27 | 62 | 25 | 890 |
+| the larger window of state probing | 78.0 | 74.0 | 337 | 0.30 | 10 | 56 | 28 | 931 |
+| the larger keyframe window | 77.8 | 74.0 | 335 | 0.40 | 15 | 56 | 25 | 896 |
+| jitter in the window | 77.9 | 74.0 | 335 | 0.40 | 15 | 55 | 25 | 896 |
+| the least window | 77.5 | 73.8 | 335 | 0.40 | 15 | 55 | 33 | 903 |
+| the small first window of state full | 77.9 | 74.1 | 336 | 0.41 | 15 | 54 | 19 | 891 |
+| the window of a short queue | 77.8 | 74.1 | 335 | 0.42 | 19 | 72 | 25 | 896 |
+| selective acknowledgements | 74.9 | 71.0 | 344 | 0.38 | 11 | 49 | 25 | 903 |
+| restarts for a backlog | 77.9 | 74.2 | 335 | 0.44 | 18 | 53 | 23 | 920 |
+| periodic restarts | 77.9 | 74.1 | 337 | 0.40 | 18 | 55 | 25 | 898 |
+| sparing a short queue restarts | 78.1 | 74.3 | 335 | 0.35 | 10 | 73 | 24 | 897 |
+| a fast link_kbps | 77.9 | 74.1 | 336 | 0.40 | 14 | 51 | 90 | 913 |
+| a slow link_kbps | 77.0 | 73.8 | 339 | 0.43 | 16 | 57 | 25 | 896 |
+| the lag condition of slow time | 78.1 | 74.1 | 329 | 0.36 | 11 | 55 | 31 | 898 |
+| waiting out a stall | 79.9 | 74.5 | 317 | 0.25 | 6 | 44 | 251 | 866 |
+| waiting out slow start | 78.8 | 74.5 | 329 | 0.32 | 12 | 55 | 29 | 894 |
+| the return from full to probing | 77.9 | 74.1 | 336 | 0.43 | 22 | 56 | 24 | 898 |
+| the memory of state reduced | 77.4 | 74.1 | 338 | 0.49 | 22 | 60 | 25 | 896 |
+| the size of a T1 frame | 78.0 | 73.2 | 350 | 0.41 | 16 | 57 | 25 | 896 |
+| the rate in a T1 frame's cost | 78.1 | 73.7 | 286 | 0.39 | 16 | 57 | 25 | 896 |
+| the least lag for shedding | 77.9 | 74.1 | 335 | 0.40 | 15 | 51 | 25 | 896 |
+| finishing a GOP at a small lag | 76.3 | 74.0 | 292 | 0.40 | 15 | 57 | 25 | 896 |
+| omitting a keyframe | 75.4 | 72.6 | 328 | 0.40 | 15 | 54 | 25 | 896 |
+| the pause before a keyframe | 78.0 | 74.0 | 342 | 0.41 | 16 | 59 | 25 | 896 |
 
 Some rules matter only in cases that are rare in that sample. They were measured there, during development:
 
@@ -129,6 +130,30 @@ Sparing a short queue restarts lost its gain once the window became exact. It st
 | New | 18.0 | 0.76 | 382 / 1,371 | 0.71% | 61 |
 
 Seven lossy links gained 5 to 12 points. Two links far below the base layer, with queues of 97 and 140 ms, fell from 0.78 to 0.42 and from 0.60 to 0.40.
+
+## Targets
+
+Five seeds of each scenario at `a5e25fb` had no violation, but none met every target. The streams differ more between seeds than the misses.
+
+| Target | Seeds that miss it | Worst |
+|---|---|---|
+| `weak_links`: `below_base` base and frame efficiency, 0.85 and 0.69 | 1 and 2 | 0.843 and 0.682 |
+| `varying` frame efficiency, 0.75 | 1 | 0.742 |
+| `varying` stale arrivals, 0.1% | 3 | 0.13% |
+| `varying` longest freeze, 3 s | 2 | 4.1 s |
+| `outages` median longest freeze, 4 s | 2 | 4.3 s |
+| `phone_networks`: `policed` frame efficiency, 0.65 | 1 | 0.625 |
+| `outages` stale arrivals, 0.8% | 5 | 1.09% |
+
+About two frames are in flight when an outage begins. These variants ran on kernel links, and none was kept:
+
+| Variant | Gain | Cost |
+|---|---|---|
+| A reduced queue of 70 ms | 0.71-0.89% stale with outages | `varying` falls to 0.66 at 1% loss |
+| The reduced window once a probing link was slow for 600 ms | 0.84-0.98% | In the model, a similar rule tripled the lossy fast viewers that lose frames |
+| At most 220 ms of recovery margin, 100 ms for short queues, a keyframe gain of 1.25 | 1 to 3 points on `policed` | One late frame in five runs |
+
+The audit's `relays` scenario, seed 31, had 3 of 38,978 frames late by up to 22 ms, 2 s after one viewer resumed behind a token bucket.
 
 ## Costs
 
