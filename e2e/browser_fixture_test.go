@@ -29,13 +29,14 @@ type browserTab struct {
 	ctx context.Context
 }
 
-func startBrowser(t *testing.T) *browserTab {
-	allocator, cancel := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+func startBrowser(t *testing.T, options ...chromedp.ExecAllocatorOption) *browserTab {
+	defaults := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WSURLReadTimeout(testcluster.Timeout),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium refuses to start as root with its sandbox
 		chromedp.IgnoreCertErrors,                      // a test cluster has its own certificate authority
-	)...)
+	)
+	allocator, cancel := chromedp.NewExecAllocator(context.Background(), append(defaults, options...)...)
 	t.Cleanup(cancel)
 	return (&browserTab{t: t, ctx: allocator}).openTab()
 }
@@ -142,8 +143,8 @@ type browserMatch struct {
 }
 
 // startBrowserMatch publishes at a fixed bitrate, so that a lone slow viewer stays slow.
-func startBrowserMatch(t *testing.T, spec localcluster.Spec, bitrateKbps int) *browserMatch {
-	m := &browserMatch{browserTab: startBrowser(t), cluster: testcluster.Start(t, spec)}
+func startBrowserMatch(t *testing.T, spec localcluster.Spec, bitrateKbps int, browserOptions ...chromedp.ExecAllocatorOption) *browserMatch {
+	m := &browserMatch{browserTab: startBrowser(t, browserOptions...), cluster: testcluster.Start(t, spec)}
 	config := synthetic.DefaultConfig("final")
 	config.BitrateKbps = bitrateKbps
 	m.coordinatorURL, m.renderer = m.cluster.CoordinatorURLs()[0], testenv.Must(synthetic.NewEncoder(config))(t)
@@ -186,17 +187,23 @@ func (m *browserMatch) findCurrentRelay() *localcluster.Node {
 	return m.cluster.FindNode(testenv.Must(evaluateScript[string](m.browserTab, "player.statistics.relay"))(m.t))
 }
 
-// requireExactPixels returns the tag of the picture's frame.
-func (m *browserMatch) requireExactPixels(picture drawnPicture) (tag synthetic.Tag) {
+func (m *browserMatch) findTag(timestamp protocol.Microseconds) (tag synthetic.Tag) {
 	m.t.Helper()
 	testenv.WaitUntil(m.t, testcluster.Timeout, func() error {
-		value, ok := m.tagsByTimestamp.Load(picture.Timestamp.Duration())
+		value, ok := m.tagsByTimestamp.Load(timestamp.Duration())
 		if !ok {
-			return fmt.Errorf("no published frame has timestamp %d", picture.Timestamp)
+			return fmt.Errorf("no published frame has timestamp %d", timestamp)
 		}
 		tag = value.(synthetic.Tag)
 		return nil
 	})
+	return tag
+}
+
+// requireExactPixels returns the tag of the picture's frame.
+func (m *browserMatch) requireExactPixels(picture drawnPicture) synthetic.Tag {
+	m.t.Helper()
+	tag := m.findTag(picture.Timestamp)
 	if picture.Hash != sha256.Sum256(m.renderer.RenderPicture(tag.Sequence)) {
 		m.t.Fatalf("the picture of frame %d has the wrong pixels", tag.Sequence)
 	}

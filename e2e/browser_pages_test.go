@@ -2,13 +2,16 @@ package e2e
 
 import (
 	"net/url"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
@@ -24,14 +27,25 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	token := testenv.Must(m.cluster.MintToken(auth.ScopeAdmin, auth.AnyMatch))(t)
 	openPage := func(path string) { m.runActions(chromedp.Navigate(m.coordinatorURL + path)) }
 	clickElement := func(selector string) { m.runScript("setTimeout(() => document.querySelector(%q).click())", selector) }
+	enterToken := func(text string) {
+		m.runScript("document.getElementById('open-token').click()")
+		m.enterText("token", text)
+		m.runActions(chromedp.KeyEvent(kb.Enter))
+	}
 
 	m.runActions(chromedp.EmulateViewport(360, 740))
 	openPage("/")
 	m.waitForText("error", "Enter a token")
-	m.runScript("document.getElementById('open-token').click(); document.getElementById('token').value = %q", token)
-	clickElement("dialog .primary")
+	enterToken("abc")
+	m.waitForText("token-error", "not a token")
+	enterToken("Bearer " + token)
+	m.waitForText("token-state", "admin for all matches")
 	m.waitForText("metrics", "relay-0")
 	clickElement(".card")
+	m.waitForText("state", "Live")
+	clickElement("#remove-token")
+	m.waitForText("player", "Enter a token")
+	enterToken(token)
 	m.waitForText("state", "Live")
 
 	m.runScript("sessionStorage.clear()")
@@ -49,6 +63,7 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	openPage("/publish?match=" + longMatch)
 	clickElement("#start")
 	m.waitUntil("Number(document.querySelector('dd').textContent) > 15")
+	enterToken(token) // the broadcast continues
 	clickElement("#finish")
 	m.waitForText("status", "every frame is saved")
 	openPage("/")
@@ -68,4 +83,32 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 			t.Errorf("%s contains the token", name)
 		}
 	}
+}
+
+func TestBrowserThatChecksCertificates(t *testing.T) {
+	runInParallel(t, browserCoreCount)
+	browser, binary, directory := startBrowser(t, chromedp.Flag("ignore-certificate-errors", false)), testenv.BuildBinary(t, "tuvalo"), t.TempDir()
+	acceptCertificate := func(pageURL string) {
+		browser.runScript("setTimeout(() => location.assign(%q))", pageURL)
+		browser.waitUntil("document.getElementById('proceed-link') && document.readyState === 'complete'")
+		browser.runScript("setTimeout(() => document.getElementById('proceed-link').click())")
+		browser.waitUntil("location.protocol === 'https:'")
+	}
+
+	// In tuvalo up, the exception for the page covers the relays.
+	credentials := filepath.Join(directory, "tuvalo-credentials")
+	testenv.RequireNoError(t, auth.CreateCredentials(credentials, []string{"127.0.0.1"}))
+	up := launchUp(t, binary, t.TempDir(), "--credentials="+credentials, "--matches=1", "--relays=1")
+	acceptCertificate(up.url + "/#token=" + strings.TrimSpace(runInDirectory(t, directory, binary, "token", "--scope=watch", "--match=*")))
+	browser.waitUntil("player.state === 'playing'")
+
+	// Where a relay has another certificate, the player says so and links to it.
+	c := testcluster.Start(t, localcluster.Spec{TLS: true})
+	c.StartMatch(t, "final")
+	watchURL := c.CoordinatorURLs()[0] + "/watch?match=final#token=" + testenv.Must(c.MintToken(auth.ScopeWatch, "final"))(t)
+	acceptCertificate(watchURL)
+	browser.waitUntil("player.state === 'unreachable' && %s.textContent.includes('certificate') && !player.shadowRoot.textContent.includes('1006')", selectPart("text"))
+	acceptCertificate(testenv.Must(evaluateScript[string](browser, "player.querySelector('a').href"))(t))
+	browser.runActions(chromedp.Navigate(watchURL))
+	browser.waitUntil("player.state === 'playing'")
 }

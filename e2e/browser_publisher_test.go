@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -93,4 +96,46 @@ func TestBrowserPublisherLowersBitrateForStrugglingAudience(t *testing.T) {
 		await embedPlayer(%[1]q, {match: 'canvas', 'simulate-kbps': 400})`, coordinatorURL)
 	game.waitUntil("encoderBitrate < 1000000 && encoderBitrate === publisher.statistics.targetKbps * 1000")
 	game.waitForPictures(5)
+}
+
+func checkPublishPage(s *browserSite) {
+	const frameCount = "Number(document.querySelector('dd').textContent.replace(',', ''))"
+	s.runActions(chromedp.EmulateViewport(390, 720))
+	s.openPage("/publish")
+	s.enterText("match", "Café")
+	s.clickElement("start")
+	s.waitForText("error", "cannot contain “é”")
+	s.waitUntilOnScreen("error")
+	s.enterText("match", "cafe")
+	s.runActions(chromedp.Reload())
+	s.waitUntil("match.value === 'cafe'")
+
+	// The second click of each double click follows the first one's effect.
+	clickTwice := func(button, expectedStatus string) {
+		s.t.Helper()
+		x, y := s.findCenter(button)
+		for range 2 {
+			s.runActions(chromedp.MouseClickXY(x, y))
+			s.waitForText("status", expectedStatus)
+		}
+	}
+	clickTwice("start", "Live.")
+	for _, step := range []struct {
+		signalNode     func(*localcluster.Node) error
+		expectedStatus string
+	}{{(*localcluster.Node).Pause, "Disconnected"}, {(*localcluster.Node).Resume, "Live."}} {
+		for _, origin := range s.match.cluster.ListNodes(cluster.RoleOrigin) {
+			testenv.RequireNoError(s.t, step.signalNode(origin))
+		}
+		s.waitForText("status", step.expectedStatus)
+	}
+	clickTwice("finish", "cafe has ended")
+
+	s.clickElement("start")
+	s.waitForText("status", "Live.")
+	s.openTab(chromedp.WithNewWindow(false))
+	s.waitUntil("document.hidden")
+	// The test browser does not throttle a hidden page's timers, so the page must do without them.
+	s.runScript("window.setTimeout = () => 0; window.hiddenAtCount = " + frameCount)
+	s.waitUntil(frameCount + " > hiddenAtCount + 45")
 }

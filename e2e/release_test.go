@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -20,17 +19,6 @@ import (
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
-
-func runInDirectory(t *testing.T, directory string, commandLine ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), commandLine[0], commandLine[1:]...)
-	command.Dir = directory
-	output, err := command.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %v\n%s", commandLine, err, output)
-	}
-	return string(output)
-}
 
 func cloneRepository(t *testing.T) string {
 	checkout := t.TempDir()

@@ -28,7 +28,8 @@ type upProcess struct {
 	status  cluster.Status // at start
 }
 
-func startUp(t *testing.T, binary, dataDirectory string, flags ...string) *upProcess {
+// launchUp returns once tuvalo up has printed its URL, and sets no client or status.
+func launchUp(t *testing.T, binary, dataDirectory string, flags ...string) *upProcess {
 	t.Helper()
 	output := testenv.Must(os.Create(filepath.Join(t.TempDir(), "output")))(t)
 	defer output.Close()
@@ -47,6 +48,12 @@ func startUp(t *testing.T, binary, dataDirectory string, flags ...string) *upPro
 		up.url = string(submatches[1])
 		return nil
 	})
+	return up
+}
+
+func startUp(t *testing.T, binary, dataDirectory string, flags ...string) *upProcess {
+	t.Helper()
+	up := launchUp(t, binary, dataDirectory, flags...)
 	up.client = testenv.Must(client.New(client.Options{Coordinators: []string{up.url}}))(t)
 	testenv.RequireNoError(t, up.client.Call(t.Context(), http.MethodGet, "/readyz", "*", nil))
 	testenv.RequireNoError(t, up.client.Call(t.Context(), http.MethodGet, "/v1/status", "*", &up.status))

@@ -134,11 +134,13 @@ export class TuvaloPlayer extends BaseElement {
 
   connectedCallback() {
     document.addEventListener('visibilitychange', this.#sendControls);
+    addEventListener('pagehide', this.#disconnectUntilShown);
     this.load();
   }
 
   disconnectedCallback() {
     document.removeEventListener('visibilitychange', this.#sendControls);
+    removeEventListener('pagehide', this.#disconnectUntilShown);
     this.load();
   }
 
@@ -233,6 +235,13 @@ export class TuvaloPlayer extends BaseElement {
     this.#worker.terminate();
     this.#worker = undefined;
   }
+
+  /** A page in the back/forward cache would keep its relay sessions, and count as a viewer. */
+  #disconnectUntilShown = () => {
+    if (!this.#worker || this.hasAttribute('replay')) return;
+    this.#stopWorker();
+    addEventListener('pageshow', () => this.load(), { once: true });
+  };
 
   #sendControls = () => {
     const paused = document.hidden || this.hasAttribute('paused');

@@ -64,6 +64,10 @@ func (c *Config) buildSpec(binary string, listen localcluster.Address) localclus
 		TLS: c.Credentials != "", CredentialsDirectory: c.Credentials,
 		ConfigureNode: func(spec *localcluster.NodeSpec) {
 			spec.Public.IP = listen.IP
+			// Chromium's exception for an untrusted certificate covers all ports that present it.
+			if c.Credentials != "" {
+				spec.Arguments = append(spec.Arguments, "--public-cert="+filepath.Join(c.Credentials, string(cluster.RoleRelay), "node.pem"))
+			}
 			if spec.Role == cluster.RoleCoordinator {
 				spec.Public.Port = listen.Port
 			}

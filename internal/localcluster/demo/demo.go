@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -75,6 +76,10 @@ func serveDemo(ctx context.Context, config Config, local *localcluster.Cluster, 
 	matches.waitUntilLive(ctx, config.Matches)
 	logger.Printf("Tuvalo is running at %s\n%d nodes, %d demo matches; logs are in %s\nPress Ctrl-C to stop.",
 		local.CoordinatorURLs()[0], len(local.Nodes), config.Matches, local.LogDirectory())
+	if config.Credentials != "" {
+		logger.Printf("Browsers do not trust this cluster's certificate. Accept it when asked, or import %s as an authority.",
+			filepath.Join(config.Credentials, "ca.crt"))
+	}
 	for _, match := range matches.fromEarlierRuns {
 		matches.deleteMatch(ctx, match.Name())
 	}

@@ -47,7 +47,7 @@ function createAction({ error, state, statistics }) {
   const [relayURL = ''] = statistics?.relayURLs ?? [];
   if (state !== 'unreachable' || !relayURL.startsWith('wss:')) return undefined;
   // A browser explains a certificate error, and offers an exception, only in a navigation.
-  const href = new URL('../healthz', relayURL.replace('wss:', 'https:'));
+  const href = relayURL.replace('wss:', 'https:');
   return Object.assign(createElement('a', 'button primary', 'Check the certificate'), { href, target: '_blank' });
 }
 
@@ -57,8 +57,8 @@ export function setUpPlayer(idPrefix = '') {
   const updateMetrics = () => showMetrics(getElement(`${idPrefix}metrics`), describePlayback(player));
   player.token = getToken();
   addEventListener('tokenchange', () => {
+    if (player.token && !getToken()) player.load();
     player.token = getToken();
-    if (!player.token) player.load();
   });
   player.addEventListener('statechange', () => {
     const action = createAction(player);

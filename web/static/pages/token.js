@@ -63,6 +63,8 @@ getElement('token-form').onsubmit = (event) => {
   if (token && parseClaims(token)) setToken(token);
   else getElement('token-error').textContent = 'This is not a token. Paste all of it: three parts, separated by dots.';
 };
+// Another page may have changed the token while this one was in the back/forward cache.
+addEventListener('pageshow', ({ persisted }) => persisted && setToken(getToken()));
 addEventListener('hashchange', importFragmentToken);
 importFragmentToken();
 showTokenState();
