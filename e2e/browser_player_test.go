@@ -139,11 +139,11 @@ func TestBrowserRefreshesTokensAndExplainsRefusals(t *testing.T) {
 	m.waitForPictures(15)
 	m.checkLivePictures()
 
-	// A token function that is set after a refusal first hangs, and then returns an error page.
+	// A token function that is set after a refusal first hangs, and then returns an error page and an empty body.
 	token := testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "final"))(t)
 	for _, setToken := range []string{
 		"player.setAttribute('token', %q)",
-		"const results = [new Promise(() => {}), '<h1>502 Bad Gateway</h1>']; player.token = () => results.shift() ?? %q",
+		"const results = [new Promise(() => {}), '<h1>502 Bad Gateway</h1>', '']; player.token = () => results.shift() ?? %q",
 	} {
 		m.runScript("await embedPlayer(%q, {match: 'final'})", m.coordinatorURL)
 		m.waitUntil("player.error?.code === 'unauthorized'")

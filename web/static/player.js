@@ -40,6 +40,8 @@ export class TuvaloPlayer extends BaseElement {
   #token;
   /** Where the worker's latest token came from. @type {TokenSource | undefined} */
   #usedTokenSource;
+  /** A token function has had its second call since the latest picture. */
+  #hasRetriedToken = false;
   #collector = new StatisticsCollector();
   /** @type {Worker | undefined} */
   #worker;
@@ -282,6 +284,7 @@ export class TuvaloPlayer extends BaseElement {
     this.#collector.recordPicture(picture, delayMs);
     this.#currentTime = picture.timestamp / SECOND;
     if (seekTimestamp === this.#seekTimestamp) this.#isSeeking = false;
+    this.#hasRetriedToken = false;
     this.#emitEvent('frame', { picture, epoch, sequence, layer: kind === FrameKind.T1 ? 1 : 0, delayMs });
   }
 
@@ -300,6 +303,11 @@ export class TuvaloPlayer extends BaseElement {
   #finish(error) {
     this.#stopWorker();
     if (this.#retryWithNewToken(error)) return;
+    if (error?.code === 'unauthorized' && typeof this.#token === 'function' && !this.#hasRetriedToken) {
+      this.#hasRetriedToken = true;
+      this.#reloadAtPosition();
+      return;
+    }
     this.#error = error;
     this.#setState(error ? 'error' : 'ended');
     if (!error) return;
