@@ -14,3 +14,5 @@ if (Number.isFinite(parseTime(requestedTime))) player.seek(parseTime(requestedTi
 else showBanner(`The link's time "${requestedTime.slice(0, 40)}" must be like 90, 1:30 or 1m30s.`);
 player.addEventListener('seek', ({ detail }) => updateAddress(detail.seconds));
 player.addEventListener('statechange', () => player.state === 'paused' && updateAddress(player.currentTime));
+// After two quick seeks, the state "paused" can arrive with the first one's picture.
+player.addEventListener('frame', () => player.state === 'paused' && updateAddress(player.currentTime));
