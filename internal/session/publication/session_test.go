@@ -258,3 +258,18 @@ func TestBackfillDoesNotQueueAheadOfTheRequestedKeyframe(t *testing.T) {
 		t.Errorf("%d chunks were backfilled when the late frames had arrived; expected 1", count)
 	}
 }
+
+func TestMissingRangeOfAnEarlierActivationIsIgnored(t *testing.T) {
+	f := startPublishing(t)
+	staleReceipt := protocol.Receipt{ActivationCount: 1, MissingFirst: 2, MissingLast: 99}
+	f.active.Silent = true
+	f.writeFrames(5)
+	f.standby.Send(&protocol.Saved{Epoch: 1, First: 1, Last: 55})
+	f.writeFrames(1)
+	f.active.Send(&staleReceipt)
+	f.standby.Reset()
+	f.active.Send(&staleReceipt)
+	if discards := transporttest.ListReceived[*protocol.Discard](f.active); len(discards) > 0 || len(f.activatedNodes) != 3 {
+		t.Errorf("sent %d Discard messages after activating %v; expected none after the return", len(discards), f.activatedNodes)
+	}
+}

@@ -369,6 +369,7 @@ export class Publication {
     this.#active = link;
     this.#sender = new FrameSender(now, link, this.#buffer, this.#sender?.receivedThrough ?? 0);
     link.activationCount++;
+    link.receipt.missing_first = 0;
     this.#hasSentEnd = false;
     this.#takenThrough = this.#savedThrough;
     link.send({ type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps, has_keyframe_budget: true });
