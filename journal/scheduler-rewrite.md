@@ -46,6 +46,7 @@ bbr also nearly stops every 10 s to measure the round trip. A restart during tha
 | A child relay can defer frames like a viewer | Its oldest frame was always about to expire, so it never got one | An idle link sends it |
 | Chunks of a hopeless frame should stop | 0.6 points fewer on `varying`: the dip often ends | Pause only just before a keyframe |
 | The joiner's wait for a sample has no gain | It had none in one ablation, but a joiner at 400 ms lost its GOP in the system simulation | Kept |
+| Only a cached keyframe needs the joiner's margin | In slow start at 360-390 ms a new one took as long, and 2 of 4,000 simulations lost its GOP | Any first attempt needs it |
 | A smaller window protects large keyframes from short queues | 116 instead of 140 of 240 marginal viewers lost frames, and others began to | Not kept |
 
 Without a gain, and removed: a larger first window for keyframes, a lag condition for viewers' state reduced, forgetting the rate after

@@ -18,7 +18,7 @@ const (
 	// marginBytes covers control messages and retransmissions, which matter on a narrow link.
 	marginBytes   = 3000
 	maxByteMargin = 200 * time.Millisecond
-	// A joiner's cached keyframe must leave joinRoundTrips for TCP's slow start.
+	// A joiner's first or cached keyframe must leave joinRoundTrips for TCP's slow start.
 	joinRoundTrips = 2
 
 	// The queue that each state's window allows. It includes the wait for the next acknowledgement.
@@ -53,10 +53,14 @@ func (s *Subscriber) getSafeRate() float64 {
 // getMargin returns how long before its expiry the link should have transferred frame.
 func (s *Subscriber) getMargin(frame *ring.Frame) (margin time.Duration) {
 	link, byteRate := &s.link, s.getSafeRate()
-	if s.isJoining() && frame.CaptureTime < s.startTime {
+	switch {
+	case s.isJoining() && frame.CaptureTime < s.startTime:
 		margin = joinRoundTrips * link.getResponseTime()
-	} else if s.carriesStream() {
+	case s.carriesStream():
 		return 0
+	case s.isJoining() && link.sentBytes < uint64(frame.MessageBytes):
+		// The next keyframe would be no newer, but would find TCP's window open.
+		margin = joinRoundTrips * s.transport.latest.MinRoundTrip
 	}
 	margin += link.jitter + link.recoveryTime + min(divideByRate(marginBytes, byteRate), maxByteMargin)
 	if frame.Kind == protocol.Keyframe && s.state == stateReduced {
