@@ -50,6 +50,8 @@ some frames, and `fast_frame_loss` counts that. Linux lets an unprivileged proce
 
 ## Short paths start on cubic
 
+[wan-capacity.md](wan-capacity.md) has the rule that replaced this one.
+
 A viewer whose minimum RTT is at most 10 ms when the relay accepts it starts on cubic, and moves to bbr for good after 3 losses.
 Every other viewer starts on bbr. The reason is CPU: bbr's pacing timers were about 8% of a profile with a mixed audience, and
 changing to cubic later recovered none of it ("Pacing" in [event-loops.md](event-loops.md)). Starting every viewer on cubic cost
