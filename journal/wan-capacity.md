@@ -58,11 +58,25 @@ A search ends when that backlog reaches the measurement. At 1,800 viewers per co
 
 | Change | Result |
 |---|---|
-| A joiner runs first while its frames are over 700 ms old | Kept. Before, joiners lost their first GOP in 7 of 11 trials at 1,250 to 1,300 viewers. Afterwards in none of 8 at 1,250 to 1,350 |
+| A joiner runs first while its frames are over 700 ms old | Kept. Before, joiners lost their first GOP in 6 of 11 trials at 1,250 to 1,300 viewers. Afterwards in none of 8 at 1,250 to 1,350 |
 | Also postponing its catch-up in a storm, as for a resume | No gain. With real round trips, a few standbys look like a storm |
 | Pacing handshakes from 110 ms of delay instead of 240 | No gain: 330 / 246 / 502 against 237 / 481 / 248 |
 | Growing a handshake's stack at once (a tenth of its cost), and pooling write backlogs (37% of the allocated bytes) | No gain in a search: 1,140 against 1,170 |
-| `GOGC=50` | Kept for memory. A viewer and its standby hold 15.6 kB, 12 of them in `crypto/tls`. The collector takes about 3% of the CPU during joins, instead of 1.5% |
+| `GOGC=50` | Kept for memory. A viewer and its standby hold 15.6 kB, 12 of them in `crypto/tls`. The collector takes about 3% of the CPU during joins, instead of 1.5%. Searches gave 1,140 / 1,630, against 1,110 / 1,400 with 100 |
 
 Three ideas were not tried, because they would help only this benchmark: a cache of verified tokens (a real standby is on another relay),
 marking standbys in the ClientHello (browsers cannot), and opening standbys after the measurement.
+
+## Result, and the distance to the roofline
+
+[docs/performance.md](../docs/performance.md#viewers-per-core) has the searches. At 1,365 viewers per core a viewer-frame
+costs 24.4 µs, against a roofline of 15. In profiles at that load, the rest is handshakes (up to 4.5 µs), application
+acknowledgements and `crypto/tls` copies (about 1.2 each), the loop and ingest (about 1 each), and writing two frames at a time instead of three.
+Searches without standbys gave 1,360 / 1,590, against 1,140 / 1,630 with them, which the noise does not separate.
+
+The mixed audience is further away. A phone sends almost as many packets as a fast viewer for half the bytes, and twice the
+application acknowledgements. Also, 5 of 19 mixed trials on two cores failed for a late frame although fast viewers' p99 was below 50 ms.
+That cause is not known.
+
+`8af61b8` passed no trial in three searches with this load generator, so there is no alternating ratio to it. An earlier
+delay line gave it 490 per core.
