@@ -68,8 +68,9 @@ func ScanDisks(nodes []*Node) record.DiskScan {
 	for _, node := range nodes {
 		held := map[key]bool{}
 		node.visitSegments(func(_ string, data []byte) {
-			for entry := range bytes.SplitSeq(data[segmentHeaderSize:], data[12:20]) {
-				if match, frame := parseFrameRecord(entry); match != "" {
+			// The separator's last byte is inverted in some entries.
+			for entry := range bytes.SplitSeq(data[segmentHeaderSize:], data[12:19]) {
+				if match, frame := parseFrameRecord(entry[min(len(entry), 1):]); match != "" {
 					held[key{match, frame}] = true
 				}
 			}
@@ -95,5 +96,6 @@ func parseFrameRecord(entry []byte) (match string, frame record.StoredFrame) {
 	}
 	frame.Epoch, frame.Sequence = binary.BigEndian.Uint32(entry[11:]), binary.BigEndian.Uint32(entry[15:])
 	frame.Checksum = crc32.ChecksumIEEE(entry[payloadOffset:size])
-	return string(entry[recordHeaderSize:payloadOffset]), frame
+	id, _, _ := bytes.Cut(entry[recordHeaderSize:payloadOffset], []byte("@"))
+	return string(id), frame
 }
