@@ -163,6 +163,10 @@ func (f *secureFixture) testHTTPEndpoints(t *testing.T) {
 		{"GET", "/v1/backup", "*", []auth.Scope{admin}, ""},
 		{"POST", "/v1/restore", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 		{"POST", "/v1/nodes/unknown/drain", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
+		{"POST", "/v1/nodes/unknown/decommission", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
+		{"DELETE", "/v1/nodes/unknown/decommission", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
+		{"GET", "/v1/matches/final/origins", "final", []auth.Scope{publish}, ""},
+		{"POST", "/v1/matches/later/schedule", "later", []auth.Scope{publish}, ""},
 		{"DELETE", "/v1/nodes/relay-0", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 	} {
 		t.Run(endpoint.method+" "+endpoint.path, func(t *testing.T) {

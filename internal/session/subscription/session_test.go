@@ -85,12 +85,25 @@ func TestRecoveredConnectionIsKept(t *testing.T) {
 
 func TestSilentEncoderAndOwnPauseCauseNoReconnection(t *testing.T) {
 	f := startWatching(t)
-	f.session.SetTicket(0, protocol.Ticket{Relays: []protocol.Endpoint{{Node: "a"}}}) // no standby
-	f.Advance(time.Minute)
+	for len(f.Connections) == 1 && f.Now < time.Minute {
+		f.Advance(time.Millisecond)
+	}
+	standby, now := f.FindOpen("b").Open(), protocol.ToMicroseconds(f.Now)
+	standby.Send(&protocol.Accept{ClientTime: now, ServerTime: now, Standby: true})
+	answeredCount := 0
+	answerPings := func(duration time.Duration) {
+		for end := f.Now + duration; f.Now < end; f.Advance(10 * time.Millisecond) {
+			for _, ping := range transporttest.ListReceived[*protocol.Ping](standby)[answeredCount:] {
+				standby.Send(&protocol.Pong{ClientTime: ping.ClientTime, ServerTime: f.Now})
+				answeredCount++
+			}
+		}
+	}
+	answerPings(time.Minute)
 	f.Now += 5 * time.Second
-	f.Advance(time.Second)
-	if len(f.Connections) != 1 {
-		t.Errorf("%d connections; expected 1", len(f.Connections))
+	answerPings(time.Second)
+	if resumes := transporttest.ListReceived[*protocol.Resume](standby); len(f.Connections) != 2 || len(resumes) > 0 || f.first.Closed {
+		t.Errorf("%d connections and %d resumes; expected the first connection and an unused standby", len(f.Connections), len(resumes))
 	}
 }
 
