@@ -45,3 +45,18 @@ raised it again for every rebuilt record.
 
 The guess was that it would have to keep its ports. It does not: publishers look up their origins' addresses, and viewers
 fetch new tickets. Only the test was missing.
+
+## Measurements
+
+`scenarios/scheduled_8000.yaml`, once on 18 cores over loopback: the last of 8,000 viewers had video 806 ms after the first
+frame, with no refusal, reconnection, missed frame or extra keyframe.
+
+The guess that reservations alone make admission right was wrong for the CPU, because heartbeats understate the cost of
+video. The same scenario with 3,800 viewers on one relay of one core, in runs that were not alternated:
+
+| Variant | Waiting at the start | Frames missed in 10 s |
+|---|---|---|
+| Reservations alone | 2,304, 3,095, 3,192 | 97,008, 41,562, 84,831 |
+| The bytes of an unstarted stream count twice toward the CPU | 2,162, 1,847 | 7,239, 0 |
+
+The second variant also passed the whole scenario, in 528 ms.
