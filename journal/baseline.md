@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `c082f8c`, the first on which `scenarios/mixed_audience.yaml` passed. The parts were built
+The baseline is commit `c082f8c`, the first on which `scenarios/mixed_audience.yaml` passed. The parts were built
 side by side, so it already has failover, the archive, security and the first fan-out optimizations. Later versions
 therefore gain less over it than they would over a plain first version.
 

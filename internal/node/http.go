@@ -19,7 +19,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Limits of the HTTP listeners. docs/security.md lists them.
+// Limits of the HTTP listeners. docs/limits.md lists them.
 const (
 	// requestTimeout applies to the TLS handshake, and again to reading a request.
 	requestTimeout = 10 * time.Second

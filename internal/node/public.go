@@ -17,7 +17,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Limits of a PublicServer. docs/coordinator.md lists them.
+// Limits of a PublicServer. docs/limits.md lists them.
 const (
 	// maxQueueDelay is how long a handshake or a request may wait for the CPU. The sum of
 	// both is below the clients' timeouts, so that the client is still there for the answer.

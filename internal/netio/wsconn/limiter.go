@@ -7,7 +7,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Limits of an accepted connection. docs/security.md lists them.
+// Limits of an accepted connection. docs/limits.md lists them.
 const (
 	// burstSeconds is the longest stall whose input a publisher sends at once.
 	burstSeconds = 30

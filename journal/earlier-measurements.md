@@ -1,0 +1,185 @@
+# Measurements of the first three versions
+
+These are the figures of the manual at `8af61b8`, the third version. The scheduler, failover, admission and replay have been replaced
+since. The checker of these runs exempted frames that were lost around a fault ([strict-checker.md](strict-checker.md)), and capacity
+was measured on loopback. [docs/performance.md](../docs/performance.md) has the current figures, and the later run of the unscaled peak.
+
+Unless stated otherwise, figures are from 32-core AMD EPYC virtual machines, over TLS on loopback, with 2.5 Mbit/s
+matches. Speed varies by 10% or more between runs. Values separated by slashes are separate runs.
+
+## Targets that are missed
+
+| Target | Result | Limit |
+|---|---|---|
+| Twice Nchan's viewers per core, then three times | 1.98 by medians; 1.70 in the quietest round | The latency tail after keyframes |
+| 25 KiB of RSS per viewer | 17 KiB per added viewer, 34 KiB with the fixed part | 83 MiB of runtime and rings |
+| `wide_tree` passes | One of the three latest runs passed, and two were invalid | It needs nearly all of 32 cores |
+| 300,000 viewers without a violation | The one run collapsed. A tenth of it now has one late frame | See [many machines](#many-machines) |
+| No late frame under overload | 4,533 in `rehearsal_overload` | The relay cannot recall bytes from a full network |
+| No missed frame in `loaded_failover` | 216 | The other relays have little spare CPU |
+
+## Viewers per core
+
+`tuvalo-bench capacity` finds the largest audience on two pinned cores with a p99 frame age of at most 100 ms, no loss and
+no violation ([method](../docs/load-generator.md#capacity)). The machine was otherwise idle, but its host had other guests.
+
+| `--peer nchan --runs 1`, alternating | Tuvalo | nginx + Nchan | Ratio per round | Of medians |
+|---|---|---|---|---|
+| `7ba652d`; virtual CPUs waited 119 / 2 / 13 s for the host | 2,190 / 2,685 / 2,825 | 1,355 / 1,580 / 1,290 | 1.62 / 1.70 / 2.19 | **1.98** |
+| `43a72a4`; they waited 1,318 / 346 / 90 s | 185 / 1,660 / 1,660 | 835 / 860 / 860 | 0.22 / 1.93 / 1.93 | **1.93** |
+
+The search that gave 185 ended because the load generator fell behind. Tuvalo used cubic, and Nchan the system's bbr.
+
+With `--mixed` (a third on phones, with churn), a core served 2,310 / 2,200 viewers at `0c28fc3`, and on another day
+1,425 / 1,660 / 1,745 at the baseline, `c082f8c`. The following was measured before `5f04de5`. With both systems on cubic, a viewer-frame at
+capacity cost Tuvalo 11.4 to 14.0 µs and Nchan 20.1 to 21.4 µs.
+
+- **Viewers on loopback use cubic, but distant ones use bbr**, whose pacing costs more. With 2,300 mixed viewers per core, p99 was
+  128 to 145 ms on bbr and 74 to 119 ms on cubic. Expect a lower capacity in production.
+- CPU use nears 100% at about 60% of capacity, because writes then grow instead. Admission allows about 3,000 viewers per
+  core, without loss but with a p99 above 100 ms.
+- RSS is 103 MiB at 1,170 viewers and 167 MiB at 4,980. Sending a frame allocates nothing; `crypto/tls` allocates two small
+  objects per acknowledgement.
+
+**Roofline.** At three frames per write, the most that 100 ms allows, a viewer-frame costs 11 µs, which gives about 3,050 viewers
+per core. AES-GCM is 22% of that and the kernel's copy 10%. A write also runs the receiver's TCP input on loopback.
+Tuvalo's median in the first row is 88% of that limit.
+
+## Scenarios on one machine
+
+`tuvalo-bench run scenarios/NAME.yaml --seed N`, at `8ecc52f`. No valid run in this table had a violation. The last three columns are for fast
+viewers. Scenarios with fewer than 3,000 viewers and the first `rolling_restart` shared the machine, on 10 cores each.
+The [audit](../audit) has its own results.
+
+| Scenario | Seeds | Expectations | Frames missed | Worst freeze, ms | p99 frame age, ms |
+|---|---|---|---|---|---|
+| `archive_faults` | 7 | pass | 0 | 81 | 11 |
+| `bitrate_control` | 6 | pass | 7,143 | 2,386 | 44 |
+| `congested_link` | 5 | pass | 0 | 885 | 25 |
+| `coordinator_wipe` | 14 | pass | 0 | 1,124 | 12 |
+| `keyframe_storm` | 3 | pass | 31,998 | 1,053 | 29 |
+| `mixed_audience` | 1 | pass | 0 | 90 | 14 |
+| `origin_faults` | 11 | pass | 0 | 2,513 | 42 |
+| `relay_failover` | 4 | pass | 0 | 578 | 16 |
+| `resume_1000` | 12 | pass | 0 | 418 | 20 |
+| `resume_8000` | 12 / 601 / 602 | pass / pass / pass | 0 / 0 / 0 | 966 / 963 / 981 | 62 / 74 / 74 |
+| `rolling_restart` | 13 / 13 | **invalid** / pass | 3,839 / 0 | 2,814 / 221 | 676 / 22 |
+| `saturated_relay` | 18 | pass | 0 | 997 | 37 |
+| `saturated_relay_joins` | 18 | pass | 0 | 808 | 19 |
+| `slow_sockets` | 2 | pass | 0 | 89 | 24 |
+| `weak_links` | 8 / 601 / 602 | pass / pass / pass | 0 / 0 / 0 | 436 / 337 / 320 | 124 / 134 / 124 |
+| `wide_tree` | 9 / 601 / 602 | **invalid** / pass / **invalid** | 0 / 0 / 56 | 788 / 484 / 1,353 | 261 / 141 / 197 |
+
+- The invalid `rolling_restart` counted `fast_frame_loss` 804 and `late` 55, and the last `wide_tree` `fast_frame_loss` 59.
+- The missed frames of valid runs are exempt from `fast_frame_loss`. In `keyframe_storm`, viewers cannot resume. In `bitrate_control`,
+  viewers with round trips of up to 300 ms fail over.
+- The freeze in `origin_faults` belongs to encoders that were paused for 2.5 s. Other viewers froze for at most 352 ms.
+- In `congested_link`, the relays upstream of and beside the throttled ones lost nothing, at a p99 frame age of 22 to 31 ms.
+- `keyframe_storm` had 8 extra keyframes, which added 4% to the bitrate.
+- Handshakes on both sides and round trips put the roofline of `resume_8000` at about 560 ms on one machine.
+- In `slow_sockets`, the relay had 237 MiB of RSS and 42 MiB of socket memory. In the 10 minutes of
+  `slow_sockets_soak`, which passed at `6a48663`, the per-minute peaks of their sum were 273, 278, 278, 276, 280, 277, 278, 278, 278 and 281 MiB.
+- `wide_tree` limits only the p99 of `ranked_fast`, which was 179 / 99.8 / 141 ms. Half an hour earlier, `7ba652d` passed at 83 ms.
+  The result follows the machine's speed ([journal](wide-tree.md)).
+
+The first three rows below are from `8ecc52f`, and the others from earlier commits:
+
+| Scenario | Result |
+|---|---|
+| `starved_cluster`, seeds 19 / 601 / 602 | 30.1 / 29.9 / 30.1 frames per second from 14 s after the starvation. Worst freeze 13 / 24 / 13 s, including its 6 s |
+| `undersized_links`, the same seeds | 28.6 / 27.8 / 27.9 frames per second and a base efficiency of 1.00 / 1.00 / 0.99. Worst freeze 20 / 18 / 24 s |
+| `loaded_failover`: one of four loaded one-core relays is killed | Worst freeze 1.8 s; 216 frames missed; no violation |
+| `many_encoders`: 1,000 matches at 150 kbit/s per origin | 2.2 cores per origin |
+| `overload`: 7,800 viewers offered to 2 cores | 1,617 / 1,961 / 1,890 are refused. The first 3,000 miss no frame; their p99 is 145 / 172 / 148 ms |
+| `single_match`: 8,000 viewers of one match on a 6-core relay | p99 75 / 79 / 74 ms; no frame missed |
+| `busy_origin`: 500 watched matches on one origin | 2.9 cores and 0.95 GiB; p99 frame age 10 ms; p99 save latency 19 ms |
+| `cold_join`: the first frame from a relay that must fetch the match | p99 742 ms, against 768 ms in `mixed_audience` |
+
+## Weak links
+
+The three `weak_links` runs above. Efficiency is relative to an offline optimal sender. The second and third rows' margins are small
+enough for a busy machine to miss them.
+
+| Link | Base efficiency (target) | Frame efficiency (target) | Stale arrivals | Frame age p50 / p99, s | Longest freeze, s |
+|---|---|---|---|---|---|
+| Steady 1.8-2.3 Mbit/s | 1.000 (0.99) | 0.894-0.904 (0.85) | 0 | 0.2 / 0.8-1.0 | 0.7-1.2 |
+| Steady 0.7-1.4 Mbit/s | 0.903-0.908 (0.90) | 0.737-0.743 (0.72) | 0 | 1.3-1.4 / 1.8 | 2.0-4.1 |
+| Varying 0.3-4 Mbit/s | 0.853-0.861 (0.85) | 0.778-0.782 (0.75) | 0.1% | 0.5 / 1.6 | 2.5-2.9 |
+| Phone with 2.5 s outages | 0.869-0.882 (0.85) | 0.795-0.802 (0.75) | 0.8-0.9% | 0.3 / 1.6-1.7 | 6.3-7.3 |
+
+Other links and streams, on virtual time (`go test ./internal/scheduler -run '^$' -bench Links/untuned/idle -benchtime 1x`;
+means of five streams with 100 viewers each, at `0c28fc3` or earlier). No frame was late without excuse. The freeze is the median viewer's longest.
+
+| Link and stream | Base efficiency | Frame efficiency | Frame age p50, s | Freeze, s |
+|---|---|---|---|---|
+| 550-800 kbit/s | 0.89 | 0.77 | 1.3 | 2.3 |
+| 64-500 kbit/s | 0.77 | 0.64 | 1.5 | 2.3 |
+| 500-650 ms round trip | 0.96 | 0.84 | 0.4 | 1.1 |
+| Rate changes twice a second | 0.82 | 0.77 | 1.0 | 1.0 |
+| Fading to 250-700 kbit/s | 0.80 | 0.78 | 0.5 | 3.0 |
+| 250 kbit/s stream on 64-230 kbit/s | 0.92 | 0.74 | 0.7 | 0.9 |
+| 8 Mbit/s stream on 2.5-7.5 Mbit/s | 0.97 | 0.85 | 0.3 | 0.4 |
+| 0.5 s GOP, fading | 0.83 | 0.71 | 0.7 | 1.8 |
+| 10 s GOP, fading | 0.66 | 0.55 | 0.2 | 11.0 |
+
+Of 100,000 phones with pauses, jitter, failovers and coalesced writes, none got an unexcused late frame in 150 s, at
+250 kbit/s or at 2.5 Mbit/s (`-bench AtScale`). Nor did any of 200,000 delayed resumes behind token buckets
+(`-bench ShapedResumes`). Of 12,000 stalls of 0.2 to 1.5 s in each phase, none cost a fast viewer a frame from 0.4 s after
+its join on; 2.7% and 0.4% did within 400 ms of a join and a resume (`-bench Stalls`).
+
+`kernel_links` runs the same 300 weak viewers on simulated links and on TBF queues at MTU 1500, and `lossy_links` drops
+packets each way. Cells are base and frame efficiency of one run before `0c28fc3`; a later `lossy_links` run on a busy machine was up to 6 points lower, and
+`0c28fc3` beside it no better. The optimum ignores loss. The largest lossless difference is 3.0 points.
+
+| Link | Simulated | Kernel | Kernel, 1% loss | Kernel, 3% loss |
+|---|---|---|---|---|
+| Steady 1.8-2.3 Mbit/s | 1.00, 0.88 | 1.00, 0.87 | 0.99, 0.79 | 0.93, 0.72 |
+| Steady 0.7-1.4 Mbit/s | 0.89, 0.72 | 0.86, 0.69 | 0.78, 0.61 | 0.70, 0.56 |
+| Varying | 0.88, 0.77 | 0.87, 0.76 | 0.65, 0.62 | 0.50, 0.51 |
+| Phone with outages | 0.87, 0.79 | 0.84, 0.77 | 0.77, 0.71 | 0.70, 0.63 |
+
+The scheduler takes 300-350 ns per viewer-frame, acknowledgements included, with no allocation and 1.2 KB per subscriber
+(`-bench ViewerFrame`, on a busy shared machine). Appending a 10 kB frame to a ring takes 4-5 µs.
+
+## Many machines
+
+One run each, on virtual machines with 2 to 6 cores ([method](../docs/testing.md#several-hosts)). Each relay had its own. Their traffic
+passes through a user-space tunnel that uses their cores, and their speed differs by up to a factor of two. All four runs have the
+peak's faults. The rehearsals ran on `43a72a4`. **The two large runs precede all overload protection, and have not been repeated.**
+
+| | `rehearsal_bitrate` | `rehearsal_density` | `peak_full_bitrate` | `peak_full_counts` |
+|---|---|---|---|---|
+| Scale | Viewers and matches ÷ 100 | Those ÷ 10, and bitrates and links ÷ 10 | Viewers and matches ÷ 10 | Bitrates and links ÷ 10 |
+| Machines; relays; viewers | 31; 14; 3,000 | 31; 14; 30,000 | 254; 120; 29,700 | 254; 120; 297,000 |
+| `--max-viewers`; `--coalesce-delay` | 380; off | 3,400; 180 ms | 380; off | 3,400; 170 ms |
+| Result | Pass | **One violation** | **Invalid**: one viewer machine did not start | **Collapsed** after 60 s, and invalid |
+| `fast_frame_loss`; `late`; the other counters | 0; 0; 0 | 0; **1**; 0 | 0; **272**; 0 | Not judged |
+| Frames that fast viewers missed | 0 | 0 | 0 | Nearly all after the collapse |
+| Fast viewers' p99 frame age | 22 ms | **187 ms** | **233 ms** | |
+| Worst freeze of a fast viewer | 776 ms | 871 ms | 891 ms | 94 s |
+| Weak viewers' base efficiency, headline | 0.878 | **0.798** | 0.89 | |
+| Frames saved and replayed | All 86,647 | All 870,575 | All 870,364 | The replay did not finish |
+| CPU from outside, tunnel included: median, highest | 35%, 66% | 52%, 59% | 34%, 86% | Not read under load |
+| Memory from outside, of 4 GiB per core: median, highest | 2%, 15% | 2%, 16% | 4%, 23% | 5%, 21% |
+
+- CPU readings cover about the last half minute, including the replay.
+- The late frame in `rehearsal_density` arrived after 2.022 s on a 93 kbit/s link. Clock errors were at most 12 ms per host.
+  The coalescing delay sets that run's p99. It is there because the tunnels of 254 machines carried only about 70,000 packets per second each.
+- In `peak_full_bitrate`, two viewer machines had clock errors above 200 ms. Without their shards, `late` is 2 and p99 is 84 ms.
+  Trees were 3 deep, and relay ingress was 3.0% of egress.
+
+`rehearsal_overload` has 30,000 viewers, 400 matches at a tenth of the bitrate and no faults. It ran once in each of two forms, on `43a72a4`:
+
+| Relay machines | CPU from outside: median, highest | Frames per second: fast, weak | Fast viewers' p99 age; worst freeze | `late` | Saved and replayed |
+|---|---|---|---|---|---|
+| 5 cores, `--coalesce-delay 70ms` | 74%, 81% | 30.0, 13.4 | 106 ms; 0.8 s | **110**, 106 of them on one viewer machine | All |
+| 3 cores, no delay: overloaded | 90%, 100% | 22.0, 4.4 | 1.4 s; 30 s | **4,533** | All |
+
+[journal/scale.md](scale.md) has the rehearsal with two sites and the earlier runs, and
+[journal/cluster-overload.md](cluster-overload.md) the collapse.
+
+## Archive
+
+Three alternating rounds of 15 s gave 298, 379 and 437 MB/s for one synced file, 296, 386 and 505 MB/s for the store, 171, 187 and 234 MB/s
+for Pebble, and 215, 214 and 227 MB/s for Pebble with value separation. Competing with builds at normal priority, the two loads of `BenchmarkSave`
+had p99 latencies of 27, 55 and 117 ms, and of 148, 47 and 19 ms.
