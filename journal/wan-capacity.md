@@ -47,7 +47,7 @@ been on bbr stays paced, so there is no way back.
 `tcp_tso_rtt_log=20` lowered the frame efficiency of `policed` in `phone_networks` from 0.649 to 0.603. `tcp_pacing_ss_ratio`
 leaves bbr alone, and was the choice for a while. But real viewers all lose a packet sooner or later, and would then cost as much as
 before. So the host allows large packets, and the relay cuts the writes to a path with over 2% loss with `MSG_EOR`, to
-the size that the kernel would choose by default. That gave 0.657. Fast links of 8 to 40 Mbit/s with 12 ms of queue
+the size that the kernel would choose by default. That gave 0.657 / 0.642. Fast links of 8 to 40 Mbit/s with 12 ms of queue
 missed no frame, at a p99 of 126 ms against 127 with the kernel's defaults.
 
 ## Joins
@@ -58,7 +58,7 @@ A search ends when that backlog reaches the measurement. At 1,800 viewers per co
 
 | Change | Result |
 |---|---|
-| A joiner runs first while its frames are over 700 ms old | Kept. Before, joiners lost their first GOP in 6 of 11 trials at 1,250 to 1,300 viewers. Afterwards in none of 8 at 1,250 to 1,350 |
+| A joiner runs first while its frames are over 700 ms old | Kept. Before, 7 of 13 trials at 1,250 to 1,350 viewers missed frames, and afterwards none of 8. The examples read were joiners' first GOPs |
 | Also postponing its catch-up in a storm, as for a resume | No gain. With real round trips, a few standbys look like a storm |
 | Pacing handshakes from 110 ms of delay instead of 240 | No gain: 330 / 246 / 502 against 237 / 481 / 248 |
 | Growing a handshake's stack at once (a tenth of its cost), and pooling write backlogs (37% of the allocated bytes) | No gain in a search: 1,140 against 1,170 |
@@ -78,5 +78,6 @@ The mixed audience is further away. A phone sends almost as many packets as a fa
 application acknowledgements. Also, 5 of 19 mixed trials on two cores failed for a late frame although fast viewers' p99 was below 50 ms.
 That cause is not known.
 
-`8af61b8` passed no trial in three searches with this load generator, so there is no alternating ratio to it. An earlier
-delay line gave it 490 per core.
+Without host settings, one core held 950 / 1,140 / 1,000. The alternating searches of `8af61b8` gave no result: today's load
+generator reports `saved_frame_lost` for it at any load, probably because replays have changed. By frame age alone, it passed at 350
+and failed at 530, which is a gain of 1.9 to 2.9 times. An earlier delay line gave it 490.
