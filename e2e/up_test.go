@@ -134,3 +134,22 @@ func TestUpDeletesOnlyItsOwnMatchesAndKeepsTheArchiveAfterSIGKILL(t *testing.T) 
 	replayUserMatch()
 	testenv.RequireNoError(t, up.stopWithSignal(t, syscall.SIGTERM))
 }
+
+func TestUpDoesNotDeleteAKeptDemoMatch(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	binary, dataDirectory := testenv.BuildBinary(t, "tuvalo"), t.TempDir()
+	up := startUp(t, binary, dataDirectory, "--relays=1", "--matches=2")
+	up.requireDemoMatches(t, 2)
+	matches := testenv.Must(up.client.ListMatches(t.Context(), protocol.MatchLive))(t)
+	testenv.RequireNoError(t, up.client.SetKept(t.Context(), matches[0].Match, true))
+	testenv.RequireNoError(t, up.stopWithSignal(t, syscall.SIGTERM))
+
+	// Deletion proceeds in ID order, so the kept match precedes the other.
+	up = startUp(t, binary, dataDirectory, "--relays=1", "--matches=0")
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if deleted := testenv.Must(up.client.ListMatches(t.Context(), protocol.MatchDeleted))(t); len(deleted) != 1 || deleted[0].Match != matches[1].Match {
+			return fmt.Errorf("deleted matches = %+v, expected only %s", deleted, matches[1].Match)
+		}
+		return nil
+	})
+}

@@ -79,14 +79,21 @@ func (r *matchRunner) publishMatch(ctx context.Context, number int, match string
 	return publisher.Stop(stopContext)
 }
 
-// deleteMatch retries until the match is gone. If ctx ends first, the marker
+// deleteMatch retries until the match is gone. If it is kept or ctx ends first, the marker
 // remains for the next run.
 func (r *matchRunner) deleteMatch(ctx context.Context, match string) {
 	if protocol.ValidateMatchID(match) != nil {
 		return // a file that is not a marker, such as .DS_Store
 	}
 	for {
-		err := r.client.Call(ctx, http.MethodDelete, "/v1/matches/"+match, match, nil)
+		var info protocol.MatchInfo
+		err := r.client.Call(ctx, http.MethodGet, "/v1/matches/"+match, match, &info)
+		if err == nil {
+			if info.Kept && info.State != protocol.MatchDeleted {
+				return
+			}
+			err = r.client.Call(ctx, http.MethodDelete, "/v1/matches/"+match, match, nil)
+		}
 		if err == nil || protocol.AsError(err).Code == protocol.CodeUnknownMatch {
 			os.Remove(filepath.Join(r.config.getMarkerDirectory(), match))
 			return
