@@ -88,6 +88,8 @@ type MatchInfo struct {
 	Duration Microseconds `json:"duration_us,omitempty"`
 	// Kept marks a match that retention does not delete.
 	Kept bool `json:"kept,omitempty"`
+	// Quality is nil if no relay has measured a viewer recently.
+	Quality *Quality `json:"quality,omitempty"`
 }
 
 // MatchList answers GET /v1/matches?state=&limit=&after=.

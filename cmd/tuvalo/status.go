@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"text/tabwriter"
 
 	"tuvalo.example/spectator/client"
@@ -17,7 +19,7 @@ import (
 const bytesPerGibibyte = 1 << 30
 
 func init() {
-	registerCommand(groupOperate, "status", "Print every node's state and load.", &statusCommand{})
+	registerCommand(groupOperate, "status", "Print the cluster's health and every node's load.", &statusCommand{})
 }
 
 type statusCommand struct {
@@ -48,6 +50,7 @@ func fetchStatus(ctx context.Context, adminClient *client.Client) (*cluster.Stat
 }
 
 func writeStatusTable(output io.Writer, status *cluster.Status) error {
+	writeHealth(output, status)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tROLE\tSTATE\tLOAD\tMATCHES\tVIEWERS\tDETAILS")
 	viewerCount := 0
@@ -57,7 +60,7 @@ func writeStatusTable(output io.Writer, status *cluster.Status) error {
 			continue
 		}
 		viewerCount += node.Load.ViewerCount
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f%%\t%d\t%d\t%s\n", node.ID, node.Role, formatLiveState(node),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f%%\t%d\t%d\t%s\n", node.ID, node.Role, cmp.Or(node.State, "unknown"),
 			100*node.Load.Utilization, len(node.Load.Matches), node.Load.ViewerCount, formatNodeDetails(node))
 	}
 	quorum := "yes"
@@ -69,16 +72,17 @@ func writeStatusTable(output io.Writer, status *cluster.Status) error {
 	return table.Flush()
 }
 
-func formatLiveState(node cluster.NodeStatus) string {
-	switch {
-	case node.Draining:
-		return "draining"
-	case node.Decommissioning:
-		return "decommissioning"
-	case node.Ready:
-		return "ready"
+func writeHealth(output io.Writer, status *cluster.Status) {
+	health := status.Health
+	fmt.Fprintf(output, "Watching: %s. %s\n", cmp.Or(health.Watching.Level, cluster.HealthUnknown), health.Watching.Summary)
+	fmt.Fprintf(output, "Saving: %s. %s\n", cmp.Or(health.Saving.Level, cluster.HealthUnknown), health.Saving.Summary)
+	for _, problem := range health.Problems {
+		fmt.Fprintf(output, "%s: %s\n", problem.Summary, strings.Join(problem.Nodes, ", "))
 	}
-	return "unready"
+	if quality := status.Quality; quality != nil {
+		fmt.Fprintf(output, "Viewers get %.1f frames per second and are frozen %.1f%% of the time.\n", quality.FrameRate, 100*quality.FrozenRatio)
+	}
+	fmt.Fprintln(output)
 }
 
 func formatNodeDetails(node cluster.NodeStatus) string {

@@ -125,6 +125,10 @@ type Load struct {
 	SpareByteRate int64 `json:"spare_bytes_per_second,omitempty"`
 	// WallTime is the node's clock at the heartbeat.
 	WallTime time.Time `json:"wall_time,omitzero"`
+	// UptimeMillis is the age of the process on a monotonic clock.
+	UptimeMillis int64 `json:"uptime_ms,omitempty"`
+	// Full is true while new viewers are refused, which outlasts an overload.
+	Full bool `json:"full,omitempty"`
 }
 
 // MatchLoad is a relay's or origin's part in one match.
@@ -138,6 +142,11 @@ type MatchLoad struct {
 	State  protocol.SourceState `json:"state,omitempty"`
 	// Publishing is true on the origin that receives the match's frames.
 	Publishing bool `json:"publishing,omitempty"`
+	// Silent and Unsaved qualify Publishing: the encoder sends no frames, or the archive does not accept them.
+	Silent  bool `json:"silent,omitempty"`
+	Unsaved bool `json:"unsaved,omitempty"`
+	// Viewing covers a relay's own viewers in the last ten seconds. Only heartbeats have it.
+	Viewing *Viewing `json:"viewing,omitempty"`
 }
 
 // ArchiveHealth is the state of an archive node's disk.
@@ -153,6 +162,8 @@ type ArchiveHealth struct {
 // NodeStatus is a node with its last report.
 type NodeStatus struct {
 	Node
+	// Observation is set only in a Status.
+	Observation
 	Ready bool `json:"ready"`
 	Load  Load `json:"load"`
 	// Decommissioning is true for an archive node whose matches move to other nodes.
@@ -161,6 +172,7 @@ type NodeStatus struct {
 
 // Status answers GET /v1/status.
 type Status struct {
+	Health    Health       `json:"health"`
 	HasQuorum bool         `json:"has_quorum"`
 	Nodes     []NodeStatus `json:"nodes"`
 	// Replication is nil while it is unknown.
@@ -170,6 +182,9 @@ type Status struct {
 	// ImportingFrom lists the live archive nodes that may still hold matches without a record.
 	ImportingFrom []string         `json:"importing_from,omitempty"`
 	TokenKeys     []TokenKeyStatus `json:"token_keys,omitempty"`
+	// Quality covers all viewers, and is nil if there are none. MatchQuality has the matches with viewers.
+	Quality      *protocol.Quality            `json:"quality,omitempty"`
+	MatchQuality map[string]*protocol.Quality `json:"match_quality,omitempty"`
 }
 
 // TokenKeyStatus describes a key that some live node has in its token.pub.

@@ -211,6 +211,8 @@ func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKe
 func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
 	info := record.Describe()
 	if record.State != protocol.MatchDeleted && (record.State != protocol.MatchEnded || record.Abandoned) {
+		_, qualityByMatch := s.nodes.Load().getQuality()
+		info.Quality = qualityByMatch[record.Match]
 		s.placerMutex.Lock()
 		defer s.placerMutex.Unlock()
 		info.ViewerCount = s.placer.GetViewerCount(record.Match)

@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -35,6 +35,8 @@ type nodeTable struct {
 	isolated bool
 	// reachedExpectedNodes is true once Config.ExpectedNodes, if set, have been ready.
 	reachedExpectedNodes bool
+	// getQuality caches computeQuality. Callers must not modify the results.
+	getQuality func() (*protocol.Quality, map[string]*protocol.Quality)
 }
 
 func (s *server) refreshNodes() {
@@ -45,6 +47,7 @@ func (s *server) refreshNodes() {
 		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{},
 		readyCounts: map[cluster.Role]int{}, outdated: map[string]bool{}, complete: s.registry.IsComplete(), isolated: true,
 	}
+	table.getQuality = sync.OnceValues(table.computeQuality)
 	for _, stored := range storedNodes {
 		if !stored.Removed {
 			s.registry.AddKnownNode(stored.Node)
@@ -139,23 +142,6 @@ func (t *nodeTable) listEndpoints(ids []string, path string) []protocol.Endpoint
 		}
 	}
 	return endpoints
-}
-
-func (s *server) getStatus() cluster.Status {
-	table := s.nodes.Load()
-	status := cluster.Status{HasQuorum: s.store.HasQuorum(), Nodes: make([]cluster.NodeStatus, len(table.sortedIDs))}
-	status.EtcdFull, status.ImportingFrom = errors.Is(s.store.CheckWritable(), store.ErrFull), s.catalog.ListPendingNodes()
-	status.TokenKeys, status.Replication = table.describeTokenKeys(), s.auditor.GetStatus()
-	for index, id := range table.sortedIDs {
-		node := table.reports[id].NodeStatus
-		node.Live = node.Live && (!table.isolated || id == s.runtime.Self.ID)
-		node.Ready = node.Ready && node.Live
-		if !node.Live {
-			node.Load = cluster.Load{}
-		}
-		status.Nodes[index] = node
-	}
-	return status
 }
 
 // checkClusterServes does not require a quorum: a load balancer must keep

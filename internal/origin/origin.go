@@ -180,7 +180,9 @@ func (m *match) IsInUse() (hasEncoder bool) {
 
 func (m *match) GetLoad() cluster.MatchLoad {
 	load := cluster.MatchLoad{Match: m.key.Name(), Key: m.key}
-	m.withState(func(_ time.Duration, state *ingest.Match) { load.Publishing = state.IsActive() })
+	m.withState(func(now time.Duration, state *ingest.Match) {
+		load.Publishing, load.Silent, load.Unsaved = state.IsActive(), state.IsSilent(now), state.HasSaveError()
+	})
 	return load
 }
 

@@ -89,7 +89,7 @@ func (m *match) lookUp(ctx context.Context) {
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {
-	load := cluster.MatchLoad{Match: m.id, ViewerCount: m.stream.Audience().ViewerCount}
+	load := cluster.MatchLoad{Match: m.id, ViewerCount: m.stream.Audience().ViewerCount, Viewing: m.stream.GetViewing()}
 	m.driver.Do(func(time.Duration) {
 		status := m.upstream.Status()
 		load.Parent, load.State = status.Parent, status.State

@@ -55,6 +55,7 @@ type coordinatorLink struct {
 type Agent struct {
 	self            cluster.Node
 	instance        uint64
+	createdAt       time.Duration
 	logger          *slog.Logger
 	links           []*coordinatorLink
 	heartbeatClient *http.Client // separate, so that a heartbeat never queues behind calls
@@ -79,7 +80,7 @@ type Agent struct {
 // New returns an agent that is idle until Run.
 func New(config Config) *Agent {
 	agent := &Agent{
-		self: config.Self, instance: rand.Uint64() | 1, logger: config.Logger, listTokenKeys: config.ListTokenKeys,
+		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
 	}
@@ -191,6 +192,7 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 	if source := a.loadSource.Load(); source != nil {
 		status.Load = (*source)()
 	}
+	status.Load.UptimeMillis = (clock.Now() - a.createdAt).Milliseconds()
 	if status.Load.WallTime.IsZero() {
 		status.Load.WallTime = time.Now().UTC()
 	}

@@ -38,6 +38,9 @@ type Report struct {
 	Instance uint64
 	// TokenKeys is that of the latest Heartbeat.
 	TokenKeys []string
+
+	restartTimes   []time.Duration // oldest first
+	egressByteRate *float64
 }
 
 type registration struct {
@@ -46,14 +49,17 @@ type registration struct {
 	revision         uint64 // of the last change to Node
 	drainRequested   bool
 	wasDelayed       bool
+	egressSamples    []egressSample // of the current process, oldest first
 }
 
 // Registry is one coordinator's record of heartbeats. It does no I/O, and is
 // safe for concurrent use. Nodes expire only while it hears other nodes in time, so
 // its own pause, partition or lack of CPU makes no node dead.
 type Registry struct {
-	selfID      string
-	relayFanout int
+	selfID          string
+	relayFanout     int
+	createdAt       time.Duration
+	firstGeneration uint64
 
 	mutex          sync.Mutex
 	nodes          map[string]*registration
@@ -63,6 +69,7 @@ type Registry struct {
 	nextExpiryAt   time.Duration
 	starvedUntil   time.Duration
 	complete       bool
+	hasPredecessor bool // a node has known an earlier process of this coordinator
 }
 
 // NewRegistry returns the empty registry of coordinator selfID. generation must
@@ -70,7 +77,7 @@ type Registry struct {
 func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanout int) *Registry {
 	return &Registry{
 		selfID: selfID, relayFanout: relayFanout, nodes: map[string]*registration{},
-		version: Version{Generation: generation}, listeningSince: now, lastHeardAt: now,
+		version: Version{Generation: generation}, listeningSince: now, lastHeardAt: now, createdAt: now, firstGeneration: generation,
 	}
 }
 
@@ -93,6 +100,8 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
 	}
 	entry.wasDelayed = entry.Instance == heartbeat.Instance && (heartbeat.WasDelayed || now-entry.ReceivedAt > HeartbeatInterval+lateReplyDelay)
+	entry.updateHistory(now, heartbeat)
+	r.detectOwnRestart(heartbeat.Known)
 	if entry.Instance != heartbeat.Instance {
 		entry.replacedInstance, entry.Instance, entry.drainRequested = entry.Instance, heartbeat.Instance, false
 	}

@@ -33,6 +33,14 @@ func (m *Match) HasEncoder() bool { return m.encoder != nil }
 // IsActive reports whether the encoder sends its frames to this origin.
 func (m *Match) IsActive() bool { return m.encoder != nil && m.encoder.active }
 
+// IsSilent reports whether the encoder is active but has had no new frame for protocol.MaxFrameAge.
+func (m *Match) IsSilent(now time.Duration) bool {
+	return m.IsActive() && now-m.advancedAt > protocol.MaxFrameAge
+}
+
+// HasSaveError reports whether the active encoder was last told that its frames cannot be saved.
+func (m *Match) HasSaveError() bool { return m.IsActive() && m.encoder.sentStatus.SaveError != "" }
+
 // Drain asks the encoder to move to its other origin.
 func (m *Match) Drain() { m.draining = true }
 

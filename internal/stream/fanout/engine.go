@@ -53,6 +53,8 @@ type Engine struct {
 	background   *Background
 	census       uplinkCensus
 	counters     engineCounters
+
+	viewingMetrics *viewingMetrics
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
 	standbyStream *Stream
 	// streamsByMatch holds the newest *Stream of each match ID, for standbys.
@@ -111,6 +113,8 @@ func newEngine(config Config, environment Environment, coreCount int, readClock 
 		return nil, err
 	}
 	e := &Engine{
+		viewingMetrics: newViewingMetrics(environment.Metrics),
+
 		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
 		readClock:  readClock,
 		ringBudget: ring.NewBudget(int64(config.RingMemoryMiB) << 20),
@@ -177,6 +181,8 @@ type Stats struct {
 	SpareByteRate int64
 	// Utilization is the used fraction of the scarcest resource, the queue of handshakes included.
 	Utilization float64
+	// Full is true while new viewers are refused.
+	Full bool
 	// Drops counts the frames not sent, by reason.
 	Drops map[string]uint64
 }
@@ -192,6 +198,7 @@ func (e *Engine) Stats() Stats {
 		Utilization:   max(e.capacity.GetUtilization(), e.keyExchanges.GetUtilization()),
 		Drops:         map[string]uint64{},
 	}
+	_, stats.Full = e.capacity.findExhaustedResource(newViewer)
 	for reason := range scheduler.DropReasonCount {
 		if count := e.counters.drops[reason].Load(); count > 0 {
 			stats.Drops[reason.String()] = count

@@ -57,6 +57,7 @@ type session struct {
 	// outputTruncated is true if the last run stopped at maxWriteSize.
 	outputTruncated bool
 	class           deliveryClass
+	viewing         viewingMeter
 
 	lastOutputTime time.Duration
 	nextStatusTime time.Duration
@@ -141,6 +142,7 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 		s.enterPhase(now, phasePaused)
 	} else {
 		s.enterPhase(now, phasePlaying)
+		s.viewing.isJoining = subscribe.Cursor.Epoch == 0
 	}
 	s.sentState, s.lastOutputTime = s.getSourceState(now, stream.status.Load()), now
 	return nil
@@ -149,6 +151,7 @@ func (s *session) start(now time.Duration, stream *Stream, subscribe *protocol.S
 func (s *session) enterPhase(now time.Duration, next phase) {
 	s.phase, s.phaseTime, s.nextStatusTime = next, now, now+statusInterval
 	s.class = s.classifyDelivery(now, protocol.LevelFull)
+	s.updateViewing(now)
 	s.setAudienceShare(scheduler.Status{})
 }
 
@@ -236,6 +239,7 @@ func (s *session) closeSocket(reason closeReason) {
 
 // finish removes a closed session from the engine's totals.
 func (s *session) finish() {
+	s.updateViewing(s.engine.readClock())
 	s.publishDrops()
 	s.setAudienceShare(scheduler.Status{})
 	s.setReservedRate(0)

@@ -80,6 +80,7 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 		if send.Complete {
 			s.recordFrameEnd(now, send.Frame.Deadline())
 			w.frameAges[s.class].observeAge(now - send.Frame.CaptureTime)
+			s.viewing.recordFrame(now, send.Frame.CaptureTime, s.engine.viewingMetrics)
 			if s.pacer.holdAfterFrame(now - send.Frame.CaptureTime) {
 				break
 			}

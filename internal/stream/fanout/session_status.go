@@ -43,6 +43,8 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
 	s.publishDrops()
+	s.viewing.setLevel(status.Delivery.Level)
+	s.updateViewing(now)
 	if s.audience.strugglingCount == 0 && s.engine.wasOverloaded(now) {
 		status.Struggling = false // the node slowed it, not its own link
 	}

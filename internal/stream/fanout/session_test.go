@@ -136,14 +136,16 @@ func TestMetricsCountFramesAndDrops(t *testing.T) {
 	}
 	families, err := f.registry.Gather()
 	testenv.RequireNoError(t, err)
-	var frameCount uint64
+	sampleCounts := map[string]uint64{}
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
-			frameCount += metric.GetHistogram().GetSampleCount()
+			sampleCounts[family.GetName()] += metric.GetHistogram().GetSampleCount()
 		}
 	}
-	requireEqual(t, "metric families", len(families), len(metricDescriptions))
-	requireEqual(t, "frames in the age histograms", frameCount, 2)
+	const viewingFamilyCount = 4
+	requireEqual(t, "metric families", len(families), len(metricDescriptions)+viewingFamilyCount)
+	requireEqual(t, "frames in the age histograms", sampleCounts["tuvalo_fanout_frame_age_seconds"], 2)
+	requireEqual(t, "first frames", sampleCounts["tuvalo_viewer_first_frame_seconds"], 1)
 }
 
 // FuzzSessionInput checks that any input is either handled or answered with a protocol error.

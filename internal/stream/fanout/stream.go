@@ -70,6 +70,8 @@ type Stream struct {
 
 	audienceMutex sync.Mutex
 	audience      audienceShare
+
+	viewing viewingWindow
 }
 
 // audienceShare is one viewer's part of a stream's audience, or the sum of all parts.

@@ -213,7 +213,7 @@ func (h *Host[M]) closeMatches(shouldClose func(*entry[M]) bool) {
 func (h *Host[M]) getLoad() cluster.Load {
 	stats := h.Engine.Stats()
 	load := cluster.Load{
-		Utilization: stats.Utilization, CoreCount: runtime.GOMAXPROCS(0), ViewerCount: stats.ViewerCount,
+		Utilization: stats.Utilization, Full: stats.Full, CoreCount: runtime.GOMAXPROCS(0), ViewerCount: stats.ViewerCount,
 		IngressBytes: h.IngressBytes.Load(), EgressBytes: stats.EgressBytes, Drops: stats.Drops, SpareByteRate: stats.SpareByteRate,
 	}
 	if h.GetRoleUtilization != nil {

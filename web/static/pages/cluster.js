@@ -1,13 +1,19 @@
+import { formatDuration } from '../lib/duration.js';
+import { showHealth, showOverallLevel } from './cluster-health.js';
 import { createElement, getElement, showMetrics, updateChildren } from './dom.js';
 import { formatBitrate, formatBytes, formatCount, formatNumber } from './format.js';
+import { formatQuality } from './quality.js';
 import { createTree, groupByMatch } from './relay-tree.js';
 import { fetchJSON, requestedMatch, startPolling } from './site.js';
 
+/** @import {Health} from './cluster-health.js' */
+/** @import {Quality} from './quality.js' */
 /** @import {MatchTree, NodeStatus} from './relay-tree.js' */
 
 const POLL_INTERVAL_MS = 2000;
-/** Nodes report on their own schedule, so a rate needs several polls to be steady. */
-const RATE_SAMPLE_COUNT = 6;
+/** The age of a status after two missed polls. */
+const STALE_AGE_MS = 3 * POLL_INTERVAL_MS;
+const AGE_UPDATE_INTERVAL_MS = 1000;
 const MAX_TREE_COUNT = 6;
 const WARNING_UTILIZATION = 0.8;
 /** @type {Record<string, string>} */
@@ -19,35 +25,25 @@ const DROP_LABELS = {
   evicted: 'Evicted from the ring',
   layer_limit: 'Viewer chose the base layer',
 };
+/** By node state. Any other state is a warning. @type {Record<string, string>} */
+const SEVERITIES = { ready: 'healthy', down: 'danger', disk_error: 'danger' };
 
 const search = getElement('search', HTMLInputElement);
 /** @type {MatchTree[]} */
 let trees = [];
-/** The latest polls, newest first. @type {{timeMs: number, bytesByNode: Map<string, number>}[]} */
-let egressSamples = [];
+/** The Date.now() of the last status, or 0. Unlike performance.now(), it advances while the device sleeps. */
+let updatedAtMs = 0;
 
 /** @param {NodeStatus[]} nodes @param {(node: NodeStatus) => number | undefined} getValue */
 function sumNodes(nodes, getValue) {
   return nodes.reduce((total, node) => total + (getValue(node) ?? 0), 0);
 }
 
-/** @param {NodeStatus} node */
-function getEgressKbps({ id, load: { egress_bytes: egressBytes = 0 } }) {
-  const oldest = egressSamples[egressSamples.length - 1];
-  return Math.max(egressBytes - (oldest.bytesByNode.get(id) ?? egressBytes), 0) * 8 / (egressSamples[0].timeMs - oldest.timeMs) || 0;
-}
-
-/** @param {NodeStatus} node */
-function getHealth({ live, ready, draining, load }) {
-  if (!live) return { label: 'Down', severity: 'danger' };
-  if (load.archive?.error) return { label: 'Disk error', severity: 'danger' };
-  if (draining) return { label: 'Draining', severity: 'warning' };
-  return ready ? { label: 'Ready', severity: 'healthy' } : { label: 'Not ready', severity: 'warning' };
-}
-
-/** @param {NodeStatus} node */
-function isHealthy(node) {
-  return getHealth(node).severity === 'healthy';
+/** Returns "" if the rate of no relay is known. @param {NodeStatus[]} relays */
+function formatEgress(relays) {
+  const measured = relays.filter((relay) => relay.egress_bytes_per_second !== undefined);
+  if (measured.length === 0) return '';
+  return (measured.length < relays.length ? '≥ ' : '') + formatBitrate(sumNodes(measured, (relay) => relay.egress_bytes_per_second) * 8 / 1000);
 }
 
 /** @param {number} fraction */
@@ -64,15 +60,17 @@ function createRow(title, summary, ...details) {
 
 /** @param {NodeStatus} node @param {string[]} facts @param {(Node | string)[]} details */
 function createNodeRow(node, facts, ...details) {
-  const { label, severity } = getHealth(node);
-  const title = createElement('div', 'actions', createElement('strong', '', node.id), createElement('span', `badge ${severity}`, label));
-  return node.live ? createRow(title, facts.join(' · '), ...details) : createRow(title, 'No heartbeat');
+  const badge = createElement('span', `badge ${SEVERITIES[node.state] ?? 'warning'}`, node.state.replace('_', ' '));
+  const title = createElement('div', 'actions', createElement('strong', '', node.id), badge);
+  const row = node.live ? createRow(title, facts.filter(Boolean).join(' · '), ...details) : createRow(title, 'No heartbeat');
+  row.classList.toggle('stale', Boolean(node.stale));
+  return row;
 }
 
 /** @param {NodeStatus} node */
 function createRelayRow(node) {
   const { utilization, viewer_count: viewerCount = 0 } = node.load;
-  const facts = [formatCount(viewerCount, 'viewer'), formatBitrate(getEgressKbps(node)), `${formatNumber(utilization * 100)}% load`];
+  const facts = [formatCount(viewerCount, 'viewer'), formatEgress([node]), `${formatNumber(utilization * 100)}% load`];
   return createNodeRow(node, facts, createMeter(utilization));
 }
 
@@ -85,7 +83,7 @@ function createArchiveRow(node) {
 
 /** @param {NodeStatus} node */
 function createOriginOrCoordinatorRow(node) {
-  const encoderCount = node.load.matches?.filter(({ publishing }) => publishing).length ?? 0;
+  const encoderCount = node.load.matches?.filter(({ publishing, silent }) => publishing && !silent).length ?? 0;
   return createNodeRow(node, node.role === 'origin' ? [formatCount(encoderCount, 'active encoder')] : []);
 }
 
@@ -114,46 +112,49 @@ function showTrees() {
     `Showing ${shown.length} of ${formatCount(trees.length, 'match', 'matches')}. A relay joins a tree when it is needed for a viewer.`;
 }
 
-/** @param {string} label @param {string} severity */
-function showClusterHealth(label, severity) {
-  Object.assign(getElement('health'), { textContent: label, className: `badge ${severity}` });
+/** Runs on a timer too, because a request that hangs reports no error. */
+function showStatusAge() {
+  const ageMs = Date.now() - updatedAtMs;
+  const isStale = updatedAtMs > 0 && ageMs > STALE_AGE_MS;
+  getElement('report').classList.toggle('stale', isStale);
+  getElement('stale').textContent = isStale ? `Stale: last updated ${formatDuration(ageMs / 1000)} ago` : '';
+  if (isStale) showOverallLevel('unknown');
 }
 
 /**
- * @param {{has_quorum: boolean, nodes: NodeStatus[],
- *   replication: {under_replicated_matches: number, matches_with_lost_frames: number} | null}} status
+ * @param {{health: Health, nodes: NodeStatus[], quality?: Quality, match_quality?: Record<string, Quality>,
+ *   replication: {under_replicated_matches: number} | null}} status
  */
-function showStatus({ has_quorum: hasQuorum, nodes, replication }) {
-  nodes.sort((first, second) => Number(isHealthy(first)) - Number(isHealthy(second)) || first.id.localeCompare(second.id, 'en', { numeric: true }));
-  const bytesByNode = new Map(nodes.map(({ id, load }) => [id, load.egress_bytes ?? 0]));
-  egressSamples = [{ timeMs: performance.now(), bytesByNode }, ...egressSamples].slice(0, RATE_SAMPLE_COUNT);
-  trees = groupByMatch(nodes);
+function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}, replication }) {
+  nodes.sort((first, second) => Number(first.state === 'ready') - Number(second.state === 'ready') || first.id.localeCompare(second.id, 'en', { numeric: true }));
+  trees = groupByMatch(nodes, new Map(Object.entries(qualityByMatch)));
   const listNodes = (/** @type {string} */ role) => nodes.filter((node) => node.role === role);
-  const liveRelays = listNodes('relay').filter(({ live }) => live);
+  const hasReport = (/** @type {string} */ role) => listNodes(role).some(({ live, stale }) => live && !stale);
+  const relays = listNodes('relay').sort((first, second) => Number(first.live) - Number(second.live) || second.load.utilization - first.load.utilization);
+  const liveRelays = relays.filter(({ live }) => live);
+  const encoderCount = trees.filter(({ members }) => members.some(({ publishing, silent }) => publishing && !silent)).length;
 
-  if (!hasQuorum) showClusterHealth('No quorum', 'danger');
-  else if (replication?.matches_with_lost_frames) showClusterHealth('Frames lost', 'danger');
-  else if (!nodes.every(isHealthy) || replication?.under_replicated_matches) showClusterHealth('Degraded', 'warning');
-  else if (replication) showClusterHealth('Healthy', 'healthy');
-  else showClusterHealth('Checking the archive', '');
+  updatedAtMs = Date.now();
+  getElement('report').hidden = false;
+  showStatusAge();
+  showHealth(health);
+  showMetrics(getElement('quality'), formatQuality(quality));
   showMetrics(getElement('metrics'), {
-    'Active encoders': formatNumber(trees.filter(({ members }) => members.some(({ publishing }) => publishing)).length),
-    'Viewers': formatNumber(sumNodes(liveRelays, ({ load }) => load.viewer_count)),
-    'Relay egress': egressSamples.length > 1 ? formatBitrate(sumNodes(liveRelays, getEgressKbps)) : '',
-    'Nodes ready': `${nodes.filter(isHealthy).length} of ${nodes.length}`,
-    'Archive size': formatBytes(sumNodes(nodes, ({ load }) => load.archive?.stored_bytes)),
-    'Under-replicated': replication ? formatNumber(replication.under_replicated_matches) : 'Unknown',
+    'Active encoders': hasReport('origin') ? formatNumber(encoderCount) : '',
+    'Viewers': hasReport('relay') ? formatNumber(sumNodes(liveRelays, ({ load }) => load.viewer_count)) : '',
+    'Relay egress': formatEgress(liveRelays),
+    'Nodes ready': `${nodes.filter(({ state }) => state === 'ready').length} of ${nodes.length}`,
+    'Archive size': hasReport('archive') ? formatBytes(sumNodes(nodes, ({ load }) => load.archive?.stored_bytes)) : '',
+    'Under-replicated': replication ? formatNumber(replication.under_replicated_matches) : '',
   });
   showTrees();
-  showRows('relays', listNodes('relay').map(createRelayRow), 'No relays.');
+  showRows('relays', relays.map(createRelayRow), 'No relays.');
   showRows('archives', listNodes('archive').map(createArchiveRow), 'No archive nodes, so nothing is saved.');
-  showRows('drops', createDropRows(liveRelays), 'None since the relays started.');
+  showRows('drops', createDropRows(liveRelays), hasReport('relay') ? 'None since the relays started.' : 'Unknown.');
   showRows('other-nodes', [...listNodes('origin'), ...listNodes('coordinator')].map(createOriginOrCoordinatorRow), 'No origins.');
 }
 
 search.value = requestedMatch;
 search.oninput = showTrees;
-startPolling(() => fetchJSON('/v1/status').then(showStatus, (error) => {
-  showClusterHealth('Unknown', '');
-  throw error;
-}), () => POLL_INTERVAL_MS);
+setInterval(showStatusAge, AGE_UPDATE_INTERVAL_MS);
+startPolling(() => fetchJSON('/v1/status').then(showStatus), () => POLL_INTERVAL_MS);

@@ -1,27 +1,30 @@
-import { createElement } from './dom.js';
+import { createElement, showMetrics } from './dom.js';
 import { formatCount } from './format.js';
+import { formatQuality } from './quality.js';
 import { getMatchURL } from './site.js';
 
+/** @import {Quality} from './quality.js' */
+
 /**
- * @typedef {{match: string, viewer_count?: number, parent?: string, state?: number, publishing?: boolean}} MatchLoad
+ * @typedef {{match: string, viewer_count?: number, parent?: string, state?: number, publishing?: boolean, silent?: boolean}} MatchLoad
  * @typedef {{stored_bytes: number, free_bytes: number, repair_backlog: number, error?: string}} ArchiveHealth
- * @typedef {{utilization: number, viewer_count?: number, egress_bytes?: number, drops?: Record<string, number>,
+ * @typedef {{utilization: number, viewer_count?: number, drops?: Record<string, number>,
  *   matches?: MatchLoad[], archive?: ArchiveHealth}} Load
- * @typedef {{id: string, role: string, live: boolean, ready: boolean, draining?: boolean, load: Load}} NodeStatus
+ * @typedef {{id: string, role: string, live: boolean, state: string, stale?: boolean, egress_bytes_per_second?: number, load: Load}} NodeStatus
  * @typedef {MatchLoad & {node: NodeStatus}} Member
- * @typedef {{match: string, viewerCount: number, members: Member[]}} MatchTree
+ * @typedef {{match: string, viewerCount: number, members: Member[], quality?: Quality}} MatchTree
  */
 
 /** By SourceState. A healthy relay has no label. */
 const STATE_LABELS = ['', 'Connecting', 'Starved', 'Draining'];
 
-/** Groups the live nodes by match, the most watched match first. @param {NodeStatus[]} nodes */
-export function groupByMatch(nodes) {
+/** Groups the live nodes by match, the most watched match first. @param {NodeStatus[]} nodes @param {Map<string, Quality>} qualityByMatch */
+export function groupByMatch(nodes, qualityByMatch) {
   /** @type {Map<string, MatchTree>} */
   const trees = new Map();
   for (const node of nodes.filter(({ live }) => live)) {
     for (const load of node.load.matches ?? []) {
-      const tree = trees.get(load.match) ?? { match: load.match, viewerCount: 0, members: [] };
+      const tree = trees.get(load.match) ?? { match: load.match, viewerCount: 0, members: [], quality: qualityByMatch.get(load.match) };
       if (node.role === 'relay') tree.viewerCount += load.viewer_count ?? 0;
       tree.members.push({ ...load, node });
       trees.set(load.match, tree);
@@ -31,17 +34,18 @@ export function groupByMatch(nodes) {
 }
 
 /** @param {Member} member */
-function createNodeLabel({ node, viewer_count: viewerCount = 0, state = 0, publishing }) {
+function createNodeLabel({ node, viewer_count: viewerCount = 0, state = 0, publishing, silent }) {
   const isRelay = node.role === 'relay';
   const originRole = publishing ? 'active' : 'standby';
   return createElement('div', `tree-node ${node.role}`,
     createElement('strong', '', node.id),
     createElement('span', 'muted', isRelay ? formatCount(viewerCount, 'viewer') : originRole),
-    isRelay && STATE_LABELS[state] ? createElement('span', 'badge warning', STATE_LABELS[state]) : '');
+    isRelay && STATE_LABELS[state] ? createElement('span', 'badge warning', STATE_LABELS[state]) : '',
+    silent ? createElement('span', 'badge danger', 'No frames') : '');
 }
 
 /** @param {MatchTree} tree */
-export function createTree({ match, viewerCount, members }) {
+export function createTree({ match, viewerCount, members, quality }) {
   const rootList = createElement('ul', '');
   const childLists = new Map(members.map(({ node }) => [node.id, createElement('ul', '')]));
   for (const member of members) {
@@ -52,5 +56,7 @@ export function createTree({ match, viewerCount, members }) {
   }
   const link = Object.assign(createElement('a', '', match), { href: getMatchURL('watch', match) });
   const heading = createElement('div', 'toolbar', createElement('h3', '', link), createElement('span', 'muted', formatCount(viewerCount, 'viewer')));
-  return createElement('div', 'tree', heading, rootList);
+  const metrics = createElement('dl', 'metrics');
+  showMetrics(metrics, formatQuality(quality));
+  return createElement('div', 'tree', heading, quality ? metrics : '', rootList);
 }

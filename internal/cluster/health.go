@@ -1,0 +1,46 @@
+package cluster
+
+// HealthLevel grades a part of the service.
+type HealthLevel string
+
+// Health levels, from the best to the worst.
+const (
+	HealthOK       HealthLevel = "ok"
+	HealthUnknown  HealthLevel = "unknown"
+	HealthDegraded HealthLevel = "degraded"
+	HealthOutage   HealthLevel = "outage"
+)
+
+// Verdict is a level with its reasons, in sentences for an operator.
+type Verdict struct {
+	Level   HealthLevel `json:"level"`
+	Summary string      `json:"summary"`
+}
+
+// NodeProblem names the nodes that share a problem.
+type NodeProblem struct {
+	Summary string   `json:"summary"`
+	Nodes   []string `json:"nodes"`
+}
+
+// Health is a coordinator's assessment of the cluster. Clients show it unchanged.
+type Health struct {
+	// Level is the worse of Watching and Saving, and at least HealthDegraded if there are Problems.
+	Level    HealthLevel   `json:"level"`
+	Watching Verdict       `json:"watching"`
+	Saving   Verdict       `json:"saving"`
+	Problems []NodeProblem `json:"problems,omitempty"`
+}
+
+// Observation is what a coordinator derives from a node's successive heartbeats.
+type Observation struct {
+	// State is one word for the node's condition, such as "ready" or "down".
+	State string `json:"state,omitempty"`
+	// Stale marks a live node whose Load is out of date, because this coordinator does not hear it.
+	Stale bool `json:"stale,omitempty"`
+	// RestartCount counts the recent restarts, and RestartAgeSeconds is the time since the last.
+	RestartCount      int `json:"restart_count,omitempty"`
+	RestartAgeSeconds int `json:"restart_age_seconds,omitempty"`
+	// EgressByteRate is in bytes per second. It is nil until the current process has reported twice.
+	EgressByteRate *float64 `json:"egress_bytes_per_second,omitempty"`
+}

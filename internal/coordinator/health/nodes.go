@@ -1,0 +1,128 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Values of cluster.Observation.State.
+const (
+	stateDown            = "down"
+	stateStale           = "stale"
+	stateDiskError       = "disk_error"
+	stateDraining        = "draining"
+	stateDecommissioning = "decommissioning"
+	stateUnready         = "unready"
+	stateFull            = "full"
+	stateReady           = "ready"
+)
+
+// GetNodeState returns the value for node.State.
+func GetNodeState(node *cluster.NodeStatus) string {
+	switch {
+	case !node.Live:
+		return stateDown
+	case node.Stale:
+		return stateStale
+	case node.Load.Archive != nil && node.Load.Archive.Error != "":
+		return stateDiskError
+	case node.Draining:
+		return stateDraining
+	case node.Decommissioning:
+		return stateDecommissioning
+	case !node.Ready:
+		return stateUnready
+	case (node.Role == cluster.RoleRelay || node.Role == cluster.RoleOrigin) && (node.Load.Full || node.Load.Utilization >= 1):
+		return stateFull
+	}
+	return stateReady
+}
+
+type roleCounts struct{ total, ready, full, stale int }
+
+// survey summarizes the nodes' current reports.
+type survey struct {
+	roles map[cluster.Role]roleCounts
+	// These are sets of matches. An origin receives the frames of a flowing match, and cannot save those of
+	// an unsaved one. Some relay with viewers lacks the stream of a starved match, and has that of a served one.
+	flowing, unsaved, starved, served map[string]bool
+}
+
+func surveyNodes(nodes []cluster.NodeStatus) *survey {
+	s := &survey{
+		roles:   map[cluster.Role]roleCounts{},
+		flowing: map[string]bool{}, unsaved: map[string]bool{}, starved: map[string]bool{}, served: map[string]bool{},
+	}
+	for _, node := range nodes {
+		counts := s.roles[node.Role]
+		switch counts.total++; node.State {
+		case stateReady, stateDecommissioning:
+			counts.ready++
+		case stateFull:
+			counts.full++
+		case stateStale:
+			counts.stale++
+		}
+		if s.roles[node.Role] = counts; node.Stale {
+			continue
+		}
+		for _, load := range node.Load.Matches {
+			switch {
+			case load.Publishing:
+				s.flowing[load.Match] = s.flowing[load.Match] || !load.Silent
+				s.unsaved[load.Match] = s.unsaved[load.Match] || load.Unsaved
+			case hasStarvedViewers(load):
+				s.starved[load.Match] = true
+			case load.ViewerCount > 0:
+				s.served[load.Match] = true
+			}
+		}
+	}
+	return s
+}
+
+func hasStarvedViewers(load cluster.MatchLoad) bool {
+	return load.State == protocol.StateStarved && load.ViewerCount > 0
+}
+
+// listProblems groups the nodes by problem, the most urgent first.
+func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
+	addNode := func(summary, id string) {
+		if len(problems) == 0 || problems[len(problems)-1].Summary != summary {
+			problems = append(problems, cluster.NodeProblem{Summary: summary})
+		}
+		last := &problems[len(problems)-1]
+		last.Nodes = append(last.Nodes, id)
+	}
+	for _, kind := range []struct{ state, summary string }{
+		{stateDown, "Down"}, {stateDiskError, "Disk error"}, {stateFull, "Refusing new work"},
+		{stateUnready, "Not ready"}, {stateStale, "No recent heartbeat"}, {stateDraining, "Draining"},
+	} {
+		for _, node := range nodes {
+			if node.State == kind.state {
+				addNode(kind.summary, node.ID)
+			}
+		}
+	}
+	for _, node := range nodes {
+		if !node.Stale && slices.ContainsFunc(node.Load.Matches, hasStarvedViewers) {
+			addNode("Not receiving a watched match", node.ID)
+		}
+	}
+	restarted := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeStatus) bool { return node.RestartCount == 0 })
+	slices.SortStableFunc(restarted, func(a, b cluster.NodeStatus) int { return b.RestartCount - a.RestartCount })
+	for _, node := range restarted {
+		age := time.Duration(node.RestartAgeSeconds) * time.Second
+		if node.RestartCount == 1 {
+			addNode(fmt.Sprintf("Restarted %v ago", age), node.ID)
+		} else {
+			addNode(fmt.Sprintf("Restarted %d times in %.0f minutes, last %v ago", node.RestartCount, membership.RestartWindow.Minutes(), age), node.ID)
+		}
+	}
+	return problems
+}

@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/health"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
+)
+
+func (s *server) getStatus() cluster.Status {
+	table, now := s.nodes.Load(), clock.Now()
+	status := cluster.Status{HasQuorum: s.store.HasQuorum(), Nodes: make([]cluster.NodeStatus, len(table.sortedIDs))}
+	status.EtcdFull, status.ImportingFrom = errors.Is(s.store.CheckWritable(), store.ErrFull), s.catalog.ListPendingNodes()
+	status.TokenKeys, status.Replication = table.describeTokenKeys(), s.auditor.GetStatus()
+	status.Quality, status.MatchQuality = table.getQuality()
+	for index, id := range table.sortedIDs {
+		report := table.reports[id]
+		node := &report.NodeStatus
+		node.Live = node.Live && (!table.isolated || id == s.runtime.Self.ID)
+		node.Ready = node.Ready && node.Live
+		if !node.Live {
+			node.Load = cluster.Load{}
+		}
+		node.Load.Matches = slices.Clone(node.Load.Matches)
+		for matchIndex := range node.Load.Matches {
+			node.Load.Matches[matchIndex].Viewing = nil // MatchQuality has it once per match
+		}
+		node.Observation = report.GetObservation(now)
+		node.State = health.GetNodeState(node)
+		status.Nodes[index] = *node
+	}
+	input := health.Input{Status: &status, IsComplete: table.hasHeardEveryNode()}
+	for _, live := range s.store.ListLiveMatches() {
+		// A new match needs time to appear in its origin's heartbeat.
+		if time.Since(live.Record.StartedAt).Abs() >= membership.LivenessTimeout {
+			input.LiveMatches = append(input.LiveMatches, live.Record.Match)
+		}
+	}
+	status.Health = health.AssessCluster(input)
+	return status
+}
+
+// computeQuality merges the relays' current reports. A match without viewing time has no entry.
+func (t *nodeTable) computeQuality() (overall *protocol.Quality, byMatch map[string]*protocol.Quality) {
+	var total cluster.Viewing
+	sumsByMatch, now := map[string]*cluster.Viewing{}, clock.Now()
+	for _, relay := range t.byRole[cluster.RoleRelay] {
+		if report := t.reports[relay.ID]; !relay.Live || report.GetObservation(now).Stale {
+			continue
+		}
+		for _, load := range relay.Load.Matches {
+			if load.Viewing == nil {
+				continue
+			}
+			if sumsByMatch[load.Match] == nil {
+				sumsByMatch[load.Match] = &cluster.Viewing{}
+			}
+			sumsByMatch[load.Match].Add(load.Viewing)
+			total.Add(load.Viewing)
+		}
+	}
+	byMatch = make(map[string]*protocol.Quality, len(sumsByMatch))
+	for match, sums := range sumsByMatch {
+		if quality := sums.ComputeQuality(); quality != nil {
+			byMatch[match] = quality
+		}
+	}
+	return total.ComputeQuality(), byMatch
+}

@@ -1,0 +1,183 @@
+package fanout
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxFrameGap is the longest time between two frames that is not a freeze.
+	maxFrameGap = 500 * time.Millisecond
+	// viewingSampleInterval is the usual keyframe interval, over which a slow viewer's frame rate is periodic.
+	viewingSampleInterval = 2 * time.Second
+	// viewingBucketCount intervals make up a stream's window.
+	viewingBucketCount = 5
+)
+
+// viewingMetrics are shared by all cores. They change once per sample, join or freeze, never per frame.
+type viewingMetrics struct {
+	frameRate, freeze, firstFrame prometheus.Histogram
+	levelSeconds                  [len(protocol.DeliveryLevels)]prometheus.Counter
+}
+
+// newViewingMetrics accepts a nil registerer.
+func newViewingMetrics(registerer prometheus.Registerer) *viewingMetrics {
+	factory := promauto.With(registerer)
+	addHistogram := func(name, help string, buckets ...float64) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
+	}
+	metrics := &viewingMetrics{
+		frameRate:  addHistogram("tuvalo_viewer_frame_rate", "Frames per second sent to a viewer, sampled every 2 s.", 0, 1, 5, 10, 13, 17, 22, 28, 32, 45, 56, 64),
+		freeze:     addHistogram("tuvalo_viewer_freeze_seconds", "Gaps of over 500 ms between the frames sent to a viewer.", 0.75, 1, 1.5, 2, 3, 5, 10, 30),
+		firstFrame: addHistogram("tuvalo_viewer_first_frame_seconds", "Time from a new viewer's subscription until its first frame is written.", prometheus.DefBuckets...),
+	}
+	levels := factory.NewCounterVec(prometheus.CounterOpts{Name: "tuvalo_viewer_seconds_total", Help: "Viewing time by delivery level."}, []string{"level"})
+	for index, level := range protocol.DeliveryLevels {
+		metrics.levelSeconds[index] = levels.WithLabelValues(string(level))
+	}
+	return metrics
+}
+
+// viewingMeter measures what one viewer is sent. The zero value is stopped.
+type viewingMeter struct {
+	isRunning bool
+	// isJoining is true until the first frame of a viewer that came without a picture.
+	isJoining  bool
+	levelIndex uint8
+	// The next four fields belong to the sample that began at sampleTime.
+	frameCount, freezeCount uint32
+	frozenTime, joinTime    time.Duration
+
+	startTime, sampleTime, lastFrameTime time.Duration
+	// frozenUntil is the end of the last span that was added to frozenTime.
+	frozenUntil time.Duration
+}
+
+func (m *viewingMeter) start(now time.Duration) {
+	*m = viewingMeter{isRunning: true, startTime: now, sampleTime: now, lastFrameTime: now}
+}
+
+func (m *viewingMeter) recordFrame(now, captureTime time.Duration, metrics *viewingMetrics) {
+	if !m.isRunning {
+		return
+	}
+	if now-m.lastFrameTime > maxFrameGap {
+		m.endGap(now, metrics)
+	}
+	if m.isJoining {
+		m.isJoining, m.joinTime = false, max(now-m.startTime, time.Microsecond)
+		metrics.firstFrame.Observe(m.joinTime.Seconds())
+	}
+	if captureTime >= m.startTime { // the backlog since the last keyframe would inflate the rate
+		m.frameCount++
+	}
+	m.lastFrameTime = now
+}
+
+// accountGap adds the time since the last frame to the sample, and returns true, if it is a freeze.
+func (m *viewingMeter) accountGap(now time.Duration) bool {
+	if m.isJoining || now-m.lastFrameTime <= maxFrameGap {
+		return false
+	}
+	if m.frozenUntil <= m.lastFrameTime {
+		m.freezeCount++
+	}
+	m.frozenTime += now - max(m.lastFrameTime, m.frozenUntil)
+	m.frozenUntil = now
+	return true
+}
+
+func (m *viewingMeter) endGap(now time.Duration, metrics *viewingMetrics) {
+	if m.accountGap(now) {
+		metrics.freeze.Observe((now - m.lastFrameTime).Seconds())
+	}
+}
+
+// takeSample returns the sums since the previous call, a freeze in progress included.
+func (m *viewingMeter) takeSample(now time.Duration, metrics *viewingMetrics) cluster.Viewing {
+	m.accountGap(now)
+	elapsed := max(now-m.sampleTime, 0)
+	sample := cluster.Viewing{FrameCount: int64(m.frameCount), FreezeCount: int64(m.freezeCount), FrozenMillis: m.frozenTime.Milliseconds()}
+	sample.LevelMillis[m.levelIndex] = elapsed.Milliseconds()
+	if m.joinTime > 0 {
+		sample.JoinCount, sample.JoinMicros = 1, m.joinTime.Microseconds()
+	}
+	metrics.levelSeconds[m.levelIndex].Add(elapsed.Seconds())
+	if elapsed >= viewingSampleInterval {
+		metrics.frameRate.Observe(float64(m.frameCount) / elapsed.Seconds())
+	}
+	m.sampleTime, m.frameCount, m.freezeCount, m.frozenTime, m.joinTime = now, 0, 0, 0, 0
+	return sample
+}
+
+// viewingWindow sums a stream's recent samples. It is safe for concurrent use.
+type viewingWindow struct {
+	mutex   sync.Mutex
+	buckets [viewingBucketCount]struct {
+		interval int64
+		sums     cluster.Viewing
+	}
+}
+
+func (w *viewingWindow) addSample(now time.Duration, sample cluster.Viewing) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	interval := int64(now / viewingSampleInterval)
+	bucket := &w.buckets[uint64(interval)%viewingBucketCount]
+	if bucket.interval != interval {
+		bucket.interval, bucket.sums = interval, cluster.Viewing{}
+	}
+	bucket.sums.Add(&sample)
+}
+
+func (w *viewingWindow) sumSamples(now time.Duration) (sums cluster.Viewing) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index := range w.buckets {
+		if bucket := &w.buckets[index]; int64(now/viewingSampleInterval)-bucket.interval < viewingBucketCount {
+			sums.Add(&bucket.sums)
+		}
+	}
+	return sums
+}
+
+// GetViewing returns what this node recently sent to the stream's viewers, or nil if it has no sample.
+func (s *Stream) GetViewing() *cluster.Viewing {
+	if sums := s.viewing.sumSamples(s.engine.readClock()); sums != (cluster.Viewing{}) {
+		return &sums
+	}
+	return nil
+}
+
+// expectsFrames is false while the match is scheduled, interrupted or ended.
+func (s *Stream) expectsFrames() bool {
+	status := s.status.Load()
+	return !status.ended && !status.end.Interrupted && (s.expectedRate.Load() == 0 || s.getNewest() != protocol.FrameID{})
+}
+
+// updateViewing starts or stops the meter, and takes a sample if one is due.
+func (s *session) updateViewing(now time.Duration) {
+	meter, metrics := &s.viewing, s.engine.viewingMetrics
+	shouldRun := s.kind == Viewers && s.phase == phasePlaying && s.stream.expectsFrames()
+	switch {
+	case shouldRun && !meter.isRunning:
+		meter.start(now)
+	case shouldRun && now-meter.sampleTime >= viewingSampleInterval:
+		s.stream.viewing.addSample(now, meter.takeSample(now, metrics))
+	case !shouldRun && meter.isRunning:
+		meter.endGap(now, metrics)
+		s.stream.viewing.addSample(now, meter.takeSample(now, metrics))
+		meter.isRunning = false
+	}
+}
+
+func (m *viewingMeter) setLevel(level protocol.DeliveryLevel) {
+	m.levelIndex = uint8(max(slices.Index(protocol.DeliveryLevels[:], level), 0))
+}

@@ -1,0 +1,57 @@
+package fanout
+
+import (
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestViewingCountsAFreezeOnceAcrossSamplesAndExpires(t *testing.T) {
+	const start, step = time.Hour, 100 * time.Millisecond
+	var meter viewingMeter
+	var window viewingWindow
+	metrics := newViewingMetrics(nil)
+	meter.start(start)
+	meter.isJoining = true
+	meter.recordFrame(start+700*time.Millisecond, start-time.Second, metrics) // backlog, after a slow join
+	for elapsed := 800 * time.Millisecond; elapsed <= 8*time.Second; elapsed += step {
+		if elapsed <= 1800*time.Millisecond || elapsed >= 5*time.Second {
+			meter.recordFrame(start+elapsed, start+elapsed, metrics)
+		}
+		if elapsed == 7*time.Second {
+			meter.setLevel(protocol.LevelBaseLayer)
+		}
+		if elapsed%viewingSampleInterval == 0 {
+			window.addSample(start+elapsed, meter.takeSample(start+elapsed, metrics))
+		}
+	}
+	expected := cluster.Viewing{FrameCount: 11 + 31, FreezeCount: 1, FrozenMillis: 3200, JoinCount: 1, JoinMicros: 700_000}
+	expected.LevelMillis[0], expected.LevelMillis[2] = 6000, 2000
+	sums := window.sumSamples(start + 8*time.Second)
+	if sums != expected {
+		t.Fatalf("sums = %+v, expected %+v", sums, expected)
+	}
+	if quality := sums.ComputeQuality(); quality.FrameRate != 5.25 || quality.FrozenRatio != 0.4 || quality.FreezesPerMinute != 7.5 ||
+		*quality.FirstFrameMillis != 700 || quality.Levels[protocol.LevelBaseLayer] != 0.25 {
+		t.Errorf("quality = %+v for sums %+v", quality, sums)
+	}
+	if sums = window.sumSamples(start + 18*time.Second); sums.ComputeQuality() != nil {
+		t.Errorf("sums = %+v 10 s after the last sample, expected none", sums)
+	}
+}
+
+// BenchmarkViewingPerFrame includes each frame's share of the samples at 30 frames per second.
+func BenchmarkViewingPerFrame(b *testing.B) {
+	var meter viewingMeter
+	var window viewingWindow
+	metrics, now := newViewingMetrics(nil), time.Hour
+	meter.start(now)
+	for b.Loop() {
+		now += time.Second / 30
+		if meter.recordFrame(now, now, metrics); now-meter.sampleTime >= viewingSampleInterval {
+			window.addSample(now, meter.takeSample(now, metrics))
+		}
+	}
+}
