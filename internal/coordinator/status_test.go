@@ -15,7 +15,7 @@ import (
 // BenchmarkComputeQuality spreads 2,000 matches and 300,000 viewers over 120 relays, each match on six.
 func BenchmarkComputeQuality(b *testing.B) {
 	const relayCount, matchCount, matchesPerRelay = 120, 2000, 100
-	table := &nodeTable{reports: map[string]membership.Report{}, readyCounts: map[cluster.Role]int{}}
+	table := &nodeTable{reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{}, readyCounts: map[cluster.Role]int{}}
 	viewing := cluster.Viewing{FrameCount: 7000, FreezeCount: 3, FrozenMillis: 2500, JoinCount: 4, JoinMicros: 90_000}
 	viewing.LevelMillis[0], viewing.LevelMillis[2] = 230_000, 20_000
 	for relayIndex := range relayCount {
