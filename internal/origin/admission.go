@@ -25,7 +25,7 @@ const (
 	assumedBitrateKbps = 2500
 )
 
-// Limits of admission. docs/coordinator.md lists them.
+// Limits of admission. docs/coordinator.md explains the model.
 const (
 	// New matches may use newMatchCPUShare of the cores, which leaves room for half as many again to fail over.
 	newMatchCPUShare     = 0.5
