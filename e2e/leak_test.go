@@ -102,6 +102,7 @@ func runShortMatch(ctx context.Context, adminClient *client.Client, match string
 // This test is sequential, so it precedes the parallel ones. It depends on no frame's
 // deadline, and outlasts most of the packages that go test runs beside this one.
 func TestNodesReleaseResourcesAfterChurn(t *testing.T) {
+	skipUnlessSelected(t)
 	// The runtime keeps caches per processor, so the heap's idle size would depend on the machine.
 	limitCores := func(node *localcluster.NodeSpec) { node.Environment = []string{"GOMAXPROCS=2"} }
 	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Relays: 2, Archives: 3, TLS: true, ConfigureNode: limitCores})

@@ -26,8 +26,9 @@ var (
 
 // runInParallel calls t.Parallel, and waits until other tests leave coreCount cores
 // free. On a small machine a browser test runs alone, and the others, whose mean load is
-// far below their peaks, run in pairs. That keeps the package well within go test's timeout.
+// far below their peaks, run in pairs.
 func runInParallel(t *testing.T, coreCount int64) {
+	skipUnlessSelected(t)
 	t.Parallel()
 	limit := totalCoreCount
 	if testenv.IsRaceEnabled() {

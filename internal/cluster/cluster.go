@@ -99,11 +99,12 @@ func (m *MatchRecord) Describe() protocol.MatchInfo {
 
 // CheckRecorded returns a CodeUnknownMatch error if the match has no recording.
 func (m *MatchRecord) CheckRecorded() error {
-	if m.State == protocol.MatchDeleted {
+	switch {
+	case m.State == protocol.MatchDeleted:
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", m.Match)
-	} else if m.State == protocol.MatchScheduled {
+	case m.State == protocol.MatchScheduled:
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q has not started", m.Match)
-	} else if len(m.Archives) == 0 {
+	case len(m.Archives) == 0:
 		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was published without archive nodes", m.Match)
 	}
 	return nil
