@@ -57,7 +57,7 @@ without its memory. It was built later (below).
 | cubic within an RTT of 10 ms, else as in the second row (family 26, shared machine) | 40 / 33 / 32 | 113 / 114 / 105 |
 
 Changing to cubic later recovers nothing, presumably because the socket keeps pacing. Starting everybody on cubic
-(`experiments/fanout`) cost distant fast viewers 54 frames at 1% loss where bbr lost none. So only short paths start on
+(`experiments/fanout` at `8af61b8`) cost distant fast viewers 54 frames at 1% loss where bbr lost none. So only short paths start on
 cubic. Every simulated link is such a path, so the benchmarks omit a cost that distant viewers have.
 
 ## Towards 3,100 viewers per core
