@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -25,6 +26,7 @@ func (f frameWriterFunc) WriteFrame(frame client.EncodedFrame) (protocol.FrameHe
 
 // runFrameLoop runs matches of the given frame counts. handleFrame gets each sent frame,
 // and the log that the parent would have if the worker were killed then.
+// Time is virtual, because the loop skips frames if a loaded host delays it by maxLag.
 func runFrameLoop(t *testing.T, frameCounts []int, handleFrame func(matchIndex int, frame client.EncodedFrame, log *Log) error) []error {
 	var matches []scenario.Match
 	for index, frameCount := range frameCounts {
@@ -38,18 +40,21 @@ func runFrameLoop(t *testing.T, frameCounts []int, handleFrame func(matchIndex i
 		config.Seed, config.BitrateKbps = uint64(match.Index), synthetic.MinBitrateKbps
 		encoders = append(encoders, &matchEncoder{match: match, source: testenv.Must(synthetic.NewEncoder(config))(t)})
 	}
-	loop, results := newFrameLoop(runclock.StartAt(time.Now()), writer), make([]error, len(matches))
-	go loop.run(t.Context())
-	var group sync.WaitGroup
-	for index, encoder := range encoders {
-		group.Go(func() {
-			results[index] = loop.writeFrames(t.Context(), encoder, frameWriterFunc(func(frame client.EncodedFrame) error {
-				log := NewLog(matches)
-				return errors.Join(log.ReadEvents(bytes.NewReader(output.Bytes())), handleFrame(index, frame, log))
-			}))
-		})
-	}
-	group.Wait()
+	results := make([]error, len(matches))
+	synctest.Test(t, func(t *testing.T) {
+		loop := newFrameLoop(runclock.StartAt(time.Now()), writer)
+		go loop.run(t.Context())
+		var group sync.WaitGroup
+		for index, encoder := range encoders {
+			group.Go(func() {
+				results[index] = loop.writeFrames(t.Context(), encoder, frameWriterFunc(func(frame client.EncodedFrame) error {
+					log := NewLog(matches)
+					return errors.Join(log.ReadEvents(bytes.NewReader(output.Bytes())), handleFrame(index, frame, log))
+				}))
+			})
+		}
+		group.Wait()
+	})
 	return results
 }
 
