@@ -84,12 +84,17 @@ func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader)
 				onResult = addCatchingUp
 			}
 		}
-		if err := a.server.store.Submit(ctx, &received, onResult); err != nil {
-			return err
-		}
 		if received.Type != record.TypeFrame {
 			// An origin repeats an epoch's start when it reconnects, so frames may be missing.
-			a.server.repairer.Request(received.Match)
+			// The request follows the commit, because the repairer looks for an End in the store.
+			match, addVerdict := received.Match, onResult
+			onResult = func(err error) {
+				addVerdict(err)
+				a.server.repairer.Request(match)
+			}
+		}
+		if err := a.server.store.Submit(ctx, &received, onResult); err != nil {
+			return err
 		}
 	}
 }

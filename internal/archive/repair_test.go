@@ -119,15 +119,33 @@ func TestBacklogCountsAMatchWhileItIsCopied(t *testing.T) {
 }
 
 func TestEndTimeIsStoredWithoutASweep(t *testing.T) {
+	t.Run("fast sync", func(t *testing.T) { checkStoredEndTime(t, false) })
+	t.Run("slow sync", func(t *testing.T) { checkStoredEndTime(t, true) })
+}
+
+func checkStoredEndTime(t *testing.T, hasSlowSync bool) {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
-	testenv.RequireNoError(t, c.startEpoch("m", 0).appendFrames(1, 5).Finish(t.Context(), protocol.FrameID{Epoch: 1, Sequence: 5}))
-	time.Sleep(observationPeriod) // the nodes look the match up before its End is recorded
-	endedAt := time.Now()
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, endedAt })
-	testenv.WaitUntil(t, testTimeout, func() error {
-		if actual := testenv.Must(c.nodes["a"].store.GetSummary("m"))(t).Manifest.EndedAt; !actual.Equal(endedAt) {
-			return fmt.Errorf("the stored end is %v; expected %v", actual, endedAt)
-		}
-		return nil
-	})
+	waitForStoredTimes := func() {
+		t.Helper()
+		testenv.WaitUntil(t, testTimeout, func() error {
+			actual, expected := testenv.Must(c.nodes["a"].store.GetSummary("m"))(t).Manifest, c.getMatch("m")
+			if !actual.StartedAt.Equal(expected.StartedAt) || !actual.EndedAt.Equal(expected.EndedAt) {
+				return fmt.Errorf("the stored times are %v to %v; expected %v to %v", actual.StartedAt, actual.EndedAt, expected.StartedAt, expected.EndedAt)
+			}
+			return nil
+		})
+	}
+	// Nodes b and c can save the whole match before the origin has connected to node a.
+	testenv.WaitUntil(t, testTimeout, func() error { return c.replicator.CheckQuorum([]string{"a", "b"}) })
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now() })
+	w := c.startEpoch("m", 0).appendFrames(1, 5)
+	waitForStoredTimes()
+	if syncMutex := &c.nodes["a"].disk.SyncMutex; hasSlowSync {
+		syncMutex.Lock()
+		time.AfterFunc(observationPeriod, syncMutex.Unlock)
+	}
+	testenv.RequireNoError(t, w.Finish(t.Context(), protocol.FrameID{Epoch: 1, Sequence: 5}))
+	time.Sleep(observationPeriod) // the nodes look the match up before the catalog has its end
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, time.Now() })
+	waitForStoredTimes()
 }

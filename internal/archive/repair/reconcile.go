@@ -81,7 +81,9 @@ func (r *round) recordResult(match cluster.MatchKey, err error) {
 	r.roundMutex.Lock()
 	defer r.roundMutex.Unlock()
 	r.pendingCount++
-	if r.firstError == nil && !errors.Is(err, errInProgress) {
+	if errors.Is(err, errInProgress) {
+		r.Request(match) // the other round may have read an older record of the match
+	} else if r.firstError == nil {
 		r.firstError = fmt.Errorf("match %s: %w", match, err)
 	}
 }
