@@ -168,8 +168,18 @@ func checkReleasedData(t *testing.T, fixturePath string, hasCoordinatorData bool
 	}})
 	var released protocol.MatchList
 	testenv.RequireNoError(t, json.Unmarshal(readExpected("matches.json"), &released))
-	for index, actual := range waitForMatchCount(t, c, 3) {
+	// The release stores no durations, so an audit computes them from the frames.
+	durations := map[string]protocol.Microseconds{"abandoned": 933_333, "ended": 966_666, "epochs": 2_867_167}
+	var matches []protocol.MatchInfo
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if matches = waitForMatchCount(t, c, 3); slices.ContainsFunc(matches, func(match protocol.MatchInfo) bool { return match.Duration == 0 }) {
+			return fmt.Errorf("matches = %+v, expected a duration for each", matches)
+		}
+		return nil
+	})
+	for index, actual := range matches {
 		expected := released.Matches[index]
+		expected.Duration = durations[expected.Match]
 		if !hasCoordinatorData { // the released archive stores no times
 			expected.StartedAt, expected.EndedAt = actual.StartedAt, actual.EndedAt
 		}
