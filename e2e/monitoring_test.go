@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,9 +41,7 @@ func TestNodesExportTheMetricsOfAlertsAndDocs(t *testing.T) {
 	f := startSecureFixture(t, localcluster.Spec{Archives: 3})
 	var exposition strings.Builder
 	for _, node := range f.Nodes {
-		response := testenv.Must(http.Get(node.AdminURL + "/metrics"))(t)
-		testenv.Must(io.Copy(&exposition, response.Body))(t)
-		response.Body.Close()
+		exposition.WriteString(fetchExposition(t, node))
 	}
 	references := readText(t, prometheusDirectory, "alerts.yml") + readText(t, "../docs/operations.md")
 	for _, name := range regexp.MustCompile(`tuvalo_[a-z_]+`).FindAllString(references, -1) {
