@@ -43,8 +43,10 @@ var (
 
 type tokenClaims struct {
 	jwt.RegisteredClaims
-	Scope string `json:"scope"`
-	Match string `json:"match"`
+	// Audience shadows the embedded field, which is nil both for an empty list and for no claim.
+	Audience *jwt.ClaimStrings `json:"aud,omitempty"`
+	Scope    string            `json:"scope"`
+	Match    string            `json:"match"`
 }
 
 // VerifyToken returns nil if token permits scope on match. An action on the whole
@@ -114,12 +116,12 @@ func (s *Security) parseToken(token string) (claims tokenClaims, keyID string, e
 
 // checkRestrictions enforces RFC 7515, section 4.1.11, and RFC 7519, section 4.1.3. The JWT
 // library ignores crit, and can check aud only by requiring it.
-func (s *Security) checkRestrictions(header map[string]any, audience []string) error {
+func (s *Security) checkRestrictions(header map[string]any, audience *jwt.ClaimStrings) error {
 	if _, isPresent := header["crit"]; isPresent {
 		return errors.New("token has a crit header, but this service supports no extension")
 	}
-	if len(audience) > 0 && !slices.Contains(audience, s.tokenAudience) {
-		return fmt.Errorf("token has aud %.100q, but this node's --token-audience is %q", strings.Join(audience, " "), s.tokenAudience)
+	if audience != nil && !slices.Contains(*audience, s.tokenAudience) {
+		return fmt.Errorf("token has aud %.100q, but this node's --token-audience is %q", strings.Join(*audience, " "), s.tokenAudience)
 	}
 	return nil
 }

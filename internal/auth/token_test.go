@@ -110,6 +110,7 @@ func TestTokenRestrictionsAreEnforced(t *testing.T) {
 		{f.relay, ``, `,"aud":"chat"`, `aud "chat"`},
 		{f.relay, ``, `,"aud":["chat","shop"]`, "--token-audience"},
 		{f.relay, ``, `,"aud":""`, "--token-audience"},
+		{f.relay, ``, `,"aud":[]`, "--token-audience"},
 		{staging, ``, `,"aud":"staging"`, ""},
 		{staging, ``, `,"aud":"tuvalo"`, `--token-audience is "staging"`},
 		{f.relay, `,"crit":["binding"],"binding":1`, ``, "crit"},
