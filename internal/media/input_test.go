@@ -158,6 +158,21 @@ func requireDecodable(t *testing.T, frames, whole []Frame) {
 	}
 }
 
+func TestParameterSetAdviceRequiresAKeyframeWithoutThem(t *testing.T) {
+	content := mediatest.EncodePattern(t, 90, x264Options+"-f mpegts")
+	whole, _, err := readAllFrames(bytes.NewReader(content))
+	testenv.RequireNoError(t, err)
+	for offset := 1000; offset < len(content)/2; offset += len(content) / 23 {
+		frames, warnings, err := readAllFrames(bytes.NewBuffer(content[offset:]))
+		if err != nil || len(frames) != 30 && len(frames) != 60 || strings.Contains(warnings, "ffmpeg") ||
+			!bytes.Equal(frames[0].Payload, whole[len(whole)-len(frames)].Payload) {
+			t.Errorf("offset %d: read %d frames, warnings %q, error %v", offset, len(frames), warnings, err)
+		}
+	}
+	_, _, err = readAllFrames(bytes.NewBuffer(mediatest.EncodePattern(t, 40, x264Options+"-bsf:v filter_units=remove_types=7|8 -f mpegts")))
+	testenv.RequireErrorContains(t, err, "dump_extra")
+}
+
 func TestIrregularTimestamps(t *testing.T) {
 	for name, test := range map[string]struct{ inputMillis, expectedMillis []time.Duration }{
 		"repeated":  {[]time.Duration{40, 40, 80, 120}, []time.Duration{40, 60, 80, 120}},

@@ -113,6 +113,8 @@ func (r *reader) handlePacket(packet container.Packet) error {
 	// After a whole GOP without it, an unsupported feature is taken for damage until it recurs.
 	case errors.Is(err, codec.ErrUnsupported) && (r.keyframeCount < 2 || r.skipReason == err.Error()):
 		return err
+	case errors.Is(err, codec.ErrUnknownParameterSet) && r.skipReason != "":
+		frame.Kind = protocol.T0 // skipReason already names the cause
 	case err != nil:
 		r.skipReason, frame.Kind = err.Error(), protocol.T0
 		if len(packet.Data) == 0 {

@@ -21,6 +21,9 @@ const (
 	maxParameterSetSize = 8192
 )
 
+// ErrUnknownParameterSet is the error of a delta frame. It is normal before a stream's first keyframe.
+var ErrUnknownParameterSet = errors.New("H.264 slice precedes its SPS or PPS")
+
 type h264Parser struct {
 	sequenceSets [maxSPSID + 1]parameterSet
 	pictureSets  [maxPPSID + 1]parameterSet
@@ -141,7 +144,10 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 	pictureSet := &p.pictureSets[pictureID]
 	sequenceSet := &p.sequenceSets[pictureSet.sequenceID]
 	if pictureSet.unit == nil || sequenceSet.unit == nil {
-		return errors.New("H.264 slice precedes its SPS or PPS; repeat them at each keyframe (ffmpeg -bsf:v dump_extra)")
+		if picture.Kind != protocol.Keyframe {
+			return ErrUnknownParameterSet
+		}
+		return errors.New("H.264 keyframe precedes its SPS or PPS; repeat them at each keyframe (ffmpeg -bsf:v dump_extra)")
 	}
 	sps := sequenceSet.sps
 	if sps.SeparateColourPlaneFlag {
