@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,5 +56,23 @@ func TestReplayContinuesOnAnotherRelayOnlyForTheSameIncarnation(t *testing.T) {
 			}
 		}
 		testenv.RequireErrorContains(t, fmt.Errorf("%v %w", sequences, err), expected)
+	}
+}
+
+func TestReplayErrorOmitsTheSignedURL(t *testing.T) {
+	for name, handleReplay := range map[string]http.HandlerFunc{
+		"closed connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"proxy error":       func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
+	} {
+		relay := httptest.NewServer(handleReplay)
+		t.Cleanup(relay.Close)
+		coordinator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			httpapi.WriteJSON(w, http.StatusOK, protocol.ReplayTicket{Match: "m", URLs: []string{relay.URL + protocol.RecordingPath + "SIGNATURE/"}})
+		}))
+		t.Cleanup(coordinator.Close)
+		_, err := testenv.Must(New(Options{Coordinators: []string{coordinator.URL}}))(t).Replay(t.Context(), "m", ReplayOptions{})
+		if err == nil || strings.Contains(err.Error(), "SIGNATURE") {
+			t.Errorf("%s: error is %v; expected one without the signature", name, err)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -56,6 +57,16 @@ func retryRequest(ctx context.Context, interval time.Duration, shouldRetry func(
 func explainReset(err error) error {
 	if errors.Is(err, syscall.ECONNRESET) {
 		return protocol.Errorf(protocol.CodeOverloaded, "the node is overloaded or has just stopped: %v", err)
+	}
+	return err
+}
+
+// redactReplayURL removes the signed part of a replay URL, which is a credential, from an error of net/http.
+func redactReplayURL(err error) error {
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		if relayURL, _, isSigned := strings.Cut(urlError.URL, protocol.RecordingPath); isSigned {
+			urlError.URL = relayURL + protocol.RecordingPath + "REDACTED"
+		}
 	}
 	return err
 }
@@ -139,7 +150,7 @@ func (r *apiRequest) send(ctx, undecided context.Context, serverURL string) (*ht
 	}
 	if err != nil {
 		cancel(nil)
-		return nil, explainReset(err)
+		return nil, explainReset(redactReplayURL(err))
 	}
 	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
 	if err := httpapi.ReadError(response); err != nil {

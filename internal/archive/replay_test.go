@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,4 +125,7 @@ func TestRecordingIsWholeOrFails(t *testing.T) {
 	c.cutPower("b", "c")
 	_, err = downloadFile("live")
 	testenv.RequireErrorContains(t, err, "too few archive nodes")
+	if strings.Contains(err.Error(), "127.0.0.1") {
+		t.Errorf("error %q contains an internal address", err)
+	}
 }

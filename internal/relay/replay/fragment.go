@@ -112,7 +112,7 @@ func (e *exchange) serveSegment(name string) error {
 			return useCached(ctx, s.cache, cacheKey{e.pass.Key, name}, func() (*fragment, error) { return s.loadInitialization(view.plan, id) }, writeFragment)
 		}
 	}
-	return protocol.Errorf(protocol.CodeUnavailable, "match %s has no segment %.80q now; load its playlist again", e.pass.Match, name)
+	return newPublicError("match %s has no segment %.80q now; load its playlist again", e.pass.Match, name)
 }
 
 func (e *exchange) setCacheControl(maxAge time.Duration, directives string) {

@@ -70,7 +70,7 @@ func (m *messageWriter) writeFrame(frame *protocol.Frame) error {
 	return nil
 }
 
-func writeMessages(ctx context.Context, w http.ResponseWriter, planned *plan) error {
+func (s *Service) writeMessages(ctx context.Context, w http.ResponseWriter, planned *plan) error {
 	w.Header().Set("Content-Type", protocol.ReplayContentType)
 	writer := messageWriter{output: bufio.NewWriterSize(w, outputBufferSize)}
 	// The ignored errors mean that the client has disconnected.
@@ -78,7 +78,7 @@ func writeMessages(ctx context.Context, w http.ResponseWriter, planned *plan) er
 	_ = writer.output.Flush()
 	_ = http.NewResponseController(w).Flush()
 	if err := planned.streamEpochs(ctx, &writer); err != nil {
-		_ = writer.writeMessage(protocol.AsError(err))
+		_ = writer.writeMessage(s.redactError(ctx, err))
 	} else {
 		_ = writer.writeMessage(&protocol.ReplayEnd{FrameCount: writer.frameCount})
 	}

@@ -63,8 +63,8 @@ func (s *Service) createPlan(ctx context.Context, match *cluster.MatchRecord, re
 		union: union, sources: answers.Replicas, answerCount: len(answers.Replicas), lastEpoch: max(match.Epoch, union.GetLastEpoch()), firstSequence: 1,
 	}
 	if !isFinal {
-		p.quorumError = protocol.Errorf(protocol.CodeUnavailable, "too few archive nodes answered to be sure that the replay of match %s is complete (%s)",
-			match.Match, answers.FormatReasons())
+		p.quorumError = fmt.Errorf("%w (%s)",
+			newPublicError("too few archive nodes answered to be sure that the replay of match %s is complete", match.Match), answers.FormatReasons())
 	}
 	if p.union.Deleted {
 		return nil, protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", match.Match)

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
@@ -53,6 +54,7 @@ type Config struct {
 // Service is the http.Handler for protocol.RecordingPath.
 type Service struct {
 	Config
+	logLimiter            rate.Sometimes
 	nodes                 *nodeapi.Client
 	cache                 *cache
 	streams, loads, scans *semaphore.Weighted
@@ -70,7 +72,8 @@ type Service struct {
 func NewService(config Config) *Service {
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
-		Config: config, nodes: nodeapi.NewClient(config.View, config.TLS), cache: newCache(config.CacheBytes), recordings: map[auth.ReplayPass]*recording{},
+		logLimiter: rate.Sometimes{Interval: time.Second},
+		Config:     config, nodes: nodeapi.NewClient(config.View, config.TLS), cache: newCache(config.CacheBytes), recordings: map[auth.ReplayPass]*recording{},
 		streams: semaphore.NewWeighted(maxConcurrentStreams), loads: semaphore.NewWeighted(maxConcurrentLoads), scans: semaphore.NewWeighted(maxConcurrentScans),
 		useCount:  metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_uses_total", Help: "Segments that replays and downloads needed."}),
 		loadCount: metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_loads_total", Help: "Segments read from archive nodes."}),
@@ -97,7 +100,7 @@ type exchange struct {
 
 func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if err := s.serveRequest(w, request); err != nil {
-		httpapi.WriteError(w, err)
+		httpapi.WriteError(w, s.redactError(request.Context(), err))
 	}
 }
 
@@ -121,7 +124,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	case "index.json":
 		return e.serveIndex()
 	case "replay":
-		return e.serveStream(writeMessages)
+		return e.serveStream(s.writeMessages)
 	case "recording":
 		return e.serveStream(s.writeFile)
 	case "recording.mp4":
