@@ -37,7 +37,7 @@ type Grant struct {
 	Origins []Endpoint `json:"origins"`
 	// Signed is opaque. It proves the grant to an origin without a coordinator.
 	Signed string `json:"signed"`
-	// Unrecorded is true if the match has no archive nodes, so that no frame will be saved.
+	// Unrecorded is true if the match has no archive nodes, so that no frame is saved until the cluster has three.
 	Unrecorded bool `json:"unrecorded,omitempty"`
 }
 

@@ -125,7 +125,7 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
 	defer cancel()
 	_, isInputError := errors.AsType[*source.InputError](copyErr)
-	if (isInputError || c.KeepOpen && copyErr == nil) && !publisher.Grant().Unrecorded {
+	if (isInputError || c.KeepOpen && copyErr == nil) && (!publisher.Grant().Unrecorded || log.hasSavedFrames()) {
 		log.waitForAcknowledgements(finishCtx)
 	}
 	if isInputError {

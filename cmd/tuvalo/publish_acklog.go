@@ -60,6 +60,12 @@ func (l *ackLog) recordGap(first, last uint32) {
 	l.writeLine(map[string]any{"event": "gap", "first": first, "last": last})
 }
 
+func (l *ackLog) hasSavedFrames() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.savedCount > 0
+}
+
 // waitForAcknowledgements returns when every frame is saved or in a gap, or when ctx ends.
 func (l *ackLog) waitForAcknowledgements(ctx context.Context) {
 	const pollInterval = 10 * time.Millisecond

@@ -39,6 +39,8 @@ type deployment struct {
 	client   *client.Client
 	archives []*deployedArchive
 	stopByID map[string]func() // of the running nodes
+
+	originRuntime *node.Runtime
 }
 
 type deployedArchive struct {
@@ -48,6 +50,12 @@ type deployedArchive struct {
 }
 
 func startDeployment(t *testing.T, config Config) *deployment {
+	d := startDeploymentWithoutArchives(t, config)
+	d.addInitialArchives()
+	return d
+}
+
+func startDeploymentWithoutArchives(t *testing.T, config Config) *deployment {
 	config.SweepInterval = 300 * time.Millisecond
 	layout := testenv.Must(localcluster.New(localcluster.Spec{Directory: t.TempDir(), Coordinators: 1, Origins: 1, Relays: 1, Archives: maxArchiveCount}))(t)
 	d := &deployment{t: t, config: config, layout: layout, client: testenv.Must(layout.NewClient())(t), stopByID: map[string]func(){}}
@@ -60,15 +68,18 @@ func startDeployment(t *testing.T, config Config) *deployment {
 	})
 	d.startCoordinator()
 	d.startOrigin()
-	d.startNode("relay-0", func(ctx context.Context, runtime *node.Runtime) error { return relay.Run(ctx, runtime, relay.Config{}) })
+	d.startRelay()
+	return d
+}
+
+func (d *deployment) addInitialArchives() {
 	for range nodeapi.ReplicaCount {
 		d.addArchive()
 	}
 	d.waitForFullReplication()
-	return d
 }
 
-func (d *deployment) startNode(id string, run func(context.Context, *node.Runtime) error) {
+func (d *deployment) startNode(id string, run func(context.Context, *node.Runtime) error) *node.Runtime {
 	member := d.layout.FindNode(id)
 	config := node.Config{
 		ID: id, DataDirectory: member.DataDirectory, Coordinators: []string{d.layout.FindNode(coordinatorID).InternalURL},
@@ -84,6 +95,7 @@ func (d *deployment) startNode(id string, run func(context.Context, *node.Runtim
 		}
 	})
 	d.stopByID[id] = func() { cancel(); group.Wait() }
+	return runtime
 }
 
 func (d *deployment) stopNode(id string) {
@@ -99,9 +111,13 @@ func (d *deployment) startCoordinator() {
 }
 
 func (d *deployment) startOrigin() {
-	d.startNode(originID, func(ctx context.Context, runtime *node.Runtime) error {
+	d.originRuntime = d.startNode(originID, func(ctx context.Context, runtime *node.Runtime) error {
 		return origin.Run(ctx, runtime, origin.Config{})
 	})
+}
+
+func (d *deployment) startRelay() {
+	d.startNode("relay-0", func(ctx context.Context, runtime *node.Runtime) error { return relay.Run(ctx, runtime, relay.Config{}) })
 }
 
 func (d *deployment) addArchive() {

@@ -22,6 +22,9 @@ type ReplicaSet struct {
 	// They may have omitted the match from a node's survey before, so no node denies
 	// a frame until it has reconciled the match in that version.
 	RecoveredVersion uint32 `json:"archives_recovered_version,omitempty"`
+	// AdoptedEpoch is the epoch during which a match that began without archive nodes got them, or 0.
+	// The grant of that epoch names none.
+	AdoptedEpoch uint32 `json:"archives_adopted_epoch,omitempty"`
 }
 
 // ListHolders returns every node that may hold a saved frame of the match.

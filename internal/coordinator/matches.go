@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -168,6 +169,13 @@ func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, 
 		}
 		if !mayHaveEncoder(match) {
 			return errUnchanged
+		}
+		// The origin may not know the adopted nodes yet, and an ended match without a marker counts as data loss.
+		if match.AdoptedEpoch == last.Epoch {
+			end := record.Summary{Epochs: []record.EpochSummary{{Epoch: last.Epoch, Ended: true, EndSequence: last.Sequence}}}
+			if err := s.storeMarkers(ctx, &match.MatchRecord, end); err != nil {
+				return err
+			}
 		}
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, s.getEndTime()
 		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch

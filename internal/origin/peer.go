@@ -16,11 +16,11 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// archiveRefreshInterval separates two checks whether an archive node has left the match or the cluster.
+// archiveRefreshInterval separates two checks whether the replica set may have changed.
 const archiveRefreshInterval = 2 * time.Second
 
 var (
-	errNoArchive = errors.New("the cluster had no archive nodes when the match started")
+	errNoArchive = errors.New("the match has no archive nodes")
 	errFenced    = protocol.Errorf(protocol.CodeEncoderReplaced, "the match was ended on request, or another encoder holds a higher epoch of it")
 )
 
@@ -38,7 +38,9 @@ type encoderPeer struct {
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer       *replicator.Writer
 	cancelFinish context.CancelFunc
-	refreshAt    time.Duration // of the next check for a removed archive node
+	refreshAt    time.Duration // of the next check of the replica set
+	isActive     bool          // between StartSaving and StopSaving
+	savedThrough uint32        // the argument of StartSaving
 }
 
 func (p *encoderPeer) Send(message protocol.Message) {
@@ -67,17 +69,30 @@ func (p *encoderPeer) Refuse(err error) {
 }
 
 func (p *encoderPeer) CheckArchive() error {
-	if len(p.assignment.Archives) == 0 {
-		return errNoArchive
-	}
 	if now := clock.Now(); now >= p.refreshAt {
 		p.refreshAt = now + archiveRefreshInterval
-		members := p.origin.Membership.View().Nodes
-		if p.hasMoved.Swap(false) || slices.ContainsFunc(p.assignment.Archives, func(id string) bool { return members[id].ID == "" }) {
+		if p.hasMoved.Swap(false) || p.expectsOtherArchives() {
 			go p.refreshArchives()
 		}
 	}
+	if len(p.assignment.Archives) == 0 {
+		return errNoArchive
+	}
 	return p.origin.replicator.CheckQuorum(p.assignment.Archives)
+}
+
+// expectsOtherArchives reports whether an archive node of the match has left the cluster, or
+// the match has none although the cluster does.
+func (p *encoderPeer) expectsOtherArchives() bool {
+	members := p.origin.Membership.View().Nodes
+	if len(p.assignment.Archives) == 0 {
+		for _, member := range members {
+			if member.Role == cluster.RoleArchive {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(p.assignment.Archives, func(id string) bool { return members[id].ID == "" })
 }
 
 func (p *encoderPeer) CheckVotes() error {
@@ -100,14 +115,21 @@ func (p *encoderPeer) refreshArchives() {
 		p.assignment.ReplicaSet = current.ReplicaSet
 		if p.writer != nil {
 			p.writer.SetArchives(current.ReplicaSet)
+		} else if p.isActive && p.cancelFinish == nil {
+			p.openWriter()
 		}
 	})
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
 	p.origin.capacity.addActiveMatches(1, p.config.BitrateKbps)
+	p.isActive, p.savedThrough = true, savedThrough
+	p.openWriter()
+}
+
+func (p *encoderPeer) openWriter() {
 	if len(p.assignment.Archives) > 0 {
-		p.writer = p.origin.replicator.Open(p.assignment, p.config, savedThrough, replicator.Hooks{
+		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, replicator.Hooks{
 			OnSaved:  p.reportSaved,
 			OnMoved:  func() { p.hasMoved.Store(true) },
 			OnFenced: func() { p.Refuse(errFenced) },
@@ -146,6 +168,6 @@ func (p *encoderPeer) StopSaving() {
 	if p.writer != nil {
 		p.writer.Close()
 	}
-	p.writer, p.cancelFinish = nil, nil
+	p.writer, p.cancelFinish, p.isActive = nil, nil, false
 	p.output.flushSaved(clock.Now(), 0)
 }

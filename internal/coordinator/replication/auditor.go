@@ -99,6 +99,9 @@ func (a *Auditor) Run(ctx context.Context) {
 	var dueAt time.Duration
 	for wait.Sleep(ctx, pollInterval) == nil {
 		a.listUnimportedNodes()
+		if err := a.adoptArchives(ctx); err != nil && ctx.Err() == nil {
+			logLimiter.Do(func() { a.Logger.Warn("cannot assign archive nodes to a live match", "error", err) })
+		}
 		if current := a.formatNodeStates(); current != nodeStates {
 			nodeStates, dueAt = current, 0
 		} else if clock.Now() >= dueAt && a.Store.HasQuorum() {

@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+)
+
+// adoptArchives gives archive nodes to the live matches that have none.
+func (a *Auditor) adoptArchives(ctx context.Context) error {
+	if a.IsImporting() || !a.Store.HasQuorum() {
+		return nil // a restored record may lack a replica set that the nodes store
+	}
+	current := a.newAudit("")
+	var writes errgroup.Group
+	writes.SetLimit(writeConcurrency)
+	for _, live := range a.Store.ListLiveMatches() {
+		if len(live.Record.Archives) > 0 || live.Record.Ending {
+			continue
+		}
+		match := live.Record
+		if match.ReplicaSet = current.planAdoption(match.Epoch); len(match.Archives) == 0 {
+			break
+		}
+		writes.Go(func() error {
+			_, err := a.Store.PutMatch(ctx, match)
+			if err == nil {
+				a.Logger.Info("match adopted archive nodes", "match", match.Match, "archives", match.Archives)
+			} else if errors.Is(err, store.ErrConflict) {
+				return nil // the next poll decides again
+			}
+			return err
+		})
+	}
+	return writes.Wait()
+}
+
+// planAdoption returns the first replica set of a match, or zero if too few nodes are healthy.
+// No frame was saved before, so they vote and deny at once, as after a grant. As AddedArchives,
+// or if their survey were still to come, they would count the earlier frames as lost.
+func (p *planner) planAdoption(epoch uint32) cluster.ReplicaSet {
+	candidates := slices.DeleteFunc(slices.Clone(p.archives), func(node cluster.NodeStatus) bool { return p.removed[node.ID] || !p.isHealthy(node) })
+	if len(candidates) < nodeapi.ReplicaCount {
+		return cluster.ReplicaSet{}
+	}
+	set := cluster.ReplicaSet{Version: 1, AdoptedEpoch: epoch}
+	for range nodeapi.ReplicaCount {
+		chosen := p.chooseArchive(candidates)
+		set.Archives = append(set.Archives, chosen)
+		candidates = slices.DeleteFunc(candidates, func(node cluster.NodeStatus) bool { return node.ID == chosen })
+	}
+	return set
+}
