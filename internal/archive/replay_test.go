@@ -125,7 +125,7 @@ func TestRecordingIsWholeOrFails(t *testing.T) {
 	c.cutPower("b", "c")
 	_, err = downloadFile("live")
 	testenv.RequireErrorContains(t, err, "too few archive nodes")
-	if strings.Contains(err.Error(), "127.0.0.1") {
-		t.Errorf("error %q contains an internal address", err)
+	if !strings.HasSuffix(err.Error(), "is complete") {
+		t.Errorf("error %q includes the nodes' errors, which can name internal addresses", err)
 	}
 }
