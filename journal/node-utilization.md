@@ -67,7 +67,16 @@ Origins keep their nominal costs. Their CPU use is 50% at a tenth of their capac
 | The same from 150 ms, and T1 is removed only for lag beyond the queue's delay | 25.4 | 0.91 | 19 |
 | Also one match in 2 s for new viewers. Chosen | 23.6, 23.2 | 0.91, 0.94 | 2, 1 |
 
-Some viewers still get no frame for 30 s, and viewers change relay about five times as often as with the release. The cause is not known.
+Some viewers still got no frame for 30 s. A standby reported a healthy match that its relay would refuse to start, so the viewer closed its
+connection for nothing, and its cursor then excluded it from the rate for new viewers. Such a standby now reports `starved`, and that rate
+covers every viewer without a connection. Both together, in three runs before and two after:
+
+| | Longest freeze in s | Reconnections | Frames per second | Base efficiency | Violations |
+|---|---|---|---|---|---|
+| Before | 29.7 to 29.8 | 1,334 to 1,872 | 22.8 to 24.1 | 0.90 to 0.97 | 379,000 to 397,000 |
+| After | 10.5, 10.0 | 461, 573 | 23.4, 23.4 | 0.98, 0.93 | 410,000, 427,000 |
+
+So the moves were not the cause of the low frame rate, which is still unknown.
 
 ## Placement
 

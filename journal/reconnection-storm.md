@@ -104,3 +104,24 @@ The first version was a regression: the loop took a whole time slice after each 
 third of the core. The old gate had the opposite fault. Its shortest sleeps did not poll the network, where the loop
 waits when it yields, so a trace showed the loop running for 6 ms in 100. In the last pair's first round, the host was
 taking CPU time from the machine.
+
+## Resumes on loaded relays
+
+In one of three runs of `cpu_at_125`, live viewers heard nothing for 700 ms and changed relay, and the earliest 1,000 missed 47,056 frames.
+Three changes followed from reading the code:
+
+- Urgent viewers had strict priority, so a burst of them could silence the live ones, which were then urgent on the next relay. They now gain 100 ms.
+- Resumes were refused at an estimated CPU utilization of 1.2, even without a queue. The limit is now 1.6 until a queue lasts.
+- Standbys resume without handshakes, so their bursts did not count as a storm, and each got its whole backlog at once. They now count.
+
+They were measured only together, on machines whose speed varied, so the gain of each is unknown. One run per figure:
+
+| Scenario | Before | After |
+|---|---|---|
+| `crowded_failover`, 32 cores: frames missed | 521, at `d9560ad` | 0, with a freeze of 413 ms and up to 2,815 viewers on a core |
+| The same on 18 cores too slow to admit all 8,000 | 685,341; 1,159,142 at `8af61b8` | 578,735; 484,871 without the third change |
+| `resume_8000`, 32 cores: longest freeze | 538 ms | 762 ms |
+| `cpu_at_125`: frames that the earliest viewers missed | 47,056, 0, 0 | 0, 0 |
+
+The later runs also had new viewers ask for a ticket at their second dial, to tell the surplus sooner. The longest answer in
+`cpu_at_125` stayed at 2.7 and 4.3 s, so that was removed.

@@ -24,7 +24,7 @@ const (
 	delaySampleCount = int(2500 * time.Millisecond / maintenanceInterval)
 	// baseOnlyStep is the change of baseOnlyPercent per maintenanceInterval.
 	baseOnlyStep = 4
-	// fullLinkJoinRate, in matches per second, gives a picture to viewers whose match no relay holds.
+	// fullLinkJoinRate, in matches per second, gives a picture to viewers that have no connection, new or not.
 	fullLinkJoinRate = 0.5
 )
 
@@ -85,7 +85,7 @@ func (d *downlink) isFull() bool { return d.hasQueue() || d.baseOnlyPercent > 0 
 
 // admitMatch reports whether a subscriber may start one more than matchCount matches. It is safe for concurrent use.
 func (d *downlink) admitMatch(matchCount int, subscribe *protocol.Subscribe) bool {
-	return d.hasRoom(matchCount) || !subscribe.Paused && subscribe.Cursor.Epoch == 0 && d.joinLimiter.Allow()
+	return d.hasRoom(matchCount) || !subscribe.Paused && d.joinLimiter.Allow()
 }
 
 func (d *downlink) hasRoom(matchCount int) bool {

@@ -84,13 +84,13 @@ func TestMatchesLoseT1OnlyWhileAQueueMakesOneLag(t *testing.T) {
 	}
 }
 
-func TestFullLinkStartsAFewMatchesOnlyForNewViewers(t *testing.T) {
+func TestFullLinkStartsAFewMatchesOnlyForViewersWithoutAConnection(t *testing.T) {
 	f := newDownlinkFixture()
 	f.runMatches(2*time.Second, queued, 40, 40)
 	resume := protocol.Subscribe{Cursor: protocol.Cursor{FrameID: protocol.FrameID{Epoch: 1}}}
 	for index, subscribe := range []protocol.Subscribe{{Paused: true}, resume, {}, {}} {
-		if actual := f.admitMatch(40, &subscribe); actual != (index == 2) {
-			t.Errorf("request %d: admitMatch = %v, expected only the first new viewer to be admitted", index, actual)
+		if actual := f.admitMatch(40, &subscribe); actual != (index == 1) {
+			t.Errorf("request %d: admitMatch = %v, expected only the first viewer that is not paused to be admitted", index, actual)
 		}
 	}
 }

@@ -63,6 +63,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 		return r.Engine.Serve(r.PublicListener, fanout.ListenerConfig{
 			Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
 			Authorize: r.authorizeViewer, Admit: r.admitSubscriber,
+			CanAddStream: func() bool { return r.downlink.hasRoom(r.CountMatches()) },
 		})
 	})
 	return r.Supervise(ctx, maintenanceInterval, func() { r.maintainMatches(ctx) }, func() bool {
@@ -84,7 +85,7 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	if err != nil {
 		return nil, err
 	}
-	if !r.HasMatch(assignment.Key()) && !r.downlink.admitMatch(len(r.ListMatches()), subscribe) {
+	if !r.HasMatch(assignment.Key()) && !r.downlink.admitMatch(r.CountMatches(), subscribe) {
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is congested and starts no more matches now; try another")
 	}
 	for {

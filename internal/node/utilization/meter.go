@@ -13,6 +13,19 @@ type Resource struct {
 	// HasLastingQueue, if not nil, reports whether work has waited for the resource for
 	// longer than a burst explains.
 	HasLastingQueue func() bool
+	// BurstLimit, if higher, replaces FailoverLimit for admission while there is no lasting
+	// queue. It requires HasLastingQueue.
+	BurstLimit float64
+}
+
+func (r *Resource) getAdmissionLimit(isFailover bool) float64 {
+	switch {
+	case !isFailover:
+		return 1
+	case r.BurstLimit > r.FailoverLimit && !r.HasLastingQueue():
+		return r.BurstLimit
+	}
+	return r.FailoverLimit
 }
 
 // overloadMargin keeps the noise of an estimate from shedding work that was just admitted.
@@ -32,11 +45,7 @@ func (m Meter) GetUtilization() (highest float64) {
 // FindExhausted returns the index of a resource that has no room for more work.
 func (m Meter) FindExhausted(isFailover bool) (index int, exhausted bool) {
 	for index := range m {
-		limit := 1.0
-		if isFailover {
-			limit = m[index].FailoverLimit
-		}
-		if m[index].GetUtilization() >= limit {
+		if r := &m[index]; r.GetUtilization() >= r.getAdmissionLimit(isFailover) {
 			return index, true
 		}
 	}

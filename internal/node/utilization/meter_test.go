@@ -38,3 +38,18 @@ func TestOverloadRevokesOnlyTheNewestRevocableReservations(t *testing.T) {
 			count, child.IsRevoked(), refusesNew, refusesFailover)
 	}
 }
+
+func TestBurstLimitAppliesOnlyToFailoverWithoutAQueue(t *testing.T) {
+	for _, c := range []struct {
+		utilization                    float64
+		isFailover, hasQueue, expected bool
+	}{{1.1, false, false, true}, {1.1, true, true, false}, {1.5, true, false, false}, {1.5, true, true, true}, {1.6, true, false, true}} {
+		meter := Meter{{
+			FailoverLimit: 1.2, BurstLimit: 1.6,
+			HasLastingQueue: func() bool { return c.hasQueue }, GetUtilization: func() float64 { return c.utilization },
+		}}
+		if _, exhausted := meter.FindExhausted(c.isFailover); exhausted != c.expected {
+			t.Errorf("%+v: exhausted = %v", c, exhausted)
+		}
+	}
+}

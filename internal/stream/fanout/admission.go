@@ -31,6 +31,8 @@ const (
 
 	// resumingCPULimit corresponds to about four frames per write at 2.5 Mbit/s.
 	resumingCPULimit = 1.2
+	// burstCPULimit corresponds to one write per sheddingQueueDelay.
+	burstCPULimit = 1.6
 
 	bytesPerMegabit = 1000 * ring.BytesPerKilobit
 	// defaultByteRate is assumed while no stream has a frame.
@@ -71,7 +73,7 @@ func newCapacity(config Config, coreCount, descriptorLimit int) *capacity {
 	}
 	c.Meter = utilization.Meter{
 		resourceCPU: {
-			Name: "cpu", FailoverLimit: resumingCPULimit,
+			Name: "cpu", FailoverLimit: resumingCPULimit, BurstLimit: burstCPULimit,
 			GetUtilization:  func() float64 { return c.cpu.GetUtilization(c.ledger.GetTotals()) },
 			HasLastingQueue: func() bool { return c.queueDelay.GetMedian() >= sheddingQueueDelay },
 		},

@@ -98,8 +98,8 @@ func TestOnlyResumingViewersUseTheCPUHeadroom(t *testing.T) {
 	for c.admitSession(Viewers, resuming, new(utilization.Reservation), defaultByteRate) == nil {
 		continue
 	}
-	if utilization := c.GetUtilization(); math.Abs(utilization-resumingCPULimit) > 0.001 {
-		t.Fatalf("resuming viewers were refused at utilization %.3f; expected %v", utilization, resumingCPULimit)
+	if utilization := c.GetUtilization(); math.Abs(utilization-burstCPULimit) > 0.001 {
+		t.Fatalf("resuming viewers were refused at utilization %.3f; expected %v", utilization, burstCPULimit)
 	}
 }
 

@@ -119,6 +119,8 @@ type ListenerConfig struct {
 	// runs in an event loop, at Resume and without the token, and must not wait for I/O.
 	// The errors of both functions are sent to the client through protocol.AsError.
 	Admit func(*protocol.Subscribe, *protocol.Accept) (*Stream, error)
+	// CanAddStream, if not nil, reports whether Admit would accept a match that has no stream yet.
+	CanAddStream func() bool
 }
 
 // connectionLimits bounds what one connection may send and hold.

@@ -96,6 +96,7 @@ func newFixture(t *testing.T, config Config, secure bool) *fixture {
 		listeners.Go(func() {
 			err := f.engine.Serve(listener, ListenerConfig{
 				Kind: kind, TLS: serverTLS, CheckRequest: checkTestOrigin, Authorize: checkTestToken, Admit: f.engine.findTestStream,
+				CanAddStream: func() bool { return false },
 			})
 			if err != nil {
 				t.Errorf("Serve: %v", err)

@@ -19,6 +19,7 @@ type loop struct {
 	workspace    *workspace
 	nextTickTime time.Duration
 	isInStorm    bool
+	resumes      resumeBurst
 }
 
 func newLoop(driver *epollDriver, w *workspace) (*loop, error) {
@@ -38,7 +39,7 @@ func (l *loop) run() {
 			return
 		}
 		if now >= l.nextTickTime {
-			l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm()
+			l.nextTickTime, l.isInStorm = now+timerResolution, l.driver.engine.isInStorm() || l.resumes.isStorm(now)
 			l.table.runTick(now)
 		}
 		if drained := l.runSessions(now); drained {
@@ -93,7 +94,8 @@ func (l *loop) runSlot(now time.Duration, index slotIndex) {
 		wakeTime: s.getWakeTime(), outputDelay: s.getOutputDelay(), priority: getPriority(s),
 		paused: !isPlaying, timersOnly: isPlaying && s.pacer.isHolding() && !s.socket.isBlocked(),
 	}
-	if s.stream != stream {
+	if s.stream != stream { // a standby has resumed
+		l.resumes.addResume(now)
 		l.table.leaveGroup(index, stream)
 		l.table.joinGroup(index, s.stream)
 	}

@@ -13,9 +13,16 @@ const (
 	priorityCount
 )
 
-// behindPenalty is how much longer priorityBehind waits than priorityLive. Strict
-// priority would starve it, because a loaded loop always has a live viewer to serve.
-const behindPenalty = 10 * time.Millisecond
+// Viewers' priorities are offsets to their waiting time, because strict ones starve the lower.
+const (
+	// urgentAdvance is how much less priorityUrgent waits than priorityLive. Live viewers that
+	// waited for a whole burst of resumes would fail over, and cause the next burst.
+	urgentAdvance = maxQueueDelay / 2
+	// behindPenalty is how much longer priorityBehind waits than priorityLive.
+	behindPenalty = 10 * time.Millisecond
+)
+
+var rankOffsets = [priorityCount]time.Duration{priorityUrgent: -urgentAdvance, priorityBehind: behindPenalty}
 
 // slotIndex identifies a session within its loop.
 type slotIndex int32
@@ -41,14 +48,11 @@ func (q *entryQueue) push(entry queueEntry) {
 	q.entries = append(q.entries, entry)
 }
 
-// runQueue yields relays first, then urgent viewers, and then the viewer that has waited longest.
+// runQueue yields relays first, and then the viewer with the lowest rank.
 type runQueue [priorityCount]entryQueue
 
 func (r *runQueue) push(now time.Duration, index slotIndex, p priority) {
-	if p == priorityBehind {
-		now += behindPenalty
-	}
-	r[p].push(queueEntry{index: index, rank: now})
+	r[p].push(queueEntry{index: index, rank: now + rankOffsets[p]})
 }
 
 // getLiveDelay returns how long the first viewer at the live edge has waited.
@@ -62,10 +66,7 @@ func (r *runQueue) getLiveDelay(now time.Duration) time.Duration {
 func (r *runQueue) pop() (index slotIndex, ok bool) {
 	best := &r[priorityRelay]
 	if best.isEmpty() {
-		best = &r[priorityUrgent]
-	}
-	if best.isEmpty() {
-		for p := priorityLive; p < priorityCount; p++ {
+		for p := priorityUrgent; p < priorityCount; p++ {
 			if q := &r[p]; !q.isEmpty() && (best.isEmpty() || q.entries[q.head].rank < best.entries[best.head].rank) {
 				best = q
 			}

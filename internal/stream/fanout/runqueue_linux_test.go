@@ -21,3 +21,14 @@ func TestRunQueueServesRelaysFirstAndStarvesNobody(t *testing.T) {
 		t.Fatalf("order is %v; expected %v", order, expected)
 	}
 }
+
+func TestUrgentViewersDelayALiveOneByAtMostTheirAdvance(t *testing.T) {
+	var queue runQueue
+	queue.push(0, 1, priorityLive)
+	queue.push(urgentAdvance-1, 0, priorityUrgent)
+	queue.push(urgentAdvance+1, 2, priorityUrgent)
+	for expected := range slotIndex(3) {
+		index, _ := queue.pop()
+		requireEqual(t, "slot index", index, expected)
+	}
+}

@@ -119,7 +119,7 @@ func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request
 		return protocol.AsError(err)
 	}
 	if class != childRelay {
-		s.pacer = newCatchUpPacer(class)
+		s.pacer.restart(class)
 	}
 	return s.start(now, stream, request, roundTrip)
 }

@@ -77,10 +77,13 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 	return protocol.Errorf(protocol.CodeBadRequest, "a standby may send WarmUp, Ping or Resume, not a message of type %d", data[0])
 }
 
-// reportMatchState keeps the viewer from moving to a relay where its match is starved.
+// reportMatchState keeps the viewer from moving to a relay where its match is starved or would be
+// refused. The viewer closes its current connection before it sends Resume.
 func (s *session) reportMatchState() {
 	state := protocol.StateHealthy
-	if stream, ok := s.engine.streamsByMatch.Load(s.standby.subscribe.Match); ok && stream.(*Stream).status.Load().state == protocol.StateStarved {
+	stream, hasStream := s.engine.streamsByMatch.Load(s.standby.subscribe.Match)
+	canAddStream := s.standby.listener.CanAddStream
+	if hasStream && stream.(*Stream).status.Load().state == protocol.StateStarved || !hasStream && canAddStream != nil && !canAddStream() {
 		state = protocol.StateStarved
 	}
 	if state != s.sentState {

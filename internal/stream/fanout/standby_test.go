@@ -80,3 +80,24 @@ func TestStandbyLearnsAtItsPingThatTheMatchIsStarved(t *testing.T) {
 		readUntil[*protocol.Pong](c)
 	}
 }
+
+func TestStandbyLearnsAtItsPingThatItsMatchWouldBeRefused(t *testing.T) {
+	c := newFixture(t, Config{}, false).subscribe(Viewers, protocol.Subscribe{Paused: true, Standby: true, Match: "missing"})
+	c.sendMessage(&protocol.Ping{})
+	requireEqual(t, "state before the Pong", readUntil[*protocol.Heartbeat](c).State, protocol.StateStarved)
+}
+
+func TestOnlyABurstOfResumesIsAStorm(t *testing.T) {
+	var burst resumeBurst
+	now := maxHoldTime
+	for range 1000 {
+		now += timerResolution
+		burst.addResume(now)
+	}
+	requireEqual(t, "storm after steady resumes", burst.isStorm(now), false)
+	for range 1000 {
+		burst.addResume(now)
+	}
+	requireEqual(t, "storm after a burst", burst.isStorm(now), true)
+	requireEqual(t, "storm after maxHoldTime", burst.isStorm(now+maxHoldTime), false)
+}

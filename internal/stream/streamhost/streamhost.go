@@ -224,3 +224,10 @@ func (h *Host[M]) getLoad() cluster.Load {
 	}
 	return load
 }
+
+// CountMatches returns the length of ListMatches.
+func (h *Host[M]) CountMatches() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.entries)
+}
