@@ -76,7 +76,9 @@ covers every viewer without a connection. Both together, in three runs before an
 | Before | 29.7 to 29.8 | 1,334 to 1,872 | 22.8 to 24.1 | 0.90 to 0.97 | 379,000 to 397,000 |
 | After | 10.5, 10.0 | 461, 573 | 23.4, 23.4 | 0.98, 0.93 | 410,000, 427,000 |
 
-So the moves were not the cause of the low frame rate, which is still unknown.
+So the moves were not the cause of the low frame rate. Skipped frames counted as lag, also those that the relay had asked its source to omit,
+so removing T1 from one match was a reason to remove it from the next. The downlink now ignores them. Three runs then gave 24.1, 27.0 and 26.0 frames per
+second, and base efficiencies of 0.96, 1.00 and 0.97. `starved_cluster` rose from 17.7 to 30.0 in one run each, on a shared machine where `8af61b8` had 29.9.
 
 ## Placement
 

@@ -44,6 +44,9 @@ func TestSkippedFramesStarveARelayOnlyUntilTheyExpire(t *testing.T) {
 		}
 	}
 	f.expectStates(protocol.StateHealthy, protocol.StateStarved)
+	if lag := f.upstream.Status().Lag; lag >= starvedLag {
+		t.Errorf("Status.Lag = %v, expected skipped frames not to raise it", lag)
+	}
 	for range protocol.MaxFrameAge / frameInterval {
 		parent.Send(f.captureFrame())
 	}

@@ -57,7 +57,8 @@ type Sources struct {
 // Status is an Upstream's observable state.
 type Status struct {
 	State protocol.SourceState
-	// Lag is the source lag, less the time that a change of parent takes.
+	// Lag is the source lag, less the time that a change of parent takes. It ignores skipped
+	// frames, which wait in no queue.
 	Lag time.Duration
 	// QueueDelay is the latest round-trip time to Parent, less the least.
 	QueueDelay time.Duration
@@ -94,6 +95,7 @@ type Upstream struct {
 	cursor      protocol.Cursor
 	configEpoch uint32
 	syncedAt    time.Duration // the subscription's start until hasSynced
+	caughtUpAt  time.Duration // syncedAt without regard to skipped frames
 	hasSynced   bool
 	minRTT      time.Duration
 	// isIdle is true if frames have stopped since chunkAt, although some source answers.
@@ -114,7 +116,7 @@ func New(now time.Duration, nodeID string, seed uint64, connector transport.Tran
 	return &Upstream{
 		nodeID: nodeID, seed: seed, transport: connector, stream: stream,
 		status:   Status{State: protocol.StateConnecting, LastFrameAt: now},
-		syncedAt: now, chunkAt: now, parentChangedAt: now + subscription.RelayTiming.SilenceTimeout,
+		syncedAt: now, caughtUpAt: now, chunkAt: now, parentChangedAt: now + subscription.RelayTiming.SilenceTimeout,
 		rebalanceAt: now + rebalanceInterval, tickAt: now,
 	}
 }
@@ -235,7 +237,7 @@ func (u *Upstream) update(now time.Duration) {
 	if lag < starvedLag {
 		u.tickAt = min(u.tickAt, now+starvedLag-lag)
 	}
-	if u.status.Lag = max(lag, 0); lag >= starvedLag || u.baseLayerOnly {
+	if u.status.Lag = max(now-u.caughtUpAt-slack, 0); lag >= starvedLag || u.baseLayerOnly {
 		u.setState(protocol.StateStarved)
 	} else if lag < subscription.MaxLag && u.hasSynced {
 		u.setState(protocol.StateHealthy)
@@ -271,6 +273,7 @@ func (u *Upstream) updateSyncedTime(now time.Duration) {
 		syncedAt = now
 	}
 	if syncedAt > 0 {
+		u.caughtUpAt = max(u.caughtUpAt, syncedAt)
 		u.syncedAt, u.hasSynced = max(u.syncedAt, min(syncedAt, skippedAt)), true
 	}
 }
