@@ -55,52 +55,54 @@ an outage, a rate average that grows with jitter, and more acknowledgements from
 ## Ablation
 
 `experiments/scheduler/compare.sh . 9000`: 2,000 weak and 2,000 fast viewers on random streams, links, queues and faults, from seeds
-that were not used before. Counts vary by about 5 from noise. This run had the last variant under "Targets".
+that were not used before. Counts vary by about 5 from noise.
 
 | Without | Weak: base efficiency, % | Frame efficiency, % | Median age, ms | Stale, % | Viewers with a late frame | Resets | Fast: viewers that lost a frame | p99 age, ms |
 |---|---|---|---|---|---|---|---|---|
-| nothing | 77.9 | 74.1 | 336 | 0.40 | 15 | 53 | 25 | 896 |
-| the bound on a sample's delay | 77.2 | 73.5 | 327 | 0.34 | 8 | 52 | 34 | 897 |
-| the bound on a rise of the rate | 77.8 | 74.0 | 336 | 0.46 | 30 | 60 | 24 | 930 |
-| longer averages on lossy links | 77.5 | 74.1 | 343 | 0.55 | 48 | 83 | 23 | 898 |
-| distrust of a long handshake | 77.8 | 74.4 | 342 | 0.46 | 36 | 86 | 25 | 894 |
-| accepting a longer route | 64.5 | 60.8 | 338 | 0.39 | 14 | 59 | 141 | 964 |
-| draining for a round-trip sample | 78.0 | 73.8 | 325 | 0.38 | 14 | 60 | 46 | 896 |
-| the lower bound of the rate | 79.3 | 75.2 | 338 | 0.46 | 30 | 60 | 26 | 908 |
-| slack in the margin | 80.0 | 75.6 | 340 | 0.45 | 25 | 63 | 26 | 933 |
-| the keyframe's exemption from slack | 77.9 | 74.1 | 335 | 0.41 | 15 | 55 | 25 | 896 |
-| jitter in the margin | 78.5 | 74.5 | 337 | 0.41 | 18 | 61 | 24 | 896 |
-| recovery time in the margin | 79.0 | 74.9 | 338 | 0.44 | 24 | 64 | 24 | 899 |
-| bytes in the margin | 79.2 | 75.1 | 337 | 0.42 | 19 | 56 | 27 | 917 |
-| the joiner's margin | 77.8 | 73.9 | 336 | 0.42 | 16 | 53 | 54 | 987 |
-| the joiner's wait for a sample | 77.8 | 74.0 | 335 | 0.42 | 18 | 55 | 29 | 899 |
-| the zero margin of state full | 77.9 | 74.1 | 335 | 0.40 | 15 | 48 | 32 | 891 |
-| the zero margin of a proven rate | 77.9 | 74.1 | 336 | 0.40 | 15 | 52 | 25 | 896 |
-| the prediction of slow start | 78.0 | 74.2 | 336 | 0.41 | 16 | 53 | 25 | 896 |
-| the stop after silence | 77.9 | 74.2 | 336 | 0.43 | 27 | 62 | 25 | 890 |
-| the larger window of state probing | 78.0 | 74.0 | 337 | 0.30 | 10 | 56 | 28 | 931 |
-| the larger keyframe window | 77.8 | 74.0 | 335 | 0.40 | 15 | 56 | 25 | 896 |
-| jitter in the window | 77.9 | 74.0 | 335 | 0.40 | 15 | 55 | 25 | 896 |
-| the least window | 77.5 | 73.8 | 335 | 0.40 | 15 | 55 | 33 | 903 |
-| the small first window of state full | 77.9 | 74.1 | 336 | 0.41 | 15 | 54 | 19 | 891 |
-| the window of a short queue | 77.8 | 74.1 | 335 | 0.42 | 19 | 72 | 25 | 896 |
-| selective acknowledgements | 74.9 | 71.0 | 344 | 0.38 | 11 | 49 | 25 | 903 |
-| restarts for a backlog | 77.9 | 74.2 | 335 | 0.44 | 18 | 53 | 23 | 920 |
-| periodic restarts | 77.9 | 74.1 | 337 | 0.40 | 18 | 55 | 25 | 898 |
-| sparing a short queue restarts | 78.1 | 74.3 | 335 | 0.35 | 10 | 73 | 24 | 897 |
-| a fast link_kbps | 77.9 | 74.1 | 336 | 0.40 | 14 | 51 | 90 | 913 |
-| a slow link_kbps | 77.0 | 73.8 | 339 | 0.43 | 16 | 57 | 25 | 896 |
-| the lag condition of slow time | 78.1 | 74.1 | 329 | 0.36 | 11 | 55 | 31 | 898 |
-| waiting out a stall | 79.9 | 74.5 | 317 | 0.25 | 6 | 44 | 251 | 866 |
-| waiting out slow start | 78.8 | 74.5 | 329 | 0.32 | 12 | 55 | 29 | 894 |
-| the return from full to probing | 77.9 | 74.1 | 336 | 0.43 | 22 | 56 | 24 | 898 |
-| the memory of state reduced | 77.4 | 74.1 | 338 | 0.49 | 22 | 60 | 25 | 896 |
-| the size of a T1 frame | 78.0 | 73.2 | 350 | 0.41 | 16 | 57 | 25 | 896 |
-| the rate in a T1 frame's cost | 78.1 | 73.7 | 286 | 0.39 | 16 | 57 | 25 | 896 |
-| the least lag for shedding | 77.9 | 74.1 | 335 | 0.40 | 15 | 51 | 25 | 896 |
-| finishing a GOP at a small lag | 76.3 | 74.0 | 292 | 0.40 | 15 | 57 | 25 | 896 |
-| omitting a keyframe | 75.4 | 72.6 | 328 | 0.40 | 15 | 54 | 25 | 896 |
-| the pause before a keyframe | 78.0 | 74.0 | 342 | 0.41 | 16 | 59 | 25 | 896 |
+| nothing | 79.1 | 74.9 | 337 | 0.37 | 12 | 61 | 18 | 883 |
+| the bound on a sample's delay | 78.4 | 74.2 | 329 | 0.34 | 8 | 54 | 27 | 885 |
+| the bound on a rise of the rate | 79.0 | 74.9 | 338 | 0.42 | 28 | 68 | 17 | 918 |
+| longer averages on lossy links | 78.8 | 75.1 | 345 | 0.49 | 31 | 78 | 14 | 889 |
+| distrust of a long handshake | 79.0 | 75.2 | 343 | 0.45 | 32 | 72 | 17 | 882 |
+| accepting a longer route | 65.8 | 61.6 | 343 | 0.36 | 11 | 60 | 141 | 977 |
+| draining for a round-trip sample | 79.2 | 74.5 | 328 | 0.36 | 13 | 68 | 39 | 888 |
+| the lower bound of the rate | 80.4 | 75.8 | 341 | 0.41 | 22 | 70 | 17 | 897 |
+| slack in the margin | 79.8 | 75.4 | 340 | 0.41 | 17 | 61 | 18 | 921 |
+| the keyframe's exemption from slack | 79.1 | 74.9 | 336 | 0.37 | 12 | 62 | 18 | 883 |
+| T0 frames' exemption from slack | 77.8 | 74.1 | 333 | 0.37 | 12 | 65 | 18 | 883 |
+| two chunks for an idle link | 78.8 | 74.6 | 337 | 0.37 | 12 | 61 | 27 | 890 |
+| jitter in the margin | 79.7 | 75.3 | 338 | 0.38 | 13 | 59 | 18 | 885 |
+| recovery time in the margin | 80.5 | 75.9 | 341 | 0.42 | 25 | 61 | 17 | 887 |
+| bytes in the margin | 80.3 | 75.7 | 339 | 0.37 | 17 | 62 | 18 | 903 |
+| the joiner's margin | 79.1 | 74.8 | 338 | 0.39 | 17 | 63 | 47 | 982 |
+| the joiner's wait for a sample | 79.2 | 75.0 | 337 | 0.38 | 11 | 57 | 19 | 888 |
+| the zero margin of state full | 79.1 | 74.9 | 336 | 0.36 | 11 | 58 | 23 | 879 |
+| the zero margin of a proven rate | 79.1 | 74.9 | 337 | 0.37 | 12 | 61 | 18 | 883 |
+| the prediction of slow start | 79.2 | 75.0 | 337 | 0.37 | 12 | 61 | 18 | 883 |
+| the stop after silence | 79.1 | 75.0 | 337 | 0.40 | 22 | 71 | 18 | 877 |
+| the larger window of state probing | 79.3 | 74.9 | 339 | 0.29 | 8 | 53 | 18 | 921 |
+| the larger keyframe window | 79.1 | 74.8 | 338 | 0.36 | 12 | 65 | 18 | 883 |
+| jitter in the window | 79.1 | 74.9 | 337 | 0.37 | 12 | 66 | 18 | 883 |
+| the least window | 79.1 | 74.9 | 337 | 0.37 | 12 | 61 | 18 | 885 |
+| the small first window of state full | 79.1 | 74.9 | 337 | 0.38 | 12 | 63 | 9 | 882 |
+| the window of a short queue | 79.2 | 75.1 | 335 | 0.39 | 19 | 75 | 18 | 883 |
+| selective acknowledgements | 76.1 | 71.7 | 345 | 0.36 | 8 | 39 | 19 | 889 |
+| restarts for a backlog | 79.1 | 74.9 | 337 | 0.43 | 15 | 62 | 13 | 910 |
+| periodic restarts | 79.1 | 74.9 | 339 | 0.37 | 15 | 62 | 18 | 886 |
+| sparing a short queue restarts | 79.2 | 75.0 | 336 | 0.35 | 12 | 65 | 17 | 884 |
+| a fast link_kbps | 79.1 | 74.9 | 337 | 0.37 | 11 | 60 | 86 | 908 |
+| a slow link_kbps | 78.2 | 74.6 | 341 | 0.39 | 13 | 68 | 18 | 883 |
+| the lag condition of slow time | 79.4 | 74.9 | 330 | 0.34 | 10 | 61 | 22 | 886 |
+| waiting out a stall | 81.3 | 75.4 | 319 | 0.26 | 6 | 45 | 241 | 862 |
+| waiting out slow start | 80.2 | 75.3 | 331 | 0.31 | 12 | 57 | 18 | 883 |
+| the return from full to probing | 79.1 | 75.0 | 337 | 0.39 | 20 | 61 | 17 | 888 |
+| the memory of state reduced | 78.6 | 74.9 | 340 | 0.45 | 18 | 71 | 18 | 883 |
+| the size of a T1 frame | 79.3 | 74.0 | 352 | 0.38 | 12 | 61 | 18 | 883 |
+| the rate in a T1 frame's cost | 79.2 | 74.5 | 288 | 0.37 | 12 | 60 | 18 | 883 |
+| the least lag for shedding | 79.2 | 74.9 | 336 | 0.37 | 13 | 63 | 18 | 883 |
+| finishing a GOP at a small lag | 77.5 | 74.7 | 295 | 0.36 | 13 | 63 | 18 | 883 |
+| omitting a keyframe | 76.8 | 73.5 | 329 | 0.37 | 12 | 61 | 18 | 883 |
+| the pause before a keyframe | 79.3 | 74.8 | 344 | 0.37 | 12 | 62 | 18 | 883 |
 
 Some rules matter only in cases that are rare in that sample. They were measured there, during development:
 
@@ -164,6 +166,37 @@ The audit's `relays` scenario, seed 31, had 3 of 38,978 frames late by up to 22 
   up to 1.5 s within their first 400 ms, 558 lose a frame instead of 337. Those that were traced had streams below 650 kbit/s.
   For a stall in the next 2 s the count is 7, and later 0.
 - A reduced link acknowledges every 50 ms instead of 80, which gains up to 1.4 points.
+
+## Idle links
+
+Two faults left a link idle although it had frames to carry.
+
+- A keyframe had no slack but the next T0 frame did, so a keyframe that just fitted lost its GOP. Now a measured, reduced link's T0
+  frames have slack only when a newer keyframe can use the time. Base efficiency rose from 0.79 to 0.84 at 550-800 kbit/s, from 0.36
+  to 0.48 at 64-500 kbit/s, and from 0.46 to 0.59 with a 10 s GOP. Their p99 age rose by up to 140 ms.
+- A window below one chunk gave only samples of single chunks, in which a long round trip appears as a low rate, which kept the window
+  small. An idle link now gets two chunks, and a reduced link drains for a round-trip sample at any rate.
+
+With `-seeds 60`, property failures fell from 19 to 16, and with `-seeds 36` from 8 to 7. These variants were not kept. Some ran in combination.
+
+| Variant | Gain | Cost |
+|---|---|---|
+| No slack for T0 frames on an unmeasured link either | None | 4 of 1,800 viewers behind a token bucket get a late frame |
+| No bytes in the margin | 0.55 at 64-500 kbit/s | 4 such viewers, and 3 instead of 1 on steady links |
+| Also no lower bound of the rate, and no slack while probing | 0.68, and 0.70 with a 10 s GOP | 35 instead of 11 of 2,000 weak viewers get a late frame |
+| Slack and lower bound in proportion to the recent peak error | 0.53 to 0.60 | More late frames, and `below_base` exceeds a p99 age of 1.6 s |
+| A round-trip tolerance of 20 ms | All of 1,800 subscribers recover, instead of all but 2 | 0.8 points on `below_base`; distant viewers lose frames in a failover |
+| The round trip from one sample's rate, up to the handshake's | 13 instead of 19 property failures | 15 instead of 11 viewers with a late frame |
+| Subtracting half of a rise of the round trip from the busy time | 12 instead of 16 | None in the model; not run on kernel links |
+| A least window of 8,000 bytes | Fewer losses of fast joiners | 74 viewers behind a token bucket get a late frame |
+
+The remaining failures have three causes. A route that grows by a frame interval stays within the round-trip tolerance, and makes any link
+appear to have the stream's rate. At 200 kbit/s and 400 ms, a joiner's rate needs four round trips to converge. After a slowdown during a join,
+a low estimate withholds a frame from an idle link.
+
+Seeds 1 to 3 of `weak_links` and `phone_networks` then had no violation and met every efficiency target. They missed the stale arrivals of
+`varying` (0.11-0.16%; with loss once 0.83%) and of the phones' `outages` (0.95-1.15%), and once the longest freeze of `varying` (3.3 s).
+Before the change, the same seeds had those eight misses and three of efficiency.
 
 ## Distant fast viewers
 

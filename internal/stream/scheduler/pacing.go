@@ -15,6 +15,8 @@ const (
 	timerMargin   = 10 * time.Millisecond
 	// maxSlack absorbs the estimator's errors on a link that does not carry the stream.
 	maxSlack = 150 * time.Millisecond
+	// T0 frames keep their slack until the link has been busy for minMeasuredTime, because a token bucket inflates the first samples.
+	minMeasuredTime = time.Second
 	// marginBytes covers control messages and retransmissions, which matter on a narrow link.
 	marginBytes   = 3000
 	maxByteMargin = 200 * time.Millisecond
@@ -63,10 +65,18 @@ func (s *Subscriber) getMargin(frame *ring.Frame) (margin time.Duration) {
 		margin = joinRoundTrips * s.transport.latest.MinRoundTrip
 	}
 	margin += link.jitter + link.recoveryTime + min(divideByRate(marginBytes, byteRate), maxByteMargin)
-	if frame.Kind == protocol.Keyframe && s.state == stateReduced {
-		return margin // slack would cost the whole GOP
+	if s.isExemptFromSlack(frame) {
+		return margin
 	}
 	return margin + scaleDuration(maxSlack, min(s.streamRate/byteRate, 1))
+}
+
+// isExemptFromSlack reports whether dropping frame would leave a reduced link idle until the next keyframe.
+func (s *Subscriber) isExemptFromSlack(frame *ring.Frame) bool {
+	if s.state != stateReduced || !frame.Kind.IsBase() {
+		return false
+	}
+	return frame.Kind == protocol.Keyframe || !s.hasNewerKeyframe && float64(s.link.ackedBytes) > s.link.rate*minMeasuredTime.Seconds()
 }
 
 // arrivesInTime reports whether the rest of frame, sent now, is predicted to keep its margin.
@@ -80,7 +90,9 @@ func (s *Subscriber) arrivesInTime(now time.Duration, frame *ring.Frame) bool {
 // canSendChunk keeps a frame incomplete until it is predicted to arrive in time, so that it can be abandoned.
 func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 	if s.chunkIndex < frame.ChunkCount-1 {
-		return s.hasWindow(now, frame.Kind == protocol.Keyframe)
+		// An idle link gets two chunks, because the sample of one cannot distinguish a low rate from a long round trip.
+		isInFirstPair := s.link.ackedBytes > 0 && s.link.getOldestSendTime(now) == now && s.link.countBytesInFlight() <= frame.ChunkSize
+		return isInFirstPair || s.hasWindow(now, frame.Kind == protocol.Keyframe)
 	}
 	if s.relay && s.state == stateFull && s.link.countBytesInFlight() == 0 {
 		return true // a late frame harms no relay, and only a sample can correct the estimate
@@ -98,7 +110,7 @@ func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 		return true
 	case link.getSilence(now) > fullQueueTime:
 		return false
-	case link.ackedBytes > 0 && s.isSlow() && link.needsRoundTripSample(now) && link.getOldestSendTime(now) < now:
+	case link.ackedBytes > 0 && (s.isSlow() || s.state == stateReduced) && link.needsRoundTripSample(now) && link.getOldestSendTime(now) < now:
 		return false
 	}
 	return float64(s.countQueuedBytes()) < s.getWindow(isProbe)

@@ -159,13 +159,15 @@ func TestDeliveryRecoversFromArbitraryConditions(t *testing.T) {
 		viewer.disconnections, viewer.readPauses = g.drawIntervals(0, 3000), g.drawIntervals(0, 3000)
 		viewer.extraDelay, viewer.extraDelayTime, viewer.tcp = g.drawMillis(0, 300), g.drawMillis(0, 20_000), drawOneOf(g, &tcplink.Config{}, nil)
 		return viewer
-	}, func(stream *recordedStream, _ *conditions, result *outcome) string {
-		const lastFrameCount = 60
-		if first := len(result.receipts) - lastFrameCount; first < 0 || int(result.receipts[first].Sequence) != len(stream.frames)-lastFrameCount+1 {
-			return "frames are still dropped long after the link recovered"
-		}
-		return ""
-	})
+	}, findRecoveryViolation)
+}
+
+func findRecoveryViolation(stream *recordedStream, _ *conditions, result *outcome) string {
+	const lastFrameCount = 60
+	if first := len(result.receipts) - lastFrameCount; first < 0 || int(result.receipts[first].Sequence) != len(stream.frames)-lastFrameCount+1 {
+		return "frames are still dropped long after the link recovered"
+	}
+	return ""
 }
 
 func TestSlowViewersStruggleAtTheirLinkRate(t *testing.T) {

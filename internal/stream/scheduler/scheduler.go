@@ -70,6 +70,8 @@ type Subscriber struct {
 	// sheddingGOP is true if the link was the cause.
 	referenceLost, sheddingGOP bool
 	state                      linkState
+	// hasNewerKeyframe is true if the ring holds a keyframe after the latest frame considered.
+	hasNewerKeyframe bool
 	// slowTime grows while the link is slow, and shrinks while it is not.
 	slowTime time.Duration
 	// lag is that of the latest frame considered.

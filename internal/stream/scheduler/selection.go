@@ -40,6 +40,7 @@ func (s *Subscriber) selectFrame(now time.Duration, snapshot *ring.Snapshot) *ri
 		if s.streamRate = snapshot.ByteRate; s.link.sentBytes == 0 {
 			s.assumeInitialState()
 		}
+		s.hasNewerKeyframe = s.index < snapshot.KeyframeIndex
 		reason, drop := s.findDropReason(now, snapshot, frame)
 		if !drop {
 			s.checkLag(now, frame)
