@@ -4,15 +4,11 @@ package seal
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
-
-// sealTimeout bounds how long a new epoch waits for the archive.
-const sealTimeout = time.Second
 
 // Service is safe for concurrent use.
 type Service struct{ Nodes *nodeapi.Client }
@@ -22,8 +18,6 @@ type Service struct{ Nodes *nodeapi.Client }
 // and the next epoch's origin seals before it acknowledges a frame. The error is
 // CodeMatchEnded if the archive holds the epoch's end, and nil proves that it does not.
 func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (last protocol.Microseconds, err error) {
-	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
-	defer cancel()
 	request := nodeapi.SealRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment), Epoch: match.Epoch}
 	answers := s.sendSeal(ctx, request)
 	union := nodeapi.MergeSummaries(answers.Replicas)
