@@ -43,3 +43,12 @@ tests in pairs took 375 s with four more tests, and every scenario was still val
 package was not tried: `go test` would run it beside the first, where no budget keeps a browser test alone.
 
 A whole `go test ./...` with an empty build cache then passed on 2 cores in 552 s, of which `e2e` took 378 s.
+
+## A default set of end-to-end tests
+
+With about 90 real-time tests, `e2e` took 285 s on 14 shared cores, so two cores would exceed Go's timeout of 600 s. `go test ./...` now
+runs nine of them, and CI runs all. On two cores without root and with a cold build cache, it took 373 s, of which `e2e` took 82. The cores
+were shared during the second half.
+
+With every package running at once under the race detector, a seal between nodes of one process took over a second, and failed its test.
+That timeout was redundant, because its only caller has a shorter one. It was removed, and CI now tests one package per four cores.

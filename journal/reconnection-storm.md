@@ -125,3 +125,6 @@ They were measured only together, on machines whose speed varied, so the gain of
 
 The later runs also had new viewers ask for a ticket at their second dial, to tell the surplus sooner. The longest answer in
 `cpu_at_125` stayed at 2.7 and 4.3 s, so that was removed.
+
+On another 32-core machine, `crowded_failover` then missed 181,471 frames at `664cc97`, in a valid run. The relays' viewer counts peaked at
+2,521, 3,321, 2,290 and 2,302. So one survivor took far more than its third. How the standbys were spread was not recorded.

@@ -134,6 +134,34 @@ Sparing a short queue restarts lost its gain once the window became exact. It st
 
 Seven lossy links gained 5 to 12 points. Two links far below the base layer, with queues of 97 and 140 ms, fell from 0.78 to 0.42 and from 0.60 to 0.40.
 
+Seed 7351, which no earlier run had used, was run once at `6475d26`. It found a regression: 42 late frames on `varying_2`, where the
+released scheduler has none. The first examples left the relay at an age of 0.7 to 0.85 s and arrived 1.4 to 1.5 s later, although the link's queue
+holds about 200 ms. That suggests a retransmission timeout after the queue overflowed, which was not traced. Links below the base layer also lost efficiency.
+
+| Link | Parameters; figures are old, new | Frames/s | Frame efficiency | Age p50, ms | Age p99, ms | Freeze p50, ms | Stale, % | `late` | `fast_frame_loss` | Reconnects |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| above_base_0 | 4348 kbit/s, GOP 1.7 s, keyframe 8x, CV 0.11; RTT 26 ms, queue 174 ms, loss 2.5% | 22.1, 22.7 | 0.82, 0.84 | 346, 351 | 1091, 632 | 461, 453 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| above_base_1 | 2337 kbit/s, GOP 3.3 s, keyframe 6x, CV 0.24; RTT 95 ms, queue 133 ms, loss 0.0% | 20.5, 21.6 | 0.83, 0.88 | 212, 343 | 712, 696 | 461, 543 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| above_base_2 | 3315 kbit/s, GOP 1.4 s, keyframe 13x, CV 0.18; RTT 102 ms, queue 226 ms, loss 0.6% | 23.5, 25.1 | 0.82, 0.87 | 389, 324 | 1009, 1362 | 855, 824 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| above_base_3 | 2917 kbit/s, GOP 2.3 s, keyframe 8x, CV 0.26; RTT 112 ms, queue 682 ms, loss 0.0% | 24.1, 23.6 | 0.91, 0.89 | 239, 300 | 1091, 655 | 538, 538 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| below_base_0 | 776 kbit/s, GOP 3.9 s, keyframe 10x, CV 0.44; RTT 91 ms, queue 583 ms, loss 0.0% | 5.5, 5.1 | 0.59, 0.55 | 1249, 1167 | 1782, 1556 | 5530, 6021 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| below_base_1 | 4752 kbit/s, GOP 4.4 s, keyframe 10x, CV 0.36; RTT 52 ms, queue 91 ms, loss 2.4% | 6.6, 5.1 | 0.53, 0.40 | 1234, 1050 | 1751, 1464 | 7946, 4198 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| below_base_2 | 2108 kbit/s, GOP 1.5 s, keyframe 6x, CV 0.37; RTT 56 ms, queue 115 ms, loss 0.0% | 5.6, 4.8 | 0.64, 0.56 | 1193, 901 | 1843, 1372 | 1987, 1526 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| below_base_3 | 2608 kbit/s, GOP 1.6 s, keyframe 9x, CV 0.39; RTT 68 ms, queue 905 ms, loss 0.5% | 3.3, 3.0 | 0.53, 0.48 | 1321, 1280 | 1802, 1700 | 2765, 3011 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| fast_0 | 1394 kbit/s, GOP 2.2 s, keyframe 11x, CV 0.12; RTT 211 ms, queue 153 ms, loss 0.0% | 30.0, 30.0 | 1.00, 1.00 | 8, 8 | 312, 86 | 433, 163 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| fast_1 | 1181 kbit/s, GOP 4.1 s, keyframe 5x, CV 0.56; RTT 37 ms, queue 64 ms, loss 1.5% | 30.0, 30.0 | 1.00, 1.00 | 10, 10 | 88, 83 | 219, 197 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| fast_2 | 1767 kbit/s, GOP 1.4 s, keyframe 11x, CV 0.41; RTT 119 ms, queue 87 ms, loss 0.0% | 30.0, 30.0 | 1.00, 1.00 | 6, 6 | 204, 124 | 259, 252 | 0.00, 0.00 | 0, 0 | 0, 0 | 0, 0 |
+| fast_3 | 2230 kbit/s, GOP 2.2 s, keyframe 14x, CV 0.17; RTT 56 ms, queue 130 ms, loss 0.4% | 30.0, 30.0 | 1.00, 1.00 | 11, 11 | 236, 204 | 366, 293 | 0.00, 0.00 | 0, 0 | 0, 0 | 2, 0 |
+| outages_0 | 1460 kbit/s, GOP 1.2 s, keyframe 5x, CV 0.28; RTT 121 ms, queue 330 ms, loss 1.8% | 24.6, 26.4 | 0.81, 0.87 | 448, 153 | 1393, 1213 | 1198, 1106 | 0.04, 0.00 | 0, 0 | 0, 0 | 13, 2 |
+| outages_1 | 2550 kbit/s, GOP 1.1 s, keyframe 10x, CV 0.20; RTT 100 ms, queue 690 ms, loss 0.0% | 15.9, 16.5 | 0.71, 0.74 | 236, 148 | 1956, 1997 | 4342, 3052 | 1.08, 1.35 | 0, 0 | 0, 0 | 38, 7 |
+| outages_2 | 1043 kbit/s, GOP 1.5 s, keyframe 10x, CV 0.57; RTT 57 ms, queue 721 ms, loss 2.8% | 17.4, 18.9 | 0.70, 0.75 | 356, 243 | 1782, 1843 | 2908, 2826 | 0.32, 0.41 | 0, 0 | 0, 0 | 34, 5 |
+| outages_3 | 759 kbit/s, GOP 1.6 s, keyframe 5x, CV 0.12; RTT 68 ms, queue 115 ms, loss 0.0% | 14.8, 15.0 | 0.69, 0.69 | 133, 24 | 2601, 2662 | 4280, 4444 | 1.31, 1.80 | 0, 0 | 0, 0 | 40, 33 |
+| varying_0 | 700 kbit/s, GOP 1.8 s, keyframe 7x, CV 0.56; RTT 38 ms, queue 1157 ms, loss 0.0% | 18.5, 18.2 | 0.79, 0.78 | 379, 209 | 1597, 1382 | 1454, 1475 | 0.23, 0.30 | 0, 0 | 0, 0 | 1, 0 |
+| varying_1 | 5778 kbit/s, GOP 1.5 s, keyframe 12x, CV 0.30; RTT 43 ms, queue 1461 ms, loss 0.5% | 13.5, 15.0 | 0.57, 0.64 | 768, 399 | 1577, 1341 | 1956, 1587 | 0.00, 0.27 | 0, 0 | 0, 0 | 4, 0 |
+| varying_2 | 736 kbit/s, GOP 1.5 s, keyframe 5x, CV 0.38; RTT 216 ms, queue 150 ms, loss 0.0% | 11.6, 13.3 | 0.46, 0.52 | 625, 346 | 1720, 2028 | 1669, 2181 | 0.11, 1.29 | 0, 42 | 0, 0 | 34, 11 |
+| varying_3 | 1542 kbit/s, GOP 1.6 s, keyframe 7x, CV 0.14; RTT 30 ms, queue 92 ms, loss 0.3% | 23.2, 22.0 | 0.79, 0.74 | 312, 174 | 1372, 1106 | 1172, 1009 | 0.11, 0.02 | 0, 0 | 0, 0 | 15, 1 |
+| All | Means, and sums of the counts | 18.5, 18.8 | 0.76, 0.76 | 474, 372 | 1296, 1175 | 2040, 1785 | 0.16, 0.27 | 0, 42 | 0, 0 | 181, 59 |
+
 ## Targets
 
 Five seeds of each scenario at `a5e25fb` had no violation, but none met every target. The streams differ more between seeds than the misses.
