@@ -60,3 +60,9 @@ video. The same scenario with 3,800 viewers on one relay of one core, in runs th
 | The bytes of an unstarted stream count twice toward the CPU | 2,162, 1,847 | 7,239, 0 |
 
 The second variant also passed the whole scenario, in 528 ms.
+
+## An unexplained failure after a restart
+
+`TestPublisherAndViewerSurviveARestartOfUp` failed once in CI at `203f03f`. After the restart, the viewer reported a second connection to
+`relay-0` and no error, but stayed at 92 frames, short of the 102 required, until the timeout of 60 s. The test prints no logs, so it is not
+known whether the publisher or the relay failed to recover. 114 further runs of that test, up to 90 at once, all passed.
