@@ -7,10 +7,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -35,13 +37,15 @@ var scenarios = map[string]scenario{
 	"abandonment":  {2, 3, runAbandonmentScenario},
 	"capacity":     {2, 3, runCapacityScenario},
 	"relays":       {3, 3, runRelayScenario},
+	"joins":        {4, 3, runJoinScenario},
+	"saving":       {2, 5, runSavingScenario},
 	"random":       {6, 4, runRandomScenario},
 }
 
 func main() {
 	binary := flag.String("binary", "", "path of the tuvalo program (required)")
 	seed := flag.Uint64("seed", 1, "seed of the fault schedules")
-	names := flag.String("scenarios", "live,origins,coordinators,archive,encoders,recovery,abandonment,capacity,relays,random", "scenarios to run in parallel")
+	names := flag.String("scenarios", strings.Join(slices.Sorted(maps.Keys(scenarios)), ","), "scenarios to run in parallel")
 	flag.Parse()
 	var err error
 	if name := os.Getenv(scenarioVariable); *binary == "" {

@@ -65,7 +65,8 @@ func (r *run) probeCapacityRefusals(grant wire.Grant) {
 }
 
 // startEncoderAboveCapacity starts an encoder that omits starting while both origins are full. Its match counts as
-// running (docs/coordinator.md, "Origin capacity"), so it must save frames within 3 s, before any other match ends.
+// running (internal/coordinator/README.md, "Origin capacity"), so it must save frames within 3 s, before
+// any other match ends.
 func (r *run) startEncoderAboveCapacity(grant wire.Grant) *publication {
 	admitted := r.startEncoder(grant, defaultStream, cluster.ClientAddress)
 	time.Sleep(3 * time.Second)

@@ -10,7 +10,7 @@ import (
 )
 
 // runCoordinatorScenario lets coordinators rejoin as new etcd members, and then stops two at once. At most one disk is
-// lost, so a quorum must form from the others, as "Recovery" in docs/coordinator.md states.
+// lost, so a quorum must form from the others, as "Recovery" in internal/coordinator/README.md states.
 func runCoordinatorScenario(r *run) {
 	steady := r.startMatch("steady", defaultStream, audience{record.Fast: 2})
 	for index, step := range []struct {

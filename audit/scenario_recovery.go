@@ -13,7 +13,7 @@ import (
 	"tuvalo.example/spectator/audit/wire"
 )
 
-// runRecoveryScenario overflows the resend buffer, and follows the recovery procedures of docs/operations.md.
+// runRecoveryScenario overflows the resend buffer, and follows the recovery procedures of docs/archive.md.
 func runRecoveryScenario(r *run) {
 	steady := r.startMatch("steady", defaultStream, audience{record.Fast: 4})
 	stopReplays := r.repeatInBackground(time.Second, func(int) { r.replayMatch("steady", 0, 0, false) })

@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
@@ -25,26 +24,32 @@ type TokenSource = func(ctx context.Context, match string) (string, error)
 
 // Options configures a Client.
 type Options struct {
-	// Coordinators are the http or https URLs of one or more coordinators.
+	// Coordinators are the http or https URLs of one or more coordinators or relays. Viewers should use relays.
 	Coordinators []string
 	// Token may be nil for a cluster without credentials.
 	Token TokenSource
 	// TLS may be nil to trust the system's certificate authorities.
 	TLS *tls.Config
+	// Site names the site whose relays viewers and replays should use. If it is empty, the token's
+	// site claim decides, or else the site of the relay that answers the request.
+	Site string
 }
 
 // Client talks to one cluster. It is safe for concurrent use.
 type Client struct {
 	options Options
-	// joinClient sends ticket requests, and priorityClient all others.
-	joinClient, priorityClient *http.Client
-	coordinators               serverList
+	// ticketClient sends ticket requests, replayClient those for recordings, and priorityClient all others.
+	ticketClient, replayClient, priorityClient *http.Client
+	coordinators                               *httpapi.ServerList
 }
 
 // New returns a client. It makes no connection yet.
 func New(options Options) (*Client, error) {
 	if len(options.Coordinators) == 0 {
 		return nil, errors.New("at least one coordinator URL is required")
+	}
+	if err := protocol.ValidateSite(options.Site); err != nil {
+		return nil, err
 	}
 	addresses := make([]string, len(options.Coordinators))
 	for index, address := range options.Coordinators {
@@ -58,15 +63,18 @@ func New(options Options) (*Client, error) {
 	// net/http adds HTTP/2 to its configuration, which WebSocket connections must not offer.
 	priorityTLS := cmp.Or(options.TLS.Clone(), new(tls.Config))
 	priorityTLS.NextProtos = []string{"http/1.1", protocol.PriorityALPN}
-	c := &Client{options: options, joinClient: httpapi.NewClient(options.TLS.Clone()), priorityClient: httpapi.NewClient(priorityTLS)}
-	c.coordinators.urls = addresses
-	c.coordinators.preferred.Store(rand.Int64N(int64(len(addresses))))
+	c := &Client{
+		options: options, coordinators: httpapi.NewRandomServerList(addresses), priorityClient: httpapi.NewClient(priorityTLS),
+		ticketClient: httpapi.NewClient(options.TLS.Clone()), replayClient: httpapi.NewClient(options.TLS.Clone()),
+	}
+	c.ticketClient.Transport.(*http.Transport).MaxConnsPerHost = maxTicketConnections
 	return c, nil
 }
 
 // Close releases idle connections to coordinators. Viewers and publishers continue.
 func (c *Client) Close() {
-	c.joinClient.CloseIdleConnections()
+	c.ticketClient.CloseIdleConnections()
+	c.replayClient.CloseIdleConnections()
 	c.priorityClient.CloseIdleConnections()
 }
 

@@ -8,17 +8,11 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/protocol"
 )
 
-const (
-	waitAction = "watch?wait=true"
-	// The time between two requests for a match that does not exist grows with the
-	// wait, so polling adds about an eighth to it at most.
-	minPollInterval    = time.Second
-	maxPollInterval    = 15 * time.Second
-	pollBackoffDivisor = 8
-)
+const waitAction = "watch?wait=true"
 
 // ScheduleMatch creates match before its encoder starts, so that viewers can wait on relays.
 // Until then another call replaces the schedule.
@@ -50,9 +44,9 @@ func pollForMatch(ctx context.Context, err error, requestTicket func() error) er
 	if _, isAnswer := errors.AsType[*protocol.Error](err); !isAnswer {
 		return err
 	}
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	for startTime := time.Now(); err != nil && (!isFinal(err) || protocol.AsError(err).Code == protocol.CodeUnknownMatch); err = requestTicket() {
-		interval := min(minPollInterval+time.Since(startTime)/pollBackoffDivisor, maxPollInterval)
-		if cause := wait.Sleep(ctx, interval/2+rand.N(interval/2)); cause != nil {
+		if cause := wait.Sleep(ctx, subscription.DrawPollDelay(random, time.Since(startTime))); cause != nil {
 			return fmt.Errorf("%w (%w)", cause, err)
 		}
 	}

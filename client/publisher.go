@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"time"
 
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/session/publication"
@@ -48,6 +49,8 @@ type PublishOptions struct {
 	// OnConnectionError reports why no frame has reached an origin for 2 s, and "" when
 	// frames arrive again. The publisher keeps its frames and reconnects meanwhile.
 	OnConnectionError func(reason string)
+	// OnOrigin reports the node ID of the active origin, at the start and after each failover.
+	OnOrigin func(node string)
 }
 
 // EncodedFrame is an encoder's output for one picture.
@@ -141,6 +144,12 @@ func (p *Publisher) serveLookups(c *Client) {
 // Grant returns the epoch, timestamp base and origins that the publisher holds.
 func (p *Publisher) Grant() protocol.Grant { return p.grant }
 
+// Done is closed once no more frames can be written, for example because another encoder has replaced this one.
+func (p *Publisher) Done() <-chan struct{} { return p.lifetime.Done() }
+
+// Err returns why Done is closed, or nil before that.
+func (p *Publisher) Err() error { return context.Cause(p.lifetime) }
+
 // WriteFrame sends a copy of frame and returns the header that viewers get. It
 // does not wait for the network. A frame refused with protocol.CodeBadFrame
 // changes nothing; any other error is final.
@@ -181,7 +190,7 @@ func (p *Publisher) abort(summary string, cause error) error {
 		if p.handler.saveError != "" {
 			summary += " (" + p.handler.saveError + ")"
 		} else if err := p.session.LastError(); err != nil {
-			cause = fmt.Errorf("%w (%w)", cause, explainReset(err))
+			cause = fmt.Errorf("%w (%w)", cause, httpapi.ExplainReset(err))
 		}
 	})
 	return fmt.Errorf("%s: %w", summary, cause)
@@ -196,7 +205,12 @@ type publisherHandler struct {
 	stop               context.CancelCauseFunc
 }
 
-func (h *publisherHandler) HandleActivate(protocol.Endpoint) { wait.Notify(h.activated) }
+func (h *publisherHandler) HandleActivate(origin protocol.Endpoint) {
+	if h.options.OnOrigin != nil {
+		h.options.OnOrigin(origin.Node)
+	}
+	wait.Notify(h.activated)
+}
 
 func (h *publisherHandler) HandleKeyframeRequest() {
 	if h.options.OnKeyframeRequest != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -15,7 +16,7 @@ import (
 type Recording struct {
 	client *Client
 	ticket protocol.ReplayTicket
-	relays *serverList
+	relays *httpapi.ServerList
 }
 
 // OpenRecording asks a coordinator for the relays on which to replay a live or finished match.
@@ -40,22 +41,22 @@ func (r *Recording) renewTicket(ctx context.Context) error {
 	} else if len(ticket.URLs) == 0 {
 		return fmt.Errorf("the replay ticket for match %s has no urls", r.ticket.Match)
 	}
-	r.ticket, r.relays = ticket, &serverList{urls: ticket.URLs}
+	r.ticket, r.relays = ticket, &httpapi.ServerList{URLs: ticket.URLs}
 	return nil
 }
 
 // Get returns the 2xx response for a resource, such as a segment's name. The
 // caller closes its body, and calls Get again if reading it fails.
 func (r *Recording) Get(ctx context.Context, resource string) (*http.Response, error) {
-	request := apiRequest{httpClient: r.client.joinClient, method: http.MethodGet, path: resource}
-	response, err := r.relays.sendToAny(ctx, request)
+	request := httpapi.Request{Client: r.client.replayClient, Method: http.MethodGet, Path: resource}
+	response, err := r.relays.SendToAny(ctx, request)
 	if err == nil || ctx.Err() != nil || isFinal(err) && protocol.AsError(err).Code != protocol.CodeUnauthorized {
 		return response, err
 	}
 	// The ticket has expired, or all its relays have failed.
 	err = retryRequest(ctx, joinRetryInterval, isOverloaded, func() (err error) {
 		if err = r.renewTicket(ctx); err == nil {
-			response, err = r.relays.sendToAny(ctx, request) //nolint:bodyclose // the caller closes it
+			response, err = r.relays.SendToAny(ctx, request) //nolint:bodyclose // the caller closes it
 		}
 		return err
 	})

@@ -24,7 +24,7 @@ func newTestClient(t *testing.T, handlers ...http.HandlerFunc) *Client {
 		options.Coordinators = append(options.Coordinators, server.URL)
 	}
 	c := testenv.Must(New(options))(t)
-	c.coordinators.preferred.Store(0)
+	c.coordinators = &httpapi.ServerList{URLs: options.Coordinators}
 	return c
 }
 

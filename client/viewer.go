@@ -206,21 +206,25 @@ type viewerHandler struct {
 // refresh renews the token, and the candidates too if the session asked for them.
 func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) string {
 	token, err := c.getToken(h.lifetime, match)
-	if err != nil {
-		return ""
+	if err == nil {
+		h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
 	}
-	h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
 	if !renewTicket {
 		return token
 	}
 	var ticket protocol.Ticket
-	_, err = c.postAction(h.lifetime, match, h.ticketAction, &ticket)
+	hasToken := err == nil
+	if hasToken {
+		_, err = c.postAction(h.lifetime, match, h.ticketAction, &ticket)
+	}
 	h.driver.Do(func(now time.Duration) {
 		switch {
 		case err == nil:
 			h.session.SetTicket(now, ticket)
-		case isFinal(err) && !h.session.Status().Connected:
+		case hasToken && isFinal(err) && !h.session.Status().Connected:
 			h.HandleFinish(err)
+		default:
+			h.session.SetTicketError(now, err)
 		}
 	})
 	return token

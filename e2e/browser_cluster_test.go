@@ -50,25 +50,26 @@ func (f *operatorFixture) waitForQuality(isExpected func(*protocol.Quality) bool
 func TestClusterPageReportsFullRestartedAndLostRelays(t *testing.T) {
 	f := startOperatorFixture(t, localcluster.Spec{Relays: 2, ConfigureNode: func(node *localcluster.NodeSpec) {
 		if node.Role == cluster.RoleRelay {
+			node.ID = []string{"relay-2", "relay-19"}[node.Index] // their order as text is the opposite
 			node.Arguments = []string{"--max-viewers=1"}
 		}
 	}})
 	relays := f.ListNodes(cluster.RoleRelay)
 	relays[0].Kill()
-	f.waitForReport("problems", "Down: relay-0")
+	f.waitForReport("problems", "Down: relay-2")
 	f.waitForText("watching", "Degraded1 of 2 relays accept viewers.")
 	testcluster.StartViewer(t, f.Client, "final")
 
 	testenv.RequireNoError(t, relays[0].Start())
-	waitForOutput(t, f.Cluster, "ago: relay-0", "status")
+	waitForOutput(t, f.Cluster, "ago: relay-2", "status")
 	relays[0].Kill() // too briefly to count as down
 	testenv.RequireNoError(t, relays[0].Start())
 	f.waitForReport("problems", "Restarted 2 times")
-	f.waitUntil(`/^relay-1full.*relay-0ready/.test(document.getElementById('relays').textContent)`)
+	f.waitUntil(`/^relay-19full.*relay-2ready/.test(document.getElementById('relays').textContent)`)
 
 	testcluster.StartViewer(t, f.Client, "final")
 	f.waitForReport("watching", "Every relay refuses new viewers.")
-	f.waitForReport("problems", "Refusing new work: relay-0, relay-1")
+	f.waitForReport("problems", "Refusing new work: relay-2, relay-19")
 
 	relays[0].Kill()
 	relays[1].Kill()
@@ -90,7 +91,7 @@ func TestClusterPageReportsQualityAndASilentEncoder(t *testing.T) {
 	f.waitForText("watching", "Healthy")
 
 	testenv.RequireNoError(t, f.publisher.Pause())
-	f.waitForReport("watching", "No video from the encoder in 1 of 1 live matches: final.")
+	f.waitForReport("watching", "Stalled: no video from the encoder in 1 of 1 live matches: final.")
 	f.waitForQuality(func(quality *protocol.Quality) bool { return quality != nil && quality.FrozenRatio > 0.2 })
 	testenv.RequireNoError(t, f.publisher.Resume())
 	waitForOutput(t, f.Cluster, "Watching: ok", "status")

@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 )
+
+// doubleTapTimeout exceeds the longest interval at which Chromium joins two taps.
+const doubleTapTimeout = 600 * time.Millisecond
 
 func checkNaturalSize(s *browserSite) {
 	s.openGame(s.url+"/", http.NewServeMux())
@@ -31,8 +35,13 @@ func checkLiveControls(s *browserSite) {
 
 	s.clickElement(selectPart("fullscreen"))
 	s.waitUntil("document.fullscreenElement === player && %s.ariaLabel === 'Exit full screen'", selectPart("fullscreen"))
+	s.runActions(chromedp.KeyEvent(" "))
+	waitForState("paused", "Play")
+	s.clickElement(selectPart("play"))
+	waitForState("playing", "Pause")
 	s.clickElement(selectPart("play"))
 	waitForState("paused", "Play")
+	s.waitUntil("document.fullscreenElement === player")
 	s.runActions(chromedp.KeyEvent("kf"))
 	waitForState("playing", "Pause")
 	s.waitUntil("!document.fullscreenElement")
@@ -40,9 +49,16 @@ func checkLiveControls(s *browserSite) {
 	s.runActions(chromedp.EmulateViewport(390, 720, chromedp.EmulateTouch))
 	s.waitUntil("%s.classList.contains('inactive')", selectPart("controls"))
 	s.runScript("window.pausedAfterTaps = []; player.onclick = () => pausedAfterTaps.push(player.hasAttribute('paused'))")
-	s.tapElement("player")
-	s.tapElement("player")
-	s.waitUntil("pausedAfterTaps.join() === 'false,true'")
+	s.tapElement("player", 2)
+	s.waitUntil("document.fullscreenElement === player && pausedAfterTaps.length === 2 && !player.paused")
+	s.runActions(chromedp.KeyEvent("f"))
+
+	s.waitUntil("!document.fullscreenElement && %s.classList.contains('inactive')", selectPart("controls"))
+	s.runScript("pausedAfterTaps = []")
+	s.tapElement("player", 1)
+	time.Sleep(doubleTapTimeout)
+	s.tapElement("player", 1)
+	s.waitUntil("pausedAfterTaps.join() === 'false,true' && !document.fullscreenElement")
 }
 
 func checkReplayControls(s *browserSite) {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/testcluster"
@@ -37,9 +38,9 @@ type firefoxReport struct {
 	}
 }
 
-// runFirefox needs no automation protocol, because the page runs the steps itself.
-func runFirefox(s *browserSite) (report firefoxReport) {
-	t, profile, reports, mux := s.t, s.t.TempDir(), make(chan error, 1), http.NewServeMux()
+// runFirefox needs no automation protocol, because the page at path runs the steps itself and posts a report.
+func runFirefox(t *testing.T, mux *http.ServeMux, path string) (report firefoxReport) {
+	profile, reports := t.TempDir(), make(chan error, 1)
 	mux.Handle("/", http.FileServer(http.Dir("testdata/browser")))
 	mux.HandleFunc("POST /report", func(_ http.ResponseWriter, request *http.Request) {
 		reports <- json.NewDecoder(request.Body).Decode(&report)
@@ -48,7 +49,8 @@ func runFirefox(s *browserSite) (report firefoxReport) {
 	defer server.Close()
 	preferences := fmt.Appendf(nil, firefoxPreferences, server.Listener.Addr().(*net.TCPAddr).Port)
 	testenv.RequireNoError(t, os.WriteFile(filepath.Join(profile, "user.js"), preferences, 0o600))
-	command := exec.Command(testenv.RequireProgram(t, "firefox-esr"), "--headless", "--no-remote", "--profile", profile, server.URL+"/firefox.html#"+s.url)
+	program := testenv.RequireProgram(t, "firefox-esr")
+	command := exec.Command(program, "--headless", "--no-remote", "--profile", profile, server.URL+path)
 	command.Env, command.SysProcAttr = append(os.Environ(), "HOME="+profile), &syscall.SysProcAttr{Setpgid: true}
 	testenv.RequireNoError(t, command.Start())
 	defer func() {
@@ -58,7 +60,7 @@ func runFirefox(s *browserSite) (report firefoxReport) {
 	select {
 	case err := <-reports:
 		testenv.RequireNoError(t, err)
-	case <-time.After(2 * testcluster.Timeout):
+	case <-time.After(2*testcluster.Timeout + *outageDuration):
 		t.Fatal("Firefox posted no report")
 	}
 	return report
@@ -68,7 +70,7 @@ func runFirefox(s *browserSite) (report firefoxReport) {
 // be nearer to its own frame than to the next.
 func checkFirefoxPlayback(s *browserSite) {
 	const pictureCount, maxMeanError = 15, 1.0
-	report := runFirefox(s)
+	report := runFirefox(s.t, http.NewServeMux(), "/firefox.html#"+s.url)
 	if len(report.Live) != pictureCount || len(report.Replay) != pictureCount {
 		s.t.Fatalf("Firefox drew %d live and %d replayed pictures: %s", len(report.Live), len(report.Replay), report.Error)
 	}

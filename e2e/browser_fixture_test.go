@@ -96,7 +96,8 @@ func (b *browserTab) waitUntil(format string, arguments ...any) {
 // Content-Security-Policy that docs/browser.md gives to games.
 func (b *browserTab) openGame(coordinatorURL string, mux *http.ServeMux) {
 	mux.HandleFunc("/", func(w http.ResponseWriter, request *http.Request) {
-		w.Header().Set("Content-Security-Policy", fmt.Sprintf("script-src 'self' %s; worker-src 'self' blob: %[1]s; style-src 'self'", coordinatorURL))
+		policy := fmt.Sprintf("script-src 'self' %s; worker-src 'self' blob:; style-src 'self'", coordinatorURL)
+		w.Header().Set("Content-Security-Policy", policy)
 		http.FileServer(http.Dir("testdata/browser")).ServeHTTP(w, request)
 	})
 	server := httptest.NewServer(mux)

@@ -9,7 +9,6 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 func TestBrowserFollowsAMatchFromBeforeItExistsToItsEnd(t *testing.T) {
@@ -25,15 +24,24 @@ func TestBrowserFollowsAMatchFromBeforeItExistsToItsEnd(t *testing.T) {
 	watch.runScript("player.removeAttribute('no-wait')")
 	watch.waitUntil("player.state === 'not_found'")
 
-	testenv.RequireNoError(t, c.Client.ScheduleMatch(t.Context(), "final", protocol.Schedule{Title: title}))
+	const scheduleScript = `const body = JSON.stringify({ title: %q, %s: new Date(2031, 2, 1, 19, 30) });
+		window.reply = await (await fetch('/v1/matches/final/schedule', { method: 'POST', body })).json()`
+	watch.runScript(scheduleScript, title, "startsAt")
+	watch.waitUntil("reply.code === 'bad_request' && /startsAt.*starts_at/.test(reply.message)")
+	watch.runScript(scheduleScript, title, "starts_at")
 	list.runActions(chromedp.EmulateViewport(360, 740), chromedp.Navigate(c.CoordinatorURLs()[0]+"/?q=café"))
 	list.waitForText("matches", title)
 	list.waitForText("matches", "Upcoming")
 	watch.waitUntil("player.state === 'scheduled'")
 	watch.waitForText("title", title)
+	watch.waitUntil(`/Starts Mar 1, 7:30\sPM/.test(document.body.innerText)`)
+	watch.runActions(chromedp.EmulateViewport(390, 720, chromedp.EmulateTouch))
+	watch.runScript("player.onclick = () => { window.wasTapped = true; }")
+	watch.tapElement(selectPart("text"), 1)
+	watch.waitUntil("window.wasTapped && !player.paused")
 
 	publisher := c.StartMatch(t, "final", "--bitrate-kbps=300")
-	watch.waitUntil("player.state === 'playing'")
+	watch.waitUntil("player.state === 'playing' && !document.body.innerText.includes('Starts')")
 	publisher.Kill()
 	watch.waitUntil("player.state === 'interrupted' && player.shadowRoot.textContent.includes('interrupted')")
 	// Without archive nodes, waiting for saves would keep a restarted encoder out.

@@ -5,6 +5,8 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 const cardTitles = "[...document.querySelectorAll('.card h2')].map(({ textContent }) => textContent).join()"
@@ -12,6 +14,23 @@ const cardTitles = "[...document.querySelectorAll('.card h2')].map(({ textConten
 func checkFeaturedMatch(s *browserSite) {
 	s.openPage("/")
 	s.waitUntil(cardTitles + " === 'silent,final' && player.state === 'playing' && player.getAttribute('match') === 'final'")
+	s.waitUntil("[...document.querySelectorAll('.card .badge')].map(({ textContent }) => textContent).join() === 'Stalled,Live'")
+
+	// A new visitor is never offered the stalled match, although it comes first.
+	s.runBeforePages(`const { json } = Response.prototype;
+		Response.prototype.json = async function rankSilentFirst() {
+			const body = await json.call(this);
+			for (const info of body.matches ?? []) info.viewer_count = info.match === 'silent' ? 1000 : 0;
+			return body;
+		};
+		window.featuredMatches = new Set();
+		new MutationObserver(() => featuredMatches.add(player.getAttribute('match')))
+			.observe(document, { subtree: true, attributeFilter: ['match'] })`)
+	s.openPage("/")
+	s.waitUntil(cardTitles + " === 'silent,final' && player.state === 'playing'")
+	s.waitUntil("[...featuredMatches].join() === 'final'")
+	s.openPage("/watch?match=silent")
+	s.waitForText("state", "Stalled")
 }
 
 func checkPhoneLayouts(s *browserSite) {
@@ -33,6 +52,15 @@ func checkPhoneLayouts(s *browserSite) {
 			}
 		}
 	}
+
+	// The timeline is as easy to hit as a button, and covers none.
+	s.openPage("/replay?match=recorded")
+	s.waitUntil("%[1]s.offsetHeight >= 44 && %[1]s.getBoundingClientRect().bottom <= %[2]s.getBoundingClientRect().top",
+		selectPart("position"), selectPart("play"))
+	// The strip shows all four seconds that its legend promises.
+	s.openPage("/compare?match=final")
+	s.waitUntil("[...document.querySelectorAll('.timeline')]" +
+		".map((strip) => getComputedStyle(strip).objectFit).join() === 'fill,fill'")
 }
 
 func checkCardOrder(s *browserSite) {
@@ -62,6 +90,21 @@ func checkSearchAndBack(s *browserSite) {
 	s.openPage("/")
 	s.enterText("search", "FINAL ")
 	s.waitUntil(cardTitles + " === 'final,semifinal'")
+	const title = "São Paulo–Łódź: Weißes Café, round 2"
+	err := s.match.cluster.Client.ScheduleMatch(s.t.Context(), "cup_b", protocol.Schedule{Title: title})
+	testenv.RequireNoError(s.t, err)
+	s.openPage("/")
+	for _, query := range []string{
+		"sao paulo lodz", "saopaulo", "WEISSES CAFE\u0301", "lodz, sao", "round-2", "Cup B",
+	} {
+		s.enterText("search", query)
+		s.waitUntil(cardTitles+" === %q", title)
+	}
+	s.enterText("search", "semi final")
+	s.waitUntil(cardTitles + " === 'semifinal'")
+	s.enterText("search", "lodz 3")
+	s.waitForText("summary", "No match was found")
+
 	s.openPage("/")
 	s.enterText("search", "semi")
 	s.runActions(chromedp.KeyEvent(kb.Enter))

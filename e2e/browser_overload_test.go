@@ -53,10 +53,12 @@ func startRefusingProxy(t *testing.T, coordinatorURL string, names ...string) st
 func TestBrowserRetriesOverloadedCoordinator(t *testing.T) {
 	runInParallel(t, browserCoreCount)
 	m := startBrowserMatch(t, localcluster.Spec{Archives: 3}, smallMatchKbps)
-	proxyURL := startRefusingProxy(t, m.coordinatorURL, "live-source.js", "replay-ticket", "watch", "publish")
+	proxyURL := startRefusingProxy(t, m.coordinatorURL, "replay-ticket", "watch", "publish")
+	m.runScript("await embedPlayer(%q, {match: 'final', replay: ''})", m.coordinatorURL)
+	m.waitUntil("player.statistics?.endSeconds > 1") // a seek cannot pass the end of the recording
 	m.openGame(proxyURL, http.NewServeMux())
 
-	// The seek is sent to a worker that fails to load.
+	// The seek is sent to a worker whose first tickets are refused.
 	m.runScript("await embedPlayer(%q, {match: 'final', replay: ''}); player.seek(1)", proxyURL)
 	m.waitForPictures(5)
 	if timestamp := m.takePictures()[0].Timestamp; timestamp == 0 {

@@ -31,6 +31,8 @@ func checkPackage(s *browserSite) {
 	testenv.RequireNoError(t, os.CopyFS(project, os.DirFS("testdata/vite")))
 	runInDirectory(t, root, "npm", "run", "package", "--", "1.2.3", project)
 	runInDirectory(t, project, "npm", "install", "--offline", "--no-audit", "./tuvalo-spectator-1.2.3.tgz")
+	const typesPath = "node_modules/@types"
+	testenv.RequireNoError(t, os.Symlink(filepath.Join(root, typesPath), filepath.Join(project, typesPath)))
 	runInDirectory(t, project, "node", "--input-type=module", "--eval",
 		"import { TuvaloPlayer } from '@tuvalo/spectator/player'; import { CanvasPublisher } from '@tuvalo/spectator/publisher'")
 	runInDirectory(t, project, filepath.Join(root, "node_modules/.bin/tsc"))

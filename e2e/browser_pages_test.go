@@ -38,13 +38,20 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	m.waitForText("error", "Enter a token")
 	enterToken("abc")
 	m.waitForText("token-error", "not a token")
+	const tokenMark = "getComputedStyle(document.getElementById('open-token'), '::after').content"
+	const isRefusalShown = "!document.getElementById('token-refusal').hidden"
+	enterToken(token[:strings.LastIndex(token, ".")] + ".AAAA")
+	m.waitUntil("%s.includes('!') && %s", tokenMark, isRefusalShown)
 	enterToken("Bearer " + token)
+	m.waitUntil("%s.includes('✓') && !(%s)", tokenMark, isRefusalShown)
 	m.waitForText("token-state", "admin for all matches")
 	m.waitForText("metrics", "relay-0")
 	clickElement(".card")
 	m.waitForText("state", "Live")
 	clickElement("#remove-token")
 	m.waitForText("player", "Enter a token")
+	enterToken(testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "other"))(t))
+	m.waitUntil("player.error?.code === 'forbidden' && %s.includes('!')", tokenMark)
 	enterToken(token)
 	m.waitForText("state", "Live")
 
@@ -58,6 +65,10 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	clusterPage.runActions(chromedp.EmulateViewport(360, 740), chromedp.Navigate(m.coordinatorURL+"/cluster#token="+token))
 	clusterPage.waitUntil("document.querySelector('.tree li li')?.textContent.includes('relay-0')")
 	clusterPage.waitForText("archives", "archive-2")
+	clusterPage.runScript("document.getElementById('remove-token').click()")
+	clusterPage.waitForText("error", "tuvalo token --scope admin")
+	clusterPage.waitUntil("report.hidden && !/(relay|archive)-\\d|final/.test(report.textContent)")
+	clusterPage.waitUntil("health.textContent === 'Unknown'")
 
 	longMatch := strings.Repeat("w", 128)
 	openPage("/publish?match=" + longMatch)

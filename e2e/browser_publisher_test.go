@@ -133,6 +133,7 @@ func checkPublishPage(s *browserSite) {
 
 	s.clickElement("start")
 	s.waitForText("status", "Live.")
+	s.waitUntil(frameCount + " > 0") // the page shows no number until its next update
 	s.openTab(chromedp.WithNewWindow(false))
 	s.waitUntil("document.hidden")
 	// The test browser does not throttle a hidden page's timers, so the page must do without them.

@@ -6,9 +6,12 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/chromedp/cdproto/input"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"tuvalo.example/spectator/internal/localcluster"
@@ -43,6 +46,10 @@ func TestBrowserSite(t *testing.T) {
 		{"CardOrder", checkCardOrder},
 		{"SearchAndBack", checkSearchAndBack},
 		{"NaturalSize", checkNaturalSize},
+		{"Properties", checkProperties},
+		{"SelfHosting", checkSelfHosting},
+		{"TokenSnippet", checkTokenSnippet},
+		{"ClusterLayout", checkClusterLayout},
 		{"LiveControls", checkLiveControls},
 		{"ReplayControls", checkReplayControls},
 		{"Firefox", checkFirefoxPlayback},
@@ -76,6 +83,13 @@ func (s *browserSite) openPage(path string) {
 	s.runActions(chromedp.Navigate(s.url + path))
 }
 
+// runBeforePages runs script at the start of every later page of this tab.
+func (b *browserTab) runBeforePages(script string) {
+	b.t.Helper()
+	parameters := page.AddScriptToEvaluateOnNewDocumentParams{Source: "{" + script + "}"}
+	testenv.Must(chromedp.Call(b.ctx, page.AddScriptToEvaluateOnNewDocument, parameters))(b.t)
+}
+
 func (s *browserSite) saveMatch(match string) {
 	testenv.RequireNoError(s.t, saveEpoch(s.t, s.match.cluster, match, s.video, 0).Finish(testcluster.NewContext(s.t)))
 }
@@ -105,13 +119,19 @@ func (b *browserTab) clickElement(element string, options ...chromedp.MouseOptio
 	b.runActions(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, x, y), chromedp.MouseClickXY(x, y, options...))
 }
 
-func (b *browserTab) tapElement(element string) {
+// tapElement sets the events' timestamps, so that tapCount taps form one gesture however late they are delivered.
+func (b *browserTab) tapElement(element string, tapCount int) {
 	b.t.Helper()
+	const eventInterval = 50 * time.Millisecond
 	x, y := b.findCenter(element)
-	for _, event := range []input.DispatchTouchEventParams{
+	events := slices.Repeat([]input.DispatchTouchEventParams{
 		{Type: input.DispatchTouchEventTypeTouchStart, TouchPoints: []*input.TouchPoint{{X: x, Y: y}}},
 		{Type: input.DispatchTouchEventTypeTouchEnd, TouchPoints: []*input.TouchPoint{}},
-	} {
+	}, tapCount)
+	endTime := time.Now()
+	for index, event := range events {
+		eventTime := endTime.Add(time.Duration(index+1-len(events)) * eventInterval)
+		event.Timestamp = input.TimeSinceEpoch(float64(eventTime.UnixMilli()) / 1000)
 		testenv.Must(chromedp.Call(b.ctx, input.DispatchTouchEvent, event))(b.t)
 	}
 }

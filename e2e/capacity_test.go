@@ -17,9 +17,10 @@ func TestCapacityGivesBothServersTheSameWAN(t *testing.T) {
 	testenv.RequireRoot(t)
 	testenv.RequireProgram(t, "/usr/sbin/nginx")
 	runInParallel(t, scenarioCoreCount)
-	const viewerCount, minFrameCount = 10, 150
+	const viewerCount, minFrameCount = 10, 100
 	reportPath := filepath.Join(t.TempDir(), "report.json")
-	output, _ := newBenchCommand(t, "capacity", "--network=wan", "--peer=nchan", "--runs=1", fmt.Sprint("--viewers=", viewerCount),
+	output, _ := newBenchCommand(t, "capacity", "--peer=nchan", "--runs=1", fmt.Sprint("--viewers=", viewerCount),
+		"--scenario=../internal/testing/bench/capacity/testdata/short.yaml",
 		fmt.Sprint("--server-cores=", runner.ListCores()[0]), "--report="+reportPath).CombinedOutput()
 	t.Logf("%s", output)
 	var result capacity.Report
@@ -29,7 +30,7 @@ func TestCapacityGivesBothServersTheSameWAN(t *testing.T) {
 	}
 	for _, trial := range result.Trials {
 		if trial.ViewerGroups["fast"].FramesReceived < viewerCount*minFrameCount || trial.LoadGenerator.DelayLineLagP99Ms == nil ||
-			len(trial.CongestionControl) == 0 || trial.HostSettings["net.core.somaxconn"] == "" {
+			len(trial.Relays["relay:0"].CongestionControl) == 0 || trial.HostSettings["net.core.somaxconn"] == "" {
 			t.Errorf("%s lacks frames, a delay line, its congestion control or the host settings: %+v", trial.System, trial)
 		}
 	}

@@ -1,11 +1,9 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -139,62 +137,16 @@ func TestBackupRestoresRecordsThatNoArchiveHolds(t *testing.T) {
 		testenv.RequireErrorContains(t, err, "must be a complete, unchanged file")
 	}
 	waitForMatchCount(t, c, 0)
-	testenv.Must(c.RunCommand(t, "restore", "--input="+path))(t)
-	if actual := waitForMatchCount(t, c, 1); !reflect.DeepEqual(actual, expected) {
+	for _, counts := range []string{"Restored: 1. Already present: 0.", "Restored: 0. Already present: 1."} {
+		output := testenv.Must(c.RunCommand(t, "restore", "--input="+path))(t)
+		if !strings.Contains(output, counts) {
+			t.Errorf("output = %q, expected it to contain %q", output, counts)
+		}
+	}
+	actual := waitForMatchCount(t, c, 1)
+	// Stalled is not part of the record: it says that this coordinator has seen no frame for protocol.StallTimeout.
+	actual[0].Stalled, expected[0].Stalled = false, false
+	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("matches = %+v, expected %+v", actual, expected)
-	}
-}
-
-func TestReleasedDataOpensWhole(t *testing.T) {
-	t.Parallel()
-	for name, hasCoordinatorData := range map[string]bool{"upgrade": true, "upgrade with a lost coordinator disk": false} {
-		t.Run(name, func(t *testing.T) {
-			runInParallel(t, clusterCoreCount)
-			checkReleasedData(t, "testdata/released/8af61b8.tar.gz", hasCoordinatorData)
-		})
-	}
-}
-
-func checkReleasedData(t *testing.T, fixturePath string, hasCoordinatorData bool) {
-	directory := t.TempDir()
-	testenv.RequireNoError(t, exec.CommandContext(t.Context(), testenv.RequireProgram(t, "tar"), "-xzf", fixturePath, "-C", directory).Run())
-	readExpected := func(name string) []byte {
-		return testenv.Must(os.ReadFile(filepath.Join(directory, "expected", name)))(t)
-	}
-	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3, ConfigureNode: func(node *localcluster.NodeSpec) {
-		if hasCoordinatorData || node.Role != cluster.RoleCoordinator {
-			node.Arguments = []string{"--data-dir=" + filepath.Join(directory, node.ID)}
-		}
-	}})
-	var released protocol.MatchList
-	testenv.RequireNoError(t, json.Unmarshal(readExpected("matches.json"), &released))
-	// The release stores no durations, so an audit computes them from the frames.
-	durations := map[string]protocol.Microseconds{"abandoned": 933_333, "ended": 966_666, "epochs": 2_867_167}
-	var matches []protocol.MatchInfo
-	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		if matches = waitForMatchCount(t, c, 3); slices.ContainsFunc(matches, func(match protocol.MatchInfo) bool { return match.Duration == 0 }) {
-			return fmt.Errorf("matches = %+v, expected a duration for each", matches)
-		}
-		return nil
-	})
-	for index, actual := range matches {
-		expected := released.Matches[index]
-		expected.Duration = durations[expected.Match]
-		if !hasCoordinatorData { // the released archive stores no times
-			expected.StartedAt, expected.EndedAt = actual.StartedAt, actual.EndedAt
-		}
-		if !reflect.DeepEqual(actual, expected) {
-			t.Errorf("match = %+v, expected %+v", actual, expected)
-		}
-		requireRecording(t, c, actual.Match, string(readExpected(actual.Match)))
-	}
-	_, err := c.RunCommand(t, "replay", "--match=deleted", "--output=-")
-	testenv.RequireErrorContains(t, err, string(protocol.CodeUnknownMatch))
-	if hasCoordinatorData {
-		_, err = c.RunCommand(t, "publish", "--match=deleted", "--duration=100ms")
-		testenv.RequireErrorContains(t, err, string(protocol.CodeMatchEnded))
-	}
-	if before, after := string(readExpected("abandoned")), recordMatch(t, c, "abandoned", 9); len(after) <= len(before) || !strings.HasPrefix(after, before) {
-		t.Errorf("the continued match has %d bytes, expected the released %d and a new epoch", len(after), len(before))
 	}
 }

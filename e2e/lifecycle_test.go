@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -83,7 +84,7 @@ func getMatchInfo(t *testing.T, c *testcluster.Cluster, match string) (info prot
 
 func TestViewersOfAScheduledMatchHoldReservationsAndFollowItToOtherOrigins(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
-	c := testcluster.Start(t, localcluster.Spec{Origins: 3, ConfigureNode: withFlags(cluster.RoleRelay, "--max-egress-mbps=15")})
+	c := testcluster.Start(t, localcluster.Spec{Origins: 3, ConfigureNode: withFlags(cluster.RoleRelay, "--max-egress-mbps=23")})
 	testenv.Must(c.RunCommand(t, "schedule", "--match=final", "--title=Finale: Café", "--bitrate-kbps=8000"))(t)
 	_, err := c.Client.Watch(t.Context(), "final", client.WatchOptions{})
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
@@ -168,6 +169,7 @@ func TestPublisherAndViewerSurviveARestartOfUp(t *testing.T) {
 	// This cluster only reserves the port, and starts the publisher.
 	layout := testenv.Must(localcluster.New(localcluster.Spec{Binary: binary, Directory: t.TempDir(), Coordinators: 1}))(t)
 	t.Cleanup(layout.Close)
+	t.Cleanup(func() { testcluster.PrintLogsOnFailure(t, layout.LogDirectory(), filepath.Join(dataDirectory, "logs")) })
 	flags := []string{"--listen=" + layout.Nodes[0].Public.String(), "--relays=1", "--matches=0"}
 	up := startUp(t, binary, dataDirectory, flags...)
 	publisher := (&testcluster.Cluster{Cluster: layout, Client: up.client}).StartMatch(t, "final", "--bitrate-kbps=300")

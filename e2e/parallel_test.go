@@ -17,16 +17,20 @@ const (
 	browserCoreCount  = 5
 	// raceCoreFactor applies when the nodes run under the race detector.
 	raceCoreFactor = 2
+	// minConcurrentTestCount applies without browsers and the race detector.
+	minConcurrentTestCount = 3
 )
 
 var (
-	totalCoreCount = int64(runtime.GOMAXPROCS(0))
+	totalCoreCount = int64(max(runtime.GOMAXPROCS(0), minConcurrentTestCount))
 	freeCores      = semaphore.NewWeighted(totalCoreCount)
 )
 
+func TestMain(m *testing.M) { testenv.RunTimerBoundTests(m) }
+
 // runInParallel calls t.Parallel, and waits until other tests leave coreCount cores
 // free. On a small machine a browser test runs alone, and the others, whose mean load is
-// far below their peaks, run in pairs.
+// far below their peaks, run minConcurrentTestCount at a time.
 func runInParallel(t *testing.T, coreCount int64) {
 	skipUnlessSelected(t)
 	t.Parallel()
@@ -34,7 +38,7 @@ func runInParallel(t *testing.T, coreCount int64) {
 	if testenv.IsRaceEnabled() {
 		coreCount *= raceCoreFactor
 	} else if coreCount < browserCoreCount {
-		limit = max(totalCoreCount/2, 1)
+		limit = totalCoreCount / minConcurrentTestCount
 	}
 	coreCount = min(coreCount, limit)
 	testenv.RequireNoError(t, freeCores.Acquire(t.Context(), coreCount))

@@ -34,9 +34,9 @@ func requireStandaloneBinary(t *testing.T, binary string) {
 		defer response.Body.Close()
 		return string(testenv.Must(io.ReadAll(response.Body))(t))
 	}
-	references := regexp.MustCompile(`(?:src|href)="([^":]+\.(?:js|css))"`).FindAllStringSubmatch(fetchPath("/"), -1)
+	references := regexp.MustCompile(`(assets/\w+/\w+\.js)`).FindAllStringSubmatch(fetchPath("/"), -1)
 	if len(references) == 0 {
-		t.Error("the start page references no script or style sheet")
+		t.Error("the start page references no script")
 	}
 	for _, reference := range references {
 		if fetchPath(reference[1]) == "" {
@@ -53,6 +53,7 @@ func TestReleaseArchiveRunsWithoutTheCheckout(t *testing.T) {
 	for _, platform := range []string{"linux-amd64", "linux-arm64", "darwin-arm64"} {
 		name := "tuvalo-v9.9.9-" + platform
 		runInDirectory(t, installDirectory, "tar", "-xf", filepath.Join(checkout, "dist", name+".tar.gz"))
+		requireValidLinks(t, filepath.Join(installDirectory, name))
 		system, architecture, _ := strings.Cut(platform, "-")
 		for _, program := range []string{"tuvalo", "tuvalo-bench"} {
 			settings := testenv.Must(buildinfo.ReadFile(filepath.Join(installDirectory, name, program)))(t).String()

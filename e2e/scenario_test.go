@@ -29,6 +29,9 @@ func newBenchCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	}
 	testenv.BuildBinary(t, "tuvalo")
 	command := exec.CommandContext(t.Context(), testenv.BuildBinary(t, "tuvalo-bench"), arguments...)
+	// Linux divides the CPU among sessions (see "autogroup" in sched(7)). In the session of go test, a relay
+	// competes with each thread of the compiler, and may not have admitted its viewers when a fault begins.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Env = append(command.Environ(), "GORACE=halt_on_error=1") // A data race becomes a crash in the report.
 	return command

@@ -134,6 +134,8 @@ func TestCredentialsAreEnforced(t *testing.T) {
 	t.Run("origin", f.testOriginEndpoint)
 	t.Run("internal listeners", f.testInternalListeners)
 	f.viewer.RequireEveryFrame(t, 30)
+	_, err := testcluster.RunBinary(t, nil, "status", "--coordinator="+f.CoordinatorURLs()[0])
+	testenv.RequireErrorContains(t, err, "unknown authority; set --ca")
 
 	const jwtPrefix = "eyJhbGci" // {"alg" in base64, the start of every token, route and grant
 	for name, content := range f.ReadLogs(t) {

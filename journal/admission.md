@@ -1,5 +1,7 @@
 # Admission and handshake pacing
 
+[overload-controller.md](overload-controller.md) has the mechanisms that replaced these.
+
 [node-utilization.md](node-utilization.md) and [admission-queue.md](admission-queue.md) continue this entry.
 
 A relay must refuse a surplus quickly and still take a failover burst. Two obvious signals fail. CPU use is 99% both at

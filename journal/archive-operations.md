@@ -46,7 +46,7 @@ two disks are gone.
 
 The first version missed frames that were damaged between a crash and the restart, because no index had known them. Treating all
 damage at recovery as a loss would raise false alarms after a power loss, which may tear the last commit. The first separator
-of each commit now differs, so damage before it is known to have been synced.
+of each commit now differs, so damage before it is known to have been synced. [lost-records.md](lost-records.md) continues this.
 
 ## Retention
 

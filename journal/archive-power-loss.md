@@ -29,3 +29,15 @@ From `tuvalo_replicator_save_seconds`. A sync on these machines takes under 1 ms
 | No other work | 12,040 | 100% | 100% |
 | Ten concurrent unpaced replays | 14,436 | 93.1% | 100% |
 | One disk at 3 MiB/s, a quarter of its load | 12,044 | 99.7% | 100% |
+
+## Segment format 2
+
+The runs above used segment format 1. They were repeated at `28549cc` with the same method. The publishers' machine also ran the relay that served the replays.
+
+| Run | Matches | Acknowledged frames | Lost |
+|---|---|---|---|
+| Each archive node in turn, each origin in turn, all archive nodes, then all machines | 40 | 96,804 | 0 |
+| One archive disk limited to 3 MiB/s for 18 s, then all machines | 40 | 38,470 | 0, and still none of the first run's |
+| Control, built without the sync of a commit: all machines | 10 | 2,010 | 2,010 |
+
+The control's replays that were inspected answered `data_loss`, so the loss was reported as one.

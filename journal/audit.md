@@ -6,6 +6,9 @@ A third, model-written too, updated the clients and [narrowed the exemptions](#s
 A fourth, also model-written, [reviewed those changes](#review-of-the-third-audits-checks) and ran after the last fixes.
 A fifth, model-written, added origin capacity and the optional protocol fields, and [ran on `43a72a4`](#runs-of-the-fifth-audit).
 A sixth, model-written, [replaced the probe for F13](#the-sixth-audit) and ran on `ce6bbbc`.
+A seventh, model-written, [added two scenarios](#the-seventh-audit) and ran up to `6fcc132`. It read the source to find causes.
+An eighth, model-written, [added scenarios on real TCP](#the-eighth-audit), and read only the tests' changes.
+A ninth, model-written, [ran them again and measured Deadline](#the-ninth-audit).
 The audit does not read the source, so the causes in its tables are guesses. [Causes](#causes) has those found in the source.
 
 ## Status of the findings
@@ -29,10 +32,103 @@ bitrate. The changelog has since listed a fix for late frames after a failover. 
 
 Just before their fixes, F2 affected 3 of 175,249 frames and F10 one run. Their absence is weaker evidence than that of the others.
 
+## The ninth audit
+
+It ran on `62cf862`, on five 8-core machines with up to 32% CPU steal in a run. All runs were valid, and none was repeated.
+It added `lossy_viewers`, because no scenario had packet loss or an outage on a viewer's link.
+
+| Scenario and seed | Result |
+|---|---|
+| `alternating_relays` 47401 | 2,796 `fast_frame_loss` |
+| `double_relays` 47402, `site_outage` 47404 | 2,656 and 2,491 `fast_frame_loss`, within the documented limit for double faults |
+| `site_relays` 47405 | No violation, but three relays of one site pulled a match for 2 s after a pause. It expects two |
+| `weak_failover` 47101, `weak_buckets` 47201, `lossy_viewers` 47301, `round_trips` 47302, `narrow_links` 47303, `double_roles` 47403 | Pass |
+| `fast_buckets`, `fast_short_queues`, `lossy_encoders`, `slow_relays`, `slow_storage`, `viewer_isolation`, 47501 to 47506 | Pass |
+| `go run ./audit`, 907 | F2: three late frames of 42,190 in `relays`, up to 2.195 s old. Its viewer ignores Deadline |
+
+All of that frame loss was at 120 to 300 ms, and none at 20 to 50 ms. `alternating_relays` contradicts the guarantee for a single
+failure at up to 300 ms: its ten examples, at 232 to 297 ms, follow a partition 12 s after the other relay's restart.
+
+**Deadline** (`8d5cb85`) removes late receipts, but presents no more frames and shortens no freeze. Each cell has three
+values for the weak viewers: `2419427` / `62cf862` / the nodes of `62cf862` with the clients of `2419427`, which ignore Deadline.
+The builds also differ in other commits.
+
+| Scenario and seeds | `late` | Frames/s | Reconnections | Longest freeze, s |
+|---|---|---|---|---|
+| `weak_failover`, 47101 to 47103 | 2 / 0 / 6 | 11.57 / 11.48 / 11.55 | 1,041 / 1,072 / 1,018 | 19.7 / 27.6 / 27.6 |
+| `weak_buckets`, 47201 to 47203 | 1 / 0 / 7 | 14.87 / 14.83 / 14.84 | 36 / 20 / 20 | 5.4 / 5.4 / 6.9 |
+| `outages` in `lossy_viewers`, 47301 | 0 / 0 / 0 | 12.49 / 12.20 / 12.38 | 29 / 170 / 31 | 7.8 / 9.0 / 7.7 |
+
+So a `late` count of 0 no longer shows that relays drop frames rather than send them late. The 3 and 13 late frames reached three
+and five viewers, too few to prove a regression. With the old clients, `lossy_viewers` also had 124 `fast_frame_loss` at 120 to 300 ms.
+
+| Changed tests | Verdict |
+|---|---|
+| `8d5cb85` | Weaker, as its message says. One test is deleted, and in two the viewer now closes before a late frame counts. If it ignores Deadline, the tail-drop test fails, as do 16 of 320 viewers of the new `weak_resumer` |
+| `0cce308` | As exact as before, for a changed behavior |
+| `keyframes_and_bitrate`, `waits_for_initial_relay` | The same for the storm. Slightly weaker otherwise: joins have 11 s instead of 5 s, a slow handshake no longer fails it, and the bitrate has 24 s to fall instead of 18 s |
+| `4c7b2c9`, `5850970` | As strict as before. Only the setup changed |
+
+## The eighth audit
+
+The audit's links had no delay or loss, and its clusters no sites. `audit/scenarios/` now has 15 scenarios for `tuvalo-bench`.
+Every run checks all ten violation counters. The table names the scenarios that stress each promise most.
+
+| The brief's words | Scenarios |
+|---|---|
+| "Every frame a viewer receives is decodable", "including across failover" | `round_trips`, `double_*`, `site_*` |
+| "Each viewer's frame timestamps strictly increase with no duplicates" | The same, and `alternating_relays` |
+| "A viewer never falls more than 2 s behind the live edge" | `weak_buckets`, `weak_failover` |
+| "A fast viewer keeps at least 29 of every 30 frames" | `fast_*`, `narrow_links`, and all with faults |
+| "The encoder lowers its bitrate only when most of a match's viewers are struggling" | `viewer_isolation`, `slow_relays` |
+| "Each match has one encode" | `lossy_encoders`, `double_roles` |
+| "at most one extra keyframe per match every 500 ms" | `viewer_isolation` |
+| "held on 2 of 3 archive nodes", "replayable after any single crash" | `slow_storage`, `double_roles`, `site_outage` |
+| No "memory pinning" | `viewer_isolation`, with 400 stalled sockets, not 3,000 |
+| "A congested relay-to-relay link must not slow the relays upstream of it" | `slow_relays` |
+
+| Commit | Runs | Result |
+|---|---|---|
+| `3e16054` | The 15 scenarios, seeds 9001 to 9015 | 6 passed, 5 failed, 4 invalid |
+| `e935d75` | `site_relays` and `site_outage`, seeds 9213 and 9214 | The first passed. The second had 6,322 `fast_frame_loss`, all at 120 to 300 ms |
+| `e935d75` | `go run ./audit`, seed 801 | No violation, one excused `ended_match` |
+
+On `3e16054`, `fast_frame_loss` was 11,268 in `alternating_relays`, 3,042 in `double_relays` and 118 in `fast_short_queues`.
+`weak_failover` had 4 late frames. `site_relays` served 72% of frames from other sites, because placement by site did not exist yet.
+The invalid runs were on two machines with high CPU steal: `narrow_links` (15,170 `fast_frame_loss`, 1 late), `slow_storage`
+(3,146 and 3), `site_outage` (2,283) and `weak_buckets` (23 late).
+
+**Changed tests.** From `28549cc` to `2e3aed4`, no test was deleted and no violation counter loosened without its commit saying so.
+Two changes of a test's input are not in their commits' messages:
+
+- `dddc4e5`: the lossy case of `TestQueuesThatAreNotOnTheUplinkSetNoLimit` now models a policer instead of forcing the verdict.
+- `2081b5e`: the model in `overload/cpu_test.go` now selects the viewers to shed from its own true capacity, so its
+  assertions on shedding no longer test a decision of the controller.
+
+## The seventh audit
+
+No scenario reached joins at relays, the replacement of a stalled encoder, or that of a slow archive node. `joins` and
+`saving` now do. Both fail on `3c65ee8`, which has neither joins at relays nor that archive replacement.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| `16b4187` | 701 and 702, and 703 for three scenarios | No violation |
+| `05e6414` | 711, and 712 to 714 for some scenarios | F14, once, in `saving` with seed 714 |
+| `4013509` | 721 | F2: two late frames in `relays` |
+| `6fcc132` | 731, and 714, 732 and 733 for `saving` | No violation |
+
+**F14.** A ranged replay began before the last keyframe at or before `from`, while two archive nodes were congested and the
+third restarted. The relay ignored failed keyframe queries unless all failed, so a lagging node's answer probably won.
+`85ba002` fixes that, with a unit test. It was seen in one run of five, so later clean runs are weak evidence.
+
+**F2 has recurred.** Single runs had hidden it. With the same 12 seeds of `relays`, side by side, `3c65ee8` had 32 late
+frames in 6 runs, and `4013509` had 4 in 3 runs, each of about 470,000 frames. Four clusters shared each 8-core machine.
+In two of those three runs the relay reported a link rate of about 850 kbit/s on a link of 450, a second after the failover.
+
 ## The sixth audit
 
 F13 breaks no promise of the brief or the current documents, so the probe was wrong. The brief has no admission limit.
-`docs/coordinator.md` counts a publisher without `starting` as running, and applies `--max-matches` only to new matches. The
+[The documented rule](../internal/coordinator/README.md#origin-capacity) counts a publisher without `starting` as running, and applies `--max-matches` only to new matches. The
 command-line, security and HTTP references link to that definition. The protocol tells publishers to set the field, and the
 changelog states the cost of omitting it. Refusing these publishers would also refuse their failovers. The definition was
 written after the finding, which was valid against the earlier text; the limit and the field were unreleased.

@@ -35,3 +35,18 @@ Three runs each on shared cores of an AMD EPYC. No whole-relay comparison was ma
 - Lost frames first counted as an outage. A loss is permanent, so it would have masked every later outage.
 - The delivery level `full` was first labelled "Every frame". With a silent encoder the page showed 100% of it beside 35% of
   the time frozen: the level describes the viewer's link, not the source.
+
+## Three wrong answers
+
+**A paused coordinator reported a total outage.** It marked every node as down while it heard none, and after a pause of its own that held
+until the first heartbeat. A coordinator cannot tell its own isolation from the death of all other nodes, so it now shows them as stale and
+its verdicts as unknown. Counting only its own running time as silence was considered. It would have fixed the pause, and left the same wrong
+answer for a partition. `TestCoordinatorReportsNoOutageAfterItsOwnPause` fails 4 ms after the pause with the old rule.
+
+**Frozen viewers were at "Full level 100%", and the cluster was healthy.** A level only says what the link made the relay drop. Frozen time at
+the full level now counts as `no_video_ratio` instead, and health is an outage when that is most of the viewing time. `frozen_ratio` could not
+serve: a viewer that gets only keyframes is always frozen, and that is its own link's doing. The window is 10 s, so this verdict comes after about 6 s.
+
+**Viewers were counted twice in a failover,** because a failed relay's last report stays valid for 3.5 s while the survivors already report
+its viewers. Dropping a late report sooner would only shorten the error. The count is now taken at the latest time up to which every relay has
+reported, which is never after the failure. It is up to a second older in normal operation, and stands still until the failed relay expires.

@@ -72,5 +72,41 @@ Removing T1 alone only made room for more matches, until all had the base layer 
 
 ## What remains
 
-A relay with fewer than eight matches never counts as congested, because one failed parent would look the same. Its connections
+A relay with fewer than eight matches never gives up T1, because one failed parent would look the same. Its connections
 still compete. [coordinator-overload.md](coordinator-overload.md) covers step 5 of the loop.
+
+## Against `8af61b8` on one machine
+
+`undersized_links` with seeds 19 / 601 / 602 on an 8-core virtual machine. Each version ran with its own harness.
+
+| Version | Frames per second | Windows with lost frames |
+|---|---|---|
+| `8af61b8` | 28.5 / 27.0 / 27.6, and 28.6 / 27.6 / 28.0 | 91,000 to 126,000 |
+| `cd6b062` | 28.0 / 26.3 / 28.5, and 26.7 / 26.4 | 292,000 to 349,000 |
+| `7553fd4` | 24.5 / 26.1 / 26.8 | 346,000 to 454,000 |
+
+The last row was a regression. A log of each relay's matches per second showed three causes.
+
+- **Placement made 135 to 147 subscriptions for about 92 watched matches.** The tight balance moved a small match's later viewers to
+  a second relay, which evens out almost nothing. With a slack of six tickets there were 103 to 107.
+- **Relays with fewer than eight matches could not count as congested.** In the first second of the starvation their standbys
+  answered as healthy, and they went from 6 matches to between 30 and 40. Viewers without a picture then kept adding matches.
+  In one invalid run on four cores, that ended at 228 subscriptions and 5.9 frames per second.
+- **The share of matches without T1 rose only while a match was held back.** That kept a queue, in which about 25 more matches starved.
+
+Each cell is one run with seeds 1 / 2 / 3, on 4 to 8 cores of a shared machine. An asterisk marks an invalid run.
+
+| Change | Frames per second |
+|---|---|
+| None | 25.0 (seed 1) |
+| `8af61b8`'s earlier limit on matches, and its earlier closing. Not kept | 24.7 (seed 1) |
+| A: T1 is removed until the queue is empty | 24.9 / 25.5 / 25.0. The median frame age falls from 190 to 80 ms |
+| A, and T1 returns half as fast. Not kept | 24.0 / 27.1 / 24.4* |
+| A slack of six tickets for all matches. Not kept, because it unbalances a small cluster | 26.2 / 28.7 / 25.3 |
+| That, and A | 26.6 / 28.6* / 27.8 |
+| A, and B: only small matches get more slack. C: a relay with few matches is congested if all lag. D: no new match without any T1 | 26.3 / 26.0 / 25.2 |
+| **A, B and D. C if most matches lag or have a queue** | 27.1 / 27.7 / 28.3 |
+
+That is the level of `8af61b8` on such machines, and short of the 28.4 that it once measured. One or two relays still reach 35 matches.
+They are probably those that the harness throttles last, and that are healthy when the others starve.
+B also lowers the simulated peak's ingress from 1.4 to 1.3% of its egress.

@@ -1,5 +1,7 @@
 # Frames per write against latency
 
+The order of service that this entry chose was later replaced by a [planned write schedule](write-schedule.md).
+
 A write costs about 10 µs and a mean frame's bytes about 4 µs, so capacity depends on frames per write. Each extra
 frame delays the first by 33 ms. The method is that of [event-loops.md](event-loops.md).
 

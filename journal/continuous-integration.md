@@ -52,3 +52,33 @@ were shared during the second half.
 
 With every package running at once under the race detector, a seal between nodes of one process took over a second, and failed its test.
 That timeout was redundant, because its only caller has a shorter one. It was removed, and CI now tests one package per four cores.
+
+## Packages beside the end-to-end tests
+
+With eight packages at once under the race detector, eight archive and coordinator tests failed in one run, with timeouts of heartbeats and of etcd
+in their logs. The simulation took 543 s in that run, and `e2e` 585 s. On a faster machine the same commit passed, with 335 s and 441 s. Runnable threads
+waited for a core 20 to 37% of the time in the minute in which those packages overlapped, and rarely afterwards, so overload is the probable cause.
+
+The other packages together take less time than `e2e`, so running two at a time beside it costs nothing. The simulation left the race pass, because
+each of its clusters runs on one goroutine. It still runs in full in the first pass.
+
+## Failures now and then
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestBrowserReplayPages/Rewind`, in 6 of about 50 runs of six concurrent copies | The watch page updated its replay link four times a second. A click just after the jump to a new epoch rewound from the previous one | The link follows every frame |
+| `TestBackupRestoresRecordsThatNoArchiveHolds`, under the race detector | It compared `stalled`, which becomes true 3 s after the restore | It compares the other fields |
+| `TestRestoredScheduleGivesNoFinalAnswerAndSharesNoKey`, in 1 of 3 loaded runs under the race detector | A product bug. A restore stored the backup's archive nodes, but the coordinator listed them only after etcd's watch event. Until then it took the restored schedule for current | The cache applies a coordinator's own write of a node |
+| `TestLiveMatchAdoptsArchiveNodesThatStartLater`, likewise | Its silent matches were interrupted after 5 s, before the archive nodes had started | Its abandon timeout is an hour |
+| `TestFaultSchedules`, only on 32 cores | It ran 125 seeds per core, and seeds 2457 and 2986 found two bugs of the scheduler | Both are fixed, and CI runs 4,000 seeds on any machine |
+| `TestRelayIssuesTicketsForAWatchedInterruptedMatch`, in 1 of 2 runs | Its viewer left at the interruption, so only a stale report kept the match in the snapshot | The viewer waits |
+| `TestBrowsersReturnSoonAfterAnOutage`, in 1 of 3 runs | The test closed its server while the page was posting its report | The page posts first |
+| `TestBrowserSite/Publish`, in 1 of 3 runs | It read the frame count before the page showed a number | It waits for one |
+| The double tap of `TestBrowserSite`, from reading | Two taps formed one gesture only if the test sent them quickly | The events carry timestamps |
+
+With five times the core budget, `network_faults` and `replay_faults` failed in runs that counted as valid: the nodes waited for a core
+while the load generator kept up. With the normal budget, 40 of 40 runs of the network scenarios passed. CI had run the simulation, which
+uses every core, beside `e2e`, whose budget also assumes every core. Each now runs alone. That is the probable cause of one earlier failure of
+`network_faults`, whose output was not kept.
+
+`network_weak_queues` also had three late frames, by at most 68 ms, on a short queue in one valid run at five times the budget.

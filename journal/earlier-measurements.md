@@ -21,7 +21,7 @@ matches. Speed varies by 10% or more between runs. Values separated by slashes a
 ## Viewers per core
 
 `tuvalo-bench capacity` finds the largest audience on two pinned cores with a p99 frame age of at most 100 ms, no loss and
-no violation ([method](../docs/load-generator.md#capacity)). The machine was otherwise idle, but its host had other guests.
+no violation ([method](../internal/testing/bench/README.md#capacity)). The machine was otherwise idle, but its host had other guests.
 
 | `--peer nchan --runs 1`, alternating | Tuvalo | nginx + Nchan | Ratio per round | Of medians |
 |---|---|---|---|---|
@@ -143,7 +143,7 @@ The scheduler takes 300-350 ns per viewer-frame, acknowledgements included, with
 
 ## Many machines
 
-One run each, on virtual machines with 2 to 6 cores ([method](../docs/testing.md#several-hosts)). Each relay had its own. Their traffic
+One run each, on virtual machines with 2 to 6 cores ([method](../scenarios/README.md#several-hosts)). Each relay had its own. Their traffic
 passes through a user-space tunnel that uses their cores, and their speed differs by up to a factor of two. All four runs have the
 peak's faults. The rehearsals ran on `43a72a4`. **The two large runs precede all overload protection, and have not been repeated.**
 
@@ -183,3 +183,104 @@ peak's faults. The rehearsals ran on `43a72a4`. **The two large runs precede all
 Three alternating rounds of 15 s gave 298, 379 and 437 MB/s for one synced file, 296, 386 and 505 MB/s for the store, 171, 187 and 234 MB/s
 for Pebble, and 215, 214 and 227 MB/s for Pebble with value separation. Competing with builds at normal priority, the two loads of `BenchmarkSave`
 had p99 latencies of 27, 55 and 117 ms, and of 148, 47 and 19 ms.
+
+# Measurements of `3c65ee8`
+
+These stood in the manual of that release. † marks a figure from `8af61b8` or earlier.
+
+## Missed targets
+
+| Target | Result | Cause or source |
+|---|---|---|
+| No frame arrives late | 42 frames on one of 20 generated links, with a varying rate, a long round trip and a short queue. Some in 5 of 19 mixed capacity trials. 3 of 38,978 after a resume behind a token bucket, in the audit | [Not known](scheduler-rewrite.md#new-links) |
+| The same in an overloaded network | 4,533 late frames in `rehearsal_overload` † | Queues beyond the relay |
+| 29 of 30 frames at a round trip of 300 ms | 1% packet loss or a 100 ms queue costs up to 1.2% of the frames. At 1.5 times the bitrate, 500 kB keyframes cost their GOPs | [TCP's recovery](scheduler-rewrite.md#distant-fast-viewers) |
+| 29 of 30 from a viewer's first frame | Of 12,000 modeled joiners that stall for up to 1.5 s, 558 lose a frame in their first 400 ms, and 7 in the next 2 s. A failover in a connection's first 4 s loses frames beyond a round trip of 150 ms | The link is not measured yet, and the standby is not ready |
+| 29 of 30 on loaded relays | `crowded_failover` passed on one machine, and missed 181,471 frames on another | The survivors need 2,667 viewers per core, near the machines' limit. In the failed run their peaks were uneven, from 2,290 to 3,321 |
+| 29 of 30 through an origin fault | Frames are lost on 4 of 400 modeled uplinks | [Little spare rate, distance and a short queue](encoder-uplinks.md) |
+| 29 of 30 when a scheduled match starts | A relay that is full by then can lose frames and shed viewers | It cannot measure the cost of video before the start |
+| `resume_8000_settled`: no freeze above 400 ms | 1.6 s, and 414 frames missed, on 18 shared cores | Not known; the scenario needs 32 cores |
+| A match survives a restart of `tuvalo up` | Video did not return in 1 of about 120 runs of its test | [Not known](cluster-identity.md) |
+| `undersized_links`: 25 frames/s | 24.1 / 27.0 / 26.0, with freezes of 11 to 14 s | [Journal](node-utilization.md#the-downlink) |
+| Surplus viewers are told within 2 s | Up to 4.3 s when CPU is the limit; 1.1 s when the uplink is | [Their handshakes wait](admission-queue.md) |
+| `weak_links` and `phone_networks` meet every target | Each of three seeds [misses one or more](../docs/performance.md#weak-links), without a violation | |
+| `mixed_audience_wan` passes | p99 177 ms and 10 violations with `--no-pin`; invalid with pinned relays | Its load generator needs over 32 cores |
+| Twice Nchan's viewers per core, then three times; 2.6 times at MTU 1500 | 1.9 and 2.3 | TCP's acknowledgements, which cost both the same, and standbys' handshakes |
+| A mixed audience at 85% of a fast one | 59% | The burst of joins, and late frames on phone links |
+| 25 KiB of RSS per added viewer | 27 KiB: 107 MiB at 1,600 viewers, 140 MiB at 2,850 | Two TLS connections |
+| A replay's p99 seek takes at most 300 ms | 609 ms in the latest run of `replay_audience`; 149 / 133 ms on another machine and an earlier build | Not known |
+| Replays do not delay live viewers | When 1,500 rush a core that 1,000 live viewers nearly fill, p99 frame age rises from 61 to 135 / 330 ms. No frame is missed | `experiments/replay-speed` |
+
+## Scenarios
+
+`tuvalo-bench run scenarios/NAME.yaml`. Each file's first line says what it checks. The last three columns give the worst group of fast viewers in the worst run.
+Scenarios with three or more runs used several seeds, mostly on 8-core machines.
+
+| Scenario | Result | Frames missed | Worst freeze, ms | p99 frame age, ms |
+|---|---|---|---|---|
+| `archive_faults` | 4 of 5 pass; in the other, a restarted node found its port taken | 0 | 256 | 32 |
+| `bitrate_control` | 3 of 3 pass | 0 | 1,140 | 116 |
+| `congested_link` | Pass | 0 | 728 | 30 |
+| `coordinator_wipe` | 3 of 3 pass | 0 | 1,149 | 12 |
+| `crowded_failover` | 1 of 2 pass | 181,471 | 9,169 | 530 |
+| `distant_failover` | 4 of 4 pass | 0 | 1,149; within 60 ms, 618 | 184 |
+| `encoder_uplinks` | 3 of 3 pass; figures for the steady uplinks | 0 | 817 | 308 |
+| `full_uplink` | 3 of 3 pass | 0 | 499 | 326 |
+| `keyframe_storm` † | Pass; 8 extra keyframes. Its viewers cannot resume | 31,998 | 1,053 | 29 |
+| `large_keyframes` | 3 of 3 pass | 0 | 1,196 | 1,034 |
+| `mixed_audience` | 2 of 2 pass; first frame p99 489 ms | 0 | 102 | 17 |
+| `origin_faults` | 4 of 4 pass; encoders fail too | 300 | 2,567 | 108 |
+| `relay_failover` | Pass | 0 | 554 | 18 |
+| `resume_8000` † | Pass | 0 / 0 / 0 | 966 / 963 / 981 | 62 / 74 / 74 |
+| `scheduled_8000` | Pass; everyone has video after 331 ms | 0 | 169 | 69 |
+| `slow_sockets` | Pass; 201 MiB of RSS and 42 MiB in sockets | 0 | 111 | 42 |
+| `still_lobby` | 3 of 3 pass | 0 | 1,038 | 323 |
+| `uplinks_at_125`, `uplinks_at_200` | 6 of 6 pass | 0 | 1,215 | 860 |
+| `variable_keyframes` | 6 of 8 pass. The others probably drew a keyframe that the link cannot carry in 2 s | 1,111 | 3,548 | 876 |
+| `wide_tree` † | One pass, two invalid runs: it needs nearly all 32 cores | 0 | 484 | 141 |
+
+## The peak
+
+The unscaled peak passed once, on `8af61b8` with a patched harness, and **has not been run since**. It had 300,000 viewers (a third
+on phones, 40,000 on one match), 2,000 matches and 120 relays on 195 machines, for 125 s. A relay was killed, another paused, and an
+origin and an archive node killed.
+
+| Figure † | Value |
+|---|---|
+| Violations, frames missed by fast viewers, refusals | 0 |
+| Fast viewers: p99 frame age; worst freeze | 54 ms on the headline match, 68 ms on the others; 821 ms |
+| Weak viewers | 14.8 frames/s, base efficiency 0.88 |
+| Saved and replayed | All 7,200,131 frames. The p99 save latency of 630 ms misses the target of 200 ms |
+| Relay ingress over egress | 3.6% |
+
+The machines' network could not carry the viewers. So each of 116 8-core machines ran its own viewers on simulated links, and the patch replaced
+their tickets' relays with the local ones. The run therefore shows nothing about placement or partitions, and a relay fault moved only 1,300 viewers.
+
+Placement is simulated instead (`go test ./internal/testing/simulation -run TestPlacementAtScale -scale N -v`):
+
+| † | The peak | 10 times |
+|---|---|---|
+| Relay ingress over egress (limit 5%) | 1.65% | 1.69% |
+| Deepest tree | 3 | 4 |
+| Busiest relay over the mean | 1.13 | 1.13 |
+| Most of a crashed relay's viewers that one relay gets | 7.2% | 4.8% |
+| Control traffic per coordinator | 330 kB/s | 3.5 MB/s |
+
+## Other roles
+
+These were measured on `3c65ee8` or earlier, and not since.
+
+| Question | Result | Method |
+|---|---|---|
+| Joins that overload a coordinator | 1,030 of 6,000 per second and core are served. Grants, replays and the quorum hold | `experiments/join-storm` |
+| Joins per second on 6 cores | 4,090 with new TLS connections, 22,700 without; 2,000 grants take 0.44 s | `go test ./internal/coordinator -bench 'GrantBurst\|Join'`, clients included |
+| An ended match in etcd | 230 bytes of heap and 460 of disk. Rebuilding 30,000 takes 7 s | `-bench HistoryScan`; `-bench Import` in `catalog` |
+| 500 watched matches on an origin | 2.9 cores, 0.95 GiB, p99 save latency 19 ms | `busy_origin` |
+| Archive write rate | 386 MB/s, against 379 for one synced file | `experiments/archive-storage write`: 4 cores, ext4, 2,000 matches |
+| Archive restart and seek, with 25.5 GB | 139 ms after a crash; p99 15 ms | `archive-storage read`, page cache evicted |
+| p99 save latency at 146 MB/s | 15 ms | `go test ./internal/archive -bench Save`: no TLS, raised priority |
+| The synthetic encoder | 8 to 9 µs per frame | `go test ./internal/media/synthetic -bench Encode` |
+| Replay viewers per busy relay core | 1,721 / 1,506 / 1,799, against 1,754 / 1,314 / 1,333 for nginx 1.22 on the same files | `experiments/replay-speed -viewers 1000` |
+
+Two later figures were not repeated either. Of 3,000 matches of 150 kbit/s that `experiments/encoder-ramp` offered to two origin cores, 955 ran and the rest were refused.
+With 20% more viewers than a quarter of `replay_audience`, the p99 seek took 238 ms, against 35 ms on `3c65ee8`, for an unknown reason.

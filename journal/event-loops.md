@@ -1,6 +1,6 @@
 # Event loops or goroutines
 
-A relay's cost is per write and per byte, and both drivers run the same session code, so they can be compared directly.
+A relay's cost is per write and per byte, and both drivers ran the same session code, so they could be compared directly.
 Unless stated otherwise, figures are from `tuvalo-bench capacity --viewers N` on 2 pinned cores of a 32-core AMD EPYC
 (family 25) virtual machine, three runs each. Speed varied by 10% or more between runs.
 
@@ -9,7 +9,10 @@ Unless stated otherwise, figures are from `tuvalo-bench capacity --viewers N` on
 | epoll | 22.5 / 20.6 / 23.6 | 116-118 | 51 / 72 / 51 |
 | goroutine | 28.7 / 27.2 / 24.6 | 138-142 | 343 / 399 / 1,260 |
 
-Loops won. Their queue also gives priorities and a direct measure of load. Goroutines stay for macOS.
+Loops won. Their queue also gives priorities and a direct measure of load. Goroutines stayed for macOS at first.
+But that driver had none of the order of work, so it needed its own tests and a flag. The loops need only a poller that does not wait,
+and a kqueue with `EV_CLEAR` is one. Removing the driver took 144 lines from the live path, and the kqueue added 79 to
+`rawsocket`. The kqueue code is compiled and has never run.
 
 ## Single changes
 
@@ -86,3 +89,17 @@ the copies around `crypto/tls` 4%.
 
 The profile at 4,000 viewers: AES-GCM 26%, the send system call 46% (half of it the receiver's TCP input on loopback),
 the rest of `crypto/tls` and copies 10%, acknowledgements 7%, ingest 2%. Go's AES-GCM does not use VAES.
+
+## The buffer pool was removed
+
+Reusing the buffers of evicted frames made collections rarer, but its effect on frame age had not been measured alone. It
+needed a count of readers on every session's run. These are four alternating pairs on two 8-core virtual machines, with one
+relay core, 60 matches and 1,400 fast viewers:
+
+| | Relay's CPU, s | p99 frame age, ms | Relay's RSS, MiB |
+|---|---|---|---|
+| With the pool | 22.7 / 22.8 / 22.7 / 16.7 | 67 / 69 / 69 / 21 | 160 to 165 |
+| Without it. Chosen | 22.7 / 22.7 / 22.5 / 16.3 | 59 / 67 / 68 / 22 | 148 to 150 |
+
+The core was never idle in the first three pairs, so only their frame age compares the costs. The origin's CPU time did
+not change either. No capacity search was run for this change alone.

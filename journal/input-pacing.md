@@ -32,6 +32,8 @@ a publisher that has fallen behind resumes only at a younger keyframe.
 
 ## Libraries
 
+[input-containers.md](input-containers.md) says which parts of the MPEG-TS and Matroska parsing later moved out of them.
+
 | Library | Finding |
 |---|---|
 | mediacommon 2.9.3 | Not used. It refuses AV1 with OBU extensions or an initial display delay, and H.264 with over 50 units per frame |

@@ -1,5 +1,7 @@
 # Node utilization
 
+[overload-controller.md](overload-controller.md) has the mechanisms that replaced these.
+
 ## Problem
 
 A relay enforced its uplink only with a flag, reserved the measured bitrate of a still picture, and on a network with real round

@@ -1,5 +1,7 @@
 # 8,000 viewers at once
 
+[overload-controller.md](overload-controller.md) has the mechanisms that replaced these.
+
 ## Problem
 
 No run of `resume_8000` lost a frame or caused a keyframe, but its worst freeze sat at the limit of 1 s.

@@ -11,5 +11,7 @@ search. With real round trips the kernel's TCP dominates the profile, so their s
 | The reserved file table | `internal/tuning/filetable.go` | Only in a process's first burst of connections ([reconnection-storm.md](reconnection-storm.md)) | |
 | Huge pages for the heap | `internal/tuning/tuning_linux.go` | 6% of lightly loaded relays' CPU ([wide-tree.md](wide-tree.md)) | It relied on the Go allocator's address order |
 
+The yielder later returned, as `rawsocket.Yielder` and with a test of that order ([write-schedule.md](write-schedule.md)).
+
 The product also had two epoll wrappers, two non-blocking adapters beneath `tls.Conn` and three WebSocket header encoders.
 It now has `rawsocket.Poller`, `rawsocket.Conn` and `wsframe.AppendHeader`.

@@ -8,7 +8,7 @@ browser's connections to the site.
 
 ## Decisions
 
-Only the first option in each row was built.
+Only the first option in each row was built. replay-downloads.md and replay-playlists.md later changed the MP4 download and the pass.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

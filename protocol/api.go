@@ -8,6 +8,8 @@ import "time"
 type Endpoint struct {
 	Node string `json:"node"`
 	URL  string `json:"url"`
+	// OtherSite marks a ticket's relay that is outside the viewer's site.
+	OtherSite bool `json:"other_site,omitempty"`
 }
 
 // Ticket answers POST /v1/matches/{match}/watch.
@@ -60,6 +62,9 @@ const (
 	MatchInterrupted MatchState = "interrupted"
 )
 
+// StallTimeout is the time without a frame after which a match is stalled, and its encoder can be replaced.
+const StallTimeout = 3 * time.Second
+
 // Schedule is the body of POST /v1/matches/{match}/schedule. Every field is optional.
 type Schedule struct {
 	// Title is plain text of at most 200 characters.
@@ -81,6 +86,8 @@ type MatchInfo struct {
 	// Title and StartsAt come from the match's Schedule.
 	Title    string    `json:"title,omitempty"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
+	// Stalled marks a live match whose encoder has sent no frame for StallTimeout. Another encoder may continue it.
+	Stalled bool `json:"stalled,omitempty"`
 	// Abandoned marks an ended match whose encoder did not return. Unlike other
 	// ended matches, it may be published again.
 	Abandoned bool `json:"abandoned,omitempty"`

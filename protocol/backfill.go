@@ -20,7 +20,8 @@ func (b *Backfill) appendTo(buffer []byte) []byte {
 type Receipt struct {
 	// ByteCount is the total length of the Chunk and Backfill messages read on this connection.
 	ByteCount uint64
-	// ActivationCount is the number of Activate messages read on this connection. The missing range belongs to the last.
+	// ActivationCount is the number of Activate messages read on this connection.
+	// The missing range belongs to the last.
 	ActivationCount uint32
 	// DeliveredThrough is the sequence after which live frames must start, for every relay to get them all.
 	DeliveredThrough uint32

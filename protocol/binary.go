@@ -83,6 +83,23 @@ func (h *Heartbeat) parse(message []byte) error {
 	return fields.finish(message)
 }
 
+// Deadline precedes the last chunk of a frame whose arrival the relay cannot predict. No relay can
+// recall the bytes on a link, so the viewer closes the connection if the frame is incomplete at Time.
+type Deadline struct {
+	// Time is when the frame's age reaches MaxFrameAge, on the relay's clock.
+	Time time.Duration
+}
+
+func (d *Deadline) appendTo(buffer []byte) []byte {
+	return appendTime(append(buffer, byte(TypeDeadline)), d.Time)
+}
+
+func (d *Deadline) parse(message []byte) error {
+	fields := fieldReader{data: message[1:]}
+	d.Time = fields.readTime()
+	return fields.finish(message)
+}
+
 // Ping asks a server for a reading of its clock.
 type Ping struct {
 	ClientTime time.Duration

@@ -36,7 +36,8 @@ func SplitFrame(frame *Frame, dataSize int) iter.Seq[Chunk] {
 		size := len(frame.Payload)
 		for offset := 0; offset < size; offset += dataSize {
 			data := frame.Payload[offset:min(offset+dataSize, size)]
-			if !yield(Chunk{FrameHeader: frame.FrameHeader, FrameSize: uint32(size), Offset: uint32(offset), Data: data}) {
+			chunk := Chunk{FrameHeader: frame.FrameHeader, FrameSize: uint32(size), Offset: uint32(offset), Data: data}
+			if !yield(chunk) {
 				return
 			}
 		}
@@ -85,7 +86,8 @@ func (c *Chunk) validate() error {
 	case c.FrameSize > MaxFrameSize:
 		return Errorf(CodeBadFrame, "frame %d has %d bytes; the limit is %d", c.Sequence, c.FrameSize, MaxFrameSize)
 	case uint64(c.Offset)+uint64(len(c.Data)) > uint64(c.FrameSize):
-		return Errorf(CodeBadFrame, "chunk of %d bytes at offset %d exceeds frame_size %d", len(c.Data), c.Offset, c.FrameSize)
+		return Errorf(CodeBadFrame, "chunk of %d bytes at offset %d exceeds frame_size %d",
+			len(c.Data), c.Offset, c.FrameSize)
 	}
 	return nil
 }
@@ -106,7 +108,8 @@ func (a *Assembler) Add(chunk *Chunk) (frame Frame, complete bool, err error) {
 			return Frame{FrameHeader: a.header, Payload: chunk.Data}, true, nil
 		}
 	} else if chunk.FrameHeader != a.header || chunk.FrameSize != a.frameSize || int(chunk.Offset) != len(a.payload) {
-		return Frame{}, false, Errorf(CodeBadFrame, "chunk of frame %d at offset %d does not continue frame %d at offset %d",
+		return Frame{}, false, Errorf(CodeBadFrame,
+			"chunk of frame %d at offset %d does not continue frame %d at offset %d",
 			chunk.Sequence, chunk.Offset, a.header.Sequence, len(a.payload))
 	}
 	a.payload = append(a.payload, chunk.Data...)

@@ -20,7 +20,12 @@ type Subscribe struct {
 	Paused bool `json:"paused,omitempty"`
 	// Standby, which requires Paused, only authenticates the connection. The relay neither
 	// fetches the match nor reserves capacity until Resume.
-	Standby    bool         `json:"standby,omitempty"`
+	Standby bool `json:"standby,omitempty"`
+	// FeedLimit, if positive, makes an origin refuse the subscription if it already feeds that many relays.
+	FeedLimit int `json:"feed_limit,omitempty"`
+	// Relay, in a standby's Subscribe, is the node ID of the relay that carries the viewer's
+	// frames. A viewer that moves to another relay closes the standby, so it is never stale.
+	Relay      string       `json:"relay,omitempty"`
 	ClientTime Microseconds `json:"client_time_us"`
 }
 
@@ -30,8 +35,8 @@ type Accept struct {
 	State      SourceState  `json:"state"`
 	ClientTime Microseconds `json:"client_time_us"`
 	ServerTime Microseconds `json:"server_time_us"`
-	// AckIntervalMillis is the least time between two Ack messages. A subscriber
-	// acknowledges as soon as it has new bytes and the interval has passed.
+	// AckIntervalMillis is the usual time between two Ack messages. A subscriber acknowledges
+	// as soon as it has new bytes and the interval has passed, or after 256 KiB.
 	AckIntervalMillis int `json:"ack_interval_ms,omitempty"`
 	// Standby is true if the server honors Subscribe.Standby.
 	Standby bool `json:"standby,omitempty"`
@@ -43,7 +48,7 @@ type Accept struct {
 type EncoderStatus struct {
 	// Epoch is the highest epoch that the origin has seen.
 	Epoch uint32 `json:"epoch"`
-	// Publishing is true while that epoch's encoder is connected and not silent.
+	// Publishing is true while that epoch's encoder is connected, is heard and has not stalled.
 	Publishing    bool         `json:"publishing"`
 	LastTimestamp Microseconds `json:"last_timestamp_us"`
 	// ConnectedEpoch is the highest epoch whose encoder is known to have connected to this process.
@@ -71,6 +76,7 @@ type StreamConfig struct {
 	KeyframeIntervalMillis int `json:"keyframe_interval_ms,omitempty"`
 	// ColorSpace is zero if the encoder gave none. Decoders then rely on the bitstream, or guess.
 	ColorSpace ColorSpace `json:"color_space,omitzero"`
+	Display    Display    `json:"display,omitzero"`
 }
 
 // ColorSpace says how a picture's samples map to colors. Its strings are those of a
@@ -104,7 +110,8 @@ func (c *StreamConfig) Validate() error {
 	case !webCodecsNamePattern.MatchString(c.Codec):
 		return Errorf(CodeBadRequest, "codec %.80q must be 1 to 64 letters, digits, '.', '_' or '-'", c.Codec)
 	case min(c.Width, c.Height) < 1 || max(c.Width, c.Height) > maxDimension:
-		return Errorf(CodeBadRequest, "width %d and height %d must be between 1 and %d", c.Width, c.Height, maxDimension)
+		return Errorf(CodeBadRequest, "width %d and height %d must be between 1 and %d",
+			c.Width, c.Height, maxDimension)
 	case c.BitrateKbps < 0 || c.BitrateKbps > MaxBitrateKbps:
 		return Errorf(CodeBadRequest, "bitrate_kbps %d must be between 0 and %d", c.BitrateKbps, MaxBitrateKbps)
 	case c.KeyframeIntervalMillis < 0 || c.KeyframeIntervalMillis > maxKeyframeIntervalMillis:
@@ -116,7 +123,7 @@ func (c *StreamConfig) Validate() error {
 			return Errorf(CodeBadRequest, "color_space value %.80q must be a WebCodecs name, such as \"bt709\"", name)
 		}
 	}
-	return nil
+	return c.Display.validate()
 }
 
 // DeliveryLevel is how much of the stream a subscriber's link carries.
@@ -160,8 +167,8 @@ type Report struct {
 	Audience []Audience `json:"audience,omitempty"`
 	// Newest is the newest frame that the relay has received.
 	Newest FrameID `json:"newest"`
-	// Starved is true while the relay receives no frames, although the path to one of its sources is clear.
-	Starved bool `json:"starved,omitempty"`
+	// Idle is true while the relay receives no frames, although the path to one of its sources is clear.
+	Idle bool `json:"starved,omitempty"`
 	// BaseLayerOnly asks for no T1 frames until a Report without it.
 	BaseLayerOnly bool `json:"base_layer_only,omitempty"`
 }
@@ -228,4 +235,8 @@ type OriginStatus struct {
 	RootsNewest FrameID `json:"roots_newest,omitzero"`
 	// SaveError says why this origin cannot save frames now, or is empty.
 	SaveError string `json:"save_error,omitempty"`
+	// IsSavingSlow is true if saving falls behind. A standby also sets it for a minute after that.
+	IsSavingSlow bool `json:"saving_slow,omitempty"`
+	// HasLostPacket is true on a standby connection that has ever lost a packet of the publisher.
+	HasLostPacket bool `json:"packet_lost,omitempty"`
 }

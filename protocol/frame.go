@@ -1,5 +1,5 @@
 // Package protocol defines the frames, WebSocket messages and HTTP bodies of the
-// spectator service. docs/protocol.md is the specification.
+// spectator service. protocol/README.md is the specification.
 package protocol
 
 import (
@@ -23,7 +23,7 @@ const (
 	// MaxFrameAge is the age after capture beyond which a frame is not presented.
 	MaxFrameAge = 2 * time.Second
 	// HeartbeatInterval is the longest that a server stays silent on a connection
-	// that is not paused.
+	// that is not paused. It may be twice that while a slow link still carries its last write.
 	HeartbeatInterval = 100 * time.Millisecond
 	// StandbyHeartbeatInterval replaces HeartbeatInterval on a publisher's
 	// connection that is not active.

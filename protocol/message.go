@@ -11,7 +11,7 @@ import (
 // are ignored.
 //
 //	subscriber -> server:  Subscribe, then Ack, Ping, Pause, Resume, KeyframeRequest, Report (relays only)
-//	server -> subscriber:  Accept, then StreamConfig, Chunk, Heartbeat, Pong, Delivery, End
+//	server -> subscriber:  Accept, then StreamConfig, Chunk, Deadline, Heartbeat, Pong, Delivery, End
 //	publisher -> origin:   Publish, then Activate, Pause, Chunk, Backfill, Discard, Heartbeat, Ping, End
 //	origin -> publisher:   Accept, then Heartbeat, Pong, Receipt, Saved, KeyframeRequest, Bitrate, OriginStatus, End
 //
@@ -39,6 +39,7 @@ const (
 	TypeKeyframeRequest
 	TypeBackfill
 	TypeReceipt
+	TypeDeadline
 )
 
 // Message types with a JSON body.
@@ -86,6 +87,7 @@ func (*Bitrate) messageType() MessageType         { return TypeBitrate }
 func (*OriginStatus) messageType() MessageType    { return TypeOriginStatus }
 func (*Backfill) messageType() MessageType        { return TypeBackfill }
 func (*Receipt) messageType() MessageType         { return TypeReceipt }
+func (*Deadline) messageType() MessageType        { return TypeDeadline }
 func (*Discard) messageType() MessageType         { return TypeDiscard }
 func (u *Unknown) messageType() MessageType       { return u.Type }
 
@@ -110,7 +112,7 @@ func init() {
 		register[Subscribe], register[Accept], register[StreamConfig], register[Delivery], register[Pause],
 		register[Resume], register[Report], register[End], register[Error], register[Publish],
 		register[Activate], register[Bitrate], register[OriginStatus], register[Ack], register[Chunk],
-		register[Backfill], register[Receipt], register[Discard],
+		register[Backfill], register[Receipt], register[Discard], register[Deadline],
 	} {
 		registerType()
 	}

@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// RecordingPath starts the path of every replay resource on a relay. A signed pass
+// RecordingPath starts the path of every replay resource on a relay. A URL token
 // for one match follows, then a slash and the resource's name.
 const RecordingPath = "/v1/recordings/"
 
@@ -23,6 +23,9 @@ type ReplayTicket struct {
 type RecordingIndex struct {
 	// Complete is true if no segment will follow.
 	Complete bool `json:"complete"`
+	// Interrupted is true while the match waits for its encoder to return. Segments then has every saved
+	// frame. If the encoder returns, those segments that the playlist does not list may be replaced.
+	Interrupted bool `json:"interrupted,omitempty"`
 	// LastTimestamp is that of the last stored frame, which a live match lists only later.
 	LastTimestamp Microseconds `json:"last_timestamp_us"`
 	// Configs has one entry for each epoch with frames.

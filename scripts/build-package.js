@@ -3,7 +3,7 @@
 //   npm run package -- [VERSION] [OUTPUT_DIRECTORY]
 
 import { execFileSync } from 'node:child_process';
-import { copyFileSync, mkdirSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { copyFileSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { argv } from 'node:process';
@@ -43,6 +43,7 @@ function writeDeclarations() {
   execFileSync('npx', ['--no', '--', 'tsc', '--project', 'web/tsconfig.package.json', '--outDir', stagingDirectory], { stdio: 'inherit' });
   // JSDoc cannot extend a global interface.
   writeFileSync(join(stagingDirectory, 'player.d.ts'), "declare global { interface HTMLElementTagNameMap { 'tuvalo-player': TuvaloPlayer } }\n", { flag: 'a' });
+  copyFileSync('web/react.d.ts', join(stagingDirectory, 'react.d.ts'));
 }
 
 function packPackage() {
@@ -50,9 +51,15 @@ function packPackage() {
     name: '@tuvalo/spectator',
     description: 'The player element and the canvas publisher of Tuvalo Arena\'s spectator service.',
     type: 'module',
-    exports: Object.fromEntries(ENTRY_NAMES.map((name) => [`./${name}`, { types: `./${name}.d.ts`, default: `./${name}.js` }])),
+    exports: {
+      ...Object.fromEntries(ENTRY_NAMES.map((name) => (
+        [`./${name}`, { types: `./${name}.d.ts`, default: `./${name}.js` }]))),
+      './react': { types: './react.d.ts' },
+    },
   }, null, 2));
-  copyFileSync('docs/browser.md', join(stagingDirectory, 'README.md'));
+  // The package lacks the manual's other pages, so links to them become plain text.
+  const readme = readFileSync('docs/browser.md', 'utf8').replaceAll(/\[([^\]]+)\]\([^)#]+\.md[^)]*\)/g, '$1');
+  writeFileSync(join(stagingDirectory, 'README.md'), readme);
   mkdirSync(outputDirectory, { recursive: true });
   execFileSync('npm', ['version', '--no-git-tag-version', version], { cwd: stagingDirectory });
   execFileSync('npm', ['pack', '--loglevel=warn', '--pack-destination', resolve(outputDirectory)], { cwd: stagingDirectory, stdio: 'inherit' });

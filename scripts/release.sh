@@ -18,13 +18,19 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p dist
 
+# The manual, and every file that it links to.
+documents=(README.md CHANGELOG.md deploy docs journal scenarios client/example_test.go)
+while IFS= read -r path; do
+	documents+=("$path")
+done < <(find audit experiments internal protocol -name '*.md')
+
 archives=()
 for platform in "${platforms[@]}"; do
 	name=tuvalo-$version-${platform/\//-}
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
 		-ldflags "-s -w -X tuvalo.example/spectator/internal/node/version.release=$version" \
 		-o "$staging_directory/$name/" ./cmd/...
-	cp -R README.md CHANGELOG.md deploy docs scenarios "$staging_directory/$name/"
+	tar -cf - "${documents[@]}" | tar -C "$staging_directory/$name" -xf -
 	tar -C "$staging_directory" -czf "dist/$name.tar.gz" "$name"
 	archives+=("$name.tar.gz")
 done

@@ -28,6 +28,7 @@ var binaryVectors = map[string]protocol.Message{
 	},
 	"Ack":             &protocol.Ack{ByteCount: 5_000_000_000, ReceiveTime: 2 * time.Microsecond, Delay: 3 * time.Microsecond},
 	"Heartbeat":       &protocol.Heartbeat{State: protocol.StateDraining, Newest: vectorFrameID},
+	"Deadline":        &protocol.Deadline{Time: 5 * time.Microsecond},
 	"Ping":            &protocol.Ping{ClientTime: -protocol.MaxTime},
 	"Pong":            &protocol.Pong{ClientTime: 3 * time.Microsecond, ServerTime: 4 * time.Microsecond, Newest: vectorFrameID},
 	"Backfill":        &protocol.Backfill{Chunk: protocol.Chunk{FrameHeader: protocol.FrameHeader{FrameID: vectorFrameID}, FrameSize: 1, Data: []byte{7}}},

@@ -60,7 +60,7 @@ func TestGoAndJavaScriptAcceptSchedulerOutput(t *testing.T) {
 
 func startScheduledRelay(p *pair, random *rand.Rand) *scheduledRelay {
 	p.runCommand("watch", []string{"a"})
-	r := &scheduledRelay{pair: p, connection: p.FindOpen("a").Accept(protocol.StateHealthy), ring: ring.New(ring.Config{})}
+	r := &scheduledRelay{pair: p, connection: p.FindOpen("a").Accept(protocol.StateHealthy), ring: ring.New(ring.NewBudget(1 << 30))}
 	for range 3 {
 		r.link.Steps = append(r.link.Steps,
 			link.Step{Duration: drawDuration(random, 900), RateKbps: 500 + 9000*random.Float64()}, link.Step{Duration: drawDuration(random, 900)})

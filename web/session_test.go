@@ -29,9 +29,11 @@ var (
 	frameEffectPattern    = regexp.MustCompile(`^(\S+ Ack|chunk) `)
 )
 
+// listEndpoints puts a node with the suffix @other into another site.
 func listEndpoints(nodes ...string) (endpoints []protocol.Endpoint) {
-	for _, node := range nodes {
-		endpoints = append(endpoints, protocol.Endpoint{Node: node, URL: "ws://" + node})
+	for _, name := range nodes {
+		node, isInOtherSite := strings.CutSuffix(name, "@other")
+		endpoints = append(endpoints, protocol.Endpoint{Node: node, URL: "ws://" + node, OtherSite: isInOtherSite})
 	}
 	return endpoints
 }
@@ -76,6 +78,11 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.startPublisher(listEndpoints(arguments...))
 	case "advance": // DURATION
 		p.Advance(testenv.Must(time.ParseDuration(arguments[0]))(p.T))
+	case "advance-to-dial": // MAX_DURATION
+		end := p.Now + testenv.Must(time.ParseDuration(arguments[0]))(p.T)
+		for count := len(p.Connections); len(p.Connections) == count && p.Now < end; {
+			p.Advance(time.Millisecond)
+		}
 	case "accept": // NODE STATE
 		p.FindOpen(arguments[0]).Accept(statesByName[arguments[1]])
 	case "report": // NODE STATE
@@ -90,6 +97,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.FindOpen(arguments[0]).Reset()
 	case "deliver": // NODE KIND AGE, as one message of 100 bytes
 		p.FindOpen(arguments[0]).Send(p.newChunk(kindsByName[arguments[1]], testenv.Must(time.ParseDuration(arguments[2]))(p.T)))
+	case "announce-deadline": // NODE REMAINING_TIME
+		remainingTime := testenv.Must(time.ParseDuration(arguments[1]))(p.T)
+		p.FindOpen(arguments[0]).Send(&protocol.Deadline{Time: p.Now + remainingTime})
 	case "stream": // NODE COUNT INTERVAL, as T0 frames, without their acknowledgements
 		p.streamChunks(arguments, func(int, int) *protocol.Chunk { return p.newChunk(protocol.T0, 0) })
 	case "stream-keyframe": // NODE COUNT INTERVAL, as the chunks of one keyframe, likewise
@@ -100,6 +110,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 		})
 	case "ticket", "full-ticket": // NODE...
 		p.setTicket(protocol.Ticket{Relays: listEndpoints(arguments...), Full: command == "full-ticket"})
+	case "ticket-error": // CODE
+		err := &protocol.Error{Code: protocol.ErrorCode(arguments[0])}
+		p.callBoth("setTicketError", 0, err.Code, func() { p.viewer.SetTicketError(p.Now, err) })
 	case "ticket-of": // INCARNATION
 		p.setTicket(protocol.Ticket{Incarnation: arguments[0]})
 	case "show-status":
@@ -156,9 +169,6 @@ func (p *pair) startWithStandby(roundTrip string) {
 	p.runCommand("watch", []string{"a", "b", "c"})
 	p.runCommand("accept-after", []string{"a", roundTrip})
 	p.runCommand("report", []string{"a", "healthy"})
-	for len(p.Connections) == 1 {
-		p.Advance(time.Millisecond)
-	}
 	p.runCommand("accept-after", []string{"b", roundTrip})
 	p.FindOpen("a").Send(&protocol.StreamConfig{Epoch: 1, BitrateKbps: 10})
 	p.FindOpen("a").Send(&protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: 60_000, LinkKbps: 20})
@@ -281,6 +291,7 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 	if p.viewer != nil {
 		abandoned := p.newChunk(protocol.Keyframe, 0)
 		abandoned.FrameSize++
+		messages = append(messages, &protocol.Deadline{Time: p.Now + drawDuration(random, 2000)})
 		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(3)), drawDuration(random, 3000)),
 			&protocol.StreamConfig{Epoch: 1, BitrateKbps: random.IntN(10)}, &protocol.Heartbeat{Newest: recent}, &protocol.Delivery{
 				Level:             []protocol.DeliveryLevel{protocol.LevelFull, protocol.LevelFull, protocol.LevelKeyframes, protocol.LevelTooSlow}[random.IntN(4)],
@@ -291,7 +302,8 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 			&protocol.Saved{Epoch: 1, First: recent.Sequence, Last: recent.Sequence + random.Uint32N(4)},
 			&protocol.OriginStatus{
 				HasRoots: random.IntN(2) == 0, RootsIdle: random.IntN(3) == 0, RootsNewest: recent,
-				SaveError: []string{"", "disk full"}[random.IntN(2)],
+				SaveError:    []string{"", "disk full"}[random.IntN(2)],
+				IsSavingSlow: random.IntN(3) == 0, HasLostPacket: random.IntN(10) == 0,
 			})
 	}
 	return messages[random.IntN(len(messages))]

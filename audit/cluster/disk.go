@@ -13,7 +13,7 @@ import (
 	"tuvalo.example/spectator/audit/record"
 )
 
-// Sizes from "Disk format" in docs/archive.md.
+// Sizes from "Disk format" in internal/archive/README.md.
 const (
 	segmentHeaderSize = 24
 	recordHeaderSize  = 31

@@ -1,4 +1,4 @@
-// Package wire is a viewer, a publisher and a replay client, model-written from docs/protocol.md and its links alone.
+// Package wire is a viewer, a publisher and a replay client, model-written from protocol/README.md and its links alone.
 package wire
 
 import (

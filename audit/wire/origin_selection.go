@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file implements "Changing origin" of docs/protocol.md.
+// This file implements "Changing origin" of protocol/README.md.
 
 const (
 	backoffPingInterval = 200 * time.Millisecond

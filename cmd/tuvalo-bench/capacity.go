@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,33 +13,48 @@ import (
 )
 
 type capacityCommand struct {
-	Peer                  *capacity.System `enum:"nchan" placeholder:"nchan" help:"Also measure nginx with Nchan, alternately."`
-	Network               capacity.Network `enum:"loopback,loopback-mtu1500,wan" default:"loopback" help:"Network to the viewers: loopback; loopback-mtu1500, with bbr for both servers; or wan, with real round trips. The last two need root."`
-	NoHostSettings        bool             `help:"Give neither server the settings of deploy/sysctl.conf. With --network loopback the host's own settings always apply."`
-	NoStandby             bool             `help:"Leave out the standby connection that each viewer otherwise opens to the measured relay."`
+	Scenario string           `placeholder:"NAME|FILE" help:"What to scale: main_job, fast_viewers, joins or a scenario file. Default: main_job, or fast_viewers with --peer."`
+	Binary   string           `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
+	Baseline string           `type:"existingfile" placeholder:"PATH" help:"Also measure this tuvalo program, alternately. Its late frames fail no trial."`
+	Peer     *capacity.System `enum:"nchan" placeholder:"nchan" help:"Also measure nginx with Nchan, alternately."`
+
+	IgnoreLateFrames      bool             `help:"Let no late frame of --binary fail a trial either. Earlier releases send a few at any load."`
+	Network               capacity.Network `enum:"wan,loopback,loopback-mtu1500" default:"wan" help:"Network to the viewers: wan, with real round trips; loopback; or loopback-mtu1500, with bbr for every server. Only loopback needs no root."`
+	NoHostSettings        bool             `help:"Give no server the settings of deploy/sysctl.conf. With --network loopback the host's own settings always apply."`
 	PeerCongestionControl string           `default:"reno" help:"TCP congestion control of the peer with --network wan and host settings. It holds more viewers with reno than with bbr."`
-	Runs                  int              `default:"3" help:"Number of searches per system."`
-	Viewers               int              `placeholder:"N" help:"Run one trial with this many viewers in place of each search, and fail unless all pass."`
-	Mixed                 bool             `help:"Give a third of the viewers phone links, and all a mean session of 60 s."`
-	ServerCores           []int            `placeholder:"CORE" help:"Cores of the relay or peer. Default: the last two with few device interrupts."`
-	OtherCores            []int            `placeholder:"CORE" help:"Cores of everything else. Default: the rest."`
-	Binary                string           `placeholder:"PATH" help:"The tuvalo program. Default: the one beside this program."`
+
+	Runs        int                         `default:"3" help:"Number of searches per system."`
+	Guess       map[capacity.System]float64 `placeholder:"SYSTEM=N" help:"The expected viewers per core of tuvalo, baseline or nchan. A good guess saves trials."`
+	Viewers     int                         `placeholder:"N" help:"Run one trial with this many viewers in place of each search, and fail unless all pass."`
+	ServerCores []int                       `placeholder:"CORE" help:"Cores of the relays or the peer. Default: as many as the scenario has, with few device interrupts."`
+	OtherCores  []int                       `placeholder:"CORE" help:"Cores of everything else. Default: the rest."`
 	reportFlags
+}
+
+func (c *capacityCommand) buildOptions() capacity.Options {
+	options := capacity.Options{
+		Runner: runner.Options{
+			Binary: c.Binary, RelayCores: c.ServerCores, OtherCores: c.OtherCores,
+			NoHostSettings: c.NoHostSettings, Progress: os.Stderr,
+		},
+		Scenario: cmp.Or(c.Scenario, capacity.MainJob), Network: c.Network, Systems: []capacity.System{capacity.Tuvalo},
+		RunCount: c.Runs, Guesses: c.Guess, ViewerCount: c.Viewers, BaselineBinary: c.Baseline,
+		IgnoresLateFrames: c.IgnoreLateFrames, PeerCongestionControl: c.PeerCongestionControl,
+	}
+	if c.Baseline != "" {
+		options.Systems = append(options.Systems, capacity.Baseline)
+	}
+	if c.Peer != nil {
+		options.Scenario, options.Systems = cmp.Or(c.Scenario, capacity.FastViewers), append(options.Systems, *c.Peer)
+	}
+	return options
 }
 
 func (c *capacityCommand) Run(ctx context.Context) error {
 	if err := truncateOutput(c.Report); err != nil {
 		return err
 	}
-	options := capacity.Options{
-		Runner:  runner.Options{Binary: c.Binary, RelayCores: c.ServerCores, OtherCores: c.OtherCores, NoHostSettings: c.NoHostSettings, Progress: os.Stderr},
-		Network: c.Network, Systems: []capacity.System{capacity.Tuvalo}, RunCount: c.Runs, ViewerCount: c.Viewers, Mixed: c.Mixed, NoStandby: c.NoStandby,
-		PeerCongestionControl: c.PeerCongestionControl,
-	}
-	if c.Peer != nil {
-		options.Systems = append(options.Systems, *c.Peer)
-	}
-	result, err := capacity.Run(ctx, options)
+	result, err := capacity.Run(ctx, c.buildOptions())
 	if result == nil {
 		return err
 	}

@@ -1,5 +1,5 @@
 // Command tuvalo-bench runs scenarios against a cluster of real processes and
-// checks the service's promises. docs/testing.md describes it.
+// checks the service's promises. scenarios/README.md describes it.
 package main
 
 import (
@@ -20,7 +20,7 @@ type commandLine struct {
 	Check    checkCommand    `cmd:"" help:"Validate scenario files without running them."`
 	Shard    shardCommand    `cmd:"" help:"Run this host's part of a scenario that spans several hosts."`
 	Merge    mergeCommand    `cmd:"" help:"Judge a run by the shard files of all its hosts."`
-	Capacity capacityCommand `cmd:"" help:"Find the largest audience that two relay cores hold."`
+	Capacity capacityCommand `cmd:"" help:"Find the most viewers per relay core with which a scenario passes."`
 	Trial    trialCommand    `cmd:"" hidden:"" help:"Run one capacity trial for a parent tuvalo-bench process."`
 	Worker   workerCommand   `cmd:"" hidden:"" help:"Run one job for a parent tuvalo-bench process."`
 }

@@ -100,9 +100,11 @@ func (c *checkCommand) Run() error {
 	var errs []error
 	for _, path := range c.Scenarios {
 		source, err := (&runFlags{Scenario: path}).loadScenario()
-		if errs = append(errs, err); err == nil {
-			fmt.Printf("%s: %v, %d relays, %d matches, %d viewers, %d faults, %d expectations\n", source.Name, source.Duration,
-				source.Cluster.Relays, len(source.ListMatches()), source.CountViewers(), len(source.Faults), len(source.Expect))
+		errs = append(errs, err)
+		if err == nil {
+			fmt.Printf("%s: %v, %d relays, %d matches, %d viewers, %d faults, %d expectations\n",
+				source.Name, source.Duration, source.Cluster.Relays,
+				len(source.ListMatches()), source.CountViewers(), len(source.Faults), len(source.Expect))
 		}
 	}
 	return errors.Join(errs...)

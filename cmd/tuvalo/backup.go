@@ -26,14 +26,17 @@ const (
 )
 
 func init() {
-	registerCommand(groupOperate, "backup", "Write the coordinators' match records, without frames, to a file.", &backupCommand{})
-	registerCommand(groupOperate, "restore", "Add the match records of a backup that the coordinators lack.", &restoreCommand{})
+	registerCommand(groupOperate, "backup",
+		"Write the coordinators' match records, without frames, to a file.", &backupCommand{})
+	registerCommand(groupOperate, "restore",
+		"Add the match records of a backup that the coordinators lack.", &restoreCommand{})
 }
 
 // backupPage is one line of a backup, which is JSON Lines in gzip. The gzip trailer detects truncation and damage.
 type backupPage struct {
-	Version int                   `json:"tuvalo_backup"`
-	Records []cluster.MatchRecord `json:"records"`
+	Version      int                   `json:"tuvalo_backup"`
+	Records      []cluster.MatchRecord `json:"records"`
+	ArchiveNodes []string              `json:"archive_nodes,omitempty"`
 }
 
 type backupCommand struct {
@@ -55,7 +58,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	}
 	defer os.Remove(file.Name())
 	matchCount, err := writeBackup(ctx, adminClient, file)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
 		err = os.Rename(file.Name(), c.Output)
 	}
 	if err == nil {
@@ -68,13 +72,17 @@ func writeBackup(ctx context.Context, adminClient *client.Client, output io.Writ
 	compressor := gzip.NewWriter(output)
 	for after := ""; ; {
 		var page membership.MatchPage
-		if err := adminClient.Call(ctx, http.MethodGet, "/v1/backup?after="+url.QueryEscape(after), auth.AnyMatch, &page); err != nil {
+		pagePath := "/v1/backup?after=" + url.QueryEscape(after)
+		if err := adminClient.Call(ctx, http.MethodGet, pagePath, auth.AnyMatch, &page); err != nil {
 			return 0, err
 		}
-		if err := json.NewEncoder(compressor).Encode(backupPage{backupVersion, page.Records}); err != nil {
+		line := backupPage{backupVersion, page.Records, page.ArchiveNodes}
+		if err := json.NewEncoder(compressor).Encode(line); err != nil {
 			return 0, err
 		}
-		if matchCount, after = matchCount+len(page.Records), page.Next; after == "" {
+		matchCount += len(page.Records)
+		after = page.Next
+		if after == "" {
 			return matchCount, compressor.Close()
 		}
 	}
@@ -90,42 +98,47 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records, err := readBackup(c.Input)
+	backup, err := readBackup(c.Input)
 	if err != nil {
 		return fmt.Errorf("--input %s must be a complete, unchanged file from 'tuvalo backup': %w", c.Input, err)
 	}
-	restoredCount := 0
-	for batch := range slices.Chunk(records, restoreBatchSize) {
+	var total cluster.RestoreResult
+	for batch := range slices.Chunk(backup.Records, restoreBatchSize) {
 		var result cluster.RestoreResult
-		if err := adminClient.Post(ctx, "/v1/restore", auth.AnyMatch, membership.MatchPage{Records: batch}, &result); err != nil {
-			return fmt.Errorf("the restore stopped after %d records, and can be repeated: %w", restoredCount, err)
+		page := membership.MatchPage{Records: batch, ArchiveNodes: backup.ArchiveNodes}
+		if err := adminClient.Post(ctx, "/v1/restore", auth.AnyMatch, page, &result); err != nil {
+			return fmt.Errorf("the restore stopped after %d records, and can be repeated: %w", total.RestoredCount, err)
 		}
-		restoredCount += result.RestoredCount
+		total.RestoredCount += result.RestoredCount
+		total.ExistingCount += result.ExistingCount
+		total.DeletedCount += result.DeletedCount
 	}
-	_, err = fmt.Printf("Restored %d of %d match records. The others exist already or were deleted.\n", restoredCount, len(records))
+	_, err = fmt.Printf("Match records in the backup: %d. Restored: %d. Already present: %d. Deleted since: %d.\n",
+		len(backup.Records), total.RestoredCount, total.ExistingCount, total.DeletedCount)
 	return err
 }
 
 // readBackup returns no record until it has verified the checksum of all.
-func readBackup(path string) (records []cluster.MatchRecord, err error) {
+func readBackup(path string) (backup backupPage, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return backupPage{}, err
 	}
 	defer file.Close()
 	content, err := gzip.NewReader(file)
 	if err != nil {
-		return nil, err
+		return backupPage{}, err
 	}
 	for decoder := json.NewDecoder(content); ; {
 		var page backupPage
 		if err := decoder.Decode(&page); errors.Is(err, io.EOF) && decoder.InputOffset() > 0 {
-			return records, nil
+			return backup, nil
 		} else if err != nil {
-			return nil, err
+			return backupPage{}, err
 		} else if page.Version != backupVersion {
-			return nil, fmt.Errorf("tuvalo_backup is %d; this release reads version %d", page.Version, backupVersion)
+			return backupPage{}, fmt.Errorf("tuvalo_backup is %d; this release reads version %d",
+				page.Version, backupVersion)
 		}
-		records = append(records, page.Records...)
+		backup.Records, backup.ArchiveNodes = append(backup.Records, page.Records...), page.ArchiveNodes
 	}
 }

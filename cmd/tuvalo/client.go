@@ -18,8 +18,10 @@ type clientFlags struct {
 	CA          string   `placeholder:"FILE" help:"PEM certificate authority to trust instead of the system's."`
 }
 
-func (f *clientFlags) newClient() (*client.Client, error) {
-	options := client.Options{Coordinators: f.Coordinator}
+func (f *clientFlags) newClient() (*client.Client, error) { return f.newSiteClient("") }
+
+func (f *clientFlags) newSiteClient(site string) (*client.Client, error) {
+	options := client.Options{Coordinators: f.Coordinator, Site: site}
 	if f.Token != "" || f.TokenFile != "" {
 		if _, err := f.readToken(context.Background(), ""); err != nil {
 			return nil, err // the client would retry it
@@ -28,7 +30,8 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 	}
 	if f.CA != "" {
 		var err error
-		if options.TLS, err = auth.LoadClientTLS(f.CA); err != nil {
+		options.TLS, err = auth.LoadClientTLS(f.CA)
+		if err != nil {
 			return nil, fmt.Errorf("--ca: %w", err)
 		}
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 func init() {
-	registerCommand(groupOperate, "credentials", "Create a cluster's certificates and keys, or renew its node certificates.", &credentialsCommand{})
+	registerCommand(groupOperate, "credentials",
+		"Create a cluster's certificates and keys, or renew its node certificates.", &credentialsCommand{})
 }
 
 type credentialsCommand struct {

@@ -24,7 +24,8 @@ const (
 )
 
 func init() {
-	registerCommand(groupOperate, "decommission", "Copy an archive node's matches to other nodes, then stop and remove it.", &decommissionCommand{})
+	registerCommand(groupOperate, "decommission",
+		"Copy an archive node's matches to other nodes, then stop and remove it.", &decommissionCommand{})
 }
 
 type decommissionCommand struct {
@@ -58,12 +59,15 @@ func (c *decommissionCommand) Run(ctx context.Context) error {
 }
 
 // waitUntilCopied prints each change of the progress. It outlasts restarts of the coordinators.
-func (c *decommissionCommand) waitUntilCopied(ctx context.Context, adminClient *client.Client) (isLive bool, err error) {
+func (c *decommissionCommand) waitUntilCopied(
+	ctx context.Context, adminClient *client.Client,
+) (isLive bool, err error) {
 	var printed string
 	for markedAt := time.Now(); wait.Sleep(ctx, progressInterval) == nil; {
 		status, err := fetchStatus(ctx, adminClient)
 		var node cluster.NodeStatus
-		if index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.ID == c.Node }); index >= 0 {
+		isTarget := func(node cluster.NodeStatus) bool { return node.ID == c.Node }
+		if index := slices.IndexFunc(status.Nodes, isTarget); index >= 0 {
 			node = status.Nodes[index]
 		}
 		line := "Waiting for the coordinators to compare the replicas."
@@ -91,7 +95,9 @@ func (c *decommissionCommand) waitUntilCopied(ctx context.Context, adminClient *
 }
 
 func formatProgress(node string, progress *cluster.DecommissionProgress) string {
-	line := fmt.Sprintf("Decommissioning %s: %d matches left, %.1f MiB to copy.", node, progress.MatchCount, float64(progress.ByteCount)/bytesPerMebibyte)
+	remainingMiB := float64(progress.ByteCount) / bytesPerMebibyte
+	line := fmt.Sprintf("Decommissioning %s: %d matches left, %.1f MiB to copy.",
+		node, progress.MatchCount, remainingMiB)
 	if progress.Error != "" {
 		line += fmt.Sprintf(" Blocked at %s.", progress.Error)
 	}
@@ -104,9 +110,11 @@ func formatReplication(status *cluster.ReplicationStatus) string {
 		return "Under-replicated matches: unknown until the coordinator has compared the replicas\n"
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Under-replicated matches: %d (checked %d s ago)\n", status.UnderReplicatedCount, status.AgeSeconds)
+	fmt.Fprintf(&text, "Under-replicated matches: %d (checked %d s ago)\n",
+		status.UnderReplicatedCount, status.AgeSeconds)
 	if status.LostCount > 0 {
-		fmt.Fprintf(&text, "Matches with LOST frames: %d, among them %s\n", status.LostCount, strings.Join(status.LostMatches, ", "))
+		fmt.Fprintf(&text, "Matches with LOST frames: %d, among them %s\n",
+			status.LostCount, strings.Join(status.LostMatches, ", "))
 	}
 	for _, node := range slices.Sorted(maps.Keys(status.Decommissions)) {
 		fmt.Fprintln(&text, formatProgress(node, status.Decommissions[node]))

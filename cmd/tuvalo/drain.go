@@ -20,7 +20,8 @@ import (
 const drainPollInterval = 100 * time.Millisecond
 
 func init() {
-	registerCommand(groupOperate, "drain", "Move a node's work to other nodes, and wait until it exits.", &drainCommand{})
+	registerCommand(groupOperate, "drain",
+		"Move a node's work to other nodes, and wait until it exits.", &drainCommand{})
 	registerCommand(groupOperate, "remove-node", "Remove a node that is permanently gone.", &removeNodeCommand{})
 }
 
@@ -35,7 +36,8 @@ func (f *nodeFlags) callNodeAPI(ctx context.Context, method, pathSuffix string) 
 	if err != nil {
 		return nil, err
 	}
-	return adminClient, adminClient.Call(ctx, method, "/v1/nodes/"+url.PathEscape(f.Node)+pathSuffix, auth.AnyMatch, nil)
+	nodePath := "/v1/nodes/" + url.PathEscape(f.Node)
+	return adminClient, adminClient.Call(ctx, method, nodePath+pathSuffix, auth.AnyMatch, nil)
 }
 
 type drainCommand struct {
@@ -69,7 +71,8 @@ func waitForNodeExit(ctx context.Context, adminClient *client.Client, id string)
 		if err != nil {
 			return fmt.Errorf("no --coordinator answers: %w", err)
 		}
-		index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.ID == id && node.Live })
+		isLiveTarget := func(node cluster.NodeStatus) bool { return node.ID == id && node.Live }
+		index := slices.IndexFunc(status.Nodes, isLiveTarget)
 		switch {
 		case index >= 0 && status.Nodes[index].Draining:
 			sawDraining = true
@@ -91,7 +94,8 @@ type removeNodeCommand struct {
 
 func (c *removeNodeCommand) Run(ctx context.Context) error {
 	query := fmt.Sprint("?accept_data_loss=", c.AcceptDataLoss)
-	// The check is unavailable while a node that has stopped still counts as live, and overloaded while it is in progress.
+	// The check is unavailable while a node that has stopped still counts as live,
+	// and overloaded while it is in progress.
 	for deadline := time.Now().Add(2 * membership.LivenessTimeout); ; {
 		_, err := c.callNodeAPI(ctx, http.MethodDelete, query)
 		if err == nil {
@@ -100,7 +104,8 @@ func (c *removeNodeCommand) Run(ctx context.Context) error {
 		}
 		if code := protocol.AsError(err).Code; code == protocol.CodeOverloaded {
 			fmt.Fprintln(os.Stderr, err)
-		} else if code != protocol.CodeUnavailable || time.Now().After(deadline) || wait.Sleep(ctx, progressInterval) != nil {
+		} else if code != protocol.CodeUnavailable || time.Now().After(deadline) ||
+			wait.Sleep(ctx, progressInterval) != nil {
 			return err
 		}
 	}

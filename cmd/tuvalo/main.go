@@ -5,13 +5,18 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"tuvalo.example/spectator/internal/auth"
 )
 
 // commandGroup is a heading in the help text.
@@ -83,5 +88,15 @@ func main() {
 	parser := newParser(ctx)
 	invocation, err := parser.Parse(arguments)
 	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(invocation.Run())
+	parser.FatalIfErrorf(addAuthorityHint(invocation.Run()))
+}
+
+// addAuthorityHint names --ca if err says that a server's certificate authority is not trusted.
+// It compares text, because an error that has become a protocol.Error has lost its type.
+func addAuthorityHint(err error) error {
+	if err == nil || !strings.Contains(err.Error(), x509.UnknownAuthorityError{}.Error()) {
+		return err
+	}
+	return fmt.Errorf("%w; set --ca or TUVALO_CA to the cluster's certificate authority, "+
+		"such as %s from 'tuvalo credentials'", err, auth.CAFile)
 }

@@ -25,3 +25,12 @@ func TestEveryFlagHasAVariableAndIsDocumented(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitOutOfRangeNamesItsFlag(t *testing.T) {
+	for _, flag := range []string{"--max-viewers", "--max-egress-mbps", "--ring-memory-mib", "--socket-memory-mib"} {
+		for _, value := range []string{"-1", "1099511627776"} {
+			_, err := newParser(t.Context()).Parse([]string{"relay", flag + "=" + value})
+			testenv.RequireErrorContains(t, err, flag)
+		}
+	}
+}

@@ -9,7 +9,9 @@ import (
 )
 
 // registerRole adds the command that runs one node of role, with the flags of RoleConfig.
-func registerRole[RoleConfig any](role cluster.Role, help string, run func(context.Context, *node.Runtime, RoleConfig) error) {
+func registerRole[RoleConfig any](
+	role cluster.Role, help string, run func(context.Context, *node.Runtime, RoleConfig) error,
+) {
 	registerCommand(groupCluster, string(role), help, &nodeCommand[RoleConfig]{role: role, runRole: run})
 }
 

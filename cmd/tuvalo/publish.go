@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/protocol"
 )
 
 func init() {
@@ -21,8 +23,9 @@ type publishCommand struct {
 	Match       string        `required:"" placeholder:"ID" help:"Match to create or continue."`
 	Input       string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, or - for standard input. Default: the synthetic encoder."`
 	FrameRate   float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
-	Duration    time.Duration `help:"End the match after this much video. Default: at the end of the input, or on SIGINT or SIGTERM."`
+	Duration    time.Duration `help:"End the match after this much video. Default: at the end of a file, or on SIGINT or SIGTERM."`
 	KeepOpen    bool          `help:"Never end the match, so that another publish can continue it. End it with 'tuvalo end'."`
+	EndAtEOF    bool          `name:"end-at-eof" help:"End the match at the end of a pipe too, even after a crash."`
 	SaveTimeout time.Duration `default:"60s" help:"How long to wait at the end for the remaining frames to be saved."`
 	AckLog      string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
 
@@ -54,9 +57,12 @@ func (c *publishCommand) checkFlags() error {
 	case c.SaveTimeout <= 0:
 		return fmt.Errorf("--save-timeout %v must be positive", c.SaveTimeout)
 	case c.Input != "" && (c.BitrateKbps != nil || c.KeyframeInterval != nil || c.Seed != 0):
-		return errors.New("--bitrate-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; --input is never re-encoded")
-	case c.Input == "" && c.FrameRate != 0:
-		return errors.New("--frame-rate applies only to --input")
+		return errors.New("--bitrate-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; " +
+			"--input is never re-encoded")
+	case c.Input == "" && (c.FrameRate != 0 || c.EndAtEOF):
+		return errors.New("--frame-rate and --end-at-eof apply only to --input")
+	case c.KeepOpen && c.EndAtEOF:
+		return errors.New("--keep-open and --end-at-eof exclude each other")
 	}
 	return nil
 }
@@ -95,8 +101,10 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 }
 
 // publishEpoch waits for saving even after a signal or an error. It leaves the match open
-// after a source.InputError, and with --keep-open.
-func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client.Client, frames source.Source, log *ackLog) error {
+// after a source.InputError, at the end of a pipe, and with --keep-open.
+func (c *publishCommand) publishEpoch(
+	ctx context.Context, clusterClient *client.Client, frames source.Source, log *ackLog,
+) error {
 	options := frames.GetOptions()
 	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
 	options.OnSaveError = func(reason string) {
@@ -106,6 +114,7 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 			printWarning("frames are live but not being saved: " + reason)
 		}
 	}
+	options.OnOrigin = func(node string) { fmt.Fprintf(os.Stderr, "the active origin is %s\n", node) }
 	options.OnConnectionError = func(reason string) {
 		if reason == "" {
 			fmt.Fprintln(os.Stderr, "frames reach an origin again")
@@ -120,20 +129,23 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 	defer publisher.Close()
 	fmt.Printf("publishing match %s, epoch %d: %s %dx%d\n",
 		c.Match, publisher.Grant().Epoch, options.Config.Codec, options.Config.Width, options.Config.Height)
-	copyErr := source.CopyFrames(ctx, publisher, frames, c.Duration, log.recordFrame)
+	copyErr, keepsOpen := c.copyFrames(ctx, publisher, frames, log), c.KeepOpen
+	if errors.Is(copyErr, source.ErrPipeClosed) {
+		copyErr, keepsOpen = nil, !c.EndAtEOF
+	}
 
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
 	defer cancel()
 	_, isInputError := errors.AsType[*source.InputError](copyErr)
-	if (isInputError || c.KeepOpen && copyErr == nil) && (!publisher.Grant().Unrecorded || log.hasSavedFrames()) {
+	if (isInputError || keepsOpen && copyErr == nil) && (!publisher.Grant().Unrecorded || log.hasSavedFrames()) {
 		log.waitForAcknowledgements(finishCtx)
 	}
 	if isInputError {
 		return fmt.Errorf("%w; match %s has not ended, so publishing it again continues it", copyErr, c.Match)
 	}
-	if c.KeepOpen {
+	if keepsOpen {
 		if copyErr == nil {
-			fmt.Printf("match %s stays open; end it with: tuvalo end --match %[1]s\n", c.Match)
+			fmt.Printf("match %s stays open; publish it again, or end it with: tuvalo end --match %[1]s\n", c.Match)
 		}
 		return copyErr
 	}
@@ -145,6 +157,33 @@ func (c *publishCommand) publishEpoch(ctx context.Context, clusterClient *client
 		finishErr = nil // both report the publisher's final error
 	}
 	return errors.Join(copyErr, finishErr)
+}
+
+// copyFrames also stops when publisher fails while the input has no frame, and warns of such a stall.
+func (c *publishCommand) copyFrames(
+	ctx context.Context, publisher *client.Publisher, frames source.Source, log *ackLog,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-publisher.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	stallTimer := time.AfterFunc(protocol.StallTimeout, func() {
+		printWarning(fmt.Sprintf("no frame for %v: match %s is stalled, and another encoder can take it over",
+			protocol.StallTimeout, c.Match))
+	})
+	defer stallTimer.Stop()
+	err := source.CopyFrames(ctx, publisher, frames, c.Duration, func(frame *protocol.Frame) {
+		if !stallTimer.Reset(protocol.StallTimeout) {
+			fmt.Fprintln(os.Stderr, "the input has frames again")
+		}
+		log.recordFrame(frame)
+	})
+	return cmp.Or(publisher.Err(), err)
 }
 
 func printWarning(message string) { fmt.Fprintln(os.Stderr, "warning:", message) }

@@ -30,13 +30,14 @@ func (c *replayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reader, err := replayClient.Replay(ctx, c.Match, client.ReplayOptions{From: c.From, To: c.To, OnGap: func(gap protocol.ReplayGap) {
+	printGap := func(gap protocol.ReplayGap) {
 		cause := "were not saved"
 		if gap.Lost {
 			cause = "are lost"
 		}
 		fmt.Fprintf(os.Stderr, "Gap: frames %d to %d of epoch %d %s.\n", gap.First, gap.Last, gap.Epoch, cause)
-	}})
+	}
+	reader, err := replayClient.Replay(ctx, c.Match, client.ReplayOptions{From: c.From, To: c.To, OnGap: printGap})
 	if err != nil {
 		return err
 	}
@@ -49,7 +50,8 @@ func (c *replayCommand) exportFrames(reader *client.ReplayReader) error {
 	frame, err := reader.ReadFrame()
 	frameCount, first, last := 0, frame.Timestamp, frame.Timestamp
 	for ; err == nil; frame, err = reader.ReadFrame() {
-		if err = output.WriteFrame(reader.Config(), &frame); err != nil {
+		err = output.WriteFrame(reader.Config(), &frame)
+		if err != nil {
 			break
 		}
 		frameCount, last = frameCount+1, frame.Timestamp
@@ -57,9 +59,13 @@ func (c *replayCommand) exportFrames(reader *client.ReplayReader) error {
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	if err = errors.Join(err, output.Close()); err != nil {
+	err = errors.Join(err, output.Close())
+	switch {
+	case err != nil && frameCount == 0:
+		return fmt.Errorf("cannot write --output %s: %w", c.Output, err)
+	case err != nil:
 		return fmt.Errorf("--output %s is incomplete, with %d frames: %w", c.Output, frameCount, err)
-	} else if frameCount == 0 {
+	case frameCount == 0:
 		return fmt.Errorf("match %s has no saved frame in the requested range", c.Match)
 	}
 	_, err = fmt.Fprintf(os.Stderr, "Replayed %d frames of %s, from %v to %v.\n",

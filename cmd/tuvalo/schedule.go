@@ -9,7 +9,8 @@ import (
 )
 
 func init() {
-	registerCommand(groupMatch, "schedule", "Create a match before its encoder starts, so that viewers can wait for it.", &scheduleCommand{})
+	registerCommand(groupMatch, "schedule",
+		"Create a match before its encoder starts, so that viewers can wait for it.", &scheduleCommand{})
 }
 
 type scheduleCommand struct {
@@ -25,7 +26,8 @@ func (c *scheduleCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := clusterClient.ScheduleMatch(ctx, c.Match, protocol.Schedule{Title: c.Title, StartsAt: c.StartsAt, BitrateKbps: c.BitrateKbps}); err != nil {
+	schedule := protocol.Schedule{Title: c.Title, StartsAt: c.StartsAt, BitrateKbps: c.BitrateKbps}
+	if err := clusterClient.ScheduleMatch(ctx, c.Match, schedule); err != nil {
 		return err
 	}
 	_, err = fmt.Printf("Scheduled %s.\n", c.Match)

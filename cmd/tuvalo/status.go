@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -52,40 +53,63 @@ func fetchStatus(ctx context.Context, adminClient *client.Client) (*cluster.Stat
 func writeStatusTable(output io.Writer, status *cluster.Status) error {
 	writeHealth(output, status)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tROLE\tSTATE\tLOAD\tMATCHES\tVIEWERS\tDETAILS")
-	viewerCount := 0
+	hasSites := slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Site != "" })
+	if hasSites {
+		fmt.Fprint(table, "SITE\t")
+	}
+	fmt.Fprintln(table, "NODE\tROLE\tSTATE\tLOAD\tMATCHES\tVIEWERS\tVERSION\tDETAILS")
 	for _, node := range status.Nodes {
+		if hasSites {
+			fmt.Fprint(table, cmp.Or(node.Site, "-"), "\t")
+		}
 		if !node.Live {
-			fmt.Fprintf(table, "%s\t%s\tdown\t-\t-\t-\t%s\n", node.ID, node.Role, node.PublicURL)
+			fmt.Fprintf(table, "%s\t%s\tdown\t-\t-\t-\t-\t%s\n", node.ID, node.Role, node.PublicURL)
 			continue
 		}
-		viewerCount += node.Load.ViewerCount
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f%%\t%d\t%d\t%s\n", node.ID, node.Role, cmp.Or(node.State, "unknown"),
-			100*node.Load.Utilization, len(node.Load.Matches), node.Load.ViewerCount, formatNodeDetails(node))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f%%\t%d\t%d\t%s\t%s\n", node.ID, node.Role, cmp.Or(node.State, "unknown"),
+			100*node.Load.Utilization, len(node.Load.Matches), node.Load.ViewerCount,
+			cmp.Or(node.Load.Version, "unknown"), formatNodeDetails(node))
 	}
 	quorum := "yes"
 	if !status.HasQuorum {
 		quorum = "NO (running matches continue; new ones cannot start)"
 	}
-	fmt.Fprintf(table, "\nNodes: %d   Viewers: %d   Coordinator quorum: %s\n", len(status.Nodes), viewerCount, quorum)
+	viewers := "unknown"
+	if audience := status.Audience; audience != nil {
+		viewers = fmt.Sprintf("%d (%d without a standby)", audience.ViewerCount, audience.UnprotectedCount)
+	}
+	fmt.Fprintf(table, "\nNodes: %d   Viewers: %s   Coordinator quorum: %s\n", len(status.Nodes), viewers, quorum)
 	fmt.Fprint(table, formatReplication(status.Replication), formatCoordinatorNotes(status))
 	return table.Flush()
 }
 
 func writeHealth(output io.Writer, status *cluster.Status) {
 	health := status.Health
-	fmt.Fprintf(output, "Watching: %s. %s\n", cmp.Or(health.Watching.Level, cluster.HealthUnknown), health.Watching.Summary)
+	watchingLevel := cmp.Or(health.Watching.Level, cluster.HealthUnknown)
+	fmt.Fprintf(output, "Watching: %s. %s\n", watchingLevel, health.Watching.Summary)
 	fmt.Fprintf(output, "Saving: %s. %s\n", cmp.Or(health.Saving.Level, cluster.HealthUnknown), health.Saving.Summary)
+	fmt.Fprintf(output, "Relay failover: %s. %s\n", cmp.Or(health.Failover.Level, cluster.HealthUnknown),
+		cmp.Or(health.Failover.Summary, "The coordinator does not report it. It may run an earlier release."))
 	for _, problem := range health.Problems {
 		fmt.Fprintf(output, "%s: %s\n", problem.Summary, strings.Join(problem.Nodes, ", "))
 	}
 	if quality := status.Quality; quality != nil {
-		fmt.Fprintf(output, "Viewers get %.1f frames per second and are frozen %.1f%% of the time.\n", quality.FrameRate, 100*quality.FrozenRatio)
+		fmt.Fprintf(output, "Viewers get %.1f frames per second and are frozen %.1f%% of the time.\n",
+			quality.FrameRate, 100*quality.FrozenRatio)
 	}
 	fmt.Fprintln(output)
 }
 
 func formatNodeDetails(node cluster.NodeStatus) string {
+	if node.Role == cluster.RoleOrigin {
+		activeCount := 0
+		for _, match := range node.Load.Matches {
+			if match.Publishing {
+				activeCount++
+			}
+		}
+		return fmt.Sprintf("%s, active for %d of %d matches", node.PublicURL, activeCount, len(node.Load.Matches))
+	}
 	health := node.Load.Archive
 	if health == nil {
 		return node.PublicURL

@@ -17,6 +17,7 @@ type tokenCommand struct {
 	TokenKey string        `default:"tuvalo-credentials/token.key" help:"Private key from 'tuvalo credentials'."`
 	Scope    []string      `required:"" help:"One or more of watch, replay, publish, metrics and admin."`
 	Match    string        `required:"" placeholder:"ID" help:"Match ID, or '*' for all matches and the cluster itself."`
+	Site     string        `placeholder:"NAME" help:"Site whose relays the viewer should use."`
 	TTL      time.Duration `default:"1h" help:"Time until the token expires."`
 }
 
@@ -28,7 +29,7 @@ func (c *tokenCommand) Run(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--token-key: %w", err)
 	}
-	token, err := minter.Mint(auth.Scope(strings.Join(c.Scope, " ")), c.Match, c.TTL)
+	token, err := minter.MintForSite(auth.Scope(strings.Join(c.Scope, " ")), c.Match, c.Site, c.TTL)
 	if err != nil {
 		return err
 	}

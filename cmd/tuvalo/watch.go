@@ -14,7 +14,8 @@ import (
 )
 
 func init() {
-	registerCommand(groupMatch, "watch", "Watch a live match, print statistics, and optionally write a video file.", &watchCommand{})
+	registerCommand(groupMatch, "watch",
+		"Watch a live match, print statistics, and optionally write a video file.", &watchCommand{})
 }
 
 // watchProgressInterval is the period of the statistics on standard error.
@@ -23,6 +24,7 @@ const watchProgressInterval = 2 * time.Second
 type watchCommand struct {
 	clientFlags
 	Match    string        `required:"" placeholder:"ID" help:"Match to watch."`
+	Site     string        `placeholder:"NAME" help:"Site whose relays to use. Default: that of the token."`
 	MaxLayer int           `default:"1" enum:"0,1" help:"Highest temporal layer to receive. 0 halves the frame rate."`
 	Duration time.Duration `help:"Stop after this time. Default: at the end of the match, or on SIGINT or SIGTERM."`
 	Wait     bool          `help:"Wait for the match to start, and through interruptions. --duration then counts from the first frame."`
@@ -33,7 +35,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration %v must not be negative", c.Duration)
 	}
-	clusterClient, err := c.newClient()
+	clusterClient, err := c.newSiteClient(c.Site)
 	if err != nil {
 		return err
 	}
@@ -52,7 +54,8 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		frame, err := viewer.ReadFrame(ctx)
 		if errors.Is(err, io.EOF) {
 			err = fmt.Errorf("match %s has ended before a frame arrived", c.Match)
-		} else if total.startTime = time.Now(); err == nil {
+		} else if err == nil {
+			total.startTime = time.Now()
 			err = recordFrame(&frame, &output, &total)
 		}
 		if err != nil {
@@ -76,7 +79,9 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	if c.Output == "-" {
 		summary = os.Stderr
 	}
-	_, printErr := fmt.Fprintln(summary, "total:", total.formatLine(viewer.Status()))
+	status := viewer.Status()
+	status.LastError = nil // a viewer that has finished is not reconnecting
+	_, printErr := fmt.Fprintln(summary, "total:", total.formatLine(status))
 	return errors.Join(err, printErr)
 }
 
@@ -136,12 +141,13 @@ func (s *watchStatistics) addFrame(frame *client.Frame) {
 
 func (s *watchStatistics) formatLine(status client.ViewerStatus) string {
 	seconds := time.Since(s.startTime).Seconds()
-	line := fmt.Sprintf("%d frames (%d key, %d T0, %d T1, %d stale), %.1f fps, %.0f kbit/s, age mean %d ms max %d ms, relay %q, level %q",
-		s.frameCount, s.countByKind[protocol.Keyframe], s.countByKind[protocol.T0], s.countByKind[protocol.T1], s.staleCount,
-		float64(s.frameCount)/seconds, float64(s.byteCount)*8/1000/seconds,
+	line := fmt.Sprintf("%d frames (%d key, %d T0, %d T1, %d stale), %.1f fps, %.0f kbit/s, "+
+		"age mean %d ms max %d ms, relay %q, level %q",
+		s.frameCount, s.countByKind[protocol.Keyframe], s.countByKind[protocol.T0], s.countByKind[protocol.T1],
+		s.staleCount, float64(s.frameCount)/seconds, float64(s.byteCount)*8/1000/seconds,
 		s.ageSum.Milliseconds()/int64(max(1, s.frameCount)), s.maxAge.Milliseconds(), status.Relay, status.Level)
 	if status.ConnectionCount > 1 {
-		line += fmt.Sprintf(", %d connections", status.ConnectionCount)
+		line += fmt.Sprintf(", failovers %d", status.ConnectionCount-1)
 	}
 	if status.WaitState != "" {
 		line += fmt.Sprintf(", the match is %s", status.WaitState)

@@ -36,6 +36,14 @@ groups:
         annotations:
           summary: The node has little room for a failed node's subscribers. Add nodes.
 
+      # A viewer opens its standby a few seconds after it joins, so the ratio is rarely 0.
+      - alert: TuvaloViewersUnprotected
+        expr: tuvalo_coordinator_unprotected_viewer_ratio > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Many viewers have no room reserved on another relay, and may lose frames when theirs fails. Add relays.
+
       - alert: TuvaloSubscribersRefused
         expr: sum without (resource) (rate(tuvalo_fanout_refusals_total[2m])) > 0
         for: 5m
@@ -83,6 +91,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The origin holds unsaved frames and saves none. Check the archive nodes.
+
+      # A slow node stays marked for a minute. The wrong end of a link is marked only until its other links are slow too.
+      - alert: TuvaloNodeSavesSlowly
+        expr: max by (slow_node) (tuvalo_coordinator_slow_node_unsaved_seconds) > 0
+        for: 30s
+        keep_firing_for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.slow_node }} saves slowly, and its oldest unsaved frame was {{ $value | humanizeDuration }} old. Check its network and disk.'
+
+      - alert: TuvaloSavingLags
+        expr: tuvalo_replicator_oldest_unsaved_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: 'The oldest unsaved frame on {{ $labels.instance }} is {{ $value | humanizeDuration }} old. Full buffers leave gaps.'
 
       - alert: TuvaloFramesNotSaved
         expr: increase(tuvalo_replicator_dropped_frames_total[10m]) > 0

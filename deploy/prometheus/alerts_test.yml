@@ -131,6 +131,31 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tuvalo_coordinator_slow_node_unsaved_seconds{instance="a",slow_node="faulty"}', values: '0x28 4.5 4.5 0x10'}
+      - {series: 'tuvalo_coordinator_slow_node_unsaved_seconds{instance="b",slow_node="faulty"}', values: '0x28 3 3 0x10'}
+      - {series: 'tuvalo_coordinator_slow_node_unsaved_seconds{instance="a",slow_node="healthy"}', values: '0x29 1.2 0x10'}
+    alert_rule_test:
+      - alertname: TuvaloNodeSavesSlowly
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {slow_node: faulty, severity: warning}
+            exp_annotations:
+              summary: faulty saves slowly, and its oldest unsaved frame was 4.5s old. Check its network and disk.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_replicator_oldest_unsaved_seconds{instance="faulty"}', values: '0x28 15 75'}
+      - {series: 'tuvalo_replicator_oldest_unsaved_seconds{instance="healthy"}', values: '0.1x29 8'}
+    alert_rule_test:
+      - alertname: TuvaloSavingLags
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: critical}
+            exp_annotations:
+              summary: The oldest unsaved frame on faulty is 1m 15s old. Full buffers leave gaps.
+
+  - interval: 1m
+    input_series:
       - {series: 'tuvalo_replicator_dropped_frames_total{instance="faulty"}', values: '0+0x25 30x14'}
       - {series: 'tuvalo_replicator_dropped_frames_total{instance="healthy"}', values: '30x40'}
     alert_rule_test:
@@ -235,3 +260,15 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: Saved frames are gone from every archive node. The status names their matches.
+
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_coordinator_unprotected_viewer_ratio{instance="faulty"}', values: '0.3x40'}
+      - {series: 'tuvalo_coordinator_unprotected_viewer_ratio{instance="healthy"}', values: '0.05x27 1 0.05x12'}
+    alert_rule_test:
+      - alertname: TuvaloViewersUnprotected
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: Many viewers have no room reserved on another relay, and may lose frames when theirs fails. Add relays.

@@ -27,7 +27,7 @@ import (
 const (
 	clientTimeout = 5 * time.Second
 	retryInterval = time.Second
-	// workerCount processes share one coordinator's load, because one has too few descriptors.
+	// workerCount processes share one node's load, because one has too few descriptors.
 	workerCount       = 4
 	workerURLVariable = "JOIN_STORM_URL"
 )
@@ -63,7 +63,7 @@ func runWorker(ctx context.Context) error {
 	return json.NewEncoder(os.Stdout).Encode(load.outcomes.durations)
 }
 
-// joinLoad sends ticket requests to one coordinator.
+// joinLoad sends ticket requests to one node.
 type joinLoad struct {
 	url, token string
 	tls        *tls.Config
@@ -73,17 +73,20 @@ type joinLoad struct {
 // startClients starts joins at a fixed rate, whether or not earlier ones have finished.
 func (l joinLoad) startClients(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() {
-		transport := &http.Transport{DialContext: dialFromRandomAddress, TLSClientConfig: l.tls, TLSHandshakeTimeout: clientTimeout, DisableKeepAlives: true}
 		for startedAt, count := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			for ; float64(count) < time.Since(startedAt).Seconds()*float64(*joinRate)/workerCount; count++ {
-				group.Go(func() { l.requestTicket(transport) })
+				group.Go(func() {
+					transport := l.newTransport()
+					defer transport.CloseIdleConnections()
+					l.joinMatch(transport)
+				})
 			}
 		}
 	})
 	for range *connectionCount / workerCount {
 		group.Go(func() {
-			transport := &http.Transport{DialContext: dialFromRandomAddress, TLSClientConfig: l.tls, TLSHandshakeTimeout: clientTimeout}
-			for isServed := false; ctx.Err() == nil; isServed = l.requestTicket(transport) {
+			transport := l.newTransport()
+			for isServed := false; ctx.Err() == nil; isServed = l.joinMatch(transport) {
 				if !isServed {
 					time.Sleep(rand.N(retryInterval))
 				}
@@ -98,19 +101,36 @@ func dialFromRandomAddress(ctx context.Context, network, address string) (net.Co
 	return (&net.Dialer{LocalAddr: source, Timeout: clientTimeout, Control: deferPortSelection}).DialContext(ctx, network, address)
 }
 
-func (l joinLoad) requestTicket(transport *http.Transport) (isServed bool) {
+// newTransport leaves responses compressed, which saves the generator's CPU.
+func (l joinLoad) newTransport() *http.Transport {
+	return &http.Transport{
+		DialContext: dialFromRandomAddress, TLSClientConfig: l.tls, TLSHandshakeTimeout: clientTimeout, DisableCompression: true,
+	}
+}
+
+func (l joinLoad) joinMatch(transport *http.Transport) (isServed bool) {
 	return l.outcomes.recordCall(func() error {
-		request, err := http.NewRequest(http.MethodPost, l.url, http.NoBody)
-		if err != nil {
-			return err
+		for path := range strings.FieldsFuncSeq(*pagePaths, func(character rune) bool { return character == ',' }) {
+			if err := l.sendRequest(transport, http.MethodGet, path, nil); err != nil {
+				return err
+			}
 		}
-		request.Header.Set("Authorization", "Bearer "+l.token)
-		response, err := (&http.Client{Transport: transport, Timeout: clientTimeout}).Do(request) //nolint:bodyclose // ReadResponse closes it
-		if err != nil {
-			return err
-		}
-		return httpapi.ReadResponse(response, new(protocol.Ticket))
+		return l.sendRequest(transport, http.MethodPost, "/v1/matches/"+*joinedMatch+"/watch", new(protocol.Ticket))
 	})
+}
+
+func (l joinLoad) sendRequest(transport *http.Transport, method, path string, result any) error {
+	request, err := http.NewRequest(method, l.url+path, http.NoBody)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+l.token)
+	request.Header.Set("Accept-Encoding", "gzip")
+	response, err := (&http.Client{Transport: transport, Timeout: clientTimeout}).Do(request) //nolint:bodyclose // ReadResponse closes it
+	if err != nil {
+		return err
+	}
+	return httpapi.ReadResponse(response, result)
 }
 
 // outcomes holds the durations of calls by result. It is safe for concurrent use.

@@ -1,5 +1,6 @@
-// Command join-storm overloads the coordinators of a local cluster with ticket requests,
-// and reports what still works. It needs Linux and taskset. See journal/coordinator-overload.md.
+// Command join-storm loads the coordinators or the relays of a local cluster with ticket requests, and
+// reports their CPU and what still works. It needs Linux and taskset. See journal/coordinator-overload.md
+// and journal/joins-on-relays.md.
 package main
 
 import (
@@ -29,8 +30,10 @@ import (
 var (
 	binary          = flag.String("binary", "bin/tuvalo", "the tuvalo program")
 	cores           = flag.String("cores", "0/1/2", "the CPU list of each coordinator, separated by /")
-	joinRate        = flag.Int("rate", 10000, "joins per second and coordinator, each on a new TLS connection")
-	connectionCount = flag.Int("connections", 0, "clients per coordinator that keep their connection and join continuously")
+	joinRate        = flag.Int("rate", 10000, "joins per second and node, each on a new TLS connection")
+	askedRole       = flag.String("role", "coordinator", "the role of the nodes that viewers ask: coordinator or relay")
+	pagePaths       = flag.String("pages", "", "the paths that a join gets before its ticket, separated by commas")
+	connectionCount = flag.Int("connections", 0, "clients per node that keep their connection and join continuously")
 	busyCount       = flag.Int("busy", 0, "busy processes on each coordinator's cores, which then has the lowest priority")
 	joinedMatch     = flag.String("match", liveMatch, "the match to join; any other than the default does not exist")
 	duration        = flag.Duration("duration", 10*time.Second, "duration of the load")
@@ -123,10 +126,13 @@ func measureLoad(ctx context.Context, c *localcluster.Cluster, agents []*members
 	defer cancel()
 	var group sync.WaitGroup
 	var joins, grants, replays, recovery outcomes
-	for index, url := range c.CoordinatorURLs() {
+	cpuSecondsBefore, startedAt := readCPUSeconds(c), time.Now()
+	for _, node := range c.ListNodes(cluster.Role(*askedRole)) {
 		for range workerCount {
-			group.Go(func() { joins.addWorkerResults(url+"/v1/matches/"+*joinedMatch+"/watch", environment) })
+			group.Go(func() { joins.addWorkerResults(node.PublicURL, environment) })
 		}
+	}
+	for index := range coreLists {
 		for range *busyCount {
 			group.Go(func() { _ = exec.CommandContext(loaded, "taskset", "-c", coreLists[index], "yes").Run() })
 		}
@@ -143,6 +149,9 @@ func measureLoad(ctx context.Context, c *localcluster.Cluster, agents []*members
 		group.Go(func() { callWithNewClient(&replays, http.MethodGet, "/v1/matches/"+liveMatch+"/replay?to=100ms") })
 		peak.addSample(c, agents)
 	}
+	for id, cpuSeconds := range readCPUSeconds(c) {
+		fmt.Printf("%s used %.3f cores\n", id, (cpuSeconds-cpuSecondsBefore[id])/time.Since(startedAt).Seconds())
+	}
 	for range 10 {
 		time.Sleep(100 * time.Millisecond)
 		callWithNewClient(&recovery, http.MethodPost, "/v1/matches/"+liveMatch+"/watch")
@@ -155,6 +164,18 @@ func measureLoad(ctx context.Context, c *localcluster.Cluster, agents []*members
 		fmt.Printf("%s logged %d quorum changes\n", node.ID, strings.Count(string(text), "etcd quorum changed"))
 	}
 	return nil
+}
+
+// readCPUSeconds returns the CPU time of each coordinator and relay, by ID.
+func readCPUSeconds(c *localcluster.Cluster) map[string]float64 {
+	cpuSeconds := map[string]float64{}
+	for _, node := range append(c.ListNodes(cluster.RoleCoordinator), c.ListNodes(cluster.RoleRelay)...) {
+		if process, err := procfs.NewProc(node.PID()); err == nil {
+			stat, _ := process.Stat()
+			cpuSeconds[node.ID] = stat.CPUTime()
+		}
+	}
+	return cpuSeconds
 }
 
 func callCoordinators(ctx context.Context, newClient func() (*client.Client, error), method, path string) error {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -15,13 +14,14 @@ import (
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/testing/archivetest"
-	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
-// startEncoder draws from few IDs, so that some matches get several epochs.
+// drawMatchID draws from few IDs, so that some matches get several epochs.
+func (s *sequence) drawMatchID() string { return fmt.Sprint("match-", s.random.IntN(8**roundCount)) }
+
 func (s *sequence) startEncoder() error {
-	s.runEncoder(fmt.Sprint("match-", s.random.IntN(8**roundCount)))
+	s.runEncoder(s.drawMatchID())
 	return nil
 }
 
@@ -161,19 +161,14 @@ func (s *sequence) stopAndRemove(a *deployedArchive) error {
 }
 
 func (s *sequence) backUpCoordinator() error {
-	s.stopNode(coordinatorID)
-	s.backups = append(s.backups, s.t.TempDir())
-	testenv.RequireNoError(s.t, os.CopyFS(s.backups[len(s.backups)-1], os.DirFS(s.layout.FindNode(coordinatorID).DataDirectory)))
-	s.startCoordinator()
+	s.backups = append(s.backups, s.copyCoordinatorDisk())
 	return nil
 }
 
 func (s *sequence) restoreCoordinator() error {
-	s.stopNode(coordinatorID)
-	directory, index := s.layout.FindNode(coordinatorID).DataDirectory, s.random.IntN(len(s.backups))
+	index := s.random.IntN(len(s.backups))
 	s.t.Log("backup", index)
-	testenv.RequireNoError(s.t, cmp.Or(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(s.backups[index]))))
-	s.startCoordinator()
+	s.restoreCoordinatorDisk(s.backups[index])
 	return nil
 }
 
@@ -189,6 +184,60 @@ func (s *sequence) restoreDuringOutage() error {
 	}
 	time.Sleep(membership.LivenessTimeout + 1500*time.Millisecond) // until it has given up on the nodes, and grants
 	return cmp.Or(err, s.visitArchives(false, 1, s.startArchive))
+}
+
+// restoreBackupDuringOutage cancels the restored schedules while no archive node can say that they were played.
+func (s *sequence) restoreBackupDuringOutage() error {
+	_ = s.visitArchives(true, 1, s.cutPower)
+	s.restoreCoordinatorDisk(s.backups[0])
+	s.waitForStartupToEnd()
+	backup := s.recordBackup
+	if s.random.IntN(2) == 0 {
+		backup.ArchiveNodes = nil // as in a backup of an earlier release
+	}
+	err := s.restoreBackup(backup)
+	for _, match := range backup.Records {
+		if match.State == protocol.MatchScheduled {
+			s.t.Log(match.Key(), s.callAPI(http.MethodPost, "/v1/matches/"+match.Match+"/end", nil))
+		}
+	}
+	return cmp.Or(err, s.visitArchives(false, 1, s.startArchive))
+}
+
+// scheduleMatch publishes half of its matches at once, which makes the backup stale.
+func (s *sequence) scheduleMatch() error {
+	id := s.drawMatchID()
+	err := s.scheduleID(id)
+	if s.random.IntN(2) == 0 {
+		s.runEncoder(id)
+	}
+	return err
+}
+
+func (s *sequence) scheduleID(id string) error {
+	var backup membership.MatchPage
+	err := cmp.Or(s.callAPI(http.MethodPost, "/v1/matches/"+id+"/schedule", nil),
+		s.callAPI(http.MethodGet, "/v1/backup", &backup))
+	if err == nil {
+		s.recordBackup = backup
+	}
+	return err
+}
+
+// keepMatch forbids retention to delete a match from the moment at which that is acknowledged.
+func (s *sequence) keepMatch() error {
+	records, err := s.listRecords("all")
+	if err != nil || len(records) == 0 {
+		return errNotApplicable
+	}
+	match := records[s.random.IntN(len(records))]
+	s.t.Log(match.Key())
+	err = s.callAPI(http.MethodPost, "/v1/matches/"+match.Match+"/keep", nil)
+	s.history.mutex.Lock()
+	defer s.history.mutex.Unlock()
+	recorded := s.history.ensureMatch(match.Key())
+	recorded.mayBeKept, recorded.isKept = true, recorded.isKept || err == nil
+	return err
 }
 
 func (s *sequence) deleteMatch() error {

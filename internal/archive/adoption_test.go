@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/testing/archivetest"
@@ -12,7 +13,8 @@ import (
 
 func TestLiveMatchAdoptsArchiveNodesThatStartLater(t *testing.T) {
 	t.Parallel()
-	d := startDeploymentWithoutArchives(t, Config{})
+	// Only a live match adopts archive nodes, and these encoders are silent while the nodes start.
+	d := startDeploymentWithoutArchives(t, Config{}, time.Hour)
 	writeFrames := func(publisher *client.Publisher, first, last uint32) {
 		for sequence := first; sequence <= last; sequence++ {
 			frame := archivetest.NewFrame("m", 1, sequence)

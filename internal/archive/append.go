@@ -27,7 +27,8 @@ const (
 	// errorLinger lets an origin read a final error before the close resets the connection.
 	errorLinger = time.Second
 
-	upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + nodeapi.AppendProtocol + "\r\n\r\n"
+	upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\n" +
+		"Upgrade: " + nodeapi.AppendProtocol + "\r\n\r\n"
 )
 
 // appendSession is one origin's connection. One goroutine submits its records to the
@@ -44,7 +45,8 @@ type appendSession struct {
 
 func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request *http.Request) {
 	if offered := request.Header.Get("Upgrade"); offered != nodeapi.AppendProtocol {
-		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnsupportedVersion, "Upgrade is %.80q; expected %s", offered, nodeapi.AppendProtocol))
+		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnsupportedVersion,
+			"Upgrade is %.80q; expected %s", offered, nodeapi.AppendProtocol))
 		return
 	}
 	connection, _, err := http.NewResponseController(w).Hijack() // an origin sends nothing before the first receipt
@@ -115,7 +117,8 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, err error) {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.diskError = cmp.Or(a.diskError, err); a.diskError == nil {
+	a.diskError = cmp.Or(a.diskError, err)
+	if a.diskError == nil {
 		a.verdicts = append(a.verdicts, verdict)
 	}
 	wait.Notify(a.verdictsReady)

@@ -1,5 +1,5 @@
 // Package archive is the archive role: it stores the records that origins send,
-// serves them to relays and peers, and runs repair. docs/archive.md explains
+// serves them to relays and peers, and runs repair. internal/archive/README.md explains
 // the design.
 package archive
 
@@ -54,7 +54,8 @@ func (c Config) applyDefaults() (Config, error) {
 			c.RetentionAge, c.SweepInterval, c.ScrubInterval)
 	}
 	c.ReserveMiB = cmp.Or(c.ReserveMiB, defaultReserveMiB)
-	c.RepairMiBs, c.SweepInterval = cmp.Or(c.RepairMiBs, defaultRepairMiBs), cmp.Or(c.SweepInterval, defaultSweepInterval)
+	c.RepairMiBs = cmp.Or(c.RepairMiBs, defaultRepairMiBs)
+	c.SweepInterval = cmp.Or(c.SweepInterval, defaultSweepInterval)
 	c.ScrubMiBs, c.ScrubInterval = cmp.Or(c.ScrubMiBs, defaultScrubMiBs), cmp.Or(c.ScrubInterval, defaultScrubInterval)
 	return c, nil
 }
@@ -64,7 +65,8 @@ func Run(ctx context.Context, rt *node.Runtime, config Config) error {
 	peers := nodeapi.NewClient(rt.Membership.View, rt.Security.InternalClientTLS())
 	defer peers.Close()
 	s, err := openServer(config, environment{
-		id: rt.Self.ID, directory: rt.DataDirectory, catalog: rt.Membership, peers: peers, logger: rt.Logger, metrics: rt.Metrics,
+		id: rt.Self.ID, directory: rt.DataDirectory, catalog: rt.Membership, peers: peers,
+		logger: rt.Logger, metrics: rt.Metrics,
 	})
 	if err != nil {
 		return err
@@ -105,7 +107,8 @@ func openServer(config Config, env environment) (*server, error) {
 		SegmentBytes: env.segmentBytes, ReserveBytes: uint64(config.ReserveMiB) << 20,
 	}
 	s.setStoreHooks(&options)
-	if s.store, err = store.Open(options); err != nil {
+	s.store, err = store.Open(options)
+	if err != nil {
 		return nil, err
 	}
 	s.repairer = repair.New(repair.Config{
@@ -126,7 +129,8 @@ func (s *server) run(ctx context.Context, serve func(ctx context.Context) error)
 	background.Go(func() { s.repairer.Run(ctx) })
 	background.Go(func() { s.repeatTask(ctx, "compaction", 0, s.config.SweepInterval, s.store.Reclaim) })
 	background.Go(func() {
-		s.repeatTask(ctx, "scrub", min(firstScrubDelay, s.config.ScrubInterval), s.config.ScrubInterval, func(ctx context.Context) error {
+		scrubDelay := min(firstScrubDelay, s.config.ScrubInterval)
+		s.repeatTask(ctx, "scrub", scrubDelay, s.config.ScrubInterval, func(ctx context.Context) error {
 			return s.store.Scrub(ctx, rate.Limit(int64(s.config.ScrubMiBs)<<20))
 		})
 	})
@@ -136,7 +140,9 @@ func (s *server) run(ctx context.Context, serve func(ctx context.Context) error)
 	return errors.Join(err, s.store.Close())
 }
 
-func (s *server) repeatTask(ctx context.Context, name string, firstDelay, interval time.Duration, task func(context.Context) error) {
+func (s *server) repeatTask(
+	ctx context.Context, name string, firstDelay, interval time.Duration, task func(context.Context) error,
+) {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	for delay := firstDelay; wait.Sleep(ctx, delay) == nil; delay = interval {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
@@ -149,7 +155,7 @@ func (s *server) checkReadiness() error {
 	if err := s.store.CheckWritable(); err != nil {
 		return err
 	}
-	if !s.store.IsSurveyed() {
+	if !s.store.IsTrustInitialized() {
 		return errors.New("the coordinators have not listed this node's matches yet")
 	}
 	return nil
@@ -159,11 +165,13 @@ func (s *server) getLoad() cluster.Load {
 	usage := s.store.GetUsage()
 	health := &cluster.ArchiveHealth{
 		StoredBytes: uint64(usage.Stored), FreeBytes: usage.Free, RepairBacklog: s.repairer.Backlog(),
+		LogEnd:    s.store.GetLogEnd(),
 		Retention: cluster.Retention{MaxAge: s.config.RetentionAge, MaxBytes: int64(s.config.RetentionMiB) << 20},
 	}
 	if err := cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()); err != nil {
 		health.Error = err.Error()
 		return cluster.Load{Utilization: 1, Archive: health}
 	}
-	return cluster.Load{Utilization: float64(health.StoredBytes) / float64(max(health.StoredBytes+health.FreeBytes, 1)), Archive: health}
+	totalBytes := max(health.StoredBytes+health.FreeBytes, 1)
+	return cluster.Load{Utilization: float64(health.StoredBytes) / float64(totalBytes), Archive: health}
 }

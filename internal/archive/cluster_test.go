@@ -20,6 +20,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/seal"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/origin/replicator"
@@ -81,15 +82,16 @@ func startCluster(t testing.TB, config Config) *testCluster {
 func (c *testCluster) newReplayHandler() http.Handler {
 	security, mux := auth.NewInsecure(), http.NewServeMux()
 	relay := replay.NewService(replay.Config{
-		View: c.getView, VerifyPass: security.VerifyReplayPass, Capacity: unlimitedCapacity{}, CacheBytes: 64 << 20, Logger: discardLogger,
+		View: c.getView, VerifyURLToken: security.VerifyURLToken, Capacity: unlimitedCapacity{},
+		CacheBytes: 64 << 20, Logger: discardLogger,
 		LookupMatch: func(_ context.Context, id string) (cluster.MatchRecord, error) { return c.getMatch(id), nil },
 	})
 	c.t.Cleanup(relay.Close)
 	mux.Handle(protocol.RecordingPath, relay)
 	mux.HandleFunc("/v1/matches/{match}/{resource}", func(w http.ResponseWriter, request *http.Request) {
 		match := c.getMatch(request.PathValue("match"))
-		pass, _, _ := security.SignReplayPass(&match.Assignment, time.Now())
-		address := "http://" + request.Host + protocol.RecordingPath + pass + "/"
+		urlToken, _, _ := security.SignURLToken(&match, auth.VerifiedToken{}, time.Now())
+		address := "http://" + request.Host + protocol.RecordingPath + urlToken + "/"
 		if resource := request.PathValue("resource"); resource != "replay-ticket" {
 			http.Redirect(w, request, address+resource, http.StatusTemporaryRedirect)
 			return
@@ -161,7 +163,7 @@ func (c *testCluster) restorePower(ids ...string) {
 	}
 }
 
-// waitForRepair waits until nodes can deny frames of match, and hold its first epoch through last.
+// waitForRepair waits until nodes can prove absence in match, and hold its first epoch through last.
 func (c *testCluster) waitForRepair(match string, last uint32, ids ...string) {
 	c.t.Helper()
 	for _, id := range ids {
@@ -210,16 +212,16 @@ func (c *testCluster) LookupMatch(_ context.Context, id string) (cluster.MatchRe
 }
 
 // ListArchiveMatches returns an empty page first, as a coordinator may.
-func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) (page []cluster.MatchRecord, next string, err error) {
+func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) (page membership.MatchPage, err error) {
 	if after == "" {
-		return nil, "-", nil
+		return membership.MatchPage{Next: "-"}, nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, match := range c.matches {
-		if slices.Contains(match.Archives, node) {
-			page = append(page, match)
+		if slices.Contains(match.ListStoringNodes(), node) {
+			page.Records = append(page.Records, match)
 		}
 	}
-	return page, "", nil
+	return page, nil
 }

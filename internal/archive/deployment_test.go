@@ -40,7 +40,8 @@ type deployment struct {
 	archives []*deployedArchive
 	stopByID map[string]func() // of the running nodes
 
-	originRuntime *node.Runtime
+	abandonTimeout time.Duration
+	originRuntime  *node.Runtime
 }
 
 type deployedArchive struct {
@@ -50,15 +51,16 @@ type deployedArchive struct {
 }
 
 func startDeployment(t *testing.T, config Config) *deployment {
-	d := startDeploymentWithoutArchives(t, config)
+	d := startDeploymentWithoutArchives(t, config, 2*time.Second)
 	d.addInitialArchives()
 	return d
 }
 
-func startDeploymentWithoutArchives(t *testing.T, config Config) *deployment {
+func startDeploymentWithoutArchives(t *testing.T, config Config, abandonTimeout time.Duration) *deployment {
 	config.SweepInterval = 300 * time.Millisecond
 	layout := testenv.Must(localcluster.New(localcluster.Spec{Directory: t.TempDir(), Coordinators: 1, Origins: 1, Relays: 1, Archives: maxArchiveCount}))(t)
 	d := &deployment{t: t, config: config, layout: layout, client: testenv.Must(layout.NewClient())(t), stopByID: map[string]func(){}}
+	d.abandonTimeout = abandonTimeout
 	t.Cleanup(func() {
 		d.client.Close()
 		for id := range d.stopByID {
@@ -105,8 +107,9 @@ func (d *deployment) stopNode(id string) {
 
 func (d *deployment) startCoordinator() {
 	const initialNodeCount = 3 + nodeapi.ReplicaCount
+	config := coordinator.Config{AbandonTimeout: d.abandonTimeout, ExpectedNodes: initialNodeCount}
 	d.startNode(coordinatorID, func(ctx context.Context, runtime *node.Runtime) error {
-		return coordinator.Run(ctx, runtime, coordinator.Config{AbandonTimeout: 2 * time.Second, ExpectedNodes: initialNodeCount})
+		return coordinator.Run(ctx, runtime, config)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -20,8 +21,7 @@ const (
 	// maxRequestSize exceeds a request for nodeapi.MaxBatchSize matches with the longest match and node IDs.
 	maxRequestSize     = 4 << 20
 	responseBufferSize = 32 << 10
-	// readerStallTimeout ends a response that its reader has stopped consuming. It
-	// exceeds the relays' timeout for a stalled replay.
+	// readerStallTimeout ends a response that its reader has stopped consuming.
 	readerStallTimeout = 5 * time.Minute
 )
 
@@ -42,14 +42,18 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 			}
 		})
 	}
-	addRoute("GET "+nodeapi.AppendPath, func(w http.ResponseWriter, request *http.Request) { s.serveAppend(ctx, w, request) }, cluster.RoleOrigin)
-	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas), cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
+	serveAppend := func(w http.ResponseWriter, request *http.Request) { s.serveAppend(ctx, w, request) }
+	addRoute("GET "+nodeapi.AppendPath, serveAppend, cluster.RoleOrigin)
+	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas),
+		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleRelay, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.SealPath, newJSONHandler(s.sealEpoch), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.SamplesPath, newJSONHandler(s.listSamples), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.BitratePath, newJSONHandler(s.measureBitrates), cluster.RoleCoordinator)
 	return mux
 }
 
@@ -80,13 +84,18 @@ func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Outp
 // getReplica reads the trust on both sides of the summary, because repair raises it
 // after adding frames and corruption lowers it before removing one.
 func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error) {
+	replica := nodeapi.Replica{Node: s.id, IsTrustPending: s.store.IsTrustPending()}
 	trustBefore, errBefore := s.store.GetTrust(query.Match, query.ReplicaSet)
 	summary, err := s.store.GetSummary(query.Match)
 	trustAfter, errAfter := s.store.GetTrust(query.Match, query.ReplicaSet)
-	return nodeapi.Replica{Node: s.id, Trust: min(trustBefore, trustAfter), Summary: summary}, errors.Join(errBefore, err, errAfter)
+	replica.Trust, replica.Summary = min(trustBefore, trustAfter), summary
+	replica.HasNeverVoted = replica.Trust == record.TrustNone && s.store.IsIntact(query.Match, query.ReplicaSet)
+	return replica, errors.Join(errBefore, err, errAfter)
 }
 
-func (s *server) listReplicas(_ context.Context, queries []nodeapi.ReplicaQuery) (replicas []nodeapi.Replica, err error) {
+func (s *server) listReplicas(
+	_ context.Context, queries []nodeapi.ReplicaQuery,
+) (replicas []nodeapi.Replica, err error) {
 	replicas = make([]nodeapi.Replica, len(queries))
 	for index := 0; index < len(queries) && err == nil; index++ {
 		replicas[index], err = s.getReplica(queries[index])
@@ -111,7 +120,8 @@ func (s *server) mergeMarkers(ctx context.Context, requests []nodeapi.MergeReque
 		if err := record.ValidateKey(request.Match); err != nil {
 			return nil, err
 		}
-		markers, queries = append(markers, request.Markers.ListMarkers(request.Match)...), append(queries, request.ReplicaQuery)
+		markers = append(markers, request.Markers.ListMarkers(request.Match)...)
+		queries = append(queries, request.ReplicaQuery)
 	}
 	if err := s.store.Merge(ctx, markers...); err != nil {
 		return nil, err
@@ -119,14 +129,17 @@ func (s *server) mergeMarkers(ctx context.Context, requests []nodeapi.MergeReque
 	return s.listReplicas(ctx, queries)
 }
 
-func (s *server) listInventory(_ context.Context, query nodeapi.InventoryQuery) (page nodeapi.InventoryPage, err error) {
+func (s *server) listInventory(
+	_ context.Context, query nodeapi.InventoryQuery,
+) (page nodeapi.InventoryPage, err error) {
 	keys, err := s.store.ListMatches(query.Prefix, query.After, nodeapi.MaxBatchSize)
 	if len(keys) == nodeapi.MaxBatchSize {
 		page.Next = keys[len(keys)-1]
 	}
 	for index := 0; index < len(keys) && err == nil; index++ {
 		entry := nodeapi.InventoryEntry{Match: keys[index]}
-		if entry.Replica, err = s.getReplica(nodeapi.ReplicaQuery{Match: entry.Match}); !query.OmitDeleted || !entry.Summary.Deleted {
+		entry.Replica, err = s.getReplica(nodeapi.ReplicaQuery{Match: entry.Match})
+		if !query.OmitDeleted || !entry.Summary.Deleted {
 			page.Entries = append(page.Entries, entry)
 		}
 	}
@@ -150,9 +163,14 @@ func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	output, controller := bufio.NewWriterSize(w, responseBufferSize), http.NewResponseController(w)
 	var writeError error
+	var byteCount int
 	err := s.store.ReadFrames(request.Context(), query.Match, query.Epoch, query.Range, func(encoded []byte) error {
 		_ = controller.SetWriteDeadline(time.Now().Add(readerStallTimeout)) // the write reports a closed connection
 		_, writeError = output.Write(encoded)
+		byteCount += len(encoded)
+		if writeError == nil && query.MaxBytes > 0 && byteCount >= query.MaxBytes {
+			writeError = io.EOF
+		}
 		return writeError
 	})
 	_ = output.Flush() // the caller notices a short response

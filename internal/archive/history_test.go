@@ -41,6 +41,8 @@ type matchHistory struct {
 	// Removing them takes accept_data_loss, after which nobody can tell that they held nothing.
 	lacksQuorum  bool
 	mayBeDeleted bool
+	// mayBeKept is true after a request to keep it, and isKept after one that succeeded.
+	mayBeKept, isKept bool
 }
 
 // recordedEncoder writes one epoch.
@@ -152,11 +154,14 @@ func (h *history) permitsDeletion(key cluster.MatchKey, config Config) bool {
 	laterBytes := 0
 	for _, other := range h.matches {
 		for payload := range other.sent {
-			if other == match || other.listedEnd.IsZero() || other.endedAfter.After(other.endedBefore) || other.endedBefore.After(match.endedAfter) {
+			// A kept match counts toward the size whatever its age.
+			if other == match || other.mayBeKept || other.listedEnd.IsZero() ||
+				other.endedAfter.After(other.endedBefore) || other.endedBefore.After(match.endedAfter) {
 				laterBytes += len(payload) + maxRecordOverhead
 			}
 		}
 	}
-	return match.mayBeDeleted || config.RetentionAge > 0 && time.Since(match.endedAfter) > config.RetentionAge ||
+	isExpired := config.RetentionAge > 0 && time.Since(match.endedAfter) > config.RetentionAge ||
 		config.RetentionMiB > 0 && laterBytes > int(config.RetentionMiB)<<20
+	return match.mayBeDeleted || isExpired && !match.isKept
 }

@@ -45,7 +45,7 @@ func TestFramesOfTwoLostDisksAreReportedAsLost(t *testing.T) {
 	c.startNode("b", archivetest.NewDisk())
 	c.requireReplay("absent", "unavailable")
 	c.restorePower("c")
-	for range 2 { // reconciling must not turn the loss into a denial
+	for range 2 { // reconciling must not turn the loss into a gap
 		c.requireReplay("intact", "map[1:[{1 10}] 2:[{1 5}]] [] complete")
 		c.requireReplay("ended", "map[1:[{1 10}]] [{1 11 30 lost}] data_loss")
 		c.requireReplay("live", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
@@ -86,7 +86,7 @@ func checkCorruptionOfEveryCopy(t *testing.T, stopNode func(c *testCluster, id s
 	})
 }
 
-func TestNodeThatSurveyedAnEmptyCatalogDoesNotDenyARecoveredMatch(t *testing.T) {
+func TestNodeThatReadAnEmptyCatalogProvesNoAbsenceInARecoveredMatch(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 10)
 	c.waitForRepair("m", 10, nodeIDs...)
@@ -118,8 +118,8 @@ func TestRetiringNodeVotesUntilItsReplacementHasInheritedItsFrames(t *testing.T)
 	c.restorePower("c")
 	c.waitForRepair("m", 20, "c", "d")
 	c.cutPower("c")
-	// Nodes c and d could deny a frame that was saved on a and b.
-	w.appendFrames(21, 30).requireUnchangedState("[{1 20}] moved")
+	// Nodes c and d could report as never saved a frame that was saved on a and b.
+	w.appendFrames(21, 30).waitForState("[{1 20}] moved").requireUnchangedState("[{1 20}] moved")
 	w.SetArchives(c.getMatch("m").ReplicaSet)
 	w.waitForState("[{1 30}] moved")
 

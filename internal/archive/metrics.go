@@ -16,7 +16,8 @@ func (s *server) setStoreHooks(options *store.Options) {
 		Name: "tuvalo_archive_corrupt_frames_total", Help: "Stored frames that were found unreadable.",
 	})
 	commitLatency := factory.NewHistogram(prometheus.HistogramOpts{
-		Name: "tuvalo_archive_commit_seconds", Help: "Time from the arrival of a commit's oldest record until it is synced.",
+		Name: "tuvalo_archive_commit_seconds",
+		Help: "Time from the arrival of a commit's oldest record until it is synced.",
 	})
 	options.OnCommit = func(latency time.Duration) { commitLatency.Observe(latency.Seconds()) }
 	options.OnCorruption = func(match cluster.MatchKey) {
@@ -42,6 +43,7 @@ func (s *server) registerGauges() {
 		}
 		return 0
 	})
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_archive_repaired_frames_total", Help: "Frames copied from peers."},
-		func() float64 { return float64(s.repairer.CopiedFrameCount()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tuvalo_archive_repaired_frames_total", Help: "Frames copied from peers.",
+	}, func() float64 { return float64(s.repairer.CopiedFrameCount()) })
 }

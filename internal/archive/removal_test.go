@@ -26,6 +26,7 @@ func (d *deployment) waitForRemovalResult(pathSuffix, expected string) {
 }
 
 func TestRemovalWaitsForTheCopyOfTheLastReplacement(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	d := startDeployment(t, Config{})
 	testenv.RequireNoError(t, d.publishMatch("m").Finish(t.Context()))
@@ -50,6 +51,7 @@ func TestRemovalWaitsForTheCopyOfTheLastReplacement(t *testing.T) {
 }
 
 func TestRemovalRefusesNodesWhoseMatchesMayBeUnknown(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	d := startDeployment(t, Config{})
 	testenv.RequireNoError(t, d.publishMatch("known").Finish(t.Context()))
@@ -64,6 +66,7 @@ func TestRemovalRefusesNodesWhoseMatchesMayBeUnknown(t *testing.T) {
 }
 
 func TestLostFramesReturnWithAnOldDiskUnderANewID(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	d := startDeployment(t, Config{})
 	d.cutPower(d.archives[2])

@@ -22,7 +22,7 @@ func (c *testCluster) waitForFrameOnDisk(node, match string, sequence uint32, is
 	})
 }
 
-func TestRestoredSnapshotDoesNotDenySavedFrames(t *testing.T) {
+func TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 10)
 	c.waitForRepair("m", 10, nodeIDs...)
@@ -42,7 +42,7 @@ func TestRestoredSnapshotDoesNotDenySavedFrames(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
 }
 
-func TestReplacementNodeCopiesAMatchBeforeItDenies(t *testing.T) {
+func TestReplacementNodeCopiesAMatchBeforeItProvesAbsence(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
 	c.startEpoch("m", 0).appendFrames(1, 30)

@@ -37,7 +37,7 @@ func TestSealReportsAnEndedEpoch(t *testing.T) {
 	testenv.RequireErrorContains(t, err, "match_ended")
 }
 
-func TestRestoredDiskCannotDenyAnEnd(t *testing.T) {
+func TestRestoredDiskCannotRuleOutAnEnd(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.cutPower("c")
 	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")

@@ -22,6 +22,15 @@ func (d *deployment) publishMatch(id string) *recordedEncoder {
 	return encoder
 }
 
+// startDeploymentWithLiveMatch publishes the match "live". Its encoder then sends nothing, so it
+// stays live only because the abandon timeout exceeds the test's duration.
+func startDeploymentWithLiveMatch(t *testing.T, config Config) *deployment {
+	d := startDeploymentWithoutArchives(t, config, time.Hour)
+	d.addInitialArchives()
+	d.publishMatch("live")
+	return d
+}
+
 func (d *deployment) requireMatches(expected string) {
 	d.t.Helper()
 	checkMatches := func() error {
@@ -42,8 +51,7 @@ func (d *deployment) requireMatches(expected string) {
 
 func TestRetentionBySizeDeletesOnlyTheOldestEndedMatches(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, Config{RetentionMiB: 1})
-	d.publishMatch("live")
+	d := startDeploymentWithLiveMatch(t, Config{RetentionMiB: 1})
 	for _, id := range []string{"m3", "m2", "m1"} {
 		testenv.RequireNoError(t, d.publishMatch(id).Finish(t.Context()))
 	}
@@ -51,9 +59,9 @@ func TestRetentionBySizeDeletesOnlyTheOldestEndedMatches(t *testing.T) {
 }
 
 func TestRetentionByAgeIgnoresAMinorityOfClocks(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
-	d := startDeployment(t, Config{RetentionAge: 90 * time.Minute})
-	d.publishMatch("live")
+	d := startDeploymentWithLiveMatch(t, Config{RetentionAge: 90 * time.Minute})
 	testenv.RequireNoError(t, d.publishMatch("old").Finish(t.Context()))
 	d.archives[0].clockOffset.Store(int64(1000 * time.Hour))
 	d.requireMatches("[live old]")

@@ -56,7 +56,7 @@ func TestPendingVoteIsVoidAfterADisconnect(t *testing.T) {
 	w.waitForState("[{1 9}]")
 }
 
-func TestEmptyDiskCatchesUpBeforeItVotesOrDenies(t *testing.T) {
+func TestEmptyDiskCatchesUpBeforeItVotesOrProvesAbsence(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 15)
 	c.waitForRepair("m", 15, nodeIDs...)

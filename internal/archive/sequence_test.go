@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 var (
@@ -35,9 +37,14 @@ type sequence struct {
 	encoders     sync.WaitGroup
 	stopEncoders []context.CancelCauseFunc
 	// backups holds copies of the coordinator's disk. The first is empty.
-	backups    []string
-	diskLostAt time.Time
+	backups []string
+	// recordBackup is the result of GET /v1/backup after the last schedule.
+	recordBackup membership.MatchPage
+	diskLostAt   time.Time
 }
+
+// firstScheduledID is scheduled in the first backups, and published right after them.
+const firstScheduledID = "final"
 
 var (
 	errNotApplicable = errors.New("not applicable")
@@ -64,9 +71,13 @@ var actions = []struct {
 	{"delete", 2, (*sequence).deleteMatch},
 	{"set a clock", 2, (*sequence).setClock},
 	{"end on request", 2, (*sequence).endMatch},
+	{"schedule", 2, (*sequence).scheduleMatch},
+	{"keep", 2, (*sequence).keepMatch},
+	{"restore a backup during an archive outage", 1, (*sequence).restoreBackupDuringOutage},
 }
 
 func TestOperatorSequences(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	var seeds sync.WaitGroup // they mostly sleep, so -parallel should not limit them
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -81,14 +92,16 @@ func runSequence(t *testing.T, seed uint64) {
 	d := startDeployment(t, configs[seed%uint64(len(configs))])
 	s := &sequence{deployment: d, history: newHistory(d), random: rand.New(rand.NewPCG(seed, 0)), backups: []string{t.TempDir()}}
 	t.Cleanup(s.encoders.Wait)
+	testenv.RequireNoError(t, s.scheduleID(firstScheduledID))
 	testenv.RequireNoError(t, s.backUpCoordinator())
 	d.waitForFullReplication()
+	s.runEncoder(firstScheduledID)
 	var indexes []int
 	for index, action := range actions {
 		indexes = append(indexes, slices.Repeat([]int{index}, action.count**roundCount)...)
 	}
 	s.random.Shuffle(len(indexes), func(first, second int) { indexes[first], indexes[second] = indexes[second], indexes[first] })
-	for _, index := range append([]int{0, 0, 1}, indexes...) { // begins with an ended and a live match
+	for _, index := range append([]int{0, 0, 1}, indexes...) { // begins with an ended match and two live ones
 		action := actions[index]
 		if err := action.run(s); !errors.Is(err, errNotApplicable) {
 			t.Logf("%s %s: %v", time.Now().Format("15:04:05.000"), action.name, err)
@@ -144,7 +157,9 @@ func (s *sequence) checkMatches() error {
 		return err
 	}
 	for _, match := range deleted {
-		if !s.history.permitsDeletion(match.Key(), s.config) {
+		if match.Epoch == 0 || match.State != protocol.MatchDeleted {
+			continue // a cancelled schedule, which its recording may have replaced since the list
+		} else if !s.history.permitsDeletion(match.Key(), s.config) {
 			s.t.Fatalf("at %v, a match was deleted without a reason; its record is %+v", time.Now(), match)
 		}
 		s.history.markDeleted(match.Key())

@@ -34,7 +34,9 @@ var assignmentParser = jwt.NewParser(jwt.WithValidMethods([]string{"EdDSA"}), jw
 type assignmentClaims struct {
 	jwt.RegisteredClaims
 	cluster.Assignment
-	Purpose Purpose `json:"purpose"`
+	replayClaims
+	Purpose Purpose          `json:"purpose"`
+	Cluster cluster.Identity `json:"cluster,omitempty"`
 }
 
 // SignAssignment returns the same string for the same arguments. With
@@ -50,6 +52,7 @@ func (s *Security) signClaims(claims *assignmentClaims) (string, error) {
 	if s.assignmentPrivateKey == nil {
 		return "", protocol.Errorf(protocol.CodeForbidden, "only a coordinator can sign a %s", claims.Purpose)
 	}
+	claims.Cluster = s.identity
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(s.assignmentPrivateKey)
 }
 
@@ -72,6 +75,9 @@ func (s *Security) verifyClaims(purpose Purpose, signed string) (*assignmentClai
 	claims, err := s.parseAssignment(signed)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeUnauthorized, "%s is missing or was not signed by a coordinator of this cluster", purpose)
+	}
+	if err := s.identity.CheckPeer(claims.Cluster); err != nil {
+		return nil, err
 	}
 	if claims.Purpose != purpose {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "got a %s, expected a %s", claims.Purpose, purpose)

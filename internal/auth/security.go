@@ -31,6 +31,7 @@ type Security struct {
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
 	verifiedAssignments  assignmentCache
+	identity             cluster.Identity // empty with credentials, whose keys identify the cluster
 }
 
 // Options locates a node's credentials.
@@ -54,6 +55,10 @@ func NewInsecure() *Security {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	return &Security{assignmentPrivateKey: key, assignmentPublicKey: key.Public().(ed25519.PublicKey)}
 }
+
+// SetIdentity makes a Security from NewInsecure sign assignments for identity, and refuse
+// those of other clusters. It must precede any other use.
+func (s *Security) SetIdentity(identity cluster.Identity) { s.identity = identity }
 
 // Load reads a node's credentials. Certificates and token keys are read again
 // when their files change.

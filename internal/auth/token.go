@@ -47,6 +47,8 @@ type tokenClaims struct {
 	Audience *jwt.ClaimStrings `json:"aud,omitempty"`
 	Scope    string            `json:"scope"`
 	Match    string            `json:"match"`
+	// Site is ignored unless it is a site's name, because an issuer may use this claim for something else.
+	Site any `json:"site,omitempty"`
 }
 
 // VerifyToken returns nil if token permits scope on match. An action on the whole
@@ -62,6 +64,8 @@ type VerifiedToken struct {
 	// KeyID is the element of ListTokenKeys that verified the signature.
 	KeyID     string
 	ExpiresAt time.Time
+	// Site is the viewer's site, or empty. It is a preference and restricts nothing.
+	Site string
 }
 
 // AuthorizeToken is VerifyToken for an action that any of scopes permits.
@@ -85,7 +89,12 @@ func (s *Security) AuthorizeToken(token, match string, scopes ...Scope) (Verifie
 	if match = cmp.Or(match, AnyMatch); claims.Match != AnyMatch && claims.Match != match {
 		return VerifiedToken{}, protocol.Errorf(protocol.CodeForbidden, "token has match %.100q, but %.100q is required", claims.Match, match)
 	}
-	return VerifiedToken{KeyID: keyID, ExpiresAt: claims.ExpiresAt.Time}, nil
+	verified := VerifiedToken{KeyID: keyID, ExpiresAt: claims.ExpiresAt.Time}
+	site, _ := claims.Site.(string)
+	if protocol.ValidateSite(site) == nil {
+		verified.Site = site
+	}
+	return verified, nil
 }
 
 func (s *Security) parseToken(token string) (claims tokenClaims, keyID string, err error) {
@@ -147,6 +156,14 @@ func LoadMinterKey(path string) (*Minter, error) {
 
 // Mint returns a token for scope on match, or on AnyMatch, that expires after ttl.
 func (m *Minter) Mint(scope Scope, match string, ttl time.Duration) (string, error) {
+	return m.MintForSite(scope, match, "", ttl)
+}
+
+// MintForSite is Mint with a site claim, unless site is empty.
+func (m *Minter) MintForSite(scope Scope, match, site string, ttl time.Duration) (string, error) {
+	if err := protocol.ValidateSite(site); err != nil {
+		return "", err
+	}
 	for name := range strings.SplitSeq(string(scope), " ") {
 		if !slices.Contains(allScopes, Scope(name)) {
 			return "", protocol.Errorf(protocol.CodeBadRequest, "scope %q must be one of %v", name, allScopes)
@@ -158,6 +175,9 @@ func (m *Minter) Mint(scope Scope, match string, ttl time.Duration) (string, err
 		}
 	}
 	claims := tokenClaims{Scope: string(scope), Match: match}
+	if site != "" {
+		claims.Site = site
+	}
 	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(ttl))
 	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(m.key)
 }

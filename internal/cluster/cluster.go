@@ -21,11 +21,14 @@ const (
 
 // Node is one process of the cluster. Its URLs are http or https, without a path.
 type Node struct {
-	ID          string `json:"id"`
-	Role        Role   `json:"role"`
-	PublicURL   string `json:"public_url,omitempty"`
-	InternalURL string `json:"internal_url"`
-	AdminURL    string `json:"admin_url,omitempty"`
+	ID          string   `json:"id"`
+	Role        Role     `json:"role"`
+	PublicURL   string   `json:"public_url,omitempty"`
+	InternalURL string   `json:"internal_url"`
+	AdminURL    string   `json:"admin_url,omitempty"`
+	Cluster     Identity `json:"cluster,omitempty"`
+	// Site is the node's --site, such as a region or a rack. It may be empty.
+	Site string `json:"site,omitempty"`
 	// Live is true while the coordinator hears the node's heartbeats.
 	Live     bool `json:"live"`
 	Draining bool `json:"draining,omitempty"`
@@ -41,6 +44,9 @@ type View struct {
 	// RelayFanout is the number of children per relay.
 	RelayFanout int `json:"relay_fanout"`
 }
+
+// OriginCount is the number of origins of a match: one active, one standby.
+const OriginCount = 2
 
 // Assignment binds an epoch of a match to nodes. Signed, it is a publisher's
 // grant or a viewer's route.
@@ -122,14 +128,24 @@ type Load struct {
 	Drops        map[string]uint64 `json:"drops,omitempty"` // frames not sent, by reason
 	Matches      []MatchLoad       `json:"matches,omitempty"`
 	Archive      *ArchiveHealth    `json:"archive,omitempty"`
+	// ArchiveLinks is reported by origins, by the ID of the archive node.
+	ArchiveLinks map[string]ArchiveLink `json:"archive_links,omitempty"`
+	// ComparedArchives are the archive nodes of which a coordinator knows that etcd has all their matches.
+	ComparedArchives []string `json:"compared_archives,omitempty"`
 	// SpareByteRate is how many more bytes per second of replays a relay could send.
 	SpareByteRate int64 `json:"spare_bytes_per_second,omitempty"`
 	// WallTime is the node's clock at the heartbeat.
 	WallTime time.Time `json:"wall_time,omitzero"`
+	// Version is the release of the node's program.
+	Version string `json:"version,omitempty"`
 	// UptimeMillis is the age of the process on a monotonic clock.
 	UptimeMillis int64 `json:"uptime_ms,omitempty"`
-	// Full is true while new viewers are refused, which outlasts an overload.
-	Full bool `json:"full,omitempty"`
+	// Full is true while new viewers are refused. Overloaded is also true while a relay sheds viewers.
+	Full       bool `json:"full,omitempty"`
+	Overloaded bool `json:"overloaded,omitempty"`
+	// Standbys counts the standbys that a relay has promised room, by the relay that carries
+	// their viewers' frames. The key is empty for clients that do not name it.
+	Standbys map[string]int `json:"standbys,omitempty"`
 }
 
 // MatchLoad is a relay's or origin's part in one match.
@@ -143,9 +159,12 @@ type MatchLoad struct {
 	State  protocol.SourceState `json:"state,omitempty"`
 	// Publishing is true on the origin that receives the match's frames.
 	Publishing bool `json:"publishing,omitempty"`
-	// Silent and Unsaved qualify Publishing: the encoder sends no frames, or the archive does not accept them.
-	Silent  bool `json:"silent,omitempty"`
+	// Silent is true on an origin that has learned of no new frame for protocol.StallTimeout.
+	Silent bool `json:"silent,omitempty"`
+	// Unsaved qualifies Publishing: the archive does not accept the frames.
 	Unsaved bool `json:"unsaved,omitempty"`
+	// Archives are the nodes to which the publishing origin sends the frames.
+	Archives []string `json:"archives,omitempty"`
 	// Viewing covers a relay's own viewers in the last ten seconds. Only heartbeats have it.
 	Viewing *Viewing `json:"viewing,omitempty"`
 }
@@ -158,6 +177,7 @@ type ArchiveHealth struct {
 	RepairBacklog int       `json:"repair_backlog"`
 	Error         string    `json:"error,omitempty"`
 	Retention     Retention `json:"retention,omitzero"`
+	LogEnd        LogEnd    `json:"log_end,omitzero"`
 }
 
 // NodeStatus is a node with its last report.
@@ -169,6 +189,8 @@ type NodeStatus struct {
 	Load  Load `json:"load"`
 	// Decommissioning is true for an archive node whose matches move to other nodes.
 	Decommissioning bool `json:"decommissioning,omitempty"`
+	// SlowLagMillis is the node's result of FindSlowNodes, or 0. Coordinators set it.
+	SlowLagMillis int64 `json:"slow_lag_ms,omitempty"`
 }
 
 // Status answers GET /v1/status.
@@ -183,6 +205,8 @@ type Status struct {
 	// ImportingFrom lists the live archive nodes that may still hold matches without a record.
 	ImportingFrom []string         `json:"importing_from,omitempty"`
 	TokenKeys     []TokenKeyStatus `json:"token_keys,omitempty"`
+	// Audience is nil while no relay reports.
+	Audience *Audience `json:"audience,omitempty"`
 	// Quality covers all viewers, and is nil if there are none. MatchQuality has the matches with viewers.
 	Quality      *protocol.Quality            `json:"quality,omitempty"`
 	MatchQuality map[string]*protocol.Quality `json:"match_quality,omitempty"`
@@ -198,4 +222,8 @@ type TokenKeyStatus struct {
 // RestoreResult answers POST /v1/restore.
 type RestoreResult struct {
 	RestoredCount int `json:"restored_count"`
+	// ExistingCount counts the records that the coordinators had already.
+	ExistingCount int `json:"existing_count"`
+	// DeletedCount counts the records whose matches were deleted after the backup.
+	DeletedCount int `json:"deleted_count"`
 }

@@ -30,6 +30,17 @@ type Health struct {
 	Watching Verdict       `json:"watching"`
 	Saving   Verdict       `json:"saving"`
 	Problems []NodeProblem `json:"problems,omitempty"`
+	// Failover says whether the cluster would survive the loss of its busiest relay.
+	// It is a prediction, so it does not affect Level.
+	Failover Verdict `json:"failover"`
+}
+
+// Audience counts a cluster's viewers. A viewer that changes relay counts once.
+type Audience struct {
+	ViewerCount int `json:"viewer_count"`
+	// UnprotectedCount viewers have no standby for which another relay has promised room.
+	UnprotectedCount int            `json:"unprotected_viewer_count"`
+	ByMatch          map[string]int `json:"by_match,omitempty"`
 }
 
 // Observation is what a coordinator derives from a node's successive heartbeats.

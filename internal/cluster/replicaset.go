@@ -11,15 +11,19 @@ type ReplicaSet struct {
 	// Archives are the nodes that vote.
 	Archives []string `json:"archives,omitempty"`
 	// AddedArchives are the members of Archives that replaced another node. They neither
-	// vote nor deny a frame until they have reconciled the match in their entry of AddedVersions, or later.
+	// vote nor prove absence until they have reconciled the match in their entry of AddedVersions, or later.
 	AddedArchives []string          `json:"added_archives,omitempty"`
 	AddedVersions map[string]uint32 `json:"added_versions,omitempty"`
+	// Predecessors names, for each of AddedArchives that filled no vacancy, the node whose votes it inherits.
+	Predecessors map[string]string `json:"predecessors,omitempty"`
 	// RetiringArchives are former members. They serve their copies until Archives hold them.
 	RetiringArchives []string `json:"retiring_archives,omitempty"`
+	// RetiredArchives have finished retiring. Nothing reads their copies, which stay until the match is deleted.
+	RetiredArchives []string `json:"retired_archives,omitempty"`
 	// Version increases with each change.
 	Version uint32 `json:"archives_version,omitempty"`
 	// RecoveredVersion is the last version that coordinators derived from the nodes' copies.
-	// They may have omitted the match from a node's survey before, so no node denies
+	// They may have omitted the match from a node's list before, so no node proves the absence of
 	// a frame until it has reconciled the match in that version.
 	RecoveredVersion uint32 `json:"archives_recovered_version,omitempty"`
 	// AdoptedEpoch is the epoch during which a match that began without archive nodes got them, or 0.
@@ -29,6 +33,9 @@ type ReplicaSet struct {
 
 // ListHolders returns every node that may hold a saved frame of the match.
 func (r ReplicaSet) ListHolders() []string { return slices.Concat(r.Archives, r.RetiringArchives) }
+
+// ListStoringNodes returns every node that may store a record of the match.
+func (r ReplicaSet) ListStoringNodes() []string { return append(r.ListHolders(), r.RetiredArchives...) }
 
 // Retention is an archive node's limit on ended matches. The zero value deletes nothing.
 type Retention struct {

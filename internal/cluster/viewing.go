@@ -13,6 +13,8 @@ type Viewing struct {
 	FrameCount   int64                               `json:"frames,omitempty"`
 	FreezeCount  int64                               `json:"freezes,omitempty"`
 	FrozenMillis int64                               `json:"frozen_ms,omitempty"`
+	// NoVideoMillis is the part of FrozenMillis that was at protocol.LevelFull. LevelMillis omits it.
+	NoVideoMillis int64 `json:"no_video_ms,omitempty"`
 	// JoinMicros is the total time to the first frame of JoinCount viewers.
 	JoinCount  int64 `json:"joins,omitempty"`
 	JoinMicros int64 `json:"join_us,omitempty"`
@@ -26,13 +28,14 @@ func (v *Viewing) Add(other *Viewing) {
 	v.FrameCount += other.FrameCount
 	v.FreezeCount += other.FreezeCount
 	v.FrozenMillis += other.FrozenMillis
+	v.NoVideoMillis += other.NoVideoMillis
 	v.JoinCount += other.JoinCount
 	v.JoinMicros += other.JoinMicros
 }
 
 // ComputeQuality returns the means, or nil if there is no viewing time.
 func (v *Viewing) ComputeQuality() *protocol.Quality {
-	var totalMillis int64
+	totalMillis := v.NoVideoMillis
 	for _, millis := range v.LevelMillis {
 		totalMillis += millis
 	}
@@ -44,6 +47,7 @@ func (v *Viewing) ComputeQuality() *protocol.Quality {
 		FrameRate: float64(v.FrameCount) / total.Seconds(), FreezesPerMinute: float64(v.FreezeCount) / total.Minutes(),
 		// A freeze may have begun before the oldest sample.
 		FrozenRatio: min(float64(v.FrozenMillis)/float64(totalMillis), 1), Levels: map[protocol.DeliveryLevel]float64{},
+		NoVideoRatio: float64(v.NoVideoMillis) / float64(totalMillis),
 	}
 	for index, millis := range v.LevelMillis {
 		if millis > 0 {

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,8 +13,8 @@ import (
 
 const sweepInterval = time.Second
 
-// abandonSweeper ends matches that have had no encoder for the abandon timeout,
-// and revives them if the encoder returns with its grant. One goroutine owns it.
+// abandonSweeper ends matches that have had no video for the abandon timeout,
+// and revives them if their encoder sends frames again. One goroutine owns it.
 type abandonSweeper struct {
 	server *server
 	// idleTimes counts sweeps, not elapsed time, so a paused coordinator ends nothing.
@@ -55,17 +54,12 @@ func (t *nodeTable) listPublishingMatches() map[cluster.MatchKey]bool {
 			continue
 		}
 		for _, load := range origin.Load.Matches {
-			if load.Publishing {
-				publishing[getLoadKey(load)] = true
+			if load.Publishing && !load.Silent {
+				publishing[load.Key] = true
 			}
 		}
 	}
 	return publishing
-}
-
-// getLoadKey covers the origins of a rolling upgrade that report no key yet.
-func getLoadKey(load cluster.MatchLoad) cluster.MatchKey {
-	return cmp.Or(load.Key, cluster.MatchKey(load.Match))
 }
 
 func (t *nodeTable) isHeardOnlyByPeers(id string) bool {

@@ -28,7 +28,8 @@ func TestQuorumLossSuspendsTheAbandonTimeout(t *testing.T) {
 	// A store without an etcd client has no quorum.
 	s := &server{store: store.New(store.Config{SnapshotPath: snapshotPath})}
 	var origin cluster.NodeStatus
-	origin.ID, origin.Load.Matches = "origin-0", []cluster.MatchLoad{{Match: "published", Publishing: true}}
+	origin.ID = "origin-0"
+	origin.Load.Matches = []cluster.MatchLoad{{Match: "published", Key: "published", Publishing: true}}
 	var report membership.Report
 	report.Live, report.ReceivedAt = true, clock.Now()+time.Hour // current for the whole test
 	s.nodes.Store(&nodeTable{

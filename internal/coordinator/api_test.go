@@ -3,6 +3,7 @@ package coordinator
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,9 @@ func TestEveryEndpointChecksItsToken(t *testing.T) {
 			expected := protocol.CodeForbidden
 			if slices.Contains(endpoint.scopes, scope) {
 				expected = ""
+			}
+			if expected == "" && strings.HasSuffix(endpoint.path, ".m3u8") {
+				expected = protocol.CodeUnavailable // the token is accepted, but no frame has declared a codec
 			}
 			requireResult(scope, auth.AnyMatch, time.Hour, expected)
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"net/http"
+	"slices"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -12,11 +13,15 @@ import (
 // maxRestoreSize holds a page of scanPageSize records with the longest match and node IDs.
 const maxRestoreSize = 8 << 20
 
-// handleBackup omits deleted matches, so that no restore can delete a match. Pages need
-// not be of one revision, because each record is restored by itself.
+// handleBackup names the archive nodes, any of which may later save a match that is scheduled now. It omits
+// deleted matches, so that no restore can delete a match. Pages need not be of one revision,
+// because each record is restored by itself.
 func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 	matches, next, err := s.store.ScanMatches(request.Context(), request.URL.Query().Get("after"), scanPageSize)
 	page := membership.MatchPage{Records: []cluster.MatchRecord{}, Next: next}
+	for _, report := range s.listArchiveReports() {
+		page.ArchiveNodes = append(page.ArchiveNodes, report.ID)
+	}
 	for _, match := range matches {
 		if match.State != protocol.MatchDeleted {
 			match.OriginInstances = nil
@@ -34,6 +39,13 @@ func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 	if !s.nodes.Load().hasHeardEveryNode() {
 		return nil, errStarting
 	}
-	count, err := s.catalog.RestoreMatches(request.Context(), page.Records)
-	return cluster.RestoreResult{RestoredCount: count}, err
+	if len(page.ArchiveNodes) > membership.MaxNodeCount || slices.Contains(page.ArchiveNodes, "") {
+		return nil, protocol.Errorf(protocol.CodeBadRequest,
+			"archive_nodes must have at most %d IDs, and no empty one", membership.MaxNodeCount)
+	}
+	if err := s.catalog.RegisterNodes(request.Context(), page.ArchiveNodes); err != nil {
+		return nil, err
+	}
+	s.refreshNodes()
+	return s.catalog.RestoreMatches(request.Context(), page.Records)
 }

@@ -83,9 +83,9 @@ func BenchmarkHistoryScan(b *testing.B) {
 			testenv.RequireNoError(b, group.Wait())
 			for b.Loop() {
 				for after := "a"; after != ""; {
-					var err error
-					_, after, err = f.agents["archive-0"].ListArchiveMatches(b.Context(), "archive-0", after)
+					page, err := f.agents["archive-0"].ListArchiveMatches(b.Context(), "archive-0", after)
 					testenv.RequireNoError(b, err)
+					after = page.Next
 				}
 			}
 			database := testenv.Must(os.Stat(filepath.Join(f.coordinators[0].DataDirectory, "etcd/member/snap/db")))(b)

@@ -1,5 +1,5 @@
 // Package coordinator is the coordinator role: membership, epochs, placement and
-// the HTTP API. It is never on the frame path. See docs/coordinator.md.
+// the HTTP API. It is never on the frame path. See internal/coordinator/README.md.
 package coordinator
 
 import (
@@ -29,6 +29,8 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/seal"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/coordinator/webhook"
+	"tuvalo.example/spectator/internal/joins"
+	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -115,8 +117,8 @@ type server struct {
 
 	refreshMutex sync.Mutex // serializes refreshNodes
 
-	placerMutex sync.Mutex
-	placer      *topology.Placer
+	issuer    *joins.Issuer
+	snapshots *snapshot.Log
 
 	selectorMutex   sync.Mutex
 	selector        *grant.Selector
@@ -164,7 +166,8 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
 		publicServer: runtime.NewPublicServer(admission.RunningWork{}),
 		grantSlots:   make(chan struct{}, maxConcurrentGrants),
-		placer:       topology.NewPlacer(len(urls), rand.Uint64()),
+		issuer:       joins.NewIssuer(),
+		snapshots:    snapshot.NewLog(rand.Uint64()),
 	}
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS())
 	s.auditor = s.newAuditor()
@@ -181,6 +184,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.registerMetrics(runtime.Metrics)
 	runtime.SetReadiness(s.store.CheckWritable)
 	s.agent.SetReadiness(runtime.CheckReadiness)
+	s.agent.SetLoadSource(func() cluster.Load { return cluster.Load{ComparedArchives: s.catalog.ListComparedNodes()} })
 	return s, nil
 }
 
@@ -205,9 +209,10 @@ func (s *server) run(ctx context.Context) error {
 	// before the internal listener closes.
 	etcdContext, stopEtcd := context.WithCancel(context.WithoutCancel(ctx))
 	internalContext, stopInternal := context.WithCancel(context.WithoutCancel(ctx))
+	publicHandler := s.newPublicHandler()
 	group.Go(func() error {
 		defer stopEtcd()
-		return s.publicServer.Serve(ctx, s.newPublicHandler())
+		return s.publicServer.Serve(ctx, publicHandler)
 	})
 	group.Go(func() error {
 		defer stopInternal()
@@ -216,15 +221,21 @@ func (s *server) run(ctx context.Context) error {
 		}
 		return member.Run(etcdContext, s.store.UseClient)
 	})
-	group.Go(func() error { return s.runtime.ServeInternalHTTP(internalContext, s.newInternalHandler(member)) })
+	group.Go(func() error {
+		return s.runtime.ServeInternalHTTP(internalContext, s.newInternalHandler(member, publicHandler))
+	})
 
 	var tasks sync.WaitGroup
 	sweeper := &abandonSweeper{server: s}
 	tasks.Go(func() { s.agent.Run(ctx) })
 	tasks.Go(func() { s.catalog.Run(ctx) })
 	tasks.Go(func() { s.auditor.Run(ctx) })
+	tasks.Go(func() { s.auditor.ReplaceSlowVoters(ctx) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, func(context.Context) { s.refreshNodes() }) })
+	tasks.Go(func() { repeatTask(ctx, snapshot.PublishInterval, s.publishSnapshot) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
+	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.adoptComparisons) })
+	tasks.Go(func() { repeatTask(ctx, logEndInterval, s.storeLogEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, sweeper.sweepMatches) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
@@ -238,6 +249,7 @@ func (s *server) run(ctx context.Context) error {
 		cancel()
 	}
 	tasks.Wait()
+	s.snapshots.Close()
 	return group.Wait()
 }
 

@@ -12,6 +12,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/joins"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -20,7 +21,7 @@ import (
 // token cannot replace an active one. It is idempotent. See journal/match-life-cycle.md.
 func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) {
 	ctx, checkEncoder := request.Context(), grant.CheckEncoderAbsent
-	if _, err := s.authorizeRequest(request, []auth.Scope{auth.ScopeAdmin}); err == nil {
+	if _, err := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin}); err == nil {
 		checkEncoder = func(cluster.Assignment, grant.Evidence) error { return nil }
 	}
 	for {
@@ -48,7 +49,7 @@ func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) 
 func (s *server) storeForcedEnd(ctx context.Context, match *cluster.MatchRecord) error {
 	if len(match.Archives) > 0 {
 		end := record.Summary{SealedEpoch: match.Epoch - 1, Epochs: []record.EpochSummary{{Epoch: match.Epoch, Ended: true}}}
-		if err := s.storeMarkers(ctx, match, end); err != nil {
+		if _, err := s.storeMarkers(ctx, match, end); err != nil {
 			return err
 		}
 	}

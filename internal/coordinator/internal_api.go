@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
@@ -19,8 +20,8 @@ const (
 	maxMatchRequestSize = 1 << 10
 )
 
-// newInternalHandler serves package membership's calls, and etcd's peers unless member is nil.
-func (s *server) newInternalHandler(member *consensus.Member) http.Handler {
+// newInternalHandler serves package membership's calls, relays' gateways, and etcd's peers unless member is nil.
+func (s *server) newInternalHandler(member *consensus.Member, publicHandler http.Handler) http.Handler {
 	const matchPath = membership.MatchesPath + "/{match}"
 	mux := http.NewServeMux()
 	mux.Handle("POST "+membership.HeartbeatPath, jsonHandler(s.handleHeartbeat))
@@ -31,6 +32,8 @@ func (s *server) newInternalHandler(member *consensus.Member) http.Handler {
 	}))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))
 	mux.Handle("POST "+matchPath+"/verify", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleVerifyEpoch)))
+	mux.Handle("POST "+snapshot.UpdatePath, s.requireRole(cluster.RoleRelay, http.HandlerFunc(s.handleSnapshotUpdate)))
+	mux.Handle(snapshot.ForwardPrefix+"/v1/", s.requireRole(cluster.RoleRelay, newForwardedHandler(publicHandler)))
 	if member != nil {
 		mux.Handle("/", s.requireRole(cluster.RoleCoordinator, member))
 	}
@@ -75,7 +78,7 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 }
 
 func (s *server) handleLookupMatch(request *http.Request, match string) (any, error) {
-	record, err := s.findMatch(request.Context(), match)
+	record, err := s.findMatch(request.Context(), match, acceptRecord)
 	if err != nil {
 		return nil, err
 	}

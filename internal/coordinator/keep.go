@@ -11,32 +11,43 @@ import (
 )
 
 // setKept also tells the archive nodes, so that a rebuilt record keeps the match out of retention.
+// If they have a later change than a stale record, it repeats its own above that one.
 func (s *server) setKept(ctx context.Context, id string, isKept bool) error {
-	var stored cluster.MatchRecord
-	err := s.updateIncarnation(ctx, id, "", func(match *store.Match) error {
-		if match.IsKept() != isKept {
-			match.KeepVersion++
+	for heldVersion := uint32(0); ; {
+		var stored cluster.MatchRecord
+		err := s.updateIncarnation(ctx, id, "", func(match *store.Match) error {
+			match.KeepVersion = max(match.KeepVersion, heldVersion)
+			if match.IsKept() != isKept {
+				match.KeepVersion++
+			}
+			stored = match.MatchRecord
+			return match.CheckRecorded()
+		})
+		if err != nil {
+			return err
 		}
-		stored = match.MatchRecord
-		return match.CheckRecorded()
-	})
-	if err != nil {
-		return err
+		manifest := record.Manifest{ReplicaSet: stored.ReplicaSet, KeepVersion: stored.KeepVersion}
+		held, err := s.storeMarkers(ctx, &stored, record.Summary{Manifest: manifest})
+		heldVersion = held.Manifest.KeepVersion
+		if err != nil || heldVersion <= stored.KeepVersion {
+			return err
+		}
 	}
-	manifest := record.Manifest{ReplicaSet: stored.ReplicaSet, KeepVersion: stored.KeepVersion}
-	return s.storeMarkers(ctx, &stored, record.Summary{Manifest: manifest})
 }
 
-// storeMarkers returns nil once a quorum of the archive nodes of stored have markers.
-func (s *server) storeMarkers(ctx context.Context, stored *cluster.MatchRecord, markers record.Summary) error {
+// storeMarkers returns what a quorum of the archive nodes of stored hold once they have markers.
+func (s *server) storeMarkers(
+	ctx context.Context, stored *cluster.MatchRecord, markers record.Summary,
+) (record.Summary, error) {
 	request := []nodeapi.MergeRequest{{ReplicaQuery: nodeapi.NewReplicaQuery(&stored.Assignment), Markers: markers}}
 	responses := nodeapi.CallNodes[[1]nodeapi.Replica](context.WithoutCancel(ctx), s.archiveClient, stored.Archives, nodeapi.MergePath, request)
 	answers := nodeapi.Answers{Set: stored.ReplicaSet}
 	for range stored.Archives {
 		response := <-responses
 		if answers.Add(response.Body[0], response.Err); len(answers.Replicas) == nodeapi.Quorum {
-			return nil
+			return nodeapi.MergeSummaries(answers.Replicas), nil
 		}
 	}
-	return protocol.Errorf(protocol.CodeUnavailable, "the change is in force, but too few archive nodes have stored it yet (%s)", answers.FormatReasons())
+	return record.Summary{}, protocol.Errorf(protocol.CodeUnavailable,
+		"the change is in force, but too few archive nodes have stored it yet (%s)", answers.FormatReasons())
 }

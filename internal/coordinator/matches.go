@@ -5,102 +5,21 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/joins"
+	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/protocol"
 )
 
 // scanPageSize is the most records that one request reads from etcd.
 const scanPageSize = 5000
-
-// errUnchanged tells updateIncarnation that there is nothing to write.
-var errUnchanged = errors.New("record is unchanged")
-
-var errStarting = protocol.Errorf(protocol.CodeUnavailable, "the coordinator has just started and is waiting for nodes to register")
-
-func newUnknownMatchError(id string) error {
-	return protocol.Errorf(protocol.CodeUnknownMatch, "match %q does not exist", id)
-}
-
-// findMatch returns the record of id in any state. A live match needs no quorum.
-// Only a linearizable read may conclude that a match does not exist.
-func (s *server) findMatch(ctx context.Context, id string) (cluster.MatchRecord, error) {
-	if live := s.store.GetLiveMatch(id); live != nil {
-		return live.Record.MatchRecord, nil
-	}
-	match, err := s.readMatch(ctx, id)
-	return match.MatchRecord, err
-}
-
-// findCurrentMatch is findMatch without the cache's lag, while there is a quorum.
-func (s *server) findCurrentMatch(ctx context.Context, id string) (cluster.MatchRecord, error) {
-	match, err := s.readMatch(ctx, id)
-	if live := s.store.GetLiveMatch(id); err != nil && live != nil {
-		return live.Record.MatchRecord, nil
-	}
-	return match.MatchRecord, err
-}
-
-// loadMatch is Store.GetMatch, except that it imports a match that only archive nodes know.
-func (s *server) loadMatch(ctx context.Context, id string) (store.Match, error) {
-	mayLackRecords := len(s.catalog.ListPendingNodes()) > 0 // before the read, which an import could follow
-	match, err := s.store.GetMatch(ctx, id)
-	if err != nil || match.Revision != 0 || !mayLackRecords {
-		return match, err
-	}
-	if err := s.catalog.ImportID(ctx, id); err != nil {
-		return match, err
-	}
-	return s.store.GetMatch(ctx, id)
-}
-
-func (s *server) readMatch(ctx context.Context, id string) (store.Match, error) {
-	missingError := errStarting
-	if s.nodes.Load().hasHeardEveryNode() {
-		missingError = newUnknownMatchError(id)
-	}
-	match, err := s.loadMatch(ctx, id)
-	if err == nil && match.Revision == 0 {
-		err = missingError
-	}
-	return match, err
-}
-
-// readIncarnation returns the record of key, or that of id if key is empty.
-func (s *server) readIncarnation(ctx context.Context, id string, key cluster.MatchKey) (store.Match, error) {
-	if key == "" {
-		return s.readMatch(ctx, id)
-	}
-	matches, err := s.store.FindMatches(ctx, key)
-	if err != nil || matches[0].Revision == 0 {
-		return store.Match{}, cmp.Or(err, newUnknownMatchError(string(key)))
-	}
-	return matches[0], nil
-}
-
-// updateIncarnation applies change to the record that readIncarnation returns, again after each conflict.
-func (s *server) updateIncarnation(ctx context.Context, id string, key cluster.MatchKey, change func(*store.Match) error) error {
-	for {
-		match, err := s.readIncarnation(ctx, id, key)
-		if err == nil {
-			err = change(&match)
-		}
-		if err == nil {
-			_, err = s.store.PutMatch(ctx, match)
-		}
-		if errors.Is(err, errUnchanged) {
-			return nil
-		} else if !errors.Is(err, store.ErrConflict) {
-			return err
-		}
-	}
-}
 
 // signRoute signs once for each revision of a live match.
 func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
@@ -118,48 +37,24 @@ func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
 	return route, err
 }
 
-// checkWatchable returns the state in which a viewer of record has to wait, if any.
-func checkWatchable(record *cluster.MatchRecord, canWait bool) (protocol.MatchState, error) {
-	switch {
-	case record.State == protocol.MatchLive:
-		return "", nil
-	case record.State == protocol.MatchScheduled && canWait:
-		return protocol.MatchScheduled, nil
-	case record.State == protocol.MatchScheduled:
-		return "", protocol.Errorf(protocol.CodeUnknownMatch, "match %q is scheduled and has not started", record.Match)
-	case record.Abandoned && canWait && record.Match == record.Key().Name():
-		return protocol.MatchInterrupted, nil
-	}
-	return "", protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s", record.Match, record.State)
-}
-
-func (s *server) issueTicket(ctx context.Context, id string, canWait bool, token auth.VerifiedToken) (protocol.Ticket, error) {
-	record, err := s.findMatch(ctx, id)
+func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (protocol.Ticket, error) {
+	record, err := s.findMatch(ctx, request.Match, func(record *cluster.MatchRecord) error {
+		_, err := request.CheckWatchable(&snapshot.Match{MatchInfo: record.Describe(), Incarnation: record.Key()})
+		return err
+	})
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
-	state, err := checkWatchable(&record, canWait)
+	match, err := s.describeSignedMatch(record)
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
-	route, err := s.signRoute(record.Assignment)
-	if err != nil {
-		return protocol.Ticket{}, err
+	s.recordTokenUse(cluster.RoleRelay, request.Token)
+	ticket, err := s.issuer.IssueTicket(request, &match)
+	if err == nil {
+		s.metrics.tickets.Inc()
 	}
-	s.recordTokenUse(cluster.RoleRelay, token)
-	s.placerMutex.Lock()
-	isFull, relayIDs, table := s.placer.IsFull(), s.placer.Place(id), s.nodes.Load()
-	s.placerMutex.Unlock()
-	if len(relayIDs) == 0 {
-		return protocol.Ticket{}, protocol.Errorf(protocol.CodeUnavailable, "no relay is ready")
-	}
-	if relayIDs = slices.DeleteFunc(relayIDs, func(id string) bool { return table.lacksTokenKey(id, token.KeyID) }); len(relayIDs) == 0 {
-		return protocol.Ticket{}, newMissingKeyError(cluster.RoleRelay, token.KeyID)
-	}
-	s.metrics.tickets.Inc()
-	return protocol.Ticket{
-		Match: id, Incarnation: string(record.Key()), Route: route, Relays: table.listEndpoints(relayIDs, protocol.SubscribePath), Full: isFull, State: state,
-	}, nil
+	return ticket, err
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
@@ -173,7 +68,7 @@ func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, 
 		// The origin may not know the adopted nodes yet, and an ended match without a marker counts as data loss.
 		if match.AdoptedEpoch == last.Epoch {
 			end := record.Summary{Epochs: []record.EpochSummary{{Epoch: last.Epoch, Ended: true, EndSequence: last.Sequence}}}
-			if err := s.storeMarkers(ctx, &match.MatchRecord, end); err != nil {
+			if _, err := s.storeMarkers(ctx, &match.MatchRecord, end); err != nil {
 				return err
 			}
 		}
@@ -197,18 +92,12 @@ func mayHaveEncoder(match *store.Match) bool {
 
 func isPublishable(match *store.Match) bool { return mayHaveEncoder(match) && !match.IsRenamed() }
 
-// deleteMatch deletes whichever match has id. Retention names an incarnation by key, which stays if it is kept. It is idempotent.
-func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKey) error {
-	for isRetention := key != ""; ; {
+// deleteMatch deletes whichever match has id. It is idempotent.
+func (s *server) deleteMatch(ctx context.Context, id string) error {
+	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
-		if err == nil && isRetention && match.IsKept() {
-			return protocol.Errorf(protocol.CodeForbidden, "match %q is now kept", id)
-		}
-		if err == nil && mayHaveEncoder(&match) {
-			err = grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord))
-		}
 		if err == nil {
-			err = s.catalog.DeleteMatch(ctx, match)
+			err = s.deleteIdleMatch(ctx, match)
 		}
 		if key = match.Key(); !errors.Is(err, store.ErrConflict) {
 			return err
@@ -216,32 +105,44 @@ func (s *server) deleteMatch(ctx context.Context, id string, key cluster.MatchKe
 	}
 }
 
+// expireMatch returns store.ErrConflict if the record has changed since retention chose it.
+func (s *server) expireMatch(ctx context.Context, expiry replication.Expiry) error {
+	matches, err := s.store.FindMatches(ctx, expiry.Key)
+	if err != nil || matches[0].Revision != expiry.Revision {
+		return cmp.Or(err, store.ErrConflict)
+	}
+	return s.deleteIdleMatch(ctx, matches[0])
+}
+
+func (s *server) deleteIdleMatch(ctx context.Context, match store.Match) error {
+	if mayHaveEncoder(&match) {
+		if err := grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord)); err != nil {
+			return err
+		}
+	}
+	return s.catalog.DeleteMatch(ctx, match)
+}
+
 func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
 	info := record.Describe()
+	info.Stalled = s.isStalled(&record)
 	if record.State != protocol.MatchDeleted && (record.State != protocol.MatchEnded || record.Abandoned) {
-		_, qualityByMatch := s.nodes.Load().getQuality()
-		info.Quality = qualityByMatch[record.Match]
-		s.placerMutex.Lock()
-		defer s.placerMutex.Unlock()
-		info.ViewerCount = s.placer.GetViewerCount(record.Match)
+		table := s.nodes.Load()
+		_, qualityByMatch := table.getQuality()
+		_, viewerCounts := table.getViewerCounts()
+		info.Quality, info.ViewerCount = qualityByMatch[record.Match], viewerCounts[record.Match]
 	}
 	return info
 }
 
-func (s *server) listCachedMatches(state protocol.MatchState, after string, limit int) (protocol.MatchList, error) {
+func (s *server) listCachedMatches(request joins.ListRequest) (protocol.MatchList, error) {
 	if !s.store.IsLoaded() {
 		return protocol.MatchList{}, store.ErrNoQuorum
 	}
-	matches := s.store.ListMatches(state)
-	matches = matches[sort.Search(len(matches), func(index int) bool { return matches[index].Record.Match > after }):]
-	list := protocol.MatchList{Matches: []protocol.MatchInfo{}}
-	if len(matches) > limit {
-		matches, list.Next = matches[:limit], matches[limit-1].Record.Match
-	}
-	for _, match := range matches {
-		list.Matches = append(list.Matches, s.describeMatch(match.Record.MatchRecord))
-	}
-	return list, nil
+	matches := s.store.ListMatches(request.State)
+	return request.SelectPage(len(matches), func(index int) protocol.MatchInfo {
+		return s.describeMatch(matches[index].Record.MatchRecord)
+	}), nil
 }
 
 // listStoredMatches reads pages of growing size. It returns fewer than limit
@@ -272,8 +173,9 @@ func (s *server) listStoredMatches(ctx context.Context, after string, limit int,
 func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error) {
 	matches, next, err := s.store.ScanMatches(ctx, after, scanPageSize)
 	page := membership.MatchPage{Next: next}
+	page.LogEnds = []cluster.LogEnd{s.nodes.Load().reports[archiveID].LogEnd, s.store.ListNodes()[archiveID].LogEnd}
 	for _, match := range matches {
-		if slices.Contains(match.ListHolders(), archiveID) {
+		if slices.Contains(match.ListStoringNodes(), archiveID) {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}

@@ -68,7 +68,7 @@ func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
 	}
 }
 
-func TestNewEpochDuringAnArchiveOutageNeedsEveryOriginToDenyAnEnd(t *testing.T) {
+func TestNewEpochDuringAnArchiveOutageNeedsEveryOriginToRuleOutAnEnd(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, singleSpec, Config{})
 	instance := f.agents["origin-0"].Instance()
@@ -157,8 +157,7 @@ func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 	f.waitForCondition("the restarted coordinator hears relay-0", func() bool { return f.findNodeStatus("relay-0").Ready })
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodGet, "/v1/matches/b/replay-ticket", nil))
 	testenv.RequireCode(t, f.callAPI(0, http.MethodGet, "/v1/matches/c/replay", nil), protocol.CodeUnknownMatch)
-	records, _, err := f.agents["archive-1"].ListArchiveMatches(t.Context(), "archive-1", "b")
-	testenv.RequireNoError(t, err)
+	records := testenv.Must(f.agents["archive-1"].ListArchiveMatches(t.Context(), "archive-1", "b"))(t).Records
 	requireEqual(t, "record count", len(records), 3)
 	requireEqual(t, "state of the tombstone", records[0].State, protocol.MatchDeleted)
 }
@@ -180,6 +179,7 @@ func TestMatchWithoutEncoderIsAbandonedAndCanReturn(t *testing.T) {
 }
 
 func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 4}, Config{})
 	var before []cluster.MatchRecord

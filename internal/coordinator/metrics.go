@@ -33,9 +33,20 @@ func (s *server) registerMetrics(registerer prometheus.Registerer) {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_coordinator_live_matches", Help: "Matches in the live list."},
 		func() float64 { return float64(len(s.store.ListLiveMatches())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_coordinator_unprotected_viewer_ratio",
+		Help: "The share of viewers without a standby for which another relay has promised room.",
+	}, func() float64 {
+		audience := s.getStatus().Audience
+		if audience == nil || audience.ViewerCount == 0 {
+			return 0
+		}
+		return min(float64(audience.UnprotectedCount)/float64(audience.ViewerCount), 1)
+	})
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tuvalo_coordinator_imported_matches_total", Help: "Match records created or corrected from the archive nodes or a backup.",
 	}, func() float64 { return float64(s.catalog.ImportedCount()) })
+	registerer.MustRegister(prometheus.CollectorFunc(s.collectSlowNodes))
 	addReplicationGauge := func(name, help string, getCount func(*cluster.ReplicationStatus) int) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " NaN while unknown."}, func() float64 {
 			if status := s.auditor.GetStatus(); status != nil {

@@ -9,8 +9,8 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
-	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
@@ -25,6 +25,7 @@ type nodeTable struct {
 	sortedIDs   []string
 	byRole      map[cluster.Role][]cluster.NodeStatus
 	readyCounts map[cluster.Role]int
+	relays      snapshot.Relays
 	// archiveView has the archive nodes' addresses up to a heartbeat before the agent's view.
 	archiveView cluster.View
 	// outdated holds the IDs of the live nodes that are unready only for lack of a token key.
@@ -35,8 +36,13 @@ type nodeTable struct {
 	isolated bool
 	// reachedExpectedNodes is true once Config.ExpectedNodes, if set, have been ready.
 	reachedExpectedNodes bool
+	audience             audienceHistory
+	// getViewerCounts caches audience.countViewers. Callers must not modify the results.
+	getViewerCounts func() (total int, byMatch map[string]int)
 	// getQuality caches computeQuality. Callers must not modify the results.
 	getQuality func() (*protocol.Quality, map[string]*protocol.Quality)
+	// getOriginLoads caches indexOriginLoads. Callers must not modify the result.
+	getOriginLoads func() map[originMatch]originLoad
 }
 
 func (s *server) refreshNodes() {
@@ -48,6 +54,7 @@ func (s *server) refreshNodes() {
 		readyCounts: map[cluster.Role]int{}, outdated: map[string]bool{}, complete: s.registry.IsComplete(), isolated: true,
 	}
 	table.getQuality = sync.OnceValues(table.computeQuality)
+	table.getOriginLoads = sync.OnceValue(table.indexOriginLoads)
 	for _, stored := range storedNodes {
 		if !stored.Removed {
 			s.registry.AddKnownNode(stored.Node)
@@ -77,13 +84,18 @@ func (s *server) refreshNodes() {
 			table.reports[id], table.outdated[id] = report, report.Live
 		}
 	}
+	s.markSlowNodes(table)
 	readyCount, previous := table.buildIndexes(), s.nodes.Load()
 	table.reachedExpectedNodes = s.config.ExpectedNodes > 0 && readyCount >= s.config.ExpectedNodes ||
 		previous != nil && previous.reachedExpectedNodes
-	s.placerMutex.Lock()
-	defer s.placerMutex.Unlock()
+	if previous != nil {
+		table.audience = previous.audience
+	}
+	table.audience = table.audience.addReports(now, table)
+	table.getViewerCounts = sync.OnceValues(table.audience.countViewers)
+	table.relays = table.describeRelays(now, acceptedKeys)
 	s.nodes.Store(table)
-	s.placer.Update(now, table.listRelayReports())
+	s.issuer.Update(now, &table.relays, len(s.coordinatorURLs))
 }
 
 func isAssignable(role cluster.Role) bool {
@@ -114,21 +126,6 @@ func (s *server) listArchiveReports() (reports []membership.Report) {
 	table := s.nodes.Load()
 	for _, archive := range table.byRole[cluster.RoleArchive] {
 		reports = append(reports, table.reports[archive.ID])
-	}
-	return reports
-}
-
-// listRelayReports falls back on outdated relays if no relay is ready, because they can
-// verify some tokens, and then on silent ones, which viewers may still reach.
-func (t *nodeTable) listRelayReports() []topology.RelayReport {
-	relays, noneReady := t.byRole[cluster.RoleRelay], t.readyCounts[cluster.RoleRelay] == 0
-	noneHeard := noneReady && !slices.ContainsFunc(relays, func(relay cluster.NodeStatus) bool { return t.outdated[relay.ID] })
-	reports := make([]topology.RelayReport, len(relays))
-	for index, relay := range relays {
-		reports[index] = topology.RelayReport{
-			ID: relay.ID, Usable: !relay.Draining && (relay.Ready && (relay.Live || noneHeard) || noneReady && t.outdated[relay.ID]),
-			ReportedAt: t.reports[relay.ID].ReceivedAt, Load: relay.Load,
-		}
 	}
 	return reports
 }

@@ -1,23 +1,18 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"net/http"
-	"strconv"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/joins"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
 	"tuvalo.example/spectator/web"
 )
 
-const (
-	defaultListLimit   = 100
-	maxListLimit       = 1000
-	maxRequestIDLength = 64
-)
+const maxRequestIDLength = 64
 
 // jsonHandler returns the body of a successful response, or nil for 204 No Content.
 type jsonHandler func(request *http.Request, match string) (any, error)
@@ -40,30 +35,34 @@ func (s *server) newPublicHandler() http.Handler {
 		mux.Handle(pattern, s.requireScope(handler, scopes...))
 	}
 	// A whole audience can send these requests at once, so all others go first.
-	handleViewers := func(pattern string, handler jsonHandler, scopes ...auth.Scope) {
-		mux.Handle(pattern, s.publicServer.Deprioritize(s.requireScope(handler, scopes...)))
+	handleViewers := func(endpoint joins.Endpoint, handler jsonHandler) {
+		mux.Handle(endpoint.Pattern, s.publicServer.Deprioritize(s.requireScope(handler, endpoint.Scopes...)))
 	}
-	handleViewers("GET /v1/matches", s.handleListMatches, auth.ScopeWatch, auth.ScopeReplay)
-	handleViewers("GET /v1/matches/{match}", func(request *http.Request, match string) (any, error) {
-		record, err := s.findCurrentMatch(request.Context(), match)
+	handleViewers(joins.ListEndpoint, s.handleListMatches)
+	handleViewers(joins.MatchEndpoint, func(request *http.Request, match string) (any, error) {
+		record, err := s.findCurrentMatch(request.Context(), match, acceptRecord)
 		return s.describeMatch(record), err
-	}, auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish)
+	})
+	handleViewers(joins.TicketEndpoint, func(request *http.Request, _ string) (any, error) {
+		ticketRequest, err := joins.ParseTicketRequest(request, getVerifiedToken(request))
+		if err != nil {
+			return nil, err
+		}
+		return s.issueTicket(request.Context(), ticketRequest)
+	})
 	handle("DELETE /v1/matches/{match}", s.handleDeleteMatch, auth.ScopeAdmin)
-	handleViewers("POST /v1/matches/{match}/watch", func(request *http.Request, match string) (any, error) {
-		return s.issueTicket(request.Context(), match, request.URL.Query().Get("wait") == "true", getVerifiedToken(request))
-	}, auth.ScopeWatch)
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/schedule", s.handleSchedule, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/origins", func(request *http.Request, match string) (any, error) {
-		record, err := s.findMatch(request.Context(), match)
+		record, err := s.findMatch(request.Context(), match, acceptRecord)
 		return protocol.OriginList{Origins: s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath)}, err
 	}, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
-		return s.findCurrentMatch(request.Context(), match)
+		return s.findCurrentMatch(request.Context(), match, acceptRecord)
 	}, auth.ScopeAdmin)
-	for name, respond := range map[string]func(http.ResponseWriter, *http.Request, protocol.ReplayTicket){
-		"replay-ticket": writeReplayTicket, "index.m3u8": writeMultivariantPlaylist,
+	for name, respond := range map[string]replayResponder{
+		"replay-ticket": writeReplayTicket, "index.m3u8": s.newPlaylistResponder(),
 		"replay": redirectToRelay, "recording": redirectToRelay, "recording.mp4": redirectToRelay,
 	} {
 		mux.Handle("GET /v1/matches/{match}/"+name, s.publicServer.Deprioritize(s.requireScope(s.newReplayHandler(respond), auth.ScopeReplay)))
@@ -96,7 +95,7 @@ func (s *server) newPublicHandler() http.Handler {
 // all matches if the path names none.
 func (s *server) requireScope(next http.Handler, scopes ...auth.Scope) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		token, err := s.authorizeRequest(request, scopes)
+		token, err := joins.AuthorizeRequest(s.security, request, scopes)
 		if err != nil {
 			httpapi.WriteError(w, err)
 			return
@@ -112,28 +111,14 @@ func getVerifiedToken(request *http.Request) auth.VerifiedToken {
 	return request.Context().Value(verifiedTokenKey{}).(auth.VerifiedToken)
 }
 
-func (s *server) authorizeRequest(request *http.Request, scopes []auth.Scope) (auth.VerifiedToken, error) {
-	match := request.PathValue("match")
-	if match != "" {
-		if err := protocol.ValidateMatchID(match); err != nil {
-			return auth.VerifiedToken{}, err
-		}
-	}
-	return s.security.AuthorizeToken(httpapi.BearerToken(request), match, scopes...)
-}
-
 func (s *server) handleListMatches(request *http.Request, _ string) (any, error) {
-	query, limit := request.URL.Query(), defaultListLimit
-	if text := query.Get("limit"); text != "" {
-		var err error
-		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxListLimit {
-			return nil, protocol.Errorf(protocol.CodeBadRequest, "limit %.40q must be an integer between 1 and %d", text, maxListLimit)
-		}
+	list, err := joins.ParseListRequest(request)
+	if err != nil {
+		return nil, err
 	}
-	after := query.Get("after")
-	switch state := protocol.MatchState(query.Get("state")); state {
-	case "", protocol.MatchLive, protocol.MatchScheduled:
-		return s.listCachedMatches(cmp.Or(state, protocol.MatchLive), after, limit)
+	switch state, after, limit := list.State, list.After, list.Limit; state {
+	case protocol.MatchLive, protocol.MatchScheduled:
+		return s.listCachedMatches(list)
 	case protocol.MatchInterrupted, protocol.MatchEnded, protocol.MatchDeleted:
 		return s.listStoredMatches(request.Context(), after, limit, state)
 	case "all":
@@ -152,5 +137,5 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 }
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
-	return nil, s.deleteMatch(request.Context(), match, "")
+	return nil, s.deleteMatch(request.Context(), match)
 }

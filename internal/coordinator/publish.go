@@ -56,19 +56,24 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, token aut
 func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) (store.Match, error) {
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
-		match, err := s.loadMatch(ctx, id)
+		lookup, err := s.catalog.LookUpMatch(ctx, id)
+		match := lookup.Match
 		if attempt == 0 {
 			firstEpoch = match.Epoch
 		}
 		switch {
 		case err != nil:
 		case match.Revision == 0 || match.State == protocol.MatchScheduled:
+			if lookup.Doubt != nil {
+				match.Incarnation = "" // the schedule's key may have a first epoch already
+			}
 			match.Match, match.RequestID = id, requestID
 			match, err = s.startMatch(ctx, match, keyID)
 		case match.Ending:
 			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", id)
 		case !isPublishable(&match):
-			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is %s; publish under a new match ID", id, match.State)
+			err = cmp.Or(lookup.Doubt, protocol.Errorf(protocol.CodeMatchEnded,
+				"match %q is %s; publish under a new match ID", id, match.State))
 		case requestID != "" && requestID == match.RequestID && !match.Abandoned:
 		case match.Epoch != firstEpoch:
 			err = protocol.Errorf(protocol.CodeEncoderActive, "another encoder has just won epoch %d of match %q", match.Epoch, id)
@@ -90,7 +95,7 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 	switch {
 	case err != nil:
 		return store.Match{}, err
-	case !table.hasHeardEveryNode() && (len(origins) < grant.OriginCount || len(archives) < grant.ArchiveCount):
+	case !table.hasHeardEveryNode() && (len(origins) < cluster.OriginCount || len(archives) < grant.ArchiveCount):
 		return store.Match{}, errStarting
 	case !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.IsAvailable() }):
 		return store.Match{}, protocol.Errorf(protocol.CodeUnavailable, "no origin is live")
@@ -102,28 +107,20 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 	}
 	match.Epoch, match.Nonce = 1, rand.Uint32()
 	match.State, match.StartedAt = protocol.MatchLive, time.Now().UTC()
-	if match.Incarnation == "" && table.supportsMatchKeys() {
+	if match.Incarnation == "" {
 		match.Incarnation = cluster.NewMatchKey(match.Match, match.StartedAt)
 	}
 	// The relays of waiting viewers already subscribe to a scheduled match's origins.
 	kept := slices.DeleteFunc(match.Origins, func(id string) bool {
-		return !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool { return origin.ID == id && table.hasRoom(origin) })
+		return !slices.ContainsFunc(origins, func(origin cluster.NodeStatus) bool {
+			return origin.ID == id && table.hasRoom(origin) && origin.SlowLagMillis == 0
+		})
 	})
 	s.useSelector(func(selector *grant.Selector) {
-		match.Origins, match.Archives = selector.ChooseOrigins(origins, kept), selector.ChooseArchives(archives, nil)
+		match.Origins = selector.ChooseOrigins(origins, kept)
+		match.Archives = selector.ChooseArchives(archives, match.Origins)
 	})
 	return s.commitEpoch(ctx, match)
-}
-
-// supportsMatchKeys is false during a rolling upgrade from segment format 1, whose nodes report
-// no clock. They would drop the incarnation from a grant, route or record, and so split the match.
-func (t *nodeTable) supportsMatchKeys() bool {
-	for _, report := range t.reports {
-		if report.Live && report.ReceivedAt != 0 && report.Load.WallTime.IsZero() {
-			return false
-		}
-	}
-	return true
 }
 
 // hasRoom leaves the decision to the origin if its last report here is old.
@@ -254,7 +251,7 @@ func (s *server) probeOrigins(ctx context.Context, assignment cluster.Assignment
 		origins[index] = grant.OriginEvidence{
 			ID: id, Live: report.Live,
 			ReportedPublishing: isReportCurrent(report) && slices.ContainsFunc(report.Load.Matches, func(load cluster.MatchLoad) bool {
-				return getLoadKey(load) == assignment.Key() && load.Publishing
+				return load.Key == assignment.Key() && load.Publishing
 			}),
 		}
 		if !known || signError != nil {

@@ -89,6 +89,7 @@ func TestClusterRestartWithOneOldDiskLosesNoMatch(t *testing.T) {
 }
 
 func TestDiskLossDuringAnotherRejoinNeedsNoOperator(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	f := startFixture(t, replicatedSpec, Config{})
 	f.startMatch(0, "a")
@@ -115,6 +116,7 @@ func TestDiskLossDuringAnotherRejoinNeedsNoOperator(t *testing.T) {
 }
 
 func TestLiveMatchesAreServedWithoutQuorum(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	f := startFixture(t, replicatedSpec, Config{})
 	f.startMatch(1, "a")
@@ -140,6 +142,7 @@ func TestLiveMatchesAreServedWithoutQuorum(t *testing.T) {
 }
 
 func TestTwoEmptyDisksNeedForceNewCluster(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	f := startFixture(t, replicatedSpec, Config{})
 	f.startMatch(0, "a")

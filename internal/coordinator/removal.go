@@ -45,10 +45,14 @@ func (s *server) drainNode(id string) error {
 func (s *server) newAuditor() *replication.Auditor {
 	return &replication.Auditor{Config: replication.Config{
 		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, GetClusterTime: s.getClusterTime, Logger: s.logger,
-		IsImporting: func() bool { return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0 },
-		DeleteMatch: func(ctx context.Context, key cluster.MatchKey) error { return s.deleteMatch(ctx, key.Name(), key) },
-		ChooseArchive: func(candidates []cluster.NodeStatus) (id string) {
-			s.useSelector(func(selector *grant.Selector) { id = selector.ChooseArchive(candidates) })
+		IsImporting: func() bool {
+			return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0
+		},
+		ListOrigins:         func() []cluster.NodeStatus { return s.nodes.Load().listReportingOrigins() },
+		ExpireMatch:         s.expireMatch,
+		ListUncomparedNodes: func() []string { return s.catalog.ListUncomparedNodes() },
+		ChooseArchive: func(candidates []cluster.NodeStatus, match cluster.Assignment) (id string) {
+			s.useSelector(func(selector *grant.Selector) { id = selector.ChooseArchive(candidates, match) })
 			return id
 		},
 	}}

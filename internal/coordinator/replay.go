@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -11,44 +10,38 @@ import (
 	"strings"
 	"time"
 
+	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/topology"
+	"tuvalo.example/spectator/internal/joins"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
 
-// nominalBandwidth is what a playlist declares for every relay, in bit/s. Equal values
-// make players treat the relays as backups of each other.
-const nominalBandwidth = 2_500_000
-
 func validateReplayURL(address string) error {
 	parsed, err := url.Parse(address)
-	if address != "" && (err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || strings.ContainsAny(address, "?#")) {
+	isHTTP := err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
+	if address != "" && (!isHTTP || strings.ContainsAny(address, "?#")) {
 		return fmt.Errorf("--replay-url %q must be an http or https URL without a query", address)
 	}
 	return nil
 }
 
-func (s *server) issueReplayTicket(ctx context.Context, id string) (protocol.ReplayTicket, error) {
-	match, err := s.findCurrentMatch(ctx, id)
-	if err == nil {
-		err = match.CheckRecorded()
-	}
-	if err != nil {
-		return protocol.ReplayTicket{}, err
-	}
-	pass, expiresAt, err := s.security.SignReplayPass(&match.Assignment, time.Now())
-	ticket := protocol.ReplayTicket{Match: id, Incarnation: string(match.Key()), ExpiresAt: expiresAt}
+func (s *server) issueReplayTicket(
+	match *cluster.MatchRecord, token auth.VerifiedToken, site string,
+) (protocol.ReplayTicket, error) {
+	urlToken, expiresAt, err := s.security.SignURLToken(match, token, time.Now())
+	ticket := protocol.ReplayTicket{Match: match.Match, Incarnation: string(match.Key()), ExpiresAt: expiresAt}
 	if s.config.ReplayURL != "" {
-		ticket.URLs = append(ticket.URLs, strings.TrimRight(s.config.ReplayURL, "/")+protocol.RecordingPath+pass+"/")
+		ticket.URLs = append(ticket.URLs, strings.TrimRight(s.config.ReplayURL, "/")+protocol.RecordingPath+urlToken+"/")
 	}
-	// A relay that lacks a token key can still verify a pass.
+	// A relay that lacks a token key can still verify a URL token.
 	table := s.nodes.Load()
 	relays := slices.DeleteFunc(slices.Clone(table.byRole[cluster.RoleRelay]), func(relay cluster.NodeStatus) bool {
 		return !relay.IsAvailable() || !relay.Ready && !table.outdated[relay.ID]
 	})
-	for _, relay := range topology.PlaceReplay(id, relays, rand.New(rand.NewPCG(rand.Uint64(), 0))) {
-		ticket.URLs = append(ticket.URLs, relay.PublicURL+protocol.RecordingPath+pass+"/")
+	for _, relay := range topology.PlaceReplay(match.Match, site, relays, rand.New(rand.NewPCG(rand.Uint64(), 0))) {
+		ticket.URLs = append(ticket.URLs, relay.PublicURL+protocol.RecordingPath+urlToken+"/")
 	}
 	if len(ticket.URLs) == 0 {
 		err = protocol.Errorf(protocol.CodeUnavailable, "no relay is ready")
@@ -56,33 +49,48 @@ func (s *server) issueReplayTicket(ctx context.Context, id string) (protocol.Rep
 	return ticket, err
 }
 
+// issuedReplay is a ticket and the record for which it was issued.
+type issuedReplay struct {
+	match  cluster.MatchRecord
+	ticket protocol.ReplayTicket
+}
+
+// replayResponder returns an error only if it has written nothing.
+type replayResponder func(http.ResponseWriter, *http.Request, issuedReplay) error
+
 // newReplayHandler calls respond with a ticket for the path's match.
-func (s *server) newReplayHandler(respond func(http.ResponseWriter, *http.Request, protocol.ReplayTicket)) http.Handler {
+func (s *server) newReplayHandler(respond replayResponder) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		ticket, err := s.issueReplayTicket(request.Context(), request.PathValue("match"))
+		var ticket protocol.ReplayTicket
+		id := request.PathValue("match")
+		match, err := s.findCurrentMatch(request.Context(), id, (*cluster.MatchRecord).CheckRecorded)
+		var site string
+		if err == nil {
+			site, err = joins.ParseSite(request, getVerifiedToken(request))
+		}
+		if err == nil {
+			ticket, err = s.issueReplayTicket(&match, getVerifiedToken(request), site)
+		}
+		if err == nil {
+			w.Header().Set("Cache-Control", "no-store")
+			err = respond(w, request, issuedReplay{match, ticket})
+		}
 		if err != nil {
 			httpapi.WriteError(w, err)
-			return
 		}
-		w.Header().Set("Cache-Control", "no-store")
-		respond(w, request, ticket)
 	})
 }
 
-func writeReplayTicket(w http.ResponseWriter, _ *http.Request, ticket protocol.ReplayTicket) {
-	httpapi.WriteJSON(w, http.StatusOK, ticket)
+func writeReplayTicket(w http.ResponseWriter, _ *http.Request, issued issuedReplay) error {
+	httpapi.WriteJSON(w, http.StatusOK, issued.ticket)
+	return nil
 }
 
-// writeMultivariantPlaylist lists each relay as a variant stream of RFC 8216.
-func writeMultivariantPlaylist(w http.ResponseWriter, _ *http.Request, ticket protocol.ReplayTicket) {
-	w.Header().Set("Content-Type", protocol.PlaylistContentType)
-	fmt.Fprintln(w, "#EXTM3U")
-	for _, address := range ticket.URLs {
-		fmt.Fprintf(w, "#EXT-X-STREAM-INF:BANDWIDTH=%d\n%smedia.m3u8\n", nominalBandwidth, address)
-	}
-}
-
-func redirectToRelay(w http.ResponseWriter, request *http.Request, ticket protocol.ReplayTicket) {
-	resource := url.URL{Path: path.Base(request.URL.Path), RawQuery: request.URL.Query().Encode()}
-	http.Redirect(w, request, ticket.URLs[0]+resource.String(), http.StatusTemporaryRedirect)
+func redirectToRelay(w http.ResponseWriter, request *http.Request, issued issuedReplay) error {
+	query := request.URL.Query()
+	query.Del(protocol.SiteParameter) // a cache would store the recording once for each site
+	query.Del(joins.RelaySiteParameter)
+	resource := url.URL{Path: path.Base(request.URL.Path), RawQuery: query.Encode()}
+	http.Redirect(w, request, issued.ticket.URLs[0]+resource.String(), http.StatusTemporaryRedirect)
+	return nil
 }

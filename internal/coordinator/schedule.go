@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -31,7 +34,8 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 		return nil, err
 	}
 	for {
-		match, err := s.loadMatch(request.Context(), id)
+		lookup, err := s.catalog.LookUpMatch(request.Context(), id)
+		match := lookup.Match
 		switch {
 		case err != nil:
 		case match.Revision == 0:
@@ -51,9 +55,21 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 	}
 }
 
+// strictSchedule refuses unknown fields. Every field is optional, so a misspelt one would go unnoticed.
+type strictSchedule protocol.Schedule
+
+func (s *strictSchedule) UnmarshalJSON(body []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode((*protocol.Schedule)(s)); err != nil {
+		return fmt.Errorf("%w; the fields are title, starts_at and bitrate_kbps", err)
+	}
+	return nil
+}
+
 func readSchedule(request *http.Request) (schedule protocol.Schedule, err error) {
 	if request.ContentLength != 0 {
-		err = httpapi.ReadJSON(request, maxScheduleSize, &schedule)
+		err = httpapi.ReadJSON(request, maxScheduleSize, (*strictSchedule)(&schedule))
 	}
 	switch {
 	case err != nil:
@@ -73,10 +89,8 @@ func (s *server) newScheduledMatch(id string) (match store.Match, err error) {
 	switch {
 	case len(s.store.ListMatches(protocol.MatchScheduled)) >= maxScheduledMatches:
 		return match, protocol.Errorf(protocol.CodeBadRequest, "%d matches are already scheduled; publish or delete some first", maxScheduledMatches)
-	case !table.hasHeardEveryNode() && len(origins) < grant.OriginCount:
+	case !table.hasHeardEveryNode() && len(origins) < cluster.OriginCount:
 		return match, errStarting
-	case !table.supportsMatchKeys():
-		return match, protocol.Errorf(protocol.CodeUnavailable, "matches cannot be scheduled until every node is upgraded")
 	}
 	match.Match, match.Incarnation, match.State = id, cluster.NewMatchKey(id, time.Now()), protocol.MatchScheduled
 	if s.useSelector(func(selector *grant.Selector) { match.Origins = selector.ChooseOrigins(origins, nil) }); len(match.Origins) == 0 {

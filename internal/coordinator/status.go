@@ -22,7 +22,6 @@ func (s *server) getStatus() cluster.Status {
 	for index, id := range table.sortedIDs {
 		report := table.reports[id]
 		node := &report.NodeStatus
-		node.Live = node.Live && (!table.isolated || id == s.runtime.Self.ID)
 		node.Ready = node.Ready && node.Live
 		if !node.Live {
 			node.Load = cluster.Load{}
@@ -35,7 +34,11 @@ func (s *server) getStatus() cluster.Status {
 		node.State = health.GetNodeState(node)
 		status.Nodes[index] = *node
 	}
-	input := health.Input{Status: &status, IsComplete: table.hasHeardEveryNode()}
+	if len(table.audience) > 0 {
+		status.Audience = &cluster.Audience{UnprotectedCount: health.CountUnprotectedViewers(status.Nodes)}
+		status.Audience.ViewerCount, status.Audience.ByMatch = table.getViewerCounts()
+	}
+	input := health.Input{Status: &status, IsComplete: table.hasHeardEveryNode(), IsIsolated: table.isolated}
 	for _, live := range s.store.ListLiveMatches() {
 		// A new match needs time to appear in its origin's heartbeat.
 		if time.Since(live.Record.StartedAt).Abs() >= membership.LivenessTimeout {

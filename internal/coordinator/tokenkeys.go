@@ -7,7 +7,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/protocol"
+	"tuvalo.example/spectator/internal/joins"
 )
 
 // keyUse is a token key whose tokens clients present to the nodes of a role.
@@ -42,18 +42,13 @@ func (u *keyUsage) listMissingKeys(now time.Time, accepted []string, role cluste
 	if role != cluster.RoleRelay && role != cluster.RoleOrigin {
 		return nil
 	}
-	missing := slices.DeleteFunc(slices.Clone(accepted), func(id string) bool { return hasTokenKey(nodeKeys, id) })
+	missing := slices.DeleteFunc(slices.Clone(accepted), func(id string) bool { return joins.HasTokenKey(nodeKeys, id) })
 	if len(missing) == len(accepted) {
 		return missing
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	return slices.DeleteFunc(missing, func(id string) bool { return !u.expiresAt[keyUse{role, id}].After(now) })
-}
-
-// hasTokenKey is also true for a node that has reported no keys to this coordinator.
-func hasTokenKey(nodeKeys []string, keyID string) bool {
-	return len(nodeKeys) == 0 || slices.Contains(nodeKeys, keyID)
 }
 
 // recordTokenUse must precede the choice of the nodes of role to which a client will present token.
@@ -68,17 +63,13 @@ func (t *nodeTable) listOriginsWithKey(keyID string) ([]cluster.NodeStatus, erro
 	all := t.byRole[cluster.RoleOrigin]
 	origins := slices.DeleteFunc(slices.Clone(all), func(origin cluster.NodeStatus) bool { return t.lacksTokenKey(origin.ID, keyID) })
 	if len(origins) < len(all) && !slices.ContainsFunc(origins, cluster.NodeStatus.IsAvailable) {
-		return nil, newMissingKeyError(cluster.RoleOrigin, keyID)
+		return nil, joins.NewMissingKeyError(cluster.RoleOrigin, keyID)
 	}
 	return origins, nil
 }
 
 func (t *nodeTable) lacksTokenKey(nodeID, keyID string) bool {
-	return !hasTokenKey(t.reports[nodeID].TokenKeys, keyID)
-}
-
-func newMissingKeyError(role cluster.Role, keyID string) error {
-	return protocol.Errorf(protocol.CodeUnavailable, "no available %s has token key %s, which signed this token, in its token.pub", role, keyID)
+	return !joins.HasTokenKey(t.reports[nodeID].TokenKeys, keyID)
 }
 
 // describeTokenKeys lists each key that some live node has, with the live nodes that lack it.

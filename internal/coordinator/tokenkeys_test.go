@@ -24,7 +24,7 @@ func TestNodesNeedOnlyTheTokenKeysInUse(t *testing.T) {
 		"the coordinator revoked it":  {0, cluster.RoleRelay, "unused", "unused", ""},
 		"only another role needs it":  {0, cluster.RoleOrigin, "used unused", "unused", ""},
 		"has no accepted key":         {0, cluster.RoleOrigin, "unused", "retired", "unused"},
-		"is not upgraded yet":         {0, cluster.RoleRelay, "used", "", ""},
+		"is heard only by the peers":  {0, cluster.RoleRelay, "used", "", ""},
 		"verifies no client's tokens": {0, cluster.RoleArchive, "used", "retired", ""},
 	} {
 		missing := usage.listMissingKeys(now.Add(test.elapsed), strings.Fields(test.accepted), test.role, strings.Fields(test.nodeKeys))

@@ -4,6 +4,7 @@ package localcluster
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -69,16 +70,30 @@ func New(spec Spec) (*Cluster, error) {
 			DataDirectory: filepath.Join(spec.Directory, nodeSpec.ID),
 		})
 	}
-	if err := errors.Join(c.assignAddresses(), c.prepareCredentials()); err != nil {
+	clusterID, err := loadClusterID(spec.Directory)
+	if err := errors.Join(err, c.assignAddresses(), c.prepareCredentials()); err != nil {
 		c.Close()
 		return nil, err
 	}
 	for _, node := range c.Nodes {
 		node.Process = c.NewProcess(node.ID, append(c.buildArguments(node), node.Arguments...)...)
 		node.commandLine = slices.Concat(node.CommandPrefix, node.commandLine)
-		node.environment, node.startCommand, node.failures = node.Environment, node.StartCommand, c.failures
+		// Unlike a flag, a variable also suits the program of an earlier release, which a benchmark may compare.
+		node.environment = append([]string{"TUVALO_CLUSTER_ID=" + clusterID}, node.Environment...)
+		node.startCommand, node.failures = node.StartCommand, c.failures
 	}
 	return c, nil
+}
+
+// loadClusterID returns the --cluster-id of the data in directory, whose coordinators change ports between runs.
+func loadClusterID(directory string) (string, error) {
+	path := filepath.Join(directory, "cluster-id")
+	stored, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) || len(stored) > 0 {
+		return strings.TrimSpace(string(stored)), err
+	}
+	id := rand.Text()
+	return id, os.WriteFile(path, []byte(id+"\n"), 0o644)
 }
 
 // LogDirectory returns the directory of all log files.
@@ -98,6 +113,10 @@ func (c *Cluster) assignAddresses() error {
 	if c.Spec.TLS {
 		scheme = "https://"
 	}
+	fixedPorts := map[int]bool{}
+	for _, node := range c.Nodes {
+		fixedPorts[node.Public.Port], fixedPorts[node.Internal.Port], fixedPorts[node.Admin.Port] = true, true, true
+	}
 	for nodeIndex, node := range c.Nodes {
 		addresses := []*Address{&node.Public, &node.Internal, &node.Admin}
 		for offset, address := range addresses {
@@ -106,7 +125,7 @@ func (c *Cluster) assignAddresses() error {
 			case c.Spec.BasePort != 0:
 				address.Port = c.Spec.BasePort + nodeIndex*len(addresses) + offset
 			default:
-				port, reservation, err := reservePort()
+				port, reservation, err := reservePort(fixedPorts)
 				if err != nil {
 					return err
 				}

@@ -33,6 +33,7 @@ func decodeFrames(t *testing.T, frames []Frame) []string {
 }
 
 func TestContainersKeepPicturesAndTimestamps(t *testing.T) {
+	testenv.RequireLongTests(t)
 	const pause = ` -vf setpts=PTS+gte(N\,40)*15 -fps_mode vfr ` // of 500 ms
 	h264 := mediatest.EncodePattern(t, 60, x264Options+pause+"-f nut")
 	vp9, av1 := mediatest.EncodePattern(t, 60, twoLayerVP9+pause), mediatest.EncodePattern(t, 60, av1Options+pause+"-f ivf")
@@ -84,7 +85,6 @@ func areFramesEqual(a, b Frame) bool {
 }
 
 func TestMatroskaWithAnnexBFromMediaRecorder(t *testing.T) {
-	type element = map[string]any
 	payload := encodeSynthetic(t, 1)[0]
 	content := bytes.NewBufferString("\x1a\x45\xdf\xa3\x80\x18\x53\x80\x67\xff") // a header, and a segment of unknown size
 	for _, child := range []element{
@@ -258,13 +258,27 @@ func FuzzReadFrames(f *testing.F) {
 	} {
 		f.Add(mediatest.EncodePattern(f, 4, "-s 16x16 "+options))
 	}
+	for _, content := range buildFLVVariants(mediatest.EncodePattern(f, 2, "-s 16x16 "+h264+"-f flv")) {
+		f.Add(content)
+	}
+	f.Add(setEditList(f, remuxToFile(f, mediatest.EncodePattern(f, 4, "-s 16x16 -g 2 "+h264), "-c copy -aspect 2 -f mp4"), [2]int64{50, 60}))
+	f.Add(buildMatroska(f, element{"Video": element{"Projection": element{"ProjectionPoseRoll": 90.0}}}, buildIVF(f)[32+12:]))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		frames, _, _ := readAllFrames(struct{ io.Reader }{bytes.NewReader(content)})
+		// A pipe reveals less damage if its data arrives late.
+		frames, warnings, err := readAllFrames(struct{ io.Reader }{bytes.NewReader(content)})
 		streamed, _, _ := readAllFrames(iotest.OneByteReader(bytes.NewReader(content)))
-		if !slices.EqualFunc(frames, streamed, areFramesEqual) {
-			t.Fatal("frames depend on the size of reads")
+		if warnings == "" && err == nil && !slices.EqualFunc(frames, streamed, areFramesEqual) {
+			t.Fatal("the frames of an intact pipe depend on the size of reads")
 		}
 		frames, _, _ = readAllFrames(bytes.NewReader(content))
+		file := bytes.NewReader(content)
+		streamed, _, _ = readAllFrames(struct {
+			io.Reader
+			io.Seeker
+		}{iotest.OneByteReader(file), file})
+		if !slices.EqualFunc(frames, streamed, areFramesEqual) {
+			t.Fatal("the frames of a file depend on the size of reads")
+		}
 		for index, frame := range frames {
 			if len(frame.Payload) == 0 || index == 0 && frame.Kind != protocol.Keyframe || index > 0 && frame.Timestamp <= frames[index-1].Timestamp {
 				t.Fatalf("frame %d is invalid: %+v", index, frame)

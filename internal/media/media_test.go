@@ -110,6 +110,7 @@ func checkSubsets(t *testing.T, pictures []string, frames []Frame) {
 }
 
 func TestRealEncoders(t *testing.T) {
+	testenv.RequireLongTests(t)
 	for name, test := range map[string]struct {
 		options, codecPrefix string
 		t1Count              int

@@ -25,7 +25,8 @@ var containersByExtension = map[string]string{
 // ChooseContainer returns MP4Extension or the extension of GetFileType, which is also the
 // result for a fileName that names no container.
 func ChooseContainer(fileName, codecString string) (extension string, err error) {
-	if extension, _, err = GetFileType(codecString); err != nil {
+	extension, _, err = GetFileType(codecString)
+	if err != nil {
 		return "", err
 	}
 	requested, name := containersByExtension[strings.ToLower(filepath.Ext(fileName))], codec.FindName(codecString)
@@ -33,9 +34,11 @@ func ChooseContainer(fileName, codecString string) (extension string, err error)
 	case requested == "" || requested == extension:
 		return extension, nil
 	case name == codec.VP8: // browsers and ffmpeg's own muxer refuse it in MP4
-		return "", protocol.Errorf(protocol.CodeBadRequest, "%s cannot be written as %s; use %s", name, requested, extension)
+		return "", protocol.Errorf(protocol.CodeBadRequest,
+			"%s cannot be written as %s; use %s", name, requested, extension)
 	case requested != MP4Extension:
-		return "", protocol.Errorf(protocol.CodeBadRequest, "%s cannot be written as %s; use %s or %s", name, requested, MP4Extension, extension)
+		return "", protocol.Errorf(protocol.CodeBadRequest,
+			"%s cannot be written as %s; use %s or %s", name, requested, MP4Extension, extension)
 	}
 	return requested, nil
 }
@@ -62,7 +65,8 @@ func (o *OutputFile) WriteFrame(config protocol.StreamConfig, frame *protocol.Fr
 		}
 	}
 	if codec.FindName(config.Codec) != o.codec {
-		return fmt.Errorf("epoch %d changes the codec to %q, and a file holds only one codec", frame.Epoch, config.Codec)
+		return fmt.Errorf("epoch %d changes the codec to %q, and a file holds only one codec",
+			frame.Epoch, config.Codec)
 	}
 	return o.writer.WriteFrame(frame)
 }
@@ -73,7 +77,8 @@ func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protoc
 	if extension == MP4Extension {
 		movie, err = isobmff.NewMovie(config, keyframe.Payload)
 	}
-	if o.codec, o.file = codec.FindName(config.Codec), os.Stdout; err == nil && o.Path != "-" {
+	o.codec, o.file = codec.FindName(config.Codec), os.Stdout
+	if err == nil && o.Path != "-" {
 		o.file, err = os.Create(o.Path)
 	}
 	switch {

@@ -15,33 +15,44 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// writeMP4Files returns the paths of a file with its index last, one with it first, and a fragmented one.
+// writeMP4Files returns the paths of the file that a command writes, and of those that a relay's responses give.
 func writeMP4Files(t *testing.T, frames []Frame) []string {
 	directory, config := t.TempDir(), frames[0].Config
 	output := OutputFile{Path: filepath.Join(directory, "last.MP4")}
 	movie := testenv.Must(isobmff.NewMovie(config, frames[0].Payload))(t)
+	dataOffset := movie.GetHeaderSize() + uint64(isobmff.GetFragmentHeaderSize(0, len(frames)))
+	var samples []isobmff.Sample
 	var data []byte
 	for _, frame := range frames {
-		header := protocol.FrameHeader{Kind: frame.Kind, Timestamp: time.Hour + frame.Timestamp}
-		testenv.RequireNoError(t, output.WriteFrame(config, &protocol.Frame{FrameHeader: header, Payload: frame.Payload}))
-		sample := isobmff.AppendSampleData(nil, codec.FindName(config.Codec), frame.Payload)
-		data, movie.Samples = append(data, sample...), append(movie.Samples, isobmff.Sample{Timestamp: frame.Timestamp, Size: uint32(len(sample)), Kind: frame.Kind})
+		stored := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: frame.Kind, Timestamp: frame.Timestamp}, Payload: frame.Payload}
+		samples = append(samples, isobmff.DescribeSample(codec.FindName(config.Codec), &stored))
+		movie.AddSample(samples[len(samples)-1], dataOffset+uint64(len(data)))
+		data = isobmff.AppendSampleData(data, codec.FindName(config.Codec), frame.Payload)
+		stored.Timestamp += time.Hour
+		testenv.RequireNoError(t, output.WriteFrame(config, &stored))
 	}
 	testenv.RequireNoError(t, output.Close())
 	end := frames[len(frames)-1].Timestamp + isobmff.DefaultFrameDuration
+	fragment := append(testenv.Must(isobmff.EncodeFragmentHeader(1, samples, end))(t), data...)
+	growingHeader, _, err := movie.EncodeFraming(false)
+	testenv.RequireNoError(t, err)
+	wholeHeader, trailer, err := movie.EncodeFraming(true)
+	testenv.RequireNoError(t, err)
 	paths := []string{output.Path}
-	for name, header := range map[string][]byte{
-		"first.mp4": testenv.Must(movie.EncodeHeader())(t),
-		"fragmented.mp4": append(testenv.Must(isobmff.EncodeInitialization(config, frames[0].Payload))(t),
-			testenv.Must(isobmff.EncodeFragmentHeader(1, movie.Samples, end))(t)...),
+	for name, content := range map[string][]byte{
+		"segments.mp4": slices.Concat(testenv.Must(isobmff.EncodeInitialization(config, frames[0].Payload))(t), fragment),
+		"growing.mp4":  slices.Concat(growingHeader, fragment),
+		"resumed.mp4":  slices.Concat(growingHeader, fragment, trailer),
+		"whole.mp4":    slices.Concat(wholeHeader, fragment, trailer),
 	} {
 		paths = append(paths, filepath.Join(directory, name))
-		testenv.RequireNoError(t, os.WriteFile(paths[len(paths)-1], append(header, data...), 0o600))
+		testenv.RequireNoError(t, os.WriteFile(paths[len(paths)-1], content, 0o600))
 	}
 	return paths
 }
 
 func TestMP4HasTheSourcePicturesAndTiming(t *testing.T) {
+	testenv.RequireLongTests(t)
 	for name, options := range map[string]string{"H.264": x264Options + "-slices 3", "VP9": twoLayerVP9, "AV1": av1Options + "-f ivf"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

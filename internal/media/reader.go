@@ -23,12 +23,14 @@ const (
 	// maxRateExcess is how long a peak above a match's rate limits may delay a frame.
 	maxRateExcess = 5 * time.Second
 
+	startSkipReason = "input does not start with a keyframe"
+
 	keyframeAdvice = "encode a keyframe at least every 2s (ffmpeg -g 60 at 30 fps; in OBS, Keyframe Interval 2 s)"
 	recoveryAdvice = "turn off intra refresh and open GOPs (ffmpeg -x264-params intra-refresh=0:open-gop=0)"
 )
 
-var errNotJoinable = fmt.Errorf("%w: the H.264 stream has recovery points in place of keyframes (IDR), and browsers cannot join at those; %s",
-	codec.ErrUnsupported, recoveryAdvice)
+var errNotJoinable = fmt.Errorf("%w: the H.264 stream has recovery points in place of keyframes (IDR), "+
+	"and browsers cannot join at those; %s", codec.ErrUnsupported, recoveryAdvice)
 
 // Frame is one encoded picture.
 type Frame struct {
@@ -59,9 +61,9 @@ func ReadFrames(input io.Reader, options ReadOptions) error {
 	}
 	r := &reader{
 		ReadOptions: options, timeline: timeline{interval: 1.0 / defaultFrameRate}, nominalFrameRate: defaultFrameRate,
-		skipReason: "input does not start with a keyframe", warnings: map[string]bool{},
+		skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	err := container.ReadPackets(input, r.handlePacket)
+	err := container.ReadPackets(input, r.handlePacket, r.warnOnce)
 	switch {
 	case err != nil && r.frameCount > 0:
 		return fmt.Errorf("frame %d: %w", r.frameCount+1, err)
@@ -92,17 +94,15 @@ type reader struct {
 	firstTimestamp, keyframeTimestamp             time.Duration
 
 	// skipReason says why frames are skipped until the next keyframe, or is empty.
-	skipReason   string
-	skippedCount int
+	skipReason          string
+	skippedCount        int
+	followsOmittedFrame bool
 }
 
 func (r *reader) handlePacket(packet container.Packet) error {
-	if packet.Codec != r.codec {
+	if packet.Codec != r.codec && packet.Codec != "" {
 		r.codec, r.parser = packet.Codec, codec.NewParser(packet.Codec)
 		r.skipReason = cmp.Or(r.skipReason, "the codec changes")
-	}
-	if packet.IsRotated {
-		r.warnOnce("the video is stored rotated, and viewers see it as stored; encode it again (ffmpeg rotates it then)")
 	}
 	var frame codec.Frame
 	err := packet.Damage
@@ -110,6 +110,9 @@ func (r *reader) handlePacket(packet container.Packet) error {
 		frame, err = r.parser.ParseFrame(packet.Data)
 	}
 	switch {
+	case packet.IsOmitted: // it was parsed for its parameter sets
+		r.followsOmittedFrame = true
+		return nil
 	// After a whole GOP without it, an unsupported feature is taken for damage until it recurs.
 	case errors.Is(err, codec.ErrUnsupported) && (r.keyframeCount < 2 || r.skipReason == err.Error()):
 		return err
@@ -125,20 +128,27 @@ func (r *reader) handlePacket(packet container.Packet) error {
 	case len(frame.Payload) > protocol.MaxFrameSize:
 		return container.ErrFrameTooLarge
 	}
+	if r.followsOmittedFrame && frame.Kind != protocol.Keyframe {
+		r.skipReason = container.ErrEditStart.Error()
+	}
+	r.followsOmittedFrame = false
 	timestamp := r.assignTimestamp(&packet, &frame)
 	if err := cmp.Or(r.checkRates(timestamp, &frame), r.checkJoinability(timestamp, &frame)); err != nil {
 		return err
 	}
 	if frame.Kind == protocol.Keyframe {
-		if err := r.startGOP(timestamp, frame.Sequence, packet.Color); err != nil {
+		if err := r.startGOP(timestamp, frame.Sequence, packet.Track); err != nil {
 			return err
 		}
 	}
-	if r.frameCount++; r.skipReason != "" {
+	r.frameCount++
+	if r.skipReason != "" {
 		r.skippedCount++
 		return nil
 	}
-	return r.OnFrame(Frame{Kind: frame.Kind, Timestamp: timestamp - r.firstTimestamp, Payload: frame.Payload, Config: r.config})
+	return r.OnFrame(Frame{
+		Kind: frame.Kind, Timestamp: timestamp - r.firstTimestamp, Payload: frame.Payload, Config: r.config,
+	})
 }
 
 func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) time.Duration {
@@ -146,15 +156,17 @@ func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) t
 	case frame.IsHidden: // encoders give it the timestamp of a neighbor
 		return r.timeline.advance(0)
 	case r.FrameRate == 0 && packet.HasTimestamp:
-		return r.timeline.mapTimestamp(packet.Seconds)
+		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase)
 	}
 	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
 }
 
 func (r *reader) checkRates(timestamp time.Duration, frame *codec.Frame) error {
 	if r.limiter.ReserveFrame(timestamp, len(frame.Payload)) > maxRateExcess {
-		return fmt.Errorf("%w: the video exceeds %d frames per second or %d kbit/s; lower them (ffmpeg -r 60 -maxrate 16M -bufsize 16M), "+
-			"or correct its timestamps with --frame-rate", codec.ErrUnsupported, protocol.MaxFrameRate, protocol.MaxBitrateKbps)
+		return fmt.Errorf("%w: the video exceeds %d frames per second or %d kbit/s; "+
+			"lower them (ffmpeg -r 60 -maxrate 16M -bufsize 16M), "+
+			"or correct its timestamps with --frame-rate",
+			codec.ErrUnsupported, protocol.MaxFrameRate, protocol.MaxBitrateKbps)
 	}
 	return nil
 }
@@ -172,16 +184,19 @@ func (r *reader) checkJoinability(timestamp time.Duration, frame *codec.Frame) e
 	case isDelta && r.skipReason != "" && interval > maxSkippedDuration:
 		return r.newNoKeyframeError()
 	case r.recoveryPointCount > 0:
-		r.warnOnce("joins are slow, because a new viewer waits for a keyframe (IDR) and cannot use a recovery point; " + recoveryAdvice)
+		r.warnOnce("joins are slow, because a new viewer waits for a keyframe (IDR) " +
+			"and cannot use a recovery point; " + recoveryAdvice)
 	case r.skipReason == "" || r.keyframeCount == 0:
-		r.warnOnce("joins are slow, because the keyframe interval (GOP) exceeds 2s and a new viewer waits for the next keyframe; " + keyframeAdvice)
+		r.warnOnce("joins are slow, because the keyframe interval (GOP) exceeds 2s " +
+			"and a new viewer waits for the next keyframe; " + keyframeAdvice)
 	}
 	return nil
 }
 
-func (r *reader) startGOP(timestamp time.Duration, sequence codec.Sequence, containerColor codec.Color) error {
+func (r *reader) startGOP(timestamp time.Duration, sequence codec.Sequence, track container.Track) error {
 	r.reportSkippedFrames()
-	if r.keyframeCount++; r.keyframeCount == 1 {
+	r.keyframeCount++
+	if r.keyframeCount == 1 {
 		r.firstTimestamp = timestamp
 	}
 	r.keyframeTimestamp, r.recoveryPointCount, r.skipReason, r.skippedCount = timestamp, 0, "", 0
@@ -189,19 +204,26 @@ func (r *reader) startGOP(timestamp time.Duration, sequence codec.Sequence, cont
 		r.nominalFrameRate = sequence.FrameRate
 	}
 	r.config = protocol.StreamConfig{
-		Codec: sequence.Codec, Width: sequence.Width, Height: sequence.Height, ColorSpace: codec.ResolveColorSpace(sequence.Color, containerColor),
+		Codec: sequence.Codec, Width: sequence.Width, Height: sequence.Height,
+		ColorSpace: codec.ResolveColorSpace(sequence.Color, track.Color), Display: track.Display,
+	}
+	if aspect := track.Display.PixelAspect; aspect[0] == aspect[1] && !sequence.IsAnamorphic {
+		r.config.Display.PixelAspect = [2]uint16{} // it would change nothing
 	}
 	return r.config.Validate()
 }
 
 func (r *reader) newNoKeyframeError() error {
-	return fmt.Errorf("%s, and none of %d frames is a usable keyframe; %s", r.skipReason, r.skippedCount, keyframeAdvice)
+	return fmt.Errorf("%s, and none of %d frames is a usable keyframe; %s",
+		r.skipReason, r.skippedCount, keyframeAdvice)
 }
 
 func (r *reader) reportSkippedFrames() {
 	if r.skippedCount > 0 {
-		r.OnWarning(fmt.Sprintf("skipped frames %d to %d, which cannot be decoded: %s", r.frameCount-r.skippedCount+1, r.frameCount, r.skipReason))
-	} else if r.skipReason != "" && r.keyframeCount > 0 {
+		firstSkipped := r.frameCount - r.skippedCount + 1
+		r.OnWarning(fmt.Sprintf("skipped frames %d to %d, which cannot be decoded: %s",
+			firstSkipped, r.frameCount, r.skipReason))
+	} else if r.skipReason != "" && r.skipReason != startSkipReason {
 		r.OnWarning(fmt.Sprintf("after frame %d: %s", r.frameCount, r.skipReason))
 	}
 }

@@ -14,6 +14,8 @@ const (
 // timestamps that start at 0 and strictly increase.
 type timeline struct {
 	isStarted bool
+	isMapped  bool // offset and timeBase are those of an input timestamp
+	timeBase  int
 	offset    float64 // output minus input, in seconds
 	seconds   float64 // the output for the latest displayed frame
 	interval  float64 // the expected step, in seconds
@@ -22,11 +24,17 @@ type timeline struct {
 }
 
 // mapTimestamp keeps each plausible step of the input, and replaces any other with the expected one.
-func (t *timeline) mapTimestamp(inputSeconds float64) time.Duration {
+// Some muxers mark every segment as a new timeBase, so a step of one frame is plausible there too.
+func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duration {
+	wasMapped, maxStep := t.isMapped, float64(maxFrameGapSeconds)
+	if timeBase != t.timeBase {
+		maxStep = maxFrameIntervalSeconds
+	}
+	t.isMapped, t.timeBase = true, timeBase
 	step, wasRepeat := inputSeconds+t.offset-t.seconds, t.isRepeat
-	t.isRepeat = t.isStarted && step < time.Microsecond.Seconds()
+	t.isRepeat = wasMapped && step < time.Microsecond.Seconds()
 	switch {
-	case t.isStarted && !t.isRepeat && step <= maxFrameGapSeconds:
+	case wasMapped && !t.isRepeat && step <= maxStep:
 		if !wasRepeat {
 			t.interval = min(step, maxFrameIntervalSeconds)
 		}

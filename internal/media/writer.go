@@ -27,7 +27,8 @@ func getFourCC(codecString string) (string, error) {
 	case codec.AV1:
 		return ivf.CodecAV1, nil
 	}
-	return "", protocol.Errorf(protocol.CodeBadRequest, "codec %q has no file format; H.264, VP8, VP9 and AV1 do", codecString)
+	return "", protocol.Errorf(protocol.CodeBadRequest,
+		"codec %q has no file format; H.264, VP8, VP9 and AV1 do", codecString)
 }
 
 // GetFileType describes the files that Writer produces for a codec. extension includes the dot.
@@ -60,7 +61,8 @@ func NewWriter(output io.Writer, config protocol.StreamConfig) (*Writer, error) 
 	writer := &Writer{output: output}
 	if fourCC != "" {
 		writer.ivfWriter, err = ivf.NewWriter(output, ivf.FileHeader{
-			FourCC: fourCC, Width: uint16(config.Width), Height: uint16(config.Height), Rate: ivfTicksPerSecond, Scale: 1,
+			FourCC: fourCC, Width: uint16(config.Width), Height: uint16(config.Height),
+			Rate: ivfTicksPerSecond, Scale: 1,
 		})
 	}
 	return writer, err
@@ -72,7 +74,8 @@ func (w *Writer) WriteFrame(frame *protocol.Frame) (err error) {
 		w.started, w.firstTimestamp = true, frame.Timestamp
 	}
 	if w.ivfWriter != nil {
-		err = w.ivfWriter.WriteFrame(ivf.Frame{Timestamp: uint64((frame.Timestamp - w.firstTimestamp).Microseconds()), Data: frame.Payload})
+		timestamp := uint64((frame.Timestamp - w.firstTimestamp).Microseconds())
+		err = w.ivfWriter.WriteFrame(ivf.Frame{Timestamp: timestamp, Data: frame.Payload})
 	} else {
 		_, err = w.output.Write(frame.Payload)
 	}

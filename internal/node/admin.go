@@ -28,7 +28,7 @@ func (rt *Runtime) newRegistry() *prometheus.Registry {
 	}).Set(1)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_node_memory_limit_bytes", Help: "The memory from which the node derives its budgets.",
-	}).Set(float64(GetLimits().MemoryBytes))
+	}).Set(float64(getMemoryLimit()))
 	addBooleanGauge := func(name, help string, isTrue func() bool) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			if isTrue() {
@@ -64,13 +64,9 @@ func (rt *Runtime) newAdminHandler(security *auth.Security) http.Handler {
 	mux.Handle("GET /healthz", NewProbeHandler(func() error { return nil }))
 	mux.Handle("GET /readyz", NewProbeHandler(rt.CheckReadiness))
 	handleWithScope := func(pattern string, scope auth.Scope, handler http.HandlerFunc) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
-			if err := security.VerifyToken(httpapi.BearerToken(request), scope, auth.AnyMatch); err != nil {
-				httpapi.WriteError(w, err)
-				return
-			}
-			handler(w, request)
-		})
+		mux.Handle(pattern, httpapi.GuardHandler(handler, func(request *http.Request) error {
+			return security.VerifyToken(httpapi.BearerToken(request), scope, auth.AnyMatch)
+		}))
 	}
 	handleWithScope("GET /metrics", auth.ScopeMetrics, promhttp.HandlerFor(rt.Metrics, promhttp.HandlerOpts{}).ServeHTTP)
 	handleWithScope("GET /debug/pprof/", auth.ScopeAdmin, pprof.Index)
@@ -81,11 +77,6 @@ func (rt *Runtime) newAdminHandler(security *auth.Security) http.Handler {
 
 // NewProbeHandler answers a health check with 200, or with the error of check.
 func NewProbeHandler(check func() error) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if err := check(); err != nil {
-			httpapi.WriteError(w, err)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
+	writeOK := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	return httpapi.GuardHandler(writeOK, func(*http.Request) error { return check() })
 }

@@ -23,6 +23,8 @@ type Config struct {
 	ID            string   `help:"Node ID, unique in the cluster and stable across restarts (default: ROLE-HOSTNAME)." placeholder:"ID"`
 	DataDirectory string   `name:"data-dir" help:"Directory for a coordinator's or archive node's data (default: tuvalo-data/ID)." placeholder:"DIR"`
 	Coordinators  []string `help:"Internal URLs of all coordinators (default: port 7400 on loopback)." placeholder:"URL"`
+	ClusterID     string   `help:"Name that tells a cluster without credentials from others on its host (default: the addresses in --coordinators)." placeholder:"ID"`
+	Site          string   `help:"Region or rack of this node. Viewers use their site's relays." placeholder:"NAME"`
 
 	PublicListen      string `help:"Address for viewers and encoders (default: 127.0.0.1, port 8080 for a coordinator, 8081 origin, 8082 relay)." placeholder:"HOST:PORT"`
 	PublicAdvertise   string `help:"Address at which clients reach the public listener (default: the listen address)." placeholder:"HOST[:PORT]"`
@@ -52,6 +54,22 @@ func (c *Config) resolveID(role cluster.Role) (string, error) {
 		return "", fmt.Errorf("--id %.100q must be 1 to 64 letters, digits, '.', '_' or '-', and start with a letter or digit", id)
 	}
 	return id, nil
+}
+
+// resolveIdentity returns the identity of a cluster without credentials. Two clusters that run at once share no
+// coordinator address, and a cluster keeps one when it grows from one coordinator to three.
+func (c *Config) resolveIdentity(coordinatorURLs []string) (cluster.Identity, error) {
+	if nodeIDPattern.MatchString(c.ClusterID) {
+		return cluster.NewIdentity(c.ClusterID), nil
+	} else if c.ClusterID != "" {
+		return "", fmt.Errorf("--cluster-id %.100q must have the form of an --id", c.ClusterID)
+	}
+	var addresses []string
+	for _, address := range coordinatorURLs {
+		host := strings.TrimPrefix(strings.ToLower(address), "http://")
+		addresses = append(addresses, strings.Replace(host, "localhost:", "127.0.0.1:", 1))
+	}
+	return cluster.NewIdentity(addresses...), nil
 }
 
 func (c *Config) loadSecurity(role cluster.Role, logger *slog.Logger) (*auth.Security, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
@@ -34,20 +35,23 @@ const (
 	preflightMaxAgeSeconds = "7200"
 )
 
-// ServePublicHTTP serves clients on listeners until ctx is cancelled, with limits, the Host and Origin
+// ServePublicHTTP serves clients on listener until ctx is cancelled, with limits, the Host and Origin
 // checks and CORS. It may be called once.
-func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler, tlsConfig *tls.Config, listeners ...net.Listener) error {
+func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler, tlsConfig *tls.Config, listener net.Listener) error {
 	server := rt.newClientFacingServer(rt.Security, allowCrossOrigin(handler), maxPublicConnections)
 	requestCount := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_requests_total", Help: "Requests to the public HTTP API, by status code.",
 	}, []string{"code"})
 	server.Handler = promhttp.InstrumentHandlerCounter(requestCount, server.Handler)
-	return serveHTTP(ctx, server, tlsConfig, listeners...)
+	return serveHTTP(ctx, server, tlsConfig, listener)
 }
 
 // ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.
 func (rt *Runtime) ServeInternalHTTP(ctx context.Context, handler http.Handler) error {
-	return serveHTTP(ctx, rt.newServer(rt.Security, handler), rt.Security.InternalServerTLS(), rt.InternalListener)
+	server := rt.newServer(rt.Security, httpapi.GuardHandler(handler, func(request *http.Request) error {
+		return rt.Self.Cluster.CheckPeer(cluster.Identity(request.URL.Query().Get(cluster.IdentityParameter)))
+	}))
+	return serveHTTP(ctx, server, rt.Security.InternalServerTLS(), rt.InternalListener)
 }
 
 func (rt *Runtime) newServer(security *auth.Security, handler http.Handler) *http.Server {
@@ -80,14 +84,12 @@ type connectionKey struct{}
 func GetConnection(ctx context.Context) net.Conn { return ctx.Value(connectionKey{}).(net.Conn) }
 
 // serveHTTP speaks only HTTP/1.1, because WebSocket handlers take over the connection.
-func serveHTTP(ctx context.Context, server *http.Server, tlsConfig *tls.Config, listeners ...net.Listener) error {
-	result := make(chan error, len(listeners))
-	for _, listener := range listeners {
-		if tlsConfig != nil {
-			listener = tls.NewListener(listener, tlsConfig)
-		}
-		go func() { result <- server.Serve(listener) }()
+func serveHTTP(ctx context.Context, server *http.Server, tlsConfig *tls.Config, listener net.Listener) error {
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
 	}
+	result := make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
 	select {
 	case err := <-result:
 		return err
@@ -134,8 +136,8 @@ func allowCrossOrigin(next http.Handler) http.Handler {
 			next.ServeHTTP(w, request)
 			return
 		}
-		header.Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		header.Set("Access-Control-Allow-Methods", "GET, HEAD, POST, DELETE")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Range, If-Range, If-None-Match")
 		header.Set("Access-Control-Max-Age", preflightMaxAgeSeconds)
 		w.WriteHeader(http.StatusNoContent)
 	})

@@ -85,7 +85,7 @@ func (rt *Runtime) openListeners(config *Config) (err error) {
 
 func getTCPAddress(listener net.Listener) *net.TCPAddr { return listener.Addr().(*net.TCPAddr) }
 
-func (rt *Runtime) listen(name, address string, basePort int) (net.Listener, error) {
+func (rt *Runtime) listen(name, address string, basePort int) (*net.TCPListener, error) {
 	flag := "--" + name + "-listen"
 	address = cmp.Or(address, getDefaultAddress(basePort, rt.Self.Role))
 	host, _, err := net.SplitHostPort(address)
@@ -103,7 +103,7 @@ func (rt *Runtime) listen(name, address string, basePort int) (net.Listener, err
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
-	return listener, nil
+	return listener.(*net.TCPListener), nil
 }
 
 // resolveAdvertised returns HOST:PORT. The listener supplies the parts that advertised omits.

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"math"
 	"net"
 	"net/http"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -26,65 +28,61 @@ const (
 	maxHandshakesPerCore = 512
 )
 
-// PublicServer serves HTTP on the public listener, behind an admission queue.
+// PublicServer serves HTTP on the public listener, behind admission queues.
 type PublicServer struct {
-	runtime         *Runtime
-	queue           *admission.Queue
-	refusedRequests prometheus.Counter
+	runtime                           *Runtime
+	handshakes, requests              *admission.Queue
+	resetConnections, refusedRequests prometheus.Counter
 }
 
 // NewPublicServer may be called once. Clients wait for work, which may be the zero value.
 func (rt *Runtime) NewPublicServer(work admission.RunningWork) *PublicServer {
-	coreCount := GetLimits().CoreCount
+	coreCount := runtime.GOMAXPROCS(0)
 	refusals := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_overload_refusals_total", Help: "Connections reset and requests refused for lack of CPU.",
 	}, []string{"kind"})
-	return &PublicServer{runtime: rt, refusedRequests: refusals.WithLabelValues("request"), queue: admission.NewQueue(admission.Config{
-		CoreCount: coreCount, MaxWait: maxQueueDelay, RunningWork: work, OnReset: refusals.WithLabelValues("connection").Inc,
+	config := admission.Config{
+		TurnCount: coreCount, MaxWait: maxQueueDelay, RunningWork: work,
 		// With a longer queue, the connection limit would close each handshake before its turn.
-		MaxLength: min(coreCount*maxHandshakesPerCore, capConnectionCount(maxPublicConnections)/2),
-	})}
+		MaxLength: min(coreCount*maxHandshakesPerCore, maxPublicConnections/2, GetDescriptorLimit()/4),
+	}
+	return &PublicServer{
+		runtime: rt, handshakes: admission.NewQueue(config), requests: admission.NewQueue(config),
+		resetConnections: refusals.WithLabelValues("connection"), refusedRequests: refusals.WithLabelValues("request"),
+	}
 }
 
 // Serve serves handler until ctx is cancelled. It adds TLS, limits, the Host and Origin
 // checks and CORS; handler checks tokens.
 func (s *PublicServer) Serve(ctx context.Context, handler http.Handler) error {
-	// Each listener gets an accept loop, so resets can use up to half of the cores.
-	listeners := make([]net.Listener, (GetLimits().CoreCount+1)/2)
-	for index := range listeners {
-		listeners[index] = rawsocket.Listener{Listener: s.queue.WrapListener(s.runtime.PublicListener)}
-	}
-	return s.runtime.ServePublicHTTP(ctx, handler, s.queue.WrapTLS(s.runtime.Security.PublicServerTLS()), listeners...)
+	config := s.handshakes.WrapTLS(s.runtime.Security.PublicServerTLS(), s.resetConnections.Inc)
+	return s.runtime.ServePublicHTTP(ctx, handler, config, rawsocket.Listener{Listener: s.runtime.PublicListener})
 }
 
 // Deprioritize returns a handler that calls next in its turn, or answers CodeOverloaded.
+// The connection stays open, so that the retry needs no handshake.
 func (s *PublicServer) Deprioritize(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if s.queue.WaitForTurn(admission.PriorityRequest) {
-			next.ServeHTTP(w, request)
-			return
+	return httpapi.GuardHandler(next, func(*http.Request) error {
+		if s.requests.WaitForTurn() {
+			return nil
 		}
 		s.refusedRequests.Inc()
-		w.Header().Set("Connection", "close") // a new connection is cheaper to refuse than a request
-		httpapi.WriteError(w, protocol.Errorf(protocol.CodeOverloaded,
-			"%s has no CPU for the request within %v; retry with backoff", s.runtime.Self.ID, maxQueueDelay))
+		return protocol.Errorf(protocol.CodeOverloaded,
+			"%s has no CPU for the request within %v; retry with backoff", s.runtime.Self.ID, maxQueueDelay)
 	})
 }
 
-// capConnectionCount lowers maxConnections to half of the process's file
-// descriptor limit, which leaves the rest for other nodes and for storage.
-func capConnectionCount(maxConnections int) int {
+// GetDescriptorLimit returns RLIMIT_NOFILE.
+func GetDescriptorLimit() int {
 	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
-		maxConnections = int(min(uint64(maxConnections), limit.Cur/2))
-	}
-	return maxConnections
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for invalid arguments
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // limitConnections returns an http.Server's ConnState hook. Hijacked connections are not counted.
 func limitConnections(maxConnections int) func(net.Conn, http.ConnState) {
 	var connections admission.ConnectionSet
-	maxConnections = capConnectionCount(maxConnections)
+	maxConnections = min(maxConnections, GetDescriptorLimit()/2) // the rest is for other nodes and for storage
 	return func(connection net.Conn, state http.ConnState) {
 		if tlsConnection, ok := connection.(*tls.Conn); ok {
 			connection = tlsConnection.NetConn() // closing the TLS layer writes, which may block

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"runtime"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 func TestOnlyDeprioritizedRequestsAreRefused(t *testing.T) {
-	turnBegan, release := make(chan struct{}, GetLimits().CoreCount), make(chan struct{})
+	turnBegan, release := make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{})
 	s := testenv.Must(newCoordinator(t, func(*Config) {}))(t).NewPublicServer(admission.RunningWork{
 		MaxDelay: time.Second,
 		GetDelay: func() time.Duration {
@@ -29,11 +30,16 @@ func TestOnlyDeprioritizedRequestsAreRefused(t *testing.T) {
 		return httpapi.CallJSON(t.Context(), httpapi.NewClient(nil), http.MethodGet, s.runtime.Self.PublicURL+path, nil, nil)
 	}
 	for range cap(turnBegan) {
-		go s.queue.WaitForTurn(admission.PriorityRequest)
+		go s.requests.WaitForTurn()
 		<-turnBegan
 	}
 	testenv.RequireNoError(t, callPath("/grant"))
-	testenv.RequireCode(t, callPath("/join"), protocol.CodeOverloaded)
+	refusal := testenv.Must(httpapi.NewClient(nil).Get(s.runtime.Self.PublicURL + "/join"))(t)
+	defer refusal.Body.Close()
+	testenv.RequireCode(t, httpapi.ReadError(refusal), protocol.CodeOverloaded)
+	if refusal.Close {
+		t.Error("the refusal closes the connection, so its retry needs a handshake")
+	}
 	close(release)
 	testenv.RequireNoError(t, callPath("/join"))
 }

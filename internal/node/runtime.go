@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/node/version"
+	"tuvalo.example/spectator/protocol"
 )
 
 // Runtime is a role's environment. Its exported fields do not change after New.
@@ -33,12 +35,12 @@ type Runtime struct {
 	Logger       *slog.Logger
 	Metrics      *prometheus.Registry
 	Security     *auth.Security
-	// The listeners are plain TCP. An archive node has no PublicListener.
-	PublicListener, InternalListener net.Listener
+	// An archive node has no PublicListener.
+	PublicListener, InternalListener *net.TCPListener
 	// Membership is nil on coordinators. It keeps running during a drain.
 	Membership *membership.Agent
 
-	adminListener net.Listener
+	adminListener *net.TCPListener
 	drainTimeout  time.Duration
 	readiness     atomic.Pointer[func() error]
 	draining      atomic.Bool
@@ -53,8 +55,11 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 	if config.DrainTimeout < 0 {
 		return nil, fmt.Errorf("--drain-timeout %v must not be negative", config.DrainTimeout)
 	}
+	if err := protocol.ValidateSite(config.Site); err != nil {
+		return nil, fmt.Errorf("--site: %w", err)
+	}
 	rt := &Runtime{
-		Self:          cluster.Node{ID: id, Role: role, Live: true},
+		Self:          cluster.Node{ID: id, Role: role, Site: config.Site, Live: true},
 		DataDirectory: cmp.Or(config.DataDirectory, filepath.Join("tuvalo-data", id)),
 		Logger:        logger.With("node", id),
 		drainTimeout:  cmp.Or(config.DrainTimeout, defaultDrainTimeout),
@@ -66,7 +71,7 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 		return nil, err
 	}
 	if err = rt.openListeners(&config); err == nil {
-		err = rt.createDataDirectory()
+		err = errors.Join(rt.setIdentity(&config), rt.createDataDirectory())
 	}
 	if err != nil {
 		rt.Close()
@@ -81,6 +86,19 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 	}
 	rt.Metrics = rt.newRegistry()
 	return rt, nil
+}
+
+func (rt *Runtime) setIdentity(config *Config) (err error) {
+	if rt.Security.HasCredentials() {
+		return nil
+	}
+	coordinatorURLs := rt.Coordinators
+	if len(coordinatorURLs) == 0 {
+		coordinatorURLs = []string{rt.Self.InternalURL}
+	}
+	rt.Self.Cluster, err = config.resolveIdentity(coordinatorURLs)
+	rt.Security.SetIdentity(rt.Self.Cluster)
+	return err
 }
 
 // createDataDirectory also syncs the parent of each directory that it creates, or
@@ -114,10 +132,8 @@ func createSyncedDirectory(path string) error {
 
 // Close closes the listeners.
 func (rt *Runtime) Close() {
-	for _, listener := range []net.Listener{rt.PublicListener, rt.InternalListener, rt.adminListener} {
-		if listener != nil {
-			listener.Close()
-		}
+	for _, listener := range []*net.TCPListener{rt.PublicListener, rt.InternalListener, rt.adminListener} {
+		listener.Close() // only returns an error if listener is nil
 	}
 }
 
@@ -166,7 +182,7 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 	}
 	rt.Logger.Info("node started", "role", rt.Self.Role, "version", version.String(),
 		"public_url", rt.Self.PublicURL, "internal_url", rt.Self.InternalURL, "admin_url", rt.Self.AdminURL,
-		"core_count", GetLimits().CoreCount, "memory_mib", GetLimits().MemoryBytes>>20)
+		"core_count", runtime.GOMAXPROCS(0), "memory_mib", getMemoryLimit()>>20)
 
 	roleContext, stopRole := context.WithCancel(serviceContext)
 	defer stopRole()

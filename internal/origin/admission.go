@@ -25,7 +25,7 @@ const (
 	assumedBitrateKbps = 2500
 )
 
-// Limits of admission. docs/coordinator.md explains the model.
+// Limits of admission. internal/coordinator/README.md explains the model.
 const (
 	// New matches may use newMatchCPUShare of the cores, which leaves room for half as many again to fail over.
 	newMatchCPUShare     = 0.5
@@ -46,8 +46,8 @@ const (
 
 // capacity decides whether the origin can receive one more match. It is safe for concurrent use.
 type capacity struct {
-	utilization.Meter
-	cores                   *utilization.CoreSupply
+	meter
+	cores                   *coreSupply
 	readDelay, backlogDelay *utilization.DelayFilter
 	refusals                *prometheus.CounterVec
 	activeCount             atomic.Int64
@@ -58,10 +58,10 @@ type capacity struct {
 // newCapacity takes a maxMatchCount of 0 for no limit.
 func newCapacity(coreCount, maxMatchCount int, registerer prometheus.Registerer) *capacity {
 	c := &capacity{
-		cores:     utilization.NewCoreSupply(coreCount),
+		cores:     newCoreSupply(coreCount),
 		readDelay: utilization.NewDelayFilter(delaySampleCount), backlogDelay: utilization.NewDelayFilter(backlogSampleCount),
 	}
-	c.Meter = utilization.Meter{
+	c.meter = meter{
 		{Name: "cpu", FailoverLimit: runningMatchCPUShare / newMatchCPUShare, GetUtilization: func() float64 {
 			return time.Duration(c.encoderCost.Load()+c.relayCost.Load()).Seconds() / (newMatchCPUShare * float64(coreCount))
 		}},
@@ -121,7 +121,7 @@ func (c *capacity) checkCapacity(isNewMatch bool) error {
 	}
 	c.refusals.WithLabelValues(kind).Inc()
 	return protocol.Errorf(protocol.CodeOverloaded, "this origin has no room for a %s match: match count %d, at its %s limit",
-		kind, c.activeCount.Load(), c.Meter[index].Name)
+		kind, c.activeCount.Load(), c.meter[index].Name)
 }
 
 // standbyHeartbeatCount heartbeats take longer than a publisher waits for its preferred origin.

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -27,7 +26,7 @@ func admitUntilFull(a *capacity, isNewMatch bool, bitrateKbps int) (count int) {
 }
 
 func TestNewMatchesLeaveRoomForFailovers(t *testing.T) {
-	// The expected counts are those of wide_tree, and of the sizing in docs/operations.md.
+	// The expected counts are those of wide_tree, and of the sizing in docs/deployment.md.
 	for bitrateKbps, expectedCount := range map[int]int{150: 1000, 2500: 167, 0: 167} {
 		a := newTestAdmission(4)
 		newCount, runningCount := admitUntilFull(a, true, bitrateKbps), admitUntilFull(a, false, bitrateKbps)
@@ -80,7 +79,7 @@ func TestSharedCoresLowerTheLimit(t *testing.T) {
 		"threads wait for one another": {time.Second, 3 * time.Second, 250},
 	} {
 		a := newTestAdmission(1)
-		a.cores.Update(utilization.ThreadTimes{}, utilization.ThreadTimes{ReadAt: time.Second, Running: test.running, Waiting: test.waiting})
+		a.cores.Update(threadTimes{}, threadTimes{ReadAt: time.Second, Running: test.running, Waiting: test.waiting})
 		if count := admitUntilFull(a, true, 2500); count != test.expectedCount || a.checkCapacity(false) != nil {
 			t.Errorf("%s: admitted %d new matches; expected %d, and room for a failover", name, count, test.expectedCount)
 		}

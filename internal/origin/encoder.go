@@ -101,6 +101,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 			if err == nil {
 				err = state.HandleMessage(now, encoder, message)
 			}
+			peer.detectPacketLoss()
 			peer.output.flushSaved(now, mergeInterval)
 		})
 		return err

@@ -3,9 +3,11 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
@@ -30,9 +33,6 @@ const (
 	// lingerPeriod is how long the origin remembers a match that has neither
 	// encoder nor subscriber.
 	lingerPeriod = 10 * time.Second
-	// maxSubscribersPerMatch bounds the copies that leave the origin when relays
-	// fall back to it. Two roots subscribe in normal operation.
-	maxSubscribersPerMatch = 16
 	// unsavedMemoryShare is the part of the memory for frames that wait for the archive.
 	unsavedMemoryShare = 0.4
 )
@@ -62,7 +62,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if config.MaxMatches < 0 {
 		return fmt.Errorf("--max-matches %d must not be negative", config.MaxMatches)
 	}
-	o := &origin{capacity: newCapacity(node.GetLimits().CoreCount, config.MaxMatches, nodeRuntime.Metrics)}
+	o := &origin{capacity: newCapacity(runtime.GOMAXPROCS(0), config.MaxMatches, nodeRuntime.Metrics)}
 	if o.encoderLoop, err = wsconn.NewLoop(); err != nil {
 		return err
 	}
@@ -70,10 +70,12 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if o.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, o.createMatch); err != nil {
 		return err
 	}
-	o.GetRoleUtilization = o.capacity.GetUtilization
+	o.AddRoleLoad = func(load *cluster.Load) {
+		load.Utilization, load.ArchiveLinks = max(load.Utilization, o.capacity.GetUtilization()), o.replicator.DescribeLinks()
+	}
 	o.replicator = replicator.New(replicator.Config{
 		View: o.Membership.View, TLS: o.Security.InternalClientTLS(), Logger: o.Logger, Metrics: o.Metrics,
-		BudgetBytes: node.GetLimits().GetMemoryBudget(unsavedMemoryShare),
+		BudgetBytes: node.GetMemoryBudget(unsavedMemoryShare),
 	})
 	defer o.replicator.Close()
 	o.commands = promauto.With(o.Metrics).NewCounterVec(prometheus.CounterOpts{
@@ -90,16 +92,21 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 		o.serveEncoder(serving, writer, request)
 	})
 	public := o.NewPublicServer(admission.RunningWork{GetDelay: o.encoderLoop.GetReadDelay, MaxDelay: maxNewMatchDelay})
-	o.Go(func() error { return public.Serve(serving, routes) })
-	o.ServeRelays(o.admitSubscriber)
+	ctx, startDrain := context.WithCancelCause(ctx)
+	go func() { startDrain(public.Serve(serving, routes)) }() // returns early only if the listener fails
+	defer o.Engine.Close()
+	if err := o.StartRelayListener(o.admitSubscriber); err != nil {
+		return err
+	}
 
 	activeCount := 0
-	return o.Supervise(ctx, ingest.TickInterval,
+	o.Supervise(ctx, ingest.TickInterval,
 		func() {
-			o.capacity.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Stats().RelayCount)
+			o.capacity.addSample(o.encoderLoop.GetReadDelay(), o.Engine.Controller.GetStatus().RelayCount)
 			activeCount = o.tickMatches(ctx.Err() != nil)
 		},
 		func() bool { return activeCount == 0 })
+	return context.Cause(ctx)
 }
 
 // tickMatches returns how many matches send their frames to this origin.
@@ -133,8 +140,9 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 		last := o.ends.getLastFrame(m.key)
 		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
 	})
-	if !subscribe.Paused && m.stream.SubscriberCount() >= maxSubscribersPerMatch {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", maxSubscribersPerMatch)
+	limit := min(cmp.Or(subscribe.FeedLimit, topology.MaxOriginFeeds), topology.MaxOriginFeeds)
+	if !subscribe.Paused && m.stream.SubscriberCount() >= limit {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", limit)
 	}
 	return m.stream, nil
 }
@@ -148,6 +156,8 @@ type match struct {
 
 	mutex sync.Mutex
 	state *ingest.Match // guarded by mutex
+	// archives are the nodes of the open writer, if any. Guarded by mutex.
+	archives []string
 }
 
 func (o *origin) createMatch(key cluster.MatchKey) *match {
@@ -182,6 +192,7 @@ func (m *match) GetLoad() cluster.MatchLoad {
 	load := cluster.MatchLoad{Match: m.key.Name(), Key: m.key}
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		load.Publishing, load.Silent, load.Unsaved = state.IsActive(), state.IsSilent(now), state.HasSaveError()
+		load.Archives = m.archives
 	})
 	return load
 }

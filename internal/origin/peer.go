@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/wsconn"
@@ -16,8 +17,13 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// archiveRefreshInterval separates two checks whether the replica set may have changed.
-const archiveRefreshInterval = 2 * time.Second
+const (
+	// archiveRefreshInterval separates two checks whether the replica set may have changed.
+	archiveRefreshInterval = 2 * time.Second
+	// faultLookupInterval separates two lookups of a match while one of its archive nodes is slow or
+	// unavailable. If that node was replaced, it may never say so.
+	faultLookupInterval = 10 * time.Second
+)
 
 var (
 	errNoArchive = errors.New("the match has no archive nodes")
@@ -36,11 +42,21 @@ type encoderPeer struct {
 	hasMoved     atomic.Bool // an archive node has left the replica set since the last check
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
-	writer       *replicator.Writer
-	cancelFinish context.CancelFunc
-	refreshAt    time.Duration // of the next check of the replica set
-	isActive     bool          // between StartSaving and StopSaving
-	savedThrough uint32        // the argument of StartSaving
+	writer        *replicator.Writer
+	cancelFinish  context.CancelFunc
+	refreshAt     time.Duration // of the next check of the replica set
+	lookupAt      time.Duration // the earliest lookup for a slow or unavailable node
+	hasLostPacket bool
+	isActive      bool   // between StartSaving and StopSaving
+	savedThrough  uint32 // the argument of StartSaving
+}
+
+func (p *encoderPeer) HasLostPacket() bool { return p.hasLostPacket }
+
+// detectPacketLoss follows each message. A standby's heartbeats are closer together than TCP's
+// retransmission timeout, so the packet after a lost one arrives out of order.
+func (p *encoderPeer) detectPacketLoss() {
+	p.hasLostPacket = !p.isActive && p.socket.CountOutOfOrderPackets() > 0
 }
 
 func (p *encoderPeer) Send(message protocol.Message) {
@@ -71,7 +87,8 @@ func (p *encoderPeer) Refuse(err error) {
 func (p *encoderPeer) CheckArchive() error {
 	if now := clock.Now(); now >= p.refreshAt {
 		p.refreshAt = now + archiveRefreshInterval
-		if p.hasMoved.Swap(false) || p.expectsOtherArchives() {
+		if p.hasMoved.Swap(false) || p.expectsOtherArchives(now) {
+			p.lookupAt = now + faultLookupInterval
 			go p.refreshArchives()
 		}
 	}
@@ -81,9 +98,19 @@ func (p *encoderPeer) CheckArchive() error {
 	return p.origin.replicator.CheckQuorum(p.assignment.Archives)
 }
 
-// expectsOtherArchives reports whether an archive node of the match has left the cluster, or
+func (p *encoderPeer) IsSavingSlow() bool {
+	return p.origin.replicator.CountFastNodes(p.assignment.Archives, !p.isActive) < nodeapi.Quorum
+}
+
+// expectsOtherArchives reports whether coordinators may have replaced an archive node of the match, or
 // the match has none although the cluster does.
-func (p *encoderPeer) expectsOtherArchives() bool {
+func (p *encoderPeer) expectsOtherArchives(now time.Duration) bool {
+	archives := p.assignment.Archives
+	if p.origin.replicator.CountFastNodes(archives, true) < len(archives) && now >= p.lookupAt {
+		return true
+	} else if p.isActive && p.IsSavingSlow() && p.origin.replicator.CheckQuorum(archives) == nil {
+		return true
+	}
 	members := p.origin.Membership.View().Nodes
 	if len(p.assignment.Archives) == 0 {
 		for _, member := range members {
@@ -115,6 +142,7 @@ func (p *encoderPeer) refreshArchives() {
 		p.assignment.ReplicaSet = current.ReplicaSet
 		if p.writer != nil {
 			p.writer.SetArchives(current.ReplicaSet)
+			p.match.archives = current.Archives
 		} else if p.isActive && p.cancelFinish == nil {
 			p.openWriter()
 		}
@@ -129,6 +157,7 @@ func (p *encoderPeer) StartSaving(savedThrough uint32) {
 
 func (p *encoderPeer) openWriter() {
 	if len(p.assignment.Archives) > 0 {
+		p.match.archives = p.assignment.Archives
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, replicator.Hooks{
 			OnSaved:  p.reportSaved,
 			OnMoved:  func() { p.hasMoved.Store(true) },
@@ -168,6 +197,6 @@ func (p *encoderPeer) StopSaving() {
 	if p.writer != nil {
 		p.writer.Close()
 	}
-	p.writer, p.cancelFinish, p.isActive = nil, nil, false
+	p.writer, p.cancelFinish, p.isActive, p.match.archives = nil, nil, false, nil
 	p.output.flushSaved(clock.Now(), 0)
 }

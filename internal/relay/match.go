@@ -15,18 +15,17 @@ import (
 
 // match joins one match's upstream to its local stream.
 type match struct {
-	id     string
-	key    cluster.MatchKey
-	relay  *relay
-	stream *fanout.Stream
+	id       string
+	relay    *relay
+	stream   *fanout.Stream
+	observed upstream.Status // belongs to relay.maintainMatches
 
 	driver   *transport.Driver // guards every field below
 	upstream *upstream.Upstream
-	observed upstream.Status // at the last maintenance
 }
 
 func (r *relay) createMatch(key cluster.MatchKey) *match {
-	m := &match{id: key.Name(), key: key, relay: r, driver: transport.NewDriver(r.Security.InternalClientTLS())}
+	m := &match{id: key.Name(), relay: r, driver: transport.NewDriver(r.Security.InternalClientTLS())}
 	m.stream = r.Engine.NewStream(m.id, fanout.StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
 			m.driver.Do(func(now time.Duration) { m.upstream.RequestKeyframe(now, after, urgent) })
@@ -51,13 +50,13 @@ func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable 
 	return usable
 }
 
-// maintain applies membership changes, records metrics, and returns the match's status.
-func (m *match) maintain(ctx context.Context) (status upstream.Status) {
+// maintain applies membership changes, records metrics, and updates observed.
+func (m *match) maintain(ctx context.Context) {
 	m.driver.Do(func(now time.Duration) {
 		if m.upstream.Maintain(now, m.relay.Membership.View()) {
 			go m.lookUp(ctx)
 		}
-		status = m.upstream.Status()
+		status := m.upstream.Status()
 		m.relay.IngressBytes.Add(status.IngressBytes - m.observed.IngressBytes)
 		if m.observed.Parent != "" && status.Parent != m.observed.Parent {
 			m.relay.parentChanges.Inc()
@@ -68,11 +67,6 @@ func (m *match) maintain(ctx context.Context) (status upstream.Status) {
 		}
 		m.observed = status
 	})
-	return status
-}
-
-func (m *match) setBaseLayerOnly(baseLayerOnly bool) {
-	m.driver.Do(func(now time.Duration) { m.upstream.SetBaseLayerOnly(now, baseLayerOnly) })
 }
 
 // lookUp asks a coordinator about a silent match. Without an answer the relay keeps waiting.

@@ -5,7 +5,6 @@ package relay
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,20 +12,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/internal/relay/upstream"
 	"tuvalo.example/spectator/internal/stream/fanout"
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/streamhost"
 	"tuvalo.example/spectator/protocol"
 )
 
-const (
-	// maintenanceInterval is how often the relay applies membership changes.
-	maintenanceInterval = 250 * time.Millisecond
-	// lingerPeriod is how long a match without subscribers is still pulled.
-	lingerPeriod = 3 * time.Second
-)
+// lingerPeriod is how long a match without subscribers is still pulled.
+const lingerPeriod = 3 * time.Second
 
 // Config holds the relay's own flags.
 type Config struct {
@@ -36,15 +32,16 @@ type Config struct {
 
 type relay struct {
 	*streamhost.Host[*match]
-	downlink      *downlink
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
 	congestions   prometheus.Counter
+	// isCongested belongs to maintainMatches.
+	isCongested bool
 }
 
 // Run serves until ctx ends, then moves its subscribers to other relays and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
-	r := &relay{downlink: newDownlink()}
+	r := new(relay)
 	if r.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, r.createMatch); err != nil {
 		return err
 	}
@@ -57,24 +54,29 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	r.congestions = promauto.With(r.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_relay_congestions_total", Help: "Times that the relay began to limit new matches because its own link seemed full.",
 	})
-	defer r.startReplays(ctx, config.ReplayCacheMiB)()
-	r.ServeRelays(r.admitSubscriber)
-	r.Go(func() error {
-		return r.Engine.Serve(r.PublicListener, fanout.ListenerConfig{
-			Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
-			Authorize: r.authorizeViewer, Admit: r.admitSubscriber,
-			CanAddStream: func() bool { return r.downlink.hasRoom(r.CountMatches()) },
-		})
+	defer r.startHTTP(ctx, config.ReplayCacheMiB)()
+	defer r.Engine.Close()
+	viewers := fanout.ListenerConfig{
+		Kind: fanout.Viewers, TLS: r.Security.PublicServerTLS(), CheckRequest: r.Security.CheckRequest,
+		Authorize: r.authorizeViewer, Admit: r.admitSubscriber,
+	}
+	err = cmp.Or(r.StartRelayListener(r.admitSubscriber), r.Engine.StartListener(r.PublicListener, viewers))
+	if err != nil {
+		return err
+	}
+	r.Supervise(ctx, overload.DownlinkInterval, func() { r.maintainMatches(ctx) }, func() bool {
+		status := r.Engine.Controller.GetStatus()
+		return status.ViewerCount+status.RelayCount == 0
 	})
-	return r.Supervise(ctx, maintenanceInterval, func() { r.maintainMatches(ctx) }, func() bool {
-		stats := r.Engine.Stats()
-		return stats.ViewerCount+stats.RelayCount == 0
-	})
+	return nil
 }
 
 func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) error {
 	if err := r.Security.VerifyToken(subscribe.Token, auth.ScopeWatch, subscribe.Match); err != nil {
 		return err
+	}
+	if r.Membership.View().Nodes[subscribe.Relay].Role != cluster.RoleRelay {
+		subscribe.Relay = "" // so that clients cannot add to the controller's accounts
 	}
 	_, err := r.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
 	return err
@@ -85,9 +87,6 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	if err != nil {
 		return nil, err
 	}
-	if !r.HasMatch(assignment.Key()) && !r.downlink.admitMatch(r.CountMatches(), subscribe) {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is congested and starts no more matches now; try another")
-	}
 	for {
 		m := r.AcquireMatch(assignment.Key())
 		if m.offerRoute(assignment, subscribe.Route) {
@@ -97,37 +96,34 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	}
 }
 
+// maintainMatches also shares a full downlink: it takes T1 from the matches with the fewest viewers first.
 func (r *relay) maintainMatches(ctx context.Context) {
 	matches, starvedCount := r.ListMatches(), 0
-	statuses := make(map[*match]upstream.Status, len(matches))
-	for _, m := range matches {
-		if statuses[m] = m.maintain(ctx); statuses[m].State == protocol.StateStarved {
+	sources := make([]overload.Source, len(matches))
+	for index, m := range matches {
+		m.maintain(ctx)
+		sources[index] = overload.Source{Parent: m.observed.Parent, QueueDelay: m.observed.QueueDelay, Lag: m.observed.Lag}
+		if m.observed.State == protocol.StateStarved {
 			starvedCount++
 		}
 	}
 	r.starvedCount.Set(float64(starvedCount))
-	r.shareDownlink(statuses)
-}
 
-// shareDownlink takes T1 from the matches with the fewest viewers first.
-func (r *relay) shareDownlink(statuses map[*match]upstream.Status) {
-	wasFull := r.downlink.isFull()
-	r.downlink.update(clock.Now(), slices.Collect(maps.Values(statuses)))
-	if !wasFull && !r.downlink.isFull() {
-		return
-	}
-	if !wasFull {
-		r.congestions.Inc()
-		r.Logger.Warn("the link from other nodes has a lasting queue; limiting new matches", "match_count", len(statuses))
-	}
-	matches := slices.SortedFunc(maps.Keys(statuses), func(a, b *match) int {
-		return cmp.Or(cmp.Compare(statuses[a].ViewerCount, statuses[b].ViewerCount), cmp.Compare(a.id, b.id))
+	slices.SortFunc(matches, func(a, b *match) int {
+		return cmp.Or(cmp.Compare(a.observed.ViewerCount, b.observed.ViewerCount), cmp.Compare(a.id, b.id))
 	})
+	baseOnlyCount, wasCongested := r.Engine.Controller.UpdateDownlink(clock.Now(), sources), r.isCongested
+	r.isCongested = !r.Engine.HasRoomForMatch()
+	if r.isCongested && !wasCongested {
+		r.congestions.Inc()
+		r.Logger.Warn("the link from other nodes holds many matches back; limiting new matches", "match_count", len(matches))
+	}
 	for index, m := range matches {
-		if r.downlink.shouldDrop(statuses[m]) {
+		// Paused viewers would keep a starved match open by testing it in turn.
+		if baseOnlyCount > 0 && m.observed.State == protocol.StateStarved && m.observed.ViewerCount == 0 {
 			r.DiscardMatch(m)
 		} else {
-			m.setBaseLayerOnly(index < r.downlink.countBaseOnly(len(matches)))
+			m.driver.Do(func(now time.Duration) { m.upstream.SetBaseLayerOnly(now, index < baseOnlyCount) })
 		}
 	}
 }

@@ -2,12 +2,12 @@
 
 import { resolveToken } from './lib/api.js';
 import { readClock } from './lib/clock.js';
-import { getBackoff } from './lib/driver.js';
 import { DEFAULT_COORDINATORS } from './lib/hosting.js';
 import { isTokenError } from './lib/messages.js';
 import { StatisticsCollector } from './lib/player-statistics.js';
 import { PlayerView } from './lib/player-view.js';
 import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
+import { getRewindSeconds } from './lib/rewind.js';
 import { createWorker, createWorkerError, requireWebCodecs } from './lib/support.js';
 
 /**
@@ -22,16 +22,15 @@ import { createWorker, createWorkerError, requireWebCodecs } from './lib/support
 const DISPLAY_LATENCY = 50 * MILLISECOND;
 /** A change of these attributes does not restart playback. */
 const CONTROL_ATTRIBUTES = ['paused', 'simulate-kbps', 'controls'];
-const INITIAL_WORKER_BACKOFF = SECOND;
-const MAX_WORKER_BACKOFF = 8 * SECOND;
-/** Finite, because a Content-Security-Policy causes the same error event as an overloaded coordinator. */
-const MAX_WORKER_RETRY_COUNT = 5;
+const WRITABLE_PROPERTIES = ['match', 'coordinators', 'site', 'paused', 'token'];
 
 /** A server can import this module, although it has no DOM. */
 const BaseElement = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PlayerEvents> & HTMLElement} */ (globalThis.HTMLElement ?? Object);
 
 export class TuvaloPlayer extends BaseElement {
-  static observedAttributes = ['match', 'coordinators', 'replay', 'max-layer', 'no-wait', 'token', ...CONTROL_ATTRIBUTES];
+  static observedAttributes = [
+    'match', 'coordinators', 'site', 'replay', 'max-layer', 'no-wait', 'token', ...CONTROL_ATTRIBUTES,
+  ];
 
   /** The detail of the latest "statistics" event. @type {PlayerStatistics | undefined} */
   statistics;
@@ -45,8 +44,7 @@ export class TuvaloPlayer extends BaseElement {
   #collector = new StatisticsCollector();
   /** @type {Worker | undefined} */
   #worker;
-  #workerRetryTimer = 0;
-  /** The latest seek since `load`, which a restarted worker needs again. @type {number | undefined} */
+  /** The latest seek since `load`. @type {number | undefined} */
   #seekTimestamp;
   #isSeeking = false;
   /** The viewer has inverted the page's `replay` attribute, which lasts only for this match. */
@@ -62,8 +60,51 @@ export class TuvaloPlayer extends BaseElement {
   constructor() {
     super();
     // A value that the page assigned before this module loaded hides the accessor.
-    this.#token = this.token;
-    Reflect.deleteProperty(this, 'token');
+    for (const name of WRITABLE_PROPERTIES.filter((property) => Object.hasOwn(this, property))) {
+      const value = Reflect.get(this, name);
+      Reflect.deleteProperty(this, name);
+      Reflect.set(this, name, value);
+    }
+  }
+
+  /** The `match` attribute. Null or undefined removes it. @returns {string | null} */
+  get match() {
+    return this.getAttribute('match');
+  }
+
+  /** @param {string | null | undefined} match */
+  set match(match) {
+    this.#reflectAttribute('match', match);
+  }
+
+  /** The URLs in the `coordinators` attribute, or else the default. @returns {string[]} */
+  get coordinators() {
+    return this.getAttribute('coordinators')?.match(/[^\s,]+/g) ?? [...DEFAULT_COORDINATORS];
+  }
+
+  /** @param {readonly string[] | string | null | undefined} urls */
+  set coordinators(urls) {
+    this.#reflectAttribute('coordinators', typeof urls === 'string' ? urls : urls?.join(' '));
+  }
+
+  /** The `site` attribute. Null or undefined removes it. @returns {string | null} */
+  get site() {
+    return this.getAttribute('site');
+  }
+
+  /** @param {string | null | undefined} site */
+  set site(site) {
+    this.#reflectAttribute('site', site);
+  }
+
+  /** Whether the `paused` attribute is present. @returns {boolean} */
+  get paused() {
+    return this.hasAttribute('paused');
+  }
+
+  /** React assigns `paused=""` to this property, so "" is true as it is in HTML. @param {boolean | ''} isPaused */
+  set paused(isPaused) {
+    this.toggleAttribute('paused', isPaused === '' || Boolean(isPaused));
   }
 
   /** A token, or a function that returns a fresh one. It overrides the attribute. */
@@ -91,11 +132,11 @@ export class TuvaloPlayer extends BaseElement {
   }
 
   play() {
-    this.removeAttribute('paused');
+    this.paused = false;
   }
 
   pause() {
-    this.setAttribute('paused', '');
+    this.paused = true;
   }
 
   /** Moves a replay to `seconds` since the start of the match. @param {number} seconds */
@@ -106,7 +147,7 @@ export class TuvaloPlayer extends BaseElement {
     queueMicrotask(() => {
       this.#seekTimestamp = Math.round(Math.max(seconds, 0) * SECOND);
       this.#isSeeking = true;
-      this.#sendSeek();
+      this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp });
       this.#updateView();
       this.#emitEvent('seek', { seconds: this.#seekTimestamp / SECOND });
     });
@@ -155,13 +196,20 @@ export class TuvaloPlayer extends BaseElement {
     else if (oldValue !== newValue) this.load();
   }
 
+  /** @param {string} name @param {string | null | undefined} value */
+  #reflectAttribute(name, value) {
+    if (value === null || value === undefined) this.removeAttribute(name);
+    else this.setAttribute(name, value);
+  }
+
   /** @param {import('./lib/messages.js').Action} action */
   #runAction(action) {
-    if (!this.dispatchEvent(new CustomEvent('action', { detail: { action }, cancelable: true }))) return;
+    const seconds = { retry: this.#getPosition(), replay: getRewindSeconds(this), restart: 0, live: 0 }[action];
+    if (!this.dispatchEvent(new CustomEvent('action', { detail: { action, seconds }, cancelable: true }))) return;
     this.play();
-    if (action === 'retry') this.#reloadAtPosition();
-    else if (action === 'restart') this.#reloadAtPosition(0);
-    else this.#toggleReplay();
+    if (action === 'replay' || action === 'live') this.#toggleReplay();
+    else this.#reloadAtPosition(seconds);
+    if (action === 'replay' && seconds > 0) this.seek(seconds);
   }
 
   #toggleReplay() {
@@ -175,10 +223,10 @@ export class TuvaloPlayer extends BaseElement {
   }
 
   #reloadAtPosition(seconds = this.#getPosition()) {
-    const match = this.getAttribute('match');
+    const { match } = this;
     // The page may choose another match in the same task, which then starts at its beginning.
     queueMicrotask(() => {
-      if (match !== this.getAttribute('match')) return;
+      if (match !== this.match) return;
       this.load();
       if (this.hasAttribute('replay')) this.seek(seconds);
     });
@@ -195,43 +243,27 @@ export class TuvaloPlayer extends BaseElement {
     return hasNewToken;
   }
 
-  #startWorker(retryCount = 0) {
+  #startWorker() {
     requireWebCodecs('VideoDecoder');
     const maxLayer = this.getAttribute('max-layer') ?? '1';
     if (maxLayer !== '0' && maxLayer !== '1') throw new TuvaloError('bad_request', `max-layer "${maxLayer}" must be 0 or 1`);
     const options = {
-      match: this.getAttribute('match'),
-      coordinators: this.getAttribute('coordinators')?.match(/[^\s,]+/g) ?? DEFAULT_COORDINATORS,
+      match: this.match,
+      coordinators: this.coordinators,
+      site: this.site ?? '',
       replay: this.hasAttribute('replay'),
       baseLayerOnly: maxLayer === '0',
       waits: !this.hasAttribute('no-wait'),
     };
     this.#worker = createWorker('player');
     this.#worker.onmessage = (event) => this.#handleWorkerMessage(event);
-    this.#worker.onerror = ({ message }) => this.#handleWorkerError(message, retryCount);
+    this.#worker.onerror = ({ message }) => this.#finish(createWorkerError(message));
     this.#worker.postMessage({ type: 'start', options });
     this.#sendControls();
-    this.#sendSeek();
     this.#setState('connecting');
   }
 
-  /** @param {string | undefined} message is undefined if a module did not load. @param {number} retryCount */
-  #handleWorkerError(message, retryCount) {
-    if (message === undefined && retryCount < MAX_WORKER_RETRY_COUNT) {
-      this.#stopWorker();
-      const backoff = getBackoff(INITIAL_WORKER_BACKOFF, MAX_WORKER_BACKOFF, retryCount);
-      this.#workerRetryTimer = setTimeout(() => this.#startWorker(retryCount + 1), backoff / MILLISECOND);
-      return;
-    }
-    this.#finish(createWorkerError(message));
-  }
-
-  #sendSeek() {
-    if (this.#seekTimestamp !== undefined) this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp });
-  }
-
   #stopWorker() {
-    clearTimeout(this.#workerRetryTimer);
     if (!this.#worker) return;
     this.#worker.onmessage = this.#worker.onerror = null;
     this.#worker.terminate();
@@ -246,7 +278,7 @@ export class TuvaloPlayer extends BaseElement {
   };
 
   #sendControls = () => {
-    const paused = document.hidden || this.hasAttribute('paused');
+    const paused = document.hidden || this.paused;
     const linkKbps = Math.max(Number(this.getAttribute('simulate-kbps')) || 0, 0);
     this.#worker?.postMessage({ type: 'controls', controls: { paused, linkKbps } });
     this.#updateView();
@@ -271,8 +303,11 @@ export class TuvaloPlayer extends BaseElement {
     }
   }
 
-  /** @param {{picture: VideoFrame, epoch: number, sequence: number, kind: number, capturedAt: number, seekTimestamp?: number}} message */
-  #presentPicture({ picture, epoch, sequence, kind, capturedAt, seekTimestamp }) {
+  /**
+   * @param {{picture: VideoFrame, epoch: number, sequence: number, kind: number,
+   *   display?: import('./lib/protocol.js').Display, capturedAt: number, seekTimestamp?: number}} message
+   */
+  #presentPicture({ picture, epoch, sequence, kind, display, capturedAt, seekTimestamp }) {
     const isLive = !this.hasAttribute('replay');
     const age = readClock() - capturedAt;
     if (isLive && age > MAX_FRAME_AGE - DISPLAY_LATENCY) {
@@ -280,7 +315,7 @@ export class TuvaloPlayer extends BaseElement {
       return;
     }
     const delayMs = isLive ? age / MILLISECOND : undefined;
-    this.#view.drawPicture(picture);
+    this.#view.drawPicture(picture, display);
     this.#collector.recordPicture(picture, delayMs);
     this.#currentTime = picture.timestamp / SECOND;
     if (seekTimestamp === this.#seekTimestamp) this.#isSeeking = false;
@@ -292,7 +327,7 @@ export class TuvaloPlayer extends BaseElement {
   async #sendToken(port) {
     this.#usedTokenSource = this.#getTokenSource();
     try {
-      port.postMessage({ token: await resolveToken(this.#usedTokenSource, this.getAttribute('match') ?? '') });
+      port.postMessage({ token: await resolveToken(this.#usedTokenSource, this.match ?? '') });
     } catch (cause) {
       const { code, message } = toTuvaloError(cause);
       port.postMessage({ code, message: `get token: ${message}` });

@@ -83,7 +83,13 @@ export class CanvasPublisher extends BaseTarget {
       this.#stop(toTuvaloError(error));
     }
     const activated = new Promise((resolve) => { this.addEventListener('origin', () => resolve(undefined), { once: true }); });
-    await this.#waitForResult(Promise.race([activated, this.#closed]), CONNECT_TIMEOUT_MS, 'no origin accepted the match');
+    try {
+      const result = Promise.race([activated, this.#closed]);
+      await this.#waitForResult(result, CONNECT_TIMEOUT_MS, 'no origin accepted the match');
+    } catch (error) {
+      this.#stop(toTuvaloError(error));
+      throw error;
+    }
     if (this.#state === 'starting') this.#state = 'publishing';
   }
 
@@ -99,7 +105,11 @@ export class CanvasPublisher extends BaseTarget {
     return unsentMs <= MAX_UNSENT_MS && this.#encoder.captureFrame(readClock(), this.#canvas);
   }
 
-  /** Ends the match. It resolves once every frame is saved, and rejects with the code "unsaved" after a gap. */
+  /**
+   * Ends the match. It resolves once every frame is saved, and rejects with the code "unsaved" after a gap.
+   * After a timeout it rejects with "unavailable", but the publisher keeps its frames and keeps trying:
+   * call it again to wait longer, or `close` to give them up.
+   */
   async finish() {
     if (this.#state === 'new' || this.#state === 'starting') throw new TuvaloError('bad_request', 'finish was called before start resolved');
     if (this.#state === 'publishing') {
@@ -179,13 +189,19 @@ export class CanvasPublisher extends BaseTarget {
     queueMicrotask(() => this.dispatchEvent(new CustomEvent(type, { detail })));
   }
 
-  /** Throws the error that `result` yields. A timeout closes the publisher. @param {Promise<unknown>} result @param {number} timeoutMs @param {string} summary */
+  /**
+   * Throws the error that `result` yields, or one with the code "unavailable" after `timeoutMs`.
+   * @param {Promise<unknown>} result @param {number} timeoutMs @param {string} summary
+   */
   async #waitForResult(result, timeoutMs, summary) {
-    const timer = setTimeout(() => {
-      const cause = this.#publication?.saveError || this.#publication?.lastError || 'no response';
-      this.#stop(new TuvaloError('unavailable', `${summary} within ${timeoutMs} ms: ${cause}`));
-    }, timeoutMs);
-    const error = await result;
+    let timer = 0;
+    const timeout = new Promise((resolve) => {
+      timer = setTimeout(() => {
+        const cause = this.#publication?.saveError || this.#publication?.lastError || 'no response';
+        resolve(new TuvaloError('unavailable', `${summary} within ${timeoutMs} ms: ${cause}`));
+      }, timeoutMs);
+    });
+    const error = await Promise.race([result, timeout]);
     clearTimeout(timer);
     if (error) throw error;
   }

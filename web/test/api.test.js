@@ -50,3 +50,20 @@ test('a token is refreshed at half of its remaining lifetime', (t) => {
   }
   assert.equal(getRefreshInterval(''), 600_000);
 });
+
+test('a refused ticket request reaches few servers, and the next one moves on', async (t) => {
+  t.mock.method(Math, 'random', () => 0);
+  for (const [code, expected] of [['overloaded', 'abc'], ['unavailable', 'abcdefg']]) {
+    let hosts = '';
+    t.mock.method(globalThis, 'fetch', async (url) => {
+      hosts += new URL(url).host;
+      if (hosts === 'a') throw new TypeError('Failed to fetch');
+      return Response.json({ code, message: '' }, { status: 503 });
+    });
+    const client = new CoordinatorClient([...'abcdefghij'].map((host) => `http://${host}`));
+    for (let count = 0; count < 2; count++) {
+      await assert.rejects(client.fetchJSON('POST', '/v1/matches/final/watch?wait=true', ''), { code });
+    }
+    assert.equal(hosts, expected);
+  }
+});

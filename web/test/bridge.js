@@ -43,6 +43,7 @@ const methods = {
     machine = new Subscription(transport, handler);
   },
   setTicket: ({ value: ticket }) => machine.setTicket(now, ticket),
+  setTicketError: ({ value: code }) => machine.setTicketError(now, code),
   startPublisher({ value: { Grant: grant, Stream: config } }) {
     machine = new Publication(grant, config, transport, handler);
     machine.tick(now);

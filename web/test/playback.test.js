@@ -10,7 +10,7 @@ const KEYFRAME = { type: 'Chunk', kind: 0, epoch: 1, sequence: 1, reference: 0, 
 const CURSOR = { epoch: 1, sequence: 1, base_sequence: 1, timestamp_us: 5 };
 const FRAME_INTERVAL = 33 * MILLISECOND;
 
-/** Returns a subscription to relay "a" that has received KEYFRAME and not consumed it. */
+/** Returns a subscription to relay "a", without a standby, that has received KEYFRAME and not consumed it. */
 function startSubscription() {
   const effects = [];
   const consumers = [];
@@ -22,7 +22,9 @@ function startSubscription() {
   subscription.setTicket(0, { relays: ['a', 'b'].map((node) => ({ node, url: node })) });
   subscription.handleOpen(0, 'a');
   for (const message of [{ type: 'Accept' }, KEYFRAME]) subscription.handleMessage(0, 'a', encodeMessage(message));
-  assert.deepEqual(effects.splice(0).map((effect) => effect.type ?? effect), ['dial a', 'Subscribe']);
+  assert.deepEqual(effects.splice(0).map((effect) => effect.type ?? effect), ['dial a', 'Subscribe', 'dial b']);
+  subscription.handleClose(0, 'b', 'reset');
+  effects.length = 0;
   return { subscription, effects, consumers };
 }
 
@@ -51,8 +53,8 @@ test('a connection lost during a pause is replaced only on resume', () => {
   subscription.tick(SECOND);
   assert.deepEqual(effects.splice(0), [{ type: 'Pause' }, 'close a']);
   subscription.setPaused(SECOND, false);
-  subscription.handleOpen(SECOND, 'b');
-  assert.deepEqual([effects[0], effects[1].cursor], ['dial b', CURSOR]);
+  subscription.handleOpen(SECOND, 'a');
+  assert.deepEqual([effects[0], effects[1].cursor], ['dial a', CURSOR]);
 });
 
 test('a repeated or undecodable frame fails the connection and never reaches the decoder', () => {

@@ -1,5 +1,5 @@
 # A keyframe storm is merged, and the bitrate follows only a majority of struggling viewers.
-duration: 18s
+duration: 24s
 tls: true
 cluster: {coordinators: 1, origins: 1, relays: 3, archives: 0, relay_cores: 1}
 links:
@@ -10,14 +10,16 @@ matches:
   - {name: minority, bitrate_kbps: 500}
   - {name: majority, bitrate_kbps: 500}
 viewers:
-  - {name: crowd, count: 60, matches: storm, link: broadband, join_spread: 1s, behavior: no_resume, initial_relay: 0}
-  - {name: spam, count: 2, matches: storm, link: broadband, join_at: 9s, behavior: keyframe_spam}
+  - {name: crowd, count: 60, matches: storm, link: broadband, join_spread: 1s, behavior: no_resume, initial_relay: 0,
+     waits_for_initial_relay: true}
+  - {name: spam, count: 2, matches: storm, link: broadband, join_at: 15s, behavior: keyframe_spam}
   - {name: minority_fast, count: 6, matches: minority, link: broadband, initial_relay: 1}
   - {name: minority_weak, count: 5, matches: minority, link: congested, initial_relay: 2}
   - {name: majority_fast, count: 3, matches: majority, link: broadband, initial_relay: 1}
   - {name: majority_weak, count: 7, matches: majority, link: congested, initial_relay: 2}
 faults:
-  - {at: 5s, action: kill, target: "relay:0"}
+  # On a busy machine the joins queue, and a viewer that gets a full ticket asks again only after seconds.
+  - {at: 11s, action: kill, target: "relay:0"}
 expect:
   match_groups.storm.extra_keyframes: {min: 1, max: 12}
   viewer_groups.crowd.reconnect_count: {min: 60}

@@ -15,8 +15,8 @@ await startFrameTimer((timeMs) => {
 
 const progress = { savedSequence: 0, presentedCount: 0, state: 'idle' as PlayerState };
 const player = document.body.appendChild(document.createElement('tuvalo-player'));
-player.setAttribute('coordinators', coordinatorURL);
-player.setAttribute('match', 'packaged');
+player.coordinators = [coordinatorURL];
+player.match = 'packaged';
 player.addEventListener('statechange', ({ detail }) => { progress.state = detail.state; });
 player.addEventListener('statistics', ({ detail }) => { progress.presentedCount = detail.presentedCount; });
 player.addEventListener('error', ({ detail }) => { throw new Error(detail.code); });

@@ -29,22 +29,25 @@ func (a *Answers) Add(replica Replica, err error) {
 	}
 }
 
-// CanDeny reports whether a frame that the answers neither hold nor mark as lost was never saved.
-func (a *Answers) CanDeny() bool { return CanDeny(a.Set, a.Replicas) }
+// CanProveAbsence reports whether a frame that the answers neither hold nor mark as lost was never saved.
+func (a *Answers) CanProveAbsence() bool { return CanProveAbsence(a.Set, a.Replicas) }
 
-// FormatReasons says why each node that has answered or failed cannot deny a frame.
+// FormatReasons says why each node that has answered or failed cannot prove that a frame is absent.
 func (a *Answers) FormatReasons() string { return strings.Join(a.reasons, "; ") }
 
 // QueryMatch returns as soon as further answers could add no saved frame. If not
 // isFinal, the union may lack saved frames.
-func (c *Client) QueryMatch(ctx context.Context, match *cluster.MatchRecord) (answers *Answers, union record.Summary, isFinal bool) {
+func (c *Client) QueryMatch(
+	ctx context.Context, match *cluster.MatchRecord,
+) (answers *Answers, union record.Summary, isFinal bool) {
 	queries := []ReplicaQuery{NewReplicaQuery(&match.Assignment)}
 	responses := CallNodes[[1]Replica](context.WithoutCancel(ctx), c, match.ListHolders(), ReplicasPath, queries)
 	answers = &Answers{Set: match.ReplicaSet}
 	for range match.ListHolders() {
 		response := <-responses
 		answers.Add(response.Body[0], response.Err)
-		if union, isFinal = MergeReplicas(match, answers.Replicas); isFinal && !union.HasLostFrames() {
+		union, isFinal = MergeReplicas(match, answers.Replicas)
+		if isFinal && !union.HasLostFrames() {
 			break
 		}
 	}

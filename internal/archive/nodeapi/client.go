@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -31,6 +32,8 @@ var errStalled = fmt.Errorf("no frame within %v", ResponseTimeout)
 type Client struct {
 	getView    func() *cluster.View
 	httpClient *http.Client
+	// failureTimes maps a node to the clock.Now of its last failure in readFromAny.
+	failureTimes sync.Map
 }
 
 // NewClient returns a client that finds addresses with getView. tlsConfig may be nil.
@@ -46,7 +49,7 @@ func (c *Client) getURL(node, path string) (string, error) {
 	if !isMember {
 		return "", errors.New("not a member of the cluster")
 	}
-	return member.InternalURL + path + "?" + url.Values{NodeParameter: {node}}.Encode(), nil
+	return member.Cluster.AddToURL(member.InternalURL + path + "?" + url.Values{NodeParameter: {node}}.Encode()), nil
 }
 
 // Response is one node's answer to CallNodes. Err names the node.
@@ -82,7 +85,9 @@ func CallNodes[T any](ctx context.Context, c *Client, nodes []string, path strin
 // checksum. It takes every frame from the first of replicas that holds it and has
 // not failed. A node that fails after some progress is tried again later. visit
 // owns the record.
-func (c *Client) ReadFrames(ctx context.Context, replicas []Replica, query FramesQuery, visit func(*record.Record) error) error {
+func (c *Client) ReadFrames(
+	ctx context.Context, replicas []Replica, query FramesQuery, visit func(*record.Record) error,
+) error {
 	var visitError error
 	failures := make([]error, len(replicas))
 	for next := uint64(query.First); next <= uint64(query.Last); {
@@ -123,7 +128,9 @@ func (e *UnreadableError) Error() string {
 }
 
 // readFromNode returns io.EOF at the end of the response.
-func (c *Client) readFromNode(ctx context.Context, node string, query FramesQuery, visit func(*record.Record) error) error {
+func (c *Client) readFromNode(
+	ctx context.Context, node string, query FramesQuery, visit func(*record.Record) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(ResponseTimeout, func() { cancel(errStalled) })
@@ -141,8 +148,10 @@ func (c *Client) readFromNode(ctx context.Context, node string, query FramesQuer
 		if err != nil {
 			return err
 		}
-		if frame.Type != record.TypeFrame || frame.Match != query.Match || frame.Epoch != query.Epoch || frame.Sequence != sequence {
-			return fmt.Errorf("received frame %d of epoch %d; expected %d of epoch %d", frame.Sequence, frame.Epoch, sequence, query.Epoch)
+		isOfOtherEpoch := frame.Match != query.Match || frame.Epoch != query.Epoch
+		if frame.Type != record.TypeFrame || isOfOtherEpoch || frame.Sequence != sequence {
+			return fmt.Errorf("received frame %d of epoch %d; expected %d of epoch %d",
+				frame.Sequence, frame.Epoch, sequence, query.Epoch)
 		}
 		if err := visit(&frame); err != nil {
 			return err

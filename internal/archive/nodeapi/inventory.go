@@ -40,9 +40,13 @@ func (c *Client) ListInventory(ctx context.Context, node string, query Inventory
 // unless they hold its End, its abandonment or its tombstone. A time that they lack is zero.
 func RecoverRecord(key cluster.MatchKey, replicas []Replica) cluster.MatchRecord {
 	union := MergeSummaries(replicas)
-	match := cluster.MatchRecord{State: protocol.MatchLive, StartedAt: union.Manifest.StartedAt, Title: union.Manifest.Title, KeepVersion: union.Manifest.KeepVersion}
+	match := cluster.MatchRecord{
+		State: protocol.MatchLive, StartedAt: union.Manifest.StartedAt,
+		Title: union.Manifest.Title, KeepVersion: union.Manifest.KeepVersion,
+	}
 	match.Assignment = cluster.Assignment{
-		Match: key.Name(), Incarnation: key, Epoch: max(union.GetLastEpoch(), 1), ReplicaSet: ResolveReplicaSet(cluster.ReplicaSet{}, replicas),
+		Match: key.Name(), Incarnation: key, Epoch: max(union.GetLastEpoch(), 1),
+		ReplicaSet: ResolveReplicaSet(cluster.ReplicaSet{}, replicas),
 	}
 	if match.StartedAt.IsZero() {
 		match.StartedAt = key.CreatedAt()
@@ -72,7 +76,8 @@ func RecoverRecord(key cluster.MatchKey, replicas []Replica) cluster.MatchRecord
 func ResolveReplicaSet(recorded cluster.ReplicaSet, replicas []Replica) cluster.ReplicaSet {
 	latest := recorded
 	for index := range replicas {
-		if stored := replicas[index].Summary.GetReplicaSet(); len(latest.Archives) == 0 || stored.Version > latest.Version {
+		stored := replicas[index].Summary.GetReplicaSet()
+		if len(latest.Archives) == 0 || stored.Version > latest.Version {
 			latest = stored
 		}
 	}
@@ -85,7 +90,9 @@ func ResolveReplicaSet(recorded cluster.ReplicaSet, replicas []Replica) cluster.
 		if slices.Contains(holders, replicas[index].Node) {
 			held.Merge(summary)
 		}
-		if stored := summary.GetReplicaSet(); stored.Version == latest.Version && len(stored.Archives) > 0 && !slices.Equal(stored.ListHolders(), holders) {
+		stored := summary.GetReplicaSet()
+		isLatest := stored.Version == latest.Version && len(stored.Archives) > 0
+		if isLatest && !slices.Equal(stored.ListHolders(), holders) {
 			hasConflict, others = true, append(others, stored.ListHolders()...)
 		}
 	}

@@ -101,6 +101,10 @@ type Replica struct {
 	Node    string         `json:"node"`
 	Trust   record.Trust   `json:"trust"`
 	Summary record.Summary `json:"summary"`
+	// IsTrustPending is true until a node that has started knows which records its disk may have lost.
+	IsTrustPending bool `json:"trust_pending,omitempty"`
+	// HasNeverVoted is true for a replacement that has not reconciled yet and has lost no record.
+	HasNeverVoted bool `json:"never_voted,omitempty"`
 }
 
 // SealRequest asks a node to store a record of record.TypeSeal.
@@ -122,4 +126,6 @@ type FramesQuery struct {
 	Match cluster.MatchKey `json:"match"`
 	Epoch uint32           `json:"epoch"`
 	record.Range
+	// MaxBytes, unless 0, ends a response on FramesPath with the record that reaches this size.
+	MaxBytes int `json:"max_bytes,omitempty"`
 }

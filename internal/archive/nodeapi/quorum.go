@@ -13,7 +13,9 @@ import (
 
 // QueryReplicas returns, for each of matches, the replicas of the holders that answer. It
 // asks no node in skipped, and adds each node that fails to it.
-func (c *Client) QueryReplicas(ctx context.Context, matches []cluster.MatchRecord, skipped map[string]bool) [][]Replica {
+func (c *Client) QueryReplicas(
+	ctx context.Context, matches []cluster.MatchRecord, skipped map[string]bool,
+) [][]Replica {
 	indexesByNode := map[string][]int{}
 	for index := range matches {
 		for _, node := range matches[index].ListHolders() {
@@ -55,21 +57,23 @@ func (c *Client) QueryReplicas(ctx context.Context, matches []cluster.MatchRecor
 	return replicas
 }
 
-// CheckAllAnswered returns an error that names a holder without a replica.
+// CheckAllAnswered returns an error that names a holder without a replica, or whose trust is pending.
 func CheckAllAnswered(set cluster.ReplicaSet, replicas []Replica) error {
 	for _, node := range set.ListHolders() {
-		if !slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Node == node }) {
+		if replica := FindReplica(replicas, node); replica.Node == "" {
 			return fmt.Errorf("%s did not answer", node)
+		} else if replica.IsTrustPending {
+			return fmt.Errorf("%s has not listed its assigned matches yet", node)
 		}
 	}
 	return nil
 }
 
-// CanDeny reports whether a frame that none of replicas holds or marks as lost was never saved.
+// CanProveAbsence reports whether a frame that none of replicas holds or marks as lost was never saved.
 // Two voters that lost nothing overlap with every pair that saved a frame. The union of all
 // holders is what reconciling would give, so restarted nodes count in it, and so does a
 // retiring node for its replacement.
-func CanDeny(set cluster.ReplicaSet, replicas []Replica) bool {
+func CanProveAbsence(set cluster.ReplicaSet, replicas []Replica) bool {
 	var fullCount, voterCount, replacementCount, retiringCount int
 	for index := range replicas {
 		switch node, trust := replicas[index].Node, replicas[index].Trust; {
@@ -78,15 +82,38 @@ func CanDeny(set cluster.ReplicaSet, replicas []Replica) bool {
 				retiringCount++
 			}
 		case trust >= record.TrustVote:
-			if voterCount++; trust == record.TrustFull {
+			voterCount++
+			if trust == record.TrustFull {
 				fullCount++
 			}
 		case slices.Contains(set.AddedArchives, node):
 			replacementCount++
 		}
 	}
-	hasQuorum := fullCount >= Quorum || voterCount+min(replacementCount, retiringCount) >= Quorum && CheckAllAnswered(set, replicas) == nil
+	hasQuorum := fullCount+countTrustedPredecessors(set, replicas) >= Quorum ||
+		voterCount+min(replacementCount, retiringCount) >= Quorum && CheckAllAnswered(set, replicas) == nil
 	return hasQuorum && !IsOutdated(set, replicas)
+}
+
+// FindReplica returns the answer of node, or an empty replica without trust if replicas have none.
+func FindReplica(replicas []Replica, node string) Replica {
+	if index := slices.IndexFunc(replicas, func(replica Replica) bool { return replica.Node == node }); index >= 0 {
+		return replicas[index]
+	}
+	return Replica{}
+}
+
+// countTrustedPredecessors counts the retiring nodes that can prove absence because their replacements have not voted.
+// A replacement says so itself. It also casts no vote before its predecessor has stored the version that added it.
+func countTrustedPredecessors(set cluster.ReplicaSet, replicas []Replica) (count int) {
+	for added, node := range set.Predecessors {
+		predecessor, replacement := FindReplica(replicas, node), FindReplica(replicas, added)
+		hasAllVotes := replacement.HasNeverVoted || predecessor.Summary.Manifest.Version < set.AddedVersions[added]
+		if hasAllVotes && predecessor.Trust == record.TrustFull && replacement.Trust != record.TrustFull {
+			count++
+		}
+	}
+	return count
 }
 
 // IsOutdated reports whether one of replicas knows another replica set, whose nodes may hold more.
@@ -95,21 +122,24 @@ func IsOutdated(set cluster.ReplicaSet, replicas []Replica) bool {
 }
 
 // MergeReplicas returns the union of the replicas of match. If isFinal, no other answer
-// could add a saved frame. If every holder has answered and they still cannot deny, more
+// could add a saved frame. If every holder has answered and they still cannot prove absence, more
 // than one disk was lost, and the union marks the frames that it lacks as lost.
 func MergeReplicas(match *cluster.MatchRecord, replicas []Replica) (union record.Summary, isFinal bool) {
 	union = MergeSummaries(replicas)
 	// Coordinators record only an End that a node has stored.
 	lacksEnd := match.State == protocol.MatchEnded && !match.Abandoned && !union.HasEnd()
 	switch {
-	case union.Deleted || union.IsSelfContained(match.Epoch) || !lacksEnd && CanDeny(match.ReplicaSet, replicas):
+	case union.Deleted || union.IsSelfContained(match.Epoch) ||
+		!lacksEnd && CanProveAbsence(match.ReplicaSet, replicas):
 		return union, true
-	case len(match.Archives) < ReplicaCount || CheckAllAnswered(match.ReplicaSet, replicas) != nil || IsOutdated(match.ReplicaSet, replicas):
+	case len(match.Archives) < ReplicaCount || CheckAllAnswered(match.ReplicaSet, replicas) != nil ||
+		IsOutdated(match.ReplicaSet, replicas):
 		return union, false
 	}
 	lastEpoch := max(match.Epoch, union.GetLastEpoch())
 	if lacksEnd {
-		union.Add(new(record.NewMarker(record.TypeEnd, "", protocol.FrameID{Epoch: lastEpoch, Sequence: match.LastSequence})))
+		lastFrame := protocol.FrameID{Epoch: lastEpoch, Sequence: match.LastSequence}
+		union.Add(new(record.NewMarker(record.TypeEnd, "", lastFrame)))
 	}
 	for epoch := uint32(1); epoch <= lastEpoch; epoch++ {
 		for _, sequences := range union.GetEpoch(epoch).ListUnproven() {

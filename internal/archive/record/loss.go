@@ -40,7 +40,8 @@ func (s *Summary) GetLastEpoch() uint32 {
 func (e EpochSummary) ListUnproven() RangeSet {
 	last := e.EndSequence
 	if !e.Ended {
-		if last = e.Frames.GetLast(); last == 0 || e.TimestampLimit == 0 || e.LastTimestamp+1 < e.TimestampLimit {
+		last = e.Frames.GetLast()
+		if last == 0 || e.TimestampLimit == 0 || e.LastTimestamp+1 < e.TimestampLimit {
 			last++
 		}
 	}

@@ -25,11 +25,19 @@ type Manifest struct {
 
 // DescribeMatch returns the manifest of match, whose records have the summary stored.
 func DescribeMatch(match *cluster.MatchRecord, stored *Summary) Manifest {
-	manifest := Manifest{ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, Title: match.Title, KeepVersion: match.KeepVersion}
-	if match.State == protocol.MatchEnded {
+	manifest := Manifest{
+		ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, Title: match.Title, KeepVersion: match.KeepVersion,
+	}
+	if match.State == protocol.MatchEnded && !stored.HasContinued(match) {
 		manifest.EndedAt, manifest.LastFrame = match.EndedAt, stored.GetLastFrame()
 	}
 	return manifest
+}
+
+// HasContinued reports whether s has a frame after the interruption that match records.
+func (s *Summary) HasContinued(match *cluster.MatchRecord) bool {
+	return match.Abandoned && match.EndedAt.Equal(s.Manifest.EndedAt) &&
+		s.Manifest.LastFrame.Compare(s.GetLastFrame()) < 0
 }
 
 // NewManifest returns a record of TypeManifest.

@@ -71,10 +71,22 @@ func (s RangeSet) Subtract(other RangeSet) RangeSet {
 type Keyframe struct {
 	Sequence  uint32                `json:"sequence"`
 	Timestamp protocol.Microseconds `json:"timestamp_us"`
+	// IndexedAt is when a node indexed the frame, in Unix seconds on its clock, rounded up. The frame and all
+	// before it were captured earlier. It is 0 in an index that an earlier release wrote.
+	IndexedAt int64 `json:"indexed_at,omitempty"`
 }
 
-// SortKeyframes orders keyframes and removes duplicates, in place.
+// SelectKeyframes returns those of keyframes, which are in order, that are among sequences.
+func SelectKeyframes(keyframes []Keyframe, sequences Range) []Keyframe {
+	first := sort.Search(len(keyframes), func(index int) bool { return keyframes[index].Sequence >= sequences.First })
+	end := sort.Search(len(keyframes), func(index int) bool { return keyframes[index].Sequence > sequences.Last })
+	return keyframes[first:max(first, end)]
+}
+
+// SortKeyframes orders keyframes and keeps the earliest IndexedAt of each, in place.
 func SortKeyframes(keyframes []Keyframe) []Keyframe {
-	slices.SortFunc(keyframes, func(a, b Keyframe) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return slices.Compact(keyframes)
+	slices.SortFunc(keyframes, func(a, b Keyframe) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.IndexedAt, b.IndexedAt))
+	})
+	return slices.CompactFunc(keyframes, func(a, b Keyframe) bool { return a.Sequence == b.Sequence })
 }

@@ -152,15 +152,20 @@ func HasKnownType(header []byte) bool {
 
 // Parse decodes and verifies exactly one record. Its payload aliases data.
 func Parse(data []byte) (Record, error) {
+	if len(data) >= HeaderSize && binary.BigEndian.Uint32(data) != crc32.Checksum(data[checksumSize:], checksumTable) {
+		return Record{}, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
+	}
+	return ParseUnverified(data)
+}
+
+// ParseUnverified is Parse without the checksum, to tell which record is damaged.
+func ParseUnverified(data []byte) (Record, error) {
 	if len(data) < HeaderSize {
 		return Record{}, fmt.Errorf("%w: %d bytes are less than a header", ErrCorrupt, len(data))
 	}
 	payloadOffset := HeaderSize + int(data[10])
 	if size, err := ParseSize(data); err != nil || size != len(data) || payloadOffset > size {
 		return Record{}, fmt.Errorf("%w: size fields do not match the length of %d bytes", ErrCorrupt, len(data))
-	}
-	if binary.BigEndian.Uint32(data) != crc32.Checksum(data[checksumSize:], checksumTable) {
-		return Record{}, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
 	parsed := Record{Type: Type(data[8]), Match: cluster.MatchKey(data[HeaderSize:payloadOffset])}
 	parsed.Kind = protocol.FrameKind(data[9])

@@ -78,12 +78,14 @@ func (s *Summary) Contains(candidate *Record) bool {
 		return epoch.Ended && epoch.EndSequence >= candidate.Sequence
 	case TypeSeal:
 		limit := protocol.ToMicroseconds(candidate.Timestamp)
-		return s.SealedEpoch >= candidate.Epoch && (limit == 0 || epoch.TimestampLimit != 0 && epoch.TimestampLimit <= limit)
+		return s.SealedEpoch >= candidate.Epoch &&
+			(limit == 0 || epoch.TimestampLimit != 0 && epoch.TimestampLimit <= limit)
 	case TypeManifest:
 		merged := s.Manifest
 		return !merged.Merge(candidate.parseManifest())
 	case TypeLoss:
-		return candidate.Reference > candidate.Sequence || len(RangeSet{{candidate.Reference, candidate.Sequence}}.Subtract(epoch.Undeniable)) == 0
+		return candidate.Reference > candidate.Sequence ||
+			len(RangeSet{{candidate.Reference, candidate.Sequence}}.Subtract(epoch.Undeniable)) == 0
 	default:
 		return false
 	}
@@ -153,7 +155,8 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 			markers = append(markers, NewLoss(match, epoch.Epoch, sequences))
 		}
 		if epoch.Ended {
-			markers = append(markers, NewMarker(TypeEnd, match, protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}))
+			end := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}
+			markers = append(markers, NewMarker(TypeEnd, match, end))
 		}
 	}
 	if len(s.Manifest.Archives) > 0 {
@@ -198,10 +201,10 @@ type Trust uint8
 // Trust levels, in increasing order.
 const (
 	// TrustNone means that the match is older than the node's disk or assignment.
-	// The node neither votes nor denies that a frame exists.
+	// The node neither votes nor proves that a frame is absent.
 	TrustNone Trust = iota
 	// TrustVote means that the node has restarted or found corruption since it last
-	// reconciled the match. It votes, but does not deny.
+	// reconciled the match. It votes, but does not prove absence.
 	TrustVote
 	// TrustFull means that the node holds every record for which it ever voted.
 	TrustFull

@@ -50,13 +50,15 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 	})
 	for matches := range slices.Chunk(page, nodeapi.MaxBatchSize) {
 		replicas := r.Peers.QueryReplicas(ctx, matches, r.skipped)
-		if slices.ContainsFunc(matches, func(match cluster.MatchRecord) bool { return match.State == protocol.MatchLive }) {
+		isLive := func(match cluster.MatchRecord) bool { return match.State == protocol.MatchLive }
+		if slices.ContainsFunc(matches, isLive) {
 			_ = wait.Sleep(ctx, inFlightDelay)
 		}
 		isIncomplete := make([]bool, len(matches))
 		for index := range matches {
 			held, _ := r.Store.GetSummary(matches[index].Key()) // reconcileMatch reports the error
-			if isIncomplete[index] = !held.Deleted && !held.HasFrames(new(nodeapi.MergeSummaries(replicas[index]))); isIncomplete[index] {
+			isIncomplete[index] = !held.Deleted && !held.HasFrames(new(nodeapi.MergeSummaries(replicas[index])))
+			if isIncomplete[index] {
 				r.copyingCount.Add(1)
 			}
 		}
@@ -64,7 +66,8 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 		workers.SetLimit(workerCount)
 		for index, match := range matches {
 			workers.Go(func() error {
-				if r.recordResult(match.Key(), r.reconcileMatch(ctx, &match, replicas[index])); isIncomplete[index] {
+				r.recordResult(match.Key(), r.reconcileMatch(ctx, &match, replicas[index]))
+				if isIncomplete[index] {
 					r.copyingCount.Add(-1)
 				}
 				return nil
@@ -109,11 +112,13 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 	}
 	if slices.Contains(match.AddedArchives, r.Node) {
 		// The predecessor has voted during the copy. This node inherits those votes once it has stopped.
-		if union, err = r.mergePeers(ctx, match, trust, r.storeManifestOnPeers(ctx, match)); err != nil {
+		union, err = r.mergePeers(ctx, match, trust, r.storeManifestOnPeers(ctx, match))
+		if err != nil {
 			return err
 		}
 	}
-	if err = r.Store.RestoreTrust(key, match.Version, &union); err == nil {
+	err = r.Store.RestoreTrust(key, match.Version, &union)
+	if err == nil {
 		r.backlog.Add(-1)
 	}
 	return err
@@ -124,7 +129,8 @@ func (r *round) storeManifestOnPeers(ctx context.Context, match *cluster.MatchRe
 	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
 	request.Markers.Manifest.ReplicaSet = match.ReplicaSet
 	nodes := slices.DeleteFunc(match.ListHolders(), func(node string) bool { return node == r.Node })
-	responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, nodes, nodeapi.MergePath, []nodeapi.MergeRequest{request})
+	requests := []nodeapi.MergeRequest{request}
+	responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, nodes, nodeapi.MergePath, requests)
 	for range nodes {
 		if response := <-responses; response.Err == nil {
 			peers = append(peers, response.Body...)
@@ -133,9 +139,18 @@ func (r *round) storeManifestOnPeers(ctx context.Context, match *cluster.MatchRe
 	return peers
 }
 
-// mergePeers stores the union of peers and the match's manifest. It fails unless that union
-// covers all holders, because a record that this node lost may have only one other copy.
-func (r *round) mergePeers(ctx context.Context, match *cluster.MatchRecord, trust record.Trust, peers []nodeapi.Replica) (record.Summary, error) {
+// canInheritVotes reports whether this node replaces one of peers, and neither has lost a record of
+// match. The copy of that predecessor then has every record that this node must answer for.
+func (r *round) canInheritVotes(match *cluster.MatchRecord, peers []nodeapi.Replica) bool {
+	predecessor := nodeapi.FindReplica(peers, match.Predecessors[r.Node])
+	return predecessor.Trust == record.TrustFull && r.Store.IsIntact(match.Key(), match.ReplicaSet)
+}
+
+// mergePeers stores the union of peers and the match's manifest. Unless this node can inherit votes, it fails if
+// that union lacks a holder, because a record that this node lost may have only one other copy.
+func (r *round) mergePeers(
+	ctx context.Context, match *cluster.MatchRecord, trust record.Trust, peers []nodeapi.Replica,
+) (record.Summary, error) {
 	held, err := r.Store.GetSummary(match.Key())
 	if err != nil {
 		return held, err
@@ -146,22 +161,43 @@ func (r *round) mergePeers(ctx context.Context, match *cluster.MatchRecord, trus
 	}
 	union, _ := nodeapi.MergeReplicas(match, replicas)
 	union.Manifest.Merge(record.DescribeMatch(match, &union))
-	if err := r.copyMissing(ctx, match.Key(), &union, peers); err != nil || union.Deleted {
+	if err := r.copyMissing(ctx, match.Key(), &union, orderSources(match, peers)); err != nil || union.Deleted {
 		return union, err
+	}
+	if trust == record.TrustNone && r.canInheritVotes(match, peers) {
+		return union, nil
 	}
 	return union, nodeapi.CheckAllAnswered(match.ReplicaSet, replicas)
 }
 
-func (r *round) copyMissing(ctx context.Context, match cluster.MatchKey, union *record.Summary, peers []nodeapi.Replica) error {
+// orderSources returns the voters among peers in random order, and then the retiring nodes, which may be slow.
+func orderSources(match *cluster.MatchRecord, peers []nodeapi.Replica) (sources []nodeapi.Replica) {
+	for _, peer := range peers {
+		if slices.Contains(match.Archives, peer.Node) {
+			sources = append(sources, peer)
+		}
+	}
+	rand.Shuffle(len(sources), func(first, second int) {
+		sources[first], sources[second] = sources[second], sources[first]
+	})
+	for _, node := range match.RetiringArchives {
+		sources = append(sources, nodeapi.FindReplica(peers, node))
+	}
+	return sources
+}
+
+func (r *round) copyMissing(
+	ctx context.Context, match cluster.MatchKey, union *record.Summary, peers []nodeapi.Replica,
+) error {
 	held, err := r.Store.GetSummary(match)
 	if err != nil || held.Deleted {
 		return err
 	}
-	markers := slices.DeleteFunc(union.ListMarkers(match), func(marker record.Record) bool { return held.Contains(&marker) })
+	isHeld := func(marker record.Record) bool { return held.Contains(&marker) }
+	markers := slices.DeleteFunc(union.ListMarkers(match), isHeld)
 	if err := r.Store.Merge(ctx, markers...); err != nil {
 		return err
 	}
-	rand.Shuffle(len(peers), func(first, second int) { peers[first], peers[second] = peers[second], peers[first] })
 	copier := r.Store.NewCopier()
 	copyFrame := func(frame *record.Record) error {
 		if err := r.limiter.WaitN(ctx, frame.Size()); err != nil {
@@ -172,8 +208,10 @@ func (r *round) copyMissing(ctx context.Context, match cluster.MatchKey, union *
 	}
 	for _, epoch := range union.Epochs {
 		for _, missing := range epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames) {
-			if err = r.Store.CheckWritable(); err == nil {
-				err = r.Peers.ReadFrames(ctx, peers, nodeapi.FramesQuery{Match: match, Epoch: epoch.Epoch, Range: missing}, copyFrame)
+			err = r.Store.CheckWritable()
+			if err == nil {
+				query := nodeapi.FramesQuery{Match: match, Epoch: epoch.Epoch, Range: missing}
+				err = r.Peers.ReadFrames(ctx, peers, query, copyFrame)
 			}
 			if err != nil {
 				return errors.Join(err, copier.Flush(ctx))

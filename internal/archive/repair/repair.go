@@ -19,12 +19,13 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	// retryInterval separates two attempts at the survey, and two rounds of requested repairs.
+	// retryInterval separates two attempts at initializeTrust, and two rounds of requested repairs.
 	retryInterval = 250 * time.Millisecond
 	// sweepPausePerMatch lengthens the pause between sweeps on a large node, which so
 	// compares at most 1,000 matches per second on average.
@@ -32,12 +33,14 @@ const (
 	// maxRequestedMatches bounds the queue of Request. The sweep covers the rest.
 	maxRequestedMatches = 65536
 	catalogTimeout      = 10 * time.Second
+	// coordinatorStartDuration covers the election of coordinators that start together with this node.
+	coordinatorStartDuration = 10 * time.Second
 )
 
 // Catalog is the coordinators' record of matches. *membership.Agent implements it.
 type Catalog interface {
 	LookupMatch(ctx context.Context, match string) (found cluster.MatchRecord, route string, err error)
-	ListArchiveMatches(ctx context.Context, archiveID, after string) (page []cluster.MatchRecord, next string, err error)
+	ListArchiveMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error)
 }
 
 // Config configures a Repairer. Every field is required.
@@ -56,7 +59,7 @@ type Config struct {
 type Repairer struct {
 	Config
 	limiter       *rate.Limiter
-	backlog       atomic.Int64 // as of the survey or the last sweep
+	backlog       atomic.Int64 // as of initializeTrust or the last sweep
 	copyingCount  atomic.Int64 // matches that running rounds have found incomplete
 	copiedFrames  atomic.Int64
 	inProgress    sync.Map // cluster.MatchKey -> struct{}
@@ -98,8 +101,11 @@ func (r *Repairer) Run(ctx context.Context) {
 			logLimiter.Do(func() { r.Logger.Warn(message, "error", err) })
 		}
 	}
-	for err := r.surveyMatches(ctx); err != nil; err = r.surveyMatches(ctx) {
-		logError("cannot survey the assigned matches yet", err)
+	startedAt := time.Now()
+	for err := r.initializeTrust(ctx); err != nil; err = r.initializeTrust(ctx) {
+		if time.Since(startedAt) > coordinatorStartDuration {
+			logError("cannot initialize the trust of the assigned matches yet", err)
+		}
 		if wait.Sleep(ctx, retryInterval) != nil {
 			return
 		}
@@ -114,28 +120,30 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 }
 
-func (r *Repairer) visitPages(ctx context.Context, visit func(page []cluster.MatchRecord) error) error {
+func (r *Repairer) visitPages(ctx context.Context, visit func(page membership.MatchPage) error) error {
 	for after := ""; ; {
 		listContext, cancel := context.WithTimeout(ctx, catalogTimeout)
-		page, next, err := r.Catalog.ListArchiveMatches(listContext, r.Node, after)
+		page, err := r.Catalog.ListArchiveMatches(listContext, r.Node, after)
 		cancel()
 		if err == nil {
 			err = visit(page)
 		}
-		if after = next; err != nil || after == "" {
+		after = page.Next
+		if err != nil || after == "" {
 			return err
 		}
 	}
 }
 
-// surveyMatches lowers the trust of every match that is older than this process,
-// because a restored snapshot looks like a restart.
-func (r *Repairer) surveyMatches(ctx context.Context) error {
+// initializeTrust lowers the trust of every match that is older than this process,
+// because a recent snapshot, once restored, looks like a restart.
+func (r *Repairer) initializeTrust(ctx context.Context) error {
 	r.backlog.Store(0)
-	err := r.visitPages(ctx, func(page []cluster.MatchRecord) error {
-		r.backlog.Add(int64(len(page)))
-		for index := range page {
-			if err := r.Store.LowerTrust(page[index].Key()); err != nil {
+	err := r.visitPages(ctx, func(page membership.MatchPage) error {
+		r.Store.CompareLogEnds(page.LogEnds)
+		r.backlog.Add(int64(len(page.Records)))
+		for index := range page.Records {
+			if err := r.Store.InitializeTrust(&page.Records[index]); err != nil {
 				return err
 			}
 		}
@@ -144,15 +152,15 @@ func (r *Repairer) surveyMatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.Store.FinishSurvey()
+	return r.Store.MarkTrustInitialized()
 }
 
 // sweepMatches reconciles every assigned match.
 func (r *Repairer) sweepMatches(ctx context.Context) (matchCount int, err error) {
 	current := r.newRound()
-	err = r.visitPages(ctx, func(page []cluster.MatchRecord) error {
-		matchCount += len(page)
-		current.reconcilePage(ctx, page)
+	err = r.visitPages(ctx, func(page membership.MatchPage) error {
+		matchCount += len(page.Records)
+		current.reconcilePage(ctx, page.Records)
 		return nil
 	})
 	if err == nil {

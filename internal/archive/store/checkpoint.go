@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,7 +37,7 @@ func (x *index) writeCheckpoint(frozen *table) error {
 		if state.summary.Deleted {
 			err = errors.Join(err, x.deleteLocations(batch, match, state, deletedBytes))
 		} else {
-			err = errors.Join(err, writeLocations(batch, match, state))
+			err = errors.Join(err, writeLocations(batch, match, state), writeSamples(batch, match, state))
 		}
 		if err != nil {
 			return err
@@ -86,24 +87,29 @@ func writeLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchSta
 		err = errors.Join(err, batch.Set(id.newKey(match, locations[0].offset), value, nil))
 	}
 	for _, added := range state.keyframes {
-		err = errors.Join(err, batch.Set(newKeyframeKey(match, added.Epoch, added.timestamp), appendUint32s(nil, added.Sequence), nil))
+		value = binary.BigEndian.AppendUint64(appendUint32s(value[:0], added.Sequence), uint64(added.indexedAt))
+		err = errors.Join(err, batch.Set(newKeyframeKey(match, added.Epoch, added.timestamp), value, nil))
 	}
 	return err
 }
 
 // deleteLocations removes a deleted match from the index, and adds the size of its
 // frames to deletedBytes by segment.
-func (x *index) deleteLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchState, deletedBytes map[uint32]int64) error {
+func (x *index) deleteLocations(
+	batch *pebble.Batch, match cluster.MatchKey, state *matchState, deletedBytes map[uint32]int64,
+) error {
 	for _, deleted := range state.locations {
 		deletedBytes[deleted.segment] += separatorSize + int64(deleted.size)
 	}
 	isIndexed := false
-	err := x.visitLocations(newMatchKey(prefixFrames, match), newMatchEndKey(prefixFrames, match), func(_ cluster.MatchKey, deleted location) {
+	startKey := newMatchKey(prefixFrames, match)
+	endKey := newMatchEndKey(prefixFrames, match)
+	err := x.visitLocations(startKey, endKey, func(_ cluster.MatchKey, deleted location) {
 		deletedBytes[deleted.segment] += separatorSize + int64(deleted.size)
 		isIndexed = true
 	})
 	if isIndexed {
-		for _, prefix := range []byte{prefixFrames, prefixKeyframe} {
+		for _, prefix := range []byte{prefixFrames, prefixKeyframe, prefixSamples} {
 			err = errors.Join(err, batch.DeleteRange(newMatchKey(prefix, match), newMatchEndKey(prefix, match), nil))
 		}
 	}
@@ -130,7 +136,9 @@ func (x *index) deleteSegment(id uint32, blocks blockSet) error {
 	}
 	deleteKey := func(key, _ []byte) error { return batch.Delete(key, nil) }
 	for block := range blocks {
-		if err := x.visitKeys(block.newKey(block.match, 0), block.newKey(block.match, ^uint32(0)), deleteKey); err != nil {
+		startKey := block.newKey(block.match, 0)
+		endKey := block.newKey(block.match, ^uint32(0))
+		if err := x.visitKeys(startKey, endKey, deleteKey); err != nil {
 			return err
 		}
 	}

@@ -56,6 +56,9 @@ func (s *Store) Submit(ctx context.Context, submitted *record.Record, onResult f
 
 // Merge makes records durable regardless of seals. Frames yield to saving.
 func (s *Store) Merge(ctx context.Context, records ...record.Record) error {
+	if slices.ContainsFunc(records, func(merged record.Record) bool { return merged.Type == record.TypeTombstone }) {
+		s.releaseBallast(s.getBallastSize())
+	}
 	return s.execute(ctx, operationMerge, records)
 }
 
@@ -81,7 +84,8 @@ func (s *Store) execute(ctx context.Context, operation operation, records []reco
 			submitError = s.yieldToSaving(ctx, records[index].Size())
 		}
 		pending.Add(1)
-		if err := s.enqueue(ctx, submission{record: records[index], operation: operation, onResult: onResult}); err != nil {
+		next := submission{record: records[index], operation: operation, onResult: onResult}
+		if err := s.enqueue(ctx, next); err != nil {
 			submitError = err
 			pending.Done()
 		}
@@ -129,7 +133,10 @@ func (c *committer) run() {
 			time.Sleep(startedAt + minCommitInterval - clock.Now())
 		}
 	}
-	c.closeSegment()
+	c.closeSegmentFile()
+	if c.store.checkIndexSpace() == nil { // or else the next start scans the segment
+		c.startCheckpoint()
+	}
 }
 
 func (c *committer) commitBatch(batch []submission) {
@@ -181,7 +188,8 @@ func (c *committer) writeBatch(batch []submission) (err error) {
 	}
 	for index := range batch {
 		next := &batch[index]
-		if next.err = reserveError; next.record.Type == record.TypeFrame && next.operation != operationRelocate {
+		next.err = reserveError
+		if next.record.Type == record.TypeFrame && next.operation != operationRelocate {
 			next.err = frameError
 		}
 		if next.err != nil || next.operation >= operationCheckpoint || !c.admitRecord(next) {
@@ -189,11 +197,13 @@ func (c *committer) writeBatch(batch []submission) (err error) {
 		}
 		if c.segment == nil {
 			c.lastSegmentID++
-			if c.segment, err = c.store.segments.createSegment(c.lastSegmentID); err != nil {
+			c.segment, err = c.store.segments.createSegment(c.lastSegmentID)
+			if err != nil {
 				return err
 			}
 		}
-		if next.offset, err = c.segment.appendRecord(&next.record); err != nil {
+		next.offset, err = c.segment.appendRecord(&next.record)
+		if err != nil {
 			return err
 		}
 	}
@@ -210,7 +220,8 @@ func (c *committer) admitRecord(next *submission) bool {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	state, err := c.store.loadMatch(next.record.Match)
-	if next.err = err; err != nil {
+	next.err = err
+	if err != nil {
 		return false
 	}
 	summary := &state.summary
@@ -218,7 +229,8 @@ func (c *committer) admitRecord(next *submission) bool {
 	case next.operation == operationVote && summary.IsFenced(&next.record):
 		next.err = ErrFenced
 		return false
-	case next.operation == operationVote && len(summary.Manifest.Archives) > 0 && !slices.Contains(summary.Manifest.Archives, c.store.options.Node):
+	case next.operation == operationVote && len(summary.Manifest.Archives) > 0 &&
+		!slices.Contains(summary.Manifest.Archives, c.store.options.Node):
 		next.err = ErrMoved
 		return false
 	case next.operation == operationRelocate:
@@ -256,11 +268,15 @@ func (c *committer) handleDiskError(cause error) error {
 }
 
 func (c *committer) closeSegment() {
+	c.closeSegmentFile()
+	c.startCheckpoint()
+}
+
+func (c *committer) closeSegmentFile() {
 	if c.segment != nil {
-		_ = c.segment.file.Close() // every byte is synced
+		_ = c.segment.file.Close() // every record is synced
 		c.segment = nil
 	}
-	c.startCheckpoint()
 }
 
 // startCheckpoint freezes the active table and writes it to the index in the background.

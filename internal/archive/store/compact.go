@@ -31,7 +31,8 @@ func (s *Store) NewCopier() *Copier { return &Copier{store: s, operation: operat
 // Add takes ownership of the payload of added.
 func (c *Copier) Add(ctx context.Context, added *record.Record) error {
 	c.batch = append(c.batch, *added)
-	if c.batchSize += added.Size(); c.batchSize < copyBatchBytes {
+	c.batchSize += added.Size()
+	if c.batchSize < copyBatchBytes {
 		return nil
 	}
 	return c.Flush(ctx)
@@ -78,8 +79,9 @@ func (s *Store) countDeletions(ctx context.Context) error {
 
 // Reclaim compacts every segment of which at least half is deleted, so it copies at
 // most one byte for each byte that it frees. On a full disk a sixteenth is enough.
-// It also removes each damaged segment whose frames have been copied again.
+// It also removes each damaged segment whose frames have been copied again, and renews the ballast.
 func (s *Store) Reclaim(ctx context.Context) error {
+	defer s.growBallast()
 	if err := cmp.Or(s.countDeletions(ctx), s.removeRepairedSegments(ctx)); err != nil {
 		return err
 	}
@@ -90,6 +92,10 @@ func (s *Store) Reclaim(ctx context.Context) error {
 		return nil
 	}
 	segments, err := s.listSegments(func(usage segmentUsage) bool { return usage.DeletedBytes >= usage.Size/divisor })
+	// On a full disk, the segments with the least to copy make room for the others.
+	slices.SortStableFunc(segments, func(first, second indexedSegment) int {
+		return cmp.Compare(first.Size-first.DeletedBytes, second.Size-second.DeletedBytes)
+	})
 	for index := 0; index < len(segments) && err == nil; index++ {
 		err = s.compactSegment(ctx, segments[index].id, false)
 	}
@@ -157,7 +163,9 @@ func (s *Store) newSummaryCache() func(cluster.MatchKey) (*record.Summary, error
 }
 
 // relocateRecords also returns the blocks in which it found a frame.
-func (s *Store) relocateRecords(ctx context.Context, segment indexedSegment) (blocks blockSet, isDamaged bool, err error) {
+func (s *Store) relocateRecords(
+	ctx context.Context, segment indexedSegment,
+) (blocks blockSet, isDamaged bool, err error) {
 	blocks = blockSet{}
 	copier, getSummary := Copier{store: s, operation: operationRelocate}, s.newSummaryCache()
 	newest := map[matchBlock]*blockLocations{}

@@ -48,7 +48,8 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond rate.Limit) error {
 
 // listRemainingFrames returns the frames of block whose newest copy is in the block's segment.
 func (s *Store) listRemainingFrames(block matchBlock) (remaining []location, err error) {
-	locations, err := s.locateBlock(block.match, protocol.FrameID{Epoch: block.epoch, Sequence: block.block * blockFrameCount})
+	firstFrame := protocol.FrameID{Epoch: block.epoch, Sequence: block.block * blockFrameCount}
+	locations, err := s.locateBlock(block.match, firstFrame)
 	for _, newest := range locations {
 		if newest.segment == block.segment {
 			remaining = append(remaining, newest)
@@ -61,7 +62,9 @@ func (s *Store) listRemainingFrames(block matchBlock) (remaining []location, err
 // blocks to blocks. Damage is rare, so it reads the whole index. It requires maintenanceMutex.
 func (s *Store) quarantineSegment(ctx context.Context, id uint32, blocks blockSet) error {
 	s.options.Logger.Error("segment is damaged", "path", s.segments.getPath(id))
-	err := s.index.visitLocations([]byte{prefixFrames}, []byte{prefixFrames + 1}, func(match cluster.MatchKey, found location) {
+	startKey := []byte{prefixFrames}
+	endKey := []byte{prefixFrames + 1}
+	err := s.index.visitLocations(startKey, endKey, func(match cluster.MatchKey, found location) {
 		if found.segment == id {
 			blocks[matchBlock{match, found.getBlockID()}] = struct{}{}
 		}
@@ -89,7 +92,8 @@ func (s *Store) removeRepairedSegments(ctx context.Context) error {
 	for id, blocks := range s.damaged {
 		isRepaired, err := s.isRepaired(blocks)
 		if isRepaired {
-			if err = rewriteMarkers(); err == nil {
+			err = rewriteMarkers()
+			if err == nil {
 				err = s.removeSegment(id, blocks)
 			}
 		}
@@ -113,7 +117,8 @@ func (s *Store) isRepaired(blocks blockSet) (bool, error) {
 		}
 		trust, trustError := s.GetTrust(block.match, cluster.ReplicaSet{})
 		remaining, err := s.listRemainingFrames(block)
-		if err = cmp.Or(trustError, err); err != nil || trust != record.TrustFull || len(remaining) > 0 {
+		err = cmp.Or(trustError, err)
+		if err != nil || trust != record.TrustFull || len(remaining) > 0 {
 			return false, err
 		}
 	}

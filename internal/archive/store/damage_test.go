@@ -19,7 +19,7 @@ func openFullSegment(t *testing.T, markers ...record.Record) *testStore {
 	options := newOptions(archivetest.NewDisk())
 	options.SegmentBytes = 0
 	s := openStoreWithOptions(t, options)
-	testenv.RequireNoError(t, errors.Join(s.FinishSurvey(), s.Merge(t.Context(), markers...)))
+	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.Merge(t.Context(), markers...)))
 	s.saveFrames(1, 1000, "a")
 	return s
 }
@@ -67,7 +67,8 @@ func TestDamagedSegmentStaysUntilPeersHaveSuppliedItsFrames(t *testing.T) {
 	storedBytes := s.GetUsage().Stored
 
 	s = s.restart()
-	testenv.RequireNoError(t, errors.Join(s.FinishSurvey(), s.RestoreTrust("a", 0, &record.Summary{}))) // no peer has frame 1
+	// No peer has frame 1.
+	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.RestoreTrust("a", 0, &record.Summary{})))
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), true)
 	requireEqual(t, "stored bytes after another scrub", s.GetUsage().Stored, storedBytes)
 
@@ -84,7 +85,7 @@ func TestSegmentThatWasDamagedBeforeIndexingStaysUntilReconciled(t *testing.T) {
 	s := openFullSegment(t)
 	s.disk.SetUnreadable(firstSegmentPath, 40)
 	s = s.rebuildIndex()
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("a"), s.FinishSurvey()))
+	testenv.RequireNoError(t, errors.Join(s.LowerTrust("a"), s.MarkTrustInitialized()))
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), true)
 	testenv.RequireNoError(t, s.RestoreTrust("a", 0, &record.Summary{}))
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), false)

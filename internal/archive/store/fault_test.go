@@ -59,6 +59,7 @@ func TestTornTailLosesOnlyTheTornRecord(t *testing.T) {
 	s.saveFrames(1, 5, "a")
 	last, path := newFrameRecord("a", 5), s.segments.getPath(1)
 	content := s.disk.ReadFiles(t, archivetest.SegmentDirectory)[path]
+	content = content[:len(content)-separatorSize] // this separator follows the sync
 	for _, tornSize := range []int{1, len(last.Payload), last.Size() - 5, last.Size() + 3} {
 		disk := s.disk.CloneAfterPowerLoss(nil)
 		disk.WriteFile(t, path, content[:len(content)-tornSize])
@@ -112,13 +113,13 @@ func TestFlippedBitCostsOneFrameUntilItIsMergedAgain(t *testing.T) {
 		for _, offset := range []int{7, sizeFieldOffset} {
 			t.Run(fmt.Sprint(name, offset), func(t *testing.T) {
 				s := openStore(t, archivetest.NewDisk())
-				testenv.RequireNoError(t, s.FinishSurvey())
+				testenv.RequireNoError(t, s.MarkTrustInitialized())
 				s.saveFrames(1, 300, "a", "b")
 				s.disk.FlipBit(t, damaged.Payload, offset)
 				s = findDamage(s)
 				s.requireFrames("a", 300, 33)
 				s.requireFrames("b", 300)
-				requireEqual(t, "can deny", testenv.Must(s.GetTrust("a", cluster.ReplicaSet{}))(t) == record.TrustFull, false)
+				requireEqual(t, "has full trust", testenv.Must(s.GetTrust("a", cluster.ReplicaSet{}))(t) == record.TrustFull, false)
 				testenv.RequireNoError(t, s.Merge(t.Context(), damaged))
 				testenv.RequireNoError(t, s.Scrub(t.Context(), rate.Inf))
 				s.cutPower().requireFrames("a", 300)

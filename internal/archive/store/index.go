@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,8 +23,9 @@ const (
 	prefixCheckpoint = 'c' // -> checkpoint
 	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset, size u32)...
 	prefixIdentity   = 'i' // -> identity
-	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32
+	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
 	prefixSummary    = 'm' // match -> record.Summary
+	prefixSamples    = 'p' // match, epoch u32, block u32 -> record.SampleList
 	prefixSegment    = 's' // segment u32 -> segmentUsage
 	prefixTrust      = 't' // match -> storedTrust
 )
@@ -94,7 +96,7 @@ func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger) (*index
 		cancel(cause)
 	}
 	var err error
-	x.database, err = pebble.Open(path, &pebble.Options{
+	x.database, err = openDatabase(path, &pebble.Options{
 		FS: fileSystem, Logger: pebbleLogger{logger}, CacheSize: indexCacheBytes,
 		// From this version on, Pebble tells a corrupt log from a torn one.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
@@ -104,9 +106,37 @@ func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger) (*index
 	})
 	if err != nil {
 		x.fail(err)
+		if errors.Is(err, syscall.ENOSPC) {
+			return nil, fmt.Errorf("%w: remove other files from its file system or enlarge it: %w", ErrDiskFull, err)
+		}
 		return nil, fmt.Errorf("open the index (remove %s to rebuild it): %w", path, err)
 	}
 	return x, nil
+}
+
+// openDatabase is pebble.Open, except that it fails if the initial flush finds no space. Pebble repeats
+// that flush until it succeeds and cannot be cancelled, so the process must exit after such an error.
+func openDatabase(path string, options *pebble.Options) (*pebble.DB, error) {
+	opening, finish := context.WithCancelCause(context.Background())
+	defer finish(nil)
+	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		if errors.Is(info.Err, syscall.ENOSPC) {
+			finish(info.Err)
+		}
+	}
+	var database *pebble.DB
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		database, err = pebble.Open(path, options)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		return database, err
+	case <-opening.Done():
+		return nil, context.Cause(opening)
+	}
 }
 
 func (x *index) loadCheckpoint() error {
@@ -190,7 +220,9 @@ func (x *index) visitLocations(lower, upper []byte, visit func(match cluster.Mat
 }
 
 // findKeyframe returns the last keyframe at or before timestamp, or 0.
-func (x *index) findKeyframe(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds) (sequence uint32, err error) {
+func (x *index) findKeyframe(
+	match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds,
+) (sequence uint32, err error) {
 	iterator, err := x.database.NewIter(&pebble.IterOptions{
 		LowerBound: newKeyframeKey(match, epoch, 0), UpperBound: append(newKeyframeKey(match, epoch, timestamp), 0),
 	})

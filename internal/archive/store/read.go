@@ -36,13 +36,17 @@ func (s *Store) FindKeyframe(match cluster.MatchKey, epoch uint32, timestamp pro
 }
 
 // ListKeyframes returns the epoch's first limit keyframes at or after timestamp, which must not be negative.
-func (s *Store) ListKeyframes(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds, limit int) ([]record.Keyframe, error) {
+func (s *Store) ListKeyframes(
+	match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds, limit int,
+) ([]record.Keyframe, error) {
 	var recent, indexed []record.Keyframe
 	s.mutex.RLock()
 	for _, state := range s.listStates(match) {
 		for _, candidate := range state.keyframes {
 			if candidate.Epoch == epoch && candidate.timestamp >= timestamp {
-				recent = append(recent, record.Keyframe{Sequence: candidate.Sequence, Timestamp: candidate.timestamp})
+				recent = append(recent, record.Keyframe{
+					Sequence: candidate.Sequence, Timestamp: candidate.timestamp, IndexedAt: candidate.indexedAt,
+				})
 			}
 		}
 	}
@@ -55,7 +59,12 @@ func (s *Store) ListKeyframes(match cluster.MatchKey, epoch uint32, timestamp pr
 	}
 	for iterator.First(); iterator.Valid() && len(indexed) < limit; iterator.Next() {
 		stored := binary.BigEndian.Uint64(iterator.Key()[len(iterator.Key())-8:])
-		indexed = append(indexed, record.Keyframe{Sequence: binary.BigEndian.Uint32(iterator.Value()), Timestamp: protocol.Microseconds(stored)})
+		value := iterator.Value()
+		found := record.Keyframe{Sequence: binary.BigEndian.Uint32(value), Timestamp: protocol.Microseconds(stored)}
+		if len(value) > 4 {
+			found.IndexedAt = int64(binary.BigEndian.Uint64(value[4:]))
+		}
+		indexed = append(indexed, found)
 	}
 	keyframes := record.SortKeyframes(append(indexed, recent...))
 	return keyframes[:min(len(keyframes), limit)], iterator.Close()
@@ -80,14 +89,17 @@ func (s *Store) locateBlock(match cluster.MatchKey, id protocol.FrameID) (*block
 		}
 	}
 	s.mutex.RUnlock()
-	return locations, s.index.visitLocations(
-		newMatchKey(prefixFrames, match, id.Epoch, block), newMatchKey(prefixFrames, match, id.Epoch, block+1), addLocation)
+	startKey := newMatchKey(prefixFrames, match, id.Epoch, block)
+	endKey := newMatchKey(prefixFrames, match, id.Epoch, block+1)
+	return locations, s.index.visitLocations(startKey, endKey, addLocation)
 }
 
 // ReadFrames calls visit with the verified encoding of each frame of a range, in
 // order, and yields to saving. The bytes are valid during the call. It stops with
 // ErrNotHeld at a frame that is missing, or is corrupt and is therefore forgotten.
-func (s *Store) ReadFrames(ctx context.Context, match cluster.MatchKey, epoch uint32, sequences record.Range, visit func(encoded []byte) error) error {
+func (s *Store) ReadFrames(
+	ctx context.Context, match cluster.MatchKey, epoch uint32, sequences record.Range, visit func(encoded []byte) error,
+) error {
 	summary, err := s.GetSummary(match)
 	if err != nil {
 		return err
@@ -135,17 +147,20 @@ func (r *frameReader) readFrame(id protocol.FrameID) (err error) {
 	for {
 		tried, readError := r.locations[id.Sequence%blockFrameCount], ErrNotHeld
 		if tried.FrameID == id {
-			if readError = r.readLocation(tried); !isDataLoss(readError) {
+			readError = r.readLocation(tried)
+			if !isDataLoss(readError) {
 				return readError
 			}
 		}
-		if r.locations, err = r.store.locateBlock(r.match, id); err != nil {
+		r.locations, err = r.store.locateBlock(r.match, id)
+		if err != nil {
 			return err
 		}
 		if r.locations[id.Sequence%blockFrameCount] != tried {
 			continue
 		}
-		if err := r.store.forgetFrame(r.match, location{FrameID: id, size: tried.size}, fmt.Errorf("segment %d at offset %d: %w", tried.segment, tried.offset, readError)); err != nil {
+		cause := fmt.Errorf("segment %d at offset %d: %w", tried.segment, tried.offset, readError)
+		if err := r.store.forgetFrame(r.match, location{FrameID: id, size: tried.size}, cause); err != nil {
 			return err
 		}
 		return ErrNotHeld
@@ -173,7 +188,7 @@ func (r *frameReader) readLocation(source location) error {
 }
 
 // forgetFrame removes an unreadable frame from the summary, so that repair copies
-// it again. Until then the node denies no frame of the match, and it never denies this one.
+// it again. Until then the node proves no frame of the match absent, and never this one.
 func (s *Store) forgetFrame(match cluster.MatchKey, unreadable location, cause error) error {
 	id := unreadable.FrameID
 	s.mutex.Lock()
@@ -193,7 +208,8 @@ func (s *Store) forgetFrame(match cluster.MatchKey, unreadable location, cause e
 		state.summary.Epochs[index].Frames = epoch.Frames.Subtract(record.RangeSet{sequences})
 		state.summary.Add(new(record.NewLoss(match, id.Epoch, sequences)))
 		state.summary.FrameBytes -= separatorSize + int64(unreadable.size)
-		s.options.Logger.Error("stored frame is unreadable", "match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
+		s.options.Logger.Error("stored frame is unreadable",
+			"match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
 		if s.options.OnCorruption != nil {
 			s.options.OnCorruption(match)
 		}

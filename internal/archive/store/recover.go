@@ -5,13 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/protocol"
 )
 
 // recoverState opens the files and indexes the records after the last checkpoint.
@@ -20,10 +17,16 @@ func (s *Store) recoverState() (err error) {
 	if err := s.createDirectories(); err != nil {
 		return err
 	}
-	if s.directoryLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "lock")); err != nil {
+	s.directoryLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "lock"))
+	if err != nil {
 		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
-	if s.index, err = openIndex(fileSystem, directory, s.options.Logger); err != nil {
+	s.releaseBallast(minBallastBytes)
+	if err := s.checkIndexSpace(); err != nil {
+		return err
+	}
+	s.index, err = openIndex(fileSystem, directory, s.options.Logger)
+	if err != nil {
 		return err
 	}
 	s.identity.Incarnation = rand.Text() // kept if none is stored
@@ -35,7 +38,7 @@ func (s *Store) recoverState() (err error) {
 		return err
 	}
 	indexed := s.index.end
-	s.committer.lastSegmentID = indexed.Segment
+	s.committer.lastSegmentID, s.logEnd = indexed.Segment, indexed
 	for _, id := range ids {
 		switch {
 		case id == indexed.Segment:
@@ -44,12 +47,16 @@ func (s *Store) recoverState() (err error) {
 			s.committer.lastSegmentID = id
 			err = s.recoverSegment(id, 0)
 		}
-		if isMediumError(err) { // the survey lowers the trust, so peers supply its records
+		if isMediumError(err) { // InitializeTrust lowers the trust, so peers supply its records
 			s.options.Logger.Error("segment is unreadable", "path", s.segments.getPath(id), "error", err)
-		} else if err != nil {
+			s.identity.HasLostRecords = true
+			err = s.distrustActiveMatches()
+		}
+		if err != nil {
 			return err
 		}
 	}
+	s.openedEnd = s.logEnd
 	s.committer.checkpointer.Wait()
 	return context.Cause(s.index.health)
 }
@@ -82,31 +89,39 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	if err != nil {
 		return err
 	}
-	if result.syncedDamageCount > 0 {
-		for match, state := range s.active.matches {
-			state.markHolesAsLost(match, result.damageOffsets[:result.syncedDamageCount])
+	for _, damage := range result.syncedDamage {
+		if !s.markFrameAsLost(id, damage) {
+			s.identity.HasLostRecords = true
 		}
+	}
+	if err := s.distrustActiveMatches(); err != nil {
+		return err
 	}
 	s.committer.startCheckpoint()
 	return nil
 }
 
-// markHolesAsLost covers the frames that were damaged before they were indexed. They can be in
-// any range of absent frames whose two neighbors have one of damageOffsets between them.
-func (m *matchState) markHolesAsLost(match cluster.MatchKey, damageOffsets []int64) {
-	offsets := map[protocol.FrameID]int64{} // 0 for a frame of an earlier segment
-	for _, found := range m.locations {
-		offsets[found.FrameID] = int64(found.offset)
+// markFrameAsLost reports whether damage is exactly one frame whose header fits between the records
+// of its match, and then marks that frame. Any other damage can have hit any record.
+func (s *Store) markFrameAsLost(id uint32, damage byteRange) bool {
+	size := damage.end - damage.start - separatorSize
+	file, err := s.options.FileSystem.Open(s.segments.getPath(id))
+	if err != nil {
+		return false
 	}
-	for _, epoch := range m.summary.Epochs {
-		for _, hole := range epoch.ListUnproven() {
-			previous := offsets[protocol.FrameID{Epoch: epoch.Epoch, Sequence: hole.First - 1}]
-			next := offsets[protocol.FrameID{Epoch: epoch.Epoch, Sequence: hole.Last + 1}]
-			isBetween := func(offset int64) bool { return offset > previous && (offset < next || next <= previous) }
-			if hole.Last <= max(epoch.Frames.GetLast(), epoch.EndSequence) && (previous+next > 0 || hole.Last == epoch.EndSequence) &&
-				slices.ContainsFunc(damageOffsets, isBetween) {
-				m.summary.Add(new(record.NewLoss(match, epoch.Epoch, hole)))
-			}
-		}
+	defer file.Close()
+	data := make([]byte, min(max(size, 0), record.MaxSize+1))
+	_, readError := tolerantReader{file}.ReadAt(data, damage.start+separatorSize)
+	frame, err := record.ParseUnverified(data)
+	if readError != nil || err != nil || frame.Type != record.TypeFrame || s.active.matches[frame.Match] == nil {
+		return false
 	}
+	summary := &s.active.matches[frame.Match].summary
+	held := summary.GetEpoch(frame.Epoch).Frames
+	if held.Contains(frame.Sequence) || !held.Contains(frame.Sequence-1) {
+		return false
+	}
+	lost := record.Range{First: frame.Sequence, Last: frame.Sequence}
+	summary.Add(new(record.NewLoss(frame.Match, frame.Epoch, lost)))
+	return true
 }

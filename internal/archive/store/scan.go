@@ -55,24 +55,29 @@ func isMediumError(err error) bool {
 type scanResult struct {
 	end       int64
 	isDamaged bool
-	// damageOffsets holds the start of each run of invalid bytes. A later commit follows the first
-	// syncedDamageCount, so they are not the effect of a power loss, and their records may have had votes.
-	damageOffsets     []int64
-	syncedDamageCount int
+	// syncedDamage holds the runs of invalid bytes that a sync has covered. They are
+	// not the effect of a power loss, and their records may have had votes.
+	syncedDamage, laterDamage []byteRange
 }
 
-func (r *scanResult) addEntry(offset int64, size int, startsCommit bool) {
+type byteRange struct{ start, end int64 }
+
+// addEntry records a valid entry of size bytes, or with size 0 a separator without a valid record.
+func (r *scanResult) addEntry(offset int64, size int, followsSync bool) {
 	if offset != r.end {
-		r.isDamaged, r.damageOffsets = true, append(r.damageOffsets, r.end)
+		r.isDamaged, r.laterDamage = true, append(r.laterDamage, byteRange{r.end, offset})
 	}
-	if r.end = offset + int64(size); startsCommit {
-		r.syncedDamageCount = len(r.damageOffsets)
+	r.end = offset + int64(size)
+	if followsSync {
+		r.syncedDamage, r.laterDamage = append(r.syncedDamage, r.laterDamage...), nil
 	}
 }
 
 // scanSegment calls visit for every valid record that starts after offset start.
 // The payload is valid during the call.
-func (d segmentDirectory) scanSegment(id uint32, start int64, visit func(found *record.Record, offset int64) error) (scanResult, error) {
+func (d segmentDirectory) scanSegment(
+	id uint32, start int64, visit func(found *record.Record, offset int64) error,
+) (scanResult, error) {
 	file, err := d.fileSystem.Open(d.getPath(id), vfs.SequentialReadsOption)
 	if err != nil {
 		return scanResult{}, err
@@ -98,18 +103,22 @@ func (d segmentDirectory) scanSegment(id uint32, start int64, visit func(found *
 	if len(separator) == 0 {
 		return result, nil
 	}
-	for {
+	for syncSeparator := invertSeparator(separator); ; {
+		entry, _ := source.Peek(separatorSize) // peekRecord reports the error
+		followsSync := bytes.Equal(entry, syncSeparator)
 		found, err := peekRecord(source)
 		size := separatorSize + found.Size()
 		switch {
 		case err == nil:
-			entry, _ := source.Peek(separatorSize) // these bytes are buffered
-			result.addEntry(position, size, entry[separatorSize-1] == ^separator[separatorSize-1])
+			result.addEntry(position, size, followsSync)
 			if err := visit(&found, position+separatorSize); err != nil {
 				return result, err
 			}
 			_, err = source.Discard(size)
 		case errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF):
+			if followsSync {
+				result.addEntry(position, 0, true)
+			}
 			size, err = skipToSeparator(source, separator[:separatorSize-1])
 		}
 		if errors.Is(err, io.EOF) {
@@ -129,8 +138,10 @@ func readSegmentHeader(file io.ReaderAt) (separator []byte, isValid bool, err er
 		return nil, false, err
 	}
 	isValid = crc32.ChecksumIEEE(header[:checksumOffset]) == binary.BigEndian.Uint32(header[checksumOffset:])
-	if version := binary.BigEndian.Uint32(header[len(segmentMagic):]); isValid && (version < 1 || version > segmentVersion) {
-		return nil, false, fmt.Errorf("segment format version is %d; this release reads versions 1 to %d", version, segmentVersion)
+	version := binary.BigEndian.Uint32(header[len(segmentMagic):])
+	if isValid && (version < 1 || version > segmentVersion) {
+		return nil, false, fmt.Errorf("segment format version is %d; this release reads versions 1 to %d",
+			version, segmentVersion)
 	}
 	return header[separatorOffset:checksumOffset], isValid, nil
 }
@@ -152,7 +163,8 @@ func inferSeparator(source *bufio.Reader) ([]byte, error) {
 			separator := string(header[:separatorSize])
 			if found, err := peekRecord(source); err == nil {
 				size = separatorSize + found.Size()
-				if coveredBytes[separator] += size; coveredBytes[separator] > coveredBytes[best] {
+				coveredBytes[separator] += size
+				if coveredBytes[separator] > coveredBytes[best] {
 					best = separator
 				}
 			}
@@ -171,7 +183,8 @@ func peekRecord(source *bufio.Reader) (record.Record, error) {
 	if err != nil {
 		return record.Record{}, err
 	}
-	if data, err = source.Peek(separatorSize + size); err != nil {
+	data, err = source.Peek(separatorSize + size)
+	if err != nil {
 		return record.Record{}, err
 	}
 	return record.Parse(data[separatorSize:])
@@ -195,5 +208,6 @@ func skipToSeparator(source *bufio.Reader, separator []byte) (skippedSize int, e
 
 // isDataLoss distinguishes bytes that are gone from errors such as a lack of file descriptors.
 func isDataLoss(err error) bool {
-	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || isMediumError(err)
+	return errors.Is(err, record.ErrCorrupt) || errors.Is(err, io.EOF) ||
+		errors.Is(err, fs.ErrNotExist) || isMediumError(err)
 }

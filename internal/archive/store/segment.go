@@ -22,6 +22,7 @@ import (
 // The separator is random for each segment. A scan finds the next record after
 // damage by it, and cannot mistake a payload that contains an encoded record for one.
 // The first separator of each commit has its last byte inverted: all earlier bytes were synced.
+// It is written right after that sync, so a segment can end with a separator.
 // Every record of version 1 is a record of version 2 with the same meaning.
 const (
 	segmentMagic      = "TUVALOSG"
@@ -36,6 +37,11 @@ const (
 	// that the disk works while the rest is copied.
 	writeBufferSize = 1 << 20
 )
+
+// invertSeparator returns the form of separator that follows a sync.
+func invertSeparator(separator []byte) []byte {
+	return append(slices.Clone(separator[:separatorSize-1]), ^separator[separatorSize-1])
+}
 
 // segmentDirectory names, creates and scans segment files. IDs start at 1.
 type segmentDirectory struct {
@@ -75,6 +81,7 @@ type segmentWriter struct {
 	separator [separatorSize]byte
 	buffer    []byte
 	// size includes the buffer. syncedSize is the size at the last successful sync.
+	// Neither counts the separator that follows a sync before it has a record.
 	size, syncedSize int64
 }
 
@@ -95,8 +102,8 @@ func (d segmentDirectory) createSegment(id uint32) (*segmentWriter, error) {
 
 // appendRecord returns the offset of the record, which follows its separator.
 func (w *segmentWriter) appendRecord(appended *record.Record) (offset int64, err error) {
-	if w.buffer = append(w.buffer, w.separator[:]...); w.size == w.syncedSize {
-		w.buffer[len(w.buffer)-1] ^= 0xff
+	if w.size != w.syncedSize {
+		w.buffer = append(w.buffer, w.separator[:]...)
 	}
 	offset = w.size + separatorSize
 	w.size = offset + int64(appended.Size())
@@ -104,7 +111,8 @@ func (w *segmentWriter) appendRecord(appended *record.Record) (offset int64, err
 	if len(w.buffer) < writeBufferSize {
 		return offset, nil
 	}
-	if err = w.flush(); err == nil {
+	err = w.flush()
+	if err == nil {
 		_, err = w.file.SyncTo(w.size)
 	}
 	return offset, err
@@ -121,6 +129,11 @@ func (w *segmentWriter) sync() error {
 		return err
 	}
 	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	// This tells damage to the commit from a torn write, without waiting for the next commit.
+	w.buffer = append(w.buffer, invertSeparator(w.separator[:])...)
+	if err := w.flush(); err != nil {
 		return err
 	}
 	w.syncedSize = w.size

@@ -2,7 +2,7 @@
 // segments, with group commit. The segments are the source of truth. A Pebble
 // index is checkpointed once per segment, and the records after the checkpoint are
 // indexed in memory, so neither memory nor restart time grows with the total stored.
-// docs/archive.md specifies the format.
+// internal/archive/README.md specifies the format.
 package store
 
 import (
@@ -91,10 +91,13 @@ type Store struct {
 	// active indexes the records after the latest checkpoint. frozen is that
 	// checkpoint's table, which may not have reached the index yet.
 	active, frozen *table
+	// logEnd follows the last durable record. openedEnd is its value after recovery, and needs no lock.
+	logEnd, openedEnd position
 
-	trustMutex sync.Mutex
-	identity   identity // HasSurvey is guarded by trustMutex
-	isSurveyed atomic.Bool
+	trustMutex         sync.Mutex
+	identity           identity // all but Incarnation is guarded by trustMutex
+	isTrustInitialized atomic.Bool
+	hasComparedLogEnds bool // guarded by trustMutex
 
 	failure        atomic.Pointer[failure]
 	commitDeadline atomic.Int64 // when the current commit counts as stalled, or 0
@@ -104,6 +107,9 @@ type Store struct {
 	maintenanceMutex sync.Mutex
 	// damaged holds the blocks of each segment that waits for copies of its unreadable frames.
 	damaged map[uint32]blockSet // guarded by maintenanceMutex
+
+	ballastMutex sync.Mutex
+	ballastBytes int64 // what this process has allocated; guarded by ballastMutex
 }
 
 // failure is a disk error that stops writes until a clock reading.
@@ -136,6 +142,7 @@ func openOnce(options Options) (*Store, error) {
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the archive in %s: %w", options.Directory, err), s.closeFiles())
 	}
+	s.growBallast()
 	s.goroutines.Go(s.committer.run)
 	return s, nil
 }
@@ -187,31 +194,10 @@ func (s *Store) GetUsage() Usage {
 	return usage
 }
 
-// CheckWritable returns why the store accepts no frames now, or nil.
-func (s *Store) CheckWritable() error { return s.checkDisk(s.options.ReserveBytes) }
-
 // CheckProgress fails while a commit has been waiting for the disk too long. The store still queues records.
 func (s *Store) CheckProgress() error {
 	if deadline := s.commitDeadline.Load(); deadline != 0 && int64(clock.Now()) > deadline {
 		return fmt.Errorf("a write or sync of the archive disk has not returned for %v", stalledCommitDuration)
-	}
-	return nil
-}
-
-// checkReserve is CheckWritable for writes that may use most of the reserve. The
-// rest protects the index, because Pebble exits the process if its log cannot grow.
-func (s *Store) checkReserve() error { return s.checkDisk(s.options.ReserveBytes / 8) }
-
-func (s *Store) checkDisk(minFreeBytes uint64) error {
-	if current := s.failure.Load(); current != nil && clock.Now() < current.until {
-		return current.err
-	}
-	if err := context.Cause(s.index.health); err != nil {
-		return err
-	}
-	if disk, err := s.options.FileSystem.GetDiskUsage(s.options.Directory); err == nil && disk.AvailBytes < minFreeBytes {
-		return fmt.Errorf("%w: less than the reserve of %d MiB is free; delete matches or add archive nodes",
-			ErrDiskFull, s.options.ReserveBytes>>20)
 	}
 	return nil
 }

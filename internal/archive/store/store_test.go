@@ -172,7 +172,11 @@ func TestFramesAndKeyframesSurviveEveryKindOfRestart(t *testing.T) {
 			requireEqual(t, "keyframe", testenv.Must(s.FindKeyframe("a", 1, timestamp))(t), expected)
 		}
 		requireEqual(t, "keyframe count", len(testenv.Must(s.ListKeyframes("a", 1, 0, 100))(t)), 60)
-		requireEqual(t, "keyframes", fmt.Sprint(testenv.Must(s.ListKeyframes("a", 1, 28_000_001, 2))(t)), "[{291 29000000} {301 30000000}]")
+		page := testenv.Must(s.ListKeyframes("a", 1, 28_000_001, 2))(t)
+		for index := range page {
+			page[index].IndexedAt = 0
+		}
+		requireEqual(t, "keyframes", fmt.Sprint(page), "[{291 29000000 0} {301 30000000 0}]")
 	}
 }
 
@@ -207,7 +211,7 @@ func TestTrustFollowsTheDiskAndTheProcess(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
 	incarnation := s.Incarnation()
 	s.requireTrust("new", false, record.TrustNone)
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("repaired"), s.FinishSurvey()))
+	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("repaired"), s.MarkTrustInitialized()))
 	s.requireTrust("new", false, record.TrustFull)
 	s.requireTrust("new", true, record.TrustNone)
 	testenv.RequireNoError(t, s.RestoreTrust("repaired", 0, &record.Summary{}))
@@ -218,7 +222,7 @@ func TestTrustFollowsTheDiskAndTheProcess(t *testing.T) {
 	s = s.cutPower()
 	requireEqual(t, "incarnation", s.Incarnation(), incarnation)
 	s.requireTrust("repaired", true, record.TrustVote)
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("new"), s.FinishSurvey()))
+	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("new"), s.MarkTrustInitialized()))
 	s.requireTrust("old", false, record.TrustNone)
 	s.requireTrust("new", false, record.TrustVote)
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,6 +30,7 @@ func (l location) isNewerThan(other location) bool {
 type keyframe struct {
 	protocol.FrameID
 	timestamp protocol.Microseconds
+	indexedAt int64 // see record.Keyframe
 }
 
 // matchState holds a match's whole summary, and the frames added since a checkpoint.
@@ -36,6 +38,7 @@ type matchState struct {
 	summary   record.Summary
 	locations []location
 	keyframes []keyframe
+	samples   map[sampleBlock]record.SampleList
 }
 
 // table is the in-memory index of the records between two checkpoints.
@@ -78,15 +81,18 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 	if durable.Type == record.TypeFrame {
 		if !state.summary.Contains(durable) {
 			state.summary.FrameBytes += separatorSize + size
+			state.addSample(&durable.Frame)
+			if durable.Kind == protocol.Keyframe {
+				added := keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp), time.Now().Unix() + 1}
+				state.keyframes = append(state.keyframes, added)
+			}
 		}
 		state.locations = append(state.locations, location{durable.FrameID, segment, uint32(offset), uint32(size)})
-		if durable.Kind == protocol.Keyframe {
-			state.keyframes = append(state.keyframes, keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp)})
-		}
 		active.frameBytes += separatorSize + size
 	}
 	state.summary.Add(durable)
 	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
+	s.logEnd = active.end
 	active.recordCount++
 	active.hasTombstone = active.hasTombstone || durable.Type == record.TypeTombstone
 	return nil
@@ -112,7 +118,8 @@ func (s *Store) ListMatches(prefix string, after cluster.MatchKey, limit int) ([
 	}
 	s.mutex.RUnlock()
 	iterator, err := s.index.database.NewIter(&pebble.IterOptions{
-		LowerBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix)), UpperBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix+"\xff")),
+		LowerBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix)),
+		UpperBound: newMatchKey(prefixSummary, cluster.MatchKey(prefix+"\xff")),
 	})
 	if err != nil {
 		return nil, err
@@ -138,8 +145,11 @@ func (s *Store) readSummary(match cluster.MatchKey) (summary record.Summary, err
 	}
 	// The index of segment format 1 has no sizes. The match's next record stores this one.
 	var counted record.Summary
-	err = s.index.visitLocations(newMatchKey(prefixFrames, match), newMatchEndKey(prefixFrames, match), func(_ cluster.MatchKey, found location) {
-		if frame := record.NewMarker(record.TypeFrame, match, found.FrameID); summary.Contains(&frame) && !counted.Contains(&frame) {
+	startKey := newMatchKey(prefixFrames, match)
+	endKey := newMatchEndKey(prefixFrames, match)
+	err = s.index.visitLocations(startKey, endKey, func(_ cluster.MatchKey, found location) {
+		frame := record.NewMarker(record.TypeFrame, match, found.FrameID)
+		if summary.Contains(&frame) && !counted.Contains(&frame) {
 			counted.Add(&frame)
 			summary.FrameBytes += separatorSize + int64(found.size)
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 )
 
-// After each start the node surveys the matches that are assigned to it, and stores
+// After each start the node lists the matches that are assigned to it, and stores
 // a lowered trust for each. A match without a stored trust therefore began while
 // this process was running, unless its cluster.ReplicaSet says that the node was added
 // to it or that the coordinators had lost it.
@@ -18,18 +19,29 @@ import (
 // identity is stored in the index, so a rebuilt index counts as a new disk.
 type identity struct {
 	Incarnation string `json:"incarnation"`
-	// HasSurvey is true once any process has finished a survey on this disk.
-	HasSurvey bool `json:"has_survey"`
+	// WasInitialized is true once any process has called MarkTrustInitialized on this disk.
+	WasInitialized bool `json:"has_survey"`
+	// HasLostRecords is true from the discovery that unknown synced records are gone until the next
+	// MarkTrustInitialized. The disk then counts as new for each match that they can belong to.
+	HasLostRecords bool `json:"has_lost_records,omitempty"`
 }
 
-// IsSurveyed reports whether FinishSurvey has succeeded since Open.
-func (s *Store) IsSurveyed() bool { return s.isSurveyed.Load() }
+// IsTrustInitialized reports whether MarkTrustInitialized has succeeded since Open.
+func (s *Store) IsTrustInitialized() bool { return s.isTrustInitialized.Load() }
 
 // GetTrust returns the trust of match, whose nodes are set.
 func (s *Store) GetTrust(match cluster.MatchKey, set cluster.ReplicaSet) (record.Trust, error) {
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
 	return s.readTrust(match, set)
+}
+
+// IsIntact reports whether the node holds every record of match for which it has voted. Unlike
+// record.TrustFull, that is also true of a replacement that has yet to reconcile.
+func (s *Store) IsIntact(match cluster.MatchKey, set cluster.ReplicaSet) bool {
+	set.AddedArchives = nil
+	trust, err := s.GetTrust(match, set)
+	return err == nil && trust == record.TrustFull
 }
 
 // storedTrust is the value of a key with prefixTrust.
@@ -48,20 +60,22 @@ func (s *Store) readStoredTrust(match cluster.MatchKey) (storedTrust, error) {
 
 func (s *Store) readTrust(match cluster.MatchKey, set cluster.ReplicaSet) (record.Trust, error) {
 	stored, err := s.readStoredTrust(match)
-	if err != nil || slices.Contains(set.AddedArchives, s.options.Node) && (!stored.WasReconciled || stored.Version < set.AddedVersions[s.options.Node]) {
+	wasAdded := slices.Contains(set.AddedArchives, s.options.Node)
+	needsReconciliation := !stored.WasReconciled || stored.Version < set.AddedVersions[s.options.Node]
+	if err != nil || wasAdded && needsReconciliation {
 		return record.TrustNone, err
 	}
 	if stored.Version < set.RecoveredVersion {
 		stored.Limit = min(stored.Limit, record.TrustVote)
 	}
-	if !s.IsSurveyed() {
+	if !s.IsTrustInitialized() {
 		return min(stored.Limit, s.getLoweredTrust()), nil
 	}
 	return stored.Limit, nil
 }
 
 func (s *Store) getLoweredTrust() record.Trust {
-	if s.identity.HasSurvey {
+	if s.identity.WasInitialized && !s.identity.HasLostRecords {
 		return record.TrustVote
 	}
 	return record.TrustNone
@@ -69,39 +83,106 @@ func (s *Store) getLoweredTrust() record.Trust {
 
 // LowerTrust records that the node may have lost records of match.
 func (s *Store) LowerTrust(match cluster.MatchKey) error {
-	if err := s.checkReserve(); err != nil {
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	return s.limitTrust(match, s.getLoweredTrust())
+}
+
+// InitializeTrust is LowerTrust for a match that is older than this process. A disk that has lost the end of
+// its log still has every vote of a match if it has the time at which that match last ended.
+func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
+	held, err := s.GetSummary(match.Key())
+	if err != nil {
 		return err
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
+	if s.identity.WasInitialized && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
+		return s.limitTrust(match.Key(), record.TrustVote)
+	}
+	return s.limitTrust(match.Key(), s.getLoweredTrust())
+}
+
+// limitTrust requires trustMutex.
+func (s *Store) limitTrust(match cluster.MatchKey, limit record.Trust) error {
+	if err := s.checkReserve(); err != nil {
+		return err
+	}
 	stored, err := s.readStoredTrust(match)
 	if err != nil {
 		return err
 	}
-	stored.Limit = min(stored.Limit, s.getLoweredTrust())
-	// No sync is needed, because the survey after a crash lowers it again.
+	stored.Limit = min(stored.Limit, limit)
+	// No sync is needed, because InitializeTrust lowers it again after a crash.
 	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), stored, pebble.NoSync)
 }
 
-// FinishSurvey records that LowerTrust was called for every match that was assigned
+// distrustActiveMatches precedes each checkpoint of a recovery. The matches of that checkpoint
+// can have records after the lost ones, so the exception of InitializeTrust must not apply to them.
+func (s *Store) distrustActiveMatches() error {
+	if !s.identity.HasLostRecords || !s.identity.WasInitialized {
+		return nil
+	}
+	for match := range s.active.matches {
+		if err := s.LowerTrust(match); err != nil {
+			return err
+		}
+	}
+	return writeJSON(s.index.database, []byte{prefixIdentity}, s.identity, pebble.Sync)
+}
+
+// GetLogEnd returns the end of the durable records, which coordinators remember for CompareLogEnds.
+// It is zero until the trust is initialized, so that it does not replace the one that CompareLogEnds needs.
+func (s *Store) GetLogEnd() cluster.LogEnd {
+	if !s.IsTrustInitialized() {
+		return cluster.LogEnd{}
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return cluster.LogEnd{Disk: s.Incarnation(), Segment: s.logEnd.Segment, Offset: s.logEnd.Offset}
+}
+
+// CompareLogEnds precedes InitializeTrust. If an earlier process reported more than this one has
+// recovered, the disk was rolled back, or its last commits are damaged.
+func (s *Store) CompareLogEnds(reported []cluster.LogEnd) {
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	for _, end := range reported {
+		order := cmp.Or(cmp.Compare(end.Segment, s.openedEnd.Segment), cmp.Compare(end.Offset, s.openedEnd.Offset))
+		if end.Disk == s.Incarnation() && order > 0 && !s.identity.HasLostRecords {
+			s.options.Logger.Error("the disk lacks records that it had synced", "reported_end", end, "end", s.openedEnd)
+			s.identity.HasLostRecords = true
+		}
+	}
+	s.hasComparedLogEnds = true
+}
+
+// IsTrustPending reports whether GetTrust may still be too high, or too low, until MarkTrustInitialized.
+func (s *Store) IsTrustPending() bool {
+	s.trustMutex.Lock()
+	defer s.trustMutex.Unlock()
+	return !s.IsTrustInitialized() && (!s.hasComparedLogEnds || s.identity.HasLostRecords)
+}
+
+// MarkTrustInitialized records that InitializeTrust was called for every match that was assigned
 // to the node before Open.
-func (s *Store) FinishSurvey() error {
+func (s *Store) MarkTrustInitialized() error {
 	if err := s.checkReserve(); err != nil {
 		return err
 	}
-	surveyed := identity{Incarnation: s.Incarnation(), HasSurvey: true}
-	if err := writeJSON(s.index.database, []byte{prefixIdentity}, surveyed, pebble.Sync); err != nil {
+	initialized := identity{Incarnation: s.Incarnation(), WasInitialized: true}
+	if err := writeJSON(s.index.database, []byte{prefixIdentity}, initialized, pebble.Sync); err != nil {
 		return err
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
-	s.identity.HasSurvey = true
-	s.isSurveyed.Store(true)
+	s.identity.WasInitialized, s.identity.HasLostRecords = true, false
+	s.isTrustInitialized.Store(true)
 	return nil
 }
 
 // RestoreTrust gives match record.TrustFull. peers is the union of the summaries that
-// all holders in version returned after the survey, and the caller has merged its records.
+// all holders in version returned after MarkTrustInitialized, and the caller has merged its records.
 func (s *Store) RestoreTrust(match cluster.MatchKey, version uint32, peers *record.Summary) error {
 	if err := s.checkReserve(); err != nil {
 		return err
@@ -124,5 +205,6 @@ func (s *Store) writeFullTrust(match cluster.MatchKey, version uint32, peers *re
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
-	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), storedTrust{record.TrustFull, true, version}, pebble.NoSync)
+	restored := storedTrust{record.TrustFull, true, version}
+	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), restored, pebble.NoSync)
 }

@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/version"
 )
 
 const (
@@ -177,7 +178,7 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	status := cluster.NodeStatus{Node: a.self}
-	status.Live, status.Load.WallTime = false, time.Now().UTC()
+	status.Live = false
 	_ = a.sendHeartbeat(leaveContext, index, status) // on failure the node expires after LivenessTimeout
 }
 
@@ -192,6 +193,7 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 	if source := a.loadSource.Load(); source != nil {
 		status.Load = (*source)()
 	}
+	status.Load.Version = version.String()
 	status.Load.UptimeMillis = (clock.Now() - a.createdAt).Milliseconds()
 	if status.Load.WallTime.IsZero() {
 		status.Load.WallTime = time.Now().UTC()
@@ -211,7 +213,8 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	if a.listTokenKeys != nil {
 		heartbeat.TokenKeys = a.listTokenKeys()
 	}
-	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, link.url+HeartbeatPath, &heartbeat, &reply)
+	address := a.self.Cluster.AddToURL(link.url + HeartbeatPath)
+	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, address, &heartbeat, &reply)
 	a.setMissingKeys(link, reply.MissingTokenKeys)
 	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
 		return err

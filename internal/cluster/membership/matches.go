@@ -36,13 +36,12 @@ func (a *Agent) VerifyEpoch(ctx context.Context, match cluster.MatchKey, epoch u
 }
 
 // ListArchiveMatches returns one linearizable page of the matches assigned to
-// archiveID, tombstones included, in ID order. next is the value of after for
+// archiveID, tombstones included, in ID order. Next is the value of after for
 // the following page, or empty on the last. Any page may be empty.
-func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string) (records []cluster.MatchRecord, next string, err error) {
-	var page MatchPage
+func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string) (page MatchPage, err error) {
 	query := url.Values{"archive": {archiveID}, "after": {after}}
 	err = a.callAny(ctx, http.MethodGet, MatchesPath+"?"+query.Encode(), nil, &page)
-	return page.Records, page.Next, err
+	return page, err
 }
 
 func formatMatchPath(match string) string { return MatchesPath + "/" + url.PathEscape(match) }
@@ -62,7 +61,8 @@ func (a *Agent) callAny(ctx context.Context, method, path string, request, reply
 	err := protocol.Errorf(protocol.CodeUnavailable, "no coordinator is configured")
 	for _, baseURL := range urls {
 		attemptContext, cancel := context.WithTimeout(ctx, callTimeout)
-		err = httpapi.CallJSON(attemptContext, a.callClient, method, baseURL+path, request, reply)
+		address := a.self.Cluster.AddToURL(baseURL + path)
+		err = httpapi.CallJSON(attemptContext, a.callClient, method, address, request, reply)
 		cancel()
 		if err == nil || ctx.Err() != nil || !protocol.AsError(err).IsRetryable() {
 			break

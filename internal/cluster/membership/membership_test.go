@@ -125,7 +125,7 @@ func TestLaterProcessTakesOverTheID(t *testing.T) {
 	testenv.RequireErrorContains(t, err, "needs id")
 }
 
-func TestStarvedRegistryExpiresOnlyDeadNodes(t *testing.T) {
+func TestOverloadedRegistryExpiresOnlyDeadNodes(t *testing.T) {
 	const nodeCount, step = 100, HeartbeatInterval / 100
 	for _, handledShare := range []float64{0.3, 0.5, 0.7} {
 		registry, random, now := NewRegistry(0, "coordinator", 1, 12), rand.New(rand.NewPCG(1, 1)), time.Duration(0)
@@ -152,7 +152,7 @@ func TestStarvedRegistryExpiresOnlyDeadNodes(t *testing.T) {
 			t.Errorf("share %v: %d healthy nodes expired", handledShare, len(expired))
 		}
 		runHeartbeats(5*time.Second, handledShare, 0)
-		if runHeartbeats(2*starvedLivenessTimeout, handledShare, 1); len(expired) != 1 || !expired["0"] {
+		if runHeartbeats(2*overloadedLivenessTimeout, handledShare, 1); len(expired) != 1 || !expired["0"] {
 			t.Errorf("share %v: expired nodes = %v, expected only 0", handledShare, expired)
 		}
 	}

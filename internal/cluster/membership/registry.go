@@ -18,15 +18,15 @@ const (
 	// isolationGap is the silence of all other nodes that makes a registry
 	// conclude that it was itself paused or partitioned.
 	isolationGap = 2 * HeartbeatInterval
-	// A registry counts as starved while its own heartbeat is delayed, or those of starvedNodeShare
-	// of the nodes that it hears and of at least minStarvedNodeCount. One slow node proves nothing.
-	starvedNodeShare    = 0.25
-	minStarvedNodeCount = 2
+	// A registry counts as overloaded while its own heartbeat is delayed, or those of overloadedNodeShare
+	// of the nodes that it hears and of at least minOverloadedNodeCount. One slow node proves nothing.
+	overloadedNodeShare    = 0.25
+	minOverloadedNodeCount = 2
 	// It remains so while the silent nodes number recoveringNodeShare of those that it hears.
 	recoveringNodeShare = 0.1
-	// starvedLivenessTimeout then replaces LivenessTimeout, so that a dead node still expires.
-	starvedLivenessTimeout = time.Minute
-	// recoveryPeriod lets a node time out its heartbeat and connect again after the starvation.
+	// overloadedLivenessTimeout then replaces LivenessTimeout, so that a dead node still expires.
+	overloadedLivenessTimeout = time.Minute
+	// recoveryPeriod lets a node time out its heartbeat and connect again after the overload.
 	recoveryPeriod = heartbeatTimeout + LivenessTimeout
 )
 
@@ -38,6 +38,8 @@ type Report struct {
 	Instance uint64
 	// TokenKeys is that of the latest Heartbeat.
 	TokenKeys []string
+	// LogEnd is the latest that any process of an archive node has reported.
+	LogEnd cluster.LogEnd
 
 	restartTimes   []time.Duration // oldest first
 	egressByteRate *float64
@@ -61,15 +63,15 @@ type Registry struct {
 	createdAt       time.Duration
 	firstGeneration uint64
 
-	mutex          sync.Mutex
-	nodes          map[string]*registration
-	version        Version
-	listeningSince time.Duration // start of the current period without an isolationGap
-	lastHeardAt    time.Duration
-	nextExpiryAt   time.Duration
-	starvedUntil   time.Duration
-	complete       bool
-	hasPredecessor bool // a node has known an earlier process of this coordinator
+	mutex           sync.Mutex
+	nodes           map[string]*registration
+	version         Version
+	listeningSince  time.Duration // start of the current period without an isolationGap
+	lastHeardAt     time.Duration
+	nextExpiryAt    time.Duration
+	overloadedUntil time.Duration
+	complete        bool
+	hasPredecessor  bool // a node has known an earlier process of this coordinator
 }
 
 // NewRegistry returns the empty registry of coordinator selfID. generation must
@@ -109,6 +111,9 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	node.Draining = node.Draining || entry.drainRequested
 	r.setNode(entry, node)
 	entry.Ready, entry.Load, entry.TokenKeys, entry.ReceivedAt = heartbeat.Ready, heartbeat.Load, heartbeat.TokenKeys, now
+	if health := heartbeat.Load.Archive; health != nil {
+		entry.LogEnd = cmp.Or(health.LogEnd, entry.LogEnd)
+	}
 	if heartbeat.ID != r.selfID {
 		r.expireNodes(now)
 	}
@@ -146,16 +151,16 @@ func (r *Registry) expireNodes(now time.Duration) {
 	if now < r.nextExpiryAt {
 		return
 	}
-	if r.nextExpiryAt = now + HeartbeatInterval/4; r.isStarved(now) {
-		r.starvedUntil = now + recoveryPeriod
+	if r.nextExpiryAt = now + HeartbeatInterval/4; r.isOverloaded(now) {
+		r.overloadedUntil = now + recoveryPeriod
 	}
 	if now-r.listeningSince < LivenessTimeout {
 		return
 	}
 	r.complete = true
 	timeout := LivenessTimeout
-	if now < r.starvedUntil {
-		timeout = starvedLivenessTimeout
+	if now < r.overloadedUntil {
+		timeout = overloadedLivenessTimeout
 	}
 	for id, entry := range r.nodes {
 		switch silence := now - entry.ReceivedAt; {
@@ -169,8 +174,8 @@ func (r *Registry) expireNodes(now time.Duration) {
 	}
 }
 
-// isStarved reports whether silence is more likely this coordinator's fault than the nodes'.
-func (r *Registry) isStarved(now time.Duration) bool {
+// isOverloaded reports whether silence is more likely this coordinator's fault than the nodes'.
+func (r *Registry) isOverloaded(now time.Duration) bool {
 	var heardCount, delayedCount, silentCount float64
 	for id, entry := range r.nodes {
 		switch isSilent := now-entry.ReceivedAt >= isolationGap; {
@@ -186,8 +191,8 @@ func (r *Registry) isStarved(now time.Duration) bool {
 		}
 	}
 	// A node whose heartbeat timed out needs a TLS handshake, so it recovers long after those that kept their connection.
-	isRecovering := now < r.starvedUntil && silentCount >= max(minStarvedNodeCount, recoveringNodeShare*heardCount)
-	return isRecovering || delayedCount >= max(minStarvedNodeCount, starvedNodeShare*heardCount)
+	isRecovering := now < r.overloadedUntil && silentCount >= max(minOverloadedNodeCount, recoveringNodeShare*heardCount)
+	return isRecovering || delayedCount >= max(minOverloadedNodeCount, overloadedNodeShare*heardCount)
 }
 
 func (r *Registry) deleteNode(id string) {

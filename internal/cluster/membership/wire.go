@@ -82,4 +82,8 @@ type VerifyRequest struct {
 type MatchPage struct {
 	Records []cluster.MatchRecord `json:"records"`
 	Next    string                `json:"next,omitempty"`
+	// LogEnds are those that the archive node is known to have reported.
+	LogEnds []cluster.LogEnd `json:"log_ends,omitempty"`
+	// ArchiveNodes is set in a page of a backup.
+	ArchiveNodes []string `json:"archive_nodes,omitempty"`
 }

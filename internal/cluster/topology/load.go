@@ -1,9 +1,7 @@
 package topology
 
 import (
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 )
@@ -13,181 +11,107 @@ const (
 	// minCostSample viewers, whose utilization may be mostly that of child relays.
 	nominalViewersPerCore = 1000
 	minCostSample         = 20
-	// pendingCarryRatio is the share of recent tickets assumed to be missing from
-	// a report because their viewers were still connecting.
-	pendingCarryRatio = 0.25
-	// lateReportAge is the age of a report after one lost heartbeat.
-	lateReportAge = 1600 * time.Millisecond
+	// maxRankingCount bounds the cached rankings, of which those of ended matches are never used again.
+	maxRankingCount = 50_000
 )
 
-// RelayReport is what a coordinator knows about one relay.
+// RelayReport is what placement needs to know about one relay.
 type RelayReport struct {
 	ID string
+	// Site may be empty.
+	Site string
+	// Host is equal for the relays of one machine.
+	Host string
 	// Usable is false for a relay that must not appear in tickets.
 	Usable bool
-	// ReportedAt is the time at which Load arrived.
-	ReportedAt time.Duration
-	Load       cluster.Load
+	// Suspect is true for a relay whose heartbeat is late. It comes last.
+	Suspect bool
+	// Load needs Utilization, CoreCount and ViewerCount.
+	Load cluster.Load
 }
-
-// viewerEstimate is a reported viewer count plus the viewers that all
-// coordinators are assumed to have placed since.
-type viewerEstimate struct {
-	reported int
-	pending  float64
-}
-
-func (e viewerEstimate) getTotal() float64 { return float64(e.reported) + e.pending }
 
 type relayState struct {
-	id                  string
-	usable              bool
-	suspect             bool // its report is late while most are not
-	reportedAt          time.Duration
-	coreCount           float64
-	viewerCost          float64 // utilization per viewer
-	utilization         float64 // includes pending viewers
-	reportedUtilization float64
-	viewers             map[string]viewerEstimate
+	id, host                string
+	usable, suspect         bool
+	coreCount, viewerCount  float64
+	utilization, viewerCost float64
 }
 
-type matchState struct {
-	id      string
-	viewers viewerEstimate
-	// ranking is a prefix of all relays in rendezvous order, extended on demand.
-	ranking []*relayState
-	// firstOpenRank skips the ranks found to be full since the last Update.
-	firstOpenRank int
-}
-
-// Placer chooses relays for viewers. It is not safe for concurrent use.
-type Placer struct {
-	// ticketWeight is the number of viewers that one ticket stands for, because
-	// each coordinator sees only its own share of the joins until relays report.
-	ticketWeight float64
-	random       *rand.Rand
-	relays       []*relayState
-	matches      map[string]*matchState
+// siteRelays is the reports of one site's relays at one time.
+type siteRelays struct {
+	name   string
+	relays []relayState
+	// rankings is shared with the previous set if that has the same relays.
+	rankings *rankingCache
 
 	// Totals of the usable relays.
-	usableCount   int
-	fullCount     int
-	coreCount     float64
-	usedCoreCount float64
+	usableCount, suspectCount                               int
+	coreCount, usedCoreCount, viewerCount, spareViewerCount float64
 }
 
-// NewPlacer returns the placer of one of coordinatorCount coordinators.
-func NewPlacer(coordinatorCount int, seed uint64) *Placer {
-	return &Placer{
-		ticketWeight: float64(max(coordinatorCount, 1)),
-		random:       rand.New(rand.NewPCG(seed, 0)),
-		matches:      map[string]*matchState{},
-	}
+// rankingCache holds, by match, the first indexes of a site's relays in rendezvous order.
+type rankingCache struct {
+	byMatch  map[string][]int
+	maxCount int
 }
 
-// Update replaces the set of relays with reports, which are ordered by ID.
-// Listing a dead relay as not usable, instead of omitting it, keeps the cached rankings.
-func (p *Placer) Update(now time.Duration, reports []RelayReport) {
-	if !slices.EqualFunc(p.relays, reports, func(relay *relayState, report RelayReport) bool { return relay.id == report.ID }) {
-		p.replaceRelays(reports)
-	}
-	for _, match := range p.matches {
-		match.viewers, match.firstOpenRank = viewerEstimate{}, 0
-	}
-	p.usableCount, p.fullCount, p.coreCount, p.usedCoreCount = 0, 0, 0, 0
-	lateCount := 0
-	for index, relay := range p.relays {
-		relay.applyReport(&reports[index])
-		if !relay.usable {
-			continue
-		}
-		if p.usableCount++; relay.isFull() {
-			p.fullCount++
-		}
-		p.coreCount += relay.coreCount
-		p.usedCoreCount += relay.utilization * relay.coreCount
-		if now-relay.reportedAt > lateReportAge {
-			lateCount++
-		}
-		for id, estimate := range relay.viewers {
-			match := p.getMatch(id)
-			match.viewers.reported += estimate.reported
-			match.viewers.pending += estimate.pending
-		}
-	}
-	for _, relay := range p.relays {
-		relay.suspect = now-relay.reportedAt > lateReportAge && 2*lateCount <= p.usableCount
-	}
-	for id, match := range p.matches {
-		if match.viewers.getTotal() == 0 {
-			delete(p.matches, id)
-		}
-	}
-}
-
-// IsFull reports whether no usable relay has room for a new viewer.
-func (p *Placer) IsFull() bool { return p.fullCount == p.usableCount }
-
-// GetViewerCount returns the viewers of match that usable relays have reported.
-func (p *Placer) GetViewerCount(match string) int {
-	if state := p.matches[match]; state != nil {
-		return state.viewers.reported
-	}
-	return 0
-}
-
-func (p *Placer) getMatch(id string) *matchState {
-	match := p.matches[id]
-	if match == nil {
-		match = &matchState{id: id}
-		p.matches[id] = match
-	}
-	return match
-}
-
-func (p *Placer) replaceRelays(reports []RelayReport) {
-	previous := make(map[string]*relayState, len(p.relays))
-	for _, relay := range p.relays {
-		previous[relay.id] = relay
-	}
-	p.relays = make([]*relayState, len(reports))
+func newSiteRelays(name string, reports []RelayReport, previous *siteRelays) *siteRelays {
+	s := &siteRelays{name: name, relays: make([]relayState, len(reports))}
 	for index, report := range reports {
-		if p.relays[index] = previous[report.ID]; p.relays[index] == nil {
-			p.relays[index] = &relayState{id: report.ID}
+		relay := relayState{
+			id: report.ID, host: report.Host, usable: report.Usable, suspect: report.Suspect,
+			coreCount: float64(max(report.Load.CoreCount, 1)), viewerCount: float64(max(report.Load.ViewerCount, 0)),
+			utilization: report.Load.Utilization, viewerCost: EstimateViewerCost(&report.Load),
+		}
+		s.relays[index] = relay
+		if relay.usable {
+			s.usableCount++
+			if relay.suspect {
+				s.suspectCount++
+			}
+			s.coreCount += relay.coreCount
+			s.usedCoreCount += relay.utilization * relay.coreCount
+			s.viewerCount += relay.viewerCount
+			s.spareViewerCount += relay.countViewersBelow(1)
 		}
 	}
-	for _, match := range p.matches {
-		match.ranking = nil
+	hasSameID := func(a, b relayState) bool { return a.id == b.id }
+	if previous != nil && slices.EqualFunc(previous.relays, s.relays, hasSameID) {
+		s.rankings = previous.rankings
+	} else {
+		s.rankings = &rankingCache{byMatch: map[string][]int{}}
 	}
+	return s
 }
 
-// isFull reports whether the relay has tickets for twice the room that it reported. Some
-// tickets only renew a viewer's candidates, and the cost of a viewer is an estimate.
-func (r *relayState) isFull() bool {
-	return r.utilization-r.reportedUtilization >= 2*(1-r.reportedUtilization)
+// countViewersBelow returns how many more viewers would raise the relay to utilization.
+func (r *relayState) countViewersBelow(utilization float64) float64 {
+	return max(utilization-r.utilization, 0) / r.viewerCost
 }
 
-func (r *relayState) applyReport(report *RelayReport) {
-	r.usable = report.Usable
-	if r.viewers != nil && report.ReportedAt == r.reportedAt {
-		return
-	}
-	load := &report.Load
-	r.reportedAt, r.coreCount = report.ReportedAt, float64(max(load.CoreCount, 1))
-	r.reportedUtilization = load.Utilization
-	r.viewerCost = 1 / (r.coreCount * nominalViewersPerCore)
+// EstimateViewerCost returns the utilization that one more viewer adds to a relay.
+func EstimateViewerCost(load *cluster.Load) float64 {
 	if load.ViewerCount >= minCostSample && load.Utilization > 0 {
-		r.viewerCost = load.Utilization / float64(load.ViewerCount)
+		return load.Utilization / float64(load.ViewerCount)
 	}
-	viewers, pendingCount := make(map[string]viewerEstimate, len(load.Matches)), 0
-	for match, estimate := range r.viewers {
-		if carried := int(estimate.pending * pendingCarryRatio); carried > 0 {
-			viewers[match] = viewerEstimate{pending: float64(carried)}
-			pendingCount += carried
-		}
+	return 1 / float64(max(load.CoreCount, 1)*nominalViewersPerCore)
+}
+
+// listRanking returns the indexes of at least the first rankCount relays of match, or of all. Only a
+// prefix is cached, so memory grows with the relays that matches use and not with matches times relays.
+func (s *siteRelays) listRanking(match string, rankCount int) []int {
+	rankings := s.rankings.byMatch
+	if ranking := rankings[match]; len(ranking) >= min(rankCount, len(s.relays)) {
+		return ranking
 	}
-	for _, entry := range load.Matches {
-		viewers[entry.Match] = viewerEstimate{reported: max(entry.ViewerCount, 0), pending: viewers[entry.Match].pending}
+	scores, indexes := make([]scoredRelay, len(s.relays)), make([]int, len(s.relays))
+	for index := range s.relays {
+		scores[index], indexes[index] = scoreRelay(match, s.relays[index].id), index
 	}
-	r.viewers, r.utilization = viewers, load.Utilization+float64(pendingCount)*r.viewerCost
+	slices.SortFunc(indexes, func(a, b int) int { return compareRank(scores[a], scores[b]) })
+	if len(rankings) >= s.rankings.maxCount {
+		clear(rankings)
+	}
+	rankings[match] = slices.Clone(indexes[:min(2*rankCount, len(indexes))])
+	return rankings[match]
 }

@@ -2,7 +2,8 @@ package topology
 
 import (
 	"math"
-	"slices"
+	"math/rand/v2"
+	"time"
 )
 
 // journal/placement.md has the measurements behind these values.
@@ -12,185 +13,219 @@ const (
 	// matchViewersPerCore is how many viewers of one match a relay takes before
 	// the match widens. They all need each keyframe at the same instant.
 	matchViewersPerCore = 80
-	// A relay takes viewers of a match that it already serves up to
-	// carrierLoadRatio times the mean utilization, and of another match up to
-	// newMatchLoadRatio times. utilizationSlack is added to both, so that noise
-	// in an idle cluster does not scatter matches.
-	carrierLoadRatio  = 1.05
-	newMatchLoadRatio = 1.0
-	utilizationSlack  = 0.05
-	// maxUtilization leaves room for reports that lag.
-	maxUtilization = 0.9
-	// A match's second candidates are spread over one relay for each
-	// viewersPerBackup viewers, up to maxBackupWidth or the match's own width.
-	viewersPerBackup = 40
-	maxBackupWidth   = 8
-	// sampleCount is the number of random relays compared when no rank is open.
-	sampleCount = 3
+	// A relay has room up to maxLoadRatio times the mean utilization, plus a slack.
+	maxLoadRatio = 1.03
+	// The slack keeps a match on few relays. That saves more in a cluster with more relays,
+	// so it is slackViewersPerRelay for each of them, up to a utilization of maxSlack.
+	slackViewersPerRelay = 2
+	maxSlack             = 0.07
+	// minSlackTickets keeps a placer from moving a match because of its own few tickets.
+	minSlackTickets = 2
+	// A second relay for a small match costs a subscription and evens out few viewers. So a match's slack is larger
+	// by the viewers that it lacks to smallMatchViewers, and the large matches fill the other relays.
+	smallMatchViewers = 40
+	// maxTicketWeight is the most viewers that one ticket adds to the load of its relay. Among more
+	// placers, one placer's tickets are too small a sample of the load that reports do not show yet.
+	maxTicketWeight = 32
+	// reportDelay is the mean time from a ticket to the arrival of a report that includes its viewer.
+	// maxReportDelay is the longest.
+	reportDelay    = 1250 * time.Millisecond
+	maxReportDelay = 2500 * time.Millisecond
 )
 
-// Place returns the IDs of up to CandidateCount relays for one new viewer of
-// matchID, in the order in which to try them. It returns none only if no relay
-// is usable: a viewer that is failing over needs candidates even if IsFull.
-func (p *Placer) Place(matchID string) []string {
-	if p.usableCount == 0 {
-		return nil
-	}
-	match := p.getMatch(matchID)
-	first := p.findOpenRelay(match)
-	if first == nil {
-		first = p.findOverflowRelay(match)
-	}
-	if !first.isFull() {
-		p.addPendingViewer(match, first)
-	}
-	ids := make([]string, 0, CandidateCount)
-	for _, relay := range p.listCandidates(match, first) {
-		ids = append(ids, relay.id)
-	}
-	return ids
+// sitePlacer chooses relays within one site. Many placers do so at once without communicating, from reports that are
+// seconds old. Each therefore assumes that for each of its tickets, every other placer issues one for the
+// same match. It is not safe for concurrent use.
+type sitePlacer struct {
+	*siteRelays
+	random      *rand.Rand
+	placerCount float64
+	updatedAt   time.Duration
+
+	// The pending values estimate what the reports lack, from this placer's tickets.
+	pendingViewers                       []float64 // by relay index
+	pendingCoreCount, pendingViewerCount float64
+	// A claim is the room, by match and rank, that all placers have presumably given away.
+	// Claims move to oldClaims, and then expire, every maxReportDelay.
+	claims, oldClaims map[string][]float64
+	claimsMovedAt     time.Duration
+	// standbyCounts estimates, by relay index, where a relay's viewers have their standbys.
+	// Reports would show a standby only seconds later, and such feedback would oscillate.
+	standbyCounts map[int]map[int]float64
+
+	rooms []float64 // the buffer of listRooms
 }
 
-// findOpenRelay fills relays in rendezvous order. Coordinators therefore agree
-// without communicating, and a relay's parents already serve the match.
-func (p *Placer) findOpenRelay(match *matchState) *relayState {
-	meanUtilization := p.usedCoreCount / p.coreCount
-	for ; match.firstOpenRank < len(p.relays); match.firstOpenRank++ {
-		relay := p.getRelayAtRank(match, match.firstOpenRank)
-		viewerCount, loadRatio := relay.viewers[match.id].getTotal(), newMatchLoadRatio
-		if viewerCount > 0 {
-			loadRatio = carrierLoadRatio
-		}
-		if relay.usable && !relay.suspect && viewerCount < matchViewersPerCore*relay.coreCount &&
-			relay.utilization < min(meanUtilization*loadRatio+utilizationSlack, maxUtilization) {
-			return relay
-		}
+// updateRelays replaces the reports. placerCount placers, this one included, share the site's ticket requests.
+func (p *sitePlacer) updateRelays(now time.Duration, relays *siteRelays, placerCount int) {
+	if relays.rankings != p.rankings { // indexes and ranks have changed
+		p.pendingViewers, p.standbyCounts = make([]float64, len(relays.relays)), map[int]map[int]float64{}
+		p.claims, p.oldClaims = map[string][]float64{}, nil
 	}
-	return nil
+	if now-p.claimsMovedAt >= maxReportDelay {
+		p.claims, p.oldClaims, p.claimsMovedAt = map[string][]float64{}, p.claims, now
+	}
+	unreportedShare := math.Exp(-(now - p.updatedAt).Seconds() / reportDelay.Seconds())
+	p.siteRelays, p.placerCount, p.updatedAt = relays, float64(max(placerCount, 1)), now
+	p.pendingCoreCount *= unreportedShare
+	p.pendingViewerCount *= unreportedShare
+	for index := range p.pendingViewers {
+		p.pendingViewers[index] *= unreportedShare
+	}
+	p.removeDepartedStandbys()
 }
 
-// findOverflowRelay serves a match that is on every relay, or a cluster that is nearly full.
-func (p *Placer) findOverflowRelay(match *matchState) *relayState {
-	relay := p.sampleRelay(match, max(2*p.estimateWidth(match), CandidateCount))
-	if relay.hasHeadroom() {
-		return relay
+// isFull reports whether there are tickets for twice the room that the relays reported. Some
+// tickets only renew a viewer's candidates, and the cost of a viewer is an estimate.
+func (p *sitePlacer) isFull() bool { return p.pendingViewerCount >= 2*p.spareViewerCount }
+
+// placeViewer returns the IDs of up to CandidateCount relays for one new viewer of match, which has viewerCount
+// viewers, and whether the second could take the viewer if the first failed. Some relay must be usable.
+func (p *sitePlacer) placeViewer(match string, viewerCount int) (ids []string, hasStandbyRoom bool) {
+	unreportedCount := p.countClaimedViewers(match)
+	first := p.chooseRankedRelay(match, viewerCount)
+	if first < 0 {
+		first = p.chooseAnyRelay()
 	}
-	for _, other := range p.relays {
-		// A full relay gains nothing from the viewer, and would have to pull one more match.
-		if other.usable && !other.isFull() && (relay.isFull() || chooseLessLoaded(relay, other) == other) {
-			relay = other
-		}
+	ids = []string{p.relays[first].id}
+	backups := p.chooseBackups(match, viewerCount+unreportedCount, first)
+	for _, index := range backups {
+		ids = append(ids, p.relays[index].id)
 	}
-	return relay
+	if !p.isFull() {
+		relay := &p.relays[first]
+		p.pendingViewers[first] += p.getTicketWeight()
+		p.pendingCoreCount += p.getTicketWeight() * relay.viewerCost * relay.coreCount
+		p.pendingViewerCount += p.placerCount
+	}
+	return ids, len(backups) > 0 && p.standbyCounts[first][backups[0]] <= p.relays[backups[0]].countViewersBelow(1)
 }
 
-// sampleRelay returns the least loaded of a few random relays in the first rankCount ranks.
-func (p *Placer) sampleRelay(match *matchState, rankCount int) *relayState {
-	var best *relayState
-	for range sampleCount {
-		if relay := p.getRelayAtRank(match, p.random.IntN(min(rankCount, len(p.relays)))); relay.usable {
-			best = chooseLessLoaded(best, relay)
-		}
+func (p *sitePlacer) getTicketWeight() float64 { return min(p.placerCount, maxTicketWeight) }
+
+// getUnweightedShare returns the share of all placers' tickets that this one's pending values do not account for.
+// Only that share needs to be spread at random.
+func (p *sitePlacer) getUnweightedShare() float64 { return 1 - p.getTicketWeight()/p.placerCount }
+
+// chooseRankedRelay draws one of the first ranks of match, in proportion to its room. Rendezvous order makes
+// placers agree, and a relay's parents already serve the match. It returns -1 if all ranks have too little room.
+func (p *sitePlacer) chooseRankedRelay(match string, viewerCount int) int {
+	// The ranks must have room for a ticket of every other placer, and for as many viewers again as the match has.
+	crowdCount := max(p.placerCount-p.getTicketWeight(), 1)
+	neededRoom := max(crowdCount, float64(viewerCount)*p.getUnweightedShare())
+	rooms, totalRoom := p.listRooms(match, viewerCount, neededRoom)
+	if totalRoom < crowdCount {
+		return -1
 	}
-	if best == nil {
-		return p.findUsableRelay(p.random.IntN(len(p.relays)))
+	claims := p.claims[match]
+	claims = append(claims, make([]float64, max(len(rooms)-len(claims), 0))...)
+	for rank, room := range rooms {
+		claims[rank] += p.placerCount * room / totalRoom
 	}
-	return best
+	p.claims[match] = claims
+	rank := drawIndex(p.random, len(rooms), func(rank int) float64 { return rooms[rank] })
+	return p.listRanking(match, len(rooms))[rank]
 }
 
-func (p *Placer) findUsableRelay(startIndex int) *relayState {
-	for index := startIndex; ; index++ {
-		if relay := p.relays[index%len(p.relays)]; relay.usable {
-			return relay
-		}
-	}
-}
-
-func chooseLessLoaded(current, other *relayState) *relayState {
-	if current == nil || current.suspect || !other.suspect && other.utilization < current.utilization {
-		return other
-	}
-	return current
-}
-
-func (r *relayState) hasHeadroom() bool {
-	return r.usable && !r.suspect && r.utilization < maxUtilization
-}
-
-// estimateWidth returns the number of relays that the match's audience needs.
-func (p *Placer) estimateWidth(match *matchState) int {
+// estimateWidth returns the number of relays that a match of viewerCount viewers needs.
+func (p *sitePlacer) estimateWidth(viewerCount int) int {
 	viewersPerRelay := matchViewersPerCore * p.coreCount / float64(p.usableCount)
-	return int(math.Ceil(match.viewers.getTotal() / viewersPerRelay))
+	return min(int(float64(viewerCount)/viewersPerRelay)+1, len(p.relays))
 }
 
-// listCandidates draws backups at random from a window of ranks that grows with
-// the audience, and continues in rank order. So a crash scatters a large match
-// over relays that mostly serve it already, and moves a small match as a whole.
-func (p *Placer) listCandidates(match *matchState, first *relayState) []*relayState {
-	candidates := append(make([]*relayState, 0, CandidateCount), first)
-	targetCount := min(CandidateCount, p.usableCount)
-	addCandidate := func(relay *relayState, eligible bool) {
-		if eligible && len(candidates) < targetCount && !slices.Contains(candidates, relay) {
-			candidates = append(candidates, relay)
+// listRooms returns the unclaimed room, in viewers, of the ranks that the viewerCount viewers of match need.
+// It adds further ranks until the total is neededRoom.
+func (p *sitePlacer) listRooms(match string, viewerCount int, neededRoom float64) (rooms []float64, totalRoom float64) {
+	var ranking []int
+	width, extraSlack := p.estimateWidth(viewerCount), float64(max(smallMatchViewers-viewerCount, 0))
+	claims, oldClaims := p.claims[match], p.oldClaims[match]
+	p.rooms = p.rooms[:0]
+	for rank := range p.relays {
+		if rank == len(ranking) {
+			ranking = p.listRanking(match, rank+backupWindow)
+		}
+		index, claim := ranking[rank], getClaim(claims, rank)+getClaim(oldClaims, rank)
+		matchRoom := matchViewersPerCore*p.relays[index].coreCount - claim
+		room := max(min(p.getRoom(index, extraSlack)-claim*p.getUnweightedShare(), matchRoom), 0)
+		if rank >= width && totalRoom+room >= neededRoom {
+			p.rooms = append(p.rooms, max(neededRoom-totalRoom, 0))
+			return p.rooms, max(neededRoom, totalRoom)
+		}
+		p.rooms, totalRoom = append(p.rooms, room), totalRoom+room
+	}
+	return p.rooms, totalRoom
+}
+
+// countClaimedViewers reveals a crowd before the reports do.
+func (p *sitePlacer) countClaimedViewers(match string) int {
+	var count float64
+	for _, claim := range p.claims[match] {
+		count += claim
+	}
+	for _, claim := range p.oldClaims[match] {
+		count += claim
+	}
+	return int(count)
+}
+
+func getClaim(claims []float64, rank int) float64 {
+	if rank < len(claims) {
+		return claims[rank]
+	}
+	return 0
+}
+
+// getRoom returns how many viewers a relay can take before it is too far above the mean utilization.
+// extraSlack is in viewers.
+func (p *sitePlacer) getRoom(index int, extraSlack float64) float64 {
+	relay := &p.relays[index]
+	if !relay.usable || relay.suspect {
+		return 0
+	}
+	limit := min(p.getMeanUtilization()*maxLoadRatio+p.getSlack(relay)+extraSlack*relay.viewerCost, 1)
+	return max(relay.countViewersBelow(limit)-p.pendingViewers[index], 0)
+}
+
+func (p *sitePlacer) getMeanUtilization() float64 {
+	return (p.usedCoreCount + p.pendingCoreCount) / p.coreCount
+}
+
+func (p *sitePlacer) getSlack(relay *relayState) float64 {
+	slack := min(slackViewersPerRelay*float64(p.usableCount)*relay.viewerCost, maxSlack)
+	return max(slack, minSlackTickets*p.getTicketWeight()*relay.viewerCost)
+}
+
+// chooseAnyRelay serves a crowd that has claimed every relay, or a cluster that is nearly full or full.
+func (p *sitePlacer) chooseAnyRelay() int {
+	drawUsableRelay := func(getWeight func(*relayState) float64) int {
+		return drawIndex(p.random, len(p.relays), func(index int) float64 {
+			if !p.relays[index].usable {
+				return 0
+			}
+			return getWeight(&p.relays[index])
+		})
+	}
+	index := drawIndex(p.random, len(p.relays), func(index int) float64 { return p.getRoom(index, 0) })
+	if index < 0 {
+		index = drawUsableRelay(func(relay *relayState) float64 { return relay.countViewersBelow(1) })
+	}
+	if index < 0 {
+		index = drawUsableRelay(func(*relayState) float64 { return 1 })
+	}
+	return index
+}
+
+// drawIndex returns an index below count with a probability in proportion to its weight, or -1 if all are 0.
+func drawIndex(random *rand.Rand, count int, getWeight func(index int) float64) int {
+	var totalWeight float64
+	for index := range count {
+		totalWeight += getWeight(index)
+	}
+	drawn, remainder := -1, random.Float64()*totalWeight
+	for index := 0; index < count && remainder >= 0; index++ {
+		if weight := getWeight(index); weight > 0 {
+			drawn, remainder = index, remainder-weight
 		}
 	}
-	backupWidth := min(int(match.viewers.getTotal())/viewersPerBackup, maxBackupWidth)
-	window := min(1+max(p.estimateWidth(match), backupWidth, 1), len(p.relays))
-	meanFreeCores := (p.coreCount - p.usedCoreCount) / float64(p.usableCount)
-	for range 3 * CandidateCount {
-		relay := p.getRelayAtRank(match, p.random.IntN(window))
-		// Rejection sampling makes a relay's share proportional to its free cores.
-		accepted := p.random.Float64()*2*meanFreeCores < (1-relay.utilization)*relay.coreCount
-		addCandidate(relay, accepted && relay.hasHeadroom())
-	}
-	for rank := 0; len(candidates) < targetCount && rank < min(window+4*CandidateCount, len(p.relays)); rank++ {
-		relay := p.getRelayAtRank(match, rank)
-		addCandidate(relay, relay.hasHeadroom())
-	}
-	// Full relays still take failovers, so the standbys are spread over them too.
-	for rank := p.random.IntN(window); len(candidates) < targetCount; rank++ {
-		relay := p.getRelayAtRank(match, rank%len(p.relays))
-		addCandidate(relay, relay.usable)
-	}
-	return candidates
-}
-
-func (p *Placer) addPendingViewer(match *matchState, relay *relayState) {
-	estimate := relay.viewers[match.id]
-	estimate.pending += p.ticketWeight
-	relay.viewers[match.id] = estimate
-	match.viewers.pending += p.ticketWeight
-	relay.utilization += p.ticketWeight * relay.viewerCost
-	p.usedCoreCount += p.ticketWeight * relay.viewerCost * relay.coreCount
-	if relay.isFull() {
-		p.fullCount++
-	}
-}
-
-// getRelayAtRank caches only a prefix of the ranking, so memory grows with the
-// relays that matches use and not with matches times relays.
-func (p *Placer) getRelayAtRank(match *matchState, rank int) *relayState {
-	if rank < len(match.ranking) {
-		return match.ranking[rank]
-	}
-	type rankedRelay struct {
-		scoredRelay
-		state *relayState
-	}
-	prefixLength := min(4*(rank+CandidateCount), len(p.relays))
-	best := make([]rankedRelay, 0, prefixLength+1)
-	for _, relay := range p.relays {
-		scored := scoreRelay(match.id, relay.id)
-		if len(best) == prefixLength && compareRank(scored, best[prefixLength-1].scoredRelay) > 0 {
-			continue
-		}
-		index, _ := slices.BinarySearchFunc(best, scored, func(a rankedRelay, b scoredRelay) int { return compareRank(a.scoredRelay, b) })
-		best = slices.Insert(best, index, rankedRelay{scored, relay})
-		best = best[:min(len(best), prefixLength)]
-	}
-	match.ranking = make([]*relayState, len(best))
-	for index, relay := range best {
-		match.ranking[index] = relay.state
-	}
-	return match.ranking[rank]
+	return drawn
 }

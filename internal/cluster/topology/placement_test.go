@@ -20,36 +20,40 @@ func buildReports(relayCount int) []RelayReport {
 }
 
 func buildPlacer(reports []RelayReport) *Placer {
-	placer := NewPlacer(1, 1)
-	placer.Update(0, reports)
+	placer := NewPlacer(1)
+	placer.Update(0, NewRelaySet(reports, nil), 1)
 	return placer
+}
+
+func placeViewer(placer *Placer, match string, viewerCount int) []string {
+	return placer.Place(Request{Match: match, ViewerCount: viewerCount}).RelayIDs
 }
 
 // countFirstCandidates places viewersPerMatch viewers of each of matchCount matches.
 func countFirstCandidates(placer *Placer, matchCount, viewersPerMatch int) map[string]int {
 	counts := map[string]int{}
 	for index := range matchCount * viewersPerMatch {
-		counts[placer.Place(fmt.Sprint("match-", index%matchCount))[0]]++
+		counts[placeViewer(placer, fmt.Sprint("match-", index%matchCount), 0)[0]]++
 	}
 	return counts
 }
 
 func TestTicketsHoldDistinctUsableRelays(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		placer := NewPlacer(3, 1)
+		placer := NewPlacer(1)
 		for _, now := range []time.Duration{0, time.Minute, 2 * time.Minute} {
 			reports, usable := buildReports(rapid.IntRange(0, 40).Draw(t, "relayCount")), map[string]bool{}
 			for index := range reports {
 				report := &reports[index]
-				report.ReportedAt = now - time.Duration(rapid.IntRange(0, 3).Draw(t, "age"))*time.Second
+				report.Suspect = rapid.Bool().Draw(t, "suspect")
 				report.Load = cluster.Load{Utilization: rapid.Float64Range(0, 2).Draw(t, "utilization"), CoreCount: rapid.IntRange(0, 8).Draw(t, "cores")}
 				if report.Usable = rapid.Bool().Draw(t, "usable"); report.Usable {
 					usable[report.ID] = true
 				}
 			}
-			placer.Update(now, reports)
-			for range 100 {
-				ids := placer.Place("final")
+			placer.Update(now, NewRelaySet(reports, placer.RelaySet), rapid.IntRange(1, 2000).Draw(t, "placerCount"))
+			for index := range 100 {
+				ids := placeViewer(placer, "final", index*index*index)
 				distinct := slices.Compact(slices.Sorted(slices.Values(ids)))
 				if len(ids) != min(CandidateCount, len(usable)) || len(distinct) != len(ids) || slices.ContainsFunc(ids, func(id string) bool { return !usable[id] }) {
 					t.Fatalf("candidates = %v with usable relays %v", ids, usable)
@@ -60,18 +64,35 @@ func TestTicketsHoldDistinctUsableRelays(t *testing.T) {
 }
 
 func TestMatchWidensWithItsAudience(t *testing.T) {
-	for viewerCount, expected := range map[int]int{1: 1, 150: 1, 1000: 5, 40_000: 120} {
+	for viewerCount, expected := range map[int]int{1: 1, 150: 1, 1000: 4, 40_000: 120} {
 		if counts := countFirstCandidates(buildPlacer(buildReports(120)), 1, viewerCount); len(counts) != expected {
 			t.Errorf("%d viewers are on %d relays, expected %d", viewerCount, len(counts), expected)
 		}
 	}
 }
 
+func TestSmallMatchStaysOnARelayThatALargerOneLeaves(t *testing.T) {
+	reports := buildReports(4)
+	first := placeViewer(buildPlacer(reports), "final", 0)[0]
+	for index := range reports {
+		viewerCount := 200
+		if reports[index].ID == first {
+			viewerCount += smallMatchViewers
+		}
+		reports[index].Load.ViewerCount, reports[index].Load.Utilization = viewerCount, float64(viewerCount)/4000
+	}
+	for viewerCount, shouldStay := range map[int]bool{1: true, smallMatchViewers: false} {
+		if relay := placeViewer(buildPlacer(reports), "final", viewerCount)[0]; (relay == first) != shouldStay {
+			t.Errorf("a match of %d viewers is placed on %s; its first relay is %s", viewerCount, relay, first)
+		}
+	}
+}
+
 func TestSmallMatchUsesTheRootsOfItsTree(t *testing.T) {
 	placer, view := buildPlacer(buildReports(120)), buildView(120, 0)
-	for range viewersPerBackup {
-		for _, id := range placer.Place("final")[:RootCount] {
-			if _, isRoot := FindParents(view, "final", id); !isRoot {
+	for range 40 {
+		for _, id := range placeViewer(placer, "final", 0)[:RootCount] {
+			if len(FindSources(view, "final", id, Position{}).Parents) > 0 {
 				t.Fatalf("%s is among the first two candidates but is no root", id)
 			}
 		}
@@ -85,7 +106,7 @@ func TestUtilizationIsBoundedWithUnequalCores(t *testing.T) {
 	const meanUtilization = 200 * 100.0 / (36 * nominalViewersPerCore)
 	for _, report := range reports {
 		utilization := float64(counts[report.ID]-1) / float64(report.Load.CoreCount*nominalViewersPerCore)
-		if utilization > meanUtilization*carrierLoadRatio+utilizationSlack {
+		if utilization > meanUtilization*maxLoadRatio+maxSlack {
 			t.Errorf("%s has utilization %.2f with a mean of %.2f", report.ID, utilization, meanUtilization)
 		}
 	}
@@ -93,24 +114,25 @@ func TestUtilizationIsBoundedWithUnequalCores(t *testing.T) {
 
 func TestBusyAndSilentRelaysAreNotFirstCandidates(t *testing.T) {
 	reports := buildReports(8)
-	reports[0].Load.Utilization, reports[1].ReportedAt = 0.95, -2*time.Second
+	reports[0].Load.Utilization, reports[1].Suspect = 0.95, true
 	counts := countFirstCandidates(buildPlacer(reports), 50, 100)
 	if counts[reports[0].ID] > 0 || counts[reports[1].ID] > 0 {
 		t.Errorf("first candidates = %v, expected none of the first two relays", counts)
 	}
 }
 
-func TestPlacerForgetsMatchesThatNoRelayReports(t *testing.T) {
-	reports := buildReports(1)
-	placer := buildPlacer(reports)
-	countFirstCandidates(placer, 1000, 10)
-	reports[0].Load.Matches = []cluster.MatchLoad{{Match: "match-7", ViewerCount: 9}}
-	for range 3 {
-		reports[0].ReportedAt += time.Second
-		placer.Update(reports[0].ReportedAt, reports)
+func TestClaimsWidenAMatchUntilTheyExpire(t *testing.T) {
+	placer := buildPlacer(buildReports(120))
+	placer.Update(0, placer.RelaySet, 120)
+	first := placeViewer(placer, "final", 0)[0]
+	if counts := countFirstCandidates(placer, 1, 20); len(counts) < 7 {
+		t.Errorf("20 tickets of each of 120 placers are on %d relays, expected at least 7", len(counts))
 	}
-	if len(placer.matches) != 1 || placer.GetViewerCount("match-7") != 9 {
-		t.Errorf("placer holds %d matches and %d viewers of match-7, expected 1 and 9", len(placer.matches), placer.GetViewerCount("match-7"))
+	placer.Update(maxReportDelay, placer.RelaySet, 120)
+	placer.Update(2*maxReportDelay, placer.RelaySet, 120)
+	site := placer.sitePlacers[""]
+	if count := len(site.claims) + len(site.oldClaims); count != 0 || placeViewer(placer, "final", 0)[0] != first {
+		t.Errorf("the placer has claims for %d matches, expected none, and %s as the first candidate again", count, first)
 	}
 }
 
@@ -122,19 +144,32 @@ func TestLastRoomIsFoundAndTicketsAreLimitedToTwiceIt(t *testing.T) {
 	reports[77].Load.Utilization, reports[77].Load.ViewerCount = 0.75, 96
 	placer, standbyCounts := buildPlacer(reports), map[string]int{}
 	for index := range 2 * (128 - 96) {
-		if isFull, first := placer.IsFull(), placer.Place("final")[0]; isFull || first != reports[77].ID {
+		if isFull, first := placer.sitePlacers[""].isFull(), placeViewer(placer, "final", 0)[0]; isFull || first != reports[77].ID {
 			t.Fatalf("ticket %d: full %v, first candidate %s; expected room on %s", index, isFull, first, reports[77].ID)
 		}
 	}
 	for range 100 {
-		standbyCounts[placer.Place("final")[1]]++
+		standbyCounts[placeViewer(placer, "final", 0)[1]]++
 	}
-	if !placer.IsFull() || len(standbyCounts) < 3 {
-		t.Errorf("full %v with second candidates %v; expected true and at least 3 relays", placer.IsFull(), standbyCounts)
+	if !placer.sitePlacers[""].isFull() || len(standbyCounts) < 3 {
+		t.Errorf("full %v with second candidates %v; expected true and at least 3 relays", placer.sitePlacers[""].isFull(), standbyCounts)
 	}
-	reports[77].ReportedAt = time.Second
 	reports[77].Load.Utilization, reports[77].Load.ViewerCount = 0.5, 64
-	if placer.Update(time.Second, reports); placer.IsFull() {
+	if placer.Update(time.Second, NewRelaySet(reports, placer.RelaySet), 1); placer.sitePlacers[""].isFull() {
 		t.Error("the cluster is full after a report of room")
+	}
+}
+
+func TestStandbyIsOnAnotherMachine(t *testing.T) {
+	reports, hosts := buildReports(6), map[string]string{}
+	for index := range reports {
+		reports[index].Host = fmt.Sprint("host-", index/3)
+		hosts[reports[index].ID] = reports[index].Host
+	}
+	placer := buildPlacer(reports)
+	for index := range 1000 {
+		if ids := placeViewer(placer, fmt.Sprint("match-", index%50), 0); hosts[ids[0]] == hosts[ids[1]] {
+			t.Fatalf("the first two of the candidates %v are on %s", ids, hosts[ids[0]])
+		}
 	}
 }

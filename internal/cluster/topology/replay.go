@@ -11,9 +11,25 @@ import (
 // segment that archive nodes send, and absorbs the viewers who arrive between two load reports.
 const replayWidth = 16
 
-// PlaceReplay returns up to CandidateCount of relays, in the order in which to try them. They are drawn,
+// PlaceReplay returns up to CandidateCount of relays, in the order in which to try them. Two of site
+// come first while they have spare capacity, and those of other sites follow.
+func PlaceReplay(match, site string, relays []cluster.NodeStatus, random *rand.Rand) []cluster.Node {
+	var preferred, others []cluster.NodeStatus
+	for _, relay := range relays {
+		if site != "" && relay.Site == site && relay.Load.SpareByteRate > 0 {
+			preferred = append(preferred, relay)
+		} else {
+			others = append(others, relay)
+		}
+	}
+	first, rest := drawReplayRelays(match, preferred, random), drawReplayRelays(match, others, random)
+	chosen := slices.Insert(first, min(len(first), otherSiteIndex), rest...)
+	return chosen[:min(len(chosen), CandidateCount)]
+}
+
+// drawReplayRelays returns up to CandidateCount of relays. They are drawn,
 // in proportion to their spare capacity, from the match's first relays that have at least half the mean.
-func PlaceReplay(match string, relays []cluster.NodeStatus, random *rand.Rand) []cluster.Node {
+func drawReplayRelays(match string, relays []cluster.NodeStatus, random *rand.Rand) []cluster.Node {
 	type candidate struct {
 		scoredRelay
 		status *cluster.NodeStatus

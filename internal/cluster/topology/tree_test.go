@@ -31,17 +31,22 @@ func TestScoreIsStable(t *testing.T) {
 func TestParentsOutrankTheirChildInAnyView(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		relayCount := rapid.IntRange(1, 60).Draw(t, "relayCount")
+		siteCount, wasRefused := rapid.IntRange(1, 20).Draw(t, "siteCount"), rapid.Bool().Draw(t, "wasRefused")
 		view := buildView(relayCount, rapid.IntRange(0, 13).Draw(t, "fanout"))
 		for index := range relayCount {
 			node := view.Nodes[formatRelayID(index)]
 			node.Live, node.Draining = rapid.IntRange(0, 5).Draw(t, "live") < 5, rapid.IntRange(0, 9).Draw(t, "draining") == 9
+			node.Site = fmt.Sprint("site-", rapid.IntRange(1, siteCount).Draw(t, "site"))
 			view.Nodes[node.ID] = node
 		}
 		match, self := rapid.String().Draw(t, "match"), formatRelayID(rapid.IntRange(0, relayCount).Draw(t, "self"))
-		parents, isRoot := FindParents(view, match, self)
-		if !isRoot && len(parents) < RootCount {
-			t.Fatalf("a relay that is no root has %d parents", len(parents))
+		if count := len(FindSources(view, match, self, Position{}).Parents); 0 < count && count < RootCount {
+			t.Fatalf("a relay that is no root has %d parents", count)
 		}
+		parents := FindSources(view, match, self, Position{
+			Parent: formatRelayID(rapid.IntRange(0, relayCount).Draw(t, "parent")), HasChildren: rapid.Bool().Draw(t, "hasChildren"),
+			WasRefused: wasRefused,
+		}).Parents
 		seen := map[string]bool{}
 		for _, parent := range parents {
 			if seen[parent.ID] || parent.Role != cluster.RoleRelay || !parent.IsAvailable() ||
@@ -58,7 +63,7 @@ func TestTreeHasTwoRootsAndSpreadsOrphans(t *testing.T) {
 	view := buildView(relayCount, 0)
 	roots, childCounts, orphanCounts := map[string]bool{}, map[string]int{}, map[[2]string]int{}
 	for index := range relayCount {
-		if parents, isRoot := FindParents(view, "final", formatRelayID(index)); isRoot {
+		if parents := FindSources(view, "final", formatRelayID(index), Position{}).Parents; len(parents) == 0 {
 			roots[formatRelayID(index)] = true
 		} else {
 			childCounts[parents[0].ID]++

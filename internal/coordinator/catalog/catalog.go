@@ -1,7 +1,7 @@
 // Package catalog keeps the coordinators' match records consistent with the archive nodes,
 // which are the authority on what was saved and deleted. It imports the matches that etcd
 // lacks, restores backups, makes deletions durable and forgets old deleted records. Every
-// write is a compare-and-swap, so all coordinators run it. See docs/coordinator.md.
+// write is a compare-and-swap, so all coordinators run it. See internal/coordinator/README.md.
 package catalog
 
 import (
@@ -24,11 +24,11 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
-	// pauseFactor limits the share of time that passes take while one node keeps failing.
+	// pauseFactor limits the share of time that reconciliations take while one node keeps failing.
 	pauseFactor = 2
-	// Without a reason for a pass, the pause after one is minPassInterval plus pausePerMatch for each match.
-	minPassInterval = 2 * time.Second
-	pausePerMatch   = 10 * time.Millisecond
+	// Without a reason for a reconciliation, the pause after one is minPause plus pausePerMatch for each match.
+	minPause      = 2 * time.Second
+	pausePerMatch = 10 * time.Millisecond
 	// writeConcurrency lets raft batch writes without crowding out grants.
 	writeConcurrency = 32
 )
@@ -54,18 +54,22 @@ type Catalog struct {
 	passMutex     sync.Mutex // serializes ImportMatches
 
 	mutex sync.Mutex
-	// compared holds the live nodes whose inventories a pass has imported.
+	// compared holds the live nodes whose inventories a reconciliation has imported.
 	compared map[comparison]bool
+	// comparedLoadCounts holds, by node, the Store.LoadCount of the last such reconciliation.
+	comparedLoadCounts map[string]uint64
 }
 
-// comparison identifies both sides of a pass. Either can have lost data when its number changes.
+// comparison identifies both sides of a reconciliation. Either can have lost data when its number changes.
 type comparison struct {
 	node                string
 	instance, loadCount uint64
 }
 
 // New returns a Catalog that imports nothing by itself until Run.
-func New(config Config) *Catalog { return &Catalog{Config: config, compared: map[comparison]bool{}} }
+func New(config Config) *Catalog {
+	return &Catalog{Config: config, compared: map[comparison]bool{}, comparedLoadCounts: map[string]uint64{}}
+}
 
 // ImportedCount returns the number of records that this coordinator has created or corrected.
 func (c *Catalog) ImportedCount() int64 { return c.importedCount.Load() }
@@ -102,8 +106,8 @@ func (c *Catalog) Run(ctx context.Context) {
 		startedAt, storeError := time.Now(), c.Store.CheckWritable()
 		isDue := len(c.ListPendingNodes()) > 0 || startedAt.After(dueAt) || errors.Is(storeError, store.ErrFull)
 		if isDue && !errors.Is(storeError, store.ErrNoQuorum) {
-			matchCount, err := c.runPass(ctx)
-			if dueAt = time.Now().Add(minPassInterval + time.Duration(matchCount)*pausePerMatch); err != nil && ctx.Err() == nil {
+			matchCount, err := c.runReconciliation(ctx)
+			if dueAt = time.Now().Add(minPause + time.Duration(matchCount)*pausePerMatch); err != nil && ctx.Err() == nil {
 				logLimiter.Do(func() { c.Logger.Warn("cannot compare all match records with the archive nodes", "error", err) })
 			}
 		}
@@ -113,6 +117,6 @@ func (c *Catalog) Run(ctx context.Context) {
 
 // ImportMatches returns nil once every match on a live archive node has a current record.
 func (c *Catalog) ImportMatches(ctx context.Context) error {
-	_, err := c.runPass(ctx)
+	_, err := c.runReconciliation(ctx)
 	return err
 }

@@ -103,9 +103,12 @@ func TestRestoreKeepsWhatHappenedAfterTheBackup(t *testing.T) {
 		delete(f.summaries[node], lost)
 	}
 
-	for _, expectedCount := range []int{2, 0} {
-		if count := testenv.Must(f.RestoreMatches(t.Context(), backup))(t); count != expectedCount {
-			t.Fatalf("restored count = %d, expected %d", count, expectedCount)
+	for _, expected := range []cluster.RestoreResult{
+		{RestoredCount: 2, DeletedCount: 1}, {ExistingCount: 2, DeletedCount: 1},
+	} {
+		result := testenv.Must(f.RestoreMatches(t.Context(), backup))(t)
+		if result != expected {
+			t.Fatalf("result = %+v, expected %+v", result, expected)
 		}
 		if match := f.findMatch(continued); match.Epoch != 2 || match.LastSequence != 1 || !slices.Equal(match.Archives, moved.Archives) ||
 			!match.StartedAt.Equal(firstTime) || match.EndedAt.Sub(firstTime) != time.Minute {
@@ -128,7 +131,7 @@ func TestMatchIsImportedOnDemandWithItsUnknownHolders(t *testing.T) {
 	f := newFixture(t, largeQuota)
 	key, otherKey := f.saveMatch("final"), f.saveMatch("final-2")
 	delete(f.summaries, "a0")
-	testenv.RequireNoError(t, f.ImportID(t.Context(), "final"))
+	testenv.Must(f.ImportID(t.Context(), "final"))(t)
 	if f.findMatch(key).Match != "final" || f.findMatch(otherKey).Revision != 0 {
 		t.Errorf("records = %+v and %+v, expected only the first", f.findMatch(key), f.findMatch(otherKey))
 	}
@@ -167,7 +170,7 @@ func TestMatchIsDeletedWhileEtcdIsFull(t *testing.T) {
 	}
 }
 
-// BenchmarkImport measures etcd's part of a rebuild, and of a pass that finds no difference.
+// BenchmarkImport measures etcd's part of a rebuild, and of a reconciliation that finds no difference.
 func BenchmarkImport(b *testing.B) {
 	for _, matchCount := range []int{3000, 30_000} {
 		b.Run(fmt.Sprint(matchCount), func(b *testing.B) {

@@ -38,10 +38,10 @@ func (c *Catalog) DeleteMatch(ctx context.Context, match store.Match) (err error
 	return c.Store.DeleteMatch(ctx, match)
 }
 
-// listTombstoneNodes returns the holders of match, and another live node for each one that is
+// listTombstoneNodes returns the nodes that store match, and another live node for each one that is
 // down or removed. Any node serves, because an import asks them all.
 func (c *Catalog) listTombstoneNodes(match store.Match) (ids []string) {
-	holders := match.ListHolders()
+	holders := match.ListStoringNodes()
 	substituteCount := len(holders)
 	var others []string
 	for _, report := range c.ListArchives() {

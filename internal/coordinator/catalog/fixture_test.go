@@ -139,7 +139,7 @@ func (f *fixture) findMatch(key cluster.MatchKey) store.Match {
 	return testenv.Must(f.Store.FindMatches(f.t.Context(), key))(f.t)[0]
 }
 
-// requireImport runs a pass, and compares "ID STATE" of every record.
+// requireImport runs a reconciliation, and compares "ID STATE" of every record.
 func (f *fixture) requireImport(expected ...string) {
 	f.t.Helper()
 	testenv.RequireNoError(f.t, f.ImportMatches(f.t.Context()))
@@ -154,6 +154,6 @@ func (f *fixture) requireImport(expected ...string) {
 	}
 	count := f.ImportedCount()
 	if testenv.RequireNoError(f.t, f.ImportMatches(f.t.Context())); f.ImportedCount() != count {
-		f.t.Fatalf("a second pass wrote %d records", f.ImportedCount()-count)
+		f.t.Fatalf("a second reconciliation wrote %d records", f.ImportedCount()-count)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,26 +29,48 @@ type importBatch struct {
 
 	now          time.Time
 	nodeError    error // the first failure of a node
+	failedNodes  []string
 	writtenCount atomic.Int64
+	// isMissingByKey says whether etcd lacked a record of backup before this batch wrote anything.
+	isMissingByKey map[cluster.MatchKey]bool
+	// isDeletedByKey says whether the match of a record of backup is deleted.
+	isDeletedByKey map[cluster.MatchKey]bool
 }
 
-// RestoreMatches adds those of records that etcd lacks and that were not deleted since, and
-// returns their number. The archive nodes' later knowledge overrides a record.
-func (c *Catalog) RestoreMatches(ctx context.Context, records []cluster.MatchRecord) (int, error) {
-	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout, backup: map[cluster.MatchKey]cluster.MatchRecord{}}
+// RestoreMatches adds those of records that etcd lacks and that were not deleted since.
+// The archive nodes' later knowledge overrides a record.
+func (c *Catalog) RestoreMatches(
+	ctx context.Context, records []cluster.MatchRecord,
+) (result cluster.RestoreResult, err error) {
+	batch := importBatch{
+		Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout,
+		backup:         map[cluster.MatchKey]cluster.MatchRecord{},
+		isMissingByKey: map[cluster.MatchKey]bool{}, isDeletedByKey: map[cluster.MatchKey]bool{},
+	}
 	keys := make([]cluster.MatchKey, len(records))
 	for index, match := range records {
 		if err := cmp.Or(protocol.ValidateMatchID(match.Match), record.ValidateKey(match.Key())); err != nil {
-			return 0, err
+			return result, err
 		}
 		hasStarted := match.Epoch > 0 && (match.State == protocol.MatchLive || match.State == protocol.MatchEnded)
 		if isScheduled := match.Epoch == 0 && match.State == protocol.MatchScheduled; !hasStarted && !isScheduled || slices.Contains(match.ListHolders(), "") {
-			return 0, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch and the state live or ended, or else the state scheduled, and no empty node ID", match.Match)
+			return result, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch and "+
+				"the state live or ended, or else the state scheduled, and no empty node ID", match.Match)
 		}
 		keys[index], batch.backup[match.Key()] = match.Key(), match
 	}
-	err := batch.importKeys(ctx, keys)
-	return int(batch.writtenCount.Load()), err
+	err = batch.importKeys(ctx, keys)
+	for key, isMissing := range batch.isMissingByKey {
+		switch {
+		case batch.isDeletedByKey[key]:
+			result.DeletedCount++
+		case isMissing:
+			result.RestoredCount++
+		default:
+			result.ExistingCount++
+		}
+	}
+	return result, err
 }
 
 // importKeys starts with the newest match, so live matches return first, and the newest of
@@ -91,6 +114,10 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 			continue
 		}
 		isChanged = updateRecord(&match, replicas, b.now) || isChanged
+		if b.backup != nil {
+			b.isMissingByKey[key] = b.isMissingByKey[key] || matches[index].Revision == 0
+			b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
+		}
 		if match.State == protocol.MatchDeleted {
 			isChanged = isChanged && match.Revision != 0
 			for _, replica := range replicas {
@@ -110,7 +137,7 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 	for node, staleKeys := range staleKeysByNode {
 		b.nodeError = cmp.Or(b.nodeError, b.Nodes.StoreTombstones(ctx, node, staleKeys))
 	}
-	if err := b.registerUnknownNodes(ctx, holders); err != nil {
+	if err := b.RegisterNodes(ctx, slices.Collect(maps.Keys(holders))); err != nil {
 		return err
 	}
 	return b.writeChanges(ctx, changesByName)
@@ -120,8 +147,9 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey) [][]nodeapi.Replica {
 	ctx, cancel := context.WithTimeout(ctx, b.nodeTimeout)
 	defer cancel()
-	answers, err := callNodes(b.nodes, func(node string) ([]nodeapi.Replica, error) { return b.Nodes.ListReplicas(ctx, node, keys) })
-	b.nodeError = cmp.Or(b.nodeError, err)
+	answers := callNodes(b, func(node string) ([]nodeapi.Replica, error) {
+		return b.Nodes.ListReplicas(ctx, node, keys)
+	})
 	replicas := make([][]nodeapi.Replica, len(keys))
 	for _, answer := range answers {
 		for index, replica := range answer {
@@ -133,15 +161,15 @@ func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey)
 	return replicas
 }
 
-// registerUnknownNodes lists as down the holders that no coordinator has heard since etcd lost
-// its data. An operator can then remove them, which gives their matches other nodes.
-func (b *importBatch) registerUnknownNodes(ctx context.Context, ids map[string]bool) error {
-	stored, heard := b.Store.ListNodes(), b.ListArchives()
-	for id := range ids {
+// RegisterNodes lists as down those archive nodes of ids that no coordinator has heard since etcd lost
+// its data. They then count as uncompared. An operator can remove them, which gives their matches other nodes.
+func (c *Catalog) RegisterNodes(ctx context.Context, ids []string) error {
+	stored, heard := c.Store.ListNodes(), c.ListArchives()
+	for _, id := range ids {
 		if _, isStored := stored[id]; isStored || slices.ContainsFunc(heard, func(report membership.Report) bool { return report.ID == id }) {
 			continue
 		}
-		err := b.Store.PutNode(ctx, store.Node{Node: cluster.Node{ID: id, Role: cluster.RoleArchive}})
+		err := c.Store.PutNode(ctx, store.Node{Node: cluster.Node{ID: id, Role: cluster.RoleArchive}})
 		if err != nil && !errors.Is(err, store.ErrConflict) {
 			return err
 		}

@@ -1,9 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -45,11 +46,11 @@ func (n RemoteNodes) StoreTombstones(ctx context.Context, node string, keys []cl
 	return (<-nodeapi.CallNodes[[]nodeapi.Replica](ctx, n.Client, []string{node}, nodeapi.MergePath, requests)).Err
 }
 
-// callNodes calls each node concurrently. The result of a call that fails is zero.
-func callNodes[T any](nodes []comparison, call func(node string) (T, error)) ([]T, error) {
-	results, failures := make([]T, len(nodes)), make([]error, len(nodes))
+// callNodes calls each node of batch concurrently. A call that fails has a zero result, and batch records its error.
+func callNodes[T any](batch *importBatch, call func(node string) (T, error)) []T {
+	results, failures := make([]T, len(batch.nodes)), make([]error, len(batch.nodes))
 	var group sync.WaitGroup
-	for index, target := range nodes {
+	for index, target := range batch.nodes {
 		group.Go(func() {
 			if result, err := call(target.node); err == nil {
 				results[index] = result
@@ -59,7 +60,22 @@ func callNodes[T any](nodes []comparison, call func(node string) (T, error)) ([]
 		})
 	}
 	group.Wait()
-	return results, errors.Join(failures...)
+	for index, err := range failures {
+		if err != nil {
+			batch.nodeError = cmp.Or(batch.nodeError, err)
+			batch.failedNodes = append(batch.failedNodes, batch.nodes[index].node)
+		}
+	}
+	return results
+}
+
+func (b *importBatch) listAnsweredNodes() (ids []string) {
+	for _, target := range b.nodes {
+		if !slices.Contains(b.failedNodes, target.node) {
+			ids = append(ids, target.node)
+		}
+	}
+	return ids
 }
 
 func (c *Catalog) visitInventory(ctx context.Context, node, prefix string, visit func([]nodeapi.InventoryEntry) error) error {

@@ -32,12 +32,14 @@ func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, no
 }
 
 // updateRecord adds to match what only replicas know. It never moves a match back in its life cycle.
+// A cancelled schedule says nothing of frames, so a recording under its key replaces it.
 func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time) (isChanged bool) {
-	if len(replicas) == 0 || match.State == protocol.MatchDeleted {
+	if len(replicas) == 0 || match.State == protocol.MatchDeleted && match.IsFinal() {
 		return false
 	}
 	held := nodeapi.RecoverRecord(match.Key(), replicas)
 	if held.State == protocol.MatchDeleted {
+		match.Epoch = max(match.Epoch, held.Epoch)
 		match.MarkDeleted(now)
 		return true
 	}
@@ -46,6 +48,9 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	}
 	if held.KeepVersion > match.KeepVersion {
 		match.KeepVersion, isChanged = held.KeepVersion, true
+	}
+	if union := nodeapi.MergeSummaries(replicas); union.HasContinued(&match.MatchRecord) {
+		match.EndedAt, isChanged = now, true
 	}
 	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
 	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned &&

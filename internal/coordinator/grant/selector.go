@@ -7,21 +7,16 @@ import (
 )
 
 const (
-	// OriginCount is the number of origins of a match: one active, one standby.
-	OriginCount = 2
 	// ArchiveCount is the number of archive nodes of a match.
 	ArchiveCount = 3
 )
 
-// duty is a node's function in a match.
-type duty struct {
-	node string
-	// activeOrigin is set for a standby. Counting standbys by active origin
-	// spreads the matches of a failed origin over all the others.
-	activeOrigin string
-}
+// duty is a node alone, or together with another node that serves the same match.
+type duty struct{ node, partner string }
 
-// Selector balances matches over nodes. It is not safe for concurrent use.
+// Selector balances matches over nodes and over pairs of nodes, so that a failed or slow node, or one
+// slow connection, affects few matches of any other node. A match's origins, and its archive nodes, are in
+// different sites as far as healthy nodes allow. It is not safe for concurrent use.
 type Selector struct {
 	matchCounts map[duty]int
 }
@@ -31,68 +26,109 @@ func NewSelector() *Selector { return &Selector{matchCounts: map[duty]int{}} }
 
 // AddAssignment counts an existing match.
 func (s *Selector) AddAssignment(assignment cluster.Assignment) {
-	for index, id := range assignment.Origins {
-		s.matchCounts[getOriginDuty(id, assignment.Origins[:index])]++
+	var match cluster.Assignment
+	for _, id := range assignment.Origins {
+		s.addNode(&match, cluster.RoleOrigin, id)
 	}
 	for _, id := range assignment.Archives {
+		s.addNode(&match, cluster.RoleArchive, id)
+	}
+}
+
+// ChooseOrigins extends kept to cluster.OriginCount IDs, or as far as origins allow.
+func (s *Selector) ChooseOrigins(origins []cluster.NodeStatus, kept []string) []string {
+	match := cluster.Assignment{Origins: slices.Clone(kept)}
+	for range cluster.OriginCount - len(kept) {
+		s.chooseNode(&match, cluster.RoleOrigin, origins)
+	}
+	return match.Origins
+}
+
+// ChooseArchives returns ArchiveCount IDs, or as many as archives allow, for a match on origins.
+func (s *Selector) ChooseArchives(archives []cluster.NodeStatus, origins []string) []string {
+	match := cluster.Assignment{Origins: origins}
+	for range ArchiveCount {
+		s.chooseNode(&match, cluster.RoleArchive, archives)
+	}
+	return match.Archives
+}
+
+// ChooseArchive returns one more node for match, or "" if it already has all of archives.
+func (s *Selector) ChooseArchive(archives []cluster.NodeStatus, match cluster.Assignment) string {
+	match.Archives = slices.Clone(match.Archives)
+	return s.chooseNode(&match, cluster.RoleArchive, archives)
+}
+
+// chooseNode makes every placement. It adds the best of candidates to match and returns its ID, or "".
+// It takes a dead node only if no other remains: it may return during the match, and the origins of
+// an epoch cannot change.
+func (s *Selector) chooseNode(match *cluster.Assignment, role cluster.Role, candidates []cluster.NodeStatus) string {
+	var bestID string
+	var bestCost []int
+	peers, peerCountsBySite := match.Archives, map[string]int{}
+	if role == cluster.RoleOrigin {
+		peers = match.Origins
+	}
+	for _, node := range candidates {
+		if slices.Contains(peers, node.ID) {
+			peerCountsBySite[node.Site]++
+		}
+	}
+	for _, node := range candidates {
+		if slices.Contains(match.Origins, node.ID) || slices.Contains(match.Archives, node.ID) {
+			continue
+		}
+		// Shared matches count first, or a few empty nodes would get all new matches together.
+		sharedCount := 0
+		for _, pair := range listPairs(match, node.ID) {
+			sharedCount += s.matchCounts[pair]
+		}
+		cost := []int{rankHealth(node), peerCountsBySite[node.Site], sharedCount, s.matchCounts[duty{node: node.ID}]}
+		if bestID == "" || slices.Compare(cost, bestCost) < 0 {
+			bestID, bestCost = node.ID, cost
+		}
+	}
+	if bestID != "" {
+		s.addNode(match, role, bestID)
+	}
+	return bestID
+}
+
+func (s *Selector) addNode(match *cluster.Assignment, role cluster.Role, id string) {
+	for _, pair := range listPairs(match, id) {
+		s.matchCounts[pair]++
+	}
+	if isStandby := role == cluster.RoleOrigin && len(match.Origins) > 0; !isStandby {
 		s.matchCounts[duty{node: id}]++
 	}
-}
-
-func getOriginDuty(id string, preceding []string) duty {
-	if len(preceding) == 0 {
-		return duty{node: id}
+	if role == cluster.RoleOrigin {
+		match.Origins = append(match.Origins, id)
+	} else {
+		match.Archives = append(match.Archives, id)
 	}
-	return duty{node: id, activeOrigin: preceding[0]}
 }
 
-// ChooseOrigins extends kept to OriginCount IDs, or as far as origins allow.
-func (s *Selector) ChooseOrigins(origins []cluster.NodeStatus, kept []string) []string {
-	return s.extendSelection(origins, kept, OriginCount, getOriginDuty)
-}
-
-// ChooseArchives extends kept to ArchiveCount IDs, or as far as archives allow.
-func (s *Selector) ChooseArchives(archives []cluster.NodeStatus, kept []string) []string {
-	return s.extendSelection(archives, kept, ArchiveCount, getArchiveDuty)
-}
-
-// ChooseArchive returns one of archives, which must not be empty.
-func (s *Selector) ChooseArchive(archives []cluster.NodeStatus) string {
-	return s.extendSelection(archives, nil, 1, getArchiveDuty)[0]
-}
-
-func getArchiveDuty(id string, _ []string) duty { return duty{node: id} }
-
-// extendSelection takes a dead node only if no other remains: it may return
-// during the match, and an assignment cannot grow within an epoch.
-func (s *Selector) extendSelection(nodes []cluster.NodeStatus, kept []string, count int, getDuty func(string, []string) duty) []string {
-	selected := slices.Clone(kept)
-	for len(selected) < count {
-		var bestID string
-		var bestCost []int
-		for _, node := range nodes {
-			cost := []int{rankHealth(node), s.matchCounts[getDuty(node.ID, selected)]}
-			if !slices.Contains(selected, node.ID) && (bestID == "" || slices.Compare(cost, bestCost) < 0) {
-				bestID, bestCost = node.ID, cost
-			}
-		}
-		if bestID == "" {
-			break
-		}
-		s.matchCounts[getDuty(bestID, selected)]++
-		selected = append(selected, bestID)
+// listPairs pairs node id with the active origin of match, and with each of its archive nodes.
+func listPairs(match *cluster.Assignment, id string) (pairs []duty) {
+	if len(match.Origins) > 0 {
+		pairs = append(pairs, duty{id, match.Origins[0]})
 	}
-	return selected
+	for _, peer := range match.Archives {
+		pairs = append(pairs, duty{min(id, peer), max(id, peer)})
+	}
+	return pairs
 }
 
 // rankHealth is lowest for the nodes most able to take a match.
 func rankHealth(node cluster.NodeStatus) int {
 	switch {
 	case !node.IsAvailable():
-		return 3
+		return 4
 	case node.Decommissioning:
-		return 2
+		return 3
 	case !node.Ready || node.Load.Utilization >= 1 || node.Load.Archive != nil && node.Load.Archive.Error != "":
+		return 2
+	case node.SlowLagMillis > 0:
 		return 1
 	}
 	return 0

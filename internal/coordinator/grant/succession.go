@@ -35,7 +35,7 @@ type Evidence struct {
 	Origins []OriginEvidence
 	// ArchivedTimestamp is the last saved timestamp, if ArchivesAnswered.
 	ArchivedTimestamp time.Duration
-	// ArchivesAnswered is true if archive nodes that can deny a record have sealed the epoch and hold no End.
+	// ArchivesAnswered is true if archive nodes that can prove absence have sealed the epoch and hold no End.
 	ArchivesAnswered bool
 	// GrantAge is the monotonic time since the epoch was granted, if GrantAgeKnown.
 	GrantAge      time.Duration

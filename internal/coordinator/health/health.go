@@ -23,16 +23,21 @@ type Input struct {
 	LiveMatches []string
 	// IsComplete is true if the absence of a node is evidence that it is down.
 	IsComplete bool
+	// IsIsolated is true while the coordinator hears no other node.
+	IsIsolated bool
 }
 
 // AssessCluster requires each node's State to be that of GetNodeState.
 func AssessCluster(input Input) cluster.Health {
-	health := cluster.Health{Problems: listProblems(input.Nodes)}
-	if input.IsComplete {
-		nodes := surveyNodes(input.Nodes)
+	health := cluster.Health{Problems: listProblems(input.Nodes), Failover: assessFailover(input.Nodes)}
+	if input.IsComplete && !input.IsIsolated {
+		nodes := summarizeNodes(input.Nodes)
 		health.Watching, health.Saving = assessWatching(input, nodes), assessSaving(input, nodes)
 	} else {
 		health.Watching = cluster.Verdict{Level: cluster.HealthUnknown, Summary: "This coordinator has not heard every node since it started."}
+		if input.IsComplete {
+			health.Watching.Summary = "This coordinator hears no other node. It has been paused or cut off, or they are all down."
+		}
 		health.Saving = health.Watching
 	}
 	levels := []cluster.HealthLevel{health.Watching.Level, health.Saving.Level}
@@ -82,7 +87,7 @@ func (f *findings) buildVerdict(okSummary string) cluster.Verdict {
 	return verdict
 }
 
-func assessWatching(input Input, nodes *survey) cluster.Verdict {
+func assessWatching(input Input, nodes *nodeSummary) cluster.Verdict {
 	var result findings
 	relays, origins := nodes.roles[cluster.RoleRelay], nodes.roles[cluster.RoleOrigin]
 	relaySummary := fmt.Sprintf("%d of %d relays accept viewers.", relays.ready, relays.total)
@@ -99,9 +104,13 @@ func assessWatching(input Input, nodes *survey) cluster.Verdict {
 	if origins.stale > 0 {
 		result.add(cluster.HealthUnknown, "The encoders of %d of %d origins are unknown.", origins.stale, origins.total)
 	} else {
-		result.addMatches("No video from the encoder", input.LiveMatches, func(match string) bool { return !nodes.flowing[match] })
+		result.addMatches("Stalled: no video from the encoder", input.LiveMatches,
+			func(match string) bool { return !nodes.flowing[match] })
 	}
 	result.addMatches("Relays lack the stream", input.LiveMatches, func(match string) bool { return nodes.flowing[match] && nodes.starved[match] && !nodes.served[match] })
+	if quality := input.Quality; quality != nil && quality.NoVideoRatio > 0.5 {
+		result.add(cluster.HealthOutage, "Viewers get no video for %.0f%% of the time.", 100*quality.NoVideoRatio)
+	}
 	if origins.ready+origins.full+origins.stale == 0 {
 		result.add(cluster.HealthOutage, "No origin is ready.")
 	} else if origins.ready+origins.stale == 0 {
@@ -115,7 +124,7 @@ func assessWatching(input Input, nodes *survey) cluster.Verdict {
 	return result.buildVerdict(relaySummary)
 }
 
-func assessSaving(input Input, nodes *survey) cluster.Verdict {
+func assessSaving(input Input, nodes *nodeSummary) cluster.Verdict {
 	var result findings
 	archives := nodes.roles[cluster.RoleArchive]
 	archiveSummary := fmt.Sprintf("%d of %d archive nodes accept frames.", archives.ready, archives.total)
@@ -125,6 +134,9 @@ func assessSaving(input Input, nodes *survey) cluster.Verdict {
 		result.add(cluster.HealthDegraded, "%s", archiveSummary)
 	}
 	result.addMatches("Frames are not saved", input.LiveMatches, func(match string) bool { return nodes.unsaved[match] })
+	if len(nodes.slow) > 0 {
+		result.add(cluster.HealthDegraded, "Saving was slow in the last minute on %s.", strings.Join(nodes.slow, ", "))
+	}
 	switch replication := input.Replication; {
 	case replication == nil:
 		result.add(cluster.HealthUnknown, "The copies of the recordings have not been compared yet.")

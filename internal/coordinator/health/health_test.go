@@ -16,6 +16,9 @@ func TestAssessCluster(t *testing.T) {
 	}{
 		"no fault":          {func(*Input) {}, "ok ok ok"},
 		"new coordinator":   {func(in *Input) { in.IsComplete = false }, "unknown unknown unknown"},
+		"isolated":          {func(in *Input) { in.IsIsolated = true }, "unknown unknown unknown"},
+		"frozen viewers":    {func(in *Input) { in.Quality = &protocol.Quality{NoVideoRatio: 0.6} }, "outage outage ok"},
+		"slow viewers":      {func(in *Input) { in.Quality = &protocol.Quality{FrozenRatio: 0.6} }, "ok ok ok"},
 		"restart":           {func(in *Input) { in.Nodes[origin].RestartCount = 1 }, "degraded ok ok"},
 		"no quorum":         {func(in *Input) { in.HasQuorum = false }, "degraded degraded ok"},
 		"one relay down":    {func(in *Input) { in.Nodes[relay].Live = false }, "degraded degraded ok"},

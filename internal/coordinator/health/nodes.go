@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
+
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/protocol"
@@ -19,6 +22,7 @@ const (
 	stateDecommissioning = "decommissioning"
 	stateUnready         = "unready"
 	stateFull            = "full"
+	stateSlow            = "slow"
 	stateReady           = "ready"
 )
 
@@ -39,29 +43,36 @@ func GetNodeState(node *cluster.NodeStatus) string {
 		return stateUnready
 	case (node.Role == cluster.RoleRelay || node.Role == cluster.RoleOrigin) && (node.Load.Full || node.Load.Utilization >= 1):
 		return stateFull
+	case node.SlowLagMillis > 0:
+		return stateSlow
 	}
 	return stateReady
 }
 
 type roleCounts struct{ total, ready, full, stale int }
 
-// survey summarizes the nodes' current reports.
-type survey struct {
+// nodeSummary aggregates the nodes' current reports.
+type nodeSummary struct {
 	roles map[cluster.Role]roleCounts
 	// These are sets of matches. An origin receives the frames of a flowing match, and cannot save those of
 	// an unsaved one. Some relay with viewers lacks the stream of a starved match, and has that of a served one.
 	flowing, unsaved, starved, served map[string]bool
+	// slow holds the IDs of the nodes that were recently slow.
+	slow []string
 }
 
-func surveyNodes(nodes []cluster.NodeStatus) *survey {
-	s := &survey{
+func summarizeNodes(nodes []cluster.NodeStatus) *nodeSummary {
+	s := &nodeSummary{
 		roles:   map[cluster.Role]roleCounts{},
 		flowing: map[string]bool{}, unsaved: map[string]bool{}, starved: map[string]bool{}, served: map[string]bool{},
 	}
 	for _, node := range nodes {
+		if node.SlowLagMillis > 0 {
+			s.slow = append(s.slow, node.ID)
+		}
 		counts := s.roles[node.Role]
 		switch counts.total++; node.State {
-		case stateReady, stateDecommissioning:
+		case stateReady, stateDecommissioning, stateSlow:
 			counts.ready++
 		case stateFull:
 			counts.full++
@@ -90,8 +101,12 @@ func hasStarvedViewers(load cluster.MatchLoad) bool {
 	return load.State == protocol.StateStarved && load.ViewerCount > 0
 }
 
-// listProblems groups the nodes by problem, the most urgent first.
+// listProblems groups the nodes by problem, the most urgent first. relay-2 precedes relay-19.
 func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
+	collator := collate.New(language.Und, collate.Numeric)
+	nodes = slices.SortedStableFunc(slices.Values(nodes), func(a, b cluster.NodeStatus) int {
+		return collator.CompareString(a.ID, b.ID)
+	})
 	addNode := func(summary, id string) {
 		if len(problems) == 0 || problems[len(problems)-1].Summary != summary {
 			problems = append(problems, cluster.NodeProblem{Summary: summary})
@@ -112,6 +127,12 @@ func listProblems(nodes []cluster.NodeStatus) (problems []cluster.NodeProblem) {
 	for _, node := range nodes {
 		if !node.Stale && slices.ContainsFunc(node.Load.Matches, hasStarvedViewers) {
 			addNode("Not receiving a watched match", node.ID)
+		}
+	}
+	for _, node := range nodes {
+		if node.SlowLagMillis > 0 {
+			const format = "Saved slowly in the last minute, with frames unsaved for %.1f s"
+			addNode(fmt.Sprintf(format, node.GetSlowLag().Seconds()), node.ID)
 		}
 	}
 	restarted := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeStatus) bool { return node.RestartCount == 0 })

@@ -25,7 +25,7 @@ func (a *Auditor) adoptArchives(ctx context.Context) error {
 			continue
 		}
 		match := live.Record
-		if match.ReplicaSet = current.planAdoption(match.Epoch); len(match.Archives) == 0 {
+		if match.ReplicaSet = current.planAdoption(match.Assignment); len(match.Archives) == 0 {
 			break
 		}
 		writes.Go(func() error {
@@ -42,18 +42,16 @@ func (a *Auditor) adoptArchives(ctx context.Context) error {
 }
 
 // planAdoption returns the first replica set of a match, or zero if too few nodes are healthy.
-// No frame was saved before, so they vote and deny at once, as after a grant. As AddedArchives,
-// or if their survey were still to come, they would count the earlier frames as lost.
-func (p *planner) planAdoption(epoch uint32) cluster.ReplicaSet {
+// No frame was saved before, so they vote and prove absence at once, as after a grant. As AddedArchives,
+// or if their trust were not initialized yet, they would count the earlier frames as lost.
+func (p *planner) planAdoption(match cluster.Assignment) cluster.ReplicaSet {
 	candidates := slices.DeleteFunc(slices.Clone(p.archives), func(node cluster.NodeStatus) bool { return p.removed[node.ID] || !p.isHealthy(node) })
 	if len(candidates) < nodeapi.ReplicaCount {
 		return cluster.ReplicaSet{}
 	}
-	set := cluster.ReplicaSet{Version: 1, AdoptedEpoch: epoch}
+	match.ReplicaSet = cluster.ReplicaSet{Version: 1, AdoptedEpoch: match.Epoch}
 	for range nodeapi.ReplicaCount {
-		chosen := p.chooseArchive(candidates)
-		set.Archives = append(set.Archives, chosen)
-		candidates = slices.DeleteFunc(candidates, func(node cluster.NodeStatus) bool { return node.ID == chosen })
+		match.Archives = append(match.Archives, p.chooseArchive(candidates, match))
 	}
-	return set
+	return match.ReplicaSet
 }

@@ -1,6 +1,6 @@
 // Package replication audits the archive from a coordinator. It compares the replicas of
 // every match, moves matches away from removed and decommissioned nodes, and applies
-// retention. Every write is a compare-and-swap, so all coordinators run it. See docs/archive.md.
+// retention. Every write is a compare-and-swap, so all coordinators run it. See internal/archive/README.md.
 package replication
 
 import (
@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,24 +45,28 @@ type Config struct {
 	Nodes *nodeapi.Client
 	// ListArchives returns the archive nodes that were not removed, in a stable order.
 	ListArchives func() []membership.Report
+	// ListOrigins returns the origins whose reports are recent.
+	ListOrigins func() []cluster.NodeStatus
 	// IsImporting reports whether archive nodes may hold matches without a record.
 	IsImporting func() bool
-	// ChooseArchive returns the least loaded of candidates.
-	ChooseArchive func(candidates []cluster.NodeStatus) string
+	// ListUncomparedNodes returns the archive nodes whose matches may have no record, live or not.
+	ListUncomparedNodes func() []string
+	// ChooseArchive returns the best of candidates to join the nodes of match.
+	ChooseArchive func(candidates []cluster.NodeStatus, match cluster.Assignment) string
 	// GetClusterTime also reports whether one wrong clock cannot have determined the time.
 	GetClusterTime func() (now time.Time, isReliable bool)
-	DeleteMatch    func(ctx context.Context, key cluster.MatchKey) error
-	Logger         *slog.Logger
+	// ExpireMatch returns store.ErrConflict if the record has another revision.
+	ExpireMatch func(context.Context, Expiry) error
+	Logger      *slog.Logger
 }
 
 // Auditor is safe for concurrent use.
 type Auditor struct {
 	Config
-	latest     atomic.Pointer[audit]
-	importedAt sync.Map // node ID -> Store.LoadCount when its matches last had records
+	latest atomic.Pointer[audit]
 }
 
-// audit is one pass over all matches. It is immutable once it is Auditor.latest.
+// audit is one scan of all matches. It is immutable once it is Auditor.latest.
 type audit struct {
 	planner
 	nodeStates string
@@ -98,7 +101,6 @@ func (a *Auditor) Run(ctx context.Context) {
 	var nodeStates string
 	var dueAt time.Duration
 	for wait.Sleep(ctx, pollInterval) == nil {
-		a.listUnimportedNodes()
 		if err := a.adoptArchives(ctx); err != nil && ctx.Err() == nil {
 			logLimiter.Do(func() { a.Logger.Warn("cannot assign archive nodes to a live match", "error", err) })
 		}
@@ -158,9 +160,9 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	writes.SetLimit(writeConcurrency)
 	err = a.visitMatches(ctx, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
 		matchCount++
-		next, planError := current.planReplicaSet(copies)
+		next, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)
-		usages.addMatch(copies)
+		usages.addMatch(copies, match.Revision)
 		duration := match.Duration
 		if match.State == protocol.MatchEnded && copies.isFinal {
 			duration = copies.union.GetDuration()
@@ -189,11 +191,13 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	if !isReliable {
 		now = time.Time{}
 	}
-	for key, node := range usages.listExpired(now) {
+	for expiry, node := range usages.listExpired(now) {
 		writes.Go(func() error {
-			err := a.DeleteMatch(ctx, key)
-			if err == nil {
-				a.Logger.Info("match deleted by retention", "match", key, "archive", node)
+			err := a.ExpireMatch(ctx, expiry)
+			if errors.Is(err, store.ErrConflict) {
+				return nil // the next audit decides again
+			} else if err == nil {
+				a.Logger.Info("match deleted by retention", "match", expiry.Key, "archive", node)
 			}
 			return err
 		})

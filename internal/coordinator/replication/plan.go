@@ -34,10 +34,7 @@ func newMatchCopies(match *cluster.MatchRecord, replicas []nodeapi.Replica) *mat
 
 // getReplica returns an empty replica without trust for a node that did not answer.
 func (m *matchCopies) getReplica(node string) nodeapi.Replica {
-	if index := slices.IndexFunc(m.replicas, func(replica nodeapi.Replica) bool { return replica.Node == node }); index >= 0 {
-		return m.replicas[index]
-	}
-	return nodeapi.Replica{}
+	return nodeapi.FindReplica(m.replicas, node)
 }
 
 func (m *matchCopies) cannotVote(node string) bool {
@@ -90,67 +87,108 @@ type planner struct {
 	// archives holds the nodes that were not removed.
 	archives                 []cluster.NodeStatus
 	removed, decommissioning map[string]bool
-	// chooseArchive returns the least loaded of candidates, which is not empty.
-	chooseArchive func(candidates []cluster.NodeStatus) string
+	// chooseArchive returns the best of candidates, which is not empty, to join the nodes of match.
+	chooseArchive func(candidates []cluster.NodeStatus, match cluster.Assignment) string
 }
 
 func (p *planner) isHealthy(node cluster.NodeStatus) bool {
-	return node.IsAvailable() && node.Ready && !p.decommissioning[node.ID]
+	return node.IsAvailable() && node.Ready && !p.decommissioning[node.ID] && node.SlowLagMillis == 0
 }
 
-// planReplicaSet returns a later version if the set must change. The error says why a node cannot leave now.
-func (p *planner) planReplicaSet(m *matchCopies) (cluster.ReplicaSet, error) {
-	next := m.ReplicaSet
+// planReplicaSet returns a later version if the set must change. slowVoter, unless it is empty, is
+// replaced like a node that is being decommissioned. The error says why a node cannot leave now.
+func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.ReplicaSet, error) {
 	if m.isOutdated {
-		return next, errOutdated
+		return m.ReplicaSet, errOutdated
 	}
-	isCopied := m.countComplete(m.Archives) == nodeapi.ReplicaCount
-	next.Archives = slices.Clone(next.Archives)
-	next.RetiringArchives = slices.DeleteFunc(slices.Clone(next.RetiringArchives), func(node string) bool { return isCopied || p.removed[node] })
-	next.AddedArchives = slices.DeleteFunc(slices.Clone(next.AddedArchives), func(node string) bool {
-		return m.getReplica(node).Trust == record.TrustFull
-	})
+	next := m.Assignment
+	next.ReplicaSet = p.advanceReplacements(m)
 	var err error
 	for index, node := range m.Archives {
 		// A replacement cannot vote until it has reconciled, so a planned one starts only while the other two can.
-		if p.removed[node] || p.decommissioning[node] && len(next.AddedArchives) == 0 && !slices.ContainsFunc(removeNode(m.Archives, node), m.cannotVote) {
-			err = cmp.Or(err, p.assignVoter(&next, index))
+		// A slow node is replaced without them too, if its own copy suffices for that.
+		isSettled := len(next.AddedArchives) == 0
+		othersVote := !slices.ContainsFunc(removeNode(m.Archives, node), m.cannotVote)
+		if p.removed[node] || p.decommissioning[node] && isSettled && othersVote {
+			err = cmp.Or(err, p.assignVoter(&next, index, nil))
+		} else if node == slowVoter && isSettled && (othersVote || m.getReplica(node).Trust == record.TrustFull) {
+			// A match never returns to a node for speed, so these moves cannot loop.
+			err = cmp.Or(err, p.assignVoter(&next, index, m.ListStoringNodes()))
 		}
 	}
 	// A match of segment format 1 that was imported from fewer nodes may have further holders that are down.
 	if len(next.Archives) < nodeapi.ReplicaCount && m.isFinal {
-		err = cmp.Or(err, p.assignVoter(&next, len(next.Archives)))
+		err = cmp.Or(err, p.assignVoter(&next, len(next.Archives), nil))
 	}
 	if !slices.Equal(next.ListHolders(), m.ListHolders()) || len(next.AddedArchives) != len(m.AddedArchives) {
-		next.Version, next.AddedVersions = m.Version+1, map[string]uint32{}
+		next.Version, next.AddedVersions, next.Predecessors = m.Version+1, map[string]uint32{}, map[string]string{}
 		for _, node := range next.AddedArchives {
-			if next.AddedVersions[node] = next.Version; slices.Contains(m.Archives, node) {
-				next.AddedVersions[node] = m.AddedVersions[node]
+			version, predecessor := m.AddedVersions[node], m.Predecessors[node]
+			if index := slices.Index(next.Archives, node); !slices.Contains(m.Archives, node) {
+				version, predecessor = next.Version, ""
+				if index < len(m.Archives) {
+					predecessor = m.Archives[index]
+				}
+			}
+			next.AddedVersions[node] = version
+			if slices.Contains(next.RetiringArchives, predecessor) {
+				next.Predecessors[node] = predecessor
 			}
 		}
 	}
-	return next, cmp.Or(err, nodeapi.CheckAllAnswered(m.ReplicaSet, m.replicas))
+	return next.ReplicaSet, cmp.Or(err, nodeapi.CheckAllAnswered(m.ReplicaSet, m.replicas))
 }
 
-// assignVoter puts another node at index of the voters. A node that is being decommissioned
-// waits for a healthy replacement, and retires. A vacancy takes any node, which may recover.
-func (p *planner) assignVoter(set *cluster.ReplicaSet, index int) error {
-	isVacant := index == len(set.Archives) || p.removed[set.Archives[index]]
+// advanceReplacements returns a copy of the replica set of m without the steps that its nodes have completed.
+func (p *planner) advanceReplacements(m *matchCopies) cluster.ReplicaSet {
+	next := m.ReplicaSet
+	next.Archives = slices.Clone(next.Archives)
+	next.AddedArchives = slices.DeleteFunc(slices.Clone(next.AddedArchives), func(node string) bool {
+		return m.getReplica(node).Trust == record.TrustFull
+	})
+	if m.countComplete(m.Archives) == nodeapi.ReplicaCount {
+		next.RetiringArchives, next.RetiredArchives = nil, slices.Concat(m.RetiredArchives, m.RetiringArchives)
+	}
+	isRemoved := func(node string) bool { return p.removed[node] }
+	next.RetiringArchives = slices.DeleteFunc(slices.Clone(next.RetiringArchives), isRemoved)
+	next.RetiredArchives = slices.DeleteFunc(slices.Clone(next.RetiredArchives), isRemoved)
+	return next
+}
+
+// assignVoter puts a node that is not in excluded at index of the voters. A node that has not been
+// removed waits for a healthy replacement, and retires. A vacancy takes any node, which may recover.
+func (p *planner) assignVoter(match *cluster.Assignment, index int, excluded []string) error {
+	var leaving string
+	if index < len(match.Archives) {
+		leaving = match.Archives[index]
+	}
+	isVacant := leaving == "" || p.removed[leaving]
 	candidates := slices.DeleteFunc(slices.Clone(p.archives), func(node cluster.NodeStatus) bool {
-		return slices.Contains(set.Archives, node.ID) || p.removed[node.ID] || !p.isHealthy(node) && !isVacant
+		isExcluded := slices.Contains(match.Archives, node.ID) || slices.Contains(excluded, node.ID)
+		return isExcluded || p.removed[node.ID] || !p.isHealthy(node) && !isVacant
 	})
 	if len(candidates) == 0 {
 		return errNoReplacement
 	}
-	chosen := p.chooseArchive(candidates)
-	set.RetiringArchives = removeNode(set.RetiringArchives, chosen)
-	if index == len(set.Archives) {
-		set.Archives = append(set.Archives, chosen)
-	} else if !isVacant {
-		set.RetiringArchives = append(set.RetiringArchives, set.Archives[index])
+	remaining := *match
+	remaining.Archives = removeNode(match.Archives, leaving)
+	for _, node := range p.archives {
+		if slices.Contains(remaining.Archives, node.ID) {
+			candidates = append(candidates, node) // not eligible, but the selector avoids its site
+		}
 	}
-	set.AddedArchives = append(removeNode(set.AddedArchives, set.Archives[index]), chosen)
-	set.Archives[index] = chosen
+	chosen := p.chooseArchive(candidates, remaining)
+	match.RetiringArchives = removeNode(match.RetiringArchives, chosen)
+	match.RetiredArchives = removeNode(match.RetiredArchives, chosen)
+	match.AddedArchives = append(removeNode(match.AddedArchives, leaving), chosen)
+	if !isVacant {
+		match.RetiringArchives = append(match.RetiringArchives, leaving)
+	}
+	if leaving == "" {
+		match.Archives = append(match.Archives, chosen)
+	} else {
+		match.Archives[index] = chosen
+	}
 	return nil
 }
 

@@ -51,11 +51,11 @@ func TestPlanReplicaSet(t *testing.T) {
 		{"a removed node stops retiring", moving, "", "a", "b:full:9 c:full:9 d:none:1", "2 [d b c] [] map[d:1]"},
 	} {
 		p := planner{removed: map[string]bool{test.removed: true}, decommissioning: map[string]bool{test.decommissioning: true}}
-		p.chooseArchive = func(candidates []cluster.NodeStatus) string { return candidates[0].ID }
+		p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
 		for _, id := range []string{"b", "c", "d", "e", "a"} {
 			p.archives = append(p.archives, cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: true})
 		}
-		next, _ := p.planReplicaSet(newTestCopies("m", test.set, test.answers))
+		next, _ := p.planReplicaSet(newTestCopies("m", test.set, test.answers), "")
 		if actual := fmt.Sprint(next.Version, next.Archives, next.RetiringArchives, next.AddedVersions); actual != test.expected {
 			t.Errorf("%s: version, voters, retiring and added nodes are %s; expected %s", test.name, actual, test.expected)
 		}
@@ -65,10 +65,11 @@ func TestPlanReplicaSet(t *testing.T) {
 func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 	health := cluster.ArchiveHealth{StoredBytes: 1 << 40, Retention: cluster.Retention{MaxBytes: 20, MaxAge: time.Second}}
 	usages := newRetention([]cluster.NodeStatus{{Node: cluster.Node{ID: "a", Live: true}, Load: cluster.Load{Archive: &health}}})
-	for age, expected := range []string{"[]", "[]", "[m2]"} {
-		copies := newTestCopies(fmt.Sprint("m", age), cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9")
+	for age, expected := range []string{"[]", "[]", "[{m2 7}]"} {
+		set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
+		copies := newTestCopies(fmt.Sprint("m", age), set, "a:full:9 b:full:9")
 		copies.EndedAt = time.Unix(1000-int64(age), 0)
-		usages.addMatch(copies)
+		usages.addMatch(copies, 7)
 		if actual := fmt.Sprint(slices.Collect(maps.Keys(usages.listExpired(time.Time{})))); actual != expected {
 			t.Errorf("of %d matches, %s are expired; expected %s", age+1, actual, expected)
 		}

@@ -14,7 +14,7 @@ import (
 // CheckRemoval returns a CodeBadRequest error unless two other nodes are known to
 // hold every saved frame of each match of node. It asks them now.
 func (a *Auditor) CheckRemoval(ctx context.Context, node string) error {
-	if others := a.listUnimportedNodes(); len(others) >= nodeapi.Quorum && slices.Contains(others, node) {
+	if others := a.ListUncomparedNodes(); len(others) >= nodeapi.Quorum && slices.Contains(others, node) {
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"nodes %s have been down since this coordinator started, so only they may know some matches; start them, or give up the copies of %q with --accept-data-loss",
 			strings.Join(others, ", "), node)
@@ -35,21 +35,6 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string) error {
 		"without node %q, %d matches have fewer than two copies that are known to be complete, among them %s; "+
 			"wait for repair, or start the node and run 'tuvalo decommission', or give up its copies with --accept-data-loss",
 		node, neededCount, strings.Join(needed, ", "))
-}
-
-// listUnimportedNodes returns the nodes whose matches may have no record, because etcd may
-// have lost data since they were last live. Each call notes the nodes that are imported now.
-func (a *Auditor) listUnimportedNodes() (ids []string) {
-	loadCount, reports := a.Store.LoadCount(), a.ListArchives()
-	isImported := !a.IsImporting() && a.Store.HasQuorum()
-	for _, report := range reports {
-		if report.Live && isImported {
-			a.importedAt.Store(report.ID, loadCount)
-		} else if importedAt, _ := a.importedAt.Load(report.ID); importedAt != loadCount {
-			ids = append(ids, report.ID)
-		}
-	}
-	return ids
 }
 
 // copyTombstones stores the tombstones of node on other nodes. Coordinators forget deleted

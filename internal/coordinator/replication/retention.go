@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
@@ -22,8 +23,16 @@ type nodeUsage struct {
 	oldest    []endedMatch
 }
 
+// Expiry names a match that exceeds a limit, and the Revision of the record on which that was decided.
+type Expiry struct {
+	Key      cluster.MatchKey
+	Revision int64
+}
+
 type endedMatch struct {
-	key                cluster.MatchKey
+	Expiry
+	// isCurrent is false if the record may be stale. The match then stays, and no later one takes its turn.
+	isCurrent          bool
 	endedAt, startedAt time.Time
 	byteCount          int64
 }
@@ -38,40 +47,56 @@ func newRetention(archives []cluster.NodeStatus) retention {
 	return usages
 }
 
-func (r retention) addMatch(m *matchCopies) {
+func (r retention) addMatch(m *matchCopies, revision int64) {
 	for _, replica := range m.replicas {
 		usage := r[replica.Node]
 		if usage == nil || !slices.Contains(m.Archives, replica.Node) {
 			continue
 		}
 		usage.byteCount += replica.Summary.FrameBytes
-		if m.State != protocol.MatchEnded || m.isOutdated || m.IsKept() || m.union.Manifest.KeepVersion > m.KeepVersion {
+		if m.State != protocol.MatchEnded || m.IsKept() {
 			continue
 		}
 		// A restored record can have the time at which a match was abandoned before it continued.
 		endedAt := slices.MaxFunc([]time.Time{m.EndedAt, m.union.Manifest.EndedAt}, time.Time.Compare)
-		if usage.oldest = append(usage.oldest, endedMatch{m.Key(), endedAt, m.StartedAt, replica.Summary.FrameBytes}); len(usage.oldest) == 2*maxOldestMatches {
+		usage.oldest = append(usage.oldest, endedMatch{
+			Expiry: Expiry{m.Key(), revision}, isCurrent: m.isRecordCurrent(),
+			endedAt: endedAt, startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
+		})
+		if len(usage.oldest) == 2*maxOldestMatches {
 			usage.sortOldest()
 		}
 	}
 }
 
+// isRecordCurrent reports whether a quorum of nodes that have kept their disks know nothing later than the
+// record. One of them has every acknowledged keep and epoch.
+func (m *matchCopies) isRecordCurrent() bool {
+	voters := slices.DeleteFunc(m.ListHolders(), m.cannotVote)
+	return len(voters) >= nodeapi.Quorum && !m.isOutdated && !m.union.HasContinued(m.MatchRecord) &&
+		m.union.Manifest.KeepVersion <= m.KeepVersion && m.union.GetLastEpoch() <= m.Epoch
+}
+
 func (u *nodeUsage) sortOldest() {
 	slices.SortFunc(u.oldest, func(first, second endedMatch) int {
-		return cmp.Or(first.endedAt.Compare(second.endedAt), first.startedAt.Compare(second.startedAt), cmp.Compare(first.key, second.key))
+		return cmp.Or(first.endedAt.Compare(second.endedAt), first.startedAt.Compare(second.startedAt),
+			cmp.Compare(first.Key, second.Key))
 	})
 	u.oldest = u.oldest[:min(len(u.oldest), maxOldestMatches)]
 }
 
 // listExpired returns, for each match to delete, a node whose limit it exceeds. If now is zero, no match is too old.
-func (r retention) listExpired(now time.Time) map[cluster.MatchKey]string {
-	expired := map[cluster.MatchKey]string{}
+func (r retention) listExpired(now time.Time) map[Expiry]string {
+	expired := map[Expiry]string{}
 	for node, usage := range r {
 		usage.sortOldest()
 		byteCount := usage.byteCount
 		for _, match := range usage.oldest {
 			if usage.limit.MaxBytes > 0 && byteCount > usage.limit.MaxBytes || usage.limit.MaxAge > 0 && now.Sub(match.endedAt) > usage.limit.MaxAge {
-				expired[match.key], byteCount = node, byteCount-match.byteCount
+				byteCount -= match.byteCount
+				if match.isCurrent {
+					expired[match.Expiry] = node
+				}
 			}
 		}
 	}

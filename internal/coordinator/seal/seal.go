@@ -27,7 +27,7 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 	if union.GetEpoch(match.Epoch).Ended {
 		return last, protocol.Errorf(protocol.CodeMatchEnded, "the encoder of epoch %d ended match %q", match.Epoch, match.Match)
 	}
-	if !answers.CanDeny() {
+	if !answers.CanProveAbsence() {
 		return last, fmt.Errorf("too few reconciled archive nodes sealed epoch %d of match %s (%s)",
 			match.Epoch, match.Match, answers.FormatReasons())
 	}
@@ -41,7 +41,7 @@ func (s *Service) sendSeal(ctx context.Context, request nodeapi.SealRequest) *no
 	nodes := request.ListHolders()
 	responses := nodeapi.CallNodes[nodeapi.Replica](context.WithoutCancel(ctx), s.Nodes, nodes, nodeapi.SealPath, request)
 	answers := &nodeapi.Answers{Set: request.ReplicaSet}
-	for count := 0; count < len(nodes) && !answers.CanDeny(); count++ {
+	for count := 0; count < len(nodes) && !answers.CanProveAbsence(); count++ {
 		select {
 		case response := <-responses:
 			answers.Add(response.Body, response.Err)

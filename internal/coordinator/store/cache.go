@@ -144,6 +144,21 @@ func (c *Cache) applyOwnWrite(match Match) {
 	}
 }
 
+// applyOwnNodeWrite is applyOwnWrite for a node.
+func (c *Cache) applyOwnNodeWrite(node Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if node.Revision > c.revision {
+		c.putNode(node)
+	}
+}
+
+func (c *Cache) putNode(node Node) {
+	if node.Revision >= c.nodes[node.ID].Revision {
+		c.nodes[node.ID] = node
+	}
+}
+
 func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
 	switch key := string(pair.Key); {
 	case strings.HasPrefix(key, c.prefix+livePrefix):
@@ -157,7 +172,7 @@ func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
 		if err := decodeValue(pair, &node); err != nil {
 			return err
 		}
-		c.nodes[node.ID] = node
+		c.putNode(node)
 	}
 	return nil
 }

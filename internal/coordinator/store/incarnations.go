@@ -51,7 +51,7 @@ func (s *Store) FindMatches(ctx context.Context, keys ...cluster.MatchKey) ([]Ma
 				ids, indexes = append(ids, formatID(key)), append(indexes, index)
 			}
 		}
-		candidates, err := s.getMatches(ctx, ids...)
+		candidates, err := s.GetMatches(ctx, ids...)
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +64,8 @@ func (s *Store) FindMatches(ctx context.Context, keys ...cluster.MatchKey) ([]Ma
 	return matches, nil
 }
 
-func (s *Store) getMatches(ctx context.Context, ids ...string) (matches []Match, err error) {
+// GetMatches returns the record of each ID, whose Revision is 0 if there is none.
+func (s *Store) GetMatches(ctx context.Context, ids ...string) (matches []Match, err error) {
 	for page := range slices.Chunk(ids, maxTransactionSize) {
 		reads := make([]clientv3.Op, len(page))
 		for index, id := range page {
@@ -92,7 +93,7 @@ func (s *Store) getMatches(ctx context.Context, ids ...string) (matches []Match,
 func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 	key := match.Key()
 	ids := []string{key.Name(), formatAlias(key)}
-	stored, err := s.getMatches(ctx, ids...)
+	stored, err := s.GetMatches(ctx, ids...)
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,9 @@ func (m *Match) isCached() bool {
 	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled
 }
 
+// IsFinal reports whether the match has started and can get no further frame. No archive node can contradict that.
+func (m *Match) IsFinal() bool { return m.Epoch > 0 && m.State != protocol.MatchLive && !m.Abandoned }
+
 // MarkDeleted changes the state of m, which ends at now unless it has ended.
 func (m *Match) MarkDeleted(now time.Time) {
 	m.State, m.Abandoned, m.OriginInstances = protocol.MatchDeleted, false, nil
@@ -80,6 +83,8 @@ type Node struct {
 	Removed bool `json:"removed,omitempty"`
 	// Decommissioning is true while the matches of an archive node move to other nodes.
 	Decommissioning bool `json:"decommissioning,omitempty"`
+	// LogEnd is a recent report of an archive node, by which its next process detects a rollback.
+	LogEnd cluster.LogEnd `json:"log_end,omitzero"`
 	// Revision is as in Match.
 	Revision int64 `json:"-"`
 }
@@ -335,7 +340,10 @@ func (s *Store) PutNode(ctx context.Context, node Node) error {
 		return err
 	}
 	key := s.config.Prefix + nodePrefix + node.ID
-	_, err = s.compareAndSwap(ctx, key, node.Revision, clientv3.OpPut(key, string(value)))
+	node.Revision, err = s.compareAndSwap(ctx, key, node.Revision, clientv3.OpPut(key, string(value)))
+	if err == nil {
+		s.applyOwnNodeWrite(node)
+	}
 	return err
 }
 

@@ -22,10 +22,10 @@ import (
 const (
 	// maxEventCount events take about 25 MB. Beyond it the oldest are dropped.
 	maxEventCount = 50_000
-	// A pass over the outbox lasts minPassDuration plus passDurationPerEvent for each event.
-	minPassDuration      = 500 * time.Millisecond
-	passDurationPerEvent = 200 * time.Microsecond
-	attemptTimeout       = 10 * time.Second
+	// A cycle over the outbox lasts minCycleDuration plus cycleDurationPerEvent for each event.
+	minCycleDuration      = 500 * time.Millisecond
+	cycleDurationPerEvent = 200 * time.Microsecond
+	attemptTimeout        = 10 * time.Second
 	// takeoverDelay is how long a coordinator leaves an event to each one of lower rank.
 	takeoverDelay  = attemptTimeout + 5*time.Second
 	initialBackoff = time.Second
@@ -78,11 +78,11 @@ func (d *Dispatcher) Run(ctx context.Context, metrics prometheus.Registerer) {
 	for ctx.Err() == nil {
 		listedAt := time.Now()
 		events, err := d.loadEvents(ctx)
-		pass, cancel := context.WithTimeout(ctx, minPassDuration+time.Duration(len(events))*passDurationPerEvent)
+		cycle, cancel := context.WithTimeout(ctx, minCycleDuration+time.Duration(len(events))*cycleDurationPerEvent)
 		if err == nil {
-			d.startAttempts(ctx, pass, listedAt, d.selectFirstEvents(listedAt, events))
+			d.startAttempts(ctx, cycle, listedAt, d.selectFirstEvents(listedAt, events))
 		}
-		<-pass.Done()
+		<-cycle.Done()
 		cancel()
 	}
 	_ = d.slots.Acquire(context.WithoutCancel(ctx), maxConcurrency) // waits for the attempts
@@ -123,15 +123,15 @@ func (d *Dispatcher) selectFirstEvents(now time.Time, events []store.Event) []st
 	return slices.Collect(maps.Values(firstEvents))
 }
 
-// startAttempts starts the events that were due at listedAt, until pass ends.
-func (d *Dispatcher) startAttempts(ctx, pass context.Context, listedAt time.Time, events []store.Event) {
+// startAttempts starts the events that were due at listedAt, until cycle ends.
+func (d *Dispatcher) startAttempts(ctx, cycle context.Context, listedAt time.Time, events []store.Event) {
 	delay := time.Duration(d.GetRank()) * takeoverDelay
 	for _, event := range events {
 		state := d.deliveries[event.ID]
 		if state.isRunning.Load() || listedAt.Before(state.retryAt) || listedAt.Before(state.seenAt.Add(delay)) {
 			continue
 		}
-		if d.slots.Acquire(pass, 1) != nil {
+		if d.slots.Acquire(cycle, 1) != nil {
 			return
 		}
 		state.isRunning.Store(true)

@@ -1,5 +1,5 @@
 // Package webhook tells a backend of changes in matches' life cycles. Each event is stored in
-// the transaction of its change, and deleted after its delivery. See docs/webhooks.md.
+// the transaction of its change, and deleted after its delivery. See docs/life-cycle.md.
 package webhook
 
 import (
@@ -20,14 +20,10 @@ func DeriveEvents(previous, next *store.Match) (events []store.Event) {
 		addEvent(protocol.EventInterrupted)
 	case previous.Abandoned && next.State == protocol.MatchLive && !next.Ending:
 		addEvent(protocol.EventResumed)
-	case hasEnded(next) && !hasEnded(previous):
+	case next.IsFinal() && !previous.IsFinal():
 		if addEvent(protocol.EventEnded); next.CheckRecorded() == nil {
 			addEvent(protocol.EventSaved) // the dispatcher holds it until it is true
 		}
 	}
 	return events
-}
-
-func hasEnded(match *store.Match) bool {
-	return match.Epoch > 0 && match.State != protocol.MatchLive && !match.Abandoned
 }

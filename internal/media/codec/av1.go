@@ -60,12 +60,16 @@ func (p *av1Parser) parseTemporalUnit(packet []byte) (Frame, error) {
 		return Frame{}, nil
 	}
 	if kinds[0] != protocol.Keyframe {
-		return Frame{Kind: max(slices.Min(kinds), protocol.T0), Payload: slices.Concat([]byte(AV1TemporalDelimiter), body)}, nil
+		payload := slices.Concat([]byte(AV1TemporalDelimiter), body)
+		return Frame{Kind: max(slices.Min(kinds), protocol.T0), Payload: payload}, nil
 	}
 	header := p.sequence
-	return Frame{Kind: protocol.Keyframe, Payload: slices.Concat([]byte(AV1TemporalDelimiter), p.sequenceOBU, body), Sequence: Sequence{
-		Codec: header.CodecString("av01")[:len("av01.P.LLT.DD")], Width: int(header.Width()), Height: int(header.Height()),
-		Color: NewColor(int(header.ColorPrimaries), int(header.TransferCharacteristics), int(header.MatrixCoefficients), header.ColorRange),
+	payload := slices.Concat([]byte(AV1TemporalDelimiter), p.sequenceOBU, body)
+	codecString := header.CodecString("av01")[:len("av01.P.LLT.DD")]
+	return Frame{Kind: protocol.Keyframe, Payload: payload, Sequence: Sequence{
+		Codec: codecString, Width: int(header.Width()), Height: int(header.Height()),
+		Color: NewColor(int(header.ColorPrimaries), int(header.TransferCharacteristics),
+			int(header.MatrixCoefficients), header.ColorRange),
 	}}, nil
 }
 
@@ -83,10 +87,12 @@ func (p *av1Parser) classifyFrame(header []byte) (protocol.FrameKind, error) {
 			return protocol.T1, nil
 		}
 	case info.FrameType == av1.FrameTypeKey:
-		if p.hasHiddenKeyframe = !info.ShowFrame; info.ShowFrame {
+		p.hasHiddenKeyframe = !info.ShowFrame
+		if info.ShowFrame {
 			return protocol.Keyframe, nil
 		}
-	case info.FrameType == av1.FrameTypeInter && info.ShowFrame && !p.sequence.DecoderModelInfoPresent && p.readRefreshFlags(header) == 0:
+	case info.FrameType == av1.FrameTypeInter && info.ShowFrame && !p.sequence.DecoderModelInfoPresent &&
+		p.readRefreshFlags(header) == 0:
 		return protocol.T1, nil
 	}
 	return protocol.T0, nil
@@ -100,7 +106,8 @@ func (p *av1Parser) readRefreshFlags(header []byte) uint {
 	fields.Read(4) // show_existing_frame, frame_type, show_frame
 	isErrorResilient := fields.ReadFlag()
 	fields.Read(1) // disable_cdf_update
-	hasScreenTools := sequence.SeqForceScreenContentTools == 1 || sequence.SeqForceScreenContentTools == chosenPerFrame && fields.ReadFlag()
+	hasScreenTools := sequence.SeqForceScreenContentTools == 1 ||
+		sequence.SeqForceScreenContentTools == chosenPerFrame && fields.ReadFlag()
 	if hasScreenTools && sequence.SeqForceIntegerMV == chosenPerFrame {
 		fields.Read(1)
 	}

@@ -44,6 +44,8 @@ type Sequence struct {
 	Codec         string
 	Width, Height int
 	Color         Color
+	// IsAnamorphic is true if the bitstream declares pixels that are not square.
+	IsAnamorphic bool
 	// FrameRate is 0 if the bitstream has none.
 	FrameRate float64
 }

@@ -13,9 +13,13 @@ type Color protocol.ColorSpace
 
 // The WebCodecs names of the code points of ITU-T H.273. Equivalent code points share a name.
 var (
-	primariesNames = map[int]string{1: "bt709", 5: "bt470bg", 6: "smpte170m", 7: "smpte170m", 9: "bt2020", 12: "smpte432"}
-	transferNames  = map[int]string{1: "bt709", 6: "smpte170m", 8: "linear", 13: "iec61966-2-1", 14: "bt709", 15: "bt709", 16: "pq", 18: "hlg"}
-	matrixNames    = map[int]string{0: "rgb", 1: "bt709", 5: "bt470bg", 6: "smpte170m", 9: "bt2020-ncl"}
+	primariesNames = map[int]string{
+		1: "bt709", 5: "bt470bg", 6: "smpte170m", 7: "smpte170m", 9: "bt2020", 12: "smpte432",
+	}
+	transferNames = map[int]string{
+		1: "bt709", 6: "smpte170m", 8: "linear", 13: "iec61966-2-1", 14: "bt709", 15: "bt709", 16: "pq", 18: "hlg",
+	}
+	matrixNames = map[int]string{0: "rgb", 1: "bt709", 5: "bt470bg", 6: "smpte170m", 9: "bt2020-ncl"}
 )
 
 // UnspecifiedColor is the code point that NewColor takes for an absent field.
@@ -23,7 +27,10 @@ const UnspecifiedColor = 2
 
 // NewColor converts the code points of ITU-T H.273.
 func NewColor(primaries, transfer, matrix int, isFullRange bool) Color {
-	return Color{Primaries: primariesNames[primaries], Transfer: transferNames[transfer], Matrix: matrixNames[matrix], FullRange: isFullRange}
+	return Color{
+		Primaries: primariesNames[primaries], Transfer: transferNames[transfer], Matrix: matrixNames[matrix],
+		FullRange: isFullRange,
+	}
 }
 
 // ResolveColorSpace takes each field from the bitstream, or else from the container.
@@ -39,7 +46,10 @@ func ResolveColorSpace(bitstream, container Color) protocol.ColorSpace {
 
 // GetCodePoints is the inverse of NewColor.
 func (c Color) GetCodePoints() (primaries, transfer, matrix uint16) {
-	return findCodePoint(primariesNames, c.Primaries), findCodePoint(transferNames, c.Transfer), findCodePoint(matrixNames, c.Matrix)
+	primariesCode := findCodePoint(primariesNames, c.Primaries)
+	transferCode := findCodePoint(transferNames, c.Transfer)
+	matrixCode := findCodePoint(matrixNames, c.Matrix)
+	return primariesCode, transferCode, matrixCode
 }
 
 func findCodePoint(names map[int]string, name string) uint16 {

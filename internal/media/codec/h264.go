@@ -115,9 +115,13 @@ func (p *h264Parser) parseUnit(picture *accessUnit, unit []byte) error {
 			picture.IsRecoveryPoint = picture.IsRecoveryPoint || message.Type() == sei.SEIRecoveryPointType
 		}
 	case nal.TypeSlice, nal.TypeIDRSlice:
+		if bytes.Contains(bytes.TrimRight(unit, "\x00"), []byte{0, 0, 0}) { // emulation prevention excludes it
+			return errors.New("H.264 slice is corrupt: part of it is overwritten with zeros")
+		}
 		return p.parseSlice(picture, unit)
 	case 2, 3, 4:
-		return fmt.Errorf("%w: the H.264 stream has data partitions; encode it in another profile than Extended", ErrUnsupported)
+		return fmt.Errorf("%w: the H.264 stream has data partitions; "+
+			"encode it in another profile than Extended", ErrUnsupported)
 	}
 	return nil
 }
@@ -147,7 +151,8 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 		if picture.Kind != protocol.Keyframe {
 			return ErrUnknownParameterSet
 		}
-		return errors.New("H.264 keyframe precedes its SPS or PPS; repeat them at each keyframe (ffmpeg -bsf:v dump_extra)")
+		return errors.New("H.264 keyframe precedes its SPS or PPS; " +
+			"repeat them at each keyframe (ffmpeg -bsf:v dump_extra)")
 	}
 	sps := sequenceSet.sps
 	if sps.SeparateColourPlaneFlag {
@@ -157,11 +162,15 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 	p.frameNumber = fields.Read(frameNumberBits)
 	switch {
 	case sliceType%sliceTypeCount == avc.SLICE_B:
-		return fmt.Errorf("%w: the H.264 stream has B-frames; encode it without them (ffmpeg -bf 0; in OBS, tune zerolatency or 0 B-frames)", ErrUnsupported)
+		return fmt.Errorf("%w: the H.264 stream has B-frames; "+
+			"encode it without them (ffmpeg -bf 0; in OBS, tune zerolatency or 0 B-frames)", ErrUnsupported)
 	case !sps.FrameMbsOnlyFlag && fields.ReadFlag():
-		return fmt.Errorf("%w: the H.264 stream has interlaced field pictures; deinterlace it (ffmpeg -vf yadif)", ErrUnsupported)
-	case !sps.GapsInFrameNumValueAllowedFlag && p.frameNumber != 0 && (p.frameNumber-previousNumber)%(1<<frameNumberBits) > 1:
-		return fmt.Errorf("H.264 frame_num %d follows %d, so a reference frame is missing", p.frameNumber, previousNumber)
+		return fmt.Errorf("%w: the H.264 stream has interlaced field pictures; "+
+			"deinterlace it (ffmpeg -vf yadif)", ErrUnsupported)
+	case !sps.GapsInFrameNumValueAllowedFlag && p.frameNumber != 0 &&
+		(p.frameNumber-previousNumber)%(1<<frameNumberBits) > 1:
+		return fmt.Errorf("H.264 frame_num %d follows %d, so a reference frame is missing",
+			p.frameNumber, previousNumber)
 	}
 	if picture.Kind == protocol.Keyframe {
 		picture.Sequence = describeSPS(sps)
@@ -180,11 +189,14 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 }
 
 func describeSPS(sps *avc.SPS) Sequence {
-	sequence := Sequence{Codec: strings.ToLower(avc.CodecString("avc1", sps)), Width: int(sps.Width), Height: int(sps.Height)}
+	codecString := strings.ToLower(avc.CodecString("avc1", sps))
+	sequence := Sequence{Codec: codecString, Width: int(sps.Width), Height: int(sps.Height)}
 	if vui := sps.VUI; vui != nil {
+		sequence.IsAnamorphic = vui.SampleAspectRatioWidth != vui.SampleAspectRatioHeight
 		sequence.Color.FullRange = vui.VideoFullRangeFlag
 		if vui.ColourDescriptionFlag {
-			sequence.Color = NewColor(int(vui.ColourPrimaries), int(vui.TransferCharacteristics), int(vui.MatrixCoefficients), vui.VideoFullRangeFlag)
+			sequence.Color = NewColor(int(vui.ColourPrimaries), int(vui.TransferCharacteristics),
+				int(vui.MatrixCoefficients), vui.VideoFullRangeFlag)
 		}
 		if vui.NumUnitsInTick > 0 {
 			sequence.FrameRate = float64(vui.TimeScale) / float64(2*vui.NumUnitsInTick)

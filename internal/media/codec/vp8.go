@@ -29,7 +29,8 @@ func (p *vp8Parser) ParseFrame(packet []byte) (Frame, error) {
 		partitions = packet[vp8KeyframeTagSize:]
 	}
 	if tag.FirstPartSize == 0 || int(tag.FirstPartSize) > len(partitions) {
-		return Frame{}, fmt.Errorf("VP8 frame of %d bytes is corrupt: its first partition has %d bytes", len(packet), tag.FirstPartSize)
+		return Frame{}, fmt.Errorf("VP8 frame of %d bytes is corrupt: its first partition has %d bytes",
+			len(packet), tag.FirstPartSize)
 	}
 	header := newBoolDecoder(partitions[:tag.FirstPartSize])
 	if tag.KeyFrame {
@@ -41,7 +42,8 @@ func (p *vp8Parser) ParseFrame(packet []byte) (Frame, error) {
 	frame := Frame{Kind: protocol.T1, Payload: packet, IsHidden: !tag.ShowFrame}
 	switch {
 	case tag.KeyFrame:
-		frame.Kind, frame.Sequence = protocol.Keyframe, Sequence{Codec: "vp8", Width: int(tag.Width), Height: int(tag.Height)}
+		frame.Kind = protocol.Keyframe
+		frame.Sequence = Sequence{Codec: "vp8", Width: int(tag.Width), Height: int(tag.Height)}
 	case updatesSegments || changesFilter || readVP8RefreshFlags(header):
 		frame.Kind = protocol.T0
 	}

@@ -27,15 +27,18 @@ func (p *vp9Parser) ParseFrame(packet []byte) (Frame, error) {
 	}
 	const superframeMask, superframeMarker, frameCountMask = 0xe0, 0xc0, 7
 	lastByte := packet[len(packet)-1]
-	isOneFrame := !header.ShowExistingFrame && (lastByte&superframeMask != superframeMarker || lastByte&frameCountMask == 0)
+	hasSeveralFrames := lastByte&superframeMask == superframeMarker && lastByte&frameCountMask != 0
+	isOneFrame := !header.ShowExistingFrame && !hasSeveralFrames
 	frame := Frame{Kind: protocol.T0, Payload: packet, IsHidden: isOneFrame && !header.ShowFrame}
 	switch {
 	case header.KeyFrame:
 		frame.Kind, frame.Sequence, p.hasT1 = protocol.Keyframe, describeVP9Keyframe(header), false
 	case header.ShowExistingFrame:
 	case !header.ErrorResilient:
-		if p.inheritsState = true; p.hasT1 {
-			return Frame{}, errors.New("the VP9 stream is no longer error-resilient, so this frame depends on a droppable one")
+		p.inheritsState = true
+		if p.hasT1 {
+			return Frame{}, errors.New("the VP9 stream is no longer error-resilient, " +
+				"so this frame depends on a droppable one")
 		}
 	case isOneFrame && header.ShowFrame && !p.inheritsState && readVP9RefreshFlags(packet, header.Profile) == 0:
 		frame.Kind, p.hasT1 = protocol.T1, true
@@ -52,8 +55,9 @@ func readVP9RefreshFlags(packet []byte, profile byte) uint {
 
 func describeVP9Keyframe(header *vp9.Header) Sequence {
 	_, _, matrix := header.CICP() // color_space names only a matrix
+	level := vp9.Level(header.Width, header.Height, vp9LevelFrameRate)
 	return Sequence{
-		Codec: fmt.Sprintf("vp09.%02d.%02d.%02d", header.Profile, vp9.Level(header.Width, header.Height, vp9LevelFrameRate), header.BitDepth),
+		Codec: fmt.Sprintf("vp09.%02d.%02d.%02d", header.Profile, level, header.BitDepth),
 		Width: int(header.Width), Height: int(header.Height),
 		Color: NewColor(UnspecifiedColor, UnspecifiedColor, int(matrix), header.ColorRange),
 	}

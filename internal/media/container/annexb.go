@@ -1,8 +1,8 @@
 package container
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,50 +25,46 @@ var shortStartCode = []byte(nal.StartCode[1:])
 // when the first bytes of the next arrive, and truncation within slice data is not detectable.
 func readAnnexB(input stream, handle packetHandler) error {
 	prefix, _ := input.Peek(signatureSize)
-	unknownErr := fmt.Errorf("%w: unknown format that starts with %q; expected MP4, Matroska, WebM, MPEG-TS, FLV, IVF, "+
-		"or H.264 Annex B with an SPS", codec.ErrUnsupported, prefix)
+	unknownErr := fmt.Errorf("%w: unknown format that starts with %q; "+
+		"expected MP4, Matroska, WebM, MPEG-TS, FLV, IVF, or H.264 Annex B with an SPS", codec.ErrUnsupported, prefix)
 	var hasSPS bool
-	var latest []byte
-	err := splitAccessUnits(input, func(data []byte) error {
-		// The first unit after a cut is incomplete.
-		if incomplete, _, ok := bytes.Cut(data, shortStartCode); ok {
-			data = data[len(bytes.TrimSuffix(incomplete, []byte{0})):]
+	handleUnit := func(data []byte, _ int) error {
+		if data == nil {
+			return nil
 		}
 		hasSPS = hasSPS || len(avc.ExtractNalusOfTypeFromByteStream(avc.NALU_SPS, data, false)) > 0
-		latest = data
 		return handle(Packet{Track: Track{Codec: codec.H264}, Data: data})
-	})
+	}
+	var splitter accessUnitSplitter
+	var err error
+	for buffer := make([]byte, input.Size()); err == nil; {
+		count, readErr := input.Read(buffer)
+		err = cmp.Or(splitter.write(buffer[:count], handleUnit), readErr)
+	}
+	if errors.Is(err, io.EOF) {
+		last := splitter.flush()
+		err = handleUnit(last, 0)
+		if err == nil && hasSPS && !slices.ContainsFunc(avc.ExtractNalusFromByteStream(last), nal.IsSlice) {
+			return io.ErrUnexpectedEOF
+		}
+	}
 	if !hasSPS && (err == nil || errors.Is(err, ErrFrameTooLarge)) {
 		return unknownErr
-	}
-	if err == nil && !slices.ContainsFunc(avc.ExtractNalusFromByteStream(latest), nal.IsSlice) {
-		return io.ErrUnexpectedEOF
 	}
 	return err
 }
 
-func splitAccessUnits(input io.Reader, handle func(data []byte) error) error {
-	splitter := accessUnitSplitter{Scanner: bufio.NewScanner(input)}
-	splitter.Buffer(nil, protocol.MaxFrameSize+1+boundarySize)
-	splitter.Split(splitter.findAccessUnit)
-	for splitter.Scan() {
-		if err := handle(bytes.Clone(splitter.Bytes())); err != nil {
-			return err
-		}
-	}
-	if errors.Is(splitter.Err(), bufio.ErrTooLong) {
-		return ErrFrameTooLarge
-	}
-	return splitter.Err()
-}
-
+// accessUnitSplitter divides an H.264 byte stream that may start anywhere. It scans each byte once.
+// The zero value is ready to use.
 type accessUnitSplitter struct {
-	*bufio.Scanner
-	scanOffset int  // where findAccessUnit continues
-	foundSlice bool // a slice precedes scanOffset
+	data       []byte
+	position   int // of data in the stream
+	scanOffset int
+	// isAligned is true if data starts an access unit, and foundSlice if that has a slice before scanOffset.
+	isAligned, foundSlice bool
 }
 
-// startsAccessUnit applies H.264 section 7.4.1.2.3 to a unit that follows a slice.
+// startsAccessUnit applies H.264 section 7.4.1.2.3 to a unit of at least two bytes that follows a slice.
 // Slices must be in raster order.
 func startsAccessUnit(unit []byte) bool {
 	if nal.IsSlice(unit) {
@@ -77,49 +73,51 @@ func startsAccessUnit(unit []byte) bool {
 	return nal.TypeSEI <= nal.GetType(unit) && nal.GetType(unit) <= nal.TypeDelimiter
 }
 
-// findAccessUnit is a bufio.SplitFunc that scans each byte once.
-func (s *accessUnitSplitter) findAccessUnit(data []byte, atEOF bool) (advance int, token []byte, err error) {
+// findFirstUnit returns what follows the start code with which data begins, or nil.
+func findFirstUnit(data []byte) []byte {
+	zeros, unit, found := bytes.Cut(data, shortStartCode)
+	if !found || len(bytes.Trim(zeros, "\x00")) > 0 {
+		return nil
+	}
+	return unit
+}
+
+func (s *accessUnitSplitter) getEndPosition() int { return s.position + len(s.data) }
+
+// write calls handle at the start of each access unit, with its position and with a copy of the
+// previous one. That is nil at the first, because the bytes before it are incomplete.
+func (s *accessUnitSplitter) write(data []byte, handle func(previous []byte, position int) error) error {
+	s.data = append(s.data, data...)
 	for {
-		index := bytes.Index(data[s.scanOffset:], shortStartCode)
+		index := bytes.Index(s.data[s.scanOffset:], shortStartCode)
 		offset := s.scanOffset + index
-		if index < 0 || offset+boundarySize > len(data) {
+		if index < 0 || offset+boundarySize > len(s.data) {
 			break
 		}
-		unit := data[offset+len(shortStartCode):]
-		if s.foundSlice && startsAccessUnit(unit) {
-			token = bytes.TrimSuffix(data[:offset], []byte{0})
-			break
+		unit := s.data[offset+len(shortStartCode):]
+		if (s.foundSlice || !s.isAligned) && startsAccessUnit(unit) {
+			position, previous := s.position+offset, bytes.TrimSuffix(s.data[:offset], []byte{0})
+			if err := handle(s.takeBytes(len(previous)), position); err != nil {
+				return err
+			}
+			offset, s.isAligned = position-s.position, true
 		}
 		s.scanOffset, s.foundSlice = offset+len(shortStartCode), s.foundSlice || nal.IsSlice(unit)
 	}
-	if token == nil && atEOF && len(data) > 0 && s.Err() == nil {
-		token = data
+	s.scanOffset = max(s.scanOffset, len(s.data)-boundarySize)
+	if len(s.data) > protocol.MaxFrameSize+1+boundarySize {
+		return ErrFrameTooLarge
 	}
-	if token == nil {
-		s.scanOffset = max(s.scanOffset, len(data)-boundarySize)
-	} else {
-		s.scanOffset, s.foundSlice = 0, false
-	}
-	return len(token), token, nil
+	return nil
 }
 
-func joinUnits(units [][]byte) (data []byte) {
-	for _, unit := range units {
-		data = append(append(data, nal.StartCode...), unit...)
-	}
-	return data
-}
+// flush returns the last access unit, or nil. The stream may then continue anywhere.
+func (s *accessUnitSplitter) flush() []byte { return s.takeBytes(len(s.data)) }
 
-func joinParameterSets(record avc.DecConfRec) []byte {
-	return joinUnits(slices.Concat(record.SPSnalus, record.PPSnalus))
-}
-
-// convertSample returns the packet for a sample of MP4, Matroska or FLV, whose H.264 units have length prefixes.
-func convertSample(track Track, sample []byte, seconds float64) Packet {
-	packet := Packet{Track: track, Data: sample, Seconds: seconds, HasTimestamp: true}
-	if track.Codec == codec.H264 && len(sample) > 0 {
-		units, err := avc.GetNalusFromSample(sample)
-		packet.Data, packet.Damage = joinUnits(units), err
+func (s *accessUnitSplitter) takeBytes(count int) (accessUnit []byte) {
+	if s.isAligned {
+		accessUnit = bytes.Clone(s.data[:count])
 	}
-	return packet
+	*s = accessUnitSplitter{data: s.data[count:], position: s.position + count}
+	return accessUnit
 }

@@ -1,4 +1,4 @@
-// Package container extracts the first video track of MP4, Matroska, WebM, MPEG-TS,
+// Package container extracts one video track of MP4, Matroska, WebM, MPEG-TS,
 // FLV, IVF and H.264 Annex B input. It reads a pipe no further than the next packet needs.
 package container
 
@@ -14,21 +14,22 @@ import (
 )
 
 const (
-	remuxAdvice  = "repackage it (ffmpeg -i FILE -c:v copy -an -f matroska -)"
-	encodeAdvice = "encode H.264, VP8, VP9 or AV1 (ffmpeg -i FILE -c:v libx264 -bf 0 -g 60 -an -f flv -)"
+	remuxAdvice    = "repackage it (ffmpeg -i FILE -c:v copy -an -f matroska -)"
+	encodeAdvice   = "encode H.264, VP8, VP9 or AV1 (ffmpeg -i FILE -c:v libx264 -bf 0 -g 60 -an -f flv -)"
+	reencodeAdvice = "encode it again (ffmpeg -i FILE -c:v libx264 -bf 0 -g 60 -an -f flv -)"
+
+	// maxElementSize is that of the largest FLV tag. It also bounds a Matroska block.
+	maxElementSize = 16 << 20
 )
 
-// ErrFrameTooLarge reports a frame above protocol.MaxFrameSize.
-var ErrFrameTooLarge = fmt.Errorf("%w: frame size exceeds the limit of %d bytes; limit the bitrate (ffmpeg -maxrate 16M -bufsize 16M)",
-	codec.ErrUnsupported, protocol.MaxFrameSize)
+var errEncrypted = fmt.Errorf("%w: the video is encrypted; publish a decrypted copy", codec.ErrUnsupported)
 
-// Track is what a container says about its video.
-type Track struct {
-	Codec codec.Name
-	Color codec.Color
-	// IsRotated is true if a player should rotate the pictures.
-	IsRotated bool
-}
+// ErrEditStart is why frames are skipped if one that IsOmitted precedes them in their GOP.
+var ErrEditStart = errors.New("the MP4 edit list removes the keyframe before them; to publish them, " + reencodeAdvice)
+
+// ErrFrameTooLarge reports a frame above protocol.MaxFrameSize.
+var ErrFrameTooLarge = fmt.Errorf("%w: frame size exceeds the limit of %d bytes; "+
+	"limit the bitrate (ffmpeg -maxrate 16M -bufsize 16M)", codec.ErrUnsupported, protocol.MaxFrameSize)
 
 // Packet is the input of a codec.Parser. Headers that a container stores apart from
 // the frames are a packet too.
@@ -36,10 +37,15 @@ type Packet struct {
 	Track
 	// Data belongs to the receiver, and may be empty.
 	Data []byte
-	// Seconds is the container's timestamp, if HasTimestamp is true. It may repeat or jump.
+	// Seconds is the container's presentation time, if HasTimestamp is true. It may repeat or jump.
 	Seconds      float64
 	HasTimestamp bool
-	// Damage replaces Data if part of the track is missing or unreadable here.
+	// TimeBase changes at a discontinuity, across which the step of Seconds has no meaning.
+	TimeBase int
+	// IsOmitted is true for a frame that an edit list removes from the presentation.
+	IsOmitted bool
+	// Damage is set if part of the track is missing or unreadable here. The packet
+	// then has no Track, unless it stands for one frame or header.
 	Damage error
 }
 
@@ -50,6 +56,8 @@ type packetHandler = func(Packet) error
 type stream struct {
 	*bufio.Reader
 	unbuffered io.Reader
+	isFile     bool
+	warn       func(message string)
 }
 
 type demuxer func(input stream, handle packetHandler) error
@@ -67,6 +75,12 @@ var formats = []struct {
 	{0, flvSignature, readFLV},
 	{4, "ftyp", readMP4},
 	{4, "moov", readMP4},
+	{4, "mdat", readMP4},
+	{4, "wide", readMP4},
+	{4, "free", readMP4},
+	{4, "skip", readMP4},
+	{4, "styp", readMP4},
+	{4, "moof", readMP4},
 	{0, "RIFF", refuseFormat("an AVI container", remuxAdvice)},
 	{0, "OggS", refuseFormat("an Ogg container", remuxAdvice)},
 	{0, "nut/", refuseFormat("a NUT container", remuxAdvice)},
@@ -91,9 +105,9 @@ func newCodecError(description string) error {
 }
 
 // ReadPackets identifies the format of input and passes each packet to handle. It returns
-// nil at the end of input, and any error of handle unchanged.
-func ReadPackets(input io.Reader, handle func(Packet) error) error {
-	buffered := stream{bufio.NewReader(input), input}
+// nil at the end of input, and any error of handle unchanged. It may repeat a message to warn.
+func ReadPackets(input io.Reader, handle func(Packet) error, warn func(message string)) error {
+	buffered := stream{bufio.NewReaderSize(input, 2*maxSyncOffset), input, canSeek(input), warn}
 	prefix, err := buffered.Peek(signatureSize)
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
@@ -130,6 +144,35 @@ func readFrameData(input io.Reader, size uint32) ([]byte, error) {
 	_, err := io.ReadFull(input, data)
 	return data, err
 }
+
+// readUint decodes a big-endian field of up to 8 bytes.
+func readUint(field []byte) (value int) {
+	for _, part := range field {
+		value = value<<8 | int(part)
+	}
+	return value
+}
+
+// withElementBuffer returns a stream that can peek at a whole element and the next one's header. A
+// demuxer can then check an element before it consumes it, and search within one that is damaged.
+func (s stream) withElementBuffer() stream {
+	s.Reader = bufio.NewReaderSize(s.Reader, maxElementSize+64)
+	return s
+}
+
+// canSeek is false for a pipe.
+func canSeek(input io.Reader) bool {
+	seeker, isSeeker := input.(io.Seeker)
+	if !isSeeker {
+		return false
+	}
+	_, err := seeker.Seek(0, io.SeekCurrent)
+	return err == nil
+}
+
+// canPeek reports whether a Peek of size bytes would not wait for a live source. Damage to the end
+// of a frame often shows only in what follows it, but looking there must not delay a live frame.
+func (s stream) canPeek(size int) bool { return s.isFile || s.Buffered() >= size }
 
 // isAtEnd waits for the next byte or the end of the input.
 func (s stream) isAtEnd() bool {

@@ -1,132 +1,278 @@
 package container
 
 import (
-	"cmp"
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"math/bits"
+	"slices"
 	"time"
 
-	"github.com/Eyevinn/mp4ff/av1"
-	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/at-wat/ebml-go"
-
-	"tuvalo.example/spectator/internal/media/codec"
 )
 
-var matroskaCodecs = map[string]codec.Name{"V_MPEG4/ISO/AVC": codec.H264, "V_VP8": codec.VP8, "V_VP9": codec.VP9, "V_AV1": codec.AV1}
+// The element IDs are those of RFC 9559.
+const (
+	matroskaEBML, matroskaSegment, matroskaInfo = 0x1a45dfa3, 0x18538067, 0x1549a966
+	matroskaTracks, matroskaCluster             = 0x1654ae6b, 0x1f43b675
+	matroskaTimestamp, matroskaSimpleBlock      = 0xe7, 0xa3
+	matroskaBlockGroup                          = 0xa0
+	matroskaVoid, matroskaCRC                   = 0xec, 0xbf
 
-// matroskaDocument names the elements that reach handleElement. Each holds its latest value.
-type matroskaDocument struct {
-	EBML    struct{}
-	Segment struct {
-		Info    struct{ TimestampScale uint64 }
-		Tracks  struct{ TrackEntry matroskaTrack }
-		Cluster struct {
-			Timestamp   uint64
-			SimpleBlock ebml.Block
-			BlockGroup  struct{ Block ebml.Block }
-		}
+	// unknownElementSize is that of a live stream's segment or cluster, which the next one ends.
+	unknownElementSize = -1
+)
+
+var (
+	// The others are SeekHead, Cues, Attachments, Chapters and Tags.
+	matroskaTopLevelIDs = []int{
+		matroskaEBML, matroskaSegment, matroskaInfo, matroskaTracks, matroskaCluster,
+		0x114d9b74, 0x1c53bb6b, 0x1941a469, 0x1043a770, 0x1254c367,
 	}
-}
+	// maxClusterChildSizes has the children of a cluster. The last three are Position, PrevSize and SilentTracks.
+	maxClusterChildSizes = map[int]int{
+		matroskaSimpleBlock: maxElementSize, matroskaBlockGroup: maxElementSize, matroskaVoid: maxElementSize,
+		matroskaTimestamp: 8, matroskaCRC: 4, 0xa7: 8, 0xab: 8, 0x5854: 1024,
+	}
+	errMatroskaDamage = errors.New("the Matroska container is damaged")
+)
 
-type matroskaTrack struct {
-	TrackNumber, TrackType uint64
-	CodecID                string
-	CodecPrivate           []byte
-	Video                  matroskaVideo
-}
-
-type matroskaVideo struct{ Colour matroskaColor }
-
-type matroskaColor struct{ Primaries, TransferCharacteristics, MatrixCoefficients, Range uint64 }
-
-var defaultMatroskaTrack = matroskaTrack{Video: matroskaVideo{matroskaColor{codec.UnspecifiedColor, codec.UnspecifiedColor, codec.UnspecifiedColor, 0}}}
-
+// matroskaDemuxer finds the elements itself and has ebml-go parse each. A single
+// ebml.Unmarshal could not continue after damage.
 type matroskaDemuxer struct {
-	input       io.Reader
-	handle      packetHandler
-	document    matroskaDocument
-	track       Track
-	trackNumber uint64 // 0 before the video track
-	isAnnexB    bool   // H.264 without length prefixes, as Chromium's MediaRecorder writes it
-	err         error  // of handleElement, which can stop the parser only through Read
+	input  stream
+	handle packetHandler
+
+	timeBase         int
+	timestampScale   uint64
+	video            *matroskaVideoTrack // nil before the list of tracks
+	trackNumbers     map[uint64]bool
+	clusterTimestamp uint64
+	// clusterRemainder counts the cluster's unread bytes. It is 0 outside one, or unknownElementSize.
+	clusterRemainder int
 }
 
+type elementHeader struct{ id, headerSize, dataSize int }
+
+// readMatroska also reads concatenated files, and continues at the next cluster after damage.
 func readMatroska(input stream, handle packetHandler) error {
-	d := &matroskaDemuxer{input: input, handle: handle}
-	err := ebml.Unmarshal(d, &d.document, ebml.WithElementReadHooks(func(element *ebml.Element) {
-		if d.err == nil {
-			d.err = d.handleElement(element.Type)
+	d := &matroskaDemuxer{input: input.withElementBuffer(), handle: handle}
+	for !d.input.isAtEnd() {
+		err := d.readElement()
+		if errors.Is(err, errMatroskaDamage) {
+			err = handle(Packet{Damage: err})
+			if err == nil {
+				err = d.skipToCluster()
+			}
 		}
-	}))
-	if err != nil {
-		err = fmt.Errorf("the Matroska container is corrupt: %w", err)
-	}
-	return cmp.Or(d.err, err)
-}
-
-func (d *matroskaDemuxer) Read(buffer []byte) (int, error) {
-	if d.err != nil {
-		return 0, d.err
-	}
-	return d.input.Read(buffer)
-}
-
-func (d *matroskaDemuxer) handleElement(elementType ebml.ElementType) error {
-	const videoTrackType = 1
-	segment := &d.document.Segment
-	switch elementType {
-	case ebml.ElementEBML:
-		d.trackNumber, segment.Info.TimestampScale, segment.Tracks.TrackEntry = 0, uint64(time.Millisecond), defaultMatroskaTrack
-	case ebml.ElementTrackEntry:
-		entry := segment.Tracks.TrackEntry
-		segment.Tracks.TrackEntry = defaultMatroskaTrack
-		if entry.TrackType == videoTrackType && d.trackNumber == 0 {
-			return d.selectTrack(entry)
+		if err != nil {
+			return err
 		}
-	case ebml.ElementSimpleBlock:
-		return d.handleBlock(segment.Cluster.SimpleBlock)
-	case ebml.ElementBlock:
-		return d.handleBlock(segment.Cluster.BlockGroup.Block)
 	}
 	return nil
 }
 
-func (d *matroskaDemuxer) selectTrack(entry matroskaTrack) error {
-	const fullRange = 2
-	color := entry.Video.Colour
-	d.trackNumber, d.track = entry.TrackNumber, Track{
-		Codec: matroskaCodecs[entry.CodecID],
-		Color: codec.NewColor(int(color.Primaries), int(color.TransferCharacteristics), int(color.MatrixCoefficients), color.Range == fullRange),
+// peekHeader parses the element header at offset, and waits for no byte beyond it.
+func (d *matroskaDemuxer) peekHeader(offset int) (header elementHeader, err error) {
+	id, err := d.peekVariableInteger(offset)
+	if err != nil {
+		return header, err
 	}
-	headers := Packet{Track: d.track}
-	switch d.track.Codec {
-	case "":
-		return newCodecError(fmt.Sprintf("the Matroska codec %.80q", entry.CodecID))
-	case codec.H264:
-		if d.isAnnexB = len(entry.CodecPrivate) == 0; d.isAnnexB {
+	header.id, header.headerSize = readUint(id), len(id)
+	size, err := d.peekVariableInteger(offset + len(id))
+	if err != nil {
+		return header, err
+	}
+	header.headerSize, header.dataSize = header.headerSize+len(size), decodeVariableInteger(size)
+	if header.dataSize == 1<<(7*len(size))-1 {
+		header.dataSize = unknownElementSize
+	}
+	return header, nil
+}
+
+func decodeVariableInteger(field []byte) int { return readUint(field) &^ (1 << (7 * len(field))) }
+
+func (d *matroskaDemuxer) peekVariableInteger(offset int) ([]byte, error) {
+	data, err := d.input.Peek(offset + 1)
+	if err != nil {
+		return nil, err
+	}
+	if data[offset] == 0 {
+		return nil, errMatroskaDamage
+	}
+	data, err = d.input.Peek(offset + 1 + bits.LeadingZeros8(data[offset]))
+	return data[offset:], err
+}
+
+// peekValidHeader is peekHeader for a position with clusterRemainder bytes left in the cluster.
+func (d *matroskaDemuxer) peekValidHeader(offset, clusterRemainder int) (elementHeader, error) {
+	header, err := d.peekHeader(offset)
+	maxSize, isChild := maxClusterChildSizes[header.id]
+	var isValid bool
+	switch {
+	case err != nil:
+		return header, err
+	case header.dataSize == unknownElementSize:
+		isValid = header.id == matroskaSegment || header.id == matroskaCluster
+	case slices.Contains(matroskaTopLevelIDs, header.id):
+		isValid = true
+	case clusterRemainder == 0: // a header may have elements of later versions
+		isValid = header.id == matroskaVoid || header.id == matroskaCRC || d.video == nil
+	default:
+		fitsCluster := clusterRemainder == unknownElementSize || header.headerSize+header.dataSize <= clusterRemainder
+		isValid = isChild && header.dataSize <= maxSize && fitsCluster
+	}
+	if isValid && header.id == matroskaSimpleBlock {
+		number, err := d.peekVariableInteger(offset + header.headerSize)
+		if err != nil {
+			return header, err
+		}
+		isValid = d.trackNumbers[uint64(decodeVariableInteger(number))]
+	}
+	if !isValid {
+		return header, errMatroskaDamage
+	}
+	return header, nil
+}
+
+// readElement consumes nothing if it returns errMatroskaDamage.
+func (d *matroskaDemuxer) readElement() error {
+	header, err := d.peekValidHeader(0, d.clusterRemainder)
+	if err != nil {
+		return err
+	}
+	size := header.headerSize + header.dataSize
+	if slices.Contains(matroskaTopLevelIDs, header.id) {
+		d.clusterRemainder = 0
+	} else if d.clusterRemainder > 0 {
+		d.clusterRemainder -= size
+	}
+	switch header.id {
+	case matroskaEBML:
+		d.timeBase, d.timestampScale, d.video = d.timeBase+1, uint64(time.Millisecond), nil
+	case matroskaSegment:
+		size = header.headerSize
+	case matroskaCluster:
+		if d.video == nil {
+			return errors.New("the Matroska list of tracks is damaged or follows the frames; " + remuxAdvice)
+		}
+		size, d.clusterRemainder = header.headerSize, header.dataSize
+	case matroskaInfo, matroskaTracks:
+		err = d.readDescription(size)
+	case matroskaTimestamp, matroskaSimpleBlock, matroskaBlockGroup:
+		err = d.readClusterChild(header.id, size)
+	}
+	if err == nil {
+		_, err = d.input.Discard(size)
+	}
+	return err
+}
+
+// skipToCluster discards at least one byte, and stops at a cluster, a file's header or the end.
+func (d *matroskaDemuxer) skipToCluster() error {
+	const ebmlChildPrefix = 0x42
+	for d.clusterRemainder = 0; !d.input.isAtEnd(); {
+		if _, err := d.input.Discard(1); err != nil {
+			return err
+		}
+		header, err := d.peekHeader(0)
+		if err != nil || header.id != matroskaCluster && header.id != matroskaEBML {
+			continue
+		}
+		child, err := d.peekHeader(header.headerSize)
+		if err == nil && (child.id == matroskaTimestamp || child.id == matroskaCRC || child.id>>8 == ebmlChildPrefix) {
 			break
 		}
-		record, err := avc.DecodeAVCDecConfRec(entry.CodecPrivate)
-		headers.Data, headers.Damage = joinParameterSets(record), err
-	case codec.AV1:
-		record, _ := av1.DecodeAV1CodecConfRec(entry.CodecPrivate) // optional, because keyframes repeat it
-		headers.Data = record.ConfigOBUs
 	}
-	return d.handle(headers)
+	return nil
+}
+
+func (d *matroskaDemuxer) readDescription(size int) error {
+	data, err := d.input.Peek(size)
+	if errors.Is(err, io.EOF) {
+		return err
+	}
+	var element struct {
+		Info   struct{ TimestampScale []uint64 }
+		Tracks *struct{ TrackEntry []matroskaTrack }
+	}
+	if err == nil {
+		err = ebml.Unmarshal(bytes.NewReader(data), &element,
+			ebml.WithIgnoreUnknown(true), ebml.WithMaxLeafElementSize(uint64(size)))
+	}
+	if err != nil {
+		return fmt.Errorf("the Matroska header is damaged: %w", err)
+	}
+	d.timestampScale = getValue(element.Info.TimestampScale, d.timestampScale)
+	if element.Tracks == nil {
+		return nil
+	}
+	d.trackNumbers = map[uint64]bool{}
+	for _, entry := range element.Tracks.TrackEntry {
+		d.trackNumbers[entry.TrackNumber] = true
+	}
+	d.video, err = chooseMatroskaTrack(d.input, element.Tracks.TrackEntry)
+	if err != nil {
+		return err
+	}
+	return d.handle(d.video.headers)
+}
+
+// isDamagedAfter checks the headers that follow an element of size bytes. A muxer
+// that knew the cluster's size has written all of it, so those within the cluster cause no wait.
+func (d *matroskaDemuxer) isDamagedAfter(size int) bool {
+	const headerCount = 2    // about one in 100 random byte sequences is a valid header
+	const maxHeaderSize = 24 // with a block's track number
+	offset, remainder := size, d.clusterRemainder
+	for index := 0; index < headerCount && (remainder > 0 || d.input.canPeek(offset+maxHeaderSize)); index++ {
+		header, err := d.peekValidHeader(offset, remainder)
+		if err != nil || slices.Contains(matroskaTopLevelIDs, header.id) {
+			return errors.Is(err, errMatroskaDamage)
+		}
+		offset += header.headerSize + header.dataSize
+		if remainder > 0 {
+			remainder -= header.headerSize + header.dataSize
+		}
+	}
+	return false
+}
+
+func (d *matroskaDemuxer) readClusterChild(id, size int) error {
+	if _, err := d.input.Peek(size); err != nil {
+		return err
+	}
+	if d.video == nil || d.isDamagedAfter(size) {
+		return errMatroskaDamage
+	}
+	data, _ := d.input.Peek(size) // again, because a longer Peek moves the buffer
+	var element struct {
+		Timestamp   uint64
+		SimpleBlock ebml.Block
+		BlockGroup  struct{ Block ebml.Block }
+	}
+	if ebml.Unmarshal(bytes.NewReader(data), &element, ebml.WithMaxLeafElementSize(uint64(size))) != nil {
+		return errMatroskaDamage
+	}
+	switch id {
+	case matroskaSimpleBlock:
+		return d.handleBlock(element.SimpleBlock)
+	case matroskaBlockGroup:
+		return d.handleBlock(element.BlockGroup.Block)
+	}
+	d.clusterTimestamp = element.Timestamp
+	return nil
 }
 
 func (d *matroskaDemuxer) handleBlock(block ebml.Block) error {
-	if block.TrackNumber != d.trackNumber || d.trackNumber == 0 {
+	if block.TrackNumber != d.video.number {
 		return nil
 	}
-	segment := &d.document.Segment
-	seconds := (float64(segment.Cluster.Timestamp) + float64(block.Timecode)) * float64(segment.Info.TimestampScale) / float64(time.Second)
-	for _, sample := range block.Data {
-		packet := Packet{Track: d.track, Data: sample, Seconds: seconds, HasTimestamp: true}
-		if !d.isAnnexB {
-			packet = convertSample(d.track, sample, seconds)
-		}
+	ticks := float64(d.clusterTimestamp) + float64(block.Timecode)
+	seconds := ticks * float64(d.timestampScale) / float64(time.Second)
+	for index, sample := range block.Data {
+		packet := d.video.convertSample(sample, seconds)
+		packet.TimeBase, packet.HasTimestamp = d.timeBase, index == 0 // laced frames share one timestamp
 		if err := d.handle(packet); err != nil {
 			return err
 		}

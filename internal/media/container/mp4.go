@@ -1,11 +1,13 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strings"
 
+	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/mp4"
 
 	"tuvalo.example/spectator/internal/media/codec"
@@ -17,21 +19,25 @@ const (
 	maxSampleCount = 16 << 20
 )
 
-var mp4Codecs = map[string]codec.Name{"avc1": codec.H264, "avc3": codec.H264, "vp08": codec.VP8, "vp09": codec.VP9, "av01": codec.AV1}
+var errIndexFollowsFrames = fmt.Errorf(
+	"%w: the index of this MP4 follows its frames, so it cannot be read from a pipe; "+
+		"pass the file's name, or move the index (ffmpeg -c copy -movflags faststart)", codec.ErrUnsupported)
 
-var errIndexFollowsFrames = fmt.Errorf("%w: the index of this MP4 follows its frames, so it cannot be read from a pipe; "+
-	"pass the file's name, or move the index (ffmpeg -c copy -movflags faststart)", codec.ErrUnsupported)
+var errNoIndex = errors.New("the MP4 has no index (moov box), so it is truncated, an unfinished recording, " +
+	"or a segment without its initialization segment")
 
 type mp4Demuxer struct {
 	input  stream
 	offset uint64 // of the next byte of input
 	handle packetHandler
 
-	movie *mp4.MoovBox
-	video *mp4.TrakBox
-	track Track
-	runs  []sampleRun // indexed and not yet read
-	ticks uint64      // the decoding time after the last indexed sample
+	movie    *mp4.MoovBox
+	video    *mp4.TrakBox
+	track    Track
+	timeBase int
+	edits    []mp4Edit   // from the current one
+	runs     []sampleRun // indexed and not yet read
+	ticks    uint64      // the decoding time after the last indexed sample
 }
 
 // sampleRun holds samples that are adjacent in the file.
@@ -40,27 +46,54 @@ type sampleRun struct {
 	samples       []mp4.Sample
 }
 
-// readMP4 reads plain and fragmented files. It ignores edit lists and composition
-// offsets: frames that are not reordered are presented at their decoding times.
+// readMP4 reads plain and fragmented files.
 func readMP4(input stream, handle packetHandler) error {
 	d := &mp4Demuxer{input: input, handle: handle}
 	for isComplete := false; !isComplete; isComplete = d.movie != nil && (d.movie.Mvex == nil || input.isAtEnd()) {
+		if size, _ := input.Peek(4); string(size) == "\x00\x00\x00\x00" && d.movie != nil {
+			return d.readLastBox()
+		}
 		start := d.offset
 		header, err := mp4.DecodeHeader(d)
 		if err != nil && d.movie == nil {
-			return errors.New("the MP4 has no index (moov box), so its recording was not finished")
+			return errNoIndex
 		}
 		if err == nil {
 			err = d.readBox(start, header)
 		}
-		if err == nil {
+		if err == nil && (d.movie == nil || d.movie.Mvex != nil) {
 			err = d.seek(start + header.Size)
+		}
+		if errors.Is(err, io.EOF) && d.movie == nil {
+			return errNoIndex
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return d.readSamples()
+}
+
+// readLastBox follows a size of 0. That begins a box that extends to the end of the input, or
+// padding that does. Any other zeros have replaced a box's header.
+func (d *mp4Demuxer) readLastBox() error {
+	const sizeLength, headerLength = 4, 8
+	header, _ := d.input.Peek(headerLength) // padding may be shorter
+	switch string(header[sizeLength:]) {
+	case "mdat", "free", "skip":
+		return d.readSamples()
+	}
+	for {
+		value, err := d.input.ReadByte()
+		switch {
+		case errors.Is(err, io.EOF):
+			return d.readSamples()
+		case err != nil:
+			return err
+		case value != 0:
+			return fmt.Errorf("the MP4 is damaged: it has zeros instead of a box at offset %d", d.offset)
+		}
+	}
 }
 
 func (d *mp4Demuxer) Read(buffer []byte) (int, error) {
@@ -71,12 +104,13 @@ func (d *mp4Demuxer) Read(buffer []byte) (int, error) {
 
 func (d *mp4Demuxer) seek(offset uint64) error {
 	distance, buffered := int64(offset-d.offset), int64(d.input.Buffered())
-	if seeker, ok := d.input.unbuffered.(io.Seeker); ok && (distance < 0 || distance > buffered) {
-		if _, err := seeker.Seek(distance-buffered, io.SeekCurrent); err == nil { // fails for a pipe
-			d.input.Reset(d.input.unbuffered)
-			d.offset = offset
-			return nil
+	if d.input.isFile && (distance < 0 || distance > buffered) {
+		// Reading the byte before offset reveals an offset beyond the end.
+		if _, err := d.input.unbuffered.(io.Seeker).Seek(distance-buffered-1, io.SeekCurrent); err != nil {
+			return fmt.Errorf("the MP4 index is corrupt: %w", err)
 		}
+		d.input.Reset(d.input.unbuffered)
+		d.offset, distance = offset-1, 1
 	}
 	if distance < 0 {
 		return errIndexFollowsFrames
@@ -87,8 +121,8 @@ func (d *mp4Demuxer) seek(offset uint64) error {
 
 func (d *mp4Demuxer) readBox(start uint64, header mp4.BoxHeader) error {
 	switch {
-	case int64(header.Size) < 0:
-		return fmt.Errorf("MP4 box %q has the invalid size %d", header.Name, header.Size)
+	case int64(header.Size) < 0 || strings.ContainsFunc(header.Name, func(c rune) bool { return c < ' ' || c > '~' }):
+		return fmt.Errorf("the MP4 is damaged: it has a box %q of %d bytes", header.Name, header.Size)
 	case header.Name == "mdat":
 		return d.readSamples()
 	case header.Name != "moov" && (header.Name != "moof" || d.movie == nil):
@@ -103,75 +137,63 @@ func (d *mp4Demuxer) readBox(start uint64, header mp4.BoxHeader) error {
 	case *mp4.MoofBox:
 		return d.indexFragment(start, box)
 	}
+	if errors.Is(err, avc.ErrLengthSize) {
+		return errLengthSize
+	}
 	return fmt.Errorf("the MP4 index is corrupt: %w", err)
 }
 
-func isVideoTrack(track *mp4.TrakBox) bool {
-	media := track.Mdia
-	return track.Tkhd != nil && media != nil && media.Hdlr != nil && media.Hdlr.HandlerType == "vide" &&
-		media.Mdhd != nil && media.Mdhd.Timescale != 0 && media.Minf != nil && media.Minf.Stbl != nil
+func (d *mp4Demuxer) indexMovie(movie *mp4.MoovBox) (err error) {
+	if movie.Mvhd == nil {
+		return errors.New("the MP4 index is corrupt: it lacks the movie header")
+	}
+	d.video, err = chooseMP4Track(d.input, movie)
+	if err != nil {
+		return err
+	}
+	d.edits, err = listMP4Edits(movie, d.video)
+	if err != nil {
+		return err
+	}
+	headers, err := describeMP4Track(d.input, movie.Mvhd, d.video)
+	if err != nil {
+		return err
+	}
+	d.movie, d.track, d.timeBase = movie, headers.Track, d.timeBase+1
+	if err := d.handle(headers); err != nil {
+		return err
+	}
+	return d.indexSamples(d.video.Mdia.Minf.Stbl)
 }
 
-func (d *mp4Demuxer) indexMovie(movie *mp4.MoovBox) error {
-	index := slices.IndexFunc(movie.Traks, isVideoTrack)
-	if index < 0 {
-		return errors.New("the MP4 has no video track")
-	}
-	d.movie, d.video = movie, movie.Traks[index]
-	table := d.video.Mdia.Minf.Stbl
-	if table.Stsd == nil || len(table.Stsd.Children) == 0 || table.Stsz == nil || table.Stts == nil {
-		return errors.New("the MP4 index is corrupt: the video track lacks a sample table")
-	}
-	if len(table.Stsd.Children) > 1 {
-		return fmt.Errorf("%w: the MP4 joins clips with different parameters; %s", codec.ErrUnsupported, encodeAdvice)
-	}
+func (d *mp4Demuxer) indexSamples(table *mp4.StblBox) error {
 	sampleCount := table.Stsz.GetNrSamples()
-	if sampleCount > maxSampleCount {
+	if sampleCount == 0 {
+		return nil
+	} else if sampleCount > maxSampleCount {
 		return fmt.Errorf("the MP4 has %d frames; the limit is %d", sampleCount, maxSampleCount)
 	}
-	if err := d.selectCodec(table.Stsd.Children[0]); err != nil || sampleCount == 0 {
-		return err
+	offsets, offsetErr := make([]int32, sampleCount), error(nil)
+	if table.Ctts != nil {
+		offsets, offsetErr = table.Ctts.CompositionTimeOffsets(sampleCount)
 	}
 	durations, durationErr := table.Stts.SampleDurations(sampleCount)
 	chunks, chunkErr := d.video.GetRangesForSampleInterval(1, sampleCount)
-	if err := errors.Join(durationErr, chunkErr); err != nil {
+	if err := errors.Join(offsetErr, durationErr, chunkErr); err != nil {
 		return fmt.Errorf("the MP4 index is corrupt: %w", err)
 	}
-	index = 0
+	index := 0
 	for _, chunk := range chunks {
 		var samples []mp4.Sample
 		for size := uint64(0); size < chunk.Size && index < len(durations); index++ {
-			samples = append(samples, mp4.Sample{Dur: durations[index], Size: table.Stsz.GetSampleSize(index + 1)})
+			samples = append(samples, mp4.Sample{
+				Dur: durations[index], Size: table.Stsz.GetSampleSize(index + 1), CompositionTimeOffset: offsets[index],
+			})
 			size += uint64(samples[len(samples)-1].Size)
 		}
 		d.addRun(chunk.Offset, samples)
 	}
 	return nil
-}
-
-func (d *mp4Demuxer) selectCodec(description mp4.Box) error {
-	matrix := d.video.Tkhd.Matrix
-	d.track = Track{Codec: mp4Codecs[description.Type()], IsRotated: matrix[0] < 0 || matrix[1] != 0}
-	entry, ok := description.(*mp4.VisualSampleEntryBox)
-	if !ok || d.track.Codec == "" {
-		return newCodecError(fmt.Sprintf("the MP4 codec %q", description.Type()))
-	}
-	var headers []byte
-	for _, child := range entry.Children {
-		switch box := child.(type) {
-		case *mp4.AvcCBox:
-			headers = joinParameterSets(box.DecConfRec)
-		case *mp4.Av1CBox:
-			headers = box.ConfigOBUs
-		case *mp4.VppCBox:
-			d.track.Color = codec.NewColor(int(box.ColourPrimaries), int(box.TransferCharacteristics), int(box.MatrixCoefficients), box.VideoFullRangeFlag != 0)
-		case *mp4.ColrBox:
-			if box.ColorType == "nclx" || box.ColorType == "nclc" {
-				d.track.Color = codec.NewColor(int(box.ColorPrimaries), int(box.TransferCharacteristics), int(box.MatrixCoefficients), box.FullRangeFlag)
-			}
-		}
-	}
-	return d.handle(Packet{Track: d.track, Data: headers})
 }
 
 // indexFragment computes the data offsets by ISO/IEC 14496-12 sections 8.8.7 and 8.8.8.
@@ -212,22 +234,41 @@ func (d *mp4Demuxer) addRun(offset uint64, samples []mp4.Sample) {
 	}
 }
 
+// readSamples holds each packet back until the next is read, because damage to the end of a frame
+// shows only there. That delays no live frame: a muxer has all the samples when it writes their index.
 func (d *mp4Demuxer) readSamples() error {
+	var previous Packet
 	for _, run := range d.runs {
-		if err := d.seek(run.offset); err != nil {
-			return err
-		}
+		err := d.seek(run.offset)
 		for _, sample := range run.samples {
-			data, err := readFrameData(d, sample.Size)
+			var data []byte
 			if err == nil {
-				err = d.handle(convertSample(d.track, data, float64(run.ticks)/float64(d.video.Mdia.Mdhd.Timescale)))
+				data, err = readFrameData(d, sample.Size)
 			}
 			if err != nil {
+				return cmp.Or(d.handle(previous), err)
+			}
+			packet := d.applyEdits(data, int64(run.ticks)+int64(sample.CompositionTimeOffset))
+			if previous.Data != nil {
+				previous.Damage = cmp.Or(previous.Damage, packet.Damage)
+			}
+			if err := d.handle(previous); err != nil {
 				return err
 			}
-			run.ticks += uint64(sample.Dur)
+			previous, run.ticks = packet, run.ticks+uint64(sample.Dur)
 		}
 	}
 	d.runs = nil
-	return nil
+	return d.handle(previous)
+}
+
+// applyEdits returns the packet for a sample with the composition time ticks.
+func (d *mp4Demuxer) applyEdits(data []byte, ticks int64) Packet {
+	for len(d.edits) > 1 && ticks >= d.edits[1].startTicks {
+		d.edits = d.edits[1:]
+	}
+	edit, timescale := d.edits[0], float64(d.video.Mdia.Mdhd.Timescale)
+	packet := convertSample(d.track, data, edit.seconds+float64(ticks-edit.startTicks)/timescale)
+	packet.TimeBase, packet.IsOmitted = d.timeBase, ticks < edit.startTicks || ticks >= edit.endTicks
+	return packet
 }

@@ -2,7 +2,6 @@ package container
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,34 +11,40 @@ import (
 	"github.com/asticode/go-astits"
 
 	"tuvalo.example/spectator/internal/media/codec"
-	"tuvalo.example/spectator/protocol"
+	"tuvalo.example/spectator/internal/media/nal"
 )
 
 // The layout of a transport packet is in ITU-T H.222.0 section 2.4.3.2.
 const (
 	transportPacketSize = astits.MpegTsPacketSize
 	transportSyncByte   = 0x47
-	transportClockRate  = 90_000
 	// syncPacketCount sync bytes at equal distances identify a transport stream.
 	syncPacketCount = 5
-	// maxPESSize leaves room for the headers of a largest frame's packets.
-	maxPESSize = protocol.MaxFrameSize * 9 / 8
+	// maxSyncOffset is how much other data may precede them.
+	maxSyncOffset = 64 << 10
+
+	// The search for the video ends after this many PES packets of one stream, which is
+	// 5 s at 60 frames per second, or after this many transport packets, which is 19 MB.
+	maxProbedPESCount    = 300
+	maxProbedPacketCount = 100_000
 )
 
 // transportStrides are the distances of packets: plain, with M2TS timestamps, and with DVB parity.
 var transportStrides = []int{transportPacketSize, 192, 204}
 
-var (
-	errPacketLoss  = errors.New("MPEG-TS packets are missing")
-	errNeedsPacket = errors.New("no transport packet is waiting")
-)
-
-// findTransportStride returns 0 unless input starts within a transport stream.
+// findTransportStride returns the distance of packets, or 0 unless input is a transport stream.
 func findTransportStride(input stream) int {
-	prefix, _ := input.Peek(syncPacketCount * slices.Max(transportStrides))
-	for _, stride := range transportStrides {
-		for offset := range stride {
-			if countSyncBytes(prefix[min(offset, len(prefix)):], stride) >= syncPacketCount {
+	maxOffset := maxSyncOffset
+	if prefix, _ := input.Peek(len(nal.StartCode)); bytes.Contains(prefix, shortStartCode) {
+		maxOffset = slices.Max(transportStrides) // probably Annex B, whose first frames must not wait
+	}
+	for offset := range maxOffset {
+		prefix, _ := input.Peek(offset + (syncPacketCount-1)*slices.Max(transportStrides) + 1)
+		if len(prefix) <= offset {
+			break
+		}
+		for _, stride := range transportStrides {
+			if countSyncBytes(prefix[offset:], stride) >= syncPacketCount {
 				return stride
 			}
 		}
@@ -54,37 +59,87 @@ func countSyncBytes(data []byte, stride int) (count int) {
 	return count
 }
 
-// transportDemuxer groups the video's packets itself and has astits parse each group. A
-// single astits.Demuxer would drop a damaged frame silently, and buffer without limit.
+type transportPacket struct {
+	pid     uint16
+	counter byte // continuity_counter
+	payload []byte
+	// isStuffed is true if the payload is too short to fill the packet, which happens at the end of a PES packet.
+	isStart, isStuffed, isDiscontinuous, isScrambled bool
+	// syncLossCount says how often the stream has lost its alignment before this packet.
+	syncLossCount int
+}
+
+// parseTransportPacket returns false for a packet that is marked or recognizable as corrupt.
+func parseTransportPacket(data []byte) (packet transportPacket, isValid bool) {
+	const errorFlag, startFlag, scramblingMask, adaptationFlag, payloadFlag = 0x80, 0x40, 0xc0, 0x20, 0x10
+	packet = transportPacket{
+		pid: binary.BigEndian.Uint16(data[1:]) & 0x1fff, counter: data[3] & 0x0f, payload: data[4:],
+		isStart: data[1]&startFlag != 0, isScrambled: data[3]&scramblingMask != 0,
+	}
+	if data[3]&adaptationFlag != 0 {
+		const discontinuityFlag, pcrFlag, otherFieldsMask, pcrSize = 0x80, 0x10, 0x0f, 6
+		size, flags := int(data[4]), data[5]
+		if size >= len(packet.payload) {
+			return packet, false
+		}
+		if size == 0 {
+			flags = 0
+		}
+		usedSize := 1
+		if flags&pcrFlag != 0 {
+			usedSize += pcrSize
+		}
+		packet.payload, packet.isDiscontinuous = packet.payload[1+size:], flags&discontinuityFlag != 0
+		packet.isStuffed = flags == 0 || flags&otherFieldsMask == 0 && size > usedSize
+	}
+	if data[3]&payloadFlag == 0 {
+		packet.payload = nil
+	}
+	return packet, data[1]&errorFlag == 0
+}
+
+// transportDemuxer holds packets back until it knows the video's PID, so the tables may be anywhere or absent.
 type transportDemuxer struct {
-	handle packetHandler
+	input         stream
+	tables        programTables
+	video         pesAssembler
+	syncLossCount int
 
-	tables      *astits.Demuxer
-	tablePacket []byte // the next input of tables
-	tableSize   int    // the bytes since tables last returned one
-	programPIDs []uint16
-	program     uint16 // the number of the program with videoPID, or 0
-	videoPID    uint16
+	// probe is nil once videoPID is chosen.
+	probe    *transportProbe
+	videoPID uint16
+	// isListed is true while a table says that videoPID is H.264, and clockPID is then that of its program.
+	isListed bool
+	clockPID uint16
+}
 
-	pes                   []byte // the packets of the incomplete PES packet
-	counter               byte   // continuity_counter of the latest video packet
-	hasCounter, isStuffed bool
-	lostSync              bool // since the latest video packet, whose end may be garbage
+type transportProbe struct {
+	packets   []transportPacket
+	pesCounts map[uint16]int
+	// h264PIDs have a PES packet that starts as H.264 does.
+	h264PIDs []uint16
 }
 
 func readTransportStream(input stream, handle packetHandler) error {
-	d := &transportDemuxer{handle: handle}
-	d.tables = newPacketParser(d)
+	d := &transportDemuxer{input: input, video: pesAssembler{handle: handle}, probe: &transportProbe{}}
 	stride, isAligned := findTransportStride(input), false
 	for {
 		packet, err := input.Peek(transportPacketSize)
 		if err != nil {
-			if errors.Is(err, io.EOF) && (len(packet) == 0 || !isAligned) {
-				return d.finishPES()
+			isTruncated := !errors.Is(err, io.EOF) || isAligned && len(packet) > 0
+			if finishErr := d.finish(isTruncated); finishErr != nil || !isTruncated {
+				return finishErr
 			}
 			return err
 		}
-		if isAligned = isAligned && packet[0] == transportSyncByte; !isAligned {
+		if input.canPeek(stride + 1) {
+			packet, _ = input.Peek(stride + 1)
+		}
+		if isAligned && countSyncBytes(packet, stride)*stride < len(packet) {
+			isAligned = false
+			d.syncLossCount++
+		}
+		if !isAligned {
 			packet, _ = input.Peek(2*stride + 1)
 			isAligned = countSyncBytes(packet, stride)*stride >= len(packet)
 		}
@@ -94,132 +149,114 @@ func readTransportStream(input stream, handle packetHandler) error {
 				return err
 			}
 			skippedSize = stride
-		} else {
-			d.lostSync = true
 		}
 		_, _ = input.Discard(skippedSize) // the next Peek repeats any error
 	}
 }
 
-func newPacketParser(packets io.Reader) *astits.Demuxer {
-	return astits.NewDemuxer(context.Background(), packets, astits.DemuxerOptPacketSize(transportPacketSize))
-}
-
-// Read feeds d.tables.
-func (d *transportDemuxer) Read(buffer []byte) (int, error) {
-	if len(d.tablePacket) == 0 {
-		return 0, errNeedsPacket
-	}
-	count := copy(buffer, d.tablePacket)
-	d.tablePacket = d.tablePacket[count:]
-	return count, nil
-}
-
-func (d *transportDemuxer) addPacket(packet []byte) error {
-	const errorFlag, payloadFlag = 0x80, 0x10
-	switch pid := binary.BigEndian.Uint16(packet[1:]) & 0x1fff; {
-	case packet[1]&errorFlag != 0 || packet[3]&payloadFlag == 0:
-	case pid == astits.PIDPAT || slices.Contains(d.programPIDs, pid):
-		return d.addTablePacket(packet)
-	case pid == d.videoPID:
-		return d.addVideoPacket(packet)
-	}
-	return nil
-}
-
-func (d *transportDemuxer) addTablePacket(packet []byte) error {
-	if d.tablePacket, d.tableSize = packet, d.tableSize+len(packet); d.tableSize > maxPESSize {
-		return errors.New("the MPEG-TS program tables are corrupt")
-	}
-	// An error is errNeedsPacket or a corrupt table, which will be repeated.
-	for table, err := d.tables.NextData(); err == nil; table, err = d.tables.NextData() {
-		d.tableSize = 0
-		if table.PAT != nil {
-			d.listPrograms(table.PAT.Programs)
-		} else if table.PMT != nil && (d.program == 0 || d.program == table.PMT.ProgramNumber) {
-			if err := d.selectVideo(table.PMT); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (d *transportDemuxer) listPrograms(programs []*astits.PATProgram) {
-	d.programPIDs = nil
-	for _, program := range programs {
-		d.programPIDs = append(d.programPIDs, program.ProgramMapID)
-	}
-	if !slices.ContainsFunc(programs, func(program *astits.PATProgram) bool { return program.ProgramNumber == d.program }) {
-		d.program = 0
-	}
-}
-
-func (d *transportDemuxer) selectVideo(table *astits.PMTData) error {
-	var types []string
-	for _, track := range table.ElementaryStreams {
-		if track.StreamType == astits.StreamTypeH264Video {
-			d.program, d.videoPID = table.ProgramNumber, track.ElementaryPID
-			return nil
-		}
-		types = append(types, track.StreamType.String())
-	}
-	if len(d.programPIDs) > 1 {
-		return nil // another program may have H.264
-	}
-	return newCodecError(fmt.Sprintf("MPEG-TS with the streams %q and no H.264", types))
-}
-
-func (d *transportDemuxer) addVideoPacket(packet []byte) error {
-	const startFlag, adaptationFlag, discontinuityFlag, counterMask = 0x40, 0x20, 0x80, 0x0f
-	isStart, hasAdaptation, counter := packet[1]&startFlag != 0, packet[3]&adaptationFlag != 0, packet[3]&counterMask
-	var adaptationFlags byte
-	if hasAdaptation && packet[4] > 0 {
-		adaptationFlags = packet[5]
-	}
-	if bytes.HasSuffix(d.pes, packet) {
-		return nil // a permitted duplicate
-	}
-	isLoss := d.hasCounter && (d.lostSync || counter != (d.counter+1)&counterMask && adaptationFlags&discontinuityFlag == 0)
-	if isLoss && (d.lostSync || !d.isStuffed) { // only the last packet of a frame is stuffed
-		d.pes = nil
-	}
-	if isStart || isLoss {
-		if err := d.finishPES(); err != nil {
+func (d *transportDemuxer) finish(isTruncated bool) error {
+	if d.probe != nil {
+		if err := d.chooseVideo(true); err != nil {
 			return err
 		}
 	}
-	d.counter, d.hasCounter, d.lostSync, d.isStuffed = counter, true, false, hasAdaptation && adaptationFlags == 0
-	if isStart || d.pes != nil {
-		d.pes = append(d.pes, packet...)
+	if isTruncated || d.syncLossCount != d.video.previous.syncLossCount {
+		return d.video.interrupt(d.syncLossCount)
 	}
-	switch {
-	case len(d.pes) > maxPESSize:
-		return ErrFrameTooLarge
-	case isLoss:
-		return d.handle(Packet{Track: Track{Codec: codec.H264}, Damage: errPacketLoss})
+	return d.video.finishStream()
+}
+
+func (d *transportDemuxer) addPacket(data []byte) error {
+	packet, isValid := parseTransportPacket(data)
+	if !isValid || packet.pid == astits.PIDNull {
+		return nil
+	}
+	packet.syncLossCount = d.syncLossCount
+	if d.tables.addPacket(packet.pid, data) {
+		if err := d.handleTable(); err != nil {
+			return err
+		}
+	}
+	if d.probe == nil {
+		return d.routePacket(packet)
+	}
+	isExhausted := d.probe.addPacket(packet)
+	if isExhausted || packet.isStart {
+		return d.chooseVideo(isExhausted)
 	}
 	return nil
 }
 
-func (d *transportDemuxer) finishPES() error {
-	if d.pes == nil {
+// handleTable searches for the video again if the tables no longer list it.
+func (d *transportDemuxer) handleTable() error {
+	wasListed := d.isListed
+	d.clockPID, d.isListed = d.tables.findClockPID(d.videoPID)
+	if d.probe != nil || d.isListed || !wasListed {
 		return nil
 	}
-	parsed, err := newPacketParser(bytes.NewReader(d.pes)).NextData()
-	d.pes = nil
-	packet := Packet{Track: Track{Codec: codec.H264}}
-	if err != nil || parsed.PES == nil {
-		packet.Damage = errors.New("an MPEG-TS PES packet is truncated or corrupt")
-		return d.handle(packet)
+	d.probe = &transportProbe{}
+	return d.video.interrupt(d.syncLossCount)
+}
+
+func (d *transportDemuxer) routePacket(packet transportPacket) error {
+	if packet.isDiscontinuous && (packet.pid == d.videoPID || d.isListed && packet.pid == d.clockPID) {
+		d.video.timeBase++
 	}
-	if header := parsed.PES.Header.OptionalHeader; header != nil && header.PTS != nil {
-		packet.Seconds, packet.HasTimestamp = float64(header.PTS.Base)/transportClockRate, true
+	if packet.pid != d.videoPID {
+		return nil
 	}
-	return splitAccessUnits(bytes.NewReader(parsed.PES.Data), func(data []byte) error {
-		packet.Data = data
-		err := d.handle(packet)
-		packet.HasTimestamp = false // it belongs to the first access unit
+	return d.video.addPacket(packet)
+}
+
+// addPacket reports whether the probe has reached a limit.
+func (p *transportProbe) addPacket(packet transportPacket) (isExhausted bool) {
+	packet.payload = bytes.Clone(packet.payload)
+	p.packets = append(p.packets, packet)
+	if header, isComplete := parsePESHeader(packet.payload); packet.isStart && isComplete && header.isValid {
+		if p.pesCounts == nil {
+			p.pesCounts = map[uint16]int{}
+		}
+		p.pesCounts[packet.pid]++
+		unit := findFirstUnit(packet.payload[header.size:])
+		isH264 := len(unit) > 0 && (unit[0] == nal.TypeDelimiter || unit[0]&0x9f == nal.TypeSPS)
+		if isH264 && !slices.Contains(p.h264PIDs, packet.pid) {
+			p.h264PIDs = append(p.h264PIDs, packet.pid)
+		}
+	}
+	return p.pesCounts[packet.pid] >= maxProbedPESCount || len(p.packets) >= maxProbedPacketCount
+}
+
+// chooseVideo ends the probe if isFinal, or if no later packet could change the choice.
+func (d *transportDemuxer) chooseVideo(isFinal bool) error {
+	pids, tracks, isComplete := d.tables.listVideoTracks()
+	for index, pid := range pids {
+		tracks[index].isStill = d.probe.pesCounts[pid] == 0
+	}
+	first := slices.IndexFunc(tracks, func(track videoTrack) bool { return track.codec != "" })
+	isDecided := isComplete && len(tracks) > 0 && (first < 0 || !tracks[first].isStill)
+	switch {
+	case !isDecided && !isFinal:
+		return nil
+	case !isDecided && !slices.ContainsFunc(tracks, videoTrack.isPlayable):
+		for _, pid := range d.probe.h264PIDs {
+			pids, tracks = append(pids, pid), append(tracks, videoTrack{codec: codec.H264})
+		}
+	}
+	if len(tracks) == 0 { // AV1, for one, is listed as private data
+		return fmt.Errorf("%w: the MPEG-TS stream has no video track, or one that needs another container; %s",
+			codec.ErrUnsupported, remuxAdvice)
+	}
+	index, err := d.input.chooseTrack(tracks)
+	if err != nil {
 		return err
-	})
+	}
+	packets := d.probe.packets
+	d.videoPID, d.probe = pids[index], nil
+	d.clockPID, d.isListed = d.tables.findClockPID(d.videoPID)
+	for _, packet := range packets {
+		if err := d.routePacket(packet); err != nil {
+			return err
+		}
+	}
+	return nil
 }

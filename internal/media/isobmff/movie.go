@@ -2,6 +2,7 @@ package isobmff
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
 	"time"
@@ -25,81 +26,119 @@ func getDurationTicks(samples []Sample, index int, end time.Duration) uint32 {
 
 // Movie is the index of a seekable MP4 file, whose time starts at its first sample.
 type Movie struct {
-	// Samples are in the order of their data. The first is a keyframe.
-	Samples []Sample
-	track   *mp4.TrakBox
+	samples []Sample
+	// A chunk holds samples whose data is contiguous. dataEnd is the offset after the last one.
+	chunkOffsets []uint64
+	chunkLengths []uint32
+	dataEnd      uint64
+	// initialization describes the track without samples.
+	initialization *mp4.InitSegment
 }
 
 // NewMovie returns a movie without samples. keyframe is the payload of the first one.
 func NewMovie(config protocol.StreamConfig, keyframe []byte) (*Movie, error) {
-	movie := &Movie{track: mp4.CreateEmptyTrak(trackID, ticksPerSecond, "video", "und")}
-	return movie, describeTrack(movie.track, config, keyframe)
+	initialization, err := createInitialization(config, keyframe)
+	return &Movie{initialization: initialization}, err
 }
 
-// EncodeHeader returns what precedes the samples' data in a file that plays while it is downloaded.
-func (m *Movie) EncodeHeader() ([]byte, error) {
-	index, dataSize := m.buildIndex()
-	m.shiftChunks(newFileType().Size() + index.Size() + dataHeaderSize)
-	return encodeHeader(dataSize, newFileType(), index)
-}
-
-func newFileType() *mp4.FtypBox { return mp4.NewFtyp("isom", 0, []string{"isom", "iso2", "mp41"}) }
-
-func encodeHeader(dataSize uint64, boxes ...mp4.Box) ([]byte, error) {
-	var encoded bytes.Buffer
-	for _, box := range boxes {
-		if err := box.Encode(&encoded); err != nil {
-			return nil, err
-		}
+// AddSample appends a sample whose data is at offset in the file. The first must be a keyframe.
+func (m *Movie) AddSample(sample Sample, offset uint64) {
+	if sample.Kind == protocol.Keyframe || offset != m.dataEnd {
+		m.chunkOffsets, m.chunkLengths = append(m.chunkOffsets, offset), append(m.chunkLengths, 0)
 	}
-	err := mp4.EncodeHeaderWithSize("mdat", dataHeaderSize+dataSize, true, &encoded)
+	m.chunkLengths[len(m.chunkLengths)-1]++
+	m.samples, m.dataEnd = append(m.samples, sample), offset+uint64(sample.Size)
+}
+
+// GetHeaderSize returns the size of the header that EncodeFraming returns.
+func (m *Movie) GetHeaderSize() uint64 {
+	return newFileType().Size() + dataHeaderSize + m.initialization.Moov.Size()
+}
+
+// EncodeFraming returns what precedes and follows the fragments that hold the samples. It may be called once.
+//
+// Until isWhole, the file is a fragmented MP4 without a trailer, and grows only by appending. The whole file is
+// an ordinary MP4: one box header turns the fragments into the content of an mdat box, and the trailer has
+// the index. A download that began earlier lacks that change, and so continues as a valid fragmented file,
+// in which the trailer is free space:
+//
+//	growing: ftyp | free | moov | moof mdat | moof mdat ...
+//	whole:   ftyp | mdat(moov | moof mdat | moof mdat ... | free header) | moov
+func (m *Movie) EncodeFraming(isWhole bool) (header, trailer []byte, err error) {
+	const freeHeaderSize = 8
+	var start, end bytes.Buffer
+	fileType, boxType, boxSize := newFileType(), "free", uint64(dataHeaderSize)
+	if isWhole {
+		boxType, boxSize = "mdat", m.dataEnd+freeHeaderSize-fileType.Size()
+	}
+	err = errors.Join(
+		fileType.Encode(&start),
+		mp4.EncodeHeaderWithSize(boxType, boxSize, true, &start),
+		m.initialization.Moov.Encode(&start),
+	)
+	if isWhole {
+		index := m.buildIndex()
+		headerErr := mp4.EncodeHeaderWithSize("free", freeHeaderSize+index.Size(), false, &end)
+		err = errors.Join(err, headerErr, index.Encode(&end))
+	}
+	return start.Bytes(), end.Bytes(), err
+}
+
+func newFileType() *mp4.FtypBox {
+	return mp4.NewFtyp("iso6", 0, []string{"iso6", "isom", "iso2", "mp41"})
+}
+
+// encodeHeader returns what precedes the data in a file without fragments.
+func encodeHeader(dataEnd uint64) ([]byte, error) {
+	var encoded bytes.Buffer
+	fileType := newFileType()
+	err := errors.Join(
+		fileType.Encode(&encoded),
+		mp4.EncodeHeaderWithSize("mdat", dataEnd-fileType.Size(), true, &encoded),
+	)
 	return encoded.Bytes(), err
 }
 
-// buildIndex makes each GOP a chunk, at its offset within the data.
-func (m *Movie) buildIndex() (index *mp4.MoovBox, dataSize uint64) {
-	durations, chunks, offsets, keyframes := &mp4.SttsBox{}, &mp4.StscBox{}, &mp4.Co64Box{}, &mp4.StssBox{}
-	sizes := &mp4.StszBox{SampleNumber: uint32(len(m.Samples)), SampleSize: make([]uint32, len(m.Samples))}
+// buildIndex adds the samples to the track of m.initialization.
+func (m *Movie) buildIndex() *mp4.MoovBox {
+	durations, chunks, keyframes := &mp4.SttsBox{}, &mp4.StscBox{}, &mp4.StssBox{}
+	for index, length := range m.chunkLengths {
+		_ = chunks.AddEntry(uint32(index+1), length, 1) // fails only unless the first chunk is 1
+	}
+	sizes := &mp4.StszBox{SampleNumber: uint32(len(m.samples)), SampleSize: make([]uint32, len(m.samples))}
 	var totalTicks uint64
 	var keyframeIndex int
-	for sampleIndex, sample := range m.Samples {
+	for sampleIndex, sample := range m.samples {
 		if sample.Kind == protocol.Keyframe {
 			keyframeIndex = sampleIndex
-			keyframes.SampleNumber, offsets.ChunkOffset = append(keyframes.SampleNumber, uint32(sampleIndex+1)), append(offsets.ChunkOffset, dataSize)
+			keyframes.SampleNumber = append(keyframes.SampleNumber, uint32(sampleIndex+1))
 		}
-		gopLength := sampleIndex + 1 - keyframeIndex
-		if sampleIndex+1 == len(m.Samples) || m.Samples[sampleIndex+1].Kind == protocol.Keyframe {
-			_ = chunks.AddEntry(uint32(len(offsets.ChunkOffset)), uint32(gopLength), 1) // fails only unless the first chunk is 1
-		}
-		ticks := getDurationTicks(m.Samples, sampleIndex, EstimateEnd(m.Samples[keyframeIndex].Timestamp, sample.Timestamp, gopLength))
+		end := EstimateEnd(m.samples[keyframeIndex].Timestamp, sample.Timestamp, sampleIndex+1-keyframeIndex)
+		ticks := getDurationTicks(m.samples, sampleIndex, end)
 		if last := len(durations.SampleCount) - 1; last >= 0 && durations.SampleTimeDelta[last] == ticks {
 			durations.SampleCount[last]++
 		} else {
-			durations.SampleCount, durations.SampleTimeDelta = append(durations.SampleCount, 1), append(durations.SampleTimeDelta, ticks)
+			durations.SampleCount = append(durations.SampleCount, 1)
+			durations.SampleTimeDelta = append(durations.SampleTimeDelta, ticks)
 		}
-		sizes.SampleSize[sampleIndex], dataSize, totalTicks = sample.Size, dataSize+uint64(sample.Size), totalTicks+uint64(ticks)
+		sizes.SampleSize[sampleIndex] = sample.Size
+		totalTicks += uint64(ticks)
 	}
-	table := m.track.Mdia.Minf.Stbl
-	boxes := []mp4.Box{table.Stsd, durations, keyframes, chunks, sizes, offsets}
+	track := m.initialization.Moov.Trak
+	table := track.Mdia.Minf.Stbl
+	boxes := []mp4.Box{table.Stsd, durations, keyframes, chunks, sizes, &mp4.Co64Box{ChunkOffset: m.chunkOffsets}}
 	*table = mp4.StblBox{}
 	for _, box := range boxes {
 		table.AddChild(box)
 	}
 	header := mp4.CreateMvhd()
 	header.Version, header.Timescale, header.Duration, header.NextTrackID = 1, ticksPerSecond, totalTicks, trackID+1
-	m.track.Tkhd.Version, m.track.Tkhd.Duration = 1, totalTicks
-	m.track.Mdia.Mdhd.Version, m.track.Mdia.Mdhd.Duration = 1, totalTicks
-	index = mp4.NewMoovBox()
+	track.Tkhd.Version, track.Tkhd.Duration = 1, totalTicks
+	track.Mdia.Mdhd.Version, track.Mdia.Mdhd.Duration = 1, totalTicks
+	index := mp4.NewMoovBox()
 	index.AddChild(header)
-	index.AddChild(m.track)
-	return index, dataSize
-}
-
-func (m *Movie) shiftChunks(dataOffset uint64) {
-	offsets := m.track.Mdia.Minf.Stbl.Co64.ChunkOffset
-	for index := range offsets {
-		offsets[index] += dataOffset
-	}
+	index.AddChild(track)
+	return index
 }
 
 // File is the output of a Writer.
@@ -118,7 +157,8 @@ type Writer struct {
 
 // NewWriter starts file, which must be empty, for the frames of movie.
 func NewWriter(file File, movie *Movie, name codec.Name) (*Writer, error) {
-	header, err := encodeHeader(0, newFileType())
+	movie.dataEnd = newFileType().Size() + dataHeaderSize
+	header, err := encodeHeader(movie.dataEnd)
 	if err == nil {
 		_, err = file.WriteAt(header, 0) // fails on a pipe, which Close could not finish
 	}
@@ -133,20 +173,19 @@ func (w *Writer) WriteFrame(frame *protocol.Frame) error {
 	w.buffer = AppendSampleData(w.buffer[:0], w.codec, frame.Payload)
 	_, err := w.file.Write(w.buffer)
 	if err == nil {
-		w.movie.Samples = append(w.movie.Samples, Sample{Timestamp: frame.Timestamp, Size: uint32(len(w.buffer)), Kind: frame.Kind})
+		sample := Sample{Timestamp: frame.Timestamp, Size: uint32(len(w.buffer)), Kind: frame.Kind}
+		w.movie.AddSample(sample, w.movie.dataEnd)
 	}
 	return err
 }
 
 // Close writes the index, without which the file does not play. It leaves the file open.
 func (w *Writer) Close() error {
-	index, dataSize := w.movie.buildIndex()
-	header, err := encodeHeader(dataSize, newFileType())
+	header, err := encodeHeader(w.movie.dataEnd)
 	if err != nil {
 		return err
 	}
-	w.movie.shiftChunks(uint64(len(header)))
-	if err := index.Encode(w.file); err != nil {
+	if err := w.movie.buildIndex().Encode(w.file); err != nil {
 		return err
 	}
 	_, err = w.file.WriteAt(header, 0)

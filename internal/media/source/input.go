@@ -39,9 +39,13 @@ func (e *InputError) Error() string { return e.Name + ": " + e.Err.Error() }
 
 func (e *InputError) Unwrap() error { return e.Err }
 
-// ErrConfigChanged is the cause of the InputError before a keyframe with another codec or
-// color space. The Source can then be copied to a new publisher.
-var ErrConfigChanged = errors.New("the codec or the color space changed")
+// ErrConfigChanged is the cause of the InputError before a keyframe with another codec,
+// color space or protocol.Display. The Source can then be copied to a new publisher.
+var ErrConfigChanged = errors.New("the codec, the color space, the aspect ratio or the rotation changed")
+
+// ErrPipeClosed is the cause of the InputError at the end of an input that is not a regular file.
+// The program that wrote it may have finished or crashed, and nothing in the data tells which.
+var ErrPipeClosed = errors.New("the pipe was closed")
 
 // inputSource reads ahead in a goroutine, so that the pacer sees when each frame arrives.
 type inputSource struct {
@@ -60,7 +64,7 @@ type inputSource struct {
 	queue       []media.Frame
 	queuedBytes int
 	pacer       pacer
-	readErr     error // follows the queue; io.EOF at the end of the input
+	readErr     error // follows the queue; its cause is io.EOF or ErrPipeClosed at the end of the input
 }
 
 // OpenFile returns a Source that reads path, or standard input if path is "-". It reads far enough to
@@ -77,19 +81,34 @@ func OpenFile(ctx context.Context, path string, frameRate float64, onWarning fun
 	return openInput(ctx, path, file, frameRate, onWarning)
 }
 
-func openInput(ctx context.Context, name string, input io.ReadCloser, frameRate float64, onWarning func(string)) (Source, error) {
+// getEndError returns the cause of the InputError at the end of input.
+func getEndError(input io.Reader) error {
+	if file, isFile := input.(*os.File); isFile {
+		info, err := file.Stat()
+		if err != nil || !info.Mode().IsRegular() {
+			return ErrPipeClosed
+		}
+	}
+	return io.EOF
+}
+
+func openInput(
+	ctx context.Context, name string, input io.ReadCloser, frameRate float64, onWarning func(string),
+) (Source, error) {
 	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
 	s := &inputSource{
-		name: name, input: input, openedAt: time.Now(), onWarning: func(message string) { onWarning(name + ": " + message) },
+		name: name, input: input, openedAt: time.Now(),
+		onWarning:   func(message string) { onWarning(name + ": " + message) },
 		stopReading: stopReading, arrived: make(chan struct{}, 1), taken: make(chan struct{}, 1),
 	}
 	go func() {
 		err := media.ReadFrames(input, media.ReadOptions{
-			FrameRate: frameRate, OnWarning: s.onWarning, OnFrame: func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
+			FrameRate: frameRate, OnWarning: s.onWarning,
+			OnFrame: func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
 		})
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.readErr = &InputError{name, cmp.Or(err, io.EOF)}
+		s.readErr = &InputError{name, cmp.Or(err, getEndError(input))}
 		wait.Notify(s.arrived)
 	}()
 	if err := s.probeInput(ctx); err != nil {
@@ -100,7 +119,9 @@ func openInput(ctx context.Context, name string, input io.ReadCloser, frameRate 
 }
 
 // waitUntil calls getDeadline with the mutex held, and again after each signal, until its result has passed.
-func (s *inputSource) waitUntil(ctx context.Context, signal chan struct{}, getDeadline func(now time.Duration) time.Duration) error {
+func (s *inputSource) waitUntil(
+	ctx context.Context, signal chan struct{}, getDeadline func(now time.Duration) time.Duration,
+) error {
 	for ctx.Err() == nil {
 		s.mutex.Lock()
 		now := time.Since(s.openedAt)
@@ -159,7 +180,8 @@ func (s *inputSource) probeInput(ctx context.Context) error {
 // selectEpochStart starts the next epoch at the oldest queued frame, which is a keyframe. The mutex is held.
 func (s *inputSource) selectEpochStart() {
 	first, later := s.queue[0], s.queue[1:]
-	if index := slices.IndexFunc(later, func(frame media.Frame) bool { return frame.Kind == protocol.Keyframe }); index >= 0 {
+	isKeyframe := func(frame media.Frame) bool { return frame.Kind == protocol.Keyframe }
+	if index := slices.IndexFunc(later, isKeyframe); index >= 0 {
 		first.Config.KeyframeIntervalMillis = int(min(later[index].Timestamp-first.Timestamp, time.Hour).Milliseconds())
 	}
 	s.epochStart = first
@@ -203,7 +225,8 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 		}
 		return now
 	})
-	if err = cmp.Or(err, inputErr); err != nil {
+	err = cmp.Or(err, inputErr)
+	if err != nil {
 		return frame, err
 	}
 	time.Sleep(s.limiter.ReserveFrame(time.Since(s.openedAt), len(frame.Payload)))
@@ -213,7 +236,8 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 // canDecoderFollow is true for a new size, profile or level, which a decoder takes from the bitstream.
 func canDecoderFollow(announced, current protocol.StreamConfig) bool {
 	family, _, _ := strings.Cut(announced.Codec, ".")
-	return strings.HasPrefix(current.Codec, family) && current.ColorSpace == announced.ColorSpace
+	return strings.HasPrefix(current.Codec, family) && current.ColorSpace == announced.ColorSpace &&
+		current.Display == announced.Display
 }
 
 func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFrame {
@@ -223,11 +247,14 @@ func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFram
 	wait.Notify(s.taken)
 	if s.pacer.burstDuration > maxCountedWait {
 		s.burstWarning.Do(func() {
-			s.onWarning(fmt.Sprintf("frames arrive in bursts of %v, which delays viewers as much although their frame age counts only %v; "+
-				"use a container without segments (ffmpeg -f flv or -f ivf)", s.pacer.burstDuration.Round(100*time.Millisecond), maxCountedWait))
+			s.onWarning(fmt.Sprintf("frames arrive in bursts of %v, which delays viewers as much "+
+				"although their frame age counts only %v; "+
+				"use a container without segments (ffmpeg -f flv or -f ivf)",
+				s.pacer.burstDuration.Round(100*time.Millisecond), maxCountedWait))
 		})
 	}
 	return client.EncodedFrame{
-		Kind: frame.Kind, Timestamp: frame.Timestamp - s.epochStart.Timestamp, CapturedAt: s.openedAt.Add(captureTime), Payload: frame.Payload,
+		Kind: frame.Kind, Timestamp: frame.Timestamp - s.epochStart.Timestamp,
+		CapturedAt: s.openedAt.Add(captureTime), Payload: frame.Payload,
 	}
 }

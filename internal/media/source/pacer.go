@@ -67,7 +67,8 @@ func (p *pacer) observeArrival(now, timestamp time.Duration) {
 func (p *pacer) isSteady() bool {
 	for index := 1; index < len(p.windows); index++ {
 		earlier, later := p.windows[index-1], p.windows[index]
-		if (later.minOffset - earlier.minOffset).Abs().Seconds() > maxRateError*(later.startTime-earlier.startTime).Seconds() {
+		offsetChange := (later.minOffset - earlier.minOffset).Abs()
+		if offsetChange.Seconds() > maxRateError*(later.startTime-earlier.startTime).Seconds() {
 			return false
 		}
 	}

@@ -36,9 +36,11 @@ type Publisher interface {
 }
 
 // CopyFrames writes each frame when it is due and then passes it to onFrame. It
-// returns nil at the end of the source, when ctx ends, or, if duration is not 0,
-// at the first timestamp that reaches duration.
-func CopyFrames(ctx context.Context, publisher Publisher, source Source, duration time.Duration, onFrame func(*protocol.Frame)) error {
+// returns nil at the end of a file, when ctx ends, or, if duration is not 0,
+// at the first timestamp that reaches duration. At the end of a pipe it returns ErrPipeClosed.
+func CopyFrames(
+	ctx context.Context, publisher Publisher, source Source, duration time.Duration, onFrame func(*protocol.Frame),
+) error {
 	source.startEpoch(publisher.Grant())
 	for {
 		frame, err := source.waitForFrame(ctx, cmp.Or(duration, noDeadline))
@@ -74,7 +76,9 @@ func NewSynthetic(config synthetic.Config) (Source, error) {
 }
 
 func (s *syntheticSource) GetOptions() client.PublishOptions {
-	return client.PublishOptions{Config: s.encoder.StreamConfig(), OnKeyframeRequest: s.encoder.RequestKeyframe, OnBitrate: s.encoder.SetBitrate}
+	return client.PublishOptions{
+		Config: s.encoder.StreamConfig(), OnKeyframeRequest: s.encoder.RequestKeyframe, OnBitrate: s.encoder.SetBitrate,
+	}
 }
 
 func (s *syntheticSource) Close() {}

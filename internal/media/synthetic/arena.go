@@ -46,9 +46,15 @@ var arenas = []struct {
 	keyframeSize int
 	getArena     func() *arena
 }{
-	{23_000, sync.OnceValue(layout{columnCount: 80, rowCount: 45, trackRadius: 12, racerCount: 4, racerSize: 34, titleRow: 16, clockRow: 24}.buildArena)},
-	{5_600, sync.OnceValue(layout{columnCount: 40, rowCount: 23, trackRadius: 7.75, racerCount: 2, racerSize: 18, clockRow: 9}.buildArena)},
-	{2_300, sync.OnceValue(layout{columnCount: 20, rowCount: 12, trackRadius: 3.5, racerCount: 1, racerSize: 12}.buildArena)},
+	{23_000, sync.OnceValue(layout{
+		columnCount: 80, rowCount: 45, trackRadius: 12, racerCount: 4, racerSize: 34, titleRow: 16, clockRow: 24,
+	}.buildArena)},
+	{5_600, sync.OnceValue(layout{
+		columnCount: 40, rowCount: 23, trackRadius: 7.75, racerCount: 2, racerSize: 18, clockRow: 9,
+	}.buildArena)},
+	{2_300, sync.OnceValue(layout{
+		columnCount: 20, rowCount: 12, trackRadius: 3.5, racerCount: 1, racerSize: 12,
+	}.buildArena)},
 }
 
 func selectArena(keyframeBudget int) *arena {
@@ -109,7 +115,8 @@ func (a *arena) measurePathDistances() []int {
 	for _, distance := range []int{borderDistance, trackDistance} {
 		for index, position := range a.path {
 			tiles := a.getRacerTiles(position).Union(a.getRacerTiles(a.path[(index+maxRacerStep)%len(a.path)]))
-			for tile := range iteratePoints(tiles.Inset(-distance).Intersect(image.Rect(0, 0, a.columnCount, a.rowCount))) {
+			arenaBounds := image.Rect(0, 0, a.columnCount, a.rowCount)
+			for tile := range iteratePoints(tiles.Inset(-distance).Intersect(arenaBounds)) {
 				distances[tile.Y*a.columnCount+tile.X] = distance
 			}
 		}
@@ -158,7 +165,8 @@ func drawSprite(size, rgb int) *image.YCbCr {
 		}
 		chromaOffset := sprite.COffset(pixel.X, pixel.Y)
 		sprite.Y[sprite.YOffset(pixel.X, pixel.Y)] = blendSample(trackColor.Y, shade.Y)
-		sprite.Cb[chromaOffset], sprite.Cr[chromaOffset] = blendSample(trackColor.Cb, shade.Cb), blendSample(trackColor.Cr, shade.Cr)
+		sprite.Cb[chromaOffset] = blendSample(trackColor.Cb, shade.Cb)
+		sprite.Cr[chromaOffset] = blendSample(trackColor.Cr, shade.Cr)
 	}
 	return sprite
 }
@@ -168,7 +176,11 @@ func convertColor(rgb int, brightness float64) color.YCbCr {
 	getChannel := func(shift int) float64 { return min(1, float64(rgb>>shift&0xff)/255*brightness) }
 	red, green, blue := getChannel(16), getChannel(8), getChannel(0)
 	luma := 0.2126*red + 0.7152*green + 0.0722*blue
-	return color.YCbCr{Y: uint8(16.5 + 219*luma), Cb: uint8(128.5 + 224*(blue-luma)/1.8556), Cr: uint8(128.5 + 224*(red-luma)/1.5748)}
+	return color.YCbCr{
+		Y:  uint8(16.5 + 219*luma),
+		Cb: uint8(128.5 + 224*(blue-luma)/1.8556),
+		Cr: uint8(128.5 + 224*(red-luma)/1.5748),
+	}
 }
 
 // A glyph is 3 by 5 tiles, with one octal digit per row.

@@ -45,7 +45,9 @@ type Config struct {
 
 // DefaultConfig returns the configuration of a typical match.
 func DefaultConfig(match string) Config {
-	return Config{Match: match, BitrateKbps: 2500, KeyframeInterval: 2 * time.Second, KeyframeSizeRatio: 8, FrameSizeCV: 0.3}
+	return Config{
+		Match: match, BitrateKbps: 2500, KeyframeInterval: 2 * time.Second, KeyframeSizeRatio: 8, FrameSizeCV: 0.3,
+	}
 }
 
 func (c *Config) validate() error {
@@ -54,7 +56,8 @@ func (c *Config) validate() error {
 	case c.BitrateKbps < MinBitrateKbps || c.BitrateKbps > MaxBitrateKbps:
 		return fmt.Errorf("bitrate %d kbit/s must be between %d and %d", c.BitrateKbps, MinBitrateKbps, MaxBitrateKbps)
 	case c.KeyframeInterval < minKeyframeInterval || c.KeyframeInterval > maxKeyframeInterval:
-		return fmt.Errorf("keyframe interval %v must be between %v and %v", c.KeyframeInterval, minKeyframeInterval, maxKeyframeInterval)
+		return fmt.Errorf("keyframe interval %v must be between %v and %v",
+			c.KeyframeInterval, minKeyframeInterval, maxKeyframeInterval)
 	case !isBetween(c.KeyframeSizeRatio, 1, maxKeyframeSizeRatio):
 		return fmt.Errorf("keyframe size ratio %v must be between 1 and %d", c.KeyframeSizeRatio, maxKeyframeSizeRatio)
 	case !isBetween(c.FrameSizeCV, 0, maxFrameSizeCV):

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/mediatest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -48,6 +49,7 @@ func findWrongPictures(t *testing.T, encoder *Encoder, frameCount int, keep func
 }
 
 func TestPicturesAreExact(t *testing.T) {
+	testenv.RequireLongTests(t)
 	// The longer runs cover whole laps and the wraparound of frame_num.
 	for bitrateKbps, frameCount := range map[int]int{150: 2000, 600: 700, 2500: 160} {
 		for _, maxKind := range []protocol.FrameKind{protocol.Keyframe, protocol.T0, protocol.T1} {

@@ -98,10 +98,14 @@ func copyOverlap(destination, source *image.YCbCr) {
 		return
 	}
 	x, y, size := overlap.Min.X, overlap.Min.Y, overlap.Size()
-	copyRows(destination.Y[destination.YOffset(x, y):], source.Y[source.YOffset(x, y):], destination.YStride, source.YStride, size)
+	destinationLuma := destination.Y[destination.YOffset(x, y):]
+	sourceLuma := source.Y[source.YOffset(x, y):]
+	copyRows(destinationLuma, sourceLuma, destination.YStride, source.YStride, size)
 	destinationOffset, sourceOffset := destination.COffset(x, y), source.COffset(x, y)
-	copyRows(destination.Cb[destinationOffset:], source.Cb[sourceOffset:], destination.CStride, source.CStride, size.Div(2))
-	copyRows(destination.Cr[destinationOffset:], source.Cr[sourceOffset:], destination.CStride, source.CStride, size.Div(2))
+	copyRows(destination.Cb[destinationOffset:], source.Cb[sourceOffset:],
+		destination.CStride, source.CStride, size.Div(2))
+	copyRows(destination.Cr[destinationOffset:], source.Cr[sourceOffset:],
+		destination.CStride, source.CStride, size.Div(2))
 }
 
 func copyRows(destination, source []byte, destinationStride, sourceStride int, size image.Point) {

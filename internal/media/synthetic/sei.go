@@ -64,7 +64,9 @@ func ParseTag(payload []byte) (Tag, error) {
 		return Tag{}, errNoTag
 	}
 	return Tag{MatchHash: binary.BigEndian.Uint64(fields), FrameHeader: protocol.FrameHeader{
-		FrameID:     protocol.FrameID{Epoch: binary.BigEndian.Uint32(fields[8:]), Sequence: binary.BigEndian.Uint32(fields[12:])},
+		FrameID: protocol.FrameID{
+			Epoch: binary.BigEndian.Uint32(fields[8:]), Sequence: binary.BigEndian.Uint32(fields[12:]),
+		},
 		Reference:   binary.BigEndian.Uint32(fields[16:]),
 		Kind:        protocol.FrameKind(fields[20]),
 		Timestamp:   time.Duration(binary.BigEndian.Uint64(fields[21:])),

@@ -31,8 +31,10 @@ func newSizeModel(gopLength int, keyframeRatio, cv float64) sizeModel {
 	scale := (float64(gopLength) - keyframeRatio) / (t0Weight*float64(t0Count) + t1Weight*float64(t1Count))
 	return sizeModel{
 		gopLength: gopLength,
-		ratios:    [3]float64{protocol.Keyframe: keyframeRatio, protocol.T0: scale * t0Weight, protocol.T1: scale * t1Weight},
-		sigma:     math.Sqrt(math.Log1p(cv * cv)),
+		ratios: [3]float64{
+			protocol.Keyframe: keyframeRatio, protocol.T0: scale * t0Weight, protocol.T1: scale * t1Weight,
+		},
+		sigma: math.Sqrt(math.Log1p(cv * cv)),
 	}
 }
 
@@ -41,7 +43,8 @@ func getMeanFrameSize(bitrateKbps int) float64 { return float64(bitrateKbps) * 1
 // getPictureBudget returns the largest unpadded keyframe with which the keyframe
 // ratio holds at half of bitrateKbps, and the mean bitrate at a fifth of it.
 func (m *sizeModel) getPictureBudget(bitrateKbps int) int {
-	return int(getMeanFrameSize(bitrateKbps) * min(m.ratios[protocol.Keyframe]/2, maxKeyframeShare*float64(m.gopLength)/5))
+	sizeRatio := min(m.ratios[protocol.Keyframe]/2, maxKeyframeShare*float64(m.gopLength)/5)
+	return int(getMeanFrameSize(bitrateKbps) * sizeRatio)
 }
 
 // drawSize returns the size to pad the next frame to. recordSize must follow.

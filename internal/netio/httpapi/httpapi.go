@@ -46,6 +46,17 @@ func WriteError(w http.ResponseWriter, err error) {
 	WriteJSON(w, protocolError.HTTPStatus(), protocolError)
 }
 
+// GuardHandler returns a handler that answers with the error of check, or calls next if there is none.
+func GuardHandler(next http.Handler, check func(*http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if err := check(request); err != nil {
+			WriteError(w, err)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+}
+
 // ReadJSON decodes a request body of at most maxSize bytes into body. Its error
 // has CodeBadRequest.
 func ReadJSON(request *http.Request, maxSize int64, body any) error {

@@ -26,11 +26,10 @@ var ErrWouldBlock error = syscall.EAGAIN
 
 // Conn is a TCP connection that can lie beneath a tls.Conn. It starts as an ordinary
 // blocking net.Conn, as handshakes require. EnableWriteQueue makes Write non-blocking, and
-// EnablePolling or Detach then makes Read non-blocking too.
+// Detach then makes Read non-blocking too.
 type Conn struct {
 	// descriptor is the socket of a polled connection, and -1 otherwise.
 	descriptor int
-	isDetached bool
 	// The reading goroutine owns readBudget and receivedBytes.
 	readBudget, receivedBytes int
 	queue                     writeQueue
@@ -111,16 +110,9 @@ func wrapResult(connection net.Conn, err error) (net.Conn, error) {
 // SyscallConn implements syscall.Conn, until Detach.
 func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
 
-// EnablePolling leaves all waiting for the socket to the caller, and returns its descriptor,
-// which is valid until Close. It must follow EnableWriteQueue. No other call may overlap it,
-// and afterwards Read must not overlap Close.
-func (c *Conn) EnablePolling() (descriptor int, err error) {
-	err = c.raw.Control(func(original uintptr) { c.descriptor = int(original) })
-	return c.descriptor, err
-}
-
-// Detach is EnablePolling, and also removes the socket from the Go runtime's poller, so
-// that input wakes no thread.
+// Detach leaves all waiting for the socket to the caller, and returns its descriptor, which is valid until
+// Close. It removes the socket from the Go runtime's poller, so that input wakes no thread. It must follow
+// EnableWriteQueue. No other call may overlap it, and afterwards Read must not overlap Close.
 func (c *Conn) Detach() (descriptor int, err error) {
 	controlError := c.raw.Control(func(original uintptr) { descriptor, err = duplicateDescriptor(original) })
 	if err = cmp.Or(controlError, err); err != nil {
@@ -128,7 +120,7 @@ func (c *Conn) Detach() (descriptor int, err error) {
 	}
 	c.queue.mutex.Lock()
 	defer c.queue.mutex.Unlock()
-	c.descriptor, c.isDetached = descriptor, true
+	c.descriptor = descriptor
 	return descriptor, c.Conn.Close()
 }
 
@@ -198,6 +190,9 @@ func (c *Conn) writeBlocking(data []byte) (total int, err error) {
 
 // CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// SetLinger is that of a net.TCPConn, until Detach. With 0, Close resets the connection.
+func (c *Conn) SetLinger(seconds int) error { return c.Conn.(*net.TCPConn).SetLinger(seconds) }
 
 // describeError adds the addresses to an error number, as package net does.
 func (c *Conn) describeError(operation string, err error) error {

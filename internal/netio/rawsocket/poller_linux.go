@@ -31,6 +31,11 @@ func (p *Poller) AddSocket(descriptor int, events uint32, key int32) error {
 	return os.NewSyscallError("epoll_ctl", err)
 }
 
+// WatchSocket reports each change of a socket's Readiness, until it is closed.
+func (p *Poller) WatchSocket(descriptor int, key int32) error {
+	return p.AddSocket(descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET, key)
+}
+
 // RemoveSocket does nothing for a socket that is not registered.
 func (p *Poller) RemoveSocket(descriptor int) {
 	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil)

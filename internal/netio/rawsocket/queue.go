@@ -161,7 +161,7 @@ func (c *Conn) Close() error {
 	canFlush := q.isFlushing && q.failure == nil
 	q.isClosed, q.failure = true, net.ErrClosed
 	switch {
-	case c.isDetached:
+	case c.isPolled():
 		return closeDescriptor(c.descriptor)
 	case canFlush:
 		return c.Conn.SetWriteDeadline(time.Now().Add(flushTimeout))

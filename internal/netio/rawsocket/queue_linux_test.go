@@ -13,7 +13,7 @@ func TestBurstSizeSplitsAWriteIntoPackets(t *testing.T) {
 	const burstSize, burstCount = 500, 40
 	local, remote := openPair(t)
 	local.EnableWriteQueue(testDataSize)
-	descriptor := testenv.Must(local.EnablePolling())(t)
+	descriptor := testenv.Must(local.Detach())(t)
 	// A corked socket merges writes, as one that waits for its pacing timer does.
 	testenv.RequireNoError(t, unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_CORK, 1))
 	local.SetBurstSize(burstSize)
@@ -30,7 +30,7 @@ func TestBurstSizeSplitsAWriteIntoPackets(t *testing.T) {
 func TestBurstsSurviveAFullSendBuffer(t *testing.T) {
 	local, remote := openPair(t)
 	local.EnableWriteQueue(testDataSize)
-	testenv.Must(local.EnablePolling())(t)
+	testenv.Must(local.Detach())(t)
 	local.SetBurstSize(2896)
 	data := generateData()
 	testenv.RequireNoError(t, writeInParts(local, data))
@@ -38,7 +38,7 @@ func TestBurstsSurviveAFullSendBuffer(t *testing.T) {
 		for local.CountQueuedBytes() > 0 {
 			_, _ = local.Write(nil) // a failure empties the queue
 		}
-		_ = local.CloseWrite()
+		_ = local.Close()
 	}()
 	expectStream(t, remote, data)
 }

@@ -69,15 +69,8 @@ func (c *Conn) Receive() (protocol.Message, error) {
 // readMessageInto keeps a reference to buffer until it returns an error.
 func (c *Conn) readMessageInto(buffer []byte) ([]byte, error) {
 	for {
-		switch opCode, payload, err := c.decoder.DecodeFrame(); {
-		case errors.Is(err, wsframe.ErrIncomplete):
-			c.decoder.RetainInput()
-			// A tls.Conn repeats an error that it returned together with data.
-			count, err := c.stream.Read(buffer)
-			if count == 0 && err != nil {
-				return nil, err
-			}
-			c.decoder.AddInput(buffer[:count])
+		opCode, payload, err := c.decoder.ReadFrame(c.stream, buffer)
+		switch {
 		case err != nil:
 			return nil, err
 		case opCode == ws.OpBinary:

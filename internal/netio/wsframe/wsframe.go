@@ -1,4 +1,4 @@
-// Package wsframe decodes and encodes WebSocket frames without I/O, for event loops.
+// Package wsframe decodes and encodes WebSocket frames from partial input, for event loops.
 // gobwas/ws reads frames only from a blocking io.Reader.
 package wsframe
 
@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 
 	"github.com/gobwas/ws"
@@ -96,6 +97,23 @@ func (d *Decoder) DecodeFrame() (ws.OpCode, []byte, error) {
 	}
 	payload, d.fragments = d.fragments, nil
 	return ws.OpBinary, payload, nil
+}
+
+// ReadFrame is DecodeFrame, except that it reads missing input from source through buffer, which the decoder
+// may use until RetainInput. After an error of source, such as one that means "would block", it may be called again.
+func (d *Decoder) ReadFrame(source io.Reader, buffer []byte) (ws.OpCode, []byte, error) {
+	for {
+		opCode, payload, err := d.DecodeFrame()
+		if !errors.Is(err, ErrIncomplete) {
+			return opCode, payload, err
+		}
+		d.RetainInput()
+		count, err := source.Read(buffer)
+		if count == 0 && err != nil { // a tls.Conn repeats an error that it returned together with data
+			return 0, nil, err
+		}
+		d.AddInput(buffer[:count])
+	}
 }
 
 func (d *Decoder) checkHeader(header ws.Header) error {

@@ -1,40 +1,41 @@
 package utilization
 
 import (
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tuvalo.example/spectator/internal/node/clock"
 )
 
-// CPUTimes holds the kernel's counters at the clock reading ReadAt.
+// ReadCoreCount returns the cores that the process may use. GOMAXPROCS rounds a cgroup's quota up, to at least 2.
+func ReadCoreCount() float64 { return min(float64(runtime.GOMAXPROCS(0)), readCPUQuota()) }
+
+// CPUTimes holds the kernel's counters.
 type CPUTimes struct {
-	ReadAt, Process time.Duration
-	// Tasks and Interrupts are the time that all processes, and interrupts, took on this
-	// process's cores. They are 0 if the host has spare cores for the interrupts.
-	Tasks, Interrupts time.Duration
+	process time.Duration
+	cores   coreTimes
 }
 
-// ReadCPUTimes returns the counters of a process that uses coreCount cores.
-func ReadCPUTimes(coreCount int) CPUTimes {
+// coreTimes holds the seconds that all processes, and interrupts, have taken on count cores.
+type coreTimes struct{ count, tasks, interrupts float64 }
+
+// ReadCPUTimes returns the counters of this process and of the cores on which it may run.
+func ReadCPUTimes() CPUTimes {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	times := CPUTimes{ReadAt: clock.Now(), Process: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	times.Tasks, times.Interrupts = readCoreTimes(coreCount)
-	return times
+	return CPUTimes{process: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), cores: readCoreTimes()}
 }
 
-// GetSpentSince returns the process's CPU time with its share of the interrupts. The kernel
-// does most of TCP's work in them, and charges none to a process while the core is idle.
-func (t CPUTimes) GetSpentSince(earlier CPUTimes) time.Duration {
-	process, tasks := t.Process-earlier.Process, t.Tasks-earlier.Tasks
-	ownShare := min(GetRatio(process, tasks), 1)
-	return max(process, time.Duration(ownShare*float64(tasks+t.Interrupts-earlier.Interrupts)))
-}
-
-// getInterruptShareSince returns the share of the cores' busy time that interrupts took.
-func (t CPUTimes) getInterruptShareSince(earlier CPUTimes) float64 {
-	interrupts := t.Interrupts - earlier.Interrupts
-	return GetRatio(interrupts, t.Tasks-earlier.Tasks+interrupts)
+// GetSharesSince returns the share of its coreCount cores that the process used during elapsed, and interrupts'
+// part of that. The kernel does most of TCP's work in interrupts and charges them to no process or quota, so
+// they count where they compete with the process for its cores.
+func (t CPUTimes) GetSharesSince(earlier CPUTimes, elapsed time.Duration, coreCount float64) (busy, interrupt float64) {
+	process := (t.process - earlier.process).Seconds()
+	tasks, interrupts := t.cores.tasks-earlier.cores.tasks, t.cores.interrupts-earlier.cores.interrupts
+	withInterrupts := min(GetRatio(process, tasks), 1) * (tasks + interrupts)
+	ownShare, coreShare := process/coreCount/elapsed.Seconds(), GetRatio(withInterrupts, t.cores.count)/elapsed.Seconds()
+	if ownShare > coreShare && t.cores.count > coreCount {
+		return ownShare, 0
+	}
+	return max(ownShare, coreShare), GetRatio(interrupts, tasks+interrupts)
 }

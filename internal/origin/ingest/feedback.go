@@ -21,10 +21,15 @@ const (
 func (m *Match) GetEncoderStatus(now time.Duration) protocol.EncoderStatus {
 	return protocol.EncoderStatus{
 		Epoch:          m.epoch,
-		Publishing:     m.encoder != nil && now < m.encoder.heardAt+encoderTimeout,
+		Publishing:     m.isPublishing(now),
 		LastTimestamp:  protocol.ToMicroseconds(m.lastTimestamp),
 		ConnectedEpoch: m.connectedEpoch,
 	}
+}
+
+// isPublishing reports whether the encoder excludes a replacement. One that has sent End has no frames to send.
+func (m *Match) isPublishing(now time.Duration) bool {
+	return m.encoder != nil && now < m.encoder.heardAt+encoderTimeout && (m.encoder.ending || !m.IsSilent(now))
 }
 
 // HasEncoder reports whether an encoder is connected, as active or as standby.
@@ -33,10 +38,8 @@ func (m *Match) HasEncoder() bool { return m.encoder != nil }
 // IsActive reports whether the encoder sends its frames to this origin.
 func (m *Match) IsActive() bool { return m.encoder != nil && m.encoder.active }
 
-// IsSilent reports whether the encoder is active but has had no new frame for protocol.MaxFrameAge.
-func (m *Match) IsSilent(now time.Duration) bool {
-	return m.IsActive() && now-m.advancedAt > protocol.MaxFrameAge
-}
+// IsSilent reports whether no encoder has sent video to this origin or the other for protocol.StallTimeout.
+func (m *Match) IsSilent(now time.Duration) bool { return now >= m.stallsAt }
 
 // HasSaveError reports whether the active encoder was last told that its frames cannot be saved.
 func (m *Match) HasSaveError() bool { return m.IsActive() && m.encoder.sentStatus.SaveError != "" }
@@ -72,7 +75,7 @@ func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeade
 // HandleReport records the report of the relay on connection subscriberID.
 func (m *Match) HandleReport(now time.Duration, subscriberID uint64, report *protocol.Report) {
 	m.roots.addReport(now, subscriberID, report)
-	m.census.Update(now, report.Audience)
+	m.audiences.Update(now, report.Audience)
 	m.Tick(now)
 }
 
@@ -92,11 +95,14 @@ func (m *Match) Tick(now time.Duration) {
 }
 
 func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.OriginStatus) {
+	status.HasLostPacket = encoder.peer.HasLostPacket()
 	archiveError := encoder.peer.CheckArchive()
 	if archiveError != nil {
 		status.SaveError = archiveError.Error()
 	} else if err := encoder.peer.CheckVotes(); err != nil {
 		status.SaveError = err.Error() // the state stays healthy, because a standby would get the same votes
+	} else {
+		status.IsSavingSlow = encoder.peer.IsSavingSlow()
 	}
 	if status != encoder.sentStatus {
 		encoder.sentStatus = status
@@ -122,7 +128,7 @@ func (m *Match) sendCommands(now time.Duration, encoder *Encoder) {
 		return
 	}
 	m.bitrateAt = now + bitrateInterval
-	if targetKbps, changed := encoder.bitrate.Update(now, m.census.GetEntries(now)); changed {
+	if targetKbps, changed := encoder.bitrate.Update(now, m.audiences.GetEntries(now)); changed {
 		encoder.peer.Send(&protocol.Bitrate{TargetKbps: targetKbps})
 	}
 }

@@ -29,10 +29,15 @@ type Peer interface {
 	LastSendTime() time.Duration
 	// Refuse sends err and closes the connection.
 	Refuse(err error)
+	// HasLostPacket reports whether the connection is a standby, and has ever lost a packet of the encoder.
+	HasLostPacket() bool
 	// CheckArchive returns why the archive cannot save the match now, or nil.
 	CheckArchive() error
 	// CheckVotes returns why the frames since StartSaving get no quorum, or nil.
 	CheckVotes() error
+	// IsSavingSlow reports whether fewer than a quorum of archive nodes keep up, or before StartSaving
+	// whether that was so recently. It has no meaning while CheckArchive fails.
+	IsSavingSlow() bool
 	// StartSaving prepares to save the frames after savedThrough.
 	StartSaving(savedThrough uint32)
 	// SaveFrame takes ownership of frame, and later sends Saved.
@@ -62,12 +67,15 @@ type Match struct {
 	advancedAt    time.Duration    // when newest last changed
 	lastTimestamp time.Duration
 	streamState   protocol.SourceState
+	// stallsAt is protocol.StallTimeout after the latest connection, chunk or announcement of a new frame.
+	// A chunk counts, because a weak uplink can take longer than that for one frame.
+	stallsAt time.Duration
 
 	// expiredReference is the latest base frame that came too late for viewers. The next timely keyframe zeroes it.
 	expiredReference protocol.FrameID
 
 	keyframes feedback.KeyframeMerger
-	census    feedback.Census
+	audiences feedback.AudienceTable
 	roots     rootReports
 	bitrateAt time.Duration
 }
@@ -95,7 +103,7 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
 	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, heardAt: now}
 	encoder.sentState = m.getOriginState(peer.CheckArchive())
-	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
+	m.encoder, m.connectedEpoch, m.stallsAt = encoder, assignment.Epoch, now+protocol.StallTimeout
 	m.stream.SetConfig(publish.Config)
 	m.keyframes.EnforceBudget(publish.Config)
 	if encoder.usesBackfill {
@@ -135,9 +143,11 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 	encoder.heardAt = now
 	switch message := message.(type) {
 	case *protocol.Chunk:
+		m.stallsAt = now + protocol.StallTimeout
 		defer m.sendReceipt(now, encoder, receiptInterval)
 		return m.receiveChunk(now, encoder, message)
 	case *protocol.Backfill:
+		m.stallsAt = now + protocol.StallTimeout
 		defer m.sendReceipt(now, encoder, 0) // receipts pace the backfill
 		return m.receiveBackfill(encoder, &message.Chunk)
 	case *protocol.Discard:
@@ -145,6 +155,7 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 		encoder.finishIfComplete()
 	case *protocol.Heartbeat:
 		if message.Newest.Epoch == m.epoch && message.Newest.Sequence > 0 && m.advance(now, message.Newest) {
+			m.stallsAt = now + protocol.StallTimeout
 			m.stream.AnnounceNewest(message.Newest)
 		}
 	case *protocol.Ping:

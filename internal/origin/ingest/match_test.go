@@ -27,6 +27,8 @@ func (*recorder) SetState(protocol.SourceState)       {}
 func (*recorder) AnnounceNewest(protocol.FrameID)     {}
 func (*recorder) LastSendTime() time.Duration         { return 0 }
 func (*recorder) CheckArchive() error                 { return nil }
+func (*recorder) IsSavingSlow() bool                  { return false }
+func (*recorder) HasLostPacket() bool                 { return false }
 func (*recorder) StartSaving(uint32)                  {}
 func (*recorder) StopSaving()                         {}
 func (r *recorder) FinishMatch(protocol.End)          { r.isFinished = true }
@@ -127,10 +129,10 @@ func TestMissingVotesAreReportedWithoutMovingTheEncoder(t *testing.T) {
 	}
 }
 
-func TestRootsAreStarvedOnlyIfEveryRootHeardIs(t *testing.T) {
+func TestRootsAreIdleOnlyIfEveryRootHeardIs(t *testing.T) {
 	match, _, _ := activateMidGOP(t)
 	match.HandleReport(0, 1, &protocol.Report{})
-	match.HandleReport(time.Millisecond, 2, &protocol.Report{Starved: true})
+	match.HandleReport(time.Millisecond, 2, &protocol.Report{Idle: true})
 	if match.roots.summarizeReports(time.Millisecond).RootsIdle || !match.roots.summarizeReports(rootReportTimeout).RootsIdle {
 		t.Error("expected the healthy root to count until its report expires")
 	}

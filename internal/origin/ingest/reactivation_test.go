@@ -47,13 +47,13 @@ func TestStateFromBeforeAPartitionCausesNoKeyframeRequest(t *testing.T) {
 	}
 }
 
-func TestDelayedReportDoesNotCountAsStarvation(t *testing.T) {
+func TestDelayedReportDoesNotCountAsIdle(t *testing.T) {
 	match, encoder, _ := activateMidGOP(t)
 	for _, step := range []struct {
 		now      time.Duration
 		expected bool
 	}{{0, true}, {3000 * time.Millisecond, false}, {3010 * time.Millisecond, false}, {3500 * time.Millisecond, true}} {
-		if match.HandleReport(step.now, 1, &protocol.Report{Starved: true}); encoder.sentStatus.RootsIdle != step.expected {
+		if match.HandleReport(step.now, 1, &protocol.Report{Idle: true}); encoder.sentStatus.RootsIdle != step.expected {
 			t.Errorf("status at %v is %+v", step.now, encoder.sentStatus)
 		}
 	}

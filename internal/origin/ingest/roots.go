@@ -38,7 +38,7 @@ func (r rootReports) addReport(now time.Duration, subscriberID uint64, report *p
 	if isKnown && !root.isHeard(now) {
 		root.backlogUntil = now + backlogPeriod
 	}
-	root.receivedAt, root.newest, root.isIdle = now, report.Newest, report.Starved
+	root.receivedAt, root.newest, root.isIdle = now, report.Newest, report.Idle
 	r[subscriberID] = root
 }
 

@@ -66,11 +66,14 @@ type link struct {
 	disconnect context.CancelCauseFunc // ends the current connection
 	stall      string                  // of the latest receipt
 	heardAt    time.Duration
-	trimmedAt  time.Duration
-	addedBytes int64          // appended by writers since trimmedAt
-	queue      []transmission // not yet written
-	inFlight   []transmission // written, and without a verdict
-	refused    []*replica     // to be asked again whether the node has caught up
+	lag        lagMonitor
+	// reportedUntil keeps an idle link in DescribeLinks, as evidence that its node was not slow.
+	reportedUntil time.Duration
+	trimmedAt     time.Duration
+	addedBytes    int64          // appended by writers since trimmedAt
+	queue         []transmission // not yet written
+	inFlight      []transmission // written, and without a verdict
+	refused       []*replica     // to be asked again whether the node has caught up
 }
 
 func (l *link) checkHealth(now time.Duration) error {
@@ -91,6 +94,7 @@ func (l *link) enqueue(target *replica, queued *entry) {
 }
 
 func (l *link) maintain(now time.Duration, isMember bool) {
+	l.sampleLag(now)
 	switch {
 	case l.failure != nil:
 		return
@@ -152,7 +156,8 @@ func (l *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 	if !isMember {
 		return nil, errNotMember
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.InternalURL+nodeapi.AppendPath, nil)
+	address := node.Cluster.AddToURL(node.InternalURL + nodeapi.AppendPath)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -221,6 +226,7 @@ func (l *link) handleVerdicts(verdicts []nodeapi.Verdict, stall string) error {
 	}
 	l.heardAt, l.stall = clock.Now(), stall
 	for index, verdict := range verdicts {
+		l.lag.answeredBytes += l.inFlight[index].entry.getMemorySize()
 		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict)
 	}
 	clear(l.inFlight[:len(verdicts)])

@@ -96,6 +96,9 @@ func (r *Replicator) registerMetrics() {
 		defer r.mutex.Unlock()
 		return float64(r.unsavedBytes)
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_replicator_oldest_unsaved_seconds", Help: "Age of the oldest frame that is not saved yet.",
+	}, func() float64 { return r.measureUnsavedAge().Seconds() })
 }
 
 // Close disconnects from all nodes. No hook runs after it returns.

@@ -79,12 +79,13 @@ type Writer struct {
 	replicas   []*replica
 	done       chan struct{} // closed with the writer, after result is set
 
-	unsaved      []*entry // without a quorum, in order of arrival
-	unsavedBytes int64
-	ledger       *Ledger
-	isFinishing  bool
-	isClosed     bool
-	result       error
+	unsaved        []*entry // without a quorum, in order of arrival
+	unsavedBytes   int64
+	newestSequence uint32
+	ledger         *Ledger
+	isFinishing    bool
+	isClosed       bool
+	result         error
 }
 
 // Open returns a writer for the frames after savedThrough, which an earlier
@@ -186,8 +187,13 @@ func (w *Writer) addEntry(added *entry) {
 	w.unsaved = append(w.unsaved, added)
 	w.unsavedBytes += added.getMemorySize()
 	w.replicator.unsavedBytes += added.getMemorySize()
+	isLive := added.sequence > w.newestSequence
+	w.newestSequence = max(w.newestSequence, added.sequence)
 	for _, target := range w.replicas {
-		target.link.addedBytes += added.getMemorySize()
+		// Backfill takes whatever a link can carry, so it does not show that the link is too slow.
+		if target.link.addedBytes += added.getMemorySize(); isLive {
+			target.link.lag.addedBytes += added.getMemorySize()
+		}
 		target.link.enqueue(target, added)
 	}
 }

@@ -47,11 +47,12 @@ func newCache(budgetBytes int64) *cache {
 	return &cache{budgetBytes: budgetBytes, entries: map[cacheKey]*cacheEntry{}}
 }
 
-// useCached calls use with the value of key. load continues if ctx ends, because other users may
-// follow. Its error is not cached.
-func useCached[V cacheValue](ctx context.Context, c *cache, key cacheKey, load func() (V, error), use func(V) error) error {
+// acquireCached returns the value of key, which stays in use until release. load continues if ctx
+// ends, because other users may follow. Its error is not cached.
+func acquireCached[V cacheValue](
+	ctx context.Context, c *cache, key cacheKey, load func() (V, error),
+) (value V, release func(), err error) {
 	entry, isNew := c.acquireEntry(key)
-	defer c.releaseEntry(entry)
 	if isNew {
 		go func() {
 			value, err := load()
@@ -62,19 +63,37 @@ func useCached[V cacheValue](ctx context.Context, c *cache, key cacheKey, load f
 	}
 	select {
 	case <-ctx.Done():
-		return ctx.Err()
+		err = ctx.Err()
 	case <-entry.loaded:
+		err = entry.err
 	}
-	if entry.err != nil {
-		return entry.err
+	if err != nil {
+		c.releaseEntry(entry)
+		return value, nil, err
 	}
-	return use(entry.value.(V))
+	return entry.value.(V), func() { c.releaseEntry(entry) }, nil
+}
+
+// reserveBytes counts memory that is not an entry against the budget, until release.
+func (c *cache) reserveBytes(size int64) (release func(), err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.addBytes(size); err != nil {
+		return nil, err
+	}
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.inUseBytes -= size
+		c.totalBytes -= size
+	}, nil
 }
 
 func (c *cache) acquireEntry(key cacheKey) (entry *cacheEntry, isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry = c.entries[key]; entry == nil {
+	entry = c.entries[key]
+	if entry == nil {
 		entry, isNew = &cacheEntry{key: key, loaded: make(chan struct{}), userCount: 1}, true
 		c.entries[key] = entry
 	} else if entry.userCount == 0 {
@@ -88,7 +107,8 @@ func (c *cache) acquireEntry(key cacheKey) (entry *cacheEntry, isNew bool) {
 func (c *cache) releaseEntry(entry *cacheEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if entry.userCount--; entry.userCount == 0 && entry.err == nil {
+	entry.userCount--
+	if entry.userCount == 0 && entry.err == nil {
 		entry.element = c.unused.PushBack(entry)
 		c.inUseBytes -= entry.size
 	}
@@ -98,21 +118,30 @@ func (c *cache) finishLoad(entry *cacheEntry, value cacheValue, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err == nil {
-		if entry.size = value.getMemorySize() + entryOverhead; c.inUseBytes+entry.size > c.budgetBytes {
-			err = protocol.Errorf(protocol.CodeOverloaded, "%s needs %d bytes, and %d of this relay's --replay-cache-mib %d are in use; try another",
-				entry.key.name, entry.size, c.inUseBytes, c.budgetBytes>>20)
-		}
+		entry.value, entry.size = value, value.getMemorySize()+entryOverhead
+		err = c.addBytes(entry.size)
 	}
-	if entry.err = err; err != nil {
+	entry.err = err
+	if err != nil {
 		delete(c.entries, entry.key)
-		return
 	}
-	entry.value, c.inUseBytes, c.totalBytes = value, c.inUseBytes+entry.size, c.totalBytes+entry.size
+}
+
+// addBytes evicts unused entries to make room for size bytes in use. It requires the mutex.
+func (c *cache) addBytes(size int64) error {
+	if c.inUseBytes+size > c.budgetBytes {
+		return protocol.Errorf(protocol.CodeOverloaded,
+			"the response needs %d bytes, and %d of this relay's --replay-cache-mib %d are in use; try another",
+			size, c.inUseBytes, c.budgetBytes>>20)
+	}
+	c.inUseBytes += size
+	c.totalBytes += size
 	for c.totalBytes > c.budgetBytes {
 		evicted := c.unused.Remove(c.unused.Front()).(*cacheEntry)
 		delete(c.entries, evicted.key)
 		c.totalBytes -= evicted.size
 	}
+	return nil
 }
 
 func (c *cache) countBytes() int64 {

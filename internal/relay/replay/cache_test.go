@@ -23,14 +23,16 @@ type testCache struct {
 func newTestCache() *testCache { return &testCache{cache: newCache(2 * entryOverhead)} }
 
 func (c *testCache) useValue(ctx context.Context, key cacheKey, duration time.Duration) error {
-	return useCached(ctx, c.cache, key, func() (*fragment, error) {
+	_, release, err := acquireCached(ctx, c.cache, key, func() (*fragment, error) {
 		c.loadCount.Add(1)
 		time.Sleep(time.Second)
 		return &fragment{}, c.loadError
-	}, func(*fragment) error {
-		time.Sleep(duration)
-		return nil
 	})
+	if err == nil {
+		time.Sleep(duration)
+		release()
+	}
+	return err
 }
 
 func (c *testCache) requireLoadCount(t *testing.T, expected int64) {

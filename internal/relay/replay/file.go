@@ -40,7 +40,8 @@ func checkSameCodec(codec string, config protocol.StreamConfig) error {
 	if strings.HasPrefix(config.Codec, family+".") {
 		return nil
 	}
-	return protocol.Errorf(protocol.CodeBadRequest, "epoch %d changes the codec from %s to %s; export each part with from and to",
+	return protocol.Errorf(protocol.CodeBadRequest,
+		"epoch %d changes the codec from %s to %s; export each part with from and to",
 		config.Epoch, codec, config.Codec)
 }
 
@@ -61,7 +62,9 @@ func (p *plan) checkFile() (codec string, err error) {
 		}
 	}
 	if codec == "" {
-		return "", cmp.Or(p.quorumError, lossError, protocol.Errorf(protocol.CodeBadRequest, "match %s has no saved frame in the requested range", p.info.Match))
+		emptyError := protocol.Errorf(protocol.CodeBadRequest,
+			"match %s has no saved frame in the requested range", p.info.Match)
+		return "", cmp.Or(p.quorumError, lossError, emptyError)
 	}
 	return codec, nil
 }

@@ -26,97 +26,143 @@ const (
 
 // fragment is a packaged segment. An initialization segment has no samples.
 type fragment struct {
-	// content ends with the data of samples, from dataOffset on.
+	// content ends with the data of its samples, from dataOffset on.
 	content    []byte
-	samples    []isobmff.Sample
 	dataOffset int
 }
 
-func (f *fragment) getMemorySize() int64 {
-	return int64(cap(f.content)) + int64(cap(f.samples))*sampleSize
-}
+func (f *fragment) getMemorySize() int64 { return int64(cap(f.content)) }
 
-func (r *recording) useFragment(ctx context.Context, p *plan, segment *protocol.Segment, use func(*fragment) error) error {
+func (f *fragment) getData() []byte { return f.content[f.dataOffset:] }
+
+func (r *recording) acquireFragment(
+	ctx context.Context, p *plan, segment *protocol.Segment,
+) (loaded *fragment, release func(), err error) {
 	if segment.Lost {
-		return p.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
+		return nil, nil, p.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
 	}
 	r.service.useCount.Inc()
-	return useCached(ctx, r.service.cache, cacheKey{p.key, segment.Name}, func() (*fragment, error) { return r.loadFragment(p, segment) }, use)
+	return acquireCached(ctx, r.service.cache, cacheKey{p.key, segment.Name}, func() (*fragment, error) {
+		return r.loadFragment(p, segment)
+	})
 }
 
 // loadFragment reads from the nodes that answered last, because a download can outlast those of p.
 func (r *recording) loadFragment(p *plan, segment *protocol.Segment) (*fragment, error) {
 	s := r.service
-	if err := s.loads.Acquire(s.ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.loads.Release(1)
 	latest, err := r.getSnapshot(s.ctx, maxSnapshotAge)
 	if err != nil {
 		return nil, err
 	}
-	s.loadCount.Inc()
-	epoch := p.getEpoch(segment.Epoch)
-	name := codec.FindName(epoch.Descriptor.Config.Codec)
-	samples, parts := make([]isobmff.Sample, 0, segment.Last-segment.First+1), [][]byte{nil}
-	err = latest.plan.readFrames(s.ctx, segment.GetFirstFrame(), segment.Last, func(frame *record.Record) error {
-		data := isobmff.AppendSampleData(nil, name, frame.Payload)
-		samples, parts = append(samples, isobmff.Sample{Timestamp: frame.Timestamp + epoch.shift, Size: uint32(len(data)), Kind: frame.Kind}), append(parts, data)
-		return nil
-	})
-	if err == nil {
-		parts[0], err = isobmff.EncodeFragmentHeader(segment.First, samples, segment.End.Duration())
-	}
-	if err != nil {
+	if err := s.loads.Acquire(s.ctx, 1); err != nil {
 		return nil, err
 	}
-	return &fragment{content: bytes.Join(parts, nil), samples: samples, dataOffset: len(parts[0])}, nil
+	defer s.loads.Release(1)
+	s.loadCount.Inc()
+	var frames []record.Record
+	for len(frames) <= int(segment.Last-segment.First) {
+		next := protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First + uint32(len(frames))}
+		batch, _, err := latest.newestPlan.readBatch(s.ctx, next, segment.Last, largeBatchSize)
+		if err != nil {
+			return nil, err
+		}
+		frames = append(frames, batch...)
+	}
+	return packageFrames(p.getEpoch(segment.Epoch), frames, segment.End.Duration())
 }
 
-func (s *Service) loadInitialization(p *plan, keyframe protocol.FrameID) (*fragment, error) {
-	loaded := &fragment{}
-	return loaded, p.readFrames(s.ctx, keyframe, keyframe.Sequence, func(frame *record.Record) (err error) {
-		loaded.content, err = isobmff.EncodeInitialization(p.getEpoch(keyframe.Epoch).Descriptor.Config, frame.Payload)
-		return err
+func packageFrames(epoch *plannedEpoch, frames []record.Record, end time.Duration) (*fragment, error) {
+	name := codec.FindName(epoch.Descriptor.Config.Codec)
+	samples, dataSize := make([]isobmff.Sample, len(frames)), 0
+	for index := range frames {
+		samples[index] = isobmff.DescribeSample(name, &frames[index].Frame)
+		samples[index].Timestamp += epoch.shift
+		dataSize += int(samples[index].Size)
+	}
+	header, err := isobmff.EncodeFragmentHeader(frames[0].Sequence, samples, end)
+	content := append(make([]byte, 0, len(header)+dataSize), header...)
+	for index := range frames {
+		content = isobmff.AppendSampleData(content, name, frames[index].Payload)
+	}
+	return &fragment{content: content, dataOffset: len(header)}, err
+}
+
+// acquireInitialization returns the initialization segment that name derives from keyframe.
+func (s *Service) acquireInitialization(
+	ctx context.Context, p *plan, name string, keyframe protocol.FrameID,
+) (loaded *fragment, release func(), err error) {
+	return acquireCached(ctx, s.cache, cacheKey{p.key, name}, func() (*fragment, error) {
+		frame, err := p.readFrame(s.ctx, keyframe)
+		if err != nil {
+			return nil, err
+		}
+		content, err := isobmff.EncodeInitialization(p.getConfig(keyframe.Epoch), frame.Payload)
+		return &fragment{content: content}, err
 	})
 }
 
-// serveSegment serves only what the index lists, so no viewer can fill the cache with other ranges.
-func (e *exchange) serveSegment(name string) error {
+// findListedSegment returns the segment that has name, or whose initialization segment has it.
+func (e *exchange) findListedSegment(name string) (*snapshot, *protocol.Segment, error) {
 	id, err := parseSegmentName(name)
 	if err != nil {
-		return err
-	}
-	ctx, s := e.request.Context(), e.service
-	writeFragment := func(loaded *fragment) error {
-		e.setImmutableHeaders(name)
-		if header := e.request.Header; header.Get("Range") == "" && header.Get("If-None-Match") == "" {
-			e.writeBody(loaded.content) // ServeContent would copy it in small pieces
-		} else {
-			http.ServeContent(e.writer, e.request, "", time.Time{}, bytes.NewReader(loaded.content))
-		}
-		return nil
+		return nil, nil, err
 	}
 	for _, maxAge := range []time.Duration{maxSnapshotAge, minSnapshotAge} {
-		view, err := e.getSnapshot(ctx, maxAge)
+		view, err := e.getSnapshot(e.request.Context(), maxAge)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		position, found := findSegment(view.index.Segments, id)
 		if !found {
 			continue
 		}
-		if segment := &view.index.Segments[position]; name == segment.Name {
-			return e.useFragment(ctx, view.plan, segment, writeFragment)
-		} else if name == formatInitializationName(segment) && !segment.Dependent && !segment.Lost {
-			return useCached(ctx, s.cache, cacheKey{e.pass.Key, name}, func() (*fragment, error) { return s.loadInitialization(view.plan, id) }, writeFragment)
+		segment := &view.index.Segments[position]
+		if name == segment.Name || name == formatInitializationName(segment) && !segment.Dependent && !segment.Lost {
+			return view, segment, e.checkAccess(view, protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.Last})
 		}
 	}
-	return newPublicError("match %s has no segment %.80q now; load its playlist again", e.pass.Match, name)
+	return nil, nil, newPublicError("match %s has no segment %.80q now; load its playlist again", e.match, name)
+}
+
+// serveSegment serves only what the index lists, so no viewer can fill the cache with other ranges.
+func (e *exchange) serveSegment(name string) error {
+	view, segment, err := e.findListedSegment(name)
+	if err != nil {
+		return err
+	}
+	var loaded *fragment
+	var release func()
+	if name == segment.Name {
+		loaded, release, err = e.acquireFragment(e.request.Context(), view.plan, segment)
+	} else {
+		firstFrame := segment.GetFirstFrame()
+		loaded, release, err = e.service.acquireInitialization(e.request.Context(), view.plan, name, firstFrame)
+	}
+	if err != nil {
+		return err
+	}
+	defer release()
+	e.setImmutableHeaders(name)
+	if header := e.request.Header; header.Get("Range") == "" && header.Get("If-None-Match") == "" {
+		e.writeBody(loaded.content) // ServeContent would copy it in small pieces
+	} else {
+		http.ServeContent(e.writer, e.request, "", time.Time{}, bytes.NewReader(loaded.content))
+	}
+	return nil
+}
+
+// setCacheLifetime is for a resource whose URL gives more frames until isFinal.
+func (e *exchange) setCacheLifetime(isFinal bool) {
+	if isFinal {
+		e.setCacheControl(maxSharedCacheAge, "")
+	} else {
+		e.setCacheControl(refreshInterval, "")
+	}
 }
 
 func (e *exchange) setCacheControl(maxAge time.Duration, directives string) {
-	e.writer.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d%s", max(min(maxAge, time.Until(e.expiresAt)), 0)/time.Second, directives))
+	maxAge = max(min(maxAge, time.Until(e.expiresAt)), 0)
+	e.writer.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d%s", maxAge/time.Second, directives))
 }
 
 func (e *exchange) setImmutableHeaders(entityTag string) {

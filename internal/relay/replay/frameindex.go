@@ -29,20 +29,23 @@ type indexedEpoch struct {
 	covered   record.RangeSet
 }
 
-func (x *archiveIndex) buildIndex(ctx context.Context, p *plan) (protocol.RecordingIndex, error) {
-	if x.ctx, x.plan, x.err = ctx, p, nil; x.epochs == nil {
+func (x *archiveIndex) buildListing(ctx context.Context, p *plan) (*listing, error) {
+	x.ctx, x.plan, x.err = ctx, p, nil
+	if x.epochs == nil {
 		x.epochs, x.timestamps = map[uint32]*indexedEpoch{}, map[protocol.FrameID]time.Duration{}
 	}
-	index := cutSegments(p, x)
-	return index, x.err
+	built := newListing(p, x)
+	built.captureBounds = x.listCaptureBounds()
+	return built, x.err
 }
 
 func (x *archiveIndex) getTimestamp(id protocol.FrameID) time.Duration {
 	if _, isKnown := x.timestamps[id]; !isKnown && x.err == nil {
-		x.err = x.plan.readFrames(x.ctx, id, id.Sequence, func(frame *record.Record) error {
+		var frame *record.Record
+		frame, x.err = x.plan.readFrame(x.ctx, id)
+		if x.err == nil {
 			x.timestamps[id] = frame.Timestamp
-			return nil
-		})
+		}
 	}
 	return x.timestamps[id]
 }
@@ -66,11 +69,12 @@ func (x *archiveIndex) listKeyframes(epoch *record.EpochSummary) []record.Keyfra
 // fetchKeyframes covers unseen, which node has reported to hold.
 func (x *archiveIndex) fetchKeyframes(indexed *indexedEpoch, node string, epoch uint32, unseen record.RangeSet) error {
 	query := nodeapi.KeyframeQuery{Match: x.plan.key, Epoch: epoch}
-	if earlier := selectKeyframes(indexed.keyframes, record.Range{Last: unseen[0].First}); len(earlier) > 0 {
+	if earlier := record.SelectKeyframes(indexed.keyframes, record.Range{Last: unseen[0].First}); len(earlier) > 0 {
 		query.Timestamp = earlier[len(earlier)-1].Timestamp + 1
 	}
 	for {
-		page := <-nodeapi.CallNodes[[]record.Keyframe](x.ctx, x.plan.nodes, []string{node}, nodeapi.KeyframeListPath, query)
+		client := x.plan.service.nodes
+		page := <-nodeapi.CallNodes[[]record.Keyframe](x.ctx, client, []string{node}, nodeapi.KeyframeListPath, query)
 		if page.Err != nil {
 			return page.Err
 		}
@@ -88,5 +92,26 @@ func (x *archiveIndex) fetchKeyframes(indexed *indexedEpoch, node string, epoch 
 
 // findSegment returns the index of the first of segments that starts at or after id.
 func findSegment(segments []protocol.Segment, id protocol.FrameID) (index int, found bool) {
-	return slices.BinarySearchFunc(segments, id, func(segment protocol.Segment, id protocol.FrameID) int { return segment.GetFirstFrame().Compare(id) })
+	return slices.BinarySearchFunc(segments, id, func(segment protocol.Segment, id protocol.FrameID) int {
+		return segment.GetFirstFrame().Compare(id)
+	})
+}
+
+// findSegmentAfter returns the index of the first of segments that ends after timestamp, or -1.
+func findSegmentAfter(segments []protocol.Segment, timestamp time.Duration) int {
+	return slices.IndexFunc(segments, func(segment protocol.Segment) bool { return segment.End.Duration() > timestamp })
+}
+
+// getLastFrame returns zero without a segment.
+func getLastFrame(segments []protocol.Segment) protocol.FrameID {
+	if len(segments) == 0 {
+		return protocol.FrameID{}
+	}
+	last := &segments[len(segments)-1]
+	return protocol.FrameID{Epoch: last.Epoch, Sequence: last.Last}
+}
+
+// isContiguous reports whether next starts with the frame after the last of previous.
+func isContiguous(previous, next *protocol.Segment) bool {
+	return next.Epoch == previous.Epoch && next.First == previous.Last+1
 }

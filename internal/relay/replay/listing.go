@@ -7,9 +7,53 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"tuvalo.example/spectator/protocol"
 )
+
+// listing holds the segments that one plan gave. It is immutable.
+type listing struct {
+	plan  *plan
+	index protocol.RecordingIndex
+	// settled are the segments of index that a returning encoder cannot change. Only they are in the playlist.
+	settled       []protocol.Segment
+	captureBounds []captureBound
+	// playlistError is set if too few archive nodes have ever answered. The playlist could then be
+	// shorter than one that another relay has given for the same URL.
+	playlistError         *protocol.Error
+	getPlaylist, getIndex func() *document
+}
+
+func newListing(p *plan, frames frameIndex) *listing {
+	l := &listing{plan: p, index: cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted)}
+	l.settled, l.playlistError = l.index.Segments, l.index.Error
+	isComplete := l.index.Complete
+	if p.isInterrupted && !isComplete && l.index.Error == nil {
+		l.index = cutSegments(p, frames, true)
+		l.index.Complete, l.index.Interrupted = false, true
+	}
+	l.getPlaylist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(l.settled, isComplete)) })
+	l.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&l.index) })
+	return l
+}
+
+// chooseListing returns next, unless that would shorten the playlist or extend it with frames that no
+// quorum of archive nodes has confirmed. previous may be nil.
+func chooseListing(previous, next *listing) *listing {
+	if previous == nil || previous.playlistError != nil || next.index.Complete {
+		return next
+	}
+	if next.index.Error == nil && !previous.index.Complete && len(next.settled) >= len(previous.settled) {
+		return next
+	}
+	kept := *previous
+	if !kept.index.Complete {
+		kept.index.Error = next.index.Error
+		kept.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&kept.index) })
+	}
+	return &kept
+}
 
 // document is a playlist or an index. Viewers of a live match poll it, and it grows with the match.
 type document struct {
@@ -27,7 +71,12 @@ func newDocument(plain []byte) *document {
 	})}
 }
 
-func (e *exchange) writeDocument(contentType string, content *document) {
+func newIndexDocument(index *protocol.RecordingIndex) *document {
+	encoded, _ := json.Marshal(index) // strings and integers are always encodable
+	return newDocument(encoded)
+}
+
+func (e *exchange) writeDocument(contentType string, content *document, isFinal bool) {
 	const minCompressedSize = 16 << 10
 	body, header := content.plain, e.writer.Header()
 	if len(body) >= minCompressedSize && strings.Contains(e.request.Header.Get("Accept-Encoding"), "gzip") {
@@ -36,35 +85,44 @@ func (e *exchange) writeDocument(contentType string, content *document) {
 	}
 	header.Set("Vary", "Accept-Encoding")
 	header.Set("Content-Type", contentType)
-	e.setCacheControl(refreshInterval, "")
+	e.setCacheLifetime(isFinal)
 	e.writeBody(body)
 }
 
-// getListedSnapshot waits for the archive only if segments may have been added.
-func (e *exchange) getListedSnapshot() (*snapshot, error) {
+// getListedSnapshot waits for a snapshot of at most maxAge only if segments may have been added.
+func (e *exchange) getListedSnapshot(maxAge time.Duration) (*snapshot, error) {
 	view, err := e.getSnapshot(e.request.Context(), maxSnapshotAge)
 	if err == nil && !view.index.Complete {
-		return e.getSnapshot(e.request.Context(), refreshInterval)
+		return e.getSnapshot(e.request.Context(), maxAge)
 	}
 	return view, err
 }
 
 func (e *exchange) servePlaylist() error {
-	view, err := e.getListedSnapshot()
-	if err == nil {
-		e.writeDocument(protocol.PlaylistContentType, view.playlist())
+	view, err := e.getListedSnapshot(refreshInterval)
+	if err != nil {
+		return err
+	} else if view.playlistError != nil {
+		return publicError{view.playlistError}
 	}
-	return err
+	if err := e.checkAccess(view, getLastFrame(view.settled)); err != nil {
+		return err
+	}
+	e.writeDocument(protocol.PlaylistContentType, view.getPlaylist(), view.index.Complete)
+	return nil
 }
 
 func (e *exchange) serveIndex() error {
-	view, err := e.getListedSnapshot()
+	view, err := e.getListedSnapshot(refreshInterval)
+	if err == nil {
+		err = e.checkAccess(view, getLastFrame(view.index.Segments))
+	}
 	if err != nil {
 		return err
 	}
 	after := e.request.URL.Query().Get("after")
 	if after == "" {
-		e.writeDocument("application/json", view.listing())
+		e.writeDocument("application/json", view.getIndex(), view.index.Complete)
 		return nil
 	}
 	id, err := parseSegmentName(after)
@@ -77,8 +135,7 @@ func (e *exchange) serveIndex() error {
 		position++
 	}
 	index.Segments = index.Segments[position:]
-	encoded, _ := json.Marshal(&index) // strings and integers are always encodable
-	e.writeDocument("application/json", newDocument(encoded))
+	e.writeDocument("application/json", newIndexDocument(&index), index.Complete)
 	return nil
 }
 
@@ -90,5 +147,6 @@ func parseSegmentName(name string) (protocol.FrameID, error) {
 			return protocol.FrameID{Epoch: uint32(epoch), Sequence: uint32(sequence)}, nil
 		}
 	}
-	return protocol.FrameID{}, protocol.Errorf(protocol.CodeBadRequest, "%.80q is not the name of a segment; media.m3u8 and index.json list them", name)
+	return protocol.FrameID{}, protocol.Errorf(protocol.CodeBadRequest,
+		"%.80q is not the name of a segment; media.m3u8 and index.json list them", name)
 }

@@ -11,7 +11,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-const outputBufferSize = 64 << 10
+const outputBufferSize = 32 << 10
 
 // interval is a range of timestamps, inclusive at both ends.
 type interval struct{ from, to time.Duration }
@@ -23,8 +23,10 @@ func parseInterval(query url.Values) (interval, error) {
 	for name, bound := range map[string]*time.Duration{"from": &parsed.from, "to": &parsed.to} {
 		if text := query.Get(name); text != "" {
 			var err error
-			if *bound, err = time.ParseDuration(text); err != nil || *bound < 0 {
-				return parsed, protocol.Errorf(protocol.CodeBadRequest, "%s %.40q must be a duration such as 10s or 1500ms, and not negative", name, text)
+			*bound, err = time.ParseDuration(text)
+			if err != nil || *bound < 0 {
+				return parsed, protocol.Errorf(protocol.CodeBadRequest,
+					"%s %.40q must be a duration such as 10s or 1500ms, and not negative", name, text)
 			}
 		}
 	}

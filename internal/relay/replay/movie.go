@@ -1,54 +1,32 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"sort"
-	"sync/atomic"
+	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/media"
-	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/protocol"
 )
 
-// scanConcurrency is how many segments one scan loads at a time.
-const scanConcurrency = 4
-
-// movie is the layout of an MP4 file: a header, and then the samples of segments. With it a
-// relay serves any range of the file from the cached segments.
-type movie struct {
-	header  []byte
-	extents []extent
-	size    int64
-}
-
-// extent says that the file continues at fileOffset with the bytes from start to end of a segment.
-type extent struct {
-	fileOffset int64
-	start, end int
-}
-
-func (m *movie) getMemorySize() int64 {
-	return int64(cap(m.header)) + int64(len(m.extents))*int64(unsafe.Sizeof(extent{}))
-}
-
 // selectSegments returns the segments that a file of the requested range needs.
-func (v *snapshot) selectSegments(requested interval) ([]protocol.Segment, error) {
-	segments := v.index.Segments
-	if end := slices.IndexFunc(segments, func(segment protocol.Segment) bool { return segment.Start.Duration() > requested.to }); end >= 0 {
+func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error) {
+	segments := l.index.Segments
+	end := slices.IndexFunc(segments, func(segment protocol.Segment) bool {
+		return segment.Start.Duration() > requested.to
+	})
+	if end >= 0 {
 		segments = segments[:end]
-	} else if v.index.Error != nil {
-		return nil, v.index.Error
+	} else if l.index.Error != nil {
+		return nil, publicError{l.index.Error}
 	}
 	for index, segment := range slices.Backward(segments) {
 		if requested.from > 0 && segment.Start.Duration() <= requested.from && !segment.Dependent && !segment.Lost {
@@ -58,17 +36,39 @@ func (v *snapshot) selectSegments(requested interval) ([]protocol.Segment, error
 	}
 	for _, segment := range segments {
 		if segment.Lost {
-			return nil, v.plan.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
+			return nil, l.plan.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
 		}
-		if err := checkSameCodec(v.plan.getEpoch(segments[0].Epoch).Descriptor.Config.Codec, v.plan.getEpoch(segment.Epoch).Descriptor.Config); err != nil {
+		firstCodec := l.plan.getConfig(segments[0].Epoch).Codec
+		if err := checkSameCodec(firstCodec, l.plan.getConfig(segment.Epoch)); err != nil {
 			return nil, err
 		}
 	}
-	if len(segments) == 0 || requested.from >= segments[len(segments)-1].End.Duration() {
-		return nil, protocol.Errorf(protocol.CodeBadRequest, "match %s has no complete segment in the requested range", v.plan.info.Match)
+	if len(segments) == 0 || requested.from >= l.index.Segments[len(l.index.Segments)-1].End.Duration() {
+		return nil, protocol.Errorf(protocol.CodeBadRequest,
+			"match %s has no complete segment in the requested range", l.plan.info.Match)
 	}
-	_, err := media.ChooseContainer(media.MP4Extension, v.plan.getEpoch(segments[0].Epoch).Descriptor.Config.Codec)
-	return segments, err
+	return segments, nil
+}
+
+// getFinalTimestamp returns the timestamp through which a further frame cannot extend the listed segments.
+// The end of an interrupted match's last segment is only an estimate. There must be a segment.
+func (l *listing) getFinalTimestamp() time.Duration {
+	return min(l.index.Segments[len(l.index.Segments)-1].End-1, l.index.LastTimestamp).Duration()
+}
+
+// hasOpenGap reports whether a returning encoder could insert frames before a listed segment.
+func (l *listing) hasOpenGap() bool {
+	previous := getLastFrame(l.settled)
+	for _, segment := range l.index.Segments[len(l.settled):] {
+		if segment.Epoch != previous.Epoch {
+			previous = protocol.FrameID{Epoch: segment.Epoch}
+		}
+		if segment.First != previous.Sequence+1 {
+			return true
+		}
+		previous.Sequence = segment.Last
+	}
+	return false
 }
 
 func (e *exchange) serveMovie() error {
@@ -77,7 +77,7 @@ func (e *exchange) serveMovie() error {
 	if err != nil {
 		return err
 	}
-	view, err := e.getSnapshot(ctx, minSnapshotAge)
+	view, err := e.getListedSnapshot(minSnapshotAge)
 	if err != nil {
 		return err
 	}
@@ -85,111 +85,148 @@ func (e *exchange) serveMovie() error {
 	if err != nil {
 		return err
 	}
+	if err := e.checkAccess(view, getLastFrame(segments)); err != nil {
+		return err
+	}
+	if codec.FindName(view.plan.getConfig(segments[0].Epoch).Codec) == codec.VP8 {
+		return errVP8Movie
+	}
+	isWhole := view.index.Complete || requested.to <= view.getFinalTimestamp()
+	if !isWhole && e.redirectMediaElement(view.getFinalTimestamp()) {
+		return nil
+	}
+	if !isWhole && view.hasOpenGap() {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"match %s is interrupted, and its encoder may still fill a gap, "+
+				"which would corrupt a resumed download; end the match, or request the frames so far with to=%dus",
+			e.match, view.getFinalTimestamp().Microseconds())
+	}
 	digest := xxhash.New()
 	for _, segment := range segments {
 		_, _ = digest.WriteString(segment.Name) // a hash never fails
 	}
-	name := fmt.Sprintf("%x-%x-%x.mp4", digest.Sum64(), int64(requested.from), int64(requested.to))
-	load := func() (*movie, error) { return e.scanMovie(view.plan, segments, requested) }
-	return useCached(ctx, s.cache, cacheKey{e.pass.Key, name}, load, func(layout *movie) error {
-		e.setImmutableHeaders(name)
-		e.setCacheControl(refreshInterval, "") // the same URL gives a longer file while the match continues
-		setFileName(e.writer, e.pass.Match+media.MP4Extension)
-		reader := &movieReader{movie: layout, ctx: ctx, source: e.recording, plan: view.plan, segments: segments}
-		if http.ServeContent(e.writer, e.request, "", time.Time{}, io.NewSectionReader(reader, 0, layout.size)); reader.err.Load() != nil {
-			s.abortResponse(ctx, e.pass.Match, *reader.err.Load())
-		}
-		return nil
+	name := fmt.Sprintf("%x-%x-%x-%t.mp4", digest.Sum64(), int64(requested.from), int64(requested.to), isWhole)
+	layout, release, err := acquireCached(ctx, s.cache, cacheKey{e.key, name}, func() (*movie, error) {
+		return s.layOutMovie(view.plan, segments, requested, isWhole)
 	})
-}
-
-// scanMovie reads every segment once, because the header needs the size of each sample.
-func (r *recording) scanMovie(p *plan, segments []protocol.Segment, requested interval) (*movie, error) {
-	s := r.service
-	if !s.scans.TryAcquire(1) {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "this relay is preparing its limit of %d MP4 files; try another", maxConcurrentScans)
-	}
-	defer s.scans.Release(1)
-	layout, samples := &movie{extents: make([]extent, len(segments))}, make([][]isobmff.Sample, len(segments))
-	keyframe := segments[0].GetFirstFrame()
-	scans, ctx := errgroup.WithContext(s.ctx)
-	scans.SetLimit(scanConcurrency)
-	for index := 0; index < len(segments) && ctx.Err() == nil; index++ {
-		scans.Go(func() error {
-			return r.useFragment(ctx, p, &segments[index], func(loaded *fragment) error {
-				first, end := selectSamples(loaded.samples, requested)
-				if index == 0 {
-					keyframe.Sequence += uint32(first)
-				}
-				samples[index] = loaded.samples[first:end]
-				layout.extents[index] = extent{start: loaded.dataOffset + sumSizes(loaded.samples[:first]), end: loaded.dataOffset + sumSizes(loaded.samples[:end])}
-				return nil
-			})
-		})
-	}
-	if err := cmp.Or(scans.Wait(), s.ctx.Err()); err != nil {
-		return nil, err
-	}
-	err := p.readFrames(s.ctx, keyframe, keyframe.Sequence, func(frame *record.Record) error {
-		index, err := isobmff.NewMovie(p.getEpoch(keyframe.Epoch).Descriptor.Config, frame.Payload)
-		if err == nil {
-			index.Samples = slices.Concat(samples...)
-			layout.header, err = index.EncodeHeader()
-		}
+	if err != nil {
 		return err
-	})
-	layout.size = int64(len(layout.header))
-	for index := range layout.extents {
-		part := &layout.extents[index]
-		part.fileOffset, layout.size = layout.size, layout.size+int64(part.end-part.start)
 	}
-	return layout, err
+	defer release()
+	e.setImmutableHeaders(name)
+	e.setCacheLifetime(view.index.Complete || findSegmentAfter(view.settled, requested.to) >= 0)
+	setFileName(e.writer, e.match+media.MP4Extension)
+	// For several ranges, http.ServeContent would read in a goroutine that outlives it.
+	// RFC 9110 lets a server ignore them.
+	if strings.Contains(e.request.Header.Get("Range"), ",") {
+		e.request.Header.Del("Range")
+	}
+	reader := &movieReader{movie: layout, ctx: ctx, source: e.recording, plan: view.plan}
+	defer reader.releaseBatch()
+	http.ServeContent(e.writer, e.request, "", time.Time{}, io.NewSectionReader(reader, 0, layout.size))
+	if reader.err != nil {
+		s.abortResponse(ctx, e.match, reader.err)
+	}
+	return nil
 }
 
-// selectSamples returns the bounds of the samples from the last keyframe at or before the range to its end.
-func selectSamples(samples []isobmff.Sample, requested interval) (first, end int) {
-	for ; end < len(samples) && samples[end].Timestamp <= requested.to; end++ {
-		if samples[end].Kind == protocol.Keyframe && samples[end].Timestamp <= requested.from {
-			first = end
-		}
+// redirectMediaElement sends a <video> from a growing file to the whole file up to end. Without
+// that file's index, a browser would read every fragment before it plays. It keeps using the new URL.
+func (e *exchange) redirectMediaElement(end time.Duration) bool {
+	const destinationHeader = "Sec-Fetch-Dest"
+	e.writer.Header().Set("Vary", destinationHeader)
+	if e.request.Header.Get(destinationHeader) != "video" || e.request.Header.Get("Range") != "bytes=0-" {
+		return false
 	}
-	return first, end
+	query := e.request.URL.Query()
+	query.Set("to", fmt.Sprintf("%dus", end.Microseconds()))
+	e.writer.Header().Set("Cache-Control", "no-store")
+	e.writer.Header().Set("Location", "?"+query.Encode()) // relative, so that it stays on a CDN
+	e.writer.WriteHeader(http.StatusTemporaryRedirect)
+	return true
 }
 
-func sumSizes(samples []isobmff.Sample) (total int) {
-	for _, sample := range samples {
-		total += int(sample.Size)
-	}
-	return total
-}
-
-// movieReader holds no segment between two reads, so a paused download pins only the layout.
+// movieReader reads a file from the cache. It holds one batch at a time, so a slow download pins little.
 type movieReader struct {
 	*movie
-	ctx      context.Context
-	source   *recording
-	plan     *plan
-	segments []protocol.Segment
-	// err is atomic because http.ServeContent reads a multipart response in another goroutine.
-	err atomic.Pointer[error]
+	ctx    context.Context
+	source *recording
+	plan   *plan
+	batch  sampleBatch
+	// piece is the part of the file at pieceOffset, and is valid until batch is released.
+	piece       []byte
+	pieceOffset int64
+	err         error
 }
 
-// ReadAt requires that buffer ends within the file.
+// sampleBatch is the data of the samples of part from the index first until before end.
+type sampleBatch struct {
+	part       *moviePart
+	first, end int
+	data       []byte
+	release    func()
+}
+
+func (r *movieReader) releaseBatch() {
+	if r.batch.release != nil {
+		r.batch.release()
+	}
+	r.batch, r.piece = sampleBatch{}, nil
+}
+
+// ReadAt requires that buffer ends within the file. It is not safe for concurrent use.
 func (r *movieReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	for count < len(buffer) && r.err == nil {
+		if index := offset + int64(count) - r.pieceOffset; index >= 0 && index < int64(len(r.piece)) {
+			count += copy(buffer[count:], r.piece[index:])
+		} else {
+			r.err = r.loadPiece(offset + int64(count))
+		}
+	}
+	return count, r.err
+}
+
+// loadPiece makes piece contain offset.
+func (r *movieReader) loadPiece(offset int64) (err error) {
 	if offset < int64(len(r.header)) {
-		count = copy(buffer, r.header[offset:])
+		r.piece, r.pieceOffset = r.header, 0
+		return nil
 	}
-	for count < len(buffer) && err == nil {
-		position := offset + int64(count)
-		index := sort.Search(len(r.extents), func(index int) bool { return r.extents[index].fileOffset > position }) - 1
-		part := r.extents[index]
-		err = r.source.useFragment(r.ctx, r.plan, &r.segments[index], func(loaded *fragment) error {
-			count += copy(buffer[count:], loaded.content[part.start+int(position-part.fileOffset):part.end])
-			return nil
-		})
+	if trailerOffset := r.size - int64(len(r.trailer)); offset >= trailerOffset {
+		r.piece, r.pieceOffset = r.trailer, trailerOffset
+		return nil
 	}
+	part := &r.parts[sort.Search(len(r.parts), func(index int) bool { return r.parts[index].offsets[0] > offset })-1]
+	index := sort.Search(len(part.offsets), func(index int) bool { return part.offsets[index] > offset }) - 1
+	if offset < part.getDataOffset(index) {
+		r.piece, err = part.encodeFragmentHeader(index)
+		r.pieceOffset = part.offsets[index]
+		return err
+	}
+	if part != r.batch.part || index < r.batch.first || index >= r.batch.end {
+		err = r.loadBatch(part, index)
+	}
+	if err == nil {
+		r.piece = r.batch.data[sumSampleSizes(part.samples[r.batch.first:index]):][:part.samples[index].Size]
+		r.pieceOffset = part.getDataOffset(index)
+	}
+	return err
+}
+
+// loadBatch makes batch contain the sample of part at index.
+func (r *movieReader) loadBatch(part *moviePart, index int) error {
+	r.releaseBatch()
+	first, end := part.selectBatch(index, r.source.service.getBatchSize())
+	segment := sliceSegment(part.segment, first, end)
+	loaded, release, err := r.source.acquireFragment(r.ctx, r.plan, &segment)
 	if err != nil {
-		r.err.Store(new(err))
+		return err
 	}
-	return count, err
+	r.batch = sampleBatch{part: part, first: first, end: end, data: loaded.getData(), release: release}
+	size := sumSampleSizes(part.samples[first:end])
+	if len(r.batch.data) != size {
+		return fmt.Errorf("the samples of %s have %d bytes; the archive's index says %d",
+			segment.Name, len(r.batch.data), size)
+	}
+	return nil
 }

@@ -15,23 +15,23 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// readCostFactor is the CPU time of reading a byte from the archive, relative to sending one.
-const readCostFactor = 2
-
 // plan is what the nodes held of a match when its replay began.
 type plan struct {
-	nodes     *nodeapi.Client
-	capacity  Capacity
+	service   *Service
 	key       cluster.MatchKey
 	info      protocol.ReplayInfo
 	requested interval
 	union     record.Summary
 	lastEpoch uint32
+	// isInterrupted is true if the match has ended for lack of an encoder, which may return.
+	isInterrupted bool
+	// finishedAt is zero unless coordinators know that the match has ended for good.
+	finishedAt time.Time
 	// The first answerCount of sources have answered. The others are assumed to hold union.
 	sources     []nodeapi.Replica
 	answerCount int
 	// quorumError is the error for any frame that is absent from union, or nil if the
-	// nodes that answered can deny it or know that it is lost.
+	// nodes that answered can prove its absence or know that it is lost.
 	quorumError error
 	// lossError describes the first lost frames that the replay has passed.
 	lossError error
@@ -54,17 +54,25 @@ type plannedEpoch struct {
 }
 
 func (s *Service) createPlan(ctx context.Context, match *cluster.MatchRecord, requested interval) (*plan, error) {
-	if err := match.CheckRecorded(); err != nil {
-		return nil, err
-	}
 	answers, union, isFinal := s.nodes.QueryMatch(ctx, match)
 	p := &plan{
-		nodes: s.nodes, capacity: s.Capacity, key: match.Key(), info: protocol.ReplayInfo{Match: match.Match, State: match.State}, requested: requested,
-		union: union, sources: answers.Replicas, answerCount: len(answers.Replicas), lastEpoch: max(match.Epoch, union.GetLastEpoch()), firstSequence: 1,
+		service:       s,
+		key:           match.Key(),
+		info:          protocol.ReplayInfo{Match: match.Match, State: match.State},
+		requested:     requested,
+		union:         union,
+		sources:       answers.Replicas,
+		answerCount:   len(answers.Replicas),
+		lastEpoch:     max(match.Epoch, union.GetLastEpoch()),
+		firstSequence: 1,
+	}
+	p.isInterrupted = match.Abandoned
+	if match.IsFinished() {
+		p.finishedAt = match.EndedAt
 	}
 	if !isFinal {
-		p.quorumError = fmt.Errorf("%w (%s)",
-			newPublicError("too few archive nodes answered to be sure that the replay of match %s is complete", match.Match), answers.FormatReasons())
+		const format = "too few archive nodes answered to be sure that the replay of match %s is complete"
+		p.quorumError = fmt.Errorf("%w (%s)", newPublicError(format, match.Match), answers.FormatReasons())
 	}
 	if p.union.Deleted {
 		return nil, protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", match.Match)
@@ -100,7 +108,8 @@ func (p *plan) planEpochs() error {
 		if epoch.Descriptor == nil {
 			return fmt.Errorf("no archive node that answered holds the codec configuration of epoch %d", epoch.Epoch)
 		}
-		p.epochs = append(p.epochs, plannedEpoch{EpochSummary: epoch, limit: limit, start: epoch.Descriptor.TimestampBase.Duration()})
+		start := epoch.Descriptor.TimestampBase.Duration()
+		p.epochs = append(p.epochs, plannedEpoch{EpochSummary: epoch, limit: limit, start: start})
 	}
 	slices.Reverse(p.epochs)
 	for index := range p.epochs {
@@ -111,7 +120,8 @@ func (p *plan) planEpochs() error {
 			epoch.shift = previousEnd + isobmff.DefaultFrameDuration - epoch.start
 			epoch.start += epoch.shift
 		}
-		p.info.End = protocol.ToMicroseconds(min(epoch.LastTimestamp.Duration(), epoch.limit-time.Microsecond) + epoch.shift)
+		lastTimestamp := min(epoch.LastTimestamp.Duration(), epoch.limit-time.Microsecond)
+		p.info.End = protocol.ToMicroseconds(lastTimestamp + epoch.shift)
 	}
 	return nil
 }
@@ -137,15 +147,21 @@ func (p *plan) findStart(ctx context.Context) error {
 	for _, source := range p.sources {
 		nodes = append(nodes, source.Node)
 	}
-	responses := nodeapi.CallNodes[uint32](ctx, p.nodes, nodes, nodeapi.KeyframePath, query)
+	responses := nodeapi.CallNodes[uint32](ctx, p.service.nodes, nodes, nodeapi.KeyframePath, query)
 	var failures []error
+	unsearched := epoch.Frames
 	for range nodes {
 		response := <-responses
-		if p.firstSequence = max(p.firstSequence, response.Body); response.Err != nil {
+		if response.Err != nil {
 			failures = append(failures, response.Err)
+			continue
 		}
+		source := nodeapi.FindReplica(p.sources, response.Node)
+		p.firstSequence = max(p.firstSequence, response.Body)
+		unsearched = unsearched.Subtract(source.Summary.GetEpoch(epoch.Epoch).Frames)
 	}
-	if len(failures) < len(nodes) {
+	// A later keyframe may be among the frames that only the failed nodes hold.
+	if unsearched.GetLast() <= p.firstSequence {
 		return nil
 	}
 	return errors.Join(failures...)
@@ -156,7 +172,8 @@ func (p *plan) checkLoss(after protocol.FrameID) error {
 	for _, epoch := range p.union.Epochs {
 		for _, lost := range epoch.ListLost() {
 			if first := (protocol.FrameID{Epoch: epoch.Epoch, Sequence: lost.First}); first.Compare(after) > 0 {
-				return protocol.Errorf(protocol.CodeDataLoss, "the archive has lost saved frames of match %s, the first at frame %d of epoch %d",
+				return protocol.Errorf(protocol.CodeDataLoss,
+					"the archive has lost saved frames of match %s, the first at frame %d of epoch %d",
 					p.info.Match, first.Sequence, first.Epoch)
 			}
 		}
@@ -166,17 +183,13 @@ func (p *plan) checkLoss(after protocol.FrameID) error {
 
 // getEpoch requires that the epoch has frames.
 func (p *plan) getEpoch(number uint32) *plannedEpoch {
-	index, _ := slices.BinarySearchFunc(p.epochs, number, func(epoch plannedEpoch, number uint32) int { return cmp.Compare(epoch.Epoch, number) })
+	index, _ := slices.BinarySearchFunc(p.epochs, number, func(epoch plannedEpoch, number uint32) int {
+		return cmp.Compare(epoch.Epoch, number)
+	})
 	return &p.epochs[index]
 }
 
-// readFrames calls visit with the stored frames from first to the sequence last, as fast as spare CPU allows.
-func (p *plan) readFrames(ctx context.Context, first protocol.FrameID, last uint32, visit func(*record.Record) error) error {
-	query := nodeapi.FramesQuery{Match: p.key, Epoch: first.Epoch, Range: record.Range{First: first.Sequence, Last: last}}
-	return p.nodes.ReadFrames(ctx, p.sources, query, func(frame *record.Record) error {
-		if err := p.capacity.WaitForCPU(ctx, readCostFactor*frame.Size()); err != nil {
-			return err
-		}
-		return visit(frame)
-	})
+// getConfig requires that the epoch has frames.
+func (p *plan) getConfig(epoch uint32) protocol.StreamConfig {
+	return p.getEpoch(epoch).Descriptor.Config
 }

@@ -2,14 +2,11 @@ package replay
 
 import (
 	"context"
-	"encoding/json"
 	"sync"
 	"time"
 
-	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -28,38 +25,46 @@ const (
 
 // snapshot is an immutable view of a recording, or the error that prevented one.
 type snapshot struct {
-	takenAt  time.Duration
-	err      error
-	plan     *plan
-	index    protocol.RecordingIndex
-	playlist func() *document
-	listing  func() *document
+	takenAt time.Duration
+	err     error
+	// newestPlan names the archive nodes to read from. The listing may be that of an earlier plan.
+	newestPlan *plan
+	*listing
+}
+
+// recordingKey identifies a recording. A match that coordinators have renamed has two.
+type recordingKey struct {
+	match string
+	key   cluster.MatchKey
 }
 
 // recording follows one incarnation of a match while viewers ask for it.
 type recording struct {
+	recordingKey
 	service *Service
-	pass    auth.ReplayPass
+	tracker *matchTracker
 	usedAt  time.Duration // guarded by Service.mutex
-	frames  archiveIndex  // owned by the refresh in progress
+	// The refresh in progress owns these. listed is the listing of the last snapshot without an error.
+	frames archiveIndex
+	listed *listing
 
-	mutex      sync.Mutex
-	latest     *snapshot
-	refreshed  chan struct{} // closed at the end of the refresh in progress; nil without one
-	record     *cluster.MatchRecord
-	lookedUpAt time.Duration
+	mutex     sync.Mutex
+	latest    *snapshot
+	refreshed chan struct{} // closed at the end of the refresh in progress; nil without one
 }
 
-func (s *Service) getRecording(pass auth.ReplayPass) *recording {
-	now := clock.Now()
-	pass.ExpiresAt = time.Time{}
+// getRecording returns the recording of the match that a URL token describes.
+func (s *Service) getRecording(match cluster.MatchRecord) *recording {
+	now, id := clock.Now(), recordingKey{match.Match, match.Key()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	found := s.recordings[pass]
+	found := s.recordings[id]
 	if found == nil {
 		s.evictRecordings(now)
-		found = &recording{service: s, pass: pass}
-		s.recordings[pass] = found
+		lookupMatch := func() (cluster.MatchRecord, error) { return s.LookupMatch(s.ctx, id.match) }
+		tracker := &matchTracker{lookupMatch: lookupMatch, key: id.key, match: new(match)}
+		found = &recording{recordingKey: id, service: s, tracker: tracker}
+		s.recordings[id] = found
 	}
 	found.usedAt = now
 	return found
@@ -67,15 +72,15 @@ func (s *Service) getRecording(pass auth.ReplayPass) *recording {
 
 func (s *Service) evictRecordings(now time.Duration) {
 	var oldest *recording
-	for pass, candidate := range s.recordings {
+	for id, candidate := range s.recordings {
 		if now-candidate.usedAt > recordingIdleTimeout {
-			delete(s.recordings, pass)
+			delete(s.recordings, id)
 		} else if oldest == nil || candidate.usedAt < oldest.usedAt {
 			oldest = candidate
 		}
 	}
 	if len(s.recordings) >= maxRecordingCount {
-		delete(s.recordings, oldest.pass)
+		delete(s.recordings, oldest.recordingKey)
 	}
 }
 
@@ -107,14 +112,14 @@ func (r *recording) getSnapshot(ctx context.Context, maxAge time.Duration) (*sna
 
 func (r *recording) refreshSnapshot() {
 	next := &snapshot{takenAt: clock.Now()}
-	if next.plan, next.err = r.createPlan(r.service.ctx, interval{to: unbounded}, maxRecordAge); next.err == nil {
-		next.index, next.err = r.frames.buildIndex(r.service.ctx, next.plan)
+	next.newestPlan, next.err = r.createPlan(r.service.ctx, interval{to: unbounded}, maxRecordAge)
+	if next.err == nil {
+		next.listing, next.err = r.frames.buildListing(r.service.ctx, next.newestPlan)
 	}
-	next.playlist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(&next.index)) })
-	next.listing = sync.OnceValue(func() *document {
-		encoded, _ := json.Marshal(&next.index) // strings and integers are always encodable
-		return newDocument(encoded)
-	})
+	if next.err == nil {
+		r.listed = chooseListing(r.listed, next.listing)
+		next.listing = r.listed
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	close(r.refreshed)
@@ -123,7 +128,7 @@ func (r *recording) refreshSnapshot() {
 
 // createPlan repeats with the current record if an older one gives no quorum: the match may have moved.
 func (r *recording) createPlan(ctx context.Context, requested interval, maxAge time.Duration) (*plan, error) {
-	match, isCurrent, err := r.getRecord(ctx, maxAge)
+	match, isCurrent, err := r.tracker.getRecord(ctx, maxAge)
 	if err != nil {
 		return nil, err
 	}
@@ -132,27 +137,4 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 		return r.createPlan(ctx, requested, 0)
 	}
 	return planned, err
-}
-
-// getRecord falls back on the previous record, so running replays need no coordinator.
-func (r *recording) getRecord(ctx context.Context, maxAge time.Duration) (match *cluster.MatchRecord, isCurrent bool, err error) {
-	r.mutex.Lock()
-	previous, age := r.record, clock.Now()-r.lookedUpAt
-	r.mutex.Unlock()
-	if previous != nil && age < maxAge {
-		return previous, false, nil
-	}
-	found, err := r.service.LookupMatch(ctx, r.pass.Match)
-	switch {
-	case err == nil && found.Key() == r.pass.Key:
-		match = &found
-	case err == nil:
-		err = protocol.Errorf(protocol.CodeUnknownMatch, "the ID %s now belongs to another match", r.pass.Match)
-	case previous != nil && protocol.AsError(err).IsRetryable():
-		match, err = previous, nil
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.record, r.lookedUpAt = match, clock.Now()
-	return match, true, err
 }

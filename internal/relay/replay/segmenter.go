@@ -6,17 +6,9 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
-)
-
-// Each relay cuts segments by itself, and viewers move between relays, so a change of these
-// values breaks replays during an upgrade.
-const (
-	// segmentGrid divides the timestamps into intervals. The first keyframe of each starts a segment.
-	segmentGrid = time.Second
-	// maxSegmentFrameCount bounds a segment's memory. It exceeds x264's default GOP.
-	maxSegmentFrameCount = 256
 )
 
 // frameIndex supplies what a plan does not say about its frames. Its timestamps are the stored ones.
@@ -32,11 +24,17 @@ type segmenter struct {
 	*plan
 	frames frameIndex
 	index  protocol.RecordingIndex
+	// isOver is true if no encoder will add to the last epoch.
+	isOver bool
 }
 
-func cutSegments(p *plan, frames frameIndex) protocol.RecordingIndex {
-	s := segmenter{plan: p, frames: frames}
-	s.index = protocol.RecordingIndex{LastTimestamp: p.info.End, Configs: []protocol.StreamConfig{}, Segments: []protocol.Segment{}}
+func cutSegments(p *plan, frames frameIndex, isOver bool) protocol.RecordingIndex {
+	s := segmenter{plan: p, frames: frames, isOver: isOver}
+	s.index = protocol.RecordingIndex{
+		LastTimestamp: p.info.End,
+		Configs:       []protocol.StreamConfig{},
+		Segments:      []protocol.Segment{},
+	}
 	planned, isSettled := p.epochs, true
 	for number := uint32(1); number <= p.lastEpoch && isSettled; number++ {
 		epoch := &plannedEpoch{EpochSummary: p.union.GetEpoch(number)}
@@ -46,7 +44,8 @@ func cutSegments(p *plan, frames frameIndex) protocol.RecordingIndex {
 		}
 		isSettled = s.cutEpoch(epoch)
 	}
-	if s.index.Complete = isSettled; !isSettled && p.quorumError != nil {
+	s.index.Complete = isSettled
+	if !isSettled && p.quorumError != nil {
 		s.index.Error = protocol.AsError(p.quorumError)
 	}
 	return s.index
@@ -54,7 +53,7 @@ func cutSegments(p *plan, frames frameIndex) protocol.RecordingIndex {
 
 // cutEpoch returns true if nothing can be added to epoch.
 func (s *segmenter) cutEpoch(epoch *plannedEpoch) (isSettled bool) {
-	isClosed := epoch.Ended || epoch.Epoch < s.lastEpoch || s.info.State != protocol.MatchLive
+	isClosed := epoch.Ended || epoch.Epoch < s.lastEpoch || s.isOver
 	isSettled = epoch.Ended && epoch.Frames.GetLast() >= epoch.EndSequence || isClosed && s.quorumError == nil
 	keyframes, expected := s.frames.listKeyframes(&epoch.EpochSummary), uint32(1)
 	// isGapFinal judges the absent frames before next. A publisher can backfill only those that it still buffers.
@@ -71,17 +70,12 @@ func (s *segmenter) cutEpoch(epoch *plannedEpoch) (isSettled bool) {
 			isRunFinal = isGapFinal(epoch.Frames[index+1].First)
 		}
 		expected, run.Last = run.Last+1, s.findLastBelowLimit(epoch, run)
-		s.cutRun(epoch, selectKeyframes(keyframes, run), run.Last, isRunFinal)
+		s.cutRun(epoch, record.SelectKeyframes(keyframes, run), run.Last, isRunFinal)
 	}
 	if isSettled {
 		s.addLosses(epoch, record.Range{First: expected, Last: epoch.ListLost().GetLast()})
 	}
 	return isSettled
-}
-
-func selectKeyframes(keyframes []record.Keyframe, run record.Range) []record.Keyframe {
-	keyframes = keyframes[sort.Search(len(keyframes), func(index int) bool { return keyframes[index].Sequence >= run.First }):]
-	return keyframes[:sort.Search(len(keyframes), func(index int) bool { return keyframes[index].Sequence > run.Last })]
 }
 
 // findLastBelowLimit returns run.First-1 if a seal excludes the whole run.
@@ -103,27 +97,66 @@ func (s *segmenter) cutRun(epoch *plannedEpoch, keyframes []record.Keyframe, las
 	if len(keyframes) == 0 {
 		return
 	}
-	first, start := keyframes[0].Sequence, keyframes[0].Timestamp.Duration()
-	cutBefore := func(next uint32, end time.Duration) {
-		s.addSegment(protocol.Segment{
-			Epoch: epoch.Epoch, First: first, Last: next - 1, Dependent: len(selectKeyframes(keyframes, record.Range{First: first, Last: first})) == 0,
-			Start: protocol.ToMicroseconds(start + epoch.shift), End: protocol.ToMicroseconds(end + epoch.shift),
-		})
-		first, start = next, end
-	}
-	splitLongGOP := func(next uint32) {
-		for next-first > maxSegmentFrameCount {
-			cutBefore(first+maxSegmentFrameCount, s.getTimestamp(epoch, first+maxSegmentFrameCount))
-		}
-	}
+	run := runCutter{segmenter: s, epoch: epoch, keyframes: keyframes}
+	run.first, run.start = keyframes[0].Sequence, keyframes[0].Timestamp.Duration()
 	for index, keyframe := range keyframes[1:] {
-		if timestamp := keyframe.Timestamp.Duration(); timestamp/segmentGrid > keyframes[index].Timestamp.Duration()/segmentGrid {
-			splitLongGOP(keyframe.Sequence)
-			cutBefore(keyframe.Sequence, timestamp)
+		timestamp := keyframe.Timestamp.Duration()
+		if hls.StartsSegment(keyframes[index].Timestamp.Duration(), timestamp) {
+			run.splitThrough(keyframe.Sequence, timestamp)
+			run.cutBefore(keyframe.Sequence, timestamp, timestamp)
 		}
 	}
-	if splitLongGOP(last + 1); isFinal {
-		cutBefore(last+1, isobmff.EstimateEnd(start, s.getTimestamp(epoch, last), int(last-first)+1))
+	run.splitThrough(last, epoch.LastTimestamp.Duration())
+	if isFinal {
+		end := isobmff.EstimateEnd(run.start, s.getTimestamp(epoch, last), int(last-run.first)+1)
+		run.cutBefore(last+1, min(end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), end)
+	}
+}
+
+// runCutter cuts consecutive frames. The next segment begins with the frame first, at the timestamp start.
+type runCutter struct {
+	*segmenter
+	epoch     *plannedEpoch
+	keyframes []record.Keyframe
+	first     uint32
+	start     time.Duration
+}
+
+// cutBefore adds a segment that lasts until end, unless it would be empty.
+func (r *runCutter) cutBefore(next uint32, end, nextStart time.Duration) {
+	if next > r.first {
+		r.addSegment(protocol.Segment{
+			Epoch: r.epoch.Epoch, First: r.first, Last: next - 1,
+			Start: protocol.ToMicroseconds(r.start + r.epoch.shift), End: protocol.ToMicroseconds(end + r.epoch.shift),
+			Dependent: len(record.SelectKeyframes(r.keyframes, record.Range{First: r.first, Last: r.first})) == 0,
+		})
+	}
+	r.first, r.start = next, nextStart
+}
+
+// splitThrough adds the segments that the limits of frames and duration force, as far as the frames through
+// last determine them. maxTimestamp is at least the timestamp of last, and saves reading any in the usual case.
+func (r *runCutter) splitThrough(last uint32, maxTimestamp time.Duration) {
+	for last-r.first >= hls.MaxSegmentFrameCount || maxTimestamp-r.start > hls.MaxSegmentDuration {
+		isInRange := func(sequence uint32) bool {
+			return r.getTimestamp(r.epoch, sequence)-r.start <= hls.MaxSegmentDuration
+		}
+		next := min(last, r.first+hls.MaxSegmentFrameCount)
+		if !isInRange(next) {
+			isFollowedOutOfRange := func(offset int) bool { return !isInRange(r.first + uint32(offset) + 1) }
+			next = r.first + uint32(sort.Search(int(next-r.first), isFollowedOutOfRange))
+		} else if next-r.first < hls.MaxSegmentFrameCount {
+			return
+		}
+		// The frame next is the last that starts within the limits. If it is followed by a pause that no segment
+		// can hold, it is shown briefly and the pause becomes a discontinuity. Otherwise it starts a segment.
+		timestamp := r.getTimestamp(r.epoch, next)
+		if next-r.first < hls.MaxSegmentFrameCount &&
+			r.getTimestamp(r.epoch, next+1)-timestamp > hls.MaxSegmentDuration {
+			r.cutBefore(next+1, timestamp+isobmff.DefaultFrameDuration, r.getTimestamp(r.epoch, next+1))
+		} else {
+			r.cutBefore(next, timestamp, timestamp)
+		}
 	}
 }
 
@@ -135,13 +168,19 @@ func (s *segmenter) addLosses(epoch *plannedEpoch, absent record.Range) {
 	}
 	for _, lost := range epoch.ListLost() {
 		if absent.First <= lost.First && lost.Last <= absent.Last {
-			s.addSegment(protocol.Segment{Epoch: epoch.Epoch, First: lost.First, Last: lost.Last, Start: end, End: end, Lost: true})
+			s.addSegment(protocol.Segment{
+				Epoch: epoch.Epoch, First: lost.First, Last: lost.Last, Start: end, End: end, Lost: true,
+			})
 		}
 	}
 }
 
-// addSegment names segment after everything that determines its bytes.
+// formatSegmentName names segment after everything that determines its bytes.
+func formatSegmentName(segment *protocol.Segment) string {
+	return fmt.Sprintf("%d-%d-%d-%d.m4s", segment.Epoch, segment.First, segment.Last, segment.End)
+}
+
 func (s *segmenter) addSegment(segment protocol.Segment) {
-	segment.Name = fmt.Sprintf("%d-%d-%d-%d.m4s", segment.Epoch, segment.First, segment.Last, segment.End)
+	segment.Name = formatSegmentName(&segment)
 	s.index.Segments = append(s.index.Segments, segment)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -49,7 +50,7 @@ func (f regularFrames) buildIndex(hasQuorum bool, epochs ...record.EpochSummary)
 	if err := p.planEpochs(); err != nil {
 		panic(err)
 	}
-	return cutSegments(p, f)
+	return cutSegments(p, f, false)
 }
 
 func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
@@ -63,7 +64,7 @@ func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
 		"live":                     {20, true, epochs{{Frames: newRanges(1, 45)}}, "1-20 21-40"},
 		"ended, from one node":     {20, false, epochs{{Frames: newRanges(1, 45), Ended: true, EndSequence: 45}}, "1-20 21-40 41-45 complete"},
 		"short GOPs":               {3, true, epochs{{Frames: newRanges(1, 25)}}, "1-12 13-21"},
-		"long GOP":                 {600, true, epochs{{Frames: newRanges(1, 601)}}, "1-256 +257-512 +513-600"},
+		"long GOP":                 {300, true, epochs{{Frames: newRanges(1, 301)}}, "1-104 +105-208 +209-300"},
 		"backfill pending":         {20, true, epochs{{Frames: newRanges(1, 25, 61, 200)}}, "1-20"},
 		"backfill impossible":      {9000, true, epochs{{Frames: newRanges(1, 25, 61, 61+protocol.MaxResendFrameCount)}}, "1-25"},
 		"gap":                      {20, true, epochs{{Frames: newRanges(1, 25, 30, 45), Ended: true, EndSequence: 50}}, "1-20 21-25 41-45 complete"},
@@ -109,7 +110,7 @@ func TestPlaylistOnlyGrowsInAnyOrderOfArrival(t *testing.T) {
 		}
 		var last protocol.Segment
 		for _, segment := range append(previous, protocol.Segment{First: epoch.EndSequence + 1, Start: protocol.ToMicroseconds(blockCount * blockSize * frameInterval)}) {
-			if segment.First != last.Last+1 || segment.Start != last.End || last.Last-last.First >= maxSegmentFrameCount {
+			if segment.First != last.Last+1 || segment.Start != last.End || last.Last-last.First >= hls.MaxSegmentFrameCount {
 				t.Fatalf("seed %d: %+v follows %+v", seed, segment, last)
 			}
 			last = segment
@@ -120,12 +121,13 @@ func TestPlaylistOnlyGrowsInAnyOrderOfArrival(t *testing.T) {
 func TestPlaylistMarksGapsLossesAndEpochs(t *testing.T) {
 	index := regularFrames(20).buildIndex(true, record.EpochSummary{Frames: newRanges(1, 20, 41, 45), Undeniable: newRanges(46, 46)},
 		record.EpochSummary{Frames: newRanges(1, 2), Ended: true, EndSequence: 2})
-	expected := `#EXTM3U #EXT-X-VERSION:6 #EXT-X-TARGETDURATION:2 #EXT-X-PLAYLIST-TYPE:EVENT
+	expected := `#EXTM3U #EXT-X-VERSION:6 #EXT-X-TARGETDURATION:10 #EXT-X-PLAYLIST-TYPE:EVENT
 		#EXT-X-MAP:URI="1-1-init.mp4" #EXTINF:2.000000, 1-1-20-2000000.m4s
 		#EXT-X-DISCONTINUITY #EXTINF:0.500000, 1-41-45-4500000.m4s
 		#EXT-X-DISCONTINUITY #EXTINF:1.000000, 1-46-46-4500000.m4s
 		#EXT-X-DISCONTINUITY #EXT-X-MAP:URI="2-1-init.mp4" #EXTINF:0.200000, 2-1-2-1000200000.m4s #EXT-X-ENDLIST`
-	if actual := string(formatPlaylist(&index)); actual != strings.Join(strings.Fields(expected), "\n")+"\n" {
+	actual := string(formatPlaylist(index.Segments, index.Complete))
+	if actual != strings.Join(strings.Fields(expected), "\n")+"\n" {
 		t.Errorf("the playlist is:\n%s", actual)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,15 +21,15 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
 
-// These bound the memory outside the cache, and the connections to archive nodes.
+// These bound the frames that are not counted in the cache yet, and the connections to archive nodes.
+// A response holds no connection while it waits for its client.
 const (
-	maxConcurrentStreams = 512
-	maxConcurrentLoads   = 16
-	maxConcurrentScans   = 16
+	maxConcurrentLoads    = 16
+	maxConcurrentScans    = 8
+	maxConnectionsPerNode = 24
 )
 
 // Capacity is the part of the node that live work leaves.
@@ -41,31 +42,32 @@ type Capacity interface {
 
 // Config configures a Service. Only TLS and Metrics may be nil.
 type Config struct {
-	View        func() *cluster.View
-	LookupMatch func(ctx context.Context, id string) (cluster.MatchRecord, error)
-	VerifyPass  func(pass string, now time.Time) (auth.ReplayPass, error)
-	Capacity    Capacity
-	CacheBytes  int64
-	TLS         *tls.Config
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	View           func() *cluster.View
+	LookupMatch    func(ctx context.Context, id string) (cluster.MatchRecord, error)
+	VerifyURLToken func(urlToken string, now time.Time) (auth.URLToken, error)
+	Capacity       Capacity
+	CacheBytes     int64
+	TLS            *tls.Config
+	Logger         *slog.Logger
+	Metrics        prometheus.Registerer
 }
 
 // Service is the http.Handler for protocol.RecordingPath.
 type Service struct {
 	Config
-	logLimiter            rate.Sometimes
-	nodes                 *nodeapi.Client
-	cache                 *cache
-	streams, loads, scans *semaphore.Weighted
-	useCount              prometheus.Counter
-	loadCount             prometheus.Counter
+	logLimiter    rate.Sometimes
+	nodes         *nodeapi.Client
+	cache         *cache
+	loads, scans  *semaphore.Weighted
+	downloadCount atomic.Int64
+	useCount      prometheus.Counter
+	loadCount     prometheus.Counter
 	// ctx is that of the work that several requests share. Close cancels it.
 	ctx    context.Context
 	cancel context.CancelFunc
 
 	mutex      sync.Mutex
-	recordings map[auth.ReplayPass]*recording // by pass without its expiry
+	recordings map[recordingKey]*recording
 }
 
 // NewService returns a Service. It makes no connection yet.
@@ -73,13 +75,22 @@ func NewService(config Config) *Service {
 	metrics := promauto.With(config.Metrics)
 	s := &Service{
 		logLimiter: rate.Sometimes{Interval: time.Second},
-		Config:     config, nodes: nodeapi.NewClient(config.View, config.TLS), cache: newCache(config.CacheBytes), recordings: map[auth.ReplayPass]*recording{},
-		streams: semaphore.NewWeighted(maxConcurrentStreams), loads: semaphore.NewWeighted(maxConcurrentLoads), scans: semaphore.NewWeighted(maxConcurrentScans),
-		useCount:  metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_uses_total", Help: "Segments that replays and downloads needed."}),
-		loadCount: metrics.NewCounter(prometheus.CounterOpts{Name: "tuvalo_replay_segment_loads_total", Help: "Segments read from archive nodes."}),
+		Config:     config,
+		nodes:      nodeapi.NewClient(config.View, config.TLS),
+		cache:      newCache(config.CacheBytes),
+		recordings: map[recordingKey]*recording{},
+		loads:      semaphore.NewWeighted(maxConcurrentLoads),
+		scans:      semaphore.NewWeighted(maxConcurrentScans),
+		useCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tuvalo_replay_segment_uses_total", Help: "Segments that replays and downloads needed.",
+		}),
+		loadCount: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "tuvalo_replay_segment_loads_total", Help: "Segments read from archive nodes.",
+		}),
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_replay_cache_bytes", Help: "Size of the replay cache."},
 		func() float64 { return float64(s.cache.countBytes()) })
+	s.nodes.LimitConnections(maxConnectionsPerNode)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -90,61 +101,64 @@ func (s *Service) Close() {
 	s.nodes.Close()
 }
 
-// exchange is one request with a valid pass. Its serve methods return an error only if they have written nothing.
+// exchange is one request with a valid URL token. Its serve methods return an error only if they have written nothing.
 type exchange struct {
 	*recording
-	writer    http.ResponseWriter
-	request   *http.Request
-	expiresAt time.Time
+	writer                  http.ResponseWriter
+	request                 *http.Request
+	expiresAt, captureLimit time.Time // see auth.URLToken
 }
 
 func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if err := s.serveRequest(w, request); err != nil {
-		httpapi.WriteError(w, s.redactError(request.Context(), err))
+		s.writeError(w, request, err)
 	}
 }
 
 func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) error {
 	path, hasPrefix := strings.CutPrefix(request.URL.Path, protocol.RecordingPath)
 	if !hasPrefix || request.Method != http.MethodGet && request.Method != http.MethodHead {
-		return protocol.Errorf(protocol.CodeBadRequest, "this connection serves only GET and HEAD below %s", protocol.RecordingPath)
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"this connection serves only GET and HEAD below %s", protocol.RecordingPath)
 	}
 	signed, name, _ := strings.Cut(path, "/")
-	pass, err := s.VerifyPass(signed, time.Now())
+	urlToken, err := s.VerifyURLToken(signed, time.Now())
 	if err == nil {
 		err = s.Capacity.CheckCapacity(request.Context())
 	}
 	if err != nil {
 		return err
 	}
-	e := &exchange{recording: s.getRecording(pass), writer: w, request: request, expiresAt: pass.ExpiresAt}
+	e := &exchange{
+		recording: s.getRecording(urlToken.Match), writer: w, request: request,
+		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit,
+	}
 	switch name {
 	case "media.m3u8":
 		return e.servePlaylist()
 	case "index.json":
 		return e.serveIndex()
 	case "replay":
-		return e.serveStream(s.writeMessages)
+		return s.runDownload(func() error { return e.serveStream(s.writeMessages) })
 	case "recording":
-		return e.serveStream(s.writeFile)
+		return s.runDownload(func() error { return e.serveStream(s.writeFile) })
 	case "recording.mp4":
-		return e.serveMovie()
+		return s.runDownload(e.serveMovie)
 	}
 	return e.serveSegment(name)
 }
 
 // serveStream reads past the cache, because it returns the payloads unchanged and up to the last saved frame.
 func (e *exchange) serveStream(respond func(context.Context, http.ResponseWriter, *plan) error) error {
-	if !e.service.streams.TryAcquire(1) {
-		return protocol.Errorf(protocol.CodeOverloaded, "this relay is serving its limit of %d exports; try another", maxConcurrentStreams)
-	}
-	defer e.service.streams.Release(1)
 	requested, err := parseInterval(e.request.URL.Query())
 	if err != nil {
 		return err
 	}
 	ctx := e.request.Context()
 	planned, err := e.createPlan(ctx, requested, 0)
+	if err == nil {
+		err = e.checkStreamAccess(planned)
+	}
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,8 @@ func (p *plan) streamEpochs(ctx context.Context, output sink) error {
 // skipEpochs accounts for the epochs from first to last, of which no node that answered has a frame.
 func (p *plan) skipEpochs(first, last uint32, output sink) error {
 	for epoch := first; epoch <= last; epoch++ {
-		stream := epochStream{plan: p, epoch: &plannedEpoch{EpochSummary: p.union.GetEpoch(epoch)}, output: output, nextSequence: 1}
+		empty := &plannedEpoch{EpochSummary: p.union.GetEpoch(epoch)}
+		stream := epochStream{plan: p, epoch: empty, output: output, nextSequence: 1}
 		if err := stream.writeFinalGap(); err != nil {
 			return err
 		}
@@ -69,7 +70,7 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 		if sequences.First != expected && p.quorumError != nil {
 			return p.quorumError
 		}
-		if err := p.readFrames(ctx, protocol.FrameID{Epoch: s.epoch.Epoch, Sequence: sequences.First}, sequences.Last, s.writeFrame); err != nil {
+		if err := p.visitFrames(ctx, s.epoch.Epoch, sequences, s.writeFrame); err != nil {
 			return err
 		}
 		expected = sequences.Last + 1
@@ -91,7 +92,9 @@ func (s *epochStream) writeFinalGap() error {
 
 // isLostThrough reports whether the gap that ends at last contains a lost frame.
 func (s *epochStream) isLostThrough(last uint32) bool {
-	return slices.ContainsFunc(s.epoch.ListLost(), func(lost record.Range) bool { return lost.First <= last && lost.Last >= s.nextSequence })
+	return slices.ContainsFunc(s.epoch.ListLost(), func(lost record.Range) bool {
+		return lost.First <= last && lost.Last >= s.nextSequence
+	})
 }
 
 func (s *epochStream) writeGapThrough(last uint32) error {

@@ -3,6 +3,7 @@ package upstream
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/protocol"
 )
@@ -20,20 +21,26 @@ type link struct {
 	state     protocol.SourceState
 	// noEncoderAt is when an origin last answered that it hears no new frames.
 	noEncoderAt time.Duration
+	baseline    utilization.Baseline
 	finished    bool
 }
 
 func (l *link) HandleConnect(now time.Duration, _ protocol.Endpoint) {
 	l.assembler, l.chunkAt, l.state = protocol.Assembler{}, now, l.session.Status().State
-	l.upstream.reportAt = now
+	l.upstream.reportAt, l.baseline = now, utilization.Baseline{}
+	l.baseline.AddSample(now, l.session.Status().MinRTT)
 }
 
 func (l *link) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
-	l.chunkAt, l.upstream.chunkAt, l.upstream.isIdle = now, now, false
-	l.upstream.status.IngressBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
+	u := l.upstream
+	if u.status.IngressBytes == 0 { // the backfill takes as many round trips as the handshake did
+		u.syncedAt, u.caughtUpAt = now, now
+	}
+	l.chunkAt, u.chunkAt, u.isIdle = now, now, false
+	u.status.IngressBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
 	frame, complete, err := l.assembler.Add(chunk)
 	if complete {
-		l.upstream.appendFrame(now, l, &frame)
+		u.appendFrame(now, l, &frame)
 	}
 	return err
 }
@@ -64,8 +71,9 @@ func (l *link) recordPong(now, pingTime time.Duration) {
 	if l.origin != "" && l.state == protocol.StateConnecting {
 		l.noEncoderAt = pingTime
 	}
+	queueDelay := l.baseline.AddSample(now, now-pingTime)
 	if l == u.supplier {
-		u.status.QueueDelay = now - pingTime - l.session.Status().MinRTT
+		u.status.QueueDelay = queueDelay
 	}
 }
 

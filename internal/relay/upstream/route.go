@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -24,12 +25,13 @@ type routing struct {
 	assignment           cluster.Assignment
 	route                string        // assignment, signed
 	view                 *cluster.View // nil until the first route
+	position             topology.Position
 	lookedUpAt, lookupAt time.Duration
 }
 
 // OfferRoute adopts a verified route if its epoch is the highest so far. It returns false
-// if the stream has ended and its last frames have expired: a parent of an earlier release
-// ends an interrupted match, which an encoder can continue.
+// if the stream has ended and its last frames have expired: a coordinator that has lost data
+// can cancel the schedule of a live match, which then returns from the archive.
 func (u *Upstream) OfferRoute(now time.Duration, view *cluster.View, assignment cluster.Assignment, route string) (usable bool) {
 	usable = !u.status.Ended || now < u.status.LastFrameAt+protocol.MaxFrameAge
 	if usable && (assignment.Epoch > u.assignment.Epoch || u.view == nil) {
@@ -43,7 +45,7 @@ func (u *Upstream) OfferRoute(now time.Duration, view *cluster.View, assignment 
 // Maintain applies a change of membership, and reports whether the caller should look up
 // the match and pass the answer to HandleLookup.
 func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup bool) {
-	if u.view != nil && u.view != view {
+	if u.view != nil && (u.view != view || u.position != u.getPosition()) {
 		u.updateSources(now, view)
 	}
 	silence := now - u.status.LastFrameAt
@@ -72,8 +74,16 @@ func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, 
 }
 
 func (u *Upstream) updateSources(now time.Duration, view *cluster.View) {
-	u.view = view
-	u.SetSources(now, FindSources(view, u.nodeID, &u.assignment, u.route))
+	u.view, u.position = view, u.getPosition()
+	u.SetSources(now, u.findSources(u.nodeID))
+}
+
+func (u *Upstream) getPosition() topology.Position {
+	position := topology.Position{HasChildren: u.hasChildren, WasRefused: u.position.WasRefused}
+	if l := u.findLink(""); l != nil {
+		position.Parent = l.session.Status().Endpoint.Node
+	}
+	return position
 }
 
 // awaitsOtherOrigins reports whether this is a root of a scheduled or interrupted match whose

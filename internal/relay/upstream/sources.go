@@ -4,23 +4,21 @@ import (
 	"slices"
 	"time"
 
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/protocol"
 )
 
-// FindSources returns where relay nodeID pulls the match of assignment from.
-// route is that assignment, signed.
-func FindSources(view *cluster.View, nodeID string, assignment *cluster.Assignment, route string) Sources {
-	sources := Sources{Match: assignment.Match, Route: route}
-	if parents, isRoot := topology.FindParents(view, assignment.Match, nodeID); !isRoot {
-		for _, parent := range parents {
-			sources.Parents = append(sources.Parents, protocol.NewEndpoint(parent.ID, parent.InternalURL, protocol.SubscribePath))
-		}
+// findSources returns where relay nodeID pulls the match from.
+func (r *routing) findSources(nodeID string) Sources {
+	found := topology.FindSources(r.view, r.assignment.Match, nodeID, r.position)
+	sources := Sources{Match: r.assignment.Match, Route: r.route, FeedLimit: found.FeedLimit, IsInterior: found.IsInterior}
+	for _, parent := range found.Parents {
+		endpoint := protocol.NewEndpoint(parent.ID, parent.InternalURL, protocol.SubscribePath)
+		sources.Parents = append(sources.Parents, endpoint)
 	}
-	for _, id := range assignment.Origins {
-		if origin, known := view.Nodes[id]; known {
+	for _, id := range r.assignment.Origins {
+		if origin, known := r.view.Nodes[id]; known {
 			sources.Origins = append(sources.Origins, protocol.NewEndpoint(id, origin.InternalURL, protocol.SubscribePath))
 		}
 	}
@@ -32,6 +30,10 @@ func (u *Upstream) SetSources(now time.Duration, sources Sources) {
 	if u.status.Ended {
 		return
 	}
+	if len(sources.Parents) == 0 && len(u.sources.Parents) > 0 {
+		u.parentReleaseAt = now + originReleaseDelay
+		u.rebalanceAt = u.parentReleaseAt
+	}
 	u.sources = sources
 	u.usesOrigins = u.usesOrigins || len(sources.Parents) == 0
 	u.reconcileLinks(now)
@@ -40,10 +42,16 @@ func (u *Upstream) SetSources(now time.Duration, sources Sources) {
 // updateLinks falls back to the origins while no parent is usable,
 // and later restores the tree's shape.
 func (u *Upstream) updateLinks(now time.Duration) {
+	if len(u.sources.Parents) == 0 && u.sources.FeedLimit > 0 && slices.ContainsFunc(u.links, (*link).isRefused) {
+		u.position.WasRefused, u.usesOrigins = true, u.hasSynced // a working feed stays until a parent replaces it
+		u.parentUsable, u.parentChangedAt = false, now+subscription.RelayTiming.SilenceTimeout
+		u.updateSources(now, u.view)
+	}
 	usesOrigins := u.usesOrigins
-	if parent := u.findLink(""); parent != nil {
+	if parent := u.findLink(""); parent != nil && len(u.sources.Parents) > 0 {
 		status := parent.session.Status()
-		if usable := status.Connected && status.State < protocol.StateStarved; usable != u.parentUsable {
+		usable := status.Connected && (status.State < protocol.StateStarved || u.sources.IsInterior)
+		if usable != u.parentUsable {
 			u.parentUsable, u.parentChangedAt = usable, now
 		}
 		if u.baseLayerOnly && now < parent.chunkAt+starvedLag {
@@ -72,6 +80,8 @@ func (u *Upstream) reconcileLinks(now time.Duration) {
 	var links []*link
 	if len(u.sources.Parents) > 0 {
 		links = append(links, u.ensureLink(now, "", u.sources.Parents))
+	} else if parent := u.findLink(""); parent != nil && now < u.parentReleaseAt {
+		links = append(links, parent)
 	}
 	if u.usesOrigins {
 		for _, origin := range u.sources.Origins {
@@ -94,9 +104,12 @@ func (u *Upstream) ensureLink(now time.Duration, origin string, candidates []pro
 		l.session = subscription.New(subscription.Config{Timing: subscription.RelayTiming, SourceIsOrigin: origin != "", Waits: true, Seed: u.seed}, u.transport, l)
 	}
 	l.session.SetCursor(u.cursor)
+	l.session.SetFeedLimit(u.sources.FeedLimit)
 	l.session.SetTicket(now, protocol.Ticket{Match: u.sources.Match, Route: u.sources.Route, Relays: candidates})
 	return l
 }
+
+func (l *link) isRefused() bool { return l.session.Status().IsFull }
 
 func (u *Upstream) findLink(origin string) *link {
 	for _, l := range u.links {

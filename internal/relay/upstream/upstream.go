@@ -8,6 +8,7 @@
 package upstream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 	originFallbackDelay = 120 * time.Millisecond
 	// originReleaseDelay with a usable parent ends that subscription.
 	originReleaseDelay = 2 * time.Second
-	// rebalanceInterval is how often a relay tries to return to its first parent, which restores the tree's shape.
+	// rebalanceInterval is how often a relay tries to move to its first parent, which restores the tree's depth.
 	rebalanceInterval = 5 * time.Second
 	reportInterval    = 500 * time.Millisecond
 	// maxReportEntries keeps a report within protocol.MaxViewerMessageSize.
@@ -50,8 +51,10 @@ type Sources struct {
 	Match string
 	Route string
 	// Parents are in order of preference. A root has none.
-	Parents []protocol.Endpoint
-	Origins []protocol.Endpoint
+	Parents    []protocol.Endpoint
+	Origins    []protocol.Endpoint
+	FeedLimit  int // see topology.Sources
+	IsInterior bool
 }
 
 // Status is an Upstream's observable state.
@@ -90,11 +93,13 @@ type Upstream struct {
 	// parentUsable is whether a parent relay could feed this one, since parentChangedAt.
 	parentUsable    bool
 	parentChangedAt time.Duration
+	// A relay that has become a root keeps its parent until parentReleaseAt, while it connects to the origins.
+	parentReleaseAt time.Duration
 
 	status      Status
 	cursor      protocol.Cursor
 	configEpoch uint32
-	syncedAt    time.Duration // the subscription's start until hasSynced
+	syncedAt    time.Duration // until hasSynced, the subscription's start or its first chunk
 	caughtUpAt  time.Duration // syncedAt without regard to skipped frames
 	hasSynced   bool
 	minRTT      time.Duration
@@ -104,7 +109,8 @@ type Upstream struct {
 
 	isInterrupted bool
 	keyframes     feedback.KeyframeMerger
-	census        feedback.Census
+	audiences     feedback.AudienceTable
+	hasChildren   bool
 	reportedIdle  bool
 	reportAt      time.Duration
 	rebalanceAt   time.Duration
@@ -141,7 +147,7 @@ func (u *Upstream) SetBaseLayerOnly(now time.Duration, baseLayerOnly bool) {
 
 // HandleReport merges a child relay's report.
 func (u *Upstream) HandleReport(now time.Duration, report *protocol.Report) {
-	u.census.Update(now, report.Audience)
+	u.audiences.Update(now, report.Audience)
 }
 
 // End ends the stream and closes every link, unless end belongs to a replaced epoch.
@@ -221,9 +227,19 @@ func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.
 	u.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	u.status.Newest, u.status.LastFrameAt = frame.FrameID, now
 	if u.supplier == nil || u.supplier == source || now >= u.supplier.chunkAt+subscription.IdleTimeout {
-		status := source.session.Status()
-		u.supplier, u.status.Parent, u.minRTT = source, status.Endpoint.Node, status.MinRTT
+		u.supplier, u.status.Parent = source, source.session.Status().Endpoint.Node
+		u.minRTT = u.getMinRTT()
 	}
+}
+
+// getMinRTT returns the least round trip of any link. A link that opened during a throttle
+// has measured only the throttle's queue.
+func (u *Upstream) getMinRTT() time.Duration {
+	minRTT := u.supplier.session.Status().MinRTT
+	for _, l := range u.links {
+		minRTT = min(minRTT, cmp.Or(l.session.Status().MinRTT, transport.Never))
+	}
+	return minRTT
 }
 
 func (u *Upstream) update(now time.Duration) {
@@ -232,6 +248,9 @@ func (u *Upstream) update(now time.Duration) {
 	}
 	u.updateSyncedTime(now)
 	slack := reconnectRoundTrips * min(u.minRTT, protocol.HeartbeatInterval)
+	if !u.hasSynced { // the round trip is unknown, and the source may be in a distant site
+		slack = reconnectRoundTrips * protocol.HeartbeatInterval
+	}
 	lag := now - u.syncedAt - slack
 	u.tickAt = now + tickInterval
 	if lag < starvedLag {
@@ -292,14 +311,16 @@ func (u *Upstream) sendReport(now time.Duration) {
 	if u.status.State != protocol.StateHealthy {
 		local.StrugglingCount, local.StrugglingRateKbps = 0, 0 // a relay link is the cause
 	}
-	u.census.Update(now, []protocol.Audience{local})
-	audience := u.census.GetEntries(now)
-	u.status.ViewerCount = 0
+	u.audiences.Update(now, []protocol.Audience{local})
+	audience := u.audiences.GetEntries(now)
+	u.status.ViewerCount, u.hasChildren = 0, len(audience) > 1
 	for _, entry := range audience {
 		u.status.ViewerCount += entry.ViewerCount
 	}
 	for entries := range slices.Chunk(audience, maxReportEntries) {
-		u.broadcast(&protocol.Report{Audience: entries, Newest: u.cursor.FrameID, Starved: u.isIdle, BaseLayerOnly: u.baseLayerOnly})
+		u.broadcast(&protocol.Report{
+			Audience: entries, Newest: u.cursor.FrameID, Idle: u.isIdle, BaseLayerOnly: u.baseLayerOnly,
+		})
 	}
 }
 

@@ -94,6 +94,18 @@ func TestRootIsStarvedIfTheStandbyKnowsFramesThatItLacks(t *testing.T) {
 	f.expectStates(protocol.StateHealthy, protocol.StateStarved)
 }
 
+func TestNewRootIsNotStarvedWhileItConnectsToADistantOrigin(t *testing.T) {
+	f := newFixture(t)
+	f.Advance(4 * 150 * time.Millisecond)
+	f.FindOpen("active").Accept(protocol.StateHealthy)
+	f.answerPings(time.Second)
+	f.expectStates(protocol.StateHealthy)
+
+	unreachable := newFixture(t)
+	unreachable.Advance(time.Second)
+	unreachable.expectStates(protocol.StateStarved)
+}
+
 func TestSilentEncoderStarvesNobody(t *testing.T) {
 	f := newFixture(t)
 	f.newest = protocol.FrameID{Epoch: 1, Sequence: 1}
@@ -128,11 +140,11 @@ func TestRootBehindItsOwnQueueDoesNotMoveTheEncoder(t *testing.T) {
 	f.Advance(reportInterval)
 	active.Send(&protocol.Pong{ClientTime: pingTime, ServerTime: f.Now})
 	standby.Send(&protocol.Pong{ClientTime: pingTime, ServerTime: f.Now})
-	if f.waitForReport(standby).Starved || f.upstream.Status().QueueDelay != reportInterval {
+	if f.waitForReport(standby).Idle || f.upstream.Status().QueueDelay.Round(10*time.Millisecond) != reportInterval {
 		t.Errorf("the root asks for the standby, whose path has the same queue; status %+v", f.upstream.Status())
 	}
 	standby.Send(&protocol.Pong{ClientTime: f.Now, ServerTime: f.Now})
-	if !f.waitForReport(standby).Starved {
+	if !f.waitForReport(standby).Idle {
 		t.Error("a queue on the path to only the active origin was not reported")
 	}
 }

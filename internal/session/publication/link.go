@@ -41,6 +41,7 @@ type originLink struct {
 	lastError    error
 	roundTrip    time.Duration // of the last Accept, or connectionTimeout before the first
 	recoveredAt  time.Duration // recoveryPeriod after it was last starved
+	wasSlow      bool          // as the active origin, since saving last caught up
 	scratch      []byte
 	originConnection
 }
@@ -67,6 +68,15 @@ type originConnection struct {
 	sentBytes       uint64
 	// progressAt is when the origin last acknowledged bytes, or had none to acknowledge.
 	progressAt time.Duration
+}
+
+func (l *originLink) openConnection(now time.Duration) {
+	l.connected, l.id, l.dialAt, l.heardAt = true, l.transport.Dial(l.endpoint), now, now
+}
+
+func (l *originLink) closeConnection() {
+	l.transport.Close(l.id)
+	l.originConnection = originConnection{}
 }
 
 func (l *originLink) send(message protocol.Message) {
@@ -205,8 +215,8 @@ func (s *Session) HandleClose(now time.Duration, id transport.ConnectionID, err 
 }
 
 func (s *Session) disconnect(now time.Duration, link *originLink, err error) {
-	link.transport.Close(link.id)
-	link.originConnection, link.lastError = originConnection{}, err
+	link.closeConnection()
+	link.lastError = err
 	initial, limit := initialBackoff, maxBackoff
 	if err != nil && protocol.AsError(err).Code == protocol.CodeOverloaded {
 		initial, limit = overloadBackoffFactor*initial, overloadBackoffFactor*limit
@@ -227,7 +237,7 @@ func (s *Session) maintainLink(now time.Duration, link *originLink) {
 		link.dialAt = now // the timeout was the backoff
 	}
 	if !link.connected && now >= link.dialAt {
-		link.connected, link.id, link.dialAt, link.heardAt = true, link.transport.Dial(link.endpoint), now, now
+		link.openConnection(now)
 	}
 	if link.state == protocol.StateStarved {
 		link.recoveredAt = now + recoveryPeriod

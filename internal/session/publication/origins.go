@@ -22,6 +22,8 @@ const (
 	// recoveryPeriod is how long a standby that was starved must be healthy to replace a
 	// starved origin. After an archive outage both recover, but not at the same instant.
 	recoveryPeriod = 3 * time.Second
+	// minStandbyAge bounds the handshakes on a link that loses or reorders packets of every connection.
+	minStandbyAge = 3 * time.Second
 )
 
 // chooseOrigin returns the origin to move to, or nil to stay.
@@ -53,8 +55,40 @@ func (s *Session) isBetterThanActive(now time.Duration, standby *originLink) boo
 		return true
 	}
 	// Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-	return active.state == protocol.StateStarved && standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
+	canSave := standby.state == protocol.StateHealthy && now >= standby.recoveredAt &&
 		(standby.status.HasRoots || !active.status.HasRoots)
+	savesFaster := active.status.IsSavingSlow && !standby.status.IsSavingSlow && !standby.wasSlow
+	return canSave && (active.state == protocol.StateStarved || savesFaster)
+}
+
+// updateSlowOrigins lets each origin be tried once until saving catches up. An idle standby cannot know
+// that it would be slow too, and every move resends the unsaved frames.
+func (s *Session) updateSlowOrigins(now time.Duration) {
+	unsaved := s.buffer.listFramesAfter(s.savedThrough)
+	if s.active.status.IsSavingSlow {
+		s.active.wasSlow = true
+	} else if len(unsaved) == 0 || now-unsaved[0].CaptureTime < protocol.MaxFrameAge {
+		for _, link := range s.origins {
+			link.wasSlow = false
+		}
+	}
+}
+
+// replaceLossyStandbys dials a standby again once it has lost a packet, unless it may be needed before the new
+// connection is open. An idle TCP connection has no traffic with which to regain its rate, and a new one starts
+// faster. See journal/publisher-standby.md.
+func (s *Session) replaceLossyStandbys(now time.Duration) {
+	if now >= s.active.heardAt+activeSilenceTimeout {
+		return
+	}
+	for _, link := range s.origins {
+		if link != s.active && link.status.HasLostPacket && now >= link.dialAt+minStandbyAge {
+			successorStatus := link.successorStatus // the origin has not changed, so it still counts as tried
+			link.closeConnection()
+			link.openConnection(now)
+			link.successorStatus = successorStatus
+		}
+	}
 }
 
 // getProbeTime returns when the active origin counts as silent, at the resolution of a Ping.

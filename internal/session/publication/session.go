@@ -174,10 +174,14 @@ func (s *Session) Tick(now time.Duration) {
 	for _, link := range s.origins {
 		s.maintainLink(now, link)
 	}
+	if s.active != nil {
+		s.updateSlowOrigins(now)
+	}
 	if next := s.chooseOrigin(now); next != nil {
 		s.activate(now, next)
 	}
 	if s.active != nil {
+		s.replaceLossyStandbys(now)
 		if s.sender.sendFrames(now, &s.newestKeyframe) {
 			s.keyframes.Request(now, s.newest.FrameID)
 		}

@@ -93,7 +93,7 @@ func listChunks(c *transporttest.Connection) []*protocol.Chunk {
 }
 
 func TestReasonsToMove(t *testing.T) {
-	newStarvedStatus := func(sequence uint32) *protocol.OriginStatus {
+	newRootsIdleStatus := func(sequence uint32) *protocol.OriginStatus {
 		return &protocol.OriginStatus{HasRoots: true, RootsIdle: true, RootsNewest: protocol.FrameID{Epoch: 1, Sequence: sequence}}
 	}
 	for name, testCase := range map[string]struct {
@@ -111,8 +111,8 @@ func TestReasonsToMove(t *testing.T) {
 			f.Advance(frameInterval)
 			f.active.State = protocol.StateStarved
 		}, false},
-		"roots lack frames": {func(f *fixture) { f.standby.Send(newStarvedStatus(49)) }, true},
-		"roots have all":    {func(f *fixture) { f.standby.Send(newStarvedStatus(50)) }, false},
+		"roots lack frames": {func(f *fixture) { f.standby.Send(newRootsIdleStatus(49)) }, true},
+		"roots have all":    {func(f *fixture) { f.standby.Send(newRootsIdleStatus(50)) }, false},
 		"archive returns": {func(f *fixture) {
 			f.standby.State = protocol.StateStarved
 			f.Advance(frameInterval)

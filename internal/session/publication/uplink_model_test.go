@@ -118,7 +118,7 @@ func (m *uplinkModel) runOrigin(o *modelOrigin, isReportDue bool) {
 		}
 	}
 	if o.unforwarded = nil; isReportDue {
-		o.match.HandleReport(m.Now, 1, &protocol.Report{Newest: m.root.FrameID, Starved: m.isRootIdle})
+		o.match.HandleReport(m.Now, 1, &protocol.Report{Newest: m.root.FrameID, Idle: m.isRootIdle})
 	}
 }
 

@@ -13,14 +13,20 @@ const (
 	// A link that loses packets gets a silence timeout of silenceGapRatio times its peak
 	// gap, which covers the loss of a retransmission too.
 	silenceGapRatio = 3
-	// maxPeakGap gives a timeout above the time of one chunk on a 64 kbit/s link.
-	maxPeakGap = time.Second
+	// maxGap exceeds the usual outage of a phone, and the time of one chunk on a 64 kbit/s link.
+	// It bounds the peak gap and the silence timeout.
+	maxGap = 3 * time.Second
 	// outageGap exceeds the gaps that packet loss causes on a fast link.
 	outageGap = 750 * time.Millisecond
+	// An idle link delays a Pong by at most maxIdleDelay.
+	maxIdleDelay = 30 * time.Millisecond
 	// gapDecayDivisor makes the peak gap shrink by 100 ms in every 3.2 s.
 	gapDecayDivisor = 32
 	// After a longer silence than maxFastTimeout, a distant viewer's failover would lose frames.
 	maxFastTimeout = 500 * time.Millisecond
+	// maxUnackedBytes are acknowledged at once. A very large keyframe exceeds the server's window,
+	// and would otherwise wait for the acknowledgement interval on each hop.
+	maxUnackedBytes = 256 << 10
 	// firstPingInterval doubles up to Timing.PingInterval.
 	firstPingInterval = 250 * time.Millisecond
 )
@@ -43,10 +49,10 @@ type connection struct {
 	silenceDeadline time.Duration
 	silent          bool
 	level           protocol.DeliveryLevel
-	// isFast is true while the server sends every frame and has measured a rate above the stream's.
-	isFast       bool
-	lag          lagMeter
-	pingInterval time.Duration
+	lag             lagMeter
+	pingInterval    time.Duration
+	// frameDeadline is transport.Never, except from a Deadline message until the chunk that follows it.
+	frameDeadline time.Duration
 
 	captureTime                              time.Duration // of the frame in progress, so that all its chunks agree
 	receivedBytes, consumedBytes, ackedBytes uint64
@@ -62,7 +68,7 @@ func (c *connection) getAckDeadline() time.Duration {
 	switch {
 	case c.consumedBytes == c.ackedBytes:
 		return transport.Never
-	case c.ackedBytes == 0:
+	case c.ackedBytes == 0, c.consumedBytes-c.ackedBytes >= maxUnackedBytes:
 		return c.consumedAt
 	}
 	return c.ackedAt + c.ackInterval
@@ -74,12 +80,9 @@ func (s *Session) getSilenceTimeout(c *connection) time.Duration {
 	if !s.config.Timing.IsViewer {
 		return s.config.Timing.SilenceTimeout
 	}
-	if !s.playback.hasPicture {
-		return protocol.MaxFrameAge // no frame is owed yet, and the link may be very slow
-	}
 	// While bbr probes the round-trip time, one chunk takes up to three round trips. The
 	// third passes while the standby answers.
-	timeout := max(silenceGapRatio*s.peakGap, 2*c.clock.MinRTT())
+	timeout := max(min(silenceGapRatio*s.peakGap, maxGap), 2*c.clock.MinRTT())
 	if c.level == protocol.LevelFull {
 		timeout = min(timeout, maxFastTimeout)
 	}
@@ -94,7 +97,7 @@ func (s *Session) HandleMessage(now time.Duration, id transport.ConnectionID, me
 		return
 	}
 	if gap := now - c.heardAt; c == s.current {
-		s.peakGap = min(max(gap, s.peakGap-gap/gapDecayDivisor), maxPeakGap)
+		s.peakGap = min(max(gap, s.peakGap-gap/gapDecayDivisor), maxGap)
 	}
 	c.heardAt, c.silent = now, false
 	var err error
@@ -125,7 +128,7 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	if chunk.Offset == 0 {
 		c.captureTime = c.clock.ToLocal(now, chunk.CaptureTime)
 	}
-	chunk.CaptureTime = c.captureTime
+	chunk.CaptureTime, c.frameDeadline = c.captureTime, transport.Never
 	if c.receivedBytes += uint64(len(message)); !s.config.DefersAcks {
 		s.MarkConsumed(now, 0)
 	}
@@ -158,20 +161,29 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		c.addClockSample(now, message.ClientTime.Duration(), message.ServerTime.Duration())
 		if c == s.current {
 			s.announceConnection(now, c)
+		} else {
+			s.playback.hasQueued = s.fault == faultSilence // a joiner's standby is this late only behind a queue
+		}
+	case *protocol.Deadline:
+		if c == s.current {
+			c.frameDeadline = c.clock.ToLocal(now, message.Time)
 		}
 	case *protocol.Heartbeat:
 		if c.state = message.State; c == s.current {
 			s.playback.recordHeartbeat(now, message.Newest, c.level)
 		}
 	case *protocol.Pong:
-		if c.addClockSample(now, message.ClientTime, message.ServerTime); c.isStandby {
+		c.addClockSample(now, message.ClientTime, message.ServerTime)
+		if c.isStandby {
 			s.standbyBackoff.count = 0
+			// After a WarmUp, a Pong may also wait behind its own padding.
+			s.playback.hasQueued = s.fault == faultSilence && c.needsWarmUp &&
+				c.roundTrip > s.current.clock.MinRTT()+maxIdleDelay
 		} else if c.state == protocol.StateHealthy || c.state == protocol.StateDraining {
 			c.lag.recordPong(*message, s.config.SourceIsOrigin)
 		}
 	case *protocol.Delivery:
 		c.level, s.linkKbps = message.Level, message.LinkKbps
-		c.isFast = c.level == protocol.LevelFull && s.linkKbps > s.bitrateKbps
 		c.ackInterval = time.Duration(message.AckIntervalMillis) * time.Millisecond
 		if c.level == protocol.LevelTooSlow {
 			s.playback.markTooSlow()
@@ -205,8 +217,11 @@ func (s *Session) announceConnection(now time.Duration, c *connection) {
 func (s *Session) receiveError(c *connection, refusal *protocol.Error) error {
 	switch {
 	case refusal.Code == protocol.CodeUnauthorized:
-		s.needsTicket = true
+		s.tickets.isNeeded = true
 	case s.current != nil && s.current != c:
+		if refusal.Code == protocol.CodeOverloaded {
+			s.standbyBackoff.count = max(s.standbyBackoff.count, overloadFailureCount)
+		}
 	case refusal.Code == protocol.CodeOverloaded:
 		s.isFull = true
 	case !refusal.IsRetryable():

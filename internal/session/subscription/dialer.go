@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	maxSpareCount = 2
 	// During a fault, immediateDialCount dials in a row have only jitter; later ones back off.
 	immediateDialCount = 4
 	dialJitter         = 10 * time.Millisecond
@@ -19,22 +18,24 @@ const (
 	// redialTimeout is the silence after which a new connection to the same server may
 	// be faster than TCP's next retransmission.
 	redialTimeout = time.Second
+	// probeMargin is how long a busy relay may take to answer a standby's Ping.
+	probeMargin = 200 * time.Millisecond
+	// dialRoundTrips pass from a dial until the first byte after Resume.
+	dialRoundTrips = 5
 	// failurePenalty is how long a session does not return to a candidate voluntarily.
 	failurePenalty = 10 * time.Second
 
-	// A standby is dialed after a random 1/8 to 8/8 of standbyDelay, which keeps its handshake
-	// out of the storm that a failover causes. The delay doubles while standbys fail.
+	// A viewer's first standby is dialed at once. A later one waits for a random 1/8 to 8/8 of
+	// standbyDelay, which keeps its handshake out of the storm that a failover causes. The delay
+	// doubles while standbys fail.
 	standbyDelay    = 9 * time.Second
 	maxStandbyDelay = 72 * time.Second
+	// A standby that ends with overloaded counts as overloadFailureCount failures. Tickets spread
+	// the load evenly, so the other relays are probably busy too.
+	overloadFailureCount = 4
 	// Beyond distantRoundTrip, a failover without a standby loses frames.
 	distantRoundTrip    = 150 * time.Millisecond
 	distantStandbyDelay = 500 * time.Millisecond
-
-	// The least time between ticket requests doubles until the next stable period.
-	minTicketInterval = time.Second
-	maxTicketInterval = 32 * time.Second
-	// fullTicketInterval, less jitter, separates the ticket requests while the service is full.
-	fullTicketInterval = 4 * time.Second
 )
 
 var errServiceFull = protocol.Errorf(protocol.CodeOverloaded, "every relay is full")
@@ -55,12 +56,11 @@ type backoff struct {
 type dialer struct {
 	candidates   []candidate
 	faultBackoff backoff
-	// standbyBackoff.dueAt is 0 while no standby is planned.
-	standbyBackoff backoff
+	// standbyBackoff.dueAt is transport.Never while no standby is planned.
+	standbyBackoff    backoff
+	hasPlannedStandby bool
 
-	needsTicket                  bool
-	nextTicketAt, ticketInterval time.Duration
-	isFull                       bool
+	isFull bool
 	// fullUntil delays dials after a full ticket. It is finite, because failover needs no coordinator.
 	fullUntil time.Duration
 }
@@ -84,13 +84,13 @@ func (s *Session) setCandidates(now time.Duration, ticket *protocol.Ticket) {
 			candidates[index].penalizedUntil = known.penalizedUntil
 		}
 	}
-	s.candidates, s.fullUntil = candidates, 0
+	s.candidates, s.fullUntil, s.tickets.failureCount = candidates, 0, 0
 	if ticket.Full && s.current == nil {
 		s.isFull, s.lastError = true, errServiceFull
 	}
 	if ticket.Full && s.isWaiting(now) {
-		s.fullUntil, s.needsTicket, s.ticketInterval = now+2*fullTicketInterval, true, 0
-		s.nextTicketAt = now + transport.GetBackoff(s.random, fullTicketInterval, fullTicketInterval, 0)
+		s.fullUntil = now + 2*fullTicketInterval
+		s.tickets.waitForRoom(now, s.random)
 	}
 }
 
@@ -118,7 +118,9 @@ func (s *Session) recordFailure(now time.Duration, endpoint protocol.Endpoint) {
 // an Error, so a viewer without a connection soon asks a coordinator.
 func (s *Session) delayDial(now time.Duration) {
 	s.faultBackoff.dueAt = max(s.faultBackoff.dueAt, now+transport.GetBackoff(s.random, dialJitter, dialJitter, 0))
-	s.needsTicket = s.needsTicket || s.current == nil && (s.isFull && s.isWaiting(now) || s.faultBackoff.count >= 2)
+	if s.current == nil && (s.isFull && s.isWaiting(now) || s.faultBackoff.count >= 2) {
+		s.tickets.isNeeded = true
+	}
 }
 
 // getAvailableTime returns when endpoint may be dialed.
@@ -136,19 +138,12 @@ func (s *Session) getAvailableTime(endpoint protocol.Endpoint) time.Duration {
 
 // getDialTime returns when the next spare is due.
 func (s *Session) getDialTime() time.Duration {
-	dueAt := max(s.faultBackoff.dueAt, s.fullUntil)
-	switch {
-	case s.fault == faultNone && s.standbyBackoff.dueAt != 0:
-		dueAt = s.standbyBackoff.dueAt
-	case s.fault == faultNone, len(s.spares) == maxSpareCount:
-		return transport.Never
-	case len(s.spares) == 0:
-	case s.fault == faultLag:
-		return transport.Never // a second handshake would wait in the same queue
-	case s.spares[0].isStandby:
-		dueAt = max(dueAt, s.faultAt+s.config.Timing.HedgeDelay)
-	default:
-		dueAt = max(dueAt, s.spares[0].dialedAt+s.config.Timing.HedgeDelay)
+	dueAt := s.standbyBackoff.dueAt
+	if s.fault != faultNone {
+		dueAt = max(s.faultBackoff.dueAt, s.fullUntil, s.getHedgeTime())
+	}
+	if dueAt == transport.Never {
+		return dueAt
 	}
 	availableAt := transport.Never
 	for index := range s.candidates {
@@ -157,29 +152,64 @@ func (s *Session) getDialTime() time.Duration {
 	return max(dueAt, availableAt)
 }
 
-func (s *Session) getTicketTime() time.Duration {
-	if s.needsTicket {
-		return s.nextTicketAt
+// getHedgeTime returns until when the session waits for its spares during a fault.
+func (s *Session) getHedgeTime() time.Duration {
+	if len(s.spares) == 0 {
+		return 0
+	} else if s.fault == faultLag {
+		return transport.Never // a second handshake would wait in the same queue
 	}
-	return transport.Never
+	first, hedgeDelay := s.spares[0], s.config.Timing.HedgeDelay
+	start, wait := first.dialedAt, time.Duration(len(s.spares))*hedgeDelay
+	if first.isStandby && first.accepted {
+		if first.heardAt < s.faultAt {
+			wait -= hedgeDelay // it has no handshake to wait for
+		}
+		// A distant relay, such as one in another site, must be dialed earlier to resume by the same time.
+		roundTrip := first.clock.MinRTT()
+		nextRoundTrip := roundTrip
+		if slices.ContainsFunc(s.candidates, func(c candidate) bool { return c.OtherSite }) {
+			nextRoundTrip = max(roundTrip, distantRoundTrip)
+		}
+		start, wait = s.faultAt, max(wait-dialRoundTrips*nextRoundTrip, roundTrip+probeMargin)
+	}
+	return start + wait + s.getExpectedOutage()
+}
+
+// getExpectedOutage returns how long a viewer's own link may explain that every relay is
+// silent. A viewer that gets only some frames has none to save by an early dial.
+func (s *Session) getExpectedOutage() time.Duration {
+	switch {
+	case s.fault != faultSilence || !s.config.Timing.IsViewer:
+		return 0
+	case s.current.level != protocol.LevelFull:
+		return maxGap
+	case s.peakGap > outageGap:
+		return s.peakGap
+	}
+	return 0
 }
 
 func (s *Session) dialIfDue(now time.Duration) {
 	isSettled := s.fault == faultNone && s.current.accepted
 	if isSettled && now >= s.faultAt+stablePeriod && s.faultBackoff.count > 0 {
-		s.faultBackoff, s.ticketInterval, s.nextTicketAt = backoff{}, 0, min(s.nextTicketAt, now+minTicketInterval)
+		s.faultBackoff = backoff{}
+		s.tickets.resetInterval(now)
 	}
-	if !isSettled || len(s.spares) > 0 || !s.config.Timing.IsViewer {
-		s.standbyBackoff.dueAt = 0
-	} else if s.standbyBackoff.dueAt == 0 {
+	switch {
+	case !isSettled || len(s.spares) > 0 || !s.config.Timing.IsViewer:
+		s.standbyBackoff.dueAt = transport.Never
+	case !s.hasPlannedStandby:
+		s.standbyBackoff.dueAt, s.hasPlannedStandby = now, true
+	case s.standbyBackoff.dueAt == transport.Never:
 		s.standbyBackoff.dueAt = now + s.drawStandbyDelay()
 	}
-	if now >= s.getDialTime() {
+	for now >= s.getDialTime() {
 		s.dialBestCandidate(now)
 	}
-	if now >= s.getTicketTime() {
-		s.ticketInterval = min(max(2*s.ticketInterval, minTicketInterval), maxTicketInterval)
-		s.needsTicket, s.nextTicketAt = false, now+s.ticketInterval
+	// A ticket with one relay may be from a time when the others were down.
+	s.tickets.isNeeded = s.tickets.isNeeded || s.fault == faultState && len(s.candidates) == 1
+	if s.tickets.takeRequest(now) {
 		s.handler.RequestTicket()
 	}
 }
@@ -190,19 +220,35 @@ func (s *Session) drawStandbyDelay() time.Duration {
 	if s.current.clock.MinRTT() > distantRoundTrip {
 		delay = distantStandbyDelay
 	}
-	delay = min(delay<<min(s.standbyBackoff.count, maxExponent), maxStandbyDelay)
+	delay = min(delay<<min(max(s.standbyBackoff.count-1, 0), maxExponent), maxStandbyDelay)
 	return delay - time.Duration(s.random.Int64N(int64(delay-delay/8)))
+}
+
+// getPenalty orders the candidates. The relay of a faulty connection comes after every other
+// that has not failed since the fault began. A standby is in another site only if the ticket puts it there.
+func (s *Session) getPenalty(c *candidate) time.Duration {
+	if s.fault == faultNone && c.OtherSite && slices.Index(s.candidates, *c) > 1 {
+		return transport.Never
+	}
+	if s.current != nil && s.current.endpoint.Node == c.Node {
+		return max(c.penalizedUntil, s.faultAt+failurePenalty)
+	}
+	return c.penalizedUntil
 }
 
 // dialBestCandidate prefers the ticket's order, and then the candidate that failed longest ago.
 func (s *Session) dialBestCandidate(now time.Duration) {
 	var best *candidate
 	for index := range s.candidates {
-		if c := &s.candidates[index]; now >= s.getAvailableTime(c.Endpoint) && (best == nil || c.penalizedUntil < best.penalizedUntil) {
+		c := &s.candidates[index]
+		if now >= s.getAvailableTime(c.Endpoint) && (best == nil || s.getPenalty(c) < s.getPenalty(best)) {
 			best = c
 		}
 	}
-	s.dial(now, best.Endpoint)
+	// A viewer returns to its site through a paused subscription. A standby would not show that the relay has the match.
+	spare := s.dial(now, best.Endpoint)
+	spare.isVoluntary = s.fault == faultNone && s.current.endpoint.OtherSite && !best.OtherSite
+	spare.isStandby = s.config.Timing.IsViewer && !spare.isVoluntary
 	retry := &s.faultBackoff
 	if s.fault == faultNone {
 		retry = &s.standbyBackoff
@@ -210,13 +256,13 @@ func (s *Session) dialBestCandidate(now time.Duration) {
 		retry.dueAt = now + transport.GetBackoff(s.random, initialBackoff, s.config.Timing.MaxBackoff, exponent)
 	}
 	hasTriedAll := retry.count > 0 && retry.count%len(s.candidates) == 0
-	s.needsTicket, s.standbyBackoff.dueAt = s.needsTicket || hasTriedAll, 0
+	s.tickets.isNeeded, s.standbyBackoff.dueAt = s.tickets.isNeeded || hasTriedAll, transport.Never
 	retry.count++
 }
 
 func (s *Session) dial(now time.Duration, endpoint protocol.Endpoint) *connection {
 	spare := &connection{id: s.transport.Dial(endpoint), endpoint: endpoint, dialedAt: now, level: protocol.LevelFull}
-	spare.answerDeadline = now + s.config.Timing.AnswerTimeout
+	spare.answerDeadline, spare.frameDeadline = now+s.config.Timing.AnswerTimeout, transport.Never
 	s.spares = append(s.spares, spare)
 	return spare
 }

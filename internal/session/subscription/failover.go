@@ -14,8 +14,11 @@ import (
 const (
 	// initialWindow is what a new TCP connection sends in its first round trip.
 	initialWindow = 14_600
-	// A standby is warmed up while frames are younger than maxWarmUpAge, because its padding delays them.
-	maxWarmUpAge = time.Second
+	// A standby's padding delays the frames. It is requested only if they stay younger than maxWarmUpAge.
+	maxWarmUpAge = 1300 * time.Millisecond
+	// Beyond maxColdRoundTrip, a failover to a standby without padding loses frames. A joiner then
+	// cannot wait until the relay has measured its link, and relies on its latest keyframe's rate.
+	maxColdRoundTrip = 220 * time.Millisecond
 	// sharedQueueDelay is the extra round-trip time above which a spare's answer passed
 	// through the same queue as the current connection's frames.
 	sharedQueueDelay = 100 * time.Millisecond
@@ -23,7 +26,10 @@ const (
 	keepaliveInterval = 5 * time.Second
 )
 
-var errNoAnswer = errors.New("no healthy answer within the timeout")
+var (
+	errNoAnswer     = errors.New("no healthy answer within the timeout")
+	errFrameExpired = errors.New("the next frame did not arrive before its deadline")
+)
 
 // fault is why the session wants to replace its current connection, from mild to severe.
 type fault uint8
@@ -40,7 +46,8 @@ const (
 
 // spareState is the part of a connection that applies until it becomes current.
 type spareState struct {
-	// isStandby is true if the server has not subscribed. Any other spare is a paused subscription.
+	// isStandby is true for a viewer's spare, unless it is voluntary or opened during a fault.
+	// Any other spare is a paused subscription.
 	isStandby bool
 	// isVoluntary marks a spare that replaces even a connection without a fault.
 	isVoluntary bool
@@ -70,6 +77,19 @@ func (s *Session) findConnection(id transport.ConnectionID) *connection {
 	return nil
 }
 
+// enforceDeadline closes the current connection before it completes a late frame. A relay that is not
+// silent has no fault then, so a viewer without a standby dials it again.
+func (s *Session) enforceDeadline(now time.Duration) {
+	c := s.current
+	if c == nil || now < c.frameDeadline {
+		return
+	}
+	s.failConnection(now, c, errFrameExpired)
+	if !c.silent && !slices.ContainsFunc(s.spares, func(spare *connection) bool { return spare.accepted }) {
+		s.dial(now, c.endpoint)
+	}
+}
+
 func (s *Session) updateFault(now time.Duration) {
 	c, next := s.current, faultNone
 	if c != nil && !c.silent {
@@ -92,59 +112,59 @@ func (s *Session) updateFault(now time.Duration) {
 	}
 }
 
+// resolveSpares promotes the first spare that is better than the current connection, or else
+// probes or closes each.
 func (s *Session) resolveSpares(now time.Duration) {
-	var spares [maxSpareCount]*connection
-	for _, spare := range spares[:copy(spares[:], s.spares)] {
-		if slices.Contains(s.spares, spare) {
-			s.resolveSpare(now, spare)
-		}
+	if index := slices.IndexFunc(s.spares, s.shouldPromote); index >= 0 {
+		s.promoteSpare(now, s.spares[index])
+	}
+	for _, spare := range slices.Backward(s.spares) { // maintainSpare may remove its spare
+		s.maintainSpare(now, spare)
 	}
 }
 
-// resolveSpare promotes, probes or closes a spare. One that is no longer needed still
-// completes its handshake, because Chromium delays new WebSockets after aborted handshakes.
-func (s *Session) resolveSpare(now time.Duration, spare *connection) {
+func (s *Session) maintainSpare(now time.Duration, spare *connection) {
 	isNeeded := s.fault != faultNone || spare.isVoluntary
 	switch {
 	case now >= spare.answerDeadline:
 		s.failConnection(now, spare, errNoAnswer)
-	case !spare.accepted:
-	case isNeeded && s.shouldPromote(spare):
-		s.promoteSpare(now, spare)
 	case spare.state >= protocol.StateStarved && (!isNeeded || !spare.isStandby):
 		// If both relays are starved, all may be, and the next dial waits for HedgeDelay.
 		s.failConnection(now, spare, fmt.Errorf("server is %v", spare.state))
-	case !isNeeded && spare != s.findStandby():
+	case !isNeeded && (!spare.isStandby || spare != s.spares[0]):
 		s.closeConnection(spare)
-	case !isNeeded && spare.needsWarmUp && s.current.isFast && now < s.current.captureTime+maxWarmUpAge:
-		s.sendWarmUp(spare)
+	case !spare.accepted:
+	case !isNeeded && spare.needsWarmUp && s.canWarmUp(now):
+		spare.needsWarmUp = false
+		s.sendOn(spare, &protocol.WarmUp{ByteCount: s.getWarmUpSize()})
 	case isNeeded && spare.pingedAt < s.faultAt, now >= spare.pingedAt+keepaliveInterval:
 		s.sendPing(now, spare)
 		spare.answerDeadline = min(spare.answerDeadline, now+keepaliveInterval)
 	}
 }
 
-func (s *Session) findStandby() *connection {
-	for _, spare := range s.spares {
-		if spare.isStandby && spare.accepted {
-			return spare
-		}
-	}
-	return nil
-}
-
-// sendWarmUp opens the standby's congestion window to 1.5 times the stream's bitrate.
-func (s *Session) sendWarmUp(standby *connection) {
-	standby.needsWarmUp = false
+// getWarmUpSize returns the padding that opens a standby's congestion window to 1.5 times the stream's bitrate.
+func (s *Session) getWarmUpSize() int {
 	streamKbps := cmp.Or(s.bitrateKbps, s.linkKbps/2) // a stream may have no configured bitrate
-	if byteCount := streamKbps*int(s.current.clock.MinRTT().Milliseconds())*3/16 - initialWindow; byteCount > initialWindow {
-		s.sendOn(standby, &protocol.WarmUp{ByteCount: byteCount})
-	}
+	return streamKbps*int(s.current.clock.MinRTT().Milliseconds())*3/16 - initialWindow
 }
 
-// shouldPromote reports whether an accepted spare is better than the current connection.
+// canWarmUp reports whether padding is useful, and whether the link is fast and has time for it.
+func (s *Session) canWarmUp(now time.Duration) bool {
+	byteCount, linkKbps := s.getWarmUpSize(), s.linkKbps
+	if linkKbps == 0 && s.current.clock.MinRTT() > maxColdRoundTrip {
+		linkKbps = s.playback.keyframeKbps
+	}
+	return s.current.level == protocol.LevelFull && byteCount > initialWindow && linkKbps > s.bitrateKbps &&
+		now-s.current.captureTime+getDuration(byteCount, linkKbps) < maxWarmUpAge
+}
+
+// shouldPromote reports whether spare is better than the current connection.
 // Only an answer since the fault began shows that the subscriber's own link works.
 func (s *Session) shouldPromote(spare *connection) bool {
+	if !spare.accepted {
+		return false
+	}
 	hasAnswered, isHealthy := spare.heardAt >= s.faultAt, spare.state == protocol.StateHealthy
 	switch s.fault {
 	case faultDisconnected:
@@ -156,7 +176,7 @@ func (s *Session) shouldPromote(spare *connection) bool {
 	case faultLag:
 		return isHealthy && hasAnswered && spare.roundTrip <= s.current.clock.MinRTT()+sharedQueueDelay
 	default:
-		return isHealthy
+		return isHealthy && spare.isVoluntary
 	}
 }
 
@@ -176,10 +196,12 @@ func (s *Session) promoteSpare(now time.Duration, spare *connection) {
 	s.updateFault(now)
 }
 
-// makeCurrent gives the server answerTimeout to send its next message.
+// makeCurrent gives the server answerTimeout to send its next message. It closes the other
+// spares, so no standby names the previous relay.
 func (s *Session) makeCurrent(now time.Duration, c *connection, answerTimeout time.Duration) {
 	s.removeSpare(c)
-	s.current, s.fault, s.faultAt, s.standbyBackoff = c, faultNone, now, backoff{}
+	s.closeSpares()
+	s.current, s.fault, s.faultAt, s.standbyBackoff = c, faultNone, now, backoff{dueAt: transport.Never}
 	c.isStandby, c.heardAt, c.silenceDeadline = false, now, now+answerTimeout
 }
 
@@ -192,8 +214,15 @@ func (s *Session) failConnection(now time.Duration, c *connection, err error) {
 
 func (s *Session) closeConnection(c *connection) {
 	s.transport.Close(c.id)
-	if s.removeSpare(c); c == s.current {
+	s.removeSpare(c)
+	if c == s.current {
 		s.current = nil
+	}
+}
+
+func (s *Session) closeSpares() {
+	for len(s.spares) > 0 {
+		s.closeConnection(s.spares[0])
 	}
 }
 

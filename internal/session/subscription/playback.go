@@ -11,6 +11,10 @@ const (
 	maxPictureGap = 3 * time.Second
 	// recoveryPictureCount pictures without a longer gap end LevelTooSlow.
 	recoveryPictureCount = 5
+	// A link that is slower than the stream soon has older pictures than maxKeepUpAge.
+	maxKeepUpAge = time.Second
+	// Within joinPeriod of the first picture, a relay has measured a fast link. Later, a missing rate means doubt.
+	joinPeriod = 3 * time.Second
 )
 
 // playback derives LevelTooSlow from what arrives, because the relay's Delivery waits
@@ -19,13 +23,22 @@ const (
 type playback struct {
 	isTooSlow bool
 	// A picture is a complete frame that arrived before its deadline.
-	hasPicture   bool
-	pictureAt    time.Duration
-	pictureCount int
+	hasPicture     bool
+	pictureAt      time.Duration
+	firstPictureAt time.Duration
+	pictureCount   int
+	// These are ages on arrival.
+	pictureAge, firstPictureAge time.Duration
+	// hasQueued is true if a spare's latest answer waited in the link's queue although no frame
+	// arrived. The silence was then probably the link's own packet loss.
+	hasQueued bool
 
 	chunkAt      time.Duration
 	wasChunkSlow bool
 	keyframeSize int
+	// keyframeKbps is the rate at which the latest keyframe's chunks followed its first, at keyframeAt.
+	keyframeKbps int
+	keyframeAt   time.Duration
 	newest       protocol.FrameID // of the latest Heartbeat
 }
 
@@ -36,11 +49,20 @@ func (p *playback) isPlaying(now time.Duration) bool {
 	return p.hasPicture && now < p.pictureAt+protocol.MaxFrameAge
 }
 
+// hasFallenBehind reports whether the latest picture was neither fresh nor as young as the first one.
+func (p *playback) hasFallenBehind() bool { return p.pictureAge > max(p.firstPictureAge, maxKeepUpAge) }
+
+// isKeepingUp reports whether a joiner's link has shown no sign of being slow.
+func (p *playback) isKeepingUp() bool {
+	isJoiner := p.hasPicture && p.pictureAt < p.firstPictureAt+joinPeriod
+	return isJoiner && !p.hasQueued && !p.hasFallenBehind()
+}
+
 // recordChunk finds a link too slow if two chunks in a row arrive at less than a keyframe
 // per protocol.MaxFrameAge, and the next would be late. An outage delays only one chunk.
 func (p *playback) recordChunk(now time.Duration, chunk *protocol.Chunk) {
 	if chunk.Kind == protocol.Keyframe {
-		p.keyframeSize = int(chunk.FrameSize)
+		p.recordKeyframeChunk(now, chunk)
 	}
 	age := now - chunk.CaptureTime
 	transferTime := min(now-p.chunkAt, age)
@@ -55,8 +77,20 @@ func (p *playback) recordChunk(now time.Duration, chunk *protocol.Chunk) {
 	if now > p.pictureAt+maxPictureGap {
 		p.pictureCount = 0
 	}
-	p.hasPicture, p.pictureAt, p.pictureCount = true, now, p.pictureCount+1
+	if !p.hasPicture {
+		p.firstPictureAt, p.firstPictureAge = now, age
+	}
+	p.hasPicture, p.pictureAt, p.pictureAge, p.pictureCount = true, now, age, p.pictureCount+1
 	p.isTooSlow = p.isTooSlow && p.pictureCount < recoveryPictureCount
+}
+
+func (p *playback) recordKeyframeChunk(now time.Duration, chunk *protocol.Chunk) {
+	p.keyframeSize = int(chunk.FrameSize)
+	if chunk.Offset == 0 {
+		p.keyframeAt = now
+	} else {
+		p.keyframeKbps = int(chunk.Offset) * 8 / int((now-p.keyframeAt).Milliseconds()+1)
+	}
 }
 
 // recordHeartbeat finds a link too slow if the relay gets frames and sends it none.

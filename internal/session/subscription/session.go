@@ -2,11 +2,12 @@
 // machine: handshake, acknowledgements, clock translation and failover. Viewers,
 // relays, the load generator and the simulation all run it.
 //
-// A session has one current connection, which alone carries frames, and up to two
-// spares. A viewer keeps one spare open as its standby. When the current connection has
-// a fault, a spare that answers replaces it and resumes from the cursor, so no frame is
-// lost or received twice. If no spare answers, the fault is on the subscriber's own
-// link, and the current connection stays.
+// A session has one current connection, which alone carries frames, and at most one spare
+// connection to each candidate. A viewer keeps one spare open as its standby. When the
+// current connection has a fault, the session asks its standby and then the other
+// candidates. The first that answers replaces the current connection and resumes from the
+// cursor, so no frame is lost or received twice. If the current connection recovers first,
+// the fault was on the subscriber's own link, and it stays.
 package subscription
 
 import (
@@ -30,7 +31,7 @@ type Handler interface {
 	// HandleControl receives the current connection's other messages.
 	HandleControl(now time.Duration, message protocol.Message)
 	// RequestTicket asks for fresh candidates and a fresh token, to be supplied
-	// later through SetToken and SetTicket. It is called at most once a second.
+	// later through SetToken and SetTicket, or to be answered with SetTicketError.
 	RequestTicket()
 	// HandleFinish is the last call. err is nil if the match ended.
 	HandleFinish(err error)
@@ -67,6 +68,7 @@ type Session struct {
 	newestKeyframe                   protocol.FrameID
 	linkKbps                         int // of the latest Delivery
 	bitrateKbps                      int // of the latest StreamConfig
+	feedLimit                        int
 	finished                         bool
 
 	current *connection // nil while disconnected
@@ -76,6 +78,7 @@ type Session struct {
 	playback playback
 	failover
 	dialer
+	tickets ticketSchedule
 
 	chunk   protocol.Chunk // reused so that a chunk does not allocate
 	ack     protocol.Ack   // reused likewise
@@ -90,6 +93,9 @@ func New(config Config, connector transport.Transport, handler Handler) *Session
 // SetToken sets the token for later connections.
 func (s *Session) SetToken(token string) { s.token = token }
 
+// SetFeedLimit sets protocol.Subscribe.FeedLimit for later connections.
+func (s *Session) SetFeedLimit(limit int) { s.feedLimit = limit }
+
 // SetTicket replaces the candidates. Open connections stay. A ticket for another
 // incarnation of the match ends the session.
 func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
@@ -99,6 +105,14 @@ func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
 	s.match, s.route = ticket.Match, ticket.Route
 	s.setCandidates(now, &ticket)
 	s.Tick(now)
+}
+
+// SetTicketError reports a ticket request that failed with err and may be repeated. A session
+// without a working connection then calls RequestTicket again after a backoff.
+func (s *Session) SetTicketError(now time.Duration, err error) {
+	if !s.Status().Connected {
+		s.tickets.recordFailure(now, s.random, protocol.AsError(err).Code)
+	}
 }
 
 // SetCursor sets the position from which later connections resume.
@@ -152,9 +166,7 @@ func (s *Session) MarkConsumed(now time.Duration, unreadBytes uint64) {
 // Close closes every connection without calling the handler.
 func (s *Session) Close() {
 	s.finished = true
-	for len(s.spares) > 0 {
-		s.closeConnection(s.spares[0])
-	}
+	s.closeSpares()
 	if s.current != nil {
 		s.closeConnection(s.current)
 	}
@@ -172,20 +184,18 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 		return
 	}
 	subscribe := protocol.Subscribe{
-		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly, ClientTime: protocol.ToMicroseconds(now),
+		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
+		FeedLimit: s.feedLimit, ClientTime: protocol.ToMicroseconds(now),
 	}
 	switch {
 	case s.current == nil:
 		// A slow handshake is the first evidence of a slow link or a busy server.
 		s.makeCurrent(now, c, max(s.config.Timing.HedgeDelay, now-c.dialedAt))
 		subscribe.Cursor, subscribe.LinkKbps = s.getResumeCursor(), s.getResumeKbps()
-	case s.fault != faultNone || c.isVoluntary:
-		subscribe.Paused = true
-	case s.config.Timing.IsViewer:
-		subscribe.Paused, subscribe.Standby, c.isStandby = true, true, true
+	case s.fault == faultNone && c.isStandby:
+		subscribe.Paused, subscribe.Standby, subscribe.Relay = true, true, s.current.endpoint.Node
 	default:
-		s.closeConnection(c)
-		return
+		subscribe.Paused, c.isStandby = true, false
 	}
 	s.sendOn(c, &subscribe)
 }
@@ -203,6 +213,7 @@ func (s *Session) Tick(now time.Duration) {
 	if s.finished {
 		return
 	}
+	s.enforceDeadline(now)
 	s.updateFault(now)
 	s.resolveSpares(now)
 	if s.current != nil {
@@ -216,12 +227,12 @@ func (s *Session) Deadline() time.Duration {
 	if s.finished {
 		return transport.Never
 	}
-	deadline := min(s.getDialTime(), s.getTicketTime())
+	deadline := min(s.getDialTime(), s.tickets.getRequestTime())
 	for _, spare := range s.spares {
 		deadline = min(deadline, spare.answerDeadline)
 	}
 	if c := s.current; c != nil {
-		deadline = min(deadline, c.getAckDeadline())
+		deadline = min(deadline, c.getAckDeadline(), c.frameDeadline)
 		if !c.silent {
 			deadline = min(deadline, s.stall.ExtendDeadline(c.silenceDeadline))
 		}
@@ -237,13 +248,18 @@ func (s *Session) getResumeCursor() protocol.Cursor {
 	return cursor
 }
 
-// getResumeKbps withholds a high rate after an outage or a collapse, which a relay's
-// Delivery could not report.
+// getResumeKbps returns the link rate to tell the next relay. It withholds a high rate after an
+// outage or a collapse, which a relay's Delivery could not report. A joiner that has kept up so
+// far claims the rate of a fast link, because a measurement would take the time of its frames.
 func (s *Session) getResumeKbps() int {
-	if s.linkKbps > s.bitrateKbps && (s.peakGap > outageGap || s.playback.isTooSlow) {
+	linkKbps := s.linkKbps
+	if linkKbps == 0 && s.playback.isKeepingUp() {
+		linkKbps = s.bitrateKbps * 3 / 2
+	}
+	if linkKbps > s.bitrateKbps && (s.peakGap > outageGap || s.playback.isTooSlow) {
 		return 0
 	}
-	return s.linkKbps
+	return linkKbps
 }
 
 func (s *Session) sendOn(c *connection, message protocol.Message) {

@@ -22,7 +22,7 @@ func (*fixture) HandleControl(time.Duration, protocol.Message)    {}
 func (f *fixture) RequestTicket()                                 { f.ticketRequestCount++ }
 func (f *fixture) HandleFinish(err error)                         { f.finishErrors = append(f.finishErrors, err) }
 
-// startWatching returns a session that has received keyframe 1 from relay a.
+// startWatching returns a session that has received keyframe 1 from relay a, and is dialing its standby at b.
 func startWatching(t *testing.T) *fixture {
 	t.Helper()
 	f := &fixture{Network: transporttest.Network{T: t}}
@@ -85,9 +85,6 @@ func TestRecoveredConnectionIsKept(t *testing.T) {
 
 func TestSilentEncoderAndOwnPauseCauseNoReconnection(t *testing.T) {
 	f := startWatching(t)
-	for len(f.Connections) == 1 && f.Now < time.Minute {
-		f.Advance(time.Millisecond)
-	}
 	standby, now := f.FindOpen("b").Open(), protocol.ToMicroseconds(f.Now)
 	standby.Send(&protocol.Accept{ClientTime: now, ServerTime: now, Standby: true})
 	answeredCount := 0
@@ -110,12 +107,14 @@ func TestSilentEncoderAndOwnPauseCauseNoReconnection(t *testing.T) {
 func TestRefusedAttemptsBackOff(t *testing.T) {
 	f := startWatching(t)
 	for range 6000 {
-		if last := f.Connections[len(f.Connections)-1]; !last.Closed {
-			last.Reset()
+		for _, c := range f.Connections {
+			if !c.Closed {
+				c.Reset()
+			}
 		}
 		f.Advance(10 * time.Millisecond)
 	}
-	if count := len(f.Connections); count < 12 || count > 26 || f.ticketRequestCount == 0 {
+	if count := len(f.Connections); count < 26 || count > 40 || f.ticketRequestCount == 0 {
 		t.Errorf("%d attempts and %d ticket requests in a minute", count, f.ticketRequestCount)
 	}
 }

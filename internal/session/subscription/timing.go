@@ -24,7 +24,7 @@ var ViewerTiming = &Timing{
 	SilenceTimeout: 300 * time.Millisecond,
 	HedgeDelay:     1100 * time.Millisecond,
 	AnswerTimeout:  8 * time.Second,
-	MaxBackoff:     8 * time.Second,
+	MaxBackoff:     3 * time.Second,
 	PingInterval:   5 * time.Second,
 	IsViewer:       true,
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
@@ -19,12 +20,12 @@ func TestFramesAndHeartbeatsOverTLSDoNotAllocate(t *testing.T) {
 
 // This test uses no TLS, because tls.Conn.Read allocates two small objects for an Ack.
 func TestAcksDoNotAllocate(t *testing.T) {
-	requireEqual(t, "allocations per frame", countAllocationsPerFrame(newFixture(t, Config{}, false), readable), 0)
+	requireEqual(t, "allocations per frame", countAllocationsPerFrame(newFixture(t, Config{}, false), rawsocket.Readable), 0)
 }
 
 // countAllocationsPerFrame returns a median, which excludes the growth of buffers and
 // the allocations of other goroutines.
-func countAllocationsPerFrame(f *fixture, events readiness) uint64 {
+func countAllocationsPerFrame(f *fixture, events rawsocket.Readiness) uint64 {
 	m := f.newManualSession()
 	counts := make([]uint64, 51)
 	for index := range counts {

@@ -3,7 +3,6 @@ package fanout
 import (
 	"cmp"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -13,13 +12,6 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Values of Config.Driver.
-const (
-	DriverAuto      = "auto"
-	DriverEpoll     = "epoll"
-	DriverGoroutine = "goroutine"
-)
-
 const (
 	// ringMemoryShare of 4 GiB holds the rings of 1,500 matches at 2.5 Mbit/s.
 	ringMemoryShare = 0.25
@@ -27,68 +19,43 @@ const (
 	// A node with little memory uses socketMemoryShare of it instead.
 	defaultSocketMemoryMiB = 256
 	socketMemoryShare      = 0.125
-	// maxConfigValue keeps the conversions to bytes from overflowing.
-	maxConfigValue = 1 << 30
 	// maxCoalesceDelay leaves 100 ms for jitter within a viewer's silence timeout.
 	maxCoalesceDelay = 200 * time.Millisecond
 )
 
 // Config holds the engine's flags. The zero value selects every default.
 type Config struct {
-	// The goroutine driver is portable and reads each message on arrival. It is off
-	// on Linux because it serves fewer viewers per core; select it there only to
-	// compare the two. See journal/event-loops.md.
-	Driver string `name:"fanout-driver" enum:"auto,epoll,goroutine" default:"auto" help:"Connection driver: epoll (Linux only), goroutine, or auto for the best available."`
-
 	// A fixed delay puts several frames in each write at any load, which saves CPU and
 	// packets on a node that is not full. It is off because it adds latency, and a busy loop
 	// coalesces by itself. Set it where CPU time is billed or the network limits the packet
 	// rate. See journal/coalescing.md.
-	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for playing viewers this long, up to 200ms, to save CPU and packets (epoll driver only)."`
+	CoalesceDelay time.Duration `name:"coalesce-delay" help:"Hold frames for viewers that get all of them this long, up to 200ms, to save CPU and packets."`
 
-	MaxViewers int `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
-	// A relay learns its uplink's capacity, so the egress limit is off. Set it where the network
-	// drops the excess without queueing it, or to stay below a billed rate. See journal/node-utilization.md.
-	MaxEgressMbps   int `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0, only the measured capacity of the uplink limits it."`
-	RingMemoryMiB   int `name:"ring-memory-mib" help:"Memory in MiB for the last two seconds of all matches (default: a quarter of the node's memory)."`
-	SocketMemoryMiB int `name:"socket-memory-mib" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset (default: 256, and at most an eighth of the node's memory)."`
+	MaxViewers uint32 `name:"max-viewers" help:"Most viewer connections. With 0, only CPU, egress, memory and file descriptors limit them."`
+	// A relay learns its uplink's capacity, so the egress limit is off. Set it where the capacity is
+	// known, or to stay below a billed rate. See journal/overload-controller.md.
+	MaxEgressMbps   uint32 `name:"max-egress-mbps" help:"Egress rate in Mbit/s at which new viewers are refused. With 0, only the measured capacity of the uplink limits it."`
+	RingMemoryMiB   uint32 `name:"ring-memory-mib" help:"Memory in MiB for the last two seconds of all matches (default: a quarter of the node's memory)."`
+	SocketMemoryMiB uint32 `name:"socket-memory-mib" help:"Unsent bytes in MiB, over all sockets, at which the slowest viewers are reset (default: 256, and at most an eighth of the node's memory)."`
 
 	// See journal/congestion-control.md.
 	CongestionControl string `name:"congestion-control" help:"TCP congestion control for subscribers, such as cubic or bbr (Linux only). Default for viewers, as far as the system allows: reno on short paths until they lose a packet, and otherwise bbr."`
 }
 
-func (c *Config) applyDefaults() error {
-	for flag, value := range map[string]int{
-		"max-viewers": c.MaxViewers, "max-egress-mbps": c.MaxEgressMbps,
-		"ring-memory-mib": c.RingMemoryMiB, "socket-memory-mib": c.SocketMemoryMiB,
-	} {
-		if value < 0 || value > maxConfigValue {
-			return fmt.Errorf("--%s is %d; expected 0 to %d", flag, value, maxConfigValue)
-		}
-	}
-	if c.CoalesceDelay < 0 || c.CoalesceDelay > maxCoalesceDelay {
-		return fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", c.CoalesceDelay, maxCoalesceDelay)
-	}
-	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, int(node.GetLimits().GetMemoryBudget(ringMemoryShare)>>20))
-	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, min(defaultSocketMemoryMiB, int(node.GetLimits().GetMemoryBudget(socketMemoryShare)>>20)))
-	if c.Driver == "" || c.Driver == DriverAuto {
-		c.Driver = defaultDriver
-	}
-	if c.CoalesceDelay > 0 && c.Driver == DriverGoroutine {
-		return fmt.Errorf("--coalesce-delay requires --fanout-driver %s", DriverEpoll)
-	}
-	if c.CongestionControl != "" {
-		return checkCongestionControl(c.CongestionControl)
-	}
-	return nil
+func (c *Config) applyDefaults() {
+	c.RingMemoryMiB = cmp.Or(c.RingMemoryMiB, uint32(node.GetMemoryBudget(ringMemoryShare)>>20))
+	socketBudgetMiB := uint32(node.GetMemoryBudget(socketMemoryShare) >> 20)
+	c.SocketMemoryMiB = cmp.Or(c.SocketMemoryMiB, min(defaultSocketMemoryMiB, socketBudgetMiB))
 }
 
-// Environment is what the engine uses of its node. Logger and Metrics may be nil.
+// Environment is what the engine uses of its node. Logger may be nil.
 type Environment struct {
 	NodeID  string
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	// DeviceMbps is the speed of the devices through which subscribers connect, or 0.
+	// CoreCount is a fraction under a CPU quota. With 0, it is GOMAXPROCS.
+	CoreCount float64
+	// DeviceMbps is the speed of the device through which subscribers connect, or 0.
 	DeviceMbps int
 }
 
@@ -102,15 +69,12 @@ const (
 	kindCount
 )
 
-// String returns the kind as a metric label.
-func (k Kind) String() string { return [kindCount]string{"viewer", "relay"}[k] }
-
-// ListenerConfig configures one call of Engine.Serve.
+// ListenerConfig configures one call of Engine.StartListener.
 type ListenerConfig struct {
 	Kind Kind
 	// TLS is nil for a plain listener.
 	TLS *tls.Config
-	// CheckRequest, if not nil, judges the Host and Origin headers.
+	// CheckRequest judges the Host and Origin headers.
 	CheckRequest func(host, origin string) error
 	// Authorize, if not nil, checks a subscriber's credentials before Admit, and enables
 	// standby connections. Without it a standby is an ordinary paused subscriber.
@@ -119,8 +83,6 @@ type ListenerConfig struct {
 	// runs in an event loop, at Resume and without the token, and must not wait for I/O.
 	// The errors of both functions are sent to the client through protocol.AsError.
 	Admit func(*protocol.Subscribe, *protocol.Accept) (*Stream, error)
-	// CanAddStream, if not nil, reports whether Admit would accept a match that has no stream yet.
-	CanAddStream func() bool
 }
 
 // connectionLimits bounds what one connection may send and hold.

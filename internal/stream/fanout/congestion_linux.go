@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,7 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
-// journal/wan-capacity.md and journal/congestion-control.md have the measurements behind these constants.
+// journal/wan-capacity.md, congestion-control.md and driving-tcp.md have the measurements behind these constants.
 const (
 	// losslessCongestionControl needs no pacing timers. It stays in slow start until the first
 	// loss, and the kernel builds larger offload packets there. Every process may select it.
@@ -18,14 +19,19 @@ const (
 	fallbackCongestionControl = "cubic"
 	// Beyond maxUnpacedRoundTrip, the window that the first loss halves recovers too slowly.
 	maxUnpacedRoundTrip = 60 * time.Millisecond
-	// A path that loses more than maxBurstLossRatio of its packets may have a queue that is
-	// shorter than the offload packets which deploy/sysctl.conf allows.
-	maxBurstLossRatio    = 0.02
+	// Under a pacing limit, offload packets have about the size that the kernel chooses by default.
+	maxBurstTime         = time.Millisecond
 	minBurstSegmentCount = 2
+	// A limit that changes by less than pacingRateTolerance is not worth a system call.
+	pacingRateTolerance = 1.0 / 16
 )
 
-// congestionSelector records whether a connection is on losslessCongestionControl.
-type congestionSelector struct{ isLossless bool }
+// congestionSelector records how a connection's TCP is set.
+type congestionSelector struct {
+	// isLossless is true on losslessCongestionControl.
+	isLossless    bool
+	maxPacingRate float64
+}
 
 // selectInitialAlgorithm takes a socket that has inherited losslessCongestionControl.
 func (s *socket) selectInitialAlgorithm(now time.Duration) {
@@ -41,28 +47,36 @@ func (s *socket) startPacing() {
 	}
 }
 
-// adaptAlgorithm starts bbr at a connection's first loss, and anew if shouldRestart is true.
-// It also limits the bursts on a lossy path. It must follow readTransportState.
-func (s *socket) adaptAlgorithm(shouldRestart bool) {
-	s.raw.SetBurstSize(s.tcp.selectBurstSize())
+// controlTransport also starts bbr at a connection's first loss.
+func (s *socket) controlTransport(control scheduler.TransportControl) {
+	s.limitPacingRate(control.MaxPacingRate)
 	switch {
 	case s.congestion.isLossless:
 		if s.tcp.hasLeftSlowStart {
 			s.startPacing()
 		}
-	case shouldRestart && setCongestionControl(s.descriptor, viewerCongestionControl) == nil:
+	case control.ShouldRestart && setCongestionControl(s.descriptor, viewerCongestionControl) == nil:
 		// Selecting the current algorithm has no effect.
 		_ = setCongestionControl(s.descriptor, losslessCongestionControl)
 		_ = setCongestionControl(s.descriptor, viewerCongestionControl)
 	}
 }
 
-// selectBurstSize returns 0 for no limit.
-func (t *tcpState) selectBurstSize() int {
-	if float64(t.LossCount) > maxBurstLossRatio*float64(t.PacketCount) {
-		return t.pacedBurstSize
+// limitPacingRate takes bytes per second, or 0 for no limit. TCP paces only between offload
+// packets, which deploy/sysctl.conf lets grow beyond a short queue, so it limits their size too.
+func (s *socket) limitPacingRate(byteRate float64) {
+	if math.Abs(byteRate-s.congestion.maxPacingRate) <= pacingRateTolerance*byteRate {
+		return
 	}
-	return 0
+	limit, burstSize := uint64(math.MaxUint64), 0
+	if byteRate > 0 {
+		segmentCount := max(int(byteRate*maxBurstTime.Seconds())/s.tcp.segmentSize, minBurstSegmentCount)
+		limit, burstSize = uint64(byteRate), segmentCount*s.tcp.segmentSize
+	}
+	s.congestion.maxPacingRate = byteRate
+	s.raw.SetBurstSize(burstSize)
+	// It fails only for a closed socket, and then the next write does too.
+	_ = unix.SetsockoptUint64(s.descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit)
 }
 
 func (s *socket) readTransportState(now time.Duration) (scheduler.TransportState, error) {

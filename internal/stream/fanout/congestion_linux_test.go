@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"io"
+	"math"
 	"net"
 	"testing"
 	"time"
@@ -19,10 +20,10 @@ import (
 func TestTransportStateOmitsSelectiveAcksAndSpuriousRetransmissions(t *testing.T) {
 	info := unix.TCPInfo{
 		Bytes_sent: 107_000, Bytes_retrans: 7000, Bytes_acked: 80_000, Sacked: 12, Notsent_bytes: 500,
-		Snd_mss: 1000, Snd_cwnd: 10, Min_rtt: 30_000, Data_segs_out: 107, Total_retrans: 7, Dsack_dups: 4,
+		Snd_mss: 1000, Snd_cwnd: 10, Min_rtt: 30_000, Delivered: 104, Total_retrans: 7, Dsack_dups: 4,
 	}
 	requireEqual(t, "state", newTCPState(0, &info).TransportState, scheduler.TransportState{
-		PendingBytes: 8500, UnsentBytes: 500, WindowBytes: 10_000, PacketCount: 107, LossCount: 3, MinRoundTrip: 30 * time.Millisecond,
+		PendingBytes: 8500, UnsentBytes: 500, HeldBytes: 12_000, WindowBytes: 10_000, PacketCount: 107, LossCount: 3, MinRoundTrip: 30 * time.Millisecond,
 	})
 }
 
@@ -31,7 +32,7 @@ func transferThroughLink(t *testing.T, config kernellink.Config) (algorithms [2]
 	const byteCount = 100_000
 	listener := testenv.Must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer listener.Close()
-	testenv.RequireNoError(t, new(Engine).selectCongestionControl(listener, Viewers))
+	testenv.RequireNoError(t, new(Engine).selectCongestionControl(listener.(*net.TCPListener), Viewers))
 	linktest.ShapePorts(t, config, listener.Addr().(*net.TCPAddr).Port)
 	client := testenv.Must(net.DialTimeout("tcp", listener.Addr().String(), testTimeout))(t)
 	defer client.Close()
@@ -48,7 +49,7 @@ func transferThroughLink(t *testing.T, config kernellink.Config) (algorithms [2]
 	testenv.RequireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 	testenv.Must(io.CopyN(io.Discard, client, byteCount))(t)
 	testenv.Must(s.readTransportState(clock.Now()))(t)
-	s.adaptAlgorithm(true)
+	s.controlTransport(scheduler.TransportControl{ShouldRestart: true})
 	return [2]string{initial, getAlgorithm()}
 }
 
@@ -70,17 +71,15 @@ func TestOnlyNearbyViewersWithoutLossAreUnpaced(t *testing.T) {
 	}
 }
 
-func TestOnlyFrequentLossLimitsBursts(t *testing.T) {
-	for name, test := range map[string]struct {
-		lossCount  uint32
-		pacingRate uint64
-		expected   int
-	}{
-		"rare loss": {10, 200_000, 0},
-		"slow link": {50, 200_000, 2000},
-		"fast link": {50, 5_500_000, 5000},
-	} {
-		state := newTCPState(0, &unix.TCPInfo{Snd_mss: 1000, Data_segs_out: 1000, Total_retrans: test.lossCount, Pacing_rate: test.pacingRate})
-		requireEqual(t, name, state.selectBurstSize(), test.expected)
+func TestPacingLimitReachesTheKernelAndIsLifted(t *testing.T) {
+	s := &newFixture(t, Config{}, false).newManualSession().socket
+	for _, test := range []struct {
+		byteRate float64
+		expected uint64
+	}{{200_000, 200_000}, {205_000, 200_000}, {100_000, 100_000}, {0, math.MaxUint64}} {
+		testenv.Must(s.readTransportState(clock.Now()))(t)
+		s.controlTransport(scheduler.TransportControl{MaxPacingRate: test.byteRate})
+		info := testenv.Must(unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO))(t)
+		requireEqual(t, "tcpi_max_pacing_rate", info.Max_pacing_rate, test.expected)
 	}
 }

@@ -125,9 +125,6 @@ func TestFragmentsControlFramesAndPipelinedMessages(t *testing.T) {
 
 func TestCoalesceDelayLosesNoFrame(t *testing.T) {
 	t.Parallel()
-	if defaultDriver != DriverEpoll {
-		t.Skip("--coalesce-delay requires the epoll driver")
-	}
 	f := newFixture(t, Config{CoalesceDelay: protocol.HeartbeatInterval}, false)
 	c := f.subscribe(Viewers, protocol.Subscribe{})
 	f.startPublishing(500, 1000)
@@ -136,8 +133,8 @@ func TestCoalesceDelayLosesNoFrame(t *testing.T) {
 
 func TestHeartbeatIsDueWithinTheCoalesceDelay(t *testing.T) {
 	s := newSession(&Engine{config: Config{CoalesceDelay: maxCoalesceDelay}}, Viewers, nil)
-	for class, expected := range map[deliveryClass]time.Duration{classJoining: protocol.HeartbeatInterval, classLive: maxCoalesceDelay, classReduced: maxCoalesceDelay} {
-		s.class, s.nextSendTime = class, time.Hour
+	for class, expected := range map[deliveryClass]time.Duration{classJoining: protocol.HeartbeatInterval, classLive: maxCoalesceDelay, classReduced: protocol.HeartbeatInterval} {
+		s.class, s.nextSendTime, s.nextStatusTime = class, time.Hour, time.Hour
 		requireEqual(t, "longest silence", s.getWakeTime()+timerResolution, expected)
 	}
 }
@@ -158,7 +155,7 @@ func TestDrainRedirectsSubscribersAndKeepsServingThem(t *testing.T) {
 
 func TestClosingAStreamDisconnectsOnlyItsSubscribers(t *testing.T) {
 	runVariants(t, Config{}, func(t *testing.T, f *fixture) {
-		other := f.engine.NewStream("other", StreamHooks{})
+		other := f.engine.NewStream("other", f.stream.hooks)
 		leaving := f.sendSubscribe(Viewers, protocol.Subscribe{Match: "other", Paused: true})
 		requireEqual(t, "initial state", readUntil[*protocol.Accept](leaving).State, protocol.StateConnecting)
 		staying := f.subscribe(Viewers, protocol.Subscribe{})
@@ -174,7 +171,7 @@ func TestRelayMessagesReachTheHooks(t *testing.T) {
 		c := f.subscribe(Relays, protocol.Subscribe{Paused: true})
 		after := protocol.FrameID{Epoch: 1, Sequence: 61}
 		// The report exceeds both a viewer's size limit and one read.
-		c.sendMessage(&protocol.Report{Audience: make([]protocol.Audience, 250), Starved: true})
+		c.sendMessage(&protocol.Report{Audience: make([]protocol.Audience, 250), Idle: true})
 		c.sendMessage(&protocol.KeyframeRequest{After: after})
 		c.exchangePing()
 		requireEqual(t, "calls of the hooks", len(f.reports)+len(f.keyframeRequests), 2)
@@ -196,4 +193,14 @@ func TestReportSwitchesT1OffAndOn(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDeadlinePrecedesTheLastChunkOnANewConnection(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	c := f.subscribe(Viewers, protocol.Subscribe{})
+	f.appendFrame(protocol.Keyframe, 500)
+	deadline := readUntil[*protocol.Deadline](c)
+	chunk := readUntil[*protocol.Chunk](c)
+	requireEqual(t, "the chunk is the last", chunk.IsLast(), true)
+	requireEqual(t, "the frame's age at its deadline", deadline.Time-chunk.CaptureTime, protocol.MaxFrameAge)
 }

@@ -3,8 +3,7 @@
 //
 // A connection starts on its own goroutine (listener.go, handshake.go). Once it is
 // admitted (admission.go) it becomes a session (session*.go), which never blocks.
-// A driver decides when each session runs: event loops on Linux (loop_linux.go),
-// or goroutines (goroutines.go).
+// One event loop per core decides when each session runs (loop.go).
 package fanout
 
 import (
@@ -20,60 +19,62 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
-const ringExpiryInterval = time.Second
-
-// driver runs sessions.
-type driver interface {
-	// addSession takes ownership of s, unless it returns an error.
-	addSession(s *session) error
-	// stop releases the driver's resources. Every session must have finished.
-	stop()
-}
-
 // Engine serves any number of streams on any number of listeners. It is safe for
 // concurrent use.
 type Engine struct {
-	config       Config
-	nodeID       string
-	logger       *slog.Logger
-	readClock    func() time.Duration
-	driver       driver
-	workspaces   []*workspace
-	ringBudget   *ring.Budget
-	capacity     *capacity
-	handshakes   admission.ConnectionSet
+	// Controller decides whom the engine admits and sheds.
+	Controller *overload.Controller
+
+	config          Config
+	nodeID          string
+	logger          *slog.Logger
+	readClock       func() time.Duration
+	descriptorLimit int
+	pool            loopPool
+	workspaces      []*workspace
+	ringBudget      *ring.Budget
+	handshakes      admission.ConnectionSet
+	// keyExchanges holds the handshakes that wait for the CPU.
 	keyExchanges *admission.Queue
-	background   *Background
-	census       uplinkCensus
+	replays      *HTTPListener
 	counters     engineCounters
 
 	viewingMetrics *viewingMetrics
 	// standbyStream never has a frame. It tells standby sessions of Drain and Close.
 	standbyStream *Stream
-	// streamsByMatch holds the newest *Stream of each match ID, for standbys.
+	// streamsByMatch holds the newest *Stream of each match ID.
 	streamsByMatch sync.Map
 
 	lastSessionID atomic.Uint64
-	// probePeers holds a change that the monitor has not seen.
-	probePeers atomic.Pointer[[]netip.AddrPort]
-	// overloadedUntil is overloadMemory after the clock reading at which viewers were last shed.
-	overloadedUntil atomic.Int64
+	probePeers    atomic.Pointer[[]netip.AddrPort]
+	probeDue      chan struct{}
+	// overdueProbeCount probes have waited for longer than an idle uplink explains.
+	overdueProbeCount atomic.Int64
+	// status is the controller's at the monitor's latest update.
+	status atomic.Pointer[overload.Status]
+	// acceptDelay is how long the latest viewer's connection waited in the kernel's backlog.
+	acceptDelay atomic.Int64
+	// unsentBytes is the sum of the sessions' last measured send queues.
+	unsentBytes atomic.Int64
 	// drainTime is the clock reading at Drain, or scheduler.Never.
 	drainTime atomic.Int64
 
-	// ctx is cancelled by Close, with mutex held.
+	// ctx is cancelled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// tasks counts listeners, handshakes, sessions and the background goroutines.
-	tasks     sync.WaitGroup
-	closeOnce sync.Once
+	tasks sync.WaitGroup
 
 	mutex   sync.Mutex
 	streams map[*Stream]struct{}
@@ -81,69 +82,49 @@ type Engine struct {
 
 // New starts an engine that uses up to GOMAXPROCS cores.
 func New(config Config, environment Environment) (*Engine, error) {
-	e, err := newEngine(config, environment, runtime.GOMAXPROCS(0), clock.Now)
-	if err != nil {
+	if config.CoalesceDelay < 0 || config.CoalesceDelay > maxCoalesceDelay {
+		return nil, fmt.Errorf("--coalesce-delay is %v; expected 0 to %v", config.CoalesceDelay, maxCoalesceDelay)
+	}
+	environment.CoreCount = cmp.Or(environment.CoreCount, float64(runtime.GOMAXPROCS(0)))
+	e := newEngine(config, environment, runtime.GOMAXPROCS(0), clock.Now)
+	if err := e.pool.start(); err != nil {
+		e.pool.stop()
 		return nil, err
 	}
-	if e.driver, err = e.newDriver(); err != nil {
-		return nil, err
+	environment.Metrics.MustRegister(prometheus.CollectorFunc(e.collectMetrics))
+	e.SetProbePeers(nil)
+	for index := range ProbePeerCount {
+		e.tasks.Go(func() { e.runProbes(index) })
 	}
-	if environment.Metrics != nil {
-		if err := environment.Metrics.Register(collector{e}); err != nil {
-			e.driver.stop()
-			return nil, fmt.Errorf("register the fan-out metrics: %w", err)
-		}
-	}
-	e.tasks.Go(e.runMonitor)
-	e.tasks.Go(func() {
-		for wait.Sleep(e.ctx, ringExpiryInterval) == nil {
-			e.expireFrames()
-		}
-	})
+	e.tasks.Go(func() { e.runMonitor(environment.CoreCount) })
 	return e, nil
 }
 
-// newEngine returns an engine without a driver or goroutines.
-func newEngine(config Config, environment Environment, coreCount int, readClock func() time.Duration) (*Engine, error) {
-	if err := config.applyDefaults(); err != nil {
-		return nil, err
-	}
-	descriptorLimit, err := getDescriptorLimit()
-	if err != nil {
-		return nil, err
-	}
+// newEngine returns an engine without goroutines.
+func newEngine(config Config, environment Environment, coreCount int, readClock func() time.Duration) *Engine {
+	config.applyDefaults()
+	descriptorLimit := node.GetDescriptorLimit()
 	e := &Engine{
 		viewingMetrics: newViewingMetrics(environment.Metrics),
 
 		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
-		readClock:  readClock,
+		readClock: readClock, descriptorLimit: descriptorLimit, probeDue: make(chan struct{}, 1),
 		ringBudget: ring.NewBudget(int64(config.RingMemoryMiB) << 20),
-		capacity:   newCapacity(config, coreCount, descriptorLimit),
+		Controller: overload.New(getLimits(config, environment, descriptorLimit)),
 		streams:    map[*Stream]struct{}{},
 	}
-	if config.MaxEgressMbps == 0 {
-		e.capacity.deviceRate = float64(environment.DeviceMbps) * bytesPerMegabit
-	}
-	e.keyExchanges = e.newKeyExchangeQueue(coreCount)
 	e.drainTime.Store(int64(scheduler.Never))
 	e.ctx, e.cancel = context.WithCancel(context.Background())
+	for index := range coreCount {
+		table, w := &sessionTable{loopIndex: index, workArrived: make(chan struct{}, 1)}, new(workspace)
+		e.workspaces = append(e.workspaces, w)
+		e.pool.loops = append(e.pool.loops, &loop{engine: e, table: table, workspace: w})
+	}
 	e.standbyStream = e.NewStream("", StreamHooks{})
-	for range coreCount {
-		e.workspaces = append(e.workspaces, new(workspace))
-	}
-	e.background = newBackground(e)
-	e.background.updateRates(clock.Now())
-	return e, nil
-}
-
-func (e *Engine) newDriver() (driver, error) {
-	switch e.config.Driver {
-	case DriverEpoll:
-		return newEpollDriver(e)
-	case DriverGoroutine:
-		return newGoroutineDriver(e.workspaces), nil
-	}
-	return nil, fmt.Errorf("--fanout-driver is %q; expected %s, %s or %s", e.config.Driver, DriverAuto, DriverEpoll, DriverGoroutine)
+	e.keyExchanges, e.replays = e.newQueue(1, maxQueueDelay), newHTTPListener(e)
+	e.status.Store(new(overload.Status))
+	e.updateController(readClock())
+	return e
 }
 
 // Drain refuses new subscribers and tells current ones to move, relays at once and
@@ -155,56 +136,45 @@ func (e *Engine) Drain() {
 	}
 }
 
+// GetDrainDuration returns the time since Drain, which is negative before it.
+func (e *Engine) GetDrainDuration() time.Duration {
+	return e.readClock() - time.Duration(e.drainTime.Load())
+}
+
 // Close closes every listener, connection and stream, and waits for the engine's
 // goroutines, calls of ListenerConfig.Admit included.
 func (e *Engine) Close() {
-	e.closeOnce.Do(func() {
-		e.mutex.Lock()
-		e.cancel()
-		e.mutex.Unlock()
-		e.handshakes.EvictBeyond(0)
-		for _, stream := range e.listStreams() {
-			stream.Close()
-		}
-		e.tasks.Wait()
-		e.driver.stop()
-	})
-}
-
-// Stats is a summary of the engine's load.
-type Stats struct {
-	// ViewerCount and RelayCount count subscriptions, paused ones included.
-	ViewerCount, RelayCount, StandbyCount int
-	// EgressBytes is the total written to subscribers and to Background's connections.
-	EgressBytes uint64
-	// SpareByteRate is how many more bytes per second Background could send.
-	SpareByteRate int64
-	// Utilization is the used fraction of the scarcest resource, the queue of handshakes included.
-	Utilization float64
-	// Full is true while new viewers are refused.
-	Full bool
-	// Drops counts the frames not sent, by reason.
-	Drops map[string]uint64
-}
-
-// Stats returns the current load.
-func (e *Engine) Stats() Stats {
-	stats := Stats{
-		ViewerCount:   int(e.capacity.sessionCounts[Viewers].Load()),
-		RelayCount:    int(e.capacity.sessionCounts[Relays].Load()),
-		StandbyCount:  e.standbyStream.SubscriberCount(),
-		EgressBytes:   e.sumWork().ByteCount + e.background.sentBytes.Load(),
-		SpareByteRate: max(e.background.spareRate.Load(), 0),
-		Utilization:   max(e.capacity.GetUtilization(), e.keyExchanges.GetUtilization()),
-		Drops:         map[string]uint64{},
+	e.cancel()
+	for _, stream := range e.listStreams() {
+		stream.Close()
 	}
-	_, stats.Full = e.capacity.findExhaustedResource(newViewer)
+	e.tasks.Wait()
+	e.pool.stop()
+}
+
+// GetLoad returns the engine's part of a heartbeat's load.
+func (e *Engine) GetLoad() cluster.Load {
+	status := e.Controller.GetStatus()
+	work, _ := e.sumWork()
+	load := cluster.Load{
+		Utilization: status.GetUtilization(), CoreCount: runtime.GOMAXPROCS(0),
+		Full: status.State >= overload.Full || e.HasJoinBacklog(), Overloaded: status.State == overload.Overloaded,
+		ViewerCount: status.ViewerCount, Standbys: e.Controller.CountStandbys(), Drops: map[string]uint64{},
+		EgressBytes: work[overload.Bytes] + e.replays.sentBytes.Load(), SpareByteRate: e.replays.getSpareRate(),
+	}
 	for reason := range scheduler.DropReasonCount {
 		if count := e.counters.drops[reason].Load(); count > 0 {
-			stats.Drops[reason.String()] = count
+			load.Drops[reason.String()] = count
 		}
 	}
-	return stats
+	return load
+}
+
+// findStream returns nil if the engine has no stream of match.
+func (e *Engine) findStream(match string) *Stream {
+	value, _ := e.streamsByMatch.Load(match)
+	stream, _ := value.(*Stream)
+	return stream
 }
 
 func (e *Engine) isDraining() bool { return e.drainTime.Load() != int64(scheduler.Never) }
@@ -219,6 +189,6 @@ func (e *Engine) listStreams() []*Stream {
 
 func (e *Engine) expireFrames() {
 	for _, stream := range e.listStreams() {
-		stream.expireFrames()
+		stream.ring.Expire(e.readClock())
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -54,22 +54,16 @@ type fixture struct {
 	testSource
 }
 
-// runVariants runs test concurrently for each driver, with and without TLS.
+// runVariants runs test concurrently with and without TLS.
 func runVariants(t *testing.T, config Config, test func(*testing.T, *fixture)) {
 	var variants sync.WaitGroup
-	for _, driverName := range listDrivers() {
-		for _, secure := range []bool{false, true} {
-			variant := config
-			variant.Driver = driverName
-			variants.Go(func() {
-				t.Run(fmt.Sprintf("%s/tls=%v", driverName, secure), func(t *testing.T) { test(t, newFixture(t, variant, secure)) })
-			})
-		}
+	for _, secure := range []bool{false, true} {
+		variants.Go(func() {
+			t.Run(fmt.Sprintf("tls=%v", secure), func(t *testing.T) { test(t, newFixture(t, config, secure)) })
+		})
 	}
 	variants.Wait()
 }
-
-func listDrivers() []string { return slices.Compact([]string{defaultDriver, DriverGoroutine}) }
 
 func newFixture(t *testing.T, config Config, secure bool) *fixture {
 	f := &fixture{
@@ -88,27 +82,25 @@ func newFixture(t *testing.T, config Config, secure bool) *fixture {
 	if secure {
 		serverTLS, f.clientTLS = getTestTLS()
 	}
-	var listeners sync.WaitGroup
 	for kind := range kindCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		testenv.RequireNoError(t, err)
+		listener := listenOnLoopback(t)
 		f.addresses[kind] = listener.Addr().String()
-		listeners.Go(func() {
-			err := f.engine.Serve(listener, ListenerConfig{
-				Kind: kind, TLS: serverTLS, CheckRequest: checkTestOrigin, Authorize: checkTestToken, Admit: f.engine.findTestStream,
-				CanAddStream: func() bool { return false },
-			})
-			if err != nil {
-				t.Errorf("Serve: %v", err)
-			}
-		})
+		testenv.RequireNoError(t, f.engine.StartListener(listener, ListenerConfig{
+			Kind: kind, TLS: serverTLS,
+			CheckRequest: checkTestOrigin, Authorize: checkTestToken, Admit: f.engine.findTestStream,
+		}))
 	}
 	t.Cleanup(func() {
 		f.engine.Close()
-		listeners.Wait()
 		f.checkTotalsAreZero()
 	})
 	return f
+}
+
+func listenOnLoopback(t *testing.T) *net.TCPListener {
+	listener := testenv.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))(t)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
 }
 
 func checkTestOrigin(_, origin string) error {
@@ -135,13 +127,17 @@ func (e *Engine) findTestStream(subscribe *protocol.Subscribe, _ *protocol.Accep
 }
 
 func (f *fixture) checkTotalsAreZero() {
-	a := f.engine.capacity
-	reservationCount, reservedRate := a.ledger.GetTotals()
+	for index, group := range f.stream.groups {
+		if len(group.members) > 0 || group.hasMembers.Load() {
+			f.t.Errorf("the group of loop %d has members after Close", index)
+		}
+	}
+	status := f.engine.Controller.GetStatus()
 	for name, total := range map[string]int64{
-		"sessions": a.countSessions(), "reservations": reservationCount, "reserved rate": reservedRate,
-		"unsent bytes": a.unsentBytes.Load(), "ring bytes": f.engine.ringBudget.UsedBytes(),
-		"handshakes": int64(f.engine.handshakes.Len()),
-		"watchers":   int64(len(f.stream.watchers)), "viewers": int64(f.stream.audience.viewerCount),
+		"reservations": int64(status.ViewerCount + status.RelayCount + status.StandbyCount), "reserved CPU": int64(1e9 * status.Utilizations[overload.CPU]),
+		"unsent bytes": f.engine.unsentBytes.Load(), "ring bytes": f.engine.ringBudget.UsedBytes(),
+		"handshakes":         int64(f.engine.handshakes.Len()),
+		"viewers":            int64(f.stream.audience.viewerCount),
 		"struggling viewers": int64(f.stream.audience.strugglingCount), "standbys": f.engine.standbyStream.subscriberCount.Load(),
 	} {
 		if total != 0 {
@@ -338,7 +334,7 @@ func readUntil[T protocol.Message](c *testClient) T {
 			return expected
 		}
 		switch message.(type) {
-		case *protocol.Heartbeat, *protocol.Delivery, *protocol.StreamConfig:
+		case *protocol.Heartbeat, *protocol.Deadline, *protocol.Delivery, *protocol.StreamConfig:
 		default:
 			c.t.Fatalf("received %T %.200v; expected %T", message, fmt.Sprint(message), *new(T))
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/stream/scheduler"
@@ -59,9 +60,9 @@ func (e *Engine) runHandshake(connection *net.TCPConn, config *ListenerConfig) {
 		err = net.ErrClosed
 	}
 	if err == nil {
-		err = e.driver.addSession(s)
+		err = e.pool.addSession(s)
 	}
-	e.counters.handshakes[classifyHandshake(err)].Add(1)
+	e.counters.countHandshake(err)
 	if err != nil {
 		e.logger.Debug("subscriber not accepted", "address", connection.RemoteAddr(), "error", err)
 		s.closeSocket(closedByPeer)
@@ -79,50 +80,41 @@ func (h *handshake) negotiate(connection *net.TCPConn) error {
 	}
 	if h.session.adaptsCongestionControl() {
 		// An eviction may close the connection at any time.
-		_ = controlDescriptor(socket.Conn, func(int) error {
+		_ = controlDescriptor(socket.raw, func(int) error {
 			socket.selectInitialAlgorithm(h.engine.readClock())
 			return nil
 		})
 	}
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only if the next read does
-	h.R, h.N, h.Writer = socket, maxHandshakeBytes, socket
 	if h.config.TLS != nil {
-		if err := h.exchangeKeys(); err != nil {
+		encrypted := tls.Server(socket.raw, h.config.TLS)
+		if err := encrypted.Handshake(); err != nil {
 			return err
 		}
+		socket.plaintext = encrypted
 		h.engine.counters.keyExchanges.Add(1)
 	}
-	if err := h.handOverBackground(connection); err != nil {
+	h.R, h.N, h.Writer = socket.plaintext, maxHandshakeBytes, socket.plaintext
+	if err := h.handOverHTTP(connection); err != nil {
 		return err
 	}
 	if err := h.upgradeToWebSocket(); err != nil {
 		return err
 	}
 	err := h.acceptSubscription()
-	if h.session.phase == phaseStandby && h.engine.capacity.GetUtilization() >= 1 {
-		h.engine.keyExchanges.RecordRefusal() // a standby gets only the CPU that is left
-	}
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
-		if refusal.Code == protocol.CodeOverloaded {
-			h.engine.keyExchanges.RecordRefusal()
-		}
 		_ = socket.SetDeadline(time.Now().Add(closeTimeout))
 		_, _ = h.Write(wsframe.AppendRefusal(nil, refusal)) // the connection is closed either way
 	}
 	return err
 }
 
-func (h *handshake) exchangeKeys() error {
-	socket := &h.session.socket
-	socket.tls = tls.Server(socket.raw, h.config.TLS)
-	h.R, h.Writer = socket.tls, socket.tls
-	return socket.tls.Handshake()
-}
-
 func (h *handshake) upgradeToWebSocket() error {
 	var path, host, origin string
 	var versionOffered bool
 	upgrader := ws.Upgrader{
+		// A browser learns from the refusal of a plain request that the relay is up.
+		Header: ws.HandshakeHeaderString("Access-Control-Allow-Origin: *\r\n"),
 		OnRequest: func(uri []byte) error {
 			uri, _, _ = bytes.Cut(uri, []byte("?"))
 			path = string(uri)
@@ -160,10 +152,8 @@ func (h *handshake) checkRequest(path, host, origin string, versionOffered bool)
 		return protocol.Errorf(protocol.CodeBadRequest, "the path is %.80q; this listener serves only %s", path, protocol.SubscribePath)
 	case !versionOffered:
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "the WebSocket subprotocol must be %s", protocol.Subprotocol)
-	case h.config.CheckRequest != nil:
-		return h.config.CheckRequest(host, origin)
 	}
-	return nil
+	return h.config.CheckRequest(host, origin)
 }
 
 // toRejection converts err, which may be nil, to an HTTP response with a JSON body.
@@ -190,7 +180,7 @@ func (h *handshake) acceptSubscription() error {
 	if err := h.startSession(subscribe, accept, roundTrip); err != nil {
 		return protocol.AsError(err)
 	}
-	s.ready = readable // the handshake may have buffered input
+	s.ready = rawsocket.Readable // the handshake may have buffered input
 	accept.State, accept.Standby = s.sentState, s.standby != nil
 	if _, err := h.Write(wsframe.AppendMessage(nil, accept)); err != nil {
 		return err
@@ -219,38 +209,25 @@ func (h *handshake) readSubscribe() (*protocol.Subscribe, error) {
 	defer decoder.RetainInput()
 	buffer := make([]byte, handshakeReadSize)
 	for {
-		opCode, payload, err := decoder.DecodeFrame()
+		opCode, payload, err := decoder.ReadFrame(h, buffer)
 		switch {
-		case errors.Is(err, wsframe.ErrIncomplete):
-			err = h.readInput(buffer)
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, protocol.Errorf(protocol.CodeUnavailable,
+				"no Subscribe message within the handshake timeout of %v", handshakeTimeout)
+		case errors.Is(err, io.EOF) && h.N == 0:
+			return nil, protocol.Errorf(protocol.CodeBadRequest,
+				"no Subscribe message within the first %d bytes", maxHandshakeBytes)
 		case err != nil:
+			return nil, err
 		case opCode == ws.OpBinary:
 			return parseSubscribe(payload)
 		case opCode == ws.OpPing:
-			_, err = h.Write(wsframe.AppendFrame(nil, ws.OpPong, payload))
+			h.session.socket.writePlaintext(wsframe.AppendFrame(nil, ws.OpPong, payload))
 		case opCode == ws.OpClose:
-			_, _ = h.Write(wsframe.AppendClose(nil, ws.StatusNormalClosure))
-			err = io.EOF
-		}
-		if err != nil {
-			return nil, err
+			h.session.socket.writePlaintext(wsframe.AppendClose(nil, ws.StatusNormalClosure))
+			return nil, io.EOF
 		}
 	}
-}
-
-func (h *handshake) readInput(buffer []byte) error {
-	h.session.decoder.RetainInput()
-	count, err := h.Read(buffer)
-	h.session.decoder.AddInput(buffer[:count])
-	switch {
-	case count > 0:
-		return nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return protocol.Errorf(protocol.CodeUnavailable, "no Subscribe message within the handshake timeout of %v", handshakeTimeout)
-	case h.N == 0:
-		return protocol.Errorf(protocol.CodeBadRequest, "no Subscribe message within the first %d bytes", maxHandshakeBytes)
-	}
-	return err
 }
 
 func parseSubscribe(data []byte) (*protocol.Subscribe, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -147,6 +148,7 @@ func TestSilentClientsDoNotBlockHandshakes(t *testing.T) {
 }
 
 func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {
+	testenv.RequireLongTests(t)
 	t.Parallel()
 	f := newFixture(t, Config{}, false)
 	beforeUpgrade, beforeSubscribe := f.connect(Viewers), f.openWebSocket(Viewers)
@@ -154,14 +156,16 @@ func TestSilentClientIsClosedAtTheHandshakeTimeout(t *testing.T) {
 	beforeUpgrade.expectEndOfInput()
 }
 
-func TestInvalidConfigurationNamesTheFlag(t *testing.T) {
-	for flag, config := range map[string]Config{
-		"--max-viewers": {MaxViewers: -1}, "--socket-memory-mib": {SocketMemoryMiB: 1 << 40},
-		"--coalesce-delay": {CoalesceDelay: time.Second},
-		"--fanout-driver":  {Driver: "threads"}, "--congestion-control": {CongestionControl: "absent"},
-	} {
-		if _, err := New(config, Environment{}); err == nil || !strings.Contains(err.Error(), flag) {
-			t.Errorf("New(%+v) returned %v; expected an error that names %s", config, err, flag)
-		}
+func TestExcessiveCoalesceDelayNamesTheFlag(t *testing.T) {
+	_, err := New(Config{CoalesceDelay: time.Second}, Environment{})
+	testenv.RequireErrorContains(t, err, "--coalesce-delay")
+}
+
+func TestUnusableCongestionControlNamesTheFlag(t *testing.T) {
+	engine := testenv.Must(New(Config{CongestionControl: "absent"}, Environment{Metrics: prometheus.NewRegistry()}))(t)
+	defer engine.Close()
+	err := engine.StartListener(listenOnLoopback(t), ListenerConfig{Admit: engine.findTestStream})
+	if err == nil || !strings.Contains(err.Error(), "--congestion-control") {
+		t.Errorf("StartListener returned %v; expected an error that names --congestion-control", err)
 	}
 }

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/admission"
+	"tuvalo.example/spectator/internal/node/utilization"
+	"tuvalo.example/spectator/internal/stream/overload"
 )
 
 const (
@@ -16,57 +17,60 @@ const (
 	// relay is designed for. Beyond it the oldest handshake is closed, so silent
 	// clients cannot keep others out.
 	maxPendingHandshakes = 8192
-	// maxKeyExchangeWait exceeds the wait in a burst of joins that fits.
-	maxKeyExchangeWait = 1500 * time.Millisecond
+	// maxTurnWait exceeds the wait of two batches of connections on a node that is short of CPU.
+	maxTurnWait = 1500 * time.Millisecond
+	// A join waits for two key exchanges before its first frame, which must take less than 2 s.
+	maxJoinDelay = 300 * time.Millisecond
+	// maxAcceptDelay leaves time for the handshake before the client's timeout.
+	maxAcceptDelay = 2500 * time.Millisecond
+	// acceptBatchSize connections per core are accepted in one turn.
+	acceptBatchSize = 8
+	// maxQueueDelay is the wait for a loop at which handshakes get about a twentieth of the CPU.
+	maxQueueDelay = 150 * time.Millisecond
 	// acceptRetryDelay lets descriptors or memory become free after a failed accept.
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// Serve accepts subscribers from listener, which must yield *net.TCPConn values,
-// and closes it on return. It returns nil once the engine or the listener is closed.
-func (e *Engine) Serve(listener net.Listener, config ListenerConfig) error {
-	defer listener.Close()
-	if config.Admit == nil || config.Kind >= kindCount {
-		return errors.New("ListenerConfig requires Admit, and a Kind of Viewers or Relays")
-	}
+// StartListener accepts subscribers from listener in the background. It must precede Close, which closes listener.
+func (e *Engine) StartListener(listener *net.TCPListener, config ListenerConfig) error {
 	if err := e.selectCongestionControl(listener, config.Kind); err != nil {
 		return err
 	}
 	if config.Kind == Viewers { // a relay's failover must not wait behind viewers
-		listener, config.TLS = e.keyExchanges.WrapListener(listener), e.keyExchanges.WrapTLS(config.TLS)
+		config.TLS = e.keyExchanges.WrapTLS(config.TLS, func() { _ = e.Controller.Refuse(overload.CPU) })
 	}
-	if !e.addTask() {
-		return nil
-	}
-	defer e.tasks.Done()
-	defer context.AfterFunc(e.ctx, func() { _ = listener.Close() })()
-	for {
-		connection, err := listener.Accept()
+	context.AfterFunc(e.ctx, func() { _ = listener.Close() })
+	e.tasks.Go(func() { e.acceptConnections(listener, &config) })
+	return nil
+}
+
+// acceptConnections runs until listener is closed, and then ends the pending handshakes.
+func (e *Engine) acceptConnections(listener *net.TCPListener, config *ListenerConfig) {
+	defer e.handshakes.EvictBeyond(0)
+	for count := 1; ; count++ {
+		// Connections wait in the kernel's backlog, where they cost no CPU time and their clients do not retry.
+		if config.Kind == Viewers && count%(acceptBatchSize*len(e.workspaces)) == 0 {
+			e.keyExchanges.WaitForTurn()
+		}
+		connection, err := listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
-			return nil
+			return
 		} else if err != nil {
 			e.logger.Warn("accept failed", "listener", listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		tcpConnection, ok := connection.(*net.TCPConn)
-		if !ok {
-			_ = connection.Close()
-			return fmt.Errorf("listener returned a %T; expected a *net.TCPConn", connection)
+		if config.Kind == Viewers && !e.checkAcceptDelay(connection) {
+			continue
 		}
-		e.handshakes.Add(tcpConnection)
-		limit := min(maxPendingHandshakes, e.capacity.countSpareDescriptors(e.standbyStream.SubscriberCount()))
-		if e.isClosed() {
-			limit = 0
-		}
-		e.handshakes.EvictBeyond(limit)
-		e.background.releaseDescriptors()
-		e.tasks.Go(func() { e.runHandshake(tcpConnection, &config) })
+		e.handshakes.Add(connection)
+		e.handshakes.EvictBeyond(min(maxPendingHandshakes, e.countSpareDescriptors()))
+		e.tasks.Go(func() { e.runHandshake(connection, config) })
 	}
 }
 
 // selectCongestionControl sets the algorithm that accepted sockets inherit.
-func (e *Engine) selectCongestionControl(listener net.Listener, kind Kind) error {
+func (e *Engine) selectCongestionControl(listener *net.TCPListener, kind Kind) error {
 	configured := e.config.CongestionControl
 	if configured == "" && (kind == Relays || viewerCongestionControl == "") {
 		return nil
@@ -76,25 +80,32 @@ func (e *Engine) selectCongestionControl(listener net.Listener, kind Kind) error
 	})
 }
 
-// addTask increments e.tasks and returns true, unless the engine is closed.
-func (e *Engine) addTask() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if !e.isClosed() {
-		e.tasks.Add(1)
+// checkAcceptDelay closes connection and returns false if it has waited for longer than maxAcceptDelay.
+func (e *Engine) checkAcceptDelay(connection *net.TCPConn) bool {
+	delay := utilization.ReadAcceptDelay(connection)
+	e.acceptDelay.Store(int64(delay))
+	if delay > maxAcceptDelay {
+		_ = e.Controller.Refuse(overload.CPU)
+		_ = connection.Close()
 	}
-	return !e.isClosed()
+	return delay <= maxAcceptDelay
 }
 
-// newKeyExchangeQueue bounds the CPU that viewers' TLS handshakes take from the sessions.
-func (e *Engine) newKeyExchangeQueue(coreCount int) *admission.Queue {
+// HasJoinBacklog reports whether viewers arrive faster than the node exchanges keys.
+func (e *Engine) HasJoinBacklog() bool { return e.getHandshakeDelay() >= maxJoinDelay }
+
+// getHandshakeDelay returns how long a new connection now waits for its key exchange.
+func (e *Engine) getHandshakeDelay() time.Duration {
+	if e.keyExchanges.IsIdle() {
+		return 0
+	}
+	return time.Duration(e.acceptDelay.Load()) + e.keyExchanges.GetDelay()
+}
+
+// newQueue returns a queue whose work nearly stops when live viewers wait maxDelay for their loop.
+func (e *Engine) newQueue(turnsPerCore int, maxDelay time.Duration) *admission.Queue {
 	return admission.NewQueue(admission.Config{
-		CoreCount: coreCount, MaxLength: maxPendingHandshakes, MaxWait: maxKeyExchangeWait,
-		RunningWork: admission.RunningWork{GetDelay: e.getQueueDelay, MaxDelay: maxQueueDelay},
-		IsFull:      func() bool { return e.capacity.GetUtilization() >= 1 },
-		OnReset: func() {
-			resource, _ := e.capacity.FindExhausted(false) // resourceCPU if the queue itself is full
-			e.capacity.refusals[resource].Add(1)
-		},
+		TurnCount: turnsPerCore * len(e.workspaces), MaxLength: maxPendingHandshakes, MaxWait: maxTurnWait,
+		RunningWork: admission.RunningWork{GetDelay: e.getQueueDelay, MaxDelay: maxDelay},
 	})
 }

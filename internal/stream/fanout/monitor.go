@@ -6,77 +6,76 @@ import (
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/utilization"
 	"tuvalo.example/spectator/internal/node/wait"
-	"tuvalo.example/spectator/protocol"
+	"tuvalo.example/spectator/internal/stream/overload"
 )
 
-const (
-	// maxQueueDelay is the wait for a loop that leaves a margin to the silence at which viewers fail over.
-	maxQueueDelay = 200 * time.Millisecond
-	// The loops have a lasting queue if viewers wait for sheddingQueueDelay in half of
-	// queueSampleCount samples. A shorter wait loses no frame, whereas shedding may.
-	sheddingQueueDelay = protocol.MaxFrameAge / 4
-	queueSampleCount   = int(protocol.MaxFrameAge / utilization.ProbeInterval)
-	// overloadMemory is how long viewers still look slow after the node has slowed them.
-	overloadMemory = 2 * protocol.MaxFrameAge
-)
-
-// runMonitor feeds the models of the node's resources, and sheds what they cannot carry.
-func (e *Engine) runMonitor() {
-	var prober utilization.Prober
-	defer prober.Close()
-	c := e.capacity
-	for cpuSampledAt, interval := clock.Now(), utilization.CPUSampleInterval; wait.Sleep(e.ctx, interval) == nil; {
+// runMonitor gives the controller its measurements. coreCount is Environment.CoreCount.
+func (e *Engine) runMonitor(coreCount float64) {
+	times, work, loopTime, readAt := utilization.ReadCPUTimes(), overload.Work{}, time.Duration(0), clock.Now()
+	for interval := overload.UpdateInterval; wait.Sleep(e.ctx, interval) == nil; {
 		now := clock.Now()
-		if peers := e.probePeers.Swap(nil); peers != nil {
-			prober.SetPeers(*peers)
+		if elapsed := now - readAt; elapsed >= overload.CPUInterval {
+			sample, earlierTimes, earlierWork, earlierLoopTime := overload.CPUSample{Elapsed: elapsed}, times, work, loopTime
+			times, readAt = utilization.ReadCPUTimes(), now
+			work, loopTime = e.sumWork()
+			for kind := range work {
+				sample.Work[kind] = work[kind] - earlierWork[kind]
+			}
+			sample.BusyShare, sample.InterruptShare = times.GetSharesSince(earlierTimes, elapsed, coreCount)
+			// The loops' time exceeds the CPU time if others take the cores.
+			sample.BusyShare = max(sample.BusyShare, min(utilization.GetRatio(loopTime-earlierLoopTime, elapsed), 1))
+			e.Controller.UpdateCPU(now, sample)
+			e.expireFrames()
 		}
-		if interval = utilization.CPUSampleInterval; c.sessionCounts[Viewers].Load() > 0 {
-			interval = utilization.ProbeInterval
-			prober.Send(e.beginUplinkSample(now))
+		if status := e.updateController(now); status.ViewerCount+status.ReplayCount == 0 {
+			interval = overload.CPUInterval
+			continue
 		}
-		prober.Collect(now, c.uplink.AddSample)
-		e.census.queueDelay.Store(int64(prober.GetQueueDelay(now)))
-		c.uplink.Advance(now)
-		c.queueDelay.AddSample(e.getQueueDelay())
-		if now-cpuSampledAt >= utilization.CPUSampleInterval {
-			sessionCount, byteRate := c.ledger.GetTotals()
-			c.cpu.Update(utilization.ReadCPUTimes(len(e.workspaces)), e.sumWork(), sessionCount, byteRate)
-			cpuSampledAt = now
-		}
-		e.shedExcess(now)
-		e.background.updateRates(now)
+		interval = overload.UpdateInterval
+		wait.Notify(e.probeDue)
 	}
 }
 
-func (e *Engine) shedExcess(now time.Duration) {
-	index, share := e.capacity.FindOverloaded()
-	if share == 0 {
-		if !e.wasOverloaded(now) {
-			e.capacity.recovering.Store(nil)
-		}
-		return
+// updateController publishes the controller's verdict to the sessions and the replays.
+func (e *Engine) updateController(now time.Duration) *overload.Status {
+	e.Controller.Update(now, overload.Sample{
+		RunQueueDelay: e.getQueueDelay(), UnsentBytes: e.unsentBytes.Load(), Uplink: e.readUplinkCounters(now),
+	})
+	status := new(e.Controller.GetStatus())
+	previous := e.status.Swap(status)
+	if status.RevocationCount > previous.RevocationCount {
+		e.standbyStream.notifyWatchers(statusChanged)
 	}
-	e.capacity.recovering.Store(new(index))
-	wasOverloaded, shedCount := e.wasOverloaded(now), e.capacity.ledger.RevokeNewest(share)
-	if e.overloadedUntil.Store(int64(now + overloadMemory)); !wasOverloaded {
-		e.counters.saturations.Add(1)
-		e.logger.Warn("a resource is overloaded; shedding the newest viewers", "resource", e.capacity.Meter[index].Name,
-			"viewer_count", shedCount, "uplink_mbps", int(e.capacity.getUplinkRate()/bytesPerMegabit))
+	if status.OverloadCount > previous.OverloadCount {
+		e.logger.Warn("a resource is overloaded; shedding the newest viewers", "resource", status.Lacking.String(),
+			"remaining_viewer_count", status.ViewerCount, "uplink_mbps", int(status.UplinkRate/bytesPerMegabit))
 	}
+	e.replays.setRate(status.ReplayRate)
+	return status
 }
 
-func (e *Engine) wasOverloaded(now time.Duration) bool { return int64(now) < e.overloadedUntil.Load() }
-
-func (e *Engine) sumWork() (work utilization.Work) {
+// sumWork also returns the mean wall time for which a loop has run sessions.
+func (e *Engine) sumWork() (work overload.Work, loopTime time.Duration) {
+	work[overload.Handshakes], work[overload.ReplayBytes] = e.counters.keyExchanges.Load(), e.replays.grantedBytes.Load()
+	work[overload.Requests] = e.replays.requestCount.Load()
 	for _, w := range e.workspaces {
-		work.ReadCount += w.readCount.Load()
-		work.WriteCount += w.writeCount.Load()
-		work.ByteCount += w.byteCount.Load()
-		work.BusyTime += time.Duration(w.busyTime.Load())
+		work[overload.Reads] += w.readCount.Load()
+		work[overload.Writes] += w.writeCount.Load()
+		work[overload.Bytes] += w.byteCount.Load()
+		loopTime += time.Duration(w.busyTime.Load() / int64(len(e.workspaces)))
 	}
-	work.HandshakeCount = e.counters.keyExchanges.Load()
-	work.BackgroundTime = time.Duration(e.background.sendTime.Load() + e.background.otherTime.Load())
-	return work
+	return work, loopTime
+}
+
+func (e *Engine) readUplinkCounters(now time.Duration) overload.UplinkCounters {
+	counters := overload.UplinkCounters{At: now, SentBytes: int64(e.replays.sentBytes.Load())}
+	for _, w := range e.workspaces {
+		counters.SentBytes += w.uplinkBytes.Load()
+		for verdict := range counters.Verdicts {
+			counters.Verdicts[verdict] += w.verdictCounts[verdict].Load()
+		}
+	}
+	return counters
 }
 
 func (e *Engine) getQueueDelay() (longest time.Duration) {
@@ -84,15 +83,4 @@ func (e *Engine) getQueueDelay() (longest time.Duration) {
 		longest = max(longest, time.Duration(w.queueDelay.Load()))
 	}
 	return longest
-}
-
-// shed ends the session. A viewer that has been watching resumes elsewhere, as after a crash,
-// so a reset spares it the wait for its queued frames, and the uplink their bytes.
-func (s *session) shed(now time.Duration) {
-	if s.measureSendQueue(now); s.sendQueue.unsentBytes > 0 && now-s.phaseTime >= protocol.MaxFrameAge {
-		s.closeSocket(closedShed)
-	}
-	if s.phase != phaseClosed {
-		s.closeWithError(now, closedShed, protocol.Errorf(protocol.CodeOverloaded, "node %s is overloaded; try another", s.engine.nodeID))
-	}
 }

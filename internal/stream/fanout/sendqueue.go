@@ -37,6 +37,10 @@ type sendQueue struct {
 	unsentBytes, transmittedBytes int64
 	measureTime                   time.Duration
 	lastAckTime                   time.Duration
+	// coversRetransmissions is true on a path with a short queue, which may drop a segment again and again.
+	coversRetransmissions bool
+	// pathDelay is scheduler.TransportControl.PathDelay.
+	pathDelay time.Duration
 	// marks[:markCount] increases in both fields.
 	marks [maxMarkCount]deadlineMark
 }
@@ -69,11 +73,14 @@ func (q *sendQueue) getCheckTime() time.Duration {
 	if q.markCount == 0 {
 		return scheduler.Never
 	}
-	return q.marks[0].deadline - deadlineMargin
+	return q.marks[0].deadline - deadlineMargin - q.pathDelay
 }
 
 // recordFrameEnd notes that the output so far ends a frame.
 func (s *session) recordFrameEnd(now, deadline time.Duration) {
+	if s.kind == Relays { // a late frame harms no relay, and a new connection would start as slowly
+		deadline = now + protocol.MaxFrameAge
+	}
 	if s.sendQueue.markCount == maxMarkCount && s.sendQueue.measureTime != now {
 		s.measureSendQueue(now)
 	}
@@ -86,9 +93,9 @@ func (s *session) handleAck(now time.Duration, ack protocol.Ack) error {
 }
 
 // enforceFrameDeadline resets the connection if the kernel could otherwise first transmit
-// the end of a frame after its deadline. A retransmission is no reason: a reset costs a lossy
-// link more frames than it saves. It needs no workspace, so a driver may call it while
-// the session waits to run.
+// the end of a frame after its deadline. On a short queue, retransmissions and the path's delay count
+// too. Under random loss that would cost more frames than it saves. It needs no workspace, so a loop may
+// call it while the session waits to run.
 func (s *session) enforceFrameDeadline(now time.Duration) {
 	if s.phase == phaseClosed || now < s.sendQueue.getCheckTime() {
 		return
@@ -103,14 +110,14 @@ func (s *session) enforceFrameDeadline(now time.Duration) {
 // slowly than the stream grows. The last condition spares every fast viewer.
 func (s *session) enforceMemoryBudget(now time.Duration, snapshot *ring.Snapshot) {
 	q := &s.sendQueue
-	keepsUp := q.markCount == 0 || now-q.lastAckTime < ackSilenceLimit && s.class != classReduced
+	keepsUp := q.markCount == 0 || now-q.lastAckTime < ackSilenceLimit
 	if keepsUp && q.unsentBytes == 0 && !s.socket.isBlocked() || now-q.measureTime < statusInterval {
 		return
 	}
 	wasBacklogged := q.unsentBytes > 0
 	expectedBytes := q.transmittedBytes + min(q.unsentBytes, int64((now-q.measureTime).Seconds()*snapshot.ByteRate))
 	s.measureSendQueue(now)
-	if s.kind == Viewers && wasBacklogged && q.transmittedBytes < expectedBytes && s.engine.capacity.exceedsMemoryShare(q.unsentBytes) {
+	if s.kind == Viewers && wasBacklogged && q.transmittedBytes < expectedBytes && s.engine.exceedsMemoryShare(q.unsentBytes) {
 		s.closeSocket(closedMemory)
 	}
 }
@@ -124,13 +131,28 @@ func (s *session) measureSendQueue(now time.Duration) {
 		return
 	}
 	s.sendQueue.transmittedBytes = s.socket.writtenBytes - int64(kernelBytes)
-	s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
+	if s.sendQueue.coversRetransmissions {
+		s.removeDelivered(now)
+	} else {
+		s.sendQueue.removeTransmitted(s.sendQueue.transmittedBytes)
+	}
 	s.setUnsentBytes(int64(kernelBytes + s.socket.backlogBytes))
+}
+
+// removeDelivered forgets the frames that the peer's TCP has acknowledged. If no segment is missing,
+// it takes the acknowledgement of a transmitted frame that is due to be on its way.
+func (s *session) removeDelivered(now time.Duration) {
+	q := &s.sendQueue
+	state, _ := s.socket.control.readTransportState(now) // countUnsentBytes has reported a closed socket
+	q.removeTransmitted(s.socket.writtenBytes - int64(state.PendingBytes+state.HeldBytes-s.socket.backlogBytes))
+	for state.HeldBytes == 0 && now >= q.getCheckTime() && q.marks[0].endOffset <= q.transmittedBytes {
+		q.removeTransmitted(q.marks[0].endOffset)
+	}
 }
 
 func (s *session) setUnsentBytes(byteCount int64) {
 	if change := byteCount - s.sendQueue.unsentBytes; change != 0 {
-		s.engine.capacity.unsentBytes.Add(change)
+		s.engine.unsentBytes.Add(change)
 		s.sendQueue.unsentBytes = byteCount
 	}
 }

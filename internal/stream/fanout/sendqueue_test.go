@@ -9,7 +9,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -75,6 +77,17 @@ func TestConnectionIsResetBeforeTheKernelHoldsAnExpiredFrame(t *testing.T) {
 	}
 }
 
+func TestChildRelayIsResetOnlyAfterAStall(t *testing.T) {
+	m, now := newFixture(t, Config{}, false).newManualSession(), clock.Now()
+	m.fillSendQueue(now + time.Hour)
+	m.kind = Relays
+	m.recordFrameEnd(now, now+time.Millisecond)
+	m.enforceFrameDeadline(now + protocol.MaxFrameAge - deadlineMargin - 1)
+	requireEqual(t, "phase after the frame has expired", m.phase, phasePlaying)
+	m.enforceFrameDeadline(now + protocol.MaxFrameAge)
+	requireEqual(t, "close reason", m.closeReason, closedExpired)
+}
+
 func TestBacklogIsDeliveredIntactOnceTheClientReads(t *testing.T) {
 	m := newFixture(t, Config{}, false).newManualSession()
 	now := clock.Now()
@@ -86,7 +99,7 @@ func TestBacklogIsDeliveredIntactOnceTheClientReads(t *testing.T) {
 		readResult <- err
 	}()
 	waitForValue(t, "blocked", false, func() bool {
-		m.run(now, m.socket.workspace, writable)
+		m.run(now, m.socket.workspace, rawsocket.Writable)
 		return m.socket.isBlocked()
 	})
 	testenv.RequireNoError(t, <-readResult)
@@ -125,12 +138,14 @@ func TestMemoryBudgetResetsOnlySocketsThatDoNotDrain(t *testing.T) {
 		return closedCount
 	}
 	requireEqual(t, "resets at the first measurement", pollSessions(), 0)
+	f.waitForState(overload.Full)
 	f.sendSubscribe(Viewers, protocol.Subscribe{}).expectError(protocol.CodeOverloaded, "socket_memory")
 	pollSessions()
-	closedCount, utilization := pollSessions(), f.engine.capacity.Meter[resourceMemory].GetUtilization()
+	closedCount, utilization := pollSessions(), float64(f.engine.unsentBytes.Load())/(1<<20)
 	if closedCount == 30 || utilization > memoryResetLevel || fast.phase == phaseClosed {
 		t.Fatalf("%d of 30 slow sockets were reset, leaving utilization %.2f and the fast one in phase %d", closedCount, utilization, fast.phase)
 	}
+	f.waitForState(overload.Open)
 	f.subscribe(Viewers, protocol.Subscribe{})
 }
 

@@ -9,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -26,8 +27,11 @@ func (s *session) readInput(now time.Duration) {
 	s.socket.workspace.readCount.Add(1)
 	s.socket.wire.SetReadBudget(inputBufferSize)
 	err := s.consumeInput(now)
+	if errors.Is(err, rawsocket.ErrWouldBlock) {
+		err = nil
+	}
 	byteCount := s.socket.wire.CountReceivedBytes()
-	if byteCount == 0 || byteCount < inputBufferSize && s.ready&mayBeClosed == 0 {
+	if byteCount == 0 || byteCount < inputBufferSize && s.ready&rawsocket.MayBeClosed == 0 {
 		s.ready = 0
 	}
 	if err == nil && byteCount >= inputUnitSize {
@@ -38,22 +42,25 @@ func (s *session) readInput(now time.Duration) {
 	}
 }
 
-// consumeInput reads until the socket would block. A closing session discards its input.
-func (s *session) consumeInput(now time.Duration) (err error) {
+// consumeInput reads until an error, which is rawsocket.ErrWouldBlock at the end of the input or of the
+// read budget. A closing session discards its input.
+func (s *session) consumeInput(now time.Duration) error {
+	buffer := s.socket.workspace.inputBuffer[:]
 	if s.phase == phaseClosing {
-		_, err = s.socket.wire.Read(s.socket.workspace.inputBuffer[:])
+		_, err := s.socket.wire.Read(buffer)
+		return err
 	}
-	for err == nil && s.phase < phaseClosing {
-		var plaintext []byte
-		plaintext, err = s.socket.readPlaintext()
-		if decodeError := s.decodeInput(now, plaintext); decodeError != nil {
-			return decodeError
+	defer s.decoder.RetainInput()
+	for s.phase < phaseClosing {
+		opCode, payload, err := s.decoder.ReadFrame(s.socket.plaintext, buffer)
+		if err != nil {
+			return err
+		}
+		if err := s.handleFrame(now, opCode, payload); err != nil {
+			return err
 		}
 	}
-	if errors.Is(err, rawsocket.ErrWouldBlock) {
-		return nil
-	}
-	return err
+	return nil
 }
 
 func (s *session) handleInputError(now time.Duration, err error) {
@@ -75,24 +82,6 @@ func (s *session) chargeInput(now time.Duration, unitCount int) error {
 	}
 	limit := s.getLimits().inputRate
 	return protocol.Errorf(protocol.CodeRateLimited, "input exceeds the limit of %d messages or %d bytes per second", limit, limit*inputUnitSize)
-}
-
-func (s *session) decodeInput(now time.Duration, plaintext []byte) error {
-	s.decoder.AddInput(plaintext)
-	defer s.decoder.RetainInput()
-	for s.phase < phaseClosing {
-		opCode, payload, err := s.decoder.DecodeFrame()
-		if errors.Is(err, wsframe.ErrIncomplete) {
-			break
-		}
-		if err == nil {
-			err = s.handleFrame(now, opCode, payload)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (s *session) handleFrame(now time.Duration, opCode ws.OpCode, payload []byte) error {
@@ -153,11 +142,11 @@ func (s *session) answerPing(ping *protocol.Ping) {
 }
 
 func (s *session) resumeDelivery(now time.Duration, cursor protocol.Cursor) error {
-	if s.reservation.GetByteRate() == 0 {
-		if err := s.engine.capacity.checkThroughput(s.kind); err != nil {
+	if s.kind == Viewers && s.hasLapsed(now) {
+		s.engine.Controller.Release(&s.reservation)
+		if err := s.engine.Controller.Admit(&s.reservation, overload.NewViewer, s.stream.getByteRate()); err != nil {
 			return err
 		}
-		s.setReservedRate(s.engine.capacity.estimateByteRate(s.stream))
 	}
 	s.subscriber.Resume(now, cursor)
 	s.sentEndCount = 0
@@ -172,7 +161,7 @@ func (s *session) resumeDelivery(now time.Duration, cursor protocol.Cursor) erro
 // joining, and a slow viewer never causes a keyframe.
 func (s *session) handleKeyframeRequest(now time.Duration, after protocol.FrameID) {
 	if s.kind == Relays {
-		s.stream.requestKeyframe(after, true)
+		s.stream.hooks.OnKeyframeRequest(after, true)
 		return
 	}
 	newest := s.stream.ring.Snapshot().Keyframe.FrameID
@@ -181,7 +170,7 @@ func (s *session) handleKeyframeRequest(now time.Duration, after protocol.FrameI
 		return
 	}
 	s.nextKeyframeRequest = now + viewerKeyframeInterval
-	s.stream.requestKeyframe(newest, false)
+	s.stream.hooks.OnKeyframeRequest(newest, false)
 }
 
 func (s *session) handleReport(report *protocol.Report) error {
@@ -189,8 +178,6 @@ func (s *session) handleReport(report *protocol.Report) error {
 		return protocol.Errorf(protocol.CodeForbidden, "only a relay may send a Report")
 	}
 	s.subscriber.SetBaseLayerOnly(report.BaseLayerOnly)
-	if hook := s.stream.hooks.OnReport; hook != nil {
-		hook(s.id, report)
-	}
+	s.stream.hooks.OnReport(s.id, report)
 	return nil
 }

@@ -18,7 +18,7 @@ const (
 	// maxBacklogSize leaves room for answers to a peer that sends but does not read.
 	maxBacklogSize = maxWriteSize + 32<<10
 
-	// timerResolution is how late an idle driver may run a session.
+	// timerResolution is how late an idle loop may run a session.
 	timerResolution         = 10 * time.Millisecond
 	pausedHeartbeatInterval = time.Second
 	// drainSpread spreads the handshakes that a drain causes on other relays.
@@ -32,8 +32,7 @@ const (
 func (s *session) produceOutput(now time.Duration) {
 	// The status is loaded first: if it has ended, the snapshot has the last frame.
 	status := s.stream.status.Load()
-	snapshot := s.stream.ring.BeginRead()
-	defer s.stream.ring.EndRead()
+	snapshot := s.stream.ring.Snapshot()
 	// Loaded again, because the snapshot of a closed stream is empty.
 	if s.stream.status.Load().closed {
 		s.closeWithError(now, closedUnavailable,
@@ -76,16 +75,22 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 		if send.Config != nil {
 			s.writeMessage(send.Config)
 		}
+		if send.NeedsDeadline {
+			w.deadline.Time = send.Frame.Deadline()
+			s.writeMessage(&w.deadline)
+		}
 		s.socket.writePlaintext(send.Data)
 		if send.Complete {
 			s.recordFrameEnd(now, send.Frame.Deadline())
-			w.frameAges[s.class].observeAge(now - send.Frame.CaptureTime)
-			s.viewing.recordFrame(now, send.Frame.CaptureTime, s.engine.viewingMetrics)
-			if s.pacer.holdAfterFrame(now - send.Frame.CaptureTime) {
-				break
+			if (uint64(send.Frame.Sequence)+s.id)%frameAgeSampleInterval == 0 {
+				s.engine.viewingMetrics.frameAges[s.class].Observe(max(now-send.Frame.CaptureTime, 0).Seconds())
 			}
+			s.viewing.recordFrame(now, send.Frame.CaptureTime, s.engine.viewingMetrics)
+			// When many viewers fail over at once, each gets a picture before any gets its backlog.
+			s.outputTruncated = s.kind == Viewers && s.lastFrameAge == protocol.MaxFrameAge
+			s.lastFrameAge = now - send.Frame.CaptureTime
 		}
-		s.outputTruncated = len(w.output) >= maxWriteSize
+		s.outputTruncated = s.outputTruncated || len(w.output) >= maxWriteSize
 	}
 	s.caughtUp = s.subscriber.IsCaughtUp(snapshot)
 }
@@ -95,9 +100,10 @@ func (s *session) reportTransportState(now time.Duration) {
 		return
 	}
 	if state, err := s.socket.control.readTransportState(now); err == nil {
-		if shouldRestart := s.subscriber.SetTransportState(now, state); s.adaptsCongestionControl() {
-			s.socket.control.adaptAlgorithm(shouldRestart)
-		}
+		control := s.subscriber.SetTransportState(now, state)
+		control.ShouldRestart = control.ShouldRestart && s.adaptsCongestionControl()
+		s.sendQueue.coversRetransmissions, s.sendQueue.pathDelay = control.HasShortQueue, control.PathDelay
+		s.socket.control.controlTransport(control)
 	}
 }
 
@@ -136,6 +142,11 @@ func (s *session) getHeartbeatTime() time.Duration {
 		return scheduler.Never
 	case s.phase == phasePaused:
 		return s.lastOutputTime + pausedHeartbeatInterval - timerResolution
+	case s.subscriber != nil && s.subscriber.WaitsForAck():
+		// The link still carries the last write, and the next one follows an Ack.
+		return s.lastOutputTime + 2*protocol.HeartbeatInterval - timerResolution
+	case s.class == classLive:
+		return s.lastOutputTime + max(protocol.HeartbeatInterval, s.engine.config.CoalesceDelay) - timerResolution
 	}
 	return s.lastOutputTime + protocol.HeartbeatInterval - timerResolution
 }

@@ -3,6 +3,7 @@ package fanout
 import (
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/ring"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
@@ -16,8 +17,6 @@ const (
 	// reservationTimeout is how long a paused session keeps its share of the CPU and
 	// the egress rate. A subscriber that is failing over resumes sooner.
 	reservationTimeout = 2 * time.Second
-	// rateChangeDivisor keeps changes below 1/16 out of the engine's shared totals.
-	rateChangeDivisor = 16
 )
 
 // pollStatus acts on the scheduler's verdicts and updates the engine's totals.
@@ -27,8 +26,9 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	}
 	if s.phase == phasePaused {
 		s.nextStatusTime = now + pausedHeartbeatInterval - statusSlack/2
-		if now-s.phaseTime >= reservationTimeout {
-			s.setReservedRate(0)
+		if s.hasLapsed(now) {
+			s.reservedRate = 0
+			s.engine.Controller.SetByteRate(&s.reservation, 0)
 		}
 		return
 	}
@@ -45,17 +45,11 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	s.publishDrops()
 	s.viewing.setLevel(status.Delivery.Level)
 	s.updateViewing(now)
-	if s.audience.strugglingCount == 0 && s.engine.wasOverloaded(now) {
+	if s.audience.strugglingCount == 0 && s.engine.status.Load().State == overload.Overloaded {
 		status.Struggling = false // the node slowed it, not its own link
 	}
 	s.setAudienceShare(status)
-	byteRate := s.engine.capacity.estimateByteRate(s.stream)
-	if status.Struggling && status.RateKbps > 0 {
-		byteRate = min(byteRate, int64(status.RateKbps)*ring.BytesPerKilobit)
-	}
-	if reserved := s.reservation.GetByteRate(); max(byteRate-reserved, reserved-byteRate) > reserved/rateChangeDivisor {
-		s.setReservedRate(byteRate)
-	}
+	s.updateReservation(s.audience.strugglingKbps)
 }
 
 func (s *session) classifyDelivery(now time.Duration, level protocol.DeliveryLevel) deliveryClass {
@@ -91,8 +85,4 @@ func (s *session) setAudienceShare(status scheduler.Status) {
 		s.stream.replaceAudienceShare(s.audience, share)
 		s.audience = share
 	}
-}
-
-func (s *session) setReservedRate(byteRate int64) {
-	s.engine.capacity.ledger.SetByteRate(&s.reservation, byteRate, s.kind == Viewers)
 }

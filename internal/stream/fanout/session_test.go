@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -19,7 +20,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// manualSession is a viewer's session on a real socket, without a driver: the test
+// manualSession is a viewer's session on a real socket, without a loop: the test
 // runs it and supplies the time.
 type manualSession struct {
 	t *testing.T
@@ -38,14 +39,16 @@ func (f *fixture) newManualSession() *manualSession {
 	testenv.RequireNoError(f.t, s.socket.configure(s.getLimits().maxUnsentBytes))
 	if secureClient, ok := client.Conn.(*tls.Conn); ok {
 		serverTLS, _ := getTestTLS()
-		s.socket.tls = tls.Server(&s.socket, serverTLS)
+		secureServer := tls.Server(&s.socket, serverTLS)
+		s.socket.plaintext = secureServer
 		clientResult := make(chan error, 1)
 		go func() { clientResult <- secureClient.Handshake() }()
-		testenv.RequireNoError(f.t, s.socket.tls.Handshake())
+		testenv.RequireNoError(f.t, secureServer.Handshake())
 		testenv.RequireNoError(f.t, <-clientResult)
 	}
-	testenv.RequireNoError(f.t, s.start(clock.Now(), f.stream, &protocol.Subscribe{}, 0))
-	testenv.RequireNoError(f.t, s.socket.enablePolling((*rawsocket.Conn).EnablePolling))
+	config := &ListenerConfig{Admit: f.engine.findTestStream}
+	testenv.RequireNoError(f.t, s.subscribe(clock.Now(), config, &protocol.Subscribe{Match: testMatch}, new(protocol.Accept), 0))
+	testenv.RequireNoError(f.t, s.socket.enablePolling())
 	s.socket.beginRun(new(workspace))
 	f.t.Cleanup(func() {
 		s.closeSocket(closedByPeer)
@@ -58,12 +61,12 @@ func TestFloodingViewerHasCloseTimeoutToReadItsError(t *testing.T) {
 	s, now := newFixture(t, Config{}, false).newManualSession(), clock.Now()
 	s.client.sendBytes(slices.Repeat(encodeClientMessage(&protocol.Ack{}), 1500))
 	waitForValue(t, "phase", phaseClosing, func() phase {
-		s.run(now, s.socket.workspace, readable)
+		s.run(now, s.socket.workspace, rawsocket.Readable)
 		return s.phase
 	})
 	s.client.sendBytes(make([]byte, 4*inputUnitSize))
 	s.client.expectError(protocol.CodeRateLimited, "100 messages")
-	s.run(now, s.socket.workspace, readable)
+	s.run(now, s.socket.workspace, rawsocket.Readable)
 	requireEqual(t, "phase after more input", s.phase, phaseClosing)
 	s.run(now+closeTimeout, s.socket.workspace, 0)
 	requireEqual(t, "phase after closeTimeout", s.phase, phaseClosed)
@@ -88,29 +91,27 @@ func waitForRelease(t *testing.T, goroutineCount, descriptorCount int) {
 
 func TestStreamsAndViewersLeakNothing(t *testing.T) {
 	goroutineCount, descriptorCount := runtime.NumGoroutine(), countDescriptors(t)
-	for _, driverName := range listDrivers() {
-		t.Run(driverName, func(t *testing.T) {
-			f := newFixture(t, Config{Driver: driverName}, true)
-			f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
-			goroutineCount, descriptorCount := runtime.NumGoroutine(), countDescriptors(t)
-			var streams []weak.Pointer[Stream]
-			for index := range 20 {
-				streams = append(streams, f.runShortMatch(fmt.Sprint("short-", index)))
-			}
-			waitForRelease(t, goroutineCount, descriptorCount)
-			waitForValue(t, "a closed stream is reachable", false, func() bool {
-				runtime.GC()
-				return slices.ContainsFunc(streams, func(stream weak.Pointer[Stream]) bool { return stream.Value() != nil })
-			})
-			f.connect(Viewers) // Close must end a pending handshake too
+	t.Run("engine", func(t *testing.T) {
+		f := newFixture(t, Config{}, true)
+		f.subscribe(Viewers, protocol.Subscribe{}).exchangePing()
+		goroutineCount, descriptorCount := runtime.NumGoroutine(), countDescriptors(t)
+		var streams []weak.Pointer[Stream]
+		for index := range 20 {
+			streams = append(streams, f.runShortMatch(fmt.Sprint("short-", index)))
+		}
+		waitForRelease(t, goroutineCount, descriptorCount)
+		waitForValue(t, "a closed stream is reachable", false, func() bool {
+			runtime.GC()
+			return slices.ContainsFunc(streams, func(stream weak.Pointer[Stream]) bool { return stream.Value() != nil })
 		})
-	}
+		f.connect(Viewers) // Close must end a pending handshake too
+	})
 	waitForRelease(t, goroutineCount, descriptorCount)
 }
 
 // runShortMatch serves one frame to two viewers. One leaves and one is disconnected.
 func (f *fixture) runShortMatch(match string) weak.Pointer[Stream] {
-	source := testSource{stream: f.engine.NewStream(match, StreamHooks{})}
+	source := testSource{stream: f.engine.NewStream(match, f.stream.hooks)}
 	source.startEpoch(1)
 	leaving, staying := f.subscribe(Viewers, protocol.Subscribe{Match: match}), f.subscribe(Viewers, protocol.Subscribe{Match: match})
 	source.appendFrame(protocol.Keyframe, 500)
@@ -125,14 +126,15 @@ func (f *fixture) runShortMatch(match string) weak.Pointer[Stream] {
 func TestMetricsCountFramesAndDrops(t *testing.T) {
 	f := newFixture(t, Config{}, false)
 	c := f.subscribe(Viewers, protocol.Subscribe{BaseLayerOnly: true})
-	for index := range 3 {
+	for index := range 4*frameAgeSampleInterval - 1 {
 		f.appendFrame(getFrameKind(index, 60), 500)
 	}
-	c.expectFrames(1, 1)
-	c.expectFrames(3, 3)
-	waitForValue(t, "layer_limit drops", 1, func() uint64 { return f.engine.Stats().Drops["layer_limit"] })
-	if stats := f.engine.Stats(); stats.ViewerCount != 1 || stats.EgressBytes < c.receivedBytes || stats.Utilization <= 0 {
-		t.Errorf("Stats = %+v; expected one viewer, at least %d bytes and a positive utilization", stats, c.receivedBytes)
+	for index := range uint32(2 * frameAgeSampleInterval) {
+		c.expectFrames(2*index+1, 2*index+1)
+	}
+	waitForValue(t, "layer_limit drops", 2*frameAgeSampleInterval-1, func() uint64 { return f.engine.GetLoad().Drops["layer_limit"] })
+	if load := f.engine.GetLoad(); load.ViewerCount != 1 || load.EgressBytes < c.receivedBytes || load.Utilization <= 0 {
+		t.Errorf("GetLoad = %+v; expected one viewer, at least %d bytes and a positive utilization", load, c.receivedBytes)
 	}
 	families, err := f.registry.Gather()
 	testenv.RequireNoError(t, err)
@@ -143,7 +145,8 @@ func TestMetricsCountFramesAndDrops(t *testing.T) {
 		}
 	}
 	const viewingFamilyCount = 4
-	requireEqual(t, "metric families", len(families), len(metricDescriptions)+viewingFamilyCount)
+	const engineFamilyCount = 19
+	requireEqual(t, "metric families", len(families), engineFamilyCount+viewingFamilyCount)
 	requireEqual(t, "frames in the age histograms", sampleCounts["tuvalo_fanout_frame_age_seconds"], 2)
 	requireEqual(t, "first frames", sampleCounts["tuvalo_viewer_first_frame_seconds"], 1)
 }
@@ -158,11 +161,13 @@ func FuzzSessionInput(fuzzer *testing.F) {
 		fuzzer.Add(ws.MustCompileFrame(ws.MaskFrameWith(ws.NewBinaryFrame(protocol.Append(nil, message)), [4]byte{})))
 	}
 	fuzzer.Fuzz(func(t *testing.T, input []byte) {
-		f := newFixture(t, Config{Driver: DriverGoroutine}, false)
+		f := newFixture(t, Config{}, false)
 		m := f.newManualSession()
 		f.appendFrame(protocol.Keyframe, 5000)
 		m.run(clock.Now(), m.socket.workspace, 0)
-		if err := m.decodeInput(clock.Now(), slices.Clone(input)); err != nil && protocol.AsError(err).Code == protocol.CodeUnavailable {
+		m.decoder.AddInput(slices.Clone(input))
+		err := m.consumeInput(clock.Now())
+		if err != nil && !errors.Is(err, rawsocket.ErrWouldBlock) && protocol.AsError(err).Code == protocol.CodeUnavailable {
 			t.Fatalf("error %v has no specific code", err)
 		}
 		m.run(clock.Now()+statusInterval, m.socket.workspace, 0)

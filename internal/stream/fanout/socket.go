@@ -2,16 +2,12 @@ package fanout
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/stream/scheduler"
@@ -31,7 +27,8 @@ type wire interface {
 type tcpControl interface {
 	countUnsentBytes(now time.Duration) (int, error)
 	readTransportState(now time.Duration) (scheduler.TransportState, error)
-	adaptAlgorithm(shouldRestart bool)
+	// controlTransport must follow readTransportState.
+	controlTransport(control scheduler.TransportControl)
 }
 
 // socket is a subscriber's TCP connection. The handshake uses it as a blocking net.Conn.
@@ -39,7 +36,7 @@ type tcpControl interface {
 type socket struct {
 	// workspace is set while the session runs.
 	workspace *workspace
-	tls       *tls.Conn // nil on a plain listener
+	plaintext io.ReadWriter // wire, or a tls.Conn over it
 	// wire is raw and control is the socket itself, except in a VirtualEngine.
 	wire       wire
 	control    tcpControl
@@ -60,20 +57,17 @@ func (s *socket) configure(maxUnsentBytes int) (err error) {
 	if s.raw, err = rawsocket.Wrap(s.Conn); err != nil {
 		return err
 	}
-	s.Conn, s.wire, s.control = s.raw, s.raw, s
-	return controlDescriptor(s.Conn, func(descriptor int) error {
+	s.Conn, s.wire, s.plaintext, s.control = s.raw, s.raw, s.raw, s
+	return controlDescriptor(s.raw, func(descriptor int) error {
 		s.descriptor = descriptor
-		return errors.Join(
-			unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
-			limitSendQueue(descriptor, maxUnsentBytes))
+		return errors.Join(s.raw.SetLinger(0), limitSendQueue(descriptor, maxUnsentBytes))
 	})
 }
 
-// enablePolling ends the handshake's blocking mode, through rawsocket.Conn's EnablePolling
-// or Detach. The session bounds the backlog.
-func (s *socket) enablePolling(enable func(*rawsocket.Conn) (int, error)) (err error) {
+// enablePolling ends the handshake's blocking mode. The session bounds the backlog.
+func (s *socket) enablePolling() (err error) {
 	s.raw.EnableWriteQueue(math.MaxInt)
-	s.descriptor, err = enable(s.raw)
+	s.descriptor, err = s.raw.Detach()
 	return err
 }
 
@@ -83,26 +77,9 @@ func (s *socket) beginRun(w *workspace) {
 	s.wire.BeginBatch(&w.output)
 }
 
-// readPlaintext returns the next part of the input, which is valid until the next call.
-// At the end of the input or of the read budget the error is rawsocket.ErrWouldBlock.
-func (s *socket) readPlaintext() (data []byte, err error) {
-	var source io.Reader = s.wire
-	if s.tls != nil {
-		source = s.tls
-	}
-	count, err := source.Read(s.workspace.inputBuffer[:])
-	return s.workspace.inputBuffer[:count], err
-}
-
 // writePlaintext appends data to the workspace's output. A tls.Conn fails only after
-// it has sent an alert, and then readPlaintext has failed too.
-func (s *socket) writePlaintext(data []byte) {
-	if s.tls != nil {
-		_, _ = s.tls.Write(data)
-	} else {
-		_, _ = s.wire.Write(data)
-	}
-}
+// it has sent an alert, and then a read has failed too.
+func (s *socket) writePlaintext(data []byte) { _, _ = s.plaintext.Write(data) }
 
 func (s *socket) isBlocked() bool { return s.backlogBytes > 0 }
 
@@ -126,33 +103,11 @@ func (s *socket) flushOutput() error {
 }
 
 // controlDescriptor calls operation with the descriptor of a connection or listener.
-func controlDescriptor(owner any, operation func(descriptor int) error) error {
-	source, ok := owner.(syscall.Conn)
-	if !ok {
-		return fmt.Errorf("%T has no file descriptor", owner)
-	}
-	raw, err := source.SyscallConn()
+func controlDescriptor(owner syscall.Conn, operation func(descriptor int) error) error {
+	raw, err := owner.SyscallConn()
 	if err != nil {
 		return err
 	}
 	controlError := raw.Control(func(descriptor uintptr) { err = operation(int(descriptor)) })
 	return cmp.Or(controlError, err)
-}
-
-// checkCongestionControl tries the algorithm on an unconnected socket.
-func checkCongestionControl(name string) error {
-	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
-	if err != nil {
-		return fmt.Errorf("create a socket: %w", err)
-	}
-	defer unix.Close(descriptor)
-	return setCongestionControl(descriptor, name)
-}
-
-func getDescriptorLimit() (int, error) {
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
-	}
-	return int(min(limit.Cur, math.MaxInt32)), nil
 }

@@ -10,16 +10,11 @@ import (
 )
 
 const (
-	defaultDriver             = DriverGoroutine
 	viewerCongestionControl   = ""
 	losslessCongestionControl = ""
 	// sendBufferFactor leaves room for bytes in flight, which SO_SNDBUF counts too.
 	sendBufferFactor = 4
 )
-
-func newEpollDriver(*Engine) (driver, error) {
-	return nil, errors.New("--fanout-driver epoll requires Linux")
-}
 
 func limitSendQueue(descriptor, maxUnsentBytes int) error {
 	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferFactor*maxUnsentBytes)
@@ -35,8 +30,8 @@ type (
 	tcpState           struct{}
 )
 
-func (*socket) selectInitialAlgorithm(time.Duration) {}
-func (*socket) adaptAlgorithm(bool)                  {}
+func (*socket) selectInitialAlgorithm(time.Duration)        {}
+func (*socket) controlTransport(scheduler.TransportControl) {}
 
 func (*socket) readTransportState(time.Duration) (scheduler.TransportState, error) {
 	return scheduler.TransportState{}, errors.ErrUnsupported

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	defaultDriver = DriverEpoll
 	// viewerCongestionControl delivers two to three times the frames of cubic at 3% packet
 	// loss. See journal/congestion-control.md.
 	viewerCongestionControl = "bbr"
@@ -46,23 +45,25 @@ type tcpState struct {
 	readTime time.Duration
 	// hasLeftSlowStart is false during a retransmission timeout, which may prove spurious.
 	hasLeftSlowStart bool
-	// pacedBurstSize is about a millisecond of the pacing rate, as the kernel chooses by default.
-	pacedBurstSize int
+	segmentSize      int
 	scheduler.TransportState
 }
 
 func newTCPState(now time.Duration, info *unix.TCPInfo) tcpState {
 	const stateLoss = 4 // TCP_CA_Loss
-	unacknowledgedBytes := int(info.Bytes_sent-info.Bytes_retrans) - int(info.Bytes_acked) - int(info.Sacked*info.Snd_mss)
+	unacknowledgedBytes := max(int(info.Bytes_sent-info.Bytes_retrans)-int(info.Bytes_acked), 0)
+	heldBytes := min(int(info.Sacked*info.Snd_mss), unacknowledgedBytes)
+	// A retransmission is no loss if the peer reported it as a duplicate.
+	lossCount := info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)
 	state := tcpState{readTime: now, TransportState: scheduler.TransportState{
-		PendingBytes: max(unacknowledgedBytes, 0) + int(info.Notsent_bytes), UnsentBytes: int(info.Notsent_bytes),
+		PendingBytes: unacknowledgedBytes - heldBytes + int(info.Notsent_bytes),
+		UnsentBytes:  int(info.Notsent_bytes), HeldBytes: heldBytes,
 		WindowBytes: int(info.Snd_cwnd) * int(info.Snd_mss), MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-		// A retransmission is no loss if the peer reported it as a duplicate.
-		PacketCount: info.Data_segs_out, LossCount: info.Total_retrans - min(info.Dsack_dups, info.Total_retrans),
+		RoundTrip:   time.Duration(info.Rtt) * time.Microsecond,
+		PacketCount: info.Delivered + lossCount, LossCount: lossCount,
 	}}
 	state.hasLeftSlowStart = info.Snd_ssthresh < math.MaxInt32 && info.Ca_state != stateLoss
-	segmentSize := max(int(info.Snd_mss), 1)
-	state.pacedBurstSize = max(int(info.Pacing_rate/1000)/segmentSize, minBurstSegmentCount) * segmentSize
+	state.segmentSize = max(int(info.Snd_mss), 1)
 	return state
 }
 

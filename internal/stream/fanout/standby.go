@@ -13,11 +13,13 @@ import (
 // standbyTimeout without a Ping closes a standby. Viewers send one every 5 s.
 const standbyTimeout = 30 * time.Second
 
+var errPromiseRevoked = protocol.Errorf(protocol.CodeOverloaded, "this node no longer has room; try another")
+
 // paddingMessage is a WebSocket message of about three TCP segments.
 var paddingMessage = wsframe.AppendFrame(nil, ws.OpBinary, fmt.Appendf(nil, "%c%-3995s", protocol.TypePadding, "{}"))
 
 // standby is what a session in phaseStandby keeps for its Resume. Until then the session
-// has no scheduler and no reservation, and its stream is the engine's standbyStream.
+// has no scheduler, its reservation is a promise, and its stream is the engine's standbyStream.
 type standby struct {
 	subscribe          *protocol.Subscribe
 	listener           *ListenerConfig
@@ -27,7 +29,8 @@ type standby struct {
 
 // startStandby is the counterpart of subscribe for an authorized standby.
 func (s *session) startStandby(now time.Duration, request *standby) error {
-	if err := s.engine.checkStandbyCapacity(); err != nil {
+	byteRate := s.engine.findStream(request.subscribe.Match).getByteRate()
+	if err := s.engine.Controller.Promise(&s.reservation, request.subscribe.Relay, byteRate); err != nil {
 		return err
 	}
 	request.subscribe.Token = "" // the largest field
@@ -38,16 +41,13 @@ func (s *session) startStandby(now time.Duration, request *standby) error {
 	return nil
 }
 
-// checkStandbyCapacity returns an error unless the node could take over the viewer now.
-func (e *Engine) checkStandbyCapacity() error {
-	return e.capacity.checkStandby(e.standbyStream.subscriberCount.Load())
-}
-
 // maintainStandby is the counterpart of produceOutput.
 func (s *session) maintainStandby(now time.Duration) {
 	switch e := s.engine; {
 	case e.isDraining() || e.isClosed():
 		s.closeWithError(now, closedUnavailable, protocol.Errorf(protocol.CodeUnavailable, "node %s is stopping", e.nodeID))
+	case s.reservation.IsRevoked():
+		s.closeWithError(now, closedUnavailable, errPromiseRevoked)
 	case now >= s.phaseTime+standbyTimeout:
 		s.closeWithError(now, closedStalled, protocol.Errorf(protocol.CodeUnavailable, "the standby sent no Ping for %v", standbyTimeout))
 	}
@@ -60,9 +60,8 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 	}
 	switch message := message.(type) {
 	case *protocol.Ping:
-		// A Pong promises room, and a refusal moves the standby to a relay that has some.
-		if err := s.engine.checkStandbyCapacity(); err != nil {
-			return err
+		if s.reservation.IsRevoked() {
+			return errPromiseRevoked
 		}
 		s.phaseTime = now
 		s.reportMatchState()
@@ -78,13 +77,15 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 }
 
 // reportMatchState keeps the viewer from moving to a relay where its match is starved or would be
-// refused. The viewer closes its current connection before it sends Resume.
+// one too many. The viewer closes its current connection before it sends Resume.
 func (s *session) reportMatchState() {
-	state := protocol.StateHealthy
-	stream, hasStream := s.engine.streamsByMatch.Load(s.standby.subscribe.Match)
-	canAddStream := s.standby.listener.CanAddStream
-	if hasStream && stream.(*Stream).status.Load().state == protocol.StateStarved || !hasStream && canAddStream != nil && !canAddStream() {
+	state, stream := protocol.StateHealthy, s.engine.findStream(s.standby.subscribe.Match)
+	if stream == nil && !s.engine.HasRoomForMatch() ||
+		stream != nil && stream.status.Load().state == protocol.StateStarved {
 		state = protocol.StateStarved
+	}
+	if byteRate := stream.getByteRate(); byteRate > 0 {
+		s.engine.Controller.SetByteRate(&s.reservation, byteRate)
 	}
 	if state != s.sentState {
 		s.writeHeartbeat(state)

@@ -1,8 +1,11 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -15,7 +18,7 @@ func TestStandbySubscribesOnlyAtResume(t *testing.T) {
 		c.cursor = f.cursor
 		f.appendFrame(protocol.T0, 1000)
 		c.exchangePing()
-		stats := f.engine.Stats()
+		stats := f.engine.Controller.GetStatus()
 		requireEqual(t, "standbys, viewers and subscribers", [3]int{stats.StandbyCount, stats.ViewerCount, f.stream.SubscriberCount()}, [3]int{1, 0, 0})
 
 		c.sendMessage(&protocol.Resume{Cursor: c.cursor})
@@ -25,20 +28,30 @@ func TestStandbySubscribesOnlyAtResume(t *testing.T) {
 		c.expectFrames(2, 2)
 		f.appendFrame(protocol.T0, 1000)
 		c.expectFrames(3, 3)
-		stats = f.engine.Stats()
+		stats = f.engine.Controller.GetStatus()
 		requireEqual(t, "standbys, viewers and subscribers", [3]int{stats.StandbyCount, stats.ViewerCount, f.stream.SubscriberCount()}, [3]int{0, 1, 1})
 	})
 }
 
-func TestStandbyIsClosedOnceTheNodeCannotTakeItsViewer(t *testing.T) {
-	runVariants(t, Config{MaxViewers: 1}, func(_ *testing.T, f *fixture) {
-		pinging, resuming, idle := f.subscribe(Viewers, standbyRequest), f.subscribe(Viewers, standbyRequest), f.subscribe(Viewers, standbyRequest)
+func TestPromisedStandbyIsClosedUnaskedOnceANewViewerNeedsItsRoom(t *testing.T) {
+	runVariants(t, Config{MaxViewers: 2}, func(_ *testing.T, f *fixture) {
+		request, other := standbyRequest, standbyRequest
+		request.Relay, other.Relay = "relay-1", "relay-2"
+		oldest, newest := f.subscribe(Viewers, request), f.subscribe(Viewers, request)
+		f.sendSubscribe(Viewers, request).expectError(protocol.CodeOverloaded, "max_viewers")
+		idle := f.subscribe(Viewers, other)
 		f.subscribe(Viewers, protocol.Subscribe{})
-		f.sendSubscribe(Viewers, standbyRequest).expectError(protocol.CodeOverloaded, "max_viewers")
-		pinging.sendMessage(&protocol.Ping{})
-		pinging.expectError(protocol.CodeOverloaded, "max_viewers")
-		resuming.sendMessage(&protocol.Resume{})
-		resuming.expectError(protocol.CodeOverloaded, "max_viewers")
+		newest.expectError(protocol.CodeOverloaded, "no longer has room")
+		idle.exchangePing()
+		oldest.sendMessage(&protocol.Resume{})
+		oldest.waitForState(protocol.StateHealthy)
+		idle.expectError(protocol.CodeOverloaded, "no longer has room")
+	})
+}
+
+func TestDrainClosesStandbys(t *testing.T) {
+	runVariants(t, Config{}, func(_ *testing.T, f *fixture) {
+		idle := f.subscribe(Viewers, standbyRequest)
 		f.engine.Drain()
 		idle.expectError(protocol.CodeUnavailable, "stopping")
 	})
@@ -81,23 +94,25 @@ func TestStandbyLearnsAtItsPingThatTheMatchIsStarved(t *testing.T) {
 	}
 }
 
-func TestStandbyLearnsAtItsPingThatItsMatchWouldBeRefused(t *testing.T) {
-	c := newFixture(t, Config{}, false).subscribe(Viewers, protocol.Subscribe{Paused: true, Standby: true, Match: "missing"})
+func TestCongestedNodeStartsAMatchOnlyForAViewerWithoutAnotherSource(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	f.engine.Controller.UpdateDownlink(0, slices.Repeat([]overload.Source{{QueueDelay: time.Second, Lag: time.Second}}, 8))
+	c := f.subscribe(Viewers, protocol.Subscribe{Paused: true, Standby: true, Match: "missing"})
 	c.sendMessage(&protocol.Ping{})
 	requireEqual(t, "state before the Pong", readUntil[*protocol.Heartbeat](c).State, protocol.StateStarved)
+	f.sendSubscribe(Viewers, protocol.Subscribe{Paused: true, Match: "missing"}).
+		expectError(protocol.CodeOverloaded, "downlink")
+	f.sendSubscribe(Relays, protocol.Subscribe{Match: "missing"}).expectError(protocol.CodeOverloaded, "downlink")
+	f.sendSubscribe(Viewers, protocol.Subscribe{Match: "missing"}).expectError(protocol.CodeUnknownMatch, "missing")
+	f.subscribe(Viewers, protocol.Subscribe{Paused: true})
 }
 
-func TestOnlyABurstOfResumesIsAStorm(t *testing.T) {
-	var burst resumeBurst
-	now := maxHoldTime
-	for range 1000 {
-		now += timerResolution
-		burst.addResume(now)
+func TestNodeWithoutAnyT1StartsNoMatch(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	for range 100 {
+		f.engine.Controller.UpdateDownlink(0, slices.Repeat([]overload.Source{{QueueDelay: time.Second, Lag: time.Minute}}, 8))
 	}
-	requireEqual(t, "storm after steady resumes", burst.isStorm(now), false)
-	for range 1000 {
-		burst.addResume(now)
-	}
-	requireEqual(t, "storm after a burst", burst.isStorm(now), true)
-	requireEqual(t, "storm after maxHoldTime", burst.isStorm(now+maxHoldTime), false)
+	waitForValue(t, "utilization", 1, func() float64 { return f.engine.status.Load().Utilizations[overload.Downlink] })
+	f.sendSubscribe(Viewers, protocol.Subscribe{Match: "missing"}).expectError(protocol.CodeOverloaded, "downlink")
+	f.subscribe(Viewers, protocol.Subscribe{})
 }

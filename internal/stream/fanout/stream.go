@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,7 @@ import (
 // a stream's joining viewers, however many wait.
 const joinRequestInterval = 50 * time.Millisecond
 
-// StreamHooks receives what subscribers send upstream. A hook may be nil. Hooks are
+// StreamHooks receives what subscribers send upstream. Hooks are
 // called concurrently, with no lock held, and must not block.
 type StreamHooks struct {
 	// OnKeyframeRequest asks for a keyframe later than after. A request is urgent if
@@ -31,12 +32,6 @@ const (
 	statusChanged
 )
 
-// watcher is a driver's registration with a stream.
-type watcher interface {
-	// notifyChange must not block.
-	notifyChange(change streamChange)
-}
-
 // streamStatus is immutable once it is published.
 type streamStatus struct {
 	state protocol.SourceState
@@ -51,15 +46,13 @@ type Stream struct {
 	engine *Engine
 	match  string
 	hooks  StreamHooks
+	ring   *ring.Ring
+	groups []*streamGroup // by loop index
 
-	// writeMutex serializes the writers of the next three fields. Readers take no lock.
+	// writeMutex serializes the writers of the next two fields. Readers take no lock.
 	writeMutex sync.Mutex
-	ring       *ring.Ring
 	status     atomic.Pointer[streamStatus]
 	announced  atomic.Pointer[protocol.FrameID]
-
-	watcherMutex sync.Mutex
-	watchers     map[watcher]struct{}
 
 	nextJoinRequestTime atomic.Int64
 	subscriberCount     atomic.Int64
@@ -81,9 +74,11 @@ type audienceShare struct {
 
 // NewStream returns an empty stream in StateConnecting. The caller must close it.
 func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
-	s := &Stream{
-		engine: e, match: match, hooks: hooks,
-		ring: ring.New(ring.Config{Budget: e.ringBudget, ReusesBuffers: true}), watchers: map[watcher]struct{}{},
+	s := &Stream{engine: e, match: match, hooks: hooks, ring: ring.New(e.ringBudget)}
+	for _, l := range e.pool.loops {
+		group := &streamGroup{table: l.table, stream: s}
+		group.task = group.handleChanges
+		s.groups = append(s.groups, group)
 	}
 	s.announced.Store(new(protocol.FrameID))
 	e.mutex.Lock()
@@ -96,8 +91,6 @@ func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
 
 // SetConfig announces an epoch. It must precede the epoch's first Append.
 func (s *Stream) SetConfig(config protocol.StreamConfig) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	s.ring.SetConfig(config)
 	s.configuredRate.Store(int64(config.BitrateKbps) * ring.BytesPerKilobit)
 }
@@ -109,13 +102,20 @@ func (s *Stream) ExpectBitrate(kbps int) {
 	s.expectedRate.Store(max(s.expectedRate.Load(), int64(kbps)*ring.BytesPerKilobit))
 }
 
+// getByteRate returns the rate that a subscriber needs for every frame, or 0 if it is unknown. s may be nil.
+// A still picture takes a fraction of the configured bitrate, but can move at any time.
+func (s *Stream) getByteRate() int64 {
+	if s == nil {
+		return 0
+	}
+	return cmp.Or(max(int64(s.ring.Snapshot().ByteRate), s.configuredRate.Load()), s.expectedRate.Load())
+}
+
 // Append copies frame, whose CaptureTime is on the local clock, into the ring. It
 // never waits for a subscriber. It returns false if frame is not the newest or its
 // epoch has no configuration.
 func (s *Stream) Append(frame *protocol.Frame) bool {
-	s.writeMutex.Lock()
 	appended := s.ring.Append(s.engine.readClock(), frame)
-	s.writeMutex.Unlock()
 	if appended {
 		s.notifyWatchers(frameAppended)
 	}
@@ -155,9 +155,7 @@ func (s *Stream) ClearInterruption() {
 // Close releases the frames. Remaining subscribers get CodeUnavailable.
 func (s *Stream) Close() {
 	s.updateStatus(func(status *streamStatus) { status.closed = true })
-	s.writeMutex.Lock()
 	s.ring.Close()
-	s.writeMutex.Unlock()
 	s.engine.mutex.Lock()
 	defer s.engine.mutex.Unlock()
 	delete(s.engine.streams, s)
@@ -204,42 +202,23 @@ func (s *Stream) getNewest() protocol.FrameID {
 	return appended
 }
 
-func (s *Stream) expireFrames() {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.ring.Expire(s.engine.readClock())
-}
-
-func (s *Stream) requestKeyframe(after protocol.FrameID, urgent bool) {
-	if s.hooks.OnKeyframeRequest != nil {
-		s.hooks.OnKeyframeRequest(after, urgent)
-	}
-}
-
 // requestJoinKeyframe merges the requests of all viewers that wait for a first keyframe.
 func (s *Stream) requestJoinKeyframe(now time.Duration, after protocol.FrameID) {
 	next := s.nextJoinRequestTime.Load()
 	if int64(now) >= next && s.nextJoinRequestTime.CompareAndSwap(next, int64(now+joinRequestInterval)) {
-		s.requestKeyframe(after, true)
+		s.hooks.OnKeyframeRequest(after, true)
 	}
 }
 
-func (s *Stream) addWatcher(w watcher) {
-	s.watcherMutex.Lock()
-	defer s.watcherMutex.Unlock()
-	s.watchers[w] = struct{}{}
-}
-
-func (s *Stream) removeWatcher(w watcher) {
-	s.watcherMutex.Lock()
-	defer s.watcherMutex.Unlock()
-	delete(s.watchers, w)
-}
-
+// notifyWatchers tells the loops that have sessions of the stream.
 func (s *Stream) notifyWatchers(change streamChange) {
-	s.watcherMutex.Lock()
-	defer s.watcherMutex.Unlock()
-	for w := range s.watchers {
-		w.notifyChange(change)
+	for _, group := range s.groups {
+		if !group.hasMembers.Load() {
+			continue
+		}
+		pendingChanges := group.changes.Or(uint32(change))
+		if pendingChanges == 0 {
+			group.table.postTask(group.task)
+		}
 	}
 }

@@ -1,76 +1,92 @@
 package fanout
 
 import (
+	"cmp"
 	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/utilization"
+	"tuvalo.example/spectator/internal/stream/overload"
+	"tuvalo.example/spectator/internal/stream/scheduler"
 )
 
-// uplinkCensus collects the sessions' part of a utilization.UplinkSample.
-type uplinkCensus struct {
-	// queueDelay is what the probes suggest, or 0.
-	queueDelay                atomic.Int64
-	promptCount, delayedCount atomic.Int64
-}
+const (
+	// ProbePeerCount probes may be pending.
+	ProbePeerCount = 3
+	// Until the controller suspects the uplink, some viewer gives a verdict every verdictInterval.
+	verdictInterval = 4 * time.Millisecond
+)
 
-// uplinkUse is one session's state for the census.
-type uplinkUse struct {
-	sentBytes int64
-	// The output that ends at timedOffset was written at timedAt. With 0, none is being timed.
-	timedOffset int64
-	timedAt     time.Duration
-}
-
-// SetProbePeers sets the TCP listeners on other hosts through which the engine measures its uplink.
+// SetProbePeers sets up to ProbePeerCount TCP listeners on other hosts, through which the engine measures its uplink.
 func (e *Engine) SetProbePeers(peers []netip.AddrPort) { e.probePeers.Store(&peers) }
 
-func (e *Engine) beginUplinkSample(now time.Duration) utilization.UplinkSample {
-	sample := utilization.UplinkSample{SentAt: now, PromptCount: e.census.promptCount.Swap(0), DelayedCount: e.census.delayedCount.Swap(0)}
-	sample.SessionCount, _ = e.capacity.ledger.GetTotals()
-	for _, w := range e.workspaces {
-		sample.SentBytes += w.uplinkBytes.Load()
+// runProbes probes the peer at index, in turn with the others. A lost probe gives no answer, because
+// a dead peer says nothing about the uplink.
+func (e *Engine) runProbes(index int) {
+	var peer netip.AddrPort
+	var baseline utilization.Baseline
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.probeDue:
+		}
+		peers := *e.probePeers.Load()
+		if len(peers) == 0 {
+			continue
+		}
+		if next := peers[index%len(peers)]; next != peer {
+			peer, baseline = next, utilization.Baseline{}
+		}
+		probe := overload.Probe{UplinkCounters: e.readUplinkCounters(e.readClock())}
+		overdueAfter := cmp.Or(baseline.RoundTrip, utilization.ProbeTimeout) + overload.UpdateInterval
+		overdue := time.AfterFunc(overdueAfter, func() { e.overdueProbeCount.Add(1) })
+		if roundTrip, err := utilization.ProbeRoundTrip(peer); err != nil {
+			baseline = utilization.Baseline{}
+		} else {
+			probe.Delay = baseline.AddSample(probe.At, roundTrip)
+			e.Controller.AddProbe(probe, e.readUplinkCounters(e.readClock()))
+		}
+		if !overdue.Stop() {
+			e.overdueProbeCount.Add(-1)
+		}
 	}
-	sample.SentBytes += int64(e.background.sentBytes.Load())
-	return sample
 }
 
-// recordUplinkUse follows a run, before which the kernel had accepted earlierBytes. While the
-// uplink has a queue, much of what is written stays in the socket, so the kernel is asked.
-func (s *session) recordUplinkUse(now time.Duration, earlierBytes int64) {
+// uplinkUse is what a session remembers for the controller's model of the uplink.
+type uplinkUse struct {
+	// unsentBytes is from the latest verdict.
+	sentBytes, unsentBytes int64
+	connection             overload.Connection
+	hasBeenFast            bool
+}
+
+// recordUplinkUse follows a run, before which the output ended at earlierOffset. While the uplink
+// has a queue, much of what is written stays in the socket, so the kernel is asked.
+func (s *session) recordUplinkUse(now time.Duration, earlierOffset int64) {
 	if s.phase != phasePlaying {
 		return
 	}
-	endOffset := s.socket.writtenBytes + int64(s.socket.backlogBytes)
-	sentBytes := endOffset - s.sendQueue.unsentBytes
-	if queueDelay := time.Duration(s.engine.census.queueDelay.Load()); queueDelay == 0 {
-		s.uplink.timedOffset = 0
-	} else if state, err := s.socket.control.readTransportState(now); err == nil {
-		const drainDivisor = 3 // the queue may have shrunk since the probe
-		minDelay, acknowledgedBytes := state.MinRoundTrip+queueDelay/drainDivisor, endOffset-int64(state.PendingBytes)
-		sentBytes = s.socket.writtenBytes - int64(state.UnsentBytes)
-		s.judgeTimedWrite(now, minDelay, acknowledgedBytes)
-		if s.uplink.timedOffset == 0 && s.socket.writtenBytes > earlierBytes {
-			// A receiver may delay the acknowledgement of a write's last segment, but not of its first.
-			s.uplink.timedOffset, s.uplink.timedAt = earlierBytes+1, now
-			s.judgeTimedWrite(now, minDelay, acknowledgedBytes)
+	use, status := &s.uplink, s.engine.status.Load()
+	use.hasBeenFast = use.hasBeenFast || s.class == classLive && s.subscriber.IsFull()
+	isDue := now >= use.connection.Latest.At+time.Duration(status.ViewerCount)*verdictInterval
+	if s.kind == Viewers && (isDue || status.SuspectsUplink || s.engine.overdueProbeCount.Load() > 0) {
+		if state, err := s.socket.control.readTransportState(now); err == nil {
+			state.PendingBytes -= int(s.socket.getOutputOffset() - earlierOffset)
+			s.socket.workspace.verdictCounts[s.judgeConnection(now, &state)].Add(1)
+			use.unsentBytes = int64(state.UnsentBytes)
 		}
 	}
-	s.socket.workspace.uplinkBytes.Add(sentBytes - s.uplink.sentBytes)
-	s.uplink.sentBytes = sentBytes
+	sentBytes := s.socket.writtenBytes - use.unsentBytes
+	s.socket.workspace.uplinkBytes.Add(sentBytes - use.sentBytes)
+	use.sentBytes = sentBytes
 }
 
-// judgeTimedWrite counts the timed write once it is known whether its acknowledgement took minDelay.
-func (s *session) judgeTimedWrite(now, minDelay time.Duration, acknowledgedBytes int64) {
-	isDue := now-s.uplink.timedAt >= minDelay
-	switch isAcknowledged := acknowledgedBytes >= s.uplink.timedOffset; {
-	case s.uplink.timedOffset == 0, !isAcknowledged && !isDue:
-		return
-	case !isDue:
-		s.engine.census.promptCount.Add(1)
-	case !isAcknowledged:
-		s.engine.census.delayedCount.Add(1)
-	}
-	s.uplink.timedOffset = 0
+func (s *session) judgeConnection(now time.Duration, state *scheduler.TransportState) overload.Verdict {
+	return s.uplink.connection.AddSample(overload.ConnectionSample{
+		At: now, RoundTrip: state.RoundTrip, MinRoundTrip: state.MinRoundTrip,
+		PendingTime:    time.Duration(state.PendingBytes) * time.Second / time.Duration(max(s.stream.getByteRate(), 1)),
+		DeliveredCount: state.PacketCount - state.LossCount, LossCount: state.LossCount,
+		IsStarting: s.class == classJoining, HasBeenFast: s.uplink.hasBeenFast,
+	})
 }

@@ -19,11 +19,14 @@ const (
 	viewingSampleInterval = 2 * time.Second
 	// viewingBucketCount intervals make up a stream's window.
 	viewingBucketCount = 5
+	// A session reports the age of one frame in frameAgeSampleInterval, which shares no factor with a GOP's pattern.
+	frameAgeSampleInterval = 7
 )
 
-// viewingMetrics are shared by all cores. They change once per sample, join or freeze, never per frame.
+// viewingMetrics are shared by all cores. They change once per sample, join or freeze, not for every frame.
 type viewingMetrics struct {
 	frameRate, freeze, firstFrame prometheus.Histogram
+	frameAges                     [deliveryClassCount]prometheus.Observer
 	levelSeconds                  [len(protocol.DeliveryLevels)]prometheus.Counter
 }
 
@@ -42,6 +45,13 @@ func newViewingMetrics(registerer prometheus.Registerer) *viewingMetrics {
 	for index, level := range protocol.DeliveryLevels {
 		metrics.levelSeconds[index] = levels.WithLabelValues(string(level))
 	}
+	ages := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tuvalo_fanout_frame_age_seconds", Buckets: prometheus.ExponentialBuckets(0.1/32, 2, 10),
+		Help: "Time from capture until a frame's last byte is written, for a seventh of the frames.",
+	}, []string{"class"})
+	for class, label := range deliveryClassLabels {
+		metrics.frameAges[class] = ages.WithLabelValues(label)
+	}
 	return metrics
 }
 
@@ -51,12 +61,11 @@ type viewingMeter struct {
 	// isJoining is true until the first frame of a viewer that came without a picture.
 	isJoining  bool
 	levelIndex uint8
-	// The next four fields belong to the sample that began at sampleTime.
-	frameCount, freezeCount uint32
-	frozenTime, joinTime    time.Duration
+	// sample holds the sums since sampleTime.
+	sample cluster.Viewing
 
 	startTime, sampleTime, lastFrameTime time.Duration
-	// frozenUntil is the end of the last span that was added to frozenTime.
+	// frozenUntil is the end of the last span that was added to sample.FrozenMillis.
 	frozenUntil time.Duration
 }
 
@@ -72,11 +81,12 @@ func (m *viewingMeter) recordFrame(now, captureTime time.Duration, metrics *view
 		m.endGap(now, metrics)
 	}
 	if m.isJoining {
-		m.isJoining, m.joinTime = false, max(now-m.startTime, time.Microsecond)
-		metrics.firstFrame.Observe(m.joinTime.Seconds())
+		joinTime := max(now-m.startTime, time.Microsecond)
+		m.isJoining, m.sample.JoinCount, m.sample.JoinMicros = false, 1, joinTime.Microseconds()
+		metrics.firstFrame.Observe(joinTime.Seconds())
 	}
 	if captureTime >= m.startTime { // the backlog since the last keyframe would inflate the rate
-		m.frameCount++
+		m.sample.FrameCount++
 	}
 	m.lastFrameTime = now
 }
@@ -87,9 +97,9 @@ func (m *viewingMeter) accountGap(now time.Duration) bool {
 		return false
 	}
 	if m.frozenUntil <= m.lastFrameTime {
-		m.freezeCount++
+		m.sample.FreezeCount++
 	}
-	m.frozenTime += now - max(m.lastFrameTime, m.frozenUntil)
+	m.sample.FrozenMillis += (now - max(m.lastFrameTime, m.frozenUntil)).Milliseconds()
 	m.frozenUntil = now
 	return true
 }
@@ -103,17 +113,16 @@ func (m *viewingMeter) endGap(now time.Duration, metrics *viewingMetrics) {
 // takeSample returns the sums since the previous call, a freeze in progress included.
 func (m *viewingMeter) takeSample(now time.Duration, metrics *viewingMetrics) cluster.Viewing {
 	m.accountGap(now)
-	elapsed := max(now-m.sampleTime, 0)
-	sample := cluster.Viewing{FrameCount: int64(m.frameCount), FreezeCount: int64(m.freezeCount), FrozenMillis: m.frozenTime.Milliseconds()}
-	sample.LevelMillis[m.levelIndex] = elapsed.Milliseconds()
-	if m.joinTime > 0 {
-		sample.JoinCount, sample.JoinMicros = 1, m.joinTime.Microseconds()
+	sample, elapsed := m.sample, max(now-m.sampleTime, 0)
+	if protocol.DeliveryLevels[m.levelIndex] == protocol.LevelFull {
+		sample.NoVideoMillis = min(sample.FrozenMillis, elapsed.Milliseconds())
 	}
-	metrics.levelSeconds[m.levelIndex].Add(elapsed.Seconds())
+	sample.LevelMillis[m.levelIndex] = elapsed.Milliseconds() - sample.NoVideoMillis
+	metrics.levelSeconds[m.levelIndex].Add(float64(sample.LevelMillis[m.levelIndex]) / 1000)
 	if elapsed >= viewingSampleInterval {
-		metrics.frameRate.Observe(float64(m.frameCount) / elapsed.Seconds())
+		metrics.frameRate.Observe(float64(sample.FrameCount) / elapsed.Seconds())
 	}
-	m.sampleTime, m.frameCount, m.freezeCount, m.frozenTime, m.joinTime = now, 0, 0, 0, 0
+	m.sampleTime, m.sample = now, cluster.Viewing{}
 	return sample
 }
 

@@ -27,8 +27,9 @@ func TestViewingCountsAFreezeOnceAcrossSamplesAndExpires(t *testing.T) {
 			window.addSample(start+elapsed, meter.takeSample(start+elapsed, metrics))
 		}
 	}
-	expected := cluster.Viewing{FrameCount: 11 + 31, FreezeCount: 1, FrozenMillis: 3200, JoinCount: 1, JoinMicros: 700_000}
-	expected.LevelMillis[0], expected.LevelMillis[2] = 6000, 2000
+	// The first 200 ms of the freeze were in a sample that ended before the gap was known to be one.
+	expected := cluster.Viewing{FrameCount: 11 + 31, FreezeCount: 1, FrozenMillis: 3200, NoVideoMillis: 3000, JoinCount: 1, JoinMicros: 700_000}
+	expected.LevelMillis[0], expected.LevelMillis[2] = 3000, 2000
 	sums := window.sumSamples(start + 8*time.Second)
 	if sums != expected {
 		t.Fatalf("sums = %+v, expected %+v", sums, expected)

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/stream/scheduler"
 	"tuvalo.example/spectator/protocol"
 )
@@ -19,100 +19,73 @@ type VirtualSocket interface {
 	// Transmit takes whole WebSocket frames, and does not retain them.
 	Transmit(wire []byte)
 	GetTransportState() scheduler.TransportState
-	RestartCongestionControl()
+	ControlTransport(control scheduler.TransportControl)
 	// Reset discards what is unsent.
 	Reset()
 }
 
 // VirtualEngine is an Engine whose caller supplies time and I/O, so that the deterministic
-// simulation runs real streams and sessions. It has no goroutine, and measures no load.
+// simulation runs real streams and sessions, and the real run queue and controller. It has no goroutine,
+// and its work takes no CPU time.
 type VirtualEngine struct {
 	*Engine
-	sessions []*VirtualSession
-	expiryAt time.Duration
+	loop     *loop
+	updateAt time.Duration
 }
 
 // NewVirtual returns an engine with the default configuration.
-func NewVirtual(nodeID string, readClock func() time.Duration) (*VirtualEngine, error) {
-	e, err := newEngine(Config{}, Environment{NodeID: nodeID}, 1, readClock)
-	return &VirtualEngine{Engine: e}, err
+func NewVirtual(nodeID string, readClock func() time.Duration) *VirtualEngine {
+	e := newEngine(Config{}, Environment{NodeID: nodeID, CoreCount: 1}, 1, readClock)
+	return &VirtualEngine{Engine: e, loop: e.pool.loops[0]}
 }
 
-// VirtualSession is a subscriber's connection to a VirtualEngine.
-type VirtualSession struct {
-	session    *session
-	connection *virtualConnection
-	wakeTime   time.Duration
-}
-
-// Accept continues a handshake whose WebSocket upgrade was answered at upgradeTime. wire is the
-// client's first WebSocket frame. After a refusal, the session ignores its input.
-func (e *VirtualEngine) Accept(socket VirtualSocket, listener *ListenerConfig, upgradeTime time.Duration, wire []byte) *VirtualSession {
+// Accept continues a handshake whose WebSocket upgrade was answered at upgradeTime. wire is the client's first
+// WebSocket frame. receive takes its later frames, or nil for the end of its input. It ignores them after a refusal.
+func (e *VirtualEngine) Accept(
+	socket VirtualSocket, listener *ListenerConfig, upgradeTime time.Duration, wire []byte,
+) (receive func(wire []byte)) {
 	connection := &virtualConnection{socket: socket}
+	connection.input.Write(wire)
 	s := newSession(e.Engine, listener.Kind, connection)
-	s.socket.wire, s.socket.control, s.socket.descriptor = connection, connection, -1
-	added := &VirtualSession{session: s, connection: connection}
-	added.Receive(wire)
+	s.socket.wire, s.socket.plaintext, s.socket.control, s.socket.descriptor = connection, connection, connection, -1
 	h := &handshake{engine: e.Engine, config: listener, session: s, upgradeTime: upgradeTime, Writer: connection}
 	h.R, h.N = connection, maxHandshakeBytes
 	if refusal, ok := errors.AsType[*protocol.Error](h.acceptSubscription()); ok {
 		socket.Transmit(wsframe.AppendRefusal(nil, refusal))
-	} else {
-		s.stream.addWatcher(added)
-		e.sessions = append(e.sessions, added)
+		return func([]byte) {}
 	}
-	return added
+	index := e.loop.table.addSession(e.readClock(), s)
+	return func(wire []byte) {
+		connection.input.Write(wire)
+		connection.isPeerClosed = wire == nil
+		if s.phase != phaseClosed {
+			e.loop.table.addEvents(e.readClock(), index, rawsocket.Readable|rawsocket.MayBeClosed)
+		}
+	}
 }
 
 // RunSessions runs the sessions that are due, and returns when the next one is.
 func (e *VirtualEngine) RunSessions() (wakeTime time.Duration) {
-	now := e.readClock()
-	if now >= e.expiryAt {
-		e.expiryAt = now + ringExpiryInterval
+	now, table := e.readClock(), e.loop.table
+	if now >= e.updateAt {
+		e.updateAt = now + overload.UpdateInterval
 		e.expireFrames()
+		e.updateController(now)
 	}
-	for isDue := true; isDue; { // a hook of one session may change the stream of another
-		isDue = false
-		for _, v := range e.sessions {
-			if now >= v.wakeTime {
-				v.run(now, e.workspaces[0])
-				isDue = true
-			}
+	table.runTimers(now)
+	for {
+		table.runTasks(now) // a hook of one session may change the stream of another
+		index, _, ok := table.queue.pop(now)
+		if !ok {
+			break
 		}
-		e.sessions = slices.DeleteFunc(e.sessions, func(v *VirtualSession) bool { return v.session.phase == phaseClosed })
+		e.loop.runSlot(now, index)
 	}
-	wakeTime = e.expiryAt
-	for _, v := range e.sessions {
-		wakeTime = min(wakeTime, v.wakeTime)
+	wakeTime = now + overload.CPUInterval
+	for index := range table.slots {
+		wakeTime = min(wakeTime, table.slots[index].wakeTime)
 	}
-	return wakeTime
-}
-
-// Receive takes the client's WebSocket frames.
-func (v *VirtualSession) Receive(wire []byte) {
-	v.connection.input.Write(wire)
-	v.wakeTime = 0
-}
-
-// HandleClose takes the end of the client's input.
-func (v *VirtualSession) HandleClose() { v.connection.isPeerClosed, v.wakeTime = true, 0 }
-
-func (v *VirtualSession) notifyChange(streamChange) { v.wakeTime = 0 }
-
-func (v *VirtualSession) run(now time.Duration, w *workspace) {
-	s, stream := v.session, v.session.stream
-	s.run(now, w, readable|mayBeClosed)
-	if s.stream != stream {
-		stream.removeWatcher(v)
-		s.stream.addWatcher(v)
-	}
-	if v.wakeTime = max(s.getWakeTime(), now+1); s.hasPendingWork() {
-		v.wakeTime = now
-	}
-	if s.phase == phaseClosed {
-		s.stream.removeWatcher(v)
-		s.finish()
-	}
+	return max(wakeTime, now+1)
 }
 
 // virtualConnection implements wire, tcpControl and the methods of net.Conn that a session calls.
@@ -161,10 +134,8 @@ func (c *virtualConnection) readTransportState(time.Duration) (scheduler.Transpo
 	return c.socket.GetTransportState(), nil
 }
 
-func (c *virtualConnection) adaptAlgorithm(shouldRestart bool) {
-	if shouldRestart {
-		c.socket.RestartCongestionControl()
-	}
+func (c *virtualConnection) controlTransport(control scheduler.TransportControl) {
+	c.socket.ControlTransport(control)
 }
 
 func (c *virtualConnection) BeginBatch(buffer *[]byte) { *buffer, c.batch = (*buffer)[:0], buffer }

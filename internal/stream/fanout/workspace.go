@@ -3,6 +3,7 @@ package fanout
 import (
 	"sync/atomic"
 
+	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -19,15 +20,16 @@ type workspace struct {
 	message   []byte
 	heartbeat protocol.Heartbeat
 	pong      protocol.Pong
+	deadline  protocol.Deadline
 
 	readCount, writeCount, byteCount atomic.Uint64
 	// uplinkBytes is the part of byteCount that has left the sockets.
-	uplinkBytes atomic.Int64
+	uplinkBytes   atomic.Int64
+	verdictCounts [overload.VerdictCount]atomic.Int64
 	// busyTime is the wall time spent running sessions, in nanoseconds.
 	busyTime atomic.Int64
 	// queueDelay is how long live viewers now wait for their loop, in nanoseconds.
 	queueDelay atomic.Int64
-	frameAges  [deliveryClassCount]ageHistogram
 
 	inputBuffer [inputBufferSize]byte
 }

@@ -39,15 +39,19 @@ const (
 type BitrateController struct {
 	configuredKbps, floorKbps, targetKbps int
 
-	peak       peakCounter
-	majority   conditionTimer
-	noMajority conditionTimer
+	peak peakCounter
+	// The audience has permitted direction since directionTime.
+	direction     direction
+	directionTime time.Duration
 
 	lastUpdateTime   time.Duration
 	nextDecreaseTime time.Duration
 	nextIncreaseTime time.Duration
 	lastIncrease     increase // zero if the last change was a decrease
 }
+
+// direction is the change that the audience permits. At most one field is true.
+type direction struct{ mayDecrease, mayIncrease bool }
 
 // increase records a raise of the target and the state before it.
 type increase struct {
@@ -70,15 +74,9 @@ func NewBitrateController(configuredKbps, currentKbps int) *BitrateController {
 	}
 }
 
-// Update takes the result of Census.GetEntries and returns the target. Call it
+// Update takes the result of AudienceTable.GetEntries and returns the target. Call it
 // at least once a second.
 func (c *BitrateController) Update(now time.Duration, entries []protocol.Audience) (targetKbps int, changed bool) {
-	if now-c.lastUpdateTime >= holdDuration {
-		// The process was paused, so nothing is known about the interval.
-		c.majority, c.noMajority = conditionTimer{}, conditionTimer{}
-	}
-	c.lastUpdateTime = now
-
 	var all, fresh totals
 	for _, entry := range entries {
 		all.addEntry(entry)
@@ -88,15 +86,20 @@ func (c *BitrateController) Update(now time.Duration, entries []protocol.Audienc
 	}
 	// A viewer whose state is unknown counts against either change.
 	audienceSize := max(all.viewerCount, c.peak.observeCount(now, fresh.viewerCount))
-	mayDecrease := c.majority.observeCondition(now, 2*fresh.strugglingCount > audienceSize)
 	share := max(all.getStrugglingShare(), fresh.getStrugglingShare())
-	mayIncrease := c.noMajority.observeCondition(now, share <= 0.5)
+	next := direction{mayDecrease: 2*fresh.strugglingCount > audienceSize, mayIncrease: share <= 0.5}
+	wasPaused := now-c.lastUpdateTime >= holdDuration // so nothing is known about the interval
+	if next != c.direction || wasPaused {
+		c.direction, c.directionTime = next, now
+	}
+	c.lastUpdateTime = now
 
 	previousKbps := c.targetKbps
 	switch {
-	case mayDecrease && now >= c.nextDecreaseTime && fresh.measuredCount > 0:
+	case now-c.directionTime < holdDuration:
+	case next.mayDecrease && now >= c.nextDecreaseTime && fresh.measuredCount > 0:
 		c.decreaseTarget(now, fresh.rateSumKbps/fresh.measuredCount)
-	case mayIncrease && now >= c.nextIncreaseTime:
+	case next.mayIncrease && now >= c.nextIncreaseTime:
 		c.increaseTarget(now, share)
 	}
 	return c.targetKbps, c.targetKbps != previousKbps
@@ -146,21 +149,6 @@ func (t *totals) addEntry(entry protocol.Audience) {
 
 func (t *totals) getStrugglingShare() float64 {
 	return float64(t.strugglingCount) / float64(max(1, t.viewerCount))
-}
-
-// conditionTimer measures how long a condition has been continuously true.
-type conditionTimer struct {
-	active    bool
-	startTime time.Duration
-}
-
-// observeCondition reports whether condition has been true for holdDuration.
-func (t *conditionTimer) observeCondition(now time.Duration, condition bool) bool {
-	if !t.active {
-		t.startTime = now
-	}
-	t.active = condition
-	return condition && now-t.startTime >= holdDuration
 }
 
 // peakCounter tracks a count's maximum over the current and the previous peakPeriod.

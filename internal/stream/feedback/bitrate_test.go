@@ -28,13 +28,13 @@ func countAudience(relay string, viewerCount, lowKbps, highKbps, targetKbps int)
 
 // simulateControl returns the target after each second. Reports reflect the target of 2 s earlier.
 func simulateControl(seconds int, getReports func(second, targetKbps int) []protocol.Audience) []int {
-	var census Census
+	var audiences AudienceTable
 	controller := NewBitrateController(configuredKbps, 0)
 	targets := slices.Repeat([]int{configuredKbps}, seconds)
 	for second := range targets {
 		now := time.Duration(second) * time.Second
-		census.Update(now, getReports(second, targets[max(0, second-2)]))
-		targets[second], _ = controller.Update(now, census.GetEntries(now))
+		audiences.Update(now, getReports(second, targets[max(0, second-2)]))
+		targets[second], _ = controller.Update(now, audiences.GetEntries(now))
 	}
 	return targets
 }
@@ -124,10 +124,10 @@ func TestInitialTarget(t *testing.T) {
 	}
 }
 
-func TestCensusKeepsYoungestValidEntry(t *testing.T) {
-	var census Census
-	census.Update(time.Second, []protocol.Audience{{Relay: "a", ViewerCount: 5, AgeMillis: 100}})
-	census.Update(2*time.Second, []protocol.Audience{
+func TestAudienceTableKeepsYoungestValidEntry(t *testing.T) {
+	var audiences AudienceTable
+	audiences.Update(time.Second, []protocol.Audience{{Relay: "a", ViewerCount: 5, AgeMillis: 100}})
+	audiences.Update(2*time.Second, []protocol.Audience{
 		{Relay: "a", ViewerCount: 9, AgeMillis: 1500},
 		{ViewerCount: 1},
 		{Relay: "b", ViewerCount: 1, StrugglingCount: 2},
@@ -136,21 +136,21 @@ func TestCensusKeepsYoungestValidEntry(t *testing.T) {
 		{Relay: "e", AgeMillis: math.MaxInt},
 	})
 	expected := []protocol.Audience{{Relay: "a", ViewerCount: 5, AgeMillis: 2100}}
-	if entries := census.GetEntries(3 * time.Second); !slices.Equal(entries, expected) {
+	if entries := audiences.GetEntries(3 * time.Second); !slices.Equal(entries, expected) {
 		t.Errorf("entries are %v, expected %v", entries, expected)
 	}
 }
 
-func TestCensusIsBoundedAndExpires(t *testing.T) {
-	var census Census
+func TestAudienceTableIsBoundedAndExpires(t *testing.T) {
+	var audiences AudienceTable
 	for index := range maxEntryCount + 10 {
-		census.Update(0, []protocol.Audience{{Relay: fmt.Sprint("relay-", index)}})
+		audiences.Update(0, []protocol.Audience{{Relay: fmt.Sprint("relay-", index)}})
 	}
-	if count := len(census.GetEntries(0)); count != maxEntryCount {
-		t.Errorf("census has %d entries, expected %d", count, maxEntryCount)
+	if count := len(audiences.GetEntries(0)); count != maxEntryCount {
+		t.Errorf("audiences has %d entries, expected %d", count, maxEntryCount)
 	}
-	census.Update(entryLifetime, []protocol.Audience{{Relay: "new"}})
-	if count := len(census.GetEntries(entryLifetime)); count != 1 {
-		t.Errorf("census has %d entries after expiry, expected 1", count)
+	audiences.Update(entryLifetime, []protocol.Audience{{Relay: "new"}})
+	if count := len(audiences.GetEntries(entryLifetime)); count != 1 {
+		t.Errorf("audiences has %d entries after expiry, expected 1", count)
 	}
 }

@@ -34,13 +34,19 @@ type budget struct {
 	expectedSize float64
 	debt         float64 // bytes of requested keyframes that urgentShare has not yet paid for
 	// The latest keyframe came at keyframeAt and has passed a fast link at transferredAt.
+	keyframe                  protocol.FrameID
 	keyframeAt, transferredAt time.Duration
 	periodicAt                time.Duration // of the latest keyframe that nobody requested
 }
 
-func (b *budget) addKeyframe(now time.Duration, size int, wasRequested bool) {
+// satisfiesRequest reports whether a requester that knows only after can join from the latest keyframe.
+func (b *budget) satisfiesRequest(now time.Duration, after protocol.FrameID) bool {
+	return b.keyframe.Compare(after) > 0 && now-b.keyframeAt < maxJoinAge
+}
+
+func (b *budget) addKeyframe(now time.Duration, id protocol.FrameID, size int, wasRequested bool) {
 	b.expectedSize = (cmp.Or(b.expectedSize, float64(size)) + float64(size)) / 2
-	b.keyframeAt, b.transferredAt = now, now+b.getDuration(float64(size), spareShare)
+	b.keyframe, b.keyframeAt, b.transferredAt = id, now, now+b.getDuration(float64(size), spareShare)
 	if wasRequested {
 		b.debt += float64(size)
 	} else {

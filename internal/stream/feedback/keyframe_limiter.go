@@ -15,7 +15,6 @@ const commandFrameCount = 10
 // keyframe. It outlives origin connections, so the spacing and the byte budget
 // hold across failover. The zero value is ready to use.
 type KeyframeLimiter struct {
-	newest          newestKeyframe
 	pending         bool // a request has had no keyframe yet
 	commanded       bool // the encoder was told of the pending request
 	remainingFrames int  // frames that may still result from the last command
@@ -29,19 +28,18 @@ func (l *KeyframeLimiter) SetConfig(config protocol.StreamConfig) { l.budget.con
 // Request asks for a keyframe later than after. It stays pending until any
 // keyframe is observed.
 func (l *KeyframeLimiter) Request(now time.Duration, after protocol.FrameID) {
-	l.pending = l.pending || !l.newest.satisfiesRequest(now, after)
+	l.pending = l.pending || !l.budget.satisfiesRequest(now, after)
 }
 
 // ObserveFrame records a frame of size payload bytes that the encoder emitted at now.
 func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
 	if header.Kind == protocol.Keyframe {
-		l.budget.addKeyframe(now, size, l.commanded)
+		l.budget.addKeyframe(now, header.FrameID, size, l.commanded)
 		// A periodic keyframe may precede the commanded one, so every keyframe
 		// soon after a command counts as extra.
 		if l.commanded || l.remainingFrames > 0 {
 			l.nextCommandTime = now + protocol.MinKeyframeSpacing
 		}
-		l.newest = newestKeyframe{id: header.FrameID, captureTime: now}
 		l.pending, l.commanded = false, false
 	} else {
 		l.budget.addDeltaFrame(size)

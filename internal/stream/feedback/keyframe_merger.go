@@ -18,22 +18,10 @@ const (
 	nonUrgentShare = 0.03
 )
 
-// newestKeyframe is the latest keyframe of a match. The zero value means none.
-type newestKeyframe struct {
-	id          protocol.FrameID
-	captureTime time.Duration
-}
-
-// satisfiesRequest reports whether a requester that knows only after can join from k.
-func (k newestKeyframe) satisfiesRequest(now time.Duration, after protocol.FrameID) bool {
-	return k.id.Compare(after) > 0 && now-k.captureTime < maxJoinAge
-}
-
 // KeyframeMerger reduces the keyframe requests for one match at one node to at most one
 // open request. The zero value is ready to use.
 type KeyframeMerger struct {
-	newest         newestKeyframe
-	deltaBytes     int // observed since newest
+	deltaBytes     int // observed since the latest keyframe
 	budget         budget
 	enforcesBudget bool
 	// exhaustedAt is the time of ExhaustBudget, or 0. Older frames repay nothing.
@@ -55,10 +43,10 @@ func (m *KeyframeMerger) EnforceBudget(config protocol.StreamConfig) {
 // no picture until one arrives. after is never stored or forwarded, so a forged
 // value has no more effect than a true one.
 func (m *KeyframeMerger) Request(now time.Duration, after protocol.FrameID, urgent bool) {
-	if m.newest.satisfiesRequest(now, after) {
+	if m.budget.satisfiesRequest(now, after) {
 		return
 	}
-	if !urgent && (m.newest == newestKeyframe{} || float64(m.deltaBytes)*nonUrgentShare < m.budget.expectedSize) {
+	if !urgent && (m.budget.keyframe.Epoch == 0 || float64(m.deltaBytes)*nonUrgentShare < m.budget.expectedSize) {
 		return
 	}
 	m.open, m.expiryTime = true, now+requestTimeout
@@ -67,7 +55,7 @@ func (m *KeyframeMerger) Request(now time.Duration, after protocol.FrameID, urge
 // ObserveFrame records a new frame of size payload bytes, whose CaptureTime is on
 // the clock of now. A keyframe closes the open request.
 func (m *KeyframeMerger) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
-	if header.Compare(m.newest.id) <= 0 {
+	if header.Compare(m.budget.keyframe) <= 0 {
 		return
 	}
 	if header.Kind != protocol.Keyframe {
@@ -77,8 +65,7 @@ func (m *KeyframeMerger) ObserveFrame(now time.Duration, header *protocol.FrameH
 		}
 		return
 	}
-	m.budget.addKeyframe(min(now, header.CaptureTime), size, m.sent)
-	m.newest = newestKeyframe{id: header.FrameID, captureTime: min(now, header.CaptureTime)}
+	m.budget.addKeyframe(min(now, header.CaptureTime), header.FrameID, size, m.sent)
 	m.deltaBytes = 0
 	m.CancelRequest()
 }
@@ -103,5 +90,5 @@ func (m *KeyframeMerger) Poll(now time.Duration) (after protocol.FrameID, send b
 		return protocol.FrameID{}, false
 	}
 	m.sent, m.nextSendTime = true, now+protocol.MinKeyframeSpacing
-	return m.newest.id, true
+	return m.budget.keyframe, true
 }

@@ -19,16 +19,6 @@ func NewBudget(limit int64) *Budget { return &Budget{limit: limit} }
 // UsedBytes returns the bytes that the rings hold.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 
-// recordResize accounts for a ring whose size changed from before to after bytes.
-func (b *Budget) recordResize(before, after int) {
-	b.usedBytes.Add(int64(after - before))
-	if before == 0 && after > 0 {
-		b.ringCount.Add(1)
-	} else if before > 0 && after == 0 {
-		b.ringCount.Add(-1)
-	}
-}
-
 // requiresEviction reports whether a ring of byteCount bytes must shrink.
 func (b *Budget) requiresEviction(byteCount int) bool {
 	return b.usedBytes.Load() > b.limit && int64(byteCount)*b.ringCount.Load() > b.limit

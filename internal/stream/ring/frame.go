@@ -28,9 +28,8 @@ type Frame struct {
 	Config *protocol.StreamConfig
 	// AppendTime is when the frame entered the ring.
 	AppendTime time.Duration
-	// Wire holds the chunks as consecutive unmasked WebSocket messages. See Config.ReusesBuffers.
-	Wire   []byte
-	buffer *[]byte // the memory of Wire
+	// Wire holds the chunks as consecutive unmasked WebSocket messages.
+	Wire []byte
 	// MessageBytes is the total length of the chunk messages without WebSocket
 	// headers, which is what protocol.Ack counts.
 	MessageBytes int
@@ -46,14 +45,13 @@ func newFrame(now time.Duration, source *protocol.Frame, config *protocol.Stream
 	dataSize := chooseChunkDataSize(source.Kind, size)
 	chunkCount := divideRoundingUp(size, dataSize)
 	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
-	buffer := acquireBuffer(messageBytes + chunkCount*wsframe.ExtendedHeaderSize)
-	wire := *buffer
+	wire := make([]byte, 0, messageBytes+chunkCount*wsframe.ExtendedHeaderSize)
 	for chunk := range protocol.SplitFrame(source, dataSize) {
 		wire = wsframe.AppendHeader(wire, ws.OpBinary, protocol.ChunkHeaderSize+len(chunk.Data))
 		wire = protocol.AppendChunk(wire, &chunk)
 	}
 	return &Frame{
-		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire, buffer: buffer,
+		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire,
 		MessageBytes: messageBytes, ChunkCount: chunkCount, ChunkSize: dataSize + protocol.ChunkHeaderSize,
 	}
 }

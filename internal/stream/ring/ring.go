@@ -4,9 +4,8 @@
 package ring
 
 import (
-	"cmp"
-	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +15,8 @@ import (
 const (
 	// Retention is the age after capture at which a frame is evicted.
 	Retention = protocol.MaxFrameAge + 100*time.Millisecond
-	// DefaultMaxBytes holds Retention at protocol.MaxBitrateKbps plus a largest frame.
-	DefaultMaxBytes = 16 << 20
+	// maxBytes holds Retention at protocol.MaxBitrateKbps plus a largest frame.
+	maxBytes = 16 << 20
 	// maxFrameCount is twice Retention at protocol.MaxFrameRate. It bounds the
 	// cost of a snapshot.
 	maxFrameCount = 1024
@@ -38,6 +37,8 @@ type Snapshot struct {
 	KeyframeIndex int64
 	// ByteRate is the stream's recent mean in message bytes per second.
 	ByteRate float64
+	// FrameInterval is the recent mean time between two frames' timestamps, or 0 before the second frame.
+	FrameInterval time.Duration
 	// MeanT1Bytes is the recent mean of MessageBytes in T1 frames.
 	MeanT1Bytes float64
 	// KeyframeInterval is the configured period of keyframes. Without one it is the
@@ -56,44 +57,24 @@ func (s *Snapshot) GetFrame(index int64) *Frame {
 	return nil
 }
 
-// Config configures a ring. The newest frame is exempt from both byte bounds.
-type Config struct {
-	// MaxBytes bounds this ring. With 0 it is DefaultMaxBytes.
-	MaxBytes int
-	// Budget is shared with the process's other rings. With nil there is none.
-	Budget *Budget
-	// ReusesBuffers gives an evicted frame's Wire to a later frame, which makes garbage
-	// collections rarer (journal/event-loops.md). Set it only if every reader of Wire uses BeginRead.
-	ReusesBuffers bool
-}
-
-// Ring is one match's buffer. Snapshot, BeginRead and EndRead are safe for concurrent
-// use; the caller serializes calls of the other methods.
+// Ring is one match's buffer. It is safe for concurrent use.
 type Ring struct {
-	snapshot    atomic.Pointer[Snapshot]
-	readerCount atomic.Int64
+	snapshot atomic.Pointer[Snapshot]
+	closed   atomic.Bool
 
-	reusesBuffers bool
-	// retired holds the buffers of evicted frames that a reader may still use.
-	retired []*[]byte
-
-	maxBytes  int
+	mutex     sync.Mutex // serializes the writers, and guards the fields below
 	budget    *Budget
 	byteCount int
 	t0Offset  int64
-	closed    bool
 	// config belongs to the newest frame's epoch, and nextConfig to the highest
 	// epoch announced.
 	config, nextConfig *protocol.StreamConfig
 	statistics         statistics
 }
 
-// New returns an empty ring.
-func New(config Config) *Ring {
-	r := &Ring{maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), budget: config.Budget, reusesBuffers: config.ReusesBuffers}
-	if r.budget == nil {
-		r.budget = NewBudget(math.MaxInt64)
-	}
+// New returns an empty ring that shares budget with other rings. Its newest frame is exempt from budget and maxBytes.
+func New(budget *Budget) *Ring {
+	r := &Ring{budget: budget}
 	r.snapshot.Store(&Snapshot{KeyframeIndex: -1})
 	return r
 }
@@ -104,6 +85,8 @@ func (r *Ring) Snapshot() *Snapshot { return r.snapshot.Load() }
 // SetConfig announces an epoch. It must precede the epoch's first Append. It is
 // ignored unless config.Epoch is higher than every epoch announced before.
 func (r *Ring) SetConfig(config protocol.StreamConfig) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.nextConfig == nil || config.Epoch > r.nextConfig.Epoch {
 		r.nextConfig = &config
 	}
@@ -113,8 +96,10 @@ func (r *Ring) SetConfig(config protocol.StreamConfig) {
 // source is not later than Snapshot.Newest, is empty, or belongs to an epoch
 // without a configuration, or if the ring is closed.
 func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	next := *r.Snapshot()
-	if r.closed || len(source.Payload) == 0 || source.Compare(next.Newest) <= 0 {
+	if r.closed.Load() || len(source.Payload) == 0 || source.Compare(next.Newest) <= 0 {
 		return false
 	}
 	if r.nextConfig != nil && r.nextConfig.Epoch == source.Epoch {
@@ -136,50 +121,54 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	r.evictFrames(now, &next, 0)
 	// A new array: a shared one would keep evicted frames reachable.
 	next.Frames = slices.Concat(next.Frames, []*Frame{frame})
-	r.publishSnapshot(&next)
+	r.snapshot.Store(&next)
 	return true
 }
 
 // Expire evicts frames beyond the bounds. Call it about once a second, so that a
 // silent encoder's frames are released.
 func (r *Ring) Expire(now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	next := *r.Snapshot()
-	if r.evictFrames(now, &next, 1) {
+	r.evictFrames(now, &next, 1)
+	if next.FirstIndex != r.Snapshot().FirstIndex {
 		next.Frames = slices.Concat(next.Frames)
-		r.publishSnapshot(new(next))
+		r.snapshot.Store(new(next))
 	}
 }
 
 // Close evicts every frame and returns the ring's bytes to its budget.
 func (r *Ring) Close() {
-	next := *r.Snapshot()
-	next.FirstIndex, next.Frames = next.EndIndex(), nil
-	r.resize(-r.byteCount)
-	r.closed = true
-	r.snapshot.Store(&next)
+	r.closed.Store(true)
+	r.Expire(0)
 }
 
-// evictFrames removes the oldest frames of next until the bounds hold, and
-// reports whether it removed any. The byte bounds spare the last exemptCount.
-func (r *Ring) evictFrames(now time.Duration, next *Snapshot, exemptCount int) (evicted bool) {
+// evictFrames removes the oldest frames of next until the bounds hold.
+// The byte bounds spare the last exemptCount.
+func (r *Ring) evictFrames(now time.Duration, next *Snapshot, exemptCount int) {
 	for len(next.Frames) > 0 {
 		oldest := next.Frames[0]
 		// AppendTime bounds the life of a frame with a capture time in the future.
-		expired := now-min(oldest.CaptureTime, oldest.AppendTime) > Retention
-		full := r.byteCount > r.maxBytes || len(next.Frames)-exemptCount >= maxFrameCount || r.budget.requiresEviction(r.byteCount)
+		expired := r.closed.Load() || now-min(oldest.CaptureTime, oldest.AppendTime) > Retention
+		full := r.byteCount > maxBytes || len(next.Frames)-exemptCount >= maxFrameCount ||
+			r.budget.requiresEviction(r.byteCount)
 		if !expired && (!full || len(next.Frames) <= exemptCount) {
 			break
 		}
 		r.resize(-len(oldest.Wire))
-		r.retireBuffer(oldest)
 		next.Frames = next.Frames[1:]
 		next.FirstIndex++
-		evicted = true
 	}
-	return evicted
 }
 
 func (r *Ring) resize(delta int) {
-	r.budget.recordResize(r.byteCount, r.byteCount+delta)
+	if r.byteCount == 0 {
+		r.budget.ringCount.Add(1)
+	}
 	r.byteCount += delta
+	r.budget.usedBytes.Add(int64(delta))
+	if r.byteCount == 0 {
+		r.budget.ringCount.Add(-1)
+	}
 }

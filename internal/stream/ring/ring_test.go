@@ -27,8 +27,8 @@ func makeFrame(epoch, sequence uint32, size int) *protocol.Frame {
 	}
 }
 
-func newConfiguredRing(config Config) *Ring {
-	r := New(config)
+func newConfiguredRing(budget *Budget) *Ring {
+	r := New(budget)
 	r.SetConfig(protocol.StreamConfig{Epoch: 1, Codec: "vp8"})
 	return r
 }
@@ -78,7 +78,7 @@ func TestChunksAreWebSocketMessagesThatReassemble(t *testing.T) {
 }
 
 func TestAppendAcceptsOnlyLaterFramesOfConfiguredEpochs(t *testing.T) {
-	r := newConfiguredRing(Config{})
+	r := newConfiguredRing(NewBudget(1 << 30))
 	checkAppend := func(epoch, sequence uint32, expected bool) {
 		t.Helper()
 		if actual := r.Append(0, makeFrame(epoch, sequence, 10)); actual != expected {
@@ -109,16 +109,16 @@ func TestAppendAcceptsOnlyLaterFramesOfConfiguredEpochs(t *testing.T) {
 
 func TestBounds(t *testing.T) {
 	for name, test := range map[string]struct {
-		config        Config
+		budgetBytes   int64
 		frameSize     int
 		expectedCount int
 	}{
-		"time":                   {Config{}, 100, 64},
-		"bytes":                  {Config{MaxBytes: 10_500}, 1000, 10},
-		"budget":                 {Config{Budget: NewBudget(5300)}, 1000, 5},
-		"newest frame is exempt": {Config{MaxBytes: 10}, 1000, 1},
+		"time":                   {1 << 30, 100, 64},
+		"bytes":                  {1 << 30, 1 << 19, 31},
+		"budget":                 {5300, 1000, 5},
+		"newest frame is exempt": {10, 1000, 1},
 	} {
-		r := newConfiguredRing(test.config)
+		r := newConfiguredRing(NewBudget(test.budgetBytes))
 		appendFrames(r, 300, test.frameSize)
 		r.Expire(300 * frameInterval)
 		if snapshot := r.Snapshot(); len(snapshot.Frames) != test.expectedCount || snapshot.EndIndex() != 300 {
@@ -128,7 +128,7 @@ func TestBounds(t *testing.T) {
 }
 
 func TestFramesWithFutureCaptureTimesAreBoundedAndExpire(t *testing.T) {
-	r := newConfiguredRing(Config{})
+	r := newConfiguredRing(NewBudget(1 << 30))
 	for sequence := range uint32(3 * maxFrameCount) {
 		r.Append(0, makeFrame(1, sequence+1, 1))
 	}
@@ -144,7 +144,7 @@ func TestFramesWithFutureCaptureTimesAreBoundedAndExpire(t *testing.T) {
 func TestBudgetShrinksOnlyRingsAboveTheirShare(t *testing.T) {
 	const limit = 1 << 20
 	budget := NewBudget(limit)
-	small, large := newConfiguredRing(Config{Budget: budget}), newConfiguredRing(Config{Budget: budget})
+	small, large := newConfiguredRing(budget), newConfiguredRing(budget)
 	for range 60 {
 		appendFrames(small, 1, 1000)
 		appendFrames(large, 1, 100_000)
@@ -161,7 +161,7 @@ func TestBudgetShrinksOnlyRingsAboveTheirShare(t *testing.T) {
 }
 
 func TestEvictedFramesAreCollected(t *testing.T) {
-	r := newConfiguredRing(Config{})
+	r := newConfiguredRing(NewBudget(1 << 30))
 	appendFrames(r, 10, 1000)
 	evicted, expired := weak.Make(r.Snapshot().Frames[0]), weak.Make(r.Snapshot().Frames[9])
 	appendFrames(r, 56, 1000)
@@ -176,19 +176,22 @@ func TestEvictedFramesAreCollected(t *testing.T) {
 	}
 }
 
-func TestByteRateFollowsTimestampsDuringBackfill(t *testing.T) {
-	r := newConfiguredRing(Config{})
+func TestRatesFollowTimestampsDuringBackfill(t *testing.T) {
+	r := newConfiguredRing(NewBudget(1 << 30))
 	for sequence := range uint32(60) {
 		r.Append(2*time.Second, makeFrame(1, sequence+1, 1000-protocol.ChunkHeaderSize))
 	}
 	if rate := r.Snapshot().ByteRate; rate < 29_500 || rate > 30_500 {
 		t.Errorf("ByteRate = %.0f; expected about 30000", rate)
 	}
+	if interval := r.Snapshot().FrameInterval; (interval - frameInterval).Abs() > time.Microsecond {
+		t.Errorf("FrameInterval = %v; expected %v", interval, frameInterval)
+	}
 }
 
 func TestReadersSeeConsistentSnapshots(t *testing.T) {
 	const frameCount = 2000
-	r := newConfiguredRing(Config{})
+	r := newConfiguredRing(NewBudget(1 << 30))
 	var readers sync.WaitGroup
 	for range 3 {
 		readers.Go(func() {
@@ -208,7 +211,7 @@ func TestReadersSeeConsistentSnapshots(t *testing.T) {
 }
 
 func BenchmarkAppend(b *testing.B) {
-	r := newConfiguredRing(Config{})
+	r := newConfiguredRing(NewBudget(1 << 30))
 	frame := makeFrame(1, 0, 10_400)
 	for b.Loop() {
 		frame.Sequence++

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -15,6 +16,8 @@ const (
 	rateWindow = 4 * time.Second
 	// maxFrameInterval keeps an encoder's pause out of the rates.
 	maxFrameInterval = 250 * time.Millisecond
+	// frameIntervalMemory is the number of frames over which Snapshot.FrameInterval is averaged.
+	frameIntervalMemory = 32
 	// defaultBitrateKbps applies to an epoch's first frame if StreamConfig has no bitrate.
 	defaultBitrateKbps = 2500
 )
@@ -30,7 +33,9 @@ type statistics struct {
 // updateSnapshot sets the statistics of next, to which frame is about to be appended.
 func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 	if frame.Epoch == next.Newest.Epoch {
-		s.addFrame(frame)
+		interval := s.addFrame(frame)
+		next.FrameInterval = cmp.Or(next.FrameInterval, interval)
+		next.FrameInterval += (interval - next.FrameInterval) / frameIntervalMemory
 	} else {
 		s.startEpoch(frame)
 		next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
@@ -55,12 +60,14 @@ func (s *statistics) startEpoch(frame *Frame) {
 	*s = statistics{lastTimestamp: frame.Timestamp, seconds: weight.Seconds(), totalBytes: totalBytes}
 }
 
-func (s *statistics) addFrame(frame *Frame) {
-	interval := min(max(frame.Timestamp-s.lastTimestamp, time.Millisecond), maxFrameInterval)
+// addFrame returns the time since the previous frame.
+func (s *statistics) addFrame(frame *Frame) (interval time.Duration) {
+	interval = min(max(frame.Timestamp-s.lastTimestamp, time.Millisecond), maxFrameInterval)
 	decay := 1 - float64(interval)/float64(rateWindow)
 	for _, sum := range [...]*float64{&s.seconds, &s.totalBytes, &s.t1Bytes, &s.t1Count} {
 		*sum *= decay
 	}
 	size := float64(frame.MessageBytes)
 	s.lastTimestamp, s.seconds, s.totalBytes = frame.Timestamp, s.seconds+interval.Seconds(), s.totalBytes+size
+	return interval
 }

@@ -19,21 +19,24 @@ const (
 	// rateMemory is the time constant of the rate, and jitterMemory that of the jitter.
 	rateMemory   = 160 * time.Millisecond
 	jitterMemory = 3 * time.Second
-	// On a lossy link the rate is averaged over recoveryMemoryFactor more recovery times,
-	// because each retransmission causes a gap and then a burst.
-	recoveryMemoryFactor = 4
 	// maxSampleDelay bounds the unexpected delay that one sample counts, so that an outage
 	// does not dominate the estimates after it has ended.
 	maxSampleDelay = 250 * time.Millisecond
-	// The rate at most doubles for each doublingBytes acknowledged, because a token
-	// bucket passes a few packets at any speed.
+	// The rate at most doubles for each doublingBytes acknowledged, or doublingTime of a narrow stream,
+	// because a pause compresses the samples that follow it.
 	doublingBytes = 8000
+	doublingTime  = 100 * time.Millisecond
+	// A token bucket passes a burst at any speed, so a rate is sustained only once it has held for one
+	// to two periods. A period ends after burstTime of the stream, or after maxPeriodTime.
+	burstTime     = 500 * time.Millisecond
+	maxPeriodTime = 4 * time.Second
 	// lowerBoundRatio of the expected rate is its lower bound.
 	lowerBoundRatio = 0.8
 
-	// The least round-trip sample expires roundTripLifetime after another was within roundTripTolerance of it.
-	roundTripLifetime  = 10 * time.Second
-	roundTripTolerance = 40 * time.Millisecond
+	// A round-trip sample within roundTripTolerance of the least one confirms it. An error of a frame
+	// interval makes any link appear always busy. The handshake's tolerance includes a chunk's transfer.
+	roundTripTolerance = 25 * time.Millisecond
+	handshakeTolerance = 40 * time.Millisecond
 	// The handshake is only an upper bound of a round trip above maxInitialRoundTrip: it may
 	// have waited for a busy host, or behind an earlier connection's bytes.
 	maxInitialRoundTrip = 100 * time.Millisecond
@@ -53,12 +56,19 @@ type roundTripSample struct {
 type estimator struct {
 	// rate is the expected bytes per second while the link is busy.
 	rate float64
+	// sustainedRate is the least rate of this period and the one before, or 0 in the first two.
+	// This period began at periodOffset, and its least rate is periodRate.
+	sustainedRate, periodRate float64
+	periodOffset              uint64
+	periodTime                time.Duration
 	// roundTrip is that of a message of no size on an idle link.
 	roundTrip time.Duration
 	// jitter is the mean time by which acknowledgements are read later than predicted.
 	jitter time.Duration
 	// recoveryTime is how long retransmissions may hold up a byte.
 	recoveryTime time.Duration
+	// extraMemory is added to rateMemory.
+	extraMemory time.Duration
 
 	sentBytes, ackedBytes uint64
 	// byteSum and busySeconds are exponentially decayed sums over the samples.
@@ -121,6 +131,11 @@ func (e *estimator) predictArrival(now time.Duration, byteCount int, byteRate fl
 	return max(flightEnd, now+e.roundTrip) + divideByRate(byteCount, byteRate)
 }
 
+// predictOldestArrival returns the arrival time of the oldest write in flight, which must exist.
+func (e *estimator) predictOldestArrival(now time.Duration) time.Duration {
+	return e.getFlightStart(now) + divideByRate(min(int(e.log.getWrite(0).endOffset-e.ackedBytes), protocol.MaxMessageSize), e.rate)
+}
+
 // getSilence returns for how long bytes could have been acknowledged, and none was.
 func (e *estimator) getSilence(now time.Duration) time.Duration {
 	return now - e.getFlightStart(now)
@@ -133,10 +148,6 @@ func (e *estimator) getResponseTime() time.Duration {
 		return e.roundTripLimit
 	}
 	return e.least.duration
-}
-
-func (e *estimator) needsRoundTripSample(now time.Duration) bool {
-	return now-e.leastTime > roundTripLifetime
 }
 
 func (e *estimator) recordSend(now time.Duration, byteCount int) {
@@ -161,17 +172,16 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 	delay := busyTime - divideByRate(byteCount, e.rate)
 	outage := max(delay-maxSampleDelay-e.recoveryTime, 0)
 	if e.ackedBytes == 0 {
-		// The initial rate is an assumption, so no delay is unexpected.
-		delay, outage, previousArrival = 0, 0, arrival-busyTime
+		previousArrival, e.periodTime = arrival-busyTime, now
+		if e.rate < streamRate { // nothing is known about the link, so no delay is unexpected
+			delay, outage = 0, 0
+		}
 	}
 	elapsed := arrival - previousArrival - outage
 	flightTime = max(min(elapsed, arrival-e.getFlightStart(now)), 0)
-	retention := getRetention(rateMemory+recoveryMemoryFactor*e.recoveryTime, elapsed)
+	retention := getRetention(rateMemory+e.extraMemory, elapsed)
 	e.byteSum, e.busySeconds = retention*e.byteSum+float64(byteCount), retention*e.busySeconds+(busyTime-outage).Seconds()
-	maxRate := max(e.rate, initialRateRatio*streamRate) * (1 + float64(byteCount)/doublingBytes)
-	e.rate = max(min(e.byteSum/(e.busySeconds+timingNoise.Seconds()), maxRate), minByteRate)
-	// A later dip of the rate says nothing about the transfer time of the least sample.
-	e.roundTrip = min(max(e.roundTrip, e.least.duration-divideByRate(e.least.byteCount, e.getLowerRate())), e.roundTripLimit)
+	e.updateRates(now, ack.ByteCount, byteCount, streamRate)
 
 	delay = min(max(delay, 0)+readDelay, maxSampleDelay)
 	e.jitter = delay + scaleDuration(e.jitter-delay, getRetention(jitterMemory, elapsed))
@@ -179,6 +189,20 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 	e.log.removeWrites(ack.ByteCount)
 	e.ackedBytes, e.lastArrival = ack.ByteCount, arrival
 	return flightTime
+}
+
+// updateRates derives the rates from the sums, to which a sample of byteCount bytes before endOffset was added.
+func (e *estimator) updateRates(now time.Duration, endOffset uint64, byteCount int, streamRate float64) {
+	gain := 1 + float64(byteCount)/min(doublingBytes, streamRate*doublingTime.Seconds())
+	e.rate = max(min(e.byteSum/(e.busySeconds+timingNoise.Seconds()), gain*max(e.rate, initialRateRatio*streamRate)), minByteRate)
+	e.sustainedRate, e.periodRate = min(e.sustainedRate, e.rate), min(e.periodRate, e.rate)
+	if float64(endOffset-e.periodOffset) > streamRate*burstTime.Seconds() || now-e.periodTime > maxPeriodTime {
+		e.sustainedRate, e.periodRate, e.periodOffset, e.periodTime = e.periodRate, e.rate, endOffset, now
+	}
+	// A later dip of the rate says nothing about the transfer time of the least sample. A link that keeps
+	// up delivers at the stream's rate whatever its own, so from there on the rate is an understatement.
+	transferTime := divideByRate(e.least.byteCount, max(e.getLowerRate(), e.sustainedRate, e.rate*min(e.rate/streamRate, 2)))
+	e.roundTrip = min(max(e.roundTrip, e.least.duration-transferTime), e.roundTripLimit)
 }
 
 // updateClockOffset takes the fastest acknowledgement as the one without extra delay, and
@@ -211,14 +235,16 @@ func (e *estimator) measureTransfer(endOffset uint64, previousArrival, arrival t
 // updateRoundTrip accepts a longer route only from two writes on an idle link. Otherwise a
 // standing queue or a pause would count as distance.
 func (e *estimator) updateRoundTrip(now time.Duration, sample roundTripSample, isUnqueued bool) {
-	if sample.duration < e.least.duration {
+	// A smaller write that waited in the queue may be shorter without showing the round trip.
+	if sample.duration < e.least.duration &&
+		(isUnqueued || sample.duration+divideByRate(e.least.byteCount-sample.byteCount, e.rate) < e.least.duration) {
 		e.least = sample
 	}
 	if sample.duration < e.roundTrip {
-		e.roundTrip = min(sample.duration, maxInitialRoundTrip)
+		e.roundTrip = max(min(sample.duration, maxInitialRoundTrip), sample.duration-divideByRate(sample.byteCount, e.getLowerRate()))
 	}
 	switch {
-	case sample.duration < min(e.least.duration, e.roundTripLimit)+roundTripTolerance:
+	case sample.duration < min(e.least.duration+roundTripTolerance, e.roundTripLimit+handshakeTolerance):
 		e.leastTime, e.longer = now, roundTripSample{}
 	case isUnqueued && e.longer.duration == 0:
 		e.longer = sample

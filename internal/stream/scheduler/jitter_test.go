@@ -7,6 +7,7 @@ import (
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -31,6 +32,7 @@ func (g generator) drawPauses(start time.Duration, count, maxGapMillis, maxMilli
 // TestDelaysRarelyCauseViolations counts fast viewers that miss a frame and weak
 // ones that receive one late. Some draws cannot be told from a slow link, so most limits exceed 0.
 func TestDelaysRarelyCauseViolations(t *testing.T) {
+	testenv.RequireLongTests(t)
 	const streamCount, viewerCount = 8, 100
 	t.Parallel()
 	for _, test := range []struct {
@@ -63,7 +65,7 @@ func TestDelaysRarelyCauseViolations(t *testing.T) {
 			viewer := g.drawNarrowPhone(false)
 			viewer.link.Steps[1].RateKbps, viewer.link.Steps[3].RateKbps = g.drawLogUniform(120, 140), g.drawLogUniform(90, 100)
 			viewer.jitter, viewer.uplinkJitter, viewer.driverTick = g.drawMillis(15, 40), g.drawMillis(15, 40), 35*millisecond
-			viewer.readPauses, viewer.recoveryBytes = nil, 6000
+			viewer.readPauses, viewer.recoveryBytes, viewer.obeysDeadlines = nil, 6000, true
 			return viewer
 		}},
 	} {

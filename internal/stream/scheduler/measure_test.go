@@ -24,13 +24,12 @@ func (r *receipt) isPresented(viewer *conditions) bool {
 	return r.getAge()+viewer.link.RTT/2 <= protocol.MaxFrameAge
 }
 
-// countLate counts the frames received after 2 s that docs/testing.md does not excuse.
+// countLate counts the frames received after 2 s that scenarios/README.md does not excuse.
 func (o *outcome) countLate(viewer *conditions) (count int) {
-	if viewer.tcp != nil && viewer.tcp.LossPercent > 0 {
-		return 0
-	}
 	for _, frame := range o.receipts {
-		if frame.getAge() > protocol.MaxFrameAge && !frame.beforeFirstAck && !viewer.link.HasSlowed(frame.CaptureTime-time.Second, frame.arrivalTime) {
+		start := frame.CaptureTime - time.Second
+		isExcused := frame.beforeFirstAck || frame.lossTime >= start || viewer.link.HasSlowed(start, frame.arrivalTime)
+		if frame.getAge() > protocol.MaxFrameAge && !isExcused {
 			count++
 		}
 	}
@@ -60,6 +59,7 @@ type groupResult struct {
 	missedCount, keyframeRequestCount    int
 	falseStrugglingCount, resetCount     int
 	sentBytes, writeCount, ackCount      int
+	transportStateCount                  int
 	measuredTime, connectedTime          time.Duration
 	ages, longestFreezes, firstFrames    []time.Duration
 }
@@ -88,6 +88,7 @@ func (g *groupResult) addViewer(stream *recordedStream, viewer *conditions, resu
 	}
 	g.longestFreezes = append(g.longestFreezes, longestFreeze)
 	g.receivedCount += len(result.receipts)
+	g.transportStateCount += result.transportStateCount
 	g.resetCount += result.resetCount
 	g.lateCount += result.countLate(viewer)
 	g.missedCount += result.countMissed(stream, viewer)
@@ -123,6 +124,7 @@ func (g *groupResult) computeMetrics() map[string]float64 {
 		"first_frame_p99_ms":  getQuantileMillis(g.firstFrames, 0.99),
 		"sent_kbps":           float64(g.sentBytes) * 8 / 1000 / g.connectedTime.Seconds(),
 		"writes/s":            float64(g.writeCount) / g.connectedTime.Seconds(),
+		"tcp_states/s":        float64(g.transportStateCount) / g.connectedTime.Seconds(),
 		"acks/s":              float64(g.ackCount) / g.connectedTime.Seconds(),
 	}
 }
@@ -151,7 +153,7 @@ func simulateScenario(t testing.TB, source *scenario.Scenario, slotCount int, ad
 		workers.Go(func() error {
 			simulated := conditions{link: viewer.Link, seed: viewer.Seed, joinTime: viewer.JoinAt}
 			if viewer.Group.KernelLink {
-				simulated.tcp = &tcplink.Config{LossPercent: viewer.Group.LossPercent, BurstBytes: tcplink.SegmentSize}
+				simulated.tcp = &tcplink.Config{LossPercent: viewer.Group.LossPercent, BurstBytes: viewer.Link.BurstBytes, OffloadBytes: offloadBytes}
 			}
 			adjust(&simulated)
 			result := simulateViewer(stream, simulated)

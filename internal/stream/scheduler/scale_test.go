@@ -16,7 +16,7 @@ import (
 
 const scaleRunTime = 150 * time.Second
 
-// drawNarrowPhone returns a viewer on the phone link of peak_full_counts.yaml, whose
+// drawNarrowPhone returns a viewer with a tenth of the rates of the phone link of peak.yaml, whose
 // process pauses for 100 to 200 ms about every 30 s.
 func (g generator) drawNarrowPhone(reconnects bool) conditions {
 	drawStep := func(duration time.Duration, low, high float64) link.Step {
@@ -53,7 +53,7 @@ func (g generator) varyNarrowPhone(viewer *conditions) {
 
 // drawPhone returns a narrow phone whose link is scaled to the stream's bitrate. A quarter
 // reconnect once, and a quarter after every outage. Only narrow streams get constant links:
-// at a high bitrate, such a link's margin does not cover its first pause (docs/scheduler.md).
+// at a high bitrate, such a link's margin does not cover its first pause (docs/fanout.md).
 func (g generator) drawPhone(stream *recordedStream) conditions {
 	const narrowBitrateKbps = 250
 	reconnections := g.IntN(4)

@@ -1,7 +1,7 @@
 // Package scheduler decides which bytes of a ring one subscriber is sent, and
 // when. It is a deterministic state machine: the driver supplies the time, the
 // ring snapshot and the acknowledgements, and does all I/O. No method allocates,
-// except to return an error. docs/scheduler.md describes the policy.
+// except to return an error. docs/fanout.md describes the policy.
 package scheduler
 
 import (
@@ -49,6 +49,8 @@ type Send struct {
 	Frame *ring.Frame
 	// Complete is true if Data is the frame's last chunk. Until then the frame may be abandoned.
 	Complete bool
+	// NeedsDeadline is true if a protocol.Deadline for Frame must be sent before Data.
+	NeedsDeadline bool
 }
 
 // Subscriber is the scheduling state of one connection. One goroutine owns it.
@@ -98,7 +100,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 		relay: options.Relay, baseOnly: options.BaseLayerOnly, drops: options.Drops, writeInterval: options.WriteInterval,
 		delivery:  protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: int(InitialAckInterval.Milliseconds())},
 		history:   deliveryHistory{windowStart: now, shedTime: distantPast},
-		transport: transportEstimate{restartTime: distantPast},
+		transport: transportEstimate{overflowTime: distantPast, restartTime: distantPast},
 		link:      newEstimator(options.HandshakeRoundTrip),
 	}
 	s.Resume(now, options.Cursor)
@@ -148,8 +150,9 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 		return Send{}, false
 	}
 	data, messageBytes := frame.GetChunk(s.chunkIndex)
-	s.link.recordSend(now, messageBytes)
 	send = Send{Data: data, Frame: frame, Complete: s.chunkIndex == frame.ChunkCount-1}
+	send.NeedsDeadline = send.Complete && s.needsDeadline(now, frame)
+	s.link.recordSend(now, messageBytes)
 	if frame.Epoch != s.configEpoch {
 		send.Config, s.configEpoch = frame.Config, frame.Epoch
 	}
@@ -170,4 +173,10 @@ func (s *Subscriber) WakeTime() time.Duration { return s.wakeTime }
 // acknowledgements promptly.
 func (s *Subscriber) IsCaughtUp(snapshot *ring.Snapshot) bool {
 	return max(s.index, snapshot.FirstIndex) >= snapshot.EndIndex()
+}
+
+// WaitsForAck reports whether a new frame needs no call of Next, because an acknowledgement is
+// expected within the time that the link's queue hides. That saves a third of a weak viewer's runs.
+func (s *Subscriber) WaitsForAck() bool {
+	return s.state == stateReduced && !s.relay && s.link.countBytesInFlight() > 0 && !s.transport.isLossy()
 }

@@ -27,7 +27,7 @@ type fixture struct {
 }
 
 func newFixture(options Options) *fixture {
-	f := &fixture{ring: ring.New(ring.Config{}), payload: make([]byte, 100_000)}
+	f := &fixture{ring: ring.New(ring.NewBudget(1 << 30)), payload: make([]byte, 100_000)}
 	f.startEpoch(1, 0)
 	f.Init(0, options)
 	return f
@@ -261,7 +261,7 @@ func TestOneFastBurstDoesNotReleaseTheWholeBacklog(t *testing.T) {
 		f.now += millisecond
 		testenv.RequireNoError(t, f.HandleAck(f.now, protocol.Ack{ByteCount: f.link.ackedBytes + 9038, ReceiveTime: f.now}))
 	}
-	if sentCount := f.cursor.Sequence - 1; sentCount < 10 || sentCount > 16 {
-		t.Errorf("sent %d of 58 frames after 2 were acknowledged; expected 10 to 16", sentCount)
+	if sentCount := f.cursor.Sequence - 1; sentCount < 6 || sentCount > 12 {
+		t.Errorf("sent %d of 58 frames after 2 were acknowledged; expected 6 to 12", sentCount)
 	}
 }

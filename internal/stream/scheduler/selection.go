@@ -57,8 +57,10 @@ func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, 
 		return DropLayerLimit, true
 	case (!s.relay || s.sheddingGOP) && !s.cursor.CanDecode(&frame.FrameHeader):
 		return DropMissingReference, true
-	case now >= s.getExpiryTime(frame):
+	case now+s.getBackfillTime(now, frame) >= s.getExpiryTime(frame):
 		return DropDeadline, true
+	case s.isJoining() && s.isNextToHole(snapshot, frame):
+		return DropKeyframeSkip, true
 	case s.state != stateReduced && !s.isJoining():
 		return 0, false
 	case s.index < snapshot.KeyframeIndex && s.shouldSkipToKeyframe(now, snapshot, frame):
@@ -82,7 +84,8 @@ func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snap
 	// The link time that each choice spends on T0 frames.
 	oldTime := divideByRate(int(keyframe.T0Offset-frame.T0Offset), s.link.rate)
 	newTime := keyframe.AppendTime + snapshot.KeyframeInterval - start - divideByRate(keyframe.MessageBytes, s.link.rate)
-	slack := s.getExpiryTime(frame) - s.getMargin(frame) - start
+	margin, _ := s.getMargin(now, frame)
+	slack := s.getExpiryTime(frame) - margin - start
 	if addedLag := oldTime - (keyframe.CaptureTime - frame.CaptureTime); addedLag > max(slack, 0) {
 		oldTime = scaleDuration(oldTime, float64(slack)/float64(addedLag))
 	}

@@ -22,31 +22,14 @@ type sendLog struct {
 
 func (l *sendLog) getWrite(index int) *write { return &l.writes[uint(l.head+index)%sendLogSize] }
 
-// appendWrite records that the bytes up to endOffset were sent at now.
+// appendWrite records that the bytes up to endOffset were sent at now. A full log extends its
+// newest write, whose earlier sendTime cannot make the round trip look shorter than it is.
 func (l *sendLog) appendWrite(now time.Duration, endOffset uint64) {
-	if l.length > 0 && l.getWrite(l.length-1).sendTime == now {
-		l.length--
-	} else if l.length == sendLogSize {
-		l.mergeClosestWrites()
+	if l.length == 0 || l.length < sendLogSize && l.getWrite(l.length-1).sendTime != now {
+		l.getWrite(l.length).sendTime = now
+		l.length++
 	}
-	*l.getWrite(l.length) = write{endOffset: endOffset, sendTime: now}
-	l.length++
-}
-
-// mergeClosestWrites frees one entry at the least cost in precision.
-func (l *sendLog) mergeClosestWrites() {
-	closest, closestGap := 0, Never
-	for index := range l.length - 1 {
-		if gap := l.getWrite(index+1).sendTime - l.getWrite(index).sendTime; gap < closestGap {
-			closest, closestGap = index, gap
-		}
-	}
-	// The earlier time cannot make the round trip look shorter than it is.
-	l.getWrite(closest + 1).sendTime = l.getWrite(closest).sendTime
-	l.length--
-	for index := closest; index < l.length; index++ {
-		*l.getWrite(index) = *l.getWrite(index + 1)
-	}
+	l.getWrite(l.length - 1).endOffset = endOffset
 }
 
 // findWrite returns the write that holds the byte before offset, and where it begins.

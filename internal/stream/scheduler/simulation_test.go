@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	tlsRecordOverhead  = 22
-	controlMessageSize = 30
+	tlsRecordOverhead   = 22
+	controlMessageSize  = 30
+	deadlineMessageSize = 11
+	// offloadBytes is what deploy/sysctl.conf lets the kernel send at once.
+	offloadBytes = 64 << 10
 	// handshakeTripCount is the one-way trips from a SYN to the arrival of Subscribe.
 	handshakeTripCount = 7
 	statusInterval     = 100 * millisecond
@@ -53,6 +56,10 @@ type conditions struct {
 	ackTick time.Duration
 	// omitsLinkRate models a client that does not pass Delivery.LinkKbps to its next connection.
 	omitsLinkRate bool
+	// hasStandby models a client that moves to its standby after a reset or a silence.
+	hasStandby bool
+	// obeysDeadlines models a client that knows protocol.Deadline. Without it, every wrong prediction is a late frame.
+	obeysDeadlines bool
 	// trace, if not nil, receives a line for each chunk, acknowledgement and frame.
 	trace io.Writer
 }
@@ -63,6 +70,8 @@ type receipt struct {
 	arrivalTime time.Duration
 	// beforeFirstAck is true if it was sent before an acknowledgement reached the server.
 	beforeFirstAck bool
+	// lossTime is that of the latest random loss in either direction.
+	lossTime time.Duration
 }
 
 // outcome is what one simulated viewer and its driver observed.
@@ -75,6 +84,8 @@ type outcome struct {
 	ackCount            int
 	deliveryCount       int
 	resetCount          int
+	transportStateCount int
+	restartCount        int
 	keyframeRequestTime time.Duration // of the first request, or 0
 	strugglingTimes     []time.Duration
 	status              Status // the last one
@@ -90,6 +101,7 @@ type simulation struct {
 	path, reversePath *tcplink.Link
 	random            *rand.Rand
 
+	client                         standbyClient
 	subscriber                     Subscriber
 	downlink, uplink               pipe
 	wakeTime, statusTime           time.Duration
@@ -101,6 +113,8 @@ type simulation struct {
 	pendingAck                     protocol.Ack
 	ackTime, lastAckTime           time.Duration
 	firstAckTime, viewerAckSpacing time.Duration
+	// The viewer closes its connection at closeTime, unless a frame is complete by then.
+	closeTime time.Duration
 }
 
 func simulateViewer(stream *recordedStream, viewer conditions) *outcome {
@@ -113,7 +127,7 @@ func simulateViewer(stream *recordedStream, viewer conditions) *outcome {
 		for now < gap.start && s.err == nil {
 			if now = s.runConnection(now, gap.start); now < gap.start {
 				s.resetCount++
-				now = s.path.GetArrivalTime(now) + handshakeTripCount*viewer.link.RTT/2
+				now = s.getResumeTime(now)
 			}
 		}
 		if now = max(now, gap.end); viewer.tcp != nil {
@@ -122,6 +136,19 @@ func simulateViewer(stream *recordedStream, viewer conditions) *outcome {
 		}
 	}
 	return &s.outcome
+}
+
+// getResumeTime returns when the next relay starts the subscription of a connection that ended at now.
+func (s *simulation) getResumeTime(now time.Duration) time.Duration {
+	switch {
+	case !s.hasStandby:
+		return s.path.GetArrivalTime(now) + handshakeTripCount*s.link.RTT/2
+	case now >= min(s.client.pongTime, s.closeTime):
+		resumeTime := s.reversePath.GetArrivalTime(now)
+		s.downlink.Advance(resumeTime) // the relay sends until the close arrives
+		return resumeTime
+	}
+	return s.path.GetArrivalTime(now) + s.link.RTT/2
 }
 
 func roundUp(instant, period time.Duration) time.Duration {
@@ -137,31 +164,60 @@ func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	options.Cursor, options.Drops = s.cursor, &s.drops
 	options.HandshakeRoundTrip = cmp.Or(options.HandshakeRoundTrip, s.drawHandshakeRoundTrip(now))
 	s.subscriber.Init(now, options)
-	s.subscriber.SetPreviousRate(s.linkKbps)
+	s.subscriber.SetPreviousRate(s.getResumeKbps())
+	s.client.level, s.client.heardTime = protocol.LevelFull, Never
+	s.recordMessage(now + s.link.RTT/2)
 	s.downlink, s.uplink, s.pendingAck = pipe{Connection: s.path.Connect(now)}, pipe{Connection: s.reversePath.Connect(now)}, protocol.Ack{}
 	s.wakeTime, s.statusTime = now, now+statusInterval
+	s.closeTime = Never
+	s.traceConnection(now)
 	s.ackTime, s.firstAckTime, s.lastAckTime, s.viewerAckSpacing = Never, Never, distantPast, InitialAckInterval
 	for s.err == nil {
 		serverTime := min(s.getDriverWakeTime(), s.getAckReadTime())
 		serverTime = deferPast(roundUp(max(serverTime, now), s.driverTick), s.driverPauses)
 		receiveTime, tcpTime := deferPast(s.downlink.getArrivalTime(), s.readPauses), min(s.downlink.WakeTime(), s.uplink.WakeTime())
-		now = max(now, min(serverTime, receiveTime, tcpTime, deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)))
+		ackTime := deferPast(roundUp(s.ackTime, s.ackTick), s.readPauses)
+		closeTime := deferPast(s.closeTime, s.readPauses)
+		now = max(now, min(serverTime, receiveTime, tcpTime, ackTime, closeTime, s.client.pingTime, s.client.pongTime))
 		switch {
 		case now >= end:
 			return end
+		case now >= closeTime:
+			return now
+		case s.tcp != nil && s.downlink.holdsExpiredFrame(now):
+			if s.hasStandby {
+				s.receiveRemainder(now)
+			}
+			return now
 		case now >= tcpTime:
 			s.runTCP(now)
 		case now >= receiveTime:
 			s.receiveMessage(now)
+		case now >= s.client.pongTime:
+			return now
+		case now >= s.client.pingTime:
+			s.answerPing(now)
 		case now < serverTime:
 			s.sendAck(now)
-		case s.tcp != nil && s.downlink.holdsExpiredFrame(now):
-			return now
 		default:
 			s.runDriver(now)
 		}
 	}
 	return end
+}
+
+// receiveRemainder delivers the records that are on the link when the driver resets the connection.
+func (s *simulation) receiveRemainder(now time.Duration) {
+	s.downlink.StopSending()
+	for now < min(link.Never, s.closeTime) && s.err == nil {
+		s.downlink.runTCP(now, func() time.Duration { return 0 })
+		if s.downlink.getArrivalTime() <= now {
+			s.receiveMessage(now)
+		} else {
+			now = min(s.downlink.WakeTime(), s.downlink.getArrivalTime())
+		}
+	}
+	s.client.pongTime = Never
 }
 
 func (s *simulation) runTCP(now time.Duration) {
@@ -198,7 +254,7 @@ func (s *simulation) getDriverWakeTime() time.Duration {
 	switch {
 	case s.options.WriteInterval > 0 && s.lastOutputTime-s.subscriber.startTime > protocol.MaxFrameAge:
 		return s.lastOutputTime + s.options.WriteInterval
-	case s.appendCount < len(s.stream.appendTimes):
+	case s.appendCount < len(s.stream.appendTimes) && !s.subscriber.WaitsForAck():
 		return min(s.wakeTime, s.statusTime, s.stream.appendTimes[s.appendCount])
 	}
 	return min(s.wakeTime, s.statusTime)
@@ -243,7 +299,7 @@ func (s *simulation) runDriver(now time.Duration) {
 	if s.wakeTime = s.subscriber.WakeTime(); s.wakeTime <= now {
 		s.err = fmt.Errorf("WakeTime %v is not after now, %v", s.wakeTime, now)
 	}
-	s.waitsForLink = !s.subscriber.IsCaughtUp(snapshot)
+	s.waitsForLink = !s.subscriber.IsCaughtUp(snapshot) || s.subscriber.WaitsForAck()
 	if now < s.stream.duration && s.keyframeRequestTime == 0 && s.subscriber.NeedsKeyframe(now, snapshot) {
 		s.keyframeRequestTime = now
 	}
@@ -253,12 +309,21 @@ func (s *simulation) runDriver(now time.Duration) {
 }
 
 func (s *simulation) reportTransportState(now time.Duration) {
-	packetCount, lossCount := s.downlink.CountPackets()
-	if s.subscriber.SetTransportState(now, TransportState{
-		PendingBytes: s.downlink.CountPendingBytes(), UnsentBytes: int(s.downlink.writtenBytes - s.downlink.CountTransmittedBytes()),
-		PacketCount: uint32(packetCount), LossCount: uint32(lossCount), MinRoundTrip: s.link.RTT, WindowBytes: s.downlink.GetWindowBytes(),
-	}) && s.tcp.Algorithm == tcplink.BBR {
-		s.downlink.SetAlgorithm(now, tcplink.BBR)
+	tcp := &s.downlink
+	packetCount, lossCount := tcp.CountPackets()
+	pendingBytes, heldBytes := tcp.CountUnacknowledgedBytes()
+	control := s.subscriber.SetTransportState(now, TransportState{
+		PendingBytes: pendingBytes, HeldBytes: heldBytes, UnsentBytes: int(tcp.writtenBytes - tcp.CountTransmittedBytes()),
+		PacketCount: uint32(packetCount), LossCount: uint32(lossCount), WindowBytes: tcp.GetWindowBytes(),
+		RoundTrip: tcp.GetRoundTrip(), MinRoundTrip: s.link.RTT,
+	})
+	s.transportStateCount++
+	s.traceTransport(now, control)
+	tcp.hasShortQueue, tcp.pathDelay = control.HasShortQueue, control.PathDelay
+	tcp.SetMaxPacingRate(control.MaxPacingRate)
+	if control.ShouldRestart && s.tcp.Algorithm == tcplink.BBR {
+		s.restartCount++
+		tcp.SetAlgorithm(now, tcplink.BBR)
 	}
 }
 
@@ -290,6 +355,9 @@ func (s *simulation) writeChunk(now time.Duration, send Send) {
 	if send.Complete {
 		written.deadline = send.Frame.Deadline()
 	}
+	if send.NeedsDeadline {
+		s.downlink.announceDeadline(written.deadline)
+	}
 	s.downlink.writeRecord(now, len(send.Data), written)
 	s.sentBytes += len(send.Data)
 }
@@ -297,11 +365,16 @@ func (s *simulation) writeChunk(now time.Duration, send Send) {
 func (s *simulation) receiveMessage(now time.Duration) {
 	received := s.downlink.readRecord()
 	if delivery := received.delivery; delivery != nil {
+		s.client.level = delivery.Level
 		s.viewerAckSpacing = time.Duration(delivery.AckIntervalMillis) * millisecond
 		if !s.omitsLinkRate {
 			s.linkKbps = delivery.LinkKbps
 		}
 	}
+	if deadline := received.announcement; deadline != nil && s.obeysDeadlines {
+		s.closeTime = deadline.Time - s.link.RTT/2 // the viewer counts the uplink's delay as age
+	}
+	s.recordMessage(now)
 	if received.chunk == nil {
 		return
 	}
@@ -315,8 +388,12 @@ func (s *simulation) receiveMessage(now time.Duration) {
 	case !s.cursor.Precedes(&chunk.FrameHeader) || !s.options.Relay && !s.cursor.CanDecode(&chunk.FrameHeader):
 		s.err = fmt.Errorf("frame %+v is out of order or undecodable at cursor %+v", chunk.FrameHeader, s.cursor)
 	default:
+		s.closeTime = Never
 		s.cursor.Advance(&chunk.FrameHeader)
-		s.receipts = append(s.receipts, receipt{FrameHeader: chunk.FrameHeader, arrivalTime: now, beforeFirstAck: received.sendTime < s.firstAckTime})
+		s.receipts = append(s.receipts, receipt{
+			FrameHeader: chunk.FrameHeader, arrivalTime: now, beforeFirstAck: received.sendTime < s.firstAckTime,
+			lossTime: max(s.path.GetLossTime(), s.reversePath.GetLossTime()),
+		})
 		s.traceReceipt(now)
 	}
 	s.chunkOffset = chunk.Offset + uint32(len(chunk.Data))

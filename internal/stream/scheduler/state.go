@@ -10,8 +10,9 @@ import (
 // state that assumeInitialState selects. The transitions are:
 //
 //	full             -> probing   a viewer's slowTime exceeds maxStallTime (updateSlowTime)
-//	probing, full    -> reduced   slowTime also exceeds TCP's slow start (checkLag)
-//	probing, reduced -> full      slowTime is 0, and the link is measured (updateSlowTime)
+//	probing, full    -> reduced   slowTime also exceeds TCP's slow start, or a slow link has lost a base
+//	                              frame (checkLag); a saturated link is slower than the stream (checkSaturation)
+//	probing, reduced -> full      slowTime is 0, and the link is measured and has caught up (updateSlowTime)
 type linkState uint8
 
 const (
@@ -30,8 +31,10 @@ const (
 	fastRateRatio = 1.5
 	// An unknown link is assumed to have initialRateRatio of the stream's rate.
 	initialRateRatio = 0.3
-	// A link is measured once it has acknowledged probingTime of the stream, divided by its rate ratio.
-	probingTime = 2 * time.Second
+	// A link is measured once it has acknowledged measuredTime of the stream, or more if its rate ratio is below 2.
+	measuredTime = time.Second
+	// No token bucket holds maxBurstTime of the stream.
+	maxBurstTime = 2 * time.Second
 	// A link that keeps up delivers at the stream's rate, whatever its own. So a low
 	// rate is evidence only at a lag above keepUpLag.
 	keepUpLag = 300 * time.Millisecond
@@ -72,12 +75,21 @@ func (s *Subscriber) assumeInitialState() {
 func (s *Subscriber) getRateRatio() float64 { return min(s.link.rate/s.streamRate, ampleRateRatio) }
 
 func (s *Subscriber) isMeasured() bool {
-	return float64(s.link.ackedBytes)*s.getRateRatio() > s.streamRate*probingTime.Seconds()
+	return float64(s.link.ackedBytes)*min(s.getRateRatio()/2, 1) > s.streamRate*measuredTime.Seconds()
 }
 
-func (s *Subscriber) isProvenFast() bool {
-	return s.link.getLowerRate() > s.streamRate && s.isMeasured()
+// hasOutlastedBurst reports whether the link has carried more than a token bucket passes at any speed.
+func (s *Subscriber) hasOutlastedBurst() bool {
+	return float64(s.link.ackedBytes) > s.streamRate*maxBurstTime.Seconds()
 }
+
+// mayBeFast reports whether the link has not been slow for longer than a fast viewer's stall.
+func (s *Subscriber) mayBeFast() bool {
+	return s.state == stateFull || s.state == stateProbing && s.slowTime <= maxStallTime
+}
+
+// IsFull reports whether the link is taken to carry the whole stream.
+func (s *Subscriber) IsFull() bool { return s.state == stateFull }
 
 func (s *Subscriber) isSlow() bool { return s.link.rate < s.streamRate }
 
@@ -90,17 +102,19 @@ func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
 		return
 	}
 	s.slowTime = max(s.slowTime-scaleDuration(elapsed, s.getRateRatio()), 0)
-	if s.slowTime == 0 && s.isMeasured() && !s.isJoining() {
+	if s.slowTime == 0 && s.isMeasured() && !s.isJoining() && s.lag < keepUpLag {
 		s.state = stateFull
 	}
 }
 
 // checkLag reduces a slow link. frame is the next one to send.
 func (s *Subscriber) checkLag(now time.Duration, frame *ring.Frame) {
-	if s.lag = s.getLag(now, frame); s.slowTime < minSlowTime+slowStartRoundTrips*s.link.roundTrip || !s.isSlow() {
-		return
+	s.lag = s.getLag(now, frame)
+	slowTimeLimit := minSlowTime + slowStartRoundTrips*s.link.roundTrip
+	if s.started && s.referenceLost && !s.relay {
+		slowTimeLimit = minSlowTime / 2 // the viewer is no longer owed every frame
 	}
-	if !s.relay || s.lag > relayReducedLag {
+	if s.slowTime >= slowTimeLimit && s.isSlow() && (!s.relay || s.lag > relayReducedLag) {
 		s.state, s.slowTime = stateReduced, maxSlowTime
 	}
 }

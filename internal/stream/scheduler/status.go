@@ -14,6 +14,9 @@ const (
 	InitialAckInterval = 20 * time.Millisecond
 	reducedAckInterval = 50 * time.Millisecond
 	fullAckInterval    = 250 * time.Millisecond
+	// A link within maxNearRoundTrip that has shown ampleRateRatio catches up at once after a wrong estimate.
+	ampleAckInterval = 400 * time.Millisecond
+	maxNearRoundTrip = 60 * time.Millisecond
 
 	// StallTimeout is how long an acknowledgement is overdue on a stalled
 	// connection. It exceeds the usual outage of a phone.
@@ -71,7 +74,7 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 		AckIntervalMillis: int(s.selectAckInterval(s.IsCaughtUp(snapshot)).Milliseconds()),
 		LinkKbps:          s.selectReportedRate(),
 	}
-	overdue, rateKbps := s.getOverdueTime(now), int(s.meanRate/ring.BytesPerKilobit)
+	overdue, rateKbps := link.getSilence(now)-s.getAckInterval(), int(s.meanRate/ring.BytesPerKilobit)
 	isShedding := s.isSlow() && now-s.history.shedTime < strugglingMemory && now-link.lastArrival < maxStallTime &&
 		(s.history.bitrateKbps == 0 || float64(rateKbps) < strugglingRateRatio*float64(s.history.bitrateKbps))
 	return Status{
@@ -87,17 +90,15 @@ func (s *Subscriber) getAckInterval() time.Duration {
 	return time.Duration(s.delivery.AckIntervalMillis) * time.Millisecond
 }
 
-// getOverdueTime returns by how much the next acknowledgement is late. It may be negative.
-func (s *Subscriber) getOverdueTime(now time.Duration) time.Duration {
-	return s.link.getSilence(now) - s.getAckInterval()
-}
-
 func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
 	switch {
-	case s.state == stateReduced:
+	case s.state == stateReduced || s.transport.hasShortQueue:
 		return max(reducedAckInterval, s.writeInterval)
 	case s.state == stateFull && isCaughtUp && s.slowTime == 0:
-		return fullAckInterval
+		if s.link.roundTrip < maxNearRoundTrip && s.getRateRatio() >= ampleRateRatio && !s.relay {
+			return ampleAckInterval
+		}
+		return max(s.getAckInterval(), fullAckInterval)
 	case s.isSlow():
 		// Each acknowledgement releases the next flight.
 		return min(s.getAckInterval(), reducedAckInterval)
@@ -105,30 +106,26 @@ func (s *Subscriber) selectAckInterval(isCaughtUp bool) time.Duration {
 	return s.getAckInterval()
 }
 
-// selectReportedRate returns Delivery.LinkKbps. It is below the stream's rate in stateReduced, above
+// selectReportedRate returns Delivery.LinkKbps. It is below the stream's rate for a slow link, above
 // it once the link has proven more, and otherwise 0.
 func (s *Subscriber) selectReportedRate() (rateKbps int) {
 	byteRate, reportedRate := s.getRateRatio()*s.streamRate, float64(s.delivery.LinkKbps)*ring.BytesPerKilobit
+	// The next connection trusts a fast rate.
+	isProvenFast := lowerBoundRatio*min(s.meanRate, s.link.rate) > s.streamRate && s.hasOutlastedBurst()
 	switch {
-	case s.link.ackedBytes == 0:
+	case s.link.ackedBytes == 0 || s.relay:
 		return s.delivery.LinkKbps
-	case s.relay || s.state != stateReduced && s.slowTime > maxStallTime:
-		return 0
-	case s.state == stateReduced:
+	case !s.mayBeFast() || s.transport.hasShortQueue && s.meanRate < s.streamRate:
 		byteRate = min(s.meanRate, lowerBoundRatio*s.streamRate)
-	case !s.isProvenFast() || byteRate < reportedRate:
+	case s.transport.hasShortQueue:
+		return 0 // the first flights of a fast resumer would overflow it
+	case !isProvenFast || byteRate < reportedRate:
 		return s.delivery.LinkKbps
 	}
 	if max(byteRate, reportedRate) < reportChangeRatio*min(byteRate, reportedRate) && byteRate > s.streamRate == (reportedRate > s.streamRate) {
 		return s.delivery.LinkKbps
 	}
 	return int(byteRate / ring.BytesPerKilobit)
-}
-
-// GetExcessDelay returns how much longer the oldest byte in flight has been
-// unacknowledged than a path without a queue would explain.
-func (s *Subscriber) GetExcessDelay(now time.Duration) time.Duration {
-	return max(now-s.link.getOldestSendTime(now)-s.link.roundTrip-s.getAckInterval(), 0)
 }
 
 // NeedsKeyframe reports whether the driver should request a keyframe later than
@@ -140,7 +137,7 @@ func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) b
 		return false
 	}
 	newest := snapshot.Frames[len(snapshot.Frames)-1]
-	if s.state == stateReduced || s.slowTime > maxStallTime || s.link.countBytesInFlight() > 0 || now-newest.CaptureTime > maxLiveEdgeAge {
+	if !s.mayBeFast() || s.link.countBytesInFlight() > 0 || now-newest.CaptureTime > maxLiveEdgeAge {
 		return false
 	}
 	interval := snapshot.KeyframeInterval

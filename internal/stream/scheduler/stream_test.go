@@ -65,7 +65,7 @@ func recordStream(options streamOptions) *recordedStream {
 	if err != nil {
 		panic(err)
 	}
-	buffer, streamConfig := ring.New(ring.Config{}), encoder.StreamConfig()
+	buffer, streamConfig := ring.New(ring.NewBudget(1<<30)), encoder.StreamConfig()
 	streamConfig.Epoch = 1
 	buffer.SetConfig(streamConfig)
 	stream := &recordedStream{streamOptions: options, snapshots: []*ring.Snapshot{buffer.Snapshot()}}

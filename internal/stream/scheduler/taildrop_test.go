@@ -17,7 +17,7 @@ func (g generator) drawShapedViewer(stream *recordedStream) conditions {
 		seed: g.Uint64(), joinTime: g.drawMillis(0, 4000), driverTick: 10 * millisecond, ackTick: drawOneOf(g, 0, 40*millisecond),
 		link:           link.NewConstant(g.drawLogUniform(0.3, 0.75)*float64(stream.bitrateKbps), millisecond, 200*millisecond),
 		tcp:            &tcplink.Config{BurstBytes: 3072, Algorithm: drawOneOf(g, tcplink.BBR, tcplink.Cubic)},
-		disconnections: g.drawIntervals(0, 1500),
+		disconnections: g.drawIntervals(0, 1500), obeysDeadlines: true,
 	}
 }
 
@@ -51,7 +51,7 @@ func TestNoFrameIsLateBehindATailDropQueue(t *testing.T) {
 func TestNoFrameIsLateAtASlowReader(t *testing.T) {
 	checkProperty(t, useShapedLinkStream, func(g generator, stream *recordedStream) conditions {
 		viewer := g.drawShapedViewer(stream)
-		viewer.tcp.BurstBytes, viewer.link.Queue = 0, time.Minute
+		viewer.tcp.BurstBytes, viewer.link.Queue, viewer.obeysDeadlines = 0, time.Minute, false
 		return viewer
 	}, findShapedViewerViolation)
 }

@@ -49,3 +49,15 @@ func (s *simulation) traceAck(now time.Duration) {
 		now.Milliseconds(), model.ackedBytes, model.countBytesInFlight(), toKbps(model.rate), toKbps(model.getLowerRate()),
 		model.roundTrip.Milliseconds(), model.jitter.Milliseconds(), s.subscriber.slowTime.Milliseconds(), s.subscriber.state)
 }
+
+func (s *simulation) traceConnection(now time.Duration) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%6d connect link_kbps=%d\n", now.Milliseconds(), s.subscriber.delivery.LinkKbps)
+	}
+}
+
+func (s *simulation) traceTransport(now time.Duration, control TransportControl) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%6d tcp %+v %+v\n", now.Milliseconds(), s.subscriber.transport.latest, control)
+	}
+}

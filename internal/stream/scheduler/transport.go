@@ -5,88 +5,229 @@ import (
 	"time"
 )
 
-// journal/scheduler-rewrite.md has the measurements behind these constants.
+// journal/driving-tcp.md has the measurements behind these constants.
 const (
-	// lossMemory is the number of packets over which the loss ratio is averaged.
-	lossMemory = 4000
-	// A path that loses more than shortQueueLossRatio of its packets is taken to have a queue that overflows.
-	shortQueueLossRatio = 0.045
+	// The loss ratio is averaged over lossMemory packets, and the recent one over recentLossMemory.
+	lossMemory       = 4000
+	recentLossMemory = 30
+	// Above minLossRatio, a segment is missing for much of the time.
+	minLossRatio = 0.005
+	// Random loss stays below a recent loss ratio of overflowLossRatio, and a queue that overflows exceeds it.
+	overflowLossRatio = 0.2
+	// A fast link whose queue has overflowed is slow for less than maxOverflowTime.
+	maxOverflowTime = 800 * time.Millisecond
+	// A queue counts as short until its link has kept up for overflowMemory without an overflow.
+	overflowMemory = 20 * time.Second
+	// TCP may send into a short queue at pacingGain times the link's rate, so that a higher rate can show.
+	pacingGain = 1.35
 	// Retransmissions hold up a byte for a round trip for each lossPerRoundTrip of the loss
 	// ratio. A margin above maxRecoveryTime would leave a distant viewer no frames.
 	lossPerRoundTrip = 0.015
 	maxRecoveryTime  = 300 * time.Millisecond
+	// Under random loss the rate is averaged over recoveryMemoryFactor more recovery times,
+	// because each retransmission causes a gap and then a burst.
+	recoveryMemoryFactor = 4
+	// minVisibleQueueTime exceeds what delayed acknowledgements add to the round trip.
+	minVisibleQueueTime = 100 * time.Millisecond
+	// An overflowing queue adds at least minFullQueueTime.
+	minFullQueueTime = 25 * time.Millisecond
 	// The bytes of at most maxHeldRoundTrips count as held up.
 	maxHeldRoundTrips = 3
-	// Congestion control is restarted within these intervals. After 10 s without
-	// a restart, bbr nearly stops for two round trips to measure the least one.
-	minRestartInterval = 500 * time.Millisecond
+	// After 10 s without a restart, bbr nearly stops for two round trips to measure the least one.
 	maxRestartInterval = 8 * time.Second
+	// A restart also doubles the pacing rate of bbr's slow start, in which a distant fast viewer would lose frames.
+	minRestartInterval = 500 * time.Millisecond
 )
 
 // TransportState is what the sender's TCP knows about a connection.
 type TransportState struct {
-	// The peer has acknowledged PendingBytes neither cumulatively nor selectively.
-	// UnsentBytes of them have never been transmitted.
-	PendingBytes, UnsentBytes int
+	// The peer has acknowledged PendingBytes neither cumulatively nor selectively. UnsentBytes
+	// of them have never been transmitted. It holds HeldBytes behind a missing segment.
+	PendingBytes, UnsentBytes, HeldBytes int
 	// WindowBytes is the congestion window.
 	WindowBytes int
-	// PacketCount counts the connection's transmissions, and LossCount the lost ones. They may wrap around.
+	// PacketCount counts the transmissions that were delivered or lost, and LossCount the lost ones. They may wrap around.
 	PacketCount, LossCount uint32
-	MinRoundTrip           time.Duration
+	// RoundTrip is the smoothed one.
+	RoundTrip, MinRoundTrip time.Duration
 }
 
-// transportEstimate corrects acknowledgements for packet loss. It stays near zero behind a proxy.
+// TransportControl is what the scheduler asks of the sender's TCP.
+type TransportControl struct {
+	// MaxPacingRate is 0 unless the path may have a short queue. Then it limits the bytes per second,
+	// retransmissions included. TCP should also send no bursts.
+	MaxPacingRate float64
+	// HasShortQueue asks TCP to retransmit no expired frame.
+	HasShortQueue bool
+	// PathDelay is how long before its deadline TCP must have transmitted a frame for the last time. It is 0
+	// without HasShortQueue, and for a viewer that may be owed every frame.
+	PathDelay time.Duration
+	// ShouldRestart asks for a restart of the congestion control.
+	ShouldRestart bool
+}
+
+// transportEstimate is what packet loss has shown. It stays near zero behind a proxy.
 type transportEstimate struct {
 	// crossedBytes have crossed the link, although some may wait for a retransmission.
-	crossedBytes uint64
-	lossRatio    float64
-	latest       TransportState
-	restartTime  time.Duration
+	crossedBytes               uint64
+	lossRatio, recentLossRatio float64
+	hasShortQueue              bool
+	latest                     TransportState
+	overflowTime, restartTime  time.Duration
+	// The link has been paced since pacingTime, most recently at pacingRate.
+	pacingTime time.Duration
+	pacingRate float64
+	// The link has been saturated since saturationTime, when it had delivered saturationOffset bytes.
+	saturationTime   time.Duration
+	saturationOffset int
 }
 
-// NeedsTransportState reports whether the driver should call SetTransportState before
-// Next. It is rarely true for a viewer that gets every frame at once.
+// NeedsTransportState reports whether the driver should call SetTransportState before Next.
+// It is rarely true for a link that loses no packets.
 func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
-	return now-s.transport.restartTime >= maxRestartInterval ||
-		s.link.countBytesInFlight() > 0 && (s.state == stateReduced || s.wakeTime != Never || s.GetExcessDelay(now) > 0)
+	switch {
+	case now-s.transport.restartTime >= maxRestartInterval:
+		return true
+	case s.link.countBytesInFlight() == 0:
+		return false
+	case s.transport.pacingRate > 0 || s.link.ackedBytes == 0:
+		return true
+	}
+	isOverdue := now > s.link.predictOldestArrival(now)+s.getAckInterval()
+	if s.state == stateReduced {
+		return isOverdue || s.transport.isLossy()
+	}
+	return isOverdue || s.wakeTime != Never
 }
 
-// SetTransportState is optional. It reports whether TCP should restart its congestion control:
-// after its startup, bbr takes seconds to follow a link out of a dip.
-func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) (shouldRestart bool) {
+// SetTransportState is optional. Its result holds until the next call.
+func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) (control TransportControl) {
 	link, transport := &s.link, &s.transport
 	// A proxy acknowledges bytes that have not crossed the link, but its round trip is short.
 	maxHeldBytes := int(max(link.rate, s.streamRate) * maxHeldRoundTrips * state.MinRoundTrip.Seconds())
 	// The window already allows for the bytes that wait for the next Ack message.
 	heldBytes := link.countBytesInFlight() - state.PendingBytes - int(link.rate*reducedAckInterval.Seconds())
 	transport.crossedBytes = link.ackedBytes + uint64(max(min(heldBytes, maxHeldBytes), 0))
-
-	// LossCount decreases when a retransmission turns out to be spurious.
-	packetCount, lossCount := float64(state.PacketCount-transport.latest.PacketCount), float64(int32(state.LossCount-transport.latest.LossCount))
-	weight := float64(min(transport.latest.PacketCount, lossMemory))
-	transport.lossRatio = max(transport.lossRatio*weight+lossCount, 0) / max(weight+packetCount, 1)
-	transport.latest = state
 	link.roundTrip = max(link.roundTrip, min(state.MinRoundTrip, link.roundTripLimit))
-	// A retransmission also waits in the queue.
-	link.recoveryTime = min(scaleDuration(max(state.MinRoundTrip, shortQueueTime), transport.lossRatio/lossPerRoundTrip), maxRecoveryTime)
 
-	interval := maxRestartInterval
-	if state.UnsentBytes > 0 && s.slowTime > 0 {
-		interval = minRestartInterval
+	transport.updateLossRatios(state)
+	if transport.isOverflowing() || now-transport.overflowTime < overflowMemory && s.slowTime > 0 {
+		transport.overflowTime = now
 	}
-	if now-transport.restartTime < interval {
-		return false
+	if !transport.hasShortQueue {
+		transport.pacingTime = now
 	}
-	transport.restartTime = now
-	return !transport.hasShortQueue()
+	transport.hasShortQueue = !s.relay && now-transport.overflowTime < overflowMemory
+	s.checkSaturation(now)
+	// A retransmission also waits in the queue.
+	recoveryTime := scaleDuration(max(state.MinRoundTrip, shortQueueTime), transport.lossRatio/lossPerRoundTrip)
+	link.recoveryTime = min(recoveryTime, maxRecoveryTime)
+	link.extraMemory = recoveryMemoryFactor * link.recoveryTime
+	if transport.hasShortQueue {
+		control = s.driveShortQueue()
+	} else if s.state == stateProbing && state.MinRoundTrip > maxNearRoundTrip {
+		// The queue may be short, and TCP's recovery from a burst would make a fast link appear slow.
+		control.MaxPacingRate = ampleRateRatio * s.streamRate
+	}
+	transport.pacingRate, control.HasShortQueue = control.MaxPacingRate, transport.hasShortQueue
+
+	restartInterval := maxRestartInterval
+	// A restart during TCP's recovery from a loss would keep the small window of that recovery.
+	isInSlowStart := state.UnsentBytes > 0 && state.HeldBytes == 0 && s.slowTime > 0
+	if isInSlowStart && s.state != stateReduced && !transport.hasShortQueue {
+		restartInterval = minRestartInterval
+	}
+	if now-transport.restartTime >= restartInterval {
+		transport.restartTime, control.ShouldRestart = now, true
+	}
+	return control
 }
+
+// driveShortQueue adapts the estimator to a queue that overflows, and returns TCP's limits.
+func (s *Subscriber) driveShortQueue() (control TransportControl) {
+	link, state := &s.link, &s.transport.latest
+	link.extraMemory = min(state.MinRoundTrip+2*shortQueueTime, maxRecoveryTime)
+	control.MaxPacingRate = max(pacingGain*link.rate, s.getMinPacingRate())
+	if state.UnsentBytes > 0 && state.HeldBytes == 0 && state.RoundTrip-state.MinRoundTrip < minFullQueueTime {
+		// The limit itself holds the bytes back, so a lower rate says nothing about the link.
+		control.MaxPacingRate = max(control.MaxPacingRate, s.transport.pacingRate)
+	}
+	if s.state == stateReduced {
+		link.recoveryTime = min(state.MinRoundTrip, maxRecoveryTime) + 2*shortQueueTime
+		control.PathDelay = state.MinRoundTrip / 2
+	} else if s.slowTime > maxOverflowTime {
+		// These frames were sent without that margin for the queue.
+		control.PathDelay = state.RoundTrip - state.MinRoundTrip/2
+	}
+	return control
+}
+
+func (t *transportEstimate) updateLossRatios(state TransportState) {
+	packetCount := float64(state.PacketCount - t.latest.PacketCount)
+	// LossCount decreases when a retransmission turns out to be spurious.
+	lossCount := float64(int32(state.LossCount - t.latest.LossCount))
+	addPackets := func(ratio, weight float64) float64 {
+		return max(ratio*weight+lossCount, 0) / max(weight+packetCount, 1)
+	}
+	t.lossRatio = addPackets(t.lossRatio, float64(min(t.latest.PacketCount, lossMemory)))
+	t.recentLossRatio = addPackets(t.recentLossRatio, recentLossMemory)
+	t.latest = state
+}
+
+// checkSaturation reduces a link that is saturated for a round trip, and delivers less than the stream meanwhile.
+// It counts the bytes that TCP has delivered, because Ack messages wait for retransmissions.
+func (s *Subscriber) checkSaturation(now time.Duration) {
+	t := &s.transport
+	// A burst overflows a fast link's queue too, but paced packets do not.
+	overflowsPaced := t.isOverflowing() && now-t.pacingTime > t.latest.MinRoundTrip &&
+		t.getQueueDelay() > minFullQueueTime
+	offset, elapsed := int(s.link.sentBytes)-t.latest.PendingBytes, now-t.saturationTime
+	// The queue of a link that has been fast may hold a standby's handshake and padding.
+	isQueueOwn := s.state == stateProbing || s.slowTime > maxOverflowTime
+	isSaturated := !s.relay && (overflowsPaced || isQueueOwn && t.showsQueue())
+	switch {
+	case !isSaturated || t.latest.PendingBytes < minWindow || now < s.link.getFlightStart(now):
+		t.saturationTime = distantPast // a link that was idle delivers nothing in its first round trip
+	case elapsed > t.latest.MinRoundTrip:
+		// A link that was not polled for longer may have been idle.
+		byteRate := float64(offset-t.saturationOffset) / elapsed.Seconds()
+		if elapsed < 2*t.latest.RoundTrip && byteRate < lowerBoundRatio*s.streamRate {
+			s.state, s.slowTime = stateReduced, maxSlowTime
+		}
+		t.saturationTime, t.saturationOffset = now, offset
+	}
+}
+
+// getMinPacingRate returns the rate of a fast link, unless the link is known to be slow. TCP's recovery
+// from an overflow lowers the measured rate of a fast link, but not the link's own.
+func (s *Subscriber) getMinPacingRate() float64 {
+	if s.state == stateReduced {
+		return 0
+	}
+	return fastRateRatio * s.streamRate
+}
+
+// getQueueDelay returns how long packets wait for a distant link. It is 0 near the server, where an
+// overflow is repaired quickly, and a stall is the likelier cause of a long round trip.
+func (t *transportEstimate) getQueueDelay() time.Duration {
+	if t.latest.MinRoundTrip <= maxNearRoundTrip {
+		return 0
+	}
+	return t.latest.RoundTrip - t.latest.MinRoundTrip
+}
+
+func (t *transportEstimate) showsQueue() bool { return t.getQueueDelay() > minVisibleQueueTime }
+
+func (t *transportEstimate) isOverflowing() bool {
+	return t.recentLossRatio > overflowLossRatio && t.latest.HeldBytes > 0
+}
+
+func (t *transportEstimate) isLossy() bool { return t.hasShortQueue || t.lossRatio > minLossRatio }
 
 // getSlowStartTime returns how long the last of byteCount pending bytes waits for a window that doubles in each round trip.
 func (t *transportEstimate) getSlowStartTime(byteCount int) time.Duration {
 	return time.Duration(bits.Len(uint(byteCount/max(t.latest.WindowBytes, 1)+1))-1) * t.latest.MinRoundTrip
 }
-
-func (t *transportEstimate) hasShortQueue() bool { return t.lossRatio > shortQueueLossRatio }
 
 // countQueuedBytes returns the bytes in flight that are not known to have crossed the link.
 func (s *Subscriber) countQueuedBytes() int {

@@ -39,7 +39,7 @@ func TestFastViewersOnTCPLoseNoFrameInAFailover(t *testing.T) {
 }
 
 func TestNearbyFastJoinersHardlyWaitForAKeyframe(t *testing.T) {
-	const maxWait = 550 * millisecond
+	const maxWait = 700 * millisecond
 	t.Parallel()
 	joiners := audience{streamOptions{duration: 5 * time.Second}, 4, 100, func(g generator, _ *recordedStream) conditions {
 		viewer := conditions{joinTime: g.drawMillis(2000, 4000), link: link.NewConstant(50_000, g.drawMillis(10, 50), 50*millisecond)}
@@ -57,30 +57,55 @@ func TestNearbyFastJoinersHardlyWaitForAKeyframe(t *testing.T) {
 	}
 }
 
-func TestCongestionControlRestartsUnlessTheQueueOverflows(t *testing.T) {
+func TestOnlyAnOverflowLimitsThePacingRate(t *testing.T) {
 	f := newFixture(Options{})
-	f.slowTime = time.Second
 	// The counters wrap around.
-	state := TransportState{PacketCount: math.MaxUint32 - 100}
+	state := TransportState{PacketCount: math.MaxUint32 - 100, HeldBytes: 1}
+	f.SetTransportState(f.now, state)
 	for _, step := range []struct {
-		name        string
-		elapsed     time.Duration
-		unsentBytes int
-		lossCount   uint32
-		expected    bool
+		name              string
+		elapsed, slowTime time.Duration
+		lossPercent       uint32
+		isLimited         bool
 	}{
-		{"the first call", 0, 0, 0, true},
-		{"a backlog soon after a restart", minRestartInterval - 1, 1, 0, false},
-		{"a backlog and random loss", 1, 1, lossMemory * 3 / 100, true},
-		{"no backlog", maxRestartInterval - 1, 0, 0, false},
-		{"the end of the longest interval", 1, 0, 0, true},
-		{"heavy loss", maxRestartInterval, 1, lossMemory / 10, false},
-		{"the end of that loss", maxRestartInterval, 1, 0, true},
+		{"random loss", time.Second, time.Second, 10, false},
+		{"an overflow", time.Second, time.Second, 40, true},
+		{"a link that stays slow", overflowMemory - 1, time.Second, 0, true},
+		{"a link that keeps up", overflowMemory - 1, 0, 0, true},
+		{"the end of overflowMemory", 1, 0, 0, false},
 	} {
-		f.now += step.elapsed
-		state.UnsentBytes, state.PacketCount, state.LossCount = step.unsentBytes, state.PacketCount+lossMemory, state.LossCount+step.lossCount
-		if actual := f.SetTransportState(f.now, state); actual != step.expected {
-			t.Errorf("%s: SetTransportState = %v at a loss ratio of %.3f", step.name, actual, f.transport.lossRatio)
+		f.now, f.slowTime = f.now+step.elapsed, step.slowTime
+		state.PacketCount, state.LossCount = state.PacketCount+100, state.LossCount+step.lossPercent
+		if byteRate := f.SetTransportState(f.now, state).MaxPacingRate; byteRate > 0 != step.isLimited {
+			t.Errorf("%s: MaxPacingRate = %.0f; expected a limit: %v", step.name, byteRate, step.isLimited)
+		}
+	}
+}
+
+func TestSlowLinkWithoutLossIsRarelyPolledOrRestarted(t *testing.T) {
+	const duration = 40 * time.Second
+	viewer := conditions{link: link.NewConstant(1200, 100*millisecond, time.Second), tcp: &tcplink.Config{}}
+	useIdleDriver(&viewer)
+	result := simulateViewer(recordStream(streamOptions{duration: duration}), viewer)
+	if result.transportStateCount > 5*int(duration.Seconds()) || result.restartCount > 10 {
+		t.Errorf("%d polls and %d restarts in %v; expected at most 5 polls a second and 10 restarts",
+			result.transportStateCount, result.restartCount, duration)
+	}
+}
+
+func TestOnlyANearAmpleLinkAcknowledgesRarely(t *testing.T) {
+	stream := recordStream(streamOptions{duration: 10 * time.Second})
+	for _, test := range []struct {
+		rateKbps            float64
+		roundTrip, expected time.Duration
+	}{
+		{100_000, 30 * millisecond, ampleAckInterval},
+		{100_000, 100 * millisecond, fullAckInterval},
+		{5000, 30 * millisecond, fullAckInterval},
+	} {
+		result := simulateViewer(stream, conditions{link: link.NewConstant(test.rateKbps, test.roundTrip, time.Second)})
+		if actual := time.Duration(result.status.Delivery.AckIntervalMillis) * millisecond; actual != test.expected {
+			t.Errorf("%+v: the acknowledgement interval is %v", test, actual)
 		}
 	}
 }

@@ -5,7 +5,6 @@ package streamhost
 import (
 	"context"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,21 +33,17 @@ type Match interface {
 	Close()
 }
 
-// AdmitFunc returns the stream for a new subscriber.
-type AdmitFunc = func(*protocol.Subscribe, *protocol.Accept) (*fanout.Stream, error)
-
 // Host is safe for concurrent use.
 type Host[M Match] struct {
 	*node.Runtime
 	Engine *fanout.Engine
 	// IngressBytes counts the video bytes that the role received.
 	IngressBytes atomic.Uint64
-	// GetRoleUtilization, if set before Supervise, returns the use of resources that Engine does not know.
-	GetRoleUtilization func() float64
+	// AddRoleLoad, if set before Supervise, adds what Engine does not know to a heartbeat's load.
+	AddRoleLoad func(*cluster.Load)
 
 	lingerPeriod time.Duration
 	createMatch  func(key cluster.MatchKey) M
-	failures     chan error
 
 	mutex   sync.Mutex
 	entries map[cluster.MatchKey]*entry[M] // guarded by mutex
@@ -59,19 +54,19 @@ type entry[M Match] struct {
 	usedAt time.Duration
 }
 
-// New returns a host that closes a match after lingerPeriod without use.
+// New returns a host that closes a match after lingerPeriod without use. The caller must close its Engine.
 func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod time.Duration, createMatch func(key cluster.MatchKey) M) (*Host[M], error) {
-	environment := fanout.Environment{NodeID: nodeRuntime.Self.ID, Logger: nodeRuntime.Logger, Metrics: nodeRuntime.Metrics}
-	if !nodeRuntime.PublicListener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		environment.DeviceMbps = utilization.ReadDeviceMbps()
-	}
-	engine, err := fanout.New(config, environment)
+	engine, err := fanout.New(config, fanout.Environment{
+		NodeID: nodeRuntime.Self.ID, Logger: nodeRuntime.Logger, Metrics: nodeRuntime.Metrics,
+		CoreCount:  utilization.ReadCoreCount(),
+		DeviceMbps: utilization.ReadDeviceMbps(nodeRuntime.PublicListener.Addr().(*net.TCPAddr).IP),
+	})
 	if err != nil {
 		return nil, err
 	}
 	h := &Host[M]{
 		Runtime: nodeRuntime, Engine: engine, lingerPeriod: lingerPeriod, createMatch: createMatch,
-		failures: make(chan error, 1), entries: map[cluster.MatchKey]*entry[M]{},
+		entries: map[cluster.MatchKey]*entry[M]{},
 	}
 	metrics := promauto.With(h.Metrics)
 	metrics.NewCounterFunc(prometheus.CounterOpts{
@@ -83,53 +78,32 @@ func New[M Match](nodeRuntime *node.Runtime, config fanout.Config, lingerPeriod 
 	return h, nil
 }
 
-// Go runs serve in the background. If it returns early, Supervise fails.
-func (h *Host[M]) Go(serve func() error) {
-	go func() {
-		select {
-		case h.failures <- serve():
-		default:
-		}
-	}()
-}
-
-// ServeRelays accepts subscribers on the internal listener in the background.
-func (h *Host[M]) ServeRelays(admit AdmitFunc) {
-	h.Go(func() error {
-		return h.Engine.Serve(h.InternalListener, fanout.ListenerConfig{
-			Kind: fanout.Relays, TLS: h.Security.InternalServerTLS(), CheckRequest: h.Security.CheckRequest, Admit: admit,
-		})
+// StartRelayListener accepts child relays in the background. admit returns a child relay's stream.
+func (h *Host[M]) StartRelayListener(admit func(*protocol.Subscribe, *protocol.Accept) (*fanout.Stream, error)) error {
+	return h.Engine.StartListener(h.InternalListener, fanout.ListenerConfig{
+		Kind: fanout.Relays, TLS: h.Security.InternalServerTLS(), CheckRequest: h.Security.CheckRequest, Admit: admit,
 	})
 }
 
 // Supervise calls maintain every interval. When ctx ends it redirects the
-// subscribers, continues until isDrained, and closes the host.
-func (h *Host[M]) Supervise(ctx context.Context, interval time.Duration, maintain func(), isDrained func() bool) error {
-	defer h.Engine.Close()
+// subscribers, continues until isDrained, and closes the matches.
+func (h *Host[M]) Supervise(ctx context.Context, interval time.Duration, maintain func(), isDrained func() bool) {
 	defer h.closeMatches(func(*entry[M]) bool { return true })
 	h.Membership.SetLoadSource(h.getLoad)
 	h.SetReadiness(h.checkReadiness)
 	go h.followProbePeers(ctx)
+	context.AfterFunc(ctx, h.Engine.Drain)
 
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	var drainDeadline <-chan time.Time
-	for drainRequest := ctx.Done(); ; {
-		select {
-		case err := <-h.failures:
-			return err
-		case <-drainRequest:
-			h.Engine.Drain()
-			drainRequest, drainDeadline = nil, time.After(maxDrainDuration)
-		case <-drainDeadline:
+	for range time.Tick(interval) {
+		drainDuration := h.Engine.GetDrainDuration() // read first, so that maintain runs at least once during a drain
+		maintain()
+		h.closeMatches(h.hasLingered)
+		if drainDuration > 0 && isDrained() {
+			return
+		}
+		if drainDuration > maxDrainDuration {
 			h.Logger.Warn("stopping with clients that did not move", "drain_duration", maxDrainDuration)
-			return nil
-		case <-ticker.C:
-			maintain()
-			h.closeMatches(h.hasLingered)
-			if drainDeadline != nil && isDrained() {
-				return nil
-			}
+			return
 		}
 	}
 }
@@ -148,13 +122,6 @@ func (h *Host[M]) VerifyAssignment(purpose auth.Purpose, signed, match string) (
 		err = protocol.Errorf(protocol.CodeForbidden, "the %v is for match %q, not %.140q", purpose, assignment.Match, match)
 	}
 	return assignment, err
-}
-
-// HasMatch reports whether AcquireMatch would find the match with key.
-func (h *Host[M]) HasMatch(key cluster.MatchKey) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.entries[key] != nil
 }
 
 // AcquireMatch returns the match with key, creating it if needed. It stays open
@@ -211,23 +178,13 @@ func (h *Host[M]) closeMatches(shouldClose func(*entry[M]) bool) {
 }
 
 func (h *Host[M]) getLoad() cluster.Load {
-	stats := h.Engine.Stats()
-	load := cluster.Load{
-		Utilization: stats.Utilization, Full: stats.Full, CoreCount: runtime.GOMAXPROCS(0), ViewerCount: stats.ViewerCount,
-		IngressBytes: h.IngressBytes.Load(), EgressBytes: stats.EgressBytes, Drops: stats.Drops, SpareByteRate: stats.SpareByteRate,
-	}
-	if h.GetRoleUtilization != nil {
-		load.Utilization = max(load.Utilization, h.GetRoleUtilization())
+	load := h.Engine.GetLoad()
+	load.IngressBytes = h.IngressBytes.Load()
+	if h.AddRoleLoad != nil {
+		h.AddRoleLoad(&load)
 	}
 	for _, match := range h.ListMatches() {
 		load.Matches = append(load.Matches, match.GetLoad())
 	}
 	return load
-}
-
-// CountMatches returns the length of ListMatches.
-func (h *Host[M]) CountMatches() int {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return len(h.entries)
 }

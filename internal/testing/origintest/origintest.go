@@ -29,6 +29,12 @@ func (*Archive) CheckArchive() error { return nil }
 // CheckVotes implements ingest.Peer.
 func (*Archive) CheckVotes() error { return nil }
 
+// IsSavingSlow implements ingest.Peer.
+func (*Archive) IsSavingSlow() bool { return false }
+
+// HasLostPacket implements ingest.Peer.
+func (*Archive) HasLostPacket() bool { return false }
+
 // FindMissing implements ingest.Peer.
 func (a *Archive) FindMissing() (missing record.Range, hasRoom bool) {
 	return a.ledger.FindMissing(), true

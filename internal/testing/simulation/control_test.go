@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"slices"
+
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/protocol"
 )
@@ -22,8 +25,19 @@ func listEndpoints(ids []string) (endpoints []protocol.Endpoint) {
 }
 
 // issueTicket never learns of a failure, which is the worst case of lagging reports.
-func (w *world) issueTicket() protocol.Ticket {
-	return protocol.Ticket{Match: w.match, Route: formatRoute(w.getAssignment()), Relays: listEndpoints(w.placer.Place(w.match))}
+func (w *world) issueTicket(site string) protocol.Ticket {
+	request := topology.Request{Match: w.match, Site: site}
+	for index, id := range w.getAssignment().Origins {
+		request.OriginSites[index] = w.sitesByID[id]
+		if id == w.encoders[w.getAssignment().Epoch].activeOrigin {
+			slices.Reverse(request.OriginSites[:index+1])
+		}
+	}
+	relays := listEndpoints(w.placer.Place(request).RelayIDs)
+	for index, relay := range relays {
+		relays[index].OtherSite = w.sitesByID[relay.Node] != site
+	}
+	return protocol.Ticket{Match: w.match, Route: formatRoute(w.getAssignment()), Relays: relays}
 }
 
 func (w *world) issueGrant() (protocol.Grant, error) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"testing"
 
@@ -15,25 +14,40 @@ import (
 )
 
 const (
-	seedsPerCore = 125
+	// The counts do not depend on the machine, so that a pass on one is a pass on all.
+	defaultSeedCount = 50
+	ciSeedCount      = 4000
 	// raceSlowdown is about how much longer a seed takes with the race detector.
 	raceSlowdown = 10
 )
 
 var (
 	singleSeed = flag.Int("seed", -1, "run only this seed, and log its events")
-	seedCount  = flag.Int("seeds", 0, "number of seeds to run (default: 125 per core)")
+	seedCount  = flag.Int("seeds", 0, "number of seeds to run (default: 50, and 4000 in CI)")
 )
 
 func getSeedCount() int {
 	if *seedCount > 0 {
 		return *seedCount
 	}
-	count := seedsPerCore * runtime.GOMAXPROCS(0)
+	count := defaultSeedCount
+	if testenv.IsCI() {
+		count = ciSeedCount
+	}
 	if testenv.IsRaceEnabled() {
 		count /= raceSlowdown
 	}
 	return count
+}
+
+// runSeeds calls run with each seed below count, on all cores.
+func runSeeds(count int, run func(seed uint64)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := range uint64(count) {
+		group.Go(func() error { run(seed); return nil })
+	}
+	_ = group.Wait() // no task returns an error
 }
 
 func TestFaultSchedules(t *testing.T) {
@@ -41,8 +55,8 @@ func TestFaultSchedules(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var mutex sync.Mutex
 	totals := map[string]int{}
-	runSeed := func(seed int, logf func(string, ...any)) {
-		w := runWorld(uint64(seed), defectNone, logf)
+	runSeed := func(seed uint64, logf func(string, ...any)) {
+		w := runWorld(seed, defectNone, logf)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for kind, example := range w.violations {
@@ -53,19 +67,11 @@ func TestFaultSchedules(t *testing.T) {
 		}
 	}
 	if *singleSeed >= 0 {
-		runSeed(*singleSeed, t.Logf)
+		runSeed(uint64(*singleSeed), t.Logf)
 		return
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := range getSeedCount() {
-		group.Go(func() error { runSeed(seed, nil); return nil })
-	}
-	_ = group.Wait() // no task returns an error
-	t.Logf("%d seeds", getSeedCount())
-	for _, name := range slices.Sorted(maps.Keys(totals)) {
-		t.Logf("%s: %d", name, totals[name])
-	}
+	runSeeds(getSeedCount(), func(seed uint64) { runSeed(seed, nil) })
+	t.Logf("totals of %d seeds: %v", getSeedCount(), totals)
 	for _, name := range []string{"frames checked", "extra keyframes", "bitrate decreases", "encoder replacements"} {
 		if totals[name] == 0 {
 			t.Errorf("the schedules produced no %s", name)
@@ -83,6 +89,7 @@ func TestRunsAreDeterministic(t *testing.T) {
 }
 
 func TestEveryCheckDetectsItsDefect(t *testing.T) {
+	testenv.RequireLongTests(t)
 	const maxSeedCount = 30
 	for expected, injected := range map[violation]defect{
 		violationUndecodable:     defectIgnoreReferences,

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"time"
 
@@ -42,7 +43,8 @@ type socket struct {
 	onMessage func(message []byte)
 	onClose   func()
 
-	tcp         *tcpSender    // toward a viewer only
+	tcp         *tcpSender    // toward a viewer or another site
+	path        *tcplink.Link // toward another site
 	acceptedAt  time.Duration // on the server's clock, when it answered the WebSocket handshake
 	lastArrival time.Duration
 	undelivered []func() // sent by this end, and held up by a partition
@@ -72,6 +74,8 @@ func (s *socket) transmitPacket(size int, deliver func()) {
 	switch delay := s.owner.delay + receiver.delay; {
 	case s.tcp != nil && size > 0:
 		s.tcp.writeMessage(size, deliver)
+	case s.path != nil:
+		s.scheduleArrival(s.path.GetArrivalTime(w.now), deliver)
 	case receiver.accessLink != nil:
 		s.scheduleArrival(receiver.accessLink.GetArrivalTime(w.now)+s.owner.delay, deliver)
 	case receiver.throttle != nil:
@@ -110,7 +114,14 @@ func (s *socket) deliverPackets() {
 	}
 }
 
-// tcpSender carries a relay's messages to a viewer through the model of TCP.
+// startSender does nothing if path is nil.
+func (s *socket) startSender(path *tcplink.Link) {
+	if path != nil {
+		s.tcp = &tcpSender{Connection: path.Connect(s.owner.world.now), socket: s, wakeAt: tcplink.Never}
+	}
+}
+
+// tcpSender carries a socket's messages through the model of TCP.
 type tcpSender struct {
 	*tcplink.Connection
 	socket       *socket
@@ -161,13 +172,15 @@ func (c *connector) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	c.connections, c.sockets, target.sockets = append(c.connections, local), append(c.sockets, local), append(target.sockets, remote)
 	id := transport.ConnectionID(len(c.connections))
 	local.peer = remote
+	if c.site != target.site {
+		c.world.connectSites(local, remote)
+	}
 	local.onMessage = func(message []byte) { c.machine.HandleMessage(c.readClock(), id, message) }
 	local.onClose = func() { c.machine.HandleClose(c.readClock(), id, io.EOF) }
 	local.transmitPacket(0, func() {
 		remote.acceptedAt = target.readClock()
-		if c.accessLink != nil {
-			remote.tcp = &tcpSender{Connection: c.accessLink.Connect(c.world.now), socket: remote, wakeAt: tcplink.Never}
-		}
+		local.startSender(local.path)
+		remote.startSender(cmp.Or(remote.path, c.accessLink))
 		target.accept(remote)
 		remote.transmitPacket(0, func() { c.machine.HandleOpen(c.readClock(), id) })
 	})

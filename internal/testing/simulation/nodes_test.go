@@ -13,12 +13,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-const (
-	// falseDeathProbability is the chance that a relay's view lists a given live relay as dead.
-	falseDeathProbability = 0.2
-	// maintenanceInterval is package relay's.
-	maintenanceInterval = 250 * time.Millisecond
-)
+// maintenanceInterval is package relay's.
+const maintenanceInterval = 250 * time.Millisecond
 
 // relay joins the real upstream to the real fan-out, as package relay does with sockets.
 type relay struct {
@@ -84,7 +80,8 @@ func (r *relay) drawView() {
 	r.view = &cluster.View{Nodes: map[string]cluster.Node{}, RelayFanout: w.relayFanout}
 	for _, id := range slices.Concat(w.relayIDs, w.originIDs) {
 		r.view.Nodes[id] = cluster.Node{
-			ID: id, Role: cluster.Role(w.processes[id].role), InternalURL: "http://" + id, Live: w.random.Float64() >= falseDeathProbability,
+			ID: id, Role: cluster.Role(w.processes[id].role), InternalURL: "http://" + id, Site: w.sitesByID[id],
+			Live: w.random.Float64() >= w.falseDeathProbability,
 		}
 	}
 }

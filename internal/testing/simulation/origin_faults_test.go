@@ -38,11 +38,12 @@ func TestRepeatedOriginFaultsCostNoFrame(t *testing.T) {
 				t.Log(runActiveOriginFaults(uint64(*singleSeed), period, t.Logf).violations)
 				return
 			}
-			for seed := range uint64(1 + getSeedCount()/25) {
-				if w := runActiveOriginFaults(seed, period, nil); len(w.violations) > 0 {
+			runSeeds(1+getSeedCount()/25, func(seed uint64) {
+				w := runActiveOriginFaults(seed, period, nil)
+				if len(w.violations) > 0 {
 					t.Errorf("seed %d: %v", seed, w.violations)
 				}
-			}
+			})
 		})
 	}
 }

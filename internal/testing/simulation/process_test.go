@@ -75,6 +75,7 @@ type process struct {
 	world       *world
 	id          string
 	role        role
+	site        string
 	clockOffset time.Duration
 	delay       time.Duration // one way, to the network's core
 	// accessLink and uplink are a viewer's. They include delay.
@@ -94,7 +95,7 @@ type process struct {
 
 func (w *world) startProcess(id string, processRole role, delay time.Duration) *process {
 	p := &process{
-		world: w, id: id, role: processRole, delay: delay, wakeAt: transport.Never,
+		world: w, id: id, role: processRole, site: w.sitesByID[id], delay: delay, wakeAt: transport.Never,
 		clockOffset: w.drawDuration(time.Second, maxClockSkew), afterEvent: func() time.Duration { return transport.Never },
 	}
 	w.processes[id] = p

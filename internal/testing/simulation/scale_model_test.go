@@ -3,6 +3,8 @@ package simulation
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,13 +29,14 @@ const (
 	// relayCapacity makes the mean utilization 62.5% at the peak.
 	relayCapacity = 4000
 	joinPeriod    = 50 * time.Second
-	// stepInterval is how often a coordinator passes reports to its placer.
+	// stepInterval is the resolution of time.
 	stepInterval = 200 * time.Millisecond
 )
 
 // scaleSubscription is one match on one relay.
 type scaleSubscription struct {
-	parent string // empty for a root
+	parent     string // empty if the origins feed it
+	wasRefused bool
 	// tickets holds the candidates of each viewer.
 	tickets [][]string
 }
@@ -43,11 +46,13 @@ type scaleNode struct {
 	viewerCount   int
 	subscriptions map[string]*scaleSubscription // on an origin, its matches
 	known         [coordinatorCount]membership.Version
-	controlBytes  int // heartbeat and reply bodies
+	controlBytes  int // heartbeats, replies and snapshot updates
+	placer        *topology.Placer
+	feed          *scaleFeed
 }
 
 // scaleModel counts viewers and subscriptions but carries no frames. Reports
-// reach three independent placers through real heartbeats and registries.
+// reach each relay's own placer through real heartbeats, registries and snapshot updates.
 type scaleModel struct {
 	now         time.Duration
 	random      *rand.Rand
@@ -55,23 +60,29 @@ type scaleModel struct {
 	byRole      map[cluster.Role][]*scaleNode
 	view        *cluster.View
 	assignments map[string]cluster.Assignment
-	registries  []*membership.Registry
-	placers     []*topology.Placer
+	feeds       []*scaleFeed
+
+	// feedCounts holds, by match, the number of relays that its origins feed.
+	feedCounts map[string]int
 
 	retriedCount, refusedCount int
 }
 
-func newScaleModel(scale int) *scaleModel {
+func newScaleModel(scale, relayCount int) *scaleModel {
 	m := &scaleModel{
 		random: rand.New(rand.NewPCG(1, 0)), nodes: map[string]*scaleNode{}, byRole: map[cluster.Role][]*scaleNode{},
-		view: &cluster.View{Nodes: map[string]cluster.Node{}}, assignments: map[string]cluster.Assignment{},
+		feedCounts: map[string]int{},
+		view:       &cluster.View{Nodes: map[string]cluster.Node{}}, assignments: map[string]cluster.Assignment{},
 	}
 	origins, archives := m.addNodes(cluster.RoleOrigin, scale*targetOriginCount), m.addNodes(cluster.RoleArchive, scale*targetArchiveCount)
-	m.addNodes(cluster.RoleRelay, scale*targetRelayCount)
+	m.addNodes(cluster.RoleRelay, relayCount)
 	var selectors []*grant.Selector
 	for index := range uint64(coordinatorCount) {
-		m.registries = append(m.registries, membership.NewRegistry(0, "coordinator", index+1, topology.DefaultFanout))
-		m.placers, selectors = append(m.placers, topology.NewPlacer(coordinatorCount, index)), append(selectors, grant.NewSelector())
+		m.feeds, selectors = append(m.feeds, newScaleFeed(index+1)), append(selectors, grant.NewSelector())
+	}
+	for index, relay := range m.byRole[cluster.RoleRelay] {
+		relay.placer, relay.feed = topology.NewPlacer(m.random.Uint64()), m.feeds[index%coordinatorCount]
+		relay.feed.relays = append(relay.feed.relays, relay)
 	}
 	for index := range scale * targetMatchCount {
 		selector, match := drawItem(m.random, selectors...), fmt.Sprint("match-", index)
@@ -80,7 +91,7 @@ func newScaleModel(scale int) *scaleModel {
 			m.nodes[id].subscriptions[match] = &scaleSubscription{}
 		}
 	}
-	m.advanceTime(2 * membership.HeartbeatInterval)
+	m.advanceTime(3 * membership.HeartbeatInterval)
 	return m
 }
 
@@ -102,14 +113,12 @@ func (m *scaleModel) advanceTime(duration time.Duration) {
 				m.sendHeartbeats(node)
 			}
 		}
-		for index, registry := range m.registries {
-			var reports []topology.RelayReport
-			for _, report := range registry.ListReports() {
-				if report.Role == cluster.RoleRelay {
-					reports = append(reports, topology.RelayReport{ID: report.ID, Usable: report.Live, ReportedAt: report.ReceivedAt, Load: report.Load})
-				}
+		// Each coordinator publishes at its own time, and relays receive that one step later.
+		for index, feed := range m.feeds {
+			feed.deliverUpdate(m.now)
+			if (2*index+int(m.now/stepInterval))%stepsPerHeartbeat == 0 {
+				feed.publishSnapshot(m.now, m.assignments)
 			}
-			m.placers[index].Update(m.now, reports)
 		}
 	}
 }
@@ -121,9 +130,9 @@ func (m *scaleModel) sendHeartbeats(node *scaleNode) {
 	}
 	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: node.Node, Ready: true, Load: load}, Instance: 1}
 	heartbeatSize := measureJSON(heartbeat)
-	for index, registry := range m.registries {
+	for index, feed := range m.feeds {
 		heartbeat.Known = node.known[index]
-		reply, err := registry.HandleHeartbeat(m.now, &heartbeat)
+		reply, err := feed.registry.HandleHeartbeat(m.now, &heartbeat)
 		if err != nil {
 			panic(err)
 		}
@@ -164,10 +173,22 @@ func (m *scaleModel) joinAudience(scale int) {
 	}
 }
 
+// drawMatch returns one of matchCount matches, with roughly a Zipf distribution.
+func (m *scaleModel) drawMatch(matchCount int) string {
+	return fmt.Sprint("match-", int(math.Pow(float64(matchCount+1), m.random.Float64()))-1)
+}
+
 func (m *scaleModel) joinViewers(match string, count int) {
 	for range count {
-		m.connectViewer(match, drawItem(m.random, m.placers...).Place(match))
+		m.joinViewer(match, drawItem(m.random, m.byRole[cluster.RoleRelay]...))
 	}
+}
+
+// joinViewer adds a viewer in the site of the relay that it has asked.
+func (m *scaleModel) joinViewer(match string, asked *scaleNode) *scaleNode {
+	viewerCount := asked.feed.received.Matches[match].ViewerCount
+	placement := asked.placer.Place(topology.Request{Match: match, Site: asked.Site, ViewerCount: viewerCount})
+	return m.connectViewer(match, placement.RelayIDs)
 }
 
 // connectViewer returns the first candidate that is live and not full, or nil.
@@ -187,19 +208,103 @@ func (m *scaleModel) connectViewer(match string, ticket []string) *scaleNode {
 
 func (m *scaleModel) ensureSubscription(relay *scaleNode, match string) *scaleSubscription {
 	if relay.subscriptions[match] == nil {
-		relay.subscriptions[match] = &scaleSubscription{parent: m.connectParent(relay, match)}
+		relay.subscriptions[match] = &scaleSubscription{}
+		relay.subscriptions[match].parent = m.connectParent(relay, match)
 	}
 	return relay.subscriptions[match]
 }
 
 // connectParent uses a view that has not yet learned of any failure.
 func (m *scaleModel) connectParent(relay *scaleNode, match string) string {
-	parents, isRoot := topology.FindParents(m.view, match, relay.ID)
-	for _, candidate := range parents {
-		if parent := m.nodes[candidate.ID]; parent.Live && !isRoot {
+	for _, candidate := range m.findParents(relay, match, topology.Position{}, false) {
+		if parent := m.nodes[candidate.ID]; parent.Live {
 			m.ensureSubscription(parent, match)
 			return parent.ID
 		}
 	}
+	m.feedCounts[match]++
 	return ""
+}
+
+// findParents applies the origins' limit to a relay that would need a new feed.
+func (m *scaleModel) findParents(
+	relay *scaleNode, match string, position topology.Position, hasFeed bool,
+) []cluster.Node {
+	subscription := relay.subscriptions[match]
+	position.WasRefused = subscription.wasRefused
+	sources := topology.FindSources(m.view, match, relay.ID, position)
+	if !hasFeed && len(sources.Parents) == 0 && sources.FeedLimit > 0 && m.feedCounts[match] >= sources.FeedLimit {
+		subscription.wasRefused, position.WasRefused = true, true
+		sources = topology.FindSources(m.view, match, relay.ID, position)
+	}
+	return sources.Parents
+}
+
+// failRelay moves the children and the viewers of failed. It returns how many subscriptions
+// changed parent, and how many viewers each relay gained.
+func (m *scaleModel) failRelay(failed *scaleNode) (movedCount int, gains map[string]int) {
+	lost := failed.subscriptions
+	failed.Live, failed.viewerCount, failed.subscriptions = false, 0, map[string]*scaleSubscription{}
+	gains = map[string]int{}
+	for _, match := range slices.Sorted(maps.Keys(lost)) {
+		if lost[match].parent == "" {
+			m.feedCounts[match]--
+		}
+		for _, relay := range m.byRole[cluster.RoleRelay] {
+			if child := relay.subscriptions[match]; child != nil && child.parent == failed.ID && relay.Live {
+				child.parent = m.connectParent(relay, match)
+				movedCount++
+			}
+		}
+		for _, ticket := range lost[match].tickets {
+			if relay := m.connectViewer(match, ticket); relay != nil {
+				gains[relay.ID]++
+			}
+		}
+	}
+	return movedCount, gains
+}
+
+// updateView announces which relays are live, moves each subscription to its first parent
+// as a relay does, and returns how many moved.
+func (m *scaleModel) updateView() (movedCount int) {
+	for _, relay := range m.byRole[cluster.RoleRelay] {
+		m.view.Nodes[relay.ID] = relay.Node
+	}
+	for previousCount := -1; movedCount > previousCount; {
+		previousCount = movedCount
+		childCounts := m.countChildren()
+		for _, relay := range m.byRole[cluster.RoleRelay] {
+			for match, subscription := range relay.subscriptions {
+				position, first := topology.Position{Parent: subscription.parent, HasChildren: childCounts[match+" "+relay.ID] > 0}, ""
+				if parents := m.findParents(relay, match, position, subscription.parent == ""); len(parents) > 0 {
+					first = parents[0].ID
+					m.ensureSubscription(m.nodes[first], match)
+				}
+				if first != subscription.parent {
+					if first == "" {
+						m.feedCounts[match]++
+					} else if subscription.parent == "" {
+						m.feedCounts[match]--
+					}
+					subscription.parent = first
+					movedCount++
+				}
+			}
+		}
+	}
+	return movedCount
+}
+
+// countChildren returns the counts by match and parent relay.
+func (m *scaleModel) countChildren() map[string]int {
+	counts := map[string]int{}
+	for _, relay := range m.byRole[cluster.RoleRelay] {
+		for match, subscription := range relay.subscriptions {
+			if subscription.parent != "" {
+				counts[match+" "+subscription.parent]++
+			}
+		}
+	}
+	return counts
 }

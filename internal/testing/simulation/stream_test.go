@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"slices"
 
@@ -24,10 +25,7 @@ type stream struct {
 }
 
 func newStream(owner *process, hooks fanout.StreamHooks) *stream {
-	engine, err := fanout.NewVirtual(owner.id, owner.readClock)
-	if err != nil {
-		panic(err)
-	}
+	engine := fanout.NewVirtual(owner.id, owner.readClock)
 	return &stream{process: owner, Stream: engine.NewStream(owner.world.match, hooks), engine: engine}
 }
 
@@ -48,6 +46,7 @@ func (s *stream) Append(frame *protocol.Frame) bool {
 
 func (s *stream) SetState(state protocol.SourceState) {
 	s.Stream.SetState(state)
+	s.world.totals[fmt.Sprint("changes to ", state)]++
 	s.world.logEvent("%s is %v", s.id, state)
 }
 
@@ -78,9 +77,9 @@ func (s *stream) addSubscriber(connection *socket, subscribe []byte, admit func(
 	} else if s.world.defect != defectIgnoreReferences {
 		listener.Kind, listener.Authorize = fanout.Viewers, func(*protocol.Subscribe) error { return nil }
 	}
-	session := s.engine.Accept(serverSocket{connection}, listener, connection.acceptedAt, encodeClientFrame(subscribe))
-	connection.onMessage = func(data []byte) { session.Receive(encodeClientFrame(data)) }
-	connection.onClose = session.HandleClose
+	receive := s.engine.Accept(serverSocket{connection}, listener, connection.acceptedAt, encodeClientFrame(subscribe))
+	connection.onMessage = func(data []byte) { receive(encodeClientFrame(data)) }
+	connection.onClose = func() { receive(nil) }
 }
 
 func (s *stream) hasDescendant(id string, maxDepth int) bool {
@@ -124,18 +123,28 @@ func (s serverSocket) checkMessage(data []byte) {
 }
 
 func (s serverSocket) GetTransportState() (state scheduler.TransportState) {
-	if state.MinRoundTrip = 2 * (s.owner.delay + s.peer.owner.delay); s.tcp == nil {
-		state.WindowBytes = math.MaxInt32 // links between nodes have no slow start
+	state.MinRoundTrip = s.owner.world.getRoundTrip(s.owner, s.peer.owner)
+	if s.tcp == nil {
+		state.WindowBytes = math.MaxInt32 // links between the nodes of one site have no slow start
 		return state
 	}
-	sentCount, retransmittedCount := s.tcp.CountPackets()
-	state.PacketCount, state.LossCount = uint32(sentCount), uint32(retransmittedCount)
-	state.PendingBytes, state.WindowBytes = s.tcp.CountPendingBytes(), s.tcp.GetWindowBytes()
+	packetCount, retransmittedCount := s.tcp.CountPackets()
+	state.PacketCount, state.LossCount = uint32(packetCount), uint32(retransmittedCount)
+	state.PendingBytes, state.HeldBytes = s.tcp.CountUnacknowledgedBytes()
+	state.WindowBytes, state.RoundTrip = s.tcp.GetWindowBytes(), s.tcp.GetRoundTrip()
 	state.UnsentBytes = int(s.tcp.writtenBytes - s.tcp.CountTransmittedBytes())
 	return state
 }
 
-func (s serverSocket) RestartCongestionControl() { s.tcp.SetAlgorithm(s.owner.world.now, tcplink.BBR) }
+func (s serverSocket) ControlTransport(control scheduler.TransportControl) {
+	if s.tcp == nil {
+		return
+	}
+	s.tcp.SetMaxPacingRate(control.MaxPacingRate)
+	if control.ShouldRestart {
+		s.tcp.SetAlgorithm(s.owner.world.now, tcplink.BBR)
+	}
+}
 
 func (s serverSocket) Reset() {
 	if !s.closed {

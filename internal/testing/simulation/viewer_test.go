@@ -17,12 +17,9 @@ const (
 	ticketDelay          = 50 * time.Millisecond
 	// maxFreeze is the acceptance scenarios' limit for origin faults and congested links.
 	maxFreeze = 1500 * time.Millisecond
-	// A fault on its path may cost a marginal viewer frames for faultExemption if its round trip
-	// exceeds maxRoundTrip, or exceeds maxColdRoundTrip and it joined less than standbySetupTime ago.
-	faultExemption   = 5 * time.Second
-	maxRoundTrip     = 300 * time.Millisecond
-	maxColdRoundTrip = 150 * time.Millisecond
-	standbySetupTime = 4 * time.Second
+	// Beyond maxRoundTrip, a fault on its path may cost a viewer frames for faultExemption.
+	maxRoundTrip   = 300 * time.Millisecond
+	faultExemption = 5 * time.Second
 	// clockRoundingError is the truncation of capture times to microseconds over all hops.
 	clockRoundingError = 20 * time.Microsecond
 )
@@ -36,20 +33,22 @@ type viewer struct {
 	isMarginal bool
 	assembler  protocol.Assembler
 
-	joinedAt          time.Duration
+	// candidateIDs are the relays of the first ticket.
+	candidateIDs      []string
 	relayID           string
 	exemptFaultStarts []time.Duration
 
 	configEpoch uint32
 	presentedAt time.Duration
-	first, last protocol.FrameHeader
+	// longestFreeze includes the time in which no encoder captured a frame.
+	longestFreeze time.Duration
+	first, last   protocol.FrameHeader
 	// received maps each frame that arrived to whether it was presented.
 	received map[protocol.FrameID]bool
 }
 
 func (w *world) startViewer(index int) {
-	v := &viewer{isFast: index >= w.weakViewerCount, joinedAt: w.now, received: map[protocol.FrameID]bool{}}
-	id, bitrate := fmt.Sprint("viewer-", index), float64(w.bitrateKbps)
+	v, bitrate := &viewer{isFast: index >= w.weakViewerCount}, float64(w.bitrateKbps)
 	config := subscription.Config{Timing: subscription.ViewerTiming, Seed: w.random.Uint64()}
 	access := tcplink.Config{Seed: w.random.Uint64()}
 	switch queue := w.drawDuration(100*time.Millisecond, 500*time.Millisecond); {
@@ -70,6 +69,16 @@ func (w *world) startViewer(index int) {
 		access.LossPercent = drawItem(w.random, 0, 1, 3.0)
 		config.ResetDecoderOnReconnect, config.BaseLayerOnly = w.random.IntN(4) == 0, w.random.IntN(8) == 0
 	}
+	w.connectViewer(v, index, config, access)
+	if v.isFast && w.random.IntN(8) == 0 {
+		v.repeatAction(keyframeSpamInterval, v.requestKeyframe)
+	}
+}
+
+// connectViewer starts v behind the link access, on the relay that index selects.
+func (w *world) connectViewer(v *viewer, index int, config subscription.Config, access tcplink.Config) {
+	id := fmt.Sprint("viewer-", index)
+	v.received = map[protocol.FrameID]bool{}
 	v.process = w.startProcess(id, roleViewer, access.Profile.RTT/2)
 	v.accessLink = tcplink.New(access)
 	v.uplink = v.accessLink.NewReverse()
@@ -78,15 +87,18 @@ func (w *world) startViewer(index int) {
 	v.machine, v.afterEvent, w.viewers = v.session, v.tickMachine, append(w.viewers, v)
 
 	// Spreading first connections over all relays makes the tree deep.
-	ticket, initial := w.issueTicket(), protocol.Endpoint{Node: w.relayIDs[index%len(w.relayIDs)]}
-	ticket.Relays = slices.Insert(slices.DeleteFunc(ticket.Relays, func(other protocol.Endpoint) bool { return other == initial }), 0, initial)
+	ticket, initial := w.issueTicket(v.site), protocol.Endpoint{Node: w.relayIDs[index%len(w.relayIDs)]}
+	if v.site == "" {
+		others := slices.DeleteFunc(ticket.Relays, func(other protocol.Endpoint) bool { return other == initial })
+		ticket.Relays = slices.Insert(others, 0, initial)
+	}
 	if w.defect == defectSingleCandidate {
 		ticket.Relays = ticket.Relays[:1]
 	}
-	v.runAction(func() { v.session.SetTicket(v.readClock(), ticket) })
-	if v.isFast && w.random.IntN(8) == 0 {
-		v.repeatAction(keyframeSpamInterval, v.requestKeyframe)
+	for _, relay := range ticket.Relays {
+		v.candidateIDs = append(v.candidateIDs, relay.Node)
 	}
+	v.runAction(func() { v.session.SetTicket(v.readClock(), ticket) })
 }
 
 func (v *viewer) requestKeyframe() {
@@ -113,7 +125,7 @@ func (v *viewer) HandleControl(_ time.Duration, message protocol.Message) {
 
 func (v *viewer) RequestTicket() {
 	if v.world.defect != defectSingleCandidate {
-		v.scheduleAfter(ticketDelay, func() { v.session.SetTicket(v.readClock(), v.world.issueTicket()) })
+		v.scheduleAfter(ticketDelay, func() { v.session.SetTicket(v.readClock(), v.world.issueTicket(v.site)) })
 	}
 }
 
@@ -168,6 +180,9 @@ func (v *viewer) checkFreeze(next *protocol.Frame) {
 	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && len(v.received) > 0 && freeze > limit {
 		w.reportViolation(violationFreeze, "%s (RTT %v) waited %v for frame %v", v.id, 2*v.delay, freeze, next.FrameID)
 	}
+	if v.presentedAt > 0 {
+		v.longestFreeze = max(v.longestFreeze, w.now-v.presentedAt)
+	}
 	v.presentedAt = w.now
 }
 
@@ -216,7 +231,7 @@ func (v *viewer) isExempt(captureTime time.Duration) bool {
 func (v *viewer) recordFault(target *process) {
 	w, roundTrip := v.world, 2*v.delay
 	isOnPath := target.role != roleRelay || target.id == v.relayID || w.relays[target.id].stream.hasDescendant(v.relayID, len(w.relays))
-	if isOnPath && (roundTrip > maxRoundTrip || roundTrip > maxColdRoundTrip && w.now < v.joinedAt+standbySetupTime) {
+	if isOnPath && roundTrip > maxRoundTrip {
 		v.exemptFaultStarts = append(v.exemptFaultStarts, w.now)
 	}
 }

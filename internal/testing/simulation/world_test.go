@@ -74,6 +74,9 @@ type world struct {
 	viewerCount, weakViewerCount int
 	hasIsolatedFaults            bool
 	faults                       []faultInterval
+	// falseDeathProbability is the chance that a relay's view lists a given live relay as dead.
+	falseDeathProbability float64
+	siteLayout
 
 	processes  map[string]*process
 	partitions map[string]partition
@@ -126,9 +129,9 @@ func newWorld(seed uint64) *world {
 		random: random, match: fmt.Sprint("match-", seed), hasIsolatedFaults: seed%2 == 0,
 		bitrateKbps: drawItem(random, 250, 800, 2500), gopLength: frameRate * drawItem(random, 1, 2, 2, 10),
 		relayFanout: drawItem(random, 1, 2, 2, 12), maxNodeDelay: time.Duration(drawItem(random, 1, 1, 5, 20)) * time.Millisecond,
-		viewerCount: 6, weakViewerCount: drawItem(random, 2, 2, 2, 5),
+		viewerCount: 6, weakViewerCount: drawItem(random, 2, 2, 2, 5), falseDeathProbability: 0.2,
 		processes: map[string]*process{}, partitions: map[string]partition{}, relays: map[string]*relay{},
-		origins: map[string]*origin{}, encoders: map[uint32]*encoder{}, placer: topology.NewPlacer(1, seed),
+		origins: map[string]*origin{}, encoders: map[uint32]*encoder{}, placer: topology.NewPlacer(seed),
 		violations: map[violation]string{}, totals: map[string]int{},
 	}
 	w.relayIDs, w.originIDs = listNodeIDs("relay", 3+random.IntN(5)), listNodeIDs("origin", 2+random.IntN(2))
@@ -148,9 +151,9 @@ func (w *world) startCluster() {
 	var reports []topology.RelayReport
 	for _, id := range w.relayIDs {
 		w.startRelay(id)
-		reports = append(reports, topology.RelayReport{ID: id, Usable: true})
+		reports = append(reports, topology.RelayReport{ID: id, Site: w.sitesByID[id], Usable: true})
 	}
-	w.placer.Update(0, reports)
+	w.placer.Update(0, topology.NewRelaySet(reports, nil), 1)
 	for _, id := range w.originIDs {
 		w.startOrigin(id)
 	}

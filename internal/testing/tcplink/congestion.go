@@ -24,8 +24,8 @@ type controller interface {
 	handleAck(sample ackSample)
 	// getWindow returns how many segments may be in flight.
 	getWindow() int
-	// getPacingInterval returns the least time from a packet of size bytes to the next.
-	getPacingInterval(size int) time.Duration
+	// getPacingRate returns bytes per second.
+	getPacingRate() float64
 }
 
 // The parameters of RFC 9438, and the bounds of Linux's HyStart.
@@ -53,8 +53,8 @@ func newCubic(window float64) *cubic {
 	return &cubic{window: window, slowStartThreshold: math.Inf(1), minRoundTrip: Never}
 }
 
-func (c *cubic) getWindow() int                    { return int(c.window) }
-func (*cubic) getPacingInterval(int) time.Duration { return 0 }
+func (c *cubic) getWindow() int       { return int(c.window) }
+func (*cubic) getPacingRate() float64 { return math.Inf(1) }
 
 func (c *cubic) handleAck(sample ackSample) {
 	if sample.priorDeliveredCount >= c.nextRoundCount {
@@ -141,9 +141,7 @@ func (b *bbr) getWindow() int {
 	return int(b.window)
 }
 
-func (b *bbr) getPacingInterval(size int) time.Duration {
-	return getTransferTime(size, b.pacingRate*SegmentSize)
-}
+func (b *bbr) getPacingRate() float64 { return b.pacingRate * SegmentSize }
 
 func (b *bbr) handleAck(sample ackSample) {
 	b.updateBandwidth(sample)

@@ -1,6 +1,8 @@
 package tcplink
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -51,7 +53,7 @@ type arrival struct {
 
 // Connection is an established TCP connection with selective acknowledgements, time-based loss
 // detection, tail loss probes and retransmission timeouts. Its send buffer and the
-// receiver's window are unlimited. To reset it, stop calling it.
+// receiver's window are unlimited.
 type Connection struct {
 	link       *Link
 	controller controller
@@ -74,9 +76,15 @@ type Connection struct {
 
 	smoothedRoundTrip, roundTripDeviation time.Duration
 	nextSendTime, timerStart              time.Duration
+	// maxPacingRate is 0 or set by SetMaxPacingRate.
+	maxPacingRate float64
+	// The current offload packet has offloadBytes so far. Pacing allows the next one at pacedTime.
+	offloadBytes int
+	pacedTime    time.Duration
 	// timeoutCount counts the timeouts since the last acknowledgement. The first is a tail loss probe.
 	timeoutCount int
 	wakeTime     time.Duration
+	isStopped    bool
 }
 
 // Connect returns a connection whose handshake ended at now.
@@ -102,6 +110,13 @@ func (c *Connection) SetAlgorithm(now time.Duration, algorithm Algorithm) {
 	c.updateWakeTime()
 }
 
+// SetMaxPacingRate limits the bytes per second, as the socket option SO_MAX_PACING_RATE does, and
+// the offload packets to two segments. With 0 there is no limit.
+func (c *Connection) SetMaxPacingRate(byteRate float64) { c.maxPacingRate = byteRate }
+
+// GetRoundTrip returns the smoothed round-trip time.
+func (c *Connection) GetRoundTrip() time.Duration { return c.smoothedRoundTrip }
+
 // Write appends byteCount bytes to the stream, and returns the stream's length. It changes WakeTime.
 func (c *Connection) Write(now time.Duration, byteCount int) (endOffset int64) {
 	c.Advance(now)
@@ -114,6 +129,12 @@ func (c *Connection) Write(now time.Duration, byteCount int) (endOffset int64) {
 	c.nextSendTime = max(c.nextSendTime, now)
 	c.updateWakeTime()
 	return c.writtenBytes
+}
+
+// StopSending resets the sender. The packets that are on the link still arrive.
+func (c *Connection) StopSending() {
+	c.isStopped = true
+	c.updateWakeTime()
 }
 
 // WakeTime returns the time of the next event, or Never. Call Advance then.
@@ -139,26 +160,34 @@ func (c *Connection) Advance(now time.Duration) (receivedBytes int64) {
 // CountTransmittedBytes returns how many bytes of the stream have left the sender at least once.
 func (c *Connection) CountTransmittedBytes() int64 { return c.transmittedBytes }
 
-// CountPackets returns how many packets were sent, and how many of them were retransmissions.
-func (c *Connection) CountPackets() (sentCount, retransmittedCount int) {
-	return c.packetCount, c.packetCount - c.firstIndex - len(c.segments)
+// CountPackets returns how many packets were acknowledged or retransmitted, and how many were retransmitted.
+func (c *Connection) CountPackets() (resolvedCount, retransmittedCount int) {
+	retransmittedCount = c.packetCount - c.firstIndex - len(c.segments)
+	return c.stateCounts[stateAcked] + retransmittedCount, retransmittedCount
 }
 
-// CountPendingBytes returns the bytes that the receiver has acknowledged neither cumulatively nor selectively.
-func (c *Connection) CountPendingBytes() int {
-	byteCount := int(c.writtenBytes - c.transmittedBytes)
+// CountUnacknowledgedBytes returns the bytes that the receiver has acknowledged neither cumulatively nor
+// selectively, and those that it holds behind a missing segment.
+func (c *Connection) CountUnacknowledgedBytes() (pendingBytes, heldBytes int) {
+	pendingBytes = int(c.writtenBytes - c.transmittedBytes)
 	for _, sent := range c.segments {
 		if sent.state != stateAcked {
-			byteCount += sent.size
+			pendingBytes += sent.size
+		} else if c.link.config.Algorithm != Proxy {
+			heldBytes += sent.size
 		}
 	}
-	return byteCount
+	return pendingBytes, heldBytes
 }
 
 // GetWindowBytes returns the congestion window.
 func (c *Connection) GetWindowBytes() int { return c.controller.getWindow() * SegmentSize }
 
 func (c *Connection) updateWakeTime() {
+	if c.isStopped {
+		c.wakeTime = c.getArrivalTime()
+		return
+	}
 	_, ackTime := c.findNextAck()
 	c.wakeTime = min(c.getArrivalTime(), ackTime, c.getSendTime(), c.getTimeoutTime())
 }
@@ -245,9 +274,8 @@ func (c *Connection) transmitSegment(now time.Duration, index int) {
 	sent := c.getSegment(index)
 	c.packetCount++
 	c.setState(sent, stateInFlight)
-	if sent.packetNumber, c.nextSendTime = c.packetCount, now; c.packetCount >= initialWindow {
-		c.nextSendTime += c.controller.getPacingInterval(sent.size)
-	}
+	sent.packetNumber = c.packetCount
+	c.scheduleNextSend(now, sent.size)
 	arrivalTime, ackTime := c.link.sendPacket(now, sent.size)
 	c.packets = append(c.packets, packet{
 		number: c.packetCount, segmentIndex: index, sendTime: now, arrivalTime: arrivalTime, ackTime: ackTime,
@@ -255,6 +283,20 @@ func (c *Connection) transmitSegment(now time.Duration, index int) {
 	})
 	if arrivalTime < Never {
 		c.arrivals = append(c.arrivals, arrival{arrivalTime, index})
+	}
+}
+
+func (c *Connection) scheduleNextSend(now time.Duration, size int) {
+	if c.pacedTime = max(c.pacedTime, now); c.packetCount >= initialWindow {
+		c.pacedTime += getTransferTime(size, min(c.controller.getPacingRate(), cmp.Or(c.maxPacingRate, math.Inf(1))))
+	}
+	offloadLimit := c.link.config.OffloadBytes
+	if c.maxPacingRate > 0 {
+		offloadLimit = min(offloadLimit, 2*SegmentSize)
+	}
+	c.nextSendTime = now
+	if c.offloadBytes += size; c.offloadBytes >= offloadLimit || !c.hasDataToSend() || !c.hasWindow() {
+		c.offloadBytes, c.nextSendTime = 0, c.pacedTime
 	}
 }
 

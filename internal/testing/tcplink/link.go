@@ -47,8 +47,10 @@ type Config struct {
 	LossPercent float64
 	// BurstBytes pass an idle bottleneck at any speed, as in a token bucket.
 	BurstBytes int
-	Algorithm  Algorithm
-	Seed       uint64
+	// OffloadBytes of consecutive segments leave the sender at once, whatever its pacing rate.
+	OffloadBytes int
+	Algorithm    Algorithm
+	Seed         uint64
 }
 
 // Link is a bottleneck that any number of connections share. The packets of an
@@ -58,13 +60,14 @@ type Link struct {
 	queueBytes int
 	random     *rand.Rand
 	busyUntil  time.Duration
+	lossTime   time.Duration
 }
 
 // New returns an idle link.
 func New(config Config) *Link {
 	return &Link{
 		config: config, queueBytes: max(config.Profile.QueueBytes(), minQueueBytes) + config.BurstBytes,
-		random: rand.New(rand.NewPCG(config.Seed, 0)), busyUntil: -Never,
+		random: rand.New(rand.NewPCG(config.Seed, 0)), busyUntil: -Never, lossTime: -Never,
 	}
 }
 
@@ -104,16 +107,25 @@ func (l *Link) sendPacket(now time.Duration, size int) (arrivalTime, ackTime tim
 	if l.busyUntil >= Never || profile.CountBytes(now, l.busyUntil)+size > l.queueBytes {
 		return Never, Never
 	}
-	if arrivalTime = l.enqueueBytes(now, size); l.drawLoss() {
+	if arrivalTime = l.enqueueBytes(now, size); l.drawLoss(now) {
 		return Never, Never
 	}
-	if l.drawLoss() {
+	if l.drawLoss(now) {
 		return arrivalTime, Never
 	}
 	return arrivalTime, min(profile.GetFinishTime(arrivalTime, 0)+profile.RTT/2, Never)
 }
 
-func (l *Link) drawLoss() bool { return 100*l.random.Float64() < l.config.LossPercent }
+func (l *Link) drawLoss(now time.Duration) (isLost bool) {
+	isLost = 100*l.random.Float64() < l.config.LossPercent
+	if isLost {
+		l.lossTime = now
+	}
+	return isLost
+}
+
+// GetLossTime returns when Config.LossPercent last dropped a packet, or -Never.
+func (l *Link) GetLossTime() time.Duration { return l.lossTime }
 
 func getTransferTime(byteCount int, byteRate float64) time.Duration {
 	return time.Duration(float64(byteCount) / byteRate * float64(time.Second))

@@ -60,9 +60,14 @@ func NewContext(t testing.TB) context.Context {
 // ReadLogs returns the content of every log file by its name.
 func (c *Cluster) ReadLogs(t testing.TB) map[string]string {
 	t.Helper()
+	return readLogs(t, c.LogDirectory())
+}
+
+func readLogs(t testing.TB, directory string) map[string]string {
+	t.Helper()
 	logs := map[string]string{}
-	for _, entry := range testenv.Must(os.ReadDir(c.LogDirectory()))(t) {
-		logs[entry.Name()] = string(testenv.Must(os.ReadFile(filepath.Join(c.LogDirectory(), entry.Name())))(t))
+	for _, entry := range testenv.Must(os.ReadDir(directory))(t) {
+		logs[entry.Name()] = string(testenv.Must(os.ReadFile(filepath.Join(directory, entry.Name())))(t))
 	}
 	return logs
 }
@@ -71,14 +76,21 @@ func (c *Cluster) reportFailures(t testing.TB) {
 	for len(c.Failures()) > 0 {
 		t.Error(<-c.Failures())
 	}
-	logs := c.ReadLogs(t)
-	for name, content := range logs {
+	for name, content := range c.ReadLogs(t) {
 		if _, report, found := strings.Cut(content, "WARNING: DATA RACE"); found {
 			t.Errorf("data race in %s:%.*s", name, maxReportedLogSize, report)
 		}
 	}
-	if t.Failed() {
-		for name, content := range logs {
+	PrintLogsOnFailure(t, c.LogDirectory())
+}
+
+// PrintLogsOnFailure prints the end of each file in directories if the test has failed.
+func PrintLogsOnFailure(t testing.TB, directories ...string) {
+	if !t.Failed() {
+		return
+	}
+	for _, directory := range directories {
+		for name, content := range readLogs(t, directory) {
 			t.Logf("%s:\n%s", name, content[max(0, len(content)-maxReportedLogSize):])
 		}
 	}

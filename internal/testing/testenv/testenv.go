@@ -2,6 +2,7 @@
 package testenv
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -43,6 +44,15 @@ func RequireRoot(t testing.TB) {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		skipOrFail(t, "this test requires root")
+	}
+}
+
+// RequireLongTests skips the test unless -run, LONG_TESTS=true or CI=true selects it.
+func RequireLongTests(t testing.TB) {
+	t.Helper()
+	hasRunFlag := flag.Lookup("test.run").Value.String() != ""
+	if !hasRunFlag && os.Getenv("LONG_TESTS") != "true" && !IsCI() {
+		t.Skip("this long test requires LONG_TESTS=true or -run")
 	}
 }
 

@@ -1,4 +1,4 @@
-// The coordinators' HTTP API, and token refresh.
+// The HTTP API of coordinators and relays, and token refresh.
 
 import { TuvaloError, toTuvaloError } from './protocol.js';
 
@@ -8,6 +8,8 @@ const HEDGE_DELAY_MS = 1000;
 const RESPONSE_TIMEOUT_MS = 5000;
 /** How long a token function may take. It leaves a publisher's `start` time for a second call. */
 const TOKEN_TIMEOUT_MS = 4000;
+/** How many servers may work on one request of an audience, however many there are. */
+const MAX_AUDIENCE_ATTEMPTS = 3;
 const MAX_MATCH_ID_LENGTH = 128;
 const MIN_REFRESH_INTERVAL_MS = 1000;
 const MAX_REFRESH_INTERVAL_MS = 600_000;
@@ -66,11 +68,14 @@ export function getMatchPath(match) {
   return `/v1/matches/${match}`;
 }
 
+/** The error of a server that has not answered. */
+class ConnectionError extends TuvaloError {}
+
 /** Sends each request to any of several equivalent servers. */
 export class CoordinatorClient {
   #urls;
   #role;
-  /** The index of the coordinator that answered last. */
+  /** The index of the server to ask first. */
   #preferredIndex;
 
   /** @param {string[]} urls @param {string} role names the servers in errors. */
@@ -85,31 +90,42 @@ export class CoordinatorClient {
 
   /**
    * Returns a 2xx response or throws a TuvaloError. The next coordinator is asked when one
-   * fails or is slow, so the request must be idempotent.
+   * fails or is slow, so the request must be idempotent. A request for a ticket ends at the first answer of
+   * `overloaded`, because a handshake with each further server would multiply the load.
    * @param {string} method @param {string} path @param {string} token
    * @returns {Promise<Response>}
    */
   sendRequest(method, path, token) {
-    const indexes = this.#urls.map((_, offset) => (this.#preferredIndex + offset) % this.#urls.length);
-    let remainingCount = indexes.length;
+    const count = this.#urls.length;
+    const firstIndex = this.#preferredIndex;
+    const isFromAudience = /\/(watch|replay-ticket)(\?|$)/.test(path);
+    let attemptLimit = isFromAudience ? Math.min(count, MAX_AUDIENCE_ATTEMPTS) : count;
+    let startedCount = 0;
+    let failedCount = 0;
+    let isSettled = false;
     return new Promise((resolve, reject) => {
       const askNext = async () => {
-        const index = indexes.shift();
-        if (index === undefined || remainingCount <= 0) return;
+        if (isSettled || startedCount === attemptLimit) return;
+        const index = (firstIndex + startedCount++) % count;
         const hedgeTimer = setTimeout(askNext, HEDGE_DELAY_MS);
         const result = await fetchResponse(method, this.#urls[index] + path, token, this.#role).catch(toTuvaloError);
         clearTimeout(hedgeTimer);
         const isError = result instanceof TuvaloError;
-        if (--remainingCount < 0) {
+        if (isSettled) {
           if (!isError) result.body?.cancel();
-        } else if (isError && result.isRetryable && remainingCount > 0) {
-          askNext();
-        } else {
-          remainingCount = 0;
-          this.#preferredIndex = index;
-          if (isError) reject(result);
-          else resolve(result);
+          return;
         }
+        const isRetryable = isError && result.isRetryable;
+        if (result instanceof ConnectionError) attemptLimit = Math.min(attemptLimit + 1, count);
+        failedCount++;
+        if (isRetryable && failedCount < attemptLimit && !(isFromAudience && result.code === 'overloaded')) {
+          askNext();
+          return;
+        }
+        isSettled = true;
+        this.#preferredIndex = isRetryable ? (firstIndex + startedCount) % count : index;
+        if (isError) reject(result);
+        else resolve(result);
       };
       askNext();
     });
@@ -124,6 +140,14 @@ export class CoordinatorClient {
   async fetchJSON(method, path, token) {
     return (await this.sendRequest(method, path, token)).json();
   }
+
+  /**
+   * Returns the state of `match`, or undefined if that is unknown. It explains why a match has no video.
+   * @param {string} match @param {string} token @returns {Promise<string | undefined>}
+   */
+  fetchMatchState(match, token) {
+    return this.fetchJSON('GET', getMatchPath(match), token).then(({ state }) => state, () => undefined);
+  }
 }
 
 /** @param {string} method @param {string} url @param {string} token @param {string} role */
@@ -134,7 +158,7 @@ async function fetchResponse(method, url, token, role) {
   const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
   try {
     const response = await fetch(url, { method, headers, signal: controller.signal, cache: role === 'relay' ? 'default' : 'no-store' }).catch(() => {
-      throw new TuvaloError('unavailable', `${server} is unreachable, or refuses this web origin`);
+      throw new ConnectionError('unavailable', `${server} is unreachable, or refuses this web origin`);
     });
     if (response.ok) return response;
     const body = await response.json().catch(() => undefined);

@@ -19,7 +19,7 @@ import { requireWebCodecs } from './support.js';
 
 /** H.264 Constrained Baseline at levels 3.1 (720p30) and 4.2 (1080p60) comes first, because phones decode it in hardware. */
 const DEFAULT_CODECS = ['avc1.42e01f', 'avc1.42e02a', 'vp8'];
-/** The inclusive range of each numeric setting, within the limits of docs/protocol.md. */
+/** The inclusive range of each numeric setting, within the limits of protocol/README.md. */
 const SETTING_RANGES = {
   width: [2, 16384], height: [2, 16384], bitrateKbps: [1, 50_000], frameRate: [1, 240], keyframeIntervalMs: [500, 3_600_000],
 };

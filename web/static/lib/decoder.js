@@ -76,7 +76,7 @@ export class FrameDecoder {
       this.#isFlushed = false;
       decoder.decode(chunk);
       if (header.kind !== FrameKind.T1 && this.#references.length < MAX_REFERENCE_COUNT) this.#references.push(chunk);
-      this.#headers.push(header);
+      this.#headers.push({ ...header, display: config.display });
       this.#restartIdleTimer();
       return true;
     } catch (error) {

@@ -2,6 +2,7 @@
 
 import { readClock } from './clock.js';
 import { MILLISECOND, SUBPROTOCOL, encodeMessage } from './protocol.js';
+import { needsProbe, probeServer, recordHandshake, recordOpen } from './server-probe.js';
 
 /**
  * @import {Bytes, Endpoint, Message} from './protocol.js'
@@ -10,6 +11,8 @@ import { MILLISECOND, SUBPROTOCOL, encodeMessage } from './protocol.js';
  * @property {(endpoint: Endpoint) => number} dial
  * @property {(id: number, message: Message) => void} send
  * @property {(id: number) => void} close
+ *
+ * @typedef {{probe: AbortController, socket?: WebSocket}} Connection
  *
  * @typedef {object} Machine
  * @property {(now: number, id: number) => void} handleOpen
@@ -37,8 +40,8 @@ export function sleep(duration) {
 export class Driver {
   /** @type {Machine | undefined} */
   #machine;
-  /** @type {Map<number, WebSocket | undefined>} */
-  #sockets = new Map();
+  /** @type {Map<number, Connection>} */
+  #connections = new Map();
   #lastID = 0;
   #timer = 0;
   #timerDue = Infinity;
@@ -74,45 +77,63 @@ export class Driver {
   stop() {
     this.#machine = undefined;
     clearTimeout(this.#timer);
-    for (const id of this.#sockets.keys()) this.close(id);
+    for (const id of this.#connections.keys()) this.close(id);
   }
 
   /** @param {Endpoint} endpoint */
-  dial(endpoint) {
+  dial({ url }) {
     const id = ++this.#lastID;
-    /** @type {(size: number, action: (now: number, machine: Machine) => void) => void} */
-    const dispatch = (size, action) => this.#deliver(size, () => this.#sockets.has(id) && this.run(action));
-    const reportClose = (/** @type {unknown} */ error) => dispatch(0, (now, machine) => {
-      this.close(id);
-      machine.handleClose(now, id, error);
-    });
-    try {
-      const socket = new WebSocket(endpoint.url, SUBPROTOCOL);
-      socket.binaryType = 'arraybuffer';
-      socket.onopen = () => dispatch(0, (now, machine) => machine.handleOpen(now, id));
-      socket.onmessage = ({ data }) => dispatch(data.byteLength, (now, machine) => machine.handleMessage(now, id, new Uint8Array(data)));
-      socket.onclose = ({ code }) => reportClose(`WebSocket closed with code ${code}`);
-      this.#sockets.set(id, socket);
-    } catch (error) {
-      // For example, a ws URL on an https page.
-      this.#sockets.set(id, undefined);
-      queueMicrotask(() => reportClose(error));
-    }
+    const connection = { probe: new AbortController() };
+    this.#connections.set(id, connection);
+    // The constructor throws, for example, for a ws URL on an https page.
+    this.#openSocket(id, url, connection).catch((error) => this.#reportClose(id, error));
     return id;
   }
 
   /** @param {number} id @param {Message} message */
   send(id, message) {
-    const socket = this.#sockets.get(id);
+    const socket = this.#connections.get(id)?.socket;
     if (socket?.readyState === WebSocket.OPEN) socket.send(encodeMessage(message));
   }
 
   /** Does not wait for the close event, which takes 60 s if the server is paused. @param {number} id */
   close(id) {
-    const socket = this.#sockets.get(id);
-    this.#sockets.delete(id);
+    const { probe, socket } = this.#connections.get(id) ?? {};
+    this.#connections.delete(id);
+    probe?.abort();
     if (!socket) return;
     socket.onopen = socket.onmessage = socket.onclose = null;
     socket.close();
+  }
+
+  /** @param {number} id @param {string} url @param {Connection} connection */
+  async #openSocket(id, url, connection) {
+    if (needsProbe(url)) await probeServer(url, connection.probe.signal);
+    connection.probe.signal.throwIfAborted();
+    const socket = new WebSocket(url, SUBPROTOCOL);
+    connection.socket = socket;
+    recordHandshake(url);
+    socket.binaryType = 'arraybuffer';
+    socket.onopen = () => {
+      recordOpen(url);
+      this.#dispatch(id, 0, (now, machine) => machine.handleOpen(now, id));
+    };
+    socket.onmessage = ({ data }) => {
+      this.#dispatch(id, data.byteLength, (now, machine) => machine.handleMessage(now, id, new Uint8Array(data)));
+    };
+    socket.onclose = ({ code }) => this.#reportClose(id, `WebSocket closed with code ${code}`);
+  }
+
+  /** @param {number} id @param {unknown} error */
+  #reportClose(id, error) {
+    this.#dispatch(id, 0, (now, machine) => {
+      this.close(id);
+      machine.handleClose(now, id, error);
+    });
+  }
+
+  /** @param {number} id @param {number} size @param {(now: number, machine: Machine) => void} action */
+  #dispatch(id, size, action) {
+    this.#deliver(size, () => this.#connections.has(id) && this.run(action));
   }
 }

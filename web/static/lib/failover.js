@@ -1,37 +1,36 @@
 // Replaces a subscription's current connection, like internal/session/subscription/failover.go.
 
 import { MILLISECOND, SECOND, SourceState, toTuvaloError } from './protocol.js';
-import { RelayConnection } from './relay-connection.js';
+import { MAX_GAP, RelayConnection } from './relay-connection.js';
 import { RelayDialer } from './relay-dialer.js';
 import { StallDetector } from './stall.js';
 
 /**
  * @import {Transport} from './driver.js'
+ * @import {Endpoint} from './protocol.js'
  * @import {Fault} from './relay-dialer.js'
  *
  * @typedef {object} FailoverHandler
  * @property {(connection: RelayConnection) => void} sendResume
  * @property {(now: number, connection: RelayConnection) => void} announceConnection
- * @property {(connection: RelayConnection) => number} getSilenceTimeout
  * @property {() => number} getStreamKbps
+ * @property {(connection: RelayConnection) => number} getFastLinkKbps
  * @property {(now: number) => boolean} isRefused Whether a relay has refused the viewer as a new one.
  */
 
 /** What a new TCP connection sends in its first round trip. */
 const INITIAL_WINDOW = 14600;
-/** A standby is warmed up while frames are younger than this, because its padding delays them. */
-const MAX_WARM_UP_AGE = SECOND;
+/** A standby's padding delays the frames. It is requested only if they stay younger than this. */
+const MAX_WARM_UP_AGE = 1300 * MILLISECOND;
 /** Lets a viewer notice a dead standby within 10 s. */
 const KEEPALIVE_INTERVAL = 5 * SECOND;
-/** Gives a silence timeout above the time of one chunk on a 64 kbit/s link. */
-const MAX_PEAK_GAP = SECOND;
 /** The peak gap shrinks by 100 ms in every 3.2 s. */
 const GAP_DECAY_DIVISOR = 32;
 
 /**
- * One current connection and up to two spares, one of which stays open as the standby. When the
- * current connection has a fault, a spare that answers replaces it. If none answers, the fault
- * is on the viewer's own link, and the current connection stays.
+ * One current connection and some spares, one of which stays open as the standby. When the current
+ * connection has a fault, the first spare that answers replaces it. If the current connection
+ * recovers first, the fault was on the viewer's own link, and it stays.
  */
 export class Failover {
   /** @type {RelayConnection | undefined} */
@@ -69,32 +68,50 @@ export class Failover {
     connection.heardAt = now;
     if (connection !== this.current) return;
     // The heartbeat gaps of a paused connection say nothing about the link.
-    if (!connection.paused) this.peakGap = Math.min(Math.max(gap, this.peakGap - gap / GAP_DECAY_DIVISOR), MAX_PEAK_GAP);
+    if (!connection.paused) this.peakGap = Math.min(Math.max(gap, this.peakGap - gap / GAP_DECAY_DIVISOR), MAX_GAP);
     connection.silent = false;
   }
 
   /** @param {number} now */
   resolveSpares(now) {
+    this.#enforceDeadline(now);
     this.#updateFault(now);
-    for (const spare of this.spares) {
-      if (this.spares.includes(spare)) this.#resolveSpare(now, spare);
-    }
+    const successor = this.spares.find((spare) => this.#shouldPromote(spare));
+    if (successor) this.#promoteSpare(now, successor);
+    for (const spare of [...this.spares].reverse()) this.#maintainSpare(now, spare);
   }
 
   /** @param {number} now */
   dialIfDue(now) {
-    const endpoint = this.dialer.takeEndpoint(now);
-    if (endpoint) this.spares.push(new RelayConnection(this.#transport.dial(endpoint), endpoint, now));
+    for (let endpoint = this.dialer.takeEndpoint(now); endpoint; endpoint = this.dialer.takeEndpoint(now)) {
+      this.#dialSpare(now, endpoint);
+    }
+  }
+
+  /** @param {number} now @param {Endpoint} endpoint */
+  #dialSpare(now, endpoint) {
+    // A viewer returns to its site through a paused subscription. A standby would not show that the relay has the match.
+    const spare = new RelayConnection(this.#transport.dial(endpoint), endpoint, now);
+    spare.isVoluntary = this.fault === 'none' && Boolean(this.current?.endpoint.other_site) && !endpoint.other_site;
+    spare.isStandby = !spare.isVoluntary;
+    this.spares.push(spare);
   }
 
   getDeadline() {
     const silenceDeadline = this.current && !this.current.silent ? this.#stall.extendDeadline(this.current.silenceDeadline) : Infinity;
-    return Math.min(silenceDeadline, this.dialer.getDeadline(), ...this.spares.map((spare) => spare.answerDeadline));
+    const frameDeadline = this.current?.frameDeadline ?? Infinity;
+    const answerDeadlines = this.spares.map((spare) => spare.answerDeadline);
+    return Math.min(silenceDeadline, frameDeadline, this.dialer.getDeadline(), ...answerDeadlines);
   }
 
-  /** Gives the relay `answerTimeout` to send its next message. @param {number} now @param {RelayConnection} connection @param {number} answerTimeout */
+  /**
+   * Gives the relay `answerTimeout` to send its next message. Closes the other spares, so no
+   * standby names the previous relay.
+   * @param {number} now @param {RelayConnection} connection @param {number} answerTimeout
+   */
   makeCurrent(now, connection, answerTimeout) {
     this.spares = this.spares.filter((spare) => spare !== connection);
+    this.closeSpares();
     this.dialer.recordStandbySuccess();
     this.current = Object.assign(connection, { isStandby: false, silent: false, heardAt: now, silenceDeadline: now + answerTimeout });
     this.fault = 'none';
@@ -120,6 +137,21 @@ export class Failover {
     for (const spare of this.spares) this.closeConnection(spare);
   }
 
+  /**
+   * Closes the current connection before it completes a late frame. A relay that is not silent has
+   * no fault then, so a viewer without a standby dials it again.
+   * @param {number} now
+   */
+  #enforceDeadline(now) {
+    const current = this.current;
+    if (!current || now < current.frameDeadline) return;
+    this.failConnection(now, current, 'the next frame did not arrive before its deadline');
+    if (current.silent || this.spares.some((spare) => spare.accepted)) return;
+    const spare = new RelayConnection(this.#transport.dial(current.endpoint), current.endpoint, now);
+    spare.isStandby = false;
+    this.spares.push(spare);
+  }
+
   /** @param {number} now */
   #updateFault(now) {
     const current = this.current;
@@ -138,34 +170,29 @@ export class Failover {
     return this.current.state >= SourceState.STARVED ? 'state' : 'none';
   }
 
-  /**
-   * Promotes, probes or closes a spare. One that is no longer needed still completes its
-   * handshake, because Chromium delays new WebSockets after aborted handshakes.
-   * @param {number} now @param {RelayConnection} spare
-   */
-  #resolveSpare(now, spare) {
-    const isNeeded = this.fault !== 'none';
+  /** @param {number} now @param {RelayConnection} spare */
+  #maintainSpare(now, spare) {
+    const isNeeded = this.fault !== 'none' || spare.isVoluntary;
     if (now >= spare.answerDeadline) {
       this.failConnection(now, spare, 'no healthy answer within the timeout');
-    } else if (!spare.accepted) {
-      return;
-    } else if (isNeeded && this.#shouldPromote(spare)) {
-      this.#promoteSpare(now, spare);
     } else if (spare.state >= SourceState.STARVED && (!isNeeded || !spare.isStandby)) {
       // If both relays are starved, all may be, and the next dial waits for HEDGE_DELAY.
       this.failConnection(now, spare, 'relay is starved or draining');
-    } else if (!isNeeded && spare !== this.spares.find(({ isStandby, accepted }) => isStandby && accepted)) {
+    } else if (!isNeeded && (!spare.isStandby || spare !== this.spares[0])) {
       this.closeConnection(spare);
-    } else {
+    } else if (spare.accepted) {
       this.#probeSpare(now, spare);
     }
   }
 
   /** @param {number} now @param {RelayConnection} spare */
   #probeSpare(now, spare) {
-    if (this.fault === 'none' && spare.needsWarmUp && this.current?.isFast && now < this.current.captureTime + MAX_WARM_UP_AGE) {
-      this.#sendWarmUp(spare, this.current.clock.minRTT);
-    } else if ((this.fault !== 'none' && spare.pingedAt < this.faultAt) || now >= spare.pingedAt + KEEPALIVE_INTERVAL) {
+    const isNeeded = this.fault !== 'none' || spare.isVoluntary;
+    const byteCount = !isNeeded && spare.needsWarmUp ? this.#getWarmUpSize(now) : 0;
+    if (byteCount > 0) {
+      spare.needsWarmUp = false;
+      this.#transport.send(spare.id, { type: 'WarmUp', byte_count: byteCount });
+    } else if ((isNeeded && spare.pingedAt < this.faultAt) || now >= spare.pingedAt + KEEPALIVE_INTERVAL) {
       this.#transport.send(spare.id, { type: 'Ping', client_time: now });
       spare.pingedAt = now;
       spare.answerDeadline = Math.min(spare.answerDeadline, now + KEEPALIVE_INTERVAL);
@@ -174,25 +201,35 @@ export class Failover {
 
   /** Only an answer since the fault began shows that the viewer's own link works. @param {RelayConnection} spare */
   #shouldPromote(spare) {
-    return !this.current || (spare.heardAt >= this.faultAt && (this.fault === 'silence' || spare.state === SourceState.HEALTHY));
+    if (!spare.accepted) return false;
+    if (this.fault === 'none') return spare.state === SourceState.HEALTHY && spare.isVoluntary;
+    const isBetter = this.fault === 'silence' || spare.state === SourceState.HEALTHY;
+    return !this.current || (spare.heardAt >= this.faultAt && isBetter);
   }
 
   /** @param {number} now @param {RelayConnection} spare */
   #promoteSpare(now, spare) {
     if (this.current) {
-      this.dialer.recordFailure(now, this.current.endpoint);
+      if (!spare.isVoluntary) this.dialer.recordFailure(now, this.current.endpoint);
       this.closeConnection(this.current);
     }
-    this.makeCurrent(now, spare, this.#handler.getSilenceTimeout(spare) + spare.clock.minRTT);
+    this.makeCurrent(now, spare, spare.getSilenceTimeout(this.peakGap) + spare.clock.minRTT);
     this.#handler.sendResume(spare);
     this.#handler.announceConnection(now, spare);
     this.#updateFault(now);
   }
 
-  /** Opens the standby's congestion window to 1.5 times the stream's bitrate. @param {RelayConnection} standby @param {number} roundTrip */
-  #sendWarmUp(standby, roundTrip) {
-    standby.needsWarmUp = false;
-    const byteCount = Math.floor(this.#handler.getStreamKbps() * Math.floor(roundTrip / MILLISECOND) * 3 / 16) - INITIAL_WINDOW;
-    if (byteCount > INITIAL_WINDOW) this.#transport.send(standby.id, { type: 'WarmUp', byte_count: byteCount });
+  /**
+   * Returns the padding that opens a standby's congestion window to 1.5 times the stream's
+   * bitrate, or 0 if that is of no use or the link has no time for it now.
+   * @param {number} now
+   */
+  #getWarmUpSize(now) {
+    const linkKbps = this.current ? this.#handler.getFastLinkKbps(this.current) : 0;
+    if (!this.current || linkKbps === 0) return 0;
+    const roundTripMs = Math.floor(this.current.clock.minRTT / MILLISECOND);
+    const byteCount = Math.floor(this.#handler.getStreamKbps() * roundTripMs * 3 / 16) - INITIAL_WINDOW;
+    const age = now - this.current.captureTime + Math.floor(byteCount * 8 * MILLISECOND / linkKbps);
+    return byteCount > INITIAL_WINDOW && age < MAX_WARM_UP_AGE ? byteCount : 0;
   }
 }

@@ -1,4 +1,4 @@
-// Restores frames from the MP4 fragments that relays serve. docs/replay.md gives their layout.
+// Restores frames from the MP4 fragments that relays serve. protocol/README.md gives their layout.
 
 import { FrameKind, TuvaloError } from './protocol.js';
 

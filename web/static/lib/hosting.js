@@ -1,4 +1,5 @@
-// What depends on the URL of these modules. The npm package replaces this file.
+// What depends on the URL of these modules. It applies where a site hosts these sources as they are.
+// web/bundle.go and the npm package replace this file.
 
 /** The directory of player.js, which includes a proxy's path prefix. */
 export const DEFAULT_COORDINATORS = [new URL('..', import.meta.url).href];

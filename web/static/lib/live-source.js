@@ -1,7 +1,7 @@
 import { CoordinatorClient, TokenRefresher, getMatchPath } from './api.js';
 import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
-import { Driver, getBackoff, sleep } from './driver.js';
+import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
 import { FramePacer } from './pacer.js';
 import { MAX_PICTURE_GAP } from './playback-monitor.js';
@@ -13,12 +13,6 @@ import { Subscription } from './subscription.js';
  * @import {Controls, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
  */
 
-const INITIAL_TICKET_BACKOFF = SECOND / 2;
-const MAX_TICKET_BACKOFF = 8 * SECOND;
-/** The time between requests for a match that does not exist grows with the wait, as in client/lifecycle.go. */
-const MIN_POLL_INTERVAL = SECOND;
-const MAX_POLL_INTERVAL = 15 * SECOND;
-const POLL_BACKOFF_DIVISOR = 8;
 /** A relay ignores some keyframe requests, so a decoder that still needs one asks again. */
 const KEYFRAME_REQUEST_INTERVAL = SECOND;
 /** A failover that is faster than this is not shown to the viewer. */
@@ -51,6 +45,8 @@ export class LiveSource {
   #ticketError = '';
   /** Why the match has no video, until the next chunk. @type {'not_found' | 'scheduled' | 'interrupted' | undefined} */
   #waitState;
+  /** @type {string | undefined} */
+  #matchState;
   #pictureAt = -Infinity;
   #startedAt = readClock();
   #nextKeyframeRequestAt = 0;
@@ -68,6 +64,7 @@ export class LiveSource {
     this.#subscription = new Subscription(this.#driver, {
       getToken: () => this.#tokens.token,
       handleConnect: ({ node }) => {
+        this.#ticketError = '';
         this.#relay = node;
         this.#connectionCount++;
       },
@@ -94,7 +91,7 @@ export class LiveSource {
       state: this.#getState(readClock()),
       detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
       relay: this.#relay, relayURLs: this.#relayURLs, level: this.#subscription.level, connectionCount: this.#connectionCount,
-      codec: this.#config?.codec ?? '', decoderErrorCount: this.#decoder.errorCount,
+      codec: this.#config?.codec ?? '', decoderErrorCount: this.#decoder.errorCount, matchState: this.#matchState,
     };
   }
 
@@ -119,37 +116,33 @@ export class LiveSource {
     this.#waitState = state;
   }
 
-  /** Retries until it has a ticket, a connection or a final refusal. */
   async #fetchTicket() {
     if (this.#isFetchingTicket) return;
     this.#isFetchingTicket = true;
-    for (let failureCount = 0; ; failureCount++) {
-      try {
-        const path = `${getMatchPath(this.#options.match)}/watch?wait=${this.#options.waits}`;
-        const ticket = await this.#coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
-        this.#setWaitState(ticket.state);
-        this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
-        this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
-        break;
-      } catch (cause) {
-        const error = toTuvaloError(cause);
-        if (this.#subscription.isConnected) break;
-        if (error.code === 'unknown_match' && this.#options.waits) {
-          this.#setWaitState('not_found');
-          this.#ticketError = '';
-          await sleep(getBackoff(MIN_POLL_INTERVAL + (readClock() - this.#startedAt) / POLL_BACKOFF_DIVISOR, MAX_POLL_INTERVAL, 0));
-          continue;
-        }
-        if (!error.isRetryable) {
-          this.#finish(error);
-          return;
-        }
-        this.#ticketError = error.message;
-      }
-      await sleep(getBackoff(INITIAL_TICKET_BACKOFF, MAX_TICKET_BACKOFF, failureCount));
+    try {
+      const { match, site, waits } = this.#options;
+      const path = `${getMatchPath(match)}/watch?wait=${waits}${site ? `&${new URLSearchParams({ site })}` : ''}`;
+      const ticket = await this.#coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+      this.#ticketError = '';
+      this.#setWaitState(ticket.state);
+      this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);
+      this.#driver.run((now) => this.#subscription.setTicket(now, ticket));
+    } catch (error) {
+      if (!this.#subscription.isConnected) this.#handleTicketError(toTuvaloError(error));
     }
-    this.#ticketError = '';
     this.#isFetchingTicket = false;
+  }
+
+  /** @param {TuvaloError} error */
+  #handleTicketError(error) {
+    const isNotFound = error.code === 'unknown_match' && this.#options.waits;
+    if (!isNotFound && !error.isRetryable) {
+      this.#finish(error);
+      return;
+    }
+    if (isNotFound) this.#setWaitState('not_found');
+    this.#ticketError = isNotFound ? '' : error.message;
+    this.#driver.run((now) => this.#subscription.setTicketError(now, error.code));
   }
 
   /** @param {Chunk} chunk @param {(now: number) => void} markConsumed */
@@ -202,6 +195,12 @@ export class LiveSource {
     await this.#decodeQueue;
     this.#decodeDueFrames(Infinity);
     await this.#decoder.flush();
-    this.#output.finish(error?.code === 'match_ended' ? undefined : error);
+    const failure = error?.code === 'match_ended' ? undefined : error;
+    // A match that ends while it plays cannot have been deleted, so its audience sends coordinators nothing.
+    const wasPlaying = this.#config && !this.#waitState;
+    if (failure ? failure.code === 'unknown_match' : !wasPlaying) {
+      this.#matchState = await this.#coordinators.fetchMatchState(this.#options.match, this.#tokens.token);
+    }
+    this.#output.finish(failure);
   }
 }

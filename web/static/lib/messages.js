@@ -26,7 +26,17 @@ const STATE_MESSAGES = {
 const REPLAY_STATE_MESSAGES = {
   ...STATE_MESSAGES,
   connecting: { text: 'Loading…' },
+  scheduled: { text: 'The match has not started yet. Its replay starts by itself when it does.' },
   ended: { text: 'The replay has ended.', action: 'restart' },
+};
+
+/**
+ * These replace the message of a player that has stopped, by the state of its match.
+ * @type {Record<string, SpectatorMessage | undefined>}
+ */
+const MATCH_STATE_MESSAGES = {
+  scheduled: { text: 'The match has not started yet.', action: 'retry' },
+  deleted: { text: 'This match was cancelled or deleted, and has no replay.' },
 };
 
 /** @type {Record<string, SpectatorMessage | undefined>} */
@@ -42,7 +52,18 @@ const ERROR_MESSAGES = {
   unsupported_browser: { text: 'Video needs an https address and a current version of Chrome, Edge, Firefox or Safari.' },
   unsupported_codec: { text: 'This browser does not support the video format of this match. Try another browser.' },
   encoder_active: { text: 'This match is already being published. Stop that broadcast, or choose another ID.' },
+  encoder_replaced: { text: 'An operator has ended this match, or another broadcast has taken it over.' },
+  encode_failed: { text: 'This browser could not encode the video. Try again, or use another browser.' },
 };
+
+/** Returns what `player` shows now. @param {import('../player.js').TuvaloPlayer} player */
+export function describePlayer(player) {
+  const { error, state, statistics } = player;
+  const hasStopped = state === 'ended' || error?.code === 'unknown_match';
+  const cause = hasStopped ? MATCH_STATE_MESSAGES[statistics?.matchState ?? ''] : undefined;
+  if (cause) return cause;
+  return error ? describeError(error) : describeState(state, player.hasAttribute('replay'));
+}
 
 /** @param {import('./player-types.js').PlayerState} state @param {boolean} isReplay */
 export function describeState(state, isReplay) {

@@ -1,10 +1,11 @@
 // When a publication changes origin, like internal/session/publication/origins.go.
 
-import { EMPTY_CURSOR, MILLISECOND, SourceState, compareFrameIDs } from './protocol.js';
+import { EMPTY_CURSOR, MAX_FRAME_AGE, MILLISECOND, SourceState, compareFrameIDs } from './protocol.js';
 
 /**
  * @import {FrameSender} from './frame-sender.js'
  * @import {OriginLink} from './origin-link.js'
+ * @import {Frame} from './protocol.js'
  *
  * @typedef {{link: OriginLink, sender: FrameSender, epoch: number, probeTime: number}} ActiveOrigin
  */
@@ -19,6 +20,8 @@ const PREFERENCE_TIMEOUT = 300 * MILLISECOND;
 const MAX_SOURCE_LAG = 200 * MILLISECOND;
 /** Replaces it unless they got the previous frame from that origin just before. */
 const MAX_INITIAL_SOURCE_LAG = 700 * MILLISECOND;
+/** Bounds the handshakes on a link that loses or reorders packets of every connection. */
+const MIN_STANDBY_AGE = 3000 * MILLISECOND;
 
 /** Returns the origin to move to, if any. @param {number} now @param {OriginLink[]} links @param {ActiveOrigin} [active] */
 export function chooseOrigin(now, links, active) {
@@ -38,8 +41,10 @@ function isBetterThanActive(now, standby, active) {
   if (standby.state === SourceState.DRAINING) return false;
   if (active.link.state === SourceState.DRAINING || exceedsSourceLag(now, standby, active)) return true;
   // Saving matters less than live delivery, so the frames stay with the only origin that relays reach.
-  return active.link.state === SourceState.STARVED && standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
+  const canSave = standby.state === SourceState.HEALTHY && now >= standby.recoveredAt &&
     (standby.status.has_roots || !active.link.status.has_roots);
+  const savesFaster = active.link.status.saving_slow && !standby.status.saving_slow && !standby.wasSlow;
+  return canSave && (active.link.state === SourceState.STARVED || savesFaster);
 }
 
 /** @param {number} now @param {OriginLink} standby @param {ActiveOrigin} active */
@@ -52,4 +57,32 @@ function exceedsSourceLag(now, { status, statusAt, successorStatus }, { link, se
   const { receivedAt } = sender.timelyFrames[index];
   if (index > 0 && position.sequence > sender.inheritedThrough) return now >= receivedAt + MAX_SOURCE_LAG;
   return now >= Math.max(receivedAt, statusAt) + MAX_INITIAL_SOURCE_LAG;
+}
+
+/**
+ * Lets each origin be tried once until saving catches up.
+ * @param {number} now @param {OriginLink[]} links @param {OriginLink} active @param {Frame} [oldestUnsaved]
+ */
+export function updateSlowOrigins(now, links, active, oldestUnsaved) {
+  if (active.status.saving_slow) {
+    active.wasSlow = true;
+  } else if (!oldestUnsaved || now - oldestUnsaved.capture_time < MAX_FRAME_AGE) {
+    for (const link of links) link.wasSlow = false;
+  }
+}
+
+/**
+ * Dials a standby again once it has lost a packet, unless it may be needed before the new connection is open.
+ * @param {number} now @param {OriginLink[]} links @param {OriginLink} active
+ */
+export function replaceLossyStandbys(now, links, active) {
+  if (now >= active.heardAt + ACTIVE_SILENCE_TIMEOUT) return;
+  for (const link of links) {
+    if (link !== active && link.status.packet_lost && now >= link.dialAt + MIN_STANDBY_AGE) {
+      const { successorStatus } = link; // the origin has not changed, so it still counts as tried
+      link.closeConnection();
+      link.openConnection(now);
+      link.successorStatus = successorStatus;
+    }
+  }
 }

@@ -12,7 +12,7 @@ export const CONNECTION_TIMEOUT = 4 * SECOND;
 export const PUBLISHER_HEARTBEAT_INTERVAL = 200 * MILLISECOND;
 
 /** The part of an OriginLink that a disconnection resets. */
-export class OriginConnection {
+class OriginConnection {
   /** Dialing or open. */
   connected = false;
   id = 0;
@@ -45,6 +45,8 @@ export class OriginConnection {
 export class OriginLink extends OriginConnection {
   failureCount = 0;
   recoveredAt = 0;
+  /** Whether it saved slowly as the active origin, since saving last caught up. */
+  wasSlow = false;
   /** Of the next connection, or of the open one. */
   dialAt = 0;
   /** Of the last Accept. */
@@ -60,6 +62,16 @@ export class OriginLink extends OriginConnection {
 
   get awaitsReceipt() {
     return this.acceptsBackfill && this.receipt.byte_count < this.sentBytes;
+  }
+
+  /** @param {number} now */
+  openConnection(now) {
+    Object.assign(this, { connected: true, id: this.transport.dial(this.endpoint), dialAt: now, heardAt: now });
+  }
+
+  closeConnection() {
+    this.transport.close(this.id);
+    Object.assign(this, new OriginConnection());
   }
 
   /** @param {Message} message */

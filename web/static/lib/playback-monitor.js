@@ -1,4 +1,4 @@
-import { FrameKind, MAX_FRAME_AGE, SECOND, compareFrameIDs, isLastChunk } from './protocol.js';
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, compareFrameIDs, isLastChunk } from './protocol.js';
 
 /** @import {Chunk, FrameID} from './protocol.js' */
 
@@ -6,6 +6,10 @@ import { FrameKind, MAX_FRAME_AGE, SECOND, compareFrameIDs, isLastChunk } from '
 export const MAX_PICTURE_GAP = 3 * SECOND;
 /** This many pictures without a longer gap end the level `too_slow`. */
 const RECOVERY_PICTURE_COUNT = 5;
+/** A link that is slower than the stream soon has older pictures than this. */
+const MAX_KEEP_UP_AGE = SECOND;
+/** Within this time of the first picture, a relay has measured a fast link. Later, a missing rate means doubt. */
+const JOIN_PERIOD = 3 * SECOND;
 
 /**
  * Derives the level `too_slow` from what arrives, because the relay's Delivery waits behind
@@ -14,7 +18,19 @@ const RECOVERY_PICTURE_COUNT = 5;
  */
 export class PlaybackMonitor {
   isTooSlow = false;
+  /**
+   * True if a spare's latest answer waited in the link's queue although no frame arrived. The
+   * silence was then probably the link's own packet loss.
+   */
+  hasQueued = false;
+  /** The rate at which the latest keyframe's chunks followed its first. */
+  keyframeKbps = 0;
+  #keyframeAt = 0;
+  /** Ages on arrival. */
+  #pictureAge = 0;
+  #firstPictureAge = 0;
   #pictureAt = -Infinity;
+  #firstPictureAt = 0;
   #pictureCount = 0;
   #chunkAt = 0;
   #wasChunkSlow = false;
@@ -23,6 +39,17 @@ export class PlaybackMonitor {
 
   get hasPicture() {
     return Number.isFinite(this.#pictureAt);
+  }
+
+  /** Whether the latest picture was neither fresh nor as young as the first one. */
+  get hasFallenBehind() {
+    return this.#pictureAge > Math.max(this.#firstPictureAge, MAX_KEEP_UP_AGE);
+  }
+
+  /** Whether a joiner's link has shown no sign of being slow. */
+  get isKeepingUp() {
+    const isJoiner = this.hasPicture && this.#pictureAt < this.#firstPictureAt + JOIN_PERIOD;
+    return isJoiner && !this.hasQueued && !this.hasFallenBehind;
   }
 
   markTooSlow() {
@@ -41,7 +68,7 @@ export class PlaybackMonitor {
    * @param {number} now @param {Chunk} chunk
    */
   recordChunk(now, chunk) {
-    if (chunk.kind === FrameKind.KEYFRAME) this.#keyframeSize = chunk.frame_size;
+    if (chunk.kind === FrameKind.KEYFRAME) this.#recordKeyframeChunk(now, chunk);
     const age = now - chunk.capture_time;
     const transferTime = Math.min(now - this.#chunkAt, age);
     const isSlow = transferTime * this.#keyframeSize > MAX_FRAME_AGE * chunk.data.length;
@@ -50,7 +77,9 @@ export class PlaybackMonitor {
     this.#wasChunkSlow = isSlow;
     if (!isLastChunk(chunk) || age > MAX_FRAME_AGE) return;
     if (now > this.#pictureAt + MAX_PICTURE_GAP) this.#pictureCount = 0;
+    if (!this.hasPicture) [this.#firstPictureAt, this.#firstPictureAge] = [now, age];
     this.#pictureAt = now;
+    this.#pictureAge = age;
     if (++this.#pictureCount >= RECOVERY_PICTURE_COUNT) this.isTooSlow = false;
   }
 
@@ -59,5 +88,12 @@ export class PlaybackMonitor {
     const isFrozen = this.hasPicture && now > this.#pictureAt + MAX_PICTURE_GAP;
     if (isFrozen && level !== 'full' && compareFrameIDs(newest, this.#newest) !== 0) this.markTooSlow();
     this.#newest = newest;
+  }
+
+  /** @param {number} now @param {Chunk} chunk */
+  #recordKeyframeChunk(now, chunk) {
+    this.#keyframeSize = chunk.frame_size;
+    if (chunk.offset === 0) this.#keyframeAt = now;
+    else this.keyframeKbps = Math.floor(chunk.offset * 8 / (Math.floor((now - this.#keyframeAt) / MILLISECOND) + 1));
   }
 }

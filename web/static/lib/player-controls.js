@@ -1,5 +1,5 @@
 import { formatDuration } from './duration.js';
-import { ACTION_LABELS } from './messages.js';
+import { ACTION_LABELS, describePlayer } from './messages.js';
 import { createPart } from './player-style.js';
 
 /**
@@ -87,10 +87,10 @@ export class PlayerControls {
       return;
     }
     this.#frame.tabIndex = 0;
-    const isPlaying = player.state === 'playing' && !player.hasAttribute('paused');
+    const isPlaying = player.state === 'playing' && !player.paused;
     if (!isPlaying || this.#isDragging) this.#activeAtMs = performance.now();
     this.#bar.classList.toggle('inactive', performance.now() > this.#activeAtMs + INACTIVITY_TIMEOUT_MS);
-    setIcon(this.#playButton, player.hasAttribute('paused') || ['ended', 'error'].includes(player.state) ? 'Play' : 'Pause');
+    setIcon(this.#playButton, player.paused || ['ended', 'error'].includes(player.state) ? 'Play' : 'Pause');
     this.#fullscreenButton.hidden = !document.fullscreenEnabled;
     setIcon(this.#fullscreenButton, this.#isFullscreen() ? 'Exit full screen' : 'Full screen');
     const isReplay = player.hasAttribute('replay');
@@ -125,15 +125,26 @@ export class PlayerControls {
   }
 
   #listenForClicks() {
-    const isOnPicture = (/** @type {Event} */ { target }) => !this.#bar.hidden && target instanceof Element && target.matches('canvas, [part=message], [part=text]');
+    const player = this.#player;
+    const isOnPicture = (/** @type {Event} */ { target }) =>
+      !this.#bar.hidden && target instanceof Element && target.matches('canvas, [part=message], [part=text]');
+    let wasPausedBeforeClicks = false;
     this.#frame.onclick = (event) => {
+      if (event.detail < 2) wasPausedBeforeClicks = player.paused;
       // A tap on hidden controls only shows them. A mouse has already done that by moving.
       const isRevealing = this.#bar.classList.contains('inactive') && event.pointerType !== 'mouse';
-      if (isOnPicture(event) && !isRevealing && !['ended', 'error'].includes(this.#player.state)) this.#togglePlayback();
+      // Without video there is nothing to pause, and a click must not cancel the automatic start.
+      if (isOnPicture(event) && !isRevealing) player.paused = !player.paused && !describePlayer(player);
       this.#markActive();
     };
     this.#frame.ondblclick = (event) => {
-      if (isOnPicture(event)) this.#toggleFullscreen();
+      if (!isOnPicture(event)) return;
+      player.paused = wasPausedBeforeClicks;
+      this.#toggleFullscreen();
+    };
+    // Space would press a button that kept the focus. A click from the keyboard has a `detail` of 0.
+    this.#bar.onclick = ({ detail }) => {
+      if (detail > 0) this.#frame.focus({ preventScroll: true });
     };
   }
 
@@ -167,9 +178,10 @@ export class PlayerControls {
 
   #togglePlayback() {
     const player = this.#player;
+    const action = describePlayer(player)?.action;
     if (player.error) this.#runAction('retry');
-    else if (player.state === 'ended') this.#runAction(player.hasAttribute('replay') ? 'restart' : 'replay');
-    else player.toggleAttribute('paused');
+    else if (player.state !== 'ended') player.toggleAttribute('paused');
+    else if (action) this.#runAction(action);
   }
 
   #isFullscreen() {

@@ -30,10 +30,9 @@ export const PLAYER_STYLE = `
   [part~=gap] { position: absolute; height: 100%; min-width: 4px; border-radius: 2px; background: #ffc857; }
   [part~=lost] { background: #ff7a88; }
   @container (max-width: 520px) {
-    [part=timeline] { position: absolute; inset: auto 6px 38px; }
-    input { height: 28px; }
-    [part=controls]:has([part=timeline]:not([hidden])) { padding-top: 36px; }
-    [part=message]:has(~ :not([hidden]) > [part=timeline]:not([hidden])) { padding-bottom: 60px; }
+    [part=timeline] { position: absolute; inset: auto 6px 46px; }
+    [part=controls]:has([part=timeline]:not([hidden])) { padding-top: 48px; }
+    [part=message]:has(~ :not([hidden]) > [part=timeline]:not([hidden])) { padding-bottom: 72px; }
   }`;
 
 /**

@@ -5,7 +5,8 @@
  *
  * @typedef {'idle' | 'connecting' | 'playing' | 'waiting' | 'not_found' | 'scheduled' | 'interrupted' |
  *   'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
- * @typedef {{match: string, coordinators: string[], replay: boolean, baseLayerOnly: boolean, waits: boolean}} SourceOptions
+ * @typedef {{match: string, coordinators: string[], site: string, replay: boolean,
+ *   baseLayerOnly: boolean, waits: boolean}} SourceOptions
  * @typedef {{paused: boolean, linkKbps: number}} Controls
  * @typedef {{startSeconds: number, endSeconds: number, lost: boolean}} ReplayGap
  *
@@ -14,8 +15,9 @@
  * @property {string} detail The technical cause of a state other than "playing", if one is known.
  * @property {string} codec
  * @property {number} decoderErrorCount
+ * @property {string} [matchState] The match's state in the HTTP API, if the player has asked why it has no video.
  * @property {string} [relay] Live only: the node of the latest connection.
- * @property {string} [level] Live only: the delivery level of docs/protocol.md.
+ * @property {string} [level] Live only: the delivery level of docs/fanout.md.
  * @property {number} [connectionCount] Live only.
  * @property {string[]} [relayURLs] Live only: the relays of the latest ticket.
  * @property {number} [startSeconds] Replay only: the first stored timestamp.
@@ -46,7 +48,7 @@
  * @property {number | undefined} delayMs Live only: an upper bound of the time since capture.
  *
  * @typedef {{statechange: {state: PlayerState}, statistics: PlayerStatistics, frame: PresentedFrame, seek: {seconds: number},
- *   action: {action: import('./messages.js').Action}, ended: null, error: TuvaloError}} PlayerEvents
+ *   action: {action: import('./messages.js').Action, seconds: number}, ended: null, error: TuvaloError}} PlayerEvents
  */
 
 /**

@@ -1,11 +1,26 @@
-import { ACTION_LABELS, describeError, describeState } from './messages.js';
+import { ACTION_LABELS, describePlayer } from './messages.js';
 import { PlayerControls } from './player-controls.js';
 import { PLAYER_STYLE, createPart } from './player-style.js';
 
 /**
  * @import {TuvaloPlayer} from '../player.js'
- * @import {Action, SpectatorMessage} from './messages.js'
+ * @import {Action} from './messages.js'
  */
+
+/** Every browser supports a canvas of this width and height. */
+const MAX_STRETCHED_SIZE = 4096;
+
+/**
+ * Returns the width and height of `picture` in square pixels.
+ * @param {VideoFrame} picture @param {[number, number]} [pixelAspect] replaces the bitstream's.
+ */
+function getStretchedSize({ displayWidth, displayHeight, visibleRect }, pixelAspect) {
+  if (!pixelAspect || !visibleRect) return [displayWidth, displayHeight];
+  const ratio = pixelAspect[0] / pixelAspect[1];
+  const size = [visibleRect.width * Math.max(ratio, 1), visibleRect.height / Math.min(ratio, 1)];
+  const scale = Math.min(MAX_STRETCHED_SIZE / Math.max(...size), 1);
+  return size.map((length) => Math.max(Math.round(length * scale), 1));
+}
 
 /** The player's shadow tree: a canvas under a message and the controls. It needs no inline style or HTML, which a page's CSP may forbid. */
 export class PlayerView {
@@ -33,18 +48,22 @@ export class PlayerView {
     frame.append(this.#canvas, this.#overlay);
     this.#controls = new PlayerControls(player, frame, runAction);
     this.#actionButton.onclick = () => {
-      const action = this.#getMessage()?.action;
+      const action = describePlayer(this.#player)?.action;
       frame.focus(); // the button is about to be hidden
       if (action) runAction(action);
     };
     this.update(0);
   }
 
-  /** @param {VideoFrame} picture */
-  drawPicture(picture) {
-    const { displayWidth: width, displayHeight: height } = picture;
-    if (this.#canvas.width !== width || this.#canvas.height !== height) Object.assign(this.#canvas, { width, height });
-    this.#context?.drawImage(picture, 0, 0);
+  /** @param {VideoFrame} picture @param {import('./protocol.js').Display} [display] */
+  drawPicture(picture, { pixel_aspect: pixelAspect, rotation = 0, mirrored = false } = {}) {
+    const [width, height] = getStretchedSize(picture, pixelAspect);
+    const size = rotation % 180 === 0 ? { width, height } : { width: height, height: width };
+    if (this.#canvas.width !== size.width || this.#canvas.height !== size.height) Object.assign(this.#canvas, size);
+    const center = new DOMMatrix([mirrored ? -1 : 1, 0, 0, 1, size.width / 2, size.height / 2]);
+    this.#context?.setTransform(center.rotate(rotation).translate(-width / 2, -height / 2));
+    this.#context?.drawImage(picture, 0, 0, width, height);
+    this.#context?.resetTransform();
   }
 
   clearPicture() {
@@ -53,7 +72,7 @@ export class PlayerView {
 
   /** Shows the player's current state. @param {number} positionSeconds is the target of a pending seek, or else the current time. */
   update(positionSeconds) {
-    const { text = '', action } = this.#getMessage() ?? {};
+    const { text = '', action } = describePlayer(this.#player) ?? {};
     this.#overlay.hidden = !text;
     // A screen reader announces every write.
     if (this.#text.textContent !== text) {
@@ -63,11 +82,5 @@ export class PlayerView {
     // Without controls, only the page chooses what plays.
     this.#actionButton.hidden = !action || (action !== 'retry' && !this.#player.hasAttribute('controls'));
     this.#controls.update(positionSeconds);
-  }
-
-  /** @returns {SpectatorMessage | undefined} */
-  #getMessage() {
-    const { error, state } = this.#player;
-    return error ? describeError(error) : describeState(state, this.#player.hasAttribute('replay'));
   }
 }

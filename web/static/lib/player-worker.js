@@ -41,11 +41,12 @@ function sendStatus() {
 function sendPendingPicture() {
   const pendingPicture = pendingPictures.shift();
   if (!pendingPicture) return;
-  const { picture, header: { epoch, sequence, kind, capture_time: captureTime } } = pendingPicture;
+  const { picture, header: { epoch, sequence, kind, display, capture_time: captureTime } } = pendingPicture;
   const sentAt = readClock();
   const capturedAt = pageClock.toServer(sentAt, captureTime);
   inFlightCount++;
-  postMessage({ type: 'picture', picture, epoch, sequence, kind, capturedAt, sentAt, seekTimestamp: pendingPicture.seekTimestamp }, { transfer: [picture] });
+  const fields = { epoch, sequence, kind, display, capturedAt, sentAt, seekTimestamp: pendingPicture.seekTimestamp };
+  postMessage({ type: 'picture', picture, ...fields }, { transfer: [picture] });
 }
 
 function discardOlderPictures() {
@@ -87,6 +88,7 @@ function fetchToken() {
 /** @param {TuvaloError} [error] */
 function finish(error) {
   while (pendingPictures.length > 0) sendPendingPicture();
+  sendStatus();
   postMessage({ type: 'finish', code: error?.code, message: error?.message });
 }
 

@@ -1,4 +1,4 @@
-// The wire format of docs/protocol.md. Message fields keep their wire names, and
+// The wire format of protocol/README.md. Message fields keep their wire names, and
 // every time is in microseconds.
 
 export const SUBPROTOCOL = 'tuvalo.v1';
@@ -20,19 +20,21 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  * @typedef {Uint8Array<ArrayBuffer>} Bytes
  * @typedef {{type: string} & Record<string, any>} Message `type` is the message's name, or "Unknown".
  * @typedef {{epoch: number, sequence: number}} FrameID
- * @typedef {FrameID & {kind: number, reference: number, timestamp: number, capture_time: number}} FrameHeader
+ * @typedef {FrameID & {kind: number, reference: number, timestamp: number, capture_time: number,
+ *   display?: Display}} FrameHeader FrameDecoder adds the `display` of the frame's epoch.
  * @typedef {FrameHeader & {payload: Bytes}} Frame
  * @typedef {FrameHeader & {type: string, frame_size: number, offset: number, data: Bytes}} Chunk
  * @typedef {FrameID & {base_sequence: number, timestamp_us: number}} Cursor
  * @typedef {{epoch: number, codec: string, width: number, height: number,
- *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace}} StreamConfig
+ *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display}} StreamConfig
+ * @typedef {{pixel_aspect?: [number, number], rotation?: number, mirrored?: boolean}} Display
  * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
- * @typedef {{node: string, url: string}} Endpoint
+ * @typedef {{node: string, url: string, other_site?: boolean}} Endpoint
  * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean, incarnation?: string}} Ticket
  * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string}} Grant
  */
 
-/** An error with one of the codes of docs/protocol.md or docs/browser.md. */
+/** An error with one of the codes of protocol/README.md or docs/browser.md. */
 export class TuvaloError extends Error {
   /** @param {string} code @param {string} message */
   constructor(code, message) {
@@ -56,6 +58,7 @@ export function toTuvaloError(error) {
 /** @type {Record<string, number>} */
 export const TYPE_NUMBERS = {
   Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7, Backfill: 8, Receipt: 9,
+  Deadline: 10,
   Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, WarmUp: 48, Padding: 49, End: 39, Error: 40,
   Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, Discard: 45, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
 };
@@ -73,6 +76,7 @@ const LAYOUTS = {
   KeyframeRequest: { epoch: 4, sequence: 4 },
   Backfill: CHUNK_LAYOUT,
   Receipt: { byte_count: 8, activation_count: 4, delivered_through: 4, missing_first: 4, missing_last: 4 },
+  Deadline: { time: 8 },
 };
 
 /** @param {Record<string, number>} layout */

@@ -4,8 +4,8 @@
 import { getBackoff } from './driver.js';
 import { FrameSender } from './frame-sender.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
-import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin } from './origin-choice.js';
-import { CONNECTION_TIMEOUT, OriginConnection, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL } from './origin-link.js';
+import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
+import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL } from './origin-link.js';
 import {
   EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
   canFollowCursor, getCursorAfter, parseMessage, toTuvaloError,
@@ -171,8 +171,10 @@ export class Publication {
     // The active link is first, because its loss shortens the others' timeouts.
     if (this.#active) this.#maintainLink(now, this.#active);
     for (const link of this.#links) this.#maintainLink(now, link);
+    if (this.#active) updateSlowOrigins(now, this.#links, this.#active, this.#buffer.getFrameAfter(this.#savedThrough));
     const next = chooseOrigin(now, this.#links, this.#describeActive());
     if (next) this.#activateOrigin(now, next);
+    if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
     if (this.#active && this.#sender?.sendFrames(now, this.#newestKeyframe)) this.#keyframes.addRequest(now, this.#newest);
     this.#sendEnd();
     const reason = this.#active?.status.save_error ?? '';
@@ -304,9 +306,7 @@ export class Publication {
       this.#disconnectLink(now, link, TIMEOUT_REASON);
       link.dialAt = now; // the timeout was the backoff
     }
-    if (!link.connected && now >= link.dialAt) {
-      Object.assign(link, { connected: true, id: link.transport.dial(link.endpoint), dialAt: now, heardAt: now });
-    }
+    if (!link.connected && now >= link.dialAt) link.openConnection(now);
     if (link.state === SourceState.STARVED) link.recoveredAt = now + RECOVERY_PERIOD;
     if (link.accepted && now >= link.heartbeatAt) {
       link.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
@@ -348,8 +348,7 @@ export class Publication {
 
   /** @param {number} now @param {OriginLink} link @param {unknown} error */
   #disconnectLink(now, link, error) {
-    link.transport.close(link.id);
-    Object.assign(link, new OriginConnection());
+    link.closeConnection();
     link.lastError = `${link.endpoint.node}: ${toTuvaloError(error).message}`;
     const factor = toTuvaloError(error).code === 'overloaded' ? OVERLOAD_BACKOFF_FACTOR : 1;
     link.dialAt = now + getBackoff(factor * INITIAL_BACKOFF, factor * MAX_BACKOFF, link.failureCount++);

@@ -7,7 +7,10 @@ import { TuvaloError, toTuvaloError } from './protocol.js';
 const STALL_TIMEOUT_MS = 3000;
 
 export class RecordingClient {
+  /** The match's state if that is why the latest ticket was refused. @type {string | undefined} */
+  matchState;
   #coordinators;
+  #match;
   #ticketPath;
   #fetchToken;
   #incarnation = '';
@@ -15,9 +18,10 @@ export class RecordingClient {
   #relays;
 
   /** @param {string[]} coordinators @param {string} match @param {() => Promise<string>} fetchToken */
-  constructor(coordinators, match, fetchToken) {
+  constructor(coordinators, match, fetchToken, site = '') {
     this.#coordinators = new CoordinatorClient(coordinators);
-    this.#ticketPath = `${getMatchPath(match)}/replay-ticket`;
+    this.#match = match;
+    this.#ticketPath = `${getMatchPath(match)}/replay-ticket${site ? `?${new URLSearchParams({ site })}` : ''}`;
     this.#fetchToken = fetchToken;
   }
 
@@ -40,8 +44,22 @@ export class RecordingClient {
     }
   }
 
+  /** Returns the URL of a resource on a relay that has just offered it. @param {string} name */
+  async findResourceURL(name) {
+    const response = await (await this.#fetchTicket()).sendRequest('GET', `/${name}`, '');
+    await response.body?.cancel();
+    return response.url;
+  }
+
   async #fetchTicket() {
-    const { urls, incarnation } = await this.#coordinators.fetchJSON('GET', this.#ticketPath, await this.#fetchToken());
+    const token = await this.#fetchToken();
+    const ticket = this.#coordinators.fetchJSON('GET', this.#ticketPath, token);
+    const { urls, incarnation } = await ticket.catch(async (error) => {
+      const hasNoRecording = toTuvaloError(error).code === 'unknown_match';
+      if (hasNoRecording) this.matchState = await this.#coordinators.fetchMatchState(this.#match, token);
+      throw error;
+    });
+    this.matchState = undefined;
     this.#incarnation ||= incarnation;
     if (incarnation !== this.#incarnation) throw new TuvaloError('unknown_match', 'the ID now belongs to another match');
     return new CoordinatorClient(urls, 'relay');

@@ -9,10 +9,22 @@ const SILENCE_TIMEOUT = 300 * MILLISECOND;
 const SILENCE_GAP_RATIO = 3;
 /** After a longer silence, a distant viewer's failover would lose frames. */
 const MAX_FAST_TIMEOUT = 500 * MILLISECOND;
+/**
+ * Exceeds the usual outage of a phone, and the time of one chunk on a 64 kbit/s link. It bounds
+ * the peak gap and the silence timeout.
+ */
+export const MAX_GAP = 3 * SECOND;
+/** Exceeds the gaps that packet loss causes on a fast link. */
+export const OUTAGE_GAP = 750 * MILLISECOND;
 /** Beyond this, a failover without a standby loses frames. */
-const DISTANT_ROUND_TRIP = 150 * MILLISECOND;
+export const DISTANT_ROUND_TRIP = 150 * MILLISECOND;
 /** How long a new connection may take to report that it is healthy. */
 const ANSWER_TIMEOUT = 8 * SECOND;
+/**
+ * This many bytes are acknowledged at once. A very large keyframe exceeds the relay's window, and
+ * would otherwise wait for the acknowledgement interval.
+ */
+const MAX_UNACKED_BYTES = 256 * 1024;
 /** Doubles up to PING_INTERVAL. */
 const FIRST_PING_INTERVAL = 250 * MILLISECOND;
 const PING_INTERVAL = 5 * SECOND;
@@ -22,8 +34,10 @@ export class RelayConnection {
   accepted = false;
   /** Whether the relay was last told to withhold frames. */
   paused = true;
-  /** Whether the relay has not subscribed. */
-  isStandby = false;
+  /** True for a spare, unless it is voluntary or opened during a fault. Any other spare is a paused subscription. */
+  isStandby = true;
+  /** Marks a spare that replaces even a connection without a fault. */
+  isVoluntary = false;
   needsWarmUp = false;
   /** @type {number} */
   state = SourceState.HEALTHY;
@@ -36,8 +50,8 @@ export class RelayConnection {
   silenceDeadline = 0;
   silent = false;
   level = 'full';
-  /** Whether the relay sends every frame and has measured a rate above the stream's. */
-  isFast = false;
+  /** Finite from a Deadline message until the chunk that follows it. */
+  frameDeadline = Infinity;
 
   /** Of the frame in progress, so that all its chunks agree. */
   captureTime = 0;
@@ -61,10 +75,14 @@ export class RelayConnection {
     return this.clock.minRTT > DISTANT_ROUND_TRIP;
   }
 
-  /** Adapts to the link's gaps, but only as far as a viewer that gets every frame can wait without losing one. @param {number} peakGap */
+  /**
+   * Adapts to the link's gaps, but only as far as a viewer that gets every frame can wait without losing one.
+   * @param {number} peakGap
+   */
   getSilenceTimeout(peakGap) {
-    // While bbr probes the round-trip time, one chunk takes up to three round trips. The third passes while the standby answers.
-    const timeout = Math.max(SILENCE_GAP_RATIO * peakGap, 2 * this.clock.minRTT, SILENCE_TIMEOUT);
+    // While bbr probes the round-trip time, one chunk takes up to three round trips. The third
+    // passes while the standby answers.
+    const timeout = Math.max(Math.min(SILENCE_GAP_RATIO * peakGap, MAX_GAP), 2 * this.clock.minRTT, SILENCE_TIMEOUT);
     return this.level === 'full' ? Math.min(timeout, MAX_FAST_TIMEOUT) : timeout;
   }
 
@@ -89,6 +107,7 @@ export class RelayConnection {
 
   getAckDeadline() {
     if (this.consumedBytes === this.#ackedBytes) return Infinity;
-    return this.#ackedBytes === 0 ? this.consumedAt : this.#ackedAt + this.ackInterval;
+    const isUrgent = this.#ackedBytes === 0 || this.consumedBytes - this.#ackedBytes >= MAX_UNACKED_BYTES;
+    return isUrgent ? this.consumedAt : this.#ackedAt + this.ackInterval;
   }
 }

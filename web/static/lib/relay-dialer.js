@@ -2,6 +2,8 @@
 
 import { getBackoff } from './driver.js';
 import { MILLISECOND, SECOND } from './protocol.js';
+import { DISTANT_ROUND_TRIP, MAX_GAP, OUTAGE_GAP } from './relay-connection.js';
+import { FULL_TICKET_INTERVAL, TicketSchedule } from './ticket-schedule.js';
 
 /**
  * @import {Endpoint} from './protocol.js'
@@ -14,32 +16,39 @@ import { MILLISECOND, SECOND } from './protocol.js';
  * @property {RelayConnection[]} spares
  * @property {Fault} fault
  * @property {number} faultAt When `fault` last changed.
+ * @property {number} peakGap The longest recent time between two messages of a current connection.
  */
 
 /** How long a spare may take before a second one is dialed. It exceeds the handshake queue of a reconnection storm. */
 export const HEDGE_DELAY = 1100 * MILLISECOND;
-const MAX_SPARE_COUNT = 2;
+/** How long a busy relay may take to answer a standby's Ping. */
+const PROBE_MARGIN = 200 * MILLISECOND;
+/** The round trips from a dial until the first byte after Resume. */
+const DIAL_ROUND_TRIPS = 5;
 /** This many dials in a row have only jitter. Later ones back off, because Chromium delays WebSockets after 8 failures. */
 const IMMEDIATE_DIAL_COUNT = 4;
 const DIAL_JITTER = 10 * MILLISECOND;
 const INITIAL_BACKOFF = 250 * MILLISECOND;
-const MAX_BACKOFF = 8 * SECOND;
+const MAX_BACKOFF = 3 * SECOND;
 /** This long without a fault resets that backoff. */
 const STABLE_PERIOD = 3 * SECOND;
 /** The silence after which a new connection to the same relay may be faster than TCP's next retransmission. */
 const REDIAL_TIMEOUT = SECOND;
-/** A standby is dialed after a random 1/8 to 8/8 of this, outside the storm that a failover causes. It doubles while standbys fail. */
+/**
+ * The first standby is dialed at once. A later one waits for a random 1/8 to 8/8 of this, outside
+ * the storm that a failover causes. The delay doubles while standbys fail.
+ */
 const STANDBY_DELAY = 9 * SECOND;
 const DISTANT_STANDBY_DELAY = 500 * MILLISECOND;
 const MAX_STANDBY_DELAY = 72 * SECOND;
-/** The least time between ticket requests doubles until the next stable period. */
-const MIN_TICKET_INTERVAL = SECOND;
-const MAX_TICKET_INTERVAL = 32 * SECOND;
-/** Less jitter, this separates the ticket requests while the service is full. */
-const FULL_TICKET_INTERVAL = 4 * SECOND;
+/**
+ * A standby that ends with `overloaded` counts as this many failures. Tickets spread the load
+ * evenly, so the other relays are probably busy too.
+ */
+const OVERLOAD_FAILURE_COUNT = 4;
 
 export class RelayDialer {
-  needsTicket = false;
+  tickets = new TicketSchedule();
 
   #connections;
   /** @type {{endpoint: Endpoint, failedAt: number}[]} */
@@ -47,8 +56,7 @@ export class RelayDialer {
   #faultBackoff = { count: 0, dueAt: 0 };
   /** Its `dueAt` is infinite while no standby is planned. */
   #standbyBackoff = { count: 0, dueAt: Infinity };
-  #nextTicketAt = 0;
-  #ticketInterval = 0;
+  #hasPlannedStandby = false;
   /** Delays dials after a full ticket. It is finite, because failover needs no coordinator. */
   #fullUntil = 0;
 
@@ -61,20 +69,23 @@ export class RelayDialer {
   setCandidates(endpoints) {
     this.#candidates = endpoints.map((endpoint) => ({ endpoint, failedAt: this.#findCandidate(endpoint)?.failedAt ?? -Infinity }));
     this.#fullUntil = 0;
+    this.tickets.recordSuccess();
   }
 
   /** @param {number} now */
   waitForRoom(now) {
     this.#fullUntil = now + 2 * FULL_TICKET_INTERVAL;
-    this.needsTicket = true;
-    this.#ticketInterval = 0;
-    this.#nextTicketAt = now + getBackoff(FULL_TICKET_INTERVAL, FULL_TICKET_INTERVAL, 0);
+    this.tickets.waitForRoom(now);
   }
 
   /** @param {number} now @param {Endpoint} endpoint */
   recordFailure(now, endpoint) {
     const candidate = this.#findCandidate(endpoint);
     if (candidate) candidate.failedAt = now;
+  }
+
+  recordStandbyOverload() {
+    this.#standbyBackoff.count = Math.max(this.#standbyBackoff.count, OVERLOAD_FAILURE_COUNT);
   }
 
   recordStandbySuccess() {
@@ -88,36 +99,42 @@ export class RelayDialer {
    */
   delayDial(now, isRefused) {
     this.#faultBackoff.dueAt = Math.max(this.#faultBackoff.dueAt, now + getBackoff(DIAL_JITTER, DIAL_JITTER, 0));
-    this.needsTicket ||= !this.#connections.current && (isRefused || this.#faultBackoff.count >= 2);
+    this.tickets.isNeeded ||= !this.#connections.current && (isRefused || this.#faultBackoff.count >= 2);
   }
 
   getDeadline() {
-    return Math.min(this.#getDialTime(), this.needsTicket ? this.#nextTicketAt : Infinity);
+    return Math.min(this.#getDialTime(), this.tickets.getRequestTime());
   }
 
   /** Returns the endpoint to dial now: by the ticket's order, and then the one that failed longest ago. @param {number} now */
   takeEndpoint(now) {
     this.#updateBackoffs(now);
+    // A ticket with one relay may be from a time when the others were down.
+    this.tickets.isNeeded ||= this.#connections.fault === 'state' && this.#candidates.length === 1;
     if (now < this.#getDialTime()) return undefined;
     const hasFault = this.#connections.fault !== 'none';
     const retry = hasFault ? this.#faultBackoff : this.#standbyBackoff;
     const exponent = retry.count + 1 - IMMEDIATE_DIAL_COUNT;
     if (hasFault && exponent >= 0) retry.dueAt = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, exponent);
-    this.needsTicket ||= retry.count > 0 && retry.count % this.#candidates.length === 0;
+    this.tickets.isNeeded ||= retry.count > 0 && retry.count % this.#candidates.length === 0;
     this.#standbyBackoff.dueAt = Infinity;
     retry.count++;
     return this.#candidates
       .filter(({ endpoint }) => now >= this.#getAvailableTime(endpoint))
-      .reduce((best, candidate) => (candidate.failedAt < best.failedAt ? candidate : best)).endpoint;
+      .reduce((best, candidate) => (this.#getFailureTime(candidate) < this.#getFailureTime(best) ? candidate : best))
+      .endpoint;
   }
 
-  /** Returns whether to request a ticket now. @param {number} now */
-  takeTicketRequest(now) {
-    if (!this.needsTicket || now < this.#nextTicketAt) return false;
-    this.needsTicket = false;
-    this.#ticketInterval = Math.min(Math.max(2 * this.#ticketInterval, MIN_TICKET_INTERVAL), MAX_TICKET_INTERVAL);
-    this.#nextTicketAt = now + this.#ticketInterval;
-    return true;
+  /**
+   * The relay of a faulty connection comes after every other that has not failed since the fault began.
+   * A standby is in another site only if the ticket puts it there.
+   * @param {{endpoint: Endpoint, failedAt: number}} candidate
+   */
+  #getFailureTime({ endpoint, failedAt }) {
+    const { current, fault, faultAt } = this.#connections;
+    const index = this.#candidates.findIndex((candidate) => candidate.endpoint === endpoint);
+    if (fault === 'none' && endpoint.other_site && index > 1) return Infinity;
+    return current?.endpoint.node === endpoint.node ? Math.max(failedAt, faultAt) : failedAt;
   }
 
   /** @param {number} now */
@@ -126,25 +143,52 @@ export class RelayDialer {
     const isSettled = fault === 'none' && current?.accepted;
     if (isSettled && now >= faultAt + STABLE_PERIOD && this.#faultBackoff.count > 0) {
       this.#faultBackoff = { count: 0, dueAt: 0 };
-      this.#ticketInterval = 0;
-      this.#nextTicketAt = Math.min(this.#nextTicketAt, now + MIN_TICKET_INTERVAL);
+      this.tickets.resetInterval(now);
     }
     const standby = this.#standbyBackoff;
     if (!isSettled || spares.length > 0) {
       standby.dueAt = Infinity;
+    } else if (!this.#hasPlannedStandby) {
+      this.#hasPlannedStandby = true;
+      standby.dueAt = now;
     } else if (standby.dueAt === Infinity) {
-      const delay = Math.min((current.isDistant ? DISTANT_STANDBY_DELAY : STANDBY_DELAY) * 2 ** standby.count, MAX_STANDBY_DELAY);
+      const initialDelay = current.isDistant ? DISTANT_STANDBY_DELAY : STANDBY_DELAY;
+      const delay = Math.min(initialDelay * 2 ** Math.max(standby.count - 1, 0), MAX_STANDBY_DELAY);
       standby.dueAt = now + delay - Math.floor(Math.random() * (delay - delay / 8));
     }
   }
 
   #getDialTime() {
-    const { spares, fault, faultAt } = this.#connections;
     const availableAt = Math.min(...this.#candidates.map(({ endpoint }) => this.#getAvailableTime(endpoint)));
-    if (fault === 'none') return Math.max(availableAt, this.#standbyBackoff.dueAt);
-    if (spares.length >= MAX_SPARE_COUNT) return Infinity;
-    const hedgeTimes = spares.map((spare) => (spare.isStandby ? faultAt : spare.dialedAt) + HEDGE_DELAY);
-    return Math.max(availableAt, this.#faultBackoff.dueAt, this.#fullUntil, ...hedgeTimes);
+    if (this.#connections.fault === 'none') return Math.max(availableAt, this.#standbyBackoff.dueAt);
+    return Math.max(availableAt, this.#faultBackoff.dueAt, this.#fullUntil, this.#getHedgeTime());
+  }
+
+  /** Returns until when the viewer waits for its spares during a fault. */
+  #getHedgeTime() {
+    const { spares, faultAt } = this.#connections;
+    const [first] = spares;
+    if (!first) return 0;
+    const outage = this.#getExpectedOutage();
+    if (!first.isStandby || !first.accepted) return first.dialedAt + spares.length * HEDGE_DELAY + outage;
+    // A silent standby has no handshake to wait for.
+    const wait = (spares.length - (first.heardAt < faultAt ? 1 : 0)) * HEDGE_DELAY;
+    const roundTrip = first.clock.minRTT;
+    // A distant relay, such as one in another site, must be dialed earlier to resume by the same time.
+    const hasOtherSite = this.#candidates.some(({ endpoint }) => endpoint.other_site);
+    const nextRoundTrip = hasOtherSite ? Math.max(roundTrip, DISTANT_ROUND_TRIP) : roundTrip;
+    return faultAt + Math.max(wait - DIAL_ROUND_TRIPS * nextRoundTrip, roundTrip + PROBE_MARGIN) + outage;
+  }
+
+  /**
+   * Returns how long the viewer's own link may explain that every relay is silent. A viewer that
+   * gets only some frames has none to save by an early dial.
+   */
+  #getExpectedOutage() {
+    const { current, fault, peakGap } = this.#connections;
+    if (fault !== 'silence') return 0;
+    if (current?.level !== 'full') return MAX_GAP;
+    return peakGap > OUTAGE_GAP ? peakGap : 0;
   }
 
   /** Returns when `endpoint` may be dialed. @param {Endpoint} endpoint */

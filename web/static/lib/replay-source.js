@@ -25,6 +25,7 @@ const PREFETCH_DURATION = 4 * SECOND;
 /** Plays a match from the archive at the pace of its timestamps. It implements Source. */
 export class ReplaySource {
   #output;
+  #waits;
   #recording;
   #timeline = new ReplayTimeline();
   /** Resolves when the timeline is next extended. @type {Promise<void>} */
@@ -49,7 +50,8 @@ export class ReplaySource {
   /** @param {SourceOptions} options @param {SourceOutput} output */
   constructor(options, output) {
     this.#output = output;
-    this.#recording = new RecordingClient(options.coordinators, options.match, output.fetchToken);
+    this.#waits = options.waits;
+    this.#recording = new RecordingClient(options.coordinators, options.match, output.fetchToken, options.site);
     this.#timelineUpdate = this.#updateTimeline();
     this.#decoder = new FrameDecoder({
       handlePicture: (picture, header) => {
@@ -71,7 +73,7 @@ export class ReplaySource {
   getStatus() {
     return {
       state: this.#paused && this.#state === 'playing' ? 'paused' : this.#state, detail: this.#detail,
-      codec: this.#codec, decoderErrorCount: this.#decoder.errorCount,
+      codec: this.#codec, decoderErrorCount: this.#decoder.errorCount, matchState: this.#recording.matchState,
       startSeconds: this.#timeline.start / SECOND, endSeconds: this.#timeline.end / SECOND,
       gaps: this.#timeline.gaps, isLive: this.#hasTimeline && !this.#timeline.isComplete,
     };
@@ -101,11 +103,12 @@ export class ReplaySource {
       } catch (cause) {
         const error = toTuvaloError(cause);
         if (signal.aborted) break;
-        if (!error.isRetryable) {
+        const isWaiting = this.#waits && error.code === 'unknown_match' && this.#recording.matchState === 'scheduled';
+        if (!error.isRetryable && !isWaiting) {
           this.#output.finish(error);
           break;
         }
-        if (this.#state !== 'playing') this.#state = 'reconnecting';
+        if (this.#state !== 'playing') this.#state = isWaiting ? 'scheduled' : 'reconnecting';
         this.#detail = error.message;
         failureCount = this.#position === startPosition ? failureCount + 1 : 0;
         await sleep(getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, failureCount));
@@ -119,7 +122,7 @@ export class ReplaySource {
     const { signal } = new AbortController();
     const hasSucceeded = await this.#repeatUntilDone(async () => {
       const timeline = this.#timeline;
-      const index = await this.#fetchIndex(timeline.segments.at(-1)?.name ?? '', signal);
+      const index = await this.#fetchIndex({ after: timeline.segments.at(-1)?.name ?? '' }, signal);
       if (index.error && index.segments.length === 0) throw new TuvaloError(index.error.code, index.error.message);
       timeline.extend(index);
     }, signal);
@@ -129,17 +132,27 @@ export class ReplaySource {
     if (hasSucceeded && !this.#timeline.isComplete) this.#timelineUpdate = sleep(LIVE_POLL_INTERVAL).then(() => this.#updateTimeline());
   }
 
-  /** @param {string} after @param {AbortSignal} signal @returns {Promise<import('./replay-timeline.js').RecordingIndex>} */
-  async #fetchIndex(after, signal) {
-    return JSON.parse(new TextDecoder().decode(await this.#recording.fetchResource(`index.json?after=${encodeURIComponent(after)}`, signal)));
+  /**
+   * @param {Record<string, string>} query @param {AbortSignal} signal
+   * @returns {Promise<import('./replay-timeline.js').RecordingIndex>}
+   */
+  async #fetchIndex(query, signal) {
+    const body = await this.#recording.fetchResource(`index.json?${new URLSearchParams(query)}`, signal);
+    return JSON.parse(new TextDecoder().decode(body));
   }
 
-  /** Follows a repair that has filled a gap, and so replaced the segment before it. @param {AbortSignal} signal */
+  /**
+   * Follows a repair that has filled a gap, or an encoder that has returned. Either replaces a segment.
+   * @param {AbortSignal} signal
+   */
   async #reloadTimeline(signal) {
-    const index = await this.#fetchIndex('', signal);
-    if (index.error || (this.#timeline.isComplete && !index.complete)) return;
+    // Caches keep a finished match's index for ten minutes. Relays ignore this parameter.
+    const index = await this.#fetchIndex({ second: String(Math.floor(Date.now() / 1000)) }, signal);
+    if (index.error) return;
+    const wasComplete = this.#timeline.isComplete;
     this.#timeline = new ReplayTimeline();
     this.#timeline.extend(index);
+    if (wasComplete && !this.#timeline.isComplete) this.#timelineUpdate = this.#updateTimeline();
   }
 
   /** @param {AbortSignal} signal */

@@ -6,8 +6,8 @@ import { SECOND } from './protocol.js';
  *
  * @typedef {{name: string, epoch: number, first: number, last: number, start_us: number, end_us: number,
  *   dependent?: boolean, lost?: boolean}} Segment
- * @typedef {{complete: boolean, last_timestamp_us: number, configs: StreamConfig[], segments: Segment[],
- *   error?: {code: string, message: string}}} RecordingIndex
+ * @typedef {{complete: boolean, interrupted?: boolean, last_timestamp_us: number, configs: StreamConfig[],
+ *   segments: Segment[], error?: {code: string, message: string}}} RecordingIndex
  */
 
 /** A backward seek into a gap ends up to this far before the gap, so that playback does not return at once. */
@@ -21,6 +21,7 @@ export class ReplayTimeline {
   configs = new Map();
   /** @type {ReplayGap[]} */
   gaps = [];
+  /** An interrupted match counts as complete, because its encoder may never return. */
   isComplete = false;
   start = 0;
   end = 0;
@@ -38,7 +39,7 @@ export class ReplayTimeline {
       }
       this.segments.push(segment);
     }
-    this.isComplete = index.complete;
+    this.isComplete = index.complete || Boolean(index.interrupted);
     this.start = this.segments[0]?.start_us ?? 0;
     this.end = Math.min(this.segments.at(-1)?.end_us ?? 0, index.last_timestamp_us);
   }

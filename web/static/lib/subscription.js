@@ -4,9 +4,10 @@
 import { Failover } from './failover.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
-  EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
+  EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
   canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
 } from './protocol.js';
+import { OUTAGE_GAP } from './relay-connection.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
 
 /**
@@ -20,14 +21,19 @@ import { HEDGE_DELAY } from './relay-dialer.js';
  * @property {(chunk: Chunk, markConsumed: (now: number) => void) => void} handleChunk The capture time is on
  *   the local clock. The chunk is acknowledged after `markConsumed`. An exception fails the connection.
  * @property {(message: Message) => void} handleControl Receives the current connection's other messages.
- * @property {() => void} requestTicket Asks for a fresh token and a call of `setTicket`, at most once a second.
+ * @property {() => void} requestTicket Asks for a fresh token and a call of `setTicket` or `setTicketError`.
  * @property {(error?: TuvaloError) => void} handleFinish The last call. It has no error if the match ended.
  */
 
 /** How long a relay may take to answer the Resume that ends a pause. */
 const RESUME_TIMEOUT = 700 * MILLISECOND;
-/** Exceeds the gaps that packet loss causes on a fast link. */
-const OUTAGE_GAP = 750 * MILLISECOND;
+/** An idle link delays a Pong by at most this. */
+const MAX_IDLE_DELAY = 30 * MILLISECOND;
+/**
+ * Beyond this, a failover to a standby without padding loses frames. A joiner then cannot wait
+ * until the relay has measured its link, and relies on its latest keyframe's rate.
+ */
+const MAX_COLD_ROUND_TRIP = 220 * MILLISECOND;
 
 /** One subscription to one match. It implements Machine. */
 export class Subscription {
@@ -62,8 +68,8 @@ export class Subscription {
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
-      getSilenceTimeout: (connection) => this.#getSilenceTimeout(connection),
       getStreamKbps: () => this.#getStreamKbps(),
+      getFastLinkKbps: (connection) => this.#getFastLinkKbps(connection),
       isRefused: (now) => this.isFull && !this.#playback.isPlaying(now),
     });
   }
@@ -99,6 +105,15 @@ export class Subscription {
     this.tick(now);
   }
 
+  /**
+   * Reports a ticket request that failed and may be repeated. A subscription without a working
+   * connection then calls `requestTicket` again after a backoff.
+   * @param {number} now @param {string} code of the error
+   */
+  setTicketError(now, code) {
+    if (!this.isConnected) this.#failover.dialer.tickets.recordFailure(now, code);
+  }
+
   /** A paused subscription gets no frames, keeps no standby and opens no connection. @param {number} now @param {boolean} paused */
   setPaused(now, paused) {
     const current = this.#failover.current;
@@ -124,7 +139,7 @@ export class Subscription {
     const connection = this.#failover.findConnection(id);
     if (!connection) return;
     if (this.#failover.current) {
-      connection.isStandby = this.#failover.fault === 'none';
+      connection.isStandby &&= this.#failover.fault === 'none';
     } else {
       // A slow handshake is the first evidence of a slow link or a busy relay.
       this.#failover.makeCurrent(now, connection, Math.max(HEDGE_DELAY, now - connection.dialedAt));
@@ -133,6 +148,7 @@ export class Subscription {
     this.#transport.send(id, {
       type: 'Subscribe', match: this.#ticket.match, token: this.#handler.getToken(), route: this.#ticket.route,
       ...(connection.paused ? { paused: true, standby: connection.isStandby } : this.#getResumeFields()),
+      ...(connection.isStandby && { relay: this.#failover.current?.endpoint.node }),
       base_layer_only: this.#baseLayerOnly, client_time_us: now,
     });
   }
@@ -149,7 +165,7 @@ export class Subscription {
       else this.#receiveControl(now, connection, message);
       if (connection === this.#failover.current) {
         this.isFull = false;
-        connection.silenceDeadline = now + this.#getSilenceTimeout(connection);
+        connection.silenceDeadline = now + connection.getSilenceTimeout(this.#failover.peakGap);
       } else if (connection.state === SourceState.HEALTHY) {
         connection.answerDeadline = Infinity;
       }
@@ -175,7 +191,7 @@ export class Subscription {
     if (failover.current) this.#sendFeedback(now, failover.current);
     if (this.#paused) return;
     failover.dialIfDue(now);
-    if (failover.dialer.takeTicketRequest(now)) this.#handler.requestTicket();
+    if (failover.dialer.tickets.takeRequest(now)) this.#handler.requestTicket();
   }
 
   getDeadline() {
@@ -192,6 +208,7 @@ export class Subscription {
     }
     if (chunk.offset === 0) connection.captureTime = connection.clock.toLocal(now, chunk.capture_time);
     chunk.capture_time = connection.captureTime;
+    connection.frameDeadline = Infinity;
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
@@ -211,14 +228,18 @@ export class Subscription {
         connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
         connection.clock.addSample(message.client_time_us ?? 0, message.server_time_us ?? 0, now);
         if (isCurrent) this.#announceConnection(now, connection);
+        // A joiner's standby is this late only behind a queue.
+        else this.#playback.hasQueued = this.#failover.fault === 'silence';
+        break;
+      case 'Deadline':
+        if (isCurrent) connection.frameDeadline = connection.clock.toLocal(now, message.time);
         break;
       case 'Heartbeat':
-        connection.state = message.state;
-        if (isCurrent && !connection.paused) this.#playback.recordHeartbeat(now, /** @type {Message & FrameID} */ (message), connection.level);
+        this.#recordHeartbeat(now, connection, /** @type {Message & FrameID} */ (message));
         break;
       case 'Pong':
         connection.clock.addSample(message.client_time, message.server_time, now);
-        if (connection.isStandby) this.#failover.dialer.recordStandbySuccess();
+        if (connection.isStandby) this.#recordStandbyPong(connection, now - message.client_time);
         break;
       case 'Delivery':
         this.#receiveDelivery(connection, message);
@@ -239,6 +260,22 @@ export class Subscription {
     if (message.type === 'End') this.#receiveEnd(message);
   }
 
+  /** @param {number} now @param {RelayConnection} connection @param {Message & FrameID} heartbeat */
+  #recordHeartbeat(now, connection, heartbeat) {
+    connection.state = heartbeat.state;
+    if (connection !== this.#failover.current || connection.paused) return;
+    this.#playback.recordHeartbeat(now, heartbeat, connection.level);
+  }
+
+  /** @param {RelayConnection} standby @param {number} roundTrip */
+  #recordStandbyPong(standby, roundTrip) {
+    const { current, dialer, fault } = this.#failover;
+    dialer.recordStandbySuccess();
+    // After a WarmUp, a Pong may also wait behind its own padding.
+    this.#playback.hasQueued = fault === 'silence' && standby.needsWarmUp
+      && roundTrip > (current?.clock.minRTT ?? 0) + MAX_IDLE_DELAY;
+  }
+
   /** @param {Message} end */
   #receiveEnd({ interrupted }) {
     if (!interrupted || !this.#waits) this.#finish();
@@ -248,7 +285,6 @@ export class Subscription {
   #receiveDelivery(connection, delivery) {
     this.#linkKbps = delivery.link_kbps ?? 0;
     connection.level = delivery.level;
-    connection.isFast = delivery.level === 'full' && this.#linkKbps > this.#bitrateKbps;
     connection.ackInterval = (delivery.ack_interval_ms ?? 0) * MILLISECOND;
     if (delivery.level === 'too_slow') this.#playback.markTooSlow();
   }
@@ -260,8 +296,9 @@ export class Subscription {
    */
   #receiveError(connection, refusal) {
     const hasOtherConnection = (this.#failover.current ?? connection) !== connection;
-    this.#failover.dialer.needsTicket ||= refusal.code === 'unauthorized';
+    this.#failover.dialer.tickets.isNeeded ||= refusal.code === 'unauthorized';
     this.isFull ||= refusal.code === 'overloaded' && !hasOtherConnection;
+    if (refusal.code === 'overloaded' && hasOtherConnection) this.#failover.dialer.recordStandbyOverload();
     if (hasOtherConnection || refusal.code === 'unauthorized' || refusal.isRetryable) throw refusal;
     this.#finish(refusal);
   }
@@ -288,9 +325,11 @@ export class Subscription {
     this.#transport.send(connection.id, { type: 'Resume', ...this.#getResumeFields() });
   }
 
-  /** Before the first picture no frame is owed, and the link may be very slow. @param {RelayConnection} connection */
-  #getSilenceTimeout(connection) {
-    return this.#playback.hasPicture ? connection.getSilenceTimeout(this.#failover.peakGap) : MAX_FRAME_AGE;
+  /** Returns the link's rate if it is known to exceed the stream's, or else 0. @param {RelayConnection} connection */
+  #getFastLinkKbps(connection) {
+    const needsWarmStandby = connection.clock.minRTT > MAX_COLD_ROUND_TRIP;
+    const linkKbps = this.#linkKbps || (needsWarmStandby ? this.#playback.keyframeKbps : 0);
+    return connection.level === 'full' && linkKbps > this.#bitrateKbps ? linkKbps : 0;
   }
 
   /** Returns the configured bitrate, or without one a rate that the link carries easily. */
@@ -298,10 +337,16 @@ export class Subscription {
     return this.#bitrateKbps || Math.floor(this.#linkKbps / 2);
   }
 
-  /** Withholds a high link rate after an outage or a collapse, which a relay's Delivery could not report. */
+  /**
+   * Withholds a high link rate after an outage or a collapse, which a relay's Delivery could not
+   * report. A joiner that has kept up so far claims the rate of a fast link, because a
+   * measurement would take the time of its frames.
+   */
   #getResumeFields() {
-    const isDoubtful = this.#linkKbps > this.#bitrateKbps && (this.#failover.peakGap > OUTAGE_GAP || this.#playback.isTooSlow);
-    return { cursor: this.#cursor, link_kbps: isDoubtful ? 0 : this.#linkKbps };
+    let linkKbps = this.#linkKbps;
+    if (linkKbps === 0 && this.#playback.isKeepingUp) linkKbps = Math.floor(this.#bitrateKbps * 3 / 2);
+    const hasSlowed = this.#failover.peakGap > OUTAGE_GAP || this.#playback.isTooSlow;
+    return { cursor: this.#cursor, link_kbps: linkKbps > this.#bitrateKbps && hasSlowed ? 0 : linkKbps };
   }
 
   /** @param {TuvaloError} [error] */

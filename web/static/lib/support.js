@@ -21,6 +21,6 @@ export function createWorker(name) {
 
 /** @param {string | undefined} message is that of the worker's error event, and undefined if a module did not load. */
 export function createWorkerError(message) {
-  return new TuvaloError('worker_failed', message ?? 'the worker did not load; its server is unavailable, ' +
-    'or a Content-Security-Policy needs blob: and that server in worker-src');
+  return new TuvaloError('worker_failed',
+    message ?? 'the worker did not load; a Content-Security-Policy needs blob: in worker-src');
 }

@@ -4,7 +4,8 @@ import { createElement, getElement, updateChildren } from './dom.js';
 
 /**
  * @typedef {{level: string, summary: string}} Verdict
- * @typedef {{level: string, watching: Verdict, saving: Verdict, problems?: {summary: string, nodes: string[]}[]}} Health
+ * @typedef {{level: string, watching: Verdict, saving: Verdict, failover: Verdict,
+ *   problems?: {summary: string, nodes: string[]}[]}} Health
  */
 
 /** @type {Record<string, {label: string, severity: string}>} */
@@ -30,9 +31,10 @@ function createVerdict(title, { level, summary }) {
 }
 
 /** @param {Health} health */
-export function showHealth({ level, watching, saving, problems = [] }) {
+export function showHealth({ level, watching, saving, failover, problems = [] }) {
   showOverallLevel(level);
-  updateChildren(getElement('verdicts'), [createVerdict('Watching', watching), createVerdict('Saving', saving)]);
+  updateChildren(getElement('verdicts'),
+    [createVerdict('Watching', watching), createVerdict('Saving', saving), createVerdict('Failover', failover)]);
   getElement('problems').hidden = problems.length === 0;
   updateChildren(getElement('problems'), problems.map(({ summary, nodes }) =>
     createElement('p', '', createElement('strong', 'warning', `${summary}: `), nodes.join(', '))));

@@ -1,9 +1,12 @@
 import { formatDuration } from '../lib/duration.js';
+import { isTokenError } from '../lib/messages.js';
+import { toTuvaloError } from '../lib/protocol.js';
 import { showHealth, showOverallLevel } from './cluster-health.js';
 import { createElement, getElement, showMetrics, updateChildren } from './dom.js';
 import { formatBitrate, formatBytes, formatCount, formatNumber } from './format.js';
 import { formatQuality } from './quality.js';
 import { createTree, groupByMatch } from './relay-tree.js';
+import { searchMatches } from './search.js';
 import { fetchJSON, requestedMatch, startPolling } from './site.js';
 
 /** @import {Health} from './cluster-health.js' */
@@ -16,6 +19,8 @@ const STALE_AGE_MS = 3 * POLL_INTERVAL_MS;
 const AGE_UPDATE_INTERVAL_MS = 1000;
 const MAX_TREE_COUNT = 6;
 const WARNING_UTILIZATION = 0.8;
+const TOKEN_HINT = 'This page needs an admin token for all matches. ' +
+  "Create one with: tuvalo token --scope admin --match '*'";
 /** @type {Record<string, string>} */
 const DROP_LABELS = {
   congestion: 'Upper layer on a slow link',
@@ -62,6 +67,7 @@ function createRow(title, summary, ...details) {
 function createNodeRow(node, facts, ...details) {
   const badge = createElement('span', `badge ${SEVERITIES[node.state] ?? 'warning'}`, node.state.replace('_', ' '));
   const title = createElement('div', 'actions', createElement('strong', '', node.id), badge);
+  if (node.site) title.append(createElement('span', 'muted', `Site ${node.site}`));
   const row = node.live ? createRow(title, facts.filter(Boolean).join(' · '), ...details) : createRow(title, 'No heartbeat');
   row.classList.toggle('stale', Boolean(node.stale));
   return row;
@@ -102,11 +108,7 @@ function showRows(id, rows, emptyText) {
 }
 
 function showTrees() {
-  const query = search.value.trim().toLowerCase();
-  const results = trees.filter(({ match }) => match.toLowerCase().includes(query));
-  // An ID that is a prefix of many others must still be reachable.
-  results.sort((first, second) => Number(second.match.length === query.length) - Number(first.match.length === query.length));
-  const shown = results.slice(0, MAX_TREE_COUNT);
+  const shown = searchMatches(trees, search.value).slice(0, MAX_TREE_COUNT);
   updateChildren(getElement('trees'), shown.map(createTree));
   getElement('tree-summary').textContent =
     `Showing ${shown.length} of ${formatCount(trees.length, 'match', 'matches')}. A relay joins a tree when it is needed for a viewer.`;
@@ -123,11 +125,12 @@ function showStatusAge() {
 
 /**
  * @param {{health: Health, nodes: NodeStatus[], quality?: Quality, match_quality?: Record<string, Quality>,
+ *   audience?: {viewer_count: number, unprotected_viewer_count: number, by_match?: Record<string, number>},
  *   replication: {under_replicated_matches: number} | null}} status
  */
-function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}, replication }) {
+function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}, audience, replication }) {
   nodes.sort((first, second) => Number(first.state === 'ready') - Number(second.state === 'ready') || first.id.localeCompare(second.id, 'en', { numeric: true }));
-  trees = groupByMatch(nodes, new Map(Object.entries(qualityByMatch)));
+  trees = groupByMatch(nodes, new Map(Object.entries(qualityByMatch)), new Map(Object.entries(audience?.by_match ?? {})));
   const listNodes = (/** @type {string} */ role) => nodes.filter((node) => node.role === role);
   const hasReport = (/** @type {string} */ role) => listNodes(role).some(({ live, stale }) => live && !stale);
   const relays = listNodes('relay').sort((first, second) => Number(first.live) - Number(second.live) || second.load.utilization - first.load.utilization);
@@ -141,8 +144,9 @@ function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}
   showMetrics(getElement('quality'), formatQuality(quality));
   showMetrics(getElement('metrics'), {
     'Active encoders': hasReport('origin') ? formatNumber(encoderCount) : '',
-    'Viewers': hasReport('relay') ? formatNumber(sumNodes(liveRelays, ({ load }) => load.viewer_count)) : '',
+    'Viewers': audience ? formatNumber(audience.viewer_count) : '',
     'Relay egress': formatEgress(liveRelays),
+    'Without a standby': audience ? formatNumber(audience.unprotected_viewer_count) : '',
     'Nodes ready': `${nodes.filter(({ state }) => state === 'ready').length} of ${nodes.length}`,
     'Archive size': hasReport('archive') ? formatBytes(sumNodes(nodes, ({ load }) => load.archive?.stored_bytes)) : '',
     'Under-replicated': replication ? formatNumber(replication.under_replicated_matches) : '',
@@ -154,7 +158,27 @@ function showStatus({ health, nodes, quality, match_quality: qualityByMatch = {}
   showRows('other-nodes', [...listNodes('origin'), ...listNodes('coordinator')].map(createOriginOrCoordinatorRow), 'No origins.');
 }
 
+/** Removes what the previous token was allowed to see. */
+function clearStatus() {
+  trees = [];
+  updatedAtMs = 0;
+  getElement('report').hidden = true;
+  for (const list of document.querySelectorAll('#verdicts, #problems, #trees, .metrics, .rows')) list.replaceChildren();
+  showOverallLevel('unknown');
+  showStatusAge();
+}
+
+async function refreshStatus() {
+  try {
+    showStatus(await fetchJSON('/v1/status'));
+  } catch (cause) {
+    if (isTokenError(toTuvaloError(cause))) clearStatus();
+    throw cause;
+  }
+}
+
 search.value = requestedMatch;
 search.oninput = showTrees;
 setInterval(showStatusAge, AGE_UPDATE_INTERVAL_MS);
-startPolling(() => fetchJSON('/v1/status').then(showStatus), () => POLL_INTERVAL_MS);
+addEventListener('tokenchange', clearStatus);
+startPolling(refreshStatus, () => POLL_INTERVAL_MS, TOKEN_HINT);

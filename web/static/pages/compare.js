@@ -62,14 +62,14 @@ function setLinkRate(rateKbps) {
 function playMatch(match) {
   getElement('title').textContent = match;
   setMatchLinks(match);
-  for (const player of [fastPlayer, slowPlayer]) player.setAttribute('match', match);
+  for (const player of [fastPlayer, slowPlayer]) player.match = match;
 }
 
 async function refreshMatch() {
   const hasEnded = fastPlayer.state === 'ended';
   const match = isMatchFixed && !hasEnded ? undefined : chooseMatch((await listMatches('live')).matches);
   let notice = '';
-  if (isMatchFixed) notice = hasEnded ? `${fastPlayer.getAttribute('match')} has ended.` : '';
+  if (isMatchFixed) notice = hasEnded ? `${fastPlayer.match} has ended.` : '';
   else if (match) playMatch(match);
   else notice = 'No match has video now. The comparison starts as soon as one does.';
   getElement('notice').hidden = !notice;

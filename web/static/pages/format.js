@@ -23,3 +23,9 @@ export function formatBitrate(kbps) {
 export function formatBytes(byteCount) {
   return formatScaled(byteCount, ['B', 'kB', 'MB', 'GB', 'TB', 'PB']);
 }
+
+/** Returns `time` in the visitor's locale and time zone. @param {string} time in RFC 3339 */
+export function formatTime(time) {
+  return new Date(time)
+    .toLocaleString(undefined, { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' });
+}

@@ -2,13 +2,12 @@
 
 import { formatDuration } from '../lib/duration.js';
 import { createElement, getElement, updateChildren } from './dom.js';
-import { formatCount } from './format.js';
+import { formatCount, formatTime } from './format.js';
 import { getMatchURL } from './site.js';
 
 /** @import {MatchInfo} from './site.js' */
 
 const grid = getElement('matches');
-const timeFormat = new Intl.DateTimeFormat(undefined, { month: 'short', day: 'numeric', hour: 'numeric', minute: '2-digit' });
 /** @type {Map<string, HTMLElement>} */
 const cardsByMatch = new Map();
 
@@ -17,19 +16,26 @@ export function getPlaybackURL({ match, state, abandoned }) {
   return getMatchURL(state === 'ended' && !abandoned ? 'replay' : 'watch', match);
 }
 
+/** @param {MatchInfo} info */
+function createBadge({ state, stalled, abandoned }) {
+  if (stalled) return createElement('span', 'badge warning', 'Stalled');
+  if (state === 'live') return createElement('span', 'badge live', 'Live');
+  return createElement('span', 'badge', state === 'scheduled' ? 'Upcoming' : abandoned ? 'Interrupted' : 'Replay');
+}
+
 /** @param {HTMLElement} card @param {MatchInfo} info */
 function updateCard(card, info) {
   const { match, title, state, starts_at: startsAt, started_at: startedAt, duration_us: duration, viewer_count: viewerCount } = info;
   const isLive = state === 'live';
-  const label = state === 'scheduled' ? 'Upcoming' : info.abandoned ? 'Interrupted' : 'Replay';
   const time = startedAt ?? startsAt;
-  const badge = isLive ? createElement('span', 'badge live', 'Live') : createElement('span', 'badge', label);
+  const timeText = time ? `${startedAt ? 'Started' : 'Starts'} ${formatTime(time)}` : 'Not started yet';
+  const badge = createBadge(info);
   const length = duration ? formatDuration(duration / 1e6) : '';
   card.setAttribute('href', getPlaybackURL(info));
   updateChildren(card, [
     createElement('div', 'toolbar', badge, createElement('span', 'muted', isLive ? formatCount(viewerCount, 'viewer') : length)),
     createElement('h2', '', title ?? match),
-    createElement('span', 'muted', time ? `${startedAt ? 'Started' : 'Starts'} ${timeFormat.format(new Date(time))}` : 'Not started yet'),
+    createElement('span', 'muted', timeText),
   ]);
 }
 

@@ -3,6 +3,7 @@ import { getElement } from './dom.js';
 import { formatCount, formatNumber } from './format.js';
 import { clearCards, getPlaybackURL, showCards } from './match-cards.js';
 import { createMatchChooser, setUpPlayer } from './playback.js';
+import { searchMatches } from './search.js';
 import { fetchJSON, listMatches, setMatchLinks, setQueryParameters, startPolling } from './site.js';
 
 /** @import {MatchInfo} from './site.js' */
@@ -44,12 +45,8 @@ function isLoaded() {
   return getShownStates().every((state) => listsByState[state]);
 }
 
-/** Returns the matches to show, with an exact ID first. */
 function findResults() {
-  const query = getQuery().toLowerCase();
-  const results = getShownStates().flatMap((state) => listsByState[state]?.matches ?? [])
-    .filter(({ match, title = '' }) => `${match}\n${title}`.toLowerCase().includes(query));
-  return results.sort((first, second) => Number(second.match.toLowerCase() === query) - Number(first.match.toLowerCase() === query));
+  return searchMatches(getShownStates().flatMap((state) => listsByState[state]?.matches ?? []), getQuery());
 }
 
 /** @param {number} resultCount */
@@ -69,10 +66,10 @@ function showFeaturedMatch() {
   // Showing or hiding the section moves the cards.
   if (!isShown || !getElement('matches').matches(':hover')) getElement('featured').hidden = !match;
   if (!match) {
-    if (getElement('featured').hidden) player.removeAttribute('match');
+    if (getElement('featured').hidden) player.match = null;
     return;
   }
-  player.setAttribute('match', match);
+  player.match = match;
   getElement('featured-title').textContent = listsByState.live?.matches.find((info) => info.match === match)?.title ?? match;
   setMatchLinks(match);
 }

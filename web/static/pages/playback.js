@@ -4,9 +4,9 @@ import { getMatchPath } from '../lib/api.js';
 import { isTokenError } from '../lib/messages.js';
 import { TuvaloPlayer } from '../player.js';
 import { createElement, getElement, showMetrics } from './dom.js';
-import { formatBitrate, formatNumber } from './format.js';
+import { formatBitrate, formatNumber, formatTime } from './format.js';
 import { fetchJSON, getMatchURL, requestedMatch, setMatchLinks } from './site.js';
-import { createTokenButton, getToken } from './token.js';
+import { createTokenButton, getToken, recordTokenVerdict } from './token.js';
 
 /** In these states the match has no video for anyone. */
 const STATES_WITHOUT_VIDEO = ['waiting', 'interrupted', 'ended'];
@@ -40,10 +40,17 @@ function describePlayback(player) {
   };
 }
 
+/** Returns the relative URL of the replay page at `seconds`. @param {string} match @param {number} seconds */
+export function getReplayURL(match, seconds) {
+  return getMatchURL('replay', match) + (seconds >= 1 ? `&t=${Math.floor(seconds)}` : '');
+}
+
 /** Returns the next step that these pages offer in place of the player's own, if any. @param {TuvaloPlayer} player */
 function createAction({ error, state, statistics }) {
   if (isTokenError(error)) return createTokenButton();
-  if (error?.code === 'unknown_match' || error?.code === 'bad_request') return Object.assign(createElement('a', 'button primary', 'See all matches'), { href: './' });
+  if (error?.code === 'unknown_match' || error?.code === 'bad_request' || statistics?.matchState === 'deleted') {
+    return Object.assign(createElement('a', 'button primary', 'See all matches'), { href: './' });
+  }
   const [relayURL = ''] = statistics?.relayURLs ?? [];
   if (state !== 'unreachable' || !relayURL.startsWith('wss:')) return undefined;
   // A browser explains a certificate error, and offers an exception, only in a navigation.
@@ -55,20 +62,23 @@ function createAction({ error, state, statistics }) {
 export function setUpPlayer(idPrefix = '') {
   const player = getElement(`${idPrefix}player`, TuvaloPlayer);
   const updateMetrics = () => showMetrics(getElement(`${idPrefix}metrics`), describePlayback(player));
+  player.site = new URLSearchParams(location.search).get('site');
   player.token = getToken();
   addEventListener('tokenchange', () => {
     if (player.token && !getToken()) player.load();
     player.token = getToken();
   });
   player.addEventListener('statechange', () => {
+    if (player.state === 'playing' || isTokenError(player.error)) recordTokenVerdict(player.token, !player.error);
     const action = createAction(player);
     player.replaceChildren(...action ? [Object.assign(action, { slot: 'action' })] : []);
   });
   player.addEventListener('action', (event) => {
-    const { action } = event.detail;
+    const { action, seconds } = event.detail;
     if (action !== 'replay' && action !== 'live') return;
     event.preventDefault();
-    location.assign(getMatchURL(action === 'live' ? 'watch' : 'replay', player.getAttribute('match') ?? ''));
+    const match = player.match ?? '';
+    location.assign(action === 'live' ? getMatchURL('watch', match) : getReplayURL(match, seconds));
   });
   player.addEventListener('statistics', updateMetrics);
   player.addEventListener('statechange', updateMetrics);
@@ -79,20 +89,25 @@ export function setUpPlayer(idPrefix = '') {
 /** Sets up a page whose subject is the match in its URL. */
 export function playRequestedMatch() {
   const player = setUpPlayer();
-  player.setAttribute('match', requestedMatch);
+  player.match = requestedMatch;
   setMatchLinks(requestedMatch);
   const pageTitle = document.title;
   const showTitle = (title = requestedMatch) => {
     document.title = `${title} · ${pageTitle}`;
     getElement('title').textContent = title;
   };
+  const showInfo = (/** @type {import('./site.js').MatchInfo} */ { title, starts_at: startsAt }) => {
+    showTitle(title);
+    getElement('start-time').textContent = startsAt ? `Starts ${formatTime(startsAt)}` : '';
+  };
   showTitle();
-  let needsTitle = true;
+  let needsInfo = true;
   // In these states the match exists and the token is valid.
   player.addEventListener('statechange', () => {
-    if (!needsTitle || !['scheduled', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
-    needsTitle = false;
-    fetchJSON(getMatchPath(requestedMatch)).then(({ title }) => showTitle(title), () => { needsTitle = true; });
+    getElement('start-time').hidden = player.state !== 'scheduled';
+    if (!needsInfo || !['scheduled', 'playing', ...STATES_WITHOUT_VIDEO].includes(player.state)) return;
+    needsInfo = false;
+    fetchJSON(getMatchPath(requestedMatch)).then(showInfo, () => { needsInfo = true; });
   });
   player.focus({ preventScroll: true, focusVisible: false });
   return player;
@@ -100,7 +115,7 @@ export function playRequestedMatch() {
 
 /**
  * Returns a function that chooses a match for `player`: its current one while that
- * has video, or else the first that has not recently been without video.
+ * has video, or else the first that is not stalled and has not recently been without video.
  * @param {TuvaloPlayer} player
  */
 export function createMatchChooser(player) {
@@ -108,12 +123,13 @@ export function createMatchChooser(player) {
   const excludedMatches = new Set();
   player.addEventListener('statechange', () => {
     if (!STATES_WITHOUT_VIDEO.includes(player.state)) return;
-    const match = player.getAttribute('match');
+    const { match } = player;
     excludedMatches.add(match);
     setTimeout(() => excludedMatches.delete(match), EXCLUSION_DURATION_MS);
   });
   return (/** @type {import('./site.js').MatchInfo[]} */ matches) => {
-    const candidates = matches.map(({ match }) => match).filter((match) => !excludedMatches.has(match));
-    return candidates.find((match) => match === player.getAttribute('match')) ?? candidates.at(0);
+    const candidates = matches.filter(({ match, stalled }) => !stalled && !excludedMatches.has(match))
+      .map(({ match }) => match);
+    return candidates.find((match) => match === player.match) ?? candidates.at(0);
   };
 }

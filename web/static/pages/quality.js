@@ -1,8 +1,8 @@
 import { formatNumber } from './format.js';
 
 /**
- * @typedef {{frame_rate: number, freezes_per_minute: number, frozen_ratio: number, first_frame_ms?: number,
- *   levels: Record<string, number>}} Quality
+ * @typedef {{frame_rate: number, freezes_per_minute: number, frozen_ratio: number, no_video_ratio: number,
+ *   first_frame_ms?: number, levels: Record<string, number>}} Quality
  */
 
 /** @type {Record<string, string>} */
@@ -30,5 +30,6 @@ export function formatQuality(quality) {
     'Time frozen': quality && formatPercentage(quality.frozen_ratio),
     'First frame': quality?.first_frame_ms === undefined ? undefined : `${formatNumber(Math.ceil(quality.first_frame_ms))} ms`,
     ...Object.fromEntries(levels.map(([level, label]) => [label, quality && formatPercentage(quality.levels[level] ?? 0)])),
+    ...(quality?.no_video_ratio ? { 'No video': formatPercentage(quality.no_video_ratio) } : {}),
   };
 }

@@ -10,7 +10,10 @@ import { getMatchURL } from './site.js';
  * @typedef {{stored_bytes: number, free_bytes: number, repair_backlog: number, error?: string}} ArchiveHealth
  * @typedef {{utilization: number, viewer_count?: number, drops?: Record<string, number>,
  *   matches?: MatchLoad[], archive?: ArchiveHealth}} Load
- * @typedef {{id: string, role: string, live: boolean, state: string, stale?: boolean, egress_bytes_per_second?: number, load: Load}} NodeStatus
+ * @typedef {{
+ *   id: string, role: string, site?: string, live: boolean, state: string, stale?: boolean,
+ *   egress_bytes_per_second?: number, load: Load,
+ * }} NodeStatus
  * @typedef {MatchLoad & {node: NodeStatus}} Member
  * @typedef {{match: string, viewerCount: number, members: Member[], quality?: Quality}} MatchTree
  */
@@ -18,14 +21,20 @@ import { getMatchURL } from './site.js';
 /** By SourceState. A healthy relay has no label. */
 const STATE_LABELS = ['', 'Connecting', 'Starved', 'Draining'];
 
-/** Groups the live nodes by match, the most watched match first. @param {NodeStatus[]} nodes @param {Map<string, Quality>} qualityByMatch */
-export function groupByMatch(nodes, qualityByMatch) {
+/**
+ * Groups the live nodes by match, the most watched match first.
+ * @param {NodeStatus[]} nodes
+ * @param {Map<string, Quality>} qualityByMatch
+ * @param {Map<string, number>} viewerCounts by match
+ */
+export function groupByMatch(nodes, qualityByMatch, viewerCounts) {
   /** @type {Map<string, MatchTree>} */
   const trees = new Map();
   for (const node of nodes.filter(({ live }) => live)) {
     for (const load of node.load.matches ?? []) {
-      const tree = trees.get(load.match) ?? { match: load.match, viewerCount: 0, members: [], quality: qualityByMatch.get(load.match) };
-      if (node.role === 'relay') tree.viewerCount += load.viewer_count ?? 0;
+      const tree = trees.get(load.match) ?? {
+        match: load.match, viewerCount: viewerCounts.get(load.match) ?? 0, members: [], quality: qualityByMatch.get(load.match),
+      };
       tree.members.push({ ...load, node });
       trees.set(load.match, tree);
     }
@@ -41,7 +50,15 @@ function createNodeLabel({ node, viewer_count: viewerCount = 0, state = 0, publi
     createElement('strong', '', node.id),
     createElement('span', 'muted', isRelay ? formatCount(viewerCount, 'viewer') : originRole),
     isRelay && STATE_LABELS[state] ? createElement('span', 'badge warning', STATE_LABELS[state]) : '',
-    silent ? createElement('span', 'badge danger', 'No frames') : '');
+    publishing && silent ? createElement('span', 'badge danger', 'Stalled') : '');
+}
+
+/** Moves the relays of `list` that feed no other into one item, in which they wrap. @param {HTMLElement} list */
+function groupLeaves(list) {
+  const leaves = [...list.children].filter((item) => !item.querySelector('li'));
+  if (leaves.length === 0) return;
+  for (const leaf of leaves) leaf.remove();
+  list.append(createElement('li', 'leaves', ...leaves.map((leaf) => leaf.children[0])));
 }
 
 /** @param {MatchTree} tree */
@@ -54,6 +71,7 @@ export function createTree({ match, viewerCount, members, quality }) {
     // Reports have different ages, so a parent may be missing or may close a cycle.
     (parentList && !item.contains(parentList) ? parentList : rootList).append(item);
   }
+  for (const list of childLists.values()) groupLeaves(list);
   const link = Object.assign(createElement('a', '', match), { href: getMatchURL('watch', match) });
   const heading = createElement('div', 'toolbar', createElement('h3', '', link), createElement('span', 'muted', formatCount(viewerCount, 'viewer')));
   const metrics = createElement('dl', 'metrics');

@@ -1,8 +1,61 @@
+import { resolveToken } from '../lib/api.js';
 import { parseTime } from '../lib/duration.js';
-import { playRequestedMatch } from './playback.js';
-import { setQueryParameters, showBanner } from './site.js';
+import { DEFAULT_COORDINATORS } from '../lib/hosting.js';
+import { SECOND, toTuvaloError } from '../lib/protocol.js';
+import { RecordingClient } from '../lib/recording.js';
+import { getElement } from './dom.js';
+import { getReplayURL, playRequestedMatch } from './playback.js';
+import { requestedMatch, setQueryParameters, showBanner, showError } from './site.js';
+import { getToken } from './token.js';
+
+const CONFIRMATION_DURATION_MS = 2000;
 
 const player = playRequestedMatch();
+const copyButton = getElement('copy-link');
+const copyLabel = copyButton.textContent;
+const downloadButton = getElement('download', HTMLButtonElement);
+
+async function copyLink() {
+  const link = new URL(getReplayURL(requestedMatch, player.currentTime), location.href).href;
+  try {
+    await navigator.clipboard.writeText(link);
+    copyButton.textContent = 'Link copied';
+    setTimeout(() => { copyButton.textContent = copyLabel; }, CONFIRMATION_DURATION_MS);
+  } catch {
+    showBanner(`This browser does not allow copying. The link is ${link}`);
+  }
+}
+
+/** An MP4 file cannot hold VP8. `to` makes the file of an unfinished match an ordinary MP4 that never changes. */
+function chooseDownload() {
+  const { codec, endSeconds = 0, isLive } = player.statistics ?? {};
+  if (codec === 'vp8') return 'recording';
+  // A live match's end is that of its last segment, and otherwise the timestamp of the last frame.
+  return `recording.mp4?to=${Math.round(endSeconds * SECOND) - (isLive ? 1 : 0)}us`;
+}
+
+/** A link cannot send the token, so the browser goes to a signed URL, which a relay has just accepted. */
+async function downloadRecording() {
+  downloadButton.disabled = true;
+  showBanner('');
+  try {
+    const fetchToken = () => resolveToken(getToken(), requestedMatch);
+    const recording = new RecordingClient(DEFAULT_COORDINATORS, requestedMatch, fetchToken);
+    location.assign(await recording.findResourceURL(chooseDownload()));
+  } catch (cause) {
+    const { code, message } = toTuvaloError(cause);
+    if (code === 'bad_request') showBanner(`The recording cannot be downloaded as one file: ${message}.`);
+    else showError(cause);
+  }
+  downloadButton.disabled = false;
+}
+
+copyButton.onclick = copyLink;
+downloadButton.onclick = downloadRecording;
+player.addEventListener('frame', () => { getElement('recording-actions').hidden = false; });
+player.addEventListener('error', ({ detail }) => {
+  if (detail.code === 'unknown_match') getElement('recording-actions').hidden = true;
+});
 
 /** Makes the address a link to this moment. @param {number} seconds */
 function updateAddress(seconds) {

@@ -6,11 +6,11 @@ import { DEFAULT_COORDINATORS } from '../lib/hosting.js';
 import { describeError, isTokenError } from '../lib/messages.js';
 import { toTuvaloError } from '../lib/protocol.js';
 import { createElement, getElement, updateChildren } from './dom.js';
-import { createTokenButton, getToken } from './token.js';
+import { createTokenButton, getToken, recordTokenVerdict } from './token.js';
 
 /**
- * @typedef {{match: string, title?: string, state: string, abandoned?: boolean, starts_at?: string, started_at?: string,
- *   ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo
+ * @typedef {{match: string, title?: string, state: string, stalled?: boolean, abandoned?: boolean, starts_at?: string,
+ *   started_at?: string, ended_at?: string, duration_us?: number, viewer_count: number}} MatchInfo
  */
 
 const LIST_PAGE_SIZE = 1000;
@@ -24,7 +24,10 @@ export const requestedMatch = new URLSearchParams(location.search).get('match') 
 
 /** @param {string} path */
 export async function fetchJSON(path) {
-  return coordinator.fetchJSON('GET', path, await resolveToken(getToken(), '*'));
+  const token = getToken();
+  const body = await coordinator.fetchJSON('GET', path, await resolveToken(token, '*'));
+  recordTokenVerdict(token, true);
+  return body;
 }
 
 /** Returns the matches in `state`, the most watched and then the newest first. @param {string} state */
@@ -49,26 +52,36 @@ export function showBanner(text, ...actions) {
   updateChildren(getElement('error'), [createElement('span', '', text), ...actions]);
 }
 
-/** Shows `cause` in a spectator's words, and logs its technical message. @param {unknown} cause */
-export function showError(cause) {
+/**
+ * Shows `cause` in a spectator's words, and logs its technical message.
+ * @param {unknown} cause @param {string} [tokenHint] replaces the text if the token was refused.
+ */
+export function showError(cause, tokenHint) {
   const error = toTuvaloError(cause);
+  const { text } = describeError(error);
   console.warn(cause);
-  showBanner(describeError(error).text, ...isTokenError(error) ? [createTokenButton()] : []);
+  if (isTokenError(error)) {
+    recordTokenVerdict(getToken(), false);
+    showBanner(tokenHint ?? text, createTokenButton());
+  } else {
+    showBanner(text);
+  }
 }
 
 /**
  * Calls `refresh` repeatedly while the page is visible, and after a token change. Calls never overlap.
  * Returns a function that requests a call now and resolves after it.
  * @param {() => Promise<unknown>} refresh @param {() => number} getIntervalMs
+ * @param {string} [tokenHint] is passed to `showError`.
  */
-export function startPolling(refresh, getIntervalMs) {
+export function startPolling(refresh, getIntervalMs, tokenHint) {
   let timer = 0;
   let latestPoll = Promise.resolve();
   let isQueued = false;
   const runPoll = async () => {
     isQueued = false;
     clearTimeout(timer);
-    await refresh().then(() => showBanner(''), showError);
+    await refresh().then(() => showBanner(''), (cause) => showError(cause, tokenHint));
     timer = setTimeout(() => {
       if (document.hidden) document.addEventListener('visibilitychange', requestPoll, { once: true });
       else requestPoll();

@@ -7,6 +7,8 @@ const TOKEN_KEY = 'tuvalo-token';
 
 const dialog = getElement('token-dialog', HTMLDialogElement);
 const input = getElement('token', HTMLInputElement);
+/** The service's latest answer to the current token. @type {'accepted' | 'refused' | undefined} */
+let tokenVerdict;
 
 export function getToken() {
   return sessionStorage.getItem(TOKEN_KEY) ?? '';
@@ -16,9 +18,17 @@ export function getToken() {
 function setToken(token) {
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else sessionStorage.removeItem(TOKEN_KEY);
+  tokenVerdict = undefined;
   dialog.close();
   showTokenState();
   dispatchEvent(new Event('tokenchange'));
+}
+
+/** Ignores the answer to a token that has since been replaced. @param {unknown} token @param {boolean} isAccepted */
+export function recordTokenVerdict(token, isAccepted) {
+  if (!token || token !== getToken()) return;
+  tokenVerdict = isAccepted ? 'accepted' : 'refused';
+  showTokenState();
 }
 
 function describeToken() {
@@ -26,12 +36,13 @@ function describeToken() {
   const claims = parseClaims(getToken());
   if (!claims) return 'The current token is malformed.';
   const expiry = new Date(claims.exp * 1000);
-  return `The current token grants ${claims.scope} for ${claims.match === '*' ? 'all matches' : claims.match}. ` +
+  return `The current token claims ${claims.scope} for ${claims.match === '*' ? 'all matches' : claims.match}. ` +
     `It ${expiry < new Date() ? 'expired' : 'expires'} on ${expiry.toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'short' })}.`;
 }
 
 function showTokenState() {
-  getElement('open-token').classList.toggle('has-token', Boolean(getToken()));
+  getElement('open-token').dataset.verdict = tokenVerdict ?? '';
+  getElement('token-refusal').hidden = tokenVerdict !== 'refused';
   getElement('remove-token').hidden = !getToken();
   getElement('token-state').textContent = describeToken();
 }

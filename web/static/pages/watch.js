@@ -1,15 +1,33 @@
+import { getRewindSeconds } from '../lib/rewind.js';
 import { getElement } from './dom.js';
-import { playRequestedMatch } from './playback.js';
+import { getReplayURL, playRequestedMatch } from './playback.js';
 import { requestedMatch } from './site.js';
+
+/** @type {Record<string, string | undefined>} */
+const STATE_LABELS = { playing: 'Live', waiting: 'Stalled', scheduled: 'Upcoming' };
 
 const player = playRequestedMatch();
 
 player.addEventListener('statechange', () => {
-  const isPlaying = player.state === 'playing';
-  getElement('state').textContent = isPlaying ? 'Live' : player.state.replace('_', ' ');
-  getElement('state').classList.toggle('live', isPlaying);
+  getElement('state').textContent = STATE_LABELS[player.state] ?? player.state.replace('_', ' ');
+  getElement('state').classList.toggle('live', player.state === 'playing');
 });
 
+function updateReplayLink() {
+  const link = getElement('replay-link', HTMLAnchorElement);
+  const { state, statistics } = player;
+  const hasNoRecording = ['not_found', 'scheduled'].includes(state) || player.error?.code === 'unknown_match' ||
+    statistics?.matchState === 'deleted';
+  // The first answer decides, so that the link does not appear and vanish again.
+  if (state !== 'connecting') link.hidden = hasNoRecording;
+  const url = getReplayURL(requestedMatch, getRewindSeconds(player));
+  if (link.getAttribute('href') !== url) link.href = url;
+}
+player.addEventListener('statechange', updateReplayLink);
+player.addEventListener('statistics', updateReplayLink);
+// currentTime can jump between two "statistics" events, for example at a new epoch.
+player.addEventListener('frame', updateReplayLink);
+
 // Encoding leaves a legal match ID unchanged, and keeps any other text from becoming markup where it is pasted.
-getElement('embed').textContent = `<script type="module" src="${new URL('../player.js', import.meta.url)}"></script>
+getElement('embed').textContent = `<script type="module" src="${new URL('player.js', location.href)}"></script>
 <tuvalo-player match="${encodeURIComponent(requestedMatch)}" controls></tuvalo-player>`;

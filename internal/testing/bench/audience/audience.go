@@ -39,9 +39,10 @@ type Config struct {
 	// WorkerIndex counts from 0 among the WorkerCount workers of all hosts.
 	WorkerIndex, WorkerCount int
 	// Start is the reading of clock.Now at run time 0.
-	Start        time.Duration
+	Start time.Duration
+	// Coordinators are the URLs that issue tickets. With sites, they are those of Relays.
 	Coordinators []string
-	// Relays, by index, is needed for initial_relay.
+	// Relays, by index, is needed for initial_relay and for sites.
 	Relays []protocol.Endpoint
 	TLS    *tls.Config
 	// Token may be nil for a cluster without credentials.
@@ -54,7 +55,6 @@ type Config struct {
 // worker is what the loops of one Run share.
 type worker struct {
 	Config
-	client      *client.Client // nil with PeerURL
 	digests     *checker.Digests
 	kernelLinks map[population.ID]*kernellink.Link
 	slots       handshakeSlots
@@ -83,13 +83,6 @@ func Run(ctx context.Context, config Config) (*checker.Result, error) {
 		slots: handshakeSlots{tokens: make(chan struct{}, runtime.GOMAXPROCS(0))},
 	}
 	defer w.prepareForStorms()()
-	if config.PeerURL == "" {
-		var err error
-		if w.client, err = client.New(client.Options{Coordinators: config.Coordinators, Token: config.Token, TLS: config.TLS}); err != nil {
-			return nil, err
-		}
-		defer w.client.Close()
-	}
 	loops := make([]loop, min(runtime.GOMAXPROCS(0), len(viewers)/minViewersPerLoop+1))
 	lines, err := w.startDelayLines(viewers)
 	if err != nil {
@@ -134,22 +127,4 @@ func (w *worker) runLoops(ctx context.Context, loops []loop, viewers []*populati
 		result.InvalidReasons[index] = fmt.Sprintf("viewer worker %d %s", w.WorkerIndex, reason)
 	}
 	return result, err
-}
-
-// fetchTicket returns a ticket and a watch token for match.
-func (w *worker) fetchTicket(ctx context.Context, match string, canWait bool) (ticket protocol.Ticket, token string, err error) {
-	if w.PeerURL != "" {
-		return protocol.Ticket{Relays: []protocol.Endpoint{{Node: "peer", URL: w.PeerURL + match}}}, "", nil
-	}
-	if w.Token != nil {
-		if token, err = w.Token(ctx, match); err != nil {
-			return ticket, "", err
-		}
-	}
-	getTicket := w.client.GetTicket
-	if canWait {
-		getTicket = w.client.GetWaitingTicket
-	}
-	ticket, err = getTicket(ctx, match)
-	return ticket, token, err
 }

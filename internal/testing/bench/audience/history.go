@@ -68,5 +68,6 @@ func (v *viewer) recordConnect(now time.Duration, endpoint protocol.Endpoint) {
 			v.current = c
 		}
 	}
+	v.usesOtherSite = v.isInOtherSite(endpoint.Node)
 	v.recorder.RecordConnect(now, strings.TrimSuffix(endpoint.Node, aliasSuffix), cause)
 }

@@ -30,5 +30,6 @@ func (s *peerSession) HandleMessage(time.Duration, transport.ConnectionID, []byt
 func (*peerSession) HandleClose(time.Duration, transport.ConnectionID, error) {}
 func (*peerSession) Tick(time.Duration)                                       {}
 func (*peerSession) Deadline() time.Duration                                  { return transport.Never }
+func (*peerSession) SetTicketError(time.Duration, error)                      {}
 func (*peerSession) SetToken(string)                                          {}
 func (*peerSession) RequestKeyframe()                                         {}

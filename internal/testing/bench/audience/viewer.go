@@ -2,10 +2,12 @@ package audience
 
 import (
 	"errors"
+	"net/http"
 	"slices"
 	"syscall"
 	"time"
 
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
@@ -18,25 +20,16 @@ import (
 
 const (
 	keyframeSpamInterval = time.Second / 20
-	// ticketRetryInterval is the delay after a failed request for a first ticket.
-	ticketRetryInterval = 250 * time.Millisecond
-	// ticketResponseSize approximates the coordinator's response on the wire.
-	ticketResponseSize = 1000
-	// Within scheduleTolerance of a match's start or end, a coordinator may answer that it is not live.
-	scheduleTolerance = time.Second
-	// aliasSuffix makes the client take one relay for two. No node ID contains it.
-	aliasSuffix = "#alias"
 	// unshapedRateKbps makes the simulated link transparent behind a kernel link.
 	unshapedRateKbps = 10_000_000
 )
-
-var errServiceFull = errors.New("full")
 
 // session is the part of subscription.Session that a viewer drives.
 type session interface {
 	transport.Machine
 	SetToken(token string)
 	SetTicket(now time.Duration, ticket protocol.Ticket)
+	SetTicketError(now time.Duration, err error)
 	RequestKeyframe()
 }
 
@@ -69,7 +62,15 @@ type viewer struct {
 
 	heapIndex int
 
-	hasTicket, hasConnected, hasLeft bool
+	// servers is nil until the first ticket request.
+	servers      *httpapi.ServerList
+	ticketClient *http.Client // nil unless the viewer waits for room
+	// withheldTicket is the latest ticket that arrived while isWaitingForInitialRelay.
+	withheldTicket *protocol.Ticket
+	// usesOtherSite is true while current leads outside the viewer's site.
+	usesOtherSite bool
+
+	isFetchingTicket, hasDialed, hasConnected, hasLeft bool
 	// decoder and presented are the state and the last result of the client's filter.
 	decoder   protocol.Cursor
 	presented bool
@@ -79,7 +80,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	profile, ticketAt := plan.Link, plan.GetArrivalTime()
 	if plan.Group.KernelLink {
 		profile = link.NewConstant(unshapedRateKbps, 0, 0)
-		ticketAt += plan.Link.RTT // Ticket requests share the worker's connections, which cross no kernel link.
+		ticketAt += plan.Link.RTT // Ticket requests cross no kernel link.
 	}
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
@@ -92,7 +93,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 		return v
 	}
 	v.session = subscription.New(subscription.Config{
-		Timing: subscription.ViewerTiming, Seed: plan.Seed,
+		Timing: subscription.ViewerTiming, Seed: plan.Seed, Waits: plan.Match.Group.Scheduled,
 		ResetDecoderOnReconnect: plan.Group.Behavior == scenario.BehaviorNoResume,
 	}, v, v)
 	return v
@@ -209,56 +210,6 @@ func (v *viewer) recordError(operation string, err error) string {
 	return description
 }
 
-// RequestTicket implements subscription.Handler. The request takes one round trip,
-// because the page that embeds a player is already connected to the coordinator.
-func (v *viewer) RequestTicket() {
-	l, match := v.loop, v.plan.Match.ID
-	v.sendUp(func(time.Duration) {
-		l.startTask(v, func() action {
-			ticket, token, err := l.fetchTicket(l.lifetime, match, v.plan.Match.Group.Scheduled)
-			return func(now time.Duration) {
-				v.sendDown(now, ticketResponseSize, func(time.Duration) { v.handleTicket(ticket, token, err) })
-			}
-		})
-	})
-}
-
-// isOutsideMatch reports whether err only says that the match is about to start, or has just ended.
-func (v *viewer) isOutsideMatch(err error) bool {
-	code, match := protocol.AsError(err).Code, v.plan.Match
-	return code == protocol.CodeUnknownMatch && v.now <= match.Start+scheduleTolerance ||
-		code == protocol.CodeMatchEnded && v.now >= match.End-scheduleTolerance
-}
-
-func (v *viewer) handleTicket(ticket protocol.Ticket, token string, err error) {
-	if err != nil {
-		if !v.isOutsideMatch(err) {
-			v.recordError("ticket", err)
-		}
-		if !v.hasTicket {
-			v.ticketAt = v.now + ticketRetryInterval
-		}
-		return
-	}
-	if ticket.Full && v.current == nil {
-		v.recordError("ticket", errServiceFull)
-		v.recorder.RecordAnswer(v.now)
-	}
-	if v.plan.Group.StandbyOnSameRelay && len(ticket.Relays) > 0 {
-		alias := ticket.Relays[0]
-		alias.Node += aliasSuffix
-		ticket.Relays = slices.Insert(ticket.Relays, 1, alias)
-	}
-	v.session.SetToken(token)
-	if !v.hasTicket && v.plan.InitialRelay != population.NormalPlacement {
-		initial := ticket
-		initial.Relays = []protocol.Endpoint{v.loop.Relays[v.plan.InitialRelay]}
-		v.session.SetTicket(v.now, initial) // dials at once; later attempts follow the real ticket
-	}
-	v.hasTicket = true
-	v.session.SetTicket(v.now, ticket)
-}
-
 // HandleConnect implements subscription.Handler.
 func (v *viewer) HandleConnect(now time.Duration, endpoint protocol.Endpoint) {
 	v.recordConnect(now, endpoint)
@@ -271,6 +222,9 @@ func (v *viewer) HandleConnect(now time.Duration, endpoint protocol.Endpoint) {
 		v.decoder.BaseSequence = 0
 		v.recorder.RecordDecoderReset()
 		v.session.RequestKeyframe()
+	}
+	if v.isWaitingForInitialRelay() {
+		v.releaseWithheldTicket()
 	}
 	v.hasConnected = true
 }

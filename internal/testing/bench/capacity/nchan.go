@@ -16,12 +16,15 @@ import (
 	"github.com/gobwas/ws/wsutil"
 	"golang.org/x/sync/errgroup"
 
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/bench/audience"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/monitor"
 	"tuvalo.example/spectator/internal/testing/bench/network"
+	"tuvalo.example/spectator/internal/testing/bench/report"
 	"tuvalo.example/spectator/internal/testing/bench/runclock"
 	"tuvalo.example/spectator/internal/testing/bench/runner"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
@@ -37,7 +40,10 @@ type nchanRun struct {
 	clock    runclock.Clock
 }
 
-func measureNchan(ctx context.Context, source *scenario.Scenario, options runner.Options, namespace *network.Namespace) (result *measurement, err error) {
+// runNchan runs a scenario with nginx in place of its only relay.
+func runNchan(
+	ctx context.Context, source *scenario.Scenario, options runner.Options, namespace *network.Namespace,
+) (shard *report.Shard, err error) {
 	directory, err := os.MkdirTemp(options.DataDirectory, "tuvalo-bench-")
 	if err != nil {
 		return nil, err
@@ -60,11 +66,13 @@ func measureNchan(ctx context.Context, source *scenario.Scenario, options runner
 	return (&nchanRun{scenario: source, server: server, clock: runclock.StartAt(time.Now())}).execute(ctx)
 }
 
-func (r *nchanRun) execute(ctx context.Context) (*measurement, error) {
+func (r *nchanRun) execute(ctx context.Context) (*report.Shard, error) {
 	matches := r.scenario.ListMatches()
-	evidence := checker.Evidence{Scenario: r.scenario, Results: make([]*checker.Result, 1), Matches: make([]checker.MatchSummary, len(matches))}
+	shard := &report.Shard{
+		ScenarioName: r.scenario.Name, ScenarioSource: r.scenario.Source, Seed: r.scenario.Seed, HostName: string(Nchan),
+		Results: make([]*checker.Result, 1), Matches: make([]checker.MatchSummary, len(matches)),
+	}
 	summarizer := checker.NewSummarizer(r.scenario)
-	var result measurement
 	group, ctx := errgroup.WithContext(ctx)
 	for index, match := range matches {
 		group.Go(func() error {
@@ -72,41 +80,41 @@ func (r *nchanRun) execute(ctx context.Context) (*measurement, error) {
 			if err != nil {
 				return fmt.Errorf("publish %s: %w", match.ID, err)
 			}
-			evidence.Matches[index], err = summarizer.Summarize(log)
+			shard.Matches[index], err = summarizer.Summarize(log)
 			return err
 		})
 	}
 	group.Go(func() (err error) {
-		evidence.Results[0], err = audience.Run(ctx, audience.Config{
+		shard.Results[0], err = audience.Run(ctx, audience.Config{
 			Scenario: r.scenario, WorkerCount: 1, Start: clock.FromTime(r.clock.ToTime(0)),
 			TLS: r.server.clientTLS, PeerURL: "wss://" + r.server.address + "/subscribe/",
 		})
 		return err
 	})
-	group.Go(func() error { return r.measureUsage(ctx, &result) })
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	result.Verdict = *checker.Judge(&evidence)
-	// Nchan knows no keyframes, so its viewers start in the middle of a GOP. Any
-	// later undecodable frame also counts as a missed one.
-	delete(result.Violations, checker.Undecodable)
-	return &result, nil
+	group.Go(func() error {
+		usage, err := r.measureUsage(ctx)
+		shard.Usages = map[string]monitor.Usage{localcluster.FormatNodeID(cluster.RoleRelay, 0): usage}
+		return err
+	})
+	return shard, group.Wait()
 }
 
 // measureUsage returns at the run's end.
-func (r *nchanRun) measureUsage(ctx context.Context, result *measurement) error {
+func (r *nchanRun) measureUsage(ctx context.Context) (monitor.Usage, error) {
 	r.clock.SleepUntil(ctx, r.scenario.Warmup)
-	meter, algorithms := monitor.StartCoreMeter(r.server.cores), monitor.AlgorithmCounts{}
+	meter := monitor.StartCoreMeter(r.server.cores)
+	usage := monitor.Usage{SampleCount: 1, CongestionControl: monitor.AlgorithmCounts{}}
 	sockets, err := r.server.namespace.ListSockets()
 	if err != nil {
-		return err
+		return usage, err
 	}
-	algorithms.AddSockets(sockets, netip.MustParseAddrPort(r.server.address))
+	usage.CongestionControl.AddSockets(sockets, netip.MustParseAddrPort(r.server.address))
+	for _, count := range usage.CongestionControl {
+		usage.ConnectionCountPeak += count
+	}
 	r.clock.SleepUntil(ctx, r.scenario.Duration)
-	result.CoreSecondsAfterWarmup, result.CongestionControl = meter.GetBusySeconds(), algorithms.GetShares()
-	result.RSSPeakMiB, err = r.server.readPeakRSS()
-	return err
+	usage.CoreSecondsAfterWarmup = meter.GetBusySeconds()
+	return usage, r.server.addWorkerUsage(&usage)
 }
 
 // publishMatch sends each of the synthetic encoder's payloads as one message.

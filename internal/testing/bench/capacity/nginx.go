@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/testing/bench/monitor"
 	"tuvalo.example/spectator/internal/testing/bench/network"
 )
 
@@ -130,8 +131,8 @@ func (n *nginx) stop() {
 	<-n.exited
 }
 
-// readPeakRSS sums over the workers, so it counts shared pages once for each.
-func (n *nginx) readPeakRSS() (rssPeakMiB float64, err error) {
+// addWorkerUsage sums over the workers, so it counts shared pages once for each.
+func (n *nginx) addWorkerUsage(usage *monitor.Usage) error {
 	processes, err := procfs.AllProcs()
 	for _, process := range processes {
 		stat, statError := process.Stat()
@@ -139,7 +140,9 @@ func (n *nginx) readPeakRSS() (rssPeakMiB float64, err error) {
 			continue // an unrelated process, which may have exited
 		}
 		status, statusError := process.NewStatus()
-		rssPeakMiB, err = rssPeakMiB+float64(status.VmHWM)/(1<<20), errors.Join(err, statusError)
+		usage.RSSPeakBytes += status.VmHWM
+		usage.CPUSeconds += stat.CPUTime()
+		err = errors.Join(err, statusError)
 	}
-	return rssPeakMiB, err
+	return err
 }

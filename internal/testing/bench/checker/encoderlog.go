@@ -55,7 +55,7 @@ type SaveAck struct {
 // MatchLog is everything that the encoders of one match did, across restarts.
 type MatchLog struct {
 	Match string
-	// Origins and Archives are the IDs of the match's assigned nodes.
+	// Origins and Archives are the IDs of the match's nodes: the origins of all epochs, and the final voters.
 	Origins, Archives []string
 	// Frames holds each epoch's frames from sequence 1 without holes.
 	Frames []Frame

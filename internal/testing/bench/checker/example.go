@@ -48,6 +48,19 @@ func describeLoss(match *timeline, viewer *population.Viewer, record *ViewerReco
 	start, end := match.captureTimes[missed.start], match.captureTimes[missed.end-1]
 	gapStart, gapEnd := time.Duration(missed.StartMs)*time.Millisecond, time.Duration(missed.EndMs)*time.Millisecond
 	return describeViewer(viewer, start, record.findRelay(start), fmt.Sprintf(
-		"missed the match's frames %d to %d, captured from %v to %v; presented nothing from %v to %v, and discarded %d frames then; %s; last error %q",
-		missed.start+1, missed.end, start, end, gapStart, gapEnd, missed.DiscardedCount, record.describeConnections(gapEnd), record.LastError))
+		"missed the match's frames %d to %d%s, captured from %v to %v; presented nothing from %v to %v, "+
+			"and discarded %d frames then; %s; last error %q",
+		missed.start+1, missed.end, match.describeSize(missed.start), start, end, gapStart, gapEnd,
+		missed.DiscardedCount, record.describeConnections(gapEnd), record.LastError))
+}
+
+// describeSize names the size of the frame at index, if the match's summary has sizes.
+func (t *timeline) describeSize(index int) string {
+	for _, epoch := range t.summary.Epochs {
+		if index < len(epoch.Sizes) {
+			return fmt.Sprintf(" (the first has %d bytes)", epoch.Sizes[index])
+		}
+		index -= len(epoch.Sizes)
+	}
+	return ""
 }

@@ -30,7 +30,7 @@ func (f *Fault) cutsOff(role cluster.Role) bool {
 	if f.Action == scenario.ActionPartition {
 		return f.Peers == "" || f.Peers == role
 	}
-	return !f.Action.LimitsRate()
+	return !f.Action.NeedsPacketFilter()
 }
 
 func (f *Fault) holdsAt(instant time.Duration) bool {

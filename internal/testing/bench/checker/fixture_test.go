@@ -45,9 +45,10 @@ const (
 
 // testRun is the record of a run, flawless until a test edits it.
 type testRun struct {
-	log      MatchLog
-	receipts [3][]Receipt // by viewer
-	faults   []Fault
+	log            MatchLog
+	receipts       [3][]Receipt // by viewer
+	faults         []Fault
+	replicaPeriods []ReplicaPeriod
 	// resetDecoderAt is the index of the fast viewer's receipt before which it loses its references.
 	resetDecoderAt int
 	// scenarioEdits holds pairs of old and new text for testScenario.
@@ -137,7 +138,8 @@ func (r *testRun) collectEvidence(t *testing.T) *Evidence {
 	summary := testenv.Must(NewSummarizer(source).Summarize(&r.log))(t)
 	return &Evidence{
 		Scenario: source, Results: []*Result{copyThroughGob(t, result)}, Matches: []MatchSummary{*copyThroughGob(t, &summary)},
-		Faults: r.faults, Tree: []TreeEdge{
+		ReplicaPeriods: map[string][]ReplicaPeriod{"ranked-0": r.replicaPeriods},
+		Faults:         r.faults, Tree: []TreeEdge{
 			{Match: "ranked-0", Node: "relay-1", Parent: "relay-0", Until: source.Duration},
 			{Match: "ranked-0", Node: "relay-0", Parent: "origin-0", Until: source.Duration},
 			{Match: "ranked-0", Node: "relay-2", Parent: "relay-1", Until: source.Duration},

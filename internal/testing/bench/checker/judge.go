@@ -16,23 +16,26 @@ type Evidence struct {
 	Matches  []MatchSummary
 	Faults   []Fault
 	Tree     []TreeEdge
+	// ReplicaPeriods holds the periods of each match ID, in the order of their first samples.
+	ReplicaPeriods map[string][]ReplicaPeriod
 }
 
 // judge is the state of one call of Judge.
 type judge struct {
-	population *population.Population
-	faults     []Fault
-	tree       tree
-	timelines  []*timeline // by match index
-	merged     Result
-	verdict    Verdict
+	population     *population.Population
+	faults         []Fault
+	tree           tree
+	replicaPeriods map[string][]ReplicaPeriod
+	timelines      []*timeline // by match index
+	merged         Result
+	verdict        Verdict
 }
 
 // Judge completes the checks and computes the clients' side of the report.
 func Judge(evidence *Evidence) *Verdict {
 	j := &judge{
 		population: population.New(evidence.Scenario), faults: evidence.Faults, tree: newTree(evidence.Tree),
-		merged: Result{Groups: make([]GroupCounters, len(evidence.Scenario.Viewers))},
+		replicaPeriods: evidence.ReplicaPeriods, merged: Result{Groups: make([]GroupCounters, len(evidence.Scenario.Viewers))},
 	}
 	for _, result := range evidence.Results {
 		j.merged.Merge(result)
@@ -173,6 +176,7 @@ func (j *judge) reportViewerGroups() {
 			FirstFrameMaxMs:   counters.FirstFrame.GetQuantileMs(1),
 			FirstFrameP99Ms:   counters.FirstFrame.GetQuantileMs(0.99),
 
+			OtherSiteFrameRatio:    divide(float64(counters.OtherSiteFrames), float64(counters.FramesReceived)),
 			ConnectionAttemptCount: counters.AttemptCount, ReconnectCount: counters.ReconnectCount,
 			Errors: counters.Errors, LongestFreeze: counters.LongestFreeze, ReconnectExamples: counters.ReconnectExamples,
 		}
@@ -190,7 +194,7 @@ func (j *judge) reportMatchGroups() {
 	j.verdict.MatchGroups = map[string]*MatchGroupReport{}
 	for _, group := range j.population.Scenario.Matches {
 		report := &MatchGroupReport{TargetBitrateMinKbps: group.BitrateKbps, TargetBitrateFinalKbps: group.BitrateKbps}
-		var saveLatency Histogram
+		var saveLatency, saveLatencyOutsideFaults Histogram
 		var encodedKilobits, seconds float64
 		for _, match := range j.timelines {
 			if match.Group.Name != group.Name {
@@ -201,6 +205,7 @@ func (j *judge) reportMatchGroups() {
 			report.FramesReplayed += match.summary.ReplayedCount
 			report.ExtraKeyframes += match.summary.ExtraKeyframeCount
 			saveLatency.Merge(&match.summary.SaveLatency)
+			saveLatencyOutsideFaults.Merge(&match.summary.SaveLatencyOutsideFaults)
 			encodedKilobits += float64(match.summary.EncodedBytes) * 8 / 1000
 			seconds += max(match.End-match.Start, 0).Seconds()
 			finalKbps := group.BitrateKbps
@@ -211,6 +216,7 @@ func (j *judge) reportMatchGroups() {
 		}
 		report.SavedRatio = divide(float64(report.FramesSaved), float64(report.FramesEncoded))
 		report.SaveLatencyP99Ms, report.MeanBitrateKbps = saveLatency.GetQuantileMs(0.99), divide(encodedKilobits, seconds)
+		report.SaveLatencyOutsideFaultsP99Ms = saveLatencyOutsideFaults.GetQuantileMs(0.99)
 		j.verdict.MatchGroups[group.Name] = report
 	}
 }

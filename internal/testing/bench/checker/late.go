@@ -7,14 +7,14 @@ import (
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
 
-// excuseLead is how long before a frame's capture a slowdown, a packet loss or a fault
+// exemptionLookback is how long before a frame's capture a slowdown, a packet loss or a fault
 // may have occurred and still excuse its late receipt.
-const excuseLead = time.Second
+const exemptionLookback = time.Second
 
 // checkStaleArrival judges a frame that arrived after maxFrameAge. If only a fault can
 // excuse it, it leaves the decision to Judge, which knows the faults.
 func (r *Recorder) checkStaleArrival(receipt *Receipt) {
-	start := receipt.CapturedAt - excuseLead
+	start := receipt.CapturedAt - exemptionLookback
 	switch {
 	case receipt.Presented:
 		r.counters.LateCount++
@@ -34,7 +34,7 @@ func (j *judge) checkLateReceipts(viewer *population.Viewer, record *ViewerRecor
 	for index := range record.LateReceipts {
 		receipt := &record.LateReceipts[index]
 		isExcuse := func(fault Fault) bool {
-			return receipt.CapturedAt-excuseLead <= fault.BeganAt && fault.BeganAt <= receipt.ArrivedAt &&
+			return receipt.CapturedAt-exemptionLookback <= fault.BeganAt && fault.BeganAt <= receipt.ArrivedAt &&
 				j.tree.isOnPath(&fault, viewer.Match, record.findRelay(fault.BeganAt))
 		}
 		if !slices.ContainsFunc(j.faults, isExcuse) {

@@ -69,6 +69,9 @@ func (j *judge) checkLoss(match *timeline, viewer *population.Viewer, record *Vi
 		}
 		expected.start = match.countBefore(record.getAdmissionTime() + firstFrameTimeout)
 	}
+	if viewer.WaitTime > 0 && viewer.IsFast() && !record.WasRefusedBeforeStart {
+		expected.start = 0 // it waited on a relay for the match's first frame
+	}
 	report.FramesMissed += max(expected.end-expected.start-record.PresentedCount, 0)
 	if !viewer.IsFast() {
 		return

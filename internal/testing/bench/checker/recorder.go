@@ -38,6 +38,8 @@ type Receipt struct {
 	BeforeFirstAck bool
 	// Presented is the client's decision.
 	Presented bool
+	// IsFromOtherSite is true if the viewer has a site, and its relay is in another.
+	IsFromOtherSite bool
 }
 
 // Recorder checks one viewer's frames as they arrive. Recorders that share a
@@ -117,6 +119,7 @@ func (r *Recorder) RecordDisconnect(now time.Duration) {
 // RecordAnswer records that the viewer got a frame, or learned that the service is full.
 func (r *Recorder) RecordAnswer(now time.Duration) {
 	if !r.hasAnswer {
+		r.record.WasRefusedBeforeStart = now < r.viewer.JoinAt
 		r.hasAnswer, r.counters.MaxAnswerTime = true, max(r.counters.MaxAnswerTime, now-r.viewer.JoinAt)
 	}
 }
@@ -137,6 +140,9 @@ func (r *Recorder) RecordDecoderReset() { clear(r.references[:]) }
 func (r *Recorder) RecordFrame(receipt *Receipt) {
 	r.counters.FramesReceived++
 	r.counters.BytesReceived += int64(receipt.Size)
+	if receipt.IsFromOtherSite {
+		r.counters.OtherSiteFrames++
+	}
 	if receipt.Defect != "" || !r.digests.addFrame(r.viewer.Match.Index, &receipt.Frame) {
 		r.addViolation(Corrupt, receipt, cmp.Or(receipt.Defect, "differs from another viewer's copy"))
 		if receipt.Defect != "" {
@@ -226,6 +232,9 @@ func (r *Recorder) Finish() {
 	r.RecordAnswer(viewer.LeaveAt) // a lower bound, if it had none
 	sessionLength := viewer.LeaveAt - viewer.JoinAt
 	record.IsRefused = !record.isAdmitted() && (record.LastError != "" || sessionLength >= connectTimeout)
+	if record.isAdmitted() && record.getAdmissionTime() < viewer.JoinAt {
+		record.WasRefusedBeforeStart = false
+	}
 	switch {
 	case record.IsRefused:
 		r.counters.RefusedCount++

@@ -150,3 +150,24 @@ func getCompressedSize(b *testing.B, value any) float64 {
 	testenv.RequireNoError(b, writer.Close())
 	return float64(compressed.Len())
 }
+
+func TestSaveLatencyOutsideFaultsOmitsOnlyFaultsThatAffectSaving(t *testing.T) {
+	for fault, expectedMs := range map[string]float64{
+		`at: 10s, duration: 1s, target: "origin:0"`: 30,
+		`at: 5s, target: "archive:0"`:               30,
+		`at: 5s, duration: 1s, target: "origin:0"`:  900,
+		`at: 14s, target: "archive:0"`:              900,
+		`at: 10s, duration: 1s, target: "relay:2"`:  900,
+	} {
+		run := newTestRun(encodeEpoch(1, 0, testFrameCount))
+		run.scenarioEdits = []string{"warmup: 4s", "faults: [{action: kill, " + fault + "}]"}
+		for index := 250; index < 275; index++ {
+			run.log.Saves[index].At = run.log.Frames[index].CapturedAt + 900*time.Millisecond
+		}
+		match := Judge(run.collectEvidence(t)).MatchGroups["ranked"]
+		if *match.SaveLatencyOutsideFaultsP99Ms != expectedMs || *match.SaveLatencyP99Ms != 900 {
+			t.Errorf("%s: %v ms outside faults and %v ms in all; expected %v and 900",
+				fault, *match.SaveLatencyOutsideFaultsP99Ms, *match.SaveLatencyP99Ms, expectedMs)
+		}
+	}
+}

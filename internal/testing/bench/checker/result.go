@@ -43,7 +43,7 @@ type GroupCounters struct {
 	RefusedCount, NoFrameCount    int
 	AttemptCount, ReconnectCount  int
 	FramesReceived, StaleArrivals int
-	LateCount                     int
+	LateCount, OtherSiteFrames    int
 	BytesReceived                 int64
 	// FramesPresented and WatchTime exclude the warmup.
 	FramesPresented      int
@@ -78,6 +78,8 @@ type ViewerRecord struct {
 	// LastError is the latest failure of such a viewer.
 	LastError string
 	IsRefused bool
+	// WasRefusedBeforeStart is true if a full service kept it out until its scheduled match began.
+	WasRefusedBeforeStart bool
 }
 
 func (r *ViewerRecord) isAdmitted() bool { return len(r.Connections) > r.RevokedCount }
@@ -144,6 +146,7 @@ func (g *GroupCounters) merge(other *GroupCounters) {
 	g.FramesReceived += other.FramesReceived
 	g.StaleArrivals += other.StaleArrivals
 	g.LateCount += other.LateCount
+	g.OtherSiteFrames += other.OtherSiteFrames
 	g.BytesReceived += other.BytesReceived
 	g.FramesPresented += other.FramesPresented
 	g.MaxAnswerTime = max(g.MaxAnswerTime, other.MaxAnswerTime)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 	"tuvalo.example/spectator/protocol"
@@ -24,7 +25,7 @@ type MatchSummary struct {
 
 	EncodedBytes                                  int64
 	SavedCount, ReplayedCount, ExtraKeyframeCount int
-	SaveLatency                                   Histogram
+	SaveLatency, SaveLatencyOutsideFaults         Histogram
 	Findings                                      Findings
 }
 
@@ -48,11 +49,34 @@ type EpochSummary struct {
 type Summarizer struct {
 	warmup         time.Duration
 	sampledMatches map[string]bool
+	// faultPeriods are the capture times around the planned faults. Relays take no part in saving, so theirs are omitted.
+	faultPeriods []interval
 }
 
 // NewSummarizer returns the Summarizer for a scenario.
 func NewSummarizer(source *scenario.Scenario) *Summarizer {
-	return &Summarizer{warmup: source.Warmup, sampledMatches: population.New(source).ListSampledMatches()}
+	s := &Summarizer{warmup: source.Warmup, sampledMatches: population.New(source).ListSampledMatches()}
+	for _, fault := range source.Faults {
+		end := fault.At + fault.Duration + encoderRecovery
+		if fault.Duration == 0 && fault.Action != scenario.ActionRestart {
+			end = source.Duration
+		}
+		if fault.Target.Role != cluster.RoleRelay {
+			s.faultPeriods = append(s.faultPeriods, interval{fault.At - exemptionLead, end})
+		}
+	}
+	return s
+}
+
+func (s *Summarizer) addSaveLatency(summary *MatchSummary, capturedAt, latency time.Duration) {
+	if capturedAt < s.warmup {
+		return
+	}
+	summary.SaveLatency.Add(latency)
+	coversCapture := func(period interval) bool { return period.start <= capturedAt && capturedAt < period.end }
+	if !slices.ContainsFunc(s.faultPeriods, coversCapture) {
+		summary.SaveLatencyOutsideFaults.Add(latency)
+	}
 }
 
 // loggedFrame is an encoded frame with its fate in the archive.
@@ -110,9 +134,7 @@ func (s *Summarizer) appendFrames(summary *MatchSummary, frames []loggedFrame) e
 			latency := max(frame.savedAt-frame.CapturedAt, 0)
 			saveDelay = uint32((latency+time.Millisecond)/saveDelayUnit) + 1 // covers the truncated capture time
 			summary.SavedCount++
-			if frame.CapturedAt >= s.warmup {
-				summary.SaveLatency.Add(latency)
-			}
+			s.addSaveLatency(summary, frame.CapturedAt, latency)
 		}
 		epoch.SaveDelays = append(epoch.SaveDelays, saveDelay)
 		summary.EncodedBytes += int64(frame.Size)

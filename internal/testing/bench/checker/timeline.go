@@ -7,8 +7,6 @@ import (
 	"sort"
 	"time"
 
-	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 	"tuvalo.example/spectator/protocol"
@@ -17,8 +15,6 @@ import (
 const (
 	// majorityWindow is how recently a majority must have struggled to justify a lower target.
 	majorityWindow = 5 * time.Second
-	// quorumSize archive nodes hold a saved frame.
-	quorumSize = 2
 )
 
 // timeline numbers a match's encoded frames from 0, across epochs.
@@ -122,56 +118,3 @@ func getPeakStrugglingShare(viewers []*population.Viewer, start, end time.Durati
 
 // interval is the time from start until, and excluding, end.
 type interval struct{ start, end time.Duration }
-
-func (j *judge) checkQuorum(match *timeline) {
-	outages := j.listQuorumOutages(match.summary)
-	index := -1
-	for _, epoch := range match.summary.Epochs {
-		for offset, delay := range epoch.SaveDelays {
-			index++
-			capturedAt := match.captureTimes[index]
-			savedBy := capturedAt + time.Duration(delay)*saveDelayUnit
-			for _, outage := range outages {
-				if delay == 0 || capturedAt < outage.start || savedBy > outage.end {
-					continue
-				}
-				j.merged.Findings.add(SavedWithoutQuorum, 1, func() Example {
-					return Example{AtSeconds: capturedAt.Seconds(), Match: match.ID, Detail: fmt.Sprintf(
-						"frame %d of epoch %d was acknowledged by %v, but archives %v had no quorum since %v",
-						offset+1, epoch.Epoch, savedBy, match.summary.Archives, outage.start)}
-				})
-			}
-		}
-	}
-}
-
-// listQuorumOutages returns the maximal intervals in which faults kept every origin
-// of a match from reaching two of its archive nodes.
-func (j *judge) listQuorumOutages(summary *MatchSummary) []interval {
-	var boundaries []time.Duration
-	for _, fault := range j.faults {
-		boundaries = append(boundaries, fault.EffectiveAt, fault.EndedAt)
-	}
-	slices.Sort(boundaries)
-	var outages []interval
-	for _, instant := range boundaries {
-		isLost := j.countCutOff(summary.Archives, cluster.RoleOrigin, instant) >= quorumSize ||
-			j.countCutOff(summary.Origins, cluster.RoleArchive, instant) >= max(len(summary.Origins), 1)
-		wasLost := len(outages) > 0 && outages[len(outages)-1].end == link.Never
-		if isLost && !wasLost {
-			outages = append(outages, interval{instant, link.Never})
-		} else if wasLost && !isLost {
-			outages[len(outages)-1].end = instant
-		}
-	}
-	return outages
-}
-
-func (j *judge) countCutOff(nodes []string, peers cluster.Role, instant time.Duration) (count int) {
-	for _, node := range nodes {
-		if slices.ContainsFunc(j.faults, func(f Fault) bool { return f.Node == node && f.cutsOff(peers) && f.holdsAt(instant) }) {
-			count++
-		}
-	}
-	return count
-}

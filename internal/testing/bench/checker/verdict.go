@@ -40,6 +40,8 @@ type ViewerGroupReport struct {
 	// ModelGap is set for a group with kernel_link: the larger absolute difference of
 	// the two efficiencies from those of the same viewers on the simulated link.
 	ModelGap *float64 `json:"model_gap"`
+	// OtherSiteFrameRatio is the share of FramesReceived that came from relays outside the viewer's site.
+	OtherSiteFrameRatio float64 `json:"other_site_frame_ratio"`
 
 	// LateCount and FastFrameLossCount are the group's shares of those violations.
 	LateCount          int `json:"late_count"`
@@ -66,6 +68,8 @@ type MatchGroupReport struct {
 	MeanBitrateKbps        float64  `json:"mean_bitrate_kbps"`
 	TargetBitrateMinKbps   int      `json:"target_bitrate_min_kbps"`
 	TargetBitrateFinalKbps int      `json:"target_bitrate_final_kbps"`
+
+	SaveLatencyOutsideFaultsP99Ms *float64 `json:"save_latency_outside_faults_p99_ms"`
 }
 
 // RelayReport is what the viewers of one relay observed. Ages and losses cover the fast ones.

@@ -1,5 +1,5 @@
 // Package checker judges a run by what encoders sent and viewers received. It
-// shares no decision logic with the servers or the client. docs/testing.md defines
+// shares no decision logic with the servers or the client. scenarios/README.md defines
 // the ten violations. All times are run times: durations since the run's start.
 //
 // Hosts exchange nothing during a run, so checking has two stages. First each
@@ -42,7 +42,7 @@ const (
 	SavedFrameLost     Violation = "saved_frame_lost"
 )
 
-// AllViolations lists the counters in the order of docs/testing.md.
+// AllViolations lists the counters in the order of scenarios/README.md.
 var AllViolations = []Violation{
 	Undecodable, Corrupt, OutOfOrder, Late, FastFrameLoss,
 	BitrateDecrease, DuplicateEncode, KeyframeSpacing, SavedWithoutQuorum, SavedFrameLost,

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"tuvalo.example/spectator/internal/testing/bench/kernellink"
+	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/bench/monitor"
 	"tuvalo.example/spectator/internal/testing/bench/network"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
 )
@@ -21,6 +25,8 @@ const (
 	// stopTimeout allows a thread to finish an fsync, which SIGSTOP cannot interrupt.
 	stopTimeout      = 10 * time.Second
 	stopPollInterval = time.Millisecond
+	// unlimitedRateKbps exceeds what a delay line can forward.
+	unlimitedRateKbps = 10_000_000
 )
 
 // revertFunc ends a fault and describes the evidence that it held.
@@ -29,7 +35,7 @@ type revertFunc func() (evidence string, err error)
 // applyFault returns once the fault holds.
 func (i *Injector) applyFault(ctx context.Context, fault scenario.Fault, target target) (revertFunc, error) {
 	if fault.Action.NeedsPacketFilter() {
-		return i.filterPackets(fault, target.Namespace)
+		return i.filterPackets(fault, target.Node)
 	}
 	processes, err := listRunning(target.processes)
 	if err != nil {
@@ -95,7 +101,11 @@ func waitUntilStopped(pid int) error {
 	return fmt.Errorf("process %d did not stop within %v of SIGSTOP", pid, stopTimeout)
 }
 
-func (i *Injector) filterPackets(fault scenario.Fault, namespace *network.Namespace) (_ revertFunc, err error) {
+func (i *Injector) installFilter(fault scenario.Fault, node monitor.Node) (network.RemoveFunc, error) {
+	namespace, process := node.Namespace, node.GetProcess()
+	if fault.NeedsDelayLine() {
+		return i.startDetour(fault, namespace)
+	}
 	var peers []netip.Addr
 	for role, addresses := range i.Addresses {
 		if fault.Peers == "" || fault.Peers == role {
@@ -103,19 +113,33 @@ func (i *Injector) filterPackets(fault scenario.Fault, namespace *network.Namesp
 		}
 	}
 	slices.SortFunc(peers, netip.Addr.Compare)
-	peers = slices.DeleteFunc(slices.Compact(peers), func(peer netip.Addr) bool { return peer == namespace.Address })
+	isOnlyTarget := func(peer netip.Addr) bool { return peer == namespace.Address && process == nil }
+	peers = slices.DeleteFunc(slices.Compact(peers), isOnlyTarget)
 	if len(peers) == 0 {
 		return nil, errors.New("the target has no such peers at another address")
 	}
-	var remove network.RemoveFunc
 	switch fault.Action {
 	case scenario.ActionPartition:
-		remove, err = namespace.Partition(peers, i.Ports)
+		return namespace.Partition(peers, i.Ports, process)
 	case scenario.ActionSaturate:
-		remove, err = namespace.LimitEgress(fault.RateKbps, peers[0])
+		return namespace.LimitEgress(fault.RateKbps, peers[0])
 	default:
-		remove, err = namespace.Throttle(fault.RateKbps, peers[0], i.Ports)
+		return namespace.Throttle(fault.RateKbps, peers[0], i.Ports)
 	}
+}
+
+// startDetour applies a fault that the kernel has no queueing discipline for.
+func (i *Injector) startDetour(fault scenario.Fault, namespace *network.Namespace) (network.RemoveFunc, error) {
+	const millisecond = float64(time.Millisecond)
+	profile := link.NewConstant(cmp.Or(fault.RateKbps, unlimitedRateKbps),
+		time.Duration(fault.RTTMs*millisecond), time.Duration(fault.QueueMs*millisecond))
+	profile.BurstBytes = int(1000 * fault.BurstKB)
+	isPublic := fault.Peers == scenario.PeersViewer
+	return kernellink.Detour{Namespace: namespace, Ports: i.Ports, IsPublic: isPublic, Profile: profile}.Start(i.Clock.Now)
+}
+
+func (i *Injector) filterPackets(fault scenario.Fault, node monitor.Node) (revertFunc, error) {
+	remove, err := i.installFilter(fault, node)
 	started := time.Now()
 	return func() (string, error) {
 		seconds := time.Since(started).Seconds()
@@ -123,7 +147,7 @@ func (i *Injector) filterPackets(fault scenario.Fault, namespace *network.Namesp
 		if err == nil && counters.MatchedPackets == 0 {
 			err = errors.New("the packet filter matched no packet")
 		}
-		return fmt.Sprintf("the kernel dropped %d of %d packets and passed %.0f kbit/s",
+		return fmt.Sprintf("the filter dropped %d of %d packets and passed %.0f kbit/s",
 			counters.DroppedPackets, counters.MatchedPackets, float64(counters.PassedBytes)*8/1000/seconds), err
 	}, err
 }

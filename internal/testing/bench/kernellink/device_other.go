@@ -5,6 +5,8 @@ package kernellink
 import (
 	"errors"
 	"time"
+
+	"tuvalo.example/spectator/internal/testing/bench/network"
 )
 
 const deviceQueueLength = 0
@@ -16,6 +18,9 @@ func StartInNamespace([]*Link, func() time.Duration) (*Line, error) { return nil
 
 // StartOnPorts fails on this operating system.
 func StartOnPorts(*Link, []int, func() time.Duration) (*Line, error) { return nil, errNeedsLinux }
+
+// Start fails on this operating system.
+func (Detour) Start(func() time.Duration) (network.RemoveFunc, error) { return nil, errNeedsLinux }
 
 type device struct{}
 

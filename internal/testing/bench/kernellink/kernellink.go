@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
+	"tuvalo.example/spectator/internal/testing/bench/network"
 )
 
 const (
@@ -98,4 +99,16 @@ func (l *Link) schedulePacket(now time.Duration, payloadSize int, isFromClient b
 		return link.Never
 	}
 	return min(arrivesAt, link.Never)
+}
+
+// Detour sends part of a running node's traffic over a link.
+type Detour struct {
+	// Namespace is one of network.CreateNamespaces.
+	Namespace *network.Namespace
+	Ports     network.PortBlock
+	// IsPublic selects what the node sends to its clients. Otherwise the detour
+	// has the node-to-node traffic of both directions.
+	IsPublic bool
+	// Profile's rate and queue apply to the packets that the node sends.
+	Profile link.Profile
 }

@@ -40,6 +40,7 @@ type Line struct {
 	// The thread owns the remaining fields until it ends.
 	server, client endpoint
 	packetCount    int
+	counters       network.Counters
 	// countsByLag counts packets by their lag in ticks. The last entry has all above maxLateTicks.
 	countsByLag [maxLateTicks + 2]int
 	err         error
@@ -135,11 +136,16 @@ func (l *Line) routePacket(now time.Duration, p packet, destination *endpoint) {
 	var lastArrival time.Duration
 	for start := 0; start == 0 || start < payloadSize; start += partSize {
 		end := min(start+partSize, payloadSize)
-		if arrivesAt := path.schedulePacket(now, end-start, isFromClient); arrivesAt < link.Never {
-			buffer := destination.arrivals.getBuffer(p.getHeaderSize() + end - start)
-			destination.arrivals.addPacket(convertToTick(arrivesAt), p.copyPart(buffer, start, end))
-			lastArrival = arrivesAt
+		arrivesAt := path.schedulePacket(now, end-start, isFromClient)
+		l.counters.MatchedPackets++
+		if arrivesAt == link.Never {
+			l.counters.DroppedPackets++
+			continue
 		}
+		l.counters.PassedBytes += uint64(end - start)
+		buffer := destination.arrivals.getBuffer(p.getHeaderSize() + end - start)
+		destination.arrivals.addPacket(convertToTick(arrivesAt), p.copyPart(buffer, start, end))
+		lastArrival = arrivesAt
 	}
 	if !isFromClient {
 		path.observeServerPacket(now, p, lastArrival)

@@ -18,7 +18,7 @@ import (
 const (
 	// The clients' addresses are in 127.0.0.0/8, from firstClientOffset, which is above the nodes'.
 	firstClientOffset, loopbackAddressCount = 2 << 16, 1 << 24
-	// The rules of StartOnPorts precede the one for local addresses, whose default priority is 0.
+	// The rules of a detour precede the one for local addresses, whose default priority is 0.
 	portRulePriority, localRulePriority = 1, 2
 	// firstRoutingTable is above the kernel's own.
 	firstRoutingTable = 256
@@ -80,21 +80,33 @@ func (l *Line) createClientDevice(block *net.IPNet) (err error) {
 func StartOnPorts(path *Link, serverPorts []int, getRunTime func() time.Duration) (*Line, error) {
 	l := &Line{links: []*Link{path}, getRunTime: getRunTime}
 	return l.start(func() (err error) {
-		if l.server.device, err = createDevice(); err != nil {
+		if err := l.createDetourDevices(network.Localhost); err != nil {
 			return err
 		}
-		if l.client.device, err = createDevice(); err != nil {
-			return err
-		}
-		err = allowLocalDetours()
 		for _, port := range serverPorts {
-			fromServer, fromClient := netlink.NewRule(), netlink.NewRule()
-			fromServer.Sport = netlink.NewRulePortRange(uint16(port), uint16(port))
-			fromClient.Dport = fromServer.Sport
-			err = errors.Join(err, l.server.capturePackets(fromServer), l.client.capturePackets(fromClient))
+			ports := netlink.NewRulePortRange(uint16(port), uint16(port))
+			fromServer, fromClient := l.server.newRule("lo", portPair{source: ports}), l.client.newRule("lo", portPair{destination: ports})
+			err = errors.Join(err, netlink.RuleAdd(fromServer), netlink.RuleAdd(fromClient))
 		}
 		return err
 	})
+}
+
+// createDetourDevices creates both devices in the calling thread's namespace, each with a routing
+// table that leads to it. A connection that is routed there has the address source.
+func (l *Line) createDetourDevices(source netip.Addr) (err error) {
+	for _, side := range []*endpoint{&l.server, &l.client} {
+		if side.device, err = createDevice(); err != nil {
+			return err
+		}
+		err = netlink.RouteReplace(&netlink.Route{
+			LinkIndex: side.index, Dst: anyAddress, Src: source.AsSlice(), Table: side.getRoutingTable(), Scope: netlink.SCOPE_LINK,
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return allowLocalDetours()
 }
 
 // allowLocalDetours lets packets between local addresses leave and enter through other devices.
@@ -111,10 +123,16 @@ func allowLocalDetours() (err error) {
 	return err
 }
 
-// capturePackets routes to d the TCP packets that local sockets send and rule selects.
-func (d *device) capturePackets(rule *netlink.Rule) error {
-	rule.Family, rule.Priority, rule.Table = nl.FAMILY_V4, portRulePriority, firstRoutingTable+d.index
-	rule.IifName, rule.IPProto = "lo", unix.IPPROTO_TCP
-	route := &netlink.Route{LinkIndex: d.index, Dst: anyAddress, Src: net.IPv4(127, 0, 0, 1), Table: rule.Table, Scope: netlink.SCOPE_LINK}
-	return errors.Join(netlink.RouteReplace(route), netlink.RuleAdd(rule))
+func (d *device) getRoutingTable() int { return firstRoutingTable + d.index }
+
+// portPair selects TCP packets by their ports. A nil range selects every port.
+type portPair struct{ source, destination *netlink.RulePortRange }
+
+// newRule returns a rule that routes to d the packets with ports that enter through inputDevice.
+// Packets of local sockets enter through "lo".
+func (d *device) newRule(inputDevice string, ports portPair) *netlink.Rule {
+	rule := netlink.NewRule()
+	rule.Family, rule.Priority, rule.Table = nl.FAMILY_V4, portRulePriority, d.getRoutingTable()
+	rule.IifName, rule.IPProto, rule.Sport, rule.Dport = inputDevice, unix.IPPROTO_TCP, ports.source, ports.destination
+	return rule
 }

@@ -30,6 +30,8 @@ type Profile struct {
 	RTT   time.Duration
 	// Queue is the bottleneck queue's size, in time at the mean rate.
 	Queue time.Duration
+	// BurstBytes is the size of a token bucket that fills at the link's rate. Its bytes pass at any speed.
+	BurstBytes int
 }
 
 // NewConstant returns the profile of a link whose rate never changes.
@@ -130,11 +132,19 @@ func (p *Profile) GetFinishTime(start time.Duration, byteCount int) time.Duratio
 type Link struct {
 	Profile
 	busyUntil time.Duration
+	// spentTokens is what the token bucket lacks at busyUntil, in bytes.
+	spentTokens int
 }
 
 // SendDown queues byteCount bytes for the viewer, and returns when the last arrives.
 func (l *Link) SendDown(now time.Duration, byteCount int) time.Duration {
-	l.busyUntil = l.GetFinishTime(max(now, l.busyUntil), byteCount)
+	start := max(now, l.busyUntil)
+	if l.spentTokens > 0 {
+		l.spentTokens = max(l.spentTokens-l.CountBytes(l.busyUntil, start), 0)
+	}
+	burstSize := min(byteCount, l.BurstBytes-l.spentTokens)
+	l.spentTokens += burstSize
+	l.busyUntil = l.GetFinishTime(start, byteCount-burstSize)
 	return l.busyUntil + l.RTT/2
 }
 

@@ -64,3 +64,16 @@ func TestCountBytesInvertsGetFinishTime(t *testing.T) {
 		}
 	})
 }
+
+func TestTokenBucketPassesABurstAndRefillsAtTheRate(t *testing.T) {
+	path := Link{Profile: NewConstant(8, 0, time.Second)} // one byte per millisecond
+	path.BurstBytes = 100
+	for _, step := range []struct{ sentAtMs, byteCount, expectedMs int }{
+		{0, 60, 0}, {0, 60, 20}, {0, 10, 30}, {80, 70, 100}, {5000, 150, 5050},
+	} {
+		arrival := path.SendDown(time.Duration(step.sentAtMs)*time.Millisecond, step.byteCount)
+		if arrival != time.Duration(step.expectedMs)*time.Millisecond {
+			t.Errorf("%+v: the bytes arrived at %v", step, arrival)
+		}
+	}
+}

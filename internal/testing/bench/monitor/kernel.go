@@ -29,6 +29,17 @@ type Node struct {
 	Namespace *network.Namespace
 	// PinnedCores run only this node.
 	PinnedCores []int
+	// GroupID, unless 0, tells the node's sockets from those of other nodes in Namespace.
+	GroupID uint32
+}
+
+// GetProcess returns what identifies the node's traffic, or nil if Namespace does.
+func (n Node) GetProcess() *network.Process {
+	if n.GroupID == 0 {
+		return nil
+	}
+	listInodes := func() []uint32 { return listSocketInodes(n.PID()) }
+	return &network.Process{Port: uint16(n.Internal.Port), GroupID: n.GroupID, ListInodes: listInodes}
 }
 
 // Usage is what the kernel reported about one node, across its restarts.

@@ -18,12 +18,16 @@ const (
 	statusInterval = 500 * time.Millisecond
 	// statusTimeout is short so that a paused coordinator costs only one sample.
 	statusTimeout = time.Second
+	// finalSampleCount samples cover the last 5 s.
+	finalSampleCount = 10
 )
 
 // TreeHistory is what the status samples of a run showed.
 type TreeHistory struct {
 	SampleCount int
 	Edges       []checker.TreeEdge
+	// ReplicaPeriods is keyed by match ID.
+	ReplicaPeriods map[string][]checker.ReplicaPeriod
 	// RelayCountPeaks is the most relays that received a match at once, by match ID.
 	RelayCountPeaks map[string]int
 	// Relays is keyed by node ID.
@@ -35,6 +39,21 @@ type RelayHistory struct {
 	// DepthMax is 1 for a relay that only ever received from origins.
 	DepthMax        int
 	Ingress, Egress Counter
+	// Utilizations holds the relay's latest reports, the last of which was in sample number LastSample.
+	Utilizations []float64
+	LastSample   int
+}
+
+// GetFinalUtilization returns a relay's recent mean, or nil if the last sample did not have the relay.
+func (h *TreeHistory) GetFinalUtilization(id string) *float64 {
+	relay, sum := h.Relays[id], 0.0
+	if len(relay.Utilizations) == 0 || relay.LastSample != h.SampleCount {
+		return nil
+	}
+	for _, utilization := range relay.Utilizations {
+		sum += utilization
+	}
+	return new(sum / float64(len(relay.Utilizations)))
 }
 
 // Counter sums the readings of a counter that resets when its process restarts.
@@ -77,7 +96,10 @@ type subscription struct{ match, node string }
 
 // NewTree returns a Tree without samples.
 func NewTree() *Tree {
-	return &Tree{history: TreeHistory{RelayCountPeaks: map[string]int{}, Relays: map[string]RelayHistory{}}}
+	return &Tree{history: TreeHistory{
+		RelayCountPeaks: map[string]int{}, Relays: map[string]RelayHistory{},
+		ReplicaPeriods: map[string][]checker.ReplicaPeriod{},
+	}}
 }
 
 // PollStatus samples until ctx is done. Each client talks to one coordinator. It
@@ -114,6 +136,7 @@ func (t *Tree) AddSample(now time.Duration, nodes []cluster.NodeStatus) {
 	for _, node := range nodes {
 		relay := t.history.Relays[node.ID]
 		for _, load := range node.Load.Matches {
+			t.extendReplicaPeriods(now, load)
 			ancestors := t.updatePositions(node.ID, load)
 			if len(ancestors) > 0 && isOrigin[ancestors[len(ancestors)-1]] {
 				relay.DepthMax = max(relay.DepthMax, len(ancestors))
@@ -122,9 +145,23 @@ func (t *Tree) AddSample(now time.Duration, nodes []cluster.NodeStatus) {
 		if node.Role == cluster.RoleRelay {
 			relay.Ingress.addReading(node.Load.IngressBytes)
 			relay.Egress.addReading(node.Load.EgressBytes)
+			relay.Utilizations = append(relay.Utilizations, node.Load.Utilization)
+			relay.Utilizations = relay.Utilizations[max(len(relay.Utilizations)-finalSampleCount, 0):]
+			relay.LastSample = t.history.SampleCount
 			t.history.Relays[node.ID] = relay
 		}
 	}
+}
+
+func (t *Tree) extendReplicaPeriods(now time.Duration, load cluster.MatchLoad) {
+	if len(load.Archives) == 0 {
+		return
+	}
+	periods := t.history.ReplicaPeriods[load.Match]
+	if len(periods) == 0 || !slices.Equal(periods[len(periods)-1].Archives, load.Archives) {
+		periods = append(periods, checker.ReplicaPeriod{Archives: load.Archives, From: now})
+	}
+	periods[len(periods)-1].Until, t.history.ReplicaPeriods[load.Match] = now, periods
 }
 
 func (t *Tree) extendEdges(now time.Duration, nodes []cluster.NodeStatus) {

@@ -58,3 +58,18 @@ func TestTreeGivesNoDepthToACycle(t *testing.T) {
 		t.Errorf("depth below a cycle = %d, expected 0", depth)
 	}
 }
+
+func TestFinalUtilizationCoversTheLastSamplesOfLiveRelays(t *testing.T) {
+	tree := NewTree()
+	buildRelay := func(id string, utilization float64) cluster.NodeStatus {
+		return cluster.NodeStatus{Node: cluster.Node{ID: id, Role: cluster.RoleRelay}, Load: cluster.Load{Utilization: utilization}}
+	}
+	tree.AddSample(0, []cluster.NodeStatus{buildRelay("killed", 1), buildRelay("survivor", 1)})
+	for index := range finalSampleCount {
+		tree.AddSample(0, []cluster.NodeStatus{buildRelay("survivor", float64(index%2))})
+	}
+	history := tree.GetHistory()
+	if killed, survivor := history.GetFinalUtilization("killed"), history.GetFinalUtilization("survivor"); killed != nil || *survivor != 0.5 {
+		t.Errorf("the final utilizations are %v and %v; expected none and 0.5", killed, *survivor)
+	}
+}

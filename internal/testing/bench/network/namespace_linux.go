@@ -63,8 +63,8 @@ func CreateNamespaces(configs []Config) ([]*Namespace, error) {
 	address := hubAddress
 	for index := range namespaces {
 		address = address.Next()
-		namespaces[index] = &Namespace{Address: address}
-		if err := namespaces[index].create(fmt.Sprintf("veth%d", index), configs[index]); err != nil {
+		namespaces[index] = &Namespace{Address: address, DeviceName: fmt.Sprintf("veth%d", index)}
+		if err := namespaces[index].create(configs[index]); err != nil {
 			return nil, fmt.Errorf("create the network namespace for %v: %w", address, err)
 		}
 	}
@@ -106,7 +106,7 @@ func (n *Namespace) allocate() error {
 	}, configureLoopback)
 }
 
-func (n *Namespace) create(deviceName string, config Config) error {
+func (n *Namespace) create(config Config) error {
 	if err := n.allocate(); err != nil {
 		return err
 	}
@@ -114,25 +114,25 @@ func (n *Namespace) create(deviceName string, config Config) error {
 		return err
 	}
 	attributes := netlink.NewLinkAttrs()
-	attributes.Name, attributes.MTU = deviceName, clientMTU
+	attributes.Name, attributes.MTU = n.DeviceName, clientMTU
 	if config.ModeratesInterrupts {
 		attributes.NumRxQueues, attributes.NumTxQueues = len(config.ReceiveCores), len(config.ReceiveCores)
 	}
 	pair := netlink.NewVeth(attributes)
-	pair.PeerName, pair.PeerNamespace = deviceName, netlink.NsFd(n.descriptor)
+	pair.PeerName, pair.PeerNamespace = n.DeviceName, netlink.NsFd(n.descriptor)
 	if err := netlink.LinkAdd(pair); err != nil {
 		return fmt.Errorf("add a veth pair: %w", err)
 	}
-	if _, err := configureDevice(deviceName, hubAddress, n.Address); err != nil {
+	if _, err := configureDevice(n.DeviceName, hubAddress, n.Address); err != nil {
 		return err
 	}
 	if config.ModeratesInterrupts {
-		if err := n.moderateInterrupts(deviceName); err != nil {
+		if err := n.moderateInterrupts(n.DeviceName); err != nil {
 			return err
 		}
 	}
 	return n.Do(func() error {
-		deviceIndex, err := configureDevice(deviceName, n.Address, hubAddress)
+		deviceIndex, err := configureDevice(n.DeviceName, n.Address, hubAddress)
 		if err != nil {
 			return err
 		}

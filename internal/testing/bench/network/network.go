@@ -26,6 +26,8 @@ type PortBlock uint16
 type Namespace struct {
 	// Address is the node's IPv4 address.
 	Address netip.Addr
+	// DeviceName is the device that leads to all peers, in a namespace of CreateNamespaces.
+	DeviceName string
 	// HostSettings holds the entries of Config.HostSettings that the namespace accepted.
 	HostSettings map[string]string
 	// LacksModeration is true if Config.ReceiveCores have no interrupt moderation, which needs root.
@@ -42,6 +44,16 @@ type Namespace struct {
 // listens on address.
 func GetProcessNamespace(address netip.Addr) *Namespace { return &Namespace{Address: address} }
 
+// Process identifies the traffic of one of several nodes in a namespace.
+type Process struct {
+	// Port is the node's listener in the PortBlock.
+	Port uint16
+	// GroupID is the group of the node's process, and of no other.
+	GroupID uint32
+	// ListInodes returns the inodes of the node's sockets.
+	ListInodes func() []uint32
+}
+
 // RemoveFunc ends a partition or throttle and returns the kernel's counters.
 type RemoveFunc func() (Counters, error)
 
@@ -56,7 +68,7 @@ type Counters struct {
 
 // Socket is the kernel's view of one TCP socket.
 type Socket struct {
-	Local         netip.AddrPort
+	Local, Remote netip.AddrPort
 	IsEstablished bool
 	// Inode is 0 if no process holds the socket.
 	Inode uint32

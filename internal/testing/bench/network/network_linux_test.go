@@ -6,8 +6,12 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -71,6 +75,7 @@ func TestNamespaces(t *testing.T) {
 		t.Error("CreateNamespaces reconfigured a namespace that is in use")
 	}
 	t.Run("partition", func(t *testing.T) { testPartition(t, nodes[0], nodes[1], nodes[2]) })
+	t.Run("process partition", func(t *testing.T) { testProcessPartition(t, nodes[0], nodes[1]) })
 	t.Run("throttle", func(t *testing.T) { testThrottle(t, nodes[0], nodes[1]) })
 	t.Run("sockets", func(t *testing.T) { testListSockets(t, nodes[2]) })
 }
@@ -78,7 +83,7 @@ func TestNamespaces(t *testing.T) {
 func testPartition(t *testing.T, target, peer, other *Namespace) {
 	outboundTarget, outboundPeer := connect(t, target, peer, nodePort)
 	inboundPeer, inboundTarget := connect(t, peer, target, nodePort)
-	remove, err := target.Partition([]netip.Addr{peer.Address}, nodePorts)
+	remove, err := target.Partition([]netip.Addr{peer.Address}, nodePorts, nil)
 	requireNoError(t, err)
 	for index, ends := range [][2]net.Conn{
 		{outboundTarget, outboundPeer}, {outboundPeer, outboundTarget}, {inboundTarget, inboundPeer}, {inboundPeer, inboundTarget},
@@ -94,6 +99,49 @@ func testPartition(t *testing.T, target, peer, other *Namespace) {
 	if counters, err := remove(); err != nil || counters.DroppedPackets < 5 {
 		t.Errorf("remove returned %+v, %v; expected at least 5 dropped packets", counters, err)
 	}
+	requireUnimpaired(t, "the same connection after the partition", outboundTarget, outboundPeer)
+}
+
+// runInGroup gives the sockets that function creates the group groupID.
+func runInGroup(t *testing.T, groupID int, function func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	requireNoError(t, unix.Setfsgid(groupID))
+	defer func() { requireNoError(t, unix.Setfsgid(os.Getegid())) }()
+	function()
+}
+
+func testProcessPartition(t *testing.T, host, peer *Namespace) {
+	const groupID = 77
+	var outboundTarget, outboundPeer net.Conn
+	runInGroup(t, groupID, func() { outboundTarget, outboundPeer = connect(t, host, peer, nodePort) })
+	inboundPeer, inboundTarget := connect(t, peer, host, nodePort)
+	neighbor, neighborPeer := connect(t, host, peer, nodePort)
+	sockets := testenv.Must(host.ListSockets())(t)
+	local := outboundTarget.LocalAddr().String()
+	dialed := slices.IndexFunc(sockets, func(socket Socket) bool { return socket.Local.String() == local })
+	process := &Process{Port: nodePort, GroupID: groupID}
+	process.ListInodes = func() []uint32 { return []uint32{sockets[dialed].Inode} }
+	remove := testenv.Must(host.Partition([]netip.Addr{peer.Address}, nodePorts, process))(t)
+	for index, ends := range [][2]net.Conn{
+		{outboundTarget, outboundPeer}, {outboundPeer, outboundTarget},
+		{inboundTarget, inboundPeer}, {inboundPeer, inboundTarget},
+	} {
+		if transferBytes(ends[0], ends[1], 1, 50*time.Millisecond) != 0 {
+			t.Errorf("a byte crossed the partition in direction %d", index)
+		}
+	}
+	runInGroup(t, groupID, func() {
+		err := host.Do(func() error {
+			_, err := net.DialTimeout("tcp", netip.AddrPortFrom(peer.Address, nodePort).String(), 50*time.Millisecond)
+			return err
+		})
+		testenv.RequireErrorContains(t, err, "timeout") // Without the filter, the closed port refuses.
+	})
+	requireUnimpaired(t, "a connection that another node of the host dialed", neighborPeer, neighbor)
+	sender, receiver := connect(t, peer, host, nodePort+1)
+	requireUnimpaired(t, "the port of another node of the host", sender, receiver)
+	testenv.Must(remove())(t)
 	requireUnimpaired(t, "the same connection after the partition", outboundTarget, outboundPeer)
 }
 

@@ -33,7 +33,9 @@ func (*Namespace) Dial(context.Context, netip.Addr, string) (net.Conn, error) {
 func (*Namespace) Do(function func() error) error { return function() }
 
 // Partition fails on this operating system.
-func (*Namespace) Partition([]netip.Addr, PortBlock) (RemoveFunc, error) { return nil, errNeedsLinux }
+func (*Namespace) Partition([]netip.Addr, PortBlock, *Process) (RemoveFunc, error) {
+	return nil, errNeedsLinux
+}
 
 // Throttle fails on this operating system.
 func (*Namespace) Throttle(float64, netip.Addr, PortBlock) (RemoveFunc, error) {

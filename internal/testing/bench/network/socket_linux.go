@@ -15,12 +15,14 @@ import (
 // The netlink library's own dump does not parse memory, and it requests TCP_INFO,
 // for which the kernel locks every socket of the node under test.
 const (
-	requestSize        = 56
-	responseSize       = 72
-	stateOffset        = 1
-	localPortOffset    = 4
-	localAddressOffset = 8
-	inodeOffset        = 68
+	requestSize         = 56
+	responseSize        = 72
+	stateOffset         = 1
+	localPortOffset     = 4
+	remotePortOffset    = 6
+	localAddressOffset  = 8
+	remoteAddressOffset = 24
+	inodeOffset         = 68
 )
 
 // ListSockets returns the namespace's IPv4 TCP connections, including those that
@@ -46,10 +48,14 @@ func (n *Namespace) ListSockets() ([]Socket, error) {
 	return sockets, nil
 }
 
+func parseAddress(address, port []byte) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(address)), binary.BigEndian.Uint16(port))
+}
+
 func parseSocket(message []byte) Socket {
-	address := netip.AddrFrom4([4]byte(message[localAddressOffset:]))
 	socket := Socket{
-		Local:         netip.AddrPortFrom(address, binary.BigEndian.Uint16(message[localPortOffset:])),
+		Local:         parseAddress(message[localAddressOffset:], message[localPortOffset:]),
+		Remote:        parseAddress(message[remoteAddressOffset:], message[remotePortOffset:]),
 		IsEstablished: message[stateOffset] == netlink.TCP_ESTABLISHED,
 		Inode:         binary.NativeEndian.Uint32(message[inodeOffset:]),
 	}

@@ -65,6 +65,10 @@ func maximizeCount(profile *link.Profile, frames []Frame) int {
 // appendSent extends each schedule of front that can deliver frame on time.
 func appendSent(result, front []schedule, profile *link.Profile, frame Frame) []schedule {
 	deadline := frame.CapturedAt + protocol.MaxFrameAge - profile.RTT/2
+	if profile.BurstBytes > 0 {
+		// A token bucket lets the last BurstBytes leave before the rate has paid for them.
+		deadline = profile.GetFinishTime(deadline, profile.BurstBytes)
+	}
 	for _, entry := range front {
 		if finish := profile.GetFinishTime(max(entry.busyUntil, frame.CapturedAt), frame.Size); finish <= deadline {
 			result = append(result, schedule{frameCount: entry.frameCount + 1, busyUntil: finish})

@@ -49,7 +49,9 @@ type Viewer struct {
 	Warmup   time.Duration // the scenario's
 	// InitialRelay is the index of the first connection's relay, or NormalPlacement.
 	InitialRelay int
-	Seed         uint64
+	// SiteRelays are the indexes of the relays in the viewer's site, or nil without sites.
+	SiteRelays []int
+	Seed       uint64
 }
 
 // IsFast reports whether the viewer is promised 29 of every 30 frames.
@@ -82,9 +84,10 @@ func (v *Viewer) String() string { return fmt.Sprintf("%s[%d.%d]", v.Group.Name,
 
 // Population is immutable and safe for concurrent use.
 type Population struct {
-	Scenario *scenario.Scenario
-	Matches  []scenario.Match
-	choices  []matchChoice // by viewer group
+	Scenario   *scenario.Scenario
+	Matches    []scenario.Match
+	choices    []matchChoice // by viewer group
+	siteRelays [][]int       // by site
 }
 
 // matchChoice is a weighted choice among matches.
@@ -96,6 +99,7 @@ type matchChoice struct {
 // New returns the population of a parsed scenario.
 func New(source *scenario.Scenario) *Population {
 	p := &Population{Scenario: source, Matches: source.ListMatches(), choices: make([]matchChoice, len(source.Viewers))}
+	p.siteRelays = source.Cluster.ListSiteRelays()
 	for groupIndex, group := range source.Viewers {
 		for index := range p.Matches {
 			if match := &p.Matches[index]; match.Group.Name == group.Matches {
@@ -108,12 +112,12 @@ func New(source *scenario.Scenario) *Population {
 
 // ListViewers yields the viewers of one worker. Slots are dealt to the workers in
 // turn, and a slot's sessions are yielded in order. Worker 0 of 1 has all viewers.
+// Sites are assigned in the same order, so if their number divides workerCount, a worker has one site.
 func (p *Population) ListViewers(workerIndex, workerCount int) iter.Seq[*Viewer] {
 	return func(yield func(*Viewer) bool) {
-		position := -1
 		for groupIndex, group := range p.Scenario.Viewers {
 			for slot := range group.Count {
-				if position++; position%workerCount != workerIndex {
+				if p.getPosition(groupIndex, slot)%workerCount != workerIndex {
 					continue
 				}
 				for _, viewer := range p.listSessions(groupIndex, slot) {
@@ -124,6 +128,14 @@ func (p *Population) ListViewers(workerIndex, workerCount int) iter.Seq[*Viewer]
 			}
 		}
 	}
+}
+
+// getPosition returns the index of a slot among those of all groups.
+func (p *Population) getPosition(groupIndex, slot int) int {
+	for index := range groupIndex {
+		slot += p.Scenario.Viewers[index].Count
+	}
+	return slot
 }
 
 // ListSampledMatches returns the IDs of the matches that a sampled viewer watches.
@@ -164,9 +176,16 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 	random := rand.New(rand.NewPCG(uint64(p.Scenario.Seed), uint64(p.FindModelGroup(groupIndex)+1)<<32|uint64(slot)))
 	arrival := group.JoinAt + time.Duration(random.Float64()*float64(group.JoinSpread))
 	end := cmp.Or(group.LeaveAt, p.Scenario.Duration)
+	drawQuantile := random.Float64
+	var siteRelays []int
+	if siteCount := len(p.siteRelays); siteCount > 0 {
+		site := p.getPosition(groupIndex, slot) % siteCount
+		siteRelays = p.siteRelays[site]
+		drawQuantile = func() float64 { return mapToSlices(random.Float64(), group.ZipfSlices, site, siteCount) }
+	}
 	var sessions []*Viewer
 	for {
-		match := p.choices[groupIndex].pickMatch(random, arrival, group.ZipfExponent)
+		match := p.choices[groupIndex].pickMatch(drawQuantile, arrival, group.ZipfExponent)
 		if match == nil || match.Start >= end || len(sessions) > 0 && match.Start > arrival {
 			return sessions // only a slot's first viewer waits for a match to start
 		}
@@ -174,7 +193,7 @@ func (p *Population) listSessions(groupIndex, slot int) []*Viewer {
 			ID:    ID{GroupIndex: groupIndex, Slot: slot, Session: len(sessions)},
 			Group: group, Match: match, Link: drawLink(random, p.Scenario.Links[group.Link]),
 			JoinAt: max(arrival, match.Start), LeaveAt: min(match.End, end), Warmup: p.Scenario.Warmup,
-			InitialRelay: NormalPlacement, Seed: random.Uint64(),
+			InitialRelay: NormalPlacement, SiteRelays: siteRelays, Seed: random.Uint64(),
 		}
 		if match.Group.Scheduled {
 			viewer.WaitTime = viewer.JoinAt - arrival
@@ -203,16 +222,26 @@ func (c *matchChoice) addMatch(match *scenario.Match, zipfExponent float64) {
 	c.matches, c.cumulativeWeights = append(c.matches, match), append(c.cumulativeWeights, weight)
 }
 
-func (c *matchChoice) drawMatch(random *rand.Rand) *scenario.Match {
+// mapToSlices maps a uniform quantile to one in the sliceCount slices of site. The slices of all
+// sites cover [0, 1) once, so the distribution over all sites is unchanged.
+func mapToSlices(quantile float64, sliceCount, site, siteCount int) float64 {
+	if sliceCount == 0 {
+		return quantile
+	}
+	slice, offset := math.Modf(quantile * float64(sliceCount))
+	return (slice + (float64(site)+offset)/float64(siteCount)) / float64(sliceCount)
+}
+
+func (c *matchChoice) getMatch(quantile float64) *scenario.Match {
 	total := c.cumulativeWeights[len(c.matches)-1]
-	return c.matches[sort.SearchFloat64s(c.cumulativeWeights, random.Float64()*total)]
+	return c.matches[sort.SearchFloat64s(c.cumulativeWeights, quantile*total)]
 }
 
 // pickMatch draws among the matches that are live at instant. If none is, it
 // returns the next one to start, or nil.
-func (c *matchChoice) pickMatch(random *rand.Rand, instant time.Duration, zipfExponent float64) *scenario.Match {
+func (c *matchChoice) pickMatch(drawQuantile func() float64, instant time.Duration, exponent float64) *scenario.Match {
 	for range min(maxRejectedDraws, len(c.matches)) {
-		if match := c.drawMatch(random); match.Start <= instant && instant < match.End {
+		if match := c.getMatch(drawQuantile()); match.Start <= instant && instant < match.End {
 			return match
 		}
 	}
@@ -222,7 +251,7 @@ func (c *matchChoice) pickMatch(random *rand.Rand, instant time.Duration, zipfEx
 		switch {
 		case match.End <= max(instant, match.Start):
 		case match.Start <= instant:
-			live.addMatch(match, zipfExponent)
+			live.addMatch(match, exponent)
 		case next == nil || match.Start < next.Start:
 			next = match
 		}
@@ -230,10 +259,18 @@ func (c *matchChoice) pickMatch(random *rand.Rand, instant time.Duration, zipfEx
 	if len(live.matches) == 0 {
 		return next
 	}
-	return live.drawMatch(random)
+	return live.getMatch(drawQuantile())
 }
 
 func drawLink(random *rand.Rand, source scenario.Link) link.Profile {
+	profile := drawSchedule(random, source)
+	if source.BurstKB.High > 0 { // A draw would change the seeds of links without a token bucket.
+		profile.BurstBytes = int(1000 * source.BurstKB.Draw(random))
+	}
+	return profile
+}
+
+func drawSchedule(random *rand.Rand, source scenario.Link) link.Profile {
 	rtt := time.Duration(source.RTTMs.Draw(random) * float64(time.Millisecond))
 	queue := time.Duration(source.QueueMs.Draw(random) * float64(time.Millisecond))
 	if len(source.Schedule) == 0 {

@@ -101,3 +101,33 @@ func TestLeaveAtEndsEverySessionOfItsGroup(t *testing.T) {
 		t.Errorf("9 slots watch for %v in total; expected 20s each", watchTime)
 	}
 }
+
+func TestZipfSlicesKeepTheDistributionAndLimitEachSitesMatches(t *testing.T) {
+	const siteCount, matchCount, sliceCount, viewerCount = 8, 80, 5, 40_000
+	everyone := New(testenv.Must(scenario.Parse([]byte(`{duration: 9s, cluster: {relays: 16, sites: 8},
+matches: [{name: ranked, count: 80}], links: {wide: {rate_kbps: 9000}},
+viewers: [{name: crowd, count: 40000, matches: ranked, link: wide, zipf_slices: 5}]}`)))(t))
+	var counts [matchCount]float64
+	pairCount := 0
+	for site := range siteCount {
+		ranks := map[int]bool{}
+		for viewer := range everyone.ListViewers(site, siteCount) {
+			if !slices.Equal(viewer.SiteRelays, []int{site, site + siteCount}) {
+				t.Fatalf("%v of worker %d has the relays %v", viewer, site, viewer.SiteRelays)
+			}
+			counts[viewer.Match.Rank]++
+			ranks[viewer.Match.Rank] = true
+		}
+		pairCount += len(ranks)
+	}
+	if limit := matchCount + siteCount*sliceCount; pairCount > limit {
+		t.Errorf("there are %d pairs of a site and a match; expected at most %d", pairCount, limit)
+	}
+	const totalWeight = 4.9655 // the 80th harmonic number
+	for rank, count := range counts {
+		expected := viewerCount / totalWeight / float64(rank+1)
+		if math.Abs(count-expected) > 4*math.Sqrt(expected) {
+			t.Errorf("rank %d has %v viewers; expected %.0f", rank, count, expected)
+		}
+	}
+}

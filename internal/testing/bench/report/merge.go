@@ -173,7 +173,8 @@ func (m *merger) addTree(tree *monitor.TreeHistory) {
 	if tree.SampleCount == 0 {
 		m.addInvalidReason("no coordinator answered a status request, so the relay tree is unknown")
 	}
-	m.evidence.Tree = tree.Edges
+	m.evidence.Tree, m.evidence.ReplicaPeriods = tree.Edges, tree.ReplicaPeriods
+	m.addSiteEntries(tree.Edges)
 	for _, match := range m.scenario.ListMatches() {
 		group := m.MatchGroups[match.Group.Name]
 		group.RelayCountPeak = max(group.RelayCountPeak, tree.RelayCountPeaks[match.ID])
@@ -181,6 +182,7 @@ func (m *merger) addTree(tree *monitor.TreeHistory) {
 	for _, node := range m.nodeList {
 		if history := tree.Relays[node.ID]; node.Relay != nil {
 			node.TreeDepthMax, node.IngressBytes, node.EgressBytes = history.DepthMax, history.Ingress.Total, history.Egress.Total
+			node.UtilizationFinal = tree.GetFinalUtilization(node.ID)
 		}
 	}
 }

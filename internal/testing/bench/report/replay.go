@@ -22,7 +22,8 @@ func (m *merger) addReplays(shards []*Shard) {
 		if maps.Copy(segments, merged.Digests); merged.Corruption != "" {
 			m.Errors = append(m.Errors, merged.Corruption)
 		}
-		if merged.ViewerCount < group.Count {
+		_, isBounded := m.scenario.Expect["replay_groups."+group.Name+".viewer_count"]
+		if merged.ViewerCount < group.Count && !isBounded {
 			m.Errors = append(m.Errors, fmt.Sprintf("only %d of %d replay viewers of %s got a segment: %s", merged.ViewerCount, group.Count, group.Name, merged.LastFailure))
 		}
 	}

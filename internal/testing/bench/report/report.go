@@ -1,5 +1,5 @@
 // Package report merges the shards of a run into the JSON report of
-// docs/testing.md, evaluates the scenario's expectations, and prints a summary.
+// scenarios/README.md, evaluates the scenario's expectations, and prints a summary.
 // A nil figure, null in JSON, was not measured.
 package report
 
@@ -54,12 +54,16 @@ type MatchGroup struct {
 	// RelayCountPeak is that of the group's most widely relayed match.
 	RelayCountPeak            int `json:"relay_count_peak"`
 	ExtraKeyframesAfterWarmup int `json:"extra_keyframes_after_warmup"`
+	// SiteEntryCountPeak is the most relays of one site that received one match from outside it at once.
+	SiteEntryCountPeak *int            `json:"site_entry_count_peak"`
+	SiteEntryExample   checker.Example `json:"site_entry_example,omitzero"`
 }
 
 // Node is nodes.ROLE:INDEX.
 type Node struct {
 	ID                    string   `json:"id"`
 	Host                  string   `json:"host"`
+	Site                  string   `json:"site,omitempty"`
 	CPUSeconds            *float64 `json:"cpu_seconds"`
 	CPUSecondsAfterWarmup *float64 `json:"cpu_seconds_after_warmup"`
 	RSSPeakMiB            *float64 `json:"rss_peak_mib"`
@@ -84,6 +88,8 @@ type Relay struct {
 	IngressBytes        uint64 `json:"ingress_bytes"`
 	EgressBytes         uint64 `json:"egress_bytes"`
 	GOMAXPROCS          int    `json:"gomaxprocs"`
+	// UtilizationFinal is the mean of the relay's own reports in the last 5 s, or nil if it was down at the end.
+	UtilizationFinal *float64 `json:"utilization_final"`
 	// PinnedCores is empty if the relay shared the host's cores.
 	PinnedCores []int `json:"pinned_cores"`
 	// CoreSecondsAfterWarmup is the time in which PinnedCores were not idle. Unlike the process's
@@ -162,6 +168,7 @@ func newReport(source *scenario.Scenario) *Report {
 	for _, role := range scenario.Roles {
 		for index := range source.Cluster.CountNodes(role) {
 			node := &Node{ID: localcluster.FormatNodeID(role, index), name: scenario.Target{Role: role, Index: index}.String()}
+			node.Site = source.Cluster.GetSite(role, index)
 			if role == cluster.RoleRelay {
 				node.Relay = &Relay{GOMAXPROCS: source.Cluster.RelayCores, PinnedCores: []int{}}
 			}

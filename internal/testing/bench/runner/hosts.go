@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,10 +20,12 @@ const (
 	checkProbeCount   = 8
 	driftInterval     = 10 * time.Second
 	hostPollInterval  = 500 * time.Millisecond
-	// A first measurement with a larger error than maxInitialClockError is repeated until
-	// clockRetryLead before the start. Such an error would make frames look late.
+	// A first measurement with a larger error than maxInitialClockError would make frames look late. It is
+	// repeated until clockRetryLead before the start, and for at most clockRetryPeriod: a distant host never
+	// gets below half of its round trip, and its nodes need the time to start.
 	maxInitialClockError = 10 * time.Millisecond
 	clockRetryLead       = 10 * time.Second
+	clockRetryPeriod     = 10 * time.Second
 )
 
 func (r *shardRun) getClockAddress(host string) netip.AddrPort {
@@ -63,9 +66,11 @@ func (r *shardRun) synchronizeClock(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, referenceTimeout)
 	defer cancel()
 	bestError := referenceTimeout
+	var firstAnswerAt time.Time
 	for {
 		measurement, err := r.probeHost(ctx, r.layout.getReferenceHost(), 1)
 		if err == nil {
+			firstAnswerAt = cmp.Or(firstAnswerAt, time.Now())
 			measurement, err = r.probeHost(ctx, r.layout.getReferenceHost(), initialProbeCount)
 		}
 		if err == nil && measurement.MaxError < bestError {
@@ -73,7 +78,8 @@ func (r *shardRun) synchronizeClock(ctx context.Context) error {
 			r.shard.StartedAt, r.shard.Host.ClockErrorMs = measurement.StartedAt, convertToMs(measurement.MaxError)
 			r.shard.Host.WallClockOffsetMs = convertToMs(r.clock.ToTime(0).Sub(measurement.StartedAt))
 		}
-		if err == nil && (bestError <= maxInitialClockError || r.clock.Now() > -clockRetryLead) {
+		mayRetry := r.clock.Now() < -clockRetryLead && time.Since(firstAnswerAt) < clockRetryPeriod
+		if err == nil && (bestError <= maxInitialClockError || !mayRetry) {
 			return nil
 		}
 		if !r.clock.SleepUntil(ctx, r.clock.Now()+hostPollInterval) {

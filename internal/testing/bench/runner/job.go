@@ -3,9 +3,11 @@ package runner
 import (
 	"context"
 	"crypto/tls"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -138,8 +140,32 @@ func (j *job) runEncoders(ctx context.Context, source *scenario.Scenario, output
 	return encoder.Run(ctx, config)
 }
 
+// selectTicketServers returns the relays' URLs, which operators publish, unless the relays are of a release that
+// serves no API. Its viewers ask the coordinators, as its manual says.
+func (j *job) selectTicketServers(ctx context.Context, options client.Options) ([]string, error) {
+	options.Coordinators = nil
+	for _, relay := range j.Audience.Relays {
+		address := strings.TrimSuffix(strings.TrimPrefix(relay.URL, "ws"), protocol.SubscribePath)
+		options.Coordinators = append(options.Coordinators, "http"+address)
+	}
+	relays, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	defer relays.Close()
+	err = relays.Call(ctx, http.MethodGet, "/healthz", auth.AnyMatch, nil)
+	if err != nil && protocol.AsError(err).Code == protocol.CodeBadRequest {
+		return j.Access.Coordinators, nil
+	}
+	return options.Coordinators, nil
+}
+
 func (j *job) runAudience(ctx context.Context, source *scenario.Scenario) (any, error) {
 	options, err := j.Access.loadOptions(auth.ScopeWatch)
+	if err != nil {
+		return nil, err
+	}
+	options.Coordinators, err = j.selectTicketServers(ctx, options)
 	if err != nil {
 		return nil, err
 	}

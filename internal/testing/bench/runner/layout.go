@@ -84,6 +84,12 @@ func (l *Layout) validate(source *scenario.Scenario) error {
 		if len(l.Hosts[role]) == 0 && !isUnused || slices.Contains(l.Hosts[role], "") {
 			return fmt.Errorf("--hosts %s=HOST,... is missing or has an empty name", role)
 		}
+		hasSites := role == roleViewer && source.Cluster.Sites > 0 ||
+			source.Cluster.HasSites(role) && source.Cluster.CountNodes(role) > len(l.Hosts[role])
+		if hostCount := len(l.Hosts[role]); hasSites && hostCount%source.Cluster.Sites != 0 {
+			return fmt.Errorf("--hosts %s has %d entries; expected a multiple of the %d sites",
+				role, hostCount, source.Cluster.Sites)
+		}
 	}
 	switch {
 	case !slices.Contains(l.listHosts(), l.Host):
@@ -111,9 +117,11 @@ func (l *Layout) validateFaults(source *scenario.Scenario, nodeCounts map[string
 		host := l.getHost(target.Role, target.Index)
 		switch {
 		case target.Role == scenario.RoleEncoder:
+		case fault.NeedsDelayLine():
+			return source.NewError(path, "action delay and peers: viewer work on one machine only; use 'tuvalo-bench run'")
 		case target.Selector != "" && len(l.Hosts[target.Role]) > 1:
 			return source.NewError(path, "hosts cannot agree on %v; name the node by index", target)
-		case fault.Action.NeedsPacketFilter() && nodeCounts[host] > 1:
+		case fault.Action.LimitsRate() && nodeCounts[host] > 1:
 			return source.NewError(path, "%s applies to a whole host, but %v shares host %s with other nodes", fault.Action, target, host)
 		}
 	}

@@ -10,8 +10,10 @@ import (
 )
 
 func TestLayoutValidation(t *testing.T) {
-	source, err := scenario.Parse([]byte(`{duration: 9s, tls: true, cluster: {relays: 2}, matches: [{name: final}],
-faults: [{at: 1s, action: partition, target: "relay:1"}, {at: 2s, action: kill, target: "origin:busiest"}]}`))
+	source, err := scenario.Parse([]byte(`{duration: 9s, tls: true,
+cluster: {relays: 2, sites: 2, site_roles: [relay]}, matches: [{name: final}],
+faults: [{at: 1s, action: throttle, rate_kbps: 9, target: "relay:1"},
+{at: 2s, action: kill, target: "origin:busiest"}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +25,8 @@ faults: [{at: 1s, action: partition, target: "relay:1"}, {at: 2s, action: kill, 
 		"multiple of 512":             func(l *Layout) { l.BasePort = 7000 },
 		"needs --credentials":         func(l *Layout) { l.CredentialsDirectory = "" },
 		"name the node by index":      func(l *Layout) { l.Hosts["origin"] = []string{"a", "d"} },
-		"relay:1 shares host b with ": func(l *Layout) { l.Hosts["relay"] = []string{"b"} },
+		"relay:1 shares host c with ": func(l *Layout) { l.Hosts["archive"] = []string{"c"} },
+		"a multiple of the 2 sites":   func(l *Layout) { l.Hosts["relay"] = []string{"b"} },
 	} {
 		layout := &Layout{Host: "b", BasePort: DefaultBasePort, CredentialsDirectory: "credentials", Hosts: map[cluster.Role][]string{
 			"coordinator": {"a"}, "origin": {"a"}, "archive": {"a"}, "relay": {"b", "c"}, "encoder": {"d"},

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -95,7 +96,7 @@ func (r *shardRun) createCluster() error {
 	if err != nil {
 		return err
 	}
-	nodeCounts := map[string]int{}
+	nodeCounts, groupIDs := map[string]int{}, map[string]uint32{}
 	counts := r.scenario.Cluster
 	r.cluster, err = localcluster.New(localcluster.Spec{
 		Binary: r.options.Binary, Directory: r.directory,
@@ -107,7 +108,10 @@ func (r *shardRun) createCluster() error {
 			nodeCounts[host]++
 			if node.Remote = host != r.layout.Host; !node.Remote {
 				address = namespaces[slot].Address
-				r.configureProcess(node, namespaces[slot])
+				if r.shard.Host.Network == networkHost && len(namespaces) > 1 && needsPacketFilter(r.scenario) {
+					groupIDs[node.ID] = uint32(r.layout.BasePort + slot) // as unique on this host as the node's port
+				}
+				r.configureProcess(node, namespaces[slot], groupIDs[node.ID])
 			}
 			if r.shard.Host.Network != networkLoopback {
 				setAddresses(node, address, r.layout.BasePort+slot%network.PortBlockSize)
@@ -125,7 +129,10 @@ func (r *shardRun) createCluster() error {
 	}
 	for _, node := range r.cluster.Nodes {
 		if !node.Remote {
-			r.nodes = append(r.nodes, monitor.Node{Node: node, Namespace: namespaces[len(r.nodes)], PinnedCores: r.shard.PinnedCores[node.ID]})
+			r.nodes = append(r.nodes, monitor.Node{
+				Node: node, Namespace: namespaces[len(r.nodes)],
+				PinnedCores: r.shard.PinnedCores[node.ID], GroupID: groupIDs[node.ID],
+			})
 		}
 	}
 	return nil
@@ -140,7 +147,7 @@ func setAddresses(node *localcluster.NodeSpec, address netip.Addr, internalPort 
 	}
 }
 
-func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *network.Namespace) {
+func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *network.Namespace, groupID uint32) {
 	if counts := r.scenario.Cluster; node.Role == cluster.RoleCoordinator {
 		// Without the count, the coordinators of a small cluster wait some seconds for more nodes.
 		node.Arguments = []string{fmt.Sprint("--expected-nodes=", counts.Coordinators+counts.Origins+counts.Relays+counts.Archives)}
@@ -154,9 +161,15 @@ func (r *shardRun) configureProcess(node *localcluster.NodeSpec, namespace *netw
 			r.shard.PinnedCores[node.ID] = cores
 		}
 	}
+	if r.scenario.Cluster.HasSites(node.Role) {
+		node.Environment = append(node.Environment, "TUVALO_SITE="+r.scenario.Cluster.GetSite(node.Role, node.Index))
+	}
 	node.StartCommand = func(command *exec.Cmd) error {
 		if err := errors.Join(PinThread(0, cores), lowerThreadPriority(niceIncrement)); err != nil {
 			return err
+		}
+		if groupID != 0 {
+			command.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Getuid()), Gid: groupID}
 		}
 		return namespace.Do(command.Start)
 	}

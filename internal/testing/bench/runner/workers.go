@@ -21,7 +21,6 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/bench/encoder"
 	"tuvalo.example/spectator/internal/testing/bench/kernellink"
-	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/internal/testing/bench/report"
 	"tuvalo.example/spectator/internal/testing/bench/scenario"
@@ -172,7 +171,11 @@ func (r *shardRun) startEncoders() error {
 				CoreCount: encoderCoreCount, Encoder: &encoderJob{MatchIndexes: part},
 			})
 			if err == nil && hasUplink {
-				err = r.addUplink(process, everyone.GetUplink(&everyone.Matches[part[0]]))
+				match := &everyone.Matches[part[0]]
+				err = r.addUplink(process, kernellink.Config{
+					Profile: everyone.GetUplink(match), IsUplink: true, LossPercent: match.Group.UplinkLossPercent,
+					Seed: uint64(r.scenario.Seed)<<32 + uint64(match.Index),
+				})
 			}
 			if err != nil {
 				return err
@@ -188,8 +191,8 @@ func (r *shardRun) startEncoders() error {
 
 // addUplink makes process start behind a kernel link. The delay line is in this process, so
 // that a fault of the encoder does not stop the packets that it has sent.
-func (r *shardRun) addUplink(process worker, profile link.Profile) error {
-	uplink := kernellink.NewLink(kernellink.Config{Profile: profile, IsUplink: true})
+func (r *shardRun) addUplink(process worker, config kernellink.Config) error {
+	uplink := kernellink.NewLink(config)
 	line, err := kernellink.StartInNamespace([]*kernellink.Link{uplink}, r.clock.Now)
 	if err != nil {
 		return err

@@ -99,6 +99,8 @@ func (g *ViewerGroup) setDefaults() {
 
 func (l *Link) setDefaults() { *l = Link{QueueMs: Range{50, 50}} }
 
+func (f *Fault) setDefaults() { *f = Fault{QueueMs: 200} }
+
 func isNull(node *yaml.Node) bool { return node.Tag == "!!null" }
 
 func resolveAlias(node *yaml.Node) *yaml.Node {

@@ -1,5 +1,5 @@
 // Package scenario parses and validates the YAML files that describe a
-// benchmark run. docs/testing.md documents the format. In a parsed Scenario
+// benchmark run. scenarios/README.md documents the format. In a parsed Scenario
 // every default has been applied and every reference resolves.
 package scenario
 
@@ -41,6 +41,10 @@ type Cluster struct {
 	Origins      int `yaml:"origins"`
 	Relays       int `yaml:"relays"`
 	Archives     int `yaml:"archives"`
+	// Sites is the number of sites, to which viewers and each role's nodes are assigned in turn.
+	Sites int `yaml:"sites"`
+	// SiteRoles are the roles whose nodes are in sites. Nil means all.
+	SiteRoles []cluster.Role `yaml:"site_roles"`
 	// RelayCores is each relay's GOMAXPROCS.
 	RelayCores int `yaml:"relay_cores"`
 	// RelayFanout is the number of children per relay; 0 is the product's default.
@@ -97,6 +101,8 @@ type MatchGroup struct {
 	StillUntil time.Duration `yaml:"still_until"`
 	// Uplink is the key in Scenario.Links of each encoder's kernel link, or empty for no limit.
 	Uplink string `yaml:"uplink"`
+	// UplinkLossPercent of the packets on Uplink are dropped in each direction.
+	UplinkLossPercent float64 `yaml:"uplink_loss_percent"`
 }
 
 // Range is a number, or the interval from which each viewer draws one.
@@ -115,6 +121,8 @@ type Link struct {
 	QueueMs      Range  `yaml:"queue_ms"`
 	Synchronized bool   `yaml:"synchronized"`
 	Schedule     []Step `yaml:"schedule"`
+	// BurstKB is the size of a token bucket, in units of 1,000 bytes. It needs a kernel link.
+	BurstKB Range `yaml:"burst_kb"`
 }
 
 // Step is one interval of a link's repeating schedule.
@@ -150,6 +158,9 @@ type ViewerGroup struct {
 	// Matches is the name of a MatchGroup.
 	Matches      string  `yaml:"matches"`
 	ZipfExponent float64 `yaml:"zipf_exponent"`
+	// ZipfSlices, unless 0, divides the distribution into that many interleaved slices per site, all
+	// equally probable. A viewer draws from those of its site.
+	ZipfSlices int `yaml:"zipf_slices"`
 	// Link is a key of Scenario.Links.
 	Link       string        `yaml:"link"`
 	JoinAt     time.Duration `yaml:"join_at"`
@@ -160,6 +171,9 @@ type ViewerGroup struct {
 	MeanSession  time.Duration `yaml:"mean_session"`
 	Behavior     Behavior      `yaml:"behavior"`
 	InitialRelay InitialRelay  `yaml:"initial_relay"`
+	// WaitsForInitialRelay keeps the other relays from a viewer until InitialRelay has accepted it.
+	// Otherwise a viewer dials another one after its hedge delay, as a real client does.
+	WaitsForInitialRelay bool `yaml:"waits_for_initial_relay"`
 	// StandbyOnSameRelay lists a ticket's first relay twice. A single relay then holds as many
 	// standby connections as viewers, as the average relay of a cluster does.
 	StandbyOnSameRelay bool `yaml:"standby_on_same_relay"`
@@ -185,12 +199,19 @@ const (
 	// duration, and starts the node again.
 	ActionRestart Action = "restart"
 	// ActionSaturate limits all that a node sends, to viewers too, as a full network
-	// interface or a failing host does.
+	// interface or a failing host does. With PeersViewer it spares node-to-node traffic.
 	ActionSaturate Action = "saturate"
+	// ActionDelay adds to the round trip of a node's node-to-node traffic.
+	ActionDelay Action = "delay"
 )
 
+// PeersViewer is the value of Fault.Peers that selects a node's public network.
+const PeersViewer cluster.Role = "viewer"
+
 // NeedsPacketFilter reports whether the action applies to a node's traffic, not to its process.
-func (a Action) NeedsPacketFilter() bool { return a == ActionPartition || a.LimitsRate() }
+func (a Action) NeedsPacketFilter() bool {
+	return a == ActionPartition || a == ActionDelay || a.LimitsRate()
+}
 
 // LimitsRate reports whether the action takes rate_kbps.
 func (a Action) LimitsRate() bool { return a == ActionThrottle || a == ActionSaturate }
@@ -226,12 +247,20 @@ type Fault struct {
 	At     time.Duration `yaml:"at"`
 	Action Action        `yaml:"action"`
 	Target Target        `yaml:"target"`
-	// Peers limits a partition to one role; empty means every other node.
+	// Peers limits a partition to one role, or a saturation to PeersViewer. Empty means all peers.
 	Peers    cluster.Role `yaml:"peers"`
 	RateKbps float64      `yaml:"rate_kbps"`
+	// QueueMs and BurstKB describe the bottleneck of a saturation with PeersViewer.
+	// One without a queue is a policer.
+	QueueMs float64 `yaml:"queue_ms"`
+	BurstKB float64 `yaml:"burst_kb"`
+	RTTMs   float64 `yaml:"rtt_ms"`
 	// Duration is 0 for a fault that lasts through the final replay.
 	Duration time.Duration `yaml:"duration"`
 }
+
+// NeedsDelayLine reports whether the fault sends its target's packets through a kernel link.
+func (f *Fault) NeedsDelayLine() bool { return f.Action == ActionDelay || f.Peers == PeersViewer }
 
 // Bounds are the inclusive limits of one report value. At least one is set.
 type Bounds struct {

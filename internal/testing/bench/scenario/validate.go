@@ -23,6 +23,7 @@ const (
 	maxBitrateKbps  = 8_000
 	maxRateKbps     = 100_000_000
 	maxDelayMs      = 60_000
+	maxBurstKB      = 1_000_000
 	maxErrorCount   = 20
 	minGOPDuration  = 100 * time.Millisecond
 	archiveReplicas = 3
@@ -73,6 +74,7 @@ func (s *Scenario) validate() error {
 	}
 	v.requireInRun("warmup", s.Warmup, 0)
 	v.validateCluster()
+	v.validateSites()
 	v.validateMatches()
 	for _, name := range slices.Sorted(maps.Keys(s.Links)) {
 		v.validateLink("links."+name, s.Links[name])
@@ -123,6 +125,8 @@ func (v *validator) validateMatches() {
 		requireBetween(v, path+".still_until", group.StillUntil, 0, maxDuration)
 		_, hasLink := v.Links[group.Uplink]
 		v.require(hasLink || group.Uplink == "", path+".uplink", "no link is called %q", group.Uplink)
+		requireBetween(v, path+".uplink_loss_percent", group.UplinkLossPercent, 0, 100)
+		v.require(group.UplinkLossPercent == 0 || hasLink, path+".uplink_loss_percent", "applies only with uplink")
 		v.requireInRun(path+".start_at", group.StartAt, group.StartSpread)
 	}
 }
@@ -132,6 +136,7 @@ func (v *validator) validateLink(path string, link Link) {
 	v.requireRange(path+".rate_kbps", link.RateKbps, maxRateKbps)
 	v.requireRange(path+".rtt_ms", link.RTTMs, maxDelayMs)
 	v.requireRange(path+".queue_ms", link.QueueMs, maxDelayMs)
+	v.requireRange(path+".burst_kb", link.BurstKB, maxBurstKB)
 	peakRate := link.RateKbps.High
 	for index, step := range link.Schedule {
 		stepPath := fmt.Sprintf("%s.schedule[%d]", path, index)
@@ -159,8 +164,12 @@ func (v *validator) validateViewers() {
 		requireBetween(v, path+".mean_session", group.MeanSession, 0, maxDuration)
 		requireOneOf(v, path+".behavior", group.Behavior, BehaviorNormal, BehaviorStalled, BehaviorNoResume, BehaviorKeyframeSpam)
 		requireBetween(v, path+".initial_relay", group.InitialRelay.Index, 0, max(0, v.Cluster.Relays-1))
+		v.require(!group.WaitsForInitialRelay || group.InitialRelay.IsSet, path+".waits_for_initial_relay",
+			"applies only with initial_relay")
 		requireBetween(v, path+".loss_percent", group.LossPercent, 0, 100)
 		v.require(group.LossPercent == 0 || group.KernelLink, path+".loss_percent", "applies only with kernel_link: true")
+		v.require(v.Links[group.Link].BurstKB.High == 0 || group.KernelLink, path+".link",
+			"link %q has burst_kb, which applies only with kernel_link: true", group.Link)
 	}
 }
 
@@ -169,10 +178,26 @@ func (v *validator) validateFault(path string, fault Fault) {
 	requireBetween(v, path+".duration", fault.Duration, 0, maxDuration)
 	v.require(fault.Duration != 0 || !v.hasField(path+".duration") || fault.Action == ActionRestart, path+".duration",
 		"must be above 0s; omit it for a fault that lasts through the final replay")
-	requireOneOf(v, path+".action", fault.Action, ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionSaturate, ActionWipe, ActionRestart)
-	if fault.Peers != "" {
-		v.require(fault.Action == ActionPartition, path+".peers", "applies only to action partition, found %q", fault.Action)
+	requireOneOf(v, path+".action", fault.Action,
+		ActionKill, ActionPause, ActionPartition, ActionThrottle, ActionSaturate, ActionDelay, ActionWipe, ActionRestart)
+	switch {
+	case fault.Peers == "":
+	case fault.Action == ActionPartition:
 		requireOneOf(v, path+".peers", fault.Peers, Roles...)
+	case fault.Action == ActionSaturate:
+		requireOneOf(v, path+".peers", fault.Peers, PeersViewer)
+	default:
+		v.require(false, path+".peers", "applies only to actions partition and saturate, found %q", fault.Action)
+	}
+	for _, field := range []string{path + ".queue_ms", path + ".burst_kb"} {
+		v.require(fault.Peers == PeersViewer || !v.hasField(field), field, "applies only with peers: viewer")
+	}
+	requireBetween(v, path+".queue_ms", fault.QueueMs, 0, maxDelayMs)
+	requireBetween(v, path+".burst_kb", fault.BurstKB, 0, maxBurstKB)
+	if fault.Action == ActionDelay {
+		requireBetween(v, path+".rtt_ms", fault.RTTMs, 1, maxDelayMs)
+	} else {
+		v.require(fault.RTTMs == 0, path+".rtt_ms", "applies only to action delay, found %q", fault.Action)
 	}
 	if fault.Action.LimitsRate() {
 		requireBetween(v, path+".rate_kbps", fault.RateKbps, 1, maxRateKbps)

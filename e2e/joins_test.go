@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// newRelayClient returns a client that knows only relay-0, with tokens of scope for tokenMatch, or none.
+func newRelayClient(t *testing.T, c *testcluster.Cluster, scope auth.Scope, tokenMatch string) *client.Client {
+	t.Helper()
+	options := client.Options{Coordinators: []string{c.FindNode("relay-0").PublicURL}, TLS: c.ClientTLS}
+	if scope != "" {
+		options.Token = func(context.Context, string) (string, error) { return c.MintToken(scope, tokenMatch) }
+	}
+	relayClient := testenv.Must(client.New(options))(t)
+	t.Cleanup(relayClient.Close)
+	return relayClient
+}
+
+// waitForSnapshotTicket waits until relay-0 issues a ticket for match "final" that isExpected, without a coordinator.
+func waitForSnapshotTicket(t *testing.T, c *testcluster.Cluster, isExpected func(protocol.Ticket) bool) {
+	t.Helper()
+	watcher := newRelayClient(t, c, auth.ScopeWatch, "final")
+	readTicketCount := func() string {
+		_, rest, _ := strings.Cut(fetchAdminPage(t, c.FindNode("relay-0"), "/metrics"), "\ntuvalo_relay_tickets_total ")
+		count, _, _ := strings.Cut(rest, "\n")
+		return count
+	}
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		countBefore := readTicketCount()
+		ticket, err := watcher.GetWaitingTicket(t.Context(), "final")
+		if err == nil && (!isExpected(ticket) || readTicketCount() == countBefore) {
+			err = fmt.Errorf("ticket %+v is unexpected, or was forwarded", ticket)
+		}
+		return err
+	})
+}
+
+func TestRelayServesTheAPIWithAndWithoutCoordinators(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3, TLS: true})
+	ctx, admin := testcluster.NewContext(t), newRelayClient(t, c, auth.ScopeAdmin, auth.AnyMatch)
+	watcher := newRelayClient(t, c, auth.ScopeWatch, auth.AnyMatch)
+	var scheduled protocol.MatchInfo
+	testenv.RequireNoError(t, admin.Post(ctx, "/v1/matches/next/schedule", "next", protocol.Schedule{Title: "Next"}, &scheduled))
+	c.StartMatch(t, "final")
+	testenv.RequireNoError(t, admin.Call(ctx, http.MethodGet, "/v1/matches/final/replay?to=100ms", "final", nil))
+	testenv.RequireCode(t, watcher.Call(ctx, http.MethodGet, "/v1/status", "*", nil), protocol.CodeForbidden)
+	requireTicketError := func(asker *client.Client, match string, expected protocol.ErrorCode) {
+		t.Helper()
+		_, err := asker.GetTicket(ctx, match)
+		testenv.RequireCode(t, err, expected)
+	}
+	requireTicketError(watcher, "missing", protocol.CodeUnknownMatch)
+	requireTicketError(watcher, "next", protocol.CodeUnknownMatch)
+	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool { return !ticket.Full })
+
+	c.FindNode("coordinator-0").Kill()
+	testcluster.StartViewer(t, watcher, "final").RequireEveryFrame(t, 10)
+	live := testenv.Must(watcher.ListMatches(ctx, protocol.MatchLive))(t)
+	waiting := testenv.Must(watcher.GetWaitingTicket(ctx, "next"))(t)
+	testenv.RequireNoError(t, watcher.Call(ctx, http.MethodGet, "/v1/matches/next", "next", &scheduled))
+	if len(live) != 1 || live[0].Match != "final" || waiting.State != protocol.MatchScheduled || scheduled.Title != "Next" {
+		t.Errorf("live matches %+v, waiting ticket %+v, scheduled match %+v", live, waiting, scheduled)
+	}
+	requireTicketError(watcher, "missing", protocol.CodeUnavailable)
+	requireTicketError(watcher, "next", protocol.CodeUnavailable)
+	anonymous, otherMatch := newRelayClient(t, c, "", ""), newRelayClient(t, c, auth.ScopeWatch, "other")
+	requireTicketError(newRelayClient(t, c, auth.ScopeReplay, "final"), "final", protocol.CodeForbidden)
+	for asker, expected := range map[*client.Client]protocol.ErrorCode{
+		anonymous: protocol.CodeUnauthorized, otherMatch: protocol.CodeForbidden,
+	} {
+		requireTicketError(asker, "final", expected)
+		testenv.RequireCode(t, asker.Call(ctx, http.MethodGet, "/v1/matches", "*", nil), expected)
+		testenv.RequireCode(t, asker.Call(ctx, http.MethodGet, "/v1/matches/final", "final", nil), expected)
+	}
+}
+
+func TestFullRelayServesThePageAndSaysThatItIsFull(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3, ConfigureNode: func(node *localcluster.NodeSpec) {
+		node.Environment = []string{"TUVALO_MAX_VIEWERS=1"}
+	}})
+	ctx, watcher := testcluster.NewContext(t), newRelayClient(t, c, "", "")
+	c.StartMatch(t, "final")
+	viewer := testcluster.StartViewer(t, watcher, "final")
+	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool { return ticket.Full })
+	response := testenv.Must(watcher.Do(ctx, http.MethodGet, "/watch?match=final", "final"))(t)
+	defer response.Body.Close()
+	if page := testenv.Must(io.ReadAll(response.Body))(t); !strings.Contains(string(page), "</html>") {
+		t.Errorf("the page is %q", page)
+	}
+	viewer.RequireEveryFrame(t, 5)
+
+	// Without a coordinator, the relay cannot learn that room has become free.
+	c.FindNode("coordinator-0").Kill()
+	viewer.Close()
+	testcluster.StartViewer(t, watcher, "final")
+}
+
+func TestRelayIssuesTicketsForAWatchedInterruptedMatch(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3, ConfigureNode: func(node *localcluster.NodeSpec) {
+		node.Environment = []string{"TUVALO_ABANDON_TIMEOUT=2s"}
+	}})
+	ctx, watcher := testcluster.NewContext(t), newRelayClient(t, c, "", "")
+	publisher := c.StartMatch(t, "final")
+	// Only a waiting viewer stays through the interruption.
+	viewer := testenv.Must(watcher.Watch(ctx, "final", client.WatchOptions{Wait: true}))(t)
+	defer viewer.Close()
+	testenv.Must(viewer.ReadFrame(ctx))(t)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = viewer.ReadFrame(ctx)
+		}
+	}()
+	publisher.Kill()
+	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool { return ticket.State == protocol.MatchInterrupted })
+	_, err := watcher.GetTicket(ctx, "final")
+	testenv.RequireCode(t, err, protocol.CodeMatchEnded)
+}

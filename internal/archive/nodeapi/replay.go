@@ -1,0 +1,102 @@
+package nodeapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/node/clock"
+)
+
+const (
+	// SamplesPath maps a FramesQuery to the record.SampleList of consecutive frames from its first on.
+	// The list may end before the query's last frame.
+	SamplesPath = "/v1/archive/samples"
+	// MaxSampleCount is the most samples in one response.
+	MaxSampleCount = 32768
+	// BitratePath maps a cluster.MatchKey to the Bitrates of the frames that the node holds.
+	BitratePath = "/v1/archive/bitrate"
+
+	// failurePenalty is how long a node that has failed a read is asked last.
+	failurePenalty = 10 * time.Second
+)
+
+// Bitrates holds the two segment bit rates of RFC 8216, section 4.1, in bit/s. They are 0 without a frame.
+type Bitrates struct {
+	Peak    int64 `json:"peak"`
+	Average int64 `json:"average"`
+}
+
+// LimitConnections makes requests wait while a node has count connections. It must precede the first request.
+func (c *Client) LimitConnections(count int) {
+	c.httpClient.Transport.(*http.Transport).MaxConnsPerHost = count
+}
+
+// ReadBatch returns consecutive frames from query.First on: at least one, and no more once their
+// records have query.MaxBytes. No connection stays in use after it has returned.
+func (c *Client) ReadBatch(ctx context.Context, replicas []Replica, query FramesQuery) ([]record.Record, error) {
+	return readFromAny(ctx, c, replicas, query, func(node string) (frames []record.Record, err error) {
+		var byteCount int
+		err = c.readFromNode(ctx, node, query, func(frame *record.Record) error {
+			if byteCount >= query.MaxBytes {
+				return fmt.Errorf("the response exceeds max_bytes %d", query.MaxBytes)
+			}
+			frames, byteCount = append(frames, *frame), byteCount+frame.Size()
+			return nil
+		})
+		return frames, err
+	})
+}
+
+// ReadSamples returns the samples of consecutive frames from query.First on, and at least one.
+func (c *Client) ReadSamples(ctx context.Context, replicas []Replica, query FramesQuery) ([]isobmff.Sample, error) {
+	return readFromAny(ctx, c, replicas, query, func(node string) (samples []isobmff.Sample, err error) {
+		response := <-CallNodes[record.SampleList](ctx, c, []string{node}, SamplesPath, query)
+		for sequence, sample := range response.Body.All() {
+			if expected := query.First + uint32(len(samples)); sequence != expected || sequence > query.Last {
+				return nil, fmt.Errorf("received the sample of frame %d; expected %d of at most %d",
+					sequence, expected, query.Last)
+			}
+			samples = append(samples, sample)
+		}
+		return samples, response.Err
+	})
+}
+
+// readFromAny returns the first result of read that is not empty, from the replicas that hold query.First.
+// Nodes that have failed recently come last, so that a paused one delays a series of reads only once.
+func readFromAny[T any](
+	ctx context.Context, c *Client, replicas []Replica, query FramesQuery, read func(node string) ([]T, error),
+) ([]T, error) {
+	var preferred, penalized []string
+	for index := range replicas {
+		node := replicas[index].Node
+		failedAt, hasFailed := c.failureTimes.Load(node)
+		switch {
+		case !replicas[index].Summary.GetEpoch(query.Epoch).Frames.Contains(query.First):
+		case hasFailed && clock.Now()-failedAt.(time.Duration) < failurePenalty:
+			penalized = append(penalized, node)
+		default:
+			preferred = append(preferred, node)
+		}
+	}
+	var failures []error
+	for _, node := range slices.Concat(preferred, penalized) {
+		result, err := read(node)
+		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			c.failureTimes.Store(node, clock.Now())
+		}
+		if len(result) > 0 || ctx.Err() != nil {
+			return result, ctx.Err()
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", node, cmp.Or(err, io.EOF)))
+	}
+	return nil, &UnreadableError{Epoch: query.Epoch, Sequence: query.First, Cause: errors.Join(failures...)}
+}

@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// sparseReplay is that of startReplacement's match. Only nodes that can prove the gap replay the frames after it.
+const sparseReplay = "map[1:[{1 15} {21 30} {41 50}]] [{1 16 20} {1 31 40}] complete"
+
+// startReplacement returns a cluster that repairs only on request. Each pair of a, b and c has saved frames
+// of the live match m that the third lacks, and the record says that d replaces a.
+func startReplacement(t *testing.T) *testCluster {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c.startNode("d", archivetest.NewDisk())
+	for _, pair := range [][]string{{"a", "b"}, {"b", "c"}} { // a node that connects late gets no saved frame
+		testenv.WaitUntil(t, testTimeout, func() error { return c.replicator.CheckQuorum(pair) })
+	}
+	assignment := cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: nodeIDs}}
+	writer := c.openWriter(assignment, 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	for _, id := range nodeIDs {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			if held, _ := c.nodes[id].store.GetSummary("m"); held.GetLastFrame().Sequence < 10 {
+				return fmt.Errorf("%s holds %+v", id, held)
+			}
+			return nil
+		})
+	}
+	for _, step := range []struct {
+		pair        []string
+		first, last uint32
+		expected    string
+	}{
+		{[]string{"a", "b"}, 11, 15, "[{1 15}]"},
+		{[]string{"b", "c"}, 21, 30, "[{1 15} {21 30}]"},
+		{[]string{"a", "c"}, 41, 50, "[{1 15} {21 30} {41 50}]"},
+	} {
+		writer.SetArchives(cluster.ReplicaSet{Archives: step.pair})
+		writer.appendFrames(step.first, step.last).waitForState(step.expected)
+	}
+	writer.Close()
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.Assignment, match.State = assignment, "live"
+		match.ReplicaSet = cluster.ReplicaSet{
+			Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
+			AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
+		}
+	})
+	return c
+}
+
+func (c *testCluster) getTrust(id string) record.Trust {
+	return testenv.Must(c.nodes[id].store.GetTrust("m", c.getMatch("m").ReplicaSet))(c.t)
+}
+
+func (c *testCluster) reconcileReplacement() {
+	c.t.Helper()
+	testenv.WaitUntil(c.t, testTimeout, func() error {
+		c.nodes["d"].repairer.Request("m")
+		if trust := c.getTrust("d"); trust != record.TrustFull {
+			return fmt.Errorf("d has trust %d", trust)
+		}
+		return nil
+	})
+}
+
+// fencePredecessor does what d does between its two copies.
+func (c *testCluster) fencePredecessor() {
+	manifest := record.NewManifest("m", record.Manifest{ReplicaSet: c.getMatch("m").ReplicaSet})
+	testenv.RequireNoError(c.t, c.nodes["a"].store.Merge(c.t.Context(), manifest))
+}
+
+func TestSavedFramesSurviveAnyCrashDuringAReplacement(t *testing.T) {
+	t.Parallel()
+	for moment, advance := range map[string]func(*testCluster){
+		"before_the_copy": func(*testCluster) {},
+		"after_the_fence": (*testCluster).fencePredecessor,
+		"after_the_copy":  (*testCluster).reconcileReplacement,
+		"after_retirement": func(c *testCluster) {
+			c.reconcileReplacement()
+			c.updateMatch("m", func(match *cluster.MatchRecord) {
+				match.ReplicaSet = cluster.ReplicaSet{Archives: match.Archives, RetiredArchives: []string{"a"}, Version: 2}
+			})
+		},
+	} {
+		for _, crashed := range []string{"a", "b", "c", "d"} {
+			t.Run(moment+"/"+crashed, func(t *testing.T) {
+				c := startReplacement(t)
+				advance(c)
+				c.cutPower(crashed)
+				c.requireReplay("m", sparseReplay)
+				if crashed == "b" || crashed == "c" {
+					c.reconcileReplacement()
+				}
+				c.openWriter(c.getMatch("m").Assignment, 50).appendFrames(51, 60).waitForState("[{51 60}]")
+				c.requireReplay("m", "map[1:[{1 15} {21 30} {41 60}]] [{1 16 20} {1 31 40}] complete")
+			})
+		}
+	}
+}
+
+func TestReplacementNeedsEveryHolderAfterALostDisk(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []string{"a", "d"} {
+		t.Run(wiped, func(t *testing.T) {
+			c := startReplacement(t)
+			c.fencePredecessor()
+			c.cutPower("b", wiped)
+			c.startNode(wiped, archivetest.NewDisk())
+			c.nodes["d"].repairer.Request("m")
+			time.Sleep(observationPeriod)
+			if trust := c.getTrust("d"); trust != record.TrustNone {
+				t.Errorf("d has trust %d, although b may hold the only copy of a frame that %s lost", trust, wiped)
+			}
+			if _, _, isFinal := c.service.Nodes.QueryMatch(t.Context(), new(c.getMatch("m"))); isFinal {
+				t.Error("a, c and d prove that frames are absent")
+			}
+		})
+	}
+}
+
+func TestPredecessorAndReplacementAreOneVoter(t *testing.T) {
+	set := cluster.ReplicaSet{
+		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
+		AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
+	}
+	// a has answered before the fence, and d after it.
+	replicas := []nodeapi.Replica{{Node: "a", Trust: record.TrustFull}, {Node: "d", Trust: record.TrustFull}}
+	if nodeapi.CanProveAbsence(set, replicas) {
+		t.Error("a and d prove the absence of a frame that b and c may have saved")
+	}
+}

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/relay/replay"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// The timestamps run far slower than the clock here, and the last epoch begins after the limit.
+func TestURLTokenReachesNoFrameCapturedAfterItsLimit(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]")
+	c.waitForRepair("m", 25, nodeIDs...)
+	limit := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(limit))
+	w.appendFrames(26, 45).waitForState("[{1 45}]")
+	c.startEpoch("m", 5*time.Second).appendFrames(1, 25).finishMatch(25)
+
+	// Each relay starts after the limit, so it has not seen when the frames arrived.
+	startRelay := func(limit, endedAt time.Time) func(name string) *httptest.ResponseRecorder {
+		match := c.getMatch("m")
+		match.State, match.EndedAt = protocol.MatchEnded, endedAt
+		relay := replay.NewService(replay.Config{
+			View: c.getView, Capacity: unlimitedCapacity{}, CacheBytes: 64 << 20, Logger: discardLogger,
+			LookupMatch: func(context.Context, string) (cluster.MatchRecord, error) { return match, nil },
+			VerifyURLToken: func(string, time.Time) (auth.URLToken, error) {
+				return auth.URLToken{Match: match, ExpiresAt: limit.Add(time.Hour), CaptureLimit: limit}, nil
+			},
+		})
+		t.Cleanup(relay.Close)
+		return func(name string) *httptest.ResponseRecorder {
+			response := httptest.NewRecorder()
+			relay.ServeHTTP(response, httptest.NewRequest(http.MethodGet, protocol.RecordingPath+"token/"+name, nil))
+			return response
+		}
+	}
+	var index protocol.RecordingIndex
+	fetchUnlimited := startRelay(limit.Add(time.Hour), time.Now())
+	testenv.RequireNoError(t, json.Unmarshal(fetchUnlimited("index.json").Body.Bytes(), &index))
+	isPermittedByName := map[string]bool{
+		"replay?to=1s": true, "recording?to=1999ms": true, "1-1-init.mp4": true,
+		"replay": false, "replay?to=2500ms": false, "recording": false, "recording?from=5s": false, "2-1-init.mp4": false,
+		"recording.mp4": false, "recording.mp4?to=2500ms": false, "media.m3u8": false, "index.json": false,
+	}
+	for _, segment := range index.Segments {
+		isPermittedByName[segment.Name] = segment.Epoch == 1 && segment.Last <= 25
+	}
+	if len(index.Segments) != 8 {
+		t.Fatalf("the index is %+v; expected 8 segments", index)
+	}
+	fetchLimited, fetchEndedEarlier := startRelay(limit, time.Now()), startRelay(limit, limit)
+	for name, isPermitted := range isPermittedByName {
+		expected := map[bool]int{true: http.StatusOK, false: http.StatusUnauthorized}[isPermitted]
+		if response := fetchLimited(name); response.Code != expected {
+			t.Errorf("%s has status %d; expected %d: %.200q", name, response.Code, expected, response.Body)
+		}
+		if response := fetchEndedEarlier(name); response.Code == http.StatusUnauthorized {
+			t.Errorf("%s is refused for a match that ended before the limit: %s", name, response.Body)
+		}
+	}
+}

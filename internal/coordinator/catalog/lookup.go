@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// lookupTimeout bounds how long an archive node can delay a grant, in each of two requests.
+const lookupTimeout = 700 * time.Millisecond
+
+// Lookup is a record, and what is known of its staleness. etcd may have lost data whenever the store
+// connects to it. Whatever was acknowledged is on nodeapi.Quorum archive nodes, so a record is
+// current unless that many uncompared nodes could contradict it.
+type Lookup struct {
+	store.Match
+	// Doubt is a CodeUnavailable error if the record, or its absence, may be stale.
+	Doubt error
+}
+
+// ListUncomparedNodes returns the archive nodes, live or not, whose inventories no reconciliation has imported
+// since the store last connected to etcd.
+func (c *Catalog) ListUncomparedNodes() (ids []string) {
+	loadCount, reports := c.Store.LoadCount(), c.ListArchives()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, report := range reports {
+		if compared, isKnown := c.comparedLoadCounts[report.ID]; !isKnown || compared != loadCount {
+			ids = append(ids, report.ID)
+		}
+	}
+	return ids
+}
+
+// ListComparedNodes returns the nodes that ListUncomparedNodes omits, or none without a quorum.
+func (c *Catalog) ListComparedNodes() (ids []string) {
+	loadCount, hasQuorum := c.Store.LoadCount(), c.Store.HasQuorum()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for node, compared := range c.comparedLoadCounts {
+		if hasQuorum && compared == loadCount {
+			ids = append(ids, node)
+		}
+	}
+	return ids
+}
+
+// AdoptComparisons takes the ListComparedNodes of a coordinator that has the same etcd contents now.
+func (c *Catalog) AdoptComparisons(ids []string) {
+	loadCount := c.Store.LoadCount()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range ids {
+		c.comparedLoadCounts[node] = loadCount
+	}
+}
+
+// LookUpMatch returns the record of id, whose Revision is 0 if there is none. If the record may
+// be missing or stale, it first imports what the live archive nodes know.
+func (c *Catalog) LookUpMatch(ctx context.Context, id string) (lookup Lookup, err error) {
+	// Both lists precede the read, which an import could follow.
+	hasPendingNodes, uncompared := len(c.ListPendingNodes()) > 0, c.ListUncomparedNodes()
+	if lookup.Match, err = c.Store.GetMatch(ctx, id); err != nil || lookup.IsFinal() {
+		return lookup, err
+	}
+	if holders := lookup.ListHolders(); len(holders) > 0 {
+		uncompared = slices.DeleteFunc(uncompared, func(node string) bool { return !slices.Contains(holders, node) })
+	}
+	if hasPendingNodes && (lookup.Revision == 0 || len(uncompared) >= nodeapi.Quorum) {
+		answered, err := c.ImportID(ctx, id)
+		if err == nil {
+			lookup.Match, err = c.Store.GetMatch(ctx, id)
+		}
+		if err != nil || lookup.IsFinal() {
+			return lookup, err
+		}
+		uncompared = slices.DeleteFunc(uncompared, func(node string) bool { return slices.Contains(answered, node) })
+	}
+	if len(uncompared) >= nodeapi.Quorum {
+		lookup.Doubt = protocol.Errorf(protocol.CodeUnavailable,
+			"archive nodes %s may know more of match %q than the coordinators do; start or remove them",
+			strings.Join(uncompared, ", "), id)
+	}
+	return lookup, nil
+}
+
+// ImportID imports the matches that can have id without waiting for a reconciliation. It returns the nodes
+// that answered every request, as a shared slice.
+func (c *Catalog) ImportID(ctx context.Context, id string) (answered []string, err error) {
+	result, err, _ := c.lookups.Do(id, func() (any, error) {
+		ctx, nodes := context.WithoutCancel(ctx), c.listComparisons()
+		listContext, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		batch := importBatch{Catalog: c, nodes: nodes, nodeTimeout: lookupTimeout}
+		found := callNodes(&batch, func(node string) ([]cluster.MatchKey, error) {
+			return c.listKeysOfID(listContext, node, id)
+		})
+		err := batch.importKeys(ctx, slices.Concat(found...))
+		return batch.listAnsweredNodes(), err
+	})
+	return result.([]string), err
+}
+
+func (c *Catalog) listKeysOfID(ctx context.Context, node, id string) (keys []cluster.MatchKey, err error) {
+	addKeys := func(entries []nodeapi.InventoryEntry) error {
+		keys = append(keys, listKeys(entries)...)
+		return nil
+	}
+	for _, name := range store.ListOriginalIDs(id) {
+		keys = append(keys, cluster.MatchKey(name)) // of segment format 1
+		err = errors.Join(err, c.visitInventory(ctx, node, cluster.FormatKeyPrefix(name), addKeys))
+	}
+	return keys, err
+}

@@ -1,0 +1,9 @@
+package catalog
+
+import (
+	"testing"
+
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestMain(m *testing.M) { testenv.RunTimerBoundTests(m) }

@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// newSlowPlanner returns a planner for the nodes a to f, and an origin that finds those in slowNodes slow.
+func newSlowPlanner(slowNodes, downNodes string) (*planner, cluster.NodeStatus) {
+	p := &planner{chooseArchive: func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }}
+	origin := cluster.NodeStatus{Load: cluster.Load{ArchiveLinks: map[string]cluster.ArchiveLink{}}}
+	for id := range strings.SplitSeq("abcdef", "") {
+		lagMillis := int64(1000 * (strings.Index(slowNodes, id) + 1))
+		origin.Load.ArchiveLinks[id] = cluster.ArchiveLink{IsSlow: lagMillis > 0, SlowLagMillis: lagMillis}
+		node := cluster.Node{ID: id, Live: !strings.Contains(downNodes, id)}
+		p.archives = append(p.archives, cluster.NodeStatus{Node: node, Ready: true, SlowLagMillis: lagMillis})
+	}
+	return p, origin
+}
+
+func TestSelectSlowVoters(t *testing.T) {
+	// A match is its voters. In "dbc<a", d is replacing a.
+	for _, test := range []struct {
+		name, slowNodes, downNodes, matches string
+		isOriginSlow                        bool
+		expected                            string
+	}{
+		{"no slow node", "", "", "abc", false, "map[]"},
+		{"every lagging match leaves the slower node", "ab", "", "abc abd cde", false, "map[m0:b m1:b]"},
+		{"a slow and a dead node", "a", "b", "acd abc abd", false, "map[m0:a m1:a m2:a]"},
+		{"one at a time with a quorum", "a", "", "abc acd", false, "map[m0:a]"},
+		{"a copy is in progress", "a", "", "abc dbc<a", false, "map[]"},
+		{"the target of that copy is dead", "a", "d", "abc dbc<a", false, "map[m0:a]"},
+		{"one replacement in a match", "abc", "", "dbc<a", false, "map[]"},
+		{"no healthy alternative", "abde", "f", "abc", false, "map[]"},
+		{"the origin is the cause", "ab", "", "abc", true, "map[]"},
+	} {
+		p, origin := newSlowPlanner(test.slowNodes, test.downNodes)
+		if test.isOriginSlow {
+			origin.SlowLagMillis = 1000
+		}
+		var matches []cluster.MatchRecord
+		for index, text := range strings.Fields(test.matches) {
+			voters, predecessor, isReplacing := strings.Cut(text, "<")
+			var match cluster.MatchRecord
+			if match.Match, match.Archives = fmt.Sprint("m", index), strings.Split(voters, ""); isReplacing {
+				match.AddedArchives, match.Predecessors = match.Archives[:1], map[string]string{voters[:1]: predecessor}
+			}
+			matches = append(matches, match)
+			origin.Load.Matches = append(origin.Load.Matches, cluster.MatchLoad{Key: match.Key(), Publishing: true})
+		}
+		if actual := fmt.Sprint(p.selectSlowVoters(matches, []cluster.NodeStatus{origin})); actual != test.expected {
+			t.Errorf("%s: the voters to replace are %s; expected %s", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestSlowReplacementsNeverReturnToANode(t *testing.T) {
+	p, _ := newSlowPlanner("", "") // each node has recovered before the next one becomes slow
+	set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
+	var history []string
+	for range 20 {
+		answers := strings.Join(set.ListHolders(), ":full:9 ") + ":full:9"
+		next, _ := p.planReplicaSet(newTestCopies("m", set, answers), set.Archives[0])
+		if next.Version != set.Version {
+			history = append(history, fmt.Sprint(next.Archives, next.Predecessors, next.RetiredArchives))
+		}
+		set = next
+	}
+	const expected = "[d b c] map[d:a] [], [e b c] map[e:d] [a], [f b c] map[f:e] [a d], [f b c] map[] [a d e]"
+	if actual := strings.Join(history, ", "); actual != expected {
+		t.Errorf("the voters, predecessors and retired nodes were %s; expected %s", actual, expected)
+	}
+}
+
+func TestSlowNodeIsReplacedOnlyIfItsReplacementCanReconcile(t *testing.T) {
+	for answers, expected := range map[string]string{
+		"a:full:9 c:full:9":          "[e b c]",
+		"a:vote:9 b:full:9 c:vote:9": "[e b c]",
+		"a:vote:9 c:full:9":          "[a b c]",
+	} {
+		p, _ := newSlowPlanner("ad", "")
+		next, _ := p.planReplicaSet(newTestCopies("m", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, answers), "a")
+		if actual := fmt.Sprint(next.Archives); actual != expected {
+			t.Errorf("after the answers %s, the voters are %s; expected %s", answers, actual, expected)
+		}
+	}
+}

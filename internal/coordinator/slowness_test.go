@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestSlowNodesAreNamedAndGetNoNewMatch(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 3, Relays: 1, Archives: 4}, Config{})
+	slow := cluster.ArchiveLink{IsSlow: true, SlowLagMillis: 4200}
+	for id, links := range map[string]map[string]cluster.ArchiveLink{
+		"origin-0": {"archive-1": slow, "archive-2": slow, "archive-3": slow},
+		"origin-1": {"archive-0": {SlowLagMillis: 1500}, "archive-1": {}, "archive-2": {}, "archive-3": {}},
+	} {
+		f.agents[id].SetLoadSource(func() cluster.Load { return cluster.Load{ArchiveLinks: links} })
+	}
+	f.waitForCondition("origin-0 and archive-0 are slow", func() bool {
+		return f.findNodeStatus("origin-0").SlowLagMillis == 4200 && f.findNodeStatus("archive-0").SlowLagMillis == 1500
+	})
+	requireEqual(t, "state", f.findNodeStatus("archive-0").State, "slow")
+	health := f.getStatus(0).Health
+	requireEqual(t, "problems", health.Problems, []cluster.NodeProblem{
+		{Summary: "Saved slowly in the last minute, with frames unsaved for 1.5 s", Nodes: []string{"archive-0"}},
+		{Summary: "Saved slowly in the last minute, with frames unsaved for 4.2 s", Nodes: []string{"origin-0"}},
+	})
+	requireEqual(t, "level of saving", health.Saving.Level, cluster.HealthDegraded)
+
+	address := "http://" + f.coordinators[0].Admin.String() + "/metrics"
+	response := testenv.Must(f.httpClient.Do(testenv.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil))(t)))(t)
+	defer response.Body.Close()
+	const expected = `tuvalo_coordinator_slow_node_unsaved_seconds{slow_node="origin-0"} 4.2`
+	if metrics := string(testenv.Must(io.ReadAll(response.Body))(t)); !strings.Contains(metrics, expected) {
+		t.Errorf("the metrics lack %s", expected)
+	}
+
+	for index := range 6 {
+		match := f.getRecord(0, f.startMatch(0, fmt.Sprint("match-", index)).Match)
+		if slices.Contains(match.Origins, "origin-0") || slices.Contains(match.Archives, "archive-0") {
+			t.Errorf("%s is on %v and %v", match.Match, match.Origins, match.Archives)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package coordinator
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/joins/snapshot"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+// lateReportAge is the age of a report after one lost heartbeat.
+const lateReportAge = 1600 * time.Millisecond
+
+// describeRelays falls back on outdated relays if no relay is ready, because they can
+// verify some tokens, and then on silent ones, which viewers may still reach.
+func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapshot.Relays {
+	relays, noneReady := t.byRole[cluster.RoleRelay], t.readyCounts[cluster.RoleRelay] == 0
+	isOutdated := func(relay cluster.NodeStatus) bool { return t.outdated[relay.ID] }
+	noneHeard := noneReady && !slices.ContainsFunc(relays, isOutdated)
+	described, lateCount := snapshot.Relays{TokenKeys: tokenKeys}, 0
+	for _, relay := range relays {
+		report := t.reports[relay.ID]
+		isUsable := !relay.Draining && (relay.Ready && (relay.Live || noneHeard) || noneReady && isOutdated(relay))
+		load := described.AddRelay(&report)
+		load.Unusable, load.Suspect = !isUsable, isUsable && now-report.ReceivedAt > lateReportAge
+		if load.Suspect {
+			lateCount++
+		}
+	}
+	if 2*lateCount > described.CountUsableRelays() { // the fault is then more likely this coordinator's
+		for index := range described.Loads {
+			described.Loads[index].Suspect = false
+		}
+	}
+	return described
+}
+
+func (s *server) describeSignedMatch(record cluster.MatchRecord) (snapshot.Match, error) {
+	route, err := s.signRoute(record.Assignment)
+	return snapshot.Match{
+		MatchInfo: s.describeMatch(record), Incarnation: record.Key(), Route: route,
+		OriginSites: s.nodes.Load().listOriginSites(record.Assignment),
+	}, err
+}
+
+// listOriginSites returns the sites of the live origins of match, the active one's first.
+func (t *nodeTable) listOriginSites(match cluster.Assignment) (sites [cluster.OriginCount]string) {
+	var names []string
+	for _, id := range match.Origins {
+		if report := t.reports[id]; t.getOriginLoads()[originMatch{id, match.Key()}].isActive {
+			names = slices.Insert(names, 0, report.Site)
+		} else if report.Live {
+			names = append(names, report.Site)
+		}
+	}
+	copy(sites[:], names)
+	return sites
+}
+
+// publishSnapshot publishes nothing while this coordinator's knowledge may be older than that of the relays.
+func (s *server) publishSnapshot(ctx context.Context) {
+	table := s.nodes.Load()
+	if !s.store.HasQuorum() || !table.hasHeardEveryNode() || table.isolated {
+		return
+	}
+	current, err := s.buildSnapshot(ctx, table)
+	if err == nil {
+		err = s.snapshots.Append(current)
+	}
+	if err != nil {
+		s.logger.Debug("cannot publish a snapshot", "error", err)
+	}
+}
+
+func (s *server) buildSnapshot(ctx context.Context, table *nodeTable) (*snapshot.Snapshot, error) {
+	records := map[string]cluster.MatchRecord{}
+	for _, cached := range s.store.ListCachedMatches() {
+		records[cached.Record.Match] = cached.Record.MatchRecord
+	}
+	// Interrupted matches are not cached, because only retention limits their number. Those with viewers matter.
+	var uncachedIDs []string
+	_, viewerCounts := table.getViewerCounts()
+	for id, viewerCount := range viewerCounts {
+		if _, isCached := records[id]; !isCached && viewerCount > 0 {
+			uncachedIDs = append(uncachedIDs, id)
+		}
+	}
+	uncached, err := s.store.GetMatches(ctx, uncachedIDs...)
+	if err != nil {
+		return nil, err
+	}
+	for _, match := range uncached {
+		if match.Abandoned {
+			records[match.Match] = match.MatchRecord
+		}
+	}
+	current := &snapshot.Snapshot{Relays: table.relays, Matches: make(map[string]snapshot.Match, len(records))}
+	for id, record := range records {
+		current.Matches[id], err = s.describeSignedMatch(record)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return current, nil
+}
+
+func (s *server) handleSnapshotUpdate(w http.ResponseWriter, request *http.Request) {
+	var known membership.Version
+	err := httpapi.ReadJSON(request, maxMatchRequestSize, &known)
+	if err != nil {
+		httpapi.WriteError(w, err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), snapshot.MaxUpdateWait)
+	defer cancel()
+	encoded := s.snapshots.WaitForUpdate(ctx, known)
+	if encoded == nil {
+		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable,
+			"%s publishes no snapshot now; it is starting, isolated or without a quorum", s.runtime.Self.ID))
+		return
+	}
+	w.Header().Set("Content-Type", "application/gzip")
+	_, _ = w.Write(encoded) // fails only if the relay has disconnected
+}
+
+// newForwardedHandler passes the requests that relays forward to publicHandler, which checks their tokens.
+func newForwardedHandler(publicHandler http.Handler) http.Handler {
+	return http.StripPrefix(snapshot.ForwardPrefix, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		query := request.URL.Query()
+		query.Del(cluster.IdentityParameter)
+		request.URL.RawQuery = query.Encode()
+		w.Header().Set(snapshot.ForwardedHeader, "true")
+		publicHandler.ServeHTTP(w, request)
+	}))
+}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"net/http"
+	"testing"
+
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// The other coordinators could have started the match, so only a viewer that waits gets an answer.
+func TestCoordinatorWithoutAQuorumDoesNotSayThatAMatchHasNotStarted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 1, Archives: 3}, Config{})
+	testenv.Must(fetchReply[any](f, 0, http.MethodPost, "/v1/matches/final/schedule"))(t)
+	_, err := fetchReply[any](f, 0, http.MethodGet, "/v1/matches/final/replay-ticket")
+	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
+
+	f.stopNodes("coordinator-1", "coordinator-2")
+	f.waitForQuorum(0, false)
+	err = f.callAPI(0, http.MethodGet, "/v1/matches/final/replay-ticket", nil)
+	testenv.RequireCode(t, err, protocol.CodeUnavailable)
+	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/watch", nil), protocol.CodeUnavailable)
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/watch?wait=true", nil))
+}
+
+func TestRestartedCoordinatorDoubtsNothingThatItsPeersHaveCompared(t *testing.T) {
+	testenv.RequireLongTests(t)
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 1, Archives: 3}, Config{})
+	testenv.Must(fetchReply[any](f, 0, http.MethodPost, "/v1/matches/final/schedule"))(t)
+	scheduledKey := f.getRecord(0, "final").Key()
+	for index := range f.coordinators {
+		f.waitForCondition("every node is compared", func() bool { return len(f.getStatus(index).ImportingFrom) == 0 })
+	}
+	f.stopAndWaitUntilDead("archive-0")
+	f.stopAndWaitUntilDead("archive-1")
+	f.stopNodes("coordinator-0")
+	f.startNodes("coordinator-0")
+
+	_, err := fetchReply[any](f, 0, http.MethodGet, "/v1/matches/unlisted")
+	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
+	f.startMatch(0, "final")
+	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key(), scheduledKey)
+}

@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/joins"
+	"tuvalo.example/spectator/internal/joins/snapshot"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// maxConnectionsPerCoordinator bounds, for each of a forwarder's clients, the handshakes and
+	// the concurrent requests that any audience can cause through one relay.
+	maxConnectionsPerCoordinator = 8
+	// A body is held in memory, to be sent to several coordinators. Only a restore needs a large one.
+	maxBodySize      = 8 << 10
+	maxAdminBodySize = 8 << 20
+)
+
+// forwarder passes API requests to any coordinator, because a redirect would drop their Authorization header.
+type forwarder struct {
+	runtime      *node.Runtime
+	coordinators *httpapi.ServerList
+	// Requests of encoders and operators do not wait for the connections of audienceClient.
+	audienceClient, priorityClient *http.Client
+	requestCount                   prometheus.Counter
+}
+
+func newForwarder(runtime *node.Runtime) *forwarder {
+	newClient := func() *http.Client {
+		httpClient := httpapi.NewClient(runtime.Security.InternalClientTLS())
+		transport := httpClient.Transport.(*http.Transport)
+		transport.MaxConnsPerHost = maxConnectionsPerCoordinator
+		httpClient.Transport = forwardingTransport{transport, runtime}
+		httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+		return httpClient
+	}
+	return &forwarder{
+		runtime: runtime, coordinators: httpapi.NewRandomServerList(runtime.Coordinators),
+		audienceClient: newClient(), priorityClient: newClient(),
+		requestCount: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "tuvalo_relay_forwarded_requests_total", Help: "API requests that the relay passed to a coordinator.",
+		}),
+	}
+}
+
+func (f *forwarder) closeIdleConnections() {
+	f.audienceClient.CloseIdleConnections()
+	f.priorityClient.CloseIdleConnections()
+}
+
+func (f *forwarder) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	f.requestCount.Inc()
+	response, err := f.forwardRequest(request)
+	if err != nil {
+		httpapi.WriteError(w, err)
+		return
+	}
+	defer response.Body.Close()
+	for _, name := range []string{"Content-Type", "Cache-Control", "Location"} {
+		w.Header()[name] = response.Header[name]
+	}
+	w.WriteHeader(response.StatusCode)
+	if _, err := io.Copy(w, response.Body); err != nil {
+		panic(http.ErrAbortHandler) // or the client would take a truncated response for a whole one
+	}
+}
+
+func (f *forwarder) forwardRequest(request *http.Request) (*http.Response, error) {
+	target := url.URL{Path: request.URL.Path, RawPath: request.URL.RawPath}
+	query := request.URL.Query()
+	if strings.HasSuffix(target.Path, "/publish") && query.Get("request_id") == "" {
+		query.Set("request_id", rand.Text()) // makes it idempotent, as SendToAny requires
+	}
+	if site := f.runtime.Self.Site; site != "" {
+		query.Set(joins.RelaySiteParameter, site)
+	}
+	query.Del(cluster.IdentityParameter)
+	target.RawQuery = query.Encode()
+	forwarded := httpapi.Request{
+		Client: f.priorityClient, Method: request.Method, Path: target.String(), Token: httpapi.BearerToken(request),
+	}
+	if forwarded.IsFromAudience() {
+		forwarded.Client = f.audienceClient
+	}
+	var err error
+	forwarded.Body, err = f.readBody(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := f.coordinators.SendToAny(request.Context(), forwarded)
+	if httpapi.IsConnectionError(err) { // its text has internal addresses
+		f.runtime.Logger.Debug("cannot forward a request", "error", err)
+		err = protocol.Errorf(protocol.CodeUnavailable,
+			"the request needs a coordinator, and none answers relay %s", f.runtime.Self.ID)
+	}
+	return response, err
+}
+
+func (f *forwarder) readBody(request *http.Request) ([]byte, error) {
+	maxSize := int64(maxBodySize)
+	if request.ContentLength != 0 &&
+		f.runtime.Security.VerifyToken(httpapi.BearerToken(request), auth.ScopeAdmin, auth.AnyMatch) == nil {
+		maxSize = maxAdminBodySize
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, request.Body, maxSize))
+	if err != nil {
+		err = protocol.Errorf(protocol.CodeBadRequest,
+			"with this token, a request body has at most %d bytes: %v", maxSize, err)
+	}
+	return body, err
+}
+
+// forwardingTransport sends a request for a coordinator's internal URL to snapshot.ForwardPrefix.
+type forwardingTransport struct {
+	*http.Transport
+	runtime *node.Runtime
+}
+
+// RoundTrip uses the public URL of a coordinator that has no ForwardPrefix, as during a rolling upgrade.
+func (t forwardingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	internalURL, target := request.URL.Scheme+"://"+request.URL.Host, request.URL.RequestURI()
+	response, err := t.sendTo(request, t.runtime.Self.Cluster.AddToURL(internalURL+snapshot.ForwardPrefix+target))
+	if err != nil || response.Header.Get(snapshot.ForwardedHeader) != "" {
+		return response, err
+	}
+	_, _ = io.Copy(io.Discard, response.Body) // keeps the connection
+	_ = response.Body.Close()
+	for _, coordinator := range t.runtime.Membership.View().Nodes {
+		if coordinator.Role == cluster.RoleCoordinator && coordinator.InternalURL == internalURL {
+			return t.sendTo(request, coordinator.PublicURL+target)
+		}
+	}
+	return nil, protocol.Errorf(protocol.CodeUnavailable, "a coordinator does not accept forwarded requests")
+}
+
+func (t forwardingTransport) sendTo(request *http.Request, address string) (response *http.Response, err error) {
+	request = request.Clone(request.Context())
+	request.Host = ""
+	request.URL, err = url.Parse(address)
+	if err == nil && request.GetBody != nil {
+		request.Body, err = request.GetBody()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.Transport.RoundTrip(request)
+}

@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/joins/snapshot"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// forwardedStatus marks the answers of the fake coordinator.
+const forwardedStatus = http.StatusAccepted
+
+type fixture struct {
+	*Gateway
+	hasBacklog  atomic.Bool
+	t           *testing.T
+	credentials string
+	coordinator *http.ServeMux
+	tlsConfig   *tls.Config
+	internalURL string
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Helper()
+	const freePort = "127.0.0.1:0"
+	f := &fixture{t: t, credentials: t.TempDir(), coordinator: http.NewServeMux()}
+	testenv.RequireNoError(t, auth.CreateCredentials(f.credentials, nil))
+	security := testenv.Must(auth.LoadRole(f.credentials, cluster.RoleCoordinator))(t)
+	f.tlsConfig = security.PublicServerTLS()
+	f.internalURL = f.startServer(f.coordinator)
+	runtime := testenv.Must(node.New(cluster.RoleRelay, node.Config{
+		ID: "relay", Coordinators: []string{f.internalURL}, Credentials: filepath.Join(f.credentials, "relay"),
+		PublicListen: freePort, InternalListen: freePort, AdminListen: freePort,
+	}, slog.New(slog.DiscardHandler)))(t)
+	t.Cleanup(runtime.Close)
+	f.Gateway = New(runtime, func(context.Context) error { return nil }, f.hasBacklog.Load)
+	return f
+}
+
+func (f *fixture) startServer(handler http.Handler) (url string) {
+	server := httptest.NewUnstartedServer(handler)
+	server.TLS = f.tlsConfig
+	server.StartTLS()
+	f.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (f *fixture) acceptForwardedRequests(record func(*http.Request)) {
+	f.coordinator.HandleFunc(snapshot.ForwardPrefix+"/", func(w http.ResponseWriter, request *http.Request) {
+		record(request)
+		w.Header().Set(snapshot.ForwardedHeader, "true")
+		w.WriteHeader(forwardedStatus)
+	})
+}
+
+func (f *fixture) mintToken(scope auth.Scope) string {
+	return testenv.Must(testenv.Must(auth.LoadMinter(f.credentials))(f.t).Mint(scope, auth.AnyMatch, time.Hour))(f.t)
+}
+
+func (f *fixture) sendRequest(method, target, token, body string) (status int) {
+	request, response := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token)
+	f.ServeHTTP(response, request)
+	return response.Code
+}
+
+func TestCoordinatorsTokenKeysDecide(t *testing.T) {
+	f := newFixture(t)
+	f.acceptForwardedRequests(func(*http.Request) {})
+	ownKey, ownToken := f.runtime.Security.ListTokenKeys()[0], f.mintToken(auth.ScopeWatch)
+	for name, test := range map[string]struct {
+		keys     []string
+		token    string
+		expected int
+	}{
+		"same keys":                     {[]string{ownKey}, ownToken, http.StatusOK},
+		"same keys, invalid token":      {[]string{ownKey}, "a.b.c", http.StatusUnauthorized},
+		"added key":                     {[]string{ownKey, "new"}, ownToken, http.StatusOK},
+		"added key, unverifiable token": {[]string{ownKey, "new"}, "a.b.c", forwardedStatus},
+		"removed key":                   {[]string{"new"}, ownToken, forwardedStatus},
+	} {
+		testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{Relays: snapshot.Relays{TokenKeys: test.keys}}))
+		if status := f.sendRequest(http.MethodGet, "/v1/matches", test.token, ""); status != test.expected {
+			t.Errorf("%s: status %d, expected %d", name, status, test.expected)
+		}
+	}
+}
+
+func TestForwardedTicketRequestsShareFewConnections(t *testing.T) {
+	f := newFixture(t)
+	var mutex sync.Mutex
+	addresses := map[string]bool{}
+	f.acceptForwardedRequests(func(request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		addresses[request.RemoteAddr] = true
+	})
+	var group sync.WaitGroup
+	for range 200 {
+		group.Go(func() { f.sendRequest(http.MethodPost, "/v1/matches/final/watch", "", "") })
+	}
+	group.Wait()
+	if count := len(addresses); count == 0 || count > maxConnectionsPerCoordinator {
+		t.Errorf("%d connections, expected 1 to %d", count, maxConnectionsPerCoordinator)
+	}
+}
+
+func TestLargeBodyNeedsAnAdminToken(t *testing.T) {
+	f, body := newFixture(t), strings.Repeat(" ", maxBodySize+1)
+	f.acceptForwardedRequests(func(*http.Request) {})
+	for scope, expected := range map[auth.Scope]int{
+		auth.ScopeWatch: http.StatusBadRequest, auth.ScopeAdmin: forwardedStatus,
+	} {
+		if status := f.sendRequest(http.MethodPost, "/v1/restore", f.mintToken(scope), body); status != expected {
+			t.Errorf("scope %s: status %d, expected %d", scope, status, expected)
+		}
+	}
+}
+
+func TestCoordinatorWithoutForwardPrefixIsAskedAtItsPublicURL(t *testing.T) {
+	f := newFixture(t)
+	publicURL := f.startServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		var schedule protocol.Schedule
+		if httpapi.ReadJSON(request, maxBodySize, &schedule) == nil && schedule.Title == "Final" &&
+			httpapi.BearerToken(request) == "a.b.c" && request.URL.Path == "/v1/matches/final/schedule" {
+			w.WriteHeader(forwardedStatus)
+		}
+	}))
+	f.coordinator.HandleFunc(membership.HeartbeatPath, func(w http.ResponseWriter, _ *http.Request) {
+		reply := membership.HeartbeatReply{Version: membership.Version{Generation: 1}, Nodes: []cluster.Node{
+			{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL},
+		}}
+		httpapi.WriteJSON(w, http.StatusOK, reply)
+	})
+	go f.runtime.Membership.Run(t.Context())
+	testenv.WaitUntil(t, time.Minute, func() error {
+		status := f.sendRequest(http.MethodPost, "/v1/matches/final/schedule", "a.b.c", `{"title": "Final"}`)
+		if status != forwardedStatus {
+			return fmt.Errorf("status %d, expected %d", status, forwardedStatus)
+		}
+		return nil
+	})
+}
+
+func TestTicketIsFullOnlyDuringAJoinBacklog(t *testing.T) {
+	f, match := newFixture(t), snapshot.Match{Route: "route"}
+	match.Match, match.State = "final", protocol.MatchLive
+	relays := snapshot.Relays{Members: []snapshot.Member{{Node: f.runtime.Self}}, Loads: []snapshot.Load{{}}}
+	testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{Relays: relays, Matches: []snapshot.Match{match}}))
+	request := httptest.NewRequest(http.MethodPost, "/v1/matches/final/watch", nil)
+	request.Header.Set("Authorization", "Bearer "+f.mintToken(auth.ScopeWatch))
+	for _, hasBacklog := range []bool{true, false} {
+		f.hasBacklog.Store(hasBacklog)
+		response, ticket := httptest.NewRecorder(), protocol.Ticket{}
+		f.ServeHTTP(response, request)
+		testenv.RequireNoError(t, json.Unmarshal(response.Body.Bytes(), &ticket))
+		if ticket.Full != hasBacklog || len(ticket.Relays) != 1 {
+			t.Errorf("ticket = %s, expected one relay and full = %v", response.Body, hasBacklog)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+// Package joins answers the requests that a whole audience makes: tickets and lists of matches.
+// Coordinators and relays both use it. See internal/joins/README.md.
+package joins
+
+import (
+	"cmp"
+	"net/http"
+	"sort"
+	"strconv"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	defaultListLimit = 100
+	maxListLimit     = 1000
+)
+
+// Endpoint is a pattern of http.ServeMux, and the scopes of which a request's token needs one.
+type Endpoint struct {
+	Pattern string
+	Scopes  []auth.Scope
+}
+
+// The endpoints that relays answer too.
+var (
+	ListEndpoint  = Endpoint{"GET /v1/matches", []auth.Scope{auth.ScopeWatch, auth.ScopeReplay}}
+	MatchEndpoint = Endpoint{
+		"GET /v1/matches/{match}", []auth.Scope{auth.ScopeWatch, auth.ScopeReplay, auth.ScopePublish},
+	}
+	TicketEndpoint = Endpoint{"POST /v1/matches/{match}/watch", []auth.Scope{auth.ScopeWatch}}
+)
+
+// AuthorizeRequest admits a token with any of scopes for the path's match, or for all matches if the path names none.
+func AuthorizeRequest(security *auth.Security, request *http.Request, scopes []auth.Scope) (auth.VerifiedToken, error) {
+	match := request.PathValue("match")
+	if match != "" {
+		if err := protocol.ValidateMatchID(match); err != nil {
+			return auth.VerifiedToken{}, err
+		}
+	}
+	return security.AuthorizeToken(httpapi.BearerToken(request), match, scopes...)
+}
+
+// TicketRequest holds the parameters of TicketEndpoint.
+type TicketRequest struct {
+	Match string
+	// CanWait is true if a scheduled or interrupted match will do.
+	CanWait bool
+	Token   auth.VerifiedToken
+	// Site is the viewer's site, or empty if any will do.
+	Site string
+	// HasStaleReports is true if the issuer's loads are too old to keep the viewer from relays that were full.
+	HasStaleReports bool
+}
+
+// ParseTicketRequest reads a request that was authorized with token.
+func ParseTicketRequest(request *http.Request, token auth.VerifiedToken) (TicketRequest, error) {
+	canWait := request.URL.Query().Get("wait") == "true"
+	site, err := ParseSite(request, token)
+	return TicketRequest{Match: request.PathValue("match"), CanWait: canWait, Token: token, Site: site}, err
+}
+
+// ListRequest holds the parameters of ListEndpoint.
+type ListRequest struct {
+	// State is not validated.
+	State protocol.MatchState
+	After string
+	Limit int
+}
+
+// ParseListRequest applies the defaults.
+func ParseListRequest(request *http.Request) (list ListRequest, err error) {
+	query := request.URL.Query()
+	list = ListRequest{
+		State: cmp.Or(protocol.MatchState(query.Get("state")), protocol.MatchLive),
+		After: query.Get("after"), Limit: defaultListLimit,
+	}
+	if text := query.Get("limit"); text != "" {
+		list.Limit, err = strconv.Atoi(text)
+		if err != nil || list.Limit < 1 || list.Limit > maxListLimit {
+			err = protocol.Errorf(protocol.CodeBadRequest, "limit %.40q must be an integer between 1 and %d", text, maxListLimit)
+		}
+	}
+	return list, err
+}
+
+// SelectPage answers r from all matchCount matches of its State, which getMatch returns in the order of their IDs.
+func (r ListRequest) SelectPage(matchCount int, getMatch func(index int) protocol.MatchInfo) protocol.MatchList {
+	start := sort.Search(matchCount, func(index int) bool { return getMatch(index).Match > r.After })
+	end := min(start+r.Limit, matchCount)
+	list := protocol.MatchList{Matches: make([]protocol.MatchInfo, 0, end-start)}
+	for index := start; index < end; index++ {
+		list.Matches = append(list.Matches, getMatch(index))
+	}
+	if end < matchCount {
+		list.Next = getMatch(end - 1).Match
+	}
+	return list
+}

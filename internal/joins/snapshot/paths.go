@@ -1,0 +1,11 @@
+package snapshot
+
+// Paths on a coordinator's internal listener, for relays.
+const (
+	// UpdatePath answers a POST of a membership.Version with the next Update in gzip, once there is one.
+	UpdatePath = "/internal/v1/snapshot"
+	// ForwardPrefix precedes the path of a client's request that a snapshot cannot answer.
+	ForwardPrefix = "/internal/v1/forwarded"
+	// ForwardedHeader is in every response below ForwardPrefix.
+	ForwardedHeader = "Tuvalo-Forwarded"
+)

@@ -1,0 +1,59 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/Eyevinn/mp4ff/av1"
+	"github.com/Eyevinn/mp4ff/avc"
+
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/nal"
+)
+
+// MP4, Matroska and FLV store configuration records and samples alike.
+
+var errLengthSize = fmt.Errorf("%w: the H.264 units have lengths of fewer than 4 bytes; "+
+	"repackage it (ffmpeg -i FILE -c:v copy -an -f mpegts -)", codec.ErrUnsupported)
+
+func joinUnits(units [][]byte) (data []byte) {
+	for _, unit := range units {
+		data = append(append(data, nal.StartCode...), unit...)
+	}
+	return data
+}
+
+func joinParameterSets(record avc.DecConfRec) []byte {
+	return joinUnits(slices.Concat(record.SPSnalus, record.PPSnalus))
+}
+
+// convertConfiguration returns the packet with the headers of a decoder configuration record.
+func convertConfiguration(track Track, data []byte) Packet {
+	packet := Packet{Track: track}
+	switch {
+	case track.Codec == codec.H264 && len(data) > 0:
+		record, err := avc.DecodeAVCDecConfRec(data)
+		packet.Data, packet.Damage = joinParameterSets(record), err
+		if errors.Is(err, avc.ErrLengthSize) {
+			packet.Damage = errLengthSize
+		}
+	case track.Codec == codec.AV1:
+		record, _ := av1.DecodeAV1CodecConfRec(data) // optional, because keyframes repeat it
+		packet.Data = slices.Clone(record.ConfigOBUs)
+	}
+	return packet
+}
+
+// convertSample returns the packet for a sample, whose H.264 units have length prefixes.
+func convertSample(track Track, sample []byte, seconds float64) Packet {
+	packet := Packet{Track: track, Data: sample, Seconds: seconds, HasTimestamp: true}
+	if track.Codec == codec.H264 && len(sample) > 0 {
+		units, err := avc.GetNalusFromSample(sample)
+		packet.Data = joinUnits(units)
+		if err != nil || slices.ContainsFunc(units, func(unit []byte) bool { return len(unit) == 0 }) {
+			packet.Data, packet.Damage = sample, errors.New("the lengths of a frame's H.264 units are corrupt")
+		}
+	}
+	return packet
+}

@@ -1,0 +1,185 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// hedgeDelay is how long a server may take before the next is asked as well.
+	hedgeDelay = time.Second
+	// responseTimeout is how long one server may take to start its response, or to continue it.
+	responseTimeout = 15 * time.Second
+	// maxAudienceAttempts is how many servers may work on one request of an audience, however many there are.
+	maxAudienceAttempts = 3
+)
+
+// Request is a request without its server. Token and Body may be empty.
+type Request struct {
+	Client              *http.Client
+	Method, Path, Token string
+	Body                []byte
+}
+
+// IsFromAudience reports whether r is one that all viewers of a match make: that for a ticket or a replay ticket.
+func (r *Request) IsFromAudience() bool {
+	path, _, _ := strings.Cut(r.Path, "?")
+	return r.Method == http.MethodPost && strings.HasSuffix(path, "/watch") ||
+		r.Method == http.MethodGet && strings.HasSuffix(path, "/replay-ticket")
+}
+
+// ServerList holds the URLs of equivalent servers. It is safe for concurrent use.
+type ServerList struct {
+	URLs []string
+	// preferred is the index of the server to ask first.
+	preferred atomic.Int64
+}
+
+// NewRandomServerList returns a list whose first request goes to a random one of urls.
+func NewRandomServerList(urls []string) *ServerList {
+	list := &ServerList{URLs: urls}
+	list.preferred.Store(rand.Int64N(int64(len(urls))))
+	return list
+}
+
+type attemptResult struct {
+	index    int
+	response *http.Response
+	err      error
+}
+
+// SendToAny returns the first response below status 400, or final error, from any server.
+// request must be idempotent, because several attempts may be in progress at once.
+//
+// An audience's request ends at the first answer of CodeOverloaded, because a handshake with each further
+// server would multiply the load. The next call then starts at the server after it.
+func (l *ServerList) SendToAny(ctx context.Context, request Request) (*http.Response, error) {
+	first, attemptLimit := int(l.preferred.Load()), len(l.URLs)
+	if request.IsFromAudience() {
+		attemptLimit = min(attemptLimit, maxAudienceAttempts)
+	}
+	undecided, decide := context.WithCancel(context.WithoutCancel(ctx))
+	defer decide()
+	results := make(chan attemptResult)
+	var overloadError, answeredError error // take precedence over the error of a server that is down
+	for startedCount, failedCount := 0, 0; ; {
+		if startedCount < attemptLimit {
+			go l.runAttempt(ctx, undecided, &request, (first+startedCount)%len(l.URLs), results)
+			startedCount++
+		}
+		var result attemptResult
+		select {
+		case <-time.After(hedgeDelay):
+			continue
+		case result = <-results:
+		}
+		if result.err == nil || !protocol.AsError(result.err).IsRetryable() {
+			l.preferred.Store(int64(result.index))
+			return result.response, result.err
+		}
+		isAnswer, err := !IsConnectionError(result.err), ExplainReset(result.err)
+		isOverloaded := protocol.AsError(err).Code == protocol.CodeOverloaded
+		if isOverloaded {
+			overloadError = err
+		}
+		if isAnswer {
+			answeredError = err
+		} else {
+			attemptLimit = min(attemptLimit+1, len(l.URLs)) // that server has done no work
+		}
+		failedCount++
+		if failedCount == attemptLimit || isAnswer && isOverloaded && request.IsFromAudience() {
+			l.preferred.Store(int64((first + startedCount) % len(l.URLs)))
+			return nil, cmp.Or(overloadError, answeredError, err)
+		}
+	}
+}
+
+// IsConnectionError reports whether err is that of an http.Client, and not the answer of a server.
+func IsConnectionError(err error) bool {
+	_, isURLError := errors.AsType[*url.Error](err)
+	return isURLError
+}
+
+func (l *ServerList) runAttempt(ctx, undecided context.Context, r *Request, index int, results chan<- attemptResult) {
+	response, err := r.send(ctx, undecided, l.URLs[index])
+	select {
+	case results <- attemptResult{index, response, err}:
+	case <-undecided.Done():
+		if err == nil {
+			_ = response.Body.Close()
+		}
+	}
+}
+
+// send gives up if undecided ends before the response starts.
+func (r *Request) send(ctx, undecided context.Context, serverURL string) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("no response within %v", responseTimeout)) }).Stop()
+	defer context.AfterFunc(undecided, func() { cancel(nil) })()
+	request, err := http.NewRequestWithContext(ctx, r.Method, serverURL+r.Path, bytes.NewReader(r.Body))
+	var response *http.Response
+	if err == nil {
+		if r.Token != "" {
+			request.Header.Set("Authorization", "Bearer "+r.Token)
+		}
+		response, err = r.Client.Do(request)
+	}
+	if err != nil {
+		cancel(nil)
+		return nil, redactReplayURL(err)
+	}
+	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
+	if response.StatusCode >= http.StatusBadRequest {
+		defer response.Body.Close()
+		return nil, ReadError(response)
+	}
+	return response, nil
+}
+
+// ExplainReset gives a connection reset the code that it usually stands for.
+func ExplainReset(err error) error {
+	if errors.Is(err, syscall.ECONNRESET) {
+		return protocol.Errorf(protocol.CodeOverloaded, "the node is overloaded or has just stopped: %v", err)
+	}
+	return err
+}
+
+// redactReplayURL removes the signed part of a replay URL, which is a credential, from an error of net/http.
+func redactReplayURL(err error) error {
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		if relayURL, _, isSigned := strings.Cut(urlError.URL, protocol.RecordingPath); isSigned {
+			urlError.URL = relayURL + protocol.RecordingPath + "REDACTED"
+		}
+	}
+	return err
+}
+
+// cancelingBody releases a request's context when its response is closed or stalls.
+type cancelingBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b cancelingBody) Read(buffer []byte) (int, error) {
+	defer time.AfterFunc(responseTimeout, func() { b.cancel(fmt.Errorf("no data for %v", responseTimeout)) }).Stop()
+	return b.ReadCloser.Read(buffer)
+}
+
+func (b cancelingBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}

@@ -1,0 +1,42 @@
+package rawsocket_test
+
+import (
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// This fails if a release of Go no longer polls the network when a goroutine waits for it.
+// With runtime.Gosched, each read takes thousands of yields.
+func TestYieldLetsAWaitingReaderRun(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	yielder := testenv.Must(rawsocket.NewYielder())(t)
+	defer yielder.Close()
+	reader, writer, err := os.Pipe()
+	testenv.RequireNoError(t, err)
+	defer writer.Close()
+	var readCount atomic.Int64
+	go func() {
+		defer reader.Close()
+		for buffer := make([]byte, 1); ; readCount.Add(1) {
+			if _, err := reader.Read(buffer); err != nil {
+				return
+			}
+		}
+	}()
+	const writeCount, maxYieldsPerWrite = 100, 10
+	yieldCount := 0
+	for written := range int64(writeCount) {
+		testenv.Must(writer.Write([]byte{0}))(t)
+		for ; readCount.Load() <= written; yieldCount++ {
+			yielder.Yield()
+		}
+	}
+	if yieldCount > writeCount*maxYieldsPerWrite {
+		t.Errorf("%d reads took %d yields; expected at most %d each", writeCount, yieldCount, maxYieldsPerWrite)
+	}
+}

@@ -1,0 +1,44 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/joins/gateway"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/relay/replay"
+	"tuvalo.example/spectator/protocol"
+)
+
+// replayMemoryShare of 4 GiB holds 55 minutes at 2.5 Mbit/s.
+const replayMemoryShare = 0.25
+
+// startHTTP serves the API, the pages and recordings on the viewers' listener.
+// stop waits briefly for the responses in progress.
+func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
+	listener := r.Engine.ListenForHTTP(r.PublicListener.Addr())
+	service := replay.NewService(replay.Config{
+		View: r.Membership.View, VerifyURLToken: r.Security.VerifyURLToken, TLS: r.Security.InternalClientTLS(),
+		Logger: r.Logger, Metrics: r.Metrics,
+		Capacity: listener, CacheBytes: cmp.Or(int64(cacheMiB)<<20, node.GetMemoryBudget(replayMemoryShare)),
+		LookupMatch: func(ctx context.Context, id string) (cluster.MatchRecord, error) {
+			record, _, err := r.Membership.LookupMatch(ctx, id)
+			return record, err
+		},
+	})
+	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.HasJoinBacklog), http.NewServeMux()
+	mux.Handle(protocol.RecordingPath, service)
+	mux.Handle("/", api)
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { api.FollowSnapshots(ctx) })
+	tasks.Go(func() { _ = r.ServePublicHTTP(ctx, mux, nil, listener) }) // only the server closes this listener
+	return func() {
+		cancel()
+		tasks.Wait()
+		service.Close()
+	}
+}

@@ -1,0 +1,41 @@
+package replay
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestStartIsNotTakenFromALaggingNodeAlone(t *testing.T) {
+	describeFrames := func(last uint32) record.EpochSummary {
+		return record.EpochSummary{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: last}}}
+	}
+	for _, test := range []struct {
+		lastHeld, keyframe uint32
+		expectsError       bool
+	}{{100, 61, true}, {300, 241, false}} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, test.keyframe) }))
+		defer server.Close()
+		view := &cluster.View{Nodes: map[string]cluster.Node{"answering": {ID: "answering", InternalURL: server.URL}}}
+		p := &plan{
+			service:   &Service{nodes: nodeapi.NewClient(func() *cluster.View { return view }, nil)},
+			info:      protocol.ReplayInfo{End: protocol.ToMicroseconds(10 * time.Second)},
+			requested: interval{from: 9 * time.Second, to: unbounded},
+			epochs:    []plannedEpoch{{EpochSummary: describeFrames(300), limit: unbounded}},
+			sources: []nodeapi.Replica{
+				{Node: "answering", Summary: record.Summary{Epochs: []record.EpochSummary{describeFrames(test.lastHeld)}}},
+				{Node: "failed", Summary: record.Summary{Epochs: []record.EpochSummary{describeFrames(300)}}},
+			},
+		}
+		if err := p.findStart(t.Context()); (err != nil) != test.expectsError || err == nil && p.firstSequence != test.keyframe {
+			t.Errorf("%+v: the start is frame %d, with error %v", test, p.firstSequence, err)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package fanout
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tuvalo.example/spectator/internal/netio/rawsocket"
+)
+
+// sessionsPerLoopStep is the number of sessions for which one more loop is used.
+// A loop without sessions never wakes, so a nearly idle node runs few timers.
+const sessionsPerLoopStep = 16
+
+// loopPool spreads sessions over one event loop per core.
+type loopPool struct {
+	loops []*loop
+	// While idleLoopCount is not 0, other goroutines have a core and no loop yields.
+	idleLoopCount atomic.Int64
+	goroutines    sync.WaitGroup
+}
+
+// start runs each loop on its own goroutine. stop must follow, also after an error.
+func (p *loopPool) start() error {
+	for _, l := range p.loops {
+		poller, err := rawsocket.NewPoller()
+		if err != nil {
+			return err
+		}
+		yielder, err := rawsocket.NewYielder()
+		if err != nil {
+			poller.Close()
+			return err
+		}
+		l.table.poller, l.yielder = poller, yielder
+		p.goroutines.Go(l.run)
+	}
+	return nil
+}
+
+// addSession gives s to the loop with the fewest sessions, unless it returns an error. That also
+// spreads each match over the loops, so all cores share the burst of its keyframe.
+func (p *loopPool) addSession(s *session) error {
+	if err := s.socket.enablePolling(); err != nil {
+		return err
+	}
+	loopCount := min(s.engine.countSessions()/sessionsPerLoopStep+1, len(p.loops))
+	target := p.loops[0].table
+	for _, l := range p.loops[1:loopCount] {
+		if l.table.sessionCount.Load() < target.sessionCount.Load() {
+			target = l.table
+		}
+	}
+	target.sessionCount.Add(1)
+	target.postTask(func(now time.Duration) {
+		if err := target.poller.WatchSocket(s.socket.descriptor, int32(target.addSession(now, s))); err != nil {
+			s.engine.logger.Warn("cannot poll a socket", "error", err)
+			s.closeSocket(closedUnavailable)
+		}
+	})
+	return nil
+}
+
+// stop releases the loops' resources. Every session must have finished.
+func (p *loopPool) stop() {
+	for _, l := range p.loops {
+		l.table.postTask(func(time.Duration) { l.isStopped = true })
+	}
+	p.goroutines.Wait()
+}

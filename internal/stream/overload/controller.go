@@ -1,0 +1,243 @@
+// Package overload decides whom a relay admits, whom it promises room, and who must leave. It does no I/O
+// and reads no clock: its caller supplies the time and the measurements. docs/overload.md describes the
+// behavior, and journal/overload-controller.md has the measurements behind the constants.
+//
+// Subscribers, standbys and replays hold reservations (reservation.go). Their sum over a resource's
+// capacity is its utilization. A capacity is declared in Limits, or measured (cpu.go, uplink.go,
+// downlink.go). An estimate may refuse a new viewer, but only a measured queue costs an admitted one a frame.
+package overload
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tuvalo.example/spectator/internal/node/utilization"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// A resource has a queue from queueDelay on, and a lasting one from lastingDelay on. The latter
+	// leaves a viewer that is shed time to resume elsewhere without loss.
+	queueDelay   = 100 * time.Millisecond
+	lastingDelay = 400 * time.Millisecond
+	// A measured resource carries headroom times the load at which it is full. The difference drains
+	// the bursts of keyframes and joins, and keeps the error of an estimate from shedding anybody.
+	headroom = 1.2
+	// Viewers that fail over, with a promise or without, may use half of the headroom. So the noise of
+	// an estimate neither costs them frames nor makes standbys redial.
+	failoverLimit = (1 + headroom) / 2
+	// shedInterval lets the median of a queue's delay show the effect of one shedding before the next.
+	shedInterval = 600 * time.Millisecond
+	// recoveryTime is how long viewers' sockets still drain, and viewers look slow, after a lasting queue.
+	recoveryTime = 2 * protocol.MaxFrameAge
+)
+
+// State says what the node does with viewers.
+type State uint8
+
+// States, from the best to the worst.
+const (
+	// Open admits new viewers.
+	Open State = iota
+	// Full refuses new viewers and standbys, because one more would take some utilization beyond 1.
+	Full
+	// Overloaded has shed its newest viewers because of a lasting queue, and stays full until they have recovered.
+	Overloaded
+)
+
+// Resource is something that limits a node's viewers.
+type Resource uint8
+
+// The measured resources, and from Egress on the declared ones.
+const (
+	CPU Resource = iota
+	Uplink
+	Downlink
+	Egress
+	Memory
+	Descriptors
+	Viewers
+	ResourceCount
+)
+
+// String returns the resource as a metric label.
+func (r Resource) String() string {
+	return [...]string{"cpu", "network", "downlink", "egress", "socket_memory", "file_descriptors", "max_viewers"}[r]
+}
+
+// Limits are the declared capacities. Rates are in bytes per second, and 0 is no limit.
+type Limits struct {
+	// CoreCount is a fraction under a CPU quota.
+	CoreCount                                 float64
+	ViewerCount, DescriptorCount, MemoryBytes int64
+	// DeviceRate, the speed of the viewers' network device, bounds the measured uplink.
+	EgressRate, DeviceRate int64
+}
+
+// Sample is what a node measures for each call of Update.
+type Sample struct {
+	// RunQueueDelay is how long viewers at the live edge now wait for the CPU.
+	RunQueueDelay time.Duration
+	// UnsentBytes wait in subscribers' sockets.
+	UnsentBytes int64
+	Uplink      UplinkCounters
+}
+
+// Status is the controller's verdict.
+type Status struct {
+	State State
+	// Lacking is why State is not Open.
+	Lacking Resource
+	// Utilizations counts subscribers only, because standbys and replays yield to them.
+	Utilizations [ResourceCount]float64
+	// SuspectsUplink asks for a Verdict after every write.
+	SuspectsUplink bool
+	// UplinkRate is the uplink's capacity in bytes per second, or 0 if it is unknown.
+	UplinkRate float64
+	// ReplayRate is the rate in bytes per second that subscribers leave for replays.
+	ReplayRate float64
+
+	ViewerCount, RelayCount, StandbyCount, ReplayCount int
+	// These count events since the start. RevocationCount covers standbys.
+	OverloadCount, RevocationCount uint64
+	RefusalCounts                  [ResourceCount]uint64
+}
+
+// GetUtilization returns that of the resource that limits viewers, and at least 1 unless State is Open.
+// More viewers of the same matches cost the downlink nothing, and would cost another relay's one more pull.
+func (s Status) GetUtilization() float64 {
+	highest := max(slices.Max(s.Utilizations[:Downlink]), slices.Max(s.Utilizations[Egress:]))
+	if s.State != Open {
+		return max(highest, 1)
+	}
+	return highest
+}
+
+// Controller is safe for concurrent use.
+type Controller struct {
+	mutex  sync.Mutex
+	limits Limits
+	ledger
+
+	cpu         cpuModel
+	uplink      uplinkModel
+	downlink    downlinkModel
+	unsentBytes int64
+
+	// The state is Overloaded, because of the resource overloaded, until recoveredAt.
+	overloaded                     Resource
+	now, recoveredAt, nextShedTime time.Duration
+
+	overloadCount, revocationCount uint64
+	refusalCounts                  [ResourceCount]uint64
+}
+
+// New returns a controller in state Open.
+func New(limits Limits) *Controller {
+	return &Controller{limits: limits, cpu: newCPUModel()}
+}
+
+// Update must be called every UpdateInterval while the node has viewers. It may revoke reservations.
+func (c *Controller) Update(now time.Duration, sample Sample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.now, c.unsentBytes = now, sample.UnsentBytes
+	c.cpu.delay.AddSample(sample.RunQueueDelay)
+	uplinkDelay := c.uplink.update(sample.Uplink, c.sumSubscribers())
+	if uplinkDelay >= lastingDelay {
+		c.relieveUplink()
+	}
+	c.reclaimRoom()
+}
+
+func (c *Controller) isOverloaded() bool { return c.now < c.recoveredAt }
+
+func (c *Controller) isCPUQueued() bool { return c.cpu.delay.GetMedian() >= queueDelay }
+
+func (c *Controller) markOverloaded(resource Resource) {
+	if !c.isOverloaded() {
+		c.overloadCount++
+	}
+	c.overloaded, c.recoveredAt = resource, c.now+recoveryTime
+}
+
+// ShedOverdue revokes the reservation of a viewer for which earlier viewers have left no CPU time.
+func (c *Controller) ShedOverdue(r *Reservation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.markOverloaded(CPU)
+	c.revoke(r)
+}
+
+// relieveUplink follows a lasting queue. Beyond the headroom, it revokes the newest viewers until the rest fit.
+func (c *Controller) relieveUplink() {
+	getUtilization := func() float64 { return c.getUtilizations(c.sumSubscribers())[Uplink] }
+	mustShed := c.now >= c.nextShedTime && getUtilization() > headroom
+	if mustShed || c.isOverloaded() {
+		c.markOverloaded(Uplink)
+	}
+	if !mustShed {
+		return
+	}
+	c.nextShedTime = c.now + shedInterval
+	for element := c.viewers.members.Back(); element != nil && getUtilization() > 1; {
+		newest := element.Value.(*Reservation)
+		element = element.Prev()
+		if newest.demand.byteRate > 0 {
+			c.revoke(newest)
+		}
+	}
+}
+
+// getUtilizations returns the share of each resource that load needs.
+func (c *Controller) getUtilizations(load demand) [ResourceCount]float64 {
+	return [ResourceCount]float64{
+		CPU:         utilization.GetRatio(c.cpu.getCoreCount(load), c.limits.CoreCount),
+		Uplink:      utilization.GetRatio(float64(load.byteRate)*headroom, c.getUplinkRate()),
+		Downlink:    float64(c.downlink.baseOnlyPercent) / 100,
+		Egress:      utilization.GetRatio(load.byteRate, c.limits.EgressRate),
+		Memory:      utilization.GetRatio(c.unsentBytes+load.memoryBytes, c.limits.MemoryBytes),
+		Descriptors: utilization.GetRatio(load.descriptorCount, c.limits.DescriptorCount),
+		Viewers:     utilization.GetRatio(load.viewerCount, c.limits.ViewerCount),
+	}
+}
+
+func (c *Controller) getUplinkRate() float64 {
+	learned, device := c.uplink.capacity.get(c.now), float64(c.limits.DeviceRate)
+	return min(cmp.Or(learned, device), cmp.Or(device, learned))
+}
+
+// findLack returns a resource in which load and one more viewer, whose demand is needed, would exceed
+// the limit: 1 for a declared resource, and measuredLimit for a measured one.
+func (c *Controller) findLack(load, needed demand, measuredLimit float64) (resource Resource, isLacking bool) {
+	// The CPU is last, so that a caller which doubts its estimate misses no other lack.
+	for resource, share := range slices.Backward(new(c.getUtilizations(load.addViewer(needed)))[:]) {
+		if share > measuredLimit || share > 1 && Resource(resource) >= Egress {
+			return Resource(resource), true
+		}
+	}
+	return 0, false
+}
+
+// GetStatus reflects every earlier call.
+func (c *Controller) GetStatus() Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	load := c.sumSubscribers()
+	lacking, isFull := c.findRefusal(NewViewer, load, c.getViewerDemand(0))
+	status := Status{
+		Lacking: lacking, Utilizations: c.getUtilizations(load),
+		SuspectsUplink: c.uplink.isSuspect(), UplinkRate: c.getUplinkRate(), ReplayRate: c.getReplayRate(),
+		ViewerCount: int(load.viewerCount), RelayCount: c.relays.members.Len(), StandbyCount: int(c.standbyCount),
+		ReplayCount:   int(c.replays.total.descriptorCount),
+		OverloadCount: c.overloadCount, RevocationCount: c.revocationCount, RefusalCounts: c.refusalCounts,
+	}
+	if c.isOverloaded() {
+		status.State = Overloaded
+	} else if isFull {
+		status.State = Full
+	}
+	return status
+}

@@ -1,0 +1,181 @@
+package overload
+
+import (
+	"cmp"
+
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// DefaultByteRate is 2.5 Mbit/s. It is assumed while the node knows no stream's rate.
+	DefaultByteRate = 312_500
+	// A measured bitrate ripples by rateRipple within a GOP, which must not revoke a promise during a failover.
+	rateRipple = 1.04
+	// Child relays may use relayDescriptorRatio times Limits.DescriptorCount.
+	relayDescriptorRatio = 1.06
+	// A replay request holds replayRequestMemory in its socket and its write buffer.
+	replayRequestMemory = 192 << 10
+)
+
+// Class says what a refusal would cost a subscriber.
+type Class uint8
+
+// Classes, in the order in which a node that fills up refuses them.
+const (
+	// NewViewer is refused once the node is Full.
+	NewViewer Class = iota
+	// ResumingViewer would lose frames, so an estimate alone does not refuse it.
+	ResumingViewer
+	// ChildRelay takes load off the node, so only descriptors limit it.
+	ChildRelay
+)
+
+// Admit gives r the room of a subscriber that receives byteRate bytes per second, or returns a CodeOverloaded
+// error. It never refuses a standby that holds a promise. A byteRate of 0 means that of the mean subscriber.
+func (c *Controller) Admit(r *Reservation, class Class, byteRate int64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target, needed := &c.viewers, c.getViewerDemand(byteRate)
+	resource, isFull := c.findRefusal(class, c.sumSubscribers(), needed)
+	if isFull && (r.account == nil || !r.account.isStandby) {
+		return c.refuse(resource)
+	}
+	if class == ChildRelay {
+		target, needed.viewerCount = &c.relays, 0
+	}
+	c.insert(r, target, needed)
+	c.reclaimRoom()
+	return nil
+}
+
+// findRefusal returns the resource that has no room for a subscriber of class beside load.
+func (c *Controller) findRefusal(class Class, load, needed demand) (resource Resource, isRefused bool) {
+	switch {
+	case class == ChildRelay:
+		return Descriptors, c.getUtilizations(load)[Descriptors] >= relayDescriptorRatio
+	case class == NewViewer && c.isOverloaded():
+		return c.overloaded, true
+	case class == NewViewer, c.isOverloaded(): // an overloaded node needs its headroom to drain the queue
+		return c.findLack(load, needed, 1)
+	}
+	// The CPU's cost is only an estimate until there is a queue, whereas an uplink's capacity was measured behind one.
+	resource, isRefused = c.findLack(load, needed, failoverLimit)
+	return resource, isRefused && (resource != CPU || c.isCPUQueued())
+}
+
+func (c *Controller) getViewerDemand(byteRate int64) demand {
+	load := c.sumSubscribers()
+	byteRate = cmp.Or(byteRate, load.byteRate/max(load.sessionCount, 1), DefaultByteRate)
+	return demand{viewerCount: 1, sessionCount: 1, descriptorCount: 1, byteRate: byteRate}
+}
+
+// Promise is Admit for the standby of a viewer of relay. It succeeds if all standbys that name relay would fit at once.
+func (c *Controller) Promise(r *Reservation, relay string, byteRate int64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	standbys, needed := c.getStandbyAccount(relay), c.getViewerDemand(byteRate)
+	if resource, isFull := c.findRefusal(NewViewer, c.sumAfterFailure(standbys), needed); isFull {
+		return c.refuse(resource)
+	}
+	c.insert(r, standbys, needed)
+	c.reclaimRoom()
+	return nil
+}
+
+// CountStandbys returns the number of promises by the relay that they name.
+func (c *Controller) CountStandbys() map[string]int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	counts := map[string]int{}
+	for _, standbys := range c.standbys {
+		if standbys.members.Len() > 0 {
+			counts[standbys.relay] = standbys.members.Len()
+		}
+	}
+	return counts
+}
+
+// SetByteRate changes the rate of a subscriber or a standby. With 0, it needs neither CPU nor uplink.
+func (c *Controller) SetByteRate(r *Reservation, byteRate int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if r.account != nil {
+		previous := r.demand
+		r.demand.byteRate, r.demand.sessionCount = byteRate, min(byteRate, 1)
+		r.account.total = r.account.total.add(previous, -1).add(r.demand, 1)
+	}
+}
+
+// Release returns r's room, if it holds any.
+func (c *Controller) Release(r *Reservation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.remove(r)
+}
+
+// AdmitReplay gives request the memory of one response, and connection a descriptor unless it has one.
+// Both come from what subscribers and standbys leave.
+func (c *Controller) AdmitReplay(connection, request *Reservation) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasReplayRoom(1) || c.getReplayRate() == 0 {
+		return ErrNoReplayCapacity
+	}
+	if connection.account == nil {
+		c.insert(connection, &c.replays, demand{descriptorCount: 1})
+	}
+	c.insert(request, &c.replays, demand{memoryBytes: replayRequestMemory})
+	return nil
+}
+
+// ErrNoReplayCapacity is the error of AdmitReplay.
+var ErrNoReplayCapacity = protocol.Errorf(protocol.CodeOverloaded,
+	"this node has no capacity left for replays; try another")
+
+// hasReplayRoom reports whether the replays fit, with extraCount more connections and requests.
+func (c *Controller) hasReplayRoom(extraCount int64) bool {
+	extra := demand{descriptorCount: c.standbyCount + extraCount, memoryBytes: extraCount * replayRequestMemory}
+	utilizations := c.getUtilizations(c.sumSubscribers().add(c.replays.total, 1).add(extra, 1))
+	return max(utilizations[Descriptors], utilizations[Memory]) <= 1
+}
+
+func (c *Controller) getReplayRate() float64 {
+	load := c.sumSubscribers()
+	byteRate := (c.limits.CoreCount/headroom - c.cpu.getCoreCount(load)) / (c.cpu.costFactor * relativeCosts[ReplayBytes])
+	for _, limit := range []float64{c.getUplinkRate() / headroom, float64(c.limits.EgressRate)} {
+		if limit > 0 {
+			byteRate = min(byteRate, limit-float64(load.byteRate))
+		}
+	}
+	return max(byteRate, 0)
+}
+
+// reclaimRoom revokes the newest standbys and replays that no longer fit.
+func (c *Controller) reclaimRoom() {
+	for _, standbys := range c.standbys {
+		for newest := standbys.getNewest(); newest != nil; newest = standbys.getNewest() {
+			others := c.sumAfterFailure(standbys).add(newest.demand, -1)
+			others.byteRate = int64(float64(others.byteRate) / rateRipple)
+			if _, isLacking := c.findLack(others, newest.demand, failoverLimit); !isLacking && !c.isOverloaded() {
+				break
+			}
+			c.revoke(newest)
+			c.revocationCount++
+		}
+	}
+	for c.replays.getNewest() != nil && !c.hasReplayRoom(0) {
+		c.revoke(c.replays.getNewest())
+	}
+}
+
+// Refuse counts a subscriber that the node refuses without a call of Admit, and returns its error.
+func (c *Controller) Refuse(resource Resource) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.refuse(resource)
+}
+
+func (c *Controller) refuse(resource Resource) error {
+	c.refusalCounts[resource]++
+	return protocol.Errorf(protocol.CodeOverloaded, "this node has reached its %v limit; try another", resource)
+}

@@ -1,0 +1,216 @@
+package overload
+
+import (
+	"math"
+	"time"
+
+	"tuvalo.example/spectator/internal/node/utilization"
+)
+
+const (
+	// UpdateInterval is the time between two calls of Update, and between two probes. It is also the
+	// least delay of a probe that counts, because the link is then busy until the next one.
+	UpdateInterval = 20 * time.Millisecond
+	// maxExcessDelay is what a path without a queue adds to its least round trip, a delayed acknowledgement included.
+	maxExcessDelay = 50 * time.Millisecond
+	// minAffectedCount viewers or matches do not have the same trouble at the same time by chance.
+	minAffectedCount = 8
+	// Viewers' losses are compared in each lossWindow. A policer's rate is the mean of up to maxLossWindowCount.
+	lossWindow         = 250 * time.Millisecond
+	maxLossWindowCount = 8
+	// A busy period is measured in parts of maxMeasuredTime, so that the estimate follows a change.
+	maxMeasuredTime = time.Second
+	// A measurement shorter than lastingDelay changes the estimate by at most maxBriefChange, because
+	// it counts some bytes before they leave, and retransmissions not at all.
+	maxBriefChange = 1.05
+	// minPolicedLossRatio exceeds the random loss of a link that can carry a whole stream.
+	minPolicedLossRatio = 0.05
+	// lossTimeConstant exceeds a retransmission timeout.
+	lossTimeConstant = 500 * time.Millisecond
+)
+
+// Verdict is what one viewer's connection shows about the path to it.
+type Verdict uint8
+
+// Verdicts.
+const (
+	// Prompt has delivered what was written a round trip ago.
+	Prompt Verdict = iota
+	// Delayed has not. The queue may be on the node's uplink or on the viewer's own link.
+	Delayed
+	// Starting is delayed in its first seconds, in which it catches up with the stream.
+	Starting
+	// Lossy is prompt, but loses packets that met no queue, on a link that has carried the whole stream.
+	Lossy
+	// Policed has such losses and is delayed.
+	Policed
+	VerdictCount
+)
+
+// ConnectionSample is one reading of a viewer's TCP connection.
+type ConnectionSample struct {
+	// PendingTime is the duration of the video that the peer has not acknowledged at the time At.
+	At, PendingTime, RoundTrip, MinRoundTrip time.Duration
+	// DeliveredCount and LossCount are packets since the connection opened.
+	DeliveredCount, LossCount uint32
+	IsStarting, HasBeenFast   bool
+}
+
+// Connection classifies the samples of one connection. Its zero value has had none.
+type Connection struct {
+	Latest ConnectionSample
+	// The recent counts decay with lossTimeConstant.
+	recentPacketCount, recentLossCount float64
+}
+
+// AddSample ignores a loss that the viewer's own link explains: one next to a longer round trip, because
+// a queue fills before it overflows, and one without any acknowledgement, because a policer passes some packets.
+func (c *Connection) AddSample(sample ConnectionSample) Verdict {
+	decay := math.Exp(-utilization.GetRatio(sample.At-c.Latest.At, lossTimeConstant))
+	deliveredCount := float64(sample.DeliveredCount - c.Latest.DeliveredCount)
+	lossCount := float64(int32(sample.LossCount - c.Latest.LossCount))
+	c.recentPacketCount = decay*c.recentPacketCount + deliveredCount + lossCount
+	c.recentLossCount *= decay
+	if deliveredCount > 0 && max(sample.RoundTrip, c.Latest.RoundTrip) <= sample.MinRoundTrip+maxExcessDelay {
+		c.recentLossCount += lossCount
+	}
+	c.Latest = sample
+
+	isLossy := sample.HasBeenFast && c.recentLossCount > minPolicedLossRatio*c.recentPacketCount
+	switch isDelayed := sample.PendingTime > sample.MinRoundTrip+maxExcessDelay; {
+	case isDelayed && sample.IsStarting:
+		return Starting
+	case isDelayed && isLossy:
+		return Policed
+	case isDelayed:
+		return Delayed
+	case isLossy:
+		return Lossy
+	}
+	return Prompt
+}
+
+// UplinkCounters are totals since the node started, at the time At.
+type UplinkCounters struct {
+	At time.Duration
+	// SentBytes have left the sockets.
+	SentBytes int64
+	Verdicts  [VerdictCount]int64
+}
+
+// getMajoritySince returns what most verdicts since earlier show. Starting says nothing about loss.
+func (c UplinkCounters) getMajoritySince(earlier UplinkCounters) (isDelayed, isLossy bool) {
+	counts := c.Verdicts
+	for verdict, count := range earlier.Verdicts {
+		counts[verdict] -= count
+	}
+	return counts[Delayed]+counts[Starting]+counts[Policed] > counts[Prompt]+counts[Lossy],
+		counts[Lossy]+counts[Policed] > counts[Prompt]+counts[Delayed]
+}
+
+// Probe is a packet that entered the uplink at At, behind SentBytes, and waited there for Delay.
+type Probe struct {
+	UplinkCounters
+	Delay time.Duration
+}
+
+// busyPeriod is a time in which the link was never idle, so that data left at exactly its capacity.
+type busyPeriod struct {
+	// idleAt is when the link was last idle, and base is where the present measurement starts.
+	idleAt time.Duration
+	base   Probe
+	// prior is the estimate at base.
+	prior learnedLimit
+	// duration is 0 until the viewers confirm the period.
+	duration time.Duration
+}
+
+// uplinkModel learns the capacity of the path that all viewers share. A shaper queues the excess: probes to
+// other nodes show that the queue is on this node's side, and viewers that it is on their path. A policer
+// drops the excess and passes the small probes, so only the viewers' losses show it.
+type uplinkModel struct {
+	capacity learnedLimit // in bytes per second
+
+	shaper    busyPeriod
+	lastProbe Probe
+
+	// lossPeriod holds the starts of the latest loss windows, while most viewers are lossy in each.
+	lossPeriod      []UplinkCounters
+	lossWindowStart UplinkCounters
+	// backlogBytes were due in that period and not sent. policedTime is 0 until they are a queue.
+	backlogBytes float64
+	policedTime  time.Duration
+}
+
+// AddProbe takes a probe that has just been answered. counters are the present ones.
+func (c *Controller) AddProbe(probe Probe, counters UplinkCounters) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if probe.At > c.uplink.lastProbe.At { // otherwise only its own peer has delayed it
+		c.uplink.measureShaper(probe, counters)
+	}
+}
+
+func (m *uplinkModel) isSuspect() bool {
+	return m.lastProbe.Delay >= UpdateInterval || len(m.lossPeriod) > 0
+}
+
+// update returns for how long the uplink has been busy. load is that of all subscribers.
+func (m *uplinkModel) update(counters UplinkCounters, load demand) time.Duration {
+	if counters.At-m.lastProbe.At > 2*utilization.ProbeTimeout {
+		m.measureShaper(Probe{UplinkCounters: counters}, counters)
+	}
+	if counters.At-m.lossWindowStart.At >= lossWindow {
+		m.measurePolicer(m.lossWindowStart, counters, load)
+		m.lossWindowStart = counters
+	}
+	return max(m.shaper.duration, m.policedTime)
+}
+
+// measurePolicer takes one loss window. A policer's queue is the backlog in the sockets and the rings.
+// A keyframe that overflows all viewers' own short queues causes the same losses, but no such backlog.
+func (m *uplinkModel) measurePolicer(start, end UplinkCounters, load demand) {
+	isDelayed, isLossy := end.getMajoritySince(start)
+	m.policedTime = 0
+	if !isLossy || load.viewerCount < minAffectedCount {
+		m.lossPeriod, m.backlogBytes = nil, 0
+		return
+	}
+	m.lossPeriod = append(m.lossPeriod[max(len(m.lossPeriod)+1-maxLossWindowCount, 0):], start)
+	dueBytes := float64(load.byteRate) * (end.At - start.At).Seconds()
+	m.backlogBytes = max(m.backlogBytes+dueBytes-float64(end.SentBytes-start.SentBytes), 0)
+	elapsed := end.At - m.lossPeriod[0].At
+	byteRate := float64(end.SentBytes-m.lossPeriod[0].SentBytes) / elapsed.Seconds()
+	if elapsed >= lastingDelay && isDelayed && byteRate > 0 && m.backlogBytes >= byteRate*queueDelay.Seconds() {
+		m.capacity = learnedLimit{value: byteRate, learnedAt: end.At, doublingTime: policerDoublingTime}
+		m.policedTime = elapsed
+	}
+}
+
+// measureShaper measures the capacity: the bytes that entered the link between two probes left it between them.
+func (m *uplinkModel) measureShaper(probe Probe, counters UplinkCounters) {
+	period, leftAt := &m.shaper, probe.At+probe.Delay
+	m.lastProbe = probe
+	if probe.Delay < UpdateInterval {
+		*period = busyPeriod{idleAt: leftAt, base: probe, prior: m.capacity}
+		return
+	}
+	isConfirmed, _ := counters.getMajoritySince(period.base.UplinkCounters)
+	// A queue that is too brief to be measured still shows that a known limit has not vanished.
+	m.capacity.value, m.capacity.learnedAt = m.capacity.get(leftAt), leftAt
+	elapsed, byteCount := leftAt-period.base.At-period.base.Delay, probe.SentBytes-period.base.SentBytes
+	if elapsed >= queueDelay && isConfirmed && byteCount > 0 {
+		byteRate := float64(byteCount) / elapsed.Seconds()
+		if prior := period.prior.get(leftAt); prior > 0 && elapsed < lastingDelay {
+			byteRate = min(max(byteRate, period.prior.value/maxBriefChange), prior*maxBriefChange)
+		}
+		m.capacity = learnedLimit{value: byteRate, learnedAt: leftAt, doublingTime: queueDoublingTime}
+		period.duration = leftAt - period.idleAt
+	}
+	if elapsed >= maxMeasuredTime {
+		period.base, period.prior = probe, m.capacity
+		if !isConfirmed {
+			period.idleAt, period.duration = leftAt, 0
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package overload
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// network is a fluid model of an uplink whose viewers all watch one match, with a keyframe every 2 s.
+type network struct {
+	*Controller
+	now     time.Duration
+	viewers []*Reservation
+	// capacity is in viewers. A policer has no queue, so its backlog waits in the sockets.
+	capacity  float64
+	isPolicer bool
+	// foreignDelay is that of a queue that only the probes meet, and verdict, unless Prompt, that of all viewers.
+	foreignDelay time.Duration
+	verdict      Verdict
+
+	backlog   float64 // in bytes
+	counters  UplinkCounters
+	pending   []Probe
+	shedCount int
+}
+
+func newNetwork(capacity float64, viewerCount int) *network {
+	n := &network{Controller: New(Limits{}), capacity: capacity}
+	n.viewers = admitViewers(n.Controller, NewViewer, viewerCount)
+	return n
+}
+
+// advance offers a new viewer every joinInterval, or none if that is 0.
+func (n *network) advance(duration, joinInterval time.Duration) {
+	for end := n.now + duration; n.now < end; {
+		n.now += UpdateInterval
+		if joinInterval > 0 && n.now%joinInterval == 0 {
+			n.viewers = append(n.viewers, admitViewers(n.Controller, NewViewer, 1)...)
+		}
+		n.transmit()
+		for ; len(n.pending) > 0 && n.pending[0].At+n.pending[0].Delay < n.now; n.pending = n.pending[1:] {
+			n.AddProbe(n.pending[0], n.counters)
+		}
+		n.Update(n.now, Sample{Uplink: n.counters})
+		if revokedCount := countRevoked(n.viewers); revokedCount > 0 {
+			n.shedCount += revokedCount
+			n.viewers = slices.DeleteFunc(n.viewers, (*Reservation).IsRevoked)
+		}
+	}
+}
+
+func (n *network) transmit() {
+	written := float64(len(n.viewers)) * DefaultByteRate * UpdateInterval.Seconds() * 0.88
+	if n.now%(2*time.Second) == 0 {
+		written += float64(len(n.viewers)) * DefaultByteRate * 0.24
+	}
+	passed := min(n.backlog+written, n.capacity*DefaultByteRate*UpdateInterval.Seconds())
+	n.backlog += written - passed
+	delay, verdict := time.Duration(n.backlog/n.capacity/DefaultByteRate*float64(time.Second)), n.verdict
+	if delay > maxExcessDelay {
+		verdict = Delayed
+	}
+	if n.isPolicer {
+		written, delay = passed, 0
+		if verdict == Delayed {
+			verdict = Policed
+		}
+	}
+	n.counters.At, n.counters.SentBytes = n.now, n.counters.SentBytes+int64(written)
+	n.counters.Verdicts[verdict] += int64(len(n.viewers))
+	n.pending = append(n.pending, Probe{UplinkCounters: n.counters, Delay: delay + n.foreignDelay})
+}
+
+func (n *network) getEstimate() float64 { return n.GetStatus().UplinkRate / DefaultByteRate }
+
+func TestKeyframesRevealTheCapacityAndASteadyFullLinkShedsNobody(t *testing.T) {
+	n := newNetwork(160, 100)
+	n.advance(3*time.Second, 0)
+	requireBetween(t, "estimate in viewers", n.getEstimate(), 145, 170)
+	n.advance(5*time.Minute, UpdateInterval)
+	requireBetween(t, "viewers", len(n.viewers), 125, 142)
+	requireBetween(t, "shed viewers", n.shedCount, 0, 0)
+}
+
+func TestSuddenLimitShedsTheNewestWithinASecondAndIsForgottenLater(t *testing.T) {
+	for _, isPolicer := range []bool{false, true} {
+		n := newNetwork(10_000, 100)
+		n.advance(2500*time.Millisecond, 0)
+		earliest := slices.Clone(n.viewers[:45])
+		n.capacity, n.isPolicer = 60, isPolicer
+		n.advance(time.Second, 0)
+		requireBetween(t, "viewers", len(n.viewers), 45, 52)
+		if n.GetStatus().State != Overloaded || len(admitViewers(n.Controller, ResumingViewer, 10)) > 1 {
+			t.Fatalf("status = %+v; expected Overloaded, and no admission into the queue", n.GetStatus())
+		}
+		n.advance(20*time.Second, 0)
+		requireBetween(t, "revoked of the earliest viewers", countRevoked(earliest), 0, 0)
+		n.capacity = 10_000
+		n.advance(lifetimeRatio*policerDoublingTime, 0)
+		requireBetween(t, "estimate", n.getEstimate(), 0, 0)
+	}
+}
+
+func TestQueuesThatAreNotOnTheUplinkSetNoLimit(t *testing.T) {
+	for name, change := range map[string]func(*network){
+		"on a path that viewers do not use": func(n *network) { n.foreignDelay = 200 * time.Millisecond },
+		"on all viewers' own links":         func(n *network) { n.verdict = Delayed },
+		"on the lossy links of a few viewers": func(n *network) {
+			n.capacity, n.isPolicer = 4, true
+			n.Release(n.viewers[0])
+		},
+	} {
+		n := newNetwork(10_000, minAffectedCount)
+		n.advance(time.Second, 0)
+		change(n)
+		n.advance(30*time.Second, 0)
+		if status := n.GetStatus(); status.UplinkRate != 0 || status.State != Open || n.shedCount > 0 {
+			t.Errorf("with a queue %s, status = %+v", name, status)
+		}
+	}
+}
+
+func TestOnlyLossWithoutAQueueOnAFastLinkIsPolicing(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		change   func(previous, next *ConnectionSample)
+		expected Verdict
+	}{
+		"policer":            {func(_, _ *ConnectionSample) {}, Policed},
+		"no backlog":         {func(_, next *ConnectionSample) { next.PendingTime = roundTrip }, Lossy},
+		"no backlog or loss": {func(_, next *ConnectionSample) { next.PendingTime, next.LossCount = 0, 0 }, Prompt},
+		"joiner":             {func(_, next *ConnectionSample) { next.IsStarting = true }, Starting},
+		"own queue":          {func(_, next *ConnectionSample) { next.RoundTrip += queueDelay }, Delayed},
+		"drained queue":      {func(previous, _ *ConnectionSample) { previous.RoundTrip += queueDelay }, Delayed},
+		"random loss":        {func(_, next *ConnectionSample) { next.LossCount = 3 }, Delayed},
+		"slow link":          {func(_, next *ConnectionSample) { next.HasBeenFast = false }, Delayed},
+		"dead peer":          {func(_, next *ConnectionSample) { next.DeliveredCount = 100 }, Delayed},
+	} {
+		previous := ConnectionSample{RoundTrip: roundTrip, MinRoundTrip: roundTrip, DeliveredCount: 100}
+		next := previous
+		next.At, next.PendingTime, next.HasBeenFast = time.Second, time.Second, true
+		next.DeliveredCount, next.LossCount = 200, 10
+		test.change(&previous, &next)
+		var connection Connection
+		connection.AddSample(previous)
+		if verdict := connection.AddSample(next); verdict != test.expected {
+			t.Errorf("%s: verdict = %d; expected %d", name, verdict, test.expected)
+		}
+	}
+}
+
+func TestLossesAfterEachKeyframeSetNoLimit(t *testing.T) {
+	n := newNetwork(10_000, 100)
+	n.advance(2*time.Second, 0)
+	for range 15 {
+		n.verdict = Policed
+		n.advance(600*time.Millisecond, 0)
+		n.verdict = Prompt
+		n.advance(1400*time.Millisecond, 0)
+	}
+	requireBetween(t, "estimate", n.getEstimate(), 0, 0)
+}
+
+func TestBriefQueuesKeepALimitFromExpiring(t *testing.T) {
+	n := newNetwork(160, 100)
+	n.advance(3*time.Second, 0)
+	for _, r := range n.viewers[30:] {
+		n.Release(r)
+	}
+	n.viewers = n.viewers[:30]
+	n.advance(time.Minute, 0)
+	requireBetween(t, "estimate in viewers", n.getEstimate(), 145, 210)
+}

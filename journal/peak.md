@@ -1,0 +1,162 @@
+# The peak in 128 sites
+
+The peak failed on `3c65ee8`, where joins collapsed and saving fell behind, and that run bypassed the product's
+placement. `peak_sites` and `peak_sites_tenth` replace the scaled scenarios of [scale.md](scale.md). **The first run of each was invalid and had violations**,
+although joins and saving no longer collapsed. The whole peak has not run again. [The tenth has](#three-more-runs-of-the-tenth): it passed on more machines, and failed as its file has it.
+
+## Method
+
+The test machines' tunnels cannot carry the viewers' traffic. So each edge machine (8 cores) is a site with two relays
+and 2,344 viewers, which ask those relays for tickets. The last hop is loopback with simulated links.
+
+- Each site draws from its own slices of the Zipf distribution, so it has about 30 matches.
+- The 500 matches that are replaced are the least popular, with their 3.5% of the viewers.
+- There are 30 origins and 40 archive nodes, not the 12 and 18 of `peak.yaml`, because of the tunnels. Each has 4 cores,
+  as do the 3 coordinators and 14 encoder machines.
+- A partition of one of a host's two relays selects its listener by port, its new connections by the process's group
+  ID, and its open ones by address and ports. Cgroups and connection tracking were not tried: the first moves the
+  process out of its supervisor's group, and the second would also track every viewer.
+- For the whole peak, an 8 s loop of system calls and sleeps ranked the machines. The slowest 12 of 140 edge machines
+  were left out, and the faster 30 of 70 became origins.
+
+## Results
+
+| | A tenth, `606968a` | The peak, `b7504c9` | Without site 122 | Without all 6 that fell behind |
+|---|---|---|---|---|
+| Sites with records | 13 | 122 of 128 | 121 | 116 |
+| `late` | 2 | 14,727 | 19 | 15 |
+| `fast_frame_loss` | 490 | 897,917 | 11,121 | 8,905 |
+| `bitrate_decrease` | 0 | 49 | 52 | 52 |
+| The other seven counters | 0 | 0 | 0 | 0 |
+| Refused viewers | 0 | 74 | 1 | 1 |
+| Fast headline viewers: frames missed | 0 | 111,738 | 300 | 0 |
+| Their worst freeze (limit 1,000 ms) | 1,093 | 21,954 | 1,504 | 623 |
+| p99 frame age, headline and ranked (limit 100 ms) | 200, 227 | 262, 212 | 250, 200 | 225, 161 |
+| p99 first frame, worst fast group (limit 1,000 ms) | 1,147 | 957 | | |
+| Video for the last fast waiting viewer (limit 3,000 ms) | 338 | 2,176 | | |
+| p99 save latency outside faults, worst group (limit 200 ms) | 435 | 376 | | |
+| Expectations that hold, of 23 | 14 | 12 | | |
+
+The last two columns omit the viewers of machines whose load generator fell behind. They locate causes and are no result.
+
+Six edge machines' records were lost. They were not copied, probably because they exceeded a size limit, and the machines
+were released before a second attempt. Large records mean many gaps, and four of the six were among the slowest machines,
+so **the true counts are probably much higher**. Their absence may explain `bitrate_decrease`: all ten examples are small matches
+for which the checker knew no struggling viewer. A healthy edge's shard has 165 kB; copy the others one by one.
+
+In the whole peak:
+
+- All 8,693,684 frames were saved and replayed.
+- No match entered a site more than twice, and no group got more than 0.13% of its frames from another site.
+  Relay ingress was 3.1% of egress.
+- 244 relays logged 707 parent changes. On `3c65ee8`, 256 logged 11,847.
+- With a coordinator dead during the joins, the p99 first frame of `ranked_fast` took 809 ms, against 17 s.
+- The last waiting phone had video after 5.2 s.
+
+## Causes
+
+These are the findings of the first runs. The last three sections follow up on them.
+
+**A site short of CPU collapses instead of shedding a part.** Site 122's machine lost 20 to 50% of its CPU time to its host, and was 94 to 99% busy from
+117 s. Its relays first reported their inbound link, and redirected whole matches. One shed for CPU at 130 s, and the other never did. The redirected viewers
+then received through the same machine's tunnel, and some had no video until the end. Real viewers do not share their relay's CPU and
+link, so the method makes this worse. The tenth had one such machine, 95% busy, whose relays had every frame that fast viewers missed.
+
+**Phones get late frames 5 to 7 s after they join.** All ten examples from healthy sites, and both of the tenth, had a link
+of 979 to 1,161 kbit/s, a round trip of 143 to 158 ms, a queue of 168 to 206 kB and their first connection. The frames left the
+relay at an age of 0.8 to 1.0 s and arrived at 2.02 to 2.17 s. That points to the scheduler, not to the machines.
+
+**One match lost 8 frames on several sites at once.** `ranked-100` paused for about 1.2 s at 85.4 s, and its viewers then skipped the same frames. The cause is
+above the sites, and was not found.
+
+**Frame age and save latency.** Every site's worse relay had a p99 frame age of at least 114 ms, also on machines under 60% busy, so most
+of it arises before the edge. The median clock error bound was 24 ms. Origins sent about 930 Mbit/s each through their tunnels. 13 of the 40 archive machines lost over 20% of
+their CPU time, one 66%, and 92 of 96 warnings of slow saving named four of the six slowest by the ranking. In the tenth, one of three origins
+lost over half of its CPU time for long periods. Its matches moved, and the other two then sent 1.4 Gbit/s each. These are correlations: no run separated machines from product.
+
+**Coordinators used 0.8 to 1.5 cores each**, far more than the 0.37 measured earlier for the heartbeats of 256 relays. That includes the harness's two status requests per second. It was not profiled.
+
+## One site
+
+Before placement by site existed, one edge machine ran with a tenth's matches, origins and archive nodes. The p99 frame age was 28 to 59 ms, and
+the p99 save latency outside faults at most 107 ms. It found two defects, with one relay killed from 80 to 90 s and the other partitioned from 108 to 116 s:
+
+- Some fast viewers froze for the whole partition. A ticket with one candidate was never renewed, which `e935d75` changes.
+- 23 frames were late on phones just after the partition. This was not run again.
+
+## Wrong guesses
+
+- Phones were expected to drift to the other site's candidate after each outage. They got under 0.1% of their frames there.
+- Ranking the machines was expected to remove the slow ones. It found the tenth's slow edge, but an archive machine that had lost
+  51% of its CPU time in the run lost 1% in the ranking. Twelve spares were too few: site 122 was the sixth slowest that remained.
+- Giving the archive the slower machines assumed that a quorum hides them. With a third of them slow, many matches have two.
+
+The next run needs fewer viewers per edge machine, and spares for every role.
+
+## Three more runs of the tenth
+
+All three were valid. The first two kept the audience, links, faults and expectations, but had 18 sites, 6 origins and 6 archive nodes. An edge machine then has about 1,670
+viewers instead of 2,310, and the origin's failure moves a sixth of the matches instead of a third. A 4 s loop ranked 52 and 48 machines, of which 35 were used.
+The third run is the unchanged file, on 25 of the second run's machines.
+
+| | 18 sites, `eb1c663` | 18 sites, `d6720ba` | 13 sites, `d6720ba` |
+|---|---|---|---|
+| `fast_frame_loss` | 0 | 0 | **8,017** |
+| The other nine counters, and refused viewers | 0 | 0 | 0 |
+| Fast headline viewers: frames missed; worst freeze (limit 1,000 ms) | 0; 549 | 0; 555 | 0; 596 |
+| p99 frame age: headline, ranked, ending, starting (limit 100 ms) | 55, 83, **121**, 76 | 51, 63, 64, 71 | **136, 343, 107, 356** |
+| p99 first frame (limit 1,000 ms) | 140, 742, 691, 891 | 182, 768, 696, 804 | 221, 809, 753, 819 |
+| Video for the last fast waiting viewer (limit 3,000 ms) | 177 | 229 | 285 |
+| p99 save latency outside faults (limit 200 ms) | 27, 140, 187, 123 | 37, 101, 130, 106 | 41, **4,076**, 42, **3,564** |
+| Base efficiency of the headline's phones (at least 0.80) | 0.870 | 0.868 | 0.864 |
+| Expectations that hold, of 23 | 22 | 23 | 17 |
+
+Each run saved and replayed all 866,731 frames, and no match entered a site more than twice.
+
+**The first run's miss** is a figure that covers only 6 s. In them, one relay was silent for 350 ms, on a machine that lost a third of its CPU time to its host. Without that site it is 93 ms.
+Nothing was changed for it, so the second run shows the machines' variation and no fix.
+
+**The third run failed after the origin's kill at 122 s.** One of the two survivors then lost 45 to 57% of its CPU time to its host, and saved slowly on three
+archive nodes. It was the parent in 250 of the 260 warnings of starvation until 130 s. All 20 examples of missed frames are from 128 to 131 s.
+
+The product made that worse. A relay blames its own link when over a third of its matches lag, and here one origin supplied about half of them. 24 of the 26 relays
+limited new matches, viewers that tried to move were refused, and most examples are single T1 frames, as when a relay pulls only the base layer. A relay with several parents now
+requires lag from more than one of them. The tenth has not run since, so whether it would have lost no frame is not known.
+
+A stricter rule required a third of the matches to lag without those of any one parent. `undersized_links` then missed its expectations in two of five runs,
+with 24.4 to 28.9 frames per second. With the chosen rule it passed six of six, with 25.1 to 28.3. Before either, one of five runs missed them and one had
+4 late frames, with 25.7 to 28.3.
+
+## The 8 frames of `ranked-100`
+
+The logs of that run no longer exist. At 85.4 s, 26 relays were down and nothing else had a fault. These faults were tried in the simulation, with 20 seeds each:
+
+| Fault | Seeds in which a fast viewer lost frames | Freeze, and frames lost |
+|---|---|---|
+| Its relay is killed for 10 s | 0 | |
+| The active origin is paused for 1.2 to 6 s | 0 | |
+| Nothing from the encoder reaches the active origin for 1.2 s | 0 | |
+| The same for 2.5 s | 20 | Over 2 s, and over 30 |
+| That connection carries 10 to 40% of the bitrate for 2 s | 2 | 0.4 and 1.2 s, 12 and 60 |
+| The same for 2.5 s | 14 | 0.2 to 1.6 s, 2 to 72 |
+
+Only the slow connection loses frames after a freeze as short as the observed one. Its frames are already late when they stop, and the publisher skips to a keyframe.
+So a slow tunnel between one encoder and its origin is the likely cause, but that is not proven. **It is not fixed.** The publisher does not move to its standby, because it cannot tell a slow
+path from a dip of its own uplink, where a move does harm ([encoder-uplinks.md](encoder-uplinks.md)).
+
+## Coordinators' CPU
+
+In the run of `eb1c663`, each coordinator used 0.20 to 0.29 cores after the warm-up. These are the shares in 15 s profiles of all three:
+
+| Work | Share |
+|---|---|
+| The audit of the archive | 19% |
+| Decoding the archive nodes' replicas | 8% |
+| The reconciliation of the catalog | 9% |
+| Serving HTTP, of which heartbeats are 8% | 21% |
+| Go's scheduler and background garbage collection | 21% |
+
+The audit reads every match, live ones too, at up to 1,000 per second on each coordinator,
+so its cost grows until about that many exist. `record.Summary.Merge` alone takes 21%, within the audit and the reconciliation, because it encodes descriptors
+and manifests as JSON and parses them again. It was left as it is: a direct merge would be a second copy of the rules on which durability rests, for a
+fraction of a core. The whole peak was not profiled.
