@@ -107,7 +107,7 @@ func TestCertificateRenewalKeepsViewersConnected(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
 	f := startSecureFixture(t, localcluster.Spec{})
 	testenv.Must(testcluster.RunBinary(t, nil, "credentials", "--output-dir="+f.Spec.CredentialsDirectory, "--hosts=renewed.example"))(t)
-	renewedOnly := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleRelay))(t).InternalClientTLS()
+	renewedOnly := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleRelay))(t).InternalClientTLS(cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive)
 	renewedOnly.ServerName = "renewed.example"
 	for _, node := range f.Nodes {
 		for _, address := range []localcluster.Address{node.Public, node.Internal} {

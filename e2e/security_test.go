@@ -228,8 +228,9 @@ func (f *secureFixture) testOriginEndpoint(t *testing.T) {
 
 // testInternalListeners covers etcd too, which shares the coordinators' internal listener.
 func (f *secureFixture) testInternalListeners(t *testing.T) {
-	nodeTLS := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleRelay))(t).InternalClientTLS()
-	foreignTLS := testenv.Must(auth.LoadRole(f.foreignDirectory, cluster.RoleRelay))(t).InternalClientTLS()
+	roles := []cluster.Role{cluster.RoleCoordinator, cluster.RoleOrigin, cluster.RoleRelay, cluster.RoleArchive}
+	nodeTLS := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleRelay))(t).InternalClientTLS(roles...)
+	foreignTLS := testenv.Must(auth.LoadRole(f.foreignDirectory, cluster.RoleRelay))(t).InternalClientTLS(roles...)
 	foreignTLS.RootCAs = nodeTLS.RootCAs
 	// getStatusCode returns 0 if there is no HTTP response.
 	getStatusCode := func(config *tls.Config, url string) int {
@@ -248,7 +249,7 @@ func (f *secureFixture) testInternalListeners(t *testing.T) {
 			t.Errorf("%s answered a client without a certificate of its cluster", node.ID)
 		}
 	}
-	coordinatorTLS := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleCoordinator))(t).InternalClientTLS()
+	coordinatorTLS := testenv.Must(auth.LoadRole(f.Spec.CredentialsDirectory, cluster.RoleCoordinator))(t).InternalClientTLS(cluster.RoleCoordinator)
 	raftURL := f.FindNode("coordinator-0").InternalURL + "/raft/probing"
 	if asCoordinator, asRelay := getStatusCode(coordinatorTLS, raftURL), getStatusCode(nodeTLS, raftURL); asCoordinator != http.StatusOK || asRelay != http.StatusForbidden {
 		t.Errorf("etcd answered a coordinator with %d and a relay with %d, expected 200 and 403", asCoordinator, asRelay)

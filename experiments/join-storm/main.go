@@ -101,7 +101,7 @@ func startAgents(ctx context.Context, c *localcluster.Cluster) (agents []*member
 	if err != nil {
 		return nil, err
 	}
-	config := membership.Config{TLS: security.InternalClientTLS()}
+	config := membership.Config{TLS: security.InternalClientTLS(cluster.RoleCoordinator)}
 	for _, node := range c.ListNodes(cluster.RoleCoordinator) {
 		config.Coordinators = append(config.Coordinators, "https://"+node.Internal.String())
 	}

@@ -92,7 +92,7 @@ func storeMatch(ctx context.Context, c *localcluster.Cluster, adminClient *clien
 	}
 	origin := replicator.New(replicator.Config{
 		View: func() *cluster.View { return view }, Logger: slog.New(slog.DiscardHandler),
-		TLS: must(auth.LoadRole(c.Spec.CredentialsDirectory, cluster.RoleOrigin)).InternalClientTLS(),
+		TLS: must(auth.LoadRole(c.Spec.CredentialsDirectory, cluster.RoleOrigin)).InternalClientTLS(cluster.RoleArchive),
 	})
 	defer origin.Close()
 	config := synthetic.DefaultConfig(match)

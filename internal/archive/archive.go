@@ -20,6 +20,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/repair"
 	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -62,11 +63,11 @@ func (c Config) applyDefaults() (Config, error) {
 
 // Run runs an archive node until ctx ends.
 func Run(ctx context.Context, rt *node.Runtime, config Config) error {
-	peers := nodeapi.NewClient(rt.Membership.View, rt.Security.InternalClientTLS())
+	peers := nodeapi.NewClient(rt.Membership.View, rt.Security.InternalClientTLS(cluster.RoleArchive))
 	defer peers.Close()
 	s, err := openServer(config, environment{
 		id: rt.Self.ID, directory: rt.DataDirectory, catalog: rt.Membership, peers: peers,
-		logger: rt.Logger, metrics: rt.Metrics,
+		logger: rt.Logger, metrics: rt.Metrics, security: rt.Security, isURLTokenOptional: rt.Membership.IsURLTokenOptional,
 	})
 	if err != nil {
 		return err
@@ -85,6 +86,9 @@ type environment struct {
 	peers         *nodeapi.Client
 	logger        *slog.Logger
 	metrics       prometheus.Registerer
+	// These are used only for requests over TLS.
+	security           *auth.Security
+	isURLTokenOptional func() bool
 }
 
 type server struct {

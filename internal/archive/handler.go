@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -30,7 +29,7 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	mux := http.NewServeMux()
 	addRoute := func(pattern string, handler http.HandlerFunc, callers ...cluster.Role) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
-			if err := checkCaller(request, callers); err != nil {
+			if request, err := s.checkCaller(request, callers); err != nil {
 				httpapi.WriteError(w, err)
 			} else if expected := request.URL.Query().Get(nodeapi.NodeParameter); expected != "" && expected != s.id {
 				httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable, "its address belongs to node %q", s.id))
@@ -55,17 +54,6 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.SamplesPath, newJSONHandler(s.listSamples), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.BitratePath, newJSONHandler(s.measureBitrates), cluster.RoleCoordinator)
 	return mux
-}
-
-// checkCaller relies on the common name of a node's certificate being its role.
-func checkCaller(request *http.Request, allowed []cluster.Role) error {
-	if request.TLS == nil {
-		return nil // the cluster has no credentials, and listens only on loopback
-	}
-	if role := cluster.Role(request.TLS.PeerCertificates[0].Subject.CommonName); !slices.Contains(allowed, role) {
-		return protocol.Errorf(protocol.CodeForbidden, "role %q may not call %s", role, request.URL.Path)
-	}
-	return nil
 }
 
 func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Output, error)) http.HandlerFunc {
@@ -94,11 +82,13 @@ func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error)
 }
 
 func (s *server) listReplicas(
-	_ context.Context, queries []nodeapi.ReplicaQuery,
+	ctx context.Context, queries []nodeapi.ReplicaQuery,
 ) (replicas []nodeapi.Replica, err error) {
 	replicas = make([]nodeapi.Replica, len(queries))
 	for index := 0; index < len(queries) && err == nil; index++ {
-		replicas[index], err = s.getReplica(queries[index])
+		if err = checkMatchAccess(ctx, queries[index].Match); err == nil {
+			replicas[index], err = s.getReplica(queries[index])
+		}
 	}
 	return replicas, err
 }
@@ -146,17 +136,26 @@ func (s *server) listInventory(
 	return page, err
 }
 
-func (s *server) findKeyframe(_ context.Context, query nodeapi.KeyframeQuery) (uint32, error) {
+func (s *server) findKeyframe(ctx context.Context, query nodeapi.KeyframeQuery) (uint32, error) {
+	if err := checkMatchAccess(ctx, query.Match); err != nil {
+		return 0, err
+	}
 	return s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
 }
 
-func (s *server) listKeyframes(_ context.Context, query nodeapi.KeyframeQuery) ([]record.Keyframe, error) {
+func (s *server) listKeyframes(ctx context.Context, query nodeapi.KeyframeQuery) ([]record.Keyframe, error) {
+	if err := checkMatchAccess(ctx, query.Match); err != nil {
+		return nil, err
+	}
 	return s.store.ListKeyframes(query.Match, query.Epoch, max(query.Timestamp, 0), nodeapi.MaxKeyframeCount)
 }
 
 func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
 	var query nodeapi.FramesQuery
 	if err := httpapi.ReadJSON(request, maxRequestSize, &query); err != nil {
+		httpapi.WriteError(w, err)
+		return
+	} else if err := checkMatchAccess(request.Context(), query.Match); err != nil {
 		httpapi.WriteError(w, err)
 		return
 	}

@@ -14,6 +14,9 @@ import (
 
 // listSamples returns what it has found before the caller's timeout.
 func (s *server) listSamples(ctx context.Context, query nodeapi.FramesQuery) (record.SampleList, error) {
+	if err := checkMatchAccess(ctx, query.Match); err != nil {
+		return record.SampleList{}, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, nodeapi.ResponseTimeout/2)
 	defer cancel()
 	query.Last = uint32(min(uint64(query.Last), uint64(query.First)+nodeapi.MaxSampleCount-1))

@@ -49,17 +49,18 @@ func (f fixture) newViewerTLS(t testing.TB, serverName string) *tls.Config {
 
 func TestTLSAdmitsOnlyTheIntendedPeers(t *testing.T) {
 	f := newFixture(t, "*.relays.example", "192.0.2.7")
-	foreignNode := newFixture(t).relay.InternalClientTLS()
+	foreignNode := newFixture(t).relay.InternalClientTLS(cluster.RoleRelay)
 	foreignNode.RootCAs = f.relay.authority
 	for _, test := range []struct {
 		name           string
 		server, client *tls.Config
 		accepted       bool
 	}{
-		{"node to node", f.coordinator.InternalServerTLS(), f.relay.InternalClientTLS(), true},
+		{"node to node", f.coordinator.InternalServerTLS(), f.relay.InternalClientTLS(cluster.RoleCoordinator), true},
+		{"relay in place of an archive node", f.relay.InternalServerTLS(), f.coordinator.InternalClientTLS(cluster.RoleArchive), false},
 		{"viewer to internal listener", f.relay.InternalServerTLS(), f.newViewerTLS(t, InternalServerName), false},
 		{"client of another cluster", f.relay.InternalServerTLS(), foreignNode, false},
-		{"server of another cluster", newFixture(t).relay.PublicServerTLS(), f.relay.InternalClientTLS(), false},
+		{"server of another cluster", newFixture(t).relay.PublicServerTLS(), f.relay.InternalClientTLS(cluster.RoleRelay), false},
 		{"wildcard host", f.relay.PublicServerTLS(), f.newViewerTLS(t, "a.relays.example"), true},
 		{"IP address", f.relay.PublicServerTLS(), f.newViewerTLS(t, "192.0.2.7"), true},
 		{"unlisted host", f.relay.PublicServerTLS(), f.newViewerTLS(t, "other.example"), false},
@@ -136,7 +137,7 @@ func TestPublicCertificateIsServedOnlyToClients(t *testing.T) {
 		PublicCertFile: publicAuthority.relay.InternalFiles().CertFile,
 	}))(t)
 	testenv.Must(runHandshake(security.PublicServerTLS(), publicAuthority.newViewerTLS(t, "watch.example")))(t)
-	testenv.Must(runHandshake(security.InternalServerTLS(), f.coordinator.InternalClientTLS()))(t)
+	testenv.Must(runHandshake(security.InternalServerTLS(), f.coordinator.InternalClientTLS(cluster.RoleRelay)))(t)
 }
 
 func TestLoadAcceptsByteOrderMarkAndCRLF(t *testing.T) {
@@ -146,7 +147,7 @@ func TestLoadAcceptsByteOrderMarkAndCRLF(t *testing.T) {
 		testenv.RequireNoError(t, os.WriteFile(path, append([]byte("\uFEFF"), content...), 0o600))
 	}
 	relay := testenv.Must(LoadRole(f.directory, cluster.RoleRelay))(t)
-	testenv.Must(runHandshake(relay.InternalServerTLS(), f.coordinator.InternalClientTLS()))(t)
+	testenv.Must(runHandshake(relay.InternalServerTLS(), f.coordinator.InternalClientTLS(cluster.RoleRelay)))(t)
 }
 
 func TestCredentialErrorsNameTheCause(t *testing.T) {

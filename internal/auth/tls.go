@@ -4,6 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
+
+	"tuvalo.example/spectator/internal/cluster"
 )
 
 // PublicServerTLS returns a new configuration for a listener that clients reach,
@@ -52,9 +55,9 @@ func newServerTLS(certificate *reloader[*tls.Certificate]) *tls.Config {
 	}
 }
 
-// InternalClientTLS returns a new configuration for dialing another node's
-// internal listener, or nil without credentials. Callers must keep its ServerName.
-func (s *Security) InternalClientTLS() *tls.Config {
+// InternalClientTLS returns a new configuration for dialing the internal listener of a node
+// with one of serverRoles, or nil without credentials. Callers must keep its ServerName.
+func (s *Security) InternalClientTLS(serverRoles ...cluster.Role) *tls.Config {
 	if !s.HasCredentials() {
 		return nil
 	}
@@ -62,6 +65,12 @@ func (s *Security) InternalClientTLS() *tls.Config {
 		MinVersion: tls.VersionTLS13,
 		RootCAs:    s.authority,
 		ServerName: InternalServerName,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if role := cluster.Role(state.PeerCertificates[0].Subject.CommonName); !slices.Contains(serverRoles, role) {
+				return fmt.Errorf("server certificate has role %q, but one of %q is required", role, serverRoles)
+			}
+			return nil
+		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return s.nodeCertificate.get(), nil
 		},

@@ -57,6 +57,16 @@ type URLToken struct {
 	CaptureLimit time.Time
 }
 
+// GetURLTokenMatch returns the match for which a coordinator signed urlToken. It ignores the expiry,
+// because a download may outlast it, and so that an archive node's clock cannot stop replays.
+func (s *Security) GetURLTokenMatch(urlToken string) (cluster.MatchKey, error) {
+	claims, err := s.verifyClaims(purposeReplay, urlToken)
+	if err != nil {
+		return "", err
+	}
+	return claims.Key(), nil
+}
+
 // VerifyURLToken returns a *protocol.Error unless a coordinator signed urlToken and it is valid at now.
 func (s *Security) VerifyURLToken(urlToken string, now time.Time) (URLToken, error) {
 	claims, err := s.verifyClaims(purposeReplay, urlToken)

@@ -70,7 +70,7 @@ func TestRelayCertificateCannotActAsAnotherRole(t *testing.T) {
 	f := startFixture(t, secureSpec, Config{})
 	f.startMatch(0, "a")
 	testenv.RequireCode(t, f.agents["relay-0"].EndMatch(t.Context(), "a", lastFrame), protocol.CodeForbidden)
-	relayClient := httpapi.NewClient(f.loadSecurity(cluster.RoleRelay).InternalClientTLS())
+	relayClient := httpapi.NewClient(f.loadSecurity(cluster.RoleRelay).InternalClientTLS(cluster.RoleCoordinator))
 	defer relayClient.CloseIdleConnections()
 	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "origin-9", Role: cluster.RoleOrigin}}}
 	for _, path := range []string{"/raft", "/members", "/internal/v1/etcd/replace", membership.HeartbeatPath} {

@@ -131,7 +131,7 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 	if err != nil {
 		return err
 	}
-	tlsConfig := runtime.Security.InternalClientTLS()
+	tlsConfig := runtime.Security.InternalClientTLS(cluster.RoleOrigin)
 	s.sealer = &seal.Service{Nodes: s.archiveClient}
 	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
 		return probeOrigin(ctx, tlsConfig, target, match, route)
@@ -159,7 +159,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		runtime: runtime, config: config, coordinatorURLs: urls, security: runtime.Security, logger: runtime.Logger,
 		registry: membership.NewRegistry(clock.Now(), runtime.Self.ID, rand.Uint64(), config.RelayFanout),
 		agent: membership.New(membership.Config{
-			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(), Logger: runtime.Logger,
+			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: runtime.Logger,
 			ListTokenKeys: runtime.Security.ListTokenKeys,
 		}),
 		store:        store.New(storeConfig),
@@ -169,7 +169,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		issuer:       joins.NewIssuer(),
 		snapshots:    snapshot.NewLog(rand.Uint64()),
 	}
-	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS())
+	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
 	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
 		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime,

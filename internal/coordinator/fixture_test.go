@@ -114,7 +114,7 @@ func (f *fixture) loadSecurity(role cluster.Role) *auth.Security {
 func (f *fixture) prepareAgent(member *localcluster.Node) func(context.Context) {
 	f.agents[member.ID] = membership.New(membership.Config{
 		Self:         cluster.Node{ID: member.ID, Role: member.Role, PublicURL: member.PublicURL, InternalURL: member.InternalURL},
-		Coordinators: f.internalURLs, TLS: f.loadSecurity(member.Role).InternalClientTLS(),
+		Coordinators: f.internalURLs, TLS: f.loadSecurity(member.Role).InternalClientTLS(cluster.RoleCoordinator),
 	})
 	return f.agents[member.ID].Run
 }

@@ -26,10 +26,11 @@ func (s *server) newInternalHandler(member *consensus.Member, publicHandler http
 	mux := http.NewServeMux()
 	mux.Handle("POST "+membership.HeartbeatPath, jsonHandler(s.handleHeartbeat))
 	mux.Handle("GET "+matchPath, jsonHandler(s.handleLookupMatch))
-	mux.Handle("GET "+membership.MatchesPath, jsonHandler(func(request *http.Request, _ string) (any, error) {
+	listMatches := jsonHandler(func(request *http.Request, _ string) (any, error) {
 		query := request.URL.Query()
 		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"))
-	}))
+	})
+	mux.Handle("GET "+membership.MatchesPath, s.requireRole(cluster.RoleArchive, listMatches))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))
 	mux.Handle("POST "+matchPath+"/verify", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleVerifyEpoch)))
 	mux.Handle("POST "+snapshot.UpdatePath, s.requireRole(cluster.RoleRelay, http.HandlerFunc(s.handleSnapshotUpdate)))

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -67,7 +68,7 @@ func (s *server) refreshNodes() {
 		}
 	}
 	for id, node := range s.agent.View().Nodes {
-		if report := table.reports[id]; node.Live && !report.Live {
+		if report := table.reports[id]; node.Live && !report.Live && cmp.Or(report.Role, node.Role) == node.Role {
 			report.Node, report.Ready = node, report.Ready || report.ReceivedAt == 0
 			table.reports[id] = report
 		}
@@ -166,7 +167,8 @@ func (s *server) storeNodeAddresses(ctx context.Context) {
 	for _, status := range slices.Concat(table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive]) {
 		stored, address := storedNodes[status.ID], status.Node
 		address.Live, address.Draining = false, false
-		if isReportCurrent(table.reports[status.ID]) && !stored.Removed && stored.Node != address {
+		isSameRole := cmp.Or(stored.Role, address.Role) == address.Role
+		if isReportCurrent(table.reports[status.ID]) && isSameRole && !stored.Removed && stored.Node != address {
 			stored.Node = address
 			if err := s.store.PutNode(ctx, stored); err != nil {
 				s.logger.Debug("cannot store a node's address", "id", status.ID, "error", err)

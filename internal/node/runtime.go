@@ -79,7 +79,7 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 	}
 	if role != cluster.RoleCoordinator {
 		rt.Membership = membership.New(membership.Config{
-			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(), Logger: rt.Logger,
+			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: rt.Logger,
 			ListTokenKeys: rt.Security.ListTokenKeys,
 		})
 		rt.Membership.SetReadiness(rt.checkRoleReadiness) // the coordinators check the token keys themselves

@@ -74,7 +74,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 		load.Utilization, load.ArchiveLinks = max(load.Utilization, o.capacity.GetUtilization()), o.replicator.DescribeLinks()
 	}
 	o.replicator = replicator.New(replicator.Config{
-		View: o.Membership.View, TLS: o.Security.InternalClientTLS(), Logger: o.Logger, Metrics: o.Metrics,
+		View: o.Membership.View, TLS: o.Security.InternalClientTLS(cluster.RoleArchive), Logger: o.Logger, Metrics: o.Metrics,
 		BudgetBytes: node.GetMemoryBudget(unsavedMemoryShare),
 	})
 	defer o.replicator.Close()

@@ -21,7 +21,7 @@ const replayMemoryShare = 0.25
 func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 	listener := r.Engine.ListenForHTTP(r.PublicListener.Addr())
 	service := replay.NewService(replay.Config{
-		View: r.Membership.View, VerifyURLToken: r.Security.VerifyURLToken, TLS: r.Security.InternalClientTLS(),
+		View: r.Membership.View, VerifyURLToken: r.Security.VerifyURLToken, TLS: r.Security.InternalClientTLS(cluster.RoleArchive),
 		Logger: r.Logger, Metrics: r.Metrics,
 		Capacity: listener, CacheBytes: cmp.Or(int64(cacheMiB)<<20, node.GetMemoryBudget(replayMemoryShare)),
 		LookupMatch: func(ctx context.Context, id string) (cluster.MatchRecord, error) {

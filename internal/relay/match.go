@@ -25,7 +25,8 @@ type match struct {
 }
 
 func (r *relay) createMatch(key cluster.MatchKey) *match {
-	m := &match{id: key.Name(), relay: r, driver: transport.NewDriver(r.Security.InternalClientTLS())}
+	parentTLS := r.Security.InternalClientTLS(cluster.RoleOrigin, cluster.RoleRelay)
+	m := &match{id: key.Name(), relay: r, driver: transport.NewDriver(parentTLS)}
 	m.stream = r.Engine.NewStream(m.id, fanout.StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) {
 			m.driver.Do(func(now time.Duration) { m.upstream.RequestKeyframe(now, after, urgent) })

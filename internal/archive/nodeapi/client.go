@@ -33,12 +33,12 @@ type Client struct {
 	getView    func() *cluster.View
 	httpClient *http.Client
 	// failureTimes maps a node to the clock.Now of its last failure in readFromAny.
-	failureTimes sync.Map
+	failureTimes *sync.Map
 }
 
 // NewClient returns a client that finds addresses with getView. tlsConfig may be nil.
 func NewClient(getView func() *cluster.View, tlsConfig *tls.Config) *Client {
-	return &Client{getView: getView, httpClient: httpapi.NewClient(tlsConfig)}
+	return &Client{getView: getView, httpClient: httpapi.NewClient(tlsConfig), failureTimes: &sync.Map{}}
 }
 
 // Close releases idle connections.

@@ -23,6 +23,8 @@ const (
 	MaxSampleCount = 32768
 	// BitratePath maps a cluster.MatchKey to the Bitrates of the frames that the node holds.
 	BitratePath = "/v1/archive/bitrate"
+	// URLTokenHeader carries the signed part of a replay URL in each request of a relay.
+	URLTokenHeader = "Tuvalo-Url-Token"
 
 	// failurePenalty is how long a node that has failed a read is asked last.
 	failurePenalty = 10 * time.Second
@@ -37,6 +39,25 @@ type Bitrates struct {
 // LimitConnections makes requests wait while a node has count connections. It must precede the first request.
 func (c *Client) LimitConnections(count int) {
 	c.httpClient.Transport.(*http.Transport).MaxConnsPerHost = count
+}
+
+// WithURLToken returns a client for a relay's requests about the match of urlToken. It shares the
+// connections of c, so it needs no Close.
+func (c *Client) WithURLToken(urlToken string) *Client {
+	derived := *c
+	derived.httpClient = &http.Client{Transport: urlTokenTransport{c.httpClient.Transport, urlToken}}
+	return &derived
+}
+
+type urlTokenTransport struct {
+	next     http.RoundTripper
+	urlToken string
+}
+
+func (t urlTokenTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(URLTokenHeader, t.urlToken)
+	return t.next.RoundTrip(request)
 }
 
 // ReadBatch returns consecutive frames from query.First on: at least one, and no more once their

@@ -69,6 +69,9 @@ type Agent struct {
 	drainRequested chan struct{}
 	drainOnce      sync.Once
 
+	// These record a HeartbeatReply of any kind, and one with RequiresURLToken.
+	hasReply, requiresURLToken atomic.Bool
+
 	mergerMutex sync.Mutex
 	merger      *merger
 
@@ -219,6 +222,10 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
 		return err
 	}
+	if reply.RequiresURLToken {
+		a.requiresURLToken.Store(true)
+	}
+	a.hasReply.Store(true)
 	if reply.DrainRequested {
 		a.drainOnce.Do(func() { close(a.drainRequested) })
 	}
@@ -231,3 +238,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 
 // Instance returns the random number by which heartbeats identify this process.
 func (a *Agent) Instance() uint64 { return a.instance }
+
+// IsURLTokenOptional is true during an upgrade from release 3c65ee8, whose relays send archive nodes no
+// URL token. Coordinators are upgraded last, so the first upgraded one ends that. No relay has a say in it.
+func (a *Agent) IsURLTokenOptional() bool { return a.hasReply.Load() && !a.requiresURLToken.Load() }

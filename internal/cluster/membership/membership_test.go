@@ -173,3 +173,22 @@ func TestMassSilenceExpiresAtOnceUnlessTheCoordinatorWasDelayed(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayThatRegisteredFirstLosesTheIDOfAnotherRole(t *testing.T) {
+	for _, isStored := range []bool{false, true} {
+		registry := NewRegistry(0, "coordinator", 1, 12)
+		sendHeartbeat := func(role cluster.Role, instance uint64) error {
+			node := cluster.Node{ID: "a", Role: role, InternalURL: "http://a", Live: true}
+			_, err := registry.HandleHeartbeat(time.Second, &Heartbeat{NodeStatus: cluster.NodeStatus{Node: node}, Instance: instance})
+			return err
+		}
+		testenv.RequireNoError(t, sendHeartbeat(cluster.RoleRelay, 1))
+		if isStored {
+			registry.AddKnownNode(cluster.Node{ID: "a", Role: cluster.RoleArchive})
+		} else {
+			testenv.RequireNoError(t, sendHeartbeat(cluster.RoleArchive, 2))
+		}
+		testenv.RequireErrorContains(t, sendHeartbeat(cluster.RoleRelay, 3), "belongs to the archive node")
+		testenv.RequireNoError(t, sendHeartbeat(cluster.RoleArchive, 2))
+	}
+}

@@ -84,7 +84,8 @@ func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanou
 }
 
 // HandleHeartbeat records heartbeat and returns what its sender does not know.
-// Of two processes with one ID, the later one wins and the earlier is refused.
+// Of two processes with one ID, the later one wins and the earlier is refused. Only a relay
+// loses its ID to another role, so that no certificate can displace a node that holds data.
 func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (HeartbeatReply, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -97,6 +98,12 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	case entry == nil:
 		entry = &registration{}
 		r.nodes[heartbeat.ID] = entry
+	case entry.Role != heartbeat.Role && entry.Role != cluster.RoleRelay:
+		return HeartbeatReply{}, protocol.Errorf(protocol.CodeForbidden,
+			"node ID %q belongs to the %s node at %s; choose another --id, or run 'tuvalo remove-node' first",
+			heartbeat.ID, entry.Role, entry.InternalURL)
+	case entry.Role != heartbeat.Role:
+		*entry = registration{}
 	case entry.Live && heartbeat.Instance == entry.replacedInstance && now-entry.ReceivedAt < LivenessTimeout:
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest,
 			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
@@ -119,7 +126,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	}
 	return HeartbeatReply{
 		Version: r.version, Nodes: r.listChanges(heartbeat.Known), Complete: r.complete,
-		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested,
+		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested, RequiresURLToken: true,
 	}, nil
 }
 
@@ -200,11 +207,11 @@ func (r *Registry) deleteNode(id string) {
 	r.version.Generation++
 }
 
-// AddKnownNode lists node as not live, unless the registry already has its ID.
+// AddKnownNode lists node as not live, unless the registry already has its ID with its role.
 func (r *Registry) AddKnownNode(node cluster.Node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.nodes[node.ID] == nil {
+	if entry := r.nodes[node.ID]; entry == nil || entry.Role != node.Role {
 		node.Live = false
 		r.nodes[node.ID] = &registration{}
 		r.setNode(r.nodes[node.ID], node)

@@ -58,6 +58,8 @@ type HeartbeatReply struct {
 	DrainRequested bool `json:"drain_requested,omitempty"`
 	// MissingTokenKeys are the keys that the node needs to be ready, beyond Heartbeat.TokenKeys.
 	MissingTokenKeys []string `json:"missing_token_keys,omitempty"`
+	// RequiresURLToken is false only from a coordinator of release 3c65ee8.
+	RequiresURLToken bool `json:"requires_url_token,omitempty"`
 }
 
 // MatchReply answers GET MatchesPath/{match}.

@@ -25,6 +25,7 @@ import (
 	"go.uber.org/zap"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 )
 
@@ -82,7 +83,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	return &Member{
 		config:     config,
 		peerURLs:   slices.DeleteFunc(urls, func(peerURL string) bool { return peerURL == config.SelfURL }),
-		httpClient: membership.NewHTTPClient(config.Security.InternalClientTLS()),
+		httpClient: membership.NewHTTPClient(config.Security.InternalClientTLS(cluster.RoleCoordinator)),
 		etcdLogger: newEtcdLogger(config.Logger),
 	}, nil
 }
@@ -206,6 +207,7 @@ func (m *Member) newEtcdConfig(memberURLs []string) *embed.Config {
 	if files := m.config.Security.InternalFiles(); m.config.Security.HasCredentials() {
 		config.PeerTLSInfo = transport.TLSInfo{
 			CertFile: files.CertFile, KeyFile: files.KeyFile, TrustedCAFile: files.CAFile, ServerName: auth.InternalServerName,
+			AllowedCNs: []string{string(cluster.RoleCoordinator)},
 		}
 	}
 	return config

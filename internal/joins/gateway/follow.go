@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/joins/snapshot"
@@ -36,7 +37,7 @@ type receivedSnapshot struct {
 
 // FollowSnapshots takes updates from one coordinator until it fails, and then from the next, until ctx ends.
 func (g *Gateway) FollowSnapshots(ctx context.Context) {
-	httpClient := membership.NewHTTPClient(g.runtime.Security.InternalClientTLS())
+	httpClient := membership.NewHTTPClient(g.runtime.Security.InternalClientTLS(cluster.RoleCoordinator))
 	httpClient.Transport.(*http.Transport).ResponseHeaderTimeout = responseTimeout
 	defer httpClient.CloseIdleConnections()
 	defer g.forwarder.closeIdleConnections()

@@ -39,7 +39,7 @@ type forwarder struct {
 
 func newForwarder(runtime *node.Runtime) *forwarder {
 	newClient := func() *http.Client {
-		httpClient := httpapi.NewClient(runtime.Security.InternalClientTLS())
+		httpClient := httpapi.NewClient(runtime.Security.InternalClientTLS(cluster.RoleCoordinator))
 		transport := httpClient.Transport.(*http.Transport)
 		transport.MaxConnsPerHost = maxConnectionsPerCoordinator
 		httpClient.Transport = forwardingTransport{transport, runtime}

@@ -44,7 +44,7 @@ func (p *plan) readBatch(
 	query := nodeapi.FramesQuery{
 		Match: p.key, Epoch: first.Epoch, Range: record.Range{First: first.Sequence, Last: last}, MaxBytes: batchSize,
 	}
-	frames, err = p.service.nodes.ReadBatch(ctx, p.sources, query)
+	frames, err = p.nodes.ReadBatch(ctx, p.sources, query)
 	if err != nil {
 		return nil, 0, err
 	}

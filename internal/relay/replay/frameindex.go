@@ -73,7 +73,7 @@ func (x *archiveIndex) fetchKeyframes(indexed *indexedEpoch, node string, epoch 
 		query.Timestamp = earlier[len(earlier)-1].Timestamp + 1
 	}
 	for {
-		client := x.plan.service.nodes
+		client := x.plan.nodes
 		page := <-nodeapi.CallNodes[[]record.Keyframe](x.ctx, client, []string{node}, nodeapi.KeyframeListPath, query)
 		if page.Err != nil {
 			return page.Err

@@ -122,7 +122,7 @@ func (s *Service) fetchSamples(
 	defer s.scans.Release(1)
 	samples := make([]isobmff.Sample, 0, sequences.Last-sequences.First+1)
 	for query := (nodeapi.FramesQuery{Match: p.key, Epoch: epoch, Range: sequences}); len(samples) < cap(samples); {
-		page, err := s.nodes.ReadSamples(ctx, p.sources, query)
+		page, err := p.nodes.ReadSamples(ctx, p.sources, query)
 		if err != nil {
 			return nil, err
 		}

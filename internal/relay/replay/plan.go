@@ -18,6 +18,7 @@ import (
 // plan is what the nodes held of a match when its replay began.
 type plan struct {
 	service   *Service
+	nodes     *nodeapi.Client
 	key       cluster.MatchKey
 	info      protocol.ReplayInfo
 	requested interval
@@ -53,10 +54,13 @@ type plannedEpoch struct {
 	start time.Duration
 }
 
-func (s *Service) createPlan(ctx context.Context, match *cluster.MatchRecord, requested interval) (*plan, error) {
-	answers, union, isFinal := s.nodes.QueryMatch(ctx, match)
+func (s *Service) createPlan(
+	ctx context.Context, nodes *nodeapi.Client, match *cluster.MatchRecord, requested interval,
+) (*plan, error) {
+	answers, union, isFinal := nodes.QueryMatch(ctx, match)
 	p := &plan{
 		service:       s,
+		nodes:         nodes,
 		key:           match.Key(),
 		info:          protocol.ReplayInfo{Match: match.Match, State: match.State},
 		requested:     requested,
@@ -147,7 +151,7 @@ func (p *plan) findStart(ctx context.Context) error {
 	for _, source := range p.sources {
 		nodes = append(nodes, source.Node)
 	}
-	responses := nodeapi.CallNodes[uint32](ctx, p.service.nodes, nodes, nodeapi.KeyframePath, query)
+	responses := nodeapi.CallNodes[uint32](ctx, p.nodes, nodes, nodeapi.KeyframePath, query)
 	var failures []error
 	unsearched := epoch.Frames
 	for range nodes {

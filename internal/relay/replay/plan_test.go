@@ -25,7 +25,7 @@ func TestStartIsNotTakenFromALaggingNodeAlone(t *testing.T) {
 		defer server.Close()
 		view := &cluster.View{Nodes: map[string]cluster.Node{"answering": {ID: "answering", InternalURL: server.URL}}}
 		p := &plan{
-			service:   &Service{nodes: nodeapi.NewClient(func() *cluster.View { return view }, nil)},
+			nodes:     nodeapi.NewClient(func() *cluster.View { return view }, nil),
 			info:      protocol.ReplayInfo{End: protocol.ToMicroseconds(10 * time.Second)},
 			requested: interval{from: 9 * time.Second, to: unbounded},
 			epochs:    []plannedEpoch{{EpochSummary: describeFrames(300), limit: unbounded}},

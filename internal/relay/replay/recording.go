@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
 )
@@ -42,6 +43,7 @@ type recordingKey struct {
 type recording struct {
 	recordingKey
 	service *Service
+	nodes   *nodeapi.Client // presents the URL token of the first request
 	tracker *matchTracker
 	usedAt  time.Duration // guarded by Service.mutex
 	// The refresh in progress owns these. listed is the listing of the last snapshot without an error.
@@ -53,8 +55,8 @@ type recording struct {
 	refreshed chan struct{} // closed at the end of the refresh in progress; nil without one
 }
 
-// getRecording returns the recording of the match that a URL token describes.
-func (s *Service) getRecording(match cluster.MatchRecord) *recording {
+// getRecording returns the recording of the match that urlToken describes.
+func (s *Service) getRecording(urlToken string, match cluster.MatchRecord) *recording {
 	now, id := clock.Now(), recordingKey{match.Match, match.Key()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -63,7 +65,7 @@ func (s *Service) getRecording(match cluster.MatchRecord) *recording {
 		s.evictRecordings(now)
 		lookupMatch := func() (cluster.MatchRecord, error) { return s.LookupMatch(s.ctx, id.match) }
 		tracker := &matchTracker{lookupMatch: lookupMatch, key: id.key, match: new(match)}
-		found = &recording{recordingKey: id, service: s, tracker: tracker}
+		found = &recording{recordingKey: id, service: s, nodes: s.nodes.WithURLToken(urlToken), tracker: tracker}
 		s.recordings[id] = found
 	}
 	found.usedAt = now
@@ -132,7 +134,7 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if err != nil {
 		return nil, err
 	}
-	planned, err := r.service.createPlan(ctx, match, requested)
+	planned, err := r.service.createPlan(ctx, r.nodes, match, requested)
 	if !isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}

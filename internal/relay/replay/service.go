@@ -130,7 +130,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 		return err
 	}
 	e := &exchange{
-		recording: s.getRecording(urlToken.Match), writer: w, request: request,
+		recording: s.getRecording(signed, urlToken.Match), writer: w, request: request,
 		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit,
 	}
 	switch name {

@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestWrongClocksMakeNoMatchOlder(t *testing.T) {
+	const month = 31 * 24 * time.Hour
+	for name, offsets := range map[string]map[cluster.Role]time.Duration{
+		"relays are ahead":         {cluster.RoleRelay: month},
+		"relays are behind":        {cluster.RoleRelay: -month},
+		"exposed roles are ahead":  {cluster.RoleRelay: month, cluster.RoleOrigin: month},
+		"archive nodes are ahead":  {cluster.RoleArchive: month},
+		"archive nodes are behind": {cluster.RoleArchive: -month},
+	} {
+		table := &nodeTable{reports: map[string]membership.Report{}}
+		for role, count := range map[cluster.Role]int{cluster.RoleArchive: 3, cluster.RoleOrigin: 2, cluster.RoleRelay: 9} {
+			for index := range count {
+				report := membership.Report{ReceivedAt: clock.Now()}
+				report.Role, report.Live, report.Load.WallTime = role, true, time.Now().Add(offsets[role])
+				table.reports[fmt.Sprint(role, index)] = report
+			}
+		}
+		s := &server{runtime: &node.Runtime{}}
+		s.nodes.Store(table)
+		if now, isReliable := s.getClusterTime(); !isReliable || time.Until(now) > time.Hour {
+			t.Errorf("%s: retention's time is %v (reliable: %v), expected no later than the true time", name, now, isReliable)
+		}
+		if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour {
+			t.Errorf("%s: a match ends at %v, expected no earlier than the true time", name, endedAt)
+		}
+	}
+}
+
+func TestRelayCannotTakeTheIDOfAnotherRole(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, secureSpec, Config{})
+	relayClient := httpapi.NewClient(f.loadSecurity(cluster.RoleRelay).InternalClientTLS(cluster.RoleCoordinator))
+	defer relayClient.CloseIdleConnections()
+	for _, id := range []string{"archive-0", "origin-0", "coordinator-0"} {
+		heartbeat := membership.Heartbeat{Instance: 7}
+		heartbeat.Node = cluster.Node{ID: id, Role: cluster.RoleRelay, InternalURL: f.layout.FindNode("relay-0").InternalURL, Live: true}
+		err := httpapi.CallJSON(t.Context(), relayClient, http.MethodPost, f.internalURLs[0]+membership.HeartbeatPath, heartbeat, nil)
+		testenv.RequireCode(t, err, protocol.CodeForbidden)
+		requireEqual(t, "role of "+id, f.findNodeStatus(id).Role, f.layout.FindNode(id).Role)
+	}
+}
