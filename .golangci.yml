@@ -3,6 +3,7 @@ version: "2"
 run:
   timeout: 5m
   build-tags:
+    - knownbugs
     - release
   allow-parallel-runners: true
 

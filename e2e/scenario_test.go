@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,13 +56,9 @@ func runBench(t *testing.T, arguments ...string) (result report.Report) {
 func requirePass(t *testing.T, runScenario func() report.Report) {
 	t.Helper()
 	const maxRunCount = 4
-	isOtherReason := func(reason string) bool {
-		// The second text is the lag of the load generator's delay line for kernel links.
-		return !strings.Contains(reason, "fell behind") && !strings.Contains(reason, "packets were delayed")
-	}
 	for range maxRunCount {
 		result := runScenario()
-		if slices.ContainsFunc(strings.Split(result.InvalidReason, "\n"), isOtherReason) {
+		if !result.IsInvalidOnlyByOverload() {
 			if !result.Passed {
 				t.Error("the run did not pass")
 			}
@@ -81,7 +76,7 @@ func requirePass(t *testing.T, runScenario func() report.Report) {
 func checkClockIndependentPromises(t *testing.T, result report.Report) {
 	t.Helper()
 	for violation, count := range result.Violations {
-		if count > 0 && !slices.Contains([]checker.Violation{checker.Late, checker.FastFrameLoss, checker.BitrateDecrease}, violation) {
+		if count > 0 && !report.IsClockDependent(violation) {
 			t.Errorf("%d violations of %s", count, violation)
 		}
 	}

@@ -15,6 +15,8 @@ const (
 	millisecond = time.Millisecond
 	// upstreamDelay is a frame's age when it enters a simulated relay's ring.
 	upstreamDelay = 5 * millisecond
+	// stillFrameSize is the size in bytes of a frame of a still picture.
+	stillFrameSize = 30
 )
 
 // interval is the times in [start, end).
@@ -42,6 +44,8 @@ type streamOptions struct {
 	sizeVariation    float64
 	// stalls delay the frames captured in them until their end, and holes lose them.
 	stalls, holes []interval
+	// stills truncate the frames captured in them to stillFrameSize.
+	stills []interval
 }
 
 // recordedStream is every state of a ring during one match. Simulated viewers share it.
@@ -71,6 +75,9 @@ func recordStream(options streamOptions) *recordedStream {
 	stream := &recordedStream{streamOptions: options, snapshots: []*ring.Snapshot{buffer.Snapshot()}}
 	for index := 0; synthetic.GetFrameTime(index) < options.duration; index++ {
 		encoded := encoder.Encode(synthetic.GetFrameTime(index))
+		if deferPast(encoded.CaptureTime, options.stills) != encoded.CaptureTime {
+			encoded.Payload = encoded.Payload[:stillFrameSize]
+		}
 		stream.frames = append(stream.frames, optimum.Frame{Kind: encoded.Kind, CapturedAt: encoded.CaptureTime, Size: len(encoded.Payload)})
 		if deferPast(encoded.CaptureTime, options.holes) != encoded.CaptureTime {
 			continue
