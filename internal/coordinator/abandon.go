@@ -19,6 +19,46 @@ type abandonSweeper struct {
 	server *server
 	// idleTimes counts sweeps, not elapsed time, so a paused coordinator ends nothing.
 	idleTimes map[*store.LiveMatch]time.Duration
+	// lastFrames holds the highest archived frame of each live match for which no origin reports an encoder.
+	lastFrames map[cluster.MatchKey]protocol.FrameID
+}
+
+// listSavingMatches returns the live matches that are not in publishing, but have got a frame on an archive
+// node since the last call. The coordinators may be partitioned from their origins.
+func (a *abandonSweeper) listSavingMatches(ctx context.Context, publishing map[cluster.MatchKey]bool) map[cluster.MatchKey]bool {
+	var unreported []cluster.MatchRecord
+	for _, live := range a.server.store.ListLiveMatches() {
+		if !publishing[live.Record.Key()] && a.server.store.HasQuorum() {
+			unreported = append(unreported, live.Record.MatchRecord)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	previous, saving := a.lastFrames, map[cluster.MatchKey]bool{}
+	a.lastFrames = map[cluster.MatchKey]protocol.FrameID{}
+	for index, replicas := range a.server.archiveClient.QueryReplicas(ctx, unreported, map[string]bool{}) {
+		key := unreported[index].Key()
+		a.lastFrames[key] = previous[key]
+		for _, replica := range replicas {
+			if last := replica.Summary.GetLastFrame(); last.Compare(a.lastFrames[key]) > 0 {
+				a.lastFrames[key] = last
+				_, saving[key] = previous[key]
+			}
+		}
+	}
+	return saving
+}
+
+// run uses a ticker, so that a slow archive node does not lengthen the abandon timeout.
+func (a *abandonSweeper) run(ctx context.Context) {
+	for ticks := time.Tick(sweepInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			a.sweepMatches(ctx)
+		}
+	}
 }
 
 func (a *abandonSweeper) sweepMatches(ctx context.Context) {
@@ -26,10 +66,11 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	previous := a.idleTimes
 	a.idleTimes = map[*store.LiveMatch]time.Duration{}
 	hasQuorum, publishing := s.store.HasQuorum(), table.listPublishingMatches()
+	saving := a.listSavingMatches(ctx, publishing)
 	for _, live := range s.store.ListLiveMatches() {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
-		if !publishing[live.Record.Key()] && !unheard && !live.Record.Ending {
+		if !publishing[live.Record.Key()] && !saving[live.Record.Key()] && !unheard && !live.Record.Ending {
 			if !hasQuorum {
 				// This coordinator may be partitioned from the origins, so the idle time does not advance.
 				a.idleTimes[live] = previous[live]

@@ -1,17 +1,13 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
-	"tuvalo.example/spectator/internal/coordinator/grant"
-	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/joins"
 	"tuvalo.example/spectator/internal/joins/snapshot"
@@ -91,37 +87,6 @@ func mayHaveEncoder(match *store.Match) bool {
 }
 
 func isPublishable(match *store.Match) bool { return mayHaveEncoder(match) && !match.IsRenamed() }
-
-// deleteMatch deletes whichever match has id. It is idempotent.
-func (s *server) deleteMatch(ctx context.Context, id string) error {
-	for key := cluster.MatchKey(""); ; {
-		match, err := s.readIncarnation(ctx, id, key)
-		if err == nil {
-			err = s.deleteIdleMatch(ctx, match)
-		}
-		if key = match.Key(); !errors.Is(err, store.ErrConflict) {
-			return err
-		}
-	}
-}
-
-// expireMatch returns store.ErrConflict if the record has changed since retention chose it.
-func (s *server) expireMatch(ctx context.Context, expiry replication.Expiry) error {
-	matches, err := s.store.FindMatches(ctx, expiry.Key)
-	if err != nil || matches[0].Revision != expiry.Revision {
-		return cmp.Or(err, store.ErrConflict)
-	}
-	return s.deleteIdleMatch(ctx, matches[0])
-}
-
-func (s *server) deleteIdleMatch(ctx context.Context, match store.Match) error {
-	if mayHaveEncoder(&match) {
-		if err := grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord)); err != nil {
-			return err
-		}
-	}
-	return s.catalog.DeleteMatch(ctx, match)
-}
 
 func (s *server) describeMatch(record cluster.MatchRecord) protocol.MatchInfo {
 	info := record.Describe()
