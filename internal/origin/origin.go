@@ -3,7 +3,6 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -140,9 +139,8 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 		last := o.ends.getLastFrame(m.key)
 		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
 	})
-	limit := min(cmp.Or(subscribe.FeedLimit, topology.MaxOriginFeeds), topology.MaxOriginFeeds)
-	if !subscribe.Paused && m.stream.SubscriberCount() >= limit {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", limit)
+	if err := topology.CheckFeedLimit(subscribe, m.stream.SubscriberCount()); err != nil {
+		return nil, err
 	}
 	return m.stream, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -25,6 +26,14 @@ const (
 	// fallbackFeedLimit keeps relays that have lost their parents from taking the feeds of the roots.
 	fallbackFeedLimit = MaxOriginFeeds - RootCount
 )
+
+// CheckFeedLimit returns a CodeOverloaded error if an origin that feeds feedCount relays must refuse subscribe.
+func CheckFeedLimit(subscribe *protocol.Subscribe, feedCount int) error {
+	if limit := min(cmp.Or(subscribe.FeedLimit, MaxOriginFeeds), MaxOriginFeeds); !subscribe.Paused && feedCount >= limit {
+		return protocol.Errorf(protocol.CodeOverloaded, "the origin already feeds %d relays with this match", limit)
+	}
+	return nil
+}
 
 // scoredRelay is a relay with its rendezvous score for one match.
 type scoredRelay struct {
@@ -83,10 +92,10 @@ func FindSources(view *cluster.View, match, self string, current Position) Sourc
 	}
 	own := scoreRelay(match, self)
 	parents := findParents(view, relaysBySite[ownSite], own, current)
-	if len(relaysBySite) == 1 {
-		return Sources{Parents: parents}
-	} else if len(parents) > 0 {
-		return Sources{Parents: parents, FeedLimit: fallbackFeedLimit, IsInterior: true}
+	if hasSites := len(relaysBySite) > 1; len(parents) > 0 {
+		return Sources{Parents: parents, FeedLimit: fallbackFeedLimit, IsInterior: hasSites}
+	} else if !hasSites {
+		return Sources{}
 	}
 	var entries []scoredRelay
 	for _, relays := range relaysBySite {

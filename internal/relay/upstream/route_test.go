@@ -92,3 +92,17 @@ func TestInteriorRelayUsesTheOriginsOnlyIfNoParentAnswers(t *testing.T) {
 	f.answerPings(500 * time.Millisecond)
 	f.FindOpen("active")
 }
+
+// Its parent may be a root that the origins refuse for as long as this relay has a root's feed.
+func TestFormerRootWithAStarvedParentSubscribesAgainUnderItsFeedLimit(t *testing.T) {
+	f := newFixture(t)
+	origin := f.FindOpen("active").Accept(protocol.StateHealthy)
+	f.upstream.SetSources(f.Now, Sources{Parents: []protocol.Endpoint{{Node: "a"}}, Origins: []protocol.Endpoint{{Node: "active"}}, FeedLimit: 14})
+	f.FindOpen("a").Accept(protocol.StateStarved)
+	if f.answerPings(rebalanceInterval + tickInterval); !origin.Closed {
+		t.Fatal("the relay still has the subscription of a root")
+	}
+	if limit := transporttest.ListReceived[*protocol.Subscribe](f.FindOpen("active").Open())[0].FeedLimit; limit != 14 {
+		t.Errorf("the relay subscribed with a feed limit of %d; expected 14", limit)
+	}
+}

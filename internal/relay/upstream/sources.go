@@ -34,6 +34,11 @@ func (u *Upstream) SetSources(now time.Duration, sources Sources) {
 		u.parentReleaseAt = now + originReleaseDelay
 		u.rebalanceAt = u.parentReleaseAt
 	}
+	if sources.FeedLimit == 0 {
+		u.feedReleaseAt = 0
+	} else if u.sources.FeedLimit == 0 && u.usesOrigins {
+		u.feedReleaseAt = now + rebalanceInterval
+	}
 	u.sources = sources
 	u.usesOrigins = u.usesOrigins || len(sources.Parents) == 0
 	u.reconcileLinks(now)
@@ -62,6 +67,7 @@ func (u *Upstream) updateLinks(now time.Duration) {
 			usesOrigins = true
 		}
 	}
+	u.releaseRootFeeds(now)
 	rebalance := now >= u.rebalanceAt
 	if rebalance {
 		u.rebalanceAt = now + rebalanceInterval
@@ -73,6 +79,18 @@ func (u *Upstream) updateLinks(now time.Duration) {
 		u.usesOrigins = usesOrigins
 		u.reconcileLinks(now)
 	}
+}
+
+// releaseRootFeeds replaces the subscriptions of a former root with those that its feed limit allows.
+func (u *Upstream) releaseRootFeeds(now time.Duration) {
+	if u.feedReleaseAt == 0 || now < u.feedReleaseAt || len(u.sources.Parents) == 0 {
+		return
+	}
+	u.feedReleaseAt = 0
+	for _, l := range u.links {
+		l.finished = l.finished || l.origin != ""
+	}
+	u.reconcileLinks(now)
 }
 
 // reconcileLinks opens and closes links to match the sources in use.

@@ -95,6 +95,9 @@ type Upstream struct {
 	parentChangedAt time.Duration
 	// A relay that has become a root keeps its parent until parentReleaseAt, while it connects to the origins.
 	parentReleaseAt time.Duration
+	// A relay that has ceased to be a root keeps a root's subscriptions until feedReleaseAt, if that is not 0.
+	// The origins may refuse its new parent meanwhile.
+	feedReleaseAt time.Duration
 
 	status      Status
 	cursor      protocol.Cursor
