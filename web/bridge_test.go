@@ -68,6 +68,8 @@ type pair struct {
 	publisher *publication.Session
 	cursor    protocol.Cursor // after the last frame received or written
 	effects   []string
+	// encodeDelay is the age of a frame when it is written.
+	encodeDelay time.Duration
 }
 
 func newPair(t *testing.T, b *bridge, seed uint64) *pair {
@@ -147,8 +149,8 @@ func (p *pair) startPublisher(origins []protocol.Endpoint) {
 }
 
 func (p *pair) writeFrame(kind protocol.FrameKind, size int) {
-	frame := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: kind, Timestamp: p.Now, CaptureTime: p.Now}, Payload: make([]byte, size)}
-	p.callBoth("writeFrame", 0, map[string]any{"kind": kind, "size": size}, func() {
+	frame := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: kind, Timestamp: p.Now, CaptureTime: p.Now - p.encodeDelay}, Payload: make([]byte, size)}
+	p.callBoth("writeFrame", 0, map[string]any{"kind": kind, "size": size, "age": protocol.ToMicroseconds(p.encodeDelay)}, func() {
 		header := testenv.Must(p.publisher.WriteFrame(p.Now, frame))(p.T)
 		p.cursor.Advance(&header)
 	})

@@ -144,6 +144,8 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.FindOpen(arguments[0]).SendReceipt(receipt)
 	case "request-keyframe":
 		p.callBoth("requestKeyframe", 0, nil, p.viewer.RequestKeyframe)
+	case "encode-delay": // DURATION
+		p.encodeDelay = testenv.Must(time.ParseDuration(arguments[0]))(p.T)
 	case "write": // KIND, after 1 ms
 		p.Advance(time.Millisecond)
 		p.writeFrame(kindsByName[arguments[0]], 1)
@@ -220,6 +222,24 @@ func TestGoAndJavaScriptSpaceLargeKeyframes(t *testing.T) {
 	}
 	if commandCount != 3 {
 		t.Errorf("%d keyframes were commanded within the period of 4 s; expected 3", commandCount)
+	}
+}
+
+func TestGoAndJavaScriptCommandKeyframesForAStillPicture(t *testing.T) {
+	const frameCount, keyframeSize, maxGOPLength = 200, 10_000, 12
+	p := newPair(t, startBridge(t), 1)
+	p.runCommand("publish", []string{"a"})
+	p.writeFrame(protocol.Keyframe, keyframeSize)
+	origin, gopLength := p.FindOpen("a").Accept(protocol.StateHealthy), 0
+	for range frameCount {
+		origin.Send(&protocol.KeyframeRequest{After: p.cursor.FrameID})
+		p.Advance(protocol.MinKeyframeSpacing)
+		if gopLength++; slices.Contains(p.effects, "keyframerequest") {
+			gopLength, p.effects = 0, nil
+			p.writeFrame(protocol.Keyframe, keyframeSize)
+		} else if p.writeFrame(protocol.T0, 1); gopLength > maxGOPLength {
+			t.Fatalf("no keyframe was commanded for %d frames before frame %d", gopLength, p.cursor.Sequence)
+		}
 	}
 }
 

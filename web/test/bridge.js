@@ -58,7 +58,7 @@ const methods = {
   handleClose: ({ id }) => machine.handleClose(now, id, 'reset'),
   tick: () => machine.tick(now),
   requestKeyframe: () => machine.requestKeyframe(),
-  writeFrame: ({ value: { kind, size } }) => machine.writeFrame(now, { kind, timestamp: now, capture_time: now, payload: new Uint8Array(size) }),
+  writeFrame: ({ value: { kind, size, age } }) => machine.writeFrame(now, { kind, timestamp: now, capture_time: now - age, payload: new Uint8Array(size) }),
   endMatch: () => machine.endMatch(),
 };
 

@@ -27,6 +27,12 @@ type sentFrame struct {
 	captureTime, receivedAt time.Duration
 }
 
+// keyframeTarget is a keyframe to which late live frames may skip.
+type keyframeTarget struct {
+	sequence               uint32
+	captureTime, writtenAt time.Duration
+}
+
 // progress says that a receipt at receivedAt acknowledged the bytes after startOffset.
 type progress struct {
 	receivedAt  time.Duration
@@ -100,7 +106,7 @@ func (s *sender) acknowledgeOldestFrame(now time.Duration) {
 }
 
 // sendFrames sends what the windows allow, and reports whether the encoder should emit a keyframe.
-func (s *sender) sendFrames(now time.Duration, newestKeyframe *protocol.FrameHeader) (requestsKeyframe bool) {
+func (s *sender) sendFrames(now time.Duration, newestKeyframe keyframeTarget) (requestsKeyframe bool) {
 	if !s.link.acceptsBackfill {
 		// Such an origin sends no receipts, and takes only consecutive frames.
 		for _, frame := range s.buffer.listFramesAfter(s.liveThrough) {
@@ -125,7 +131,7 @@ func (s *sender) sendFrames(now time.Duration, newestKeyframe *protocol.FrameHea
 	return false
 }
 
-func (s *sender) skipLateFrames(now time.Duration, keyframe *protocol.FrameHeader) {
+func (s *sender) skipLateFrames(now time.Duration, keyframe keyframeTarget) {
 	position := max(s.receivedThrough, s.skippedThrough)
 	pending := s.buffer.listFramesAfter(position)
 	s.isLate = position < s.buffer.droppedThrough || len(pending) > 0 && s.getArrivalAge(now, pending[0].CaptureTime) > maxLiveAge
@@ -133,9 +139,10 @@ func (s *sender) skipLateFrames(now time.Duration, keyframe *protocol.FrameHeade
 		return
 	}
 	s.needsKeyframe = true
-	// An older keyframe leaves too little time for TCP to regain its rate.
-	if keyframe.Sequence > s.liveThrough && s.getArrivalAge(now, keyframe.CaptureTime) <= maxLiveAge/2 {
-		s.liveThrough, s.skippedThrough, s.isLate, s.needsKeyframe = keyframe.Sequence-1, keyframe.Sequence-1, false, false
+	// TCP needs half of the time that the encoder has left to regain its rate.
+	encodeDelay := min(keyframe.writtenAt-keyframe.captureTime, maxLiveAge)
+	if keyframe.sequence > s.liveThrough && s.getArrivalAge(now, keyframe.captureTime) <= (encodeDelay+maxLiveAge)/2 {
+		s.liveThrough, s.skippedThrough, s.isLate, s.needsKeyframe = keyframe.sequence-1, keyframe.sequence-1, false, false
 	}
 }
 

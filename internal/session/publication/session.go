@@ -55,7 +55,7 @@ type Session struct {
 	random  *rand.Rand
 
 	newest         protocol.Cursor // position after the last frame written
-	newestKeyframe protocol.FrameHeader
+	newestKeyframe keyframeTarget
 	buffer         resendBuffer
 	savedThrough   uint32
 	// takenThrough is the sequence up to which the active origin needs no frame. It does not
@@ -113,7 +113,7 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 	s.updateReachedTime(now)
 	s.newest.Advance(&frame.FrameHeader)
 	if frame.Kind == protocol.Keyframe {
-		s.newestKeyframe = frame.FrameHeader
+		s.newestKeyframe = keyframeTarget{sequence: frame.Sequence, captureTime: frame.CaptureTime, writtenAt: now}
 	}
 	s.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	s.buffer.append(frame)
@@ -182,7 +182,7 @@ func (s *Session) Tick(now time.Duration) {
 	}
 	if s.active != nil {
 		s.replaceLossyStandbys(now)
-		if s.sender.sendFrames(now, &s.newestKeyframe) {
+		if s.sender.sendFrames(now, s.newestKeyframe) {
 			s.keyframes.Request(now, s.newest.FrameID)
 		}
 		if s.sendEnd(); s.active.status.SaveError != s.saveError {

@@ -21,6 +21,8 @@ const (
 	assumedSizeRatio = 10
 	// assumedBitrateKbps applies to a stream that declares none.
 	assumedBitrateKbps = 2500
+	// minDebtTimeout is the least time after a keyframe at which the debt no longer delays a request.
+	minDebtTimeout = 5 * time.Second
 	// periodTolerance is how long after its time a periodic keyframe is still expected.
 	periodTolerance = 100 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type budget struct {
 	keyframe                  protocol.FrameID
 	keyframeAt, transferredAt time.Duration
 	periodicAt                time.Duration // of the latest keyframe that nobody requested
+	// exhaustedAt is the time of exhaust, or 0. Older frames repay nothing.
+	exhaustedAt time.Duration
 }
 
 // satisfiesRequest reports whether a requester that knows only after can join from the latest keyframe.
@@ -45,10 +49,11 @@ func (b *budget) satisfiesRequest(now time.Duration, after protocol.FrameID) boo
 }
 
 func (b *budget) addKeyframe(now time.Duration, id protocol.FrameID, size int, wasRequested bool) {
+	debtLimit := b.getDebtLimit() // a debt above it has timed out
 	b.expectedSize = (cmp.Or(b.expectedSize, float64(size)) + float64(size)) / 2
 	b.keyframe, b.keyframeAt, b.transferredAt = id, now, now+b.getDuration(float64(size), spareShare)
 	if wasRequested {
-		b.debt += float64(size)
+		b.debt = min(b.debt, debtLimit) + float64(size)
 	} else {
 		b.periodicAt = now
 	}
@@ -62,7 +67,7 @@ func (b *budget) addDeltaFrame(size int) {
 }
 
 // exhaust spends the whole burst, whose size the next delta frame determines.
-func (b *budget) exhaust() { b.debt = math.Inf(1) }
+func (b *budget) exhaust(now time.Duration) { b.debt, b.exhaustedAt = math.Inf(1), now }
 
 func (b *budget) getDebtLimit() float64 {
 	return min(burstBytes, (burstKeyframeCount-1)*b.expectedSize)
@@ -75,7 +80,9 @@ func (b *budget) getDuration(byteCount, share float64) time.Duration {
 }
 
 func (b *budget) allowsRequest(now time.Duration) bool {
-	if b.debt > b.getDebtLimit() || now < b.transferredAt {
+	// A still picture repays nothing. It gets the keyframes that urgentShare of the configured bitrate would pay for.
+	isInDebt := b.debt > b.getDebtLimit() && now < max(b.keyframeAt, b.exhaustedAt)+max(minDebtTimeout, b.getDuration(b.expectedSize, urgentShare))
+	if isInDebt || now < b.transferredAt {
 		return false
 	}
 	// Some encoders restart their period at a requested keyframe.

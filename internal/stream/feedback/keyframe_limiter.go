@@ -18,6 +18,7 @@ type KeyframeLimiter struct {
 	pending         bool // a request has had no keyframe yet
 	commanded       bool // the encoder was told of the pending request
 	remainingFrames int  // frames that may still result from the last command
+	commandedAt     time.Duration
 	nextCommandTime time.Duration
 	budget          budget
 }
@@ -44,7 +45,10 @@ func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.Frame
 	} else {
 		l.budget.addDeltaFrame(size)
 	}
-	l.remainingFrames = max(0, l.remainingFrames-1)
+	// A frame that was already in the encoder cannot result from the command.
+	if header.CaptureTime >= l.commandedAt || now >= l.commandedAt+protocol.MaxFrameAge {
+		l.remainingFrames = max(0, l.remainingFrames-1)
+	}
 }
 
 // Poll reports whether to command a keyframe now. Call it after Request and
@@ -53,7 +57,7 @@ func (l *KeyframeLimiter) Poll(now time.Duration) bool {
 	if !l.pending || now < l.nextCommandTime || l.remainingFrames > 0 || !l.budget.allowsRequest(now) {
 		return false
 	}
-	l.commanded, l.remainingFrames = true, commandFrameCount
+	l.commanded, l.commandedAt, l.remainingFrames = true, now, commandFrameCount
 	l.nextCommandTime = now + protocol.MinKeyframeSpacing
 	return true
 }

@@ -24,8 +24,6 @@ type KeyframeMerger struct {
 	deltaBytes     int // observed since the latest keyframe
 	budget         budget
 	enforcesBudget bool
-	// exhaustedAt is the time of ExhaustBudget, or 0. Older frames repay nothing.
-	exhaustedAt time.Duration
 
 	open         bool
 	sent         bool // the open request went upstream at least once
@@ -60,7 +58,7 @@ func (m *KeyframeMerger) ObserveFrame(now time.Duration, header *protocol.FrameH
 	}
 	if header.Kind != protocol.Keyframe {
 		m.deltaBytes += size
-		if m.exhaustedAt == 0 || header.CaptureTime >= m.exhaustedAt {
+		if m.budget.exhaustedAt == 0 || header.CaptureTime >= m.budget.exhaustedAt {
 			m.budget.addDeltaFrame(size)
 		}
 		return
@@ -74,10 +72,7 @@ func (m *KeyframeMerger) ObserveFrame(now time.Duration, header *protocol.FrameH
 func (m *KeyframeMerger) CancelRequest() { m.open, m.sent = false, false }
 
 // ExhaustBudget assumes that another node has spent the whole burst by now.
-func (m *KeyframeMerger) ExhaustBudget(now time.Duration) {
-	m.budget.exhaust()
-	m.exhaustedAt = now
-}
+func (m *KeyframeMerger) ExhaustBudget(now time.Duration) { m.budget.exhaust(now) }
 
 // Poll reports whether to send KeyframeRequest{After: after} upstream now. Call
 // it after Request and periodically: it repeats the open request every

@@ -44,6 +44,10 @@ type Snapshot struct {
 	// KeyframeInterval is the configured period of keyframes. Without one it is the
 	// longest recent GOP, or 0 before the second keyframe.
 	KeyframeInterval time.Duration
+	// GOPStart is the capture time of Keyframe, or of the first frame appended if there was no keyframe.
+	GOPStart time.Duration
+	// IsCatchingUp is true if the newest frame may be part of a backlog, so that later frames already exist.
+	IsCatchingUp bool
 }
 
 // EndIndex returns the index that the next appended frame gets.

@@ -18,6 +18,10 @@ const (
 	maxFrameInterval = 250 * time.Millisecond
 	// frameIntervalMemory is the number of frames over which Snapshot.FrameInterval is averaged.
 	frameIntervalMemory = 32
+	// A frame that arrives older than maxTimelyAge counts as part of a backlog. If all frames
+	// of maxCatchUpTime do, their age is the delay of the encoder and the path.
+	maxTimelyAge   = 500 * time.Millisecond
+	maxCatchUpTime = protocol.MaxFrameAge
 	// defaultBitrateKbps applies to an epoch's first frame if StreamConfig has no bitrate.
 	defaultBitrateKbps = 2500
 )
@@ -28,6 +32,9 @@ type statistics struct {
 	lastTimestamp       time.Duration
 	seconds, totalBytes float64
 	t1Bytes, t1Count    float64
+	// catchUpStart is when the current run of frames older than maxTimelyAge began, if isDelayed.
+	catchUpStart time.Duration
+	isDelayed    bool
 }
 
 // updateSnapshot sets the statistics of next, to which frame is about to be appended.
@@ -41,6 +48,14 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 		next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
 	}
 	next.ByteRate = s.totalBytes / s.seconds
+	if !s.isDelayed {
+		s.catchUpStart = frame.AppendTime
+	}
+	s.isDelayed = frame.AppendTime-frame.CaptureTime > maxTimelyAge
+	next.IsCatchingUp = s.isDelayed && frame.AppendTime < s.catchUpStart+maxCatchUpTime
+	if frame.Kind == protocol.Keyframe || next.EndIndex() == 0 {
+		next.GOPStart = frame.CaptureTime
+	}
 	if frame.Kind == protocol.T1 {
 		s.t1Bytes, s.t1Count = s.t1Bytes+float64(frame.MessageBytes), s.t1Count+1
 		next.MeanT1Bytes = s.t1Bytes / s.t1Count

@@ -36,13 +36,14 @@ const (
 
 	// A GOP of up to maxShortGOP never needs a request.
 	maxShortGOP = 2200 * time.Millisecond
+	// A slow link waits for a periodic keyframe for the configured interval, and at least for minSlowLinkWait.
+	minSlowLinkWait = 10 * time.Second
 	// keyframeDueSoon is how long a joiner waits for a periodic keyframe.
 	keyframeDueSoon = 700 * time.Millisecond
 	// resumerKeyframeDueSoon is longer, because it is mostly slow viewers that
 	// resume without a reference, and their links are not measured yet.
 	resumerKeyframeDueSoon = 3 * time.Second
-	// A ring whose newest frame is older than maxLiveEdgeAge is being backfilled
-	// or has no source, so a request would not help.
+	// A ring that has had no frame for maxLiveEdgeAge has no source, so a request would not help.
 	maxLiveEdgeAge = 500 * time.Millisecond
 )
 
@@ -131,18 +132,21 @@ func (s *Subscriber) selectReportedRate() (rateKbps int) {
 // NeedsKeyframe reports whether the driver should request a keyframe later than
 // snapshot.Keyframe.FrameID, urgently. It is cheap: call it whenever Next has
 // returned false. It stays true until a keyframe arrives or is due soon. A link
-// that is known to be slow never needs one.
+// that is known to be slow needs one only if periodic keyframes do not come.
 func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) bool {
 	if s.relay || !s.referenceLost && !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) {
 		return false
 	}
 	newest := snapshot.Frames[len(snapshot.Frames)-1]
-	if !s.mayBeFast() || s.link.countBytesInFlight() > 0 || now-newest.CaptureTime > maxLiveEdgeAge {
+	if s.link.countBytesInFlight() > 0 || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
 		return false
 	}
-	interval := snapshot.KeyframeInterval
+	interval, gopDuration := snapshot.KeyframeInterval, newest.CaptureTime-snapshot.GOPStart
+	if !s.mayBeFast() {
+		return gopDuration > max(time.Duration(newest.Config.KeyframeIntervalMillis)*time.Millisecond, minSlowLinkWait)+keyframeDueSoon
+	}
 	if interval <= maxShortGOP {
-		return interval == 0
+		return interval == 0 || gopDuration > maxShortGOP+keyframeDueSoon
 	}
 	maxWait := keyframeDueSoon
 	if !s.isJoining() && !s.started {

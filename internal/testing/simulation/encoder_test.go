@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -12,6 +13,7 @@ import (
 const (
 	frameRate         = 30
 	keyframeSizeRatio = 8
+	stillFrameSize    = 30
 	// grantRetryInterval is how often an encoder without a grant competes for the match.
 	grantRetryInterval = 300 * time.Millisecond
 )
@@ -23,6 +25,16 @@ var payloadSource = func() []byte {
 	return source
 }()
 
+// streamShape makes the stream irregular. The zero value is a regular stream.
+type streamShape struct {
+	// A frame is written between encodeDelay and encodeDelay plus encodeJitter after its capture.
+	encodeDelay, encodeJitter time.Duration
+	// declaredGOPMillis, if not nil, replaces the true keyframe interval in StreamConfig.
+	declaredGOPMillis *int
+	// stillInterval, if not 0, is the frame interval of a still picture, whose delta frames have stillFrameSize.
+	stillInterval time.Duration
+}
+
 // encoder emits L1T2 frames through the real publication.Session.
 type encoder struct {
 	connector
@@ -33,6 +45,7 @@ type encoder struct {
 	gopIndex        int
 	forceKeyframe   bool
 	extraKeyframeAt time.Duration
+	writeAt         time.Duration // of the latest delayed frame
 	// frames is the log by which viewers are judged. Its capture times are true time.
 	frames []protocol.Frame
 }
@@ -58,10 +71,13 @@ func (e *encoder) startSession(grant protocol.Grant) {
 	stream := protocol.StreamConfig{
 		Codec: "vp8", Width: 640, Height: 360, BitrateKbps: w.bitrateKbps, KeyframeIntervalMillis: w.gopLength * 1000 / frameRate,
 	}
+	if w.declaredGOPMillis != nil {
+		stream.KeyframeIntervalMillis = *w.declaredGOPMillis
+	}
 	e.session = publication.New(publication.Config{Grant: grant, Stream: stream, Seed: w.random.Uint64()}, &e.connector, e)
 	e.machine, e.afterEvent, e.startedAt, e.targetKbps = e.session, e.tickMachine, w.now, w.bitrateKbps
 	w.encoders[grant.Epoch] = e
-	e.repeatAction(time.Second/frameRate, e.encodeFrame)
+	e.repeatAction(cmp.Or(w.stillInterval, time.Second/frameRate), e.encodeFrame)
 }
 
 func (e *encoder) encodeFrame() {
@@ -82,16 +98,29 @@ func (e *encoder) encodeFrame() {
 	}
 	gopBytes := float64(e.targetKbps) * 1000 / 8 * float64(w.gopLength) / frameRate
 	size := int(gopBytes / float64(w.gopLength-1+keyframeSizeRatio) * sizeRatio * (0.7 + 0.6*w.random.Float64()))
+	if w.stillInterval > 0 && kind != protocol.Keyframe {
+		size = stillFrameSize
+	}
 	frame := protocol.Frame{
 		FrameHeader: protocol.FrameHeader{Kind: kind, Timestamp: w.now - e.startedAt, CaptureTime: e.readClock()},
 		Payload:     payloadSource[w.random.IntN(len(payloadSource)-size):][:size],
 	}
 	e.forceKeyframe, e.gopIndex = false, (e.gopIndex+1)%w.gopLength
+	if w.encodeDelay == 0 {
+		e.writeFrame(frame)
+		return
+	}
+	e.writeAt = max(e.writeAt, w.now+w.encodeDelay+w.drawDuration(0, w.encodeJitter+1))
+	e.scheduleAfter(e.writeAt-w.now, func() { e.writeFrame(frame) })
+}
+
+func (e *encoder) writeFrame(frame protocol.Frame) {
+	w := e.world
 	var err error
 	if frame.FrameHeader, err = e.session.WriteFrame(e.readClock(), frame); err != nil {
 		w.reportViolation(violationProtocol, "%s could not write a frame: %v", e.id, err)
 	}
-	frame.CaptureTime = w.now
+	frame.CaptureTime -= e.clockOffset
 	e.frames = append(e.frames, frame)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/relay/upstream"
 	"tuvalo.example/spectator/internal/stream/fanout"
@@ -81,7 +82,7 @@ func (r *relay) drawView() {
 	for _, id := range slices.Concat(w.relayIDs, w.originIDs) {
 		r.view.Nodes[id] = cluster.Node{
 			ID: id, Role: cluster.Role(w.processes[id].role), InternalURL: "http://" + id, Site: w.sitesByID[id],
-			Live: w.random.Float64() >= w.falseDeathProbability,
+			Live: w.random.Float64() >= w.falseDeathProbability && (!w.reportsDeaths || !w.processes[id].dead),
 		}
 	}
 }
@@ -107,11 +108,21 @@ func (w *world) startOrigin(id string) {
 		connection.onMessage = func(data []byte) {
 			if request, ok := parseMessage(data).(*protocol.Publish); ok {
 				o.admitEncoder(connection, request)
+			} else if err := o.checkFeedLimit(parseMessage(data).(*protocol.Subscribe)); err != nil {
+				connection.sendMessage(protocol.AsError(err))
+				connection.closeSocket()
 			} else {
 				o.addSubscriber(connection, data, func(request *protocol.Subscribe) { o.match.ObserveEpoch(w.parseRoute(request.Route).Epoch) })
 			}
 		}
 	}
+}
+
+func (o *origin) checkFeedLimit(request *protocol.Subscribe) error {
+	if !o.world.limitsOriginFeeds {
+		return nil
+	}
+	return topology.CheckFeedLimit(request, o.SubscriberCount())
 }
 
 func (o *origin) admitEncoder(connection *socket, request *protocol.Publish) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/cluster/topology"
 	"tuvalo.example/spectator/internal/session/subscription"
 	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/tcplink"
@@ -69,4 +70,36 @@ func TestRelayPausesCostNoFrame(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The other relays fall back to the origins, which feed fewer relays than this tree has.
+func TestRestartedRootsOfAWideTreeGetTheirFeeds(t *testing.T) {
+	const relayCount = 26
+	checkWorlds(t, 4+getSeedCount()/200, func(w *world) {
+		w.viewerCount, w.relayIDs, w.relayFanout, w.bitrateKbps = 0, listNodeIDs("relay", relayCount), topology.DefaultFanout, 250
+		w.gopLength, w.hasIsolatedFaults, w.limitsOriginFeeds, w.falseDeathProbability = frameRate, false, true, 0
+		w.reportsDeaths = true
+		w.defect = defectSingleCandidate // each viewer shows whether its own relay has frames
+		w.startCluster()
+		for range relayCount {
+			w.addFastViewer()
+		}
+		w.runUntil(warmupPeriod)
+		restartAt := w.now + w.drawDuration(time.Second, maxFaultDuration)
+		for range 2 { // the roots, and the relays that succeed them
+			observer := w.relays[w.relayIDs[0]]
+			observer.drawView()
+			for _, id := range w.relayIDs {
+				if root := w.processes[id]; len(topology.FindSources(observer.view, w.match, id, topology.Position{}).Parents) == 0 {
+					root.killProcess()
+					w.scheduleEvent(restartAt, nil, func() { w.restartNode(root) })
+				}
+			}
+		}
+		w.reportsDeaths = w.random.IntN(2) == 0 // a restart can precede the coordinators' timeout
+		w.runUntil(w.now + 2*recoveryPeriod)
+		for _, v := range w.viewers {
+			v.requirePicture(0, "the recovery period")
+		}
+	})
 }

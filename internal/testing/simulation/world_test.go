@@ -76,7 +76,12 @@ type world struct {
 	faults                       []faultInterval
 	// falseDeathProbability is the chance that a relay's view lists a given live relay as dead.
 	falseDeathProbability float64
+	// reportsDeaths makes views list dead nodes as dead.
+	reportsDeaths bool
 	siteLayout
+	streamShape
+	// limitsOriginFeeds makes origins refuse relays, as package origin does.
+	limitsOriginFeeds bool
 
 	processes  map[string]*process
 	partitions map[string]partition

@@ -4,6 +4,8 @@ import { CHUNK_DATA_SIZE, FrameKind, MAX_FRAME_AGE, MILLISECOND, splitFrame } fr
  * @import {OriginLink} from './origin-link.js'
  * @import {Frame} from './protocol.js'
  * @import {ResendBuffer} from './resend-buffer.js'
+ *
+ * @typedef {{sequence: number, captureTime: number, writtenAt: number}} KeyframeTarget A keyframe to which late live frames may skip.
  */
 
 /** The age on arrival at the origin beyond which a frame is too late for viewers. */
@@ -66,7 +68,7 @@ export class FrameSender {
 
   /**
    * Sends what the windows allow, and returns whether the encoder should emit a keyframe.
-   * @param {number} now @param {Pick<Frame, 'sequence' | 'capture_time'>} newestKeyframe
+   * @param {number} now @param {KeyframeTarget} newestKeyframe
    */
   sendFrames(now, newestKeyframe) {
     if (!this.#link.acceptsBackfill) {
@@ -107,15 +109,16 @@ export class FrameSender {
     if (this.#getArrivalAge(now, captureTime) <= MAX_LIVE_AGE) this.timelyFrames.push({ sequence, receivedAt: now });
   }
 
-  /** @param {number} now @param {Pick<Frame, 'sequence' | 'capture_time'>} keyframe */
+  /** @param {number} now @param {KeyframeTarget} keyframe */
   #skipLateFrames(now, keyframe) {
     const position = Math.max(this.receivedThrough, this.#skippedThrough);
     const pending = this.#buffer.getFrameAfter(position);
     this.#isLate = position < this.#buffer.droppedThrough || this.#getArrivalAge(now, pending?.capture_time ?? now) > MAX_LIVE_AGE;
     if (!this.#isLate) return;
     this.#needsKeyframe = true;
-    // An older keyframe leaves too little time for TCP to regain its rate.
-    if (keyframe.sequence <= this.#liveThrough || this.#getArrivalAge(now, keyframe.capture_time) > MAX_LIVE_AGE / 2) return;
+    // TCP needs half of the time that the encoder has left to regain its rate.
+    const encodeDelay = Math.min(keyframe.writtenAt - keyframe.captureTime, MAX_LIVE_AGE);
+    if (keyframe.sequence <= this.#liveThrough || this.#getArrivalAge(now, keyframe.captureTime) > (encodeDelay + MAX_LIVE_AGE) / 2) return;
     this.#liveThrough = this.#skippedThrough = keyframe.sequence - 1;
     this.#isLate = this.#needsKeyframe = false;
   }

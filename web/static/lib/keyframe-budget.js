@@ -1,4 +1,4 @@
-import { MILLISECOND } from './protocol.js';
+import { MILLISECOND, SECOND } from './protocol.js';
 
 /** @import {StreamConfig} from './protocol.js' */
 
@@ -10,6 +10,8 @@ const REPAYMENT_SHARE = 0.1;
 /** The fraction of the bitrate that the slowest fast link has beyond the stream. */
 const SPARE_SHARE = 0.5;
 const ASSUMED_BITRATE_KBPS = 2500;
+/** The least time after a keyframe at which the debt no longer delays a request. */
+const MIN_DEBT_TIMEOUT = 5 * SECOND;
 /** How long after its time a periodic keyframe is still expected. */
 const PERIOD_TOLERANCE = 100 * MILLISECOND;
 
@@ -32,10 +34,11 @@ export class KeyframeBudget {
 
   /** @param {number} now @param {number} size @param {boolean} wasRequested */
   addKeyframe(now, size, wasRequested) {
+    const debtLimit = this.#getDebtLimit(); // a debt above it has timed out
     this.#expectedSize = ((this.#expectedSize || size) + size) / 2;
     this.#keyframeAt = now;
     this.#transferredAt = now + this.#getDuration(size, SPARE_SHARE);
-    if (wasRequested) this.#debt += size;
+    if (wasRequested) this.#debt = Math.min(this.#debt, debtLimit) + size;
     else this.#periodicAt = now;
   }
 
@@ -46,8 +49,10 @@ export class KeyframeBudget {
 
   /** @param {number} now */
   allowsRequest(now) {
-    const debtLimit = Math.min(BURST_BYTES, (BURST_KEYFRAME_COUNT - 1) * this.#expectedSize);
-    if (this.#debt > debtLimit || now < this.#transferredAt) return false;
+    const debtLimit = this.#getDebtLimit();
+    // A still picture repays nothing. It gets the keyframes that REPAYMENT_SHARE of the configured bitrate would pay for.
+    const debtTimeout = Math.max(MIN_DEBT_TIMEOUT, this.#getDuration(this.#expectedSize, REPAYMENT_SHARE));
+    if ((this.#debt > debtLimit && now < this.#keyframeAt + debtTimeout) || now < this.#transferredAt) return false;
     // Some encoders restart their period at a requested keyframe.
     const nextPeriodicAt = [this.#periodicAt, this.#keyframeAt].map((time) => time + this.#interval).find((time) => now <= time + PERIOD_TOLERANCE);
     if (this.#interval === 0 || nextPeriodicAt === undefined) return true;
@@ -55,6 +60,10 @@ export class KeyframeBudget {
     const latestAt = nextPeriodicAt - this.#getDuration(this.#expectedSize, SPARE_SHARE);
     const isLast = now + this.#getDuration(this.#debt + this.#expectedSize - debtLimit, REPAYMENT_SHARE) > latestAt;
     return now <= latestAt && (!isLast || now >= (this.#keyframeAt + nextPeriodicAt) / 2);
+  }
+
+  #getDebtLimit() {
+    return Math.min(BURST_BYTES, (BURST_KEYFRAME_COUNT - 1) * this.#expectedSize);
   }
 
   /** Returns the time that `byteCount` bytes take at `share` of the bitrate. @param {number} byteCount @param {number} share */

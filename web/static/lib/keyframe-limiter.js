@@ -16,6 +16,7 @@ export class KeyframeLimiter {
   #pending = false;
   #commanded = false;
   #remainingFrames = 0;
+  #commandedAt = 0;
   #nextCommandAt = 0;
 
   /** @param {Partial<StreamConfig>} config */
@@ -29,7 +30,7 @@ export class KeyframeLimiter {
   }
 
   /** @param {number} now @param {Frame} frame */
-  observeFrame(now, { kind, epoch, sequence, payload }) {
+  observeFrame(now, { kind, epoch, sequence, payload, capture_time: captureTime }) {
     if (kind === FrameKind.KEYFRAME) {
       // A periodic keyframe may precede the commanded one, so every keyframe soon after a command counts as extra.
       if (this.#commanded || this.#remainingFrames > 0) this.#nextCommandAt = now + MIN_KEYFRAME_SPACING;
@@ -39,6 +40,7 @@ export class KeyframeLimiter {
     } else {
       this.#budget.addDeltaFrame(payload.length);
     }
+    if (captureTime < this.#commandedAt && now < this.#commandedAt + MAX_FRAME_AGE) return; // it was already in the encoder
     this.#remainingFrames = Math.max(this.#remainingFrames - 1, 0);
   }
 
@@ -46,6 +48,7 @@ export class KeyframeLimiter {
   pollCommand(now) {
     if (!this.#pending || now < this.#nextCommandAt || this.#remainingFrames > 0 || !this.#budget.allowsRequest(now)) return false;
     this.#commanded = true;
+    this.#commandedAt = now;
     this.#remainingFrames = COMMAND_FRAME_COUNT;
     this.#nextCommandAt = now + MIN_KEYFRAME_SPACING;
     return true;

@@ -54,7 +54,7 @@ export class Publication {
   /** @type {OriginLink | undefined} */
   #active;
   #newest;
-  #newestKeyframe = { sequence: 0, capture_time: 0 };
+  #newestKeyframe = { sequence: 0, captureTime: 0, writtenAt: 0 };
   /** Of the latest activation. @type {FrameSender | undefined} */
   #sender;
   #buffer = new ResendBuffer();
@@ -113,7 +113,7 @@ export class Publication {
     }
     this.#updateReachedTime(now);
     this.#newest = getCursorAfter(frame);
-    if (frame.kind === FrameKind.KEYFRAME) this.#newestKeyframe = frame;
+    if (frame.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { sequence: frame.sequence, captureTime: frame.capture_time, writtenAt: now };
     this.#keyframes.observeFrame(now, frame);
     this.#buffer.append(frame);
     this.#buffer.trim(now, Math.min(this.#savedThrough, this.#active?.acceptsBackfill ? this.#takenThrough : Infinity));
