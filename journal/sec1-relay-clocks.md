@@ -11,4 +11,6 @@ nodes with one wrong time server would then outvote a single coordinator and all
 
 **Test.** `TestWrongClocksMakeNoMatchOlder` failed before the fix, for clocks that are ahead and for clocks that are behind.
 
+**Rerun.** The tester's script and its control both pass on real processes.
+
 **Cost.** Retention by age needs three live coordinators or archive nodes. A relay's key can still postpone it.

@@ -17,5 +17,7 @@ turn the check off.
 **Tests.** `TestRelayCannotTakeTheIDOfAnotherRole` and `TestRelayCertificateReadsOnlyTheMatchOfAReplayURL` failed before the fix.
 `TestRelayThatRegisteredFirstLosesTheIDOfAnotherRole` covers the restart.
 
+**Rerun.** The tester's script and its control both pass on real processes.
+
 **Cost.** An ID needs `tuvalo remove-node` before it changes role. An archive node verifies one signature per URL token in 10 s.
 A relay of `3c65ee8` serves no replay once a coordinator is upgraded.

@@ -223,3 +223,35 @@ func measureServerHandshake(b *testing.B, serverConfig, clientConfig *tls.Config
 	<-clientDone
 	return elapsed - conn.waitTime
 }
+
+func TestTruncatedTokenKeysAreRefused(t *testing.T) {
+	key := testenv.Must(ReadTextFile(filepath.Join(newFixture(t).directory, "relay", tokenPublicKeyFile)))(t)
+	for length := 1; length <= len(key); length++ {
+		content := slices.Concat([]byte("# ----- current key -----\n"), key, []byte("\n"), key[:length])
+		if keys, err := parseTokenKeys([][]byte{content}); (err == nil) != (length == len(key)) {
+			t.Fatalf("with %d of the second key's %d bytes: %d keys, error %v", length, len(key), len(keys), err)
+		}
+	}
+}
+
+func FuzzParseTokenKeys(f *testing.F) {
+	key := testenv.Must(os.ReadFile(filepath.Join(newFixture(f).directory, "relay", tokenPublicKeyFile)))(f)
+	f.Add(slices.Concat(key, key))
+	f.Add(slices.Concat(key[:92], key))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		startCount := bytes.Count(slices.Concat([]byte("\n"), content), []byte("\n-----BEGIN PUBLIC KEY-----\n"))
+		if keys, err := parseTokenKeys([][]byte{content}); err == nil && len(keys) < startCount {
+			t.Errorf("loaded %d of %d keys without an error", len(keys), startCount)
+		}
+	})
+}
+
+func TestMinterFollowsARotatedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current, next := newFixture(t), newFixture(t)
+		testenv.RequireNoError(t, os.Rename(filepath.Join(next.directory, TokenKeyFile), filepath.Join(current.directory, TokenKeyFile)))
+		time.Sleep(reloadInterval)
+		token := testenv.Must(current.minter.Mint(ScopeWatch, "final", time.Hour))(t)
+		testenv.RequireNoError(t, next.relay.VerifyToken(token, ScopeWatch, "final"))
+	})
+}

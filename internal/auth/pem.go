@@ -23,6 +23,9 @@ const (
 
 var lineBreakPattern = regexp.MustCompile(`[\s\pZ]*[\r\n][\s\pZ]*`)
 
+// blockStartPattern also matches a first line that the end of the file has truncated.
+var blockStartPattern = regexp.MustCompile(`-----BEGIN|(?m:^)(-{1,5}|-----B(E(GI?)?)?)\z`)
+
 // ReadTextFile reads a credential in UTF-8, or in UTF-16 with a byte order mark. It returns
 // the lines that are not blank, without surrounding white space and separated by "\n".
 func ReadTextFile(path string) ([]byte, error) {
@@ -39,7 +42,9 @@ func ReadTextFile(path string) ([]byte, error) {
 // parsePEM returns the values of all blocks of blockType, of which there must be at least one.
 func parsePEM[T any](content []byte, blockType string, parseDER func([]byte) (any, error)) ([]T, error) {
 	var values []T
+	blockCount := 0
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blockCount++
 		if block.Type != blockType {
 			continue
 		}
@@ -55,6 +60,9 @@ func parsePEM[T any](content []byte, blockType string, parseDER func([]byte) (an
 	}
 	if len(values) == 0 {
 		return nil, fmt.Errorf("no valid PEM block of type %q", blockType)
+	}
+	if len(blockStartPattern.FindAllIndex(content, -1)) > blockCount { // pem.Decode skips such a block
+		return nil, errors.New("a PEM block is incomplete or damaged")
 	}
 	return values, nil
 }

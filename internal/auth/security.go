@@ -23,6 +23,7 @@ const InternalServerName = "node.tuvalo.internal"
 type Security struct {
 	directory         string // empty without credentials
 	authority         *x509.CertPool
+	authorityPEM      []byte
 	nodeCertificate   *reloader[*tls.Certificate]
 	publicCertificate *reloader[*tls.Certificate]
 	tokenKeys         *reloader[[]tokenKey]
@@ -66,7 +67,7 @@ func Load(options Options) (*Security, error) {
 	s := &Security{directory: options.Directory, tokenAudience: cmp.Or(options.TokenAudience, defaultTokenAudience)}
 	files := s.InternalFiles()
 	var err error
-	if s.authority, err = loadCertificatePool(files.CAFile); err != nil {
+	if s.authority, s.authorityPEM, err = loadCertificatePool(files.CAFile); err != nil {
 		return nil, err
 	}
 	s.nodeCertificate, err = newReloader(options.Logger, func(contents [][]byte) (*tls.Certificate, error) {
@@ -127,7 +128,7 @@ func (s *Security) parseNodeCertificate(contents [][]byte, role cluster.Role) (*
 // HasCredentials reports whether TLS and tokens are in force.
 func (s *Security) HasCredentials() bool { return s.directory != "" }
 
-// Files locates the mutual TLS credentials for etcd, which reads them itself.
+// Files locates the mutual TLS credentials.
 type Files struct {
 	CertFile, KeyFile, CAFile string
 }
@@ -138,8 +139,12 @@ func (s *Security) InternalFiles() Files {
 	if !s.HasCredentials() {
 		return Files{}
 	}
-	keyPair := filepath.Join(s.directory, nodeKeyPairFile)
-	return Files{CertFile: keyPair, KeyFile: keyPair, CAFile: filepath.Join(s.directory, CAFile)}
+	return locateInternalFiles(s.directory)
+}
+
+func locateInternalFiles(directory string) Files {
+	keyPair := filepath.Join(directory, nodeKeyPairFile)
+	return Files{CertFile: keyPair, KeyFile: keyPair, CAFile: filepath.Join(directory, CAFile)}
 }
 
 // CertificateExpiry returns the earlier expiry of the node and public

@@ -81,21 +81,21 @@ func (s *Security) InternalClientTLS(serverRoles ...cluster.Role) *tls.Config {
 // LoadClientTLS returns a configuration for clients that trusts only the
 // certificate authorities in the PEM file caFile.
 func LoadClientTLS(caFile string) (*tls.Config, error) {
-	pool, err := loadCertificatePool(caFile)
+	pool, _, err := loadCertificatePool(caFile)
 	if err != nil {
 		return nil, err
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: pool}, nil
 }
 
-func loadCertificatePool(path string) (*x509.CertPool, error) {
+func loadCertificatePool(path string) (*x509.CertPool, []byte, error) {
 	content, err := ReadTextFile(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	pool := x509.NewCertPool()
 	if !pool.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s: no valid PEM block of type %q", path, certificateBlock)
+		return nil, nil, fmt.Errorf("%s: no valid PEM block of type %q", path, certificateBlock)
 	}
-	return pool, nil
+	return pool, content, nil
 }

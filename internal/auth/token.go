@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"crypto/ecdsa"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -40,16 +41,6 @@ var (
 	allScopes   = []Scope{ScopeWatch, ScopeReplay, ScopePublish, ScopeMetrics, ScopeAdmin}
 	tokenParser = jwt.NewParser(jwt.WithValidMethods([]string{"ES256"}), jwt.WithExpirationRequired())
 )
-
-type tokenClaims struct {
-	jwt.RegisteredClaims
-	// Audience shadows the embedded field, which is nil both for an empty list and for no claim.
-	Audience *jwt.ClaimStrings `json:"aud,omitempty"`
-	Scope    string            `json:"scope"`
-	Match    string            `json:"match"`
-	// Site is ignored unless it is a site's name, because an issuer may use this claim for something else.
-	Site any `json:"site,omitempty"`
-}
 
 // VerifyToken returns nil if token permits scope on match. An action on the whole
 // cluster passes AnyMatch or "" as match. Without credentials every token passes.
@@ -137,7 +128,7 @@ func (s *Security) checkRestrictions(header map[string]any, audience *jwt.ClaimS
 
 // Minter signs tokens. No node holds its key.
 type Minter struct {
-	key *ecdsa.PrivateKey
+	key *reloader[*ecdsa.PrivateKey]
 }
 
 // LoadMinter reads the token key from a directory made by CreateCredentials.
@@ -145,9 +136,15 @@ func LoadMinter(directory string) (*Minter, error) {
 	return LoadMinterKey(filepath.Join(directory, TokenKeyFile))
 }
 
-// LoadMinterKey reads an ECDSA P-256 private key in PKCS #8 PEM form.
+// LoadMinterKey reads an ECDSA P-256 private key in PKCS #8 PEM form, and again when the file changes.
 func LoadMinterKey(path string) (*Minter, error) {
-	key, err := readPrivateKey[*ecdsa.PrivateKey](path)
+	key, err := newReloader(nil, func(contents [][]byte) (*ecdsa.PrivateKey, error) {
+		keys, err := parsePEM[*ecdsa.PrivateKey](contents[0], privateKeyBlock, x509.ParsePKCS8PrivateKey)
+		if err != nil {
+			return nil, err
+		}
+		return keys[0], nil
+	}, path)
 	if err != nil {
 		return nil, err
 	}
@@ -179,5 +176,5 @@ func (m *Minter) MintForSite(scope Scope, match, site string, ttl time.Duration)
 		claims.Site = site
 	}
 	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(ttl))
-	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(m.key)
+	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(m.key.get())
 }

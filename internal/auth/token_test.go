@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +49,7 @@ func (f fixture) signWithHeader(t testing.TB, header, claims string) string {
 	encode := base64.RawURLEncoding.EncodeToString
 	signingInput := encode([]byte(header)) + "." + encode([]byte(claims))
 	digest := sha256.Sum256([]byte(signingInput))
-	r, s, err := ecdsa.Sign(rand.Reader, f.minter.key, digest[:])
+	r, s, err := ecdsa.Sign(rand.Reader, f.minter.key.get(), digest[:])
 	testenv.RequireNoError(t, err)
 	return signingInput + "." + encode(append(r.FillBytes(make([]byte, 32)), s.FillBytes(make([]byte, 32))...))
 }
@@ -192,5 +194,43 @@ func BenchmarkVerify(b *testing.B) {
 		for b.Loop() {
 			testenv.Must(f.relay.VerifyAssignment(PurposeRoute, route))(b)
 		}
+	})
+}
+
+func TestOnlyListedClaimsCount(t *testing.T) {
+	f := newFixture(t)
+	const unauthorized, forbidden = protocol.CodeUnauthorized, protocol.CodeForbidden
+	for claims, expected := range map[string]protocol.ErrorCode{
+		`"scope":"watch","match":"final","exp":9e9,"sub":42,"jti":7,"iss":{},"iat":"now"`: "",
+		`"scope":"watch","match":"final","exp":9e9,"Aud":"chat","NBF":9e9,"EXP":1`:        "",
+		`"scope":"watch","match":"final","exp":9223372036854775807`:                       "",
+		`"scope":"watch","match":"other","exp":9e9,"Match":"final"`:                       forbidden,
+		`"scope":"metrics","match":"final","exp":9e9,"Scope":"admin"`:                     forbidden,
+		`"scope":"watch","match":"final","exp":1,"Exp":9e9`:                               unauthorized,
+		`"scope":"watch","match":"final","exp":-1e30`:                                     unauthorized,
+		`"scope":"watch","match":"final","exp":null`:                                      unauthorized,
+		`"scope":"watch","match":"final","exp":9e9,"nbf":9223372036854775807`:             unauthorized,
+		`"scope":"watch","match":"final","exp":9e9,"nbf":1e999`:                           unauthorized,
+	} {
+		t.Run(claims, func(t *testing.T) {
+			testenv.RequireCode(t, f.relay.VerifyToken(f.signClaims(t, "{"+claims+"}"), ScopeWatch, "final"), expected)
+		})
+	}
+}
+
+func FuzzUnlistedClaim(f *testing.F) {
+	own := newFixture(f)
+	f.Add("Match", `"other"`)
+	f.Add("\u017fcope", `"admin"`)
+	f.Add("sub", `[1]`)
+	f.Fuzz(func(t *testing.T, name, value string) {
+		isListed := slices.Contains([]string{"scope", "match", "exp", "nbf", "aud"}, name)
+		claims, err := json.Marshal(map[string]json.RawMessage{name: []byte(value)})
+		if err != nil || isListed || len(claims) > MaxTokenSize/2 {
+			return
+		}
+		token := own.signClaims(t, `{"scope":"watch","match":"final","exp":9e9,`+string(claims[1:]))
+		testenv.RequireNoError(t, own.relay.VerifyToken(token, ScopeWatch, "final"))
+		testenv.RequireCode(t, own.relay.VerifyToken(token, ScopeAdmin, "final"), protocol.CodeForbidden)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,7 +26,9 @@ type durableFiles struct{ fs.FS }
 
 func (d durableFiles) ReadDir(name string) ([]fs.DirEntry, error) {
 	entries, err := fs.ReadDir(d.FS, name)
-	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) == ".tmp" }), err
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		return filepath.Ext(entry.Name()) == ".tmp" || strings.HasPrefix(entry.Name(), ".")
+	}), err
 }
 
 // backUpDisk returns a function that restores a coordinator's data directory to its present state.

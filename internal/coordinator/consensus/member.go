@@ -61,6 +61,10 @@ type Member struct {
 	peerURLs   []string
 	httpClient *http.Client
 	etcdLogger *zap.Logger
+	history    atomic.Pointer[historyFile] // nil until Run has locked the directory
+	// Run owns these.
+	credentialFiles auth.Files
+	hasStarted      bool
 
 	mutex       sync.Mutex
 	server      *etcdserver.EtcdServer // nil while etcd is stopped
@@ -69,6 +73,7 @@ type Member struct {
 	replaceMutex sync.Mutex // serializes membership changes
 	// These are the fields of memberState that are not on disk.
 	isJoining, isRemoved, isDefragmenting atomic.Bool
+	memberCount                           atomic.Int32
 }
 
 // NewMember validates config. The member is idle until Run.
@@ -103,9 +108,19 @@ func (m *Member) Run(ctx context.Context, use ClientUser) error {
 	if err := m.truncateTornTail(); err != nil {
 		return fmt.Errorf("repair the log in %s: %w", m.getEtcdDirectory(), err)
 	}
+	if err := m.loadHistory(lock.Name()); err != nil {
+		return fmt.Errorf("update the history in --data-dir %s: %w", m.config.Directory, err)
+	}
+	files, stopExport, err := m.config.Security.ExportInternalFiles(filepath.Join(m.config.Directory, "etcd-credentials"))
+	if err != nil {
+		return fmt.Errorf("copy the node certificate for etcd: %w", err)
+	}
+	defer stopExport()
+	m.credentialFiles = files
 	for ctx.Err() == nil {
 		etcd, err := m.startWhenSafe(ctx)
 		if err == nil {
+			m.recordStart()
 			m.serveClient(ctx, etcd.Server, use)
 			hardStop := time.AfterFunc(leaderTransferTimeout, etcd.Server.HardStop)
 			etcd.Close()
@@ -135,7 +150,7 @@ func (m *Member) startWhenSafe(ctx context.Context) (*embed.Etcd, error) {
 			}
 		case action == actionBootstrap && logError != nil:
 			return nil, logError
-		case action == actionRecover, m.config.ForceNewCluster && self.hasLog():
+		case action == actionRecover, m.isForced(self, peers):
 			return m.startAsOnlyMember()
 		case action != actionWait:
 			m.config.Logger.Info("starting etcd", "has_log", self.hasLog())
@@ -144,7 +159,9 @@ func (m *Member) startWhenSafe(ctx context.Context) (*embed.Etcd, error) {
 		if time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
 			m.config.Logger.Warn("waiting for the other coordinators before starting etcd",
-				"answering_peer_count", len(peers), "has_log", self.hasLog(), "removed", self.Removed, "error", errors.Join(logError, rejoinError))
+				"answering_peer_count", len(peers), "has_log", self.hasLog(), "removed", self.Removed,
+				"has_restored_disk", hasRestoredDisk(self, peers), "ignores_used_force_new_cluster", m.config.ForceNewCluster && self.hasLog(),
+				"error", errors.Join(logError, rejoinError))
 		}
 		select {
 		case <-ctx.Done():
@@ -204,7 +221,7 @@ func (m *Member) newEtcdConfig(memberURLs []string) *embed.Config {
 	config.StrictReconfigCheck = false
 	config.QuotaBackendBytes = m.config.QuotaBytes
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(m.etcdLogger)
-	if files := m.config.Security.InternalFiles(); m.config.Security.HasCredentials() {
+	if files := m.credentialFiles; m.config.Security.HasCredentials() {
 		config.PeerTLSInfo = transport.TLSInfo{
 			CertFile: files.CertFile, KeyFile: files.KeyFile, TrustedCAFile: files.CAFile, ServerName: auth.InternalServerName,
 			AllowedCNs: []string{string(cluster.RoleCoordinator)},
@@ -215,6 +232,7 @@ func (m *Member) newEtcdConfig(memberURLs []string) *embed.Config {
 
 // serveClient returns when ctx is cancelled or the member has left the cluster.
 func (m *Member) serveClient(ctx context.Context, server *etcdserver.EtcdServer, use ClientUser) {
+	m.memberCount.Store(0)
 	m.setServer(server, etcdhttp.NewPeerHandler(m.etcdLogger, server))
 	defer m.setServer(nil, nil)
 	client := v3client.New(server)
@@ -228,6 +246,7 @@ func (m *Member) serveClient(ctx context.Context, server *etcdserver.EtcdServer,
 		if err := m.markJoined(); err != nil {
 			m.config.Logger.Error("cannot mark the data directory as joined", "error", err)
 		}
+		group.Go(func() { m.recordHistory(ctx, server) })
 		use(ctx, client)
 	})
 	server.GoAttach(func() { m.reclaimSpace(ctx, server) }) // etcd waits for it before it closes the database
@@ -259,6 +278,7 @@ func (m *Member) waitUntilExcluded(ctx context.Context, server *etcdserver.EtcdS
 			return
 		case <-time.After(time.Second):
 			excludedCount++
+			m.memberCount.Store(int32(len(server.Cluster().Members())))
 			if server.Leader() != 0 || !m.needsRestart(ctx) {
 				excludedCount = 0
 			}

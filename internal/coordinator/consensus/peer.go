@@ -44,7 +44,7 @@ type replaceReply struct {
 func (m *Member) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	server, raftHandler := m.getServer()
 	switch {
-	case request.URL.Path == statePath:
+	case request.URL.Path == statePath && m.history.Load() != nil:
 		state, _ := m.readState() // an unreadable log counts as none
 		httpapi.WriteJSON(w, http.StatusOK, state)
 	case server == nil:
@@ -76,8 +76,10 @@ func (w raftWriter) Flush() {
 func (m *Member) readState() (memberState, error) {
 	state := memberState{URL: m.config.SelfURL, Joined: fileutil.Exist(m.getJoinedPath()), Joining: m.isJoining.Load(), Removed: m.isRemoved.Load()}
 	state.Defragmenting = m.isDefragmenting.Load()
+	state.MemberCount = int(m.memberCount.Load())
+	state.Copied, state.PeerIndexes = m.history.Load().isCopied(), m.history.Load().current.Load().PeerIndexes
 	if server, _ := m.getServer(); server != nil && server.Leader() != 0 {
-		state.HasLeader = true
+		state.HasLeader, state.AppliedIndex = true, server.AppliedIndex()
 		return state, nil
 	}
 	var err error

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -30,6 +31,13 @@ type memberState struct {
 	// log, and while HasLeader is true.
 	LogTerm  uint64 `json:"log_term"`
 	LogIndex uint64 `json:"log_index"`
+	// AppliedIndex is an entry that is on disk. It is 0 unless HasLeader is true.
+	AppliedIndex uint64 `json:"applied_index"`
+	// MemberCount is the size of the cluster when etcd last ran in this process, or 0.
+	MemberCount int `json:"-"`
+	// Copied and PeerIndexes come from the history.
+	Copied      bool              `json:"copied"`
+	PeerIndexes map[string]uint64 `json:"peer_indexes"`
 }
 
 func (s memberState) hasLog() bool { return s.LogIndex > 0 }
@@ -42,7 +50,8 @@ func compareLogs(a, b memberState) int {
 }
 
 // isSoleVoter reports whether no quorum can ever form although self has every committed
-// entry. That follows the loss of one disk while another member changes its identity.
+// entry. That follows the loss of one disk while another member changes its identity. It also
+// follows a crash of the second member during its join: in a cluster of two, each has every committed entry.
 func isSoleVoter(self memberState, peers []memberState) bool {
 	lostDiskCount := 0
 	for _, peer := range peers {
@@ -53,7 +62,15 @@ func isSoleVoter(self memberState, peers []memberState) bool {
 			lostDiskCount++
 		}
 	}
-	return self.hasLog() && !self.Removed && len(peers) == replicatedMemberCount-1 && lostDiskCount <= 1
+	hasEveryEntry := lostDiskCount <= 1 || self.MemberCount == 2
+	return self.hasLog() && !self.Removed && len(peers) == replicatedMemberCount-1 && hasEveryEntry
+}
+
+// hasRestoredDisk reports whether a member has a copied directory, or lacks entries that another has seen it hold.
+func hasRestoredDisk(self memberState, peers []memberState) bool {
+	return self.Copied || slices.ContainsFunc(peers, func(peer memberState) bool {
+		return peer.Copied || self.LogIndex < peer.PeerIndexes[self.URL] || peer.hasLog() && peer.LogIndex < self.PeerIndexes[peer.URL]
+	})
 }
 
 type startAction string
@@ -70,7 +87,8 @@ const (
 // out of peerCount, after it has waited for elapsed.
 //
 // A restored snapshot looks like a restart, and raft is unsafe with a member that
-// forgot entries or votes. So a disk is used only if no quorum can form without it.
+// forgot entries or votes. So a disk is used only if no quorum can form without it, and
+// one that is known to be restored only if every peer can contribute its log.
 func chooseStartAction(self memberState, peers []memberState, peerCount int, elapsed time.Duration) startAction {
 	joinedCount, logCount, newerLogCount := 0, 0, 0
 	for _, peer := range peers {
@@ -99,7 +117,7 @@ func chooseStartAction(self memberState, peers []memberState, peerCount int, ela
 	case allPeersNew:
 		return actionBootstrap
 	case !self.hasLog() || logCount == 0,
-		len(peers) < peerCount && elapsed < absentPeerTimeout,
+		len(peers) < peerCount && (elapsed < absentPeerTimeout || hasRestoredDisk(self, peers)),
 		newerLogCount == peerCount && elapsed < peerElectionTimeout:
 		return actionWait
 	}

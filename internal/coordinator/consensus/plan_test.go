@@ -12,6 +12,9 @@ func TestChooseStartAction(t *testing.T) {
 	old, current := memberState{Joined: true, LogTerm: 2, LogIndex: 90}, memberState{Joined: true, LogTerm: 3, LogIndex: 50}
 	rejoining, unreadable := memberState{Joined: true}, memberState{Joined: true, LogUnreadable: true}
 	removed := memberState{Joined: true, Removed: true, LogTerm: 3, LogIndex: 50}
+	copied, pairMember, witness := current, current, old
+	copied.Copied, pairMember.MemberCount = true, 2
+	witness.URL, witness.PeerIndexes = "witness", map[string]uint64{current.URL: current.LogIndex + 1}
 	for name, test := range map[string]struct {
 		self     memberState
 		peers    []memberState
@@ -26,6 +29,12 @@ func TestChooseStartAction(t *testing.T) {
 		"partitioned from both peers":        {current, nil, time.Hour, actionWait},
 		"the third member may still appear":  {current, []memberState{old}, 0, actionWait},
 		"the third member is down":           {old, []memberState{current}, absentPeerTimeout, actionResume},
+		"a copy needs the third member":      {copied, []memberState{old}, time.Hour, actionWait},
+		"so does the peer of a copy":         {old, []memberState{copied}, time.Hour, actionWait},
+		"a peer has seen a longer log here":  {current, []memberState{witness}, time.Hour, actionWait},
+		"the peer's log was longer":          {witness, []memberState{current}, time.Hour, actionWait},
+		"all three directories were moved":   {copied, []memberState{copied, copied}, 0, actionResume},
+		"the second member crashed":          {pairMember, []memberState{empty, empty}, 0, actionRecover},
 		"the oldest log does not vote":       {old, []memberState{current, current}, absentPeerTimeout, actionWait},
 		"the newer logs elected nobody":      {old, []memberState{current, current}, peerElectionTimeout, actionResume},
 		"the two newest logs form a quorum":  {current, []memberState{old, current}, 0, actionResume},
