@@ -11,9 +11,9 @@ import (
 // minClockCount is the fewest clocks whose median one wrong clock cannot move beyond the others.
 const minClockCount = 3
 
-// getTimeBounds returns the earliest and the latest median wall clock of two groups of live nodes: all of
-// them, and only coordinators and archive nodes. The true time lies between the two unless both groups
-// have a wrong majority. The key of a relay or an origin can register any number of nodes in the first.
+// getTimeBounds returns the median wall clock of the live coordinators and archive nodes, widened to that of
+// a majority of all live nodes. The true time is within the bounds unless both groups have a wrong majority.
+// The key of a relay or an origin can register any number of nodes, so those can only widen the bounds.
 func (s *server) getTimeBounds() (earliest, latest time.Time, isReliable bool) {
 	allClocks := []time.Time{time.Now().UTC()}
 	trustedClocks := slices.Clone(allClocks)
@@ -27,13 +27,20 @@ func (s *server) getTimeBounds() (earliest, latest time.Time, isReliable bool) {
 			trustedClocks = append(trustedClocks, wallTime)
 		}
 	}
-	var medians []time.Time
-	for _, clocks := range [][]time.Time{allClocks, trustedClocks} {
-		slices.SortFunc(clocks, time.Time.Compare)
-		medians = append(medians, clocks[(len(clocks)-1)/2], clocks[len(clocks)/2])
+	lowerOfAll, upperOfAll := findMedians(allClocks)
+	earliest, latest = findMedians(trustedClocks)
+	if upperOfAll.Before(earliest) {
+		earliest = upperOfAll
+	} else if lowerOfAll.After(latest) {
+		latest = lowerOfAll
 	}
-	earliest, latest = slices.MinFunc(medians, time.Time.Compare), slices.MaxFunc(medians, time.Time.Compare)
 	return earliest, latest, len(trustedClocks) >= minClockCount
+}
+
+// findMedians sorts clocks. The results differ only for an even count.
+func findMedians(clocks []time.Time) (lower, upper time.Time) {
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
 }
 
 // getClusterTime returns the time up to which retention measures the age of a match.
