@@ -25,7 +25,14 @@ type engine interface {
 func openEngine(name, directory string) (engine, error) {
 	switch name {
 	case "segments":
-		return store.Open(store.Options{Directory: directory})
+		opened, err := store.Open(store.Options{Directory: directory})
+		if err != nil {
+			return nil, err
+		}
+		return struct {
+			*store.Store
+			*store.Source
+		}{opened, opened.NewSource()}, nil
 	case "file":
 		return openFile(directory)
 	default:

@@ -70,7 +70,7 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 }
 
 func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader) error {
-	source := bufio.NewReaderSize(connection, appendBufferSize)
+	source, submitter := bufio.NewReaderSize(connection, appendBufferSize), a.server.store.NewSource()
 	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, err) }
 	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, err) }
 	for {
@@ -95,7 +95,7 @@ func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader)
 				a.server.repairer.Request(match)
 			}
 		}
-		if err := a.server.store.Submit(ctx, &received, onResult); err != nil {
+		if err := submitter.Submit(ctx, &received, onResult); err != nil {
 			return err
 		}
 	}
@@ -103,17 +103,21 @@ func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader)
 
 func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
 	descriptor, err := start.ParseDescriptor()
-	if err != nil {
+	// Until the coordinators have listed its matches, the node cannot tell whether its disk lacks a seal.
+	if err != nil || !a.server.store.IsTrustInitialized() {
 		return record.TrustNone, err
 	}
 	return a.server.store.GetTrust(start.Match, descriptor.ReplicaSet)
 }
 
 func (a *appendSession) addVerdict(verdict nodeapi.Verdict, err error) {
-	if errors.Is(err, store.ErrFenced) {
+	switch {
+	case errors.Is(err, store.ErrFenced):
 		verdict, err = nodeapi.VerdictFenced, nil
-	} else if errors.Is(err, store.ErrMoved) {
+	case errors.Is(err, store.ErrMoved):
 		verdict, err = nodeapi.VerdictMoved, nil
+	case errors.Is(err, store.ErrStartRequired):
+		verdict, err = nodeapi.VerdictCatchingUp, nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

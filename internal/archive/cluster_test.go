@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -46,6 +47,8 @@ type testCluster struct {
 	replicator *replicator.Replicator
 	service    *seal.Service
 	client     *client.Client
+	// isCatalogDown makes ListArchiveMatches fail, so a node that starts does not become ready.
+	isCatalogDown atomic.Bool
 
 	mutex   sync.Mutex
 	members map[string]cluster.Node
@@ -137,7 +140,9 @@ func (c *testCluster) startServer(env environment) *testNode {
 	c.t.Cleanup(node.stop)
 	c.setAddress(env.id, listener.URL)
 	c.nodes[env.id] = node
-	testenv.WaitUntil(c.t, testTimeout, s.checkReadiness)
+	if !c.isCatalogDown.Load() {
+		testenv.WaitUntil(c.t, testTimeout, s.checkReadiness)
+	}
 	return node
 }
 
@@ -213,7 +218,9 @@ func (c *testCluster) LookupMatch(_ context.Context, id string) (cluster.MatchRe
 
 // ListArchiveMatches returns an empty page first, as a coordinator may.
 func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) (page membership.MatchPage, err error) {
-	if after == "" {
+	if c.isCatalogDown.Load() {
+		return page, errors.New("the catalog is down")
+	} else if after == "" {
 		return membership.MatchPage{Next: "-"}, nil
 	}
 	c.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/node"
@@ -42,6 +43,19 @@ type deployment struct {
 
 	abandonTimeout time.Duration
 	originRuntime  *node.Runtime
+	// listingMutex delays the archive nodes' requests for their matches while it is locked.
+	listingMutex sync.RWMutex
+}
+
+type delayedCatalog struct {
+	*membership.Agent
+	mutex *sync.RWMutex
+}
+
+func (c delayedCatalog) ListArchiveMatches(ctx context.Context, id, after string) (membership.MatchPage, error) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.Agent.ListArchiveMatches(ctx, id, after)
 }
 
 type deployedArchive struct {
@@ -137,7 +151,7 @@ func (d *deployment) startArchive(a *deployedArchive) {
 		defer peers.Close()
 		s, err := openServer(d.config, environment{
 			id: a.id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 256 << 10,
-			catalog: runtime.Membership, peers: peers, logger: runtime.Logger,
+			catalog: delayedCatalog{runtime.Membership, &d.listingMutex}, peers: peers, logger: runtime.Logger,
 		})
 		if close(opened); err != nil {
 			return err

@@ -77,7 +77,9 @@ func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error)
 	summary, err := s.store.GetSummary(query.Match)
 	trustAfter, errAfter := s.store.GetTrust(query.Match, query.ReplicaSet)
 	replica.Trust, replica.Summary = min(trustBefore, trustAfter), summary
-	replica.HasNeverVoted = replica.Trust == record.TrustNone && s.store.IsIntact(query.Match, query.ReplicaSet)
+	if replica.Trust == record.TrustNone {
+		replica.DiskTrust = s.store.GetDiskTrust(query.Match, query.ReplicaSet)
+	}
 	return replica, errors.Join(errBefore, err, errAfter)
 }
 
@@ -97,7 +99,7 @@ func (s *server) sealEpoch(ctx context.Context, request nodeapi.SealRequest) (no
 	if err := record.ValidateKey(request.Match); err != nil {
 		return nodeapi.Replica{}, err
 	}
-	if err := s.store.Merge(ctx, record.NewSeal(request.Match, request.Epoch, request.TimestampLimit)); err != nil {
+	if err := s.store.Merge(ctx, record.NewSeal(request.Match, request.Epoch, 0, request.TimestampLimit)); err != nil {
 		return nodeapi.Replica{}, err
 	}
 	return s.getReplica(request.ReplicaQuery)

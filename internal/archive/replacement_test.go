@@ -15,6 +15,12 @@ import (
 // sparseReplay is that of startReplacement's match. Only nodes that can prove the gap replay the frames after it.
 const sparseReplay = "map[1:[{1 15} {21 30} {41 50}]] [{1 16 20} {1 31 40}] complete"
 
+// replacementSet says that d replaces a.
+var replacementSet = cluster.ReplicaSet{
+	Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
+	AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
+}
+
 // startReplacement returns a cluster that repairs only on request. Each pair of a, b and c has saved frames
 // of the live match m that the third lacks, and the record says that d replaces a.
 func startReplacement(t *testing.T) *testCluster {
@@ -48,10 +54,7 @@ func startReplacement(t *testing.T) *testCluster {
 	writer.Close()
 	c.updateMatch("m", func(match *cluster.MatchRecord) {
 		match.Assignment, match.State = assignment, "live"
-		match.ReplicaSet = cluster.ReplicaSet{
-			Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
-			AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
-		}
+		match.ReplicaSet = replacementSet
 	})
 	return c
 }
@@ -127,13 +130,52 @@ func TestReplacementNeedsEveryHolderAfterALostDisk(t *testing.T) {
 }
 
 func TestPredecessorAndReplacementAreOneVoter(t *testing.T) {
-	set := cluster.ReplicaSet{
-		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
-		AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
-	}
+	set := replacementSet
 	// a has answered before the fence, and d after it.
 	replicas := []nodeapi.Replica{{Node: "a", Trust: record.TrustFull}, {Node: "d", Trust: record.TrustFull}}
 	if nodeapi.CanProveAbsence(set, replicas) {
 		t.Error("a and d prove the absence of a frame that b and c may have saved")
+	}
+}
+
+func TestPredecessorThatFillsAVacancyStillAnswersForItsReplacement(t *testing.T) {
+	c := startReplacement(t)
+	c.cutPower("b")
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.ReplicaSet = cluster.ReplicaSet{
+			Archives: []string{"d", "a", "c"}, Version: 2, AddedArchives: []string{"d", "a"},
+			AddedVersions: map[string]uint32{"d": 1, "a": 2}, Predecessors: map[string]string{"d": "a"},
+		}
+	})
+	c.requireReplay("m", sparseReplay)
+	c.reconcileReplacement()
+	c.requireReplay("m", sparseReplay)
+}
+
+func TestRestartedPredecessorKeepsVotingWhileAnotherDiskHangs(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startNode("d", archivetest.NewDisk())
+	w := c.startEpoch("m", 0).appendFrames(1, 10)
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.cutPower("a")
+	c.nodes["b"].disk.SyncMutex.Lock()
+	defer c.nodes["b"].disk.SyncMutex.Unlock()
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReplicaSet = replacementSet })
+	c.restorePower("a")
+	time.Sleep(nodeapi.ResponseTimeout + observationPeriod) // an attempt of d must not end the votes of a
+	w.appendFrames(11, 20).waitForState("[{1 20}]")
+}
+
+func TestReturnedDiskDoesNotAnswerForAReplacement(t *testing.T) {
+	set := cluster.ReplicaSet{
+		Archives: []string{"d", "e", "c"}, AddedArchives: []string{"d", "e"}, RetiringArchives: []string{"snapshot"},
+		AddedVersions: map[string]uint32{"d": 1, "e": 1}, Version: 2, RecoveredVersion: 2,
+	}
+	replicas := []nodeapi.Replica{
+		{Node: "d", DiskTrust: record.TrustVote}, {Node: "e", DiskTrust: record.TrustVote},
+		{Node: "c", Trust: record.TrustVote}, {Node: "snapshot", Trust: record.TrustVote},
+	}
+	if nodeapi.CanProveAbsence(set, replicas) {
+		t.Error("a snapshot of unknown age proves the absence of a frame that two removed nodes may have saved")
 	}
 }

@@ -29,6 +29,24 @@ type ReplicaSet struct {
 	// AdoptedEpoch is the epoch during which a match that began without archive nodes got them, or 0.
 	// The grant of that epoch names none.
 	AdoptedEpoch uint32 `json:"archives_adopted_epoch,omitempty"`
+	// Disks holds prefixes of the LogEnd.Disk that the first Archives were known to have when they were chosen.
+	// Such a disk is older than every saved frame, so its lack of records is no sign of a loss.
+	Disks []string `json:"archive_disks,omitempty"`
+}
+
+// diskPrefixLength keeps 40 random bits of a LogEnd.Disk, because tickets carry the replica set.
+const diskPrefixLength = 8
+
+// AddDisk adds a LogEnd.Disk, unless it is empty.
+func (r *ReplicaSet) AddDisk(disk string) {
+	if len(disk) >= diskPrefixLength {
+		r.Disks = append(r.Disks, disk[:diskPrefixLength])
+	}
+}
+
+// HasDisk reports whether disk was added.
+func (r ReplicaSet) HasDisk(disk string) bool {
+	return slices.Contains(r.Disks, disk[:min(len(disk), diskPrefixLength)])
 }
 
 // ListHolders returns every node that may hold a saved frame of the match.

@@ -120,6 +120,9 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 		match.Origins = selector.ChooseOrigins(origins, kept)
 		match.Archives = selector.ChooseArchives(archives, match.Origins)
 	})
+	if err := s.addDisks(table, &match.ReplicaSet); err != nil {
+		return store.Match{}, err
+	}
 	return s.commitEpoch(ctx, match)
 }
 

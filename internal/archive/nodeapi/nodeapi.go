@@ -70,7 +70,8 @@ const (
 	// VerdictSynced says that the record is durable. It is a vote if the record of
 	// the same epoch's start got this verdict earlier on the connection.
 	VerdictSynced Verdict = iota + 1
-	// VerdictCatchingUp answers the start of an epoch of a match with record.TrustNone.
+	// VerdictCatchingUp answers the start of an epoch of a match with record.TrustNone, or a frame
+	// after a loss of unknown length. The origin then repeats the start.
 	VerdictCatchingUp
 	// VerdictFenced says that the epoch is sealed or the match is deleted.
 	VerdictFenced
@@ -103,14 +104,15 @@ type Replica struct {
 	Summary record.Summary `json:"summary"`
 	// IsTrustPending is true until a node that has started knows which records its disk may have lost.
 	IsTrustPending bool `json:"trust_pending,omitempty"`
-	// HasNeverVoted is true for a replacement that has not reconciled yet and has lost no record.
-	HasNeverVoted bool `json:"never_voted,omitempty"`
+	// DiskTrust is set by a replacement that has not reconciled yet. It covers only the node's own votes.
+	DiskTrust record.Trust `json:"disk_trust,omitempty"`
 }
 
 // SealRequest asks a node to store a record of record.TypeSeal.
 type SealRequest struct {
 	ReplicaQuery
-	Epoch          uint32                `json:"epoch"`
+	Epoch uint32 `json:"epoch"`
+	// TimestampLimit is sent by coordinators of earlier releases. Later ones send their limits to MergePath.
 	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
 }
 

@@ -71,27 +71,10 @@ func CheckAllAnswered(set cluster.ReplicaSet, replicas []Replica) error {
 
 // CanProveAbsence reports whether a frame that none of replicas holds or marks as lost was never saved.
 // Two voters that lost nothing overlap with every pair that saved a frame. The union of all
-// holders is what reconciling would give, so restarted nodes count in it, and so does a
-// retiring node for its replacement.
+// holders is what reconciling would give, so restarted nodes count in it.
 func CanProveAbsence(set cluster.ReplicaSet, replicas []Replica) bool {
-	var fullCount, voterCount, replacementCount, retiringCount int
-	for index := range replicas {
-		switch node, trust := replicas[index].Node, replicas[index].Trust; {
-		case !slices.Contains(set.Archives, node):
-			if trust >= record.TrustVote {
-				retiringCount++
-			}
-		case trust >= record.TrustVote:
-			voterCount++
-			if trust == record.TrustFull {
-				fullCount++
-			}
-		case slices.Contains(set.AddedArchives, node):
-			replacementCount++
-		}
-	}
-	hasQuorum := fullCount+countTrustedPredecessors(set, replicas) >= Quorum ||
-		voterCount+min(replacementCount, retiringCount) >= Quorum && CheckAllAnswered(set, replicas) == nil
+	hasQuorum := countTrustedVoters(set, replicas, record.TrustFull) >= Quorum ||
+		countTrustedVoters(set, replicas, record.TrustVote) >= Quorum && CheckAllAnswered(set, replicas) == nil
 	return hasQuorum && !IsOutdated(set, replicas)
 }
 
@@ -103,13 +86,14 @@ func FindReplica(replicas []Replica, node string) Replica {
 	return Replica{}
 }
 
-// countTrustedPredecessors counts the retiring nodes that can prove absence because their replacements have not voted.
-// A replacement says so itself. It also casts no vote before its predecessor has stored the version that added it.
-func countTrustedPredecessors(set cluster.ReplicaSet, replicas []Replica) (count int) {
-	for added, node := range set.Predecessors {
-		predecessor, replacement := FindReplica(replicas, node), FindReplica(replicas, added)
-		hasAllVotes := replacement.HasNeverVoted || predecessor.Summary.Manifest.Version < set.AddedVersions[added]
-		if hasAllVotes && predecessor.Trust == record.TrustFull && replacement.Trust != record.TrustFull {
+// countTrustedVoters counts the voters whose votes are in replicas with at least minTrust. A predecessor
+// answers for a replacement that has not voted, also after it has filled another vacancy. A replacement says
+// so itself. It also casts no vote before its predecessor has stored the version that added it.
+func countTrustedVoters(set cluster.ReplicaSet, replicas []Replica, minTrust record.Trust) (count int) {
+	for _, node := range set.Archives {
+		voter, predecessor := FindReplica(replicas, node), FindReplica(replicas, set.Predecessors[node])
+		hasNotVoted := voter.DiskTrust >= minTrust || predecessor.Summary.Manifest.Version < set.AddedVersions[node]
+		if voter.Trust >= minTrust || hasNotVoted && max(predecessor.Trust, predecessor.DiskTrust) >= minTrust {
 			count++
 		}
 	}
@@ -142,9 +126,7 @@ func MergeReplicas(match *cluster.MatchRecord, replicas []Replica) (union record
 		union.Add(new(record.NewMarker(record.TypeEnd, "", lastFrame)))
 	}
 	for epoch := uint32(1); epoch <= lastEpoch; epoch++ {
-		for _, sequences := range union.GetEpoch(epoch).ListUnproven() {
-			union.Add(new(record.NewLoss("", epoch, sequences)))
-		}
+		union.MarkUnprovenAsLost(epoch)
 	}
 	return union, true
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"math"
 	"slices"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -14,8 +15,48 @@ func NewLoss(match cluster.MatchKey, epoch uint32, sequences Range) Record {
 	return marker
 }
 
+// NewTailLoss returns a record of TypeLoss that sets TailLossVersion and names the sequences from 1 to last.
+func NewTailLoss(match cluster.MatchKey, epoch, version, last uint32) Record {
+	marker := NewLoss(match, epoch, Range{1, last})
+	marker.Timestamp = protocol.Microseconds(version).Duration()
+	return marker
+}
+
+func (r *Record) getTailLossVersion() uint32 { return uint32(r.Timestamp.Microseconds()) }
+
+func (e EpochSummary) hasTailLoss() bool { return e.TailLossVersion%2 == 1 }
+
+// HasUnboundedLoss reports whether any number of frames after the last may have been acknowledged.
+func (e EpochSummary) HasUnboundedLoss() bool {
+	return e.hasTailLoss() && !e.Ended && e.SequenceLimit == 0
+}
+
+// RemoveUnacknowledged returns sequences without those that the epoch's seal proves unacknowledged.
+func (e EpochSummary) RemoveUnacknowledged(sequences RangeSet) RangeSet {
+	if e.SequenceLimit == 0 || sequences.GetLast() < e.SequenceLimit {
+		return sequences
+	}
+	return sequences.Subtract(RangeSet{{e.SequenceLimit, math.MaxUint32}})
+}
+
 // ListLost returns the absent frames that may have been acknowledged.
-func (e EpochSummary) ListLost() RangeSet { return e.Undeniable.Subtract(e.Frames) }
+func (e EpochSummary) ListLost() RangeSet {
+	if e.hasTailLoss() {
+		return e.ListUnproven()
+	}
+	return e.RemoveUnacknowledged(e.Undeniable.Subtract(e.Frames))
+}
+
+// MarkUnprovenAsLost records that the copies that could prove the absence of frames of an epoch are gone.
+func (s *Summary) MarkUnprovenAsLost(number uint32) {
+	epoch := s.GetEpoch(number)
+	for _, sequences := range epoch.ListUnproven() {
+		s.Add(new(NewLoss("", number, sequences)))
+	}
+	if _, isKnown := epoch.findLastSequence(); !isKnown {
+		s.Add(new(NewTailLoss("", number, epoch.TailLossVersion|1, 0)))
+	}
+}
 
 // HasLostFrames reports whether a frame is absent that may have been acknowledged.
 func (s *Summary) HasLostFrames() bool {
@@ -35,21 +76,31 @@ func (s *Summary) GetLastEpoch() uint32 {
 	return max(s.SealedEpoch, s.Epochs[len(s.Epochs)-1].Epoch)
 }
 
+// findLastSequence returns the last sequence that may have been acknowledged, or if not isKnown the last stored one.
+func (e EpochSummary) findLastSequence() (last uint32, isKnown bool) {
+	switch {
+	case e.SequenceLimit != 0:
+		return e.SequenceLimit - 1, true
+	case e.Ended:
+		return e.EndSequence, true
+	}
+	// A seal of an earlier release has only a TimestampLimit, and ignores a lost tail.
+	last = e.Frames.GetLast()
+	return last, last > 0 && e.TimestampLimit != 0 && e.LastTimestamp+1 >= e.TimestampLimit && !e.hasTailLoss()
+}
+
 // ListUnproven returns the absent frames of which the epoch's own records do not prove that
 // they were never acknowledged. If its length is unknown, one frame stands for all after the last.
 func (e EpochSummary) ListUnproven() RangeSet {
-	last := e.EndSequence
-	if !e.Ended {
-		last = e.Frames.GetLast()
-		if last == 0 || e.TimestampLimit == 0 || e.LastTimestamp+1 < e.TimestampLimit {
-			last++
-		}
+	last, isKnown := e.findLastSequence()
+	if !isKnown && last < math.MaxUint32 {
+		last++
 	}
 	unproven := slices.Clone(e.Undeniable)
 	if last > 0 {
 		unproven = unproven.Add(Range{1, last})
 	}
-	return unproven.Subtract(e.Frames)
+	return e.RemoveUnacknowledged(unproven.Subtract(e.Frames))
 }
 
 // IsSelfContained reports whether s proves by itself that it has every saved frame of a

@@ -48,14 +48,16 @@ const (
 	// TypeEnd says that Sequence is the last frame of Epoch and of the match.
 	TypeEnd
 	// TypeSeal seals Epoch and all lower epochs. A Timestamp other than 0 says that
-	// all their acknowledged frames have lower timestamps.
+	// all their acknowledged frames have lower timestamps. A Sequence other than 0 says
+	// that all acknowledged frames of Epoch have lower sequences.
 	TypeSeal
 	// TypeTombstone deletes the match permanently.
 	TypeTombstone
 	// TypeManifest repeats what the coordinators know of the match. Its payload is a Manifest.
 	TypeManifest
 	// TypeLoss says that the frames from Reference to Sequence may have been acknowledged,
-	// and that copies of them are gone. Those that no node holds are lost.
+	// and that copies of them are gone. Those that no node holds are lost. Its Timestamp, in
+	// microseconds, is an EpochSummary.TailLossVersion.
 	TypeLoss
 )
 
@@ -99,8 +101,8 @@ func NewEpoch(match cluster.MatchKey, epoch uint32, descriptor *Descriptor) Reco
 }
 
 // NewSeal returns a record of TypeSeal.
-func NewSeal(match cluster.MatchKey, epoch uint32, timestampLimit protocol.Microseconds) Record {
-	seal := NewMarker(TypeSeal, match, protocol.FrameID{Epoch: epoch})
+func NewSeal(match cluster.MatchKey, epoch, sequenceLimit uint32, timestampLimit protocol.Microseconds) Record {
+	seal := NewMarker(TypeSeal, match, protocol.FrameID{Epoch: epoch, Sequence: sequenceLimit})
 	seal.Timestamp = timestampLimit.Duration()
 	return seal
 }

@@ -34,6 +34,11 @@ type EpochSummary struct {
 	EndSequence    uint32                `json:"end_sequence,omitempty"`
 	// Undeniable holds the sequences that records of TypeLoss name.
 	Undeniable RangeSet `json:"undeniable,omitempty"`
+	// SequenceLimit is the lowest nonzero sequence of the epoch's seals, or 0. No frame from it on was acknowledged.
+	SequenceLimit uint32 `json:"sequence_limit,omitempty"`
+	// TailLossVersion is the highest of the records of TypeLoss. It becomes odd when an unknown number
+	// of frames after the last are lost, and even when the encoder continues the epoch.
+	TailLossVersion uint32 `json:"tail_loss_version,omitempty"`
 }
 
 func (s *Summary) findEpoch(epoch uint32) (index int, found bool) {
@@ -77,18 +82,23 @@ func (s *Summary) Contains(candidate *Record) bool {
 	case TypeEnd:
 		return epoch.Ended && epoch.EndSequence >= candidate.Sequence
 	case TypeSeal:
-		limit := protocol.ToMicroseconds(candidate.Timestamp)
 		return s.SealedEpoch >= candidate.Epoch &&
-			(limit == 0 || epoch.TimestampLimit != 0 && epoch.TimestampLimit <= limit)
+			mergeLimits(epoch.SequenceLimit, candidate.Sequence) == epoch.SequenceLimit &&
+			mergeLimits(epoch.TimestampLimit, protocol.ToMicroseconds(candidate.Timestamp)) == epoch.TimestampLimit
 	case TypeManifest:
 		merged := s.Manifest
 		return !merged.Merge(candidate.parseManifest())
 	case TypeLoss:
-		return candidate.Reference > candidate.Sequence ||
-			len(RangeSet{{candidate.Reference, candidate.Sequence}}.Subtract(epoch.Undeniable)) == 0
+		return candidate.getTailLossVersion() <= epoch.TailLossVersion && (candidate.Reference > candidate.Sequence ||
+			len(RangeSet{{candidate.Reference, candidate.Sequence}}.Subtract(epoch.Undeniable)) == 0)
 	default:
 		return false
 	}
+}
+
+// mergeLimits returns the lower of two limits, where 0 means none.
+func mergeLimits[T uint32 | protocol.Microseconds](first, second T) T {
+	return min(cmp.Or(first, second), cmp.Or(second, first))
 }
 
 // IsFenced reports whether candidate must get no vote. That includes the start of a
@@ -121,8 +131,10 @@ func (s *Summary) Add(added *Record) {
 		epoch.Ended, epoch.EndSequence = true, added.Sequence
 	case TypeSeal:
 		s.SealedEpoch = max(s.SealedEpoch, added.Epoch)
-		if timestamp != 0 {
-			s.ensureEpoch(added.Epoch).TimestampLimit = timestamp
+		if timestamp != 0 || added.Sequence != 0 {
+			epoch := s.ensureEpoch(added.Epoch)
+			epoch.SequenceLimit = mergeLimits(epoch.SequenceLimit, added.Sequence)
+			epoch.TimestampLimit = mergeLimits(epoch.TimestampLimit, timestamp)
 		}
 	case TypeTombstone:
 		*s = Summary{Deleted: true}
@@ -130,7 +142,10 @@ func (s *Summary) Add(added *Record) {
 		s.Manifest.Merge(added.parseManifest())
 	case TypeLoss:
 		epoch := s.ensureEpoch(added.Epoch)
-		epoch.Undeniable = epoch.Undeniable.Add(Range{added.Reference, added.Sequence})
+		epoch.TailLossVersion = max(epoch.TailLossVersion, added.getTailLossVersion())
+		if added.Reference <= added.Sequence {
+			epoch.Undeniable = epoch.Undeniable.Add(Range{added.Reference, added.Sequence})
+		}
 	}
 }
 
@@ -148,11 +163,14 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 		if epoch.Descriptor != nil {
 			markers = append(markers, NewEpoch(match, epoch.Epoch, epoch.Descriptor))
 		}
-		if epoch.TimestampLimit != 0 {
-			markers = append(markers, NewSeal(match, epoch.Epoch, epoch.TimestampLimit))
+		if epoch.SequenceLimit != 0 || epoch.TimestampLimit != 0 {
+			markers = append(markers, NewSeal(match, epoch.Epoch, epoch.SequenceLimit, epoch.TimestampLimit))
 		}
 		for _, sequences := range epoch.Undeniable {
 			markers = append(markers, NewLoss(match, epoch.Epoch, sequences))
+		}
+		if epoch.TailLossVersion != 0 { // an even version relies on the ranges, so it follows them
+			markers = append(markers, NewTailLoss(match, epoch.Epoch, epoch.TailLossVersion, 0))
 		}
 		if epoch.Ended {
 			end := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.EndSequence}
@@ -163,7 +181,7 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 		markers = append(markers, NewManifest(match, s.Manifest))
 	}
 	if s.SealedEpoch != 0 {
-		markers = append(markers, NewSeal(match, s.SealedEpoch, 0))
+		markers = append(markers, NewSeal(match, s.SealedEpoch, 0, 0))
 	}
 	return markers
 }

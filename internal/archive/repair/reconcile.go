@@ -102,6 +102,9 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 	if match.State == protocol.MatchDeleted {
 		return r.copyMissing(ctx, key, &record.Summary{Deleted: true}, nil)
 	}
+	if err := r.Store.DistrustUnknownMatch(key, match.ReplicaSet); err != nil {
+		return err
+	}
 	trust, err := r.Store.GetTrust(key, match.ReplicaSet)
 	if err != nil {
 		return err
@@ -112,7 +115,7 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 	}
 	if slices.Contains(match.AddedArchives, r.Node) {
 		// The predecessor has voted during the copy. This node inherits those votes once it has stopped.
-		union, err = r.mergePeers(ctx, match, trust, r.storeManifestOnPeers(ctx, match))
+		union, err = r.mergePeers(ctx, match, trust, r.fenceRetiringNodes(ctx, match, peers))
 		if err != nil {
 			return err
 		}
@@ -124,11 +127,25 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 	return err
 }
 
-// storeManifestOnPeers returns the replicas of the peers that have synced the replica set.
-func (r *round) storeManifestOnPeers(ctx context.Context, match *cluster.MatchRecord) (peers []nodeapi.Replica) {
+// fenceRetiringNodes stores the replica set on the other holders, and returns their answers. That ends the votes
+// of the retiring nodes, so they come last, and are omitted if this node could not vote in their place.
+func (r *round) fenceRetiringNodes(
+	ctx context.Context, match *cluster.MatchRecord, peers []nodeapi.Replica,
+) []nodeapi.Replica {
+	voters := slices.DeleteFunc(slices.Clone(match.Archives), func(node string) bool { return node == r.Node })
+	answers := r.storeManifestOnPeers(ctx, match, voters)
+	if len(answers) < len(voters) && !r.canInheritVotes(match, peers) {
+		return answers
+	}
+	return append(answers, r.storeManifestOnPeers(ctx, match, match.RetiringArchives)...)
+}
+
+// storeManifestOnPeers returns the replicas of those of nodes that have synced the replica set.
+func (r *round) storeManifestOnPeers(
+	ctx context.Context, match *cluster.MatchRecord, nodes []string,
+) (peers []nodeapi.Replica) {
 	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
 	request.Markers.Manifest.ReplicaSet = match.ReplicaSet
-	nodes := slices.DeleteFunc(match.ListHolders(), func(node string) bool { return node == r.Node })
 	requests := []nodeapi.MergeRequest{request}
 	responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, nodes, nodeapi.MergePath, requests)
 	for range nodes {
@@ -143,7 +160,8 @@ func (r *round) storeManifestOnPeers(ctx context.Context, match *cluster.MatchRe
 // match. The copy of that predecessor then has every record that this node must answer for.
 func (r *round) canInheritVotes(match *cluster.MatchRecord, peers []nodeapi.Replica) bool {
 	predecessor := nodeapi.FindReplica(peers, match.Predecessors[r.Node])
-	return predecessor.Trust == record.TrustFull && r.Store.IsIntact(match.Key(), match.ReplicaSet)
+	return predecessor.Trust == record.TrustFull &&
+		r.Store.GetDiskTrust(match.Key(), match.ReplicaSet) == record.TrustFull
 }
 
 // mergePeers stores the union of peers and the match's manifest. Unless this node can inherit votes, it fails if
@@ -155,11 +173,18 @@ func (r *round) mergePeers(
 	if err != nil {
 		return held, err
 	}
-	replicas := append(slices.Clip(peers), nodeapi.Replica{Node: r.Node, Trust: trust, Summary: held})
+	replicas := append(slices.Clip(peers), nodeapi.Replica{
+		Node: r.Node, Trust: trust, DiskTrust: r.Store.GetDiskTrust(match.Key(), match.ReplicaSet), Summary: held,
+	})
 	if nodeapi.IsOutdated(match.ReplicaSet, replicas) {
 		return held, fmt.Errorf("version %d of its replica set is outdated", match.Version)
 	}
-	union, _ := nodeapi.MergeReplicas(match, replicas)
+	var union record.Summary
+	if trust == record.TrustNone || nodeapi.CanProveAbsence(match.ReplicaSet, replicas) {
+		union, _ = nodeapi.MergeReplicas(match, replicas)
+	} else { // the nodes that lost records mark the loss, and may have done so since they answered
+		union = nodeapi.MergeSummaries(replicas)
+	}
 	union.Manifest.Merge(record.DescribeMatch(match, &union))
 	if err := r.copyMissing(ctx, match.Key(), &union, orderSources(match, peers)); err != nil || union.Deleted {
 		return union, err

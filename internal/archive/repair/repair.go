@@ -142,17 +142,30 @@ func (r *Repairer) initializeTrust(ctx context.Context) error {
 	err := r.visitPages(ctx, func(page membership.MatchPage) error {
 		r.Store.CompareLogEnds(page.LogEnds)
 		r.backlog.Add(int64(len(page.Records)))
+		var fences []record.Record
 		for index := range page.Records {
 			if err := r.Store.InitializeTrust(&page.Records[index]); err != nil {
 				return err
 			}
+			fences = append(fences, r.listFences(&page.Records[index])...)
 		}
-		return nil
+		return r.Store.Merge(ctx, fences...)
 	})
 	if err != nil {
 		return err
 	}
 	return r.Store.MarkTrustInitialized()
+}
+
+// listFences returns the records that have ended votes of this node on match. A restored snapshot may lack them.
+func (r *Repairer) listFences(match *cluster.MatchRecord) (fences []record.Record) {
+	if match.Epoch > 1 {
+		fences = append(fences, record.NewSeal(match.Key(), match.Epoch-1, 0, 0))
+	}
+	if !slices.Contains(match.Archives, r.Node) && len(match.AddedArchives) == 0 {
+		fences = append(fences, record.NewManifest(match.Key(), record.Manifest{ReplicaSet: match.ReplicaSet}))
+	}
+	return fences
 }
 
 // sweepMatches reconciles every assigned match.

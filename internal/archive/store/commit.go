@@ -38,21 +38,17 @@ const (
 type submission struct {
 	record      record.Record
 	operation   operation
+	source      *Source // only for operationVote
 	onResult    func(error)
 	submittedAt time.Duration
 	// The committer sets these. offset is 0 if nothing was written.
 	offset int64
 	err    error
+	// voteError is the result if err is nil. It does not prevent the write.
+	voteError error
 }
 
 func (s *submission) getMemorySize() int64 { return int64(s.record.Size() + submissionOverhead) }
-
-// Submit queues a record from an origin, and blocks while the queue is full. Unless
-// it fails, onResult is called once, in the order of submission: with nil when the
-// record is durable, ErrFenced, or a disk error. onResult must not block.
-func (s *Store) Submit(ctx context.Context, submitted *record.Record, onResult func(error)) error {
-	return s.enqueue(ctx, submission{record: *submitted, operation: operationVote, onResult: onResult})
-}
 
 // Merge makes records durable regardless of seals. Frames yield to saving.
 func (s *Store) Merge(ctx context.Context, records ...record.Record) error {
@@ -116,6 +112,7 @@ type committer struct {
 	segment       *segmentWriter // nil until a record needs one
 	lastSegmentID uint32
 	checkpointer  sync.WaitGroup
+	batchNonces   map[epochKey]uint32 // of the starts in the current batch
 }
 
 func (c *committer) run() {
@@ -160,7 +157,7 @@ func (c *committer) commitBatch(batch []submission) {
 			finished.err = context.Cause(s.index.health)
 		}
 		memorySize += finished.getMemorySize()
-		finished.onResult(cmp.Or(diskError, finished.err))
+		finished.onResult(cmp.Or(diskError, finished.err, finished.voteError))
 	}
 	s.queueCapacity.Release(memorySize)
 	if c.segment != nil && c.segment.size >= s.options.SegmentBytes {
@@ -181,6 +178,7 @@ func (c *committer) reportLatency(latency time.Duration) {
 
 // writeBatch writes and syncs the admitted records of batch.
 func (c *committer) writeBatch(batch []submission) (err error) {
+	c.batchNonces = map[epochKey]uint32{}
 	frameError := c.store.CheckWritable()
 	var reserveError error
 	if frameError != nil {
@@ -225,19 +223,13 @@ func (c *committer) admitRecord(next *submission) bool {
 		return false
 	}
 	summary := &state.summary
-	switch {
-	case next.operation == operationVote && summary.IsFenced(&next.record):
-		next.err = ErrFenced
-		return false
-	case next.operation == operationVote && len(summary.Manifest.Archives) > 0 &&
-		!slices.Contains(summary.Manifest.Archives, c.store.options.Node):
-		next.err = ErrMoved
-		return false
-	case next.operation == operationRelocate:
+	if next.operation == operationRelocate {
 		return !summary.Deleted || next.record.Type == record.TypeTombstone
-	default:
-		return !summary.Contains(&next.record)
 	}
+	if next.operation == operationVote {
+		next.err = c.checkVote(next, summary)
+	}
+	return next.err == nil && !summary.Contains(&next.record)
 }
 
 func (c *committer) indexBatch(batch []submission) {

@@ -128,21 +128,13 @@ func (s *Store) isRepaired(blocks blockSet) (bool, error) {
 // rewriteMarkers writes every record other than a frame again, because the index does not say
 // which of them a damaged segment held. They take about a kilobyte per match.
 func (s *Store) rewriteMarkers(ctx context.Context) error {
-	const pageSize = 1000
 	copier := Copier{store: s, operation: operationRelocate}
-	for after := cluster.MatchKey(""); ; {
-		matches, err := s.ListMatches("", after, pageSize)
-		if err != nil || len(matches) == 0 {
-			return cmp.Or(err, copier.Flush(ctx))
+	err := s.visitMatches(func(match cluster.MatchKey) error {
+		summary, err := s.GetSummary(match)
+		for _, marker := range summary.ListMarkers(match) {
+			err = cmp.Or(err, copier.Add(ctx, &marker))
 		}
-		for _, after = range matches {
-			summary, err := s.GetSummary(after)
-			for _, marker := range summary.ListMarkers(after) {
-				err = cmp.Or(err, copier.Add(ctx, &marker))
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
+		return err
+	})
+	return cmp.Or(err, copier.Flush(ctx))
 }

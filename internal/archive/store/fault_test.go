@@ -28,7 +28,7 @@ func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
 	var background sync.WaitGroup
 	for sequence := uint32(1); sequence <= frameCount; sequence++ {
 		frame := newFrameRecord("a", sequence)
-		testenv.RequireNoError(t, s.Submit(t.Context(), &frame, func(err error) {
+		testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &frame, func(err error) {
 			if err == nil && sequence%15 == 0 {
 				disks[sequence] = s.disk.CloneAfterPowerLoss([]*rand.Rand{nil, random}[sequence%2])
 			}

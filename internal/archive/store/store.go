@@ -48,7 +48,9 @@ var (
 	ErrMoved    = errors.New("the node has left the replica set of the match")
 	ErrDiskFull = errors.New("the archive disk is full")
 	ErrClosed   = errors.New("the archive store is closed")
-	ErrNotHeld  = errors.New("the frame is not on this node")
+	// ErrStartRequired is no vote, but the record is durable.
+	ErrStartRequired = errors.New("the origin must repeat the start of the epoch")
+	ErrNotHeld       = errors.New("the frame is not on this node")
 )
 
 // Options configures a Store. Only Directory is required.
@@ -98,6 +100,8 @@ type Store struct {
 	identity           identity // all but Incarnation is guarded by trustMutex
 	isTrustInitialized atomic.Bool
 	hasComparedLogEnds bool // guarded by trustMutex
+	// listedMatches holds the arguments of InitializeTrust if the disk has lost records.
+	listedMatches map[cluster.MatchKey]bool // guarded by trustMutex
 
 	failure        atomic.Pointer[failure]
 	commitDeadline atomic.Int64 // when the current commit counts as stalled, or 0
@@ -136,7 +140,8 @@ func openOnce(options Options) (*Store, error) {
 		options: options, active: newTable(), frozen: newTable(), damaged: map[uint32]blockSet{},
 		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},
 		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
-		throttle: rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
+		throttle:      rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
+		listedMatches: map[cluster.MatchKey]bool{},
 	}
 	s.committer.store = s
 	if err := s.recoverState(); err != nil {

@@ -61,9 +61,9 @@ func newFrameRecord(match cluster.MatchKey, sequence uint32) record.Record {
 }
 
 func (s *testStore) submitRecords(records ...record.Record) (err error) {
-	results := make(chan error, len(records))
+	source, results := s.NewSource(), make(chan error, len(records))
 	for index := range records {
-		if err := s.Submit(s.t.Context(), &records[index], func(err error) { results <- err }); err != nil {
+		if err := source.Submit(s.t.Context(), &records[index], func(err error) { results <- err }); err != nil {
 			return err
 		}
 	}
@@ -195,7 +195,7 @@ func TestMemoryAndRestartCoverOnlyTheLastSegments(t *testing.T) {
 }
 
 func TestSealRefusesVotesButNotRepair(t *testing.T) {
-	for _, seal := range []record.Record{record.NewSeal("a", 1, 0), record.NewEpoch("a", 2, &record.Descriptor{})} {
+	for _, seal := range []record.Record{record.NewSeal("a", 1, 0, 0), record.NewEpoch("a", 2, &record.Descriptor{})} {
 		s := openStore(t, archivetest.NewDisk())
 		s.saveFrames(1, 5, "a")
 		testenv.RequireNoError(t, s.Merge(t.Context(), seal))
@@ -280,4 +280,14 @@ func TestListMatchesPagesThroughTheIndexAndTheTables(t *testing.T) {
 	}
 	requireEqual(t, "keys", keys, []cluster.MatchKey{"a", "a.b", "a@1", "a@2", "b"})
 	requireEqual(t, "keys with a prefix", testenv.Must(s.ListMatches("a@", "", 9))(t), keys[2:4])
+}
+
+func TestFramesBehindTheStartOfAnotherGrantAreNotStored(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	start, conflicting := record.NewEpoch("a", 1, &record.Descriptor{Nonce: 1}), record.NewEpoch("a", 1, &record.Descriptor{Nonce: 2})
+	for range 2 { // the first time, both starts usually share a commit
+		testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &start, func(error) {}))
+		requireErrorIs(t, s.submitRecords(conflicting, newFrameRecord("a", 1)), ErrFenced)
+		requireEqual(t, "frames", s.listFrames("a"), nil)
+	}
 }

@@ -135,6 +135,22 @@ func (s *Store) ListMatches(prefix string, after cluster.MatchKey, limit int) ([
 	return keys[:min(len(keys), limit)], iterator.Close()
 }
 
+// visitMatches calls visit with each match that has a record.
+func (s *Store) visitMatches(visit func(cluster.MatchKey) error) error {
+	const pageSize = 1000
+	for after := cluster.MatchKey(""); ; {
+		matches, err := s.ListMatches("", after, pageSize)
+		if err != nil || len(matches) == 0 {
+			return err
+		}
+		for _, after = range matches {
+			if err := visit(after); err != nil {
+				return err
+			}
+		}
+	}
+}
+
 func (s *Store) readSummary(match cluster.MatchKey) (summary record.Summary, err error) {
 	if states := s.listStates(match); len(states) > 0 {
 		return states[0].summary.Clone(), nil

@@ -31,17 +31,42 @@ func (s *Store) IsTrustInitialized() bool { return s.isTrustInitialized.Load() }
 
 // GetTrust returns the trust of match, whose nodes are set.
 func (s *Store) GetTrust(match cluster.MatchKey, set cluster.ReplicaSet) (record.Trust, error) {
+	if isUnknown, err := s.isUnknownMatch(match, set); isUnknown || err != nil {
+		return record.TrustNone, err
+	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
 	return s.readTrust(match, set)
 }
 
-// IsIntact reports whether the node holds every record of match for which it has voted. Unlike
-// record.TrustFull, that is also true of a replacement that has yet to reconcile.
-func (s *Store) IsIntact(match cluster.MatchKey, set cluster.ReplicaSet) bool {
+// GetDiskTrust is GetTrust for only the node's own votes, without those that it must inherit as a replacement.
+func (s *Store) GetDiskTrust(match cluster.MatchKey, set cluster.ReplicaSet) record.Trust {
 	set.AddedArchives = nil
-	trust, err := s.GetTrust(match, set)
-	return err == nil && trust == record.TrustFull
+	trust, _ := s.GetTrust(match, set) // record.TrustNone after an error
+	return trust
+}
+
+// isUnknownMatch reports whether match may be older than the disk without having been in the coordinators' list.
+func (s *Store) isUnknownMatch(match cluster.MatchKey, set cluster.ReplicaSet) (bool, error) {
+	if set.RecoveredVersion == 0 || set.HasDisk(s.Incarnation()) || set.AddedVersions[s.options.Node] > set.RecoveredVersion {
+		return false, nil
+	}
+	held, err := s.GetSummary(match)
+	return len(held.Manifest.Archives) == 0 && !held.GetEpoch(1).Frames.Contains(1), err
+}
+
+// DistrustUnknownMatch must precede the copying of records, which would hide that the disk had none.
+func (s *Store) DistrustUnknownMatch(match cluster.MatchKey, set cluster.ReplicaSet) error {
+	if isUnknown, err := s.isUnknownMatch(match, set); !isUnknown || err != nil {
+		return err
+	}
+	s.trustMutex.Lock()
+	err := s.limitTrust(match, record.TrustNone)
+	s.trustMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.index.database.LogData(nil, pebble.Sync)
 }
 
 // storedTrust is the value of a key with prefixTrust.
@@ -97,6 +122,9 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
+	if s.identity.HasLostRecords {
+		s.listedMatches[match.Key()] = true
+	}
 	if s.identity.WasInitialized && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
 		return s.limitTrust(match.Key(), record.TrustVote)
 	}
@@ -167,7 +195,7 @@ func (s *Store) IsTrustPending() bool {
 // MarkTrustInitialized records that InitializeTrust was called for every match that was assigned
 // to the node before Open.
 func (s *Store) MarkTrustInitialized() error {
-	if err := s.checkReserve(); err != nil {
+	if err := cmp.Or(s.checkReserve(), s.distrustUnlistedMatches()); err != nil {
 		return err
 	}
 	initialized := identity{Incarnation: s.Incarnation(), WasInitialized: true}
@@ -179,6 +207,24 @@ func (s *Store) MarkTrustInitialized() error {
 	s.identity.WasInitialized, s.identity.HasLostRecords = true, false
 	s.isTrustInitialized.Store(true)
 	return nil
+}
+
+// distrustUnlistedMatches applies a loss of records to the matches that the coordinators have yet to import.
+func (s *Store) distrustUnlistedMatches() error {
+	s.trustMutex.Lock()
+	hasLostRecords := s.identity.HasLostRecords
+	s.trustMutex.Unlock()
+	if !hasLostRecords {
+		return nil
+	}
+	return s.visitMatches(func(match cluster.MatchKey) error {
+		s.trustMutex.Lock()
+		defer s.trustMutex.Unlock()
+		if s.listedMatches[match] {
+			return nil
+		}
+		return s.limitTrust(match, record.TrustNone)
+	})
 }
 
 // RestoreTrust gives match record.TrustFull. peers is the union of the summaries that

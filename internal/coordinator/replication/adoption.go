@@ -53,5 +53,10 @@ func (p *planner) planAdoption(match cluster.Assignment) cluster.ReplicaSet {
 	for range nodeapi.ReplicaCount {
 		match.Archives = append(match.Archives, p.chooseArchive(candidates, match))
 	}
+	for _, node := range candidates {
+		if slices.Contains(match.Archives, node.ID) && node.Load.Archive != nil {
+			match.AddDisk(node.Load.Archive.LogEnd.Disk)
+		}
+	}
 	return match.ReplicaSet
 }

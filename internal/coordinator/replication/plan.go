@@ -131,7 +131,7 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 				}
 			}
 			next.AddedVersions[node] = version
-			if slices.Contains(next.RetiringArchives, predecessor) {
+			if slices.Contains(next.ListHolders(), predecessor) {
 				next.Predecessors[node] = predecessor
 			}
 		}

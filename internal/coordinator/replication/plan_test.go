@@ -75,3 +75,16 @@ func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 		}
 	}
 }
+
+func TestPredecessorThatFillsAVacancyRemainsAPredecessor(t *testing.T) {
+	set := cluster.ReplicaSet{
+		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
+		AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
+	}
+	p := planner{removed: map[string]bool{"b": true}, archives: []cluster.NodeStatus{{Node: cluster.Node{ID: "a"}}}}
+	p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
+	next, _ := p.planReplicaSet(newTestCopies("m", set, "a:full:9 c:full:9 d:none:1"), "")
+	if actual, expected := fmt.Sprint(next.Archives, next.Predecessors), "[d a c] map[d:a]"; actual != expected {
+		t.Errorf("the voters and predecessors are %s; expected %s", actual, expected)
+	}
+}

@@ -4,8 +4,10 @@ package seal
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
@@ -31,10 +33,27 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 		return last, fmt.Errorf("too few reconciled archive nodes sealed epoch %d of match %s (%s)",
 			match.Epoch, match.Match, answers.FormatReasons())
 	}
-	// The third node may hold later frames. The limit tells replays that they were not saved.
-	request.TimestampLimit = last + 1
-	s.sendSeal(ctx, request)
+	limits := nodeapi.MergeRequest{ReplicaQuery: request.ReplicaQuery, Markers: planLimits(&union, match.Epoch, last)}
+	s.sendLimits(ctx, limits)
 	return last, nil
+}
+
+// planLimits returns the seals that tell replays that a third node's later frames were not saved.
+// They are permanent, so none may exclude a lost frame, which can return with an old disk.
+func planLimits(union *record.Summary, lastEpoch uint32, lastTimestamp protocol.Microseconds) (limits record.Summary) {
+	for index := range lastEpoch {
+		if epoch := union.GetEpoch(index + 1); epoch.SequenceLimit == 0 && !hasLostTail(epoch) {
+			limits.Add(new(record.NewSeal("", epoch.Epoch, epoch.Frames.GetLast()+1, 0)))
+		}
+	}
+	if !slices.ContainsFunc(union.Epochs, hasLostTail) {
+		limits.Add(new(record.NewSeal("", lastEpoch, 0, lastTimestamp+1)))
+	}
+	return limits
+}
+
+func hasLostTail(epoch record.EpochSummary) bool {
+	return epoch.ListLost().GetLast() > epoch.Frames.GetLast()
 }
 
 func (s *Service) sendSeal(ctx context.Context, request nodeapi.SealRequest) *nodeapi.Answers {
@@ -51,4 +70,20 @@ func (s *Service) sendSeal(ctx context.Context, request nodeapi.SealRequest) *no
 		}
 	}
 	return answers
+}
+
+// sendLimits waits for a quorum. Without the limits a replay needs more nodes, but is still right.
+func (s *Service) sendLimits(ctx context.Context, request nodeapi.MergeRequest) {
+	nodes, requests := request.ListHolders(), []nodeapi.MergeRequest{request}
+	responses := nodeapi.CallNodes[[]nodeapi.Replica](context.WithoutCancel(ctx), s.Nodes, nodes, nodeapi.MergePath, requests)
+	for count, storedCount := 0, 0; count < len(nodes) && storedCount < nodeapi.Quorum; count++ {
+		select {
+		case response := <-responses:
+			if response.Err == nil {
+				storedCount++
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -106,6 +106,7 @@ func (p *plan) planEpochs() error {
 		if epoch.TimestampLimit != 0 {
 			limit = min(limit, epoch.TimestampLimit.Duration())
 		}
+		epoch.Frames = epoch.RemoveUnacknowledged(epoch.Frames)
 		if len(epoch.Frames) == 0 {
 			continue
 		}
@@ -113,7 +114,11 @@ func (p *plan) planEpochs() error {
 			return fmt.Errorf("no archive node that answered holds the codec configuration of epoch %d", epoch.Epoch)
 		}
 		start := epoch.Descriptor.TimestampBase.Duration()
-		p.epochs = append(p.epochs, plannedEpoch{EpochSummary: epoch, limit: limit, start: start})
+		planned := plannedEpoch{EpochSummary: epoch, limit: limit, start: start}
+		if epoch.HasUnboundedLoss() { // a coordinator of an earlier release sets a limit despite the loss
+			planned.limit = unbounded
+		}
+		p.epochs = append(p.epochs, planned)
 	}
 	slices.Reverse(p.epochs)
 	for index := range p.epochs {

@@ -1,0 +1,14 @@
+# A seal after a loss hid the frames of a returned disk
+
+An independent model tester found it, on the archive. Two nodes lost their disks, the epoch was sealed, and an old disk returned. The replay succeeded with 90 of 300 confirmed frames.
+
+**Cause.** The seal took the last surviving frame for the last confirmed one, and its limit is permanent.
+
+**Fix.** A seal states no limit for an epoch whose last frames are lost. A replay ignores the limit that an earlier release may set for such an epoch.
+
+**Test.** `TestSealAfterALossHidesNoFrameOfAReturnedDisk`.
+
+**Rerun.** The archive tester's script and its control pass. In a second tester's script all frames return too, but that script and its control
+also expect success, and now get `data_loss` for the frame after the last. That follows from [the rule for a lost tail](wa5-partial-old-disk.md).
+
+**Cost.** Replays of such an epoch may include unconfirmed frames. A limit that `3c65ee8` stored together with its loss record still applies.
