@@ -25,6 +25,14 @@ const (
 	CodeOverloaded         ErrorCode = "overloaded"       // this node admits nobody now
 	CodeUnavailable        ErrorCode = "unavailable"      // draining, or too few nodes answer
 	CodeDataLoss           ErrorCode = "data_loss"        // saved frames are gone from every archive node
+	CodeStaleRevision      ErrorCode = "stale_revision"   // the match does not have the revision in RevisionParameter
+)
+
+const (
+	// RevisionParameter makes a request that schedules, ends, keeps or deletes a match conditional.
+	RevisionParameter = "if_revision"
+	// UnknownRevision is never current, so a request with it only asks for Error.Revision.
+	UnknownRevision = "unknown"
 )
 
 var httpStatusByCode = map[ErrorCode]int{
@@ -35,6 +43,7 @@ var httpStatusByCode = map[ErrorCode]int{
 	CodeDataLoss:        http.StatusGone,
 	CodeEncoderActive:   http.StatusConflict,
 	CodeEncoderReplaced: http.StatusConflict,
+	CodeStaleRevision:   http.StatusPreconditionFailed,
 	CodeRateLimited:     http.StatusTooManyRequests,
 	CodeOverloaded:      http.StatusServiceUnavailable,
 	CodeUnavailable:     http.StatusServiceUnavailable,
@@ -44,6 +53,8 @@ var httpStatusByCode = map[ErrorCode]int{
 type Error struct {
 	Code    ErrorCode `json:"code"`
 	Message string    `json:"message"`
+	// Revision is the match's current one. Only CodeStaleRevision has it.
+	Revision string `json:"revision,omitempty"`
 }
 
 // Errorf returns an *Error with a formatted message.

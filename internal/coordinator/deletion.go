@@ -16,11 +16,14 @@ import (
 )
 
 // deleteMatch deletes whichever match has id. It is idempotent.
-func (s *server) deleteMatch(ctx context.Context, id string) error {
+func (s *server) deleteMatch(ctx context.Context, id string, condition precondition) error {
 	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
 		if err == nil {
-			err = s.deleteIdleMatch(ctx, match)
+			err = condition.checkRevision(&match)
+		}
+		if err == nil {
+			err = s.commitRefusal(ctx, match, condition, s.deleteIdleMatch(ctx, match))
 		}
 		if key = match.Key(); !errors.Is(err, store.ErrConflict) {
 			return err

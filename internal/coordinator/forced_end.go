@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -24,21 +25,23 @@ func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) 
 	if _, err := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin}); err == nil {
 		checkEncoder = func(cluster.Assignment, grant.Evidence) error { return nil }
 	}
-	for {
+	for condition := getPrecondition(request); ; {
 		match, err := s.readMatch(ctx, id)
-		switch {
+		switch err = cmp.Or(err, condition.checkRevision(&match)); {
 		case err != nil:
 		case match.State == protocol.MatchScheduled:
 			err = s.catalog.DeleteMatch(ctx, match)
 		case isPublishable(&match) && match.Ending:
 			err = s.storeForcedEnd(ctx, &match.MatchRecord)
 		case isPublishable(&match):
+			refused := match
 			match.Ending = true
 			if match, err = s.replaceEncoder(ctx, match, getVerifiedToken(request).KeyID, checkEncoder); err == nil {
 				err = s.storeForcedEnd(ctx, &match.MatchRecord)
 			} else if protocol.AsError(err).Code == protocol.CodeMatchEnded {
 				err = nil
 			}
+			err = s.commitRefusal(ctx, refused, condition, err)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return nil, err

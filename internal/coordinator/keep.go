@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
@@ -12,25 +14,29 @@ import (
 
 // setKept also tells the archive nodes, so that a rebuilt record keeps the match out of retention.
 // If they have a later change than a stale record, it repeats its own above that one.
-func (s *server) setKept(ctx context.Context, id string, isKept bool) error {
+func (s *server) setKept(ctx context.Context, id string, isKept bool, condition precondition) error {
 	for heldVersion := uint32(0); ; {
-		var stored cluster.MatchRecord
-		err := s.updateIncarnation(ctx, id, "", func(match *store.Match) error {
-			match.KeepVersion = max(match.KeepVersion, heldVersion)
-			if match.IsKept() != isKept {
-				match.KeepVersion++
-			}
-			stored = match.MatchRecord
-			return match.CheckRecorded()
-		})
-		if err != nil {
+		match, err := s.readMatch(ctx, id)
+		if err := cmp.Or(err, condition.checkRevision(&match), match.CheckRecorded()); err != nil {
 			return err
 		}
-		manifest := record.Manifest{ReplicaSet: stored.ReplicaSet, KeepVersion: stored.KeepVersion}
-		held, err := s.storeMarkers(ctx, &stored, record.Summary{Manifest: manifest})
-		heldVersion = held.Manifest.KeepVersion
-		if err != nil || heldVersion <= stored.KeepVersion {
+		match.KeepVersion = max(match.KeepVersion, heldVersion)
+		if match.IsKept() != isKept {
+			match.KeepVersion++
+		}
+		if match, err = s.store.PutMatch(ctx, match); errors.Is(err, store.ErrConflict) {
+			continue
+		} else if err != nil {
 			return err
+		}
+		manifest := record.Manifest{ReplicaSet: match.ReplicaSet, KeepVersion: match.KeepVersion}
+		held, err := s.storeMarkers(ctx, &match.MatchRecord, record.Summary{Manifest: manifest})
+		heldVersion = held.Manifest.KeepVersion
+		if err != nil || heldVersion <= match.KeepVersion {
+			return err
+		}
+		if condition != "" { // the later change may be that of a later request
+			condition = precondition(formatRevision(&match))
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (s *server) newPublicHandler() http.Handler {
 	}, auth.ScopeAdmin)
 	for _, method := range []string{http.MethodPost, http.MethodDelete} {
 		handle(method+" /v1/matches/{match}/keep", func(request *http.Request, match string) (any, error) {
-			return nil, s.setKept(request.Context(), match, method == http.MethodPost)
+			return nil, s.setKept(request.Context(), match, method == http.MethodPost, getPrecondition(request))
 		}, auth.ScopeAdmin)
 		handle(method+" /v1/nodes/{id}/decommission", func(request *http.Request, _ string) (any, error) {
 			return nil, s.setDecommissioning(request.Context(), request.PathValue("id"), method == http.MethodPost)
@@ -137,5 +137,5 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 }
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
-	return nil, s.deleteMatch(request.Context(), match)
+	return nil, s.deleteMatch(request.Context(), match, getPrecondition(request))
 }

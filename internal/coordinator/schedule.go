@@ -36,7 +36,7 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 	for {
 		lookup, err := s.catalog.LookUpMatch(request.Context(), id)
 		match := lookup.Match
-		switch {
+		switch err = cmp.Or(err, getPrecondition(request).checkRevision(&match)); {
 		case err != nil:
 		case match.Revision == 0:
 			match, err = s.newScheduledMatch(id)

@@ -62,11 +62,19 @@ type attemptResult struct {
 }
 
 // SendToAny returns the first response below status 400, or final error, from any server.
-// request must be idempotent, because several attempts may be in progress at once.
+// request must be idempotent, because several attempts may be in progress at once. A change to a match gets a
+// precondition, because an abandoned attempt can still arrive after the call has returned.
 //
 // An audience's request ends at the first answer of CodeOverloaded, because a handshake with each further
 // server would multiply the load. The next call then starts at the server after it.
 func (l *ServerList) SendToAny(ctx context.Context, request Request) (*http.Response, error) {
+	if request.needsRevision() {
+		return l.sendWithRevision(ctx, request)
+	}
+	return l.sendAttempts(ctx, request)
+}
+
+func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.Response, error) {
 	first, attemptLimit := int(l.preferred.Load()), len(l.URLs)
 	if request.IsFromAudience() {
 		attemptLimit = min(attemptLimit, maxAudienceAttempts)
@@ -74,8 +82,9 @@ func (l *ServerList) SendToAny(ctx context.Context, request Request) (*http.Resp
 	undecided, decide := context.WithCancel(context.WithoutCancel(ctx))
 	defer decide()
 	results := make(chan attemptResult)
-	var overloadError, answeredError error // take precedence over the error of a server that is down
-	for startedCount, failedCount := 0, 0; ; {
+	var failures attemptFailures
+	var winnerDeadline <-chan time.Time
+	for startedCount := 0; ; {
 		if startedCount < attemptLimit {
 			go l.runAttempt(ctx, undecided, &request, (first+startedCount)%len(l.URLs), results)
 			startedCount++
@@ -84,28 +93,55 @@ func (l *ServerList) SendToAny(ctx context.Context, request Request) (*http.Resp
 		select {
 		case <-time.After(hedgeDelay):
 			continue
+		case <-winnerDeadline:
+			return nil, failures.selectError()
 		case result = <-results:
 		}
 		if result.err == nil || !protocol.AsError(result.err).IsRetryable() {
 			l.preferred.Store(int64(result.index))
-			return result.response, result.err
+			if !isStale(result.err) || request.getRevision() == protocol.UnknownRevision {
+				return result.response, result.err
+			}
+			winnerDeadline = cmp.Or(winnerDeadline, time.After(winnerTimeout))
 		}
-		isAnswer, err := !IsConnectionError(result.err), ExplainReset(result.err)
-		isOverloaded := protocol.AsError(err).Code == protocol.CodeOverloaded
-		if isOverloaded {
-			overloadError = err
-		}
-		if isAnswer {
-			answeredError = err
-		} else {
+		isAnswer := !IsConnectionError(result.err)
+		if !isAnswer {
 			attemptLimit = min(attemptLimit+1, len(l.URLs)) // that server has done no work
 		}
-		failedCount++
-		if failedCount == attemptLimit || isAnswer && isOverloaded && request.IsFromAudience() {
+		isOverloaded := failures.addError(result.err)
+		if failures.count == attemptLimit || isAnswer && isOverloaded && request.IsFromAudience() {
 			l.preferred.Store(int64((first + startedCount) % len(l.URLs)))
-			return nil, cmp.Or(overloadError, answeredError, err)
+			return nil, failures.selectError()
 		}
 	}
+}
+
+// attemptFailures holds the last error of each kind, in order of precedence.
+type attemptFailures struct {
+	stale, overloaded, answered, last error
+	count                             int
+}
+
+func (f *attemptFailures) addError(err error) (isOverloaded bool) {
+	f.count++
+	f.last = ExplainReset(err)
+	isOverloaded = protocol.AsError(f.last).Code == protocol.CodeOverloaded
+	switch {
+	case isStale(err):
+		f.stale = err
+	case isOverloaded:
+		f.overloaded = f.last
+	case !IsConnectionError(err):
+		f.answered = err
+	}
+	return isOverloaded
+}
+
+func (f *attemptFailures) selectError() error {
+	if f.stale != nil {
+		return explainStaleError(f.stale, f.answered)
+	}
+	return cmp.Or(f.overloaded, f.answered, f.last)
 }
 
 // IsConnectionError reports whether err is that of an http.Client, and not the answer of a server.

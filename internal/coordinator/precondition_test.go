@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// newRecordedClient returns a client, and a function that delivers a copy of each of its requests again.
+func (f *fixture) newRecordedClient(scope auth.Scope) (recorded *client.Client, deliverCopies func()) {
+	proxy := httputil.NewSingleHostReverseProxy(testenv.Must(url.Parse(f.coordinators[0].PublicURL))(f.t))
+	proxy.Transport = f.httpClient.Transport
+	var mutex sync.Mutex
+	var copies []*http.Request
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		copyRequest := func() *http.Request {
+			copied := httptest.NewRequest(request.Method, f.coordinators[0].PublicURL+request.RequestURI, bytes.NewReader(body))
+			copied.Header = request.Header.Clone()
+			return copied
+		}
+		mutex.Lock()
+		copies = append(copies, copyRequest())
+		mutex.Unlock()
+		proxy.ServeHTTP(w, copyRequest())
+	}))
+	f.t.Cleanup(server.Close)
+	token := client.StaticToken(testenv.Must(f.layout.MintToken(scope, auth.AnyMatch))(f.t))
+	recorded = testenv.Must(client.New(client.Options{Coordinators: []string{server.URL}, Token: token}))(f.t)
+	f.t.Cleanup(recorded.Close)
+	return recorded, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, request := range copies {
+			proxy.ServeHTTP(httptest.NewRecorder(), request)
+		}
+		copies = nil
+	}
+}
+
+func TestLateCopyOfARequestChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
+	f.serveGrowingReplicas()
+	delayed, deliverCopies := f.newRecordedClient(auth.ScopeAdmin)
+	direct, _ := f.newRecordedClient(auth.ScopeAdmin)
+	ctx := t.Context()
+
+	testenv.RequireNoError(t, delayed.ScheduleMatch(ctx, "final", protocol.Schedule{Title: "old"}))
+	testenv.RequireNoError(t, direct.ScheduleMatch(ctx, "final", protocol.Schedule{Title: "new"}))
+	if deliverCopies(); f.getRecord(0, "final").Title != "new" {
+		t.Error("a late schedule replaced a newer one")
+	}
+
+	f.startMatch(0, "final")
+	testenv.RequireNoError(t, delayed.SetKept(ctx, "final", false))
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/keep", nil))
+	if deliverCopies(); !new(f.getRecord(0, "final")).IsKept() {
+		t.Error("a late request undid a newer keep")
+	}
+}
+
+func TestLateCopyOfARefusedRequestChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, TLS: true}, Config{AbandonTimeout: time.Hour})
+	for scope, call := range map[auth.Scope]func(*client.Client, context.Context, string) error{
+		auth.ScopePublish: (*client.Client).EndMatch, auth.ScopeAdmin: (*client.Client).DeleteMatch,
+	} {
+		delayed, deliverCopies := f.newRecordedClient(scope)
+		match := f.startMatch(0, string(scope)).Match
+		f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, Publishing: true, LastTimestamp: 1})
+		testenv.RequireCode(t, call(delayed, t.Context(), match), protocol.CodeEncoderActive)
+		f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
+		deliverCopies()
+		if actual := f.getRecord(0, match); actual.State != protocol.MatchLive || actual.Epoch != 1 {
+			t.Errorf("a late copy of a refused request left the record %+v", actual)
+		}
+	}
+}
