@@ -48,6 +48,7 @@ type fixture struct {
 	savedTimestamp    protocol.Microseconds
 	sealError         error
 	sealedEpoch       uint32
+	beforeSeal        func()   // runs without mutex
 	archivedEnds      []string // match IDs
 	onFence           func(*protocol.EncoderStatus)
 }
@@ -170,6 +171,10 @@ func (f *fixture) withState(action func()) {
 }
 
 func (f *fixture) SealEpoch(_ context.Context, record cluster.MatchRecord) (last protocol.Microseconds, err error) {
+	var beforeSeal func()
+	if f.withState(func() { beforeSeal = f.beforeSeal }); beforeSeal != nil {
+		beforeSeal()
+	}
 	f.withState(func() { f.sealedEpoch, last, err = record.Epoch, f.savedTimestamp, f.sealError })
 	return last, err
 }

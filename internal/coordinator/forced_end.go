@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,32 +22,51 @@ import (
 // which fences the current encoder, and stores that epoch's End. Like such an encoder, a publish
 // token cannot replace an active one. It is idempotent. See journal/match-life-cycle.md.
 func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) {
-	ctx, checkEncoder := request.Context(), grant.CheckEncoderAbsent
-	if _, err := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin}); err == nil {
-		checkEncoder = func(cluster.Assignment, grant.Evidence) error { return nil }
-	}
-	for condition := getPrecondition(request); ; {
-		match, err := s.readMatch(ctx, id)
-		switch err = cmp.Or(err, condition.checkRevision(&match)); {
+	ctx, condition := request.Context(), getPrecondition(request)
+	for key := cluster.MatchKey(""); ; {
+		match, err := s.readIncarnation(ctx, id, key)
+		err = cmp.Or(err, condition.checkRevision(&match))
+		if err == nil && isPublishable(&match) && !match.Ending && !match.EndRequested {
+			match, err = s.commitEndRequest(request, match)
+		}
+		switch {
 		case err != nil:
 		case match.State == protocol.MatchScheduled:
 			err = s.catalog.DeleteMatch(ctx, match)
-		case isPublishable(&match) && match.Ending:
-			err = s.storeForcedEnd(ctx, &match.MatchRecord)
 		case isPublishable(&match):
-			refused := match
-			match.Ending = true
-			if match, err = s.replaceEncoder(ctx, match, getVerifiedToken(request).KeyID, checkEncoder); err == nil {
-				err = s.storeForcedEnd(ctx, &match.MatchRecord)
-			} else if protocol.AsError(err).Code == protocol.CodeMatchEnded {
-				err = nil
-			}
-			err = s.commitRefusal(ctx, refused, condition, err)
+			key, condition = match.Key(), "" // the end of this match is decided
+			err = s.completeForcedEnd(ctx, match)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return nil, err
 		}
 	}
+}
+
+// commitEndRequest precedes the seal, which stops the encoder even if the request then fails.
+func (s *server) commitEndRequest(request *http.Request, match store.Match) (store.Match, error) {
+	ctx := request.Context()
+	if _, err := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin}); err != nil {
+		if err := grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord)); err != nil {
+			return match, s.commitRefusal(ctx, match, getPrecondition(request), err)
+		}
+	}
+	match.EndRequested = true
+	return s.store.PutMatch(ctx, match)
+}
+
+func (s *server) completeForcedEnd(ctx context.Context, match store.Match) (err error) {
+	evidence := s.gatherEvidence(ctx, match.MatchRecord) // with Ending, this fences the encoder
+	if !match.Ending {
+		match.Ending = true
+		match, err = s.replaceEncoder(ctx, match, "", evidence)
+	}
+	if err == nil {
+		return s.storeForcedEnd(ctx, &match.MatchRecord)
+	} else if protocol.AsError(err).Code == protocol.CodeMatchEnded {
+		return nil
+	}
+	return err
 }
 
 func (s *server) storeForcedEnd(ctx context.Context, match *cluster.MatchRecord) error {
@@ -63,12 +83,9 @@ func (s *server) storeForcedEnd(ctx context.Context, match *cluster.MatchRecord)
 func (s *server) completeForcedEnds(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	for _, live := range s.store.ListLiveMatches() {
-		if live.Record.Ending && s.store.HasQuorum() {
-			group.Go(func() error {
-				s.probeOrigins(ctx, live.Record.Assignment, live.Record.Origins) // fences the encoder
-				return s.storeForcedEnd(ctx, &live.Record.MatchRecord)
-			})
+	for _, live := range slices.Concat(s.store.ListLiveMatches(), s.store.ListMatches(protocol.MatchEnded)) {
+		if (live.Record.Ending || live.Record.EndRequested) && s.store.HasQuorum() {
+			group.Go(func() error { return s.completeForcedEnd(ctx, live.Record) })
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -38,7 +38,7 @@ func (p precondition) checkRevision(match *store.Match) error {
 // commitRefusal returns err, or the error of a write that invalidates p first. Only CodeEncoderActive needs
 // that write, because the reason for any other final refusal lasts until the record changes.
 func (s *server) commitRefusal(ctx context.Context, match store.Match, p precondition, err error) error {
-	if p != "" && err != nil && protocol.AsError(err).Code == protocol.CodeEncoderActive {
+	if p != "" && isEncoderActive(err) {
 		if _, err := s.store.PutMatch(ctx, match); err != nil {
 			return err
 		}

@@ -88,5 +88,6 @@ func TestLateCopyOfARefusedRequestChangesNothing(t *testing.T) {
 		if actual := f.getRecord(0, match); actual.State != protocol.MatchLive || actual.Epoch != 1 {
 			t.Errorf("a late copy of a refused request left the record %+v", actual)
 		}
+		testenv.RequireNoError(t, call(delayed, t.Context(), match))
 	}
 }

@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
+	"unicode/utf8"
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/joins"
@@ -132,6 +135,9 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 	requestID := request.URL.Query().Get("request_id")
 	if len(requestID) > maxRequestIDLength {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "request_id has %d bytes; the limit is %d", len(requestID), maxRequestIDLength)
+	}
+	if !utf8.ValidString(requestID) { // the record's JSON would alter it, and this form is longer than any other ID
+		requestID = fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(requestID)))
 	}
 	return s.issueGrant(request.Context(), match, requestID, getVerifiedToken(request))
 }

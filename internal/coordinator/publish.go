@@ -69,17 +69,17 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) 
 			}
 			match.Match, match.RequestID = id, requestID
 			match, err = s.startMatch(ctx, match, keyID)
-		case match.Ending:
+		case match.Ending || match.EndRequested:
 			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", id)
 		case !isPublishable(&match):
 			err = cmp.Or(lookup.Doubt, protocol.Errorf(protocol.CodeMatchEnded,
 				"match %q is %s; publish under a new match ID", id, match.State))
 		case requestID != "" && requestID == match.RequestID && !match.Abandoned:
+			match, err = s.repeatGrant(ctx, match, keyID)
 		case match.Epoch != firstEpoch:
 			err = protocol.Errorf(protocol.CodeEncoderActive, "another encoder has just won epoch %d of match %q", match.Epoch, id)
 		default:
-			match.RequestID = requestID
-			match, err = s.replaceEncoder(ctx, match, keyID, grant.CheckEncoderAbsent)
+			match, err = s.takeOverMatch(ctx, match, requestID, keyID)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return match, err
@@ -139,18 +139,9 @@ func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Matc
 	return s.store.PutMatch(ctx, match)
 }
 
-type encoderCheck func(cluster.Assignment, grant.Evidence) error
-
-// replaceEncoder closes the old epoch, commits the next one,
-// and fences the old one on the origins, unless checkEncoder refuses.
-func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID string, checkEncoder encoderCheck) (store.Match, error) {
-	table := s.nodes.Load()
-	origins, err := table.listOriginsWithKey(keyID)
-	if err != nil {
-		return store.Match{}, err
-	}
-	evidence := s.gatherEvidence(ctx, match.MatchRecord)
-	if err := checkEncoder(match.Assignment, evidence); err != nil {
+// replaceEncoder closes the old epoch and commits the next one.
+func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID string, evidence grant.Evidence) (store.Match, error) {
+	if _, err := s.nodes.Load().listOriginsWithKey(keyID); err != nil {
 		return store.Match{}, err
 	}
 	ctx = context.WithoutCancel(ctx) // a committed epoch is fenced even if the client disconnects
@@ -160,7 +151,17 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID st
 		}
 		return store.Match{}, err
 	}
-	for {
+	return s.commitNextEpoch(ctx, match, keyID, evidence)
+}
+
+// commitNextEpoch also fences the old epoch on the origins.
+func (s *server) commitNextEpoch(ctx context.Context, match store.Match, keyID string, evidence grant.Evidence) (store.Match, error) {
+	table := s.nodes.Load()
+	origins, err := table.listOriginsWithKey(keyID)
+	if err != nil {
+		return store.Match{}, err
+	}
+	for match.ClosingEpoch = 0; ; {
 		next, err := grant.PlanNextEpoch(match.Assignment, evidence)
 		if err != nil {
 			return store.Match{}, err
@@ -179,7 +180,7 @@ func (s *server) replaceEncoder(ctx context.Context, match store.Match, keyID st
 				reachable = append(reachable, origin.ID)
 			}
 		}
-		if evidence.Origins = s.probeOrigins(ctx, next, reachable); !grant.IsBaseOvertaken(next, evidence) {
+		if evidence.Origins = s.probeOrigins(ctx, next, reachable); match.Ending || !grant.IsBaseOvertaken(next, evidence) {
 			s.logger.Info("granted a new epoch", "match", match.Match, "epoch", match.Epoch, "origins", match.Origins)
 			return match, nil
 		}

@@ -68,8 +68,9 @@ func (t *nodeTable) listOriginsWithKey(keyID string) ([]cluster.NodeStatus, erro
 	return origins, nil
 }
 
+// lacksTokenKey is false for an empty keyID, which is that of an epoch without an encoder.
 func (t *nodeTable) lacksTokenKey(nodeID, keyID string) bool {
-	return !joins.HasTokenKey(t.reports[nodeID].TokenKeys, keyID)
+	return keyID != "" && !joins.HasTokenKey(t.reports[nodeID].TokenKeys, keyID)
 }
 
 // describeTokenKeys lists each key that some live node has, with the live nodes that lack it.

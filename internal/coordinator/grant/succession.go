@@ -119,7 +119,11 @@ func PlanNextEpoch(current cluster.Assignment, evidence Evidence) (cluster.Assig
 // IsBaseOvertaken reports whether the old encoder reached the timestamp base of
 // next between the probe and the fence, as one that resumes from a pause can.
 func IsBaseOvertaken(next cluster.Assignment, afterFence Evidence) bool {
-	return afterFence.findLastTimestamp() >= next.TimestampBase.Duration()
+	// Once the encoder of next has connected, the last timestamp can be its own.
+	isInUse := slices.ContainsFunc(afterFence.Origins, func(origin OriginEvidence) bool {
+		return origin.Status != nil && origin.Status.ConnectedEpoch == next.Epoch
+	})
+	return !isInUse && afterFence.findLastTimestamp() >= next.TimestampBase.Duration()
 }
 
 func (e Evidence) findLastTimestamp() time.Duration {

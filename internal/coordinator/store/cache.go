@@ -29,7 +29,7 @@ type LiveMatch struct {
 	Route atomic.Pointer[string]
 }
 
-// Cache holds the live and scheduled matches, and the stored nodes. Without a quorum it keeps
+// Cache holds the live and scheduled matches, those with EndRequested, and the stored nodes. Without a quorum it keeps
 // its last contents. It is safe for concurrent use.
 type Cache struct {
 	prefix string
@@ -189,7 +189,7 @@ func (c *Cache) putMatch(match Match) {
 	case cached != nil && cached.Record.Epoch == match.Epoch:
 		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: cached.SeenAt, Witnessed: cached.Witnessed}
 	default:
-		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: clock.Now(), Witnessed: c.loaded && match.RevivedEpoch != match.Epoch}
+		c.matches[match.Match] = &LiveMatch{Record: match, SeenAt: clock.Now(), Witnessed: c.loaded && !match.Abandoned && match.RevivedEpoch != match.Epoch}
 	}
 }
 

@@ -55,6 +55,10 @@ type Match struct {
 	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
 	// after it was abandoned, or its record was imported.
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
+	// ClosingEpoch equals Epoch once a publish request has found no encoder, and may have sealed the epoch.
+	ClosingEpoch uint32 `json:"closing_epoch,omitempty"`
+	// EndRequested marks a match whose epoch an end request may have sealed. It is then followed by Ending.
+	EndRequested bool `json:"end_requested,omitempty"`
 	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
 	Ending bool `json:"ending,omitempty"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
@@ -62,7 +66,7 @@ type Match struct {
 }
 
 func (m *Match) isCached() bool {
-	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled
+	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested
 }
 
 // IsFinal reports whether the match has started and can get no further frame. No archive node can contradict that.
@@ -283,6 +287,7 @@ func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3
 	} else if match.State == protocol.MatchScheduled && match.IsRenamed() {
 		match.MarkDeleted(time.Now().UTC())
 	}
+	match.EndRequested = match.EndRequested && !match.IsFinal()
 	value, err := json.Marshal(match)
 	if err != nil {
 		return Match{}, err

@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Requests with one request ID can run at several coordinators at once. They agree because each
+// writes the record before it seals an epoch or refuses an encoder.
+
+const (
+	// closingTimeout covers the seal, the fence and the commit that follow a write of store.Match.ClosingEpoch.
+	closingTimeout      = 3 * probeTimeout
+	closingPollInterval = 20 * time.Millisecond
+)
+
+// takeOverMatch gives the next epoch of match to requestID, unless an encoder is active.
+func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID, keyID string) (store.Match, error) {
+	evidence := s.gatherEvidence(ctx, match.MatchRecord)
+	err := grant.CheckEncoderAbsent(match.Assignment, evidence)
+	switch isClosing := match.ClosingEpoch == match.Epoch; {
+	case isEncoderActive(err) && isClosing:
+		err = cmp.Or(s.waitForClosing(ctx, match), store.ErrConflict)
+	case isEncoderActive(err) && requestID != "":
+		_, writeError := s.store.PutMatch(ctx, match)
+		err = cmp.Or(writeError, err)
+	case err == nil && !isClosing:
+		match.ClosingEpoch = match.Epoch
+		match, err = s.store.PutMatch(ctx, match)
+	}
+	if err != nil {
+		return store.Match{}, err
+	}
+	match.RequestID = requestID
+	return s.replaceEncoder(ctx, match, keyID, evidence)
+}
+
+// waitForClosing returns once the record has changed. If the request that is closing its epoch
+// takes longer than closingTimeout, that request is aborted and checks the encoder again.
+func (s *server) waitForClosing(ctx context.Context, match store.Match) error {
+	for range closingTimeout / closingPollInterval {
+		if live := s.store.GetLiveMatch(match.Match); live != nil && live.Record.Revision > match.Revision {
+			return nil
+		} else if err := wait.Sleep(ctx, closingPollInterval); err != nil {
+			return err
+		}
+	}
+	match.ClosingEpoch = 0
+	_, err := s.store.PutMatch(ctx, match)
+	return err
+}
+
+// repeatGrant fences the previous epoch again, because the request that has won this one may not have done so yet.
+func (s *server) repeatGrant(ctx context.Context, match store.Match, keyID string) (store.Match, error) {
+	if match.Epoch == 1 {
+		return match, nil
+	}
+	evidence := s.gatherEvidence(ctx, match.MatchRecord)
+	if !grant.IsBaseOvertaken(match.Assignment, evidence) {
+		return match, nil
+	}
+	return s.commitNextEpoch(context.WithoutCancel(ctx), match, keyID, evidence)
+}
+
+func isEncoderActive(err error) bool {
+	return err != nil && protocol.AsError(err).Code == protocol.CodeEncoderActive
+}
