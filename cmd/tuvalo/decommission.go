@@ -64,12 +64,7 @@ func (c *decommissionCommand) waitUntilCopied(
 ) (isLive bool, err error) {
 	var printed string
 	for markedAt := time.Now(); wait.Sleep(ctx, progressInterval) == nil; {
-		status, err := fetchStatus(ctx, adminClient)
-		var node cluster.NodeStatus
-		isTarget := func(node cluster.NodeStatus) bool { return node.ID == c.Node }
-		if index := slices.IndexFunc(status.Nodes, isTarget); index >= 0 {
-			node = status.Nodes[index]
-		}
+		node, status, err := c.fetchNodeStatus(ctx, adminClient)
 		line := "Waiting for the coordinators to compare the replicas."
 		switch {
 		case err != nil && !protocol.AsError(err).IsRetryable():

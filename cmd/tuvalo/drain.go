@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -51,33 +52,58 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("--timeout %v expired", c.Timeout))
 	defer cancel()
-	adminClient, err := c.callNodeAPI(ctx, http.MethodPost, "/drain")
+	adminClient, err := c.newClient()
 	if err != nil {
 		return err
 	}
-	if err := waitForNodeExit(ctx, adminClient, c.Node); err != nil {
+	target, _, err := c.fetchNodeStatus(ctx, adminClient)
+	if err != nil {
+		return err
+	}
+	if _, err := c.callNodeAPI(ctx, http.MethodPost, "/drain"); err != nil {
+		return err
+	}
+	if err := c.waitForNodeExit(ctx, adminClient, target); err != nil {
 		return fmt.Errorf("node %s was told to drain, but its exit is unconfirmed: %w", c.Node, err)
 	}
 	_, err = fmt.Printf("Drained %s.\n", c.Node)
 	return err
 }
 
-// waitForNodeExit returns once the node is down, or has been restarted and so no
-// longer drains. The status shows a drain only from the node's next heartbeat.
-func waitForNodeExit(ctx context.Context, adminClient *client.Client, id string) error {
-	requestedAt, sawDraining := time.Now(), false
-	for {
-		status, err := fetchStatus(ctx, adminClient)
+// fetchNodeStatus returns the zero value for a node that the status does not list.
+func (f *nodeFlags) fetchNodeStatus(
+	ctx context.Context, adminClient *client.Client,
+) (node cluster.NodeStatus, status *cluster.Status, err error) {
+	if status, err = fetchStatus(ctx, adminClient); err != nil {
+		return node, nil, err
+	}
+	if index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.ID == f.Node }); index >= 0 {
+		node = status.Nodes[index]
+	}
+	return node, status, err
+}
+
+// waitForNodeExit returns once the node is down, or runs another process than target. It repeats
+// the request while the node does not drain, because a coordinator forgets it in a restart.
+func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.Client, target cluster.NodeStatus) error {
+	for requestedAt := time.Now(); ; {
+		node, status, err := c.fetchNodeStatus(ctx, adminClient)
 		if err != nil {
 			return fmt.Errorf("no --coordinator answers: %w", err)
 		}
-		isLiveTarget := func(node cluster.NodeStatus) bool { return node.ID == id && node.Live }
-		index := slices.IndexFunc(status.Nodes, isLiveTarget)
+		target.Process = cmp.Or(target.Process, node.Process)
+		hasRestarted := node.Process != target.Process
+		if node.Process == 0 { // coordinators of release 3c65ee8 report none
+			hasRestarted = node.RestartCount > target.RestartCount
+		}
 		switch {
-		case index >= 0 && status.Nodes[index].Draining:
-			sawDraining = true
-		case index < 0 || sawDraining || time.Since(requestedAt) > membership.LivenessTimeout:
+		case hasRestarted || !node.Live && !status.Incomplete:
 			return nil
+		case node.Live && !node.Draining && time.Since(requestedAt) > membership.LivenessTimeout:
+			requestedAt = time.Now()
+			if _, err := c.callNodeAPI(ctx, http.MethodPost, "/drain"); err != nil && !protocol.AsError(err).IsRetryable() {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():

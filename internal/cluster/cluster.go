@@ -198,6 +198,8 @@ type Status struct {
 	Health    Health       `json:"health"`
 	HasQuorum bool         `json:"has_quorum"`
 	Nodes     []NodeStatus `json:"nodes"`
+	// Incomplete is true until the coordinator has had time to hear every live node.
+	Incomplete bool `json:"incomplete,omitempty"`
 	// Replication is nil while it is unknown.
 	Replication *ReplicationStatus `json:"replication"`
 	// EtcdFull is true while etcd is at its quota, so that no match can start or end.

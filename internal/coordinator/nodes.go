@@ -57,7 +57,7 @@ func (s *server) refreshNodes() {
 	table.getQuality = sync.OnceValues(table.computeQuality)
 	table.getOriginLoads = sync.OnceValue(table.indexOriginLoads)
 	for _, stored := range storedNodes {
-		if !stored.Removed {
+		if !stored.Removed && isAssignable(stored.Role) {
 			s.registry.AddKnownNode(stored.Node)
 		}
 	}
@@ -160,11 +160,11 @@ func (s *server) checkClusterServes() error {
 	return nil
 }
 
-// storeNodeAddresses lets coordinators that restart know the origins and archive
-// nodes that are down. A failed write is repeated by the next call.
+// storeNodeAddresses lets coordinators that restart know the nodes other than
+// relays that are down. A failed write is repeated by the next call.
 func (s *server) storeNodeAddresses(ctx context.Context) {
 	table, storedNodes := s.nodes.Load(), s.store.ListNodes()
-	for _, status := range slices.Concat(table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive]) {
+	for _, status := range slices.Concat(table.byRole[cluster.RoleOrigin], table.byRole[cluster.RoleArchive], table.byRole[cluster.RoleCoordinator]) {
 		stored, address := storedNodes[status.ID], status.Node
 		address.Live, address.Draining = false, false
 		isSameRole := cmp.Or(stored.Role, address.Role) == address.Role

@@ -58,14 +58,28 @@ func (s *server) newAuditor() *replication.Auditor {
 	}}
 }
 
-// checkArchiveCount returns an error unless enough archive nodes stay without node id.
-func (s *server) checkArchiveCount(id string, isStaying func(cluster.NodeStatus) bool) error {
-	count := 0
+// countOtherArchives counts the archive nodes besides id that stay, by their records in storedNodes.
+func (s *server) countOtherArchives(id string, storedNodes map[string]store.Node) (presentCount, stayingCount int) {
 	for _, node := range s.nodes.Load().byRole[cluster.RoleArchive] {
-		if node.ID != id && isStaying(node) {
-			count++
+		if stored := storedNodes[node.ID]; node.ID != id && !stored.Removed {
+			if presentCount++; !stored.Decommissioning {
+				stayingCount++
+			}
 		}
 	}
+	return presentCount, stayingCount
+}
+
+// checkRemovalCount lets a cluster that already has too few archive nodes remove them, to run without saving.
+func (s *server) checkRemovalCount(node cluster.Node, storedNodes map[string]store.Node) error {
+	if count, _ := s.countOtherArchives(node.ID, storedNodes); node.Role == cluster.RoleArchive && count == grant.ArchiveCount-1 {
+		return checkArchiveCount(node.ID, count)
+	}
+	return nil
+}
+
+// checkArchiveCount returns an error unless the count of archive nodes that stay without node id is enough.
+func checkArchiveCount(id string, count int) error {
 	if count < grant.ArchiveCount {
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"removing %q would leave fewer than %d archive nodes; start its replacement first", id, grant.ArchiveCount)
@@ -79,23 +93,27 @@ func (s *server) setDecommissioning(ctx context.Context, id string, isDecommissi
 	node, err := s.findNode(id)
 	if err == nil && node.Role != cluster.RoleArchive {
 		return protocol.Errorf(protocol.CodeBadRequest, "node %q has the role %s and stores no matches; drain it instead", id, node.Role)
-	} else if err == nil && isDecommissioning {
-		err = s.checkArchiveCount(id, func(other cluster.NodeStatus) bool { return !other.Decommissioning })
-	}
-	if err != nil {
+	} else if err != nil {
 		return err
 	}
-	return s.updateNode(ctx, node, func(stored *store.Node) { stored.Decommissioning = isDecommissioning })
+	return s.updateNode(ctx, node, func(stored *store.Node, all map[string]store.Node) error {
+		if stored.Decommissioning = isDecommissioning; !isDecommissioning {
+			return nil
+		}
+		_, stayingCount := s.countOtherArchives(id, all)
+		return checkArchiveCount(id, stayingCount)
+	})
 }
 
 // updateNode applies change to the record of node, again after each conflict.
-func (s *server) updateNode(ctx context.Context, node cluster.Node, change func(*store.Node)) error {
+func (s *server) updateNode(ctx context.Context, node cluster.Node, change func(*store.Node, map[string]store.Node) error) error {
 	node.Live, node.Draining = false, false
 	for {
-		stored := s.store.ListNodes()[node.ID]
-		stored.Node = node
-		change(&stored)
-		if err := s.store.PutNode(ctx, stored); !errors.Is(err, store.ErrConflict) || wait.Sleep(ctx, refreshInterval) != nil {
+		err := s.store.UpdateNode(ctx, node.ID, func(stored *store.Node, all map[string]store.Node) error {
+			stored.Node = node
+			return change(stored, all)
+		})
+		if !errors.Is(err, store.ErrConflict) || wait.Sleep(ctx, refreshInterval) != nil {
 			return err
 		}
 	}
@@ -131,20 +149,23 @@ func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool) er
 	case node.Live && !stored.Decommissioning: // a supervisor may have restarted a decommissioned node
 		return protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", id)
 	case node.Role == cluster.RoleArchive:
-		if err := s.checkArchiveRemoval(ctx, id, acceptsLoss); err != nil {
+		if err := s.checkArchiveRemoval(ctx, node, acceptsLoss); err != nil {
 			return err
 		}
 	}
-	if err = s.updateNode(ctx, node, func(stored *store.Node) { stored.Removed = true }); err == nil {
+	err = s.updateNode(ctx, node, func(stored *store.Node, all map[string]store.Node) error {
+		stored.Removed = true
+		return s.checkRemovalCount(node, all)
+	})
+	if err == nil {
 		s.logger.Info("removed node", "id", id, "accept_data_loss", acceptsLoss)
 	}
 	return err
 }
 
-func (s *server) checkArchiveRemoval(ctx context.Context, id string, acceptsLoss bool) error {
+func (s *server) checkArchiveRemoval(ctx context.Context, node cluster.Node, acceptsLoss bool) error {
 	table := s.nodes.Load()
-	// A cluster that already has too few archive nodes may remove them, to run without saving.
-	if err := s.checkArchiveCount(id, func(cluster.NodeStatus) bool { return true }); err != nil && len(table.byRole[cluster.RoleArchive]) == grant.ArchiveCount {
+	if err := s.checkRemovalCount(node, s.store.ListNodes()); err != nil {
 		return err
 	} else if acceptsLoss {
 		return nil
@@ -153,7 +174,7 @@ func (s *server) checkArchiveRemoval(ctx context.Context, id string, acceptsLoss
 	} else if err := s.catalog.ImportMatches(ctx); err != nil {
 		return err
 	}
-	return s.auditor.CheckRemoval(ctx, id)
+	return s.auditor.CheckRemoval(ctx, node.ID)
 }
 
 // forgetRemovedNodes deletes the records of removed nodes once every coordinator has seen

@@ -31,8 +31,11 @@ func (s *server) getStatus() cluster.Status {
 			node.Load.Matches[matchIndex].Viewing = nil // MatchQuality has it once per match
 		}
 		node.Observation = report.GetObservation(now)
-		node.State = health.GetNodeState(node)
+		node.State, node.Process = health.GetNodeState(node), report.Instance
 		status.Nodes[index] = *node
+	}
+	if status.Incomplete = !table.hasHeardEveryNode(); !status.Incomplete {
+		status.Nodes = append(status.Nodes, s.listUnheardCoordinators(table)...)
 	}
 	if len(table.audience) > 0 {
 		status.Audience = &cluster.Audience{UnprotectedCount: health.CountUnprotectedViewers(status.Nodes)}
@@ -47,6 +50,29 @@ func (s *server) getStatus() cluster.Status {
 	}
 	status.Health = health.AssessCluster(input)
 	return status
+}
+
+// listUnheardCoordinators returns those of --coordinators that have been down since this one started.
+// Each has the ID that was last stored for its URL, or else that URL.
+func (s *server) listUnheardCoordinators(table *nodeTable) (unheard []cluster.NodeStatus) {
+	heard := table.byRole[cluster.RoleCoordinator]
+	if len(heard) >= len(s.coordinatorURLs) { // with an external etcd, a coordinator may advertise another URL
+		return nil
+	}
+	for _, url := range s.coordinatorURLs {
+		if !slices.ContainsFunc(heard, func(peer cluster.NodeStatus) bool { return peer.InternalURL == url }) {
+			node := cluster.NodeStatus{Node: cluster.Node{ID: url, Role: cluster.RoleCoordinator, InternalURL: url}}
+			var revision int64
+			for _, stored := range s.store.ListNodes() {
+				if stored.InternalURL == url && stored.Role == node.Role && stored.Revision >= revision {
+					node.Node, revision = stored.Node, stored.Revision
+				}
+			}
+			node.State = health.GetNodeState(&node)
+			unheard = append(unheard, node)
+		}
+	}
+	return unheard
 }
 
 // computeQuality merges the relays' current reports. A match without viewing time has no entry.

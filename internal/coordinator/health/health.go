@@ -116,6 +116,9 @@ func assessWatching(input Input, nodes *nodeSummary) cluster.Verdict {
 	} else if origins.ready+origins.stale == 0 {
 		result.add(cluster.HealthDegraded, "No match can start: every origin is full.")
 	}
+	if count := nodes.roles[cluster.RoleArchive].total; count > 0 && count < nodeapi.ReplicaCount {
+		result.add(cluster.HealthDegraded, "No match can start: the cluster has %d archive nodes, and needs %d.", count, nodeapi.ReplicaCount)
+	}
 	if !input.HasQuorum {
 		result.add(cluster.HealthDegraded, "No match can start: the coordinators have no quorum.")
 	} else if input.EtcdFull {

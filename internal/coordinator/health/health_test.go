@@ -30,6 +30,7 @@ func TestAssessCluster(t *testing.T) {
 		"absent encoders":   {func(in *Input) { in.Nodes[origin].Load.Matches = nil }, "outage outage ok"},
 		"unsaved match":     {func(in *Input) { in.Nodes[origin].Load.Matches[0].Unsaved = true }, "degraded ok degraded"},
 		"no archive quorum": {func(in *Input) { in.Nodes[archive].Live, in.Nodes[archive+1].Ready = false, false }, "outage ok outage"},
+		"two archive nodes": {func(in *Input) { in.Nodes = in.Nodes[:archive+2] }, "degraded degraded ok"},
 		"no audit":          {func(in *Input) { in.Replication = nil }, "unknown ok unknown"},
 		"lost frames":       {func(in *Input) { in.Replication.LostCount = 1 }, "degraded ok degraded"},
 		"starved relay": {func(in *Input) {

@@ -338,14 +338,14 @@ func (s *Store) ScanMatches(ctx context.Context, after string, limit int) (match
 	return matches, next, nil
 }
 
-// PutNode stores node, or returns ErrConflict if node.Revision is not current.
-func (s *Store) PutNode(ctx context.Context, node Node) error {
+// PutNode stores node, or returns ErrConflict if node.Revision is not current or a condition fails.
+func (s *Store) PutNode(ctx context.Context, node Node, conditions ...clientv3.Cmp) error {
 	value, err := json.Marshal(node)
 	if err != nil {
 		return err
 	}
 	key := s.config.Prefix + nodePrefix + node.ID
-	node.Revision, err = s.compareAndSwap(ctx, key, node.Revision, clientv3.OpPut(key, string(value)))
+	node.Revision, err = s.commitTransaction(ctx, append(conditions, hasRevision(key, node.Revision)), clientv3.OpPut(key, string(value)))
 	if err == nil {
 		s.applyOwnNodeWrite(node)
 	}

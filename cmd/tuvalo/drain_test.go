@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// The coordinator restarts after the first request, so it forgets that and has not heard the node at first.
+func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
+	for name, finalStatus := range map[string]string{
+		"exit":    `{"nodes":[{"id":"relay-0","process":"1"}]}`,
+		"restart": `{"nodes":[{"id":"relay-0","live":true,"process":"2"}]}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var mutex sync.Mutex
+			drainCount, hasHeardNode := 0, false
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				switch {
+				case request.Method == http.MethodPost:
+					drainCount++
+				case drainCount == 1 && !hasHeardNode:
+					hasHeardNode = true
+					fmt.Fprint(w, `{"nodes":[],"incomplete":true}`)
+				case drainCount < 2:
+					fmt.Fprint(w, `{"nodes":[{"id":"relay-0","live":true,"process":"1"}]}`)
+				default:
+					fmt.Fprint(w, finalStatus)
+				}
+			}))
+			command := drainCommand{Timeout: time.Minute}
+			command.Node, command.Coordinator = "relay-0", []string{server.URL}
+			err := command.Run(t.Context())
+			server.Close()
+			testenv.RequireNoError(t, err)
+			if drainCount != 2 {
+				t.Errorf("the command succeeded after %d drain requests, expected 2", drainCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestConcurrentRequestsLeaveThreeArchiveNodes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 3, Origins: 1, Relays: 1, Archives: 4}, Config{})
+	ids := []string{"archive-0", "archive-1", "archive-2"}
+	for index, id := range ids {
+		f.waitForCondition("the address of "+id+" is stored", func() bool { return f.hasSnapshotOf(index, id) })
+	}
+	for index, id := range ids {
+		f.stopNodes(id)
+		f.waitForCondition(id+" is not live", func() bool {
+			return !slices.ContainsFunc(f.getStatus(index).Nodes, func(node cluster.NodeStatus) bool { return node.ID == id && node.Live })
+		})
+	}
+	for _, request := range []struct{ method, suffix string }{
+		{http.MethodPost, "/decommission"}, {http.MethodDelete, "?accept_data_loss=true"},
+	} {
+		var successCount atomic.Int32
+		var group sync.WaitGroup
+		for index, id := range ids {
+			group.Go(func() {
+				f.waitForCondition("a final answer", func() bool {
+					err := f.callAPI(index, request.method, "/v1/nodes/"+id+request.suffix, nil)
+					if err == nil {
+						successCount.Add(1)
+					}
+					return err == nil || !protocol.AsError(err).IsRetryable()
+				})
+			})
+		}
+		group.Wait()
+		requireEqual(t, "successful requests for "+request.suffix, successCount.Load(), 1)
+	}
+}
+
+func TestStatusNamesACoordinatorThatWasNeverHeard(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.waitForCondition("the address of coordinator-2 is stored", func() bool { return f.hasSnapshotOf(0, "coordinator-2") })
+	f.stopNodes(allCoordinators...)
+	f.startNodes("coordinator-0", "coordinator-1")
+	f.waitForCondition("coordinator-2 is named as down", func() bool {
+		return slices.ContainsFunc(f.getStatus(0).Health.Problems, func(problem cluster.NodeProblem) bool {
+			return problem.Summary == "Down" && slices.Equal(problem.Nodes, allCoordinators[2:])
+		})
+	})
+}
