@@ -127,3 +127,32 @@ func TestRetiringNodeVotesUntilItsReplacementHasInheritedItsFrames(t *testing.T)
 	c.updateMatch("m", func(match *cluster.MatchRecord) { *match = outdated })
 	c.requireReplay("m", "map[1:[{1 30}]] [] unavailable") // a and b are no quorum any more
 }
+
+func TestFirstReplayContinuesAfterFramesThatAreDamagedOnEveryNode(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 60).finishMatch(60)
+	c.waitForRepair("m", 60, nodeIDs...)
+	for _, node := range c.nodes {
+		for _, sequence := range []uint32{15, 16, 17, 18, 45} {
+			node.disk.FlipBit(t, archivetest.NewFrame("m", 1, sequence).Payload, 0)
+		}
+	}
+	c.requireReplay("m", "map[1:[{1 14} {21 44} {51 60}]] [{1 15 20 lost} {1 45 50 lost}] data_loss")
+}
+
+func TestDamageOnOneNodeMarksNoGapOfAnotherMatchAsLost(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 5)
+	c.waitForRepair("m", 5, nodeIDs...)
+	c.startEpoch("other", 0).appendFrames(1, 10)
+	c.waitForRepair("other", 10, nodeIDs...)
+	w.appendFrames(21, 30).finishMatch(30)
+	c.waitForFrameOnDisk("a", "m", 30, true)
+	c.killNode(t, "a")
+	c.nodes["a"].disk.FlipBit(t, archivetest.NewFrame("other", 1, 5).Payload, 0)
+	c.restorePower("a")
+	c.waitForRepair("other", 10, "a")
+	c.waitForRepair("m", 5, "a")
+	c.cutPower("b")
+	c.requireReplay("m", "map[1:[{1 5} {21 30}]] [{1 6 20}] complete")
+}

@@ -66,11 +66,29 @@ func (x *index) writeCheckpoint(frozen *table) error {
 
 // commitBatch requires the mutex.
 func (x *index) commitBatch(batch *pebble.Batch, storedChange int64) error {
-	current := checkpoint{End: x.end, StoredBytes: x.storedBytes.Add(storedChange)}
-	if err := writeJSON(batch, []byte{prefixCheckpoint}, current, nil); err != nil {
+	x.batchCount++
+	current := checkpoint{End: x.end, StoredBytes: x.storedBytes.Add(storedChange), BatchCount: x.batchCount}
+	err := errors.Join(writeJSON(batch, []byte{prefixCheckpoint}, current, nil),
+		batch.Set(newBatchKey(x.batchCount), nil, nil))
+	if x.batchCount > verifiedBatchCount {
+		err = errors.Join(err, batch.Delete(newBatchKey(x.batchCount-verifiedBatchCount), nil))
+	}
+	if err != nil {
 		return err
 	}
 	return batch.Commit(pebble.Sync)
+}
+
+// writeIdentity uses a counted batch, so that loadCheckpoint detects a loss of the trust that precedes it.
+func (x *index) writeIdentity(current identity) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	if err := writeJSON(batch, []byte{prefixIdentity}, current, nil); err != nil {
+		return err
+	}
+	return x.commitBatch(batch, 0)
 }
 
 func writeLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchState) (err error) {

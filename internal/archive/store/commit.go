@@ -180,14 +180,17 @@ func (c *committer) reportLatency(latency time.Duration) {
 func (c *committer) writeBatch(batch []submission) (err error) {
 	c.batchNonces = map[epochKey]uint32{}
 	frameError := c.store.CheckWritable()
-	var reserveError error
+	var reserveError, relocationError error
 	if frameError != nil {
 		reserveError = c.store.checkReserve()
+		relocationError = cmp.Or(reserveError, c.store.checkRelocationSpace(0))
 	}
 	for index := range batch {
 		next := &batch[index]
 		next.err = reserveError
-		if next.record.Type == record.TypeFrame && next.operation != operationRelocate {
+		if next.record.Type == record.TypeFrame && next.operation == operationRelocate {
+			next.err = relocationError
+		} else if next.record.Type == record.TypeFrame {
 			next.err = frameError
 		}
 		if next.err != nil || next.operation >= operationCheckpoint || !c.admitRecord(next) {
@@ -277,7 +280,7 @@ func (c *committer) startCheckpoint() {
 	c.checkpointer.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.active.matches) == 0 || s.index.health.Err() != nil {
+	if len(s.active.matches)+len(s.active.segmentSizes) == 0 || s.index.health.Err() != nil {
 		return
 	}
 	frozen := s.active

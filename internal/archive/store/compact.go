@@ -82,9 +82,17 @@ func (s *Store) countDeletions(ctx context.Context) error {
 // It also removes each damaged segment whose frames have been copied again, and renews the ballast.
 func (s *Store) Reclaim(ctx context.Context) error {
 	defer s.growBallast()
-	if err := cmp.Or(s.countDeletions(ctx), s.removeRepairedSegments(ctx)); err != nil {
+	s.fileCheckLimiter.Do(func() {
+		segments, _ := s.listSegments(func(segmentUsage) bool { return true }) // the next check repeats it
+		s.checkSegmentFiles(segments)
+	})
+	if err := s.countDeletions(ctx); err != nil {
 		return err
 	}
+	return errors.Join(s.rewriteSuspectSegments(ctx), s.removeRepairedSegments(ctx), s.compactDeletedFrames(ctx))
+}
+
+func (s *Store) compactDeletedFrames(ctx context.Context) error {
 	divisor := int64(2)
 	if errors.Is(s.CheckWritable(), ErrDiskFull) {
 		divisor = 16
@@ -97,7 +105,13 @@ func (s *Store) Reclaim(ctx context.Context) error {
 		return cmp.Compare(first.Size-first.DeletedBytes, second.Size-second.DeletedBytes)
 	})
 	for index := 0; index < len(segments) && err == nil; index++ {
-		err = s.compactSegment(ctx, segments[index].id, false)
+		// A copy that stops halfway frees nothing. One of only markers is too small to matter.
+		if liveBytes := segments[index].Size - segments[index].DeletedBytes; liveBytes > s.options.SegmentBytes/64 {
+			err = s.makeRelocationSpace(liveBytes)
+		}
+		if err == nil {
+			err = s.compactSegment(ctx, segments[index].id, false)
+		}
 	}
 	if err != nil {
 		s.index.isReclaimed.Store(false)

@@ -89,9 +89,10 @@ func (s *Store) removeRepairedSegments(ctx context.Context) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	rewriteMarkers := sync.OnceValue(func() error { return s.rewriteMarkers(ctx) })
+	mayLackFrames := sync.OnceValue(s.mayLackFrames)
 	for id, blocks := range s.damaged {
 		isRepaired, err := s.isRepaired(blocks)
-		if isRepaired {
+		if isRepaired && !mayLackFrames() {
 			err = rewriteMarkers()
 			if err == nil {
 				err = s.removeSegment(id, blocks)
@@ -102,6 +103,23 @@ func (s *Store) removeRepairedSegments(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// mayLackFrames reports whether a match may need a frame that was never indexed, and so can be in any
+// damaged segment. It requires maintenanceMutex.
+func (s *Store) mayLackFrames() bool {
+	checkMatch := func(match cluster.MatchKey) error {
+		summary, err := s.GetSummary(match)
+		isUntrusted := !summary.Deleted && s.GetDiskTrust(match, cluster.ReplicaSet{}) == record.TrustNone
+		if summary.HasLostFrames() || isUntrusted {
+			s.incompleteMatch = match
+			return ErrNotHeld
+		}
+		return err
+	}
+	checkTrustKey := func(key, _ []byte) error { return checkMatch(cluster.MatchKey(key[1 : len(key)-1])) }
+	return checkMatch(s.incompleteMatch) != nil || s.visitMatches(checkMatch) != nil ||
+		s.index.visitKeys([]byte{prefixTrust}, []byte{prefixTrust + 1}, checkTrustKey) != nil
 }
 
 // isRepaired reports whether every frame of blocks is deleted or has a copy in another segment.

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +22,7 @@ import (
 
 // The first byte of an index key. Integers are big-endian, and a match key ends with a zero byte.
 const (
+	prefixBatch      = 'b' // number u64 -> nothing
 	prefixCheckpoint = 'c' // -> checkpoint
 	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset, size u32)...
 	prefixIdentity   = 'i' // -> identity
@@ -36,6 +39,8 @@ const (
 	framesKeyTailSize = 16
 	locationSize      = 12
 	indexCacheBytes   = 32 << 20
+	// verifiedBatchCount is the number of recent batches whose presence a start verifies.
+	verifiedBatchCount = 1 << 16
 	// rebuildMarkerName is a file that makes the next start discard the index.
 	rebuildMarkerName = "rebuild-index"
 )
@@ -50,6 +55,8 @@ type position struct {
 type checkpoint struct {
 	End         position `json:"end"`
 	StoredBytes int64    `json:"stored_bytes"`
+	// BatchCount is the number of the last key with prefixBatch. Earlier releases wrote none.
+	BatchCount uint64 `json:"batch_count,omitempty"`
 }
 
 // segmentUsage counts the bytes of a segment and of its deleted frames.
@@ -68,12 +75,27 @@ type index struct {
 	// mutex serializes changes to the checkpoint and to segment usage.
 	mutex       sync.Mutex
 	end         position
+	batchCount  uint64
 	storedBytes atomic.Int64
 	// isReclaimed is true if nothing was deleted since Reclaim last succeeded.
 	isReclaimed atomic.Bool
 }
 
-func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger) (*index, error) {
+// errCorruptIndex marks the errors after which the index is rebuilt.
+var errCorruptIndex = errors.New("the archive index is corrupt and will be rebuilt at the next start")
+
+func isIndexCorrupt(err error) bool {
+	return errors.Is(err, errCorruptIndex) || pebble.IsCorruptionError(err)
+}
+
+// isResourceError reports whether err would also prevent a rebuild.
+func isResourceError(err error) bool {
+	return slices.ContainsFunc([]error{
+		fs.ErrPermission, syscall.EROFS, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN,
+	}, func(target error) bool { return errors.Is(err, target) })
+}
+
+func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger, waitForSpace func() bool) (*index, error) {
 	path, markerPath := fileSystem.PathJoin(directory, "index"), fileSystem.PathJoin(directory, rebuildMarkerName)
 	if _, err := fileSystem.Stat(markerPath); err == nil {
 		logger.Warn("discarding the archive index")
@@ -88,30 +110,35 @@ func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger) (*index
 	var cancel context.CancelCauseFunc
 	x.health, cancel = context.WithCancelCause(context.Background())
 	x.fail = func(cause error) {
-		if pebble.IsCorruptionError(cause) {
+		if isIndexCorrupt(cause) {
 			if marker, err := fileSystem.Create(markerPath, vfs.WriteCategoryUnspecified); err == nil {
 				_ = marker.Close() // without the marker, the corruption is found again
 			}
 		}
 		cancel(cause)
 	}
+	failAsCorrupt := func(cause error) { x.fail(fmt.Errorf("%w: %w", errCorruptIndex, cause)) }
 	var err error
 	x.database, err = openDatabase(path, &pebble.Options{
-		FS: fileSystem, Logger: pebbleLogger{logger}, CacheSize: indexCacheBytes,
+		FS:     &indexFileSystem{fileSystem, failAsCorrupt, waitForSpace},
+		Logger: pebbleLogger{logger}, CacheSize: indexCacheBytes,
 		// From this version on, Pebble tells a corrupt log from a torn one.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			x.fail(fmt.Errorf("the archive index is corrupt and will be rebuilt at the next start: %w", info.Details))
+			failAsCorrupt(info.Details)
 		}},
 	})
-	if err != nil {
-		x.fail(err)
-		if errors.Is(err, syscall.ENOSPC) {
-			return nil, fmt.Errorf("%w: remove other files from its file system or enlarge it: %w", ErrDiskFull, err)
-		}
-		return nil, fmt.Errorf("open the index (remove %s to rebuild it): %w", path, err)
+	switch {
+	case err == nil:
+		return x, nil
+	case errors.Is(err, syscall.ENOSPC):
+		return nil, fmt.Errorf("%w: remove other files from its file system or enlarge it: %w", ErrDiskFull, err)
+	case isResourceError(err):
+		return nil, fmt.Errorf("open the index in %s: %w", path, err)
+	default:
+		failAsCorrupt(err)
+		return nil, context.Cause(x.health)
 	}
-	return x, nil
 }
 
 // openDatabase is pebble.Open, except that it fails if the initial flush finds no space. Pebble repeats
@@ -139,11 +166,28 @@ func openDatabase(path string, options *pebble.Options) (*pebble.DB, error) {
 	}
 }
 
-func (x *index) loadCheckpoint() error {
-	var loaded checkpoint
-	err := x.readJSON([]byte{prefixCheckpoint}, &loaded)
-	x.end = loaded.End
+// loadCheckpoint also verifies that the index has every earlier batch. Pebble takes damage to the
+// end of its manifest for a torn write, and then drops a table but keeps the later batches of its log.
+func (x *index) loadCheckpoint(segments []indexedSegment) error {
+	var loaded, found checkpoint
+	if err := x.readJSON([]byte{prefixCheckpoint}, &loaded); err != nil {
+		return err
+	}
+	x.end, x.batchCount = loaded.End, loaded.BatchCount
 	x.storedBytes.Store(loaded.StoredBytes)
+	for _, segment := range segments {
+		found.StoredBytes += segment.Size
+	}
+	found.End, found.BatchCount = loaded.End, loaded.BatchCount-min(loaded.BatchCount, verifiedBatchCount)
+	err := x.visitKeys(newBatchKey(found.BatchCount+1), newBatchKey(loaded.BatchCount+1), func(_, _ []byte) error {
+		found.BatchCount++
+		return nil
+	})
+	if err == nil && found != loaded {
+		err = fmt.Errorf("%w: it has %d of %d batches, and covers %d of %d stored bytes",
+			errCorruptIndex, found.BatchCount, loaded.BatchCount, found.StoredBytes, loaded.StoredBytes)
+		x.fail(err)
+	}
 	return err
 }
 
@@ -161,6 +205,10 @@ func newMatchEndKey(prefix byte, match cluster.MatchKey) []byte {
 
 func newKeyframeKey(match cluster.MatchKey, epoch uint32, timestamp protocol.Microseconds) []byte {
 	return binary.BigEndian.AppendUint64(newMatchKey(prefixKeyframe, match, epoch), uint64(timestamp))
+}
+
+func newBatchKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixBatch}, number)
 }
 
 func newSegmentKey(id uint32) []byte { return appendUint32s([]byte{prefixSegment}, id) }

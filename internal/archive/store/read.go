@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -111,7 +112,13 @@ func (s *Store) ReadFrames(
 		if !held.Contains(uint32(sequence)) {
 			return ErrNotHeld
 		}
-		if err := reader.readFrame(protocol.FrameID{Epoch: epoch, Sequence: uint32(sequence)}); err != nil {
+		id := protocol.FrameID{Epoch: epoch, Sequence: uint32(sequence)}
+		if err := reader.readFrame(id); err != nil {
+			// Damage usually covers consecutive frames. Finding them all saves the caller a failure for each.
+			for next := err; errors.Is(next, ErrNotHeld) && ctx.Err() == nil && held.Contains(id.Sequence+1); {
+				id.Sequence++
+				next = reader.readFrame(id)
+			}
 			return err
 		}
 		if err := visit(reader.buffer); err != nil {
@@ -177,7 +184,7 @@ func (r *frameReader) readLocation(source location) error {
 		r.file, r.segment = file, source.segment
 	}
 	r.buffer = slices.Grow(r.buffer[:0], int(source.size))[:source.size]
-	if size, err := (tolerantReader{r.file}).ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
+	if size, err := (&tolerantReader{file: r.file}).ReadAt(r.buffer, int64(source.offset)); size < len(r.buffer) {
 		return err
 	}
 	found, err := record.Parse(r.buffer)

@@ -25,13 +25,29 @@ func (s *Store) recoverState() (err error) {
 	if err := s.checkIndexSpace(); err != nil {
 		return err
 	}
-	s.index, err = openIndex(fileSystem, directory, s.options.Logger)
+	s.index, err = openIndex(fileSystem, directory, s.options.Logger, s.waitForSpace)
 	if err != nil {
 		return err
 	}
 	s.identity.Incarnation = rand.Text() // kept if none is stored
-	if err := errors.Join(s.index.loadCheckpoint(), s.index.readJSON([]byte{prefixIdentity}, &s.identity)); err != nil {
+	segments, err := s.listSegments(func(segmentUsage) bool { return true })
+	if err == nil {
+		err = errors.Join(s.index.loadCheckpoint(segments), s.index.readJSON([]byte{prefixIdentity}, &s.identity))
+	}
+	if err != nil {
 		return err
+	}
+	if count := s.checkSegmentFiles(segments); count > maxAbsentSegmentCount {
+		s.index.fail(fmt.Errorf("%w: %d of its segments are absent or truncated", errCorruptIndex, count))
+		return context.Cause(s.index.health)
+	}
+	return s.recoverSegments(segments)
+}
+
+func (s *Store) recoverSegments(segments []indexedSegment) error {
+	isIndexed := map[uint32]bool{}
+	for _, segment := range segments {
+		isIndexed[segment.id] = true
 	}
 	ids, err := s.segments.listIDs()
 	if err != nil {
@@ -46,17 +62,15 @@ func (s *Store) recoverState() (err error) {
 		case id > indexed.Segment:
 			s.committer.lastSegmentID = id
 			err = s.recoverSegment(id, 0)
-		}
-		if isMediumError(err) { // InitializeTrust lowers the trust, so peers supply its records
-			s.options.Logger.Error("segment is unreadable", "path", s.segments.getPath(id), "error", err)
-			s.identity.HasLostRecords = true
-			err = s.distrustActiveMatches()
+		case !isIndexed[id] && !s.segments.isEmpty(id): // an earlier release has skipped it
+			s.addSuspectSegment(id)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	s.openedEnd = s.logEnd
+	s.committer.startCheckpoint()
 	s.committer.checkpointer.Wait()
 	return context.Cause(s.index.health)
 }
@@ -77,16 +91,24 @@ func (s *Store) createDirectories() error {
 func (s *Store) recoverSegment(id uint32, start int64) error {
 	// A killed process leaves records in the page cache. They count as held only once synced.
 	file, err := s.options.FileSystem.OpenReadWrite(s.segments.getPath(id), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(file.SyncData(), file.Close())
 	}
-	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+	if isMediumError(err) { // Open copies the records, which makes them durable
+		s.options.Logger.Error("cannot sync a segment", "path", s.segments.getPath(id), "error", err)
+		s.addSuspectSegment(id)
+	} else if err != nil {
 		return err
 	}
 	result, err := s.segments.scanSegment(id, start, func(found *record.Record, offset int64) error {
 		return s.indexRecord(found, id, offset)
 	})
-	if err != nil {
+	if isMediumError(err) || result.hasReadError { // InitializeTrust lowers the trust, so peers supply its records
+		s.options.Logger.Error("segment is unreadable", "path", s.segments.getPath(id), "error", err)
+		s.identity.HasLostRecords = true
+		s.addSuspectSegment(id)
+	}
+	if err != nil && !isMediumError(err) {
 		return err
 	}
 	for _, damage := range result.syncedDamage {
@@ -111,7 +133,7 @@ func (s *Store) markFrameAsLost(id uint32, damage byteRange) bool {
 	}
 	defer file.Close()
 	data := make([]byte, min(max(size, 0), record.MaxSize+1))
-	_, readError := tolerantReader{file}.ReadAt(data, damage.start+separatorSize)
+	_, readError := (&tolerantReader{file: file}).ReadAt(data, damage.start+separatorSize)
 	frame, err := record.ParseUnverified(data)
 	if readError != nil || err != nil || frame.Type != record.TypeFrame || s.active.matches[frame.Match] == nil {
 		return false

@@ -26,9 +26,12 @@ const (
 
 // tolerantReader returns zeros for each unreadable block, so that only the records
 // that overlap it fail their checksums.
-type tolerantReader struct{ file io.ReaderAt }
+type tolerantReader struct {
+	file      io.ReaderAt
+	hasFailed bool
+}
 
-func (r tolerantReader) ReadAt(buffer []byte, offset int64) (int, error) {
+func (r *tolerantReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	total, err := r.file.ReadAt(buffer, offset)
 	if !isMediumError(err) {
 		return total, err
@@ -38,6 +41,7 @@ func (r tolerantReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		block := buffer[total:min(len(buffer), total+diskBlockSize-int(position%diskBlockSize))]
 		if size, err := r.file.ReadAt(block, position); isMediumError(err) {
 			clear(block)
+			r.hasFailed = true
 		} else if err != nil {
 			return total + size, err
 		}
@@ -55,6 +59,8 @@ func isMediumError(err error) bool {
 type scanResult struct {
 	end       int64
 	isDamaged bool
+	// hasReadError is true if a block was unreadable, even after end. That can be temporary.
+	hasReadError bool
 	// syncedDamage holds the runs of invalid bytes that a sync has covered. They are
 	// not the effect of a power loss, and their records may have had votes.
 	syncedDamage, laterDamage []byteRange
@@ -77,7 +83,7 @@ func (r *scanResult) addEntry(offset int64, size int, followsSync bool) {
 // The payload is valid during the call.
 func (d segmentDirectory) scanSegment(
 	id uint32, start int64, visit func(found *record.Record, offset int64) error,
-) (scanResult, error) {
+) (result scanResult, err error) {
 	file, err := d.fileSystem.Open(d.getPath(id), vfs.SequentialReadsOption)
 	if err != nil {
 		return scanResult{}, err
@@ -87,7 +93,9 @@ func (d segmentDirectory) scanSegment(
 	if err != nil {
 		return scanResult{}, err
 	}
-	content := io.NewSectionReader(tolerantReader{file}, 0, info.Size())
+	reader := &tolerantReader{file: file}
+	defer func() { result.hasReadError = reader.hasFailed }()
+	content := io.NewSectionReader(reader, 0, info.Size())
 	newSource := func(offset int64) *bufio.Reader {
 		return bufio.NewReaderSize(io.NewSectionReader(content, offset, content.Size()), scanBufferSize)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,13 +14,14 @@ import (
 )
 
 // The reserve keeps the store's own frames from filling the disk, but not other programs' files.
-// So the store also allocates a ballast file, and removes it when a deletion or a start needs the space.
+// So the store also allocates a ballast file, and removes it when a deletion, a start or the index needs the space.
 const (
 	ballastName = "ballast"
-	// indexSpaceBytes stays free for the index, because Pebble exits the process if its log cannot grow.
+	// indexSpaceBytes stays free for the index, whose writes cannot be refused once they have begun.
 	indexSpaceBytes = 8 << 20
 	// minBallastBytes is enough for a start, which flushes the index and writes a checkpoint.
-	minBallastBytes = 2 * indexSpaceBytes
+	minBallastBytes   = 2 * indexSpaceBytes
+	spacePollInterval = 100 * time.Millisecond
 )
 
 // getFreeBytes takes a disk that reports no usage for large.
@@ -56,8 +58,39 @@ func (s *Store) checkHealth() error {
 	return context.Cause(s.index.health)
 }
 
+func (s *Store) getIndexSpace() uint64 { return min(s.options.ReserveBytes/8, indexSpaceBytes) }
+
+// checkRelocationSpace fails unless a deletion would still work after a copy of byteCount bytes.
+func (s *Store) checkRelocationSpace(byteCount int64) error {
+	if s.getFreeBytes() < uint64(byteCount)+s.getIndexSpace()*3/2 {
+		return fmt.Errorf("%w: too little space is free to rewrite a segment; delete further matches", ErrDiskFull)
+	}
+	return nil
+}
+
+// makeRelocationSpace is checkRelocationSpace, but gives up the ballast if that suffices.
+func (s *Store) makeRelocationSpace(byteCount int64) error {
+	s.ballastMutex.Lock()
+	ballastBytes := s.ballastBytes
+	s.ballastMutex.Unlock()
+	if s.checkRelocationSpace(byteCount) != nil && s.checkRelocationSpace(max(byteCount-ballastBytes, 0)) == nil {
+		s.releaseBallast(math.MaxInt64)
+	}
+	return s.checkRelocationSpace(byteCount)
+}
+
+// waitForSpace delays a write of the index that found the disk full, and returns whether to repeat it.
+func (s *Store) waitForSpace() bool {
+	if !s.isServing.Load() {
+		return false
+	}
+	s.releaseBallast(math.MaxInt64)
+	time.Sleep(spacePollInterval)
+	return true
+}
+
 func (s *Store) checkIndexSpace() error {
-	if freeBytes := s.getFreeBytes(); freeBytes < min(s.options.ReserveBytes/8, indexSpaceBytes) {
+	if freeBytes := s.getFreeBytes(); freeBytes < s.getIndexSpace() {
 		return fmt.Errorf("%w: the file system of %s has %d KiB free, too little to start or to delete a match; "+
 			"remove other files or enlarge it until %d MiB are free",
 			ErrDiskFull, s.options.Directory, freeBytes>>10, (minBallastBytes+s.options.SegmentBytes)>>20)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -104,7 +105,7 @@ func TestMatchIsDeletedFromADiskThatAnotherProgramHasFilled(t *testing.T) {
 	}
 	s.requireFrames("a", 210)
 
-	// Pebble panics if the disk fills during a checkpoint, and the compaction may have started one.
+	// A checkpoint waits if the disk fills during it, and the compaction may have started one.
 	testenv.RequireNoError(t, s.rotateSegment(t.Context()))
 	disk.FreeBytes.Store(0)
 	tombstone := record.Record{Type: record.TypeTombstone, Match: "a"}
@@ -141,4 +142,26 @@ func TestStartFailsInsteadOfHangingIfTheDiskFillsDuringIt(t *testing.T) {
 	defer disk.fillsDuringFlush.Store(false) // ends Pebble's retries
 	_, err := openSharedDisk(t, disk)
 	requireErrorIs(t, err, ErrDiskFull)
+}
+
+func TestCheckpointWaitsIfTheDiskFillsDuringIt(t *testing.T) {
+	s, disk := fillSharedDisk(t)
+	testenv.RequireNoError(t, s.index.writeCheckpoint(newTable())) // uses the ballast
+	disk.FreeBytes.Store(0)
+	time.AfterFunc(2*spacePollInterval, func() { disk.FreeBytes.Store(2 << 30) })
+	testenv.RequireNoError(t, s.index.writeCheckpoint(newTable()))
+	s.saveFrames(211, 220, "a")
+	s.requireFrames("a", 220)
+	testenv.RequireNoError(t, s.Close())
+}
+
+func TestCompactionThatDoesNotFitLeavesRoomForDeletions(t *testing.T) {
+	s, disk := fillSharedDisk(t)
+	defer func() { testenv.RequireNoError(t, s.Close()) }()
+	s.releaseBallast(minBallastBytes)
+	disk.FreeBytes.Store(indexSpaceBytes + 8<<10) // less than the frames of "a" in any segment
+	testenv.RequireNoError(t, s.Merge(t.Context(), record.Record{Type: record.TypeTombstone, Match: "b"}))
+	requireErrorIs(t, s.Reclaim(t.Context()), ErrDiskFull)
+	s.deleteMatch("a")
+	requireEqual(t, "copies of a deleted frame", disk.CountCopies(t, newFrameRecord("a", 50).Payload), 0)
 }

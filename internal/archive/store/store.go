@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -111,7 +110,14 @@ type Store struct {
 	maintenanceMutex sync.Mutex
 	// damaged holds the blocks of each segment that waits for copies of its unreadable frames.
 	damaged map[uint32]blockSet // guarded by maintenanceMutex
+	// incompleteMatch is the last that mayLackFrames has found, which saves it the next search.
+	incompleteMatch cluster.MatchKey // guarded by maintenanceMutex
+	// suspects holds the segments that are absent or truncated, or that a start could not sync or read.
+	suspects         sync.Map // uint32 -> struct{}
+	fileCheckLimiter rate.Sometimes
 
+	// isServing is true while a write of the index may wait for space. A start or a stop must not.
+	isServing    atomic.Bool
 	ballastMutex sync.Mutex
 	ballastBytes int64 // what this process has allocated; guarded by ballastMutex
 }
@@ -129,7 +135,8 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	s, err := openOnce(options)
-	if pebble.IsCorruptionError(err) {
+	if isIndexCorrupt(err) {
+		options.Logger.Error("cannot use the archive index", "error", err)
 		return openOnce(options) // finds the rebuild marker
 	}
 	return s, err
@@ -141,14 +148,21 @@ func openOnce(options Options) (*Store, error) {
 		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},
 		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
 		throttle:      rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
-		listedMatches: map[cluster.MatchKey]bool{},
+		listedMatches: map[cluster.MatchKey]bool{}, fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
 	}
 	s.committer.store = s
 	if err := s.recoverState(); err != nil {
+		if s.index != nil {
+			err = cmp.Or(context.Cause(s.index.health), err)
+		}
 		return nil, errors.Join(fmt.Errorf("open the archive in %s: %w", options.Directory, err), s.closeFiles())
 	}
 	s.growBallast()
+	s.isServing.Store(true)
 	s.goroutines.Go(s.committer.run)
+	if err := s.rewriteSuspectSegments(context.Background()); err != nil {
+		options.Logger.Error("cannot rewrite a segment yet", "error", err) // Reclaim repeats it
+	}
 	return s, nil
 }
 
@@ -164,6 +178,7 @@ func (s *Store) Close() error {
 
 func (s *Store) closeFiles() (err error) {
 	s.committer.checkpointer.Wait()
+	s.isServing.Store(false)
 	if s.index != nil {
 		err = s.index.database.Close()
 	}

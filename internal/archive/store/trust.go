@@ -156,7 +156,7 @@ func (s *Store) distrustActiveMatches() error {
 			return err
 		}
 	}
-	return writeJSON(s.index.database, []byte{prefixIdentity}, s.identity, pebble.Sync)
+	return s.index.writeIdentity(s.identity)
 }
 
 // GetLogEnd returns the end of the durable records, which coordinators remember for CompareLogEnds.
@@ -199,7 +199,7 @@ func (s *Store) MarkTrustInitialized() error {
 		return err
 	}
 	initialized := identity{Incarnation: s.Incarnation(), WasInitialized: true}
-	if err := writeJSON(s.index.database, []byte{prefixIdentity}, initialized, pebble.Sync); err != nil {
+	if err := s.index.writeIdentity(initialized); err != nil {
 		return err
 	}
 	s.trustMutex.Lock()

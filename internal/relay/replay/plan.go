@@ -19,6 +19,7 @@ import (
 type plan struct {
 	service   *Service
 	nodes     *nodeapi.Client
+	match     *cluster.MatchRecord
 	key       cluster.MatchKey
 	info      protocol.ReplayInfo
 	requested interval
@@ -61,6 +62,7 @@ func (s *Service) createPlan(
 	p := &plan{
 		service:       s,
 		nodes:         nodes,
+		match:         match,
 		key:           match.Key(),
 		info:          protocol.ReplayInfo{Match: match.Match, State: match.State},
 		requested:     requested,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/protocol"
 )
@@ -66,16 +67,43 @@ type epochStream struct {
 func (s *epochStream) streamFrames(ctx context.Context) error {
 	p := s.plan
 	expected := s.nextSequence
-	for _, sequences := range s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: expected - 1}}) {
+	for remaining := s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: expected - 1}}); len(remaining) > 0; {
+		sequences := remaining[0]
 		if sequences.First != expected && p.quorumError != nil {
 			return p.quorumError
 		}
-		if err := p.visitFrames(ctx, s.epoch.Epoch, sequences, s.writeFrame); err != nil {
+		err := p.visitFrames(ctx, s.epoch.Epoch, sequences, s.writeFrame)
+		if err == nil {
+			expected, remaining = sequences.Last+1, remaining[1:]
+			continue
+		}
+		unreadable, isUnreadable := errors.AsType[*nodeapi.UnreadableError](err)
+		if !isUnreadable || !s.confirmLoss(ctx, unreadable.Sequence) {
 			return err
 		}
-		expected = sequences.Last + 1
+		remaining = s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: unreadable.Sequence}})
 	}
 	return s.writeFinalGap()
+}
+
+// confirmLoss asks the nodes again, because a read can reveal damage. If they have lost the
+// frame with sequence, it removes their lost frames from the plan and returns true.
+func (s *epochStream) confirmLoss(ctx context.Context, sequence uint32) bool {
+	_, union, isFinal := s.plan.nodes.QueryMatch(ctx, s.plan.match)
+	lost := union.GetEpoch(s.epoch.Epoch).ListLost()
+	if !isFinal || !lost.Contains(sequence) {
+		return false
+	}
+	s.epoch.Frames = s.epoch.Frames.Subtract(lost)
+	for _, sequences := range lost {
+		s.plan.union.Add(new(record.NewLoss("", s.epoch.Epoch, sequences)))
+	}
+	for index := range s.plan.union.Epochs {
+		if epoch := &s.plan.union.Epochs[index]; epoch.Epoch == s.epoch.Epoch {
+			epoch.Frames, s.epoch.Undeniable = s.epoch.Frames, epoch.Undeniable
+		}
+	}
+	return true
 }
 
 // writeFinalGap accounts for the frames after the last one that a node holds.

@@ -104,10 +104,20 @@ func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.MemFS.Create(name, category)
-	if err != nil || !strings.HasPrefix(name, SegmentDirectory) {
-		return file, err
+	return d.wrapSegment(name, file), err
+}
+
+// OpenReadWrite implements vfs.FS.
+func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.OpenReadWrite(name, category, options...)
+	return d.wrapSegment(name, file), err
+}
+
+func (d *Disk) wrapSegment(name string, file vfs.File) vfs.File {
+	if file == nil || !strings.HasPrefix(name, SegmentDirectory) {
+		return file
 	}
-	return &segmentFile{File: file, disk: d}, nil
+	return &segmentFile{File: file, disk: d}
 }
 
 // SetUnreadable replaces the indexes of the 4 KiB blocks of a file whose reads fail.

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestFailedSyncAtStartLosesNoFrame(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 20, "a")
+	disk := s.disk.CloneAfterPowerLoss(nil)
+	disk.FailNextSync.Store(true)
+	s = openStore(t, disk)
+	s.requireFrames("a", 20)
+	requireEqual(t, "segments", testenv.Must(s.segments.listIDs())(t), []uint32{2})
+	s.cutPower().requireFrames("a", 20)
+}
+
+func TestSegmentThatWasUnreadableAtStartIsReadAgain(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	testenv.RequireNoError(t, s.MarkTrustInitialized())
+	s.saveFrames(1, 20, "a")
+	disk := s.disk.CloneAfterPowerLoss(nil)
+	disk.SetUnreadable(firstSegmentPath, 0, 1, 2, 3, 4, 5, 6, 7)
+	s = openStore(t, disk)
+	s.requireTrust("a", false, record.TrustNone)
+	testenv.RequireNoError(t, errors.Join(s.LowerTrust("a"), s.MarkTrustInitialized()))
+	requireEqual(t, "segment exists before repair", s.scrubAndReclaim(), true)
+	loss := record.NewTailLoss("a", 1, 1, 0) // no peer has a frame
+	testenv.RequireNoError(t, errors.Join(s.Merge(t.Context(), loss), s.RestoreTrust("a", 0, &record.Summary{})))
+	requireEqual(t, "segment exists after repair", s.scrubAndReclaim(), true)
+	disk.SetUnreadable(firstSegmentPath)
+	s = s.restart()
+	s.scrubAndReclaim()
+	s.requireFrames("a", 20)
+}
+
+func TestSegmentThatTheIndexHasSkippedIsRecovered(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 3, "a")
+	s = s.restart()
+	s.saveFrames(4, 9, "a")
+	content := s.disk.ReadFiles(t, archivetest.SegmentDirectory)[firstSegmentPath]
+	testenv.RequireNoError(t, s.disk.Remove(firstSegmentPath))
+	s = s.rebuildIndex()
+	s.disk.WriteFile(t, firstSegmentPath, content)
+	s.restart().requireFrames("a", 9)
+}
+
+func TestFramesOfAnAbsentSegmentAreForgottenWithoutAScrub(t *testing.T) {
+	reclaim := func(s *testStore) *testStore { testenv.RequireNoError(t, s.Reclaim(t.Context())); return s }
+	for _, findDamage := range []func(*testStore) *testStore{(*testStore).restart, reclaim} {
+		s := openStore(t, archivetest.NewDisk())
+		s.saveFrames(1, 3, "a")
+		testenv.RequireNoError(t, errors.Join(s.rotateSegment(t.Context()), s.disk.Remove(firstSegmentPath)))
+		s.saveFrames(4, 9, "a")
+		findDamage(s).requireFrames("a", 9, 1, 2, 3)
+	}
+}
+
+// findIndexFile returns the last file of the index whose path contains pattern.
+func (s *testStore) findIndexFile(pattern string) (path string, content []byte) {
+	files := s.disk.ReadFiles(s.t, archivetest.Directory+"/index")
+	maps.DeleteFunc(files, func(path string, _ []byte) bool { return !strings.Contains(path, pattern) })
+	path = slices.Max(slices.Collect(maps.Keys(files)))
+	return path, files[path]
+}
+
+func TestEveryKindOfDamageToTheIndexIsRepaired(t *testing.T) {
+	remove := func(s *testStore, path string, _ []byte) { testenv.RequireNoError(s.t, s.disk.Remove(path)) }
+	for _, test := range []struct {
+		name, pattern string
+		damage        func(s *testStore, path string, content []byte)
+	}{
+		{"last manifest record", "/MANIFEST-", func(s *testStore, path string, content []byte) {
+			content[len(content)-5] ^= 1
+			s.disk.WriteFile(s.t, path, content)
+		}},
+		{"truncated table", ".sst", func(s *testStore, path string, content []byte) {
+			s.disk.WriteFile(s.t, path, content[:len(content)/2])
+		}},
+		{"unreadable table", ".sst", func(s *testStore, path string, _ []byte) { s.disk.SetUnreadable(path, 0, 1, 2) }},
+		{"absent table", ".sst", remove},
+		{"absent manifest", "/MANIFEST-", remove},
+		{"absent manifest marker", "marker.manifest", remove},
+		{"absent version marker", "marker.format-version", remove},
+		{"absent log", ".log", remove},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := openStore(t, archivetest.NewDisk())
+			s.saveFrames(1, 300, "a")
+			s = s.restart() // moves the index from Pebble's log to a table
+			s.saveFrames(301, 400, "a")
+			testenv.RequireNoError(t, s.closeOnce())
+			path, content := s.findIndexFile(test.pattern)
+			test.damage(s, path, content)
+			s = openStore(t, s.disk)
+			requireEqual(t, "keyframe count", len(testenv.Must(s.ListKeyframes("a", 1, 0, 100))(t)), 40)
+			s.requireFrames("a", 400)
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+)
+
+// A suspect segment may hold other records than the index says. Compacting it makes the two agree
+// without waiting for a scrub: its readable records are copied, and its other frames are forgotten.
+
+const (
+	// fileCheckInterval bounds how long the frames of a file that vanishes still count as held.
+	fileCheckInterval = 10 * time.Second
+	// Above maxAbsentSegmentCount a start rebuilds the index, because each absent segment costs a pass over it.
+	maxAbsentSegmentCount = 16
+)
+
+// checkSegmentFiles marks those of segments as suspect whose files are absent or too short.
+func (s *Store) checkSegmentFiles(segments []indexedSegment) (suspectCount int) {
+	for _, segment := range segments {
+		info, err := s.options.FileSystem.Stat(s.segments.getPath(segment.id))
+		if isDataLoss(err) || err == nil && info.Size() < segment.Size {
+			s.suspects.Store(segment.id, struct{}{})
+			suspectCount++
+		}
+	}
+	return suspectCount
+}
+
+// addSuspectSegment also puts the whole file in the next checkpoint, so that scrubs read it again.
+func (s *Store) addSuspectSegment(id uint32) {
+	s.active.segmentSizes[id] = s.options.SegmentBytes
+	if info, err := s.options.FileSystem.Stat(s.segments.getPath(id)); err == nil {
+		s.active.segmentSizes[id] = info.Size()
+	}
+	s.suspects.Store(id, struct{}{})
+}
+
+func (s *Store) rewriteSuspectSegments(ctx context.Context) (err error) {
+	for id := range s.suspects.Range {
+		if compactError := s.compactSegment(ctx, id.(uint32), false); compactError != nil {
+			err = errors.Join(err, compactError)
+		} else {
+			s.suspects.Delete(id)
+		}
+	}
+	return err
+}
+
+// isEmpty reports whether the segment is known to have no valid record.
+func (d segmentDirectory) isEmpty(id uint32) bool {
+	result, err := d.scanSegment(id, 0, func(*record.Record, int64) error { return io.EOF })
+	return err == nil && !result.hasReadError
+}
