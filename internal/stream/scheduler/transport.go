@@ -134,7 +134,9 @@ func (s *Subscriber) SetTransportState(now time.Duration, state TransportState) 
 	restartInterval := maxRestartInterval
 	// A restart during TCP's recovery from a loss would keep the small window of that recovery.
 	isInSlowStart := state.UnsentBytes > 0 && state.HeldBytes == 0 && s.slowTime > 0
-	if isInSlowStart && s.state != stateReduced && !transport.hasShortQueue {
+	// After repeated losses, bbr assumes a policer and paces at their delivery rate for 48 round trips, even
+	// if the congestion has ended. On a short queue, MaxPacingRate bounds the slow start after the restart.
+	if isInSlowStart && s.state != stateReduced && (!transport.hasShortQueue || transport.isSenderLimited()) {
 		restartInterval = minRestartInterval
 	}
 	if now-transport.restartTime >= restartInterval {
@@ -148,7 +150,7 @@ func (s *Subscriber) driveShortQueue() (control TransportControl) {
 	link, state := &s.link, &s.transport.latest
 	link.extraMemory = min(state.MinRoundTrip+2*shortQueueTime, maxRecoveryTime)
 	control.MaxPacingRate = max(pacingGain*link.rate, s.getMinPacingRate())
-	if state.UnsentBytes > 0 && state.HeldBytes == 0 && state.RoundTrip-state.MinRoundTrip < minFullQueueTime {
+	if s.transport.isSenderLimited() {
 		// The limit itself holds the bytes back, so a lower rate says nothing about the link.
 		control.MaxPacingRate = max(control.MaxPacingRate, s.transport.pacingRate)
 	}
@@ -217,6 +219,11 @@ func (t *transportEstimate) getQueueDelay() time.Duration {
 }
 
 func (t *transportEstimate) showsQueue() bool { return t.getQueueDelay() > minVisibleQueueTime }
+
+// isSenderLimited reports whether TCP holds bytes back although the path shows neither a missing segment nor a queue.
+func (t *transportEstimate) isSenderLimited() bool {
+	return t.latest.UnsentBytes > 0 && t.latest.HeldBytes == 0 && t.latest.RoundTrip-t.latest.MinRoundTrip < minFullQueueTime
+}
 
 func (t *transportEstimate) isOverflowing() bool {
 	return t.recentLossRatio > overflowLossRatio && t.latest.HeldBytes > 0

@@ -82,6 +82,31 @@ func TestOnlyAnOverflowLimitsThePacingRate(t *testing.T) {
 	}
 }
 
+func TestShortQueueRestartsOnlyASenderLimitedViewerThatMayBeFast(t *testing.T) {
+	for name, test := range map[string]struct {
+		linkState     linkState
+		transport     TransportState
+		shouldRestart bool
+	}{
+		"full":            {stateFull, TransportState{UnsentBytes: 8000}, true},
+		"probing":         {stateProbing, TransportState{UnsentBytes: 8000}, true},
+		"reduced":         {stateReduced, TransportState{UnsentBytes: 8000}, false},
+		"no unsent bytes": {stateFull, TransportState{}, false},
+		"missing segment": {stateFull, TransportState{UnsentBytes: 8000, HeldBytes: 1}, false},
+		"full queue":      {stateFull, TransportState{UnsentBytes: 8000, RoundTrip: minFullQueueTime}, false},
+	} {
+		f := newFixture(Options{})
+		f.state, f.slowTime = test.linkState, 300*millisecond
+		overflow := TransportState{PacketCount: 100, LossCount: 40, HeldBytes: 1}
+		f.SetTransportState(f.now, overflow)
+		test.transport.PacketCount, test.transport.LossCount = 2*overflow.PacketCount, overflow.LossCount
+		control := f.SetTransportState(f.now+minRestartInterval, test.transport)
+		if !control.HasShortQueue || control.ShouldRestart != test.shouldRestart {
+			t.Errorf("%s: control = %+v; expected HasShortQueue and ShouldRestart = %v", name, control, test.shouldRestart)
+		}
+	}
+}
+
 func TestSlowLinkWithoutLossIsRarelyPolledOrRestarted(t *testing.T) {
 	const duration = 40 * time.Second
 	viewer := conditions{link: link.NewConstant(1200, 100*millisecond, time.Second), tcp: &tcplink.Config{}}
