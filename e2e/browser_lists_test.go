@@ -11,19 +11,26 @@ import (
 
 const cardTitles = "[...document.querySelectorAll('.card h2')].map(({ textContent }) => textContent).join()"
 
+// rankSilentFirst makes later pages of this tab see 1,000 viewers for "silent" and none for other
+// matches, until the page sets window.usesRealCounts.
+func (s *browserSite) rankSilentFirst() {
+	s.runBeforePages(`const { json } = Response.prototype;
+		Response.prototype.json = async function rankSilentFirst() {
+			const body = await json.call(this);
+			if (window.usesRealCounts) return body;
+			for (const info of body.matches ?? []) info.viewer_count = info.match === 'silent' ? 1000 : 0;
+			return body;
+		}`)
+}
+
 func checkFeaturedMatch(s *browserSite) {
 	s.openPage("/")
 	s.waitUntil(cardTitles + " === 'silent,final' && player.state === 'playing' && player.getAttribute('match') === 'final'")
 	s.waitUntil("[...document.querySelectorAll('.card .badge')].map(({ textContent }) => textContent).join() === 'Stalled,Live'")
 
 	// A new visitor is never offered the stalled match, although it comes first.
-	s.runBeforePages(`const { json } = Response.prototype;
-		Response.prototype.json = async function rankSilentFirst() {
-			const body = await json.call(this);
-			for (const info of body.matches ?? []) info.viewer_count = info.match === 'silent' ? 1000 : 0;
-			return body;
-		};
-		window.featuredMatches = new Set();
+	s.rankSilentFirst()
+	s.runBeforePages(`window.featuredMatches = new Set();
 		new MutationObserver(() => featuredMatches.add(player.getAttribute('match')))
 			.observe(document, { subtree: true, attributeFilter: ['match'] })`)
 	s.openPage("/")
@@ -64,12 +71,13 @@ func checkPhoneLayouts(s *browserSite) {
 }
 
 func checkCardOrder(s *browserSite) {
+	// The coordinator may still count a viewer of an earlier subtest, which would decide the initial order.
+	s.rankSilentFirst()
 	s.openPage("/")
-	s.waitUntil("matches.children.length === 2")
-	s.runScript("window.card = matches.lastChild; card.focus()")
-	match, _ := evaluateScript[string](s.browserTab, "card.querySelector('h2').textContent")
+	s.waitUntil(cardTitles + " === 'silent,final'")
+	s.runScript("window.card = matches.lastChild; card.focus(); window.usesRealCounts = true")
 	for range 10 {
-		testcluster.StartViewer(s.t, s.match.cluster.Client, match)
+		testcluster.StartViewer(s.t, s.match.cluster.Client, "final")
 	}
 	s.waitUntil(`/\d\d viewers/.test(card.textContent) && matches.lastChild === card && document.activeElement === card`)
 }
