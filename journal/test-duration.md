@@ -66,4 +66,4 @@ at that moment, because Pebble treats a failed write to its log as fatal.
 
 **`TestRetiringNodeVotesUntilItsReplacementHasInheritedItsFrames`** allowed a fixed time for a verdict to arrive. It now waits for the verdict.
 
-**`TestBacklogCountsAMatchWhileItIsCopied`** saw a backlog of 0 for 30 s, once. It did not fail in 240 further runs, and the cause is unknown.
+**`TestBacklogCountsAMatchWhileItIsCopied`** saw a backlog of 0 for 30 s, once. [t1-repair-backlog.md](t1-repair-backlog.md) has the probable cause.

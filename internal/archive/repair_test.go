@@ -98,10 +98,18 @@ func TestRepairDoesNotUndoADeletion(t *testing.T) {
 	c.requireReplay("kept", "map[1:[{1 5}]] [] complete")
 }
 
-func TestBacklogCountsAMatchWhileItIsCopied(t *testing.T) {
+func TestBacklogCountsAMatchWhileItIsCopied(t *testing.T) { checkBacklogDuringStalledSync(t) }
+
+func TestBacklogCountsAMatchWhoseHoldersDoNotAnswer(t *testing.T) {
+	checkBacklogDuringStalledSync(t, "a", "b")
+}
+
+// checkBacklogDuringStalledSync assigns a match to a node whose syncs stall, while stoppedNodes are down.
+func checkBacklogDuringStalledSync(t *testing.T, stoppedNodes ...string) {
 	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
 	c.startEpoch("m", 0).appendFrames(1, 30).finishMatch(30)
+	c.cutPower(stoppedNodes...)
 	c.nodes["d"].disk.SyncMutex.Lock()
 	resumeSyncs := sync.OnceFunc(c.nodes["d"].disk.SyncMutex.Unlock)
 	defer resumeSyncs()
@@ -115,6 +123,7 @@ func TestBacklogCountsAMatchWhileItIsCopied(t *testing.T) {
 		return nil
 	})
 	resumeSyncs()
+	c.restorePower(stoppedNodes...)
 	c.waitForEmptyBacklog("d")
 }
 

@@ -56,8 +56,7 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 		}
 		isIncomplete := make([]bool, len(matches))
 		for index := range matches {
-			held, _ := r.Store.GetSummary(matches[index].Key()) // reconcileMatch reports the error
-			isIncomplete[index] = !held.Deleted && !held.HasFrames(new(nodeapi.MergeSummaries(replicas[index])))
+			isIncomplete[index] = r.mayLackFrames(&matches[index], replicas[index])
 			if isIncomplete[index] {
 				r.copyingCount.Add(1)
 			}
@@ -75,6 +74,15 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 		}
 		_ = workers.Wait()
 	}
+}
+
+// mayLackFrames reports whether peers hold a frame of match that this node lacks, or a holder is not among peers.
+func (r *round) mayLackFrames(match *cluster.MatchRecord, peers []nodeapi.Replica) bool {
+	held, _ := r.Store.GetSummary(match.Key()) // reconcileMatch reports the error
+	if held.Deleted || match.State == protocol.MatchDeleted {
+		return false
+	}
+	return len(peers) < len(match.ListHolders())-1 || !held.HasFrames(new(nodeapi.MergeSummaries(peers)))
 }
 
 func (r *round) recordResult(match cluster.MatchKey, err error) {
