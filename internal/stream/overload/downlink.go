@@ -20,7 +20,7 @@ const (
 
 // Source is how one match arrives at the relay.
 type Source struct {
-	// Parent is the ID of the node that supplies it.
+	// Parent is the ID of the node that supplies it, or empty before its first frame.
 	Parent string
 	// QueueDelay is the round trip to its parent beyond the baseline, and Lag is its source lag.
 	QueueDelay, Lag time.Duration
@@ -81,9 +81,15 @@ func (c *Controller) HasRoomForMatch(matchCount int) bool {
 // several parents if the relay has. The cause is then the relay's own link, and not one parent.
 func isCommon(sources []Source, minCount int, isAffected func(Source) bool) bool {
 	affected := slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return !isAffected(s) })
-	return len(affected) >= max(minCount, len(sources)/3+1) && hasSeveralParents(affected) == hasSeveralParents(sources)
+	return len(affected) >= max(minCount, len(sources)/3+1) && countParents(affected) >= min(countParents(sources), 2)
 }
 
-func hasSeveralParents(sources []Source) bool {
-	return slices.ContainsFunc(sources, func(s Source) bool { return s.Parent != sources[0].Parent })
+func countParents(sources []Source) int {
+	parents := map[string]struct{}{}
+	for _, source := range sources {
+		if source.Parent != "" {
+			parents[source.Parent] = struct{}{}
+		}
+	}
+	return len(parents)
 }

@@ -111,3 +111,22 @@ func TestOneSlowParentIsNoFullDownlink(t *testing.T) {
 		}
 	}
 }
+
+func TestMatchWithoutAFrameCountsAsNoParent(t *testing.T) {
+	slow, healthy := Source{Parent: "origin-0", Lag: time.Second}, Source{Parent: "origin-1"}
+	connecting := Source{Lag: time.Second}
+	for name, test := range map[string]struct {
+		sources []Source
+		hasRoom bool
+	}{
+		"one of two parents is slow": {[]Source{slow, slow, healthy, connecting}, true},
+		"the only parent is slow":    {[]Source{slow, slow, {}}, false},
+		"the only parent is healthy": {[]Source{healthy, connecting, connecting}, true},
+	} {
+		c := New(Limits{})
+		c.UpdateDownlink(0, test.sources)
+		if hasRoom := c.HasRoomForMatch(len(test.sources)); hasRoom != test.hasRoom {
+			t.Errorf("%s: HasRoomForMatch = %v; expected %v", name, hasRoom, test.hasRoom)
+		}
+	}
+}
