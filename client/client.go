@@ -151,11 +151,15 @@ func (c *Client) postAction(ctx context.Context, match, action string, result an
 	if token, err = c.getToken(ctx, match); err != nil {
 		return "", err
 	}
+	return token, c.postWithToken(ctx, match, action, token, result)
+}
+
+func (c *Client) postWithToken(ctx context.Context, match, action, token string, result any) error {
 	response, err := c.sendToAny(ctx, http.MethodPost, "/v1/matches/"+match+"/"+action, token, nil) //nolint:bodyclose // ReadResponse closes it
 	if err != nil {
-		return token, err
+		return err
 	}
-	return token, httpapi.ReadResponse(response, result)
+	return httpapi.ReadResponse(response, result)
 }
 
 // isFinal reports whether err is a refusal that no other node or retry would change.

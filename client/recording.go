@@ -3,9 +3,14 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
 
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
@@ -17,6 +22,8 @@ type Recording struct {
 	client *Client
 	ticket protocol.ReplayTicket
 	relays *httpapi.ServerList
+	// failedURL is atomic, because the caller may read a response in another goroutine.
+	failedURL atomic.Pointer[url.URL]
 }
 
 // OpenRecording asks a coordinator for the relays on which to replay a live or finished match.
@@ -46,8 +53,44 @@ func (r *Recording) renewTicket(ctx context.Context) error {
 }
 
 // Get returns the 2xx response for a resource, such as a segment's name. The
-// caller closes its body, and calls Get again if reading it fails.
+// caller closes its body. If reading it fails, the next call starts at another relay.
 func (r *Recording) Get(ctx context.Context, resource string) (*http.Response, error) {
+	response, err := r.sendToAny(ctx, resource)
+	if err == nil {
+		response.Body = relayBody{ReadCloser: response.Body, handleFailure: func() { r.avoidRelay(response) }}
+	}
+	return response, err
+}
+
+// relayBody calls handleFailure if a response is truncated or stalls.
+type relayBody struct {
+	io.ReadCloser
+	handleFailure func()
+}
+
+func (b relayBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled) {
+		b.handleFailure()
+	}
+	return count, err
+}
+
+// avoidRelay makes the relay that sent response the last one that the next request asks.
+func (r *Recording) avoidRelay(response *http.Response) {
+	request := response.Request
+	for request.Response != nil { // a redirect
+		request = request.Response.Request
+	}
+	r.failedURL.Store(request.URL)
+}
+
+func (r *Recording) sendToAny(ctx context.Context, resource string) (*http.Response, error) {
+	if failedURL := r.failedURL.Swap(nil); failedURL != nil {
+		urls := r.ticket.URLs
+		next := 1 + slices.IndexFunc(urls, func(prefix string) bool { return strings.HasPrefix(failedURL.String(), prefix) })
+		r.relays = &httpapi.ServerList{URLs: slices.Concat(urls[next:], urls[:next])}
+	}
 	request := httpapi.Request{Client: r.client.replayClient, Method: http.MethodGet, Path: resource}
 	response, err := r.relays.SendToAny(ctx, request)
 	if err == nil || ctx.Err() != nil || isFinal(err) && protocol.AsError(err).Code != protocol.CodeUnauthorized {
@@ -64,12 +107,27 @@ func (r *Recording) Get(ctx context.Context, resource string) (*http.Response, e
 }
 
 // GetIndex lists the segments after the one with the name after, or all if that is empty.
-func (r *Recording) GetIndex(ctx context.Context, after string) (index protocol.RecordingIndex, err error) {
-	response, err := r.Get(ctx, "index.json?"+url.Values{"after": {after}}.Encode())
-	if err != nil {
-		return index, err
+// The index has an Error only if no relay of the ticket gives one without.
+func (r *Recording) GetIndex(ctx context.Context, after string) (protocol.RecordingIndex, error) {
+	var longest *protocol.RecordingIndex
+	var lastError error
+	for range r.ticket.URLs {
+		response, err := r.Get(ctx, "index.json?"+url.Values{"after": {after}}.Encode())
+		if lastError = err; err != nil {
+			break
+		}
+		var index protocol.RecordingIndex
+		lastError = json.NewDecoder(response.Body).Decode(&index)
+		_ = response.Body.Close()
+		if lastError == nil && index.Error == nil {
+			return index, nil
+		} else if lastError == nil && (longest == nil || len(index.Segments) > len(longest.Segments)) {
+			longest = &index
+		}
+		r.avoidRelay(response)
 	}
-	defer response.Body.Close()
-	err = json.NewDecoder(response.Body).Decode(&index)
-	return index, err
+	if longest == nil || lastError != nil && isFinal(lastError) {
+		return protocol.RecordingIndex{}, lastError
+	}
+	return *longest, nil
 }

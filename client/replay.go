@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,13 +38,17 @@ type ReplayReader struct {
 	result     error
 	buffer     [protocol.MaxMessageSize]byte
 
-	// openBody requests the replay again, from a timestamp.
+	// openBody requests the replay from a timestamp. Each later call starts at another relay.
 	openBody func(from time.Duration) (io.ReadCloser, error)
-	// cursor is the last frame returned, and gapEnd the last one reported absent. hasAdvanced
-	// is true if body has supplied a frame after the previous body's last.
-	cursor      protocol.Cursor
-	gapEnd      protocol.FrameID
-	hasAdvanced bool
+	// failureCount bodies have failed since the last new frame. Beyond relayCount, the replay fails.
+	failureCount, relayCount int
+	// cursor is the last frame returned, and gapEnd the last one reported absent.
+	cursor protocol.Cursor
+	gapEnd protocol.FrameID
+	// resumeFrom is the cursor's timestamp, or ReplayOptions.From before the first frame.
+	resumeFrom time.Duration
+	// lossError describes the first lost gap. A later body starts after it, and does not report it again.
+	lossError error
 }
 
 // Replay opens the archive of a live or finished match. If its relay fails, it continues on
@@ -53,13 +58,16 @@ func (c *Client) Replay(ctx context.Context, match string, options ReplayOptions
 	if err != nil {
 		return nil, err
 	}
-	openBody := func(from time.Duration) (io.ReadCloser, error) {
+	var response *http.Response
+	openBody := func(from time.Duration) (_ io.ReadCloser, err error) {
+		if response != nil {
+			recording.avoidRelay(response)
+		}
 		query := url.Values{"from": {from.String()}}
 		if options.To != 0 {
 			query.Set("to", options.To.String())
 		}
-		response, err := recording.Get(ctx, "replay?"+query.Encode())
-		if err != nil {
+		if response, err = recording.Get(ctx, "replay?"+query.Encode()); err != nil { //nolint:bodyclose // the reader closes it
 			return nil, err
 		}
 		return response.Body, nil
@@ -68,11 +76,13 @@ func (c *Client) Replay(ctx context.Context, match string, options ReplayOptions
 	if err != nil {
 		return nil, err
 	}
-	reader, err := newReplayReader(body, options.OnGap)
-	if err == nil {
-		reader.openBody = openBody
+	reader := newReplayReader(body, options.OnGap)
+	reader.openBody, reader.resumeFrom, reader.relayCount = openBody, options.From, len(recording.ticket.URLs)
+	if err := reader.readInfo(); err != nil {
+		_ = reader.Close()
+		return nil, fmt.Errorf("read the replay: %w", err)
 	}
-	return reader, err
+	return reader, nil
 }
 
 // DeleteMatch permanently deletes a match that no encoder is publishing.
@@ -95,18 +105,21 @@ func (c *Client) SetKept(ctx context.Context, match string, isKept bool) error {
 	return c.Call(ctx, method, "/v1/matches/"+match+"/keep", match, nil)
 }
 
-func newReplayReader(body io.ReadCloser, onGap func(protocol.ReplayGap)) (*ReplayReader, error) {
-	r := &ReplayReader{body: body, source: bufio.NewReaderSize(body, replayBufferSize), onGap: onGap}
-	message, err := protocol.ReadPrefixed(r.source, &r.buffer)
-	if info, isInfo := message.(*protocol.ReplayInfo); isInfo {
-		r.info = *info
-		return r, nil
+func newReplayReader(body io.ReadCloser, onGap func(protocol.ReplayGap)) *ReplayReader {
+	return &ReplayReader{body: body, source: bufio.NewReaderSize(body, replayBufferSize), onGap: onGap}
+}
+
+func (r *ReplayReader) readInfo() error {
+	message, err := r.receiveMessage()
+	if err != nil {
+		return err
 	}
-	_ = body.Close()
-	if err == nil {
-		err = fmt.Errorf("the first message is %T; expected ReplayInfo", message)
+	info, isInfo := message.(*protocol.ReplayInfo)
+	if !isInfo {
+		return fmt.Errorf("the first message is %T; expected ReplayInfo", message)
 	}
-	return nil, fmt.Errorf("read the replay: %w", err)
+	r.info = *info
+	return nil
 }
 
 // Info describes the whole stored match.
@@ -131,51 +144,87 @@ func (r *ReplayReader) ReadFrame() (protocol.Frame, error) {
 		if r.result = err; isComplete {
 			r.frameCount++
 		}
-		if isComplete && frame.Compare(r.cursor.FrameID) > 0 {
-			r.cursor.Advance(&frame.FrameHeader)
-			r.hasAdvanced = true
-			return frame, nil
+		if !isComplete || frame.Compare(r.cursor.FrameID) <= 0 {
+			continue
 		}
+		// A later body repeats the cursor's keyframe. Without it, frames may be absent after the cursor.
+		if r.cursor.Epoch != 0 && (r.frameCount == 1 || r.failureCount > 0 && frame.Timestamp <= r.resumeFrom) {
+			r.result = r.resumeBody(protocol.Errorf(protocol.CodeUnavailable,
+				"frame %v at %v does not continue the replay after frame %v at %v",
+				frame.FrameID, frame.Timestamp, r.cursor.FrameID, r.resumeFrom))
+			continue
+		}
+		r.cursor.Advance(&frame.FrameHeader)
+		r.resumeFrom, r.failureCount = frame.Timestamp, 0
+		return frame, nil
 	}
 	return protocol.Frame{}, r.result
 }
 
 func (r *ReplayReader) readMessage() (frame protocol.Frame, isComplete bool, err error) {
-	message, err := protocol.ReadPrefixed(r.source, &r.buffer)
-	if err != nil {
-		return frame, false, r.resumeBody(fmt.Errorf("the replay was interrupted after %d frames: %w", r.frameCount, err))
-	}
+	message, err := r.receiveMessage()
 	switch message := message.(type) {
 	case *protocol.Chunk:
 		return r.assembler.Add(message)
 	case *protocol.StreamConfig:
 		r.config = *message
 	case *protocol.ReplayGap:
-		if last := (protocol.FrameID{Epoch: message.Epoch, Sequence: message.Last}); r.onGap != nil && last.Compare(r.gapEnd) > 0 {
-			r.gapEnd = last
-			r.onGap(*message)
-		}
-	case *protocol.Error:
-		err = message
+		r.recordGap(message)
 	case *protocol.ReplayEnd:
-		if err = io.EOF; message.FrameCount != r.frameCount {
+		if err = cmp.Or(r.lossError, io.EOF); message.FrameCount != r.frameCount {
 			err = fmt.Errorf("the replay had %d frames; its frame_count is %d", r.frameCount, message.FrameCount)
 		}
 	}
 	return frame, false, err
 }
 
-// resumeBody replaces a truncated body with one that starts at the cursor's GOP, or returns cause.
+func (r *ReplayReader) recordGap(gap *protocol.ReplayGap) {
+	if gap.Lost && r.lossError == nil {
+		r.lossError = protocol.NewLossError(r.info.Match, protocol.FrameID{Epoch: gap.Epoch, Sequence: gap.First})
+	}
+	if last := (protocol.FrameID{Epoch: gap.Epoch, Sequence: gap.Last}); r.onGap != nil && last.Compare(r.gapEnd) > 0 {
+		r.gapEnd = last
+		r.onGap(*gap)
+	}
+}
+
+// receiveMessage returns the next message other than an Error. It replaces a body that
+// is truncated or ends with a temporary error.
+func (r *ReplayReader) receiveMessage() (protocol.Message, error) {
+	for {
+		message, err := protocol.ReadPrefixed(r.source, &r.buffer)
+		relayError, isError := message.(*protocol.Error)
+		switch {
+		case err != nil:
+			err = r.resumeBody(fmt.Errorf("the replay was interrupted after %d frames: %w", r.frameCount, err))
+		case !isError:
+			return message, nil
+		case relayError.IsRetryable():
+			err = r.resumeBody(relayError)
+		default:
+			err = relayError
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// resumeBody replaces a failed body with one that starts at the cursor's GOP, or returns cause.
 func (r *ReplayReader) resumeBody(cause error) error {
-	if r.openBody == nil || !r.hasAdvanced {
+	if r.failureCount++; r.openBody == nil || r.failureCount > r.relayCount {
 		return cause
 	}
-	body, err := r.openBody(r.cursor.Timestamp.Duration())
+	_ = r.body.Close()
+	body, err := r.openBody(r.resumeFrom)
+	if errors.Is(err, io.EOF) {
+		// net/http wraps io.EOF if a connection closes before the response. To the caller it would mean success.
+		err = &protocol.Error{Code: protocol.AsError(err).Code, Message: err.Error()}
+	}
 	if err != nil {
 		return errors.Join(cause, err)
 	}
-	_ = r.body.Close()
 	r.source.Reset(body)
-	r.body, r.assembler, r.frameCount, r.hasAdvanced = body, protocol.Assembler{}, 0, false
+	r.body, r.assembler, r.frameCount = body, protocol.Assembler{}, 0
 	return nil
 }

@@ -22,8 +22,8 @@ func encodeReplay(announcedFrameCount int) (body []byte) {
 }
 
 func countReplayedFrames(body []byte) (frameCount int, err error) {
-	reader, err := newReplayReader(io.NopCloser(bytes.NewReader(body)), nil)
-	for err == nil {
+	reader := newReplayReader(io.NopCloser(bytes.NewReader(body)), nil)
+	for err = reader.readInfo(); err == nil; {
 		if _, err = reader.ReadFrame(); err == nil {
 			frameCount++
 		}

@@ -6,11 +6,16 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
 	minRefreshInterval = time.Second
 	maxRefreshInterval = 10 * time.Minute
+	// A viewer waits renewalWaitTimeout for a new token, and cancels the token source's call after renewalTimeout.
+	renewalWaitTimeout = 250 * time.Millisecond
+	renewalTimeout     = 10 * time.Second
 )
 
 // StaticToken returns a TokenSource that always supplies token. Failover stops
@@ -28,6 +33,11 @@ func (c *Client) getToken(ctx context.Context, match string) (string, error) {
 		return "", fmt.Errorf("get token for match %q: %w", match, err)
 	}
 	return token, nil
+}
+
+func isTokenError(err error) bool {
+	code := protocol.AsError(err).Code
+	return code == protocol.CodeUnauthorized || code == protocol.CodeForbidden
 }
 
 // refresher keeps a session's token valid, so that a failover late in a match

@@ -9,7 +9,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/session/subscription"
@@ -116,6 +119,7 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 	config := subscription.Config{Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64()}
 	handler.session = subscription.New(config, v.driver, handler)
 	handler.session.SetToken(token)
+	handler.token.Store(&token)
 	v.driver.Start(handler.session)
 	v.driver.Do(func(now time.Duration) { handler.session.SetTicket(now, ticket) })
 	go handler.refresher.run(v.lifetime, token, func(triggered bool) string { return handler.refresh(c, match, triggered) })
@@ -201,33 +205,58 @@ type viewerHandler struct {
 	assembler    protocol.Assembler
 	cursor       protocol.Cursor
 	config       protocol.StreamConfig
+	renewals     singleflight.Group
+	// Each renewal stores a new pointer in token. refusedToken is that of the last ticket request if it was refused.
+	token        atomic.Pointer[string]
+	refusedToken *string
 }
 
-// refresh renews the token, and the candidates too if the session asked for them.
+// refresh renews the token, and the candidates too if the session asked for them. It returns the latest token.
 func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) string {
-	token, err := c.getToken(h.lifetime, match)
-	if err == nil {
-		h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
-	}
+	previous := h.token.Load()
+	h.renewToken(c, match)
+	token := h.token.Load()
 	if !renewTicket {
-		return token
+		return *token
 	}
 	var ticket protocol.Ticket
-	hasToken := err == nil
-	if hasToken {
-		_, err = c.postAction(h.lifetime, match, h.ticketAction, &ticket)
+	err := c.postWithToken(h.lifetime, match, h.ticketAction, *token, &ticket)
+	// The refusal of a token that the source could not replace in time is temporary.
+	isStale := token == cmp.Or(h.refusedToken, previous)
+	isTemporary := err != nil && (!isFinal(err) || isTokenError(err) && isStale)
+	if h.refusedToken = nil; err != nil && isTokenError(err) {
+		h.refusedToken = token
 	}
 	h.driver.Do(func(now time.Duration) {
 		switch {
 		case err == nil:
 			h.session.SetTicket(now, ticket)
-		case hasToken && isFinal(err) && !h.session.Status().Connected:
+		case !isTemporary && !h.session.Status().Connected:
 			h.HandleFinish(err)
 		default:
 			h.session.SetTicketError(now, err)
 		}
 	})
-	return token
+	return *token
+}
+
+// renewToken waits for the token source for at most renewalWaitTimeout.
+// A slower call continues, so that a failover can use the previous token meanwhile.
+func (h *viewerHandler) renewToken(c *Client, match string) {
+	renewal := h.renewals.DoChan(match, func() (any, error) {
+		ctx, cancel := context.WithTimeout(h.lifetime, renewalTimeout)
+		defer cancel()
+		token, err := c.getToken(ctx, match)
+		if err == nil {
+			h.token.Store(&token)
+			h.driver.Do(func(time.Duration) { h.session.SetToken(token) })
+		}
+		return nil, err
+	})
+	select {
+	case <-renewal:
+	case <-time.After(renewalWaitTimeout):
+	}
 }
 
 func (h *viewerHandler) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {

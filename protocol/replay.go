@@ -45,6 +45,12 @@ type ReplayGap struct {
 	Lost bool `json:"lost,omitempty"`
 }
 
+// NewLossError returns the CodeDataLoss error for a replay of match whose first lost frame is first.
+func NewLossError(match string, first FrameID) error {
+	return Errorf(CodeDataLoss, "the archive has lost saved frames of match %s, the first at frame %d of epoch %d",
+		match, first.Sequence, first.Epoch)
+}
+
 // ReplayEnd says that the replay contained every saved frame of the requested range.
 type ReplayEnd struct {
 	FrameCount int `json:"frame_count"`

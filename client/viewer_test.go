@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// The relay refuses every connection. The token source answers its second call only after
+// the coordinator has refused a second ticket request with the first token.
+func TestTicketRequestDoesNotWaitForTheTokenSource(t *testing.T) {
+	refused, reportRefusal := context.WithCancel(t.Context())
+	renewed, reportRenewal := context.WithCancel(t.Context())
+	var ticketCount, tokenCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method != http.MethodPost:
+		case ticketCount.Add(1) == 1:
+			relay := protocol.Endpoint{Node: "relay", URL: "ws://" + request.Host + protocol.SubscribePath}
+			httpapi.WriteJSON(w, http.StatusOK, protocol.Ticket{Match: "m", Relays: []protocol.Endpoint{relay}})
+			return
+		case request.Header.Get("Authorization") == "Bearer first":
+			defer time.AfterFunc(100*time.Millisecond, reportRefusal)
+		default:
+			reportRenewal()
+		}
+		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnauthorized, "expired"))
+	}))
+	t.Cleanup(server.Close)
+	getToken := func(context.Context, string) (string, error) {
+		if tokenCount.Add(1) == 1 {
+			return "first", nil
+		}
+		<-refused.Done()
+		return "second", nil
+	}
+	viewerClient := testenv.Must(New(Options{Coordinators: []string{server.URL}, Token: getToken}))(t)
+	viewer := testenv.Must(viewerClient.Watch(t.Context(), "m", WatchOptions{}))(t)
+	defer viewer.Close()
+	ctx, cancel := context.WithTimeout(renewed, 30*time.Second)
+	defer cancel()
+	if _, err := viewer.ReadFrame(ctx); renewed.Err() == nil {
+		t.Fatalf("none of %d ticket requests had the second token: %v", ticketCount.Load(), err)
+	}
+}
