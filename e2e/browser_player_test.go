@@ -152,6 +152,11 @@ func TestBrowserRefreshesTokensAndExplainsRefusals(t *testing.T) {
 	}
 
 	otherToken := testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "other"))(t)
+	// The function is called again after `forbidden`, and after each refusal that follows an accepted token.
+	m.runScript(`window.tokens = [%[1]q, %[2]q, %[2]q, '', %[2]q, %[2]q, %[1]q, %[2]q];
+		await embedPlayer(%[3]q, {match: 'other'}, () => tokens.shift() ?? %[2]q)`, token, otherToken, m.coordinatorURL)
+	m.waitUntil("tokens.length === 0 && player.state === 'not_found'")
+
 	for _, refusal := range []struct{ setup, match, token, code, message, cause string }{
 		{"", "final", "", "unauthorized", "Sign in again", "token"},
 		{"", "final", otherToken, "forbidden", "do not have access", "other"},

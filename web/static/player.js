@@ -22,6 +22,8 @@ import { createWorker, createWorkerError, requireWebCodecs } from './lib/support
 const DISPLAY_LATENCY = 50 * MILLISECOND;
 /** A change of these attributes does not restart playback. */
 const CONTROL_ATTRIBUTES = ['paused', 'simulate-kbps', 'controls'];
+/** In these states, the answer to the worker's token may be outstanding. */
+const UNVERIFIED_TOKEN_STATES = ['connecting', 'reconnecting', 'unreachable', 'paused'];
 const WRITABLE_PROPERTIES = ['match', 'coordinators', 'site', 'paused', 'token'];
 
 /** A server can import this module, although it has no DOM. */
@@ -39,7 +41,7 @@ export class TuvaloPlayer extends BaseElement {
   #token;
   /** Where the worker's latest token came from. @type {TokenSource | undefined} */
   #usedTokenSource;
-  /** A token function has had its second call since the latest picture. */
+  /** A token function has had its second call since a token was last accepted. */
   #hasRetriedToken = false;
   #collector = new StatisticsCollector();
   /** @type {Worker | undefined} */
@@ -47,6 +49,8 @@ export class TuvaloPlayer extends BaseElement {
   /** The latest seek since `load`. @type {number | undefined} */
   #seekTimestamp;
   #isSeeking = false;
+  /** A worker that failed had passed lost frames, which the one that continues its replay must report. */
+  #hasPassedLoss = false;
   /** The viewer has inverted the page's `replay` attribute, which lasts only for this match. */
   #isReplayOverridden = false;
   /** @type {PlayerState} */
@@ -143,11 +147,17 @@ export class TuvaloPlayer extends BaseElement {
   seek(seconds) {
     if (!this.hasAttribute('replay')) throw new TuvaloError('bad_request', 'seek requires the replay attribute');
     if (!Number.isFinite(seconds)) throw new TuvaloError('bad_request', `seconds ${seconds} must be a finite number`);
+    this.#sendSeek(seconds, false);
+  }
+
+  /** @param {number} seconds @param {boolean} hasPassedLoss */
+  #sendSeek(seconds, hasPassedLoss) {
     // The microtask runs after a load that is already scheduled.
     queueMicrotask(() => {
       this.#seekTimestamp = Math.round(Math.max(seconds, 0) * SECOND);
       this.#isSeeking = true;
-      this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp });
+      this.#hasPassedLoss = hasPassedLoss;
+      this.#worker?.postMessage({ type: 'seek', timestamp: this.#seekTimestamp, hasPassedLoss });
       this.#updateView();
       this.#emitEvent('seek', { seconds: this.#seekTimestamp / SECOND });
     });
@@ -164,7 +174,7 @@ export class TuvaloPlayer extends BaseElement {
       this.#collector = new StatisticsCollector();
       this.#currentTime = 0;
       this.#seekTimestamp = undefined;
-      this.#isSeeking = false;
+      this.#isSeeking = this.#hasPassedLoss = false;
       this.statistics = this.#error = undefined;
       try {
         if (this.isConnected && this.hasAttribute('match')) this.#startWorker();
@@ -189,6 +199,7 @@ export class TuvaloPlayer extends BaseElement {
 
   /** @param {string} name @param {string | null} oldValue @param {string | null} newValue */
   attributeChangedCallback(name, oldValue, newValue) {
+    if (name === 'match' && oldValue !== newValue) this.#hasRetriedToken = false;
     if (name === 'replay') this.#isReplayOverridden = false;
     if (name === 'match' && oldValue !== newValue && this.#isReplayOverridden) this.#toggleReplay();
     if (CONTROL_ATTRIBUTES.includes(name)) this.#sendControls();
@@ -228,7 +239,7 @@ export class TuvaloPlayer extends BaseElement {
     queueMicrotask(() => {
       if (match !== this.match) return;
       this.load();
-      if (this.hasAttribute('replay')) this.seek(seconds);
+      if (this.hasAttribute('replay')) this.#sendSeek(seconds, seconds > 0 && this.#hasPassedLoss);
     });
   }
 
@@ -287,6 +298,7 @@ export class TuvaloPlayer extends BaseElement {
   /** @param {MessageEvent} event */
   #handleWorkerMessage({ data, ports }) {
     if (data.type === 'finish') {
+      this.#hasPassedLoss = Boolean(data.hasPassedLoss);
       this.#finish(data.code && new TuvaloError(data.code, data.message));
       return;
     }
@@ -338,7 +350,7 @@ export class TuvaloPlayer extends BaseElement {
   #finish(error) {
     this.#stopWorker();
     if (this.#retryWithNewToken(error)) return;
-    if (error?.code === 'unauthorized' && typeof this.#token === 'function' && !this.#hasRetriedToken) {
+    if (isTokenError(error) && typeof this.#token === 'function' && !this.#hasRetriedToken) {
       this.#hasRetriedToken = true;
       this.#reloadAtPosition();
       return;
@@ -358,6 +370,7 @@ export class TuvaloPlayer extends BaseElement {
   #setState(state) {
     const isNewState = state !== this.#state;
     this.#state = state;
+    if (!UNVERIFIED_TOKEN_STATES.includes(state)) this.#hasRetriedToken = false;
     this.#updateView();
     if (!isNewState) return;
     this.#emitEvent('statechange', { state });

@@ -38,6 +38,8 @@ export class CanvasPublisher extends BaseTarget {
   #options;
   #tokens;
   #driver = new Driver();
+  /** Aborted once the publisher is closed. */
+  #lifetime = new AbortController();
   /** @type {Publication | undefined} */
   #publication;
   /** @type {CanvasEncoder | undefined} */
@@ -69,6 +71,7 @@ export class CanvasPublisher extends BaseTarget {
     const settings = { codec, width, height, bitrateKbps, frameRate, keyframeIntervalMs };
     try {
       const config = await chooseEncoderConfig(settings);
+      this.#lifetime.signal.throwIfAborted();
       this.#encoder = new CanvasEncoder(config, settings, {
         handleFrame: (frame) => this.#writeFrame(frame),
         handleFailure: (error) => this.#stop(error),
@@ -141,7 +144,7 @@ export class CanvasPublisher extends BaseTarget {
     const path = `${getMatchPath(this.#options.match)}/publish?request_id=${crypto.randomUUID()}`;
     for (const deadline = readClock() + GRANT_RETRY_DURATION; ; await sleep(GRANT_RETRY_INTERVAL)) {
       try {
-        return await coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+        return await coordinators.fetchJSON('POST', path, await this.#tokens.refresh(), this.#lifetime.signal);
       } catch (error) {
         if (!toTuvaloError(error).isRetryable || readClock() > deadline || this.#state === 'closed') throw error;
       }
@@ -210,6 +213,7 @@ export class CanvasPublisher extends BaseTarget {
   #stop(error) {
     if (error && error.code !== 'closed' && this.#state === 'publishing') this.#emitEvent('error', error);
     this.#state = 'closed';
+    this.#lifetime.abort();
     this.#driver.stop();
     this.#tokens.stop();
     this.#encoder?.close();

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { Buffer } from 'node:buffer';
 import { test } from 'node:test';
 import { CoordinatorClient, getMatchPath, getRefreshInterval, resolveToken } from '../static/lib/api.js';
+import { installFakeClock } from './fake-clock.js';
 
 test('requests move to the next coordinator until one gives a final answer', async (t) => {
   const hosts = [];
@@ -65,5 +66,17 @@ test('a refused ticket request reaches few servers, and the next one moves on', 
       await assert.rejects(client.fetchJSON('POST', '/v1/matches/final/watch?wait=true', ''), { code });
     }
     assert.equal(hosts, expected);
+  }
+});
+
+test('a response that stalls after its headers counts as a failure of its server', async (t) => {
+  const { waitUntil } = installFakeClock(t);
+  t.mock.method(Math, 'random', () => 0);
+  t.mock.method(globalThis, 'fetch', async (url) => (url.includes('stalled') ? new Response(new ReadableStream()) : Response.json('ticket')));
+  for (const [urls, expected] of [[['http://stalled', 'http://up'], 'ticket'], [['http://stalled'], 'unavailable']]) {
+    let result;
+    new CoordinatorClient(urls).fetchJSON('GET', '/', '').catch(({ code }) => code).then((value) => { result = value; });
+    await waitUntil(() => result);
+    assert.equal(result, expected);
   }
 });

@@ -5,13 +5,7 @@ import { parseFragment } from '../static/lib/fragment.js';
 import { SECOND } from '../static/lib/protocol.js';
 import { ReplayTimeline } from '../static/lib/replay-timeline.js';
 import { parseTime } from '../static/lib/duration.js';
-
-const encodeIntegers = (...values) => Buffer.from(Uint32Array.from(values).buffer).swap32();
-
-function encodeBox(type, ...children) {
-  const content = Buffer.concat(children);
-  return Buffer.concat([encodeIntegers(8 + content.length), Buffer.from(type), content]);
-}
+import { encodeBox, encodeIntegers } from './boxes.js';
 
 const fragment = Uint8Array.from(Buffer.concat([
   encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, 61)), encodeBox('traf',

@@ -1,15 +1,21 @@
 // The HTTP API of coordinators and relays, and token refresh.
 
+import { isTokenError } from './messages.js';
 import { TuvaloError, toTuvaloError } from './protocol.js';
 
 /** How long a request runs before the next coordinator is asked as well. */
 const HEDGE_DELAY_MS = 1000;
 /** How long a coordinator may take to start its response. */
 const RESPONSE_TIMEOUT_MS = 5000;
+/** How long a response may pause before its server counts as failed. */
+const STALL_TIMEOUT_MS = 3000;
+/** How long a request waits for a new token before it uses the previous one. */
+const RENEWAL_TIMEOUT_MS = 250;
 /** How long a token function may take. It leaves a publisher's `start` time for a second call. */
 const TOKEN_TIMEOUT_MS = 4000;
 /** How many servers may work on one request of an audience, however many there are. */
 const MAX_AUDIENCE_ATTEMPTS = 3;
+const AUDIENCE_PATH = /\/(watch|replay-ticket)(\?|$)/;
 const MAX_MATCH_ID_LENGTH = 128;
 const MIN_REFRESH_INTERVAL_MS = 1000;
 const MAX_REFRESH_INTERVAL_MS = 600_000;
@@ -85,21 +91,56 @@ export class CoordinatorClient {
       throw new TuvaloError('bad_request', `${role} URLs ${JSON.stringify(urls)} must be one or more http or https URLs`);
     }
     this.#urls = urls.map((url) => url.replace(/\/+$/, ''));
-    this.#preferredIndex = Math.floor(Math.random() * urls.length);
+    // A ticket lists its relays in the order in which to try them.
+    this.#preferredIndex = role === 'relay' ? 0 : Math.floor(Math.random() * urls.length);
   }
 
   /**
-   * Returns a 2xx response or throws a TuvaloError. The next coordinator is asked when one
-   * fails or is slow, so the request must be idempotent. A request for a ticket ends at the first answer of
-   * `overloaded`, because a handshake with each further server would multiply the load.
+   * Returns what `readResponse` gives for a 2xx response, or throws a TuvaloError. The next server is asked when one
+   * fails or is slow, so the request must be idempotent.
+   * @template Result
    * @param {string} method @param {string} path @param {string} token
-   * @returns {Promise<Response>}
+   * @param {(response: Response) => Promise<Result>} readResponse Its error is a failure of that server.
+   * @param {AbortSignal} [signal] ends the request with its reason.
    */
-  sendRequest(method, path, token) {
+  async sendRequest(method, path, token, readResponse, signal) {
+    const attemptLimit = this.#getAttemptLimit(path);
+    for (let attemptCount = 1; ; attemptCount++) {
+      signal?.throwIfAborted();
+      // The attempts listen to their own signal, so that `signal` keeps no listener after the request.
+      const attempts = new AbortController();
+      const abortAttempts = () => attempts.abort();
+      signal?.addEventListener('abort', abortAttempts);
+      let answer;
+      try {
+        answer = await this.#fetchFromAny(method, path, token, attempts.signal);
+        return await readResponse(answer.response);
+      } catch (cause) {
+        signal?.throwIfAborted();
+        if (answer) this.#preferredIndex = (answer.index + 1) % this.#urls.length;
+        if (!answer || attemptCount === attemptLimit) throw toTuvaloError(cause);
+      } finally {
+        signal?.removeEventListener('abort', abortAttempts);
+        abortAttempts();
+      }
+    }
+  }
+
+  /** @param {string} path */
+  #getAttemptLimit(path) {
+    return Math.min(this.#urls.length, AUDIENCE_PATH.test(path) ? MAX_AUDIENCE_ATTEMPTS : Infinity);
+  }
+
+  /**
+   * Returns the first 2xx response and the index of its server. A request for a ticket ends at the first answer of
+   * `overloaded`, because a handshake with each further server would multiply the load.
+   * @param {string} method @param {string} path @param {string} token @param {AbortSignal} signal
+   * @returns {Promise<{response: Response, index: number}>}
+   */
+  #fetchFromAny(method, path, token, signal) {
     const count = this.#urls.length;
     const firstIndex = this.#preferredIndex;
-    const isFromAudience = /\/(watch|replay-ticket)(\?|$)/.test(path);
-    let attemptLimit = isFromAudience ? Math.min(count, MAX_AUDIENCE_ATTEMPTS) : count;
+    let attemptLimit = this.#getAttemptLimit(path);
     let startedCount = 0;
     let failedCount = 0;
     let isSettled = false;
@@ -108,37 +149,32 @@ export class CoordinatorClient {
         if (isSettled || startedCount === attemptLimit) return;
         const index = (firstIndex + startedCount++) % count;
         const hedgeTimer = setTimeout(askNext, HEDGE_DELAY_MS);
-        const result = await fetchResponse(method, this.#urls[index] + path, token, this.#role).catch(toTuvaloError);
+        const result = await fetchResponse(method, this.#urls[index] + path, token, this.#role, signal).catch(toTuvaloError);
         clearTimeout(hedgeTimer);
         const isError = result instanceof TuvaloError;
         if (isSettled) {
-          if (!isError) result.body?.cancel();
+          if (!isError) result.body?.cancel().catch(() => {}); // it rejects after an abort
           return;
         }
-        const isRetryable = isError && result.isRetryable;
+        const isRetryable = isError && result.isRetryable && !signal.aborted;
         if (result instanceof ConnectionError) attemptLimit = Math.min(attemptLimit + 1, count);
         failedCount++;
-        if (isRetryable && failedCount < attemptLimit && !(isFromAudience && result.code === 'overloaded')) {
+        if (isRetryable && failedCount < attemptLimit && !(AUDIENCE_PATH.test(path) && result.code === 'overloaded')) {
           askNext();
           return;
         }
         isSettled = true;
         this.#preferredIndex = isRetryable ? (firstIndex + startedCount) % count : index;
         if (isError) reject(result);
-        else resolve(result);
+        else resolve({ response: result, index });
       };
       askNext();
     });
   }
 
-  /** Makes requests start at another server than the one that answered at `url`. @param {string} url */
-  avoidServer(url) {
-    if (url.startsWith(this.#urls[this.#preferredIndex])) this.#preferredIndex = (this.#preferredIndex + 1) % this.#urls.length;
-  }
-
-  /** @param {string} method @param {string} path @param {string} token */
-  async fetchJSON(method, path, token) {
-    return (await this.sendRequest(method, path, token)).json();
+  /** @param {string} method @param {string} path @param {string} token @param {AbortSignal} [signal] */
+  fetchJSON(method, path, token, signal) {
+    return this.sendRequest(method, path, token, readJSON, signal);
   }
 
   /**
@@ -150,10 +186,32 @@ export class CoordinatorClient {
   }
 }
 
-/** @param {string} method @param {string} url @param {string} token @param {string} role */
-async function fetchResponse(method, url, token, role) {
+/** Returns the body of `response`, which may be slow but must not stall. @param {Response} response */
+export async function readBody({ body }) {
+  const reader = /** @type {ReadableStream<import('./protocol.js').Bytes>} */ (body).getReader();
+  const parts = [];
+  for (let isStalled = false; ;) {
+    const timer = setTimeout(() => {
+      isStalled = true;
+      reader.cancel();
+    }, STALL_TIMEOUT_MS);
+    const { value } = await reader.read().finally(() => clearTimeout(timer));
+    if (isStalled) throw new TuvaloError('unavailable', `the response stalled for ${STALL_TIMEOUT_MS} ms`);
+    if (!value) return new Blob(parts).arrayBuffer();
+    parts.push(value);
+  }
+}
+
+/** @param {Response} response */
+export async function readJSON(response) {
+  return new Response(await readBody(response)).json();
+}
+
+/** @param {string} method @param {string} url @param {string} token @param {string} role @param {AbortSignal} signal */
+async function fetchResponse(method, url, token, role, signal) {
   const server = `${role} ${new URL(url).origin}`;
   const controller = new AbortController();
+  signal.addEventListener('abort', () => controller.abort());
   const timer = setTimeout(() => controller.abort(), RESPONSE_TIMEOUT_MS);
   const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
   try {
@@ -168,9 +226,14 @@ async function fetchResponse(method, url, token, role) {
   }
 }
 
+/** Returns milliseconds, or NaN for a token without an expiry. @param {string} token */
+function getRemainingLifetime(token) {
+  return parseClaims(token)?.exp * 1000 - Date.now();
+}
+
 /** Returns half of the token's remaining lifetime in milliseconds, within limits. @param {string} token */
 export function getRefreshInterval(token) {
-  const remaining = parseClaims(token)?.exp * 1000 - Date.now();
+  const remaining = getRemainingLifetime(token);
   if (remaining < 0) return EXPIRED_REFRESH_INTERVAL_MS;
   return Math.min(Math.max(remaining / 2, MIN_REFRESH_INTERVAL_MS), MAX_REFRESH_INTERVAL_MS) || MAX_REFRESH_INTERVAL_MS;
 }
@@ -181,6 +244,7 @@ export class TokenRefresher {
   #fetchToken;
   #timer = 0;
   #stopped = false;
+  #failureCount = 0;
 
   /** @param {() => Promise<string>} fetchToken */
   constructor(fetchToken) {
@@ -191,11 +255,38 @@ export class TokenRefresher {
   async refresh() {
     try {
       this.token = await this.#fetchToken();
+      this.#failureCount = 0;
+      this.#scheduleRefresh(Infinity);
       return this.token;
-    } finally {
-      clearTimeout(this.#timer);
-      if (!this.#stopped) this.#timer = setTimeout(() => this.refresh().catch(() => {}), getRefreshInterval(this.token));
+    } catch (error) {
+      // A valid token's remaining lifetime already shortens the interval.
+      const hasExpired = getRemainingLifetime(this.token) < 0;
+      this.#scheduleRefresh(hasExpired ? MIN_REFRESH_INTERVAL_MS * 2 ** this.#failureCount++ : Infinity);
+      throw error;
     }
+  }
+
+  /**
+   * Calls `send` with a new token, or with the previous one if the token source fails or is slow.
+   * Only the refusal of a new token is final.
+   * @template Result
+   * @param {(token: string) => Promise<Result>} send
+   */
+  async sendWithToken(send) {
+    const renewal = this.refresh();
+    if (!this.token) return send(await renewal);
+    const timeout = new Promise((resolve) => { setTimeout(resolve, RENEWAL_TIMEOUT_MS, false); });
+    const isRenewed = await Promise.race([renewal.then(() => true, () => false), timeout]);
+    return send(this.token).catch(async (error) => {
+      if (isRenewed || !isTokenError(error)) throw error;
+      return send(await renewal);
+    });
+  }
+
+  /** @param {number} maxDelayMs */
+  #scheduleRefresh(maxDelayMs) {
+    clearTimeout(this.#timer);
+    if (!this.#stopped) this.#timer = setTimeout(() => this.refresh().catch(() => {}), Math.min(getRefreshInterval(this.token), maxDelayMs));
   }
 
   stop() {

@@ -1,3 +1,4 @@
+import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
 
@@ -65,6 +66,12 @@ export class CanvasEncoder {
   #nextFrameAt = 0;
   #nextKeyframeTimestamp = 0;
   #isKeyframeRequested = false;
+  #hasNewBitrate = false;
+  /**
+   * The timestamp of the latest frame that a command made, or may have made, a keyframe.
+   * Firefox emits one after each change of the bitrate, so both kinds of command wait for the spacing.
+   */
+  #extraKeyframeTimestamp = -Infinity;
 
   /** @param {VideoEncoderConfig} config @param {EncoderSettings} settings @param {EncoderHandler} handler */
   constructor(config, settings, handler) {
@@ -104,8 +111,7 @@ export class CanvasEncoder {
     this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
     const timestamp = now - (this.#startedAt ??= now);
     this.#context.drawImage(canvas, 0, 0, this.#config.width, this.#config.height);
-    this.#encodePicture(encoder, timestamp, { keyFrame: this.#isKeyframeRequested || timestamp >= this.#nextKeyframeTimestamp });
-    this.#isKeyframeRequested = false;
+    this.#encodePicture(encoder, timestamp, this.#applyCommands(encoder, timestamp));
     this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
     return true;
   }
@@ -116,8 +122,8 @@ export class CanvasEncoder {
 
   /** @param {number} targetKbps */
   setBitrate(targetKbps) {
+    this.#hasNewBitrate ||= this.#config.bitrate !== targetKbps * 1000;
     this.#config = { ...this.#config, bitrate: targetKbps * 1000 };
-    if (this.#encoder?.state === 'configured') this.#encoder.configure(this.#config);
   }
 
   /** Resolves when every picture has been output, or the encoder has failed. */
@@ -127,6 +133,17 @@ export class CanvasEncoder {
 
   close() {
     if (this.#encoder?.state === 'configured') this.#encoder.close();
+  }
+
+  /** Applies the commands that are due, and returns the options of the next frame. @param {VideoEncoder} encoder @param {number} timestamp */
+  #applyCommands(encoder, timestamp) {
+    const isPeriodic = timestamp >= this.#nextKeyframeTimestamp;
+    if (!isPeriodic && timestamp < this.#extraKeyframeTimestamp + MIN_KEYFRAME_SPACING) return { keyFrame: false };
+    const keyFrame = isPeriodic || this.#isKeyframeRequested;
+    if (this.#hasNewBitrate) encoder.configure(this.#config);
+    if (!isPeriodic && (keyFrame || this.#hasNewBitrate)) this.#extraKeyframeTimestamp = timestamp;
+    this.#isKeyframeRequested = this.#hasNewBitrate = false;
+    return { keyFrame };
   }
 
   /** @param {VideoEncoder} encoder @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
@@ -153,6 +170,7 @@ export class CanvasEncoder {
   /** @param {EncodedVideoChunk} chunk @param {EncodedVideoChunkMetadata & {svc?: {temporalLayerId?: number}}} [metadata] */
   #handleOutput(chunk, metadata) {
     this.#consecutiveErrorCount = 0;
+    if (chunk.type !== 'key' && chunk.timestamp === this.#extraKeyframeTimestamp) this.#extraKeyframeTimestamp = -Infinity;
     const payload = new Uint8Array(chunk.byteLength);
     chunk.copyTo(payload);
     // A frame without a layer ID may be a reference, so it is T0.

@@ -3,7 +3,7 @@ import { FrameKind, MAX_FRAME_AGE, MILLISECOND, compareFrameIDs } from './protoc
 
 /** @import {Frame, FrameID, StreamConfig} from './protocol.js' */
 
-const MIN_KEYFRAME_SPACING = 500 * MILLISECOND;
+export const MIN_KEYFRAME_SPACING = 500 * MILLISECOND;
 /** The age up to which a keyframe can still reach a joining viewer in time. */
 const MAX_JOIN_AGE = MAX_FRAME_AGE - 500 * MILLISECOND;
 /** The number of frames within which an encoder is assumed to obey a command. */

@@ -122,7 +122,7 @@ export class LiveSource {
     try {
       const { match, site, waits } = this.#options;
       const path = `${getMatchPath(match)}/watch?wait=${waits}${site ? `&${new URLSearchParams({ site })}` : ''}`;
-      const ticket = await this.#coordinators.fetchJSON('POST', path, await this.#tokens.refresh());
+      const ticket = await this.#tokens.sendWithToken((token) => this.#coordinators.fetchJSON('POST', path, token));
       this.#ticketError = '';
       this.#setWaitState(ticket.state);
       this.#relayURLs = ticket.relays.map((/** @type {Endpoint} */ { url }) => url);

@@ -28,7 +28,8 @@
  * @typedef {object} Source
  * @property {(controls: Controls) => void} setControls
  * @property {() => SourceStatus} getStatus
- * @property {(timestamp: number) => void} [seek]
+ * @property {(timestamp: number, hasPassedLoss: boolean) => void} [seek]
+ * @property {boolean} [hasPassedLoss]
  *
  * @typedef {object} SourceOutput
  * @property {() => Promise<string>} fetchToken

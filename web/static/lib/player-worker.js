@@ -89,7 +89,7 @@ function fetchToken() {
 function finish(error) {
   while (pendingPictures.length > 0) sendPendingPicture();
   sendStatus();
-  postMessage({ type: 'finish', code: error?.code, message: error?.message });
+  postMessage({ type: 'finish', code: error?.code, message: error?.message, hasPassedLoss: source?.hasPassedLoss });
 }
 
 addEventListener('message', ({ data }) => {
@@ -109,7 +109,7 @@ addEventListener('message', ({ data }) => {
       break;
     case 'seek':
       seekTimestamp = data.timestamp;
-      source?.seek?.(data.timestamp);
+      source?.seek?.(data.timestamp, data.hasPassedLoss);
       break;
     case 'ack':
       pageClock.addSample(data.sentAt, data.pageTime, readClock());

@@ -1,10 +1,9 @@
 // Fetches a match's index and segments from relays, and moves to another relay when one fails.
 
-import { CoordinatorClient, getMatchPath } from './api.js';
+import { CoordinatorClient, getMatchPath, readBody, readJSON } from './api.js';
 import { TuvaloError, toTuvaloError } from './protocol.js';
 
-/** How long a response may pause before its relay counts as failed. */
-const STALL_TIMEOUT_MS = 3000;
+/** @import {RecordingIndex} from './replay-timeline.js' */
 
 export class RecordingClient {
   /** The match's state if that is why the latest ticket was refused. @type {string | undefined} */
@@ -16,6 +15,8 @@ export class RecordingClient {
   #incarnation = '';
   /** Undefined while a new ticket is needed. @type {Promise<CoordinatorClient> | undefined} */
   #relays;
+  /** Those of the latest ticket. They are asked again while no new ticket is available. @type {CoordinatorClient | undefined} */
+  #previousRelays;
 
   /** @param {string[]} coordinators @param {string} match @param {() => Promise<string>} fetchToken */
   constructor(coordinators, match, fetchToken, site = '') {
@@ -29,26 +30,58 @@ export class RecordingClient {
    * Returns a whole resource, so that no connection stays occupied while playback is paused.
    * @param {string} name @param {AbortSignal} signal
    */
-  async fetchResource(name, signal) {
-    const ticket = this.#relays ??= this.#fetchTicket();
+  fetchResource(name, signal) {
+    return this.#sendRequest(name, readBody, signal);
+  }
+
+  /**
+   * Returns an index with an `error` only if no relay of the ticket gives one without.
+   * @param {Record<string, string>} query @param {AbortSignal} signal @returns {Promise<RecordingIndex>}
+   */
+  fetchIndex(query, signal) {
+    /** @type {RecordingIndex | undefined} */
+    let longest;
+    const readIndex = async (/** @type {Response} */ response) => {
+      const index = await readJSON(response);
+      if (!index.error) return index;
+      if (!longest || index.segments.length > longest.segments.length) longest = index;
+      throw new TuvaloError(index.error.code, index.error.message);
+    };
+    return this.#sendRequest(`index.json?${new URLSearchParams(query)}`, readIndex, signal).catch((error) => {
+      if (!longest || !error.isRetryable) throw error;
+      return longest;
+    });
+  }
+
+  /** Returns the URL of a resource on a relay that has just offered it. @param {string} name */
+  findResourceURL(name) {
+    return this.#sendRequest(name, async ({ body, url }) => {
+      await body?.cancel();
+      return url;
+    });
+  }
+
+  /**
+   * @template Result
+   * @param {string} name @param {(response: Response) => Promise<Result>} readResponse @param {AbortSignal} [signal]
+   */
+  async #sendRequest(name, readResponse, signal) {
+    const ticket = this.#relays ??= this.#fetchTicket().catch((error) => {
+      if (!this.#previousRelays || !toTuvaloError(error).isRetryable) throw error;
+      return this.#previousRelays;
+    });
     let relays;
     try {
-      relays = await ticket;
-      return await fetchBody(relays, name, signal);
+      relays = this.#previousRelays = await ticket;
+      return await relays.sendRequest('GET', `/${name}`, '', readResponse, signal);
     } catch (cause) {
-      signal.throwIfAborted();
-      if (this.#relays === ticket) this.#relays = undefined;
+      // A ticket request that has failed is repeated even if this caller has left.
+      if (this.#relays === ticket && !(relays && signal?.aborted)) this.#relays = undefined;
+      signal?.throwIfAborted();
       const error = toTuvaloError(cause);
       // The ticket has expired. The token may still be valid.
       throw relays && error.code === 'unauthorized' ? new TuvaloError('unavailable', error.message) : error;
     }
-  }
-
-  /** Returns the URL of a resource on a relay that has just offered it. @param {string} name */
-  async findResourceURL(name) {
-    const response = await (await this.#fetchTicket()).sendRequest('GET', `/${name}`, '');
-    await response.body?.cancel();
-    return response.url;
   }
 
   async #fetchTicket() {
@@ -63,35 +96,5 @@ export class RecordingClient {
     this.#incarnation ||= incarnation;
     if (incarnation !== this.#incarnation) throw new TuvaloError('unknown_match', 'the ID now belongs to another match');
     return new CoordinatorClient(urls, 'relay');
-  }
-}
-
-/** @param {CoordinatorClient} relays @param {string} name @param {AbortSignal} signal */
-async function fetchBody(relays, name, signal) {
-  const response = await relays.sendRequest('GET', `/${name}`, '');
-  try {
-    return await readBody(response, signal);
-  } catch {
-    signal.throwIfAborted();
-    relays.avoidServer(response.url);
-    return readBody(await relays.sendRequest('GET', `/${name}`, ''), signal);
-  }
-}
-
-/** @param {Response} response @param {AbortSignal} signal */
-async function readBody({ body }, signal) {
-  const reader = /** @type {ReadableStream<import('./protocol.js').Bytes>} */ (body).getReader();
-  const parts = [];
-  for (let isStalled = false; ;) {
-    const timer = setTimeout(() => {
-      isStalled = true;
-      reader.cancel();
-    }, STALL_TIMEOUT_MS);
-    const { value } = await reader.read().finally(() => clearTimeout(timer));
-    if (signal.aborted) await reader.cancel();
-    signal.throwIfAborted();
-    if (isStalled) throw new TuvaloError('unavailable', `the relay sent nothing for ${STALL_TIMEOUT_MS} ms`);
-    if (!value) return new Blob(parts).arrayBuffer();
-    parts.push(value);
   }
 }

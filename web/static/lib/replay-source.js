@@ -24,6 +24,9 @@ const PREFETCH_DURATION = 4 * SECOND;
 
 /** Plays a match from the archive at the pace of its timestamps. It implements Source. */
 export class ReplaySource {
+  /** Playback has passed lost frames since the latest seek, so it ends with `data_loss`. */
+  hasPassedLoss = false;
+
   #output;
   #waits;
   #recording;
@@ -79,13 +82,17 @@ export class ReplaySource {
     };
   }
 
-  /** Continues at the first frame at or after `timestamp`, which is shown even while paused. @param {number} timestamp */
-  seek(timestamp) {
+  /**
+   * Continues at the first frame at or after `timestamp`, which is shown even while paused.
+   * @param {number} timestamp @param {boolean} hasPassedLoss is that of a failed playback which this one continues.
+   */
+  seek(timestamp, hasPassedLoss = false) {
+    this.hasPassedLoss = hasPassedLoss;
     this.#playback.abort();
     this.#playback = new AbortController();
     this.#decoder.reset();
     this.#notifyControls();
-    this.#position = this.#hasTimeline ? this.#timeline.resolveSeek(this.#position, timestamp) : timestamp;
+    this.#position = timestamp > this.#timeline.end ? timestamp : this.#timeline.resolveSeek(this.#position, timestamp);
     this.#previous = undefined;
     this.#presentation = Promise.resolve();
     this.#state = 'connecting';
@@ -110,7 +117,8 @@ export class ReplaySource {
         }
         if (this.#state !== 'playing') this.#state = isWaiting ? 'scheduled' : 'reconnecting';
         this.#detail = error.message;
-        failureCount = this.#position === startPosition ? failureCount + 1 : 0;
+        const hasAdvanced = signal === this.#playback.signal && this.#position !== startPosition;
+        failureCount = hasAdvanced ? 0 : failureCount + 1;
         await sleep(getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, failureCount));
       }
     }
@@ -122,23 +130,13 @@ export class ReplaySource {
     const { signal } = new AbortController();
     const hasSucceeded = await this.#repeatUntilDone(async () => {
       const timeline = this.#timeline;
-      const index = await this.#fetchIndex({ after: timeline.segments.at(-1)?.name ?? '' }, signal);
+      const index = await this.#recording.fetchIndex({ after: timeline.segments.at(-1)?.name ?? '' }, signal);
       if (index.error && index.segments.length === 0) throw new TuvaloError(index.error.code, index.error.message);
       timeline.extend(index);
     }, signal);
     if (!hasSucceeded) this.#playback.abort();
-    if (!this.#hasTimeline) this.#position = Math.min(this.#position, this.#timeline.end);
     this.#hasTimeline = true;
     if (hasSucceeded && !this.#timeline.isComplete) this.#timelineUpdate = sleep(LIVE_POLL_INTERVAL).then(() => this.#updateTimeline());
-  }
-
-  /**
-   * @param {Record<string, string>} query @param {AbortSignal} signal
-   * @returns {Promise<import('./replay-timeline.js').RecordingIndex>}
-   */
-  async #fetchIndex(query, signal) {
-    const body = await this.#recording.fetchResource(`index.json?${new URLSearchParams(query)}`, signal);
-    return JSON.parse(new TextDecoder().decode(body));
   }
 
   /**
@@ -147,7 +145,9 @@ export class ReplaySource {
    */
   async #reloadTimeline(signal) {
     // Caches keep a finished match's index for ten minutes. Relays ignore this parameter.
-    const index = await this.#fetchIndex({ second: String(Math.floor(Date.now() / 1000)) }, signal);
+    const index = await this.#recording.fetchIndex({ second: String(Math.floor(Date.now() / 1000)) }, signal);
+    signal.throwIfAborted();
+    this.#timeline.error = index.error;
     if (index.error) return;
     const wasComplete = this.#timeline.isComplete;
     this.#timeline = new ReplayTimeline();
@@ -155,16 +155,39 @@ export class ReplaySource {
     if (wasComplete && !this.#timeline.isComplete) this.#timelineUpdate = this.#updateTimeline();
   }
 
+  /** Throws a temporary error if frames may exist beyond the timeline's end. */
+  #checkTimelineEnd() {
+    const { error, isFinal } = this.#timeline;
+    if (error && !isFinal) throw new TuvaloError(error.code, error.message);
+  }
+
+  /** Returns whether an interrupted match has continued since the timeline was loaded. @param {AbortSignal} signal */
+  async #fetchContinuation(signal) {
+    const { isFinal, segments } = this.#timeline;
+    if (isFinal) return false;
+    await this.#reloadTimeline(signal);
+    this.#checkTimelineEnd();
+    return !this.#timeline.isComplete || this.#timeline.segments.at(-1)?.name !== segments.at(-1)?.name;
+  }
+
   /** @param {AbortSignal} signal */
   async #playToEnd(signal) {
+    const isSeekBeyondEnd = () => !this.#previous && this.#position > this.#timeline.end;
     if (!this.#hasTimeline) await this.#timelineUpdate;
-    else if (this.#state === 'reconnecting') await this.#reloadTimeline(signal);
+    else if (this.#state === 'reconnecting' || (isSeekBeyondEnd() && !this.#timeline.isFinal)) await this.#reloadTimeline(signal);
+    signal.throwIfAborted();
+    if (isSeekBeyondEnd()) {
+      this.#checkTimelineEnd();
+      this.#position = this.#timeline.end;
+    }
     try {
-      const hasPassedLoss = await this.#playSegments(signal);
-      await this.#decoder.flush();
-      await this.#presentation;
+      do {
+        await this.#playSegments(signal);
+        await this.#decoder.flush();
+        await this.#presentation;
+      } while (await this.#fetchContinuation(signal));
       signal.throwIfAborted();
-      if (hasPassedLoss) throw new TuvaloError('data_loss', 'the archive has lost saved frames of this match');
+      if (this.hasPassedLoss) throw new TuvaloError('data_loss', 'the archive has lost saved frames of this match');
       this.#state = 'ended';
     } catch (error) {
       await this.#presentation;
@@ -175,21 +198,21 @@ export class ReplaySource {
     }
   }
 
-  /** Decodes from the current position on, and returns whether frames were lost. @param {AbortSignal} signal */
+  /** Decodes from the current position on. @param {AbortSignal} signal */
   async #playSegments(signal) {
     const timeline = this.#timeline;
     const { segments } = timeline;
-    const firstIndex = timeline.findStart(this.#position);
     /** Those of the segments from the current one on. @type {Promise<Frame[]>[]} */
     const downloads = [];
-    for (let index = firstIndex; ; index++) {
+    for (let index = timeline.findStart(this.#position); ; index++) {
       while (index >= segments.length && !timeline.isComplete && !signal.aborted) {
         await this.#presentation;
         if (!signal.aborted && index >= segments.length) this.#state = 'waiting';
         if (index >= segments.length) await this.#timelineUpdate;
       }
       signal.throwIfAborted();
-      if (index >= segments.length) return segments.slice(firstIndex).some(({ lost }) => lost);
+      if (index >= segments.length) return;
+      if (segments[index].lost) this.hasPassedLoss = true;
       // After a seek, the first segment has the link to itself.
       const frames = await (downloads.shift() ?? this.#fetchFrames(segments[index], signal));
       signal.throwIfAborted();

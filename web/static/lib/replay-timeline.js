@@ -23,6 +23,10 @@ export class ReplayTimeline {
   gaps = [];
   /** An interrupted match counts as complete, because its encoder may never return. */
   isComplete = false;
+  /** The match has ended for good, so no segment will follow. */
+  isFinal = false;
+  /** Why segments that may exist are not listed. @type {RecordingIndex['error']} */
+  error;
   start = 0;
   end = 0;
 
@@ -39,7 +43,9 @@ export class ReplayTimeline {
       }
       this.segments.push(segment);
     }
-    this.isComplete = index.complete || Boolean(index.interrupted);
+    this.isFinal = index.complete;
+    this.isComplete = index.complete || Boolean(index.interrupted && !index.error);
+    this.error = index.error;
     this.start = this.segments[0]?.start_us ?? 0;
     this.end = Math.min(this.segments.at(-1)?.end_us ?? 0, index.last_timestamp_us);
   }

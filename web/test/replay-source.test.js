@@ -1,0 +1,139 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { SECOND } from '../static/lib/protocol.js';
+import { ReplaySource } from '../static/lib/replay-source.js';
+import { encodeBox, encodeIntegers } from './boxes.js';
+import { installFakeClock } from './fake-clock.js';
+
+const QUORUM_ERROR = { code: 'unavailable', message: 'too few archive nodes answered' };
+
+globalThis.EncodedVideoChunk = class {
+  constructor({ timestamp }) { this.timestamp = timestamp; }
+};
+globalThis.VideoDecoder = class extends EventTarget {
+  static isConfigSupported = async () => ({ supported: true });
+  constructor({ output }) {
+    super();
+    this.decode = ({ timestamp }) => queueMicrotask(() => output({ timestamp, close() {} }));
+  }
+
+  configure() {}
+  close() {}
+  async flush() {}
+};
+
+/** Returns an index whose segments each have one frame, and last one second. */
+function createIndex(segmentCount, fields, lostSecond) {
+  const segments = Array.from({ length: segmentCount }, (_, second) => {
+    const lost = second === lostSecond;
+    return { name: String(second), epoch: 1, start_us: second * SECOND, end_us: (lost ? second : second + 1) * SECOND, lost };
+  });
+  return { complete: false, configs: [{ epoch: 1, codec: 'vp8' }], last_timestamp_us: (segmentCount - 1) * SECOND, segments, ...fields };
+}
+
+function encodeSegment(second) {
+  return encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, second + 1)), encodeBox('traf',
+    encodeBox('tfdt', encodeIntegers(0, second * SECOND)), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
+}
+
+/** Each key of `indexes` is the host of a relay. The test may change the result's `indexes` and `downHosts`. */
+function startReplay(t, indexes) {
+  const replay = { ...installFakeClock(t), indexes, downHosts: [], requestedHosts: new Set(), seconds: [], error: undefined };
+  t.mock.method(globalThis, 'fetch', async (url) => {
+    const { host, pathname, searchParams } = new URL(url);
+    replay.requestedHosts.add(host);
+    if (replay.downHosts.includes(host)) throw new TypeError('Failed to fetch');
+    if (host === 'coordinator') return Response.json({ incarnation: 'a', urls: Object.keys(indexes).map((relay) => `http://${relay}/`) });
+    const index = replay.indexes[host];
+    const segments = index.segments.slice(Number(searchParams.get('after') || -1) + 1);
+    const response = pathname === '/index.json' ? Response.json({ ...index, segments }) : new Response(encodeSegment(Number(pathname.slice(1))));
+    return Object.defineProperty(response, 'url', { value: url });
+  });
+  replay.source = new ReplaySource({ coordinators: ['http://coordinator'], match: 'final' }, {
+    fetchToken: async () => '',
+    countBytes() {},
+    presentPicture: ({ timestamp }) => replay.seconds.push(timestamp / SECOND),
+    finish: (error) => { replay.error = error; },
+  });
+  replay.waitForEnd = () => replay.waitUntil(() => replay.error || replay.source.getStatus().state === 'ended');
+  return replay;
+}
+
+test('a loss is reported after a retry that starts beyond it', async (t) => {
+  const replay = startReplay(t, { relay: createIndex(16, { complete: true }, 1) });
+  await replay.waitUntil(() => replay.seconds.includes(3));
+  replay.downHosts = ['relay'];
+  await replay.waitUntil(() => replay.source.getStatus().state === 'reconnecting');
+  replay.downHosts = [];
+  await replay.waitForEnd();
+  assert.deepEqual([replay.error?.code, replay.seconds.length], ['data_loss', 15]);
+});
+
+for (const hasPassedLoss of [false, true]) {
+  test(`a seek beyond a loss with hasPassedLoss=${hasPassedLoss}`, async (t) => {
+    const replay = startReplay(t, { relay: createIndex(8, { complete: true }, 1) });
+    await replay.waitUntil(() => replay.seconds.includes(3));
+    replay.source.seek(6 * SECOND, hasPassedLoss);
+    await replay.waitForEnd();
+    assert.equal(replay.error?.code, hasPassedLoss ? 'data_loss' : undefined);
+  });
+}
+
+test('only the first URL of the ticket is asked while it works', async (t) => {
+  t.mock.method(Math, 'random', () => 0.9);
+  const index = createIndex(2, { complete: true });
+  const replay = startReplay(t, { cdn: index, relay: index });
+  await replay.waitForEnd();
+  assert.deepEqual([...replay.requestedHosts], ['coordinator', 'cdn']);
+});
+
+test('a relay whose index has an error is left', async (t) => {
+  t.mock.method(Math, 'random', () => 0);
+  const replay = startReplay(t, { isolated: createIndex(2, { error: QUORUM_ERROR }), healthy: createIndex(6, { complete: true }) });
+  replay.source.seek(4 * SECOND);
+  await replay.waitForEnd();
+  assert.deepEqual(replay.seconds, [4, 5]);
+});
+
+for (const delayMs of [0, 500]) {
+  test(`a seek after ${delayMs} ms waits beyond an index that has an error`, async (t) => {
+    const replay = startReplay(t, { relay: createIndex(3, { error: QUORUM_ERROR }) });
+    await replay.advanceTime(delayMs);
+    replay.source.seek(4 * SECOND);
+    replay.seconds.length = 0;
+    await replay.advanceTime(5000);
+    replay.indexes.relay = createIndex(6, { complete: true });
+    await replay.waitForEnd();
+    assert.deepEqual(replay.seconds, [4, 5]);
+  });
+}
+
+test('a seek beyond a live match shows its last frame', async (t) => {
+  const replay = startReplay(t, { relay: createIndex(3) });
+  replay.source.seek(9 * SECOND);
+  await replay.waitUntil(() => replay.seconds.length > 0);
+  replay.indexes.relay = createIndex(4, { complete: true });
+  await replay.waitForEnd();
+  assert.deepEqual(replay.seconds, [2, 3]);
+});
+
+for (const [seekSecond, expected] of [[undefined, [0, 1, 2, 3, 4, 5]], [4, [0, 4, 5]]]) {
+  test(`an interrupted match continues with its next encoder, after a seek to ${seekSecond}`, async (t) => {
+    const replay = startReplay(t, { relay: createIndex(3, { interrupted: true }) });
+    await replay.waitUntil(() => replay.seconds.length > 0);
+    replay.indexes.relay = createIndex(6, { interrupted: true });
+    if (seekSecond) replay.source.seek(seekSecond * SECOND);
+    await replay.waitForEnd();
+    assert.deepEqual(replay.seconds, expected);
+  });
+}
+
+test('a replay continues without coordinators after its relay has restarted', async (t) => {
+  const replay = startReplay(t, { relay: createIndex(10, { complete: true }) });
+  await replay.waitUntil(() => replay.seconds.length > 0);
+  replay.downHosts = ['relay', 'coordinator'];
+  await replay.waitUntil(() => replay.source.getStatus().state === 'reconnecting');
+  replay.downHosts = ['coordinator'];
+  await replay.waitForEnd();
+  assert.deepEqual([replay.error, replay.seconds.length], [undefined, 10]);
+});
