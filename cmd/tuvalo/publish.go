@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -107,7 +108,9 @@ func (c *publishCommand) publishEpoch(
 ) error {
 	options := frames.GetOptions()
 	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
+	gate := &epochGate{client: clusterClient, match: c.Match, log: log}
 	options.OnSaveError = func(reason string) {
+		gate.isSavingStopped.Store(reason != "")
 		if reason == "" {
 			fmt.Fprintln(os.Stderr, "saving has resumed")
 		} else {
@@ -122,14 +125,29 @@ func (c *publishCommand) publishEpoch(
 			printWarning("no frame reaches an origin; reconnecting: " + reason)
 		}
 	}
-	publisher, err := clusterClient.Publish(ctx, c.Match, options)
+	var publisher *client.Publisher
+	var err error
+	if log.frameCount == 0 {
+		publisher, err = clusterClient.Publish(ctx, c.Match, options)
+	} else {
+		publisher, err = requestNextEpoch(ctx, clusterClient, c.Match, options)
+	}
 	if err != nil {
 		return err
 	}
+	defer log.closeEpoch()
 	defer publisher.Close()
 	fmt.Printf("publishing match %s, epoch %d: %s %dx%d\n",
 		c.Match, publisher.Grant().Epoch, options.Config.Codec, options.Config.Width, options.Config.Height)
 	copyErr, keepsOpen := c.copyFrames(ctx, publisher, frames, log), c.KeepOpen
+	isRecorded := func() bool { return !publisher.Grant().Unrecorded || log.hasSavedFrames() }
+	warnOfPostponement := sync.OnceFunc(func() {
+		printWarning("the new color space, aspect ratio or rotation applies once the frames are saved and a coordinator answers")
+	})
+	for errors.Is(copyErr, source.ErrConfigChanged) && !gate.canCloseEpoch(ctx, isRecorded()) && frames.PostponeConfigChange() {
+		warnOfPostponement()
+		copyErr = c.copyFrames(ctx, publisher, frames, log)
+	}
 	if errors.Is(copyErr, source.ErrPipeClosed) {
 		copyErr, keepsOpen = nil, !c.EndAtEOF
 	}
@@ -137,7 +155,7 @@ func (c *publishCommand) publishEpoch(
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
 	defer cancel()
 	_, isInputError := errors.AsType[*source.InputError](copyErr)
-	if (isInputError || keepsOpen && copyErr == nil) && (!publisher.Grant().Unrecorded || log.hasSavedFrames()) {
+	if (isInputError || keepsOpen && copyErr == nil) && isRecorded() {
 		log.waitForAcknowledgements(finishCtx)
 	}
 	if isInputError {

@@ -66,14 +66,22 @@ func (l *ackLog) hasSavedFrames() bool {
 	return l.savedCount > 0
 }
 
-// waitForAcknowledgements returns when every frame is saved or in a gap, or when ctx ends.
-func (l *ackLog) waitForAcknowledgements(ctx context.Context) {
+// waitForAcknowledgements returns true when every frame is saved or in a gap, or false when ctx ends.
+func (l *ackLog) waitForAcknowledgements(ctx context.Context) (isComplete bool) {
 	const pollInterval = 10 * time.Millisecond
-	for isComplete := false; !isComplete && ctx.Err() == nil; time.Sleep(pollInterval) {
+	for ; !isComplete && ctx.Err() == nil; time.Sleep(pollInterval) {
 		l.mutex.Lock()
 		isComplete = l.savedCount+l.gapCount >= l.frameCount
 		l.mutex.Unlock()
 	}
+	return isComplete
+}
+
+// closeEpoch stops waiting for the frames that a closed publisher has left unacknowledged.
+func (l *ackLog) closeEpoch() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.gapCount = l.frameCount - l.savedCount
 }
 
 func (l *ackLog) writeLine(fields map[string]any) {

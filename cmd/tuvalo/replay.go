@@ -42,11 +42,11 @@ func (c *replayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer reader.Close()
-	return c.exportFrames(reader)
+	return c.exportFrames(ctx, reader)
 }
 
-func (c *replayCommand) exportFrames(reader *client.ReplayReader) error {
-	output := media.OutputFile{Path: c.Output}
+func (c *replayCommand) exportFrames(ctx context.Context, reader *client.ReplayReader) error {
+	output := media.OutputFile{Path: c.Output, Interrupted: ctx.Done()}
 	frame, err := reader.ReadFrame()
 	frameCount, first, last := 0, frame.Timestamp, frame.Timestamp
 	for ; err == nil; frame, err = reader.ReadFrame() {

@@ -49,7 +49,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer viewer.Close()
-	output := media.OutputFile{Path: c.Output}
+	output := media.OutputFile{Path: c.Output, Interrupted: ctx.Done()}
 	if c.Wait {
 		frame, err := viewer.ReadFrame(ctx)
 		if errors.Is(err, io.EOF) {

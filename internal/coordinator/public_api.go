@@ -59,7 +59,8 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/origins", func(request *http.Request, match string) (any, error) {
 		record, err := s.findMatch(request.Context(), match, acceptRecord)
-		return protocol.OriginList{Origins: s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath)}, err
+		origins := s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath)
+		return protocol.OriginList{Origins: origins, NoQuorum: !s.store.HasQuorum()}, err
 	}, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
 		return s.findCurrentMatch(request.Context(), match, acceptRecord)

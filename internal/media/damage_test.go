@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/iotest"
 
@@ -149,6 +150,19 @@ func TestFragmentedMP4MayEndWithPaddingOrAnUnsizedBox(t *testing.T) {
 		frames, warnings, err := readAllFrames(bytes.NewReader(variant))
 		if err != nil || warnings != "" || len(frames) != 60 {
 			t.Errorf("%s: read %d frames, warnings %q, error %v; expected all 60", name, len(frames), warnings, err)
+		}
+	}
+}
+
+func TestEveryLostH264ReferenceFrameIsNoticed(t *testing.T) {
+	oneLayer, _ := requireFrames(t, mediatest.EncodePattern(t, 60, x264Options))
+	twoLayers, _ := requireFrames(t, slices.Concat(encodeSynthetic(t, 61)...))
+	for _, whole := range [][]Frame{oneLayer, twoLayers} {
+		for index := 1; index < 28; index++ {
+			_, warnings := requireFrames(t, writeAllFrames(t, whole[0].Config, slices.Delete(slices.Clone(whole), index, index+1)))
+			if isNoticed := strings.Contains(warnings, "a reference frame is missing"); isNoticed != whole[index].Kind.IsBase() {
+				t.Errorf("without frame %d of kind %v, the warnings are %q", index, whole[index].Kind, warnings)
+			}
 		}
 	}
 }

@@ -103,7 +103,7 @@ func TestRatesAboveTheLimitsAreRefused(t *testing.T) {
 	for _, test := range []struct {
 		frameRate, frameSize, frameCount int
 		isRefused                        bool
-	}{{240, 100, 5000, false}, {1000, 100, 5000, true}, {30, 200_000, 100, false}, {30, 2_000_000, 25, true}} {
+	}{{240, 100, 5000, false}, {300, 100, 1800, true}, {1000, 100, 5000, true}, {30, 200_000, 100, false}, {30, 2_000_000, 25, true}} {
 		frames := slices.Repeat([]Frame{{Payload: slices.Concat(keyframe, make([]byte, test.frameSize))}}, test.frameCount)
 		for index := range frames {
 			frames[index].Timestamp = time.Duration(index) * time.Second / time.Duration(test.frameRate)
@@ -285,4 +285,22 @@ func FuzzReadFrames(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestBurstsWithOneTimestampKeepTheDuration(t *testing.T) {
+	const frameCount, frameInterval = 900, 40 * time.Millisecond
+	for _, burstSize := range []int{3, 6, 25} {
+		for _, framesPerMillisecond := range []int{1, 2, 4, frameCount} {
+			var input []time.Duration
+			for index := 1; index <= frameCount; index++ {
+				delay := time.Duration(index%burstSize/framesPerMillisecond) * time.Millisecond
+				input = append(input, time.Duration(index-index%burstSize)*frameInterval+delay)
+			}
+			frames, _ := requireFrames(t, buildIVF(t, input...))
+			if last := frames[frameCount].Timestamp; last != frameCount*frameInterval {
+				t.Errorf("bursts of %d frames, %d per millisecond: the last timestamp is %v, expected %v",
+					burstSize, framesPerMillisecond, last, frameCount*frameInterval)
+			}
+		}
+	}
 }

@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -43,15 +45,22 @@ func ChooseContainer(fileName, codecString string) (extension string, err error)
 	return requested, nil
 }
 
+// blockedPipeTimeout lets a slow reader take the rest of a frame after an interruption.
+const blockedPipeTimeout = 2 * time.Second
+
 // OutputFile is a command's video output. The file is created at the first frame,
 // so a command that fails earlier leaves an existing file intact.
 type OutputFile struct {
 	// Path is a file name, which chooses the container, "-" for standard output, or "" to discard the frames.
 	Path string
+	// Interrupted, once closed, limits how long WriteFrame waits for the reader of a pipe. It may be nil.
+	Interrupted <-chan struct{}
 
 	file   *os.File
 	writer interface{ WriteFrame(*protocol.Frame) error }
 	codec  codec.Name
+	// isAbandoned is true if a write is still blocked, and so owns the fields above.
+	isAbandoned bool
 }
 
 // WriteFrame appends frame, whose epoch has config. All epochs must use one codec.
@@ -59,6 +68,26 @@ func (o *OutputFile) WriteFrame(config protocol.StreamConfig, frame *protocol.Fr
 	if o.Path == "" {
 		return nil
 	}
+	result := wait.StartCall(func() error { return o.appendFrame(config, frame) })
+	select {
+	case err := <-result:
+		return err
+	case <-o.Interrupted:
+	}
+	var timeout <-chan time.Time
+	if info, err := os.Stat(o.Path); o.Path == "-" || err == nil && !info.Mode().IsRegular() {
+		timeout = time.After(blockedPipeTimeout)
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-timeout:
+		o.isAbandoned = true
+		return errors.New("interrupted while the program at the other end of the pipe does not read")
+	}
+}
+
+func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.Frame) error {
 	if o.writer == nil {
 		if err := o.createWriter(config, frame); err != nil {
 			return err
@@ -93,6 +122,9 @@ func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protoc
 
 // Close completes and closes the file, if one was created.
 func (o *OutputFile) Close() (err error) {
+	if o.isAbandoned {
+		return nil
+	}
 	if closer, hasIndex := o.writer.(io.Closer); hasIndex {
 		err = closer.Close()
 	}

@@ -20,8 +20,6 @@ const (
 	slowJoinInterval = protocol.MaxFrameAge + 100*time.Millisecond
 	// maxSkippedDuration is how much video may be skipped in search of a keyframe.
 	maxSkippedDuration = time.Minute
-	// maxRateExcess is how long a peak above a match's rate limits may delay a frame.
-	maxRateExcess = 5 * time.Second
 
 	startSkipReason = "input does not start with a keyframe"
 
@@ -38,6 +36,9 @@ type Frame struct {
 	Kind protocol.FrameKind
 	// Timestamp starts at 0 and strictly increases, in whole microseconds.
 	Timestamp time.Duration
+	// IsDiscontinuous is true if the input's timestamps have restarted or jumped since the previous
+	// frame, so that Timestamp omits the time between the two.
+	IsDiscontinuous bool
 	// Payload belongs to the receiver.
 	Payload []byte
 	// Config describes the latest keyframe.
@@ -97,6 +98,7 @@ type reader struct {
 	skipReason          string
 	skippedCount        int
 	followsOmittedFrame bool
+	isDiscontinuous     bool // for the next Frame
 }
 
 func (r *reader) handlePacket(packet container.Packet) error {
@@ -133,6 +135,7 @@ func (r *reader) handlePacket(packet container.Packet) error {
 	}
 	r.followsOmittedFrame = false
 	timestamp := r.assignTimestamp(&packet, &frame)
+	r.isDiscontinuous = r.isDiscontinuous || r.timeline.isDiscontinuous
 	if err := cmp.Or(r.checkRates(timestamp, &frame), r.checkJoinability(timestamp, &frame)); err != nil {
 		return err
 	}
@@ -146,8 +149,11 @@ func (r *reader) handlePacket(packet container.Packet) error {
 		r.skippedCount++
 		return nil
 	}
+	isDiscontinuous := r.isDiscontinuous
+	r.isDiscontinuous = false
 	return r.OnFrame(Frame{
 		Kind: frame.Kind, Timestamp: timestamp - r.firstTimestamp, Payload: frame.Payload, Config: r.config,
+		IsDiscontinuous: isDiscontinuous,
 	})
 }
 
@@ -162,7 +168,7 @@ func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) t
 }
 
 func (r *reader) checkRates(timestamp time.Duration, frame *codec.Frame) error {
-	if r.limiter.ReserveFrame(timestamp, len(frame.Payload)) > maxRateExcess {
+	if r.limiter.ReserveFrame(timestamp, len(frame.Payload)) > 0 {
 		return fmt.Errorf("%w: the video exceeds %d frames per second or %d kbit/s; "+
 			"lower them (ffmpeg -r 60 -maxrate 16M -bufsize 16M), "+
 			"or correct its timestamps with --frame-rate",

@@ -27,7 +27,7 @@ var ErrUnknownParameterSet = errors.New("H.264 slice precedes its SPS or PPS")
 type h264Parser struct {
 	sequenceSets [maxSPSID + 1]parameterSet
 	pictureSets  [maxPPSID + 1]parameterSet
-	frameNumber  uint // frame_num of the latest slice
+	frameNumber  uint // frame_num of the latest reference slice
 }
 
 // parameterSet is the latest SPS or PPS with one ID.
@@ -159,7 +159,10 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 		fields.Read(2)
 	}
 	frameNumberBits, previousNumber := int(sps.Log2MaxFrameNumMinus4)+4, p.frameNumber
-	p.frameNumber = fields.Read(frameNumberBits)
+	frameNumber := fields.Read(frameNumberBits)
+	if unit[0]&referenceMask != 0 {
+		p.frameNumber = frameNumber
+	}
 	switch {
 	case sliceType%sliceTypeCount == avc.SLICE_B:
 		return fmt.Errorf("%w: the H.264 stream has B-frames; "+
@@ -167,10 +170,10 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 	case !sps.FrameMbsOnlyFlag && fields.ReadFlag():
 		return fmt.Errorf("%w: the H.264 stream has interlaced field pictures; "+
 			"deinterlace it (ffmpeg -vf yadif)", ErrUnsupported)
-	case !sps.GapsInFrameNumValueAllowedFlag && p.frameNumber != 0 &&
-		(p.frameNumber-previousNumber)%(1<<frameNumberBits) > 1:
+	case !sps.GapsInFrameNumValueAllowedFlag && picture.Kind != protocol.Keyframe &&
+		(frameNumber-previousNumber)%(1<<frameNumberBits) > 1:
 		return fmt.Errorf("H.264 frame_num %d follows %d, so a reference frame is missing",
-			p.frameNumber, previousNumber)
+			frameNumber, previousNumber)
 	}
 	if picture.Kind == protocol.Keyframe {
 		picture.Sequence = describeSPS(sps)

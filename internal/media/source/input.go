@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -58,7 +57,9 @@ type inputSource struct {
 	// arrived and taken signal changes by the reading and by the sending goroutine.
 	arrived, taken chan struct{}
 	burstWarning   sync.Once
-	epochStart     media.Frame // owned by the sending goroutine
+	// The sending goroutine owns these.
+	epochStart, previousEpochStart media.Frame
+	isChangePostponed              bool
 
 	mutex       sync.Mutex
 	queue       []media.Frame
@@ -74,9 +75,18 @@ func OpenFile(ctx context.Context, path string, frameRate float64, onWarning fun
 	if path == "-" {
 		return openInput(ctx, "standard input", os.Stdin, frameRate, onWarning)
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+	var file *os.File
+	openFile := func() (err error) { // a named pipe blocks it until there is a writer
+		file, err = os.Open(path)
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-wait.StartCall(openFile):
+		if err != nil {
+			return nil, err
+		}
 	}
 	return openInput(ctx, path, file, frameRate, onWarning)
 }
@@ -147,6 +157,9 @@ func (s *inputSource) isQueueFull() bool {
 func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error {
 	s.mutex.Lock()
 	s.queue, s.queuedBytes = append(s.queue, frame), s.queuedBytes+len(frame.Payload)
+	if frame.IsDiscontinuous {
+		s.pacer.observeDiscontinuity(time.Since(s.openedAt), frame.Timestamp)
+	}
 	s.pacer.observeArrival(time.Since(s.openedAt), frame.Timestamp)
 	s.mutex.Unlock()
 	wait.Notify(s.arrived)
@@ -199,7 +212,9 @@ func (s *inputSource) Close() {
 func (s *inputSource) startEpoch(protocol.Grant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.pacer.startEpoch(time.Since(s.openedAt), s.epochStart.Timestamp)
+	if !s.isChangePostponed {
+		s.pacer.startEpoch(time.Since(s.openedAt), s.epochStart.Timestamp)
+	}
 }
 
 func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Duration) (client.EncodedFrame, error) {
@@ -213,7 +228,8 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 			inputErr = s.readErr
 		case s.queue[0].Timestamp >= endTimestamp:
 			inputErr = io.EOF
-		case !canDecoderFollow(s.epochStart.Config, s.queue[0].Config):
+		case s.queue[0].Kind == protocol.Keyframe && !s.isChangePostponed && !canDecoderFollow(s.epochStart.Config, s.queue[0].Config):
+			s.previousEpochStart = s.epochStart
 			s.selectEpochStart()
 			inputErr = &InputError{s.name, ErrConfigChanged}
 		default:
@@ -221,7 +237,7 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 			if sendTime > now {
 				return sendTime
 			}
-			frame = s.dequeueFrame(captureTime)
+			frame, s.isChangePostponed = s.dequeueFrame(captureTime), false
 		}
 		return now
 	})
@@ -235,9 +251,19 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 
 // canDecoderFollow is true for a new size, profile or level, which a decoder takes from the bitstream.
 func canDecoderFollow(announced, current protocol.StreamConfig) bool {
-	family, _, _ := strings.Cut(announced.Codec, ".")
-	return strings.HasPrefix(current.Codec, family) && current.ColorSpace == announced.ColorSpace &&
+	return hasSameCodec(announced, current) && current.ColorSpace == announced.ColorSpace &&
 		current.Display == announced.Display
+}
+
+func hasSameCodec(a, b protocol.StreamConfig) bool {
+	return codec.FindName(a.Codec) == codec.FindName(b.Codec)
+}
+
+func (s *inputSource) PostponeConfigChange() bool {
+	if s.isChangePostponed = hasSameCodec(s.previousEpochStart.Config, s.epochStart.Config); s.isChangePostponed {
+		s.epochStart = s.previousEpochStart
+	}
+	return s.isChangePostponed
 }
 
 func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFrame {

@@ -64,6 +64,18 @@ func (p *pacer) observeArrival(now, timestamp time.Duration) {
 	p.windows = append(p.windows, arrivalWindow{startTime: now, minOffset: offset, maxOffset: offset})
 }
 
+// observeDiscontinuity moves a live source's schedule past the silence that timestamp omits.
+// It precedes that frame's observeArrival.
+func (p *pacer) observeDiscontinuity(now, timestamp time.Duration) {
+	if silence := now - timestamp - p.sendOffset; p.isLive && silence > 0 {
+		p.sendOffset += silence
+		for index := range p.windows {
+			window := &p.windows[index]
+			window.startTime, window.minOffset, window.maxOffset = window.startTime+silence, window.minOffset+silence, window.maxOffset+silence
+		}
+	}
+}
+
 func (p *pacer) isSteady() bool {
 	for index := 1; index < len(p.windows); index++ {
 		earlier, later := p.windows[index-1], p.windows[index]

@@ -129,3 +129,32 @@ func TestSegmentedLiveSourcePlaysEvenlyWithWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedLiveSourceKeepsItsTrueAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		input, output := io.Pipe()
+		go func() {
+			defer output.Close()
+			writer, _ := media.NewWriter(output, protocol.StreamConfig{Codec: "vp8"})
+			for range 2 {
+				frame := protocol.Frame{Payload: []byte("\x30\x00\x00\x9d\x01\x2a\x10\x00\x10\x00\x00")}
+				for ; frame.Timestamp < 100*frameInterval && writer.WriteFrame(&frame) == nil; frame.Timestamp += frameInterval {
+					time.Sleep(frameInterval)
+				}
+				time.Sleep(3 * time.Second)
+			}
+		}()
+		source := testenv.Must(openInput(t.Context(), "pipe", input, 0, func(string) {}))(t)
+		defer source.Close()
+		var publisher recordingPublisher
+		testenv.RequireNoError(t, CopyFrames(t.Context(), &publisher, source, 0, func(*protocol.Frame) {
+			count := len(publisher.frames)
+			if age := time.Since(publisher.frames[count-1].CapturedAt); count > 100 && age != 0 {
+				t.Errorf("frame %d has an age of %v, expected 0", count, age)
+			}
+		}))
+		if len(publisher.frames) != 200 {
+			t.Errorf("%d of 200 frames were sent", len(publisher.frames))
+		}
+	})
+}

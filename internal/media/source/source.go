@@ -22,6 +22,9 @@ const catchUpSpeed = 2
 type Source interface {
 	// GetOptions returns the stream's configuration and its encoder callbacks.
 	GetOptions() client.PublishOptions
+	// PostponeConfigChange may follow ErrConfigChanged. It lets the same publisher continue until the
+	// next keyframe, and returns false if that is impossible, because the codec has changed.
+	PostponeConfigChange() bool
 	Close()
 
 	startEpoch(grant protocol.Grant)
@@ -80,6 +83,8 @@ func (s *syntheticSource) GetOptions() client.PublishOptions {
 		Config: s.encoder.StreamConfig(), OnKeyframeRequest: s.encoder.RequestKeyframe, OnBitrate: s.encoder.SetBitrate,
 	}
 }
+
+func (s *syntheticSource) PostponeConfigChange() bool { return false }
 
 func (s *syntheticSource) Close() {}
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/internal/testing/mediatest"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -83,5 +85,22 @@ func TestBFramesAreRefusedBeforePublishing(t *testing.T) {
 	_, err := openContent(t.Context(), t, mediatest.EncodePattern(t, 10, "-c:v libx264 -f h264"), nil)
 	if !errors.Is(err, codec.ErrUnsupported) {
 		t.Errorf("error is %v, expected ErrUnsupported", err)
+	}
+}
+
+func TestOpeningAPipeWithoutAWriterEndsWithTheContext(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	testenv.RequireNoError(t, syscall.Mkfifo(path, 0o600))
+	openWriter := func() {
+		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+			file.Close()
+		}
+	}
+	defer openWriter()
+	timeout := time.AfterFunc(20*time.Second, openWriter)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if _, err := OpenFile(ctx, path, 0, nil); !timeout.Stop() || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("OpenFile returned %v, expected the context's error before a writer appeared", err)
 	}
 }

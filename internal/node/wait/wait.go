@@ -22,3 +22,10 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 	return ctx.Err()
 }
+
+// StartCall runs call in a goroutine, so that its caller can abandon a system call that cannot be cancelled.
+func StartCall(call func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	return result
+}

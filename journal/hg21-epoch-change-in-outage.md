@@ -1,0 +1,17 @@
+# HG21: A change of color space froze viewers during an outage
+
+**Found by** an independent model tester, on the connectors. Without an archive quorum they froze for 67 s. Without a
+coordinator, `publish` exited.
+
+**Cause.** The change closed the epoch, which waits for saving, and the next epoch needs a coordinator.
+
+**Fix.** The command continues the old epoch, with a warning, until a keyframe at which its frames are saved and a
+coordinator has a quorum. **A change of codec still waits.** The old epoch cannot carry its frames, only a coordinator
+can grant another, and that grant seals the old one, so closing it early would discard its unsaved frames.
+
+**Test.** `TestColorChangeDuringAnOutageKeepsTheVideoLive` failed before the fix.
+
+**Rerun.** The tester's script and its control both pass on real processes.
+
+**Cost.** Frames from the outage keep the previous color space, aspect ratio and rotation. `/origins` has the new field
+`no_quorum`.
