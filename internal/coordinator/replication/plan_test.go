@@ -64,7 +64,10 @@ func TestPlanReplicaSet(t *testing.T) {
 
 func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 	health := cluster.ArchiveHealth{StoredBytes: 1 << 40, Retention: cluster.Retention{MaxBytes: 20, MaxAge: time.Second}}
-	usages := newRetention([]cluster.NodeStatus{{Node: cluster.Node{ID: "a", Live: true}, Load: cluster.Load{Archive: &health}}})
+	usages := newRetention([]cluster.NodeStatus{
+		{Node: cluster.Node{ID: "a", Live: true}, Load: cluster.Load{Archive: &health}},
+		{Node: cluster.Node{ID: "b", Live: true}, Load: cluster.Load{Archive: &health}},
+	})
 	for age, expected := range []string{"[]", "[]", "[{m2 7}]"} {
 		set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
 		copies := newTestCopies(fmt.Sprint("m", age), set, "a:full:9 b:full:9")

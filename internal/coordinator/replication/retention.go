@@ -13,8 +13,9 @@ import (
 // maxOldestMatches bounds the memory of retention for each node, and so its deletions per audit.
 const maxOldestMatches = 16384
 
-// retention finds the matches that exceed the limits of one of their nodes. It counts only the
-// matches that it is given, so a match without a record can only make it delete less.
+// retention finds the matches that exceed the limits of one of their nodes, and would exceed those of a second. One
+// node's mistyped flag therefore deletes nothing. It counts only the matches that it is given,
+// so a match without a record can only make it delete less.
 type retention map[string]*nodeUsage
 
 type nodeUsage struct {
@@ -33,6 +34,7 @@ type endedMatch struct {
 	Expiry
 	// isCurrent is false if the record may be stale. The match then stays, and no later one takes its turn.
 	isCurrent          bool
+	voters             []string
 	endedAt, startedAt time.Time
 	byteCount          int64
 }
@@ -60,7 +62,7 @@ func (r retention) addMatch(m *matchCopies, revision int64) {
 		// A restored record can have the time at which a match was abandoned before it continued.
 		endedAt := slices.MaxFunc([]time.Time{m.EndedAt, m.union.Manifest.EndedAt}, time.Time.Compare)
 		usage.oldest = append(usage.oldest, endedMatch{
-			Expiry: Expiry{m.Key(), revision}, isCurrent: m.isRecordCurrent(),
+			Expiry: Expiry{m.Key(), revision}, isCurrent: m.isRecordCurrent(), voters: m.Archives,
 			endedAt: endedAt, startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
 		})
 		if len(usage.oldest) == 2*maxOldestMatches {
@@ -92,9 +94,17 @@ func (r retention) listExpired(now time.Time) map[Expiry]string {
 		usage.sortOldest()
 		byteCount := usage.byteCount
 		for _, match := range usage.oldest {
-			if usage.limit.MaxBytes > 0 && byteCount > usage.limit.MaxBytes || usage.limit.MaxAge > 0 && now.Sub(match.endedAt) > usage.limit.MaxAge {
+			exceedsLimit := func(voter string) bool {
+				if r[voter] == nil {
+					return false
+				}
+				limit := r[voter].limit
+				return limit.MaxBytes > 0 && byteCount > limit.MaxBytes || limit.MaxAge > 0 && now.Sub(match.endedAt) > limit.MaxAge
+			}
+			if exceedsLimit(node) {
+				isConfirmed := slices.ContainsFunc(removeNode(match.voters, node), exceedsLimit)
 				byteCount -= match.byteCount
-				if match.isCurrent {
+				if match.isCurrent && isConfirmed {
 					expired[match.Expiry] = node
 				}
 			}
