@@ -68,10 +68,16 @@ func TestReplacementArchiveServesAMatchUntilItIsDeleted(t *testing.T) {
 		return err
 	})
 
-	testenv.Must(c.RunCommand(t, "delete", "--match=final"))(t)
-	_, err := replayMatch()
+	_, err := c.RunCommand(t, "delete", "--match=final") // it takes effect, but one tombstone does not confirm it
+	testenv.RequireErrorContains(t, err, "1 archive nodes have stored the deletion")
+	_, err = replayMatch()
 	testenv.RequireErrorContains(t, err, "unknown_match")
 	waitForSegmentBytes(t, spare, func(size int64) bool { return size < 1000 })
+	testenv.RequireNoError(t, c.FindNode(match.Archives[1]).Start())
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		_, err := c.RunCommand(t, "delete", "--match=final")
+		return err
+	})
 }
 
 func TestLiveMatchSavesOnTheReplacementOfARemovedArchive(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -34,9 +35,10 @@ func init() {
 
 // backupPage is one line of a backup, which is JSON Lines in gzip. The gzip trailer detects truncation and damage.
 type backupPage struct {
-	Version      int                   `json:"tuvalo_backup"`
-	Records      []cluster.MatchRecord `json:"records"`
-	ArchiveNodes []string              `json:"archive_nodes,omitempty"`
+	Version             int                   `json:"tuvalo_backup"`
+	Records             []cluster.MatchRecord `json:"records"`
+	ArchiveNodes        []string              `json:"archive_nodes,omitempty"`
+	RemovedArchiveNodes []string              `json:"removed_archive_nodes,omitempty"`
 }
 
 type backupCommand struct {
@@ -57,33 +59,70 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--output: %w", err)
 	}
 	defer os.Remove(file.Name())
-	matchCount, err := writeBackup(ctx, adminClient, file)
+	backup, err := writeBackup(ctx, adminClient, file)
 	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = checkReplacement(ctx, adminClient, c.Output, &backup)
+	}
 	if err == nil {
 		err = os.Rename(file.Name(), c.Output)
 	}
 	if err == nil {
-		_, err = fmt.Printf("Wrote %d match records to %s.\n", matchCount, c.Output)
+		_, err = fmt.Printf("Wrote %d match records to %s.\n", len(backup.Records), c.Output)
 	}
 	return err
 }
 
-func writeBackup(ctx context.Context, adminClient *client.Client, output io.Writer) (matchCount int, err error) {
+// checkReplacement refuses to replace a backup at path by one of coordinators that have lost their data and cannot
+// know it: they have no trace of any match, or of any archive node of one of its matches.
+func checkReplacement(ctx context.Context, adminClient *client.Client, path string, next *backupPage) error {
+	previous, _ := readBackup(path) // any other file has no records
+	knownNodes := slices.Concat(next.ArchiveNodes, next.RemovedArchiveNodes)
+	isLost := len(previous.Records) > 0 && len(next.Records) == 0
+	if isLost {
+		var deleted protocol.MatchList
+		if err := adminClient.Call(ctx, http.MethodGet, "/v1/matches?state=deleted&limit=1", auth.AnyMatch, &deleted); err != nil {
+			return err
+		}
+		isLost = len(deleted.Matches) == 0
+	}
+	isKnown := map[string]bool{}
+	for _, match := range next.Records { // a coordinator of release 3c65ee8 names no nodes
+		knownNodes = append(knownNodes, match.Archives...)
+	}
+	for _, node := range knownNodes {
+		isKnown[node] = true
+	}
+	for _, match := range previous.Records {
+		isLost = isLost || len(match.Archives) > 0 && !slices.ContainsFunc(match.Archives, func(node string) bool { return isKnown[node] })
+	}
+	if isLost {
+		return fmt.Errorf("--output %s has matches of which the coordinators know nothing, so it is unchanged; "+
+			"run 'tuvalo restore' with it first, or choose another file", path)
+	}
+	return nil
+}
+
+func (p *backupPage) addPage(page backupPage) {
+	p.Records, p.ArchiveNodes, p.RemovedArchiveNodes = append(p.Records, page.Records...), page.ArchiveNodes, page.RemovedArchiveNodes
+}
+
+func writeBackup(ctx context.Context, adminClient *client.Client, output io.Writer) (backup backupPage, err error) {
 	compressor := gzip.NewWriter(output)
 	for after := ""; ; {
 		var page membership.MatchPage
 		pagePath := "/v1/backup?after=" + url.QueryEscape(after)
 		if err := adminClient.Call(ctx, http.MethodGet, pagePath, auth.AnyMatch, &page); err != nil {
-			return 0, err
+			return backup, err
 		}
-		line := backupPage{backupVersion, page.Records, page.ArchiveNodes}
+		line := backupPage{backupVersion, page.Records, page.ArchiveNodes, page.RemovedArchiveNodes}
 		if err := json.NewEncoder(compressor).Encode(line); err != nil {
-			return 0, err
+			return backup, err
 		}
-		matchCount += len(page.Records)
+		backup.addPage(line)
 		after = page.Next
 		if after == "" {
-			return matchCount, compressor.Close()
+			return backup, compressor.Close()
 		}
 	}
 }
@@ -103,9 +142,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--input %s must be a complete, unchanged file from 'tuvalo backup': %w", c.Input, err)
 	}
 	var total cluster.RestoreResult
-	for batch := range slices.Chunk(backup.Records, restoreBatchSize) {
+	for start := 0; start == 0 || start < len(backup.Records); start += restoreBatchSize { // without records, it still has nodes
+		batch := backup.Records[start:min(start+restoreBatchSize, len(backup.Records))]
 		var result cluster.RestoreResult
-		page := membership.MatchPage{Records: batch, ArchiveNodes: backup.ArchiveNodes}
+		page := membership.MatchPage{Records: batch, ArchiveNodes: backup.ArchiveNodes, RemovedArchiveNodes: backup.RemovedArchiveNodes}
 		if err := adminClient.Post(ctx, "/v1/restore", auth.AnyMatch, page, &result); err != nil {
 			return fmt.Errorf("the restore stopped after %d records, and can be repeated: %w", total.RestoredCount, err)
 		}
@@ -139,6 +179,6 @@ func readBackup(path string) (backup backupPage, err error) {
 			return backupPage{}, fmt.Errorf("tuvalo_backup is %d; this release reads version %d",
 				page.Version, backupVersion)
 		}
-		backup.Records, backup.ArchiveNodes = append(backup.Records, page.Records...), page.ArchiveNodes
+		backup.addPage(page)
 	}
 }

@@ -78,7 +78,9 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 				s.abandonMatch(ctx, live.Record)
 			}
 		}
-		delete(publishing, live.Record.Key())
+		if live.Record.BackupKey == "" {
+			delete(publishing, live.Record.Key())
+		}
 	}
 	if !hasQuorum {
 		return
@@ -119,9 +121,11 @@ func (s *server) abandonMatch(ctx context.Context, match store.Match) {
 
 func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 	err := s.updateIncarnation(ctx, key.Name(), key, func(match *store.Match) error {
-		if !match.Abandoned {
+		if !match.Abandoned && (match.BackupKey == "" || match.State != protocol.MatchLive) {
 			return errUnchanged
-		} else if match.IsRenamed() { // it cannot be live, but retention must not count from before its last frame
+		}
+		match.BackupKey = ""
+		if match.IsRenamed() { // it cannot be live, but retention must not count from before its last frame
 			match.EndedAt = s.getEndTime()
 			return nil
 		}

@@ -1,12 +1,18 @@
 package coordinator
 
 import (
+	"context"
 	"net/http"
 	"slices"
+	"strings"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -17,10 +23,18 @@ const maxRestoreSize = 8 << 20
 // deleted matches, so that no restore can delete a match. Pages need not be of one revision,
 // because each record is restored by itself.
 func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
+	if err := s.checkCatalogComplete(request.Context()); err != nil {
+		return nil, err
+	}
 	matches, next, err := s.store.ScanMatches(request.Context(), request.URL.Query().Get("after"), scanPageSize)
 	page := membership.MatchPage{Records: []cluster.MatchRecord{}, Next: next}
 	for _, report := range s.listArchiveReports() {
 		page.ArchiveNodes = append(page.ArchiveNodes, report.ID)
+	}
+	for id := range s.store.ListNodes() {
+		if s.store.IsRemovedArchive(id) {
+			page.RemovedArchiveNodes = append(page.RemovedArchiveNodes, id)
+		}
 	}
 	for _, match := range matches {
 		if match.State != protocol.MatchDeleted {
@@ -31,6 +45,43 @@ func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 	return page, err
 }
 
+// checkCatalogComplete returns an error while a saved match may lack a record.
+func (s *server) checkCatalogComplete(ctx context.Context) error {
+	startup, cancel := context.WithTimeout(ctx, 2*membership.LivenessTimeout)
+	defer cancel()
+	for !s.nodes.Load().hasHeardEveryNode() {
+		if wait.Sleep(startup, refreshInterval) != nil {
+			return errStarting
+		}
+	}
+	if !s.store.HasQuorum() {
+		return store.ErrNoQuorum
+	}
+	if len(s.catalog.ListUncomparedNodes()) >= nodeapi.Quorum && len(s.catalog.ListPendingNodes()) > 0 {
+		_ = s.catalog.ImportMatches(ctx) // a node that fails stays uncompared
+	}
+	if uncompared := s.catalog.ListUncomparedNodes(); len(uncompared) >= nodeapi.Quorum {
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"archive nodes %s may hold matches that the coordinators have not imported yet; wait for them, or start or remove them",
+			strings.Join(uncompared, ", "))
+	}
+	return nil
+}
+
+// isAwaited implements catalog.Config.IsAwaited.
+func (s *server) isAwaited(ctx context.Context, schedule cluster.Assignment) bool {
+	loads := s.nodes.Load().getOriginLoads()
+	var holders []string
+	for _, origin := range s.nodes.Load().byRole[cluster.RoleOrigin] {
+		if _, isHeld := loads[originMatch{origin.ID, schedule.Key()}]; isHeld {
+			holders = append(holders, origin.ID)
+		}
+	}
+	return len(holders) > 0 && !slices.ContainsFunc(s.probeOrigins(ctx, schedule, holders), func(origin grant.OriginEvidence) bool {
+		return origin.Status == nil || origin.Status.Epoch > 0
+	})
+}
+
 func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 	var page membership.MatchPage
 	if err := httpapi.ReadJSON(request, maxRestoreSize, &page); err != nil {
@@ -39,9 +90,12 @@ func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 	if !s.nodes.Load().hasHeardEveryNode() {
 		return nil, errStarting
 	}
-	if len(page.ArchiveNodes) > membership.MaxNodeCount || slices.Contains(page.ArchiveNodes, "") {
+	if ids := slices.Concat(page.ArchiveNodes, page.RemovedArchiveNodes); len(ids) > membership.MaxNodeCount || slices.Contains(ids, "") {
 		return nil, protocol.Errorf(protocol.CodeBadRequest,
-			"archive_nodes must have at most %d IDs, and no empty one", membership.MaxNodeCount)
+			"archive_nodes and removed_archive_nodes must have at most %d IDs, and no empty one", membership.MaxNodeCount)
+	}
+	if err := s.catalog.RestoreRemovals(request.Context(), page.RemovedArchiveNodes); err != nil {
+		return nil, err
 	}
 	if err := s.catalog.RegisterNodes(request.Context(), page.ArchiveNodes); err != nil {
 		return nil, err

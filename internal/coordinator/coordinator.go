@@ -172,7 +172,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
 	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
-		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime,
+		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime, IsAwaited: s.isAwaited,
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: deletedRecordLimit, Logger: s.logger,
 	})
 	if sender != nil {

@@ -46,6 +46,7 @@ func (s *server) deleteIdleMatch(ctx context.Context, match store.Match) error {
 		if err := s.checkMatchIdle(ctx, match.MatchRecord); err != nil {
 			return err
 		}
+		match.BackupKey = ""
 	}
 	return s.catalog.DeleteMatch(ctx, match)
 }

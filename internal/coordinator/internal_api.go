@@ -92,6 +92,17 @@ func (s *server) handleEndMatch(request *http.Request, match string) (any, error
 	if err := httpapi.ReadJSON(request, maxMatchRequestSize, &body); err != nil {
 		return nil, err
 	}
+	// An origin reports only an End that no coordinator has recorded, so its events are no repetitions.
+	err := s.updateIncarnation(request.Context(), match, body.Key, func(match *store.Match) error {
+		if match.BackupKey == "" {
+			return errUnchanged
+		}
+		match.BackupKey = ""
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	return nil, s.endMatch(request.Context(), match, body.Key, body.FrameID)
 }
 

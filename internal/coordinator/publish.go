@@ -132,7 +132,7 @@ func (t *nodeTable) hasRoom(origin cluster.NodeStatus) bool {
 }
 
 func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Match, error) {
-	match.OriginInstances = nil
+	match.OriginInstances, match.BackupKey = nil, ""
 	for _, id := range match.Origins {
 		match.OriginInstances = append(match.OriginInstances, s.nodes.Load().reports[id].Instance)
 	}

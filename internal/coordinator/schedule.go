@@ -49,7 +49,12 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 			return nil, err
 		}
 		match.Title, match.StartsAt, match.ScheduledKbps = schedule.Title, schedule.StartsAt, cmp.Or(schedule.BitrateKbps, defaultScheduledKbps)
-		if _, err = s.store.PutMatch(request.Context(), match); !errors.Is(err, store.ErrConflict) {
+		if match.Revision == 0 {
+			err = s.store.CreateSchedule(request.Context(), match, maxScheduledMatches)
+		} else {
+			_, err = s.store.PutMatch(request.Context(), match)
+		}
+		if !errors.Is(err, store.ErrConflict) {
 			return s.describeMatch(match.MatchRecord), err
 		}
 	}
@@ -86,10 +91,7 @@ func readSchedule(request *http.Request) (schedule protocol.Schedule, err error)
 func (s *server) newScheduledMatch(id string) (match store.Match, err error) {
 	table := s.nodes.Load()
 	origins := table.byRole[cluster.RoleOrigin]
-	switch {
-	case len(s.store.ListMatches(protocol.MatchScheduled)) >= maxScheduledMatches:
-		return match, protocol.Errorf(protocol.CodeBadRequest, "%d matches are already scheduled; publish or delete some first", maxScheduledMatches)
-	case !table.hasHeardEveryNode() && len(origins) < cluster.OriginCount:
+	if !table.hasHeardEveryNode() && len(origins) < cluster.OriginCount {
 		return match, errStarting
 	}
 	match.Match, match.Incarnation, match.State = id, cluster.NewMatchKey(id, time.Now()), protocol.MatchScheduled

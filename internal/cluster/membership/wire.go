@@ -86,6 +86,7 @@ type MatchPage struct {
 	Next    string                `json:"next,omitempty"`
 	// LogEnds are those that the archive node is known to have reported.
 	LogEnds []cluster.LogEnd `json:"log_ends,omitempty"`
-	// ArchiveNodes is set in a page of a backup.
-	ArchiveNodes []string `json:"archive_nodes,omitempty"`
+	// ArchiveNodes and RemovedArchiveNodes are set in a page of a backup.
+	ArchiveNodes        []string `json:"archive_nodes,omitempty"`
+	RemovedArchiveNodes []string `json:"removed_archive_nodes,omitempty"`
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -33,7 +34,7 @@ const (
 	writeConcurrency = 32
 )
 
-// Config configures a Catalog. Every field is required.
+// Config configures a Catalog. Every field except IsAwaited is required.
 type Config struct {
 	Store *store.Store
 	Nodes NodeClient
@@ -41,6 +42,8 @@ type Config struct {
 	ListArchives func() []membership.Report
 	// GetTime dates the end of an imported match whose nodes do not know it.
 	GetTime func() time.Time
+	// IsAwaited reports whether an origin still holds a scheduled match for waiting viewers, and knows no epoch of it.
+	IsAwaited func(context.Context, cluster.Assignment) bool
 	// DeletedRecordLimit is the number of deleted matches whose records stay.
 	DeletedRecordLimit int
 	Logger             *slog.Logger
@@ -50,6 +53,7 @@ type Config struct {
 type Catalog struct {
 	Config
 	importedCount atomic.Int64
+	otherGrantLog rate.Sometimes
 	lookups       singleflight.Group
 	passMutex     sync.Mutex // serializes ImportMatches
 
@@ -68,7 +72,10 @@ type comparison struct {
 
 // New returns a Catalog that imports nothing by itself until Run.
 func New(config Config) *Catalog {
-	return &Catalog{Config: config, compared: map[comparison]bool{}, comparedLoadCounts: map[string]uint64{}}
+	return &Catalog{
+		Config: config, compared: map[comparison]bool{}, comparedLoadCounts: map[string]uint64{},
+		otherGrantLog: rate.Sometimes{Interval: time.Minute},
+	}
 }
 
 // ImportedCount returns the number of records that this coordinator has created or corrected.

@@ -20,19 +20,18 @@ type deletedRecord struct {
 	revision int64
 }
 
-// DeleteMatch returns nil once the deletion would survive the loss of etcd, or
+// DeleteMatch returns nil once the deletion would survive the loss of etcd and of one archive node, or
 // store.ErrConflict if match is not current. It works while etcd is full.
 func (c *Catalog) DeleteMatch(ctx context.Context, match store.Match) (err error) {
 	if match.State != protocol.MatchDeleted {
 		match.MarkDeleted(time.Now().UTC())
 		_, err = c.Store.PutMatch(ctx, match)
 	}
-	if err == nil {
-		return c.storeTombstone(ctx, match, nodeapi.Quorum-1) // the record is one copy of the deletion
-	} else if !errors.Is(err, store.ErrFull) {
+	isFull := errors.Is(err, store.ErrFull)
+	if err != nil && !isFull {
 		return err
 	}
-	if err := c.storeTombstone(ctx, match, nodeapi.Quorum); err != nil {
+	if err := c.storeTombstone(ctx, match); err != nil || !isFull {
 		return err
 	}
 	return c.Store.DeleteMatch(ctx, match)
@@ -56,8 +55,8 @@ func (c *Catalog) listTombstoneNodes(match store.Match) (ids []string) {
 	return append(ids, others[:min(len(others), substituteCount)]...)
 }
 
-// storeTombstone waits for nodeapi.Quorum nodes. It fails if fewer than minCount store the tombstone.
-func (c *Catalog) storeTombstone(ctx context.Context, match store.Match, minCount int) error {
+// storeTombstone fails if fewer than nodeapi.Quorum nodes store the tombstone.
+func (c *Catalog) storeTombstone(ctx context.Context, match store.Match) error {
 	nodes := c.listTombstoneNodes(match)
 	results := make(chan error, len(nodes))
 	for _, node := range nodes {
@@ -74,9 +73,9 @@ func (c *Catalog) storeTombstone(ctx context.Context, match store.Match, minCoun
 			break
 		}
 	}
-	if storedCount < min(minCount, len(match.Archives)) {
+	if storedCount < min(nodeapi.Quorum, len(match.Archives)) {
 		return protocol.Errorf(protocol.CodeUnavailable, "%d archive nodes have stored the deletion of match %q, but %d must; repeat it (%v)",
-			storedCount, match.Match, minCount, errors.Join(failures...))
+			storedCount, match.Match, nodeapi.Quorum, errors.Join(failures...))
 	}
 	return nil
 }

@@ -105,18 +105,10 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 	changesByName, staleKeysByNode, holders := map[string][]store.Match{}, map[string][]cluster.MatchKey{}, map[string]bool{}
 	for index, replicas := range b.listReplicas(ctx, keys) {
 		key, match := keys[index], matches[index]
-		isChanged := match.Revision == 0
-		if saved, isInBackup := b.backup[key]; isChanged && isInBackup {
-			match = newImportedMatch(saved, nil, b.now)
-		} else if isChanged && len(replicas) > 0 {
-			match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.now)
-		} else if isChanged {
-			continue
-		}
-		isChanged = updateRecord(&match, replicas, b.now) || isChanged
-		if b.backup != nil {
-			b.isMissingByKey[key] = b.isMissingByKey[key] || matches[index].Revision == 0
-			b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
+		replicas = b.removeOtherGrants(key, &match, replicas)
+		isChanged, err := b.resolveRecord(ctx, key, &match, replicas)
+		if err != nil {
+			return err
 		}
 		if match.State == protocol.MatchDeleted {
 			isChanged = isChanged && match.Revision != 0
@@ -141,6 +133,31 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 		return err
 	}
 	return b.writeChanges(ctx, changesByName)
+}
+
+// resolveRecord makes match, which is zero if etcd lacks key, agree with replicas and the backup.
+func (b *importBatch) resolveRecord(
+	ctx context.Context, key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica,
+) (isChanged bool, err error) {
+	isMissing := match.Revision == 0
+	if saved, isInBackup := b.backup[key]; isMissing && isInBackup {
+		*match = newImportedMatch(saved, nil, b.now)
+	} else if isMissing && len(replicas) > 0 {
+		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.now)
+	} else if isMissing {
+		return false, nil
+	}
+	isChanged = updateRecord(match, replicas, b.now) || isMissing
+	if b.backup == nil {
+		return isChanged, nil
+	}
+	b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
+	if isMissing && match.State != protocol.MatchDeleted {
+		isMissing, err = b.prepareRestoredMatch(ctx, match, replicas)
+		isChanged = isMissing
+	}
+	b.isMissingByKey[key] = b.isMissingByKey[key] || isMissing
+	return isChanged, err
 }
 
 // listReplicas returns the copies of each key that are not empty.
@@ -187,7 +204,7 @@ func (b *importBatch) writeChanges(ctx context.Context, changesByName map[string
 				if match.Revision == 0 {
 					err = b.Store.InsertMatch(ctx, match)
 				} else {
-					_, err = b.Store.PutMatch(ctx, match)
+					err = b.Store.CorrectMatch(ctx, match)
 				}
 				if err != nil {
 					return err

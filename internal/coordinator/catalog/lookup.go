@@ -28,15 +28,22 @@ type Lookup struct {
 // ListUncomparedNodes returns the archive nodes, live or not, whose inventories no reconciliation has imported
 // since the store last connected to etcd.
 func (c *Catalog) ListUncomparedNodes() (ids []string) {
-	loadCount, reports := c.Store.LoadCount(), c.ListArchives()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, report := range reports {
-		if compared, isKnown := c.comparedLoadCounts[report.ID]; !isKnown || compared != loadCount {
-			ids = append(ids, report.ID)
+	loadCount := c.Store.LoadCount()
+	for _, report := range c.ListArchives() {
+		ids = append(ids, report.ID)
+	}
+	for id, stored := range c.Store.ListNodes() { // ListArchives lags behind the store
+		if stored.Role == cluster.RoleArchive && !stored.Removed {
+			ids = append(ids, id)
 		}
 	}
-	return ids
+	slices.Sort(ids)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool {
+		compared, isKnown := c.comparedLoadCounts[id]
+		return isKnown && compared == loadCount
+	})
 }
 
 // ListComparedNodes returns the nodes that ListUncomparedNodes omits, or none without a quorum.

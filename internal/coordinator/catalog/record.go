@@ -58,9 +58,9 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
 		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, cmp.Or(match.StartedAt, held.StartedAt), match.KeepVersion
 		held.Title, held.StartsAt = match.Title, match.StartsAt
-		revision := match.Revision
+		revision, backupKey := match.Revision, match.BackupKey
 		*match = newImportedMatch(held, replicas, now)
-		match.Revision, isChanged = revision, true
+		match.Revision, match.BackupKey, isChanged = revision, backupKey, true
 	}
 	return isChanged
 }

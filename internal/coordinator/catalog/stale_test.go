@@ -42,6 +42,7 @@ func TestScheduleThatIsRestoredUnderAnAliasDeletesNoRecording(t *testing.T) {
 	f.setDownNodes(holderIDs...)
 	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule}))(t)
 	f.setDownNodes()
+	testenv.RequireNoError(t, f.ImportMatches(t.Context()))
 	f.requireImport("final live", f.findMatch(schedule.Key()).Match+" ended")
 }
 

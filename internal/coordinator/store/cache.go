@@ -40,6 +40,8 @@ type Cache struct {
 	matches  map[string]*LiveMatch
 	sorted   map[protocol.MatchState][]*LiveMatch // nil after a change
 	nodes    map[string]Node
+	// createdScheduleCount is the version of scheduleCounterKey.
+	createdScheduleCount int64
 }
 
 func newCache(prefix string) *Cache {
@@ -118,6 +120,7 @@ func (c *Cache) replaceAll(revision int64, pairs []*mvccpb.KeyValue) error {
 		}
 	}
 	c.loaded, c.revision, c.matches, c.sorted, c.nodes = true, revision, replacement.matches, nil, replacement.nodes
+	c.createdScheduleCount = replacement.createdScheduleCount
 	return nil
 }
 
@@ -161,6 +164,8 @@ func (c *Cache) putNode(node Node) {
 
 func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
 	switch key := string(pair.Key); {
+	case key == c.prefix+scheduleCounterKey:
+		c.createdScheduleCount = pair.Version
 	case strings.HasPrefix(key, c.prefix+livePrefix):
 		match, err := decodeMatch(pair)
 		if err != nil {

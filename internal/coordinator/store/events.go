@@ -27,7 +27,7 @@ type Event struct {
 
 // prepareEvents returns the writes of the events that storing match causes.
 func (s *Store) prepareEvents(ctx context.Context, match *Match) (writes []clientv3.Op, err error) {
-	if s.config.DeriveEvents == nil {
+	if s.config.DeriveEvents == nil || match.BackupKey != "" {
 		return nil, nil
 	}
 	previous, err := s.GetMatch(ctx, match.Match) // if it has another revision, the transaction fails

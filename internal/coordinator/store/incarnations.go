@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -89,7 +90,8 @@ func (s *Store) GetMatches(ctx context.Context, ids ...string) (matches []Match,
 }
 
 // InsertMatch stores match under its original ID, or under its alias if it has one or that ID
-// is taken. It returns ErrConflict if its key has a record.
+// is taken. It replaces its own schedule from a backup. It returns ErrConflict if its key has a record,
+// or if it is scheduled and its ID is taken.
 func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 	key := match.Key()
 	ids := []string{key.Name(), formatAlias(key)}
@@ -98,12 +100,15 @@ func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 		return err
 	}
 	target, other := 0, 1
-	if match.IsRenamed() || stored[0].Revision != 0 {
+	if stored[0].BackupKey == key && stored[0].Epoch == 0 && match.Epoch > 0 {
+		match.Revision = stored[0].Revision
+		match.Title, match.StartsAt = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt
+	} else if match.IsRenamed() || stored[0].Revision != 0 {
 		target, other = 1, 0
 	}
-	if stored[0].Key() == key || stored[1].Key() == key {
+	if stored[0].Key() == key || stored[1].Key() == key || target == 1 && match.State == protocol.MatchScheduled {
 		return ErrConflict
-	} else if stored[target].Revision != 0 {
+	} else if stored[target].Revision != match.Revision {
 		return protocol.Errorf(protocol.CodeBadRequest, "cannot import match %s, because another match has the ID %q", key, ids[target])
 	}
 	match.Match, match.Incarnation = ids[target], key

@@ -61,6 +61,9 @@ type Match struct {
 	EndRequested bool `json:"end_requested,omitempty"`
 	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
 	Ending bool `json:"ending,omitempty"`
+	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
+	// the match has not ended since. Until then its changes may be repetitions, and cause no events.
+	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
 }
@@ -281,11 +284,23 @@ func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
 	return s.putMatch(ctx, match, events)
 }
 
+// CorrectMatch is PutMatch for a change that only the archive nodes know. It repeats one that etcd has lost, and causes
+// no events, unless it is the End of an interrupted match, which no coordinator has had to record.
+func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
+	previous, err := s.GetMatch(ctx, match.Match)
+	if err == nil && previous.Abandoned && match.IsFinished() && previous.Epoch == match.Epoch {
+		_, err = s.PutMatch(ctx, match)
+	} else if err == nil {
+		_, err = s.putMatch(ctx, match, nil)
+	}
+	return err
+}
+
 func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3.Op, conditions ...clientv3.Cmp) (Match, error) {
 	if match.State == protocol.MatchLive && match.IsRenamed() {
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
-	} else if match.State == protocol.MatchScheduled && match.IsRenamed() {
-		match.MarkDeleted(time.Now().UTC())
+	} else if match.State == protocol.MatchScheduled && match.Revision == 0 {
+		operations = append(operations, clientv3.OpPut(s.config.Prefix+scheduleCounterKey, ""))
 	}
 	match.EndRequested = match.EndRequested && !match.IsFinal()
 	value, err := json.Marshal(match)

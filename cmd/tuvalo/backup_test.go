@@ -1,0 +1,59 @@
+package main
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile(t *testing.T) {
+	newPage := func(id string, archives ...string) *membership.MatchPage {
+		var match cluster.MatchRecord
+		match.Match, match.Archives = id, archives
+		return &membership.MatchPage{Records: []cluster.MatchRecord{match}, ArchiveNodes: archives}
+	}
+	for name, test := range map[string]struct {
+		next       *membership.MatchPage
+		deleted    []protocol.MatchInfo
+		isReplaced bool
+	}{
+		"no record":     {next: &membership.MatchPage{ArchiveNodes: []string{"a"}}},
+		"unknown nodes": {next: newPage("later", "b")},
+		"later match":   {next: newPage("later", "a"), isReplaced: true},
+		"all deleted":   {next: &membership.MatchPage{ArchiveNodes: []string{"a"}}, deleted: make([]protocol.MatchInfo, 1), isReplaced: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var page atomic.Pointer[membership.MatchPage]
+			coordinator := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == "/v1/backup" {
+					httpapi.WriteJSON(w, http.StatusOK, page.Load())
+				} else {
+					httpapi.WriteJSON(w, http.StatusOK, protocol.MatchList{Matches: test.deleted})
+				}
+			}))
+			defer coordinator.Close()
+			command := backupCommand{Output: filepath.Join(t.TempDir(), "matches.gz")}
+			command.Coordinator = []string{coordinator.URL}
+			page.Store(newPage("final", "a"))
+			testenv.RequireNoError(t, command.Run(t.Context()))
+			before := testenv.Must(os.ReadFile(command.Output))(t)
+
+			page.Store(test.next)
+			err := command.Run(t.Context())
+			isReplaced := !bytes.Equal(before, testenv.Must(os.ReadFile(command.Output))(t))
+			if isReplaced != test.isReplaced || (err == nil) != test.isReplaced {
+				t.Errorf("replaced = %v with error %v, expected %v", isReplaced, err, test.isReplaced)
+			}
+		})
+	}
+}

@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/protocol"
+)
+
+// maxAbsentEpochCount bounds the epochs of a restored record that no node holds. Each gets a loss marker.
+const maxAbsentEpochCount = 10_000
+
+// prepareRestoredMatch adapts match, which etcd lacks, for its insertion from a backup.
+//
+// A schedule may have been played on nodes that are down and that not even the backup names. It therefore gets a
+// new key, unless its viewers are still waiting. It is not restored if another match has its ID.
+func (b *importBatch) prepareRestoredMatch(ctx context.Context, match *store.Match, replicas []nodeapi.Replica) (isMissing bool, err error) {
+	key := match.Key()
+	if heldEpoch := new(nodeapi.MergeSummaries(replicas)).GetLastEpoch(); match.Epoch-min(match.Epoch, heldEpoch) > maxAbsentEpochCount {
+		return false, protocol.Errorf(protocol.CodeBadRequest,
+			"the epoch %d of match %q exceeds the last one on the running archive nodes by more than %d",
+			match.Epoch, match.Match, maxAbsentEpochCount)
+	}
+	if match.BackupKey = key; match.State != protocol.MatchScheduled {
+		return true, nil
+	}
+	owner, err := b.Store.GetMatch(ctx, match.Match)
+	if err != nil || owner.Revision != 0 {
+		b.isDeletedByKey[key] = owner.State == protocol.MatchDeleted
+		return false, err
+	}
+	if match.IsRenamed() || b.IsAwaited == nil || !b.IsAwaited(ctx, match.Assignment) {
+		match.Incarnation = cluster.NewMatchKey(match.Match, b.now)
+	}
+	return true, nil
+}
+
+// RestoreRemovals marks those archive nodes of ids as removed that have not run since etcd lost its data.
+// The others may hold new matches.
+func (c *Catalog) RestoreRemovals(ctx context.Context, ids []string) error {
+	storedNodes, reports := c.Store.ListNodes(), c.ListArchives()
+	for _, id := range ids {
+		stored := storedNodes[id]
+		wasHeard := slices.ContainsFunc(reports, func(report membership.Report) bool { return report.ID == id && report.InternalURL != "" })
+		if stored.Removed || stored.InternalURL != "" || wasHeard {
+			continue
+		}
+		stored.ID, stored.Role, stored.Removed = id, cluster.RoleArchive, true
+		if err := c.Store.PutNode(ctx, stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}

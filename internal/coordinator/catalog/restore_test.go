@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"slices"
+	"testing"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func newSchedule(id string) cluster.MatchRecord {
+	schedule := cluster.MatchRecord{State: protocol.MatchScheduled}
+	schedule.Match, schedule.Incarnation = id, cluster.NewMatchKey(id, firstTime)
+	return schedule
+}
+
+func TestRestoredScheduleHasANewKeyAndYieldsToItsRecording(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	schedule := newSchedule("final")
+	f.saveEpoch(schedule.Key(), 1, cluster.ReplicaSet{Archives: holderIDs})
+	f.setDownNodes(holderIDs...)
+	for _, expected := range []cluster.RestoreResult{{RestoredCount: 1}, {ExistingCount: 1}} {
+		if result := testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule}))(t); result != expected {
+			t.Errorf("result = %+v, expected %+v", result, expected)
+		}
+	}
+	if f.requireImport("final scheduled"); f.findMatch(schedule.Key()).Revision != 0 {
+		t.Error("the restored schedule has the key of the recording")
+	}
+	f.setDownNodes()
+	f.requireImport("final live")
+}
+
+func TestCopyOfAnotherGrantIsNeitherMergedNorDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	key := f.saveMatch("final")
+	f.requireImport("final live")
+	other := record.Descriptor{ReplicaSet: cluster.ReplicaSet{Archives: []string{"a3", "a4", "a5"}}, Nonce: 99}
+	f.addRecords([]string{"a3"}, record.NewEpoch(key, 1, &other), record.NewMarker(record.TypeFrame, key, protocol.FrameID{Epoch: 1, Sequence: 2}))
+	f.requireImport("final live")
+	if holders := f.findMatch(key).ListHolders(); !slices.Equal(holders, holderIDs) {
+		t.Errorf("holders = %v, expected %v", holders, holderIDs)
+	}
+	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.findMatch(key)))
+	if f.requireImport("final deleted"); f.summaries["a3"][key].Deleted {
+		t.Error("the deletion reached the other recording")
+	}
+}
+
+func TestRestoreRefusesAnEpochThatNoNodeCanAccountFor(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	match := newSchedule("final")
+	match.State, match.Epoch, match.Archives = protocol.MatchEnded, 1_800_000_000, holderIDs
+	_, err := f.RestoreMatches(t.Context(), []cluster.MatchRecord{match})
+	testenv.RequireCode(t, err, protocol.CodeBadRequest)
+	f.requireImport()
+}
+
+// With one tombstone, the loss of etcd and the crash of that node would bring the match back.
+func TestDeletionIsConfirmedOnlyWithTwoTombstones(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	key := f.saveMatch("final")
+	f.requireImport("final live")
+	f.setDownNodes("a1", "a2", "a3")
+	testenv.RequireCode(t, f.DeleteMatch(t.Context(), f.findMatch(key)), protocol.CodeUnavailable)
+	f.setDownNodes("a1", "a2")
+	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.findMatch(key)))
+	testenv.RequireNoError(t, f.Store.DeleteMatch(t.Context(), f.findMatch(key)))
+	f.setDownNodes("a0")
+	f.requireImport()
+}
+
+// Another coordinator has restored a backup, and this one has not listed its nodes yet.
+func TestStoredNodesCountAsUncomparedAtOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	f.requireImport()
+	testenv.RequireNoError(t, f.RegisterNodes(t.Context(), []string{"a4", "a5"}))
+	testenv.RequireCode(t, testenv.Must(f.LookUpMatch(t.Context(), "final"))(t).Doubt, protocol.CodeUnavailable)
+}
