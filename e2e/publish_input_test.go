@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -107,4 +108,17 @@ func TestFirstSignalStopsACommandOnABlockedPipe(t *testing.T) {
 			t.Errorf("%s ended with %v: %s", name, err, &output)
 		}
 	}
+}
+
+func TestEndAtEOFEndsTheMatchOfATruncatedPipe(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	content := mediatest.EncodePattern(t, 20, mediatest.TwoLayerVP8)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3})
+	command := exec.CommandContext(testcluster.NewContext(t), c.Spec.Binary, "publish", "--match=final", "--input=-", "--end-at-eof")
+	command.Env, command.Stdin = testenv.Must(c.BuildClientEnvironment())(t), bytes.NewReader(content[:len(content)-1])
+	output, err := command.CombinedOutput()
+	if err == nil || !bytes.Contains(output, []byte("input is truncated")) || !bytes.Contains(output, []byte("saved 19")) {
+		t.Errorf("publish ended with %v, expected 19 saved frames and an error:\n%s", err, output)
+	}
+	waitForMatchInfo(t, c, "final", func(info protocol.MatchInfo) bool { return info.State == protocol.MatchEnded && !info.Abandoned })
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/protocol"
@@ -148,13 +149,16 @@ func (c *publishCommand) publishEpoch(
 		warnOfPostponement()
 		copyErr = c.copyFrames(ctx, publisher, frames, log)
 	}
+	_, isInputError := errors.AsType[*source.InputError](copyErr)
 	if errors.Is(copyErr, source.ErrPipeClosed) {
-		copyErr, keepsOpen = nil, !c.EndAtEOF
+		if keepsOpen = !c.EndAtEOF; !errors.Is(copyErr, container.ErrTruncated) {
+			copyErr = nil
+		}
+		isInputError = keepsOpen && copyErr != nil
 	}
 
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
 	defer cancel()
-	_, isInputError := errors.AsType[*source.InputError](copyErr)
 	if (isInputError || keepsOpen && copyErr == nil) && isRecorded() {
 		log.waitForAcknowledgements(finishCtx)
 	}

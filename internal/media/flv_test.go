@@ -120,3 +120,25 @@ func TestFLVWithWrongTrailers(t *testing.T) {
 	frames, _ := requireFrames(t, content)
 	requireSameFrames(t, frames, expected)
 }
+
+func TestFLVTagSizeBeyondTheInputIsDamage(t *testing.T) {
+	content := mediatest.EncodePattern(t, 60, x264Options+"-f flv")
+	offset := 13
+	for range 12 {
+		offset += 15 + int(binary.BigEndian.Uint32(content[offset:])&0xffffff)
+	}
+	content[offset+1] ^= 0x20
+	if frames, warnings, err := readAllFrames(bytes.NewReader(content)); err != nil || warnings == "" || len(frames) != 40 {
+		t.Errorf("a file yields %d frames, warnings %q, error %v; expected 40 and a warning", len(frames), warnings, err)
+	}
+	pipe, frameCount := &blockingReader{Reader: bytes.NewReader(content)}, 0
+	err := ReadFrames(pipe, ReadOptions{OnWarning: func(string) {}, OnFrame: func(Frame) error {
+		if !pipe.hasBlocked {
+			frameCount++
+		}
+		return nil
+	}})
+	if frameCount != 40 {
+		t.Errorf("a pipe yields %d frames before it blocks, and error %v; expected 40", frameCount, err)
+	}
+}

@@ -104,6 +104,9 @@ func newCodecError(description string) error {
 	return fmt.Errorf("%w: found %s; %s", codec.ErrUnsupported, description, encodeAdvice)
 }
 
+// ErrTruncated means that the input ends within a frame or another element of its container.
+var ErrTruncated = errors.New("input is truncated")
+
 // ReadPackets identifies the format of input and passes each packet to handle. It returns
 // nil at the end of input, and any error of handle unchanged. It may repeat a message to warn.
 func ReadPackets(input io.Reader, handle func(Packet) error, warn func(message string)) error {
@@ -117,7 +120,7 @@ func ReadPackets(input io.Reader, handle func(Packet) error, warn func(message s
 	}
 	err = selectDemuxer(buffered, prefix)(buffered, handle)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("input is truncated")
+		return ErrTruncated
 	}
 	return err
 }

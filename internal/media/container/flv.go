@@ -110,6 +110,9 @@ func (d *flvDemuxer) readTag() error {
 // peekTag returns a tag whose end is intact. The trailer proves that, or else the next header
 // does, because some muxers write wrong trailers.
 func (d *flvDemuxer) peekTag(size int) ([]byte, error) {
+	if d.hasEarlierEnd(size) {
+		return nil, errFLVDamage
+	}
 	tag, err := d.input.Peek(size + flvTrailerSize)
 	if err != nil || readUint(tag[size:]) == size {
 		return tag, err
@@ -122,6 +125,23 @@ func (d *flvDemuxer) peekTag(size int) ([]byte, error) {
 		return nil, errFLVDamage
 	}
 	return tag, err
+}
+
+// hasEarlierEnd waits for the size bytes of a tag, but only until it sees the trailer of a smaller size before
+// another header. A damaged size would otherwise hold a live input for up to 16 MiB, or reach beyond a file.
+func (d *flvDemuxer) hasEarlierEnd(size int) bool {
+	for offset := flvTagHeaderSize; d.input.Buffered() < size+flvTrailerSize; {
+		data, _ := d.input.Peek(d.input.Buffered()) // it cannot fail
+		for ; offset+flvTrailerSize+flvTagHeaderSize <= len(data); offset++ {
+			if readUint(data[offset:offset+flvTrailerSize]) == offset && isFLVHeader(data[offset+flvTrailerSize:]) {
+				return true
+			}
+		}
+		if _, err := d.input.Peek(len(data) + 1); err != nil {
+			break
+		}
+	}
+	return false
 }
 
 func (d *flvDemuxer) handleVideoTag(body []byte, milliseconds int) error {

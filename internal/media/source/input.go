@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
@@ -44,6 +45,7 @@ var ErrConfigChanged = errors.New("the codec, the color space, the aspect ratio 
 
 // ErrPipeClosed is the cause of the InputError at the end of an input that is not a regular file.
 // The program that wrote it may have finished or crashed, and nothing in the data tells which.
+// If it stopped within a frame, the error is also a container.ErrTruncated.
 var ErrPipeClosed = errors.New("the pipe was closed")
 
 // inputSource reads ahead in a goroutine, so that the pacer sees when each frame arrives.
@@ -116,9 +118,13 @@ func openInput(
 			FrameRate: frameRate, OnWarning: s.onWarning,
 			OnFrame: func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
 		})
+		endErr := getEndError(input)
+		if errors.Is(err, container.ErrTruncated) && errors.Is(endErr, ErrPipeClosed) {
+			err = fmt.Errorf("%w, because %w", err, endErr)
+		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.readErr = &InputError{name, cmp.Or(err, getEndError(input))}
+		s.readErr = &InputError{name, cmp.Or(err, endErr)}
 		wait.Notify(s.arrived)
 	}()
 	if err := s.probeInput(ctx); err != nil {

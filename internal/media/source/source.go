@@ -11,12 +11,16 @@ import (
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
 // catchUpSpeed is the fastest that the synthetic encoder runs after a stall, relative to
 // real time. An unlimited burst would exceed the origin's rate limits.
 const catchUpSpeed = 2
+
+// signalDeliveryDelay is how far a sender's exit may overtake the signal that was sent to their whole pipeline.
+const signalDeliveryDelay = 250 * time.Millisecond
 
 // Source produces a stream's frames for CopyFrames.
 type Source interface {
@@ -47,6 +51,9 @@ func CopyFrames(
 	source.startEpoch(publisher.Grant())
 	for {
 		frame, err := source.waitForFrame(ctx, cmp.Or(duration, noDeadline))
+		if errors.Is(err, ErrPipeClosed) {
+			_ = wait.Sleep(ctx, signalDeliveryDelay) // the first case below handles a signal
+		}
 		switch {
 		case errors.Is(err, io.EOF), err != nil && ctx.Err() != nil: // a signal may also truncate the input
 			return nil
