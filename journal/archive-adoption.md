@@ -23,3 +23,5 @@ Two options were rejected from reading `MergeReplicas`, without a run:
 
 The grant of the adopted epoch names no nodes. An encoder that reconnects in that epoch while every coordinator is down
 is not saved until one returns.
+
+That limit was later [removed](bp11-reconnection-after-adoption.md), and the origin now [also looks the match up before an End](bp10-end-after-adoption.md).

@@ -38,7 +38,8 @@ type appendSession struct {
 	verdictsReady chan struct{}
 
 	mutex    sync.Mutex
-	verdicts []nodeapi.Verdict // guarded by mutex
+	verdicts []nodeapi.Verdict           // guarded by mutex
+	states   map[int]*nodeapi.EpochState // guarded by mutex
 	// diskError ends the session, because verdicts are matched to records by position.
 	diskError error // guarded by mutex
 }
@@ -56,7 +57,7 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	session := &appendSession{server: s, verdictsReady: make(chan struct{}, 1)}
+	session := &appendSession{server: s, verdictsReady: make(chan struct{}, 1), states: map[int]*nodeapi.EpochState{}}
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		defer cancel()
@@ -71,8 +72,8 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 
 func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader) error {
 	source, submitter := bufio.NewReaderSize(connection, appendBufferSize), a.server.store.NewSource()
-	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, err) }
-	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, err) }
+	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, nil, err) }
+	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, nil, err) }
 	for {
 		received, err := record.Read(source)
 		if err != nil {
@@ -84,7 +85,11 @@ func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader)
 				return err
 			} else if trust == record.TrustNone {
 				onResult = addCatchingUp
+			} else if received.Sequence > 0 {
+				state := a.server.readEpochState(ctx, &received, trust)
+				onResult = func(err error) { a.addVerdict(nodeapi.VerdictSynced, state, err) }
 			}
+			received.Sequence = 0 // the request is not stored
 		}
 		if received.Type != record.TypeFrame {
 			// An origin repeats an epoch's start when it reconnects, so frames may be missing.
@@ -110,7 +115,7 @@ func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
 	return a.server.store.GetTrust(start.Match, descriptor.ReplicaSet)
 }
 
-func (a *appendSession) addVerdict(verdict nodeapi.Verdict, err error) {
+func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.EpochState, err error) {
 	switch {
 	case errors.Is(err, store.ErrFenced):
 		verdict, err = nodeapi.VerdictFenced, nil
@@ -123,6 +128,9 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, err error) {
 	defer a.mutex.Unlock()
 	a.diskError = cmp.Or(a.diskError, err)
 	if a.diskError == nil {
+		if state != nil {
+			a.states[len(a.verdicts)] = state
+		}
 		a.verdicts = append(a.verdicts, verdict)
 	}
 	wait.Notify(a.verdictsReady)
@@ -132,6 +140,9 @@ func (a *appendSession) takeReceipt() nodeapi.Receipt {
 	a.mutex.Lock()
 	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts}, a.diskError
 	a.verdicts = nil
+	if len(a.states) > 0 {
+		receipt.States, a.states = a.states, map[int]*nodeapi.EpochState{}
+	}
 	a.mutex.Unlock()
 	if err == nil && len(receipt.Verdicts) == 0 {
 		err = a.server.store.CheckWritable() // an idle origin must learn of a full disk too

@@ -139,6 +139,7 @@ func TestBacklogOfAnOutageIsPaced(t *testing.T) {
 	w := c.startEpoch("m", 0)
 	frame := protocol.Frame{Payload: make([]byte, 1<<20)}
 	for frame.Epoch, frame.Sequence = 1, 1; frame.Sequence <= 40; frame.Sequence++ {
+		frame.Timestamp += time.Second
 		w.Append(&frame)
 	}
 	time.Sleep(2 * time.Second)

@@ -134,6 +134,8 @@ type reservation struct {
 	capacity       *capacity
 	matchCost      time.Duration
 	heartbeatCount int
+	// mayBeNewMatch is true if the connection was admitted as that of a running match, of which the origin knows no frame.
+	mayBeNewMatch bool
 }
 
 func (c *capacity) admitConnection(isNewMatch bool, bitrateKbps int) (*reservation, error) {
@@ -150,10 +152,10 @@ func (c *capacity) admitConnection(isNewMatch bool, bitrateKbps int) (*reservati
 
 // admitMessage checks a message on a connection that is not active.
 func (r *reservation) admitMessage(message protocol.Message) error {
-	switch message.(type) {
+	switch message := message.(type) {
 	case *protocol.Activate:
 		if r.matchCost == 0 {
-			return r.capacity.checkCapacity(false)
+			return r.capacity.checkCapacity(r.mayBeNewMatch && message.SavedThrough == 0)
 		}
 		r.releaseMatch()
 	case *protocol.Heartbeat:

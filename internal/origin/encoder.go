@@ -96,6 +96,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 		}
 		m.withState(func(now time.Duration, state *ingest.Match) {
 			if !state.IsActive() {
+				reserved.mayBeNewMatch = !publish.Starting && peer.assignment.Epoch == 1 && !state.HasStarted()
 				err = reserved.admitMessage(message)
 			}
 			if err == nil {
@@ -127,6 +128,7 @@ func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
 	if peer.assignment, err = o.VerifyAssignment(auth.PurposeGrant, publish.Grant, publish.Match); err != nil {
 		return nil, err
 	}
+	o.replicaSets.updateGrant(&peer.assignment)
 	publish.Config.Epoch = peer.assignment.Epoch
 	peer.config, peer.usesBackfill = publish.Config, publish.Backfill
 	return publish, publish.Config.Validate()

@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/origin/frameorder"
 	"tuvalo.example/spectator/internal/origin/ingest"
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/protocol"
@@ -26,7 +27,14 @@ func (p *encoderPeer) FinishMatch(end protocol.End) {
 	ctx, cancel := context.WithCancel(context.Background())
 	p.cancelFinish = cancel
 	go func(writer *replicator.Writer) {
-		if err := p.commitEnd(ctx, writer, end); err == nil {
+		var err error
+		if writer == nil {
+			err = p.checkUnrecordedEnd(ctx, end)
+		}
+		if err == nil {
+			err = p.commitEnd(ctx, writer, end)
+		}
+		if err == nil {
 			p.Send(&end)
 		} else if ctx.Err() == nil {
 			p.Refuse(err)
@@ -67,6 +75,25 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// checkUnrecordedEnd asks the coordinators about a match without archive nodes. If it has
+// adopted some, the End waits for the backfill again, and ctx is canceled.
+func (p *encoderPeer) checkUnrecordedEnd(ctx context.Context, end protocol.End) error {
+	current := p.refreshArchives()
+	if current.State == protocol.MatchEnded && !current.Abandoned && current.LastSequence != end.Last.Sequence {
+		return frameorder.NewEndedError(current.LastSequence, end.Last.Sequence)
+	}
+	var err error
+	p.match.withState(func(_ time.Duration, state *ingest.Match) {
+		if ctx.Err() == nil && len(p.assignment.Archives) > 0 {
+			p.cancelFinish()
+			p.cancelFinish, err = nil, ctx.Err()
+			p.openWriter()
+			state.PostponeEnd(end)
+		}
+	})
+	return err
 }
 
 // acceptEnd holds the match's mutex, so a probe that fences the epoch either

@@ -54,6 +54,7 @@ type origin struct {
 	// mergesSaved is true while more than maxUnmergedEncoderCount encoders are active.
 	mergesSaved atomic.Bool
 	fences      fenceTable
+	replicaSets replicaSetTable
 }
 
 // Run serves until ctx ends, then moves its encoders to their standby origins and returns.

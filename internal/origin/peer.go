@@ -129,17 +129,21 @@ func (p *encoderPeer) CheckVotes() error {
 	return p.writer.CheckQuorum()
 }
 
-// refreshArchives replaces the grant's archive nodes with those that the match has now.
-func (p *encoderPeer) refreshArchives() {
+// refreshArchives replaces the grant's archive nodes with those that the match has now. It returns
+// the coordinators' record of the grant's epoch, or zero if they give none.
+func (p *encoderPeer) refreshArchives() cluster.MatchRecord {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveRefreshInterval)
 	defer cancel()
 	current, _, err := p.origin.Membership.LookupMatch(ctx, p.assignment.Match)
 	p.match.withState(func(time.Duration, *ingest.Match) {
-		if err != nil || current.Key() != p.assignment.Key() || current.Epoch != p.assignment.Epoch || current.Nonce != p.assignment.Nonce ||
-			current.Version < p.assignment.Version || slices.Equal(current.Archives, p.assignment.Archives) {
+		if err != nil || current.Key() != p.assignment.Key() || current.Epoch != p.assignment.Epoch || current.Nonce != p.assignment.Nonce {
+			current = cluster.MatchRecord{}
+			return
+		} else if current.Version < p.assignment.Version || slices.Equal(current.Archives, p.assignment.Archives) {
 			return
 		}
 		p.assignment.ReplicaSet = current.ReplicaSet
+		p.origin.replicaSets.addAssignment(&p.assignment)
 		if p.writer != nil {
 			p.writer.SetArchives(current.ReplicaSet)
 			p.match.archives = current.Archives
@@ -147,6 +151,7 @@ func (p *encoderPeer) refreshArchives() {
 			p.openWriter()
 		}
 	})
+	return current
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
@@ -159,9 +164,10 @@ func (p *encoderPeer) openWriter() {
 	if len(p.assignment.Archives) > 0 {
 		p.match.archives = p.assignment.Archives
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, replicator.Hooks{
-			OnSaved:  p.reportSaved,
-			OnMoved:  func() { p.hasMoved.Store(true) },
-			OnFenced: func() { p.Refuse(errFenced) },
+			OnSaved:   p.reportSaved,
+			OnMoved:   func() { p.hasMoved.Store(true) },
+			OnRefused: p.Refuse,
+			OnFenced:  func() { p.Refuse(errFenced) },
 		})
 	}
 }

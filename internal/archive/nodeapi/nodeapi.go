@@ -56,6 +56,9 @@ type Receipt struct {
 	Incarnation string `json:"incarnation,omitempty"`
 	// Verdicts has one entry for each further record, in the order of arrival.
 	Verdicts []Verdict `json:"verdicts,omitempty"`
+	// States maps the index of a verdict to the state that its record asked for. It lacks one that
+	// the node could not read, and nodes of release 3c65ee8 send none.
+	States map[int]*EpochState `json:"states,omitempty"`
 	// Error says why the node cannot vote. The node then closes the connection.
 	Error string `json:"error,omitempty"`
 	// Stall says why verdicts are delayed. The connection and its pending votes stay valid.

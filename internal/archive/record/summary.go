@@ -102,12 +102,14 @@ func mergeLimits[T uint32 | protocol.Microseconds](first, second T) T {
 }
 
 // IsFenced reports whether candidate must get no vote. That includes the start of a
-// stored epoch under another grant, whose frames would pass for duplicates.
+// stored epoch under another grant, whose frames would pass for duplicates, and whatever contradicts an End.
 func (s *Summary) IsFenced(candidate *Record) bool {
 	if s.Deleted || candidate.Epoch <= s.SealedEpoch {
 		return true
 	} else if candidate.Type != TypeEpoch {
-		return false
+		epoch := s.GetEpoch(candidate.Epoch)
+		return epoch.Ended && (candidate.Type == TypeFrame && candidate.Sequence > epoch.EndSequence ||
+			candidate.Type == TypeEnd && candidate.Sequence != epoch.EndSequence)
 	}
 	stored := s.GetEpoch(candidate.Epoch).Descriptor
 	offered, err := candidate.ParseDescriptor()

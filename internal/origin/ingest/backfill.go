@@ -52,6 +52,12 @@ func (m *Match) newReceipt(now time.Duration, encoder *Encoder) protocol.Receipt
 	return receipt
 }
 
+// PostponeEnd takes back the End of the latest call of FinishMatch, because saving has begun since.
+func (m *Match) PostponeEnd(end protocol.End) {
+	m.encoder.pendingEnd = &end
+	m.encoder.finishIfComplete()
+}
+
 // finishIfComplete passes the encoder's End on once no backfill precedes it.
 func (e *Encoder) finishIfComplete() {
 	if e.pendingEnd == nil {

@@ -15,6 +15,7 @@ type Encoder struct {
 	config       protocol.StreamConfig
 	usesBackfill bool
 	connectedAt  time.Duration
+	checks       *epochChecks
 
 	active         bool
 	activatedAt    time.Duration
@@ -35,7 +36,7 @@ type Encoder struct {
 // frameReader follows the live frames, or the backfill, since Activate. Both may start in mid-GOP.
 type frameReader struct {
 	assembler protocol.Assembler
-	cursor    protocol.Cursor
+	sequence  uint32 // of the latest frame, or 0
 }
 
 func (e *Encoder) activate(now time.Duration, message *protocol.Activate) {
@@ -61,11 +62,16 @@ func (e *Encoder) deactivate() {
 }
 
 func (e *Encoder) end(message *protocol.End) error {
-	last, liveSequence := message.Last, e.live.cursor.Sequence
+	last, liveSequence := message.Last, e.live.sequence
 	isLast := last.Sequence == liveSequence || last.Sequence > liveSequence && (liveSequence == 0 || e.usesBackfill)
 	if !e.active || e.ending || last.Epoch != e.assignment.Epoch || !isLast {
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"End names epoch %d, sequence %d; it must name the last frame, once, on the active connection", last.Epoch, last.Sequence)
+	}
+	if err := checkSequence("End", last.Sequence); err != nil {
+		return err
+	} else if err := e.checks.history.AddEnd(last.Sequence); err != nil {
+		return err
 	}
 	e.ending, e.pendingEnd = true, message
 	e.finishIfComplete()
@@ -78,34 +84,9 @@ func (e *Encoder) assembleFrame(reader *frameReader, chunk *protocol.Chunk) (fra
 	if frame, complete, err = reader.assembler.Add(chunk); !complete {
 		return frame, false, err
 	}
-	if err := e.validateFrame(reader.cursor, &frame.FrameHeader, reader == &e.backfill); err != nil {
+	if err := e.validateFrame(&frame, reader == &e.live); err != nil {
 		return frame, false, err
 	}
-	reader.cursor.Advance(&frame.FrameHeader)
+	reader.sequence = frame.Sequence
 	return frame, true, nil
-}
-
-// validateFrame checks header against the grant and the L1T2 structure.
-func (e *Encoder) validateFrame(cursor protocol.Cursor, header *protocol.FrameHeader, isBackfill bool) error {
-	isConsecutive := header.Sequence == cursor.Sequence+1
-	switch {
-	case header.Epoch != e.assignment.Epoch:
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has epoch %d; the grant is for epoch %d",
-			header.Sequence, header.Epoch, e.assignment.Epoch)
-	case header.Timestamp < e.assignment.TimestampBase.Duration():
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, below the grant's base %v",
-			header.Sequence, header.Timestamp, e.assignment.TimestampBase.Duration())
-	case cursor.Epoch == 0 || isBackfill && !isConsecutive:
-		return nil
-	case header.Sequence <= cursor.Sequence || !isConsecutive && !e.usesBackfill:
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d follows frame %d; sequences must be consecutive, or with backfill increasing",
-			header.Sequence, cursor.Sequence)
-	case !cursor.Precedes(header):
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, which is not after the previous %v",
-			header.Sequence, header.Timestamp, cursor.Timestamp.Duration())
-	case isConsecutive && !cursor.CanDecode(header):
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d; the latest base frame is %d",
-			header.Sequence, header.Reference, cursor.BaseSequence)
-	}
-	return nil
 }

@@ -38,6 +38,11 @@ func (m *Match) HasEncoder() bool { return m.encoder != nil }
 // IsActive reports whether the encoder sends its frames to this origin.
 func (m *Match) IsActive() bool { return m.encoder != nil && m.encoder.active }
 
+// HasStarted reports whether an encoder has sent or announced a frame, or a relay has reported one.
+func (m *Match) HasStarted() bool {
+	return m.newest.Epoch > 0 || len(m.roots) > 0 && !m.roots.isFrameMissing(protocol.FrameID{Epoch: 1, Sequence: 1})
+}
+
 // IsSilent reports whether no encoder has sent video to this origin or the other for protocol.StallTimeout.
 func (m *Match) IsSilent(now time.Duration) bool { return now >= m.stallsAt }
 

@@ -57,9 +57,10 @@ type Match struct {
 	nodeID string
 	stream Stream
 
-	epoch          uint32   // the highest seen
-	connectedEpoch uint32   // of the latest encoder
-	encoder        *Encoder // nil if none is connected
+	epoch          uint32       // the highest seen
+	connectedEpoch uint32       // of the latest encoder
+	encoder        *Encoder     // nil if none is connected
+	checks         *epochChecks // of connectedEpoch
 	draining       bool
 
 	newest        protocol.FrameID // received, or announced by the encoder
@@ -102,7 +103,10 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	}
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
 	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, heardAt: now}
-	encoder.sentState = m.getOriginState(peer.CheckArchive())
+	if m.checks == nil || assignment.Epoch != m.connectedEpoch {
+		m.checks = new(epochChecks)
+	}
+	encoder.checks, encoder.sentState = m.checks, m.getOriginState(peer.CheckArchive())
 	m.encoder, m.connectedEpoch, m.stallsAt = encoder, assignment.Epoch, now+protocol.StallTimeout
 	m.stream.SetConfig(publish.Config)
 	m.keyframes.EnforceBudget(publish.Config)
@@ -151,6 +155,9 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 		defer m.sendReceipt(now, encoder, 0) // receipts pace the backfill
 		return m.receiveBackfill(encoder, &message.Chunk)
 	case *protocol.Discard:
+		if err := checkSequence("Discard", message.Through); err != nil {
+			return err
+		}
 		encoder.peer.AbandonFrames(message.Through)
 		encoder.finishIfComplete()
 	case *protocol.Heartbeat:
@@ -161,6 +168,9 @@ func (m *Match) HandleMessage(now time.Duration, encoder *Encoder, message proto
 	case *protocol.Ping:
 		encoder.peer.Send(&protocol.Pong{ClientTime: message.ClientTime, ServerTime: now, Newest: m.newest})
 	case *protocol.Activate:
+		if err := checkSequence("saved_through", message.SavedThrough); err != nil {
+			return err
+		}
 		m.activateEncoder(now, encoder, message)
 	case *protocol.Pause:
 		encoder.deactivate()

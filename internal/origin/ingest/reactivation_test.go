@@ -65,7 +65,9 @@ func TestOriginThatTakesOverAllowsABurstOnlyIfThePublisherHasABudget(t *testing.
 	for activate, expectedCount := range map[protocol.Activate]int{
 		{}: 8, {SavedThrough: 1, HasKeyframeBudget: true}: 8, {SavedThrough: 1}: 1,
 	} {
-		match, encoder, r := activateMidGOP(t)
+		r := new(recorder)
+		match := NewMatch("origin-0", r)
+		encoder := testenv.Must(match.Connect(0, r, testAssignment, &protocol.Publish{}))(t)
 		testenv.RequireNoError(t, match.HandleMessage(activationTime, encoder, &activate))
 		keyframeCount := 0
 		for sequence := uint32(2); sequence <= 202; sequence++ {

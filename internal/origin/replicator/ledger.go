@@ -78,6 +78,17 @@ func (l *Ledger) Abandon(through uint32) {
 	}
 }
 
+// RequireKeyframe makes a gap of the frames before the first keyframe. No frame may have been saved yet.
+func (l *Ledger) RequireKeyframe() {
+	for index := range l.orderedCount {
+		if l.frames[index].isKeyframe {
+			return
+		}
+		l.frames[index].isAfterGap = true
+	}
+	l.needsKeyframe = true
+}
+
 // FindMissing returns the first range of missing sequences. It is unbounded if no added frame follows it.
 func (l *Ledger) FindMissing() record.Range {
 	missing := record.Range{First: l.orderedThrough + 1, Last: math.MaxUint32}

@@ -72,3 +72,18 @@ func TestLedgerBoundsTheFramesAfterAMissingOne(t *testing.T) {
 		t.Errorf("frames %v are missing; expected those from %d", ledger.FindMissing(), maxUnorderedCount+2)
 	}
 }
+
+func TestLedgerWithoutItsSavedFramesContinuesAtAKeyframe(t *testing.T) {
+	for lastUnverified := uint32(3); lastUnverified <= 7; lastUnverified++ {
+		ledger := NewLedger(2)
+		for sequence := uint32(3); sequence <= 7; sequence++ {
+			ledger.Add(newHeader(sequence))
+			if ledger.MarkDurable(sequence); sequence == lastUnverified {
+				ledger.RequireKeyframe()
+			}
+		}
+		if saved := ledger.TakeSaved(); len(saved) != 1 || saved[0].First != 6 || saved[0].Last != 7 {
+			t.Errorf("saved %v after a verification at frame %d; expected 6 to 7", saved, lastUnverified)
+		}
+	}
+}

@@ -104,7 +104,7 @@ func (l *link) maintain(now time.Duration, isMember bool) {
 		l.disconnect(errSilent)
 	}
 	for _, target := range l.refused {
-		l.enqueue(target, target.writer.start)
+		l.enqueue(target, target.writer.getStart())
 	}
 	l.refused = nil
 	if now-l.trimmedAt > maxReleasedAge/2 {
@@ -189,7 +189,7 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnatio
 		case isFirst:
 			onFirstReceipt(receipt.Incarnation)
 		}
-		if err := l.handleVerdicts(receipt.Verdicts, receipt.Stall); err != nil {
+		if err := l.handleVerdicts(&receipt); err != nil {
 			return err
 		}
 	}
@@ -200,7 +200,7 @@ func (l *link) handleConnect(disconnect context.CancelCauseFunc) {
 	defer l.replicator.mutex.Unlock()
 	l.failure, l.disconnect, l.heardAt = nil, disconnect, clock.Now()
 	for target := range l.replicas {
-		l.enqueue(target, target.writer.start)
+		l.enqueue(target, target.writer.getStart())
 		target.resendUnsaved()
 	}
 }
@@ -218,16 +218,17 @@ func (l *link) handleDisconnect(cause error) (wasConnected bool) {
 	return wasConnected
 }
 
-func (l *link) handleVerdicts(verdicts []nodeapi.Verdict, stall string) error {
+func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
+	verdicts := receipt.Verdicts
 	l.replicator.mutex.Lock()
 	defer l.replicator.mutex.Unlock()
 	if len(verdicts) > len(l.inFlight) {
 		return fmt.Errorf("received %d verdicts for %d records", len(verdicts), len(l.inFlight))
 	}
-	l.heardAt, l.stall = clock.Now(), stall
+	l.heardAt, l.stall = clock.Now(), receipt.Stall
 	for index, verdict := range verdicts {
 		l.lag.answeredBytes += l.inFlight[index].entry.getMemorySize()
-		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict)
+		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict, receipt.States[index])
 	}
 	clear(l.inFlight[:len(verdicts)])
 	l.inFlight = l.inFlight[len(verdicts):]

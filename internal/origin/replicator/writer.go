@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/origin/frameorder"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -32,6 +33,8 @@ type Hooks struct {
 	OnSaved func(protocol.Saved)
 	// OnFenced says that the epoch was sealed or the match deleted. The writer is closed.
 	OnFenced func()
+	// OnRefused says why the publisher contradicts the stored frames. The writer is closed.
+	OnRefused func(error)
 	// OnMoved says that a node has left the replica set. It repeats until SetArchives.
 	OnMoved func()
 }
@@ -83,9 +86,11 @@ type Writer struct {
 	unsavedBytes   int64
 	newestSequence uint32
 	ledger         *Ledger
-	isFinishing    bool
-	isClosed       bool
-	result         error
+	history        frameorder.History
+	verification
+	isFinishing bool
+	isClosed    bool
+	result      error
 }
 
 // Open returns a writer for the frames after savedThrough, which an earlier
@@ -94,7 +99,7 @@ func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamC
 	config.Epoch = assignment.Epoch
 	w := &Writer{
 		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
-		ledger: NewLedger(savedThrough),
+		ledger: NewLedger(savedThrough), verification: verification{savedThrough: savedThrough, states: map[string]*nodeapi.EpochState{}},
 	}
 	w.SetArchives(assignment.ReplicaSet)
 	return w
@@ -102,21 +107,24 @@ func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamC
 
 // SetArchives sends the unsaved frames, and all later ones, to archives. It voids the pending votes.
 func (w *Writer) SetArchives(archives cluster.ReplicaSet) {
-	start := newEntry(record.NewEpoch(w.assignment.Key(), w.assignment.Epoch, &record.Descriptor{
+	start := record.NewEpoch(w.assignment.Key(), w.assignment.Epoch, &record.Descriptor{
 		Config: w.config, TimestampBase: w.assignment.TimestampBase, ReplicaSet: archives, Origins: w.assignment.Origins, Nonce: w.assignment.Nonce,
-	}))
+	})
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	if w.isClosed {
 		return
 	}
 	w.detachReplicas()
-	w.start = start
+	w.start = newEntry(start)
+	start.Sequence = w.savedThrough + 1
+	w.query = newEntry(start)
+	clear(w.states)
 	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives.Archives))) {
 		added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: 1 << index}
 		w.replicas = append(w.replicas, added)
 		added.link.replicas[added] = struct{}{}
-		added.link.enqueue(added, w.start)
+		added.link.enqueue(added, w.getStart())
 		added.resendUnsaved()
 	}
 }
@@ -146,7 +154,7 @@ func (w *Writer) Insert(frame *protocol.Frame) {
 	switch {
 	case w.isClosed || w.isFinishing || !w.ledger.IsMissing(frame.Sequence):
 	case w.hasCapacity(added.createdAt, added.getMemorySize()) && w.ledger.Add(&frame.FrameHeader):
-		w.addEntry(added)
+		w.addEntry(added, w.history.AddFrame(record.NewOutline(frame)))
 	default:
 		w.replicator.droppedFrames.Inc()
 	}
@@ -183,7 +191,12 @@ func (w *Writer) hasCapacity(now time.Duration, size int64) bool {
 	return w.unsavedBytes+size <= maxWriterBytes && w.replicator.unsavedBytes+size <= budget
 }
 
-func (w *Writer) addEntry(added *entry) {
+// addEntry takes the result of adding the entry to the history.
+func (w *Writer) addEntry(added *entry, historyError error) {
+	if historyError != nil {
+		w.refusePublisher(historyError)
+		return
+	}
 	w.unsaved = append(w.unsaved, added)
 	w.unsavedBytes += added.getMemorySize()
 	w.replicator.unsavedBytes += added.getMemorySize()
@@ -194,7 +207,9 @@ func (w *Writer) addEntry(added *entry) {
 		if target.link.addedBytes += added.getMemorySize(); isLive {
 			target.link.lag.addedBytes += added.getMemorySize()
 		}
-		target.link.enqueue(target, added)
+		if target.takesFrames() {
+			target.link.enqueue(target, added)
+		}
 	}
 }
 
@@ -217,7 +232,7 @@ func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
 	w.replicator.mutex.Lock()
 	if !w.isClosed && !w.isFinishing {
 		w.isFinishing = true
-		w.addEntry(newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last)))
+		w.addEntry(newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last)), w.history.AddEnd(last.Sequence))
 	}
 	w.replicator.mutex.Unlock()
 	select {
@@ -254,7 +269,7 @@ func (w *Writer) closeWithResult(result error) {
 // resendUnsaved queues the entries that lack the replica's vote.
 func (r *replica) resendUnsaved() {
 	for _, unsaved := range r.writer.unsaved {
-		if unsaved.votes&r.voteBit == 0 {
+		if unsaved.votes&r.voteBit == 0 && r.takesFrames() {
 			r.link.enqueue(r, unsaved)
 		}
 	}
@@ -268,8 +283,9 @@ func (r *replica) voidVotes() {
 	}
 }
 
-func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodeapi.Verdict) {
+func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodeapi.Verdict, state *nodeapi.EpochState) {
 	w := r.writer
+	isStart := subject == w.start || subject == w.query
 	switch {
 	case r.isDetached:
 	case verdict == nodeapi.VerdictFenced:
@@ -278,17 +294,20 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 		}
 		w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
 			"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
-	case verdict != nodeapi.VerdictSynced && !r.isVoting && subject != w.start: // the link already repeats the start
+	case verdict != nodeapi.VerdictSynced && !r.isVoting && !isStart: // the link already repeats the start
 	case verdict != nodeapi.VerdictSynced:
 		r.isVoting, r.wasRefused = false, true
 		r.link.refused = append(r.link.refused, r)
 		if verdict == nodeapi.VerdictMoved && w.hooks.OnMoved != nil {
 			w.replicator.queueHook(w.hooks.OnMoved)
 		}
-	case subject == w.start:
+	case isStart:
 		r.isVoting = true
 		if r.wasRefused {
 			r.resendUnsaved()
+		}
+		if !w.isVerified() {
+			w.addState(r.link.node, state)
 		}
 	case r.isVoting:
 		subject.votes |= r.voteBit

@@ -16,6 +16,8 @@ const (
 	rateWindow = 4 * time.Second
 	// maxFrameInterval keeps an encoder's pause out of the rates.
 	maxFrameInterval = 250 * time.Millisecond
+	// maxArrivalRateRatio bounds Snapshot.ByteRate by the rate at which bytes arrive, whatever the timestamps say.
+	maxArrivalRateRatio = 1.25
 	// frameIntervalMemory is the number of frames over which Snapshot.FrameInterval is averaged.
 	frameIntervalMemory = 32
 	// A frame that arrives older than maxTimelyAge counts as part of a backlog. If all frames
@@ -31,7 +33,10 @@ const (
 type statistics struct {
 	lastTimestamp       time.Duration
 	seconds, totalBytes float64
-	t1Bytes, t1Count    float64
+	// arrivalSeconds is seconds by the frames' AppendTime.
+	arrivalSeconds   float64
+	lastAppendTime   time.Duration
+	t1Bytes, t1Count float64
 	// catchUpStart is when the current run of frames older than maxTimelyAge began, if isDelayed.
 	catchUpStart time.Duration
 	isDelayed    bool
@@ -47,7 +52,7 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 		s.startEpoch(frame)
 		next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
 	}
-	next.ByteRate = s.totalBytes / s.seconds
+	next.ByteRate = s.totalBytes / max(s.seconds, s.arrivalSeconds/maxArrivalRateRatio)
 	if !s.isDelayed {
 		s.catchUpStart = frame.AppendTime
 	}
@@ -73,16 +78,19 @@ func (s *statistics) startEpoch(frame *Frame) {
 	}
 	totalBytes := float64(kbps) * BytesPerKilobit * weight.Seconds()
 	*s = statistics{lastTimestamp: frame.Timestamp, seconds: weight.Seconds(), totalBytes: totalBytes}
+	s.lastAppendTime, s.arrivalSeconds = frame.AppendTime, s.seconds
 }
 
 // addFrame returns the time since the previous frame.
 func (s *statistics) addFrame(frame *Frame) (interval time.Duration) {
 	interval = min(max(frame.Timestamp-s.lastTimestamp, time.Millisecond), maxFrameInterval)
 	decay := 1 - float64(interval)/float64(rateWindow)
-	for _, sum := range [...]*float64{&s.seconds, &s.totalBytes, &s.t1Bytes, &s.t1Count} {
+	for _, sum := range [...]*float64{&s.seconds, &s.arrivalSeconds, &s.totalBytes, &s.t1Bytes, &s.t1Count} {
 		*sum *= decay
 	}
 	size := float64(frame.MessageBytes)
 	s.lastTimestamp, s.seconds, s.totalBytes = frame.Timestamp, s.seconds+interval.Seconds(), s.totalBytes+size
+	s.arrivalSeconds += min(frame.AppendTime-s.lastAppendTime, maxFrameInterval).Seconds()
+	s.lastAppendTime = frame.AppendTime
 	return interval
 }

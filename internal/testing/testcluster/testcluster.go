@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -37,6 +38,12 @@ type Cluster struct {
 // reports a data race.
 func Start(t testing.TB, spec localcluster.Spec) *Cluster {
 	t.Helper()
+	return StartWithout(t, spec, "")
+}
+
+// StartWithout is Start, but leaves the nodes of role to a later call of Cluster.Start.
+func StartWithout(t testing.TB, spec localcluster.Spec, role cluster.Role) *Cluster {
+	t.Helper()
 	spec.Binary, spec.Directory = testenv.BuildBinary(t, "tuvalo"), t.TempDir()
 	spec.Coordinators, spec.Origins, spec.Relays = cmp.Or(spec.Coordinators, 1), cmp.Or(spec.Origins, 1), cmp.Or(spec.Relays, 1)
 	c := &Cluster{Cluster: testenv.Must(localcluster.New(spec))(t)}
@@ -44,7 +51,12 @@ func Start(t testing.TB, spec localcluster.Spec) *Cluster {
 		c.Close()
 		c.reportFailures(t)
 	})
-	testenv.RequireNoError(t, c.Start(NewContext(t)))
+	for _, node := range c.Nodes {
+		if node.Role != role && !node.Remote {
+			testenv.RequireNoError(t, node.Start())
+		}
+	}
+	testenv.RequireNoError(t, c.WaitReady(NewContext(t)))
 	c.Client = testenv.Must(c.NewClient())(t)
 	t.Cleanup(c.Client.Close)
 	return c

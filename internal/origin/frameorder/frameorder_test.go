@@ -1,0 +1,57 @@
+package frameorder
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/protocol"
+)
+
+func drawEpoch(t *rapid.T) []record.Outline {
+	frames, baseSequence := []record.Outline{{Sequence: 1}}, uint32(1)
+	for index, kind := range rapid.SliceOfN(rapid.Uint8Max(uint8(protocol.T1)), 1, 12).Draw(t, "kinds") {
+		frame := record.Outline{Sequence: uint32(index + 2), Kind: protocol.FrameKind(kind), Timestamp: protocol.Microseconds(index + 1)}
+		if frame.Kind != protocol.Keyframe {
+			frame.Reference = baseSequence
+		}
+		if frames = append(frames, frame); frame.Kind.IsBase() {
+			baseSequence = frame.Sequence
+		}
+	}
+	return frames
+}
+
+func addInRandomOrder(t *rapid.T, frames []record.Outline) (err error) {
+	var history History
+	for _, frame := range rapid.Permutation(frames).Draw(t, "arrivals") {
+		err = cmp.Or(err, history.AddFrame(frame))
+	}
+	return err
+}
+
+func TestValidFramesAreAcceptedInAnyOrderAndTwice(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		if err := addInRandomOrder(t, slices.Repeat(drawEpoch(t), 2)); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestOneInvalidFrameIsDetectedInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		frames := drawEpoch(t)
+		frame := &frames[rapid.IntRange(1, len(frames)-1).Draw(t, "index")]
+		if reference := rapid.Uint32Range(1, frame.Sequence-1).Draw(t, "reference"); frame.Reference != 0 && reference != frame.Reference {
+			frame.Reference = reference
+		} else {
+			frame.Timestamp--
+		}
+		if addInRandomOrder(t, frames) == nil {
+			t.Fatalf("%+v was accepted", *frame)
+		}
+	})
+}

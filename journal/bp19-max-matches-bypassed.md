@@ -1,0 +1,15 @@
+# BP19: a publisher without `starting` bypassed the origin's limits
+
+**Found.** By the model-written [audit](audit.md), as F13.
+
+**Cause.** The origin let the publisher say whether its match was new.
+
+**Fix.** An Activate in epoch 1 also counts as a new match if it has no saved frame, and neither the encoder nor a relay has named
+a frame to this origin. A publisher that announces a frame first still counts as a failover, because a real one looks the same
+while the archive is down.
+
+**Test.** `TestNewMatchWithoutStartingCannotExceedMaxMatches` failed before the fix. It also checks that a failover is admitted.
+
+**Rerun.** There is no script.
+
+**Cost.** None is known.
