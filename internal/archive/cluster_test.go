@@ -49,6 +49,8 @@ type testCluster struct {
 	client     *client.Client
 	// isCatalogDown makes ListArchiveMatches fail, so a node that starts does not become ready.
 	isCatalogDown atomic.Bool
+	// isLookupDown cuts the relay from the coordinators, and arePeersCut the nodes from each other.
+	isLookupDown, arePeersCut atomic.Bool
 
 	mutex   sync.Mutex
 	members map[string]cluster.Node
@@ -59,6 +61,8 @@ type testNode struct {
 	*server
 	disk *archivetest.Disk
 	stop func()
+	// delay precedes the answer to each request, in nanoseconds.
+	delay *atomic.Int64
 }
 
 func startCluster(t testing.TB, config Config) *testCluster {
@@ -75,19 +79,29 @@ func startCluster(t testing.TB, config Config) *testCluster {
 	c.startReplicator(0)
 	c.service = &seal.Service{Nodes: nodeapi.NewClient(c.getView, nil)}
 	t.Cleanup(c.service.Nodes.Close)
-	coordinator := httptest.NewServer(c.newReplayHandler())
-	t.Cleanup(coordinator.Close)
-	c.client = testenv.Must(client.New(client.Options{Coordinators: []string{coordinator.URL}}))(t)
+	c.startRelay(64<<20, unlimitedCapacity{})
 	return c
 }
 
+// startRelay makes client use a new relay.
+func (c *testCluster) startRelay(cacheBytes int64, capacity replay.Capacity) {
+	coordinator := httptest.NewServer(c.newReplayHandler(cacheBytes, capacity))
+	c.t.Cleanup(coordinator.Close)
+	c.client = testenv.Must(client.New(client.Options{Coordinators: []string{coordinator.URL}}))(c.t)
+}
+
 // newReplayHandler serves as a relay, and issues a coordinator's tickets for itself.
-func (c *testCluster) newReplayHandler() http.Handler {
+func (c *testCluster) newReplayHandler(cacheBytes int64, capacity replay.Capacity) http.Handler {
 	security, mux := auth.NewInsecure(), http.NewServeMux()
 	relay := replay.NewService(replay.Config{
-		View: c.getView, VerifyURLToken: security.VerifyURLToken, Capacity: unlimitedCapacity{},
-		CacheBytes: 64 << 20, Logger: discardLogger,
-		LookupMatch: func(_ context.Context, id string) (cluster.MatchRecord, error) { return c.getMatch(id), nil },
+		View: c.getView, VerifyURLToken: security.VerifyURLToken, Capacity: capacity,
+		CacheBytes: cacheBytes, Logger: discardLogger,
+		LookupMatch: func(_ context.Context, id string) (cluster.MatchRecord, error) {
+			if c.isLookupDown.Load() {
+				return cluster.MatchRecord{}, errors.New("no coordinator answers")
+			}
+			return c.getMatch(id), nil
+		},
 	})
 	c.t.Cleanup(relay.Close)
 	mux.Handle(protocol.RecordingPath, relay)
@@ -120,10 +134,14 @@ func (c *testCluster) startNode(id string, disk *archivetest.Disk) {
 }
 
 func (c *testCluster) startServer(env environment) *testNode {
-	env.catalog, env.peers, env.logger = c, nodeapi.NewClient(c.getView, nil), discardLogger
+	env.catalog, env.peers, env.logger = c, nodeapi.NewClient(c.getPeerView, nil), discardLogger
 	s := testenv.Must(openServer(c.config, env))(c.t)
 	ctx, cancel := context.WithCancel(context.Background())
-	listener := httptest.NewServer(s.newHandler(ctx))
+	handler, delay := s.newHandler(ctx), new(atomic.Int64)
+	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		time.Sleep(time.Duration(delay.Load()))
+		handler.ServeHTTP(w, request)
+	}))
 	result := make(chan error, 1)
 	go func() {
 		result <- s.run(ctx, func(ctx context.Context) error {
@@ -131,7 +149,7 @@ func (c *testCluster) startServer(env environment) *testNode {
 			return listener.Config.Close()
 		})
 	}()
-	node := &testNode{server: s, stop: sync.OnceFunc(func() {
+	node := &testNode{server: s, delay: delay, stop: sync.OnceFunc(func() {
 		c.setAddress(env.id, "") // or a parallel test's node could be reached at the old port
 		cancel()
 		testenv.RequireNoError(c.t, <-result)
@@ -196,6 +214,13 @@ func (c *testCluster) getView() *cluster.View {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return &cluster.View{Nodes: maps.Clone(c.members)}
+}
+
+func (c *testCluster) getPeerView() *cluster.View {
+	if c.arePeersCut.Load() {
+		return &cluster.View{}
+	}
+	return c.getView()
 }
 
 func (c *testCluster) updateMatch(id string, update func(*cluster.MatchRecord)) {

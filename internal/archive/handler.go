@@ -142,7 +142,15 @@ func (s *server) findKeyframe(ctx context.Context, query nodeapi.KeyframeQuery) 
 	if err := checkMatchAccess(ctx, query.Match); err != nil {
 		return 0, err
 	}
-	return s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
+	sequence, err := s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
+	if err != nil {
+		return 0, err
+	}
+	summary, err := s.store.GetSummary(query.Match) // after the search, which a deletion may have preceded
+	if summary.Deleted {
+		return 0, protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", query.Match.Name())
+	}
+	return sequence, err
 }
 
 func (s *server) listKeyframes(ctx context.Context, query nodeapi.KeyframeQuery) ([]record.Keyframe, error) {

@@ -85,6 +85,7 @@ func (c *Config) applyDefaults() error {
 
 // epochSealer closes epochs on their archive nodes.
 type epochSealer interface {
+	SealGaps(context.Context, cluster.MatchRecord)
 	SealEpoch(context.Context, cluster.MatchRecord) (last protocol.Microseconds, err error)
 	FindEndedMatches(context.Context, []cluster.Assignment) map[string]protocol.FrameID
 }

@@ -181,6 +181,8 @@ func (f *fixture) SealEpoch(_ context.Context, record cluster.MatchRecord) (last
 
 var lastFrame = protocol.FrameID{Epoch: 1, Sequence: 27}
 
+func (*fixture) SealGaps(context.Context, cluster.MatchRecord) {}
+
 func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
 	ended := map[string]protocol.FrameID{}
 	f.withState(func() {

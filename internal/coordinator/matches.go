@@ -54,7 +54,8 @@ func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
-	return s.updateIncarnation(ctx, id, key, func(match *store.Match) error {
+	var finished cluster.MatchRecord
+	err := s.updateIncarnation(ctx, id, key, func(match *store.Match) error {
 		if err := checkEpoch(match, last.Epoch); err != nil {
 			return err
 		}
@@ -71,8 +72,13 @@ func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, 
 		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, s.getEndTime()
 		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch
 		match.OriginInstances, match.Ending = nil, false            // saves space
+		finished = match.MatchRecord
 		return nil
 	})
+	if err == nil && len(finished.Archives) > 0 {
+		s.sealer.SealGaps(context.WithoutCancel(ctx), finished)
+	}
+	return err
 }
 
 func checkEpoch(match *store.Match, epoch uint32) error {

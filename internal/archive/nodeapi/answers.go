@@ -1,8 +1,11 @@
 package nodeapi
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
@@ -35,21 +38,74 @@ func (a *Answers) CanProveAbsence() bool { return CanProveAbsence(a.Set, a.Repli
 // FormatReasons says why each node that has answered or failed cannot prove that a frame is absent.
 func (a *Answers) FormatReasons() string { return strings.Join(a.reasons, "; ") }
 
-// QueryMatch returns as soon as further answers could add no saved frame. If not
+// AreAllTrusted reports whether every node has answered, and holds each record for which it has ever voted.
+func (a *Answers) AreAllTrusted() bool {
+	isDoubtful := func(replica Replica) bool { return replica.Trust != record.TrustFull }
+	return len(a.Replicas) == ReplicaCount && len(a.Set.ListHolders()) == ReplicaCount &&
+		a.CanProveAbsence() && !slices.ContainsFunc(a.Replicas, isDoubtful)
+}
+
+// FindQuorumEpoch returns the copy of an epoch whose last frame is the highest that a Quorum of replicas has reached.
+// It requires that many replicas.
+func FindQuorumEpoch(replicas []Replica, epoch uint32) record.EpochSummary {
+	var copies []record.EpochSummary
+	for _, replica := range replicas {
+		copies = append(copies, replica.Summary.GetEpoch(epoch))
+	}
+	slices.SortFunc(copies, func(a, b record.EpochSummary) int {
+		return cmp.Compare(b.Frames.GetLast(), a.Frames.GetLast())
+	})
+	return copies[Quorum-1]
+}
+
+// CollectAnswers receives one of responses for each holder of set. It calls judge after each, and returns early
+// once the answers have been sufficient for stragglerTimeout. getReplica converts the body of a response.
+func CollectAnswers[T any](
+	ctx context.Context, set cluster.ReplicaSet, responses <-chan Response[T], getReplica func(T) Replica,
+	judge func(*Answers) (isSufficient bool, stragglerTimeout time.Duration),
+) *Answers {
+	answers := &Answers{Set: set}
+	var timeout <-chan time.Time
+	for range set.ListHolders() {
+		select {
+		case response := <-responses:
+			answers.Add(getReplica(response.Body), response.Err)
+		case <-timeout:
+			return answers
+		case <-ctx.Done():
+			answers.Add(Replica{}, ctx.Err())
+			return answers
+		}
+		timeout = nil
+		if isSufficient, stragglerTimeout := judge(answers); isSufficient {
+			timeout = time.After(stragglerTimeout)
+		}
+	}
+	return answers
+}
+
+// QueryMatch returns soon after further answers could add no saved frame. If not
 // isFinal, the union may lack saved frames.
 func (c *Client) QueryMatch(
 	ctx context.Context, match *cluster.MatchRecord,
 ) (answers *Answers, union record.Summary, isFinal bool) {
 	queries := []ReplicaQuery{NewReplicaQuery(&match.Assignment)}
 	responses := CallNodes[[1]Replica](context.WithoutCancel(ctx), c, match.ListHolders(), ReplicasPath, queries)
-	answers = &Answers{Set: match.ReplicaSet}
-	for range match.ListHolders() {
-		response := <-responses
-		answers.Add(response.Body[0], response.Err)
-		union, isFinal = MergeReplicas(match, answers.Replicas)
-		if isFinal && !union.HasLostFrames() {
-			break
+	getReplica := func(body [1]Replica) Replica { return body[0] }
+	answers = CollectAnswers(ctx, match.ReplicaSet, responses, getReplica, func(a *Answers) (bool, time.Duration) {
+		union, isFinal = MergeReplicas(match, a.Replicas)
+		// One node alone may have missed a tombstone or a seal.
+		isSufficient := isFinal && (union.Deleted || len(a.Replicas) >= Quorum) &&
+			!union.HasLostFrames() && !slices.ContainsFunc(union.Epochs, hasUnsealedGap)
+		if union.Deleted || union.IsSelfContained(match.Epoch) {
+			return isSufficient, 0
 		}
-	}
+		return isSufficient, c.StragglerTimeout
+	})
 	return answers, union, isFinal
+}
+
+// hasUnsealedGap reports whether another node could add frames to the replay of a closed epoch.
+func hasUnsealedGap(epoch record.EpochSummary) bool {
+	return (epoch.Ended || epoch.SequenceLimit != 0) && len(epoch.ListUnproven()) > 0
 }

@@ -24,12 +24,17 @@ const (
 	// ResponseTimeout bounds the wait for a JSON response, or for the next frame.
 	ResponseTimeout = 2 * time.Second
 	readBufferSize  = 32 << 10
+
+	defaultStragglerTimeout = 150 * time.Millisecond
 )
 
 var errStalled = fmt.Errorf("no frame within %v", ResponseTimeout)
 
 // Client calls archive nodes by ID. It is safe for concurrent use.
 type Client struct {
+	// StragglerTimeout is how long CollectAnswers waits for further nodes once the answers suffice.
+	StragglerTimeout time.Duration
+
 	getView    func() *cluster.View
 	httpClient *http.Client
 	// failureTimes maps a node to the clock.Now of its last failure in readFromAny.
@@ -38,7 +43,10 @@ type Client struct {
 
 // NewClient returns a client that finds addresses with getView. tlsConfig may be nil.
 func NewClient(getView func() *cluster.View, tlsConfig *tls.Config) *Client {
-	return &Client{getView: getView, httpClient: httpapi.NewClient(tlsConfig), failureTimes: &sync.Map{}}
+	return &Client{
+		StragglerTimeout: defaultStragglerTimeout,
+		getView:          getView, httpClient: httpapi.NewClient(tlsConfig), failureTimes: &sync.Map{},
+	}
 }
 
 // Close releases idle connections.

@@ -33,6 +33,9 @@ func (e EpochSummary) HasUnboundedLoss() bool {
 
 // RemoveUnacknowledged returns sequences without those that the epoch's seal proves unacknowledged.
 func (e EpochSummary) RemoveUnacknowledged(sequences RangeSet) RangeSet {
+	if len(e.Gaps) > 0 {
+		sequences = sequences.Subtract(e.Gaps)
+	}
 	if e.SequenceLimit == 0 || sequences.GetLast() < e.SequenceLimit {
 		return sequences
 	}

@@ -101,16 +101,6 @@ func (s *Summary) GetLastFrame() protocol.FrameID {
 	return protocol.FrameID{}
 }
 
-// GetDuration returns the time from the start of the first epoch with frames to the last frame.
-func (s *Summary) GetDuration() protocol.Microseconds {
-	for _, epoch := range s.Epochs {
-		if len(epoch.Frames) > 0 && epoch.Descriptor != nil {
-			return s.GetEpoch(s.GetLastFrame().Epoch).LastTimestamp - epoch.Descriptor.TimestampBase
-		}
-	}
-	return 0
-}
-
 // HasFrames reports whether s has every frame of other.
 func (s *Summary) HasFrames(other *Summary) bool {
 	return !slices.ContainsFunc(other.Epochs, func(epoch EpochSummary) bool {

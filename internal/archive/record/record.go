@@ -49,7 +49,8 @@ const (
 	TypeEnd
 	// TypeSeal seals Epoch and all lower epochs. A Timestamp other than 0 says that
 	// all their acknowledged frames have lower timestamps. A Sequence other than 0 says
-	// that all acknowledged frames of Epoch have lower sequences.
+	// that all acknowledged frames of Epoch have lower sequences. With a Reference other than 0,
+	// it instead says that no frame from Reference to Sequence was acknowledged.
 	TypeSeal
 	// TypeTombstone deletes the match permanently.
 	TypeTombstone
@@ -104,6 +105,13 @@ func NewEpoch(match cluster.MatchKey, epoch uint32, descriptor *Descriptor) Reco
 func NewSeal(match cluster.MatchKey, epoch, sequenceLimit uint32, timestampLimit protocol.Microseconds) Record {
 	seal := NewMarker(TypeSeal, match, protocol.FrameID{Epoch: epoch, Sequence: sequenceLimit})
 	seal.Timestamp = timestampLimit.Duration()
+	return seal
+}
+
+// NewGapSeal returns a record of TypeSeal that names unacknowledged sequences, of which none is 0.
+func NewGapSeal(match cluster.MatchKey, epoch uint32, sequences Range) Record {
+	seal := NewSeal(match, epoch, sequences.Last, 0)
+	seal.Reference = sequences.First
 	return seal
 }
 

@@ -36,6 +36,8 @@ type EpochSummary struct {
 	Undeniable RangeSet `json:"undeniable,omitempty"`
 	// SequenceLimit is the lowest nonzero sequence of the epoch's seals, or 0. No frame from it on was acknowledged.
 	SequenceLimit uint32 `json:"sequence_limit,omitempty"`
+	// Gaps holds the sequences that seals name as never acknowledged.
+	Gaps RangeSet `json:"gaps,omitempty"`
 	// TailLossVersion is the highest of the records of TypeLoss. It becomes odd when an unknown number
 	// of frames after the last are lost, and even when the encoder continues the epoch.
 	TailLossVersion uint32 `json:"tail_loss_version,omitempty"`
@@ -82,6 +84,9 @@ func (s *Summary) Contains(candidate *Record) bool {
 	case TypeEnd:
 		return epoch.Ended && epoch.EndSequence >= candidate.Sequence
 	case TypeSeal:
+		if candidate.Reference != 0 {
+			return candidate.isRangeIn(epoch.Gaps)
+		}
 		return s.SealedEpoch >= candidate.Epoch &&
 			mergeLimits(epoch.SequenceLimit, candidate.Sequence) == epoch.SequenceLimit &&
 			mergeLimits(epoch.TimestampLimit, protocol.ToMicroseconds(candidate.Timestamp)) == epoch.TimestampLimit
@@ -89,11 +94,16 @@ func (s *Summary) Contains(candidate *Record) bool {
 		merged := s.Manifest
 		return !merged.Merge(candidate.parseManifest())
 	case TypeLoss:
-		return candidate.getTailLossVersion() <= epoch.TailLossVersion && (candidate.Reference > candidate.Sequence ||
-			len(RangeSet{{candidate.Reference, candidate.Sequence}}.Subtract(epoch.Undeniable)) == 0)
+		return candidate.getTailLossVersion() <= epoch.TailLossVersion && candidate.isRangeIn(epoch.Undeniable)
 	default:
 		return false
 	}
+}
+
+// isRangeIn reports whether set has every sequence from r.Reference to r.Sequence.
+func (r *Record) isRangeIn(set RangeSet) bool {
+	index := set.findIndex(r.Sequence)
+	return r.Reference > r.Sequence || index < len(set) && set[index].First <= r.Reference
 }
 
 // mergeLimits returns the lower of two limits, where 0 means none.
@@ -133,7 +143,10 @@ func (s *Summary) Add(added *Record) {
 		epoch.Ended, epoch.EndSequence = true, added.Sequence
 	case TypeSeal:
 		s.SealedEpoch = max(s.SealedEpoch, added.Epoch)
-		if timestamp != 0 || added.Sequence != 0 {
+		if added.Reference != 0 {
+			epoch := s.ensureEpoch(added.Epoch)
+			epoch.Gaps = epoch.Gaps.Add(Range{added.Reference, added.Sequence})
+		} else if timestamp != 0 || added.Sequence != 0 {
 			epoch := s.ensureEpoch(added.Epoch)
 			epoch.SequenceLimit = mergeLimits(epoch.SequenceLimit, added.Sequence)
 			epoch.TimestampLimit = mergeLimits(epoch.TimestampLimit, timestamp)
@@ -167,6 +180,9 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 		}
 		if epoch.SequenceLimit != 0 || epoch.TimestampLimit != 0 {
 			markers = append(markers, NewSeal(match, epoch.Epoch, epoch.SequenceLimit, epoch.TimestampLimit))
+		}
+		for _, sequences := range epoch.Gaps {
+			markers = append(markers, NewGapSeal(match, epoch.Epoch, sequences))
 		}
 		for _, sequences := range epoch.Undeniable {
 			markers = append(markers, NewLoss(match, epoch.Epoch, sequences))
@@ -209,6 +225,7 @@ func (s *Summary) Clone() Summary {
 	clone.Epochs = slices.Clone(s.Epochs)
 	for index := range clone.Epochs {
 		clone.Epochs[index].Frames = slices.Clone(clone.Epochs[index].Frames)
+		clone.Epochs[index].Gaps = slices.Clone(clone.Epochs[index].Gaps)
 		clone.Epochs[index].Undeniable = slices.Clone(clone.Epochs[index].Undeniable)
 	}
 	return clone

@@ -28,6 +28,7 @@ func (a *Auditor) DescribeRecording(ctx context.Context, key cluster.MatchKey) (
 		return 0, 0, errIncomplete
 	}
 	for _, epoch := range copies.union.Epochs {
+		epoch.Frames = epoch.RemoveUnacknowledged(epoch.Frames)
 		missingFrameCount += int(max(epoch.EndSequence, epoch.Frames.GetLast()))
 		for _, sequences := range epoch.Frames {
 			missingFrameCount -= int(sequences.Last - sequences.First + 1)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
@@ -33,17 +34,51 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 		return last, fmt.Errorf("too few reconciled archive nodes sealed epoch %d of match %s (%s)",
 			match.Epoch, match.Match, answers.FormatReasons())
 	}
-	limits := nodeapi.MergeRequest{ReplicaQuery: request.ReplicaQuery, Markers: planLimits(&union, match.Epoch, last)}
-	s.sendLimits(ctx, limits)
+	s.sendLimits(ctx, nodeapi.MergeRequest{ReplicaQuery: request.ReplicaQuery, Markers: planLimits(answers, match.Epoch)})
 	return last, nil
 }
 
-// planLimits returns the seals that tell replays that a third node's later frames were not saved.
-// They are permanent, so none may exclude a lost frame, which can return with an old disk.
-func planLimits(union *record.Summary, lastEpoch uint32, lastTimestamp protocol.Microseconds) (limits record.Summary) {
+// SealGaps makes the gaps of a finished match permanent, so that a returning node cannot change its recording.
+// It does nothing without a gap, or unless a quorum has the End.
+func (s *Service) SealGaps(ctx context.Context, match cluster.MatchRecord) {
+	answers, union, _ := s.Nodes.QueryMatch(ctx, &match)
+	request := nodeapi.SealRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
+	for _, epoch := range union.Epochs {
+		if len(epoch.ListUnproven()) > 0 {
+			request.Epoch = epoch.Epoch
+		}
+	}
+	answers.Replicas = slices.DeleteFunc(answers.Replicas, func(replica nodeapi.Replica) bool { return !replica.Summary.HasEnd() })
+	if request.Epoch == 0 || union.HasLostFrames() || !answers.CanProveAbsence() {
+		return
+	}
+	if answers = s.sendSeal(ctx, request); answers.CanProveAbsence() {
+		s.sendLimits(ctx, nodeapi.MergeRequest{ReplicaQuery: request.ReplicaQuery, Markers: planLimits(answers, request.Epoch)})
+	}
+}
+
+// planLimits returns the seals that tell replays that a third node's other frames were not saved. answers must
+// prove absence. The seals are permanent, so none may exclude a lost frame, which can return with an old disk.
+func planLimits(answers *nodeapi.Answers, lastEpoch uint32) (limits record.Summary) {
+	union := nodeapi.MergeSummaries(answers.Replicas)
+	var lastTimestamp protocol.Microseconds
 	for index := range lastEpoch {
-		if epoch := union.GetEpoch(index + 1); epoch.SequenceLimit == 0 && !hasLostTail(epoch) {
-			limits.Add(new(record.NewSeal("", epoch.Epoch, epoch.Frames.GetLast()+1, 0)))
+		epoch := union.GetEpoch(index + 1)
+		hasLoss, tail := len(epoch.Undeniable) > 0 || epoch.TailLossVersion != 0, epoch
+		isOpen := !epoch.Ended && epoch.SequenceLimit == 0 && epoch.TimestampLimit == 0
+		if epoch.Epoch == lastEpoch && isOpen && !hasLoss && answers.AreAllTrusted() {
+			// The recording would change if the only node with the last frames crashed before their repair.
+			tail = nodeapi.FindQuorumEpoch(answers.Replicas, epoch.Epoch)
+		}
+		last := tail.Frames.GetLast()
+		lastTimestamp = max(lastTimestamp, tail.LastTimestamp)
+		if epoch.SequenceLimit == 0 && !hasLostTail(epoch) {
+			limits.Add(new(record.NewSeal("", epoch.Epoch, last+1, 0)))
+		}
+		if last > 0 && !hasLoss {
+			for _, gap := range (record.RangeSet{{First: 1, Last: last}}).Subtract(epoch.Frames) {
+				limits.Add(new(record.NewGapSeal("", epoch.Epoch, gap)))
+			}
 		}
 	}
 	if !slices.ContainsFunc(union.Epochs, hasLostTail) {
@@ -59,17 +94,10 @@ func hasLostTail(epoch record.EpochSummary) bool {
 func (s *Service) sendSeal(ctx context.Context, request nodeapi.SealRequest) *nodeapi.Answers {
 	nodes := request.ListHolders()
 	responses := nodeapi.CallNodes[nodeapi.Replica](context.WithoutCancel(ctx), s.Nodes, nodes, nodeapi.SealPath, request)
-	answers := &nodeapi.Answers{Set: request.ReplicaSet}
-	for count := 0; count < len(nodes) && !answers.CanProveAbsence(); count++ {
-		select {
-		case response := <-responses:
-			answers.Add(response.Body, response.Err)
-		case <-ctx.Done():
-			answers.Add(nodeapi.Replica{}, ctx.Err())
-			return answers
-		}
-	}
-	return answers
+	return nodeapi.CollectAnswers(ctx, request.ReplicaSet, responses, func(body nodeapi.Replica) nodeapi.Replica { return body },
+		func(answers *nodeapi.Answers) (bool, time.Duration) {
+			return answers.CanProveAbsence(), s.Nodes.StragglerTimeout
+		})
 }
 
 // sendLimits waits for a quorum. Without the limits a replay needs more nodes, but is still right.

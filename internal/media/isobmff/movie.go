@@ -170,6 +170,9 @@ func NewWriter(file File, movie *Movie, name codec.Name) (*Writer, error) {
 
 // WriteFrame appends frame, whose reference must have been written.
 func (w *Writer) WriteFrame(frame *protocol.Frame) error {
+	if err := CheckPayload(w.codec, frame.Payload); err != nil {
+		return err
+	}
 	w.buffer = AppendSampleData(w.buffer[:0], w.codec, frame.Payload)
 	_, err := w.file.Write(w.buffer)
 	if err == nil {

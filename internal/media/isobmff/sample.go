@@ -34,6 +34,22 @@ func DescribeSample(name codec.Name, frame *protocol.Frame) Sample {
 	return sample
 }
 
+// ErrNoStartCode refuses an H.264 frame of which a sample would omit all or the beginning.
+var ErrNoStartCode = protocol.Errorf(protocol.CodeBadFrame,
+	"an H.264 frame does not begin with an Annex B start code, so MP4 cannot hold it; export the match as .h264")
+
+// CheckPayload returns an error if AppendSampleData cannot convert payload.
+func CheckPayload(name codec.Name, payload []byte) error {
+	if name != codec.H264 {
+		return nil
+	}
+	prefix, _, hasStartCode := bytes.Cut(payload, []byte{0, 0, 1})
+	if !hasStartCode || len(bytes.TrimLeft(prefix, "\x00")) > 0 {
+		return ErrNoStartCode
+	}
+	return nil
+}
+
 // AppendSampleData appends a frame's payload as MP4 stores it: H.264 with lengths in place of start
 // codes, and AV1 without its temporal delimiter. Parameter sets stay, so they may change in a track.
 func AppendSampleData(buffer []byte, name codec.Name, payload []byte) []byte {

@@ -67,6 +67,9 @@ func (p *plan) acquireBatch(
 	ctx context.Context, first protocol.FrameID, last uint32,
 ) (frames []record.Record, release func(), err error) {
 	s := p.service
+	if err := p.checkExistence(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := s.loads.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}

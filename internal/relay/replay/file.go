@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"tuvalo.example/spectator/internal/media"
@@ -70,7 +71,7 @@ func (p *plan) checkFile() (codec string, err error) {
 }
 
 // writeFile aborts the response after a failure that it could not foresee.
-func (s *Service) writeFile(ctx context.Context, w http.ResponseWriter, planned *plan) error {
+func (e *exchange) writeFile(ctx context.Context, w http.ResponseWriter, planned *plan) error {
 	codec, err := planned.checkFile()
 	if err != nil {
 		return err
@@ -79,14 +80,30 @@ func (s *Service) writeFile(ctx context.Context, w http.ResponseWriter, planned 
 	if err != nil {
 		return protocol.Errorf(protocol.CodeBadRequest, "%v", err)
 	}
+	if !e.request.ProtoAtLeast(1, 1) {
+		// Without chunks, only the length tells a proxy that a body was cut short. That costs a second read.
+		var size byteCounter
+		if err := planned.streamEpochs(ctx, &fileWriter{output: &size}); err != nil {
+			return err
+		}
+		w.Header().Set("Content-Length", strconv.FormatInt(int64(size), 10))
+	}
 	w.Header().Set("Content-Type", contentType)
 	setFileName(w, planned.info.Match+extension)
 	output := bufio.NewWriterSize(w, outputBufferSize)
 	if err := planned.streamEpochs(ctx, &fileWriter{output: output}); err != nil {
-		s.abortResponse(ctx, planned.info.Match, err)
+		e.service.abortResponse(ctx, planned.info.Match, err)
 	}
 	_ = output.Flush() // fails only if the client has disconnected
 	return nil
+}
+
+// byteCounter is an io.Writer that discards its input.
+type byteCounter int64
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
 }
 
 func setFileName(w http.ResponseWriter, name string) {

@@ -59,32 +59,59 @@ func (r *recording) loadFragment(p *plan, segment *protocol.Segment) (*fragment,
 	}
 	defer s.loads.Release(1)
 	s.loadCount.Inc()
-	var frames []record.Record
-	for len(frames) <= int(segment.Last-segment.First) {
-		next := protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First + uint32(len(frames))}
-		batch, _, err := latest.newestPlan.readBatch(s.ctx, next, segment.Last, largeBatchSize)
-		if err != nil {
-			return nil, err
-		}
-		frames = append(frames, batch...)
-	}
-	return packageFrames(p.getEpoch(segment.Epoch), frames, segment.End.Duration())
+	return latest.newestPlan.packageSegment(s.ctx, p.getEpoch(segment.Epoch), segment)
 }
 
-func packageFrames(epoch *plannedEpoch, frames []record.Record, end time.Duration) (*fragment, error) {
+// packageSegment holds at most one batch of frames that is not counted in the cache's budget.
+func (p *plan) packageSegment(ctx context.Context, epoch *plannedEpoch, segment *protocol.Segment) (*fragment, error) {
 	name := codec.FindName(epoch.Descriptor.Config.Codec)
-	samples, dataSize := make([]isobmff.Sample, len(frames)), 0
-	for index := range frames {
-		samples[index] = isobmff.DescribeSample(name, &frames[index].Frame)
+	batch, _, err := p.readBatch(ctx, segment.GetFirstFrame(), segment.Last, largeBatchSize)
+	if err != nil {
+		return nil, err
+	}
+	dataSize, err := p.measureSegment(ctx, name, segment, batch)
+	if err != nil {
+		return nil, err
+	}
+	samples := make([]isobmff.Sample, segment.Last-segment.First+1)
+	headerSize := isobmff.GetFragmentHeaderSize(batch[0].Timestamp+epoch.shift, len(samples))
+	release, err := p.service.cache.reserveBytes(int64(headerSize + dataSize))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	content := make([]byte, headerSize, headerSize+dataSize)
+	for index := range samples {
+		if len(batch) == 0 {
+			next := protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First + uint32(index)}
+			if batch, _, err = p.readBatch(ctx, next, segment.Last, largeBatchSize); err != nil {
+				return nil, err
+			}
+		}
+		samples[index] = isobmff.DescribeSample(name, &batch[0].Frame)
 		samples[index].Timestamp += epoch.shift
-		dataSize += int(samples[index].Size)
+		if err := isobmff.CheckPayload(name, batch[0].Payload); err != nil {
+			return nil, err
+		}
+		content, batch = isobmff.AppendSampleData(content, name, batch[0].Payload), batch[1:]
 	}
-	header, err := isobmff.EncodeFragmentHeader(frames[0].Sequence, samples, end)
-	content := append(make([]byte, 0, len(header)+dataSize), header...)
-	for index := range frames {
-		content = isobmff.AppendSampleData(content, name, frames[index].Payload)
+	header, err := isobmff.EncodeFragmentHeader(segment.First, samples, segment.End.Duration())
+	copy(content, header)
+	return &fragment{content: content, dataOffset: headerSize}, err
+}
+
+// measureSegment returns the size of the samples of segment. It asks the archive's index about those after firstBatch.
+func (p *plan) measureSegment(
+	ctx context.Context, name codec.Name, segment *protocol.Segment, firstBatch []record.Record,
+) (size int, err error) {
+	var samples []isobmff.Sample
+	if last := firstBatch[len(firstBatch)-1].Sequence; last < segment.Last {
+		samples, err = p.service.fetchSamples(ctx, p, segment.Epoch, record.Range{First: last + 1, Last: segment.Last})
 	}
-	return &fragment{content: content, dataOffset: len(header)}, err
+	for index := range firstBatch {
+		samples = append(samples, isobmff.DescribeSample(name, &firstBatch[index].Frame))
+	}
+	return sumSampleSizes(samples), err
 }
 
 // acquireInitialization returns the initialization segment that name derives from keyframe.

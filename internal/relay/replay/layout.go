@@ -9,6 +9,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
 )
@@ -100,6 +101,12 @@ func (s *Service) fetchParts(p *plan, segments []protocol.Segment) ([]moviePart,
 		queries.Go(func() error {
 			sequences := record.Range{First: segments[first].First, Last: segments[end-1].Last}
 			samples, err := s.fetchSamples(ctx, p, segments[first].Epoch, sequences)
+			for index := range samples {
+				samples[index].Timestamp += p.getEpoch(segments[first].Epoch).shift
+				if samples[index].Size == 0 && codec.FindName(p.getConfig(segments[first].Epoch).Codec) == codec.H264 {
+					err = isobmff.ErrNoStartCode
+				}
+			}
 			for index := first; index < end && err == nil; index++ {
 				segment := segments[index]
 				parts[index] = moviePart{
@@ -128,10 +135,6 @@ func (s *Service) fetchSamples(
 		}
 		samples = append(samples, page...)
 		query.First += uint32(len(page))
-	}
-	shift := p.getEpoch(epoch).shift
-	for index := range samples {
-		samples[index].Timestamp += shift
 	}
 	return samples, nil
 }

@@ -27,6 +27,15 @@ type listing struct {
 
 func newListing(p *plan, frames frameIndex) *listing {
 	l := &listing{plan: p, index: cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted)}
+	if trimmed := p.trimToQuorum(); trimmed != nil {
+		storedCount := len(l.index.Segments)
+		l.index = cutSegments(trimmed, frames, false)
+		// One segment is the usual difference between nodes. With more, an absent node may have saved them.
+		if storedCount > len(l.index.Segments)+1 && !p.areAllTrusted && l.index.Error == nil {
+			const format = "too few archive nodes answered to be sure that the last frames of match %s are saved"
+			l.index.Error = protocol.AsError(newPublicError(format, p.info.Match))
+		}
+	}
 	l.settled, l.playlistError = l.index.Segments, l.index.Error
 	isComplete := l.index.Complete
 	if p.isInterrupted && !isComplete && l.index.Error == nil {

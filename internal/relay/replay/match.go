@@ -68,9 +68,16 @@ func (t *matchTracker) startLookup(maxAge time.Duration) <-chan struct{} {
 }
 
 func (t *matchTracker) finishLookup(found cluster.MatchRecord, err error) {
+	_ = t.applyLookup(found, err) // getRecord returns it
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.awaited, t.isLookedUp, t.lookedUpAt = nil, true, clock.Now()
+}
+
+// applyLookup returns the coordinators' final answer that they no longer have the incarnation, or nil.
+func (t *matchTracker) applyLookup(found cluster.MatchRecord, err error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	switch {
 	case err != nil && protocol.AsError(err).IsRetryable():
 	case err != nil:
@@ -82,4 +89,5 @@ func (t *matchTracker) finishLookup(found cluster.MatchRecord, err error) {
 	default:
 		t.match, t.err = &found, found.CheckRecorded()
 	}
+	return t.err
 }

@@ -43,6 +43,9 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 			return nil, err
 		}
 	}
+	if last := l.index.LastTimestamp.Duration(); requested.from > last {
+		return nil, l.plan.newLateStartError(requested.from, last)
+	}
 	if len(segments) == 0 || requested.from >= l.index.Segments[len(l.index.Segments)-1].End.Duration() {
 		return nil, protocol.Errorf(protocol.CodeBadRequest,
 			"match %s has no complete segment in the requested range", l.plan.info.Match)

@@ -3,7 +3,6 @@ package replay
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -35,6 +33,10 @@ type plan struct {
 	// quorumError is the error for any frame that is absent from union, or nil if the
 	// nodes that answered can prove its absence or know that it is lost.
 	quorumError error
+	// areAllTrusted is true if a frame that fewer than two of sources hold is not saved.
+	areAllTrusted bool
+	// checkExistence is set for a stream. It returns an error once the match may have been deleted.
+	checkExistence func(context.Context) error
 	// lossError describes the first lost frames that the replay has passed.
 	lossError error
 	// epochs holds the epochs that have frames. The replay starts at firstSequence
@@ -44,15 +46,10 @@ type plan struct {
 	firstSequence uint32
 }
 
+// plannedEpoch has the fields of a record.ReplayedEpoch.
 type plannedEpoch struct {
 	record.EpochSummary
-	// limit is the stored timestamp from which on frames were never acknowledged.
-	limit time.Duration
-	// shift is added to the stored timestamps. It is 0 unless the epoch began without
-	// an archive quorum, below frames of an earlier epoch that may be acknowledged.
-	shift time.Duration
-	// start is the shifted timestamp base.
-	start time.Duration
+	limit, shift, start time.Duration
 }
 
 func (s *Service) createPlan(
@@ -71,6 +68,7 @@ func (s *Service) createPlan(
 		answerCount:   len(answers.Replicas),
 		lastEpoch:     max(match.Epoch, union.GetLastEpoch()),
 		firstSequence: 1,
+		areAllTrusted: answers.AreAllTrusted(),
 	}
 	p.isInterrupted = match.Abandoned
 	if match.IsFinished() {
@@ -103,79 +101,12 @@ func (s *Service) createPlan(
 }
 
 func (p *plan) planEpochs() error {
-	limit := unbounded
-	for _, epoch := range slices.Backward(p.union.Epochs) {
-		if epoch.TimestampLimit != 0 {
-			limit = min(limit, epoch.TimestampLimit.Duration())
-		}
-		epoch.Frames = epoch.RemoveUnacknowledged(epoch.Frames)
-		if len(epoch.Frames) == 0 {
-			continue
-		}
-		if epoch.Descriptor == nil {
-			return fmt.Errorf("no archive node that answered holds the codec configuration of epoch %d", epoch.Epoch)
-		}
-		start := epoch.Descriptor.TimestampBase.Duration()
-		planned := plannedEpoch{EpochSummary: epoch, limit: limit, start: start}
-		if epoch.HasUnboundedLoss() { // a coordinator of an earlier release sets a limit despite the loss
-			planned.limit = unbounded
-		}
-		p.epochs = append(p.epochs, planned)
+	epochs, err := p.union.ListReplayedEpochs()
+	for _, epoch := range epochs {
+		p.epochs = append(p.epochs, plannedEpoch{epoch.EpochSummary, epoch.Limit, epoch.Shift, epoch.Start})
+		p.info.Start, p.info.End = protocol.ToMicroseconds(epochs[0].Start), protocol.ToMicroseconds(epoch.End)
 	}
-	slices.Reverse(p.epochs)
-	for index := range p.epochs {
-		epoch, previousEnd := &p.epochs[index], p.info.End.Duration()
-		if index == 0 {
-			p.info.Start = epoch.Descriptor.TimestampBase
-		} else if epoch.start <= previousEnd {
-			epoch.shift = previousEnd + isobmff.DefaultFrameDuration - epoch.start
-			epoch.start += epoch.shift
-		}
-		lastTimestamp := min(epoch.LastTimestamp.Duration(), epoch.limit-time.Microsecond)
-		p.info.End = protocol.ToMicroseconds(lastTimestamp + epoch.shift)
-	}
-	return nil
-}
-
-// findStart selects the last keyframe at or before the requested start.
-func (p *plan) findStart(ctx context.Context) error {
-	from := p.requested.from
-	if from > p.info.End.Duration() {
-		return cmp.Or(p.quorumError, p.checkLoss(p.union.GetLastFrame()), protocol.Errorf(protocol.CodeBadRequest,
-			"from %v is after the last saved frame of match %s, at %v", from, p.info.Match, p.info.End.Duration()))
-	} else if from <= p.info.Start.Duration() {
-		return nil
-	}
-	for index, epoch := range p.epochs {
-		if epoch.start <= from {
-			p.firstIndex = index
-		}
-	}
-	epoch := &p.epochs[p.firstIndex]
-	timestamp := min(from-epoch.shift, epoch.limit-time.Microsecond)
-	query := nodeapi.KeyframeQuery{Match: p.key, Epoch: epoch.Epoch, Timestamp: protocol.ToMicroseconds(timestamp)}
-	var nodes []string
-	for _, source := range p.sources {
-		nodes = append(nodes, source.Node)
-	}
-	responses := nodeapi.CallNodes[uint32](ctx, p.nodes, nodes, nodeapi.KeyframePath, query)
-	var failures []error
-	unsearched := epoch.Frames
-	for range nodes {
-		response := <-responses
-		if response.Err != nil {
-			failures = append(failures, response.Err)
-			continue
-		}
-		source := nodeapi.FindReplica(p.sources, response.Node)
-		p.firstSequence = max(p.firstSequence, response.Body)
-		unsearched = unsearched.Subtract(source.Summary.GetEpoch(epoch.Epoch).Frames)
-	}
-	// A later keyframe may be among the frames that only the failed nodes hold.
-	if unsearched.GetLast() <= p.firstSequence {
-		return nil
-	}
-	return errors.Join(failures...)
+	return err
 }
 
 // checkLoss returns an error if a frame after the given one is lost.
@@ -183,9 +114,7 @@ func (p *plan) checkLoss(after protocol.FrameID) error {
 	for _, epoch := range p.union.Epochs {
 		for _, lost := range epoch.ListLost() {
 			if first := (protocol.FrameID{Epoch: epoch.Epoch, Sequence: lost.First}); first.Compare(after) > 0 {
-				return protocol.Errorf(protocol.CodeDataLoss,
-					"the archive has lost saved frames of match %s, the first at frame %d of epoch %d",
-					p.info.Match, first.Sequence, first.Epoch)
+				return protocol.NewLossError(p.info.Match, first)
 			}
 		}
 	}

@@ -2,12 +2,14 @@ package replay
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	minSnapshotAge = 100 * time.Millisecond
 	// maxRecordAge is how often coordinators are asked about a match while its archive nodes agree.
 	maxRecordAge = 10 * time.Second
+	// confirmationTimeout bounds the lookup without which one archive node's copy is not served.
+	confirmationTimeout = 2 * time.Second
 
 	maxRecordingCount    = 2048
 	recordingIdleTimeout = time.Minute
@@ -138,5 +142,32 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if !isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}
+	if err == nil && planned.answerCount < min(nodeapi.Quorum, len(match.ListHolders())) {
+		err = r.confirmExistence(ctx)
+	}
 	return planned, err
+}
+
+// confirmExistence needs a coordinator's current answer, because one archive node may have missed a deletion.
+func (r *recording) confirmExistence(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	found, err := r.service.LookupMatch(ctx, r.match)
+	if err != nil && protocol.AsError(err).IsRetryable() {
+		const format = "too few archive nodes and coordinators answered to be sure that match %s still exists"
+		return fmt.Errorf("%w (%v)", newPublicError(format, r.match), err.Error())
+	}
+	return r.tracker.applyLookup(found, err)
+}
+
+// newExistenceCheck returns the plan.checkExistence of a plan that has just been created.
+func (r *recording) newExistenceCheck() func(context.Context) error {
+	checkedAt := clock.Now()
+	return func(ctx context.Context) (err error) {
+		if clock.Now()-checkedAt > maxSnapshotAge {
+			_, err = r.createPlan(ctx, interval{to: unbounded}, maxRecordAge)
+			checkedAt = clock.Now()
+		}
+		return err
+	}
 }

@@ -141,7 +141,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	case "replay":
 		return s.runDownload(func() error { return e.serveStream(s.writeMessages) })
 	case "recording":
-		return s.runDownload(func() error { return e.serveStream(s.writeFile) })
+		return s.runDownload(func() error { return e.serveStream(e.writeFile) })
 	case "recording.mp4":
 		return s.runDownload(e.serveMovie)
 	}
@@ -162,6 +162,7 @@ func (e *exchange) serveStream(respond func(context.Context, http.ResponseWriter
 	if err != nil {
 		return err
 	}
+	planned.checkExistence = e.newExistenceCheck()
 	e.writer.Header().Set("Cache-Control", "no-store")
 	return respond(ctx, e.writer, planned)
 }

@@ -1,0 +1,241 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// startWithoutRepair returns a cluster whose nodes all hold the first savedCount frames of match m.
+func startWithoutRepair(t *testing.T, savedCount uint32) *testCluster {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	w := c.startEpoch("m", 0).appendFrames(1, savedCount).waitForState(fmt.Sprintf("[{1 %d}]", savedCount))
+	c.waitForRepair("m", savedCount, nodeIDs...)
+	w.Close()
+	c.arePeersCut.Store(true)
+	return c
+}
+
+// storeFrames gives frames of the first epoch of match m to ids.
+func (c *testCluster) storeFrames(first, last uint32, ids ...string) {
+	var frames []record.Record
+	for sequence := first; sequence <= last; sequence++ {
+		frames = append(frames, record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, sequence)})
+	}
+	for _, id := range ids {
+		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), frames...))
+	}
+}
+
+// storeEnd finishes match m on every node and in the catalog.
+func (c *testCluster) storeEnd(last protocol.FrameID) {
+	for _, node := range c.nodes {
+		testenv.RequireNoError(c.t, node.store.Merge(c.t.Context(), record.NewMarker(record.TypeEnd, "m", last)))
+	}
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.EndedAt, match.Epoch, match.LastSequence = protocol.MatchEnded, time.Now(), last.Epoch, last.Sequence
+	})
+}
+
+// hideNode makes a running node unreachable until reveal.
+func (c *testCluster) hideNode(id string) (reveal func()) {
+	url := c.getView().Nodes[id].InternalURL
+	c.setAddress(id, "")
+	return func() { c.setAddress(id, url) }
+}
+
+func (c *testCluster) fetchResource(resource string) (*http.Response, error) {
+	return testenv.Must(c.client.OpenRecording(c.t.Context(), "m"))(c.t).Get(c.t.Context(), resource)
+}
+
+func (c *testCluster) requireLastListedFrame(expected uint32) {
+	c.t.Helper()
+	recording := testenv.Must(c.client.OpenRecording(c.t.Context(), "m"))(c.t)
+	index := testenv.Must(recording.GetIndex(c.t.Context(), ""))(c.t)
+	if len(index.Segments) == 0 || index.Segments[len(index.Segments)-1].Last != expected {
+		c.t.Fatalf("the index is %+v; expected it to end with frame %d", index, expected)
+	}
+}
+
+func TestFramesOnOneNodeAreNeitherListedNorCounted(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 95, "c")
+	reveal := c.hideNode("a")
+	c.requireLastListedFrame(20)
+	reveal()
+	reveal = c.hideNode("c")
+	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	reveal()
+	c.hideNode("a")
+	_, union, _ := c.service.Nodes.QueryMatch(t.Context(), new(c.getMatch("m")))
+	if duration := union.GetDuration().Duration(); duration != 24*archivetest.FrameInterval {
+		t.Errorf("the duration is %v; expected that of 25 frames", duration)
+	}
+}
+
+func TestSealOfAllNodesExcludesAFrameThatOneCrashCouldRemove(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 26, "a")
+	c.service.Nodes.StragglerTimeout = time.Minute
+	c.nodes["c"].disk.SyncMutex.Lock()
+	time.AfterFunc(100*time.Millisecond, c.nodes["c"].disk.SyncMutex.Unlock)
+	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	c.storeEnd(protocol.FrameID{Epoch: 2})
+	c.hideNode("c")
+	c.requireLastListedFrame(25)
+}
+
+func TestIndexWaitsForTheNodeWithTheLastFrameOfASeal(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 26, "a")
+	reveal := c.hideNode("c")
+	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	reveal()
+	c.storeEnd(protocol.FrameID{Epoch: 2})
+	c.nodes["a"].delay.Store(int64(300 * time.Millisecond))
+	c.requireLastListedFrame(26)
+}
+
+func TestReturningNodeFillsNoGapOfAFinishedMatch(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.storeFrames(16, 30, "a")
+	c.storeFrames(31, 40, nodeIDs...)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 40})
+	reveal := c.hideNode("a")
+	c.service.SealGaps(t.Context(), c.getMatch("m"))
+	const expected = "map[1:[{1 15} {31 40}]] [{1 16 30}] complete"
+	c.requireReplay("m", expected)
+	reveal()
+	reveal = c.hideNode("b")
+	c.requireReplay("m", expected)
+	c.requireRange("m", 2500*time.Millisecond, 0, "map[1:[{11 15} {31 40}]] [{1 16 30}] complete")
+	reveal()
+	c.cutPower("a", "c")
+	c.requireReplay("m", expected)
+}
+
+func TestOneCopyIsServedOnlyWhileACoordinatorKnowsTheMatch(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 15})
+	const complete = "map[1:[{1 15}]] [] complete"
+	c.hideNode("a")
+	c.isLookupDown.Store(true)
+	c.requireReplay("m", complete)
+	c.hideNode("b")
+	c.requireReplay("m", "unavailable")
+	c.isLookupDown.Store(false)
+	c.requireReplay("m", complete)
+}
+
+func TestEveryResourceRefusesFromAfterTheLastFrame(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 15})
+	for _, resource := range []string{"replay", "recording", "recording.mp4"} {
+		_, err := c.fetchResource(resource + "?from=1400001us") //nolint:bodyclose // an error has no body
+		testenv.RequireErrorContains(t, err, "bad_request: from 1.400001s is after the last")
+	}
+}
+
+// Over HTTP/1.0, only the length tells a complete body from a truncated one.
+func TestRecordingHasALengthOverHTTP10(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	chunked := testenv.Must(c.fetchResource("recording"))(t)
+	defer chunked.Body.Close()
+	conn := testenv.Must(net.Dial("tcp", chunked.Request.URL.Host))(t)
+	defer conn.Close()
+	testenv.Must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\n\r\n", chunked.Request.URL.Path))(t)
+	response := testenv.Must(http.ReadResponse(bufio.NewReader(conn), nil))(t)
+	defer response.Body.Close()
+	actual, expected := testenv.Must(io.ReadAll(response.Body))(t), testenv.Must(io.ReadAll(chunked.Body))(t)
+	if response.ContentLength != int64(len(expected)) || !slices.Equal(actual, expected) {
+		t.Errorf("Content-Length is %d, and the body has %d bytes; expected %d", response.ContentLength, len(actual), len(expected))
+	}
+}
+
+// A relay would take 0 for the absence of a keyframe, and start at frame 1 of a node without the tombstone.
+func TestKeyframeQueryFailsAfterADeletion(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), record.Record{Type: record.TypeTombstone, Match: "m"}))
+	query := nodeapi.KeyframeQuery{Match: "m", Epoch: 1, Timestamp: protocol.ToMicroseconds(time.Second)}
+	response := <-nodeapi.CallNodes[uint32](t.Context(), c.service.Nodes, []string{"a"}, nodeapi.KeyframePath, query)
+	testenv.RequireCode(t, response.Err, protocol.CodeUnknownMatch)
+}
+
+// countingCapacity sums the CPU cost of reads from the archive, which is twice their size.
+type countingCapacity struct {
+	unlimitedCapacity
+	cost atomic.Int64
+}
+
+func (c *countingCapacity) WaitForCPU(_ context.Context, byteCount int) error {
+	c.cost.Add(int64(byteCount))
+	return nil
+}
+
+// saveGOP adds a second epoch to match m, ends it, and returns the name of that epoch's segment.
+func (c *testCluster) saveGOP(codec string, payloads ...[]byte) string {
+	descriptor := &record.Descriptor{Config: protocol.StreamConfig{Epoch: 2, Codec: codec}, TimestampBase: 1e7}
+	records := []record.Record{record.NewEpoch("m", 2, descriptor)}
+	for index, payload := range payloads {
+		frame := protocol.Frame{Payload: payload}
+		frame.Epoch, frame.Sequence, frame.Reference = 2, uint32(index+1), uint32(index)
+		frame.Timestamp = descriptor.TimestampBase.Duration() + time.Duration(index)*time.Millisecond
+		if index > 0 {
+			frame.Kind = protocol.T0
+		}
+		records = append(records, record.Record{Type: record.TypeFrame, Match: "m", Frame: frame})
+	}
+	for _, node := range c.nodes {
+		testenv.RequireNoError(c.t, node.store.Merge(c.t.Context(), records...))
+	}
+	c.storeEnd(records[len(records)-1].FrameID)
+	recording := testenv.Must(c.client.OpenRecording(c.t.Context(), "m"))(c.t)
+	return testenv.Must(recording.GetIndex(c.t.Context(), "2-0-"))(c.t).Segments[0].Name
+}
+
+func TestSegmentIsChargedToTheCacheBeforeItIsRead(t *testing.T) {
+	c := startWithoutRepair(t, 1)
+	var payloads [][]byte
+	for index := range 24 {
+		payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, 256<<10))
+	}
+	name := c.saveGOP("vp8", payloads...)
+	c.startRelay(7<<20, unlimitedCapacity{})
+	response := testenv.Must(c.fetchResource(name))(t)
+	defer response.Body.Close()
+	if body := testenv.Must(io.ReadAll(response.Body))(t); !bytes.HasSuffix(body, slices.Concat(payloads...)) {
+		t.Errorf("the segment of %d bytes does not end with its frames", len(body))
+	}
+
+	const cacheBytes = 4 << 20
+	capacity, recorder := &countingCapacity{}, httptest.NewRecorder()
+	c.newReplayHandler(cacheBytes, capacity).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, response.Request.URL.Path, nil))
+	if readBytes := capacity.cost.Load() / 2; recorder.Code != http.StatusServiceUnavailable || readBytes > cacheBytes {
+		t.Errorf("status %d after %d bytes were read; expected 503 within the cache's %d", recorder.Code, readBytes, cacheBytes)
+	}
+}
+
+func TestH264FrameWithoutAStartCodeIsNotPackaged(t *testing.T) {
+	c := startWithoutRepair(t, 1)
+	name := c.saveGOP("avc1.42c01f", []byte("\x00\x00\x01\x65a"), []byte("\x00\x00\x00\x02\x41b"))
+	for _, resource := range []string{name, "recording.mp4?from=10s"} {
+		_, err := c.fetchResource(resource) //nolint:bodyclose // an error has no body
+		testenv.RequireCode(t, err, protocol.CodeBadFrame)
+	}
+}

@@ -1,0 +1,88 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/protocol"
+)
+
+func (p *plan) newLateStartError(from, lastTimestamp time.Duration) error {
+	return protocol.Errorf(protocol.CodeBadRequest,
+		"from %v is after the last saved frame of match %s, at %v", from, p.info.Match, lastTimestamp)
+}
+
+// findStart selects the last keyframe at or before the requested start.
+func (p *plan) findStart(ctx context.Context) error {
+	from, end := p.requested.from, p.info.End.Duration()
+	if from > end {
+		return cmp.Or(p.quorumError, p.checkLoss(p.union.GetLastFrame()), p.newLateStartError(from, end))
+	} else if from <= p.info.Start.Duration() {
+		return nil
+	}
+	for index, epoch := range slices.Backward(p.epochs) {
+		if epoch.start > from {
+			continue
+		}
+		keyframe, err := p.findReplayedKeyframe(ctx, &epoch, min(from-epoch.shift, epoch.limit-time.Microsecond))
+		if keyframe != 0 || err != nil {
+			p.firstIndex, p.firstSequence = index, keyframe
+			return err
+		}
+	}
+	return nil
+}
+
+// findReplayedKeyframe is findKeyframe without the keyframes that a seal excludes.
+func (p *plan) findReplayedKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp time.Duration) (uint32, error) {
+	for {
+		keyframe, err := p.findKeyframe(ctx, epoch, timestamp)
+		if err != nil || epoch.Frames.Contains(keyframe) {
+			return keyframe, err
+		}
+		previous := epoch.Frames.Subtract(record.RangeSet{{First: keyframe, Last: math.MaxUint32}}).GetLast()
+		if previous == 0 {
+			return 0, nil
+		}
+		frame, err := p.readFrame(ctx, protocol.FrameID{Epoch: epoch.Epoch, Sequence: previous})
+		if err != nil || frame.Timestamp >= timestamp { // an earlier release saved decreasing timestamps
+			return 0, err
+		}
+		timestamp = frame.Timestamp
+	}
+}
+
+// findKeyframe returns the sequence of the last stored keyframe of epoch at or before timestamp, or 0.
+func (p *plan) findKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp time.Duration) (uint32, error) {
+	query := nodeapi.KeyframeQuery{Match: p.key, Epoch: epoch.Epoch, Timestamp: protocol.ToMicroseconds(timestamp)}
+	var nodes []string
+	for _, source := range p.sources {
+		nodes = append(nodes, source.Node)
+	}
+	responses := nodeapi.CallNodes[uint32](ctx, p.nodes, nodes, nodeapi.KeyframePath, query)
+	var failures []error
+	var keyframe uint32
+	unsearched := epoch.Frames
+	for range nodes {
+		response := <-responses
+		if response.Err != nil {
+			failures = append(failures, response.Err)
+			continue
+		}
+		source := nodeapi.FindReplica(p.sources, response.Node)
+		keyframe = max(keyframe, response.Body)
+		unsearched = unsearched.Subtract(source.Summary.GetEpoch(epoch.Epoch).Frames)
+	}
+	// A later keyframe may be among the frames that only the failed nodes hold.
+	if unsearched.GetLast() <= keyframe {
+		return keyframe, nil
+	}
+	return 0, fmt.Errorf("find the keyframe at %v: %w", timestamp, errors.Join(failures...))
+}
