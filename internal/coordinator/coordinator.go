@@ -116,6 +116,8 @@ type server struct {
 	grantSlots chan struct{}
 	keyUsage   keyUsage
 
+	lastOldNode atomic.Pointer[oldNode]
+
 	refreshMutex sync.Mutex // serializes refreshNodes
 
 	issuer    *joins.Issuer

@@ -73,6 +73,9 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	if s.store.IsRemovedArchive(heartbeat.ID) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "archive node %q was removed; start it with a new --id and an empty --data-dir", heartbeat.ID)
 	}
+	if err := s.checkRelease(&heartbeat); err != nil {
+		return nil, err
+	}
 	reply, err := s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
 	reply.MissingTokenKeys = s.keyUsage.listMissingKeys(time.Now(), s.security.ListTokenKeys(), heartbeat.Role, heartbeat.TokenKeys)
 	return reply, err
@@ -84,7 +87,7 @@ func (s *server) handleLookupMatch(request *http.Request, match string) (any, er
 		return nil, err
 	}
 	route, err := s.signRoute(record.Assignment)
-	return membership.MatchReply{Record: record, Route: route}, err
+	return membership.MatchReply{Record: record, Route: route, MayBeStale: !s.store.HasQuorum()}, err
 }
 
 func (s *server) handleEndMatch(request *http.Request, match string) (any, error) {

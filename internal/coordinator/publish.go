@@ -37,6 +37,9 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, token aut
 	default:
 		return protocol.Grant{}, protocol.Errorf(protocol.CodeOverloaded, "%d publish requests are already in progress", maxConcurrentGrants)
 	}
+	if err := s.checkReleasesForGrant(); err != nil {
+		return protocol.Grant{}, err
+	}
 	s.recordTokenUse(cluster.RoleOrigin, token)
 	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID)
 	if err != nil {

@@ -1,9 +1,13 @@
 package coordinator
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -43,4 +47,29 @@ func TestRestartedCoordinatorDoubtsNothingThatItsPeersHaveCompared(t *testing.T)
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
 	f.startMatch(0, "final")
 	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key(), scheduledKey)
+}
+
+func TestLookupPrefersACoordinatorWithAQuorum(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 1, Archives: 3}, Config{})
+	f.startMatch(0, "final")
+	f.stopNodes("coordinator-1", "coordinator-2")
+	f.waitForQuorum(0, false)
+	majority := httptest.NewServer(jsonHandler(func(*http.Request, string) (any, error) {
+		return membership.MatchReply{Record: cluster.MatchRecord{State: protocol.MatchEnded}}, nil
+	}))
+	minority := httptest.NewServer(jsonHandler(func(*http.Request, string) (any, error) { return nil, errStarting }))
+	for peer, expected := range map[*httptest.Server]protocol.MatchState{majority: protocol.MatchEnded, minority: protocol.MatchLive} {
+		t.Cleanup(peer.Close)
+		for range 20 { // each agent has a random order
+			agent := membership.New(membership.Config{Coordinators: []string{f.internalURLs[0], peer.URL}})
+			f.waitForCondition("the state "+string(expected), func() bool {
+				match, _, _ := agent.LookupMatch(t.Context(), "final")
+				return match.State == expected
+			})
+			stopped, stop := context.WithCancel(t.Context())
+			stop()
+			agent.Run(stopped) // closes its connections
+		}
+	}
 }

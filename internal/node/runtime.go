@@ -176,8 +176,9 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 		}
 	})
 	var drainRequested <-chan struct{}
+	var oldCoordinatorFound <-chan error
 	if rt.Membership != nil {
-		drainRequested = rt.Membership.DrainRequested()
+		drainRequested, oldCoordinatorFound = rt.Membership.DrainRequested(), rt.Membership.OldCoordinatorFound()
 		services.Go(func() { rt.Membership.Run(serviceContext) })
 	}
 	rt.Logger.Info("node started", "role", rt.Self.Role, "version", version.String(),
@@ -193,6 +194,8 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 		return err
 	case <-ctx.Done():
 	case <-drainRequested:
+	case err := <-oldCoordinatorFound:
+		return errors.Join(err, rt.drainRole(stopRole, result))
 	}
 	return rt.drainRole(stopRole, result)
 }

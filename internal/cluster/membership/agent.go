@@ -45,11 +45,12 @@ type Config struct {
 
 // coordinatorLink is the agent's state for one coordinator.
 type coordinatorLink struct {
-	url         string
-	wake        chan struct{} // requests a heartbeat ahead of the interval
-	reachable   atomic.Bool   // the last heartbeat was answered
-	wasDelayed  bool          // see Heartbeat.WasDelayed; owned by runLink
-	missingKeys []string      // of the last heartbeat's reply; guarded by Agent.keyMutex
+	url                  string
+	wake                 chan struct{} // requests a heartbeat ahead of the interval
+	reachable            atomic.Bool   // the last heartbeat was answered
+	wasDelayed           bool          // see Heartbeat.WasDelayed; owned by runLink
+	compatibleGeneration uint64        // the last Version.Generation that passed checkRelease; owned by runLink
+	missingKeys          []string      // of the last heartbeat's reply; guarded by Agent.keyMutex
 }
 
 // Agent is a node's client of the coordinators. It is safe for concurrent use.
@@ -72,6 +73,8 @@ type Agent struct {
 	// These record a HeartbeatReply of any kind, and one with RequiresURLToken.
 	hasReply, requiresURLToken atomic.Bool
 
+	oldCoordinatorErrors chan error
+
 	mergerMutex sync.Mutex
 	merger      *merger
 
@@ -86,7 +89,7 @@ func New(config Config) *Agent {
 	agent := &Agent{
 		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
-		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
+		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)), oldCoordinatorErrors: make(chan error, 1),
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
@@ -220,6 +223,9 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, address, &heartbeat, &reply)
 	a.setMissingKeys(link, reply.MissingTokenKeys)
 	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
+		return err
+	}
+	if err := a.checkRelease(ctx, link, heartbeat, &reply); err != nil {
 		return err
 	}
 	if reply.RequiresURLToken {

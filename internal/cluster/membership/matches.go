@@ -12,15 +12,53 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// callTimeout bounds one attempt at one coordinator.
-const callTimeout = 4 * time.Second
+const (
+	// callTimeout bounds one attempt at one coordinator.
+	callTimeout = 4 * time.Second
+	// currentReplyTimeout bounds the search for a better answer than one with MatchReply.MayBeStale.
+	currentReplyTimeout = time.Second
+)
 
 // LookupMatch returns the record of match in any state, and its signed route.
 // A live match needs no quorum. Without a record the error is CodeUnknownMatch.
 func (a *Agent) LookupMatch(ctx context.Context, match string) (record cluster.MatchRecord, route string, err error) {
-	var reply MatchReply
-	err = a.callAny(ctx, http.MethodGet, formatMatchPath(match), nil, &reply)
+	reply, err := a.FetchMatchReply(ctx, match)
 	return reply.Record, reply.Route, err
+}
+
+// FetchMatchReply is LookupMatch for callers that need MatchReply.MayBeStale.
+func (a *Agent) FetchMatchReply(ctx context.Context, match string) (reply MatchReply, err error) {
+	err = a.callAny(ctx, http.MethodGet, formatMatchPath(match), nil, &reply)
+	if err == nil && reply.MayBeStale {
+		return a.findCurrentReply(ctx, match, reply)
+	}
+	return reply, err
+}
+
+// findCurrentReply asks all coordinators at once, and returns fallback unless one of them has a quorum.
+func (a *Agent) findCurrentReply(ctx context.Context, match string, fallback MatchReply) (MatchReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, currentReplyTimeout)
+	defer cancel()
+	type result struct {
+		reply MatchReply
+		err   error
+	}
+	// Waiting for coordinators that are known to be unreachable would delay every lookup.
+	links := slices.DeleteFunc(slices.Clone(a.links), func(link *coordinatorLink) bool { return a.hasReply.Load() && !link.reachable.Load() })
+	results := make(chan result, len(links))
+	for _, link := range links {
+		go func() {
+			var reply MatchReply
+			err := httpapi.CallJSON(ctx, a.callClient, http.MethodGet, a.self.Cluster.AddToURL(link.url+formatMatchPath(match)), nil, &reply)
+			results <- result{reply, err}
+		}()
+	}
+	for range links {
+		if r := <-results; r.err == nil && !r.reply.MayBeStale || r.err != nil && !protocol.AsError(r.err).IsRetryable() {
+			return r.reply, r.err
+		}
+	}
+	return fallback, nil
 }
 
 // EndMatch marks match as ended. It is idempotent, and fails with

@@ -66,6 +66,8 @@ type HeartbeatReply struct {
 type MatchReply struct {
 	Record cluster.MatchRecord `json:"record"`
 	Route  string              `json:"route"`
+	// MayBeStale is true if the coordinator has no quorum, so the others may have changed the record.
+	MayBeStale bool `json:"may_be_stale,omitempty"`
 }
 
 // EndRequest is the body of POST MatchesPath/{match}/end.

@@ -144,7 +144,11 @@ func TestCoordinatorWithoutForwardPrefixIsAskedAtItsPublicURL(t *testing.T) {
 			w.WriteHeader(forwardedStatus)
 		}
 	}))
-	f.coordinator.HandleFunc(membership.HeartbeatPath, func(w http.ResponseWriter, _ *http.Request) {
+	f.coordinator.HandleFunc(membership.HeartbeatPath, func(w http.ResponseWriter, request *http.Request) {
+		if err := httpapi.ReadJSON(request, 1<<20, new(membership.Heartbeat)); err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
 		reply := membership.HeartbeatReply{Version: membership.Version{Generation: 1}, Nodes: []cluster.Node{
 			{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL},
 		}}
