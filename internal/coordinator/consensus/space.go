@@ -22,6 +22,11 @@ const (
 	reclaimPauseFactor = 4
 	// minReclaimBytes is the least waste that is worth a compaction or a defragmentation.
 	minReclaimBytes = 1 << 20
+	// releaseCommitCount commits follow a compaction. bbolt counts its pages as used until one commit after
+	// the end of the earlier reads has released them, and another has updated the statistics.
+	releaseCommitCount = 3
+	// minOvertakingWriteCount writes during those commits can make another compaction necessary.
+	minOvertakingWriteCount = 4
 )
 
 // spaceReclaimer keeps one member's database file proportional to its current records.
@@ -30,8 +35,9 @@ type spaceReclaimer struct {
 	member *Member
 	server *etcdserver.EtcdServer
 	// compactedBytes were in use after the last compaction.
-	compactedBytes       int64
-	defragmentedRevision int64
+	compactedBytes                          int64
+	compactedRevision, defragmentedRevision int64
+	remainingCommitCount                    int
 }
 
 func (m *Member) reclaimSpace(ctx context.Context, server *etcdserver.EtcdServer) {
@@ -50,18 +56,19 @@ func (r *spaceReclaimer) reclaimOnce(ctx context.Context) error {
 		return nil
 	}
 	backend, revision, quota := r.server.Backend(), r.server.KV().Rev(), r.member.config.QuotaBytes
+	isOvertaken := r.releasePages(ctx, revision)
 	alarms := slices.DeleteFunc(r.server.Alarms(), func(alarm *etcdserverpb.AlarmMember) bool {
 		return alarm.Alarm != etcdserverpb.AlarmType_NOSPACE
 	})
 	// Scattered deletions free no whole page, so SizeInUse cannot tell what a full database would gain.
 	isUrgent := (len(alarms) > 0 || backend.Size() >= quota) && revision != r.defragmentedRevision
 	r.compactedBytes = min(r.compactedBytes, backend.SizeInUse())
-	if isUrgent || backend.SizeInUse()-r.compactedBytes > max(minReclaimBytes, r.compactedBytes/8) {
+	if isUrgent || isOvertaken || backend.SizeInUse()-r.compactedBytes > max(minReclaimBytes, r.compactedBytes/8) {
 		_, err := r.server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: revision, Physical: true})
 		if err != nil && !errors.Is(err, mvcc.ErrCompacted) { // by another member
 			return err
 		}
-		r.compactedBytes = backend.SizeInUse()
+		r.compactedBytes, r.compactedRevision, r.remainingCommitCount = backend.SizeInUse(), revision, releaseCommitCount
 	}
 	if isUrgent || backend.Size() > 2*backend.SizeInUse()+minReclaimBytes {
 		if err := r.defragment(ctx, revision); err != nil {
@@ -72,6 +79,21 @@ func (r *spaceReclaimer) reclaimOnce(ctx context.Context) error {
 		return nil
 	}
 	return r.clearAlarms(ctx, alarms)
+}
+
+// releasePages makes one of the commits after a compaction. At the last, it reports whether so many
+// records were rewritten meanwhile that compactedBytes may consist largely of their old versions.
+func (r *spaceReclaimer) releasePages(ctx context.Context, revision int64) (isOvertaken bool) {
+	if r.remainingCommitCount == 0 {
+		return false
+	}
+	r.server.Backend().ForceCommit()
+	if r.remainingCommitCount--; r.remainingCommitCount > 0 {
+		return false
+	}
+	allKeys := &etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true, Serializable: true}
+	response, err := r.server.Range(ctx, allKeys)
+	return err == nil && revision-r.compactedRevision > max(minOvertakingWriteCount, response.Count/8)
 }
 
 // defragment does nothing while a peer defragments, so that two coordinators keep answering.
