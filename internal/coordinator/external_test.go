@@ -61,12 +61,23 @@ func TestExternalEtcdHoldsTheRecords(t *testing.T) {
 }
 
 // The restored cluster has the same ID and a higher revision, so no response reveals the restore.
-func TestRestoredExternalEtcdReplacesTheCache(t *testing.T) {
+func TestRestoredExternalEtcdReplacesTheCache(t *testing.T) { checkExternalEtcdRestore(t, false) }
+
+func TestRestoreOfAnExternalEtcdIsNoticedAfterARestart(t *testing.T) {
+	checkExternalEtcdRestore(t, true)
+}
+
+func checkExternalEtcdRestore(t *testing.T, restartsFirst bool) {
 	t.Parallel()
 	directory, backup := filepath.Join(t.TempDir(), "etcd"), filepath.Join(t.TempDir(), "etcd")
 	etcd, stopEtcd := startExternalEtcd(t, directory, anyLoopbackAddress)
 	address := etcd.Clients[0].Addr().String()
 	f := startWithExternalEtcd(t, address)
+	if loadCount := f.lastStore.LoadCount(); restartsFirst {
+		stopEtcd()
+		etcd, stopEtcd = startExternalEtcd(t, directory, address)
+		f.waitForCondition("the store has loaded again", func() bool { return f.lastStore.LoadCount() > loadCount })
+	}
 	f.startMatch(0, "a")
 	etcd.Server.Backend().ForceCommit()
 	testenv.RequireNoError(t, os.CopyFS(backup, durableFiles{os.DirFS(directory)}))

@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -36,16 +37,8 @@ type ExternalConfig struct {
 // stream breaks. The client would silently resume at the same revision, but a cluster that was
 // restored meanwhile has another history under those numbers.
 func RunExternal(ctx context.Context, config ExternalConfig, use ClientUser) error {
-	var onWatchStream atomic.Pointer[func()]
-	observeStream := func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-		if method == etcdserverpb.Watch_Watch_FullMethodName {
-			(*onWatchStream.Load())()
-		}
-		return open(ctx, description, conn, method, options...)
-	}
 	clientConfig := clientv3.Config{
-		DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(observeStream)},
-		Endpoints:   config.Endpoints, Logger: zap.NewNop(), // every failure is also returned to the caller
+		Endpoints: config.Endpoints, Logger: zap.NewNop(), // every failure is also returned to the caller
 		DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: peerTimeout,
 	}
 	if config.CA != "" || config.Cert != "" || config.Key != "" {
@@ -55,22 +48,40 @@ func RunExternal(ctx context.Context, config ExternalConfig, use ClientUser) err
 			return fmt.Errorf("load --etcd-ca, --etcd-cert and --etcd-key: %w", err)
 		}
 	}
-	client, err := clientv3.New(clientConfig)
+	for ctx.Err() == nil {
+		if err := runSession(ctx, clientConfig, use); err != nil {
+			return fmt.Errorf("--etcd-endpoints: %w", err)
+		}
+	}
+	return nil
+}
+
+// runSession ends at its client's second watch stream. Each session has its own client, because
+// a shared one would reuse that stream, and the next break would then look like the first stream.
+func runSession(ctx context.Context, config clientv3.Config, use ClientUser) error {
+	session, endSession := context.WithCancel(ctx)
+	defer endSession()
+	var hasStream atomic.Bool
+	observeStream := func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		if method == etcdserverpb.Watch_Watch_FullMethodName && hasStream.Swap(true) {
+			endSession()
+		}
+		return open(ctx, description, conn, method, options...)
+	}
+	// A request that has waited through the break must not take the restored records for current ones.
+	guardRequest := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(session, cancel)()
+		return cmp.Or(invoke(ctx, method, request, reply, conn, options...), session.Err())
+	}
+	config.DialOptions = []grpc.DialOption{grpc.WithChainStreamInterceptor(observeStream), grpc.WithChainUnaryInterceptor(guardRequest)}
+	client, err := clientv3.New(config)
 	if err != nil {
-		return fmt.Errorf("--etcd-endpoints: %w", err)
+		return err
 	}
 	defer client.Close()
-	for ctx.Err() == nil {
-		session, endSession := context.WithCancel(ctx)
-		var hasStream atomic.Bool
-		onWatchStream.Store(new(func() {
-			if hasStream.Swap(true) {
-				endSession()
-			}
-		}))
-		use(session, client)
-		endSession()
-	}
+	use(session, client)
 	return nil
 }
 
