@@ -138,3 +138,79 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [A first test run within five minutes](test-duration.md)
 - [The loss of a site](site-loss.md)
 - [Sites](sites.md)
+
+## Bugs: lost data
+
+- [LD8: the origin confirmed frames that a replay dropped or misordered](ld8-unchecked-frames.md)
+- [A failed sync at start dropped a segment](ld9-failed-sync-at-start.md)
+- [A seal after a loss hid the frames of a returned disk](ld10-seal-after-loss.md)
+- [A restored node voted on a sealed epoch](ld11-restored-node-votes.md)
+- [LD12: --force-new-cluster applied more than once](ld12-force-new-cluster-twice.md)
+- [LD13: A coordinator on an old disk voted while a second one was down](ld13-restored-coordinator-votes.md)
+- [LD17: Coordinators missed the restore of an external etcd](ld17-external-etcd-restore.md)
+
+## Bugs: security
+
+- [SEC1: A relay's key deleted recordings through the cluster's time](sec1-relay-clocks.md)
+- [SEC2: A relay's certificate replaced archive nodes and read recordings](sec2-relay-access.md)
+- [SEC3: A replay URL reached the live edge after its token had expired](sec3-replay-url-lifetime.md)
+- [SEC4: Callers did not check a server's role](sec4-server-roles.md)
+- [SEC6: timestamps in milliseconds made a relay refuse other matches](sec6-timestamps-in-milliseconds.md)
+- [SEC7: Unlisted claims changed a token's meaning](sec7-token-claims.md)
+
+## Bugs: wrong answers
+
+- [A damaged index gave short MP4 files with status 200](wa1-damaged-index-manifest.md)
+- [An old disk with some of the lost frames cleared `data_loss`](wa5-partial-old-disk.md)
+- [Emptied nodes denied frames after a loss of the coordinator](wa6-emptied-nodes-deny.md)
+- [Damage to the last commit left no loss record](wa7-damaged-last-commit.md)
+- [WA9: a confirmed End was not final](wa9-end-not-final.md)
+- [WA10: Ordinary inputs were misread](wa10-misread-inputs.md)
+- [WA11: A lost H.264 frame went unnoticed](wa11-lost-h264-frame.md)
+- [WA12: Repeated timestamps stretched a recording](wa12-repeated-timestamps.md)
+- [One bad bit made another match fail with `data_loss`](wa15-bad-bit-marks-other-match.md)
+- [An unused grant at a cluster's first start read as a loss](wa16-unused-first-grant.md)
+- [A node lost during a decommission gave a false `data_loss`](wa17-node-loss-during-decommission.md)
+- [Damage to every copy gave `unavailable` once for each frame](wa27-damage-to-every-copy.md)
+- [WA28: `drain` reported a running node as drained](wa28-unconfirmed-drain.md)
+- [WA29: Concurrent removals left two archive nodes](wa29-concurrent-removals.md)
+- [WA30: The status omitted a dead coordinator](wa30-unheard-coordinator.md)
+- [WA31: The status reported a false outage, or health while every viewer was frozen](wa31-false-health.md)
+
+## Bugs: crashes, hangs and outages
+
+- [HG1: a delayed publisher never resumed after a stall](hg1-publisher-never-resumes.md)
+- [HG2: joiners got no keyframe after one short GOP](hg2-no-keyframe-after-short-gop.md)
+- [HG3: joiners got no keyframe from a delayed encoder](hg3-no-keyframe-with-encode-delay.md)
+- [HG4: restarted roots were locked out of the origins](hg4-roots-locked-out.md)
+- [One crash or hung disk during a decommission stopped saving](hg7-decommission-stops-saving.md)
+- [HG8: A crash of a joining coordinator lost the quorum for good](hg8-second-member-crash.md)
+- [Compaction used up the reserve of a full disk](hg15-compaction-uses-reserve.md)
+- [A node exited when the disk filled during a checkpoint](hg16-full-disk-during-checkpoint.md)
+- [HG18: An invalid node.pem broke etcd](hg18-etcd-certificate.md)
+- [HG20: `publish` conflicted with its own previous epoch](hg20-own-epoch-conflict.md)
+- [HG21: A change of color space froze viewers during an outage](hg21-epoch-change-in-outage.md)
+- [An epoch without frames made a complete copy unreplayable](hg22-empty-epoch.md)
+- [A truncated, absent or unreadable index table was never rebuilt](hg23-index-never-rebuilt.md)
+- [HG30: Commands ignored the first signal while a pipe blocked](hg30-blocked-pipes.md)
+
+## Bugs: other broken promises
+
+- [BP10: a match that ended just after an adoption saved nothing](bp10-end-after-adoption.md)
+- [BP11: after an adoption, a reconnecting encoder needed a coordinator](bp11-reconnection-after-adoption.md)
+- [BP12: Viewers missed the first GOP after a source restarted](bp12-source-restart.md)
+- [BP19: a publisher without `starting` bypassed the origin's limits](bp19-max-matches-bypassed.md)
+- [BP21: A truncated token.pub was accepted](bp21-truncated-token-keys.md)
+- [BP23: Rotating the token key stopped the demo matches](bp23-demo-key-rotation.md)
+- [BP24: Input above the rate limits was delayed silently](bp24-excess-rate.md)
+- [BP25: Six valid H.264 containers were refused](bp25-valid-containers.md)
+- [BP32: Ctrl-C on a pipeline often left the match open](bp32-interrupted-pipeline.md)
+- [BP33: `--end-at-eof` ignored a sender that stopped within a frame](bp33-end-at-truncated-pipe.md)
+- [BP34: A damaged FLV tag size ended the input](bp34-flv-tag-size.md)
+
+## Bugs: tests
+
+- [T1: `TestBrowserSite/CardOrder` waited for frames of a match without an encoder](t1-card-order.md)
+- [T1: `network_public_link` lost a fast viewer's frames](t1-public-link.md)
+- [T1: `TestBacklogCountsAMatchWhileItIsCopied` saw a backlog of 0](t1-repair-backlog.md)
+- [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
