@@ -131,7 +131,7 @@ func (c *readCommand) Run() error {
 		timestamp := mathrand.N(summary.GetEpoch(1).LastTimestamp + 1)
 		first, keyframeError := opened.FindKeyframe(match, 1, timestamp)
 		sequences := record.Range{First: first, Last: uint32(timestamp.Duration()/frameInterval) + 1}
-		err := opened.ReadFrames(context.Background(), match, 1, sequences, func([]byte) error {
+		err := opened.ReadFrames(context.Background(), match, 1, record.RangeSet{sequences}, func([]byte) error {
 			if len(firstFrameTimes) == len(gopTimes) {
 				firstFrameTimes = append(firstFrameTimes, time.Since(start))
 			}

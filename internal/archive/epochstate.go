@@ -49,7 +49,7 @@ func (s *server) readEpochState(ctx context.Context, start *record.Record, trust
 
 func (s *server) readOutline(ctx context.Context, start *record.Record, sequence uint32) (record.Outline, error) {
 	var stored record.Record
-	sequences := record.Range{First: sequence, Last: sequence}
+	sequences := record.RangeSet{{First: sequence, Last: sequence}}
 	err := s.store.ReadFrames(ctx, start.Match, start.Epoch, sequences, func(encoded []byte) (err error) {
 		if stored, err = record.ParseUnverified(encoded); err != nil {
 			return err

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -20,6 +21,9 @@ const (
 	// maxRequestSize exceeds a request for nodeapi.MaxBatchSize matches with the longest match and node IDs.
 	maxRequestSize     = 4 << 20
 	responseBufferSize = 32 << 10
+	// A summary above largeSummarySize may be omitted from a batch. An inventory page ends at maxPageSize.
+	largeSummarySize = 8 << 10
+	maxPageSize      = 2 << 20
 	// readerStallTimeout ends a response that its reader has stopped consuming.
 	readerStallTimeout = 5 * time.Minute
 )
@@ -88,8 +92,11 @@ func (s *server) listReplicas(
 ) (replicas []nodeapi.Replica, err error) {
 	replicas = make([]nodeapi.Replica, len(queries))
 	for index := 0; index < len(queries) && err == nil; index++ {
-		if err = checkMatchAccess(ctx, queries[index].Match); err == nil {
-			replicas[index], err = s.getReplica(queries[index])
+		query := queries[index]
+		err = cmp.Or(ctx.Err(), checkMatchAccess(ctx, query.Match))
+		replicas[index].IsOmitted = query.OmitLarge && s.store.EstimateSummarySize(query.Match) > largeSummarySize
+		if err == nil && !replicas[index].IsOmitted {
+			replicas[index], err = s.getReplica(query)
 		}
 	}
 	return replicas, err
@@ -128,11 +135,15 @@ func (s *server) listInventory(
 	if len(keys) == nodeapi.MaxBatchSize {
 		page.Next = keys[len(keys)-1]
 	}
-	for index := 0; index < len(keys) && err == nil; index++ {
+	for index, size := 0, 0; index < len(keys) && err == nil; index++ {
+		if size > maxPageSize {
+			page.Next = keys[index-1]
+			break
+		}
 		entry := nodeapi.InventoryEntry{Match: keys[index]}
 		entry.Replica, err = s.getReplica(nodeapi.ReplicaQuery{Match: entry.Match})
 		if !query.OmitDeleted || !entry.Summary.Deleted {
-			page.Entries = append(page.Entries, entry)
+			page.Entries, size = append(page.Entries, entry), size+entry.Summary.EstimateSize()
 		}
 	}
 	return page, err
@@ -173,7 +184,8 @@ func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
 	output, controller := bufio.NewWriterSize(w, responseBufferSize), http.NewResponseController(w)
 	var writeError error
 	var byteCount int
-	err := s.store.ReadFrames(request.Context(), query.Match, query.Epoch, query.Range, func(encoded []byte) error {
+	ranges := query.ListRanges()
+	err := s.store.ReadFrames(request.Context(), query.Match, query.Epoch, ranges, func(encoded []byte) error {
 		_ = controller.SetWriteDeadline(time.Now().Add(readerStallTimeout)) // the write reports a closed connection
 		_, writeError = output.Write(encoded)
 		byteCount += len(encoded)

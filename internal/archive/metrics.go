@@ -22,7 +22,9 @@ func (s *server) setStoreHooks(options *store.Options) {
 	options.OnCommit = func(latency time.Duration) { commitLatency.Observe(latency.Seconds()) }
 	options.OnCorruption = func(match cluster.MatchKey) {
 		corruptFrames.Inc()
-		s.repairer.Request(match)
+		if s.repairer != nil { // the first sweep covers what store.Open finds
+			s.repairer.Request(match)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -91,4 +92,26 @@ func TestLostFramesReturnWithAnOldDiskUnderANewID(t *testing.T) {
 	d.startArchive(&deployedArchive{id: "archive-9", disk: d.archives[0].disk})
 	waitForLostCount(0)
 	testenv.RequireNoError(t, cmp.Or(encoder.history.checkReplay(t.Context(), &testenv.Must(d.listRecords("all"))(t)[0])))
+}
+
+func TestCopyThatStoppedStoringALiveMatchIsIncomplete(t *testing.T) {
+	testenv.RequireLongTests(t)
+	t.Parallel()
+	d := startDeploymentWithoutArchives(t, Config{}, time.Hour)
+	d.addInitialArchives()
+	encoder := d.publishMatch("m")
+	encoder.waitUntilSaved(t)
+	d.addArchive()
+	d.waitForFullReplication()
+	d.archives[0].disk.FreeBytes.Store(defaultReserveMiB<<20 - 1)
+	testenv.RequireNoError(t, encoder.writeFrame(1000))
+	encoder.waitUntilSaved(t)
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if replication := d.fetchStatus().Replication; replication == nil || replication.UnderReplicatedCount != 1 {
+			return fmt.Errorf("the replication status is %+v; expected 1 under-replicated match", replication)
+		}
+		return nil
+	})
+	d.cutPower(d.archives[1])
+	d.waitForRemovalResult("archive-1", "1 matches have fewer than two copies")
 }

@@ -158,3 +158,13 @@ func checkStoredEndTime(t *testing.T, hasSlowSync bool) {
 	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, time.Now() })
 	waitForStoredTimes()
 }
+
+func TestNodeStartsWithoutASegmentAndCopiesItsFrames(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 10).finishMatch(10)
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.nodes["a"].stop()
+	testenv.RequireNoError(t, c.nodes["a"].disk.Remove(archivetest.SegmentDirectory+"/0000000001.segment"))
+	c.restorePower("a")
+	c.waitForFrameOnDisk("a", "m", 10, true)
+}

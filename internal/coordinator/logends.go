@@ -43,6 +43,9 @@ func (s *server) addDisks(table *nodeTable, set *cluster.ReplicaSet) error {
 	var starting []string
 	for _, id := range set.Archives {
 		report := table.reports[id]
+		if !report.Live && !table.hasHeardEveryNode() {
+			return errStarting // an old disk of this coordinator may list nodes that others have replaced
+		}
 		disk := cmp.Or(report.LogEnd.Disk, storedNodes[id].LogEnd.Disk)
 		set.AddDisk(disk)
 		if report.Live && isArchiveStarting(report, disk) {

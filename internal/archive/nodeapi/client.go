@@ -26,6 +26,8 @@ const (
 	readBufferSize  = 32 << 10
 
 	defaultStragglerTimeout = 150 * time.Millisecond
+	// maxRangeCount bounds the size of a request on FramesPath.
+	maxRangeCount = 16384
 )
 
 var errStalled = fmt.Errorf("no frame within %v", ResponseTimeout)
@@ -98,8 +100,8 @@ func (c *Client) ReadFrames(
 ) error {
 	var visitError error
 	failures := make([]error, len(replicas))
-	for next := uint64(query.First); next <= uint64(query.Last); {
-		query.First = uint32(next)
+	for remaining := query.ListRanges(); len(remaining) > 0; {
+		query.Range, query.LaterRanges = remaining[0], remaining[1:min(len(remaining), maxRangeCount)]
 		source := -1
 		for index := range replicas {
 			if failures[index] == nil && replicas[index].Summary.GetEpoch(query.Epoch).Frames.Contains(query.First) {
@@ -110,17 +112,22 @@ func (c *Client) ReadFrames(
 		if source < 0 {
 			return &UnreadableError{Epoch: query.Epoch, Sequence: query.First, Cause: errors.Join(failures...)}
 		}
+		var visited record.RangeSet
 		err := c.readFromNode(ctx, replicas[source].Node, query, func(frame *record.Record) error {
-			next, visitError = next+1, visit(frame)
+			visited = visited.Add(record.Range{First: query.First, Last: frame.Sequence})
+			visitError = visit(frame)
 			return visitError
 		})
 		if visitError != nil || ctx.Err() != nil {
 			return cmp.Or(visitError, ctx.Err())
 		}
-		if next > uint64(query.First) {
+		if len(visited) > 0 {
 			clear(failures)
 		}
-		failures[source] = fmt.Errorf("%s: %w", replicas[source].Node, err)
+		if len(visited) == 0 || !errors.Is(err, io.EOF) {
+			failures[source] = fmt.Errorf("%s: %w", replicas[source].Node, err)
+		}
+		remaining = remaining.Subtract(visited)
 	}
 	return nil
 }
@@ -150,6 +157,10 @@ func (c *Client) readFromNode(
 	defer body.Close()
 	source := bufio.NewReaderSize(body, readBufferSize)
 	for sequence := query.First; ; sequence++ {
+		if sequence > query.Last && len(query.LaterRanges) > 0 {
+			query.Range, query.LaterRanges = query.LaterRanges[0], query.LaterRanges[1:]
+			sequence = query.First
+		}
 		stallTimer.Reset(ResponseTimeout)
 		frame, err := record.Read(source)
 		stallTimer.Stop()

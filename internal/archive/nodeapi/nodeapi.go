@@ -87,6 +87,8 @@ type ReplicaQuery struct {
 	Match cluster.MatchKey `json:"match"`
 	// ReplicaSet determines the trust of the answer.
 	cluster.ReplicaSet
+	// OmitLarge lets the node answer with Replica.IsOmitted, so that one match does not delay a batch.
+	OmitLarge bool `json:"omit_large,omitempty"`
 }
 
 // NewReplicaQuery returns the query for match.
@@ -109,6 +111,8 @@ type Replica struct {
 	IsTrustPending bool `json:"trust_pending,omitempty"`
 	// DiskTrust is set by a replacement that has not reconciled yet. It covers only the node's own votes.
 	DiskTrust record.Trust `json:"disk_trust,omitempty"`
+	// IsOmitted is the only field of the answer to a query with OmitLarge if the summary is large.
+	IsOmitted bool `json:"omitted,omitempty"`
 }
 
 // SealRequest asks a node to store a record of record.TypeSeal.
@@ -131,6 +135,13 @@ type FramesQuery struct {
 	Match cluster.MatchKey `json:"match"`
 	Epoch uint32           `json:"epoch"`
 	record.Range
+	// LaterRanges follow Range in a response on FramesPath. Earlier releases ignore them.
+	LaterRanges record.RangeSet `json:"later_ranges,omitempty"`
 	// MaxBytes, unless 0, ends a response on FramesPath with the record that reaches this size.
 	MaxBytes int `json:"max_bytes,omitempty"`
+}
+
+// ListRanges returns all sequences that the query asks for.
+func (q *FramesQuery) ListRanges() record.RangeSet {
+	return append(record.RangeSet{q.Range}, q.LaterRanges...)
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -34,6 +35,19 @@ func (s RangeSet) GetLast() uint32 {
 		return 0
 	}
 	return s[len(s)-1].Last
+}
+
+// All yields the sequences in order.
+func (s RangeSet) All() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for _, sequences := range s {
+			for sequence := uint64(sequences.First); sequence <= uint64(sequences.Last); sequence++ {
+				if !yield(uint32(sequence)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Add returns the union of s and added. It reuses the memory of s.

@@ -219,6 +219,15 @@ func (s *Summary) Merge(other *Summary) {
 	}
 }
 
+// EstimateSize approximates the length of the JSON encoding, which grows with every gap and epoch.
+func (s *Summary) EstimateSize() (byteCount int) {
+	const epochSize, rangeSize = 300, 30
+	for _, epoch := range s.Epochs {
+		byteCount += epochSize + rangeSize*(len(epoch.Frames)+len(epoch.Undeniable))
+	}
+	return byteCount
+}
+
 // Clone returns a copy that shares no mutable memory with s.
 func (s *Summary) Clone() Summary {
 	clone := *s

@@ -240,15 +240,17 @@ func (r *round) copyMissing(
 		return copier.Add(ctx, frame)
 	}
 	for _, epoch := range union.Epochs {
-		for _, missing := range epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames) {
-			err = r.Store.CheckWritable()
-			if err == nil {
-				query := nodeapi.FramesQuery{Match: match, Epoch: epoch.Epoch, Range: missing}
-				err = r.Peers.ReadFrames(ctx, peers, query, copyFrame)
-			}
-			if err != nil {
-				return errors.Join(err, copier.Flush(ctx))
-			}
+		missing := epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames)
+		if len(missing) == 0 {
+			continue
+		}
+		err = r.Store.CheckWritable()
+		if err == nil {
+			query := nodeapi.FramesQuery{Match: match, Epoch: epoch.Epoch, Range: missing[0], LaterRanges: missing[1:]}
+			err = r.Peers.ReadFrames(ctx, peers, query, copyFrame)
+		}
+		if err != nil {
+			return errors.Join(err, copier.Flush(ctx))
 		}
 	}
 	return copier.Flush(ctx)

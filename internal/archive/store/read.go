@@ -95,11 +95,11 @@ func (s *Store) locateBlock(match cluster.MatchKey, id protocol.FrameID) (*block
 	return locations, s.index.visitLocations(startKey, endKey, addLocation)
 }
 
-// ReadFrames calls visit with the verified encoding of each frame of a range, in
+// ReadFrames calls visit with the verified encoding of each frame of ranges, in
 // order, and yields to saving. The bytes are valid during the call. It stops with
 // ErrNotHeld at a frame that is missing, or is corrupt and is therefore forgotten.
 func (s *Store) ReadFrames(
-	ctx context.Context, match cluster.MatchKey, epoch uint32, sequences record.Range, visit func(encoded []byte) error,
+	ctx context.Context, match cluster.MatchKey, epoch uint32, ranges record.RangeSet, visit func(encoded []byte) error,
 ) error {
 	summary, err := s.GetSummary(match)
 	if err != nil {
@@ -108,11 +108,11 @@ func (s *Store) ReadFrames(
 	held := summary.GetEpoch(epoch).Frames
 	reader := frameReader{store: s, match: match, locations: new(blockLocations)}
 	defer reader.closeFile()
-	for sequence := uint64(sequences.First); sequence <= uint64(sequences.Last); sequence++ {
-		if !held.Contains(uint32(sequence)) {
+	for sequence := range ranges.All() {
+		if !held.Contains(sequence) {
 			return ErrNotHeld
 		}
-		id := protocol.FrameID{Epoch: epoch, Sequence: uint32(sequence)}
+		id := protocol.FrameID{Epoch: epoch, Sequence: sequence}
 		if err := reader.readFrame(id); err != nil {
 			// Damage usually covers consecutive frames. Finding them all saves the caller a failure for each.
 			for next := err; errors.Is(next, ErrNotHeld) && ctx.Err() == nil && held.Contains(id.Sequence+1); {

@@ -91,7 +91,7 @@ func (s *testStore) saveFrames(first, last uint32, matches ...cluster.MatchKey) 
 // countReadable verifies the frames from first on, until one is not held.
 func (s *testStore) countReadable(match cluster.MatchKey, first uint32) (count uint32) {
 	s.t.Helper()
-	err := s.ReadFrames(s.t.Context(), match, 1, record.Range{First: first, Last: ^uint32(0)}, func(encoded []byte) error {
+	err := s.ReadFrames(s.t.Context(), match, 1, record.RangeSet{{First: first, Last: ^uint32(0)}}, func(encoded []byte) error {
 		parsed, err := record.Parse(encoded)
 		if expected := newFrameRecord(match, first+count); !reflect.DeepEqual(parsed, expected) {
 			s.t.Errorf("read %+v of %s; expected %+v with its payload", parsed.FrameHeader, parsed.Match, expected.FrameHeader)

@@ -105,6 +105,21 @@ func (s *Store) GetSummary(match cluster.MatchKey) (record.Summary, error) {
 	return s.readSummary(match)
 }
 
+// EstimateSummarySize is record.Summary.EstimateSize without the cost of GetSummary. It returns 0 after an error.
+func (s *Store) EstimateSummarySize(match cluster.MatchKey) int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if states := s.listStates(match); len(states) > 0 {
+		return states[0].summary.EstimateSize()
+	}
+	data, closer, err := s.index.database.Get(newMatchKey(prefixSummary, match))
+	if err != nil {
+		return 0
+	}
+	defer closer.Close()
+	return len(data)
+}
+
 // ListMatches returns, in order, the first limit keys after after that start with prefix and have a record.
 func (s *Store) ListMatches(prefix string, after cluster.MatchKey, limit int) ([]cluster.MatchKey, error) {
 	var keys []cluster.MatchKey

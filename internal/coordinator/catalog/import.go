@@ -162,8 +162,11 @@ func (b *importBatch) resolveRecord(
 
 // listReplicas returns the copies of each key that are not empty.
 func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey) [][]nodeapi.Replica {
-	ctx, cancel := context.WithTimeout(ctx, b.nodeTimeout)
-	defer cancel()
+	if b.nodeTimeout < nodeapi.ResponseTimeout { // each request has that timeout, and large summaries take several
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, b.nodeTimeout)
+		defer cancel()
+	}
 	answers := callNodes(b, func(node string) ([]nodeapi.Replica, error) {
 		return b.Nodes.ListReplicas(ctx, node, keys)
 	})

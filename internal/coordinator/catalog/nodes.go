@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -30,11 +29,7 @@ func (n RemoteNodes) ListReplicas(ctx context.Context, node string, keys []clust
 	for index, key := range keys {
 		queries[index].Match = key
 	}
-	response := <-nodeapi.CallNodes[[]nodeapi.Replica](ctx, n.Client, []string{node}, nodeapi.ReplicasPath, queries)
-	if response.Err == nil && len(response.Body) != len(keys) {
-		return nil, fmt.Errorf("%s: received %d replicas; expected %d", node, len(response.Body), len(keys))
-	}
-	return response.Body, response.Err
+	return n.Client.ListReplicas(ctx, node, queries)
 }
 
 // StoreTombstones implements NodeClient.

@@ -127,8 +127,13 @@ func (a *Auditor) visitMatches(ctx context.Context, isSelected func(*store.Match
 		for index := range matches {
 			records[index] = matches[index].MatchRecord
 		}
+		page := make([]*matchCopies, len(matches))
 		for index, replicas := range a.Nodes.QueryReplicas(ctx, records, failedNodes) {
-			if copies := newMatchCopies(&records[index], replicas); !copies.union.Deleted {
+			page[index] = newMatchCopies(&records[index], replicas)
+		}
+		a.waitForLiveFrames(ctx, page, failedNodes)
+		for index, copies := range page {
+			if !copies.union.Deleted {
 				visit(matches[index], copies)
 			}
 		}

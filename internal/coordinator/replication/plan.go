@@ -8,7 +8,6 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/protocol"
 )
 
 var (
@@ -24,6 +23,8 @@ type matchCopies struct {
 	isFinal  bool
 	// isOutdated is true until the catalog has imported the replica set that the nodes store.
 	isOutdated bool
+	// caughtUpNodes have stored the frames of union since they answered.
+	caughtUpNodes []string
 }
 
 func newMatchCopies(match *cluster.MatchRecord, replicas []nodeapi.Replica) *matchCopies {
@@ -41,21 +42,15 @@ func (m *matchCopies) cannotVote(node string) bool {
 	return m.getReplica(node).Trust == record.TrustNone
 }
 
-// isComplete reports whether node is known to hold every saved frame. Of a live match it may lack the newest.
+// isComplete reports whether node is known to hold every frame that was saved when the holders answered.
 func (m *matchCopies) isComplete(node string) bool {
 	replica := m.getReplica(node)
-	if replica.Summary.IsSelfContained(m.Epoch) {
-		return true
-	} else if replica.Trust != record.TrustFull || m.isOutdated || !m.isFinal {
-		return false
-	}
-	for _, epoch := range m.union.Epochs {
-		if missing := epoch.Frames.Subtract(replica.Summary.GetEpoch(epoch.Epoch).Frames); len(missing) > 0 {
-			firstMissing := protocol.FrameID{Epoch: epoch.Epoch, Sequence: missing[0].First}
-			return m.State == protocol.MatchLive && firstMissing.Compare(replica.Summary.GetLastFrame()) > 0
-		}
-	}
-	return true
+	return replica.Summary.IsSelfContained(m.Epoch) ||
+		replica.Trust == record.TrustFull && !m.isOutdated && m.isFinal && m.hasUnion(node)
+}
+
+func (m *matchCopies) hasUnion(node string) bool {
+	return slices.Contains(m.caughtUpNodes, node) || new(m.getReplica(node).Summary).HasFrames(&m.union)
 }
 
 func (m *matchCopies) countComplete(nodes []string) int {
@@ -64,7 +59,16 @@ func (m *matchCopies) countComplete(nodes []string) int {
 
 // needsNode reports whether the saved frames may have fewer than two copies without node.
 func (m *matchCopies) needsNode(node string) bool {
-	return m.countComplete(removeNode(m.ListHolders(), node)) < nodeapi.Quorum
+	if m.countComplete(removeNode(m.ListHolders(), node)) >= nodeapi.Quorum {
+		return false
+	}
+	// A voter that has restarted cannot reconcile with a node that is gone. It will once that has an empty replacement.
+	replicas := slices.DeleteFunc(slices.Clone(m.replicas), func(replica nodeapi.Replica) bool { return replica.Node == node })
+	intact := slices.DeleteFunc(removeNode(m.ListHolders(), node), func(other string) bool {
+		return m.cannotVote(other) || !m.hasUnion(other)
+	})
+	return len(intact) < nodeapi.Quorum || m.union.HasLostFrames() || m.IsFinished() && !m.union.HasEnd() ||
+		!nodeapi.CanProveAbsence(m.ReplicaSet, append(replicas, nodeapi.Replica{Node: node}))
 }
 
 // countUncopiedBytes returns what the replacement of node has yet to copy.

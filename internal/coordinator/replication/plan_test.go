@@ -91,3 +91,15 @@ func TestPredecessorThatFillsAVacancyRemainsAPredecessor(t *testing.T) {
 		t.Errorf("the voters and predecessors are %s; expected %s", actual, expected)
 	}
 }
+
+func TestRemovalNeedsTwoCopiesWithoutAKnownLoss(t *testing.T) {
+	for answers, expected := range map[string]bool{
+		"a:full:9 c:full:9": false, "a:vote:9 c:full:9": false,
+		"a:vote:8 c:full:9": true, "a:none:9 c:full:9": true, "c:full:9": true,
+	} {
+		copies := newTestCopies("m", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, answers)
+		if actual := copies.needsNode("b"); actual != expected {
+			t.Errorf("with the answers %s, needsNode returned %v; expected %v", answers, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestMatchWithManyGapsDoesNotStopRepair(t *testing.T) {
+	const rangeCount = 1000
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 10).finishMatch(10)
+	c.cutPower("a")
+	var frames []record.Record
+	for index := range uint32(rangeCount) {
+		frame := archivetest.NewFrame("gaps", 1, 2*index+2)
+		frames = append(frames, record.Record{Type: record.TypeFrame, Match: "gaps", Frame: frame})
+	}
+	var allowsLargeResponses atomic.Bool
+	var frameRequestCount atomic.Int64
+	for _, id := range []string{"b", "c"} {
+		testenv.RequireNoError(t, c.nodes[id].store.Merge(t.Context(), frames...))
+		handler := c.nodes[id].newHandler(t.Context())
+		// The limit of this proxy stands for the timeout and the size limit of a response.
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			response := httptest.NewRecorder()
+			handler.ServeHTTP(response, request)
+			if request.URL.Path == nodeapi.FramesPath {
+				frameRequestCount.Add(1)
+			} else if response.Body.Len() > 10*rangeCount && !allowsLargeResponses.Load() {
+				response.Code = http.StatusServiceUnavailable
+			}
+			w.WriteHeader(response.Code)
+			_, _ = response.Body.WriteTo(w)
+		}))
+		defer proxy.Close()
+		c.setAddress(id, proxy.URL)
+		defer c.setAddress(id, "")
+	}
+	c.updateMatch("gaps", func(match *cluster.MatchRecord) { match.Match, match.Epoch, match.Archives = "gaps", 1, nodeIDs })
+	c.startNode("a", archivetest.NewDisk())
+	c.waitForRepair("m", 10, "a")
+
+	allowsLargeResponses.Store(true)
+	testenv.WaitUntil(t, testTimeout, func() error {
+		held, err := c.nodes["a"].store.GetSummary("gaps")
+		if count := len(held.GetEpoch(1).Frames); count != rangeCount {
+			return fmt.Errorf("node a has %d of %d ranges", count, rangeCount)
+		}
+		return err
+	})
+	if count := frameRequestCount.Load(); count > rangeCount/10 {
+		t.Errorf("repair made %d requests for %d ranges", count, rangeCount)
+	}
+}

@@ -1,0 +1,26 @@
+//go:build knownbugs
+
+package archive
+
+import (
+	"testing"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/testing/knownbug"
+)
+
+func TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	c.cutPower(nodeIDs...)
+	c.restorePower("a", "b")
+	var failures []string
+	if actual := c.formatReplay("m", client.ReplayOptions{}); actual != "map[1:[{1 10}]] [] complete" {
+		failures = append(failures, actual)
+	}
+	if _, err := c.service.SealEpoch(t.Context(), c.getMatch("m")); err != nil {
+		failures = append(failures, err.Error())
+	}
+	bug := knownbug.Bug{ID: "HG29", Symptom: `^map\[1:\[\{1 10\}\]\] \[\] unavailable$|^too few reconciled archive nodes`}
+	bug.ExpectFailures(t, failures)
+}

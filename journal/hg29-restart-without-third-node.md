@@ -1,0 +1,15 @@
+# An unfinished match needs its third node after a restart of the other two
+
+A model found it in a review of the release. After a power loss of all nodes, with one archive node still down, an unfinished match replays its stored
+frames and then ends with `unavailable`. It gets no new epoch either. **The bug is open.**
+
+**Cause.** A restarted node proves no absence until it has reconciled with all peers.
+
+**Why it is not fixed.** Consider two histories of nodes A, B and C. In the first, everything loses power at once. In the second, B and
+the coordinators do, A takes a snapshot at that moment, A and C confirm more frames or an End, and A later starts on the snapshot.
+Without C, every running node has the same state in both. Any rule that answers in the first history omits confirmed frames in the second.
+The log ends that coordinators store do not help, because they are equal too. A fix needs a third durable witness of each confirmation, or must forbid restoring snapshots.
+
+**Way out.** Start the third node, with an empty disk if necessary. `remove-node` [now accepts](removal-after-restart.md) this case too.
+
+**Test.** `TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart` is expected to fail. `TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent` has the second history.
