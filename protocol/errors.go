@@ -29,7 +29,7 @@ const (
 )
 
 const (
-	// RevisionParameter makes a request that schedules, ends, keeps or deletes a match conditional.
+	// RevisionParameter makes a request that schedules, takes over, ends, keeps or deletes a match conditional.
 	RevisionParameter = "if_revision"
 	// UnknownRevision is never current, so a request with it only asks for Error.Revision.
 	UnknownRevision = "unknown"

@@ -47,7 +47,13 @@ func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) 
 func (s *server) commitEndRequest(request *http.Request, match store.Match) (store.Match, error) {
 	ctx := request.Context()
 	if _, err := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin}); err != nil {
-		if err := grant.CheckEncoderAbsent(match.Assignment, s.gatherEvidence(ctx, match.MatchRecord)); err != nil {
+		evidence := s.gatherEvidence(ctx, match.MatchRecord)
+		err := grant.CheckEncoderAbsent(match.Assignment, evidence)
+		hasAnswer := slices.ContainsFunc(evidence.Origins, func(origin grant.OriginEvidence) bool { return origin.Status != nil })
+		if err == nil && !hasAnswer && len(match.Archives) > 0 {
+			err = s.checkArchiveIdle(ctx, match.MatchRecord)
+		}
+		if err != nil {
 			return match, s.commitRefusal(ctx, match, getPrecondition(request), err)
 		}
 	}

@@ -91,3 +91,28 @@ func TestLateCopyOfARefusedRequestChangesNothing(t *testing.T) {
 		testenv.RequireNoError(t, call(delayed, t.Context(), match))
 	}
 }
+
+func TestLateCopyOfARefusedPublishRequestReplacesNoEncoder(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
+	delayed, deliverCopies := f.newRecordedClient(auth.ScopePublish)
+	f.startMatch(0, "final")
+	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, Publishing: true, LastTimestamp: 1})
+	testenv.RequireCode(t, delayed.Post(t.Context(), retriedPath, "final", nil, nil), protocol.CodeEncoderActive)
+	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
+	deliverCopies()
+	requireEqual(t, "epoch", f.getRecord(0, "final").Epoch, 1)
+	testenv.RequireNoError(t, delayed.Post(t.Context(), retriedPath, "final", nil, nil))
+}
+
+func TestPublishTokenEndsNoMatchOfWhichNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 3, TLS: true}, Config{})
+	f.startMatch(0, "final")
+	f.stopAndWaitUntilDead("origin-0")
+	token := testenv.Must(f.layout.MintToken(auth.ScopePublish, "final"))(t)
+	f.waitForCondition("the grant no longer excludes others", func() bool {
+		return !isEncoderActive(f.callWithToken(0, token, http.MethodPost, "/v1/matches/final/end", nil))
+	})
+	f.withState(func() { requireEqual(t, "sealed epoch", f.sealedEpoch, 0) })
+}

@@ -140,7 +140,7 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 	if !utf8.ValidString(requestID) { // the record's JSON would alter it, and this form is longer than any other ID
 		requestID = fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(requestID)))
 	}
-	return s.issueGrant(request.Context(), match, requestID, getVerifiedToken(request))
+	return s.issueGrant(request.Context(), match, requestID, getPrecondition(request), getVerifiedToken(request))
 }
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {

@@ -30,7 +30,7 @@ const (
 )
 
 // issueGrant starts match id, or its next epoch. Repeating requestID returns the same grant.
-func (s *server) issueGrant(ctx context.Context, id, requestID string, token auth.VerifiedToken) (protocol.Grant, error) {
+func (s *server) issueGrant(ctx context.Context, id, requestID string, condition precondition, token auth.VerifiedToken) (protocol.Grant, error) {
 	select {
 	case s.grantSlots <- struct{}{}:
 		defer func() { <-s.grantSlots }()
@@ -41,7 +41,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, token aut
 		return protocol.Grant{}, err
 	}
 	s.recordTokenUse(cluster.RoleOrigin, token)
-	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID)
+	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID, condition)
 	if err != nil {
 		return protocol.Grant{}, err
 	}
@@ -56,7 +56,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, token aut
 	}, nil
 }
 
-func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) (store.Match, error) {
+func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, condition precondition) (store.Match, error) {
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
 		lookup, err := s.catalog.LookUpMatch(ctx, id)
@@ -82,7 +82,7 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string) 
 		case match.Epoch != firstEpoch:
 			err = protocol.Errorf(protocol.CodeEncoderActive, "another encoder has just won epoch %d of match %q", match.Epoch, id)
 		default:
-			match, err = s.takeOverMatch(ctx, match, requestID, keyID)
+			match, err = s.takeOverMatch(ctx, match, requestID, keyID, condition)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return match, err

@@ -21,9 +21,14 @@ const (
 )
 
 // takeOverMatch gives the next epoch of match to requestID, unless an encoder is active.
-func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID, keyID string) (store.Match, error) {
+func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID, keyID string, condition precondition) (store.Match, error) {
+	staleError := condition.checkRevision(&match)
+	if condition == protocol.UnknownRevision {
+		return store.Match{}, staleError
+	}
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
-	err := grant.CheckEncoderAbsent(match.Assignment, evidence)
+	// A refusal takes precedence, or each one would make the requests of all other encoders stale.
+	err := cmp.Or(grant.CheckEncoderAbsent(match.Assignment, evidence), staleError)
 	switch isClosing := match.ClosingEpoch == match.Epoch; {
 	case isEncoderActive(err) && isClosing:
 		err = cmp.Or(s.waitForClosing(ctx, match), store.ErrConflict)

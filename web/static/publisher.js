@@ -144,7 +144,7 @@ export class CanvasPublisher extends BaseTarget {
     const path = `${getMatchPath(this.#options.match)}/publish?request_id=${crypto.randomUUID()}`;
     for (const deadline = readClock() + GRANT_RETRY_DURATION; ; await sleep(GRANT_RETRY_INTERVAL)) {
       try {
-        return await coordinators.fetchJSON('POST', path, await this.#tokens.refresh(), this.#lifetime.signal);
+        return await coordinators.postWithRevision(path, await this.#tokens.refresh(), this.#lifetime.signal);
       } catch (error) {
         if (!toTuvaloError(error).isRetryable || readClock() > deadline || this.#state === 'closed') throw error;
       }

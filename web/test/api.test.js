@@ -80,3 +80,17 @@ test('a response that stalls after its headers counts as a failure of its server
     assert.equal(result, expected);
   }
 });
+
+test('a conditional request is repeated with the current revision', async (t) => {
+  const revisions = [];
+  t.mock.method(globalThis, 'fetch', async (url) => {
+    const { pathname, searchParams } = new URL(url);
+    revisions.push(searchParams.get('if_revision'));
+    if (pathname === '/stable' && revisions.at(-1) === 'current') return Response.json('granted');
+    return Response.json({ code: 'stale_revision', message: '', revision: 'current' }, { status: 412 });
+  });
+  const client = new CoordinatorClient(['http://a', 'http://b']);
+  assert.equal(await client.postWithRevision('/stable?request_id=1', ''), 'granted');
+  assert.deepEqual(revisions, ['unknown', 'current']);
+  await assert.rejects(client.postWithRevision('/changing?request_id=1', ''), { code: 'unavailable' });
+});

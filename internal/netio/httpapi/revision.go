@@ -22,7 +22,7 @@ const (
 	initialConflictBackoff = 10 * time.Millisecond
 )
 
-var matchChangePattern = regexp.MustCompile(`^(POST /v1/matches/[^/]+/(schedule|end|keep)|DELETE /v1/matches/[^/]+(/keep)?)$`)
+var matchChangePattern = regexp.MustCompile(`^(POST /v1/matches/[^/]+/(schedule|publish|end|keep)|DELETE /v1/matches/[^/]+(/keep)?)$`)
 
 func (r *Request) getRevision() string {
 	_, rawQuery, _ := strings.Cut(r.Path, "?")

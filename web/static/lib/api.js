@@ -16,6 +16,8 @@ const TOKEN_TIMEOUT_MS = 4000;
 /** How many servers may work on one request of an audience, however many there are. */
 const MAX_AUDIENCE_ATTEMPTS = 3;
 const AUDIENCE_PATH = /\/(watch|replay-ticket)(\?|$)/;
+/** How many revisions one conditional request tries. */
+const MAX_REVISION_COUNT = 4;
 const MAX_MATCH_ID_LENGTH = 128;
 const MIN_REFRESH_INTERVAL_MS = 1000;
 const MAX_REFRESH_INTERVAL_MS = 600_000;
@@ -76,6 +78,15 @@ export function getMatchPath(match) {
 
 /** The error of a server that has not answered. */
 class ConnectionError extends TuvaloError {}
+
+/** The refusal of a request whose `if_revision` is not the current `revision`. */
+class StaleRevisionError extends TuvaloError {
+  /** @param {{message: string, revision: string}} body */
+  constructor({ message, revision }) {
+    super('stale_revision', message);
+    this.revision = revision;
+  }
+}
 
 /** Sends each request to any of several equivalent servers. */
 export class CoordinatorClient {
@@ -178,6 +189,22 @@ export class CoordinatorClient {
   }
 
   /**
+   * Posts to `path`, which has a query, with the match's revision. An attempt that arrives after the answer is then refused.
+   * @param {string} path @param {string} token @param {AbortSignal} [signal]
+   */
+  async postWithRevision(path, token, signal) {
+    for (let count = 0, revision = 'unknown'; count < MAX_REVISION_COUNT; count++) {
+      try {
+        return await this.fetchJSON('POST', `${path}&if_revision=${encodeURIComponent(revision)}`, token, signal);
+      } catch (error) {
+        if (!(error instanceof StaleRevisionError)) throw error;
+        ({ revision } = error);
+      }
+    }
+    throw new TuvaloError('unavailable', 'other requests keep changing the match');
+  }
+
+  /**
    * Returns the state of `match`, or undefined if that is unknown. It explains why a match has no video.
    * @param {string} match @param {string} token @returns {Promise<string | undefined>}
    */
@@ -220,6 +247,7 @@ async function fetchResponse(method, url, token, role, signal) {
     });
     if (response.ok) return response;
     const body = await response.json().catch(() => undefined);
+    if (body?.code === 'stale_revision') throw new StaleRevisionError(body);
     throw new TuvaloError(body?.code ?? 'unavailable', body?.message ?? `${server} answered HTTP ${response.status}`);
   } finally {
     clearTimeout(timer);
