@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -97,22 +99,7 @@ func TestViewersOfAScheduledMatchHoldReservationsAndFollowItToOtherOrigins(t *te
 	waitForViewerStatus(t, refused, func(status client.ViewerStatus) bool { return status.IsFull })
 	refused.Close()
 
-	var origins protocol.OriginList
-	testenv.RequireNoError(t, c.Client.Call(t.Context(), http.MethodGet, "/v1/matches/final/origins", "final", &origins))
-	for _, origin := range origins.Origins {
-		testenv.RequireNoError(t, c.FindNode(origin.Node).Stop(testcluster.NewContext(t)))
-	}
-	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		var status cluster.Status
-		err := c.Client.Call(t.Context(), http.MethodGet, "/v1/status", "*", &status)
-		for _, node := range status.Nodes {
-			isStarved := slices.ContainsFunc(node.Load.Matches, func(load cluster.MatchLoad) bool { return load.State == protocol.StateStarved })
-			if isStarved || node.Live && c.FindNode(node.ID).PID() == 0 {
-				return fmt.Errorf("node = %+v, expected dead origins and a healthy relay", node)
-			}
-		}
-		return err
-	})
+	stopScheduledOrigins(t, c)
 	c.StartMatch(t, "final", "--bitrate-kbps=300")
 	for _, viewer := range admitted {
 		testenv.Must(viewer.ReadFrame(testcluster.NewContext(t)))(t)
@@ -180,4 +167,44 @@ func TestPublisherAndViewerSurviveARestartOfUp(t *testing.T) {
 	viewer.WaitForFrames(t, 10)
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t))) // it fails unless every frame is saved
 	testenv.RequireNoError(t, up.stopWithSignal(t, syscall.SIGINT))
+}
+
+func TestRelayServesAnOutdatedRouteWithoutCoordinators(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Origins: 4})
+	testenv.Must(c.RunCommand(t, "schedule", "--match=final"))(t)
+	outdated := testenv.Must(c.Client.GetWaitingTicket(t.Context(), "final"))(t)
+	stopScheduledOrigins(t, c)
+	c.StartMatch(t, "final", "--bitrate-kbps=300")
+	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool { return ticket.State == "" })
+	c.ListNodes(cluster.RoleCoordinator)[0].Kill()
+
+	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(w, http.StatusOK, outdated)
+	}))
+	defer issuer.Close()
+	viewerClient := testenv.Must(client.New(client.Options{Coordinators: []string{issuer.URL}}))(t)
+	viewer := testenv.Must(viewerClient.Watch(t.Context(), "final", client.WatchOptions{Wait: true}))(t)
+	defer viewer.Close()
+	testenv.Must(viewer.ReadFrame(testcluster.NewContext(t)))(t)
+}
+
+// stopScheduledOrigins makes the match "final" start on other origins than it was scheduled on.
+func stopScheduledOrigins(t *testing.T, c *testcluster.Cluster) {
+	var origins protocol.OriginList
+	testenv.RequireNoError(t, c.Client.Call(t.Context(), http.MethodGet, "/v1/matches/final/origins", "final", &origins))
+	for _, origin := range origins.Origins {
+		testenv.RequireNoError(t, c.FindNode(origin.Node).Stop(testcluster.NewContext(t)))
+	}
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		var status cluster.Status
+		err := c.Client.Call(t.Context(), http.MethodGet, "/v1/status", "*", &status)
+		for _, node := range status.Nodes {
+			isStarved := slices.ContainsFunc(node.Load.Matches, func(load cluster.MatchLoad) bool { return load.State == protocol.StateStarved })
+			if isStarved || node.Live && c.FindNode(node.ID).PID() == 0 {
+				return fmt.Errorf("node = %+v, expected dead origins and a healthy relay", node)
+			}
+		}
+		return err
+	})
 }

@@ -104,6 +104,10 @@ func TestNginxExampleCachesReplays(t *testing.T) {
 	requireRelayResponse(segments[0], http.StatusOK, "MISS")
 	requireRelayResponse(segments[0], http.StatusOK, "HIT")
 	requireRelayResponse(segments[0], http.StatusPartialContent, "HIT", "Range", "bytes=100-199")
+	// Relays answer 503 for a segment that they no longer list, which must not disable them.
+	for range 2 {
+		fetchResource(t, c, cacheURL+"1-1-2-3.m4s")
+	}
 	requireRelayResponse("recording.mp4", http.StatusPartialContent, "", "Range", "bytes=50000-59999")
 
 	forgedURL := strings.TrimSuffix(cacheURL, "/") + "AAAA/" + segments[0]

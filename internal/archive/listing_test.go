@@ -189,8 +189,9 @@ func (c *countingCapacity) WaitForCPU(_ context.Context, byteCount int) error {
 }
 
 // saveGOP adds a second epoch to match m, ends it, and returns the name of that epoch's segment.
-func (c *testCluster) saveGOP(codec string, payloads ...[]byte) string {
-	descriptor := &record.Descriptor{Config: protocol.StreamConfig{Epoch: 2, Codec: codec}, TimestampBase: 1e7}
+func (c *testCluster) saveGOP(config protocol.StreamConfig, payloads ...[]byte) string {
+	config.Epoch = 2
+	descriptor := &record.Descriptor{Config: config, TimestampBase: 1e7}
 	records := []record.Record{record.NewEpoch("m", 2, descriptor)}
 	for index, payload := range payloads {
 		frame := protocol.Frame{Payload: payload}
@@ -215,7 +216,7 @@ func TestSegmentIsChargedToTheCacheBeforeItIsRead(t *testing.T) {
 	for index := range 24 {
 		payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, 256<<10))
 	}
-	name := c.saveGOP("vp8", payloads...)
+	name := c.saveGOP(testConfig, payloads...)
 	c.startRelay(7<<20, unlimitedCapacity{})
 	response := testenv.Must(c.fetchResource(name))(t)
 	defer response.Body.Close()
@@ -233,9 +234,63 @@ func TestSegmentIsChargedToTheCacheBeforeItIsRead(t *testing.T) {
 
 func TestH264FrameWithoutAStartCodeIsNotPackaged(t *testing.T) {
 	c := startWithoutRepair(t, 1)
-	name := c.saveGOP("avc1.42c01f", []byte("\x00\x00\x01\x65a"), []byte("\x00\x00\x00\x02\x41b"))
+	name := c.saveGOP(protocol.StreamConfig{Codec: "avc1.42c01f"}, []byte("\x00\x00\x01\x65a"), []byte("\x00\x00\x00\x02\x41b"))
 	for _, resource := range []string{name, "recording.mp4?from=10s"} {
 		_, err := c.fetchResource(resource) //nolint:bodyclose // an error has no body
 		testenv.RequireCode(t, err, protocol.CodeBadFrame)
 	}
+}
+
+func TestMatchWithoutRecordsHasNoCompleteIndex(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.Match, match.State, match.Epoch, match.Archives = "m", protocol.MatchLive, 1, nodeIDs
+	})
+	c.isLookupDown.Store(true)
+	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+	if index := testenv.Must(recording.GetIndex(t.Context(), ""))(t); index.Complete {
+		t.Errorf("the index of a live match is %+v", index)
+	}
+}
+
+// The test stream is VP8, which an MP4 file refuses last, after it has found the segments of its range.
+func (c *testCluster) requireMovieError(query, expected string) {
+	c.t.Helper()
+	_, err := c.fetchResource("recording.mp4" + query) //nolint:bodyclose // an error has no body
+	testenv.RequireErrorContains(c.t, err, expected)
+}
+
+func TestMovieOmitsTheLastGOPOnlyIfTheMatchIsKnownToBeLive(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.requireLastListedFrame(20)
+	c.isLookupDown.Store(true)
+	c.requireMovieError("", "unavailable")
+	c.requireMovieError("?to=1s", "VP8")
+	c.isLookupDown.Store(false)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Abandoned = protocol.MatchEnded, true })
+	c.requireMovieError("?from=2200ms", "VP8")
+}
+
+func TestLastSegmentIsServedRightAfterAnInterruption(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.requireLastListedFrame(20)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Abandoned = protocol.MatchEnded, true })
+	time.Sleep(101 * time.Millisecond) // the relay limits the rate of such refreshes
+	testenv.RequireNoError(t, testenv.Must(c.fetchResource("1-21-25-2500000.m4s"))(t).Body.Close())
+}
+
+func TestOpenGapMakesAMovieUnavailable(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.hideNode("c")
+	c.storeFrames(31, 45, "a", "b")
+	c.requireMovieError("?to=3500ms", "unavailable")
+	c.requireMovieError("?from=3s&to=3500ms", "unavailable")
+	c.requireMovieError("?to=500ms", "VP8")
+}
+
+func TestMovieRefusesAChangeOfRotation(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.saveGOP(protocol.StreamConfig{Codec: "vp8", Display: protocol.Display{Rotation: 180}}, []byte("frame"))
+	c.requireMovieError("", "rotation")
+	c.requireMovieError("?from=10s", "VP8")
 }

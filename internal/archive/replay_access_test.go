@@ -29,19 +29,7 @@ func TestURLTokenReachesNoFrameCapturedAfterItsLimit(t *testing.T) {
 	startRelay := func(limit, endedAt time.Time) func(name string) *httptest.ResponseRecorder {
 		match := c.getMatch("m")
 		match.State, match.EndedAt = protocol.MatchEnded, endedAt
-		relay := replay.NewService(replay.Config{
-			View: c.getView, Capacity: unlimitedCapacity{}, CacheBytes: 64 << 20, Logger: discardLogger,
-			LookupMatch: func(context.Context, string) (cluster.MatchRecord, error) { return match, nil },
-			VerifyURLToken: func(string, time.Time) (auth.URLToken, error) {
-				return auth.URLToken{Match: match, ExpiresAt: limit.Add(time.Hour), CaptureLimit: limit}, nil
-			},
-		})
-		t.Cleanup(relay.Close)
-		return func(name string) *httptest.ResponseRecorder {
-			response := httptest.NewRecorder()
-			relay.ServeHTTP(response, httptest.NewRequest(http.MethodGet, protocol.RecordingPath+"token/"+name, nil))
-			return response
-		}
+		return c.startLimitedRelay(match, limit)
 	}
 	var index protocol.RecordingIndex
 	fetchUnlimited := startRelay(limit.Add(time.Hour), time.Now())
@@ -66,5 +54,31 @@ func TestURLTokenReachesNoFrameCapturedAfterItsLimit(t *testing.T) {
 		if response := fetchEndedEarlier(name); response.Code == http.StatusUnauthorized {
 			t.Errorf("%s is refused for a match that ended before the limit: %s", name, response.Body)
 		}
+	}
+}
+
+func TestURLTokenReachesTheLastGOPOfAnUnfinishedMatchAfterItsLimit(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	limit := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(limit) + time.Millisecond)
+	if response := c.startLimitedRelay(c.getMatch("m"), limit)("replay"); response.Code != http.StatusOK {
+		t.Errorf("status %d: %s", response.Code, response.Body)
+	}
+}
+
+// startLimitedRelay returns a function that requests a resource with a URL token that has the capture limit.
+func (c *testCluster) startLimitedRelay(match cluster.MatchRecord, limit time.Time) func(name string) *httptest.ResponseRecorder {
+	relay := replay.NewService(replay.Config{
+		View: c.getView, Capacity: unlimitedCapacity{}, CacheBytes: 64 << 20, Logger: discardLogger,
+		LookupMatch: func(context.Context, string) (cluster.MatchRecord, error) { return match, nil },
+		VerifyURLToken: func(string, time.Time) (auth.URLToken, error) {
+			return auth.URLToken{Match: match, ExpiresAt: limit.Add(time.Hour), CaptureLimit: limit}, nil
+		},
+	})
+	c.t.Cleanup(relay.Close)
+	return func(name string) *httptest.ResponseRecorder {
+		response := httptest.NewRecorder()
+		relay.ServeHTTP(response, httptest.NewRequest(http.MethodGet, protocol.RecordingPath+"token/"+name, nil))
+		return response
 	}
 }

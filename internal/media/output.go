@@ -56,9 +56,10 @@ type OutputFile struct {
 	// Interrupted, once closed, limits how long WriteFrame waits for the reader of a pipe. It may be nil.
 	Interrupted <-chan struct{}
 
-	file   *os.File
-	writer interface{ WriteFrame(*protocol.Frame) error }
-	codec  codec.Name
+	file    *os.File
+	writer  interface{ WriteFrame(*protocol.Frame) error }
+	codec   codec.Name
+	display protocol.Display
 	// isAbandoned is true if a write is still blocked, and so owns the fields above.
 	isAbandoned bool
 }
@@ -97,7 +98,22 @@ func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.F
 		return fmt.Errorf("epoch %d changes the codec to %q, and a file holds only one codec",
 			frame.Epoch, config.Codec)
 	}
+	if _, isMovie := o.writer.(*isobmff.Writer); isMovie {
+		if err := CheckSameDisplay(o.display, config); err != nil {
+			return err
+		}
+	}
 	return o.writer.WriteFrame(frame)
+}
+
+// CheckSameDisplay returns an error unless the epoch with config can continue an MP4 track that has display.
+func CheckSameDisplay(display protocol.Display, config protocol.StreamConfig) error {
+	if config.Display == display {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeBadRequest,
+		"epoch %d changes the rotation, mirroring or aspect ratio, of which an MP4 file has only one; "+
+			"export each part with from and to", config.Epoch)
 }
 
 func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protocol.Frame) error {
@@ -106,7 +122,7 @@ func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protoc
 	if extension == MP4Extension {
 		movie, err = isobmff.NewMovie(config, keyframe.Payload)
 	}
-	o.codec, o.file = codec.FindName(config.Codec), os.Stdout
+	o.codec, o.display, o.file = codec.FindName(config.Codec), config.Display, os.Stdout
 	if err == nil && o.Path != "-" {
 		o.file, err = os.Create(o.Path)
 	}

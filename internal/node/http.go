@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -121,6 +122,10 @@ func checkRequestSource(security *auth.Security, next http.Handler) http.Handler
 // isEmbeddedByOtherSite detects the requests that browsers send without an Origin
 // header: another site's iframe, script or video element. A link passes.
 func isEmbeddedByOtherSite(header http.Header) bool {
+	// After a redirect to another port, Firefox also calls the video of a loopback page cross-site.
+	if page, err := url.Parse(header.Get("Referer")); err == nil && header.Get("Sec-Fetch-Dest") == "video" && auth.IsLoopbackHost(page.Hostname()) {
+		return false
+	}
 	return header.Get("Origin") == "" && header.Get("Sec-Fetch-Site") == "cross-site" &&
 		header.Get("Sec-Fetch-Dest") != "document"
 }

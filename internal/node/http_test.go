@@ -18,6 +18,10 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
+func describeVideoRequest(referrer string) http.Header {
+	return http.Header{"Sec-Fetch-Site": {"cross-site"}, "Sec-Fetch-Dest": {"video"}, "Referer": {referrer}}
+}
+
 func TestPublicRequestChecks(t *testing.T) {
 	rt := testenv.Must(newCoordinator(t, func(*Config) {}))(t)
 	go func() {
@@ -33,6 +37,9 @@ func TestPublicRequestChecks(t *testing.T) {
 		{"local preflight", "OPTIONS", "", http.Header{"Origin": {"http://localhost:5173"}}, 204},
 		{"link on another site", "GET", "", http.Header{"Sec-Fetch-Site": {"cross-site"}, "Sec-Fetch-Dest": {"document"}}, 200},
 		{"iframe on another site", "GET", "", http.Header{"Sec-Fetch-Site": {"cross-site"}, "Sec-Fetch-Dest": {"iframe"}}, 403},
+		{"redirected local video", "GET", "", describeVideoRequest("http://localhost:5173/"), 200},
+		{"video on another site", "GET", "", describeVideoRequest("https://other.example/"), 403},
+		{"video without a referrer", "GET", "", describeVideoRequest(""), 403},
 		{"form on another site", "POST", "", http.Header{"Origin": {"https://other.example"}}, 403},
 		{"preflight of another site", "OPTIONS", "", http.Header{"Origin": {"https://other.example"}}, 403},
 		{"DNS rebinding", "GET", "other.example", http.Header{}, 403},

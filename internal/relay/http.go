@@ -25,13 +25,17 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 		Logger: r.Logger, Metrics: r.Metrics,
 		Capacity: listener, CacheBytes: cmp.Or(int64(cacheMiB)<<20, node.GetMemoryBudget(replayMemoryShare)),
 		LookupMatch: func(ctx context.Context, id string) (cluster.MatchRecord, error) {
-			record, _, err := r.Membership.LookupMatch(ctx, id)
-			return record, err
+			reply, err := r.Membership.FetchMatchReply(ctx, id)
+			if err == nil && reply.MayBeStale {
+				err = protocol.Errorf(protocol.CodeUnavailable, "no coordinator that answered has a quorum")
+			}
+			return reply.Record, err
 		},
 	})
 	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.HasJoinBacklog), http.NewServeMux()
 	mux.Handle(protocol.RecordingPath, service)
 	mux.Handle("/", api)
+	r.getSnapshotRoute = api.GetRoute
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { api.FollowSnapshots(ctx) })

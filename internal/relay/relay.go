@@ -35,6 +35,8 @@ type relay struct {
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
 	congestions   prometheus.Counter
+	// getSnapshotRoute returns the signed route that the coordinators last published for a match, or "".
+	getSnapshotRoute func(match string) string
 	// isCongested belongs to maintainMatches.
 	isCongested bool
 }
@@ -87,9 +89,17 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	if err != nil {
 		return nil, err
 	}
+	// A viewer keeps the route of its ticket, whose origins may since have been replaced.
+	route := subscribe.Route
+	if published := r.getSnapshotRoute(subscribe.Match); published != "" && published != route {
+		newer, err := r.VerifyAssignment(auth.PurposeRoute, published, subscribe.Match)
+		if err == nil && newer.Key() == assignment.Key() && newer.Epoch > assignment.Epoch {
+			assignment, route = newer, published
+		}
+	}
 	for {
 		m := r.AcquireMatch(assignment.Key())
-		if m.offerRoute(assignment, subscribe.Route) {
+		if m.offerRoute(assignment, route) {
 			return m.stream, nil
 		}
 		r.DiscardMatch(m)

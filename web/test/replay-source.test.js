@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { SECOND } from '../static/lib/protocol.js';
+import { RecordingClient } from '../static/lib/recording.js';
 import { ReplaySource } from '../static/lib/replay-source.js';
 import { encodeBox, encodeIntegers } from './boxes.js';
 import { installFakeClock } from './fake-clock.js';
@@ -28,7 +29,7 @@ function createIndex(segmentCount, fields, lostSecond) {
     const lost = second === lostSecond;
     return { name: String(second), epoch: 1, start_us: second * SECOND, end_us: (lost ? second : second + 1) * SECOND, lost };
   });
-  return { complete: false, configs: [{ epoch: 1, codec: 'vp8' }], last_timestamp_us: (segmentCount - 1) * SECOND, segments, ...fields };
+  return { complete: false, configs: [{ epoch: 1, codec: 'vp09.00.10.08' }], last_timestamp_us: (segmentCount - 1) * SECOND, segments, ...fields };
 }
 
 function encodeSegment(second) {
@@ -107,6 +108,27 @@ for (const delayMs of [0, 500]) {
     assert.deepEqual(replay.seconds, [4, 5]);
   });
 }
+
+test('a seek passes a pause within a GOP', async (t) => {
+  const index = createIndex(6, { complete: true });
+  index.segments.splice(1, 3);
+  index.segments[1].dependent = true;
+  const replay = startReplay(t, { relay: index });
+  replay.source.seek(4 * SECOND);
+  await replay.waitForEnd();
+  assert.deepEqual(replay.seconds, [4, 5]);
+});
+
+test('a download is limited to the listed frames only while its match is unfinished', async (t) => {
+  const replay = startReplay(t, { relay: createIndex(3, { interrupted: true }) });
+  await replay.waitForEnd();
+  const recording = new RecordingClient(['http://coordinator'], 'final', async () => '');
+  assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4?to=2000000us');
+  replay.indexes.relay = createIndex(6, { error: QUORUM_ERROR });
+  await assert.rejects(recording.findDownloadURL(), { code: 'unavailable' });
+  replay.indexes.relay = createIndex(6, { complete: true });
+  assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4');
+});
 
 test('a seek beyond a live match shows its last frame', async (t) => {
   const replay = startReplay(t, { relay: createIndex(3) });

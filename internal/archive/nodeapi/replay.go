@@ -28,7 +28,11 @@ const (
 
 	// failurePenalty is how long a node that has failed a read is asked last.
 	failurePenalty = 10 * time.Second
+	// slowBatchTimeout ends a batch at its next frame. That counts as a failure, so the next batch prefers another node.
+	slowBatchTimeout = time.Second
 )
+
+var errSlowBatch = fmt.Errorf("the batch has taken over %v", slowBatchTimeout)
 
 // Bitrates holds the two segment bit rates of RFC 8216, section 4.1, in bit/s. They are 0 without a frame.
 type Bitrates struct {
@@ -64,12 +68,15 @@ func (t urlTokenTransport) RoundTrip(request *http.Request) (*http.Response, err
 // records have query.MaxBytes. No connection stays in use after it has returned.
 func (c *Client) ReadBatch(ctx context.Context, replicas []Replica, query FramesQuery) ([]record.Record, error) {
 	return readFromAny(ctx, c, replicas, query, func(node string) (frames []record.Record, err error) {
-		var byteCount int
+		byteCount, deadline := 0, time.Now().Add(slowBatchTimeout)
 		err = c.readFromNode(ctx, node, query, func(frame *record.Record) error {
 			if byteCount >= query.MaxBytes {
 				return fmt.Errorf("the response exceeds max_bytes %d", query.MaxBytes)
 			}
 			frames, byteCount = append(frames, *frame), byteCount+frame.Size()
+			if time.Now().After(deadline) {
+				return errSlowBatch
+			}
 			return nil
 		})
 		return frames, err

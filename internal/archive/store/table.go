@@ -82,8 +82,10 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 		if !state.summary.Contains(durable) {
 			state.summary.FrameBytes += separatorSize + size
 			state.addSample(&durable.Frame)
+			indexedAt := time.Now().Unix() + 1
+			state.summary.SetIndexTime(durable.FrameID, indexedAt)
 			if durable.Kind == protocol.Keyframe {
-				added := keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp), time.Now().Unix() + 1}
+				added := keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp), indexedAt}
 				state.keyframes = append(state.keyframes, added)
 			}
 		}

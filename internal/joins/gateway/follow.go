@@ -97,6 +97,14 @@ func (g *Gateway) applyUpdate(update *snapshot.Update) error {
 	return nil
 }
 
+// GetRoute returns the signed route of match in the latest snapshot, or "".
+func (g *Gateway) GetRoute(match string) string {
+	if latest := g.latest.Load(); latest != nil {
+		return latest.Matches[match].Route
+	}
+	return ""
+}
+
 func (g *Gateway) getSnapshotAgeSeconds() float64 {
 	latest := g.latest.Load()
 	if latest == nil {

@@ -9,22 +9,31 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// captureBound says that no frame up to a keyframe was captured after a Unix time.
+// captureBound says that no frame up to a given one was captured after a Unix time.
 type captureBound struct {
-	keyframe protocol.FrameID
+	frame    protocol.FrameID
 	unixTime int64
 }
 
-// listCaptureBounds returns a bound for each keyframe, in order. Timestamps cannot give
-// them, because an encoder chooses those, and they omit the pauses between epochs.
+// listCaptureBounds returns a bound for each keyframe and each epoch's last frame, in order.
+// Timestamps cannot give them, because an encoder chooses those, and they omit the pauses between epochs.
 func (x *archiveIndex) listCaptureBounds() (bounds []captureBound) {
 	for _, epoch := range x.plan.epochs {
 		indexed := x.epochs[epoch.Epoch]
 		for index := 0; indexed != nil && index < len(indexed.keyframes); index++ {
 			keyframe := indexed.keyframes[index]
 			id := protocol.FrameID{Epoch: epoch.Epoch, Sequence: keyframe.Sequence}
-			bounds = append(bounds, captureBound{id, keyframe.IndexedAt})
+			if epoch.Frames.Contains(id.Sequence) {
+				bounds = append(bounds, captureBound{id, keyframe.IndexedAt})
+			}
 		}
+		last := captureBound{protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames.GetLast()}, math.MaxInt64}
+		for _, source := range x.plan.sources {
+			if held := source.Summary.GetEpoch(epoch.Epoch); held.IndexedAt != 0 && held.Frames.Contains(last.frame.Sequence) {
+				last.unixTime = min(last.unixTime, held.IndexedAt)
+			}
+		}
+		bounds = append(bounds, last)
 	}
 	// A keyframe that a backfill or a repair has stored late was captured before its successors.
 	earliest := int64(math.MaxInt64)
@@ -48,7 +57,7 @@ func (e *exchange) checkAccess(view *snapshot, last protocol.FrameID) error {
 		return nil
 	}
 	bounds := view.captureBounds
-	index := sort.Search(len(bounds), func(index int) bool { return bounds[index].keyframe.Compare(last) >= 0 })
+	index := sort.Search(len(bounds), func(index int) bool { return bounds[index].frame.Compare(last) >= 0 })
 	if index < len(bounds) && bounds[index].unixTime <= e.captureLimit.Unix() {
 		return nil
 	}

@@ -135,6 +135,9 @@ func (e *exchange) findListedSegment(name string) (*snapshot, *protocol.Segment,
 		return nil, nil, err
 	}
 	for _, maxAge := range []time.Duration{maxSnapshotAge, minSnapshotAge} {
+		if maxAge == minSnapshotAge { // another relay may have learned of an interruption first
+			_, _, _ = e.tracker.getRecord(e.request.Context(), maxAge) // the snapshot has its error
+		}
 		view, err := e.getSnapshot(e.request.Context(), maxAge)
 		if err != nil {
 			return nil, nil, err

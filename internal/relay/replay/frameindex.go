@@ -27,6 +27,12 @@ type indexedEpoch struct {
 	// keyframes includes every keyframe among covered.
 	keyframes []record.Keyframe
 	covered   record.RangeSet
+	measured  []measuredRange // see findBackfillFloor
+}
+
+func (x *archiveIndex) ensureEpoch(epoch uint32) *indexedEpoch {
+	x.epochs[epoch] = cmp.Or(x.epochs[epoch], &indexedEpoch{})
+	return x.epochs[epoch]
 }
 
 func (x *archiveIndex) buildListing(ctx context.Context, p *plan) (*listing, error) {
@@ -34,6 +40,7 @@ func (x *archiveIndex) buildListing(ctx context.Context, p *plan) (*listing, err
 	if x.epochs == nil {
 		x.epochs, x.timestamps = map[uint32]*indexedEpoch{}, map[protocol.FrameID]time.Duration{}
 	}
+	p.backfillFloor = x.findBackfillFloor()
 	built := newListing(p, x)
 	built.captureBounds = x.listCaptureBounds()
 	return built, x.err
@@ -51,8 +58,7 @@ func (x *archiveIndex) getTimestamp(id protocol.FrameID) time.Duration {
 }
 
 func (x *archiveIndex) listKeyframes(epoch *record.EpochSummary) []record.Keyframe {
-	indexed := cmp.Or(x.epochs[epoch.Epoch], &indexedEpoch{})
-	x.epochs[epoch.Epoch] = indexed
+	indexed := x.ensureEpoch(epoch.Epoch)
 	var lastError error
 	for _, source := range x.plan.sources[:x.plan.answerCount] {
 		held := source.Summary.GetEpoch(epoch.Epoch).Frames

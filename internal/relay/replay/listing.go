@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -98,17 +97,17 @@ func (e *exchange) writeDocument(contentType string, content *document, isFinal 
 	e.writeBody(body)
 }
 
-// getListedSnapshot waits for a snapshot of at most maxAge only if segments may have been added.
-func (e *exchange) getListedSnapshot(maxAge time.Duration) (*snapshot, error) {
+// getListedSnapshot waits for a snapshot of at most refreshInterval only if segments may have been added.
+func (e *exchange) getListedSnapshot() (*snapshot, error) {
 	view, err := e.getSnapshot(e.request.Context(), maxSnapshotAge)
 	if err == nil && !view.index.Complete {
-		return e.getSnapshot(e.request.Context(), maxAge)
+		return e.getSnapshot(e.request.Context(), refreshInterval)
 	}
 	return view, err
 }
 
 func (e *exchange) servePlaylist() error {
-	view, err := e.getListedSnapshot(refreshInterval)
+	view, err := e.getListedSnapshot()
 	if err != nil {
 		return err
 	} else if view.playlistError != nil {
@@ -122,7 +121,7 @@ func (e *exchange) servePlaylist() error {
 }
 
 func (e *exchange) serveIndex() error {
-	view, err := e.getListedSnapshot(refreshInterval)
+	view, err := e.getListedSnapshot()
 	if err == nil {
 		err = e.checkAccess(view, getLastFrame(view.index.Segments))
 	}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -27,6 +28,8 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 		segments = segments[:end]
 	} else if l.index.Error != nil {
 		return nil, publicError{l.index.Error}
+	} else if l.isWaitingForBackfill() && findSegmentAfter(segments, requested.to) < 0 {
+		return nil, newPublicError("the encoder of match %s may still fill a gap in the requested range", l.plan.info.Match)
 	}
 	for index, segment := range slices.Backward(segments) {
 		if requested.from > 0 && segment.Start.Duration() <= requested.from && !segment.Dependent && !segment.Lost {
@@ -38,8 +41,8 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 		if segment.Lost {
 			return nil, l.plan.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
 		}
-		firstCodec := l.plan.getConfig(segments[0].Epoch).Codec
-		if err := checkSameCodec(firstCodec, l.plan.getConfig(segment.Epoch)); err != nil {
+		first, config := l.plan.getConfig(segments[0].Epoch), l.plan.getConfig(segment.Epoch)
+		if err := cmp.Or(checkSameCodec(first.Codec, config), media.CheckSameDisplay(first.Display, config)); err != nil {
 			return nil, err
 		}
 	}
@@ -74,13 +77,38 @@ func (l *listing) hasOpenGap() bool {
 	return false
 }
 
+// isWaitingForBackfill reports whether a live match has stored frames after a gap that follows the listed segments.
+func (l *listing) isWaitingForBackfill() bool {
+	if l.index.Complete || l.index.Interrupted || len(l.plan.epochs) == 0 {
+		return false
+	}
+	epoch := &l.plan.epochs[len(l.plan.epochs)-1]
+	afterGap := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames[len(epoch.Frames)-1].First}
+	return afterGap.Sequence > 1 && afterGap.Compare(getLastFrame(l.index.Segments)) > 0
+}
+
+// getMovieSnapshot omits the last GOP only if a coordinator says now that the match is live.
+func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
+	ctx := e.request.Context()
+	view, err := e.getSnapshot(ctx, maxSnapshotAge)
+	if err != nil || view.index.Complete || findSegmentAfter(view.settled, requested.to) >= 0 && view.index.Error == nil {
+		return view, err
+	}
+	recordError := e.confirmRecord(ctx)
+	view, err = e.getSnapshot(ctx, 0)
+	if err != nil || view.index.Complete || view.index.Interrupted || findSegmentAfter(view.settled, requested.to) >= 0 {
+		return view, err
+	}
+	return view, recordError
+}
+
 func (e *exchange) serveMovie() error {
 	ctx, s := e.request.Context(), e.service
 	requested, err := parseInterval(e.request.URL.Query())
 	if err != nil {
 		return err
 	}
-	view, err := e.getListedSnapshot(minSnapshotAge)
+	view, err := e.getMovieSnapshot(requested)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type plan struct {
 	areAllTrusted bool
 	// checkExistence is set for a stream. It returns an error once the match may have been deleted.
 	checkExistence func(context.Context) error
+	// backfillFloor is a sequence of the last epoch before which no gap can be filled.
+	backfillFloor uint32
 	// lossError describes the first lost frames that the replay has passed.
 	lossError error
 	// epochs holds the epochs that have frames. The replay starts at firstSequence
@@ -66,7 +68,7 @@ func (s *Service) createPlan(
 		union:         union,
 		sources:       answers.Replicas,
 		answerCount:   len(answers.Replicas),
-		lastEpoch:     max(match.Epoch, union.GetLastEpoch()),
+		lastEpoch:     max(match.Epoch, union.GetLastEpoch(), 1), // a URL token may omit the epoch
 		firstSequence: 1,
 		areAllTrusted: answers.AreAllTrusted(),
 	}

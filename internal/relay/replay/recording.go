@@ -19,10 +19,10 @@ const (
 	maxSnapshotAge = 5 * time.Second
 	// minSnapshotAge limits the refreshes after an error, and for a segment that another relay listed first.
 	minSnapshotAge = 100 * time.Millisecond
-	// maxRecordAge is how often coordinators are asked about a match while its archive nodes agree.
+	// maxRecordAge is how often coordinators are asked about a finished match while its archive nodes agree.
 	maxRecordAge = 10 * time.Second
-	// confirmationTimeout bounds the lookup without which one archive node's copy is not served.
-	confirmationTimeout = 2 * time.Second
+	// confirmationTimeout lets confirmRecord pass over one paused coordinator.
+	confirmationTimeout = 5 * time.Second
 
 	maxRecordingCount    = 2048
 	recordingIdleTimeout = time.Minute
@@ -118,7 +118,11 @@ func (r *recording) getSnapshot(ctx context.Context, maxAge time.Duration) (*sna
 
 func (r *recording) refreshSnapshot() {
 	next := &snapshot{takenAt: clock.Now()}
-	next.newestPlan, next.err = r.createPlan(r.service.ctx, interval{to: unbounded}, maxRecordAge)
+	recordAge := refreshInterval // only the record tells whether an unfinished match is interrupted
+	if r.listed != nil && r.listed.index.Complete {
+		recordAge = maxRecordAge
+	}
+	next.newestPlan, next.err = r.createPlan(r.service.ctx, interval{to: unbounded}, recordAge)
 	if next.err == nil {
 		next.listing, next.err = r.frames.buildListing(r.service.ctx, next.newestPlan)
 	}
@@ -143,18 +147,18 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 		return r.createPlan(ctx, requested, 0)
 	}
 	if err == nil && planned.answerCount < min(nodeapi.Quorum, len(match.ListHolders())) {
-		err = r.confirmExistence(ctx)
+		err = r.confirmRecord(ctx) // one archive node may have missed a deletion
 	}
 	return planned, err
 }
 
-// confirmExistence needs a coordinator's current answer, because one archive node may have missed a deletion.
-func (r *recording) confirmExistence(ctx context.Context) error {
+// confirmRecord gives the tracker a coordinator's current answer, or returns an error.
+func (r *recording) confirmRecord(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	found, err := r.service.LookupMatch(ctx, r.match)
 	if err != nil && protocol.AsError(err).IsRetryable() {
-		const format = "too few archive nodes and coordinators answered to be sure that match %s still exists"
+		const format = "no coordinator has confirmed the state of match %s"
 		return fmt.Errorf("%w (%v)", newPublicError(format, r.match), err.Error())
 	}
 	return r.tracker.applyLookup(found, err)

@@ -58,7 +58,8 @@ func (s *segmenter) cutEpoch(epoch *plannedEpoch) (isSettled bool) {
 	keyframes, expected := s.frames.listKeyframes(&epoch.EpochSummary), uint32(1)
 	// isGapFinal judges the absent frames before next. A publisher can backfill only those that it still buffers.
 	isGapFinal := func(next uint32) bool {
-		return s.quorumError == nil && (isClosed || epoch.Frames.GetLast()-next >= protocol.MaxResendFrameCount)
+		isEvicted := next <= s.backfillFloor || epoch.Frames.GetLast()-next >= protocol.MaxResendFrameCount
+		return s.quorumError == nil && (isClosed || isEvicted)
 	}
 	for index, run := range epoch.Frames {
 		if run.First != expected && !isGapFinal(run.First) {

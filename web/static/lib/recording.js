@@ -36,7 +36,7 @@ export class RecordingClient {
 
   /**
    * Returns an index with an `error` only if no relay of the ticket gives one without.
-   * @param {Record<string, string>} query @param {AbortSignal} signal @returns {Promise<RecordingIndex>}
+   * @param {Record<string, string>} query @param {AbortSignal} [signal] @returns {Promise<RecordingIndex>}
    */
   fetchIndex(query, signal) {
     /** @type {RecordingIndex | undefined} */
@@ -53,8 +53,21 @@ export class RecordingClient {
     });
   }
 
-  /** Returns the URL of a resource on a relay that has just offered it. @param {string} name */
-  findResourceURL(name) {
+  /** Caches keep a finished match's index for ten minutes. Relays ignore the parameter. @param {AbortSignal} [signal] */
+  fetchCurrentIndex(signal) {
+    return this.fetchIndex({ second: String(Math.floor(Date.now() / 1000)) }, signal);
+  }
+
+  /**
+   * Returns the URL of the recording so far, on a relay that has just offered it. An MP4 file cannot hold VP8.
+   * `to` makes the file of an unfinished match an ordinary MP4 that never changes.
+   */
+  async findDownloadURL() {
+    // The parameter bypasses caches.
+    const { complete, configs, error, segments, last_timestamp_us: lastTimestamp } = await this.fetchIndex({ time: String(Date.now()) });
+    if (error) throw new TuvaloError(error.code, error.message);
+    const end = Math.min((segments.at(-1)?.end_us ?? 1) - 1, lastTimestamp);
+    const name = configs[0]?.codec === 'vp8' ? 'recording' : `recording.mp4${complete ? '' : `?to=${end}us`}`;
     return this.#sendRequest(name, async ({ body, url }) => {
       await body?.cancel();
       return url;

@@ -144,8 +144,7 @@ export class ReplaySource {
    * @param {AbortSignal} signal
    */
   async #reloadTimeline(signal) {
-    // Caches keep a finished match's index for ten minutes. Relays ignore this parameter.
-    const index = await this.#recording.fetchIndex({ second: String(Math.floor(Date.now() / 1000)) }, signal);
+    const index = await this.#recording.fetchCurrentIndex(signal);
     signal.throwIfAborted();
     this.#timeline.error = index.error;
     if (index.error) return;
@@ -221,7 +220,7 @@ export class ReplaySource {
         downloads.at(-1)?.catch(() => {}); // it fails again in its turn
       }
       // A seek shows the last frame before a gap or the end, rather than nothing.
-      if (!this.#previous && frames.length > 0 && segments[index + 1]?.start_us !== segments[index].end_us) {
+      if (!this.#previous && frames.length > 0 && timeline.endsRun(index)) {
         this.#position = Math.min(this.#position, frames[frames.length - 1].timestamp);
       }
       await this.#decodeFrames(frames, signal);

@@ -57,6 +57,12 @@ export class ReplayTimeline {
     return Math.round(gap.startSeconds * SECOND - Math.min(gap.endSeconds * SECOND - target, MAX_GAP_LEAD));
   }
 
+  /** Whether the end or a gap follows the segment at `index`. A pause within a GOP does not count. @param {number} index */
+  endsRun(index) {
+    const next = this.segments[index + 1];
+    return next?.start_us !== this.segments[index].end_us && !next?.dependent;
+  }
+
   /** Returns the index of the segment with the keyframe that precedes `timestamp`, or follows its gap. @param {number} timestamp */
   findStart(timestamp) {
     let index = this.segments.findIndex((segment) => segment.end_us > timestamp || segment.start_us >= timestamp);

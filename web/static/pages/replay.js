@@ -1,7 +1,7 @@
 import { resolveToken } from '../lib/api.js';
 import { parseTime } from '../lib/duration.js';
 import { DEFAULT_COORDINATORS } from '../lib/hosting.js';
-import { SECOND, toTuvaloError } from '../lib/protocol.js';
+import { toTuvaloError } from '../lib/protocol.js';
 import { RecordingClient } from '../lib/recording.js';
 import { getElement } from './dom.js';
 import { getReplayURL, playRequestedMatch } from './playback.js';
@@ -26,14 +26,6 @@ async function copyLink() {
   }
 }
 
-/** An MP4 file cannot hold VP8. `to` makes the file of an unfinished match an ordinary MP4 that never changes. */
-function chooseDownload() {
-  const { codec, endSeconds = 0, isLive } = player.statistics ?? {};
-  if (codec === 'vp8') return 'recording';
-  // A live match's end is that of its last segment, and otherwise the timestamp of the last frame.
-  return `recording.mp4?to=${Math.round(endSeconds * SECOND) - (isLive ? 1 : 0)}us`;
-}
-
 /** A link cannot send the token, so the browser goes to a signed URL, which a relay has just accepted. */
 async function downloadRecording() {
   downloadButton.disabled = true;
@@ -41,7 +33,7 @@ async function downloadRecording() {
   try {
     const fetchToken = () => resolveToken(getToken(), requestedMatch);
     const recording = new RecordingClient(DEFAULT_COORDINATORS, requestedMatch, fetchToken);
-    location.assign(await recording.findResourceURL(chooseDownload()));
+    location.assign(await recording.findDownloadURL());
   } catch (cause) {
     const { code, message } = toTuvaloError(cause);
     if (code === 'bad_request') showBanner(`The recording cannot be downloaded as one file: ${message}.`);
