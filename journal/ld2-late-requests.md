@@ -1,0 +1,29 @@
+# LD2: abandoned attempts ran after their call had returned
+
+## Finding
+
+An independent model tester, on histories of clients' requests, found that the Go client's attempts at a partitioned coordinator were
+delivered after the partition. Refused deletions ran, and an old `keep=false` or schedule undid a newer one. The tests confirmed the lead
+that `EndMatch` did the same, and showed it for a refused publish request, which the browser client also hedges.
+
+## Cause
+
+The client and relays send a request to several coordinators, and nothing ordered the copies.
+
+## Fix
+
+All attempts carry one revision of the record in `if_revision`. A success changes the revision, and so does `encoder_active`, which rewrites
+the record. Only a caller that is still waiting takes a new revision. The revision comes from a first request that cannot match, so a
+coordinator of `3c65ee8` simply executes that one. A deadline would have needed clocks, and a reset of the connection only narrows the
+window.
+
+## Tests
+
+`TestLateCopyOfARequestChangesNothing`, `TestLateCopyOfARefusedRequestChangesNothing` and
+`TestLateCopyOfARefusedPublishRequestReplacesNoEncoder` fail without the fix. `TestAttemptsOfAChangeShareOneRevision` and `api.test.js`
+cover the clients' retries. `hedged_request_runs_after_call_returned.py` and its control pass.
+
+## Cost
+
+These calls take one more round trip. The API has a new parameter and the code `stale_revision`. A request without the parameter, such as
+one from an earlier Go client, still takes effect whenever it arrives.

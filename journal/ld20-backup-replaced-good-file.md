@@ -1,0 +1,26 @@
+# An empty backup replaced a good one
+
+## Finding
+
+An independent model tester, on the operator's procedures, found that `tuvalo backup` wrote 0 records over a good file during a rebuild with
+unreachable archive nodes. It was seen once, and listed as a lead.
+
+## Cause
+
+The coordinator gave its records as complete before it had imported those of the archive nodes. An empty coordinator does not even know that
+such nodes exist.
+
+## Fix
+
+A coordinator refuses a backup while two archive nodes are uncompared. The command keeps an existing backup if the coordinators have no
+match at all, not even a deleted one, or know no node of one of its matches.
+
+## Tests
+
+`TestBackupIsRefusedWhileArchiveNodesMayHoldFurtherMatches` and `TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile` fail without the
+fix. With real processes, empty coordinators and stopped archive nodes, the command failed and the file still restored.
+
+## Cost
+
+There is no backup while two archive nodes have been down since the coordinators' start. A backup after a complete rebuild, but before the
+restore, still replaces the file and lacks its schedules.

@@ -1,0 +1,23 @@
+# WA33: match.saved followed a deletion
+
+## Finding
+
+An independent model tester, on histories of clients' requests, found that `match.saved` arrived 1.7 s after a confirmed deletion while an
+archive node was paused.
+
+## Cause
+
+The record was read before the query of the nodes, which waited 2 s for the paused one.
+
+## Fix
+
+The record is read again after the query.
+
+## Tests
+
+`TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed` fails without the fix. `saved_webhook_after_deletion.py` went from 3 to 0
+of 3 matches, and its control passes.
+
+## Cost
+
+Each attempt takes one more read. An event that is already being sent can still overlap a deletion.
