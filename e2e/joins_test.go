@@ -66,11 +66,20 @@ func TestRelayServesTheAPIWithAndWithoutCoordinators(t *testing.T) {
 	requireTicketError(watcher, "next", protocol.CodeUnknownMatch)
 	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool { return !ticket.Full })
 
-	c.FindNode("coordinator-0").Kill()
-	testcluster.StartViewer(t, watcher, "final").RequireEveryFrame(t, 10)
 	live := testenv.Must(watcher.ListMatches(ctx, protocol.MatchLive))(t)
-	waiting := testenv.Must(watcher.GetWaitingTicket(ctx, "next"))(t)
 	testenv.RequireNoError(t, watcher.Call(ctx, http.MethodGet, "/v1/matches/next", "next", &scheduled))
+
+	c.FindNode("coordinator-0").Kill()
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if stale, err := watcher.ListMatches(ctx, protocol.MatchLive); err == nil {
+			return fmt.Errorf("the relay lists %+v without a coordinator", stale)
+		}
+		return nil
+	})
+	testenv.RequireCode(t, watcher.Call(ctx, http.MethodGet, "/v1/matches/next", "next", nil), protocol.CodeUnavailable)
+	testenv.RequireNoError(t, watcher.Call(ctx, http.MethodGet, "/readyz", "*", nil))
+	testcluster.StartViewer(t, watcher, "final").RequireEveryFrame(t, 10)
+	waiting := testenv.Must(watcher.GetWaitingTicket(ctx, "next"))(t)
 	if len(live) != 1 || live[0].Match != "final" || waiting.State != protocol.MatchScheduled || scheduled.Title != "Next" {
 		t.Errorf("live matches %+v, waiting ticket %+v, scheduled match %+v", live, waiting, scheduled)
 	}

@@ -78,6 +78,20 @@ func (s *Security) InternalClientTLS(serverRoles ...cluster.Role) *tls.Config {
 	}
 }
 
+// PublicClientTLS returns a new configuration for other nodes' public listeners, or nil without
+// credentials. It trusts the cluster's certificate authority and those of the system.
+func (s *Security) PublicClientTLS() *tls.Config {
+	if !s.HasCredentials() {
+		return nil
+	}
+	pool, err := x509.SystemCertPool()
+	if err != nil {
+		pool = x509.NewCertPool()
+	}
+	pool.AppendCertsFromPEM(s.authorityPEM)
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: pool}
+}
+
 // LoadClientTLS returns a configuration for clients that trusts only the
 // certificate authorities in the PEM file caFile.
 func LoadClientTLS(caFile string) (*tls.Config, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -125,6 +126,7 @@ func (s *server) handleSnapshotUpdate(w http.ResponseWriter, request *http.Reque
 		return
 	}
 	w.Header().Set("Content-Type", "application/gzip")
+	w.Header().Set(snapshot.LatestRevisionHeader, strconv.FormatUint(s.snapshots.GetLatestRevision(), 10))
 	_, _ = w.Write(encoded) // fails only if the relay has disconnected
 }
 

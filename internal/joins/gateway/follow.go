@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// responseTimeout detects a paused coordinator. transferTimeout allows for a full snapshot on a slow link.
 	responseTimeout = snapshot.MaxUpdateWait + time.Second
 	transferTimeout = 30 * time.Second
+	// maxSnapshotAge allows for a change of coordinator. With timely updates, the age is below two intervals.
+	maxSnapshotAge = 5 * snapshot.PublishInterval
 )
 
 // receivedSnapshot is immutable.
@@ -31,8 +34,15 @@ type receivedSnapshot struct {
 	*snapshot.Snapshot
 	version    membership.Version
 	receivedAt time.Duration
+	// currentAt is a time at which the coordinator had published no later version.
+	currentAt time.Duration
 	// lists has the states of which the snapshot holds every match.
 	lists map[protocol.MatchState]func() []protocol.MatchInfo
+}
+
+// isNewerThan is false if s is nil.
+func (s *receivedSnapshot) isNewerThan(maxAge time.Duration) bool {
+	return s != nil && clock.Now()-s.currentAt < maxAge
 }
 
 // FollowSnapshots takes updates from one coordinator until it fails, and then from the next, until ctx ends.
@@ -41,11 +51,14 @@ func (g *Gateway) FollowSnapshots(ctx context.Context) {
 	httpClient.Transport.(*http.Transport).ResponseHeaderTimeout = responseTimeout
 	defer httpClient.CloseIdleConnections()
 	defer g.forwarder.closeIdleConnections()
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	monitor.Go(func() { g.monitorPartition(ctx) })
 	urls := g.runtime.Coordinators
 	for index := rand.IntN(len(urls)); ctx.Err() == nil; {
-		update, err := g.fetchUpdate(ctx, httpClient, urls[index])
+		update, currentAt, err := g.fetchUpdate(ctx, httpClient, urls[index])
 		if err == nil {
-			err = g.applyUpdate(update)
+			err = g.applyUpdate(update, currentAt)
 		}
 		if err != nil {
 			g.runtime.Logger.Debug("no snapshot update", "coordinator", urls[index], "error", err)
@@ -55,7 +68,9 @@ func (g *Gateway) FollowSnapshots(ctx context.Context) {
 	}
 }
 
-func (g *Gateway) fetchUpdate(ctx context.Context, httpClient *http.Client, url string) (*snapshot.Update, error) {
+// fetchUpdate also returns the update's currentAt, which accounts for a slow transfer and for a backlog of updates.
+func (g *Gateway) fetchUpdate(ctx context.Context, httpClient *http.Client, url string) (*snapshot.Update, time.Duration, error) {
+	currentAt := clock.Now()
 	var known membership.Version
 	if latest := g.latest.Load(); latest != nil {
 		known = latest.version
@@ -66,20 +81,25 @@ func (g *Gateway) fetchUpdate(ctx context.Context, httpClient *http.Client, url 
 	url = g.runtime.Self.Cluster.AddToURL(url + snapshot.UpdatePath)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer response.Body.Close()
 	if err := httpapi.ReadError(response); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return snapshot.DecodeUpdate(response.Body)
+	update, err := snapshot.DecodeUpdate(response.Body)
+	latestRevision, _ := strconv.ParseUint(response.Header.Get(snapshot.LatestRevisionHeader), 10, 32) // 0 if it is absent
+	if err == nil && latestRevision > update.Version.Revision {
+		currentAt -= time.Duration(latestRevision-update.Version.Revision) * snapshot.PublishInterval
+	}
+	return update, currentAt, err
 }
 
-func (g *Gateway) applyUpdate(update *snapshot.Update) error {
+func (g *Gateway) applyUpdate(update *snapshot.Update, currentAt time.Duration) error {
 	var previous *snapshot.Snapshot
 	if latest := g.latest.Load(); latest != nil {
 		previous = latest.Snapshot
@@ -93,7 +113,9 @@ func (g *Gateway) applyUpdate(update *snapshot.Update) error {
 		lists[state] = sync.OnceValue(func() []protocol.MatchInfo { return next.ListMatches(state) })
 	}
 	g.issuer.Update(clock.Now(), &next.Relays, topology.EveryRelay)
-	g.latest.Store(&receivedSnapshot{Snapshot: next, version: update.Version, receivedAt: clock.Now(), lists: lists})
+	g.latest.Store(&receivedSnapshot{
+		Snapshot: next, version: update.Version, receivedAt: clock.Now(), currentAt: currentAt, lists: lists,
+	})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/rand"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"net/url"
@@ -32,23 +33,33 @@ const (
 type forwarder struct {
 	runtime      *node.Runtime
 	coordinators *httpapi.ServerList
-	// Requests of encoders and operators do not wait for the connections of audienceClient.
-	audienceClient, priorityClient *http.Client
-	requestCount                   prometheus.Counter
+	// peerClients reach the coordinators through another relay.
+	coordinatorClients, peerClients clientPair
+	requestCount                    prometheus.Counter
 }
 
-func newForwarder(runtime *node.Runtime) *forwarder {
+// clientPair keeps the requests of encoders and operators from waiting for the connections of the audience.
+type clientPair struct{ audience, priority *http.Client }
+
+func newClientPair(tlsConfig *tls.Config, wrapTransport func(*http.Transport) http.RoundTripper) clientPair {
 	newClient := func() *http.Client {
-		httpClient := httpapi.NewClient(runtime.Security.InternalClientTLS(cluster.RoleCoordinator))
+		httpClient := httpapi.NewClient(tlsConfig.Clone())
 		transport := httpClient.Transport.(*http.Transport)
 		transport.MaxConnsPerHost = maxConnectionsPerCoordinator
-		httpClient.Transport = forwardingTransport{transport, runtime}
+		httpClient.Transport = wrapTransport(transport)
 		httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 		return httpClient
 	}
+	return clientPair{newClient(), newClient()}
+}
+
+func newForwarder(runtime *node.Runtime) *forwarder {
 	return &forwarder{
 		runtime: runtime, coordinators: httpapi.NewRandomServerList(runtime.Coordinators),
-		audienceClient: newClient(), priorityClient: newClient(),
+		coordinatorClients: newClientPair(runtime.Security.InternalClientTLS(cluster.RoleCoordinator),
+			func(transport *http.Transport) http.RoundTripper { return forwardingTransport{transport, runtime} }),
+		peerClients: newClientPair(runtime.Security.PublicClientTLS(),
+			func(transport *http.Transport) http.RoundTripper { return transport }),
 		requestCount: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tuvalo_relay_forwarded_requests_total", Help: "API requests that the relay passed to a coordinator.",
 		}),
@@ -56,13 +67,16 @@ func newForwarder(runtime *node.Runtime) *forwarder {
 }
 
 func (f *forwarder) closeIdleConnections() {
-	f.audienceClient.CloseIdleConnections()
-	f.priorityClient.CloseIdleConnections()
+	for _, clients := range []clientPair{f.coordinatorClients, f.peerClients} {
+		clients.audience.CloseIdleConnections()
+		clients.priority.CloseIdleConnections()
+	}
 }
 
-func (f *forwarder) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+// serveRequest asks the relay at peerURL, or the coordinators if peerURL is empty.
+func (f *forwarder) serveRequest(w http.ResponseWriter, request *http.Request, peerURL string) {
 	f.requestCount.Inc()
-	response, err := f.forwardRequest(request)
+	response, err := f.forwardRequest(request, peerURL)
 	if err != nil {
 		httpapi.WriteError(w, err)
 		return
@@ -77,29 +91,33 @@ func (f *forwarder) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func (f *forwarder) forwardRequest(request *http.Request) (*http.Response, error) {
+func (f *forwarder) forwardRequest(request *http.Request, peerURL string) (*http.Response, error) {
 	target := url.URL{Path: request.URL.Path, RawPath: request.URL.RawPath}
 	query := request.URL.Query()
 	if strings.HasSuffix(target.Path, "/publish") && query.Get("request_id") == "" {
 		query.Set("request_id", rand.Text()) // makes it idempotent, as SendToAny requires
 	}
-	if site := f.runtime.Self.Site; site != "" {
+	if site := f.runtime.Self.Site; site != "" && !query.Has(joins.RelaySiteParameter) {
 		query.Set(joins.RelaySiteParameter, site)
 	}
 	query.Del(cluster.IdentityParameter)
 	target.RawQuery = query.Encode()
+	servers, clients := f.coordinators, f.coordinatorClients
+	if peerURL != "" {
+		servers, clients = &httpapi.ServerList{URLs: []string{peerURL}}, f.peerClients
+	}
 	forwarded := httpapi.Request{
-		Client: f.priorityClient, Method: request.Method, Path: target.String(), Token: httpapi.BearerToken(request),
+		Client: clients.priority, Method: request.Method, Path: target.String(), Token: httpapi.BearerToken(request),
 	}
 	if forwarded.IsFromAudience() {
-		forwarded.Client = f.audienceClient
+		forwarded.Client = clients.audience
 	}
 	var err error
 	forwarded.Body, err = f.readBody(request)
 	if err != nil {
 		return nil, err
 	}
-	response, err := f.coordinators.SendToAny(request.Context(), forwarded)
+	response, err := servers.SendToAny(request.Context(), forwarded)
 	if httpapi.IsConnectionError(err) { // its text has internal addresses
 		f.runtime.Logger.Debug("cannot forward a request", "error", err)
 		err = protocol.Errorf(protocol.CodeUnavailable,

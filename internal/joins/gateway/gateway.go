@@ -33,6 +33,9 @@ type Gateway struct {
 	// latest is nil until a coordinator has published a snapshot.
 	latest      atomic.Pointer[receivedSnapshot]
 	ticketCount prometheus.Counter
+	// partition is nil while latest is current.
+	partition   atomic.Pointer[partitionState]
+	probeClient *http.Client
 }
 
 // New returns a gateway that forwards every API request until FollowSnapshots runs. waitForTurn
@@ -42,6 +45,7 @@ func New(runtime *node.Runtime, waitForTurn func(context.Context) error, hasJoin
 	g := &Gateway{
 		runtime: runtime, waitForTurn: waitForTurn, hasJoinBacklog: hasJoinBacklog, mux: http.NewServeMux(),
 		issuer: joins.NewIssuer(), forwarder: newForwarder(runtime),
+		probeClient: httpapi.NewClient(runtime.Security.PublicClientTLS()),
 	}
 	metrics := promauto.With(runtime.Metrics)
 	g.ticketCount = metrics.NewCounter(prometheus.CounterOpts{
@@ -51,15 +55,15 @@ func New(runtime *node.Runtime, waitForTurn func(context.Context) error, hasJoin
 		Name: "tuvalo_relay_snapshot_age_seconds", Help: "Time since the last snapshot update. +Inf before the first.",
 	}, g.getSnapshotAgeSeconds)
 	g.handleEndpoint(joins.TicketEndpoint, g.issueTicket)
-	g.handleEndpoint(joins.ListEndpoint, listMatches)
-	g.handleEndpoint(joins.MatchEndpoint, describeMatch)
-	g.mux.Handle("/v1/", g.forwarder)
+	g.handleEndpoint(joins.ListEndpoint, requireCurrentSnapshot(listMatches))
+	g.handleEndpoint(joins.MatchEndpoint, requireCurrentSnapshot(describeMatch))
+	g.mux.HandleFunc("/v1/", g.forwardRequest)
 	g.mux.HandleFunc(protocol.SubscribePath, func(w http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteError(w, protocol.Errorf(protocol.CodeBadRequest,
 			"%s needs a WebSocket handshake as the first request of its connection", protocol.SubscribePath))
 	})
 	g.mux.Handle("GET /healthz", node.NewProbeHandler(func() error { return nil }))
-	g.mux.Handle("GET /readyz", node.NewProbeHandler(runtime.CheckReadiness))
+	g.mux.HandleFunc("GET /readyz", g.handleReadiness)
 	g.mux.Handle("/", web.Handler())
 	return g
 }
@@ -72,15 +76,33 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	g.mux.ServeHTTP(w, request)
 }
 
+func (g *Gateway) forwardRequest(w http.ResponseWriter, request *http.Request) {
+	partition := g.getPartitionState()
+	if partition.isIsolated {
+		w.Header().Set("Connection", "close") // so that a load balancer can send the retry to another relay
+	}
+	g.forwarder.serveRequest(w, request, partition.peerURL)
+}
+
 // snapshotHandler returns the body of a successful response, or false. A snapshot may be stale, so
 // only a coordinator can refuse a request because of a match's state.
 type snapshotHandler func(*receivedSnapshot, *http.Request, auth.VerifiedToken) (body any, isAnswered bool)
 
+// requireCurrentSnapshot is for answers that state facts. A ticket needs none, because the origin confirms its match.
+func requireCurrentSnapshot(handler snapshotHandler) snapshotHandler {
+	return func(latest *receivedSnapshot, request *http.Request, token auth.VerifiedToken) (any, bool) {
+		if !latest.isNewerThan(maxSnapshotAge) {
+			return nil, false
+		}
+		return handler(latest, request, token)
+	}
+}
+
 func (g *Gateway) handleEndpoint(endpoint joins.Endpoint, handler snapshotHandler) {
 	g.mux.HandleFunc(endpoint.Pattern, func(w http.ResponseWriter, request *http.Request) {
 		latest, security := g.latest.Load(), g.runtime.Security
-		if latest == nil {
-			g.forwarder.ServeHTTP(w, request)
+		if latest == nil || g.getPartitionState() != (partitionState{}) {
+			g.forwardRequest(w, request)
 			return
 		}
 		// While token.pub differs between nodes, the coordinators' version decides.
@@ -98,7 +120,7 @@ func (g *Gateway) handleEndpoint(endpoint joins.Endpoint, handler snapshotHandle
 		if isAnswered {
 			httpapi.WriteJSON(w, http.StatusOK, body)
 		} else {
-			g.forwarder.ServeHTTP(w, request)
+			g.forwardRequest(w, request)
 		}
 	})
 }

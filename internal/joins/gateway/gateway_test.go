@@ -21,6 +21,7 @@ import (
 	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -30,12 +31,13 @@ const forwardedStatus = http.StatusAccepted
 
 type fixture struct {
 	*Gateway
-	hasBacklog  atomic.Bool
-	t           *testing.T
-	credentials string
-	coordinator *http.ServeMux
-	tlsConfig   *tls.Config
-	internalURL string
+	hasBacklog        atomic.Bool
+	t                 *testing.T
+	credentials       string
+	coordinator       *http.ServeMux
+	tlsConfig         *tls.Config
+	internalURL       string
+	coordinatorServer *httptest.Server
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -45,22 +47,42 @@ func newFixture(t *testing.T) *fixture {
 	testenv.RequireNoError(t, auth.CreateCredentials(f.credentials, nil))
 	security := testenv.Must(auth.LoadRole(f.credentials, cluster.RoleCoordinator))(t)
 	f.tlsConfig = security.PublicServerTLS()
-	f.internalURL = f.startServer(f.coordinator)
+	f.coordinatorServer = f.startServer(f.coordinator)
+	f.internalURL = f.coordinatorServer.URL
 	runtime := testenv.Must(node.New(cluster.RoleRelay, node.Config{
 		ID: "relay", Coordinators: []string{f.internalURL}, Credentials: filepath.Join(f.credentials, "relay"),
 		PublicListen: freePort, InternalListen: freePort, AdminListen: freePort,
 	}, slog.New(slog.DiscardHandler)))(t)
 	t.Cleanup(runtime.Close)
+	runtime.SetReadiness(func() error { return nil })
 	f.Gateway = New(runtime, func(context.Context) error { return nil }, f.hasBacklog.Load)
 	return f
 }
 
-func (f *fixture) startServer(handler http.Handler) (url string) {
+func (f *fixture) startServer(handler http.Handler) *httptest.Server {
 	server := httptest.NewUnstartedServer(handler)
-	server.TLS = f.tlsConfig
+	// httptest would give its own certificate to a client that sends no server name.
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return f.tlsConfig, nil }}
 	server.StartTLS()
 	f.t.Cleanup(server.Close)
-	return server.URL
+	return server
+}
+
+func (f *fixture) setMembers(members ...cluster.Node) {
+	f.coordinator.HandleFunc(membership.HeartbeatPath, func(w http.ResponseWriter, request *http.Request) {
+		if err := httpapi.ReadJSON(request, 1<<20, new(membership.Heartbeat)); err != nil {
+			httpapi.WriteError(w, err)
+			return
+		}
+		httpapi.WriteJSON(w, http.StatusOK, membership.HeartbeatReply{Version: membership.Version{Generation: 1}, Nodes: members})
+	})
+	go f.runtime.Membership.Run(f.t.Context())
+	testenv.WaitUntil(f.t, time.Minute, func() error {
+		if count := len(f.runtime.Membership.View().Nodes); count != len(members) {
+			return fmt.Errorf("the view has %d nodes, expected %d", count, len(members))
+		}
+		return nil
+	})
 }
 
 func (f *fixture) acceptForwardedRequests(record func(*http.Request)) {
@@ -97,7 +119,7 @@ func TestCoordinatorsTokenKeysDecide(t *testing.T) {
 		"added key, unverifiable token": {[]string{ownKey, "new"}, "a.b.c", forwardedStatus},
 		"removed key":                   {[]string{"new"}, ownToken, forwardedStatus},
 	} {
-		testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{Relays: snapshot.Relays{TokenKeys: test.keys}}))
+		testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{Relays: snapshot.Relays{TokenKeys: test.keys}}, clock.Now()))
 		if status := f.sendRequest(http.MethodGet, "/v1/matches", test.token, ""); status != test.expected {
 			t.Errorf("%s: status %d, expected %d", name, status, test.expected)
 		}
@@ -143,18 +165,8 @@ func TestCoordinatorWithoutForwardPrefixIsAskedAtItsPublicURL(t *testing.T) {
 			httpapi.BearerToken(request) == "a.b.c" && request.URL.Path == "/v1/matches/final/schedule" {
 			w.WriteHeader(forwardedStatus)
 		}
-	}))
-	f.coordinator.HandleFunc(membership.HeartbeatPath, func(w http.ResponseWriter, request *http.Request) {
-		if err := httpapi.ReadJSON(request, 1<<20, new(membership.Heartbeat)); err != nil {
-			httpapi.WriteError(w, err)
-			return
-		}
-		reply := membership.HeartbeatReply{Version: membership.Version{Generation: 1}, Nodes: []cluster.Node{
-			{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL},
-		}}
-		httpapi.WriteJSON(w, http.StatusOK, reply)
-	})
-	go f.runtime.Membership.Run(t.Context())
+	})).URL
+	f.setMembers(cluster.Node{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL})
 	testenv.WaitUntil(t, time.Minute, func() error {
 		status := f.sendRequest(http.MethodPost, "/v1/matches/final/schedule", "a.b.c", `{"title": "Final"}`)
 		if status != forwardedStatus {
@@ -165,10 +177,8 @@ func TestCoordinatorWithoutForwardPrefixIsAskedAtItsPublicURL(t *testing.T) {
 }
 
 func TestTicketIsFullOnlyDuringAJoinBacklog(t *testing.T) {
-	f, match := newFixture(t), snapshot.Match{Route: "route"}
-	match.Match, match.State = "final", protocol.MatchLive
-	relays := snapshot.Relays{Members: []snapshot.Member{{Node: f.runtime.Self}}, Loads: []snapshot.Load{{}}}
-	testenv.RequireNoError(t, f.applyUpdate(&snapshot.Update{Relays: relays, Matches: []snapshot.Match{match}}))
+	f := newFixture(t)
+	f.setSnapshot(0)
 	request := httptest.NewRequest(http.MethodPost, "/v1/matches/final/watch", nil)
 	request.Header.Set("Authorization", "Bearer "+f.mintToken(auth.ScopeWatch))
 	for _, hasBacklog := range []bool{true, false} {

@@ -133,6 +133,13 @@ func (l *Log) WaitForUpdate(ctx context.Context, known membership.Version) []byt
 	}
 }
 
+// GetLatestRevision returns the revision of the latest update.
+func (l *Log) GetLatestRevision() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.version.Revision
+}
+
 // Close ends all waits.
 func (l *Log) Close() { close(l.closed) }
 
