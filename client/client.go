@@ -38,7 +38,7 @@ type Options struct {
 // Client talks to one cluster. It is safe for concurrent use.
 type Client struct {
 	options Options
-	// ticketClient sends ticket requests, replayClient those for recordings, and priorityClient all others.
+	// ticketClient sends ticket requests, replayClient those for recordings and lists, and priorityClient all others.
 	ticketClient, replayClient, priorityClient *http.Client
 	coordinators                               *httpapi.ServerList
 }
@@ -64,7 +64,7 @@ func New(options Options) (*Client, error) {
 	priorityTLS := cmp.Or(options.TLS.Clone(), new(tls.Config))
 	priorityTLS.NextProtos = []string{"http/1.1", protocol.PriorityALPN}
 	c := &Client{
-		options: options, coordinators: httpapi.NewRandomServerList(addresses), priorityClient: httpapi.NewClient(priorityTLS),
+		options: options, coordinators: httpapi.NewRandomServerList(addresses), priorityClient: httpapi.NewResettingClient(priorityTLS),
 		ticketClient: httpapi.NewClient(options.TLS.Clone()), replayClient: httpapi.NewClient(options.TLS.Clone()),
 	}
 	c.ticketClient.Transport.(*http.Transport).MaxConnsPerHost = maxTicketConnections

@@ -56,6 +56,8 @@ func (c *Client) sendToAny(ctx context.Context, method, path, token string, body
 	request := httpapi.Request{Client: c.priorityClient, Method: method, Path: path, Token: token, Body: body}
 	if request.IsFromAudience() {
 		request.Client, request.Path = c.ticketClient, c.addSite(path)
+	} else if !request.HasPriority() {
+		request.Client = c.replayClient
 	}
 	return c.coordinators.SendToAny(ctx, request)
 }

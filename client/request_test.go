@@ -77,8 +77,8 @@ func TestCallRetriesResetsAndOverloadButGetTicketDoesNot(t *testing.T) {
 	}
 }
 
-func TestOnlyTicketRequestsLackPriority(t *testing.T) {
-	priorities := make(chan bool, 2)
+func TestOnlyViewerRequestsLackPriority(t *testing.T) {
+	priorities := make(chan bool, 3)
 	server := httptest.NewUnstartedServer(refuseWith(protocol.CodeUnknownMatch))
 	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
 		priorities <- slices.Contains(hello.SupportedProtos, protocol.PriorityALPN)
@@ -89,8 +89,10 @@ func TestOnlyTicketRequestsLackPriority(t *testing.T) {
 	c := testenv.Must(New(Options{Coordinators: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}))(t)
 	_, err := c.GetTicket(t.Context(), "final")
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
+	_, err = c.ListMatches(t.Context(), protocol.MatchLive)
+	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
 	testenv.RequireCode(t, c.DeleteMatch(t.Context(), "watch"), protocol.CodeUnknownMatch)
-	if len(priorities) != 2 || <-priorities || !<-priorities {
-		t.Error("expected a connection without priority, and then one with it")
+	if len(priorities) != 3 || [...]bool{<-priorities, <-priorities, <-priorities} != [...]bool{false, false, true} {
+		t.Error("expected two connections without priority, and then one with it")
 	}
 }

@@ -43,7 +43,7 @@ type clientPair struct{ audience, priority *http.Client }
 
 func newClientPair(tlsConfig *tls.Config, wrapTransport func(*http.Transport) http.RoundTripper) clientPair {
 	newClient := func() *http.Client {
-		httpClient := httpapi.NewClient(tlsConfig.Clone())
+		httpClient := httpapi.NewResettingClient(tlsConfig.Clone())
 		transport := httpClient.Transport.(*http.Transport)
 		transport.MaxConnsPerHost = maxConnectionsPerCoordinator
 		httpClient.Transport = wrapTransport(transport)
@@ -109,7 +109,7 @@ func (f *forwarder) forwardRequest(request *http.Request, peerURL string) (*http
 	forwarded := httpapi.Request{
 		Client: clients.priority, Method: request.Method, Path: target.String(), Token: httpapi.BearerToken(request),
 	}
-	if forwarded.IsFromAudience() {
+	if !forwarded.HasPriority() {
 		forwarded.Client = clients.audience
 	}
 	var err error

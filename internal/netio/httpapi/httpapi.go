@@ -105,6 +105,22 @@ func NewClient(tlsConfig *tls.Config) *http.Client {
 	}}
 }
 
+// NewResettingClient is NewClient with connections whose Close discards unacknowledged data. Otherwise the
+// kernel would deliver an abandoned request once a partition heals.
+func NewResettingClient(tlsConfig *tls.Config) *http.Client {
+	client := NewClient(tlsConfig)
+	transport := client.Transport.(*http.Transport)
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if socket, isTCP := connection.(*net.TCPConn); isTCP {
+			_ = socket.SetLinger(0) // fails only if the connection has already ended
+		}
+		return connection, err
+	}
+	return client
+}
+
 // CallJSON sends in as the request body and decodes the response into out. Either
 // may be nil. An error response is returned as a *protocol.Error.
 func CallJSON(ctx context.Context, client *http.Client, method, url string, in, out any) error {

@@ -32,8 +32,7 @@ func (r *Request) getRevision() string {
 
 // needsRevision reports whether a late copy of r could undo a later request.
 func (r *Request) needsRevision() bool {
-	path, _, _ := strings.Cut(r.Path, "?")
-	return matchChangePattern.MatchString(r.Method+" "+path) && r.getRevision() == ""
+	return matchChangePattern.MatchString(r.Method+" "+r.getDecodedPath()) && r.getRevision() == ""
 }
 
 func (r *Request) setRevision(revision string) {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -34,11 +35,25 @@ type Request struct {
 	Body                []byte
 }
 
+// getDecodedPath returns the path by which a server routes r.
+func (r *Request) getDecodedPath() string {
+	path, _, _ := strings.Cut(r.Path, "?")
+	decoded, _ := url.PathUnescape(path) // a request with an invalid escape is never sent
+	return decoded
+}
+
 // IsFromAudience reports whether r is one that all viewers of a match make: that for a ticket or a replay ticket.
 func (r *Request) IsFromAudience() bool {
-	path, _, _ := strings.Cut(r.Path, "?")
+	path := r.getDecodedPath()
 	return r.Method == http.MethodPost && strings.HasSuffix(path, "/watch") ||
 		r.Method == http.MethodGet && strings.HasSuffix(path, "/replay-ticket")
+}
+
+var viewerReadPattern = regexp.MustCompile(`^(GET|HEAD) /v1/matches(/[^/]+(/(index\.m3u8|replay.*|recording.*))?)?$`)
+
+// HasPriority is false for the API requests that viewers make, which a coordinator serves last.
+func (r *Request) HasPriority() bool {
+	return !r.IsFromAudience() && !viewerReadPattern.MatchString(r.Method+" "+r.getDecodedPath())
 }
 
 // ServerList holds the URLs of equivalent servers. It is safe for concurrent use.
@@ -164,7 +179,10 @@ func (l *ServerList) runAttempt(ctx, undecided context.Context, r *Request, inde
 // send gives up if undecided ends before the response starts.
 func (r *Request) send(ctx, undecided context.Context, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer time.AfterFunc(responseTimeout, func() { cancel(fmt.Errorf("no response within %v", responseTimeout)) }).Stop()
+	// The code tells callers that the address and the certificate are right, because connectTimeout ends earlier.
+	defer time.AfterFunc(responseTimeout, func() {
+		cancel(protocol.Errorf(protocol.CodeUnavailable, "no response within %v", responseTimeout))
+	}).Stop()
 	defer context.AfterFunc(undecided, func() { cancel(nil) })()
 	request, err := http.NewRequestWithContext(ctx, r.Method, serverURL+r.Path, bytes.NewReader(r.Body))
 	var response *http.Response
@@ -186,13 +204,18 @@ func (r *Request) send(ctx, undecided context.Context, serverURL string) (*http.
 	return response, nil
 }
 
-// ExplainReset gives a connection reset the code that it usually stands for.
+// ExplainReset gives a connection reset the code that it usually stands for. The result wraps err.
 func ExplainReset(err error) error {
 	if errors.Is(err, syscall.ECONNRESET) {
-		return protocol.Errorf(protocol.CodeOverloaded, "the node is overloaded or has just stopped: %v", err)
+		return resetError{protocol.Errorf(protocol.CodeOverloaded, "the node is overloaded or has just stopped: %v", err), err}
 	}
 	return err
 }
+
+type resetError struct{ explanation, cause error }
+
+func (e resetError) Error() string   { return e.explanation.Error() }
+func (e resetError) Unwrap() []error { return []error{e.explanation, e.cause} }
 
 // redactReplayURL removes the signed part of a replay URL, which is a credential, from an error of net/http.
 func redactReplayURL(err error) error {
