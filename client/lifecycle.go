@@ -9,10 +9,14 @@ import (
 
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/session/subscription"
+	"tuvalo.example/spectator/internal/session/transport"
 	"tuvalo.example/spectator/protocol"
 )
 
 const waitAction = "watch?wait=true"
+
+// maxOverloadBackoff is long, because each refused handshake costs the server CPU.
+const maxOverloadBackoff = 16 * time.Second
 
 // ScheduleMatch creates match before its encoder starts, so that viewers can wait on relays.
 // Until then another call replaces the schedule.
@@ -44,9 +48,14 @@ func pollForMatch(ctx context.Context, err error, requestTicket func() error) er
 	if _, isAnswer := errors.AsType[*protocol.Error](err); !isAnswer {
 		return err
 	}
-	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	random, overloadCount := rand.New(rand.NewPCG(rand.Uint64(), 0)), 0
 	for startTime := time.Now(); err != nil && (!isFinal(err) || protocol.AsError(err).Code == protocol.CodeUnknownMatch); err = requestTicket() {
-		if cause := wait.Sleep(ctx, subscription.DrawPollDelay(random, time.Since(startTime))); cause != nil {
+		delay := subscription.DrawPollDelay(random, time.Since(startTime))
+		if isOverloaded(err) {
+			delay = max(delay, transport.GetBackoff(random, joinRetryInterval, maxOverloadBackoff, overloadCount))
+			overloadCount++
+		}
+		if cause := wait.Sleep(ctx, delay); cause != nil {
 			return fmt.Errorf("%w (%w)", cause, err)
 		}
 	}

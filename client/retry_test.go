@@ -1,10 +1,17 @@
 package client
 
 import (
+	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -54,4 +61,39 @@ func TestConcurrentRefusedTicketRequestsShareFewConnections(t *testing.T) {
 	if len(addresses) > maxTicketConnections {
 		t.Errorf("%d connections, expected at most %d", len(addresses), maxTicketConnections)
 	}
+}
+
+func TestResetHandshakeEndsATicketRequest(t *testing.T) {
+	var handshakeCount atomic.Int64
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		handshakeCount.Add(1)
+		_ = hello.Conn.(*net.TCPConn).SetLinger(0)
+		_ = hello.Conn.Close()
+		return nil, net.ErrClosed
+	}}
+	server.StartTLS()
+	defer server.Close()
+	const serverCount = 20
+	c, startTime := testenv.Must(New(Options{Coordinators: slices.Repeat([]string{server.URL}, serverCount)}))(t), time.Now()
+	_, err := c.GetTicket(t.Context(), "final")
+	testenv.RequireCode(t, err, protocol.CodeOverloaded)
+	if hedgeCount := int64(time.Since(startTime) / time.Second); handshakeCount.Load() > 1+hedgeCount {
+		t.Errorf("%d handshakes, expected at most %d", handshakeCount.Load(), 1+hedgeCount)
+	}
+}
+
+func TestWaitingViewerBacksOffDuringAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		refusal, retryCount := protocol.Errorf(protocol.CodeOverloaded, "refused"), 0
+		_ = pollForMatch(ctx, refusal, func() error {
+			retryCount++
+			return refusal
+		})
+		if retryCount < 3 || retryCount > 4 {
+			t.Errorf("%d retries in 20 s, expected 3 or 4", retryCount)
+		}
+	})
 }

@@ -100,9 +100,11 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 		token, err = c.postAction(ctx, match, action, &ticket)
 		return err
 	}
-	err := retryRequest(ctx, joinRetryInterval, isOverloaded, requestTicket)
-	if err != nil && options.Wait {
-		err = pollForMatch(ctx, err, requestTicket)
+	var err error
+	if options.Wait {
+		err = pollForMatch(ctx, requestTicket(), requestTicket)
+	} else {
+		err = retryRequest(ctx, joinRetryInterval, isOverloaded, requestTicket)
 	}
 	if err != nil {
 		return nil, err

@@ -32,7 +32,6 @@ import (
 	"tuvalo.example/spectator/internal/joins"
 	"tuvalo.example/spectator/internal/joins/snapshot"
 	"tuvalo.example/spectator/internal/node"
-	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
@@ -167,7 +166,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		}),
 		store:        store.New(storeConfig),
 		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
-		publicServer: runtime.NewPublicServer(admission.RunningWork{}),
+		publicServer: runtime.NewAPIServer(),
 		grantSlots:   make(chan struct{}, maxConcurrentGrants),
 		issuer:       joins.NewIssuer(),
 		snapshots:    snapshot.NewLog(rand.Uint64()),

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -73,7 +74,7 @@ func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.H
 	server.ReadTimeout = requestTimeout
 	server.WriteTimeout = writeStallTimeout
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, connection)
+		return context.WithValue(ctx, connectionKey{}, &clientConnection{socket: connection})
 	}
 	server.ConnState = limitConnections(maxConnections)
 	return server
@@ -81,8 +82,16 @@ func (rt *Runtime) newClientFacingServer(security *auth.Security, handler http.H
 
 type connectionKey struct{}
 
+type clientConnection struct {
+	socket net.Conn
+	// hasUsedHandshakeTurn is true once PublicServer.Deprioritize has seen a request of the connection.
+	hasUsedHandshakeTurn atomic.Bool
+}
+
 // GetConnection returns the connection of the client's request that has ctx.
-func GetConnection(ctx context.Context) net.Conn { return ctx.Value(connectionKey{}).(net.Conn) }
+func GetConnection(ctx context.Context) net.Conn {
+	return ctx.Value(connectionKey{}).(*clientConnection).socket
+}
 
 // serveHTTP speaks only HTTP/1.1, because WebSocket handlers take over the connection.
 func serveHTTP(ctx context.Context, server *http.Server, tlsConfig *tls.Config, listener net.Listener) error {

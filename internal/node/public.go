@@ -24,6 +24,8 @@ const (
 	// maxQueueDelay is how long a handshake or a request may wait for the CPU. The sum of
 	// both is below the clients' timeouts, so that the client is still there for the answer.
 	maxQueueDelay = time.Second
+	// maxAPIQueueDelay is below the 1 s after which a client of the API starts a handshake with a second server.
+	maxAPIQueueDelay = 700 * time.Millisecond
 	// maxHandshakesPerCore take about 300 ms together with their first requests.
 	maxHandshakesPerCore = 512
 )
@@ -37,12 +39,21 @@ type PublicServer struct {
 
 // NewPublicServer may be called once. Clients wait for work, which may be the zero value.
 func (rt *Runtime) NewPublicServer(work admission.RunningWork) *PublicServer {
+	return rt.newPublicServer(work, maxQueueDelay)
+}
+
+// NewAPIServer replaces NewPublicServer on a coordinator.
+func (rt *Runtime) NewAPIServer() *PublicServer {
+	return rt.newPublicServer(admission.RunningWork{}, maxAPIQueueDelay)
+}
+
+func (rt *Runtime) newPublicServer(work admission.RunningWork, maxWait time.Duration) *PublicServer {
 	coreCount := runtime.GOMAXPROCS(0)
 	refusals := promauto.With(rt.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tuvalo_http_overload_refusals_total", Help: "Connections reset and requests refused for lack of CPU.",
 	}, []string{"kind"})
 	config := admission.Config{
-		TurnCount: coreCount, MaxWait: maxQueueDelay, RunningWork: work,
+		TurnCount: coreCount, MaxWait: maxWait, RunningWork: work,
 		// With a longer queue, the connection limit would close each handshake before its turn.
 		MaxLength: min(coreCount*maxHandshakesPerCore, maxPublicConnections/2, GetDescriptorLimit()/4),
 	}
@@ -62,14 +73,20 @@ func (s *PublicServer) Serve(ctx context.Context, handler http.Handler) error {
 // Deprioritize returns a handler that calls next in its turn, or answers CodeOverloaded.
 // The connection stays open, so that the retry needs no handshake.
 func (s *PublicServer) Deprioritize(next http.Handler) http.Handler {
-	return httpapi.GuardHandler(next, func(*http.Request) error {
-		if s.requests.WaitForTurn() {
+	return httpapi.GuardHandler(next, func(request *http.Request) error {
+		if takeHandshakeTurn(request) || s.requests.WaitForTurn() {
 			return nil
 		}
 		s.refusedRequests.Inc()
-		return protocol.Errorf(protocol.CodeOverloaded,
-			"%s has no CPU for the request within %v; retry with backoff", s.runtime.Self.ID, maxQueueDelay)
+		return protocol.Errorf(protocol.CodeOverloaded, "%s has no CPU for the request; retry with backoff", s.runtime.Self.ID)
 	})
+}
+
+// takeHandshakeTurn is true for one request of each public TLS connection. That request has already
+// waited with its handshake, which costs several times as much and which a refusal would waste.
+func takeHandshakeTurn(request *http.Request) bool {
+	connection, isPublic := request.Context().Value(connectionKey{}).(*clientConnection)
+	return isPublic && request.TLS != nil && !connection.hasUsedHandshakeTurn.Swap(true)
 }
 
 // GetDescriptorLimit returns RLIMIT_NOFILE.

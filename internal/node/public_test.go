@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"runtime"
 	"testing"
 	"time"
@@ -40,6 +41,15 @@ func TestOnlyDeprioritizedRequestsAreRefused(t *testing.T) {
 	if refusal.Close {
 		t.Error("the refusal closes the connection, so its retry needs a handshake")
 	}
+	tlsServer := httptest.NewUnstartedServer(nil)
+	tlsServer.Config = s.runtime.newClientFacingServer(s.runtime.Security, mux, maxPublicConnections)
+	tlsServer.StartTLS()
+	defer tlsServer.Close()
+	callWithTLS := func() error {
+		return httpapi.CallJSON(t.Context(), tlsServer.Client(), http.MethodGet, tlsServer.URL+"/join", nil, nil)
+	}
+	testenv.RequireNoError(t, callWithTLS()) // a refusal would waste the handshake
+	testenv.RequireCode(t, callWithTLS(), protocol.CodeOverloaded)
 	close(release)
 	testenv.RequireNoError(t, callPath("/join"))
 }

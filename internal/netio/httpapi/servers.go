@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strings"
@@ -74,14 +76,16 @@ type attemptResult struct {
 	index    int
 	response *http.Response
 	err      error
+	// isHandshakeReset is true if the server reset the TLS handshake, as an overloaded one does.
+	isHandshakeReset bool
 }
 
 // SendToAny returns the first response below status 400, or final error, from any server.
 // request must be idempotent, because several attempts may be in progress at once. A change to a match gets a
 // precondition, because an abandoned attempt can still arrive after the call has returned.
 //
-// An audience's request ends at the first answer of CodeOverloaded, because a handshake with each further
-// server would multiply the load. The next call then starts at the server after it.
+// An audience's request ends at the first answer of CodeOverloaded or reset handshake, because a handshake with
+// each further server would multiply the load. The next call then starts at the server after it.
 func (l *ServerList) SendToAny(ctx context.Context, request Request) (*http.Response, error) {
 	if request.needsRevision() {
 		return l.sendWithRevision(ctx, request)
@@ -124,7 +128,7 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 			attemptLimit = min(attemptLimit+1, len(l.URLs)) // that server has done no work
 		}
 		isOverloaded := failures.addError(result.err)
-		if failures.count == attemptLimit || isAnswer && isOverloaded && request.IsFromAudience() {
+		if failures.count == attemptLimit || (isAnswer || result.isHandshakeReset) && isOverloaded && request.IsFromAudience() {
 			l.preferred.Store(int64((first + startedCount) % len(l.URLs)))
 			return nil, failures.selectError()
 		}
@@ -166,9 +170,13 @@ func IsConnectionError(err error) bool {
 }
 
 func (l *ServerList) runAttempt(ctx, undecided context.Context, r *Request, index int, results chan<- attemptResult) {
+	var isHandshakeReset atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+		isHandshakeReset.Store(errors.Is(err, syscall.ECONNRESET))
+	}})
 	response, err := r.send(ctx, undecided, l.URLs[index])
 	select {
-	case results <- attemptResult{index, response, err}:
+	case results <- attemptResult{index, response, err, isHandshakeReset.Load()}:
 	case <-undecided.Done():
 		if err == nil {
 			_ = response.Body.Close()

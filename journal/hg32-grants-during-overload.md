@@ -1,0 +1,19 @@
+# HG32: joins delay grants at a coordinator (open)
+
+This was found by reading the [measurements of a join storm](coordinator-overload.md).
+
+**Symptom.** `experiments/join-storm -cores 4/4/4 -rate 4000` sends 12,000 connections per second to three coordinators on one core.
+In one run, 1 of 35 grants timed out, and the median took 3.3 s.
+
+**Cause.** Priority is in the ClientHello, which a coordinator reads only after it has accepted the connection. When accepting and resetting
+take all its CPU, encoders wait in the kernel's backlog with everyone else. A token cannot be checked at that point either, because the
+ClientHello is not encrypted.
+
+**Attempt.** The Go client's lists, descriptions and replays no longer ask for priority, so an audience that uses it cannot fill that queue
+(`TestOnlyViewerRequestsLackPriority`). The [fix of HG9](hg9-join-retries.md) reduces the connections that viewers make. Neither removes the cause.
+In a second run, all 38 grants were served, but their median was still 1.5 s. The cost was that 11 of 38 replays were served, against 27 of 35.
+With the same number of joins for an unknown match sent to the relays, all 39 grants were served, with a median of 23 ms.
+
+A fix needs a separate port for encoders and operators, which was not built.
+
+**Test.** `TestKnownBugHG32ClientWithoutATokenDisplacesAnEncoder` is expected to fail.

@@ -1,0 +1,20 @@
+# WA46: a relay answered from a stale snapshot
+
+Two independent model testers found this, one on the clients and one on the core.
+
+**Symptom.** A relay that was cut from the coordinators listed a deleted match as live, omitted a live one, and stayed ready.
+Behind a load balancer, 2 of 6 viewers of a new match got no frame in 49 s.
+
+**Cause.** The relay ignored its snapshot's age, and could not tell its own partition from an outage of all coordinators.
+
+**Fix.** Lists and descriptions need a snapshot that is under 5 s old. The age counts from the request for the update, and includes the updates that
+the relay has yet to fetch. A relay with an older snapshot [probes other nodes](../internal/joins/README.md#the-snapshot). It forwards everything
+through a relay that has a current snapshot, and fails its public `/readyz` if it is isolated. Otherwise it still issues tickets.
+If every relay is cut from coordinators that keep running, a ticket can therefore still be for an earlier match with the same ID.
+
+**Tests.** `TestStaleSnapshotGivesOnlyTicketsAndOnlyWithoutACurrentPeer`, `TestIsolatedRelayIsNotReadyAndClosesConnections` and
+`TestUpdateFromABacklogIsNotCurrent` fail when the age is ignored. Both scripts and their controls pass, and all 6 viewers got video.
+`joins_without_coordinators` passed with 6 matches and 480 viewers on 4 cores.
+
+**Cost.** While no coordinator runs, relays answer lists and descriptions with `unavailable`, and each sends about four probes per second.
+Relays should reach each other's public ports. There are two new response headers, which older nodes ignore.
