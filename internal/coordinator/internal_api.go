@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"net/http"
+	"strconv"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -28,6 +29,11 @@ func (s *server) newInternalHandler(member *consensus.Member, publicHandler http
 	mux.Handle("GET "+matchPath, jsonHandler(s.handleLookupMatch))
 	listMatches := jsonHandler(func(request *http.Request, _ string) (any, error) {
 		query := request.URL.Query()
+		if instance, err := strconv.ParseUint(query.Get("instance"), 10, 64); err == nil {
+			if err := s.registry.CheckOwner(clock.Now(), query.Get("archive"), instance); err != nil {
+				return nil, err
+			}
+		}
 		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"))
 	})
 	mux.Handle("GET "+membership.MatchesPath, s.requireRole(cluster.RoleArchive, listMatches))

@@ -176,9 +176,10 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 		}
 	})
 	var drainRequested <-chan struct{}
-	var oldCoordinatorFound <-chan error
+	var oldCoordinatorFound, replaced <-chan error
 	if rt.Membership != nil {
 		drainRequested, oldCoordinatorFound = rt.Membership.DrainRequested(), rt.Membership.OldCoordinatorFound()
+		replaced = rt.Membership.Replaced()
 		services.Go(func() { rt.Membership.Run(serviceContext) })
 	}
 	rt.Logger.Info("node started", "role", rt.Self.Role, "version", version.String(),
@@ -196,6 +197,13 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 	case <-drainRequested:
 	case err := <-oldCoordinatorFound:
 		return errors.Join(err, rt.drainRole(stopRole, result))
+	case err := <-replaced:
+		rt.Logger.Error("this process serves nothing until it is restarted", "error", err)
+		if drainError := rt.drainRole(stopRole, result); drainError != nil {
+			return errors.Join(err, drainError)
+		}
+		<-ctx.Done() // after an exit, a supervisor would start a process that takes the ID back
+		return err
 	}
 	return rt.drainRole(stopRole, result)
 }

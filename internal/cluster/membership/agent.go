@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -73,7 +74,8 @@ type Agent struct {
 	// These record a HeartbeatReply of any kind, and one with RequiresURLToken.
 	hasReply, requiresURLToken atomic.Bool
 
-	oldCoordinatorErrors chan error
+	oldCoordinatorErrors, replacementErrors chan error
+	isReplaced                              atomic.Bool
 
 	mergerMutex sync.Mutex
 	merger      *merger
@@ -90,6 +92,7 @@ func New(config Config) *Agent {
 		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)), oldCoordinatorErrors: make(chan error, 1),
+		replacementErrors: make(chan error, 1),
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
@@ -208,6 +211,9 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 }
 
 func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.NodeStatus) error {
+	if a.isReplaced.Load() {
+		return errors.New("a later process has taken this node's ID")
+	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	a.mergerMutex.Lock()
@@ -223,6 +229,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, address, &heartbeat, &reply)
 	a.setMissingKeys(link, reply.MissingTokenKeys)
 	if link.wasDelayed = clock.Now()-sentAt > lateReplyDelay; err != nil {
+		a.detectReplacement(err)
 		return err
 	}
 	if err := a.checkRelease(ctx, link, heartbeat, &reply); err != nil {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -78,6 +79,9 @@ func (a *Agent) VerifyEpoch(ctx context.Context, match cluster.MatchKey, epoch u
 // the following page, or empty on the last. Any page may be empty.
 func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string) (page MatchPage, err error) {
 	query := url.Values{"archive": {archiveID}, "after": {after}}
+	if archiveID == a.self.ID {
+		query.Set("instance", strconv.FormatUint(a.instance, 10))
+	}
 	err = a.callAny(ctx, http.MethodGet, MatchesPath+"?"+query.Encode(), nil, &page)
 	return page, err
 }

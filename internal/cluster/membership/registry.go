@@ -47,6 +47,7 @@ type Report struct {
 
 type registration struct {
 	Report
+	ownership
 	replacedInstance uint64
 	revision         uint64 // of the last change to Node
 	drainRequested   bool
@@ -104,12 +105,16 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 			heartbeat.ID, entry.Role, entry.InternalURL)
 	case entry.Role != heartbeat.Role:
 		*entry = registration{}
-	case entry.Live && heartbeat.Instance == entry.replacedInstance && now-entry.ReceivedAt < LivenessTimeout:
+	case entry.compareWithOwner(now, heartbeat) < 0: // also after the owner has died, because the sender lacks its votes and fences
+		return HeartbeatReply{}, protocol.Errorf(codeProcessReplaced,
+			"node ID %q is in use by a later process at %s; give each node its own --id", heartbeat.ID, entry.InternalURL)
+	case entry.Live && heartbeat.Instance == entry.replacedInstance && now-entry.ReceivedAt < LivenessTimeout && entry.compareWithOwner(now, heartbeat) == 0:
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest,
 			"node ID %q is in use by another process at %s", heartbeat.ID, entry.InternalURL)
 	}
 	entry.wasDelayed = entry.Instance == heartbeat.Instance && (heartbeat.WasDelayed || now-entry.ReceivedAt > HeartbeatInterval+lateReplyDelay)
 	entry.updateHistory(now, heartbeat)
+	entry.updateOwnership(now, heartbeat, heartbeat.Known.Generation == r.version.Generation)
 	r.detectOwnRestart(heartbeat.Known)
 	if entry.Instance != heartbeat.Instance {
 		entry.replacedInstance, entry.Instance, entry.drainRequested = entry.Instance, heartbeat.Instance, false

@@ -43,6 +43,7 @@ const (
 var (
 	errNotConnected = errors.New("not connected")
 	errSilent       = errors.New("no response")
+	errMoved        = errors.New("its address has changed")
 	errNotMember    = errors.New("not a member of the cluster")
 )
 
@@ -64,6 +65,7 @@ type link struct {
 	replicas   map[*replica]struct{}
 	failure    error                   // nil while connected
 	disconnect context.CancelCauseFunc // ends the current connection
+	address    string                  // the InternalURL of the current connection
 	stall      string                  // of the latest receipt
 	heardAt    time.Duration
 	lag        lagMonitor
@@ -93,13 +95,15 @@ func (l *link) enqueue(target *replica, queued *entry) {
 	}
 }
 
-func (l *link) maintain(now time.Duration, isMember bool) {
+func (l *link) maintain(now time.Duration, address string, isMember bool) {
 	l.sampleLag(now)
 	switch {
 	case l.failure != nil:
 		return
 	case !isMember:
 		l.disconnect(errNotMember)
+	case address != l.address:
+		l.disconnect(errMoved)
 	case now-l.heardAt > silenceTimeout:
 		l.disconnect(errSilent)
 	}
@@ -156,6 +160,9 @@ func (l *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 	if !isMember {
 		return nil, errNotMember
 	}
+	l.replicator.mutex.Lock()
+	l.address = node.InternalURL
+	l.replicator.mutex.Unlock()
 	address := node.Cluster.AddToURL(node.InternalURL + nodeapi.AppendPath)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {

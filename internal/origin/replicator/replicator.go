@@ -193,11 +193,11 @@ func (r *Replicator) maintainLinks(view *cluster.View) {
 		}
 	}
 	for id, link := range r.links {
-		if _, isMember := view.Nodes[id]; !isMember && len(link.replicas) == 0 {
+		if node, isMember := view.Nodes[id]; !isMember && len(link.replicas) == 0 {
 			link.cancel()
 			delete(r.links, id)
 		} else {
-			link.maintain(clock.Now(), isMember)
+			link.maintain(clock.Now(), node.InternalURL, isMember)
 		}
 	}
 }
