@@ -9,15 +9,15 @@ sets this up, and at `3c65ee8` finds the frames on the other cluster's disks.
 
 ## Decision
 
-A cluster's identity is a list of names, and two identities match if they share one. Signed assignments carry it, and so do
+A cluster's identity is a list of names. Signed assignments carry it, and so do
 requests to archive nodes and coordinators. The refusal is `unavailable`, so clients try their next address as if the port were closed.
 
 | Source of the identity | Outcome |
 |---|---|
 | A random value in etcd | Rejected: it changes when the coordinators lose their disks, which running matches must survive |
 | A signing key for each cluster | Rejected: nodes would need a file or a handshake, and grants of the previous release would become invalid in a rolling upgrade |
-| The whole `--coordinators` list | Rejected: it changes when a cluster grows from one coordinator to three |
-| Any shared coordinator address | The default. Two clusters that run at once cannot share one |
+| The whole `--coordinators` list | The default. It changes when a cluster grows, so coordinators keep their earlier lists |
+| Any shared coordinator address | Withdrawn, because [two clusters merged](ld19-shared-coordinator-address.md) through a stopped coordinator's port |
 | `--cluster-id` | For `tuvalo up`, whose coordinator changes its internal port between runs. It keeps a random one in its data directory |
 
 ## Ports

@@ -52,7 +52,9 @@ func (s *Security) signClaims(claims *assignmentClaims) (string, error) {
 	if s.assignmentPrivateKey == nil {
 		return "", protocol.Errorf(protocol.CodeForbidden, "only a coordinator can sign a %s", claims.Purpose)
 	}
-	claims.Cluster = s.identity
+	if s.identity != nil {
+		claims.Cluster = s.identity.ListIdentities()[0]
+	}
 	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(s.assignmentPrivateKey)
 }
 

@@ -32,7 +32,7 @@ type Security struct {
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators
 	verifiedAssignments  assignmentCache
-	identity             cluster.Identity // empty with credentials, whose keys identify the cluster
+	identity             *cluster.IdentitySet // nil with credentials, whose keys identify the cluster
 }
 
 // Options locates a node's credentials.
@@ -59,7 +59,7 @@ func NewInsecure() *Security {
 
 // SetIdentity makes a Security from NewInsecure sign assignments for identity, and refuse
 // those of other clusters. It must precede any other use.
-func (s *Security) SetIdentity(identity cluster.Identity) { s.identity = identity }
+func (s *Security) SetIdentity(identity *cluster.IdentitySet) { s.identity = identity }
 
 // Load reads a node's credentials. Certificates and token keys are read again
 // when their files change.

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -15,26 +16,9 @@ const IdentityParameter = "cluster"
 // another has used. It is a list of names with commas between them, and is empty with credentials.
 type Identity string
 
-// NewIdentity returns the identity of the nodes that have any of names, none of which contains a comma.
+// NewIdentity returns the identity of the nodes that have names, none of which contains a comma.
 func NewIdentity(names ...string) Identity {
 	return Identity(strings.Join(slices.Sorted(slices.Values(names)), ","))
-}
-
-// CheckPeer returns a retryable error unless peer shares a name with i. An empty one passes,
-// because stored node records and the grants of running matches can predate identities.
-func (i Identity) CheckPeer(peer Identity) error {
-	if i == "" || peer == "" {
-		return nil
-	}
-	names := strings.Split(string(i), ",")
-	for name := range strings.SplitSeq(string(peer), ",") {
-		if slices.Contains(names, name) {
-			return nil
-		}
-	}
-	return protocol.Errorf(protocol.CodeUnavailable,
-		"this address belongs to cluster %q, not %.200q; "+
-			"the nodes of a cluster need the same --coordinators and --cluster-id", i, peer)
 }
 
 // AddToURL returns address, which may have a query, with IdentityParameter.
@@ -46,4 +30,89 @@ func (i Identity) AddToURL(address string) string {
 		separator = "&"
 	}
 	return address + separator + IdentityParameter + "=" + url.QueryEscape(string(i))
+}
+
+// IdentitySet holds the identities that a node's cluster has had. A cluster gets another one when its
+// --coordinators change. A nil set admits every peer. It is safe for concurrent use.
+type IdentitySet struct {
+	mutex  sync.Mutex
+	known  []Identity // the node's own is the first
+	joined Identity
+}
+
+// NewIdentitySet returns the set of own and of those former identities that share a name with it.
+// The addresses of any other may belong to another cluster by now.
+func NewIdentitySet(own Identity, former []Identity) *IdentitySet {
+	set := &IdentitySet{known: []Identity{own}}
+	for _, identity := range former {
+		if identity != own && identity.countSharedNames(own) > 0 {
+			set.known = append(set.known, identity)
+		}
+	}
+	return set
+}
+
+func (i Identity) countSharedNames(other Identity) (count int) {
+	for name := range strings.SplitSeq(string(i), ",") {
+		if slices.Contains(strings.Split(string(other), ","), name) {
+			count++
+		}
+	}
+	return count
+}
+
+// ListIdentities returns the node's own identity first. Callers must not modify the result.
+func (s *IdentitySet) ListIdentities() []Identity {
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.known
+}
+
+// JoinCluster adds the ListIdentities of a coordinator that has admitted this node.
+func (s *IdentitySet) JoinCluster(identities []Identity) {
+	if s == nil || len(identities) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.joined = identities[0]
+	for _, identity := range identities {
+		if !slices.Contains(s.known, identity) {
+			s.known = append(s.known, identity)
+		}
+	}
+}
+
+// GetJoinedCluster returns the coordinator's own identity in the last JoinCluster, or "".
+func (s *IdentitySet) GetJoinedCluster() Identity {
+	if s == nil {
+		return ""
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.joined
+}
+
+// CheckPeer returns a retryable error unless peer is in the set. An empty one passes,
+// because stored node records and the grants of running matches can predate identities.
+func (s *IdentitySet) CheckPeer(peer Identity) error {
+	known := s.ListIdentities()
+	if s == nil || peer == "" || slices.Contains(known, peer) {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnavailable,
+		"this address belongs to cluster %q, not %.200q; "+
+			"start the nodes of a cluster with the same --coordinators and --cluster-id", known[0], peer)
+}
+
+// CheckMember is CheckPeer for a coordinator. It also admits a node that lists only some of the coordinators.
+func (s *IdentitySet) CheckMember(peer Identity) error {
+	nameCount := strings.Count(string(peer), ",") + 1
+	if slices.ContainsFunc(s.ListIdentities(), func(known Identity) bool { return peer.countSharedNames(known) == nameCount }) {
+		return nil
+	}
+	return s.CheckPeer(peer)
 }

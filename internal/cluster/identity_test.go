@@ -2,13 +2,14 @@ package cluster
 
 import "testing"
 
-func TestIdentitiesMatchIfTheyShareAName(t *testing.T) {
-	own := NewIdentity("127.0.0.1:7410", "127.0.0.1:7400")
-	for peer, expected := range map[Identity]bool{
-		"127.0.0.1:7400": true, "127.0.0.1:7410,127.0.0.1:7420": true, "": true, "127.0.0.1:740": false, "demo": false,
+func TestIdentitySetAdmitsOnlyItsOwnAndFormerIdentities(t *testing.T) {
+	set := NewIdentitySet(NewIdentity("c:1", "b:1", "a:1"), []Identity{"a:1", "d:1"})
+	for peer, expected := range map[Identity]struct{ isPeer, isMember bool }{
+		"a:1,b:1,c:1": {true, true}, "a:1": {true, true}, "": {true, true}, "b:1": {false, true},
+		"a:1,b:1,e:1": {}, "d:1": {}, "a:": {}, "demo": {},
 	} {
-		if err := own.CheckPeer(peer); (err == nil) != expected {
-			t.Errorf("CheckPeer(%q) = %v; expected a match: %v", peer, err, expected)
+		if peerError, memberError := set.CheckPeer(peer), set.CheckMember(peer); (peerError == nil) != expected.isPeer || (memberError == nil) != expected.isMember {
+			t.Errorf("%q: CheckPeer = %v, CheckMember = %v; expected %+v", peer, peerError, memberError, expected)
 		}
 	}
 }

@@ -162,7 +162,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		registry: membership.NewRegistry(clock.Now(), runtime.Self.ID, rand.Uint64(), config.RelayFanout),
 		agent: membership.New(membership.Config{
 			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: runtime.Logger,
-			ListTokenKeys: runtime.Security.ListTokenKeys,
+			ListTokenKeys: runtime.Security.ListTokenKeys, Identities: runtime.Identities,
 		}),
 		store:        store.New(storeConfig),
 		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
@@ -197,7 +197,7 @@ func (s *server) run(ctx context.Context) error {
 		var err error
 		member, err = consensus.NewMember(consensus.MemberConfig{
 			Directory: s.runtime.DataDirectory, SelfURL: s.runtime.Self.InternalURL, URLs: s.coordinatorURLs,
-			ForceNewCluster: s.config.ForceNewCluster, Security: s.security, Logger: s.logger,
+			ForceNewCluster: s.config.ForceNewCluster, Security: s.security, Identity: s.runtime.Self.Cluster, Logger: s.logger,
 			QuotaBytes: int64(cmp.Or(s.config.EtcdQuotaMiB, defaultEtcdQuotaMiB)) << 20,
 		})
 		if err != nil {

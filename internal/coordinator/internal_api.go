@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"time"
@@ -73,7 +74,7 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	if err := httpapi.ReadJSON(request, maxHeartbeatSize, &heartbeat); err != nil {
 		return nil, err
 	}
-	if err := s.checkPeerRole(request, heartbeat.Role); err != nil {
+	if err := cmp.Or(s.checkPeerRole(request, heartbeat.Role), s.runtime.Identities.CheckPeer(heartbeat.JoinedCluster)); err != nil {
 		return nil, err
 	}
 	if s.store.IsRemovedArchive(heartbeat.ID) {
@@ -83,6 +84,7 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 		return nil, err
 	}
 	reply, err := s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
+	reply.Identities = s.runtime.Identities.ListIdentities()
 	reply.MissingTokenKeys = s.keyUsage.listMissingKeys(time.Now(), s.security.ListTokenKeys(), heartbeat.Role, heartbeat.TokenKeys)
 	return reply, err
 }

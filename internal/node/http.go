@@ -51,7 +51,11 @@ func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler, tl
 // ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.
 func (rt *Runtime) ServeInternalHTTP(ctx context.Context, handler http.Handler) error {
 	server := rt.newServer(rt.Security, httpapi.GuardHandler(handler, func(request *http.Request) error {
-		return rt.Self.Cluster.CheckPeer(cluster.Identity(request.URL.Query().Get(cluster.IdentityParameter)))
+		peer := cluster.Identity(request.URL.Query().Get(cluster.IdentityParameter))
+		if rt.Self.Role == cluster.RoleCoordinator {
+			return rt.Identities.CheckMember(peer)
+		}
+		return rt.Identities.CheckPeer(peer)
 	}))
 	return serveHTTP(ctx, server, rt.Security.InternalServerTLS(), rt.InternalListener)
 }

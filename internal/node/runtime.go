@@ -35,6 +35,8 @@ type Runtime struct {
 	Logger       *slog.Logger
 	Metrics      *prometheus.Registry
 	Security     *auth.Security
+	// Identities is nil with credentials.
+	Identities *cluster.IdentitySet
 	// An archive node has no PublicListener.
 	PublicListener, InternalListener *net.TCPListener
 	// Membership is nil on coordinators. It keeps running during a drain.
@@ -71,7 +73,10 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 		return nil, err
 	}
 	if err = rt.openListeners(&config); err == nil {
-		err = errors.Join(rt.setIdentity(&config), rt.createDataDirectory())
+		err = rt.createDataDirectory()
+	}
+	if err == nil {
+		err = rt.setIdentity(&config)
 	}
 	if err != nil {
 		rt.Close()
@@ -80,25 +85,12 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 	if role != cluster.RoleCoordinator {
 		rt.Membership = membership.New(membership.Config{
 			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: rt.Logger,
-			ListTokenKeys: rt.Security.ListTokenKeys,
+			ListTokenKeys: rt.Security.ListTokenKeys, Identities: rt.Identities,
 		})
 		rt.Membership.SetReadiness(rt.checkRoleReadiness) // the coordinators check the token keys themselves
 	}
 	rt.Metrics = rt.newRegistry()
 	return rt, nil
-}
-
-func (rt *Runtime) setIdentity(config *Config) (err error) {
-	if rt.Security.HasCredentials() {
-		return nil
-	}
-	coordinatorURLs := rt.Coordinators
-	if len(coordinatorURLs) == 0 {
-		coordinatorURLs = []string{rt.Self.InternalURL}
-	}
-	rt.Self.Cluster, err = config.resolveIdentity(coordinatorURLs)
-	rt.Security.SetIdentity(rt.Self.Cluster)
-	return err
 }
 
 // createDataDirectory also syncs the parent of each directory that it creates, or

@@ -17,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/version"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -42,6 +43,8 @@ type Config struct {
 	Logger       *slog.Logger
 	// ListTokenKeys supplies Heartbeat.TokenKeys. It may be nil.
 	ListTokenKeys func() []string
+	// Identities receives those of the coordinators. It may be nil.
+	Identities *cluster.IdentitySet
 }
 
 // coordinatorLink is the agent's state for one coordinator.
@@ -57,6 +60,7 @@ type coordinatorLink struct {
 // Agent is a node's client of the coordinators. It is safe for concurrent use.
 type Agent struct {
 	self            cluster.Node
+	identities      *cluster.IdentitySet
 	instance        uint64
 	createdAt       time.Duration
 	logger          *slog.Logger
@@ -92,7 +96,7 @@ func New(config Config) *Agent {
 		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)), oldCoordinatorErrors: make(chan error, 1),
-		replacementErrors: make(chan error, 1),
+		replacementErrors: make(chan error, 1), identities: config.Identities,
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
@@ -161,7 +165,7 @@ func (a *Agent) wakeLinks() {
 
 func (a *Agent) runLink(ctx context.Context, index int) {
 	link := a.links[index]
-	warned := false
+	warned, hasLoggedRefusal := false, false
 	for count := 0; ctx.Err() == nil; count++ {
 		interval := HeartbeatInterval
 		if count < startupHeartbeatCount {
@@ -171,11 +175,12 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 		next := time.After(interval - rand.N(interval/10))
 		err := a.sendHeartbeat(ctx, index, a.sampleStatus())
 		link.reachable.Store(err == nil)
+		_, isRefusal := errors.AsType[*protocol.Error](err)
 		if err == nil && warned {
 			warned = false
 			a.logger.Info("coordinator accepts heartbeats again", "coordinator", link.url)
-		} else if err != nil && !warned && count >= startupHeartbeatCount && ctx.Err() == nil {
-			warned = true
+		} else if err != nil && (!warned || isRefusal && !hasLoggedRefusal) && count >= startupHeartbeatCount && ctx.Err() == nil {
+			warned, hasLoggedRefusal = true, isRefusal
 			a.logger.Warn("heartbeat failed", "coordinator", link.url, "error", err)
 		}
 		select {
@@ -221,7 +226,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	a.mergerMutex.Unlock()
 	var reply HeartbeatReply
 	link, sentAt := a.links[index], clock.Now()
-	heartbeat.WasDelayed = link.wasDelayed
+	heartbeat.WasDelayed, heartbeat.JoinedCluster = link.wasDelayed, a.identities.GetJoinedCluster()
 	if a.listTokenKeys != nil {
 		heartbeat.TokenKeys = a.listTokenKeys()
 	}
@@ -238,6 +243,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	if reply.RequiresURLToken {
 		a.requiresURLToken.Store(true)
 	}
+	a.identities.JoinCluster(reply.Identities)
 	a.hasReply.Store(true)
 	if reply.DrainRequested {
 		a.drainOnce.Do(func() { close(a.drainRequested) })

@@ -45,6 +45,8 @@ type Heartbeat struct {
 	WasDelayed bool `json:"was_delayed,omitempty"`
 	// TokenKeys are the IDs of the keys with which the node verifies tokens.
 	TokenKeys []string `json:"token_keys,omitempty"`
+	// JoinedCluster is the identity of the coordinator that last answered this process.
+	JoinedCluster cluster.Identity `json:"joined_cluster,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -60,6 +62,8 @@ type HeartbeatReply struct {
 	MissingTokenKeys []string `json:"missing_token_keys,omitempty"`
 	// RequiresURLToken is false only from a coordinator of release 3c65ee8.
 	RequiresURLToken bool `json:"requires_url_token,omitempty"`
+	// Identities are those of a cluster without credentials, the coordinator's own first.
+	Identities []cluster.Identity `json:"identities,omitempty"`
 }
 
 // MatchReply answers GET MatchesPath/{match}.

@@ -51,6 +51,7 @@ type MemberConfig struct {
 	ForceNewCluster bool
 	QuotaBytes      int64
 	Security        *auth.Security
+	Identity        cluster.Identity
 	Logger          *slog.Logger
 }
 

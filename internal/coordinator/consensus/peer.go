@@ -98,7 +98,7 @@ func (m *Member) fetchPeerStates(ctx context.Context) []memberState {
 	var group sync.WaitGroup
 	for index, peerURL := range m.peerURLs {
 		group.Go(func() {
-			if err := httpapi.CallJSON(ctx, m.httpClient, http.MethodGet, peerURL+statePath, nil, &states[index]); err != nil {
+			if err := httpapi.CallJSON(ctx, m.httpClient, http.MethodGet, m.config.Identity.AddToURL(peerURL+statePath), nil, &states[index]); err != nil {
 				m.config.Logger.Debug("coordinator did not answer", "url", peerURL, "error", err)
 			}
 		})
@@ -113,7 +113,7 @@ func (m *Member) requestReplacement(ctx context.Context, peers []memberState) (m
 	defer cancel()
 	peers = slices.DeleteFunc(slices.Clone(peers), func(peer memberState) bool { return !peer.HasLeader })
 	var reply replaceReply
-	err = httpapi.CallJSON(ctx, m.httpClient, http.MethodPost, peers[rand.IntN(len(peers))].URL+replacePath,
+	err = httpapi.CallJSON(ctx, m.httpClient, http.MethodPost, m.config.Identity.AddToURL(peers[rand.IntN(len(peers))].URL+replacePath),
 		&replaceRequest{URL: m.config.SelfURL}, &reply)
 	return reply.MemberURLs, err
 }

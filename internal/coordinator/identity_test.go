@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/node"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// runtimeNode is a node without credentials or --cluster-id, whose role does nothing.
+type runtimeNode struct {
+	*node.Runtime
+	wasRefused atomic.Bool
+}
+
+func (n *runtimeNode) Write(logLine []byte) (int, error) {
+	if strings.Contains(string(logLine), "belongs to cluster") {
+		n.wasRefused.Store(true)
+	}
+	return len(logLine), nil
+}
+
+func (f *fixture) startRuntimeNode(coordinatorURLs []string) *runtimeNode {
+	const anyPort = "127.0.0.1:0"
+	n, config := &runtimeNode{}, node.Config{ID: "extra", Coordinators: coordinatorURLs, PublicListen: anyPort, InternalListen: anyPort, AdminListen: anyPort}
+	n.Runtime = testenv.Must(node.New(cluster.RoleRelay, config, slog.New(slog.NewTextHandler(n, nil))))(f.t)
+	var group sync.WaitGroup
+	group.Go(func() { _ = n.Run(f.t.Context(), func(ctx context.Context) error { <-ctx.Done(); return nil }) })
+	f.t.Cleanup(group.Wait)
+	f.waitForCondition("the node has joined", func() bool { return n.Membership.View().Nodes["extra"].Live })
+	return n
+}
+
+// restartCoordinators runs the first count coordinators, with only those in --coordinators.
+func (f *fixture) restartCoordinators(count int, keepsData bool) {
+	f.internalURLs = nil
+	for index, coordinator := range f.coordinators {
+		if f.stopNodes(coordinator.ID); !keepsData {
+			testenv.RequireNoError(f.t, os.RemoveAll(coordinator.DataDirectory))
+		}
+		if index < count {
+			f.internalURLs = append(f.internalURLs, coordinator.InternalURL)
+		}
+	}
+	for _, coordinator := range f.coordinators[:count] {
+		f.startNodes(coordinator.ID)
+	}
+}
+
+var identitySpec = localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 1}
+
+func TestNodeDoesNotJoinAnotherClusterAtItsCoordinatorsAddress(t *testing.T) {
+	testenv.RequireLongTests(t)
+	t.Parallel()
+	for name, coordinatorCounts := range map[string]struct{ own, foreign int }{"smaller": {3, 1}, "larger": {1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, identitySpec, Config{})
+			f.restartCoordinators(coordinatorCounts.own, false)
+			n := f.startRuntimeNode(f.internalURLs)
+			f.restartCoordinators(coordinatorCounts.foreign, false)
+			f.waitForCondition("the other cluster has answered the node", func() bool { return n.wasRefused.Load() || f.findNodeStatus("extra").Live })
+			requireEqual(t, "the node in the other cluster", f.findNodeStatus("extra").ID, "")
+		})
+	}
+}
+
+func TestNodeKeepsItsClusterThroughGrowthAndALossOfAllCoordinatorDisks(t *testing.T) {
+	testenv.RequireLongTests(t)
+	t.Parallel()
+	f := startFixture(t, identitySpec, Config{})
+	f.restartCoordinators(1, false)
+	n, firstGrant := f.startRuntimeNode(f.internalURLs), f.startMatch(0, "first")
+	for _, keepsData := range []bool{true, false} {
+		f.restartCoordinators(3, keepsData)
+		f.waitForCondition("the node has joined again", func() bool { return f.findNodeStatus("extra").Live })
+		for _, signed := range []string{firstGrant.Signed, f.startMatch(2, "second").Signed} {
+			testenv.WaitUntil(t, testTimeout, func() error {
+				_, err := n.Security.VerifyAssignment(auth.PurposeGrant, signed)
+				return err
+			})
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// identityFileName is the file in a coordinator's data directory that has a line for each identity that it has had.
+const identityFileName = "cluster-identities"
+
+func (rt *Runtime) setIdentity(config *Config) (err error) {
+	if rt.Security.HasCredentials() {
+		return nil
+	}
+	coordinatorURLs := rt.Coordinators
+	if len(coordinatorURLs) == 0 {
+		coordinatorURLs = []string{rt.Self.InternalURL}
+	}
+	if rt.Self.Cluster, err = config.resolveIdentity(coordinatorURLs); err != nil {
+		return err
+	}
+	var stored []cluster.Identity
+	if rt.Self.Role == cluster.RoleCoordinator && config.ClusterID == "" {
+		if stored, err = storeIdentity(filepath.Join(rt.DataDirectory, identityFileName), rt.Self.Cluster); err != nil {
+			return fmt.Errorf("--data-dir: %w", err)
+		}
+	}
+	rt.Identities = cluster.NewIdentitySet(rt.Self.Cluster, stored)
+	rt.Security.SetIdentity(rt.Identities)
+	return nil
+}
+
+// storeIdentity adds own to the file at path, and returns the identities that it had before.
+func storeIdentity(path string, own cluster.Identity) (stored []cluster.Identity, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	for line := range strings.FieldsSeq(string(content)) {
+		stored = append(stored, cluster.Identity(line))
+	}
+	if err == nil && !slices.Contains(stored, own) {
+		_, err = fmt.Fprintln(file, own)
+	}
+	return stored, errors.Join(err, file.Close())
+}

@@ -1,0 +1,14 @@
+# Two clusters without credentials merged
+
+An independent model tester found it, on the operator's tools. A second cluster started its only coordinator on the port of a stopped coordinator of the first. The first then saved matches on the second's archive nodes, and lost them with it.
+
+**Cause.** Two [identities](cluster-identity.md) matched if they shared one coordinator address. That was meant for the growth from one coordinator to three, which addresses alone cannot tell from this case.
+
+**Fix.** An identity is the whole list. A coordinator keeps its earlier lists in its data directory and sends them to its nodes, so growth needs no shared address. It admits a node only if it has all of that node's addresses,
+and if it knows the identity of the coordinator that answered the node last.
+
+**Test.** `TestNodeDoesNotJoinAnotherClusterAtItsCoordinatorsAddress`, in both directions. `TestNodeKeepsItsClusterThroughGrowthAndALossOfAllCoordinatorDisks` guards the documented procedures.
+
+**Rerun.** The script and its control pass after the fix.
+
+**Cost.** Without credentials, heartbeats have two further fields, and a coordinator has the file `cluster-identities`. Two clusters with the same whole list still count as one, because that is also how a cluster is rebuilt from empty disks. They need `--cluster-id`.
