@@ -13,5 +13,4 @@ can grant another, and that grant seals the old one, so closing it early would d
 
 **Rerun.** The tester's script and its control both pass on real processes.
 
-**Cost.** Frames from the outage keep the previous color space, aspect ratio and rotation. `/origins` has the new field
-`no_quorum`.
+**Cost.** Frames from the outage keep the previous color space, aspect ratio and rotation. `/origins` has the new parameter `require_quorum`.

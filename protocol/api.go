@@ -46,8 +46,6 @@ type Grant struct {
 // OriginList answers GET /v1/matches/{match}/origins with the current addresses of the match's origins.
 type OriginList struct {
 	Origins []Endpoint `json:"origins"`
-	// NoQuorum is true if the coordinator could not grant an epoch.
-	NoQuorum bool `json:"no_quorum,omitempty"`
 }
 
 // MatchState is a match's position in its life cycle.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 const (
 	// epochChangeTimeout is the longest that a keyframe waits for the conditions of a new epoch.
 	epochChangeTimeout = protocol.MaxFrameAge / 2
+	minSavingBackoff   = 10 * time.Second
 	// ownConnectionTimeout exceeds the time for which an origin takes a closed connection for an active encoder.
 	ownConnectionTimeout = 2 * protocol.StallTimeout
 	grantRetryInterval   = 100 * time.Millisecond
@@ -30,33 +30,50 @@ type epochGate struct {
 	isSavingStopped atomic.Bool
 	// quorumResult is that of a request that may outlast one call of canCloseEpoch.
 	quorumResult <-chan error
+	// A wait that times out has frozen the video. After one, the quorum is only polled, and saving is awaited ever more rarely.
+	isQuorumSlow     bool
+	savingBackoff    time.Duration
+	nextSavingWaitAt time.Time
 }
 
 func (g *epochGate) canCloseEpoch(ctx context.Context, isRecorded bool) bool {
-	if isRecorded && g.isSavingStopped.Load() {
+	if isRecorded && g.isSavingStopped.Load() || time.Now().Before(g.nextSavingWaitAt) {
 		return false
-	}
-	if g.quorumResult == nil {
-		g.quorumResult = wait.StartCall(func() error { return g.checkQuorum(ctx) })
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, epochChangeTimeout)
 	defer cancel()
-	select {
-	case <-waitCtx.Done():
+	if g.quorumResult == nil {
+		g.quorumResult = wait.StartCall(func() error { return g.checkQuorum(ctx) })
+	}
+	if !g.receiveQuorumResult(waitCtx) {
 		return false
+	}
+	if isRecorded && !g.log.waitForAcknowledgements(waitCtx) {
+		g.savingBackoff = max(minSavingBackoff, 2*g.savingBackoff)
+		g.nextSavingWaitAt = time.Now().Add(g.savingBackoff)
+		return false
+	}
+	return true
+}
+
+func (g *epochGate) receiveQuorumResult(ctx context.Context) (hasQuorum bool) {
+	var pollTimeout <-chan time.Time
+	if g.isQuorumSlow {
+		pollTimeout = time.After(time.Millisecond)
+	}
+	select {
 	case err := <-g.quorumResult:
 		g.quorumResult = nil
-		return err == nil && (!isRecorded || g.log.waitForAcknowledgements(waitCtx))
+		return err == nil
+	case <-pollTimeout:
+	case <-ctx.Done():
+		g.isQuorumSlow = true
 	}
+	return false
 }
 
 func (g *epochGate) checkQuorum(ctx context.Context) error {
-	var list protocol.OriginList
-	err := g.client.Call(ctx, http.MethodGet, "/v1/matches/"+g.match+"/origins", g.match, &list)
-	if list.NoQuorum {
-		return errors.New("the coordinators have no quorum")
-	}
-	return err
+	return g.client.Call(ctx, http.MethodGet, "/v1/matches/"+g.match+"/origins?require_quorum", g.match, nil)
 }
 
 // requestNextEpoch is Publish for a command that has just closed its own epoch. It waits through

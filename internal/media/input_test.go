@@ -304,3 +304,24 @@ func TestBurstsWithOneTimestampKeepTheDuration(t *testing.T) {
 		}
 	}
 }
+
+// ffmpeg holds its timestamps, or advances them by one tick, until a source that has stepped back catches up.
+func TestStoppedTimestampsLeaveTheLaterSpeedUnchanged(t *testing.T) {
+	const frameInterval = 20 * time.Millisecond
+	for _, tick := range []time.Duration{0, 11 * time.Microsecond} {
+		var input []time.Duration
+		for index, timestamp := 0, time.Duration(0); index < 900; index++ {
+			if timestamp += frameInterval; index/300 == 1 {
+				timestamp += tick - frameInterval
+			}
+			input = append(input, timestamp)
+		}
+		frames, _ := requireFrames(t, buildIVF(t, input...))
+		for index := 302; index < len(frames); index++ {
+			if step := frames[index].Timestamp - frames[index-1].Timestamp; step.Round(time.Millisecond) != frameInterval {
+				t.Errorf("with a tick of %v, frame %d follows after %v, expected %v", tick, index, step, frameInterval)
+				break
+			}
+		}
+	}
+}

@@ -13,6 +13,12 @@ const (
 	maxFrameIntervalSeconds = 0.1
 	// meanFrameCount is the number of recent frames that determine the mean interval.
 	meanFrameCount = 60
+	// A step below maxTickSeconds is a repeat that a muxer has made increase.
+	maxTickSeconds = 0.0005
+	// minFrameStepSeconds is just below the interval of the highest frame rate in whole milliseconds.
+	minFrameStepSeconds = 0.0039
+	// maxBurstErrorSeconds is how much longer than its gap a burst may be.
+	maxBurstErrorSeconds = 0.25
 )
 
 // timeline maps a container's timestamps, which may repeat, wrap or restart, to
@@ -29,9 +35,11 @@ type timeline struct {
 	// isDiscontinuous is true if the latest frame has changed offset.
 	isDiscontinuous bool
 
-	// highestInput is the timestamp that repeatCount later inputs have not exceeded.
-	highestInput float64
-	repeatCount  int
+	// A run is the frames from one input step of at least minFrameStepSeconds until the next.
+	runLength int
+	// stepBeforeRun is that step, and runStart the output for the run's first frame, in seconds.
+	stepBeforeRun, runStart float64
+	highestInput            float64
 	// meanInterval is the input's progress per frame over sampleCount frames, in seconds.
 	meanInterval float64
 	sampleCount  int
@@ -46,14 +54,23 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	}
 	t.isMapped, t.timeBase = true, timeBase
 	step, wasRepeat := inputSeconds+t.offset-t.seconds, t.isRepeat
-	t.isRepeat = wasMapped && step < time.Microsecond.Seconds()
 	inputStep := inputSeconds - t.highestInput
-	if !wasMapped || step > maxStep || inputStep <= -t.interval {
+	t.isRepeat = wasMapped && (step < time.Microsecond.Seconds() || inputStep < maxTickSeconds)
+	endsRun := inputStep >= minFrameStepSeconds
+	// A burst has a gap of its own length before or after it. Without one, the input's clock had stopped.
+	hadStopped := endsRun && t.isRepeat && t.seconds-t.runStart > max(t.stepBeforeRun, inputStep)+maxBurstErrorSeconds
+	if !wasMapped || step > maxStep || inputStep <= -t.interval || hadStopped {
 		timestamp := t.advance(t.interval)
-		t.offset, t.highestInput, t.repeatCount, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, 0, wasMapped
+		t.offset, t.highestInput, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, wasMapped
+		t.startRun(0)
 		return timestamp
 	}
-	t.observeInputStep(inputStep)
+	t.highestInput = max(t.highestInput, inputSeconds)
+	if endsRun {
+		t.addRunToMean(inputStep)
+		defer t.startRun(inputStep)
+	}
+	t.runLength++
 	// Repeats leave offset alone and take less time than their share, so later frames keep their times.
 	switch meanInterval := cmp.Or(t.meanInterval, t.interval); {
 	case !t.isRepeat:
@@ -63,22 +80,25 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 		return t.advance(step)
 	case !wasRepeat:
 		return t.advance(t.interval / 2)
-	case t.repeatCount == 0: // the input advances, but is still behind the earlier repeats
+	case inputStep >= maxTickSeconds: // the input advances, but is still behind the earlier repeats
 		return t.advance(meanInterval / 2)
 	default:
 		return t.advance(meanInterval)
 	}
 }
 
-// observeInputStep divides an advance of the input among the frames that had the previous timestamp.
-func (t *timeline) observeInputStep(stepSeconds float64) {
-	if t.repeatCount++; stepSeconds < time.Microsecond.Seconds() {
-		return
+func (t *timeline) startRun(stepSeconds float64) {
+	t.runLength, t.stepBeforeRun, t.runStart = 1, stepSeconds, t.seconds
+}
+
+// addRunToMean divides the step that ends a run, or the gap before a burst, among its frames.
+func (t *timeline) addRunToMean(stepSeconds float64) {
+	if t.runLength > 1 {
+		stepSeconds = max(stepSeconds, t.stepBeforeRun)
 	}
-	interval := min(stepSeconds/float64(t.repeatCount), maxFrameIntervalSeconds)
-	t.sampleCount = min(t.sampleCount, meanFrameCount) + t.repeatCount
-	t.meanInterval += (interval - t.meanInterval) * float64(t.repeatCount) / float64(t.sampleCount)
-	t.highestInput, t.repeatCount = t.highestInput+stepSeconds, 0
+	interval := min(stepSeconds/float64(t.runLength), maxFrameIntervalSeconds)
+	t.sampleCount = min(t.sampleCount, meanFrameCount) + t.runLength
+	t.meanInterval += (interval - t.meanInterval) * float64(t.runLength) / float64(t.sampleCount)
 }
 
 // advance returns the timestamp of a frame that is displayed stepSeconds after the previous one.

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func newTestGate(t *testing.T, handlers ...http.HandlerFunc) *epochGate {
+	var urls []string
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	gateClient := testenv.Must(client.New(client.Options{Coordinators: urls}))(t)
+	t.Cleanup(gateClient.Close)
+	return &epochGate{client: gateClient, match: "final", log: &ackLog{}}
+}
+
+func TestEpochGateHoldsFewKeyframes(t *testing.T) {
+	for name, isQuorumAnswered := range map[string]bool{"silent coordinators": false, "slow saving": true} {
+		synctest.Test(t, func(t *testing.T) {
+			gate := &epochGate{log: &ackLog{frameCount: 1}}
+			result := make(chan error)
+			if isQuorumAnswered {
+				close(result)
+			}
+			var blocked time.Duration
+			for range 120 {
+				start := time.Now()
+				if gate.quorumResult = result; gate.canCloseEpoch(t.Context(), true) {
+					t.Fatalf("%s: the epoch may close", name)
+				}
+				blocked += time.Since(start)
+				time.Sleep(500 * time.Millisecond)
+			}
+			if blocked > 4*epochChangeTimeout {
+				t.Errorf("%s: the keyframes of one minute waited for %v", name, blocked)
+			}
+		})
+	}
+}
+
+func TestEpochGateLeavesACoordinatorWithoutAQuorum(t *testing.T) {
+	isolated := func(w http.ResponseWriter, request *http.Request) {
+		if !request.URL.Query().Has("require_quorum") {
+			t.Error("the request accepts an answer without a quorum")
+		}
+		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable, "no quorum"))
+	}
+	testenv.RequireCode(t, newTestGate(t, isolated).checkQuorum(t.Context()), protocol.CodeUnavailable)
+	testenv.RequireNoError(t, newTestGate(t, isolated, func(http.ResponseWriter, *http.Request) {}).checkQuorum(t.Context()))
+}
