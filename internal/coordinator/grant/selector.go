@@ -35,10 +35,21 @@ func (s *Selector) AddAssignment(assignment cluster.Assignment) {
 	}
 }
 
-// ChooseOrigins extends kept to cluster.OriginCount IDs, or as far as origins allow.
+// ChooseOrigins returns cluster.OriginCount IDs, or as many as origins allow. It prefers
+// the first of kept, but takes only one of a site while another site has a healthy origin.
 func (s *Selector) ChooseOrigins(origins []cluster.NodeStatus, kept []string) []string {
-	match := cluster.Assignment{Origins: slices.Clone(kept)}
-	for range cluster.OriginCount - len(kept) {
+	var match cluster.Assignment
+	sites, usedSites := map[string]string{}, map[string]bool{}
+	for _, origin := range origins {
+		sites[origin.ID] = origin.Site
+	}
+	isAlternative := func(origin cluster.NodeStatus) bool { return !usedSites[origin.Site] && rankHealth(origin) == 0 }
+	for _, id := range kept {
+		if len(match.Origins) < cluster.OriginCount && (!usedSites[sites[id]] || !slices.ContainsFunc(origins, isAlternative)) {
+			match.Origins, usedSites[sites[id]] = append(match.Origins, id), true
+		}
+	}
+	for range cluster.OriginCount - len(match.Origins) {
 		s.chooseNode(&match, cluster.RoleOrigin, origins)
 	}
 	return match.Origins

@@ -78,3 +78,13 @@ func TestOriginsAndReplicasAreInDifferentSites(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptOriginsLeaveASharedSite(t *testing.T) {
+	for isLive, expected := range map[bool][]string{true: {"1", "2"}, false: {"1", "0"}} {
+		origins := buildNodes(3)
+		origins[2].Site, origins[2].Live = "b", isLive
+		if chosen := NewSelector().ChooseOrigins(origins, []string{"1", "0"}); !slices.Equal(chosen, expected) {
+			t.Errorf("the other site's origin is live: %v; origins = %v, expected %v", isLive, chosen, expected)
+		}
+	}
+}
