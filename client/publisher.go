@@ -135,8 +135,8 @@ func (p *Publisher) serveLookups(c *Client) {
 		case <-p.handler.lookups:
 		}
 		var list protocol.OriginList
-		if err := c.Call(p.lifetime, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins", p.grant.Match, &list); err == nil {
-			p.driver.Do(func(time.Duration) { p.session.SetOrigins(list.Origins) })
+		if err := c.Call(p.lifetime, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list); err == nil {
+			p.driver.Do(func(now time.Duration) { p.session.SetOrigins(now, list) })
 		}
 	}
 }

@@ -41,11 +41,15 @@ type Grant struct {
 	Signed string `json:"signed"`
 	// Unrecorded is true if the match has no archive nodes, so that no frame is saved until the cluster has three.
 	Unrecorded bool `json:"unrecorded,omitempty"`
+	// ID is opaque. It is the grant_id of a request for an OriginList.
+	ID string `json:"id,omitempty"`
 }
 
 // OriginList answers GET /v1/matches/{match}/origins with the current addresses of the match's origins.
 type OriginList struct {
 	Origins []Endpoint `json:"origins"`
+	// GrantID is the Grant.ID of the current epoch. Only its holder may use origins that its grant lacks.
+	GrantID string `json:"grant_id,omitempty"`
 }
 
 // MatchState is a match's position in its life cycle.

@@ -139,7 +139,7 @@ func (p *pair) setTicket(ticket protocol.Ticket) {
 
 func (p *pair) startPublisher(origins []protocol.Endpoint) {
 	config := publication.Config{
-		Grant:  protocol.Grant{Match: "final", Epoch: 1, TimestampBase: 7, Origins: origins, Signed: "grant"},
+		Grant:  protocol.Grant{Match: "final", Epoch: 1, TimestampBase: 7, Origins: origins, Signed: "grant", ID: "own"},
 		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500, KeyframeIntervalMillis: 4000},
 		Token:  "token", Seed: p.seed,
 	}

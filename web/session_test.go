@@ -76,6 +76,9 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.startWithStandby(arguments[0])
 	case "publish": // NODE...
 		p.startPublisher(listEndpoints(arguments...))
+	case "origins": // GRANT_ID NODE...
+		list := protocol.OriginList{GrantID: arguments[0], Origins: listEndpoints(arguments[1:]...)}
+		p.callBoth("setOrigins", 0, list, func() { p.publisher.SetOrigins(p.Now, list) })
 	case "advance": // DURATION
 		p.Advance(testenv.Must(time.ParseDuration(arguments[0]))(p.T))
 	case "advance-to-dial": // MAX_DURATION

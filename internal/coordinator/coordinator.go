@@ -239,6 +239,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.adoptComparisons) })
 	tasks.Go(func() { repeatTask(ctx, logEndInterval, s.storeLogEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
+	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.addActiveOrigins) })
 	tasks.Go(func() { sweeper.run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.recordArchivedEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.completeForcedEnds) })

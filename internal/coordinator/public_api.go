@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/joins"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node"
@@ -58,14 +57,7 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/schedule", s.handleSchedule, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
-	handle("GET /v1/matches/{match}/origins", func(request *http.Request, match string) (any, error) {
-		if request.URL.Query().Has("require_quorum") && !s.store.HasQuorum() {
-			return nil, store.ErrNoQuorum
-		}
-		record, err := s.findMatch(request.Context(), match, acceptRecord)
-		origins := s.nodes.Load().listEndpoints(record.Origins, protocol.PublishPath)
-		return protocol.OriginList{Origins: origins}, err
-	}, auth.ScopePublish)
+	handle("GET /v1/matches/{match}/origins", s.handleListOrigins, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
 		return s.findCurrentMatch(request.Context(), match, acceptRecord)
 	}, auth.ScopeAdmin)

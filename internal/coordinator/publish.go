@@ -52,7 +52,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 	s.metrics.grants.Inc()
 	return protocol.Grant{
 		Match: id, Epoch: match.Epoch, TimestampBase: match.TimestampBase, Signed: signed, Unrecorded: len(match.Archives) == 0,
-		Origins: s.nodes.Load().listEndpoints(match.Origins, protocol.PublishPath),
+		ID: formatGrantID(match.Assignment), Origins: s.nodes.Load().listEndpoints(match.Origins, protocol.PublishPath),
 	}, nil
 }
 

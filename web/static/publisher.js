@@ -132,10 +132,11 @@ export class CanvasPublisher extends BaseTarget {
     return new CoordinatorClient(this.#options.coordinators ?? DEFAULT_COORDINATORS);
   }
 
-  async #refreshOrigins() {
-    const path = `${getMatchPath(this.#options.match)}/origins`;
-    const { origins } = await this.#createCoordinatorClient().fetchJSON('GET', path, this.#tokens.token);
-    this.#publication?.setOrigins(origins);
+  /** @param {Grant} grant */
+  async #refreshOrigins(grant) {
+    const path = `${getMatchPath(this.#options.match)}/origins?grant_id=${grant.id ?? ''}`;
+    const list = await this.#createCoordinatorClient().fetchJSON('GET', path, this.#tokens.token);
+    this.#driver.run((now) => this.#publication?.setOrigins(now, list));
   }
 
   /** Every attempt has the same request ID, so a retry after a lost response yields the same grant. @returns {Promise<Grant>} */
@@ -156,7 +157,7 @@ export class CanvasPublisher extends BaseTarget {
     const publication = new Publication(grant, streamConfig, this.#driver, {
       getToken: () => this.#tokens.token,
       requestToken: () => this.#tokens.refresh().catch(() => {}),
-      requestOrigins: () => this.#refreshOrigins().catch(() => {}), // the publication asks again
+      requestOrigins: () => this.#refreshOrigins(grant).catch(() => {}), // the publication asks again
       handleEvent: (type, detail) => this.#handleEvent(type, detail),
       handleFinish: (error) => this.#stop(error),
     });

@@ -48,6 +48,7 @@ const methods = {
     machine = new Publication(grant, config, transport, handler);
     machine.tick(now);
   },
+  setOrigins: ({ value: list }) => machine.setOrigins(now, list),
   reset({ value: randomNumbers }) {
     machine = undefined;
     connectionCount = 0;

@@ -55,6 +55,11 @@ func (s *Selector) ChooseOrigins(origins []cluster.NodeStatus, kept []string) []
 	return match.Origins
 }
 
+// ChooseOrigin returns one of origins that is not in current, or "".
+func (s *Selector) ChooseOrigin(origins []cluster.NodeStatus, current []string) string {
+	return s.chooseNode(&cluster.Assignment{Origins: slices.Clone(current)}, cluster.RoleOrigin, origins)
+}
+
 // ChooseArchives returns ArchiveCount IDs, or as many as archives allow, for a match on origins.
 func (s *Selector) ChooseArchives(archives []cluster.NodeStatus, origins []string) []string {
 	match := cluster.Assignment{Origins: origins}
@@ -71,8 +76,7 @@ func (s *Selector) ChooseArchive(archives []cluster.NodeStatus, match cluster.As
 }
 
 // chooseNode makes every placement. It adds the best of candidates to match and returns its ID, or "".
-// It takes a dead node only if no other remains: it may return during the match, and the origins of
-// an epoch cannot change.
+// It takes a dead node only if no other remains, because it may return during the match.
 func (s *Selector) chooseNode(match *cluster.Assignment, role cluster.Role, candidates []cluster.NodeStatus) string {
 	var bestID string
 	var bestCost []int

@@ -51,7 +51,7 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 	silence := now - u.status.LastFrameAt
 	isDue := now >= u.lookupAt || u.usesOrigins && now >= u.lookedUpAt+rootLookupInterval
 	// A route from before the current epoch may name other origins than a failover needs.
-	isRouteOutdated := u.cursor.Epoch > u.assignment.Epoch && now >= u.lookedUpAt+lookupInterval
+	isRouteOutdated := u.cursor.Epoch > u.assignment.Epoch && now >= u.lookedUpAt+lookupInterval || u.expectsAddedOrigin(now)
 	if needsLookup = (silence >= lookupInterval && isDue || isRouteOutdated) && !u.status.Ended; needsLookup {
 		u.lookedUpAt, u.lookupAt = now, now+lookupInterval+silence/lookupBackoffDivisor
 	}
@@ -60,6 +60,7 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 
 // HandleLookup takes a coordinator's record of the match's ID, and its signed route.
 func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, route string) {
+	u.addOrigins(now, record.Assignment)
 	isSameMatch := record.Key() == u.assignment.Key()
 	switch {
 	case isSameMatch && (record.State == protocol.MatchLive || record.State == protocol.MatchScheduled):

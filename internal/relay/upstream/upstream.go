@@ -118,6 +118,8 @@ type Upstream struct {
 	reportAt      time.Duration
 	rebalanceAt   time.Duration
 	tickAt        time.Duration
+	// originCheckAt is when expectsAddedOrigin next applies to a relay that has a parent.
+	originCheckAt time.Duration
 }
 
 // New returns an Upstream that connects once it has sources.
@@ -126,7 +128,7 @@ func New(now time.Duration, nodeID string, seed uint64, connector transport.Tran
 		nodeID: nodeID, seed: seed, transport: connector, stream: stream,
 		status:   Status{State: protocol.StateConnecting, LastFrameAt: now},
 		syncedAt: now, caughtUpAt: now, chunkAt: now, parentChangedAt: now + subscription.RelayTiming.SilenceTimeout,
-		rebalanceAt: now + rebalanceInterval, tickAt: now,
+		rebalanceAt: now + rebalanceInterval, tickAt: now, originCheckAt: now + time.Duration(seed%uint64(originCheckInterval)),
 	}
 }
 

@@ -3,6 +3,7 @@ package publication
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/session/clocksync"
@@ -107,15 +108,29 @@ func (s *Session) LastError() error {
 	return nil
 }
 
-// SetOrigins replaces the addresses of the grant's origins, for later connections.
-func (s *Session) SetOrigins(origins []protocol.Endpoint) {
-	for _, link := range s.origins {
-		for _, origin := range origins {
-			if origin.Node == link.endpoint.Node {
-				link.endpoint = origin
-			}
+// SetOrigins replaces the addresses of the origins, for later connections. If list is that of the session's
+// grant, the session also connects to added origins, and gives up unreachable ones that were replaced.
+func (s *Session) SetOrigins(now time.Duration, list protocol.OriginList) {
+	isOwnList := list.GrantID != "" && list.GrantID == s.config.Grant.ID && !s.finished
+	for _, origin := range list.Origins {
+		if index := slices.IndexFunc(s.origins, func(link *originLink) bool { return link.endpoint.Node == origin.Node }); index >= 0 {
+			s.origins[index].endpoint = origin
+		} else if isOwnList {
+			s.addOrigin(origin)
 		}
 	}
+	s.origins = slices.DeleteFunc(s.origins, func(link *originLink) bool {
+		isReplaced := isOwnList && len(list.Origins) > 1 && !link.accepted && !slices.Contains(list.Origins, link.endpoint)
+		if isReplaced && link.connected {
+			link.closeConnection()
+		}
+		return isReplaced
+	})
+	s.Tick(now)
+}
+
+func (s *Session) addOrigin(endpoint protocol.Endpoint) {
+	s.origins = append(s.origins, &originLink{transport: s.transport, endpoint: endpoint, roundTrip: connectionTimeout})
 }
 
 func (s *Session) findLink(id transport.ConnectionID) *originLink {

@@ -50,9 +50,10 @@ type Config struct {
 
 // Session publishes one epoch of a match. It implements transport.Machine.
 type Session struct {
-	config  Config
-	handler Handler
-	random  *rand.Rand
+	config    Config
+	transport transport.Transport
+	handler   Handler
+	random    *rand.Rand
 
 	newest         protocol.Cursor // position after the last frame written
 	newestKeyframe keyframeTarget
@@ -82,13 +83,13 @@ type Session struct {
 func New(config Config, connector transport.Transport, handler Handler) *Session {
 	config.Stream.Epoch = config.Grant.Epoch
 	s := &Session{
-		config: config, handler: handler,
+		config: config, transport: connector, handler: handler,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), targetKbps: config.Stream.BitrateKbps,
 	}
 	s.newest.Epoch = config.Grant.Epoch
 	s.keyframes.SetConfig(config.Stream)
 	for _, endpoint := range config.Grant.Origins {
-		s.origins = append(s.origins, &originLink{transport: connector, endpoint: endpoint, roundTrip: connectionTimeout})
+		s.addOrigin(endpoint)
 	}
 	return s
 }

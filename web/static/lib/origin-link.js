@@ -87,3 +87,22 @@ export class OriginLink extends OriginConnection {
     this.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
   }
 }
+
+/**
+ * Gives the links their current addresses, for later connections. If `origins` are those of the publisher's own
+ * grant, the result also has the added origins, and lacks the unreachable ones that were replaced.
+ * @param {OriginLink[]} links At least one. @param {OriginLink['endpoint'][]} origins @param {boolean} isOwnList
+ */
+export function updateOriginLinks(links, origins, isOwnList) {
+  const addedLinks = [];
+  for (const origin of origins) {
+    const link = links.find(({ endpoint }) => endpoint.node === origin.node);
+    if (link) link.endpoint = origin;
+    else if (isOwnList) addedLinks.push(new OriginLink(origin, links[0].transport));
+  }
+  return [...links, ...addedLinks].filter((link) => {
+    const isReplaced = isOwnList && origins.length > 1 && !link.accepted && !origins.includes(link.endpoint);
+    if (isReplaced && link.connected) link.closeConnection();
+    return !isReplaced;
+  });
+}

@@ -5,7 +5,7 @@ import { getBackoff } from './driver.js';
 import { FrameSender } from './frame-sender.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
 import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
-import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL } from './origin-link.js';
+import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOriginLinks } from './origin-link.js';
 import {
   EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
   canFollowCursor, getCursorAfter, parseMessage, toTuvaloError,
@@ -126,9 +126,10 @@ export class Publication {
     this.#sendEnd();
   }
 
-  /** Replaces the addresses of the grant's origins, for later connections. @param {Endpoint[]} origins */
-  setOrigins(origins) {
-    for (const link of this.#links) link.endpoint = origins.find(({ node }) => node === link.endpoint.node) ?? link.endpoint;
+  /** @param {number} now @param {{origins: Endpoint[], grant_id?: string}} list */
+  setOrigins(now, { origins, grant_id: grantId }) {
+    if (!this.#finished) this.#links = updateOriginLinks(this.#links, origins, Boolean(grantId) && grantId === this.#grant.id);
+    this.tick(now);
   }
 
   /** @param {number} now @param {number} id */

@@ -1,0 +1,48 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// originCheckInterval replaces rootLookupInterval on the many relays that need the origins only if their parents fail.
+const originCheckInterval = time.Minute
+
+// addOrigins adds the origins that the epoch has gained, so an older assignment changes nothing.
+func (u *Upstream) addOrigins(now time.Duration, assignment cluster.Assignment) {
+	if assignment.Key() != u.assignment.Key() || assignment.Epoch != u.assignment.Epoch || assignment.Epoch == 0 {
+		return
+	}
+	for _, id := range assignment.Origins {
+		if !slices.Contains(u.assignment.Origins, id) {
+			u.assignment.Origins = append(slices.Clip(u.assignment.Origins), id)
+			u.updateSources(now, u.view)
+		}
+	}
+}
+
+// expectsAddedOrigin reports whether it is time to ask if the match has got a replacement for an unavailable origin.
+// The relay then subscribes to it before the encoder needs it.
+func (u *Upstream) expectsAddedOrigin(now time.Duration) bool {
+	if u.view == nil || !u.usesOrigins && now < u.originCheckAt || now < u.lookedUpAt+rootLookupInterval {
+		return false
+	}
+	u.originCheckAt = now + originCheckInterval
+	availableCount := 0
+	for _, id := range u.assignment.Origins {
+		if u.view.Nodes[id].IsAvailable() {
+			availableCount++
+		}
+	}
+	if availableCount >= cluster.OriginCount {
+		return false
+	}
+	for id, node := range u.view.Nodes {
+		if node.Role == cluster.RoleOrigin && node.IsAvailable() && !slices.Contains(u.assignment.Origins, id) {
+			return true
+		}
+	}
+	return false
+}
