@@ -50,3 +50,21 @@ func TestTicketRequestDoesNotWaitForTheTokenSource(t *testing.T) {
 		t.Fatalf("none of %d ticket requests had the second token: %v", ticketCount.Load(), err)
 	}
 }
+
+// Watch keeps waiting only after an answer, so that must take precedence over the errors of servers that are down.
+func TestWaitingViewerOutlastsTwoCoordinatorsThatAreDown(t *testing.T) {
+	down := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(down.Close)
+	var requestCount atomic.Int64
+	survivor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 1 {
+			httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable, "no quorum"))
+		} else {
+			httpapi.WriteJSON(w, http.StatusOK, protocol.Ticket{Match: "m"})
+		}
+	}))
+	t.Cleanup(survivor.Close)
+	viewerClient := testenv.Must(New(Options{Coordinators: []string{survivor.URL}}))(t)
+	viewerClient.coordinators.URLs = []string{survivor.URL, down.URL, down.URL}
+	testenv.Must(viewerClient.Watch(t.Context(), "m", WatchOptions{Wait: true}))(t).Close()
+}

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +23,11 @@ import (
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
+)
+
+var (
+	vp9Config   = protocol.StreamConfig{Codec: "vp09.00.10.08", Width: 320, Height: 180}
+	vp9Keyframe = []byte("\x82\x49\x83\x42\x00\x13\xf0\x0b\x36\x00\x00\x00")
 )
 
 // startWithoutRepair returns a cluster whose nodes all hold the first savedCount frames of match m.
@@ -293,4 +301,61 @@ func TestMovieRefusesAChangeOfRotation(t *testing.T) {
 	c.saveGOP(protocol.StreamConfig{Codec: "vp8", Display: protocol.Display{Rotation: 180}}, []byte("frame"))
 	c.requireMovieError("", "rotation")
 	c.requireMovieError("?from=10s", "VP8")
+}
+
+// A download that a relay of 3c65ee8 began can be resumed only in that release's layout.
+func TestURLTokenOfAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
+	c := startWithoutRepair(t, 1)
+	payloads := [][]byte{vp9Keyframe, []byte("delta frame")}
+	c.saveGOP(vp9Config, payloads...)
+	var claimed cluster.MatchRecord
+	claimed.Match = "m"
+	file := c.startRelayWithToken(c.getMatch("m"), claimed, time.Time{})("recording.mp4?from=10s").Body.Bytes()
+	data := slices.Concat(payloads...)
+	_, chunkTable, _ := bytes.Cut(file, []byte("co64\x00\x00\x00\x00\x00\x00\x00\x01"))
+	expectedOffset := binary.BigEndian.AppendUint64(nil, uint64(len(file)-len(data)))
+	if !bytes.HasSuffix(file, data) || !bytes.HasPrefix(chunkTable, expectedOffset) {
+		t.Errorf("the file does not have its index first, and then one chunk: %q", file)
+	}
+}
+
+// hookedWriter calls beforeWrite before each write of a body.
+type hookedWriter struct {
+	http.ResponseWriter
+	beforeWrite func()
+}
+
+func (w hookedWriter) Write(data []byte) (int, error) {
+	w.beforeWrite()
+	return w.ResponseWriter.Write(data)
+}
+
+func TestDeletionAbortsADownloadFromTheCache(t *testing.T) {
+	c := startWithoutRepair(t, 1)
+	c.saveGOP(vp9Config, append([][]byte{vp9Keyframe}, slices.Repeat([][]byte{make([]byte, 1<<20)}, 3)...)...)
+	response := testenv.Must(c.fetchResource("recording.mp4?from=10s"))(t)
+	defer response.Body.Close()
+	relay := c.newReplayHandler(64<<20, unlimitedCapacity{})
+	downloadFile := func(beforeWrite func()) {
+		relay.ServeHTTP(hookedWriter{httptest.NewRecorder(), beforeWrite}, httptest.NewRequest(http.MethodGet, response.Request.URL.String(), nil))
+	}
+	downloadFile(func() {})
+	defer func() {
+		if cause, _ := recover().(error); !errors.Is(cause, http.ErrAbortHandler) {
+			t.Errorf("the download was not aborted: %v", cause)
+		}
+	}()
+	downloadFile(sync.OnceFunc(func() {
+		for _, node := range c.nodes {
+			testenv.RequireNoError(t, node.store.Merge(t.Context(), record.Record{Type: record.TypeTombstone, Match: "m"}))
+		}
+		testenv.WaitUntil(t, testTimeout, func() error {
+			recorder := httptest.NewRecorder()
+			relay.ServeHTTP(recorder, httptest.NewRequest(http.MethodHead, response.Request.URL.String(), nil))
+			if recorder.Code != http.StatusNotFound {
+				return fmt.Errorf("a new request has status %d", recorder.Code)
+			}
+			return nil
+		})
+	}))
 }

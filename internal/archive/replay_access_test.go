@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/relay/replay"
@@ -68,11 +69,16 @@ func TestURLTokenReachesTheLastGOPOfAnUnfinishedMatchAfterItsLimit(t *testing.T)
 
 // startLimitedRelay returns a function that requests a resource with a URL token that has the capture limit.
 func (c *testCluster) startLimitedRelay(match cluster.MatchRecord, limit time.Time) func(name string) *httptest.ResponseRecorder {
+	return c.startRelayWithToken(match, match, limit)
+}
+
+// startRelayWithToken is startLimitedRelay for a URL token that describes match as claimed.
+func (c *testCluster) startRelayWithToken(match, claimed cluster.MatchRecord, limit time.Time) func(name string) *httptest.ResponseRecorder {
 	relay := replay.NewService(replay.Config{
 		View: c.getView, Capacity: unlimitedCapacity{}, CacheBytes: 64 << 20, Logger: discardLogger,
 		LookupMatch: func(context.Context, string) (cluster.MatchRecord, error) { return match, nil },
 		VerifyURLToken: func(string, time.Time) (auth.URLToken, error) {
-			return auth.URLToken{Match: match, ExpiresAt: limit.Add(time.Hour), CaptureLimit: limit}, nil
+			return auth.URLToken{Match: claimed, ExpiresAt: limit.Add(time.Hour), CaptureLimit: limit}, nil
 		},
 	})
 	c.t.Cleanup(relay.Close)
@@ -80,5 +86,20 @@ func (c *testCluster) startLimitedRelay(match cluster.MatchRecord, limit time.Ti
 		response := httptest.NewRecorder()
 		relay.ServeHTTP(response, httptest.NewRequest(http.MethodGet, protocol.RecordingPath+"token/"+name, nil))
 		return response
+	}
+}
+
+func TestURLTokenReachesEarlierFramesAfterEveryNodeHasCrashed(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]").Close()
+	c.waitForRepair("m", 25, nodeIDs...)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now().Add(-4 * time.Minute) })
+	c.waitForSummary(func(held *record.Summary) bool { return !held.Manifest.StartedAt.IsZero() }, nodeIDs...)
+	limit := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(limit) + time.Millisecond)
+	c.cutPower(nodeIDs...)
+	c.restorePower(nodeIDs...)
+	if response := c.startLimitedRelay(c.getMatch("m"), limit)("replay"); response.Code != http.StatusOK {
+		t.Errorf("status %d: %s", response.Code, response.Body)
 	}
 }

@@ -21,6 +21,8 @@ type Manifest struct {
 	EndedAt     time.Time        `json:"ended_at,omitzero"`
 	LastFrame   protocol.FrameID `json:"last_frame,omitzero"`
 	KeepVersion uint32           `json:"keep_version,omitempty"`
+	// CaptureBounds is in increasing order.
+	CaptureBounds []CaptureBound `json:"capture_bounds,omitempty"`
 }
 
 // DescribeMatch returns the manifest of match, whose records have the summary stored.
@@ -75,6 +77,9 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	}
 	if other.KeepVersion > m.KeepVersion {
 		m.KeepVersion, isChanged = other.KeepVersion, true
+	}
+	if other.getLatestCaptureBound().Frame.Compare(m.getLatestCaptureBound().Frame) > 0 {
+		m.CaptureBounds, isChanged = other.CaptureBounds, true
 	}
 	return isChanged
 }

@@ -194,6 +194,9 @@ func (r *round) mergePeers(
 		union = nodeapi.MergeSummaries(replicas)
 	}
 	union.Manifest.Merge(record.DescribeMatch(match, &union))
+	if !match.IsFinished() {
+		union.Manifest.AddCaptureBound(union.GetLastFrame(), time.Now())
+	}
 	if err := r.copyMissing(ctx, match.Key(), &union, orderSources(match, peers)); err != nil || union.Deleted {
 		return union, err
 	}

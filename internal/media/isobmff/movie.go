@@ -84,6 +84,22 @@ func (m *Movie) EncodeFraming(isWhole bool) (header, trailer []byte, err error) 
 	return start.Bytes(), end.Bytes(), err
 }
 
+// EncodeLeadingIndex returns the header of a file that has its index first and no fragments, as release 3c65ee8
+// served it. The offsets of the samples must count from the end of that header. It may be called once.
+func (m *Movie) EncodeLeadingIndex() ([]byte, error) {
+	var header bytes.Buffer
+	fileType, index := mp4.NewFtyp("isom", 0, []string{"isom", "iso2", "mp41"}), m.buildIndex()
+	for chunkIndex := range m.chunkOffsets { // index shares this slice
+		m.chunkOffsets[chunkIndex] += fileType.Size() + index.Size() + dataHeaderSize
+	}
+	err := errors.Join(
+		fileType.Encode(&header),
+		index.Encode(&header),
+		mp4.EncodeHeaderWithSize("mdat", dataHeaderSize+m.dataEnd, true, &header),
+	)
+	return header.Bytes(), err
+}
+
 func newFileType() *mp4.FtypBox {
 	return mp4.NewFtyp("iso6", 0, []string{"iso6", "isom", "iso2", "mp41"})
 }

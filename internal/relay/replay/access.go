@@ -6,40 +6,37 @@ import (
 	"sort"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/protocol"
 )
 
-// captureBound says that no frame up to a given one was captured after a Unix time.
-type captureBound struct {
-	frame    protocol.FrameID
-	unixTime int64
-}
-
 // listCaptureBounds returns a bound for each keyframe and each epoch's last frame, in order.
 // Timestamps cannot give them, because an encoder chooses those, and they omit the pauses between epochs.
-func (x *archiveIndex) listCaptureBounds() (bounds []captureBound) {
+func (x *archiveIndex) listCaptureBounds() (bounds []record.CaptureBound) {
 	for _, epoch := range x.plan.epochs {
 		indexed := x.epochs[epoch.Epoch]
 		for index := 0; indexed != nil && index < len(indexed.keyframes); index++ {
 			keyframe := indexed.keyframes[index]
 			id := protocol.FrameID{Epoch: epoch.Epoch, Sequence: keyframe.Sequence}
 			if epoch.Frames.Contains(id.Sequence) {
-				bounds = append(bounds, captureBound{id, keyframe.IndexedAt})
+				bounds = append(bounds, record.CaptureBound{Frame: id, UnixTime: keyframe.IndexedAt})
 			}
 		}
-		last := captureBound{protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames.GetLast()}, math.MaxInt64}
+		last := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames.GetLast()}
 		for _, source := range x.plan.sources {
-			if held := source.Summary.GetEpoch(epoch.Epoch); held.IndexedAt != 0 && held.Frames.Contains(last.frame.Sequence) {
-				last.unixTime = min(last.unixTime, held.IndexedAt)
+			held := source.Summary.GetEpoch(epoch.Epoch)
+			if held.IndexedAt != 0 && held.Frames.Contains(last.Sequence) {
+				bounds = append(bounds, record.CaptureBound{Frame: last, UnixTime: held.IndexedAt})
 			}
 		}
-		bounds = append(bounds, last)
 	}
+	bounds = append(bounds, x.plan.union.Manifest.CaptureBounds...)
+	slices.SortFunc(bounds, func(a, b record.CaptureBound) int { return a.Frame.Compare(b.Frame) })
 	// A keyframe that a backfill or a repair has stored late was captured before its successors.
 	earliest := int64(math.MaxInt64)
 	for index, bound := range slices.Backward(bounds) {
-		earliest = min(earliest, bound.unixTime)
-		bounds[index].unixTime = earliest
+		earliest = min(earliest, bound.UnixTime)
+		bounds[index].UnixTime = earliest
 	}
 	return bounds
 }
@@ -57,8 +54,8 @@ func (e *exchange) checkAccess(view *snapshot, last protocol.FrameID) error {
 		return nil
 	}
 	bounds := view.captureBounds
-	index := sort.Search(len(bounds), func(index int) bool { return bounds[index].frame.Compare(last) >= 0 })
-	if index < len(bounds) && bounds[index].unixTime <= e.captureLimit.Unix() {
+	index := sort.Search(len(bounds), func(index int) bool { return bounds[index].Frame.Compare(last) >= 0 })
+	if index < len(bounds) && bounds[index].UnixTime <= e.captureLimit.Unix() {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnauthorized,

@@ -40,7 +40,19 @@ type moviePart struct {
 	end     time.Duration
 	// offsets has the offset in the file of each sample's fragment.
 	offsets []int64
+	// isUnfragmented is true if the file has each sample's data without a fragment header.
+	isUnfragmented bool
 }
+
+// movieFormat determines the framing of a file.
+type movieFormat int
+
+const (
+	formatGrowing movieFormat = iota
+	formatWhole
+	// formatLeadingIndex is that of release 3c65ee8. Its URLs keep it, so that their downloads can be resumed.
+	formatLeadingIndex
+)
 
 func (m *movie) getMemorySize() int64 {
 	size := int64(cap(m.header) + cap(m.trailer))
@@ -51,7 +63,9 @@ func (m *movie) getMemorySize() int64 {
 }
 
 // layOutMovie reads the archive's index and one frame.
-func (s *Service) layOutMovie(p *plan, segments []protocol.Segment, requested interval, isWhole bool) (*movie, error) {
+func (s *Service) layOutMovie(
+	p *plan, segments []protocol.Segment, requested interval, format movieFormat,
+) (*movie, error) {
 	parts, err := s.fetchParts(p, segments)
 	if err != nil {
 		return nil, err
@@ -67,8 +81,12 @@ func (s *Service) layOutMovie(p *plan, segments []protocol.Segment, requested in
 		return nil, err
 	}
 	start, size := parts[0].samples[0].Timestamp, int64(index.GetHeaderSize())
+	if format == formatLeadingIndex {
+		size = 0
+	}
 	for partIndex := range parts {
 		part := &parts[partIndex]
+		part.isUnfragmented = format == formatLeadingIndex
 		for sampleIndex := range part.samples {
 			part.samples[sampleIndex].Timestamp -= start
 		}
@@ -82,9 +100,24 @@ func (s *Service) layOutMovie(p *plan, segments []protocol.Segment, requested in
 		}
 	}
 	layout := &movie{parts: parts}
-	layout.header, layout.trailer, err = index.EncodeFraming(isWhole)
+	if format == formatLeadingIndex {
+		return layout, layout.prependIndex(index, size)
+	}
+	layout.header, layout.trailer, err = index.EncodeFraming(format == formatWhole)
 	layout.size = size + int64(len(layout.trailer))
 	return layout, err
+}
+
+// prependIndex completes a file of formatLeadingIndex, whose offsets so far count from its data.
+func (m *movie) prependIndex(index *isobmff.Movie, dataSize int64) (err error) {
+	m.header, err = index.EncodeLeadingIndex()
+	m.size = int64(len(m.header)) + dataSize
+	for _, part := range m.parts {
+		for sampleIndex := range part.offsets {
+			part.offsets[sampleIndex] += int64(len(m.header))
+		}
+	}
+	return err
 }
 
 // fetchParts returns the samples of segments, with shifted timestamps.
@@ -155,6 +188,9 @@ func (p *moviePart) trimToInterval(requested interval) {
 }
 
 func (p *moviePart) getDataOffset(index int) int64 {
+	if p.isUnfragmented {
+		return p.offsets[index]
+	}
 	return p.offsets[index] + int64(isobmff.GetFragmentHeaderSize(p.samples[index].Timestamp, 1))
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -17,7 +18,7 @@ type listing struct {
 	index protocol.RecordingIndex
 	// settled are the segments of index that a returning encoder cannot change. Only they are in the playlist.
 	settled       []protocol.Segment
-	captureBounds []captureBound
+	captureBounds []record.CaptureBound
 	// playlistError is set if too few archive nodes have ever answered. The playlist could then be
 	// shorter than one that another relay has given for the same URL.
 	playlistError         *protocol.Error

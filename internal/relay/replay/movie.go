@@ -24,11 +24,12 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 	end := slices.IndexFunc(segments, func(segment protocol.Segment) bool {
 		return segment.Start.Duration() > requested.to
 	})
-	if end >= 0 {
+	switch {
+	case end >= 0:
 		segments = segments[:end]
-	} else if l.index.Error != nil {
+	case l.index.Error != nil:
 		return nil, publicError{l.index.Error}
-	} else if l.isWaitingForBackfill() && findSegmentAfter(segments, requested.to) < 0 {
+	case l.isWaitingForBackfill() && findSegmentAfter(segments, requested.to) < 0:
 		return nil, newPublicError("the encoder of match %s may still fill a gap in the requested range", l.plan.info.Match)
 	}
 	for index, segment := range slices.Backward(segments) {
@@ -132,13 +133,13 @@ func (e *exchange) serveMovie() error {
 				"which would corrupt a resumed download; end the match, or request the frames so far with to=%dus",
 			e.match, view.getFinalTimestamp().Microseconds())
 	}
-	digest := xxhash.New()
+	digest, format := xxhash.New(), e.chooseMovieFormat(isWhole)
 	for _, segment := range segments {
 		_, _ = digest.WriteString(segment.Name) // a hash never fails
 	}
-	name := fmt.Sprintf("%x-%x-%x-%t.mp4", digest.Sum64(), int64(requested.from), int64(requested.to), isWhole)
+	name := fmt.Sprintf("%x-%x-%x-%d.mp4", digest.Sum64(), int64(requested.from), int64(requested.to), format)
 	layout, release, err := acquireCached(ctx, s.cache, cacheKey{e.key, name}, func() (*movie, error) {
-		return s.layOutMovie(view.plan, segments, requested, isWhole)
+		return s.layOutMovie(view.plan, segments, requested, format)
 	})
 	if err != nil {
 		return err
@@ -159,6 +160,16 @@ func (e *exchange) serveMovie() error {
 		s.abortResponse(ctx, e.match, reader.err)
 	}
 	return nil
+}
+
+func (e *exchange) chooseMovieFormat(isWhole bool) movieFormat {
+	switch {
+	case e.hasEarlierToken:
+		return formatLeadingIndex
+	case isWhole:
+		return formatWhole
+	}
+	return formatGrowing
 }
 
 // redirectMediaElement sends a <video> from a growing file to the whole file up to end. Without
@@ -247,6 +258,9 @@ func (r *movieReader) loadPiece(offset int64) (err error) {
 // loadBatch makes batch contain the sample of part at index.
 func (r *movieReader) loadBatch(part *moviePart, index int) error {
 	r.releaseBatch()
+	if _, err := r.source.getSnapshot(r.ctx, maxSnapshotAge); err != nil {
+		return err // the cache may hold the segments of a deleted match
+	}
 	first, end := part.selectBatch(index, r.source.service.getBatchSize())
 	segment := sliceSegment(part.segment, first, end)
 	loaded, release, err := r.source.acquireFragment(r.ctx, r.plan, &segment)
