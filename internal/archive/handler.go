@@ -78,9 +78,9 @@ func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Outp
 func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error) {
 	replica := nodeapi.Replica{Node: s.id, IsTrustPending: s.store.IsTrustPending()}
 	trustBefore, errBefore := s.store.GetTrust(query.Match, query.ReplicaSet)
-	summary, err := s.store.GetSummary(query.Match)
+	summary, lastFrames, err := s.store.GetTimedSummary(query.Match)
 	trustAfter, errAfter := s.store.GetTrust(query.Match, query.ReplicaSet)
-	replica.Trust, replica.Summary = min(trustBefore, trustAfter), summary
+	replica.Trust, replica.Summary, replica.LastFrames = min(trustBefore, trustAfter), summary, lastFrames
 	if replica.Trust == record.TrustNone {
 		replica.DiskTrust = s.store.GetDiskTrust(query.Match, query.ReplicaSet)
 	}

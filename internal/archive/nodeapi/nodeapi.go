@@ -107,6 +107,8 @@ type Replica struct {
 	Node    string         `json:"node"`
 	Trust   record.Trust   `json:"trust"`
 	Summary record.Summary `json:"summary"`
+	// LastFrames says when the node stored the last frame of each epoch.
+	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
 	// IsTrustPending is true until a node that has started knows which records its disk may have lost.
 	IsTrustPending bool `json:"trust_pending,omitempty"`
 	// DiskTrust is set by a replacement that has not reconciled yet. It covers only the node's own votes.

@@ -38,3 +38,21 @@ func (m *Manifest) getLatestCaptureBound() CaptureBound {
 	}
 	return m.CaptureBounds[len(m.CaptureBounds)-1]
 }
+
+// SetIndexTime sets the IndexedAt of the epoch of frame, if frame is about to become its last.
+func (s *Summary) SetIndexTime(frame protocol.FrameID, indexedAt int64) {
+	if epoch := s.ensureEpoch(frame.Epoch); frame.Sequence > epoch.Frames.GetLast() {
+		epoch.IndexedAt = indexedAt
+	}
+}
+
+// TakeIndexTimes removes each IndexedAt from s, and returns them.
+func (s *Summary) TakeIndexTimes() (lastFrames []CaptureBound) {
+	for index, epoch := range s.Epochs {
+		if epoch.IndexedAt != 0 {
+			last := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames.GetLast()}
+			lastFrames, s.Epochs[index].IndexedAt = append(lastFrames, CaptureBound{last, epoch.IndexedAt}), 0
+		}
+	}
+	return lastFrames
+}

@@ -78,7 +78,8 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	if other.KeepVersion > m.KeepVersion {
 		m.KeepVersion, isChanged = other.KeepVersion, true
 	}
-	if other.getLatestCaptureBound().Frame.Compare(m.getLatestCaptureBound().Frame) > 0 {
+	held, offered := m.getLatestCaptureBound(), other.getLatestCaptureBound()
+	if cmp.Or(offered.Frame.Compare(held.Frame), cmp.Compare(held.UnixTime, offered.UnixTime)) > 0 {
 		m.CaptureBounds, isChanged = other.CaptureBounds, true
 	}
 	return isChanged

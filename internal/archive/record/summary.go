@@ -36,7 +36,7 @@ type EpochSummary struct {
 	Undeniable RangeSet `json:"undeniable,omitempty"`
 	// SequenceLimit is the lowest nonzero sequence of the epoch's seals, or 0. No frame from it on was acknowledged.
 	SequenceLimit uint32 `json:"sequence_limit,omitempty"`
-	// IndexedAt is the Keyframe.IndexedAt of the last frame on one node, or 0. Its store sets it; Add and Merge do not.
+	// IndexedAt is the Keyframe.IndexedAt of the last frame. It is 0 outside a store, so that equal copies are equal.
 	IndexedAt int64 `json:"indexed_at,omitempty"`
 	// Gaps holds the sequences that seals name as never acknowledged.
 	Gaps RangeSet `json:"gaps,omitempty"`
@@ -163,13 +163,6 @@ func (s *Summary) Add(added *Record) {
 		if added.Reference <= added.Sequence {
 			epoch.Undeniable = epoch.Undeniable.Add(Range{added.Reference, added.Sequence})
 		}
-	}
-}
-
-// SetIndexTime sets the IndexedAt of the epoch of frame, if frame is about to become its last.
-func (s *Summary) SetIndexTime(frame protocol.FrameID, indexedAt int64) {
-	if epoch := s.ensureEpoch(frame.Epoch); frame.Sequence > epoch.Frames.GetLast() {
-		epoch.IndexedAt = indexedAt
 	}
 }
 

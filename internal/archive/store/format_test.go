@@ -28,10 +28,7 @@ func TestOpensFormatVersion1(t *testing.T) {
 	newDescriptor := func(epoch uint32, base protocol.Microseconds) *record.Descriptor {
 		return &record.Descriptor{Config: protocol.StreamConfig{Epoch: epoch, Codec: "vp8", Width: 64, Height: 48}, TimestampBase: base}
 	}
-	summary := testenv.Must(s.GetSummary("final"))(t)
-	requireEqual(t, "has a time of indexing", summary.Epochs[0].IndexedAt > 0, true)
-	summary.Epochs[0].IndexedAt = 0
-	requireEqual(t, "summary", summary, record.Summary{SealedEpoch: 1, FrameBytes: 3*(8+31+5) + (31+32+20)*12, Epochs: []record.EpochSummary{
+	requireEqual(t, "summary", testenv.Must(s.GetSummary("final"))(t), record.Summary{SealedEpoch: 1, FrameBytes: 3*(8+31+5) + (31+32+20)*12, Epochs: []record.EpochSummary{
 		{Epoch: 1, Descriptor: newDescriptor(1, 0), Frames: record.RangeSet{{First: 11, Last: 13}}, LastTimestamp: 1_200_000, TimestampLimit: 1_200_001},
 		{Epoch: 2, Descriptor: newDescriptor(2, 2_000_000), Ended: true},
 	}})

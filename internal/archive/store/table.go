@@ -102,9 +102,17 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 
 // GetSummary returns the summary of the durable records of match.
 func (s *Store) GetSummary(match cluster.MatchKey) (record.Summary, error) {
+	summary, _, err := s.GetTimedSummary(match)
+	return summary, err
+}
+
+// GetTimedSummary is GetSummary, and also returns when this node indexed the last frame of each epoch.
+func (s *Store) GetTimedSummary(match cluster.MatchKey) (record.Summary, []record.CaptureBound, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.readSummary(match)
+	summary, err := s.readSummary(match)
+	lastFrames := summary.TakeIndexTimes()
+	return summary, lastFrames, err
 }
 
 // EstimateSummarySize is record.Summary.EstimateSize without the cost of GetSummary. It returns 0 after an error.

@@ -22,13 +22,9 @@ func (x *archiveIndex) listCaptureBounds() (bounds []record.CaptureBound) {
 				bounds = append(bounds, record.CaptureBound{Frame: id, UnixTime: keyframe.IndexedAt})
 			}
 		}
-		last := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames.GetLast()}
-		for _, source := range x.plan.sources {
-			held := source.Summary.GetEpoch(epoch.Epoch)
-			if held.IndexedAt != 0 && held.Frames.Contains(last.Sequence) {
-				bounds = append(bounds, record.CaptureBound{Frame: last, UnixTime: held.IndexedAt})
-			}
-		}
+	}
+	for _, source := range x.plan.sources {
+		bounds = append(bounds, source.LastFrames...)
 	}
 	bounds = append(bounds, x.plan.union.Manifest.CaptureBounds...)
 	slices.SortFunc(bounds, func(a, b record.CaptureBound) int { return a.Frame.Compare(b.Frame) })
