@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,24 +45,28 @@ type deployment struct {
 
 	abandonTimeout time.Duration
 	originRuntime  *node.Runtime
-	// listingMutex delays the archive nodes' requests for their matches while it is locked.
-	listingMutex sync.RWMutex
+	// isListingDown makes the archive nodes' requests for their matches fail.
+	isListingDown atomic.Bool
+	// quorumSince is when a quorum of archive nodes last began to run, or nil without one.
+	quorumSince atomic.Pointer[time.Time]
 }
 
-type delayedCatalog struct {
+type failingCatalog struct {
 	*membership.Agent
-	mutex *sync.RWMutex
+	isDown *atomic.Bool
 }
 
-func (c delayedCatalog) ListArchiveMatches(ctx context.Context, id, after string) (membership.MatchPage, error) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
+func (c failingCatalog) ListArchiveMatches(ctx context.Context, id, after string) (membership.MatchPage, error) {
+	if c.isDown.Load() {
+		return membership.MatchPage{}, errors.New("the listing is down")
+	}
 	return c.Agent.ListArchiveMatches(ctx, id, after)
 }
 
 type deployedArchive struct {
 	id          string
 	disk        *archivetest.Disk // nil once destroyed
+	server      *server           // of the last start
 	clockOffset atomic.Int64
 }
 
@@ -111,12 +117,28 @@ func (d *deployment) startNode(id string, run func(context.Context, *node.Runtim
 		}
 	})
 	d.stopByID[id] = func() { cancel(); group.Wait() }
+	d.updateQuorumSince()
 	return runtime
 }
 
 func (d *deployment) stopNode(id string) {
 	d.stopByID[id]()
 	delete(d.stopByID, id)
+	d.updateQuorumSince()
+}
+
+func (d *deployment) updateQuorumSince() {
+	running := slices.DeleteFunc(slices.Clone(d.archives), func(a *deployedArchive) bool { return d.stopByID[a.id] == nil })
+	if len(running) < nodeapi.Quorum {
+		d.quorumSince.Store(nil)
+	} else {
+		d.quorumSince.CompareAndSwap(nil, new(time.Now()))
+	}
+}
+
+func (d *deployment) wasInOutage(since time.Time) bool {
+	quorumSince := d.quorumSince.Load()
+	return quorumSince == nil || quorumSince.Add(membership.LivenessTimeout).After(since)
 }
 
 func (d *deployment) startCoordinator() {
@@ -137,10 +159,13 @@ func (d *deployment) startRelay() {
 	d.startNode("relay-0", func(ctx context.Context, runtime *node.Runtime) error { return relay.Run(ctx, runtime, relay.Config{}) })
 }
 
-func (d *deployment) addArchive() {
-	added := &deployedArchive{id: localcluster.FormatNodeID(cluster.RoleArchive, len(d.archives)), disk: archivetest.NewDisk()}
+func (d *deployment) addArchive() { d.addArchiveWithDisk(archivetest.NewDisk()) }
+
+func (d *deployment) addArchiveWithDisk(disk *archivetest.Disk) *deployedArchive {
+	added := &deployedArchive{id: localcluster.FormatNodeID(cluster.RoleArchive, len(d.archives)), disk: disk}
 	d.archives = append(d.archives, added)
 	d.startArchive(added)
+	return added
 }
 
 func (d *deployment) startArchive(a *deployedArchive) {
@@ -151,8 +176,9 @@ func (d *deployment) startArchive(a *deployedArchive) {
 		defer peers.Close()
 		s, err := openServer(d.config, environment{
 			id: a.id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 256 << 10,
-			catalog: delayedCatalog{runtime.Membership, &d.listingMutex}, peers: peers, logger: runtime.Logger,
+			catalog: failingCatalog{runtime.Membership, &d.isListingDown}, peers: peers, logger: runtime.Logger,
 		})
+		a.server = s
 		if close(opened); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package archive
 import (
 	"fmt"
 	"net/http"
-	"sync"
 	"testing"
 	"time"
 
@@ -187,9 +186,7 @@ func TestFirstGrantWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T)
 	t.Parallel()
 	d := startDeploymentWithoutArchives(t, Config{}, time.Minute)
 	d.waitForStartupToEnd()
-	d.listingMutex.Lock()
-	resumeListing := sync.OnceFunc(d.listingMutex.Unlock)
-	defer resumeListing()
+	d.isListingDown.Store(true)
 	for range nodeIDs {
 		d.addArchive()
 	}
@@ -200,6 +197,6 @@ func TestFirstGrantWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T)
 		return nil
 	})
 	testenv.RequireErrorContains(t, d.callAPI(http.MethodPost, "/v1/matches/m/publish", nil), "are starting")
-	resumeListing()
+	d.isListingDown.Store(false)
 	d.waitForCall(http.MethodPost, "/v1/matches/m/publish", nil)
 }

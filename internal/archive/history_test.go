@@ -27,6 +27,8 @@ type history struct {
 	matches        map[cluster.MatchKey]*matchHistory
 	encoderCount   int
 	destroyedNodes []string
+	// wasInOutage reports whether a coordinator can have missed a quorum of running archive nodes since a time.
+	wasInOutage func(since time.Time) bool
 }
 
 type matchHistory struct {
@@ -37,9 +39,11 @@ type matchHistory struct {
 	endedAfter time.Time
 	// listedEnd is the EndedAt of its record, which was first read at endedBefore.
 	listedEnd, endedBefore time.Time
-	// lacksQuorum is true if a restored coordinator gave the match two nodes that no longer existed.
-	// Removing them takes accept_data_loss, after which nobody can tell that they held nothing.
-	lacksQuorum  bool
+	// lacksQuorum is true if two nodes of the unfinished match have lost their disks, so nobody can tell what they held.
+	// It is also true if a restored coordinator chose two nodes that no longer existed, because too few others ran.
+	lacksQuorum bool
+	// isDestroyed is true if every copy of some acknowledged frames is gone.
+	isDestroyed  bool
 	mayBeDeleted bool
 	// mayBeKept is true after a request to keep it, and isKept after one that succeeded.
 	mayBeKept, isKept bool
@@ -56,7 +60,7 @@ type recordedEncoder struct {
 }
 
 func newHistory(d *deployment) *history {
-	return &history{client: d.client, matches: map[cluster.MatchKey]*matchHistory{}}
+	return &history{client: d.client, wasInOutage: d.wasInOutage, matches: map[cluster.MatchKey]*matchHistory{}}
 }
 
 // ensureMatch requires the mutex.
@@ -68,7 +72,7 @@ func (h *history) ensureMatch(key cluster.MatchKey) *matchHistory {
 }
 
 func (h *history) startEncoder(ctx context.Context, id string) (*recordedEncoder, error) {
-	e := &recordedEncoder{history: h}
+	e, requestedAt := &recordedEncoder{history: h}, time.Now()
 	var err error
 	e.Publisher, err = h.client.Publish(ctx, id, client.PublishOptions{Config: testConfig, OnSaved: func(saved protocol.Saved) {
 		h.mutex.Lock()
@@ -88,7 +92,7 @@ func (h *history) startEncoder(ctx context.Context, id string) (*recordedEncoder
 	h.encoderCount++
 	e.match, e.name = h.ensureMatch(assignment.Key()), fmt.Sprint("encoder-", h.encoderCount)
 	existing := slices.DeleteFunc(assignment.Archives, func(id string) bool { return slices.Contains(h.destroyedNodes, id) })
-	e.match.lacksQuorum = e.match.lacksQuorum || len(existing) < nodeapi.Quorum
+	e.match.lacksQuorum = e.match.lacksQuorum || len(existing) < nodeapi.Quorum && h.wasInOutage(requestedAt)
 	return e, err
 }
 
@@ -108,6 +112,7 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 	h.mutex.Lock()
 	recorded := h.ensureMatch(match.Key())
 	missing, isDeleted, lacksQuorum := maps.Clone(recorded.saved), recorded.mayBeDeleted, recorded.lacksQuorum
+	isDestroyed := recorded.isDestroyed
 	if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
 		recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
 	}
@@ -122,9 +127,9 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 		switch isLoss := err != nil && protocol.AsError(err).Code == protocol.CodeDataLoss; {
 		case errors.Is(err, io.EOF) && len(missing) > 0:
 			return fmt.Errorf("the replay of %s succeeded without %d acknowledged frames", match.Key(), len(missing)), nil
-		case errors.Is(err, io.EOF), isLoss && lacksQuorum && len(missing) == 0:
+		case errors.Is(err, io.EOF), isLoss && lacksQuorum && (len(missing) == 0 || isDestroyed):
 			return nil, nil
-		case isLoss && !isDeleted:
+		case isLoss && !isDeleted && !lacksQuorum:
 			return fmt.Errorf("%w, and lacks %d acknowledged frames", err, len(missing)), nil
 		case err != nil:
 			return nil, fmt.Errorf("the replay of %s lacks %d acknowledged frames: %w", match.Key(), len(missing), err)

@@ -82,6 +82,7 @@ func TestOperatorSequences(t *testing.T) {
 	var seeds sync.WaitGroup // they mostly sleep, so -parallel should not limit them
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		seeds.Go(func() { t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) { runSequence(t, seed) }) })
+		seeds.Go(func() { t.Run(fmt.Sprint("disk_faults_seed_", seed), func(t *testing.T) { runDiskFaults(t, seed) }) })
 	}
 	seeds.Wait()
 }

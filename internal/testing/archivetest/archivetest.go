@@ -60,6 +60,8 @@ type Disk struct {
 	// FailNextSync makes one sync return EIO. As on Linux, later syncs of that file
 	// succeed without making it durable.
 	FailNextSync atomic.Bool
+	// FailReopenedSyncs makes every sync of a segment from OpenReadWrite return EIO.
+	FailReopenedSyncs atomic.Bool
 	// DiscardWrites makes the disk infinitely fast and large.
 	DiscardWrites atomic.Bool
 	// SyncMutex stalls all syncs while it is locked.
@@ -110,8 +112,15 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 // OpenReadWrite implements vfs.FS.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.MemFS.OpenReadWrite(name, category, options...)
+	if err == nil && d.FailReopenedSyncs.Load() {
+		return unsyncableFile{file}, nil
+	}
 	return d.wrapSegment(name, file), err
 }
+
+type unsyncableFile struct{ vfs.File }
+
+func (unsyncableFile) SyncData() error { return syscall.EIO }
 
 func (d *Disk) wrapSegment(name string, file vfs.File) vfs.File {
 	if file == nil || !strings.HasPrefix(name, SegmentDirectory) {
