@@ -10,6 +10,6 @@ the coordinators do, A takes a snapshot at that moment, A and C confirm more fra
 Without C, every running node has the same state in both. Any rule that answers in the first history omits confirmed frames in the second.
 The log ends that coordinators store do not help, because they are equal too. A fix needs a third durable witness of each confirmation, or must forbid restoring snapshots.
 
-**Way out.** Start the third node, with an empty disk if necessary. `remove-node` [now accepts](removal-after-restart.md) this case too.
+**Way out.** Start the third node, with an empty disk if necessary. `remove-node` [now accepts](bp36-removal-after-restart.md) this case too.
 
 **Test.** `TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart` is expected to fail. `TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent` has the second history.

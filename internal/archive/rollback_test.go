@@ -144,3 +144,24 @@ func (e *recordedEncoder) waitUntilSaved(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSegmentsAloneProveTheEndOfAMatchThatHasNotContinued(t *testing.T) {
+	c := startCluster(t, Config{})
+	abandon := func(match *cluster.MatchRecord) {
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
+	}
+	for _, match := range []string{"interrupted", "continued"} {
+		c.startEpoch(match, 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
+		c.waitForRepair(match, 5, nodeIDs...)
+		c.updateMatch(match, abandon)
+		c.waitForManifest(match)
+	}
+	for _, node := range c.nodes {
+		node.stop()
+		testenv.RequireNoError(t, node.disk.RemoveAll(archivetest.Directory+"/index"))
+	}
+	c.updateMatch("continued", abandon)
+	c.restorePower(nodeIDs...)
+	c.requireReplay("interrupted", "map[1:[{1 5}]] [] complete")
+	c.requireReplay("continued", "map[1:[{1 5}]] [{1 6 6 lost}] data_loss")
+}

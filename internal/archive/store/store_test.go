@@ -291,3 +291,16 @@ func TestFramesBehindTheStartOfAnotherGrantAreNotStored(t *testing.T) {
 		requireEqual(t, "frames", s.listFrames("a"), nil)
 	}
 }
+
+func TestDiskIsDistrustedOnceAfterItsNodeHasUsedAnother(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	for _, step := range []struct {
+		offset   int64
+		expected record.Trust
+	}{{100, record.TrustNone}, {100, record.TrustVote}, {200, record.TrustNone}, {150, record.TrustVote}} {
+		s.CompareLogEnds([]cluster.LogEnd{{}, {Disk: "other", Segment: 1, Offset: step.offset}})
+		s.requireTrust("a", false, step.expected)
+		testenv.RequireNoError(t, s.MarkTrustInitialized())
+		s = s.restart()
+	}
+}

@@ -24,6 +24,8 @@ type identity struct {
 	// HasLostRecords is true from the discovery that unknown synced records are gone until the next
 	// MarkTrustInitialized. The disk then counts as new for each match that they can belong to.
 	HasLostRecords bool `json:"has_lost_records,omitempty"`
+	// EarlierLogEnds are those that the node had reported of other disks when it changed to this one.
+	EarlierLogEnds []cluster.LogEnd `json:"earlier_log_ends,omitempty"`
 }
 
 // IsTrustInitialized reports whether MarkTrustInitialized has succeeded since Open.
@@ -125,7 +127,9 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	if s.identity.HasLostRecords {
 		s.listedMatches[match.Key()] = true
 	}
-	if s.identity.WasInitialized && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
+	// A rebuilt index has forgotten whether repair had finished copying the match.
+	wasComplete := s.identity.WasInitialized || held.GetLastFrame().Compare(held.Manifest.LastFrame) >= 0
+	if wasComplete && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
 		return s.limitTrust(match.Key(), record.TrustVote)
 	}
 	return s.limitTrust(match.Key(), s.getLoweredTrust())
@@ -148,7 +152,7 @@ func (s *Store) limitTrust(match cluster.MatchKey, limit record.Trust) error {
 // distrustActiveMatches precedes each checkpoint of a recovery. The matches of that checkpoint
 // can have records after the lost ones, so the exception of InitializeTrust must not apply to them.
 func (s *Store) distrustActiveMatches() error {
-	if !s.identity.HasLostRecords || !s.identity.WasInitialized {
+	if !s.identity.HasLostRecords {
 		return nil
 	}
 	for match := range s.active.matches {
@@ -171,18 +175,34 @@ func (s *Store) GetLogEnd() cluster.LogEnd {
 }
 
 // CompareLogEnds precedes InitializeTrust. If an earlier process reported more than this one has
-// recovered, the disk was rolled back, or its last commits are damaged.
+// recovered, the disk was rolled back, or its last commits are damaged, or the node has since voted on another disk.
 func (s *Store) CompareLogEnds(reported []cluster.LogEnd) {
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
 	for _, end := range reported {
-		order := cmp.Or(cmp.Compare(end.Segment, s.openedEnd.Segment), cmp.Compare(end.Offset, s.openedEnd.Offset))
-		if end.Disk == s.Incarnation() && order > 0 && !s.identity.HasLostRecords {
-			s.options.Logger.Error("the disk lacks records that it had synced", "reported_end", end, "end", s.openedEnd)
+		if s.coversLogEnd(end) {
+			continue
+		}
+		if end.Disk != s.Incarnation() {
+			s.identity.EarlierLogEnds = append(s.identity.EarlierLogEnds, end)
+		}
+		if s.identity.WasInitialized && !s.identity.HasLostRecords {
+			s.options.Logger.Error("the disk lacks records that the node had synced",
+				"reported_end", end, "disk", s.Incarnation(), "end", s.openedEnd)
 			s.identity.HasLostRecords = true
 		}
 	}
 	s.hasComparedLogEnds = true
+}
+
+// coversLogEnd reports whether the trust accounts for all votes before reported. It requires trustMutex.
+func (s *Store) coversLogEnd(reported cluster.LogEnd) bool {
+	covers := func(end cluster.LogEnd) bool {
+		return end.Disk == reported.Disk &&
+			cmp.Or(cmp.Compare(reported.Segment, end.Segment), cmp.Compare(reported.Offset, end.Offset)) <= 0
+	}
+	opened := cluster.LogEnd{Disk: s.Incarnation(), Segment: s.openedEnd.Segment, Offset: s.openedEnd.Offset}
+	return reported.Disk == "" || covers(opened) || slices.ContainsFunc(s.identity.EarlierLogEnds, covers)
 }
 
 // IsTrustPending reports whether GetTrust may still be too high, or too low, until MarkTrustInitialized.
@@ -198,7 +218,10 @@ func (s *Store) MarkTrustInitialized() error {
 	if err := cmp.Or(s.checkReserve(), s.distrustUnlistedMatches()); err != nil {
 		return err
 	}
-	initialized := identity{Incarnation: s.Incarnation(), WasInitialized: true}
+	s.trustMutex.Lock()
+	initialized := s.identity
+	s.trustMutex.Unlock()
+	initialized.WasInitialized, initialized.HasLostRecords = true, false
 	if err := s.index.writeIdentity(initialized); err != nil {
 		return err
 	}

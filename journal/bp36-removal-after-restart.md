@@ -1,6 +1,6 @@
 # `remove-node` refused after a surviving replica had restarted
 
-An independent model tester found it, on the operator's procedures. It was seen once, and a test of the check reproduced it for an unfinished match.
+An independent model tester found it, on the operator's procedures. A node of an unfinished match was gone, another restarted, and the removal was refused for good.
 
 **Cause.** A restarted node regains full trust only from all holders, and one of those was the dead node.
 
@@ -8,6 +8,6 @@ An independent model tester found it, on the operator's procedures. It was seen 
 
 **Test.** `TestRemovalNeedsTwoCopiesWithoutAKnownLoss`.
 
-**Rerun.** There is no script. The refusal during repeated losses of all coordinators was not examined.
+**Rerun.** The script and its control pass. The refusal during repeated losses of all coordinators was not examined.
 
 **Cost.** A rollback of a survivor that its log end does not reveal no longer prevents the removal.
