@@ -83,11 +83,11 @@ func (f *nodeFlags) fetchNodeStatus(
 	return node, status, err
 }
 
-// waitForNodeExit returns once the node is down, or runs another process than target. It repeats
+// waitForNodeExit returns once the node has announced its exit, or runs another process than target. It repeats
 // the request while the node does not drain, because a coordinator forgets it in a restart.
 func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.Client, target cluster.NodeStatus) error {
 	for requestedAt := time.Now(); ; {
-		node, status, err := c.fetchNodeStatus(ctx, adminClient)
+		node, _, err := c.fetchNodeStatus(ctx, adminClient)
 		if err != nil {
 			return fmt.Errorf("no --coordinator answers: %w", err)
 		}
@@ -96,8 +96,9 @@ func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.
 		if node.Process == 0 { // coordinators of release 3c65ee8 report none
 			hasRestarted = node.RestartCount > target.RestartCount
 		}
+		isSilent := node.Silent || node.ID == ""
 		switch {
-		case hasRestarted || !node.Live && !status.Incomplete:
+		case hasRestarted || !node.Live && !isSilent:
 			return nil
 		case node.Live && !node.Draining && time.Since(requestedAt) > membership.LivenessTimeout:
 			requestedAt = time.Now()
@@ -107,6 +108,9 @@ func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.
 		}
 		select {
 		case <-ctx.Done():
+			if isSilent {
+				return fmt.Errorf("it sends no heartbeats and may still run: %w", context.Cause(ctx))
+			}
 			return context.Cause(ctx)
 		case <-time.After(drainPollInterval):
 		}

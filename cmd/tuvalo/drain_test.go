@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,5 +47,30 @@ func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 				t.Errorf("the command succeeded after %d drain requests, expected 2", drainCount)
 			}
 		})
+	}
+}
+
+func TestDrainDoesNotTakeSilenceForAnExit(t *testing.T) {
+	for _, finalStatus := range []string{`{"nodes":[{"id":"relay-0","process":"1","silent":true}]}`, `{"nodes":[]}`} {
+		var wasRequested atomic.Bool
+		var pollCount atomic.Int32
+		ctx, cancel := context.WithCancel(t.Context())
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodPost:
+				wasRequested.Store(true)
+			case !wasRequested.Load():
+				fmt.Fprint(w, `{"nodes":[{"id":"relay-0","live":true,"process":"1"}]}`)
+			case pollCount.Add(1) < 3:
+				fmt.Fprint(w, finalStatus)
+			default:
+				cancel()
+			}
+		}))
+		command := drainCommand{Timeout: time.Minute}
+		command.Node, command.Coordinator = "relay-0", []string{server.URL}
+		testenv.RequireErrorContains(t, command.Run(ctx), "its exit is unconfirmed")
+		server.Close()
+		cancel()
 	}
 }

@@ -49,6 +49,8 @@ type Observation struct {
 	State string `json:"state,omitempty"`
 	// Stale marks a live node whose Load is out of date, because this coordinator does not hear it.
 	Stale bool `json:"stale,omitempty"`
+	// Silent marks a node that is not live but has not announced its exit, so it may still run.
+	Silent bool `json:"silent,omitempty"`
 	// Process is random for each process of the node, and 0 if this coordinator has heard none.
 	Process uint64 `json:"process,omitempty,string"`
 	// RestartCount counts the recent restarts, and RestartAgeSeconds is the time since the last.

@@ -189,7 +189,13 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 		case <-ctx.Done():
 		}
 	}
-	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	timeout := leaveTimeout
+	select {
+	case <-a.drainRequested:
+		timeout = heartbeatTimeout // only this heartbeat confirms the drain
+	default:
+	}
+	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	status := cluster.NodeStatus{Node: a.self}
 	status.Live = false

@@ -33,6 +33,9 @@ func (entry *registration) updateHistory(now time.Duration, heartbeat *Heartbeat
 		entry.recordRestart(now)
 		entry.egressSamples = nil
 	}
+	if !heartbeat.Live {
+		entry.exitedInstance = heartbeat.Instance
+	}
 	newest := egressSample{time.Duration(heartbeat.Load.UptimeMillis) * time.Millisecond, heartbeat.Load.EgressBytes}
 	if len(entry.egressSamples) == egressSampleCount {
 		entry.egressSamples = slices.Delete(entry.egressSamples, 0, 1)
@@ -55,6 +58,7 @@ func (r *Registry) detectOwnRestart(known Version) {
 // GetObservation returns the node's history at now, without State.
 func (report *Report) GetObservation(now time.Duration) cluster.Observation {
 	observation := cluster.Observation{Stale: report.Live && (report.ReceivedAt == 0 || now-report.ReceivedAt >= LivenessTimeout)}
+	observation.Silent = !report.Live && (report.Instance == 0 || report.exitedInstance != report.Instance)
 	if report.Live && !observation.Stale {
 		observation.EgressByteRate = report.egressByteRate
 	}

@@ -192,3 +192,18 @@ func TestRelayThatRegisteredFirstLosesTheIDOfAnotherRole(t *testing.T) {
 		testenv.RequireNoError(t, sendHeartbeat(cluster.RoleArchive, 2))
 	}
 }
+
+func TestOnlyANodeWithoutAFinalHeartbeatIsSilent(t *testing.T) {
+	n, final := newNetwork(t, 1), buildHeartbeat("b", 1)
+	final.Live = false
+	for _, heartbeat := range []*Heartbeat{final, buildHeartbeat("b", 1)} { // the second was delayed
+		testenv.Must(n.registries[0].HandleHeartbeat(n.now, heartbeat))(t)
+	}
+	n.runHeartbeats(2*LivenessTimeout, func(id string, _ int) bool { return id == "a" })
+	n.requireLiveRelays("a")
+	for _, report := range n.registries[0].ListReports() {
+		if isSilent := report.GetObservation(n.now).Silent; isSilent != (report.ID == "c") {
+			t.Errorf("node %s is silent: %v; expected that only of c", report.ID, isSilent)
+		}
+	}
+}

@@ -43,6 +43,7 @@ type Report struct {
 
 	restartTimes   []time.Duration // oldest first
 	egressByteRate *float64
+	exitedInstance uint64 // of the latest final heartbeat
 }
 
 type registration struct {
