@@ -359,3 +359,9 @@ func TestDeletionAbortsADownloadFromTheCache(t *testing.T) {
 		})
 	}))
 }
+
+func TestMovieAcceptsARangeBetweenEpochs(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.saveGOP(testConfig, []byte("frame"))
+	c.requireMovieError("?from=5s&to=6s", "VP8")
+}
