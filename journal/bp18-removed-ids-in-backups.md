@@ -20,4 +20,5 @@ matches.
 
 ## Cost
 
-Backups have the new field `removed_archive_nodes`. A removal after the last backup is still forgotten.
+Backups have the new field `removed_archive_nodes`. The archive nodes
+hold [later removals](bp35-nodes-removed-after-backup.md).

@@ -1,9 +1,9 @@
-# An empty backup replaced a good one
+# LD20: an empty backup replaced a good one
 
 ## Finding
 
 An independent model tester, on the operator's procedures, found that `tuvalo backup` wrote 0 records over a good file during a rebuild with
-unreachable archive nodes. It was seen once, and listed as a lead.
+unreachable archive nodes. A second tester reproduced it.
 
 ## Cause
 
@@ -19,6 +19,7 @@ match at all, not even a deleted one, or know no node of one of its matches.
 
 `TestBackupIsRefusedWhileArchiveNodesMayHoldFurtherMatches` and `TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile` fail without the
 fix. With real processes, empty coordinators and stopped archive nodes, the command failed and the file still restored.
+`backup_replaces_good_file.py` and its control pass.
 
 ## Cost
 

@@ -26,14 +26,14 @@ func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) 
 	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
 		err = cmp.Or(err, condition.checkRevision(&match))
-		if err == nil && isPublishable(&match) && !match.Ending && !match.EndRequested {
+		if err == nil && mayHaveEncoder(&match) && !match.Ending && !match.EndRequested {
 			match, err = s.commitEndRequest(request, match)
 		}
 		switch {
 		case err != nil:
 		case match.State == protocol.MatchScheduled:
 			err = s.catalog.DeleteMatch(ctx, match)
-		case isPublishable(&match):
+		case mayHaveEncoder(&match):
 			key, condition = match.Key(), "" // the end of this match is decided
 			err = s.completeForcedEnd(ctx, match)
 		}

@@ -2,12 +2,15 @@ package coordinator
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -37,4 +40,18 @@ func TestOriginOfAnotherIncarnationChangesNoMatch(t *testing.T) {
 	testenv.RequireCode(t, origin.EndMatch(t.Context(), otherKey, lastFrame), protocol.CodeUnknownMatch)
 	f.waitForCondition("the match has left the live list", func() bool { return !slices.Contains(f.listMatchIDs(0, ""), "a") })
 	requireEqual(t, "abandoned", f.getRecord(0, "a").Abandoned, true)
+}
+
+func TestEndRequestStopsTheEncoderOfAMatchWithAnAlias(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1}, Config{})
+	f.startMatch(0, "final")
+	other := f.getRecord(0, "final")
+	other.Incarnation = cluster.NewMatchKey("final", time.Now())
+	f.restorePage(membership.MatchPage{Records: []cluster.MatchRecord{other}})
+	alias := f.listMatchIDs(0, "state=interrupted")[0]
+	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, Publishing: true})
+	testenv.RequireNoError(t, f.callUntilFinal(http.MethodPost, "/v1/matches/"+alias+"/end"))
+	requireEqual(t, "finished", new(f.getRecord(0, alias)).IsFinished(), true)
+	f.withState(func() { requireEqual(t, "publishing", f.encoderStatus["origin-0"].Publishing, false) })
 }

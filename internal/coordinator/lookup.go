@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/store"
@@ -72,6 +74,12 @@ func (s *server) lookUpMatch(ctx context.Context, id string) (catalog.Lookup, er
 		lookup.Doubt = errStarting
 	}
 	return lookup, err
+}
+
+// isDoubtLasting reports whether the archive nodes that are down in table suffice for a catalog.Lookup.Doubt.
+func (s *server) isDoubtLasting(table *nodeTable) bool {
+	down := slices.DeleteFunc(s.catalog.ListUncomparedNodes(), func(id string) bool { return table.reports[id].Live })
+	return table.hasHeardEveryNode() && len(down) >= nodeapi.Quorum
 }
 
 // readMatch returns the record of id only if it is current.

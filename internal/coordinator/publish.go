@@ -59,6 +59,7 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, condition precondition) (store.Match, error) {
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
+		table := s.nodes.Load() // before the read, which an import could follow
 		lookup, err := s.catalog.LookUpMatch(ctx, id)
 		match := lookup.Match
 		if attempt == 0 {
@@ -66,6 +67,8 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, 
 		}
 		switch {
 		case err != nil:
+		case match.State == protocol.MatchScheduled && lookup.Doubt != nil && !s.isDoubtLasting(table):
+			err = lookup.Doubt // a new key would end the match for its waiting viewers
 		case match.Revision == 0 || match.State == protocol.MatchScheduled:
 			if lookup.Doubt != nil {
 				match.Incarnation = "" // the schedule's key may have a first epoch already

@@ -159,6 +159,7 @@ func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool) er
 	})
 	if err == nil {
 		s.logger.Info("removed node", "id", id, "accept_data_loss", acceptsLoss)
+		_ = s.catalog.StoreRemovals(ctx) // the catalog repeats it after a failure
 	}
 	return err
 }

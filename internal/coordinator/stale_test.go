@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -72,4 +74,32 @@ func TestLookupPrefersACoordinatorWithAQuorum(t *testing.T) {
 			agent.Run(stopped) // closes its connections
 		}
 	}
+}
+
+func TestScheduleKeepsItsKeyWhileARestartedCoordinatorWaitsForArchiveNodes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 2, Relays: 1, Archives: 5}, Config{})
+	testenv.Must(fetchReply[any](f, 0, http.MethodPost, "/v1/matches/final/schedule"))(t)
+	scheduledKey := f.getRecord(0, "final").Key()
+	// A coordinator that gets no further heartbeat keeps waiting for the remaining nodes.
+	others := []string{"archive-0", "archive-1", "archive-2", "archive-3", "archive-4", "origin-0", "origin-1"}
+	for _, id := range others {
+		f.waitForCondition("the address of "+id+" is stored", func() bool { return f.hasSnapshotOf(0, id) })
+	}
+	f.stopNodes(append([]string{"coordinator-0", "relay-0"}, others...)...)
+	f.startNodes("coordinator-0")
+	f.waitForQuorum(0, true)
+	for _, id := range []string{"archive-0", "archive-1", "archive-2", "origin-0"} {
+		member := f.layout.FindNode(id)
+		heartbeat := membership.Heartbeat{Instance: 2, NodeStatus: cluster.NodeStatus{Ready: true, Load: cluster.Load{WallTime: time.Now()}}}
+		heartbeat.Node = cluster.Node{ID: id, Role: member.Role, InternalURL: member.InternalURL, Live: true}
+		address := f.internalURLs[0] + membership.HeartbeatPath
+		testenv.RequireNoError(t, httpapi.CallJSON(t.Context(), f.httpClient, http.MethodPost, address, heartbeat, nil))
+	}
+	f.waitForCondition("the origin is live", func() bool { return f.findNodeStatus("origin-0").Live })
+	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/publish", nil), protocol.CodeUnavailable)
+
+	f.startNodes(others...)
+	f.startMatch(0, "final")
+	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key(), scheduledKey)
 }

@@ -108,6 +108,9 @@ func (c *Catalog) listComparisons() (comparisons []comparison) {
 // otherwise slowly, for the frames that an origin saves after its match's record was lost.
 func (c *Catalog) Run(ctx context.Context) {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.maintainTombstones(ctx) })
 	var dueAt time.Time
 	for pause := pollInterval; wait.Sleep(ctx, pause) == nil; {
 		startedAt, storeError := time.Now(), c.Store.CheckWritable()
