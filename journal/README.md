@@ -141,13 +141,26 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 
 ## Bugs: lost data
 
+- [LD1: a match was deleted while it was being saved](ld1-deletion-while-saving.md)
+- [LD2: abandoned attempts ran after their call had returned](ld2-late-requests.md)
+- [LD3: two broadcasts shared the key of a restored schedule](ld3-restored-schedule-key.md)
+- [LD4: a restore deleted a recording](ld4-restore-deleted-recording.md)
+- [LD5: stale records deleted recordings](ld5-stale-record-deletions.md)
+- [LD6: a mix with 8af61b8 confirmed frames that no replay found](ld6-mixed-releases.md)
 - [LD8: the origin confirmed frames that a replay dropped or misordered](ld8-unchecked-frames.md)
 - [A failed sync at start dropped a segment](ld9-failed-sync-at-start.md)
 - [A seal after a loss hid the frames of a returned disk](ld10-seal-after-loss.md)
 - [A restored node voted on a sealed epoch](ld11-restored-node-votes.md)
 - [LD12: --force-new-cluster applied more than once](ld12-force-new-cluster-twice.md)
 - [LD13: A coordinator on an old disk voted while a second one was down](ld13-restored-coordinator-votes.md)
+- [LD14: /publish discarded unsaved frames](ld14-publish-page-discards-frames.md)
+- [LD15: one node's retention flag deleted all copies](ld15-one-retention-flag.md)
+- [LD16: a relay's abandoned requests ran later](ld16-forwarded-request-runs-later.md)
 - [LD17: Coordinators missed the restore of an external etcd](ld17-external-etcd-restore.md)
+- [Origins counted the votes of a replaced archive process](ld18-duplicate-archive-id.md)
+- [Two clusters without credentials merged](ld19-shared-coordinator-address.md)
+- [LD20: an empty backup replaced a good one](ld20-backup-replaced-good-file.md)
+- [LD21: Frames behind a refused epoch start were stored](ld21-pipelined-frames-of-refused-grant.md)
 
 ## Bugs: security
 
@@ -155,27 +168,71 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [SEC2: A relay's certificate replaced archive nodes and read recordings](sec2-relay-access.md)
 - [SEC3: A replay URL reached the live edge after its token had expired](sec3-replay-url-lifetime.md)
 - [SEC4: Callers did not check a server's role](sec4-server-roles.md)
+- [Matches with many gaps stopped the repair of others](sec5-gaps-stop-repair.md)
 - [SEC6: timestamps in milliseconds made a relay refuse other matches](sec6-timestamps-in-milliseconds.md)
 - [SEC7: Unlisted claims changed a token's meaning](sec7-token-claims.md)
 
 ## Bugs: wrong answers
 
 - [A damaged index gave short MP4 files with status 200](wa1-damaged-index-manifest.md)
+- [A replica that stopped storing a live match counted as complete](wa2-stalled-replica.md)
+- [WA3: A relay failover turned a failed replay into a success](wa3-replay-failover-hides-loss.md)
+- [WA4: The browser's replay forgot lost frames](wa4-browser-replay-forgets-loss.md)
 - [An old disk with some of the lost frames cleared `data_loss`](wa5-partial-old-disk.md)
 - [Emptied nodes denied frames after a loss of the coordinator](wa6-emptied-nodes-deny.md)
 - [Damage to the last commit left no loss record](wa7-damaged-last-commit.md)
+- [WA8: an isolated coordinator answered unknown_match](wa8-isolated-coordinator-refusal.md)
 - [WA9: a confirmed End was not final](wa9-end-not-final.md)
 - [WA10: Ordinary inputs were misread](wa10-misread-inputs.md)
 - [WA11: A lost H.264 frame went unnoticed](wa11-lost-h264-frame.md)
 - [WA12: Repeated timestamps stretched a recording](wa12-repeated-timestamps.md)
+- [WA14: A failed download looked complete through nginx](wa14-download-over-http10.md)
 - [One bad bit made another match fail with `data_loss`](wa15-bad-bit-marks-other-match.md)
 - [An unused grant at a cluster's first start read as a loss](wa16-unused-first-grant.md)
 - [A node lost during a decommission gave a false `data_loss`](wa17-node-loss-during-decommission.md)
+- [WA18: A live MP4 file and playlists changed between requests](wa18-live-files-change.md)
+- [WA19: Unsaved frames were listed and counted](wa19-unsaved-frames-listed.md)
+- [WA20: Relays listed different last segments](wa20-last-segment-differs.md)
+- [WA21: one request ID got different answers](wa21-overlapping-publish-requests.md)
+- [WA22: a failed end request stopped the encoder](wa22-failed-end-request.md)
+- [WA24: A partitioned relay served a deleted match](wa24-deleted-match-in-partition.md)
+- [WA25: A download continued after its match was deleted](wa25-download-after-deletion.md)
+- [WA26: a deleted match could return](wa26-single-tombstone.md)
 - [Damage to every copy gave `unavailable` once for each frame](wa27-damage-to-every-copy.md)
 - [WA28: `drain` reported a running node as drained](wa28-unconfirmed-drain.md)
 - [WA29: Concurrent removals left two archive nodes](wa29-concurrent-removals.md)
 - [WA30: The status omitted a dead coordinator](wa30-unheard-coordinator.md)
 - [WA31: The status reported a false outage, or health while every viewer was frozen](wa31-false-health.md)
+- [WA32: a restore repeated webhooks](wa32-restored-webhooks.md)
+- [WA33: match.saved followed a deletion](wa33-saved-after-deletion.md)
+- [WA36: recording.mp4 refused a range between two epochs](wa36-mp4-range-between-epochs.md)
+- [WA37: a binary request ID was not idempotent](wa37-binary-request-id.md)
+- [WA38: Pages gave wrong information](wa38-pages-mislead.md)
+- [WA39: A returning node changed a finished recording](wa39-returning-node-fills-gap.md)
+- [A restored coordinator chose archive nodes that no longer existed](wa40-restored-coordinator-picks-old-nodes.md)
+- [WA41: An interrupted match's MP4 file lacked its last GOP](wa41-interrupted-mp4-lacks-last-gop.md)
+- [WA42: A live match's MP4 file and playlist stopped at a final gap](wa42-live-mp4-stops-at-gap.md)
+- [WA43: A signed URL refused frames from before its limit](wa43-signed-url-refuses-last-gop.md)
+- [WA44: MP4 output applied the first epoch's rotation to all](wa44-mp4-ignores-later-rotation.md)
+- [WA45: A seek landed before a long pause](wa45-seek-after-pause.md)
+- [WA46: a relay answered from a stale snapshot](wa46-stale-snapshot.md)
+- [WA47: The Download button gave a truncated file](wa47-download-button-truncates.md)
+- [WA48: A live match got an empty, ended playlist](wa48-live-playlist-ends-empty.md)
+- [WA50: One relay refused a segment that another listed](wa50-interrupted-segment-refused.md)
+- [WA51: A download that was resumed across the upgrade was corrupt](wa51-download-across-upgrade.md)
+- [WA52: a restart ended the wait for a scheduled match](wa52-restart-ended-waiting.md)
+- [Nodes that returned to an earlier directory hid a loss](wa53-earlier-directory.md)
+- [Restoring video made an interrupted recording fail](wa54-video-restore.md)
+- [WA55: removals lost the tombstones of a deleted match](wa55-tombstones-of-removed-nodes.md)
+- [WA56: ending a match with an alias did nothing](wa56-end-of-alias.md)
+- [WA57: Archive crashes made a signed URL refuse earlier frames](wa57-crash-revokes-signed-url.md)
+- [WA58: Video after stopped timestamps was recorded too fast](wa58-stopped-timestamps.md)
+- [`drain` took missed heartbeats for an exit](wa59-drain-of-silent-node.md)
+- [WA60: One isolated coordinator postponed a change of color space](wa60-isolated-coordinator-postpones-change.md)
+- [WA61: An absent segment file counted as a copy until a scrub](wa61-absent-segment-counts-as-copy.md)
+- [WA62: The highest sequence and timestamp were accepted](wa62-highest-sequence-and-timestamp.md)
+- [WA63: H.264 frames without start codes became empty MP4 samples](wa63-h264-without-start-codes.md)
+- [WA64: A replay that raced a deletion started at frame 1](wa64-replay-start-after-deletion.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -185,32 +242,70 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG4: restarted roots were locked out of the origins](hg4-roots-locked-out.md)
 - [One crash or hung disk during a decommission stopped saving](hg7-decommission-stops-saving.md)
 - [HG8: A crash of a joining coordinator lost the quorum for good](hg8-second-member-crash.md)
+- [HG9: retries made joins collapse](hg9-join-retries.md)
+- [HG10: viewers got no End from an isolated coordinator](hg10-lookup-without-quorum.md)
+- [HG11: A viewer failed over with an outdated route](hg11-outdated-route.md)
+- [HG13: Slow downloads pinned memory](hg13-slow-downloads-pin-memory.md)
+- [HG14: Segment loads were outside the memory budget](hg14-segment-loads-exceed-memory.md)
 - [Compaction used up the reserve of a full disk](hg15-compaction-uses-reserve.md)
 - [A node exited when the disk filled during a checkpoint](hg16-full-disk-during-checkpoint.md)
+- [HG17: replays failed during an upgrade from 8af61b8](hg17-replays-in-mixed-releases.md)
 - [HG18: An invalid node.pem broke etcd](hg18-etcd-certificate.md)
+- [HG19: a restored epoch exhausted memory](hg19-restored-epoch.md)
 - [HG20: `publish` conflicted with its own previous epoch](hg20-own-epoch-conflict.md)
 - [HG21: A change of color space froze viewers during an outage](hg21-epoch-change-in-outage.md)
 - [An epoch without frames made a complete copy unreplayable](hg22-empty-epoch.md)
 - [A truncated, absent or unreadable index table was never rebuilt](hg23-index-never-rebuilt.md)
+- [HG24: The Go client's replay did not leave a failing relay](hg24-go-replay-stays-on-relay.md)
+- [HG25: The browser's replay froze on a partitioned relay](hg25-browser-replay-stays-on-relay.md)
+- [HG26: A replay that was opened during an interruption ended early](hg26-replay-after-interruption.md)
+- [HG27: One paused coordinator stopped a loaded player](hg27-player-needs-one-coordinator.md)
+- [HG28: A stalled response hung the player and the publisher](hg28-stalled-response-body.md)
+- [An unfinished match needs its third node after a restart of the other two](hg29-restart-without-third-node.md)
 - [HG30: Commands ignored the first signal while a pipe blocked](hg30-blocked-pipes.md)
+- [HG32: joins delay grants at a coordinator (open)](hg32-grants-during-overload.md)
+- [HG33: The documented token function never recovered from a hung request](hg33-token-snippet-hangs.md)
+- [HG34: Two 503 answers disabled every relay in nginx](hg34-nginx-disables-relays.md)
+- [HG36: One slow archive node made replays fail](hg36-replay-stays-on-slow-archive.md)
+- [A match stopped when its two origins left one after the other](hg38-replacement-origin.md)
+- [Both origins of a match were in one site](hg39-origins-in-one-site.md)
+- [HG41: A postponed change of color space held every keyframe](hg41-postponed-change-blocks.md)
 
 ## Bugs: other broken promises
 
+- [BP9: Firefox emitted extra keyframes under 500 ms apart](bp9-firefox-bitrate-keyframes.md)
 - [BP10: a match that ended just after an adoption saved nothing](bp10-end-after-adoption.md)
 - [BP11: after an adoption, a reconnecting encoder needed a coordinator](bp11-reconnection-after-adoption.md)
 - [BP12: Viewers missed the first GOP after a source restarted](bp12-source-restart.md)
+- [BP14: A closed publisher took a grant](bp14-closed-publisher-takes-grant.md)
+- [BP15: The token function was not called after some refusals](bp15-token-function-after-refusal.md)
+- [BP16: The browser's replay bypassed the CDN](bp16-replay-bypasses-cdn.md)
+- [BP17: watch --wait exited with two coordinators down](bp17-waiting-viewer-exits.md)
+- [BP18: a removed archive ID was accepted after a restore](bp18-removed-ids-in-backups.md)
 - [BP19: a publisher without `starting` bypassed the origin's limits](bp19-max-matches-bypassed.md)
+- [BP20: Firefox needed over 20 s to reconnect](bp20-firefox-reconnects-late.md)
 - [BP21: A truncated token.pub was accepted](bp21-truncated-token-keys.md)
 - [BP23: Rotating the token key stopped the demo matches](bp23-demo-key-rotation.md)
 - [BP24: Input above the rate limits was delayed silently](bp24-excess-rate.md)
 - [BP25: Six valid H.264 containers were refused](bp25-valid-containers.md)
+- [BP26: recording.mp4 accepted a from after the last frame](bp26-from-after-last-frame.md)
+- [BP26: concurrent requests exceeded the limit of scheduled matches](bp26-schedule-limit.md)
 - [BP32: Ctrl-C on a pipeline often left the match open](bp32-interrupted-pipeline.md)
 - [BP33: `--end-at-eof` ignored a sender that stopped within a frame](bp33-end-at-truncated-pipe.md)
 - [BP34: A damaged FLV tag size ended the input](bp34-flv-tag-size.md)
+- [BP35: a restore listed decommissioned nodes that could not be removed](bp35-nodes-removed-after-backup.md)
+- [`remove-node` refused after a surviving replica had restarted](bp36-removal-after-restart.md)
+- [BP37: Timestamps one tick apart were refused as over 240 fps](bp37-timestamps-one-tick-apart.md)
+- [BP38: A match without a frame counted as one more parent](bp38-downlink-empty-parent.md)
+- [BP39: A slow token function delayed a failover](bp39-slow-token-delays-failover.md)
+- [BP40: a relay showed a coordinator's internal address](bp40-reset-shows-internal-address.md)
+- [BP41: a waiting viewer gave up after a slow answer](bp41-waiting-viewer-exits.md)
+- [BP42: playlists used a relay's connections for grants](bp42-playlists-use-priority-connections.md)
 
 ## Bugs: tests
 
 - [T1: `TestBrowserSite/CardOrder` waited for frames of a match without an encoder](t1-card-order.md)
 - [T1: `network_public_link` lost a fast viewer's frames](t1-public-link.md)
 - [T1: `TestBacklogCountsAMatchWhileItIsCopied` saw a backlog of 0](t1-repair-backlog.md)
+- [`TestOperatorSequences` missed reintroduced data-loss faults](t4-operator-sequences.md)
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)

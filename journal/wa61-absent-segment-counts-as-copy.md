@@ -1,4 +1,4 @@
-# An absent segment file counted as a copy until a scrub
+# WA61: An absent segment file counted as a copy until a scrub
 
 An independent model tester found it, on the archive. The tester saw it in the code, and a store test reproduced it.
 

@@ -1,4 +1,4 @@
-# A match without a frame counted as one more parent
+# BP38: A match without a frame counted as one more parent
 
 **Found by** a model that read the code.
 

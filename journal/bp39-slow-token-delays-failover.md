@@ -1,4 +1,4 @@
-# A slow token function delayed a failover
+# BP39: A slow token function delayed a failover
 
 **Found by** an independent model tester, as a lead. A token refresh that timed out froze a viewer for 6 s.
 

@@ -1,4 +1,4 @@
-# Frames behind a refused epoch start were stored
+# LD21: Frames behind a refused epoch start were stored
 
 An independent model tester found it, on the archive. The tester saw it in the code, and a store test reproduced it: the frames of a second grant of one epoch entered the first grant's recording.
 

@@ -1,4 +1,4 @@
-# The highest sequence and timestamp were accepted
+# WA62: The highest sequence and timestamp were accepted
 
 **Found.** By an independent model tester, on the guards. It noted that sequence 2^32 - 1 gives a false gap, and that timestamp
 2^51 makes the next grant unusable.

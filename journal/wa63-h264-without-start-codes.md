@@ -1,4 +1,4 @@
-# H.264 frames without start codes became empty MP4 samples
+# WA63: H.264 frames without start codes became empty MP4 samples
 
 **Found by** an independent model tester, as a lead. The response had status 200.
 

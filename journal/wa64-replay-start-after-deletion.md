@@ -1,4 +1,4 @@
-# A replay that raced a deletion started at frame 1
+# WA64: A replay that raced a deletion started at frame 1
 
 **Found by** an independent model tester, as a lead. A range began at frame 1 instead of its keyframe.
 
