@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
@@ -37,9 +38,10 @@ type appendSession struct {
 	server        *server
 	verdictsReady chan struct{}
 
-	mutex    sync.Mutex
-	verdicts []nodeapi.Verdict           // guarded by mutex
-	states   map[int]*nodeapi.EpochState // guarded by mutex
+	mutex       sync.Mutex
+	verdicts    []nodeapi.Verdict                       // guarded by mutex
+	states      map[int]*nodeapi.EpochState             // guarded by mutex
+	replicaSets map[cluster.MatchKey]cluster.ReplicaSet // guarded by mutex
 	// diskError ends the session, because verdicts are matched to records by position.
 	diskError error // guarded by mutex
 }
@@ -89,6 +91,7 @@ func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader)
 				state := a.server.readEpochState(ctx, &received, trust)
 				onResult = func(err error) { a.addVerdict(nodeapi.VerdictSynced, state, err) }
 			}
+			a.addLaterReplicaSet(&received)
 			received.Sequence = 0 // the request is not stored
 		}
 		if received.Type != record.TypeFrame {
@@ -115,6 +118,21 @@ func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
 	return a.server.store.GetTrust(start.Match, descriptor.ReplicaSet)
 }
 
+// addLaterReplicaSet lets the origin that sent start follow a replacement without coordinators.
+func (a *appendSession) addLaterReplicaSet(start *record.Record) {
+	descriptor, err := start.ParseDescriptor()
+	summary, _ := a.server.store.GetSummary(start.Match) // the verdict reports a disk error
+	if err != nil || summary.Manifest.Version <= descriptor.Version {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.replicaSets == nil {
+		a.replicaSets = map[cluster.MatchKey]cluster.ReplicaSet{}
+	}
+	a.replicaSets[start.Match] = summary.Manifest.ReplicaSet
+}
+
 func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.EpochState, err error) {
 	switch {
 	case errors.Is(err, store.ErrFenced):
@@ -138,8 +156,8 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.Epoch
 
 func (a *appendSession) takeReceipt() nodeapi.Receipt {
 	a.mutex.Lock()
-	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts}, a.diskError
-	a.verdicts = nil
+	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts, ReplicaSets: a.replicaSets}, a.diskError
+	a.verdicts, a.replicaSets = nil, nil
 	if len(a.states) > 0 {
 		receipt.States, a.states = a.states, map[int]*nodeapi.EpochState{}
 	}

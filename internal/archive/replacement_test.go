@@ -2,12 +2,14 @@ package archive
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -178,4 +180,35 @@ func TestReturnedDiskDoesNotAnswerForAReplacement(t *testing.T) {
 	if nodeapi.CanProveAbsence(set, replicas) {
 		t.Error("a snapshot of unknown age proves the absence of a frame that two removed nodes may have saved")
 	}
+}
+
+func TestPredecessorVotesInTheNewSetUntilItsReplacementDoes(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startNode("d", archivetest.NewDisk())
+	w := c.startEpoch("m", 0).appendFrames(1, 10)
+	c.waitForRepair("m", 10, "a", "c")
+	c.cutPower("b")
+	w.SetArchives(replacementSet) // d copies nothing while the record does not name it
+	w.appendFrames(11, 20).waitForState("[{1 20}]")
+	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReplicaSet = replacementSet })
+	c.reconcileReplacement()
+	w.appendFrames(21, 30).waitForState("[{1 30}]")
+	c.cutPower("a")
+	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
+}
+
+func TestNodesTellAnOriginTheirLaterReplicaSet(t *testing.T) {
+	c := startReplacement(t)
+	c.reconcileReplacement()
+	var version atomic.Uint32
+	grant := cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: nodeIDs}}
+	hooks := replicator.Hooks{OnReplicaSet: func(set cluster.ReplicaSet) { version.Store(set.Version) }}
+	c.replicator.Open(grant, testConfig, 50, hooks)
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if version.Load() != replacementSet.Version {
+			return fmt.Errorf("the origin knows version %d", version.Load())
+		}
+		return nil
+	})
 }

@@ -138,20 +138,26 @@ func (p *encoderPeer) refreshArchives() cluster.MatchRecord {
 	p.match.withState(func(time.Duration, *ingest.Match) {
 		if err != nil || current.Key() != p.assignment.Key() || current.Epoch != p.assignment.Epoch || current.Nonce != p.assignment.Nonce {
 			current = cluster.MatchRecord{}
-			return
-		} else if current.Version < p.assignment.Version || slices.Equal(current.Archives, p.assignment.Archives) {
-			return
-		}
-		p.assignment.ReplicaSet = current.ReplicaSet
-		p.origin.replicaSets.addAssignment(&p.assignment)
-		if p.writer != nil {
-			p.writer.SetArchives(current.ReplicaSet)
-			p.match.archives = current.Archives
-		} else if p.isActive && p.cancelFinish == nil {
-			p.openWriter()
+		} else {
+			p.updateReplicaSet(current.ReplicaSet)
 		}
 	})
 	return current
+}
+
+// updateReplicaSet requires the match's mutex.
+func (p *encoderPeer) updateReplicaSet(set cluster.ReplicaSet) {
+	if set.Version < p.assignment.Version || slices.Equal(set.ListHolders(), p.assignment.ListHolders()) {
+		return
+	}
+	p.assignment.ReplicaSet = set
+	p.origin.replicaSets.addAssignment(&p.assignment)
+	if p.writer != nil {
+		p.writer.SetArchives(set)
+		p.match.archives = set.Archives
+	} else if p.isActive && p.cancelFinish == nil {
+		p.openWriter()
+	}
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
@@ -164,8 +170,11 @@ func (p *encoderPeer) openWriter() {
 	if len(p.assignment.Archives) > 0 {
 		p.match.archives = p.assignment.Archives
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, replicator.Hooks{
-			OnSaved:   p.reportSaved,
-			OnMoved:   func() { p.hasMoved.Store(true) },
+			OnSaved: p.reportSaved,
+			OnMoved: func() { p.hasMoved.Store(true) },
+			OnReplicaSet: func(set cluster.ReplicaSet) {
+				p.match.withState(func(time.Duration, *ingest.Match) { p.updateReplicaSet(set) })
+			},
 			OnRefused: p.Refuse,
 			OnFenced:  func() { p.Refuse(errFenced) },
 		})

@@ -59,6 +59,8 @@ type Receipt struct {
 	// States maps the index of a verdict to the state that its record asked for. It lacks one that
 	// the node could not read, and nodes of release 3c65ee8 send none.
 	States map[int]*EpochState `json:"states,omitempty"`
+	// ReplicaSets holds the stored sets that are later than those in the starts of epochs.
+	ReplicaSets map[cluster.MatchKey]cluster.ReplicaSet `json:"replica_sets,omitempty"`
 	// Error says why the node cannot vote. The node then closes the connection.
 	Error string `json:"error,omitempty"`
 	// Stall says why verdicts are delayed. The connection and its pending votes stay valid.

@@ -68,7 +68,7 @@ type Match struct {
 	advancedAt    time.Duration    // when newest last changed
 	lastTimestamp time.Duration
 	streamState   protocol.SourceState
-	// stallsAt is protocol.StallTimeout after the latest connection, chunk or announcement of a new frame.
+	// stallsAt is protocol.StallTimeout after the epoch's first connection, or the latest chunk or announcement of a new frame.
 	// A chunk counts, because a weak uplink can take longer than that for one frame.
 	stallsAt time.Duration
 
@@ -104,10 +104,10 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
 	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, heardAt: now}
 	if m.checks == nil || assignment.Epoch != m.connectedEpoch {
-		m.checks = new(epochChecks)
+		m.checks, m.stallsAt = new(epochChecks), now+protocol.StallTimeout
 	}
 	encoder.checks, encoder.sentState = m.checks, m.getOriginState(peer.CheckArchive())
-	m.encoder, m.connectedEpoch, m.stallsAt = encoder, assignment.Epoch, now+protocol.StallTimeout
+	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
 	m.stream.SetConfig(publish.Config)
 	m.keyframes.EnforceBudget(publish.Config)
 	if encoder.usesBackfill {

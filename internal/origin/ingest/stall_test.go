@@ -51,3 +51,15 @@ func TestOnlyAnEncoderWithoutVideoCanBeReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestReconnectionDoesNotHideAStall(t *testing.T) {
+	match, _, r := activateMidGOP(t)
+	assignment := testAssignment
+	for _, isNewEpoch := range []bool{false, true} {
+		testenv.Must(match.Connect(protocol.StallTimeout, r, assignment, &protocol.Publish{}))(t)
+		if isPublishing := match.GetEncoderStatus(protocol.StallTimeout).Publishing; isPublishing != isNewEpoch {
+			t.Errorf("isPublishing = %v after a connection of epoch %d", isPublishing, assignment.Epoch)
+		}
+		assignment.Epoch++
+	}
+}

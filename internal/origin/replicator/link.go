@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
 )
@@ -24,6 +25,10 @@ const (
 	// new connection works sooner than TCP's retransmission backoff does.
 	silenceTimeout = 2 * time.Second
 	reconnectDelay = 200 * time.Millisecond
+	// A node that sends receipts but answers no record is unavailable after verdictTimeout. Its
+	// connection ends after verdictDisconnectTimeout, which lets a largest frame cross a slow link.
+	verdictTimeout           = 2 * time.Second
+	verdictDisconnectTimeout = 8 * time.Second
 	// flushInterval lets the frames of many matches share a write and a sync.
 	flushInterval = 4 * time.Millisecond
 	// batchBytes is the amount that the sender takes from the queue at once.
@@ -44,6 +49,7 @@ var (
 	errNotConnected = errors.New("not connected")
 	errSilent       = errors.New("no response")
 	errMoved        = errors.New("its address has changed")
+	errNoVerdict    = errors.New("answers no record")
 	errNotMember    = errors.New("not a member of the cluster")
 )
 
@@ -68,7 +74,9 @@ type link struct {
 	address    string                  // the InternalURL of the current connection
 	stall      string                  // of the latest receipt
 	heardAt    time.Duration
-	lag        lagMonitor
+	// unansweredTime is how long records were in flight without a verdict. It counts calls of maintain, and so no pause of this process.
+	unansweredTime time.Duration
+	lag            lagMonitor
 	// reportedUntil keeps an idle link in DescribeLinks, as evidence that its node was not slow.
 	reportedUntil time.Duration
 	trimmedAt     time.Duration
@@ -84,6 +92,9 @@ func (l *link) checkHealth(now time.Duration) error {
 	}
 	if l.failure == nil && l.stall != "" {
 		return errors.New(l.stall)
+	}
+	if l.failure == nil && l.unansweredTime >= verdictTimeout {
+		return errNoVerdict
 	}
 	return l.failure
 }
@@ -106,6 +117,12 @@ func (l *link) maintain(now time.Duration, address string, isMember bool) {
 		l.disconnect(errMoved)
 	case now-l.heardAt > silenceTimeout:
 		l.disconnect(errSilent)
+	case len(l.inFlight) == 0 || l.stall != "":
+		l.unansweredTime = 0
+	case l.unansweredTime >= verdictDisconnectTimeout:
+		l.disconnect(errNoVerdict)
+	default:
+		l.unansweredTime += maintenanceInterval
 	}
 	for _, target := range l.refused {
 		l.enqueue(target, target.writer.getStart())
@@ -205,7 +222,7 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnatio
 func (l *link) handleConnect(disconnect context.CancelCauseFunc) {
 	l.replicator.mutex.Lock()
 	defer l.replicator.mutex.Unlock()
-	l.failure, l.disconnect, l.heardAt = nil, disconnect, clock.Now()
+	l.failure, l.disconnect, l.heardAt, l.unansweredTime = nil, disconnect, clock.Now(), 0
 	for target := range l.replicas {
 		l.enqueue(target, target.writer.getStart())
 		target.resendUnsaved()
@@ -234,12 +251,24 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 	}
 	l.heardAt, l.stall = clock.Now(), receipt.Stall
 	for index, verdict := range verdicts {
+		l.unansweredTime = 0
 		l.lag.answeredBytes += l.inFlight[index].entry.getMemorySize()
 		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict, receipt.States[index])
+	}
+	if len(receipt.ReplicaSets) > 0 {
+		l.reportReplicaSets(receipt.ReplicaSets)
 	}
 	clear(l.inFlight[:len(verdicts)])
 	l.inFlight = l.inFlight[len(verdicts):]
 	return nil
+}
+
+func (l *link) reportReplicaSets(sets map[cluster.MatchKey]cluster.ReplicaSet) {
+	for target := range l.replicas {
+		if set, isLater := sets[target.writer.assignment.Key()]; isLater && target.writer.hooks.OnReplicaSet != nil {
+			l.replicator.queueHook(func() { target.writer.hooks.OnReplicaSet(set) })
+		}
+	}
 }
 
 func (l *link) sendQueue(ctx context.Context, connection io.Writer) error {

@@ -121,7 +121,7 @@ func (r *Replicator) CheckQuorum(archives []string) error {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", node, err))
 		}
 	}
-	return checkAvailableCount(len(archives), reasons)
+	return checkAvailableCount(len(archives)-len(reasons), len(archives), reasons)
 }
 
 // CheckQuorum is Replicator.CheckQuorum for the writer's nodes, without those that
@@ -133,24 +133,28 @@ func (w *Writer) CheckQuorum() error {
 		return nil
 	}
 	var reasons []string
+	var all, available uint8
 	now := clock.Now()
 	for _, target := range w.replicas {
+		all |= target.voteBit
 		if err := target.link.checkHealth(now); err != nil {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", target.link.node, err))
 		} else if target.wasRefused && !target.isVoting {
 			reasons = append(reasons, target.link.node+": has not copied the match from both peers yet")
+		} else {
+			available |= target.voteBit
 		}
 	}
-	return checkAvailableCount(len(w.replicas), reasons)
+	return checkAvailableCount(countVoters(available), countVoters(all), reasons)
 }
 
-// checkAvailableCount takes one reason for each of nodeCount nodes that is unavailable.
-func checkAvailableCount(nodeCount int, reasons []string) error {
-	if nodeCount-len(reasons) >= nodeapi.Quorum {
+// checkAvailableCount takes one reason for each node that is unavailable.
+func checkAvailableCount(availableCount, nodeCount int, reasons []string) error {
+	if availableCount >= nodeapi.Quorum {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnavailable, "saving needs %d archive nodes and %d of %d are available (%s)",
-		nodeapi.Quorum, nodeCount-len(reasons), nodeCount, strings.Join(reasons, "; "))
+		nodeapi.Quorum, availableCount, nodeCount, strings.Join(reasons, "; "))
 }
 
 // ensureLink requires the mutex.

@@ -38,7 +38,14 @@ func (r *replica) takesFrames() bool {
 func (w *Writer) addState(node string, state *nodeapi.EpochState) {
 	waiting := slices.DeleteFunc(slices.Clone(w.replicas), (*replica).takesFrames)
 	err := w.addStoredFrames(state)
-	if w.states[node] = state; err == nil && len(w.states) >= nodeapi.Quorum {
+	w.states[node] = state
+	var answers uint8
+	for _, target := range w.replicas {
+		if _, hasAnswered := w.states[target.link.node]; hasAnswered {
+			answers |= target.voteBit
+		}
+	}
+	if err == nil && countVoters(answers) >= nodeapi.Quorum {
 		err = w.checkSavedThrough()
 		w.states = nil
 	}

@@ -24,6 +24,8 @@ const (
 	// has waited for stallAge, so that matches without a quorum do not stop the others.
 	reserveDivisor = 8
 	stallAge       = time.Second
+	// predecessorShift exceeds nodeapi.ReplicaCount.
+	predecessorShift = 4
 )
 
 // Hooks report a writer's progress. One goroutine calls all hooks of a Replicator
@@ -37,6 +39,8 @@ type Hooks struct {
 	OnRefused func(error)
 	// OnMoved says that a node has left the replica set. It repeats until SetArchives.
 	OnMoved func()
+	// OnReplicaSet passes on a node's replica set that is later than the writer's.
+	OnReplicaSet func(cluster.ReplicaSet)
 }
 
 // entry is an encoded record on its way to the nodes.
@@ -60,8 +64,9 @@ func (e *entry) getMemorySize() int64 { return int64(cap(e.prefix) + cap(e.paylo
 
 // replica is the state of one writer on one link.
 type replica struct {
-	writer  *Writer
-	link    *link
+	writer *Writer
+	link   *link
+	// voteBit is that of the node's index in the replica set, shifted by predecessorShift if the node is being replaced.
 	voteBit uint8
 	// isVoting is true once the node has synced the epoch's start, and so sealed the
 	// older epochs, on the current connection.
@@ -121,19 +126,41 @@ func (w *Writer) SetArchives(archives cluster.ReplicaSet) {
 	w.query = newEntry(start)
 	clear(w.states)
 	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives.Archives))) {
-		added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: 1 << index}
-		w.replicas = append(w.replicas, added)
-		added.link.replicas[added] = struct{}{}
-		added.link.enqueue(added, w.getStart())
-		added.resendUnsaved()
+		w.addReplica(node, 1<<index)
+		// A predecessor votes until its replacement has copied the match.
+		if predecessor := archives.Predecessors[node]; slices.Contains(archives.RetiringArchives, predecessor) {
+			w.addReplica(predecessor, 1<<(index+predecessorShift))
+		}
 	}
+}
+
+func (w *Writer) addReplica(node string, voteBit uint8) {
+	if slices.ContainsFunc(w.replicas, func(other *replica) bool { return other.link.node == node }) {
+		return
+	}
+	added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: voteBit}
+	w.replicas = append(w.replicas, added)
+	added.link.replicas[added] = struct{}{}
+	added.link.enqueue(added, w.getStart())
+	added.resendUnsaved()
+}
+
+// countVoters takes a union of replica.voteBit. A predecessor and its replacement are one voter.
+func countVoters(votes uint8) int {
+	return bits.OnesCount8((votes | votes>>predecessorShift) & (1<<predecessorShift - 1))
+}
+
+func (r *replica) isPredecessor() bool { return r.voteBit>>predecessorShift != 0 }
+
+func (r *replica) detach() {
+	r.voidVotes()
+	r.isDetached = true
+	delete(r.link.replicas, r)
 }
 
 func (w *Writer) detachReplicas() {
 	for _, removed := range w.replicas {
-		removed.voidVotes()
-		removed.isDetached = true
-		delete(removed.link.replicas, removed)
+		removed.detach()
 	}
 	w.replicas = nil
 }
@@ -294,6 +321,9 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 		}
 		w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
 			"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
+	case verdict == nodeapi.VerdictMoved && r.isPredecessor():
+		r.detach()
+		w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })
 	case verdict != nodeapi.VerdictSynced && !r.isVoting && !isStart: // the link already repeats the start
 	case verdict != nodeapi.VerdictSynced:
 		r.isVoting, r.wasRefused = false, true
@@ -318,7 +348,7 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 // releaseSaved releases the longest prefix of the unsaved entries that has a quorum.
 func (w *Writer) releaseSaved(now time.Duration) {
 	isEndSaved := false
-	for len(w.unsaved) > 0 && bits.OnesCount8(w.unsaved[0].votes) >= nodeapi.Quorum {
+	for len(w.unsaved) > 0 && countVoters(w.unsaved[0].votes) >= nodeapi.Quorum {
 		oldest := w.releaseOldest()
 		if isEndSaved = oldest.recordType == record.TypeEnd; !isEndSaved {
 			w.ledger.MarkDurable(oldest.sequence)

@@ -1,0 +1,17 @@
+# HG35: one crash during a replacement stopped saving
+
+**Found.** By an independent model tester, on the core. No frame was saved for 28 s, although the node that was being replaced had
+recovered.
+
+**Cause.** Once the origin learned the new replica set, it stopped sending to the predecessor, while the replacement could not
+vote yet.
+
+**Fix.** The origin sends to both until the predecessor answers that it has left the set. Their votes count as one.
+
+**Test.** `TestPredecessorVotesInTheNewSetUntilItsReplacementDoes` failed before the fix.
+
+**Rerun.** `crash_during_replacement_stops_saving.py` passed. Saving still paused for 5 s, or 2 s with `--decommission`, and not
+in the control. The script limits repair to 1 MiB/s. The pause is probably the replacement's second copy, during which neither
+node votes; that was not measured.
+
+**Cost.** A fourth copy leaves the origin during a replacement. `slow_archives` saved every frame, with a p99 latency of 2.4 s.
