@@ -64,6 +64,7 @@ type Session struct {
 	takenThrough                 uint32
 	gapCount                     uint32
 	saveError                    string
+	savedThroughAtError          uint32
 	targetKbps                   int
 	keyframes                    feedback.KeyframeLimiter
 	ending, hasSentEnd, finished bool
@@ -186,10 +187,8 @@ func (s *Session) Tick(now time.Duration) {
 		if s.sender.sendFrames(now, s.newestKeyframe) {
 			s.keyframes.Request(now, s.newest.FrameID)
 		}
-		if s.sendEnd(); s.active.status.SaveError != s.saveError {
-			s.saveError = s.active.status.SaveError
-			s.handler.HandleSaveError(s.saveError)
-		}
+		s.sendEnd()
+		s.reportSaveError()
 	}
 	s.reportConnectionError(now)
 	if s.keyframes.Poll(now) {
@@ -212,6 +211,21 @@ func (s *Session) getReceivedSequence() uint32 {
 func (s *Session) updateReachedTime(now time.Duration) {
 	if s.sender == nil || s.active != nil && max(s.sender.receivedThrough, s.savedThrough) == s.newest.Sequence {
 		s.reachedAt = now
+	}
+}
+
+// reportSaveError ends an error only once a frame is saved, or none waits. An origin
+// without an error may not have tried to save yet.
+func (s *Session) reportSaveError() {
+	reason := s.active.status.SaveError
+	if reason != "" {
+		s.savedThroughAtError = s.savedThrough
+	} else if s.savedThrough == s.savedThroughAtError && s.savedThrough < s.newest.Sequence {
+		return
+	}
+	if reason != s.saveError {
+		s.saveError = reason
+		s.handler.HandleSaveError(reason)
 	}
 }
 

@@ -11,6 +11,7 @@ import {
   canFollowCursor, getCursorAfter, parseMessage, toTuvaloError,
 } from './protocol.js';
 import { ResendBuffer } from './resend-buffer.js';
+import { SaveStatus } from './save-status.js';
 import { StallDetector } from './stall.js';
 
 /**
@@ -59,6 +60,7 @@ export class Publication {
   #sender;
   #buffer = new ResendBuffer();
   #savedThrough = 0;
+  #saveStatus = new SaveStatus();
   /** The sequence up to which the active origin needs no frame. */
   #takenThrough = 0;
   #gapCount = 0;
@@ -178,10 +180,9 @@ export class Publication {
     if (this.#active) replaceLossyStandbys(now, this.#links, this.#active);
     if (this.#active && this.#sender?.sendFrames(now, this.#newestKeyframe)) this.#keyframes.addRequest(now, this.#newest);
     this.#sendEnd();
-    const reason = this.#active?.status.save_error ?? '';
-    if (this.#active && reason !== this.saveError) {
-      this.saveError = reason;
-      this.#handler.handleEvent('saveerror', { reason });
+    if (this.#active && this.#saveStatus.updateReason(this.#active.status.save_error ?? '', this.#savedThrough, this.#newest.sequence)) {
+      this.saveError = this.#saveStatus.reason;
+      this.#handler.handleEvent('saveerror', { reason: this.saveError });
     }
     this.#reportConnectionError(now);
     if (this.#keyframes.pollCommand(now)) this.#handler.handleEvent('keyframerequest', {});
