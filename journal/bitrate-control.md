@@ -35,3 +35,5 @@ Options for raising it, the first three rejected by arithmetic and not built:
 `go test -v -run Majority ./internal/bitrate` models the scenario's audience with 2 s of report delay and 180 different
 recovery times. The lowest target is 1,250 kbit/s, the steady state moves between 1,458 and 1,574, and the slowest
 recovery takes 26 s. That 8% probe never stops during congestion, because nothing else reveals a recovery.
+
+The limit of 15 s for a silent relay was later [replaced](bp8-silent-relay-lowers-bitrate.md).

@@ -13,6 +13,11 @@ const (
 	// peakPeriod is the least time for which a viewer that vanishes from the
 	// reports still counts, because it may be reconnecting.
 	peakPeriod = 6 * time.Second
+	// silentRelayPeriod is how long the viewers of a relay that stops reporting count, unless others replace
+	// them. Without a limit, a relay's crash would keep the audience at that size for the rest of the match.
+	silentRelayPeriod = 10 * time.Minute
+	// minSampleSpacing tells a new count from the same one, which relays forward with rounded ages.
+	minSampleSpacing = 250 * time.Millisecond
 	// holdDuration is how long a majority, or its absence, lasts before a change.
 	holdDuration = 3 * time.Second
 	// settleDuration lets the effect of a change reach the reports before the next.
@@ -40,6 +45,8 @@ type BitrateController struct {
 	configuredKbps, floorKbps, targetKbps int
 
 	peak peakCounter
+	// sizesByRelay holds the size of the whole audience at the latest count of each relay with viewers.
+	sizesByRelay map[string]audienceSample
 	// The audience has permitted direction since directionTime.
 	direction     direction
 	directionTime time.Duration
@@ -69,6 +76,7 @@ func NewBitrateController(configuredKbps, currentKbps int) *BitrateController {
 	floorKbps := min(configuredKbps, max(minTargetKbps, configuredKbps/floorDivisor))
 	return &BitrateController{
 		configuredKbps: configuredKbps,
+		sizesByRelay:   map[string]audienceSample{},
 		floorKbps:      floorKbps,
 		targetKbps:     max(floorKbps, min(currentKbps, configuredKbps)),
 	}
@@ -85,7 +93,7 @@ func (c *BitrateController) Update(now time.Duration, entries []protocol.Audienc
 		}
 	}
 	// A viewer whose state is unknown counts against either change.
-	audienceSize := max(all.viewerCount, c.peak.observeCount(now, fresh.viewerCount))
+	audienceSize := max(all.viewerCount, c.peak.observeCount(now, fresh.viewerCount), c.updateSizes(now, entries, fresh.viewerCount))
 	share := max(all.getStrugglingShare(), fresh.getStrugglingShare())
 	next := direction{mayDecrease: 2*fresh.strugglingCount > audienceSize, mayIncrease: share <= 0.5}
 	wasPaused := now-c.lastUpdateTime >= holdDuration // so nothing is known about the interval
@@ -103,6 +111,31 @@ func (c *BitrateController) Update(now time.Duration, entries []protocol.Audienc
 		c.increaseTarget(now, share)
 	}
 	return c.targetKbps, c.targetKbps != previousKbps
+}
+
+type audienceSample struct {
+	viewerCount int
+	time        time.Duration
+}
+
+// updateSizes returns the largest audience that had viewers on a relay that has not reported since.
+// Viewers that have moved from there are in freshCount, so they do not count twice.
+func (c *BitrateController) updateSizes(now time.Duration, entries []protocol.Audience, freshCount int) (viewerCount int) {
+	for _, entry := range entries {
+		if entry.ViewerCount == 0 {
+			delete(c.sizesByRelay, entry.Relay)
+		} else if countTime := now - time.Duration(entry.AgeMillis)*time.Millisecond; countTime > c.sizesByRelay[entry.Relay].time+minSampleSpacing {
+			c.sizesByRelay[entry.Relay] = audienceSample{freshCount, countTime}
+		}
+	}
+	for relay, sample := range c.sizesByRelay {
+		if now >= sample.time+silentRelayPeriod {
+			delete(c.sizesByRelay, relay)
+		} else {
+			viewerCount = max(viewerCount, sample.viewerCount)
+		}
+	}
+	return viewerCount
 }
 
 func (c *BitrateController) decreaseTarget(now time.Duration, linkRateKbps int) {

@@ -154,3 +154,19 @@ func TestAudienceTableIsBoundedAndExpires(t *testing.T) {
 		t.Errorf("audiences has %d entries after expiry, expected 1", count)
 	}
 }
+
+func TestViewersOfASilentRelayCountUntilTheyAppearElsewhere(t *testing.T) {
+	const moveSecond = 300
+	targets := simulateControl(moveSecond+10, func(second, targetKbps int) []protocol.Audience {
+		reports := []protocol.Audience{countAudience("weak", 480, 1200, 1800, targetKbps)}
+		if second < 10 {
+			return append(reports, protocol.Audience{Relay: "silent", ViewerCount: 520})
+		} else if second >= moveSecond {
+			return append(reports, protocol.Audience{Relay: "new", ViewerCount: 520, StrugglingCount: 30})
+		}
+		return reports
+	})
+	if slices.Min(targets[:moveSecond]) != configuredKbps || slices.Min(targets) == configuredKbps {
+		t.Errorf("the target was at least %d before the move, and %d after it", slices.Min(targets[:moveSecond]), slices.Min(targets))
+	}
+}
