@@ -157,6 +157,8 @@ type MatchLoad struct {
 	// Parent is the node from which a relay last received a frame.
 	Parent string               `json:"parent,omitempty"`
 	State  protocol.SourceState `json:"state,omitempty"`
+	// LastTimestamp is that of a relay's newest frame, unless the match has ended. Only heartbeats have it.
+	LastTimestamp protocol.Microseconds `json:"last_timestamp_us,omitempty"`
 	// Publishing is true on the origin that receives the match's frames.
 	Publishing bool `json:"publishing,omitempty"`
 	// Silent is true on an origin that has learned of no new frame for protocol.StallTimeout.

@@ -191,3 +191,15 @@ func (s *server) getCoordinatorRank() (rank int) {
 	}
 	return rank
 }
+
+// findRelayedTimestamp returns the highest timestamp of match in the relays' latest heartbeats.
+func (t *nodeTable) findRelayedTimestamp(match string) (timestamp time.Duration) {
+	for _, relay := range t.byRole[cluster.RoleRelay] {
+		for index := range relay.Load.Matches {
+			if load := &relay.Load.Matches[index]; load.Match == match {
+				timestamp = max(timestamp, load.LastTimestamp.Duration())
+			}
+		}
+	}
+	return timestamp
+}

@@ -242,6 +242,7 @@ func (s *server) recordFoundEnd(ctx context.Context, match cluster.Assignment, o
 
 func (s *server) gatherEvidence(ctx context.Context, record cluster.MatchRecord) grant.Evidence {
 	evidence := grant.Evidence{Origins: s.probeOrigins(ctx, record.Assignment, record.Origins)}
+	evidence.RelayedTimestamp, evidence.MatchAge = s.nodes.Load().findRelayedTimestamp(record.Match), time.Since(record.StartedAt)
 	if live := s.store.GetLiveMatch(record.Match); live != nil && live.Record.Epoch == record.Epoch {
 		evidence.GrantAge, evidence.GrantAgeKnown = clock.Now()-live.SeenAt, live.Witnessed
 	} else {

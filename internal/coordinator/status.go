@@ -29,6 +29,7 @@ func (s *server) getStatus() cluster.Status {
 		node.Load.Matches = slices.Clone(node.Load.Matches)
 		for matchIndex := range node.Load.Matches {
 			node.Load.Matches[matchIndex].Viewing = nil // MatchQuality has it once per match
+			node.Load.Matches[matchIndex].LastTimestamp = 0
 		}
 		node.Observation = report.GetObservation(now)
 		node.State, node.Process = health.GetNodeState(node), report.Instance

@@ -22,6 +22,8 @@ type match struct {
 
 	driver   *transport.Driver // guards every field below
 	upstream *upstream.Upstream
+	// answeredLookupAt is the start of the latest lookup that has its answer.
+	answeredLookupAt time.Duration
 }
 
 func (r *relay) createMatch(key cluster.MatchKey) *match {
@@ -42,11 +44,9 @@ func (r *relay) createMatch(key cluster.MatchKey) *match {
 
 // offerRoute returns false if the match must be replaced by a new one.
 func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable bool) {
-	if assignment.ScheduledKbps > 0 {
-		m.stream.ExpectBitrate(assignment.ScheduledKbps)
-	}
 	m.driver.Do(func(now time.Duration) {
 		usable = m.upstream.OfferRoute(now, m.relay.Membership.View(), assignment, route)
+		m.stream.ExpectBitrate(m.upstream.Status().ScheduledKbps)
 	})
 	return usable
 }
@@ -55,7 +55,7 @@ func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable 
 func (m *match) maintain(ctx context.Context) {
 	m.driver.Do(func(now time.Duration) {
 		if m.upstream.Maintain(now, m.relay.Membership.View()) {
-			go m.lookUp(ctx)
+			go m.lookUp(ctx, now)
 		}
 		status := m.upstream.Status()
 		m.relay.IngressBytes.Add(status.IngressBytes - m.observed.IngressBytes)
@@ -71,7 +71,7 @@ func (m *match) maintain(ctx context.Context) {
 }
 
 // lookUp asks a coordinator about a silent match. Without an answer the relay keeps waiting.
-func (m *match) lookUp(ctx context.Context) {
+func (m *match) lookUp(ctx context.Context, startedAt time.Duration) {
 	const lookupTimeout = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
@@ -80,14 +80,22 @@ func (m *match) lookUp(ctx context.Context) {
 		m.relay.Logger.Debug("match lookup failed", "match", m.id, "error", err)
 		return
 	}
-	m.driver.Do(func(now time.Duration) { m.upstream.HandleLookup(now, &record, route) })
+	m.driver.Do(func(now time.Duration) {
+		if startedAt > m.answeredLookupAt {
+			m.answeredLookupAt = startedAt
+			m.upstream.HandleLookup(now, &record, route)
+			m.stream.ExpectBitrate(m.upstream.Status().ScheduledKbps)
+		}
+	})
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {
 	load := cluster.MatchLoad{Match: m.id, ViewerCount: m.stream.Audience().ViewerCount, Viewing: m.stream.GetViewing()}
 	m.driver.Do(func(time.Duration) {
 		status := m.upstream.Status()
-		load.Parent, load.State = status.Parent, status.State
+		if load.Parent, load.State = status.Parent, status.State; !status.Ended {
+			load.LastTimestamp = status.LastTimestamp
+		}
 	})
 	return load
 }

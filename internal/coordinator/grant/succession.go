@@ -37,6 +37,9 @@ type Evidence struct {
 	ArchivedTimestamp time.Duration
 	// ArchivesAnswered is true if archive nodes that can prove absence have sealed the epoch and hold no End.
 	ArchivesAnswered bool
+	// RelayedTimestamp is the highest that relays have reported. It can raise the next base by at most
+	// MatchAge, the time since the match started, so that a relay's key cannot exhaust the timestamps.
+	RelayedTimestamp, MatchAge time.Duration
 	// GrantAge is the monotonic time since the epoch was granted, if GrantAgeKnown.
 	GrantAge      time.Duration
 	GrantAgeKnown bool
@@ -112,6 +115,7 @@ func PlanNextEpoch(current cluster.Assignment, evidence Evidence) (cluster.Assig
 		return cluster.Assignment{}, protocol.Errorf(protocol.CodeUnavailable,
 			"no reachable origin or archive node knows the last timestamp of match %q", current.Match)
 	}
+	last = max(last, min(evidence.RelayedTimestamp, last+min(evidence.MatchAge, (protocol.MaxTime-last)/2)))
 	next.TimestampBase = protocol.ToMicroseconds(last + timestampMargin)
 	return next, nil
 }

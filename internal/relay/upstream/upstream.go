@@ -68,12 +68,16 @@ type Status struct {
 	// Parent is the node that supplies the frames.
 	Parent string
 	Newest protocol.FrameID
+	// LastTimestamp is the highest of any frame.
+	LastTimestamp protocol.Microseconds
 	// LastFrameAt is when the newest frame arrived, or when the subscription began.
 	LastFrameAt  time.Duration
 	IngressBytes uint64
 	// ViewerCount includes the viewers of descendants, but no paused ones.
 	ViewerCount int
 	Ended       bool
+	// ScheduledKbps is that of the latest lookup, or of a later route if that is higher.
+	ScheduledKbps int
 }
 
 // Upstream implements transport.Machine.
@@ -110,14 +114,16 @@ type Upstream struct {
 	isIdle  bool
 	chunkAt time.Duration
 
-	isInterrupted bool
-	keyframes     feedback.KeyframeMerger
-	audiences     feedback.AudienceTable
-	hasChildren   bool
-	reportedIdle  bool
-	reportAt      time.Duration
-	rebalanceAt   time.Duration
-	tickAt        time.Duration
+	// announcesInterruption is true if the stream has the End of the interruption.
+	isInterrupted, announcesInterruption bool
+
+	keyframes    feedback.KeyframeMerger
+	audiences    feedback.AudienceTable
+	hasChildren  bool
+	reportedIdle bool
+	reportAt     time.Duration
+	rebalanceAt  time.Duration
+	tickAt       time.Duration
 	// originCheckAt is when expectsAddedOrigin next applies to a relay that has a parent.
 	originCheckAt time.Duration
 }
@@ -162,8 +168,8 @@ func (u *Upstream) End(end protocol.End) {
 		return
 	}
 	if end.Interrupted {
-		if !u.isInterrupted && end.Last.Epoch >= u.assignment.Epoch {
-			u.isInterrupted = true
+		if !u.announcesInterruption && end.Last.Epoch >= u.assignment.Epoch {
+			u.isInterrupted, u.announcesInterruption = true, true
 			u.stream.End(end)
 		}
 		return
@@ -177,8 +183,8 @@ func (u *Upstream) End(end protocol.End) {
 }
 
 func (u *Upstream) clearInterruption() {
-	if u.isInterrupted {
-		u.isInterrupted = false
+	if u.noEncoderUntil = 0; u.isInterrupted {
+		u.isInterrupted, u.announcesInterruption = false, false
 		u.stream.ClearInterruption()
 	}
 }
@@ -231,6 +237,7 @@ func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.
 	u.cursor.Advance(&frame.FrameHeader)
 	u.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	u.status.Newest, u.status.LastFrameAt = frame.FrameID, now
+	u.status.LastTimestamp = max(u.status.LastTimestamp, u.cursor.Timestamp)
 	if u.supplier == nil || u.supplier == source || now >= u.supplier.chunkAt+subscription.IdleTimeout {
 		u.supplier, u.status.Parent = source, source.session.Status().Endpoint.Node
 		u.minRTT = u.getMinRTT()
@@ -286,14 +293,14 @@ func (u *Upstream) updateSyncedTime(now time.Duration) {
 		if syncedAt = max(syncedAt, linkSyncedAt); l == u.supplier {
 			skippedAt = linkSkippedAt
 		}
-		if l.origin != "" {
+		if l.origin != "" && u.mayHaveEncoder(now, l) {
 			noEncoderAt = min(noEncoderAt, l.noEncoderAt)
 		}
 	}
 	if noEncoderAt != transport.Never {
 		syncedAt = max(syncedAt, noEncoderAt)
 	}
-	if u.awaitsOtherOrigins() {
+	if u.awaitsOtherOrigins(now) {
 		syncedAt = now
 	}
 	if syncedAt > 0 {

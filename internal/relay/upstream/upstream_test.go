@@ -14,13 +14,14 @@ type fixture struct {
 	upstream *Upstream
 	states   []protocol.SourceState
 	// newest is the frame that every source names in its pongs.
-	newest protocol.FrameID
+	newest        protocol.FrameID
+	isInterrupted bool
 }
 
 func (*fixture) SetConfig(protocol.StreamConfig)       {}
 func (*fixture) Append(*protocol.Frame) bool           { return true }
-func (*fixture) ClearInterruption()                    {}
-func (*fixture) End(protocol.End)                      {}
+func (f *fixture) ClearInterruption()                  { f.isInterrupted = false }
+func (f *fixture) End(end protocol.End)                { f.isInterrupted = end.Interrupted }
 func (*fixture) Audience() protocol.Audience           { return protocol.Audience{} }
 func (f *fixture) SetState(state protocol.SourceState) { f.states = append(f.states, state) }
 

@@ -95,11 +95,9 @@ func (s *Stream) SetConfig(config protocol.StreamConfig) {
 	s.configuredRate.Store(int64(config.BitrateKbps) * ring.BytesPerKilobit)
 }
 
-// ExpectBitrate raises the rate that subscribers reserve while the stream has not started.
+// ExpectBitrate sets the rate that subscribers reserve while the stream has not started.
 func (s *Stream) ExpectBitrate(kbps int) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.expectedRate.Store(max(s.expectedRate.Load(), int64(kbps)*ring.BytesPerKilobit))
+	s.expectedRate.Store(int64(kbps) * ring.BytesPerKilobit)
 }
 
 // getByteRate returns the rate that a subscriber needs for every frame, or 0 if it is unknown. s may be nil.

@@ -1,0 +1,16 @@
+# HG31: viewers froze when a new epoch started below their timestamps
+
+**Found.** By a model, reading the guarantees. In the new test, a viewer had 6 s of video, and the next grant had a base of 1.1 s.
+
+**Cause.** The base came from origins and archive nodes. After an archive outage and a restart of the origins, neither knew the
+frames that viewers had.
+
+**Fix.** Relays report each match's last timestamp in their heartbeats, and the base exceeds those too. A report raises it by at
+most the age of the match, so a relay's key cannot exhaust the range. The wait remains if every relay of the match is lost or
+unheard as well, because only viewers know the timestamp then.
+
+**Test.** `TestNextEpochFollowsTheTimestampsThatOnlyARelayKnows` failed before the fix.
+
+**Rerun.** There is no script.
+
+**Cost.** A relay's heartbeat has one more optional field for each match.
