@@ -12,8 +12,8 @@ The client and relays send a request to several coordinators, and nothing ordere
 
 ## Fix
 
-All attempts carry one revision of the record in `if_revision`. A success changes the revision, and so does `encoder_active`, which rewrites
-the record. Only a caller that is still waiting takes a new revision. The revision comes from a first request that cannot match, so a
+All attempts carry one revision of the record in `if_revision`. A success changes the revision, and so does `encoder_active`, for
+[that request only](hg40-refusals-starved-changes.md). Only a caller that is still waiting takes a new revision. The revision comes from a first request that cannot match, so a
 coordinator of `3c65ee8` simply executes that one. A deadline would have needed clocks, and a reset of the connection only narrows the
 window.
 

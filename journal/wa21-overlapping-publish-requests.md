@@ -12,7 +12,7 @@ before its fence, which could still replace it, even for the new encoder's own f
 
 ## Fix
 
-A request writes the record before it seals or refuses. One that finds the epoch being closed waits for the result. A repeated grant is
+A request commits a write before it seals or refuses. One that finds the epoch being closed waits for the result. A repeated grant is
 fenced too, and is not replaced once its encoder has connected.
 
 ## Tests

@@ -20,10 +20,10 @@ func (s *server) deleteMatch(ctx context.Context, id string, condition precondit
 	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
 		if err == nil {
-			err = condition.checkRevision(&match)
+			err = s.checkGuardedRevision(ctx, &match, condition, "delete")
 		}
 		if err == nil {
-			err = s.commitRefusal(ctx, match, condition, s.deleteIdleMatch(ctx, match))
+			err = s.commitRefusal(ctx, match, s.deleteIdleMatch(ctx, match))
 		}
 		if key = match.Key(); !errors.Is(err, store.ErrConflict) {
 			return err

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -23,11 +22,17 @@ import (
 // token cannot replace an active one. It is idempotent. See journal/match-life-cycle.md.
 func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) {
 	ctx, condition := request.Context(), getPrecondition(request)
+	_, adminError := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin})
+	isAdmin := adminError == nil
 	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
-		err = cmp.Or(err, condition.checkRevision(&match))
+		if err == nil && isAdmin {
+			err = condition.checkRevision(&match)
+		} else if err == nil {
+			err = s.checkGuardedRevision(ctx, &match, condition, "end")
+		}
 		if err == nil && mayHaveEncoder(&match) && !match.Ending && !match.EndRequested {
-			match, err = s.commitEndRequest(request, match)
+			match, err = s.commitEndRequest(ctx, match, isAdmin)
 		}
 		switch {
 		case err != nil:
@@ -44,9 +49,8 @@ func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) 
 }
 
 // commitEndRequest precedes the seal, which stops the encoder even if the request then fails.
-func (s *server) commitEndRequest(request *http.Request, match store.Match) (store.Match, error) {
-	ctx := request.Context()
-	if _, err := joins.AuthorizeRequest(s.security, request, []auth.Scope{auth.ScopeAdmin}); err != nil {
+func (s *server) commitEndRequest(ctx context.Context, match store.Match, isAdmin bool) (store.Match, error) {
+	if !isAdmin {
 		evidence := s.gatherEvidence(ctx, match.MatchRecord)
 		err := grant.CheckEncoderAbsent(match.Assignment, evidence)
 		hasAnswer := slices.ContainsFunc(evidence.Origins, func(origin grant.OriginEvidence) bool { return origin.Status != nil })
@@ -54,7 +58,7 @@ func (s *server) commitEndRequest(request *http.Request, match store.Match) (sto
 			err = s.checkArchiveIdle(ctx, match.MatchRecord)
 		}
 		if err != nil {
-			return match, s.commitRefusal(ctx, match, getPrecondition(request), err)
+			return match, s.commitRefusal(ctx, match, err)
 		}
 	}
 	match.EndRequested = true

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,7 +22,7 @@ func getPrecondition(request *http.Request) precondition {
 
 // formatRevision includes the key, because an etcd that has lost data repeats its revisions.
 func formatRevision(match *store.Match) string {
-	digest := sha256.Sum256(fmt.Appendln(nil, match.Key(), match.Revision))
+	digest := sha256.Sum256(fmt.Appendln(nil, match.Key(), match.Revision, match.Guard.Revision))
 	return hex.EncodeToString(digest[:8])
 }
 
@@ -35,13 +36,17 @@ func (p precondition) checkRevision(match *store.Match) error {
 	return nil
 }
 
-// commitRefusal returns err, or the error of a write that invalidates p first. Only CodeEncoderActive needs
-// that write, because the reason for any other final refusal lasts until the record changes.
-func (s *server) commitRefusal(ctx context.Context, match store.Match, p precondition, err error) error {
-	if p != "" && isEncoderActive(err) {
-		if _, err := s.store.PutMatch(ctx, match); err != nil {
-			return err
-		}
+// checkGuardedRevision is checkRevision for a request that commitRefusal may refuse. It sets match.Guard.
+func (s *server) checkGuardedRevision(ctx context.Context, match *store.Match, p precondition, requestName string) (err error) {
+	match.Guard, err = s.store.ReadRefusalGuard(ctx, match, requestName)
+	return cmp.Or(err, p.checkRevision(match))
+}
+
+// commitRefusal returns err, or the error of a write that invalidates match.Guard first. Only CodeEncoderActive
+// needs that write, because the reason for any other final refusal lasts until the record changes.
+func (s *server) commitRefusal(ctx context.Context, match store.Match, err error) error {
+	if isEncoderActive(err) {
+		return cmp.Or(s.store.CommitRefusal(ctx, match), err)
 	}
 	return err
 }

@@ -116,3 +116,16 @@ func TestPublishTokenEndsNoMatchOfWhichNoNodeAnswers(t *testing.T) {
 	})
 	f.withState(func() { requireEqual(t, "sealed epoch", f.sealedEpoch, 0) })
 }
+
+func TestRefusalsOfOtherRequestsLeaveARevisionCurrent(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1}, Config{AbandonTimeout: time.Hour})
+	poller, _ := f.newRecordedClient(auth.ScopeAdmin)
+	f.startMatch(0, "final")
+	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, Publishing: true, LastTimestamp: 1})
+	const endPath = "/v1/matches/final/end?if_revision="
+	revision := protocol.AsError(f.callAPI(0, http.MethodPost, endPath+protocol.UnknownRevision, nil)).Revision
+	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, retriedPath, nil), protocol.CodeEncoderActive)
+	testenv.RequireCode(t, poller.DeleteMatch(t.Context(), "final"), protocol.CodeEncoderActive)
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, endPath+revision, nil))
+}

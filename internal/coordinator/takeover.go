@@ -12,7 +12,7 @@ import (
 )
 
 // Requests with one request ID can run at several coordinators at once. They agree because each
-// writes the record before it seals an epoch or refuses an encoder.
+// commits a write before it seals an epoch or refuses an encoder.
 
 const (
 	// closingTimeout covers the seal, the fence and the commit that follow a write of store.Match.ClosingEpoch.
@@ -22,19 +22,18 @@ const (
 
 // takeOverMatch gives the next epoch of match to requestID, unless an encoder is active.
 func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID, keyID string, condition precondition) (store.Match, error) {
-	staleError := condition.checkRevision(&match)
-	if condition == protocol.UnknownRevision {
+	staleError := s.checkGuardedRevision(ctx, &match, condition, "publish "+requestID)
+	if staleError != nil && (condition == protocol.UnknownRevision || protocol.AsError(staleError).Code != protocol.CodeStaleRevision) {
 		return store.Match{}, staleError
 	}
 	evidence := s.gatherEvidence(ctx, match.MatchRecord)
-	// A refusal takes precedence, or each one would make the requests of all other encoders stale.
+	// A refusal takes precedence, because a current revision would not change it.
 	err := cmp.Or(grant.CheckEncoderAbsent(match.Assignment, evidence), staleError)
 	switch isClosing := match.ClosingEpoch == match.Epoch; {
 	case isEncoderActive(err) && isClosing:
 		err = cmp.Or(s.waitForClosing(ctx, match), store.ErrConflict)
 	case isEncoderActive(err) && requestID != "":
-		_, writeError := s.store.PutMatch(ctx, match)
-		err = cmp.Or(writeError, err)
+		err = s.commitRefusal(ctx, match, err)
 	case err == nil && !isClosing:
 		match.ClosingEpoch = match.Epoch
 		match, err = s.store.PutMatch(ctx, match)

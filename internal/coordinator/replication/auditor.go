@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,9 @@ type Config struct {
 type Auditor struct {
 	Config
 	latest atomic.Pointer[audit]
+	// expiryMutex is locked while the deletions of one audit run.
+	expiryMutex    sync.Mutex
+	expiryWarnedAt time.Time // guarded by expiryMutex
 }
 
 // audit is one scan of all matches. It is immutable once it is Auditor.latest.
@@ -98,6 +102,7 @@ func (a *Auditor) GetStatus() *cluster.ReplicationStatus {
 // Run repeats the audit until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
+	defer a.expiryMutex.Lock() // waits for the deletions
 	var nodeStates string
 	var dueAt time.Duration
 	for wait.Sleep(ctx, pollInterval) == nil {
@@ -196,7 +201,20 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	if !isReliable {
 		now = time.Time{}
 	}
-	for expiry, node := range usages.listExpired(now) {
+	// A deletion can wait seconds for evidence, which must delay neither audits nor adoptions.
+	if a.expiryMutex.TryLock() {
+		go func() {
+			defer a.expiryMutex.Unlock()
+			a.expireMatches(ctx, usages.listExpired(now))
+		}()
+	}
+	return matchCount, writes.Wait()
+}
+
+func (a *Auditor) expireMatches(ctx context.Context, expired map[Expiry]string) {
+	var writes errgroup.Group
+	writes.SetLimit(writeConcurrency)
+	for expiry, node := range expired {
 		writes.Go(func() error {
 			err := a.ExpireMatch(ctx, expiry)
 			if errors.Is(err, store.ErrConflict) {
@@ -207,7 +225,10 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 			return err
 		})
 	}
-	return matchCount, writes.Wait()
+	if err := writes.Wait(); err != nil && ctx.Err() == nil && time.Since(a.expiryWarnedAt) > time.Minute {
+		a.expiryWarnedAt = time.Now()
+		a.Logger.Warn("retention cannot delete a match yet", "error", err)
+	}
 }
 
 func (a *audit) countMatch(m *matchCopies, planError error) {

@@ -17,31 +17,40 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing.T) {
+func newAuditorOfEndedMatch(t *testing.T, onQuery func(node string)) (*Auditor, store.Match) {
 	matchStore, _ := storetest.Start(t, 1<<30)
 	var match store.Match
 	match.Match, match.Epoch, match.State, match.Archives = "final", 1, protocol.MatchEnded, []string{"a", "b", "c"}
 	match = testenv.Must(matchStore.PutMatch(t.Context(), match))(t)
-	var isDeleting atomic.Bool
 	nodes := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		replica := nodeapi.Replica{Node: request.URL.Query().Get(nodeapi.NodeParameter), Trust: record.TrustFull}
 		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 9}}, Ended: true, EndSequence: 9}}
-		if replica.Node == "c" && isDeleting.Load() {
-			deleted := match
-			deleted.MarkDeleted(time.Now())
-			if _, err := matchStore.PutMatch(t.Context(), deleted); err != nil {
-				t.Error(err)
-			}
-		}
+		onQuery(replica.Node)
 		httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{replica})
 	}))
-	defer nodes.Close()
+	t.Cleanup(nodes.Close)
 	view := cluster.View{Nodes: map[string]cluster.Node{}}
 	for _, id := range match.Archives {
 		view.Nodes[id] = cluster.Node{ID: id, Role: cluster.RoleArchive, InternalURL: nodes.URL}
 	}
-	auditor := Auditor{Config: Config{Store: matchStore, Nodes: nodeapi.NewClient(func() *cluster.View { return &view }, nil)}}
-	defer auditor.Nodes.Close()
+	auditor := &Auditor{Config: Config{Store: matchStore, Nodes: nodeapi.NewClient(func() *cluster.View { return &view }, nil)}}
+	t.Cleanup(auditor.Nodes.Close)
+	return auditor, match
+}
+
+func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing.T) {
+	var isDeleting atomic.Bool
+	var auditor *Auditor
+	var match store.Match
+	auditor, match = newAuditorOfEndedMatch(t, func(node string) {
+		if node == "c" && isDeleting.Load() {
+			deleted := match
+			deleted.MarkDeleted(time.Now())
+			if _, err := auditor.Store.PutMatch(t.Context(), deleted); err != nil {
+				t.Error(err)
+			}
+		}
+	})
 	for _, expected := range []protocol.ErrorCode{"", protocol.CodeUnknownMatch} {
 		_, _, err := auditor.DescribeRecording(t.Context(), match.Key())
 		testenv.RequireCode(t, err, expected)

@@ -1,10 +1,13 @@
 package replication
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
 func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
@@ -30,5 +33,33 @@ func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
 		if count := len(usages.listExpired(copies.EndedAt.Add(time.Minute))); count != test.expectedCount {
 			t.Errorf("with the limits %v, %d matches are expired; expected %d", test.limits, count, test.expectedCount)
 		}
+	}
+}
+
+func TestAuditDoesNotWaitForRetention(t *testing.T) {
+	auditor, _ := newAuditorOfEndedMatch(t, func(string) {})
+	auditor.ListArchives = func() (reports []membership.Report) {
+		for _, id := range []string{"a", "b", "c"} {
+			var report membership.Report
+			report.ID, report.Live = id, true
+			report.Load.Archive = &cluster.ArchiveHealth{Retention: cluster.Retention{MaxAge: time.Second}}
+			reports = append(reports, report)
+		}
+		return reports
+	}
+	auditor.GetClusterTime = func() (time.Time, bool) { return time.Now(), true }
+	started := make(chan struct{})
+	auditor.ExpireMatch = func(ctx context.Context, _ Expiry) error {
+		close(started)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	testenv.Must(auditor.auditMatches(ctx, ""))(t)
+	select {
+	case <-started:
+	case <-ctx.Done():
+		t.Error("retention did not start")
 	}
 }

@@ -64,6 +64,8 @@ type Match struct {
 	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
 	// the match has not ended since. Until then its changes may be repetitions, and cause no events.
 	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
+	// Guard, if set, is a further condition of the next write.
+	Guard RefusalGuard `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
 }
@@ -313,6 +315,9 @@ func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3
 		updateLive = clientv3.OpPut(liveKey, string(value))
 	}
 	operations = append(operations, clientv3.OpPut(historyKey, string(value)), updateLive)
+	if match.Guard.Key != "" {
+		conditions, match.Guard = append(conditions, hasRevision(match.Guard.Key, match.Guard.Revision)), RefusalGuard{}
+	}
 	match.Revision, err = s.commitTransaction(ctx, append(conditions, hasRevision(historyKey, match.Revision)), operations...)
 	if err != nil {
 		return Match{}, err
