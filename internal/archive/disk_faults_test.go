@@ -86,6 +86,7 @@ func (s *sequence) emptyTwoDisks(nodes []*deployedArchive) {
 	defer s.history.mutex.Unlock()
 	for key, match := range s.history.matches {
 		match.lacksQuorum = key.Name() != firstScheduledID
+		match.hasLostDisks = match.lacksQuorum
 	}
 }
 

@@ -42,6 +42,8 @@ type matchHistory struct {
 	// lacksQuorum is true if two nodes of the unfinished match have lost their disks, so nobody can tell what they held.
 	// It is also true if a restored coordinator chose two nodes that no longer existed, because too few others ran.
 	lacksQuorum bool
+	// hasLostDisks is true if two of its disks were emptied, so acknowledged frames are absent until one returns.
+	hasLostDisks bool
 	// isDestroyed is true if every copy of some acknowledged frames is gone.
 	isDestroyed  bool
 	mayBeDeleted bool
@@ -112,7 +114,7 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 	h.mutex.Lock()
 	recorded := h.ensureMatch(match.Key())
 	missing, isDeleted, lacksQuorum := maps.Clone(recorded.saved), recorded.mayBeDeleted, recorded.lacksQuorum
-	isDestroyed := recorded.isDestroyed
+	isDestroyed, hasLostDisks := recorded.isDestroyed, recorded.hasLostDisks
 	if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
 		recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
 	}
@@ -129,7 +131,7 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 			return fmt.Errorf("the replay of %s succeeded without %d acknowledged frames", match.Key(), len(missing)), nil
 		case errors.Is(err, io.EOF), isLoss && lacksQuorum && (len(missing) == 0 || isDestroyed):
 			return nil, nil
-		case isLoss && !isDeleted && !lacksQuorum:
+		case isLoss && !isDeleted && !hasLostDisks:
 			return fmt.Errorf("%w, and lacks %d acknowledged frames", err, len(missing)), nil
 		case err != nil:
 			return nil, fmt.Errorf("the replay of %s lacks %d acknowledged frames: %w", match.Key(), len(missing), err)

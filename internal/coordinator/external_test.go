@@ -70,8 +70,10 @@ func TestRestoreOfAnExternalEtcdIsNoticedAfterARestart(t *testing.T) {
 func checkExternalEtcdRestore(t *testing.T, restartsFirst bool) {
 	t.Parallel()
 	directory, backup := filepath.Join(t.TempDir(), "etcd"), filepath.Join(t.TempDir(), "etcd")
-	etcd, stopEtcd := startExternalEtcd(t, directory, anyLoopbackAddress)
-	address := etcd.Clients[0].Addr().String()
+	reservation := testenv.Must(localcluster.New(localcluster.Spec{Directory: t.TempDir(), Coordinators: 1, Origins: 1, Relays: 1}))(t)
+	t.Cleanup(reservation.Close)
+	address := reservation.Nodes[0].Public.String() // no other test can take it while etcd restarts
+	etcd, stopEtcd := startExternalEtcd(t, directory, address)
 	f := startWithExternalEtcd(t, address)
 	if loadCount := f.lastStore.LoadCount(); restartsFirst {
 		stopEtcd()
