@@ -26,6 +26,8 @@ type RecordingIndex struct {
 	// Interrupted is true while the match waits for its encoder to return. Segments then has every saved
 	// frame. If the encoder returns, those segments that the playlist does not list may be replaced.
 	Interrupted bool `json:"interrupted,omitempty"`
+	// Backfilling is true while saved frames are not listed, because the encoder may still fill a gap before them.
+	Backfilling bool `json:"backfilling,omitempty"`
 	// LastTimestamp is that of the last stored frame, which a live match lists only later.
 	LastTimestamp Microseconds `json:"last_timestamp_us"`
 	// Configs has one entry for each epoch with frames.

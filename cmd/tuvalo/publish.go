@@ -109,7 +109,7 @@ func (c *publishCommand) publishEpoch(
 ) error {
 	options := frames.GetOptions()
 	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
-	gate := &epochGate{client: clusterClient, match: c.Match, log: log}
+	gate := &epochGate{checkQuorum: func() error { return checkQuorum(ctx, clusterClient, c.Match) }, log: log}
 	options.OnSaveError = func(reason string) {
 		gate.isSavingStopped.Store(reason != "")
 		if reason == "" {

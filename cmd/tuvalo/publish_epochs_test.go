@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,21 +24,22 @@ func newTestGate(t *testing.T, handlers ...http.HandlerFunc) *epochGate {
 	}
 	gateClient := testenv.Must(client.New(client.Options{Coordinators: urls}))(t)
 	t.Cleanup(gateClient.Close)
-	return &epochGate{client: gateClient, match: "final", log: &ackLog{}}
+	return &epochGate{checkQuorum: func() error { return checkQuorum(t.Context(), gateClient, "final") }}
 }
 
 func TestEpochGateHoldsFewKeyframes(t *testing.T) {
 	for name, isQuorumAnswered := range map[string]bool{"silent coordinators": false, "slow saving": true} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := &epochGate{log: &ackLog{frameCount: 1}}
-			result := make(chan error)
-			if isQuorumAnswered {
-				close(result)
-			}
+			gate := &epochGate{log: &ackLog{frameCount: 1}, checkQuorum: func() error {
+				if !isQuorumAnswered {
+					<-t.Context().Done()
+				}
+				return nil
+			}}
 			var blocked time.Duration
 			for range 120 {
 				start := time.Now()
-				if gate.quorumResult = result; gate.canCloseEpoch(t.Context(), true) {
+				if gate.canCloseEpoch(t.Context(), true) {
 					t.Fatalf("%s: the epoch may close", name)
 				}
 				blocked += time.Since(start)
@@ -56,6 +59,25 @@ func TestEpochGateLeavesACoordinatorWithoutAQuorum(t *testing.T) {
 		}
 		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnavailable, "no quorum"))
 	}
-	testenv.RequireCode(t, newTestGate(t, isolated).checkQuorum(t.Context()), protocol.CodeUnavailable)
-	testenv.RequireNoError(t, newTestGate(t, isolated, func(http.ResponseWriter, *http.Request) {}).checkQuorum(t.Context()))
+	testenv.RequireCode(t, newTestGate(t, isolated).checkQuorum(), protocol.CodeUnavailable)
+	testenv.RequireNoError(t, newTestGate(t, isolated, func(http.ResponseWriter, *http.Request) {}).checkQuorum())
+}
+
+func TestEpochGateIgnoresALateAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int32
+		gate := &epochGate{checkQuorum: func() error {
+			if callCount.Add(1) > 1 {
+				return errors.New("connection refused")
+			}
+			time.Sleep(2 * epochChangeTimeout)
+			return nil
+		}}
+		for callCount.Load() < 2 {
+			if gate.canCloseEpoch(t.Context(), false) {
+				t.Fatal("the epoch may close although the coordinator has since crashed")
+			}
+			time.Sleep(2 * time.Second)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -308,7 +309,7 @@ func TestBurstsWithOneTimestampKeepTheDuration(t *testing.T) {
 // ffmpeg holds its timestamps, or advances them by one tick, until a source that has stepped back catches up.
 func TestStoppedTimestampsLeaveTheLaterSpeedUnchanged(t *testing.T) {
 	const frameInterval = 20 * time.Millisecond
-	for _, tick := range []time.Duration{0, 11 * time.Microsecond} {
+	for _, tick := range []time.Duration{0, 11 * time.Microsecond, time.Millisecond} {
 		var input []time.Duration
 		for index, timestamp := 0, time.Duration(0); index < 900; index++ {
 			if timestamp += frameInterval; index/300 == 1 {
@@ -322,6 +323,30 @@ func TestStoppedTimestampsLeaveTheLaterSpeedUnchanged(t *testing.T) {
 				t.Errorf("with a tick of %v, frame %d follows after %v, expected %v", tick, index, step, frameInterval)
 				break
 			}
+		}
+	}
+}
+
+// Frames are stamped on arrival, in bursts that the network splits and sometimes stalls.
+func TestTimestampsOfSplitBurstsStayNearTheInput(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		frameRate, burstSize := []int{25, 30, 60, 120}[random.IntN(4)], 1+random.IntN(60)
+		period, splitChance := time.Duration(burstSize)*time.Second/time.Duration(frameRate), random.Float64()/5
+		var input []time.Duration
+		var arrival time.Duration
+		for index := 1; index < 120*frameRate; index++ {
+			arrival = max(arrival, time.Duration(index/burstSize)*period)
+			if index == 30*frameRate {
+				arrival += 5 * time.Second
+			} else if random.Float64() < splitChance {
+				arrival += time.Duration(1+random.IntN(10)) * time.Millisecond
+			}
+			input = append(input, arrival)
+		}
+		frames, _ := requireFrames(t, buildIVF(t, input...))
+		if lead := frames[len(input)].Timestamp - arrival; lead < -time.Millisecond || lead > period+time.Second/2 {
+			t.Errorf("seed %d, %d fps in bursts of %d: the last frame leads the input by %v", seed, frameRate, burstSize, lead)
 		}
 	}
 }

@@ -56,10 +56,10 @@ type OutputFile struct {
 	// Interrupted, once closed, limits how long WriteFrame waits for the reader of a pipe. It may be nil.
 	Interrupted <-chan struct{}
 
-	file    *os.File
-	writer  interface{ WriteFrame(*protocol.Frame) error }
-	codec   codec.Name
-	display protocol.Display
+	file        *os.File
+	writer      interface{ WriteFrame(*protocol.Frame) error }
+	codec       codec.Name
+	firstConfig protocol.StreamConfig
 	// isAbandoned is true if a write is still blocked, and so owns the fields above.
 	isAbandoned bool
 }
@@ -99,20 +99,21 @@ func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.F
 			frame.Epoch, config.Codec)
 	}
 	if _, isMovie := o.writer.(*isobmff.Writer); isMovie {
-		if err := CheckSameDisplay(o.display, config); err != nil {
+		if err := CheckSameDisplay(o.firstConfig, config); err != nil {
 			return err
 		}
 	}
 	return o.writer.WriteFrame(frame)
 }
 
-// CheckSameDisplay returns an error unless the epoch with config can continue an MP4 track that has display.
-func CheckSameDisplay(display protocol.Display, config protocol.StreamConfig) error {
-	if config.Display == display {
+// CheckSameDisplay returns an error unless the epoch with config can continue an MP4 track that began with first.
+func CheckSameDisplay(first, config protocol.StreamConfig) error {
+	// Chromium takes the colors of VP9 from the track, and not from the bitstream.
+	if config.Display == first.Display && (config.ColorSpace == first.ColorSpace || codec.FindName(config.Codec) != codec.VP9) {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeBadRequest,
-		"epoch %d changes the rotation, mirroring or aspect ratio, of which an MP4 file has only one; "+
+		"epoch %d changes the rotation, mirroring, aspect ratio or VP9 color space, of which an MP4 file has only one; "+
 			"export each part with from and to", config.Epoch)
 }
 
@@ -122,7 +123,7 @@ func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protoc
 	if extension == MP4Extension {
 		movie, err = isobmff.NewMovie(config, keyframe.Payload)
 	}
-	o.codec, o.display, o.file = codec.FindName(config.Codec), config.Display, os.Stdout
+	o.codec, o.firstConfig, o.file = codec.FindName(config.Codec), config, os.Stdout
 	if err == nil && o.Path != "-" {
 		o.file, err = os.Create(o.Path)
 	}

@@ -110,3 +110,13 @@ func FuzzPackageKeyframe(f *testing.F) {
 		}
 	})
 }
+
+func TestVP9MP4RefusesASecondColorSpace(t *testing.T) {
+	frames, _ := requireFrames(t, mediatest.EncodePattern(t, 1, twoLayerVP9))
+	output, config := OutputFile{Path: filepath.Join(t.TempDir(), "output.mp4")}, frames[0].Config
+	defer output.Close()
+	keyframe := protocol.Frame{Payload: frames[0].Payload}
+	testenv.RequireNoError(t, output.WriteFrame(config, &keyframe))
+	config.ColorSpace.FullRange, keyframe.Timestamp = !config.ColorSpace.FullRange, time.Second
+	testenv.RequireErrorContains(t, output.WriteFrame(config, &keyframe), "color space")
+}

@@ -3,6 +3,8 @@ package media
 import (
 	"cmp"
 	"time"
+
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -11,14 +13,17 @@ const (
 	maxFrameGapSeconds = 60
 	// maxFrameIntervalSeconds keeps a pause from being taken for the frame rate.
 	maxFrameIntervalSeconds = 0.1
-	// meanFrameCount is the number of recent frames that determine the mean interval.
-	meanFrameCount = 60
-	// A step below maxTickSeconds is a repeat that a muxer has made increase.
-	maxTickSeconds = 0.0005
-	// minFrameStepSeconds is just below the interval of the highest frame rate in whole milliseconds.
-	minFrameStepSeconds = 0.0039
-	// maxBurstErrorSeconds is how much longer than its gap a burst may be.
-	maxBurstErrorSeconds = 0.25
+	// A shorter step is a repeat that a muxer has made increase. Until a longer one has
+	// been seen, the limit is maxInitialTickSeconds, so that an excessive frame rate is refused.
+	maxTickSeconds, maxInitialTickSeconds = 0.0025, 0.0005
+	// maxCatchUpSeconds is how far repeats may lead the input without a preceding pause, and still be repaid by regular frames.
+	maxCatchUpSeconds = 0.25
+	// After steadyFrameCount regular steps, no gap is expected that would repay the repeats.
+	steadyFrameCount = 10
+	// catchUpRatio shortens the bursts of an input that is still behind after a gap.
+	catchUpRatio = 0.75
+	// Progress per frame above stallRatio times its mean over meanFrameCount frames is a stall.
+	stallRatio, meanFrameCount = 1.5, 300
 )
 
 // timeline maps a container's timestamps, which may repeat, wrap or restart, to
@@ -35,14 +40,45 @@ type timeline struct {
 	// isDiscontinuous is true if the latest frame has changed offset.
 	isDiscontinuous bool
 
-	// A run is the frames from one input step of at least minFrameStepSeconds until the next.
-	runLength int
-	// stepBeforeRun is that step, and runStart the output for the run's first frame, in seconds.
-	stepBeforeRun, runStart float64
-	highestInput            float64
-	// meanInterval is the input's progress per frame over sampleCount frames, in seconds.
-	meanInterval float64
-	sampleCount  int
+	highestInput float64
+	// followedStep is the longest recent step of the input that the output has followed.
+	followedStep float64
+	// regularCount is the number of consecutive steps that were no repeats.
+	regularCount int
+	bursts       burstMeter
+}
+
+// burstMeter measures the input's progress per frame from one long step to the next, which
+// makes it independent of how a burst is split. Without bursts, every step is long.
+type burstMeter struct {
+	longStep, maxStep, progress float64
+	frameCount                  int
+	// mean is the progress per frame of about sampleCount frames, and spacing the step for repeats.
+	// All are 0 before the first long step.
+	mean, spacing float64
+	sampleCount   int
+}
+
+func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
+	m.progress, m.maxStep, m.frameCount = m.progress+step, max(m.maxStep, step), m.frameCount+1
+	if m.progress > m.longStep { // that step was a stall
+		m.longStep = m.maxStep
+	}
+	if !isRegular || isBehind && step < m.longStep/2 {
+		return
+	}
+	measured := m.progress / float64(m.frameCount)
+	spacing := min(measured, maxFrameIntervalSeconds)
+	if measured > stallRatio*cmp.Or(m.mean, measured) {
+		spacing = 0 // a burst after a stall belongs in the time that has already passed
+	} else if isBehind {
+		spacing *= catchUpRatio
+	}
+	sampleCount := min(m.sampleCount, meanFrameCount) + m.frameCount
+	*m = burstMeter{
+		longStep: step, spacing: max(spacing, 1.0/protocol.MaxFrameRate), sampleCount: sampleCount,
+		mean: m.mean + (measured-m.mean)*float64(m.frameCount)/float64(sampleCount),
+	}
 }
 
 // mapTimestamp keeps each plausible step of the input, and replaces any other with the expected one.
@@ -55,50 +91,41 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	t.isMapped, t.timeBase = true, timeBase
 	step, wasRepeat := inputSeconds+t.offset-t.seconds, t.isRepeat
 	inputStep := inputSeconds - t.highestInput
-	t.isRepeat = wasMapped && (step < time.Microsecond.Seconds() || inputStep < maxTickSeconds)
-	endsRun := inputStep >= minFrameStepSeconds
-	// A burst has a gap of its own length before or after it. Without one, the input's clock had stopped.
-	hadStopped := endsRun && t.isRepeat && t.seconds-t.runStart > max(t.stepBeforeRun, inputStep)+maxBurstErrorSeconds
-	if !wasMapped || step > maxStep || inputStep <= -t.interval || hadStopped {
+	isRegular := inputStep >= maxTickSeconds
+	isTick := !isRegular && (inputStep < maxInitialTickSeconds || t.bursts.mean > 0)
+	t.isRepeat = wasMapped && (step < time.Microsecond.Seconds() || isTick)
+	if !wasMapped || step > maxStep || inputStep <= -t.interval {
 		timestamp := t.advance(t.interval)
 		t.offset, t.highestInput, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, wasMapped
-		t.startRun(0)
 		return timestamp
 	}
+	spacing := cmp.Or(t.bursts.spacing, t.interval)
 	t.highestInput = max(t.highestInput, inputSeconds)
-	if endsRun {
-		t.addRunToMean(inputStep)
-		defer t.startRun(inputStep)
+	t.bursts.addStep(max(inputStep, 0), isRegular, t.isRepeat)
+	if t.regularCount++; !isRegular {
+		t.regularCount = 0
 	}
-	t.runLength++
-	// Repeats leave offset alone and take less time than their share, so later frames keep their times.
-	switch meanInterval := cmp.Or(t.meanInterval, t.interval); {
+	// Repeats leave offset alone, so the gap after a burst repays them, and later frames keep their times.
+	switch {
 	case !t.isRepeat:
-		if !wasRepeat {
+		if t.followedStep = max(inputStep, t.followedStep-inputStep); !wasRepeat {
 			t.interval = min(step, maxFrameIntervalSeconds)
 		}
 		return t.advance(step)
 	case !wasRepeat:
 		return t.advance(t.interval / 2)
-	case inputStep >= maxTickSeconds: // the input advances, but is still behind the earlier repeats
-		return t.advance(meanInterval / 2)
-	default:
-		return t.advance(meanInterval)
+	case !isRegular:
+		return t.advance(spacing)
+	case t.regularCount == 1:
+		return t.advance(min(inputStep, spacing))
+	case -step <= t.followedStep+maxCatchUpSeconds:
+		return t.advance(inputStep / 2)
 	}
-}
-
-func (t *timeline) startRun(stepSeconds float64) {
-	t.runLength, t.stepBeforeRun, t.runStart = 1, stepSeconds, t.seconds
-}
-
-// addRunToMean divides the step that ends a run, or the gap before a burst, among its frames.
-func (t *timeline) addRunToMean(stepSeconds float64) {
-	if t.runLength > 1 {
-		stepSeconds = max(stepSeconds, t.stepBeforeRun)
+	timestamp := t.advance(inputStep)
+	if t.regularCount >= steadyFrameCount { // the input's clock had stopped
+		t.offset, t.bursts = t.seconds-inputSeconds, burstMeter{}
 	}
-	interval := min(stepSeconds/float64(t.runLength), maxFrameIntervalSeconds)
-	t.sampleCount = min(t.sampleCount, meanFrameCount) + t.runLength
-	t.meanInterval += (interval - t.meanInterval) * float64(t.runLength) / float64(t.sampleCount)
+	return timestamp
 }
 
 // advance returns the timestamp of a frame that is displayed stepSeconds after the previous one.

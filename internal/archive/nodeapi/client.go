@@ -39,7 +39,7 @@ type Client struct {
 
 	getView    func() *cluster.View
 	httpClient *http.Client
-	// failureTimes maps a node to the clock.Now of its last failure in readFromAny.
+	// failureTimes maps a node to its last readFailure in readFromAny.
 	failureTimes *sync.Map
 }
 

@@ -98,28 +98,38 @@ func (c *Client) ReadSamples(ctx context.Context, replicas []Replica, query Fram
 	})
 }
 
+type readFailure struct {
+	time time.Duration
+	// hadResult is true if the node was only slow, or failed partway.
+	hadResult bool
+}
+
 // readFromAny returns the first result of read that is not empty, from the replicas that hold query.First.
 // Nodes that have failed recently come last, so that a paused one delays a series of reads only once.
 func readFromAny[T any](
 	ctx context.Context, c *Client, replicas []Replica, query FramesQuery, read func(node string) ([]T, error),
 ) ([]T, error) {
-	var preferred, penalized []string
+	var preferred, slow, penalized []string
 	for index := range replicas {
 		node := replicas[index].Node
-		failedAt, hasFailed := c.failureTimes.Load(node)
+		stored, _ := c.failureTimes.Load(node)
+		failure, hasFailed := stored.(readFailure)
+		hasFailed = hasFailed && clock.Now()-failure.time < failurePenalty
 		switch {
 		case !replicas[index].Summary.GetEpoch(query.Epoch).Frames.Contains(query.First):
-		case hasFailed && clock.Now()-failedAt.(time.Duration) < failurePenalty:
+		case hasFailed && failure.hadResult:
+			slow = append(slow, node)
+		case hasFailed:
 			penalized = append(penalized, node)
 		default:
 			preferred = append(preferred, node)
 		}
 	}
 	var failures []error
-	for _, node := range slices.Concat(preferred, penalized) {
+	for _, node := range slices.Concat(preferred, slow, penalized) {
 		result, err := read(node)
 		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
-			c.failureTimes.Store(node, clock.Now())
+			c.failureTimes.Store(node, readFailure{clock.Now(), len(result) > 0})
 		}
 		if len(result) > 0 || ctx.Err() != nil {
 			return result, ctx.Err()

@@ -3,6 +3,7 @@ package nodeapi
 import (
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +50,27 @@ func TestBatchesLeaveASlowNode(t *testing.T) {
 		frames := testenv.Must(client.ReadBatch(t.Context(), replicas, query))(t)
 		if elapsed := time.Since(start); len(frames) != testFrameCount || elapsed > ResponseTimeout {
 			t.Errorf("the second batch has %d frames after %v", len(frames), elapsed)
+		}
+	})
+}
+
+func TestSlowNodePrecedesOneThatSentNothing(t *testing.T) {
+	query := FramesQuery{Epoch: 1, Range: record.Range{First: 1, Last: 1}}
+	summary := record.Summary{Epochs: []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{query.Range}}}}
+	replicas := []Replica{{Node: "paused", Summary: summary}, {Node: "slow", Summary: summary}}
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient(nil, nil)
+		var asked []string
+		for range 3 {
+			testenv.Must(readFromAny(t.Context(), client, replicas, query, func(node string) ([]int, error) {
+				if asked = append(asked, node); node == "paused" {
+					return nil, errStalled
+				}
+				return []int{1}, errSlowBatch
+			}))(t)
+		}
+		if expected := []string{"paused", "slow", "slow", "slow"}; !slices.Equal(asked, expected) {
+			t.Errorf("asked %v, expected %v", asked, expected)
 		}
 	})
 }

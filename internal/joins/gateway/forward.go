@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -57,7 +58,11 @@ func newForwarder(runtime *node.Runtime) *forwarder {
 	return &forwarder{
 		runtime: runtime, coordinators: httpapi.NewRandomServerList(runtime.Coordinators),
 		coordinatorClients: newClientPair(runtime.Security.InternalClientTLS(cluster.RoleCoordinator),
-			func(transport *http.Transport) http.RoundTripper { return forwardingTransport{transport, runtime} }),
+			func(transport *http.Transport) http.RoundTripper {
+				public := transport.Clone()
+				public.TLSClientConfig = runtime.Security.PublicClientTLS()
+				return forwardingTransport{transport, public, runtime}
+			}),
 		peerClients: newClientPair(runtime.Security.PublicClientTLS(),
 			func(transport *http.Transport) http.RoundTripper { return transport }),
 		requestCount: promauto.With(runtime.Metrics).NewCounter(prometheus.CounterOpts{
@@ -142,14 +147,19 @@ func (f *forwarder) readBody(request *http.Request) ([]byte, error) {
 
 // forwardingTransport sends a request for a coordinator's internal URL to snapshot.ForwardPrefix.
 type forwardingTransport struct {
-	*http.Transport
-	runtime *node.Runtime
+	internal, public *http.Transport
+	runtime          *node.Runtime
+}
+
+func (t forwardingTransport) CloseIdleConnections() {
+	t.internal.CloseIdleConnections()
+	t.public.CloseIdleConnections()
 }
 
 // RoundTrip uses the public URL of a coordinator that has no ForwardPrefix, as during a rolling upgrade.
 func (t forwardingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	internalURL, target := request.URL.Scheme+"://"+request.URL.Host, request.URL.RequestURI()
-	response, err := t.sendTo(request, t.runtime.Self.Cluster.AddToURL(internalURL+snapshot.ForwardPrefix+target))
+	response, err := sendTo(t.internal, request, t.runtime.Self.Cluster.AddToURL(internalURL+snapshot.ForwardPrefix+target))
 	if err != nil || response.Header.Get(snapshot.ForwardedHeader) != "" {
 		return response, err
 	}
@@ -157,13 +167,17 @@ func (t forwardingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	_ = response.Body.Close()
 	for _, coordinator := range t.runtime.Membership.View().Nodes {
 		if coordinator.Role == cluster.RoleCoordinator && coordinator.InternalURL == internalURL {
-			return t.sendTo(request, coordinator.PublicURL+target)
+			response, err := sendTo(t.public, request, coordinator.PublicURL+target)
+			if _, isRefused := errors.AsType[*tls.CertificateVerificationError](err); isRefused { // a node certificate may lack the host
+				return sendTo(t.internal, request, coordinator.PublicURL+target)
+			}
+			return response, err
 		}
 	}
 	return nil, protocol.Errorf(protocol.CodeUnavailable, "a coordinator does not accept forwarded requests")
 }
 
-func (t forwardingTransport) sendTo(request *http.Request, address string) (response *http.Response, err error) {
+func sendTo(transport *http.Transport, request *http.Request, address string) (response *http.Response, err error) {
 	request = request.Clone(request.Context())
 	request.Host = ""
 	request.URL, err = url.Parse(address)
@@ -173,5 +187,5 @@ func (t forwardingTransport) sendTo(request *http.Request, address string) (resp
 	if err != nil {
 		return nil, err
 	}
-	return t.Transport.RoundTrip(request)
+	return transport.RoundTrip(request)
 }

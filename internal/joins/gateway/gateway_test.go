@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -36,6 +37,7 @@ type fixture struct {
 	credentials       string
 	coordinator       *http.ServeMux
 	tlsConfig         *tls.Config
+	publicTLSConfig   *tls.Config // replaces tlsConfig for later servers
 	internalURL       string
 	coordinatorServer *httptest.Server
 }
@@ -60,9 +62,9 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) startServer(handler http.Handler) *httptest.Server {
-	server := httptest.NewUnstartedServer(handler)
+	server, config := httptest.NewUnstartedServer(handler), cmp.Or(f.publicTLSConfig, f.tlsConfig)
 	// httptest would give its own certificate to a client that sends no server name.
-	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return f.tlsConfig, nil }}
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return config, nil }}
 	server.StartTLS()
 	f.t.Cleanup(server.Close)
 	return server
@@ -158,7 +160,17 @@ func TestLargeBodyNeedsAnAdminToken(t *testing.T) {
 }
 
 func TestCoordinatorWithoutForwardPrefixIsAskedAtItsPublicURL(t *testing.T) {
+	checkPublicFallback(t, newFixture(t))
+}
+
+// The relay's certificate stands for one that is valid for the host, but is not a coordinator's node certificate.
+func TestPublicURLMayHaveAPublicCertificate(t *testing.T) {
 	f := newFixture(t)
+	f.publicTLSConfig = f.runtime.Security.PublicServerTLS()
+	checkPublicFallback(t, f)
+}
+
+func checkPublicFallback(t *testing.T, f *fixture) {
 	publicURL := f.startServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var schedule protocol.Schedule
 		if httpapi.ReadJSON(request, maxBodySize, &schedule) == nil && schedule.Title == "Final" &&

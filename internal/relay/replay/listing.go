@@ -42,6 +42,7 @@ func newListing(p *plan, frames frameIndex) *listing {
 		l.index = cutSegments(p, frames, true)
 		l.index.Complete, l.index.Interrupted = false, true
 	}
+	l.index.Backfilling = l.isWaitingForBackfill()
 	l.getPlaylist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(l.settled, isComplete)) })
 	l.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&l.index) })
 	return l

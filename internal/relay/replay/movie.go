@@ -29,7 +29,7 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 		segments = segments[:end]
 	case l.index.Error != nil:
 		return nil, publicError{l.index.Error}
-	case l.isWaitingForBackfill() && findSegmentAfter(segments, requested.to) < 0:
+	case l.index.Backfilling && findSegmentAfter(segments, requested.to) < 0:
 		return nil, newPublicError("the encoder of match %s may still fill a gap in the requested range", l.plan.info.Match)
 	}
 	for index, segment := range slices.Backward(segments) {
@@ -43,7 +43,7 @@ func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error)
 			return nil, l.plan.checkLoss(protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First - 1})
 		}
 		first, config := l.plan.getConfig(segments[0].Epoch), l.plan.getConfig(segment.Epoch)
-		if err := cmp.Or(checkSameCodec(first.Codec, config), media.CheckSameDisplay(first.Display, config)); err != nil {
+		if err := cmp.Or(checkSameCodec(first.Codec, config), media.CheckSameDisplay(first, config)); err != nil {
 			return nil, err
 		}
 	}
