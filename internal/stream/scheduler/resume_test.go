@@ -168,3 +168,41 @@ func TestFirstPauseOfANewConnectionMakesNoFrameLate(t *testing.T) {
 		t.Errorf("%d viewers received a late frame; expected 0", count)
 	}
 }
+
+func TestResumerCatchesUpWithAStreamOfOnlyKeyframes(t *testing.T) {
+	const resumeSequence, recoveredSequence, lastSequence = 120, 150, 300
+	for _, frameSize := range []int{5, 100, 1000, 3000, 10_000, 30_000} {
+		f := newFixture(Options{})
+		var cursor protocol.Cursor
+		sentCount := 0
+		for sequence := uint32(1); sequence <= lastSequence; sequence++ {
+			f.now = time.Duration(sequence) * 30 * millisecond
+			frame := protocol.Frame{Payload: f.payload[:frameSize], FrameHeader: protocol.FrameHeader{
+				FrameID: protocol.FrameID{Epoch: 1, Sequence: sequence}, Timestamp: f.now, CaptureTime: f.now,
+			}}
+			switch sequence {
+			case 1:
+				f.ring.SetConfig(protocol.StreamConfig{Epoch: 1})
+				cursor.Advance(&frame.FrameHeader)
+			case resumeSequence:
+				f.Init(f.now, Options{Cursor: cursor})
+			}
+			f.ring.Append(f.now, &frame)
+			for sequence >= resumeSequence {
+				send, ok := f.Next(f.now, f.ring.Snapshot())
+				if !ok {
+					break
+				} else if send.Complete && send.Frame.Sequence > recoveredSequence {
+					sentCount++
+				}
+			}
+			ack := protocol.Ack{ByteCount: f.link.sentBytes, ReceiveTime: f.now + millisecond}
+			if err := f.HandleAck(ack.ReceiveTime, ack); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if expected := lastSequence - recoveredSequence; sentCount != expected {
+			t.Errorf("frames of %d bytes: sent %d of the last %d", frameSize, sentCount, expected)
+		}
+	}
+}

@@ -69,8 +69,9 @@ type Subscriber struct {
 	// started is true once a frame was completed since Init or Resume.
 	started bool
 	// referenceLost is true from a dropped base frame until the next whole frame.
-	// sheddingGOP is true if the link was the cause.
+	// sheddingGOP is true if the link was the cause, and keyframeLost if a keyframe was among the drops.
 	referenceLost, sheddingGOP bool
+	keyframeLost               bool
 	state                      linkState
 	// hasNewerKeyframe is true if the ring holds a keyframe after the latest frame considered.
 	hasNewerKeyframe bool
@@ -120,7 +121,7 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 		s.cursor.BaseSequence = 0
 	}
 	s.index, s.chunkIndex, s.startTime, s.wakeTime = 0, 0, now, Never
-	s.started, s.referenceLost, s.sheddingGOP = false, false, false
+	s.started, s.referenceLost, s.sheddingGOP, s.keyframeLost = false, false, false, false
 }
 
 // HandleAck consumes an acknowledgement read at now. It returns a CodeBadAck
@@ -159,7 +160,7 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 	if s.chunkIndex++; send.Complete {
 		s.cursor.Advance(&frame.FrameHeader)
 		s.index, s.chunkIndex = s.index+1, 0
-		s.started, s.referenceLost, s.sheddingGOP = true, false, false
+		s.started, s.referenceLost, s.sheddingGOP, s.keyframeLost = true, false, false, false
 		s.history.sent[frame.Kind]++
 	}
 	return send, true

@@ -62,7 +62,8 @@ func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, 
 	case s.isJoining() && s.isNextToHole(snapshot, frame):
 		return DropKeyframeSkip, true
 	case s.state != stateReduced && !s.isJoining():
-		return 0, false
+		// While a late keyframe waited for its expiry, the next one of a very short GOP would become late too.
+		return DropKeyframeSkip, !s.relay && s.keyframeLost && s.hasNewerKeyframe && !s.arrivesInTime(now, frame)
 	case s.index < snapshot.KeyframeIndex && s.shouldSkipToKeyframe(now, snapshot, frame):
 		return DropKeyframeSkip, true
 	}
@@ -110,6 +111,7 @@ func (s *Subscriber) recordDrop(now time.Duration, frame *ring.Frame, reason Dro
 		s.drops[reason]++
 	}
 	s.referenceLost = s.referenceLost || frame.Kind.IsBase()
+	s.keyframeLost = s.keyframeLost || frame.Kind == protocol.Keyframe
 	if s.state == stateReduced && reason != DropLayerLimit && (reason != DropMissingReference || s.sheddingGOP) {
 		s.sheddingGOP = s.sheddingGOP || frame.Kind.IsBase()
 		s.history.recordShed(now, frame)
