@@ -18,9 +18,9 @@ const (
 	caseTimeout       = "5m"
 )
 
-// RunIsolated runs testCase in parallel with the other cases, in a copy of the test process that has
-// its own network, mount and PID namespaces. t must be a top-level test. The kernel kills every
-// process of the case when it returns.
+// RunIsolated runs testCase in a copy of the test process that has its own network, mount and PID
+// namespaces. t must be a top-level test. The kernel kills every process of the case when it returns.
+// A case with real-time deadlines must not call t.Parallel, so that it runs alone.
 func RunIsolated(t *testing.T, testCase func()) {
 	t.Helper()
 	if !strings.HasPrefix(t.Name(), "TestKnownBug") || strings.Contains(t.Name(), "/") {
@@ -31,7 +31,6 @@ func RunIsolated(t *testing.T, testCase func()) {
 		return
 	}
 	testenv.RequireRoot(t)
-	t.Parallel()
 	// The trailing exit prevents an exec, so that bash stays process 1 and reaps orphans.
 	command := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "unshare"),
 		"--net", "--mount", "--pid", "--mount-proc", "--kill-child", "bash", "-c", `ip link set lo up && "$@"; exit`, "bash",

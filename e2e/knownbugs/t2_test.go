@@ -29,6 +29,7 @@ func runSeededTests(t *testing.T, failurePattern string, arguments ...string) (f
 // A change of the publisher can move the failures to other seeds. Run its package with -seeds 400 to find them.
 func TestKnownBugT2UplinkTestsFailBeyondTheirDefaultSeeds(t *testing.T) {
 	const lastMessagePattern = `--- FAIL: \S+/seed_.*\n(?: {8}(.*)\n)+`
+	t.Parallel()
 	RunIsolated(t, func() {
 		failures := runSeededTests(t, lastMessagePattern, "../../internal/session/publication", "-seeds=400",
 			"-run=^Test(ViewersRecoverFromAnUplinkFault|OriginFaultCostsNoFrame)/^seed_(64|73|101|178|181|311|356|379)$")
@@ -38,6 +39,7 @@ func TestKnownBugT2UplinkTestsFailBeyondTheirDefaultSeeds(t *testing.T) {
 
 func TestKnownBugT2SchedulerPropertiesFailBeyondTheirDefaultSeeds(t *testing.T) {
 	const symptom = `^(a fast viewer missed frames|frames were late|frames are still dropped long after the link recovered)$`
+	t.Parallel()
 	RunIsolated(t, func() {
 		failures := runSeededTests(t, `_test\.go:\d+: (.*)`, "../../internal/stream/scheduler", "-seeds=72",
 			"-run=^Test(Fast(Viewers|Subscribers)LoseNoFrame|NoFrameIsLateOnASteadyLink|DeliveryRecoversFromArbitraryConditions)")

@@ -5,7 +5,6 @@ package archive
 import (
 	"testing"
 
-	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/testing/knownbug"
 )
 
@@ -14,10 +13,7 @@ func TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart(t *testing.T)
 	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
 	c.cutPower(nodeIDs...)
 	c.restorePower("a", "b")
-	var failures []string
-	if actual := c.formatReplay("m", client.ReplayOptions{}); actual != "map[1:[{1 10}]] [] complete" {
-		failures = append(failures, actual)
-	}
+	failures := c.listReplayFailures("map[1:[{1 10}]] [] complete")
 	if _, err := c.service.SealEpoch(t.Context(), c.getMatch("m")); err != nil {
 		failures = append(failures, err.Error())
 	}

@@ -1,0 +1,34 @@
+//go:build knownbugs
+
+package archive
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/knownbug"
+)
+
+// The unsigned path redirects to a URL token of 3c65ee8 before the upgrade, and to a current one after it.
+func TestKnownBugWA51DownloadThatResumesWithANewURLIsCorrupt(t *testing.T) {
+	c := startWithoutRepair(t, 1)
+	c.saveGOP(vp9Config, vp9Keyframe, []byte("delta frame"))
+	downloadFile := func(claimed cluster.MatchRecord) []byte {
+		response := c.startRelayWithToken(c.getMatch("m"), claimed, time.Time{})("recording.mp4?from=10s")
+		if response.Code != http.StatusOK {
+			t.Fatalf("status %d: %s", response.Code, response.Body)
+		}
+		return response.Body.Bytes()
+	}
+	before, after := downloadFile(cluster.MatchRecord{Assignment: cluster.Assignment{Match: "m"}}), downloadFile(c.getMatch("m"))
+	var failures []string
+	offset := min(len(before), len(after)) / 2
+	if resumed := slices.Concat(before[:offset], after[offset:]); !bytes.Equal(resumed, before) && !bytes.Equal(resumed, after) {
+		failures = append(failures, "the resumed file mixes two layouts")
+	}
+	knownbug.Bug{ID: "WA51", Symptom: "mixes two layouts"}.ExpectFailures(t, failures)
+}

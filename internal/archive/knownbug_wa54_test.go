@@ -1,0 +1,45 @@
+//go:build knownbugs
+
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/knownbug"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestKnownBugWA54RebuiltIndexesDenyTheFramesOfAnAbsentSegment(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 10)
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.cutPower("c")
+	for last := uint32(20); last <= 1000; last += 10 {
+		w.appendFrames(last-9, last).waitForState(fmt.Sprintf("[{1 %d}]", last))
+	}
+	w.finishMatch(1000)
+	c.waitForSummary(func(held *record.Summary) bool { return !held.Manifest.EndedAt.IsZero() }, "a", "b")
+	c.nodes["a"].stop()
+	c.nodes["b"].stop()
+	for _, disk := range []*archivetest.Disk{c.nodes["a"].disk, c.nodes["b"].disk} {
+		testenv.RequireNoError(t, disk.RemoveAll(archivetest.Directory+"/index"))
+		for path, content := range disk.ReadFiles(t, archivetest.SegmentDirectory) {
+			if bytes.Contains(content, archivetest.NewFrame("m", 1, 500).Payload) {
+				testenv.RequireNoError(t, disk.Remove(path))
+			}
+		}
+	}
+	c.restorePower(nodeIDs...)
+	c.waitForRepair("m", 10, nodeIDs...)
+	var failures []string
+	if actual := c.formatReplay("m", client.ReplayOptions{}); !strings.HasSuffix(actual, "data_loss") {
+		failures = append(failures, actual)
+	}
+	knownbug.Bug{ID: "WA54", Symptom: `\d\}\] complete$`}.ExpectFailures(t, failures)
+}
