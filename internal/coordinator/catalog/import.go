@@ -153,6 +153,11 @@ func (b *importBatch) resolveRecord(
 	}
 	b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
 	if isMissing && match.State != protocol.MatchDeleted {
+		// A disk may have been emptied while no record existed. updateRecord marks only a set that it changes.
+		if len(match.Archives) > 0 && match.Version == b.backup[key].Version {
+			match.Version++
+			match.RecoveredVersion = match.Version
+		}
 		isMissing, err = b.prepareRestoredMatch(ctx, match, replicas)
 		isChanged = isMissing
 	}

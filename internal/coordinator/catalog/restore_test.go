@@ -84,3 +84,21 @@ func TestStoredNodesCountAsUncomparedAtOnce(t *testing.T) {
 	testenv.RequireNoError(t, f.RegisterNodes(t.Context(), []string{"a4", "a5"}))
 	testenv.RequireCode(t, testenv.Must(f.LookUpMatch(t.Context(), "final"))(t).Doubt, protocol.CodeUnavailable)
 }
+
+// Without RecoveredVersion, a disk that was emptied while etcd lacked the record would prove the absence of frames.
+func TestRestoredReplicaSetCountsAsRecovered(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	for id, downIDs := range map[string][]string{"with-replica": {"a0", "a1"}, "without-replica": holderIDs} {
+		f.setDownNodes()
+		match := cluster.MatchRecord{State: protocol.MatchLive}
+		match.Match, match.Incarnation, match.Epoch, match.Archives = id, f.saveMatch(id), 1, holderIDs
+		f.setDownNodes(downIDs...)
+		for range 2 {
+			testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{match}))(t)
+			if set := f.findMatch(match.Key()).ReplicaSet; set.Version != 1 || set.RecoveredVersion != 1 {
+				t.Errorf("replica set of %s = %+v, expected Version and RecoveredVersion 1", id, set)
+			}
+		}
+	}
+}
