@@ -106,7 +106,10 @@ func (s *server) sealEpoch(ctx context.Context, request nodeapi.SealRequest) (no
 	if err := record.ValidateKey(request.Match); err != nil {
 		return nodeapi.Replica{}, err
 	}
-	if err := s.store.Merge(ctx, record.NewSeal(request.Match, request.Epoch, 0, request.TimestampLimit)); err != nil {
+	seal := record.Summary{SealedEpoch: request.Epoch, Epochs: []record.EpochSummary{
+		{Epoch: request.Epoch, FencedFrames: request.FencedFrames, TimestampLimit: request.TimestampLimit},
+	}}
+	if err := s.store.Merge(ctx, seal.ListMarkers(request.Match)...); err != nil {
 		return nodeapi.Replica{}, err
 	}
 	return s.getReplica(request.ReplicaQuery)

@@ -91,13 +91,18 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 }
 
 func (t *nodeTable) listPublishingMatches() map[cluster.MatchKey]bool {
+	return t.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent })
+}
+
+// selectPublishingMatches returns the matches that have an encoder at an origin whose load satisfies isSelected.
+func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) bool) map[cluster.MatchKey]bool {
 	publishing := map[cluster.MatchKey]bool{}
 	for _, origin := range t.byRole[cluster.RoleOrigin] {
 		if !isReportCurrent(t.reports[origin.ID]) {
 			continue
 		}
 		for _, load := range origin.Load.Matches {
-			if load.Publishing && !load.Silent {
+			if load.Publishing && isSelected(load) {
 				publishing[load.Key] = true
 			}
 		}

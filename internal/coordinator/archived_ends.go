@@ -16,7 +16,8 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 	if !s.store.HasQuorum() {
 		return
 	}
-	publishing := s.nodes.Load().listPublishingMatches()
+	// An encoder is silent after its End, but may still be waiting for its last frames to be saved.
+	publishing := s.nodes.Load().selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.Unsaved })
 	var idle []cluster.Assignment
 	for _, live := range s.store.ListLiveMatches() {
 		// The origin of a new epoch has not had time to report its encoder.

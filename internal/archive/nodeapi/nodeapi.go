@@ -123,6 +123,8 @@ type Replica struct {
 type SealRequest struct {
 	ReplicaQuery
 	Epoch uint32 `json:"epoch"`
+	// FencedFrames restricts the seal; see record.EpochSummary. Earlier releases seal the whole epoch.
+	FencedFrames record.RangeSet `json:"fenced_frames,omitempty"`
 	// TimestampLimit is sent by coordinators of earlier releases. Later ones send their limits to MergePath.
 	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
 }

@@ -159,18 +159,22 @@ func MergeReplicas(match *cluster.MatchRecord, replicas []Replica) (union record
 	union = MergeSummaries(replicas)
 	// Coordinators record only an End that a node has stored.
 	lacksEnd := match.State == protocol.MatchEnded && !match.Abandoned && !union.HasEnd()
+	lastEpoch := max(match.Epoch, union.GetLastEpoch())
+	end := record.NewMarker(record.TypeEnd, "", protocol.FrameID{Epoch: lastEpoch, Sequence: match.LastSequence})
 	switch {
 	case union.Deleted || union.IsSelfContained(match.Epoch) ||
 		!lacksEnd && CanProveAbsence(match.ReplicaSet, replicas):
 		return union, true
-	case len(match.Archives) < ReplicaCount || CheckAllAnswered(match.ReplicaSet, replicas) != nil ||
-		IsOutdated(match.ReplicaSet, replicas):
+	case IsOutdated(match.ReplicaSet, replicas):
+		return union, false
+	case lacksEnd && countTrustedVoters(match.ReplicaSet, replicas, record.TrustFull) >= Quorum:
+		union.Add(&end) // only the third node had stored it, so its absence shows no loss of a saved record
+		return union, true
+	case len(match.Archives) < ReplicaCount || CheckAllAnswered(match.ReplicaSet, replicas) != nil:
 		return union, false
 	}
-	lastEpoch := max(match.Epoch, union.GetLastEpoch())
 	if lacksEnd {
-		lastFrame := protocol.FrameID{Epoch: lastEpoch, Sequence: match.LastSequence}
-		union.Add(new(record.NewMarker(record.TypeEnd, "", lastFrame)))
+		union.Add(&end)
 	}
 	for epoch := uint32(1); epoch <= lastEpoch; epoch++ {
 		union.MarkUnprovenAsLost(epoch)

@@ -21,6 +21,8 @@ type Manifest struct {
 	EndedAt     time.Time        `json:"ended_at,omitzero"`
 	LastFrame   protocol.FrameID `json:"last_frame,omitzero"`
 	KeepVersion uint32           `json:"keep_version,omitempty"`
+	// FrameCount is the number of frames that were stored at EndedAt. Earlier releases leave it 0.
+	FrameCount uint64 `json:"frame_count,omitempty"`
 	// CaptureBounds is in increasing order.
 	CaptureBounds []CaptureBound `json:"capture_bounds,omitempty"`
 }
@@ -31,7 +33,7 @@ func DescribeMatch(match *cluster.MatchRecord, stored *Summary) Manifest {
 		ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, Title: match.Title, KeepVersion: match.KeepVersion,
 	}
 	if match.State == protocol.MatchEnded && !stored.HasContinued(match) {
-		manifest.EndedAt, manifest.LastFrame = match.EndedAt, stored.GetLastFrame()
+		manifest.EndedAt, manifest.LastFrame, manifest.FrameCount = match.EndedAt, stored.GetLastFrame(), stored.countFrames()
 	}
 	return manifest
 }
@@ -72,8 +74,8 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	if m.Title == "" && other.Title != "" {
 		m.Title, isChanged = other.Title, true
 	}
-	if cmp.Or(other.LastFrame.Compare(m.LastFrame), other.EndedAt.Compare(m.EndedAt)) > 0 {
-		m.EndedAt, m.LastFrame, isChanged = other.EndedAt, other.LastFrame, true
+	if cmp.Or(other.LastFrame.Compare(m.LastFrame), other.EndedAt.Compare(m.EndedAt), cmp.Compare(other.FrameCount, m.FrameCount)) > 0 {
+		m.EndedAt, m.LastFrame, m.FrameCount, isChanged = other.EndedAt, other.LastFrame, other.FrameCount, true
 	}
 	if other.KeepVersion > m.KeepVersion {
 		m.KeepVersion, isChanged = other.KeepVersion, true
@@ -112,4 +114,18 @@ func (s *Summary) HasFrames(other *Summary) bool {
 	return !slices.ContainsFunc(other.Epochs, func(epoch EpochSummary) bool {
 		return len(epoch.Frames.Subtract(s.GetEpoch(epoch.Epoch).Frames)) > 0
 	})
+}
+
+// HasManifestFrames reports whether s has the frames that its manifest describes.
+func (s *Summary) HasManifestFrames() bool {
+	return s.GetLastFrame().Compare(s.Manifest.LastFrame) >= 0 && s.countFrames() >= s.Manifest.FrameCount
+}
+
+func (s *Summary) countFrames() (count uint64) {
+	for _, epoch := range s.Epochs {
+		for _, sequences := range epoch.Frames {
+			count += uint64(sequences.Last-sequences.First) + 1
+		}
+	}
+	return count
 }

@@ -209,3 +209,15 @@ func Read(source *bufio.Reader) (Record, error) {
 	}
 	return Parse(data)
 }
+
+// frameFenceKind is the Kind of a seal that names EpochSummary.FencedFrames.
+const frameFenceKind = 1
+
+// NewFrameFence returns a record of TypeSeal that adds sequences to EpochSummary.FencedFrames.
+func NewFrameFence(match cluster.MatchKey, epoch uint32, sequences Range) Record {
+	marker := NewGapSeal(match, epoch, sequences)
+	marker.Kind = frameFenceKind
+	return marker
+}
+
+func (r *Record) isFrameFence() bool { return r.Reference != 0 && r.Kind == frameFenceKind }

@@ -12,7 +12,7 @@ import (
 // order or on duplicates, so replicas converge by set union.
 type Summary struct {
 	Deleted bool `json:"deleted,omitempty"`
-	// SealedEpoch is the highest epoch that gets no more votes.
+	// SealedEpoch is the highest epoch that gets no more votes, unless it has FencedFrames.
 	SealedEpoch uint32   `json:"sealed_epoch,omitempty"`
 	Manifest    Manifest `json:"manifest,omitzero"`
 	// FrameBytes is the size of the frames on one node. Its store sets it; Add and Merge do not.
@@ -40,6 +40,9 @@ type EpochSummary struct {
 	IndexedAt int64 `json:"indexed_at,omitempty"`
 	// Gaps holds the sequences that seals name as never acknowledged.
 	Gaps RangeSet `json:"gaps,omitempty"`
+	// FencedFrames, unless empty, holds the only sequences to which the epoch's seal denies votes.
+	// The coordinators have then recorded the epoch's End, and no seal excludes another frame before it.
+	FencedFrames RangeSet `json:"fenced_frames,omitempty"`
 	// TailLossVersion is the highest of the records of TypeLoss. It becomes odd when an unknown number
 	// of frames after the last are lost, and even when the encoder continues the epoch.
 	TailLossVersion uint32 `json:"tail_loss_version,omitempty"`
@@ -86,7 +89,9 @@ func (s *Summary) Contains(candidate *Record) bool {
 	case TypeEnd:
 		return epoch.Ended && epoch.EndSequence >= candidate.Sequence
 	case TypeSeal:
-		if candidate.Reference != 0 {
+		if candidate.isFrameFence() {
+			return candidate.isRangeIn(epoch.FencedFrames)
+		} else if candidate.Reference != 0 {
 			return candidate.isRangeIn(epoch.Gaps)
 		}
 		return s.SealedEpoch >= candidate.Epoch &&
@@ -113,13 +118,21 @@ func mergeLimits[T uint32 | protocol.Microseconds](first, second T) T {
 	return min(cmp.Or(first, second), cmp.Or(second, first))
 }
 
+// IsSealed reports whether no record of epoch may get a vote.
+func (s *Summary) IsSealed(epoch uint32) bool {
+	return s.Deleted || epoch < s.SealedEpoch || epoch == s.SealedEpoch && len(s.GetEpoch(epoch).FencedFrames) == 0
+}
+
 // IsFenced reports whether candidate must get no vote. That includes the start of a
 // stored epoch under another grant, whose frames would pass for duplicates, and whatever contradicts an End.
 func (s *Summary) IsFenced(candidate *Record) bool {
-	if s.Deleted || candidate.Epoch <= s.SealedEpoch {
+	if s.IsSealed(candidate.Epoch) {
 		return true
 	} else if candidate.Type != TypeEpoch {
 		epoch := s.GetEpoch(candidate.Epoch)
+		if candidate.Type == TypeFrame && epoch.FencedFrames.Contains(candidate.Sequence) {
+			return true
+		}
 		return epoch.Ended && (candidate.Type == TypeFrame && candidate.Sequence > epoch.EndSequence ||
 			candidate.Type == TypeEnd && candidate.Sequence != epoch.EndSequence)
 	}
@@ -145,10 +158,14 @@ func (s *Summary) Add(added *Record) {
 		epoch.Ended, epoch.EndSequence = true, added.Sequence
 	case TypeSeal:
 		s.SealedEpoch = max(s.SealedEpoch, added.Epoch)
-		if added.Reference != 0 {
+		switch {
+		case added.isFrameFence():
+			epoch := s.ensureEpoch(added.Epoch)
+			epoch.FencedFrames = epoch.FencedFrames.Add(Range{added.Reference, added.Sequence})
+		case added.Reference != 0:
 			epoch := s.ensureEpoch(added.Epoch)
 			epoch.Gaps = epoch.Gaps.Add(Range{added.Reference, added.Sequence})
-		} else if timestamp != 0 || added.Sequence != 0 {
+		case timestamp != 0 || added.Sequence != 0:
 			epoch := s.ensureEpoch(added.Epoch)
 			epoch.SequenceLimit = mergeLimits(epoch.SequenceLimit, added.Sequence)
 			epoch.TimestampLimit = mergeLimits(epoch.TimestampLimit, timestamp)
@@ -179,6 +196,9 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 	for _, epoch := range s.Epochs {
 		if epoch.Descriptor != nil {
 			markers = append(markers, NewEpoch(match, epoch.Epoch, epoch.Descriptor))
+		}
+		for _, sequences := range epoch.FencedFrames { // before the seals that they restrict
+			markers = append(markers, NewFrameFence(match, epoch.Epoch, sequences))
 		}
 		if epoch.SequenceLimit != 0 || epoch.TimestampLimit != 0 {
 			markers = append(markers, NewSeal(match, epoch.Epoch, epoch.SequenceLimit, epoch.TimestampLimit))
@@ -225,7 +245,7 @@ func (s *Summary) Merge(other *Summary) {
 func (s *Summary) EstimateSize() (byteCount int) {
 	const epochSize, rangeSize = 300, 30
 	for _, epoch := range s.Epochs {
-		byteCount += epochSize + rangeSize*(len(epoch.Frames)+len(epoch.Undeniable))
+		byteCount += epochSize + rangeSize*(len(epoch.Frames)+len(epoch.Undeniable)+len(epoch.Gaps)+len(epoch.FencedFrames))
 	}
 	return byteCount
 }
@@ -237,6 +257,7 @@ func (s *Summary) Clone() Summary {
 	for index := range clone.Epochs {
 		clone.Epochs[index].Frames = slices.Clone(clone.Epochs[index].Frames)
 		clone.Epochs[index].Gaps = slices.Clone(clone.Epochs[index].Gaps)
+		clone.Epochs[index].FencedFrames = slices.Clone(clone.Epochs[index].FencedFrames)
 		clone.Epochs[index].Undeniable = slices.Clone(clone.Epochs[index].Undeniable)
 	}
 	return clone

@@ -229,8 +229,16 @@ func (r *round) copyMissing(
 	if err != nil || held.Deleted {
 		return err
 	}
-	isHeld := func(marker record.Record) bool { return held.Contains(&marker) }
-	markers := slices.DeleteFunc(union.ListMarkers(match), isHeld)
+	var markers, ends []record.Record
+	for _, marker := range union.ListMarkers(match) {
+		switch {
+		case held.Contains(&marker):
+		case marker.Type == record.TypeEnd: // follows the frames, because it says that none of them is pending
+			ends = append(ends, marker)
+		default:
+			markers = append(markers, marker)
+		}
+	}
 	if err := r.Store.Merge(ctx, markers...); err != nil {
 		return err
 	}
@@ -256,5 +264,8 @@ func (r *round) copyMissing(
 			return errors.Join(err, copier.Flush(ctx))
 		}
 	}
-	return copier.Flush(ctx)
+	if err := copier.Flush(ctx); err != nil {
+		return err
+	}
+	return r.Store.Merge(ctx, ends...)
 }

@@ -50,6 +50,15 @@ type submission struct {
 
 func (s *submission) getMemorySize() int64 { return int64(s.record.Size() + submissionOverhead) }
 
+// propagateDiskError returns the first disk error of the submission's source, which may be err.
+func (s *submission) propagateDiskError(err error) error {
+	if s.source == nil {
+		return err
+	}
+	s.source.diskError = cmp.Or(s.source.diskError, err)
+	return s.source.diskError
+}
+
 // Merge makes records durable regardless of seals. Frames yield to saving.
 func (s *Store) Merge(ctx context.Context, records ...record.Record) error {
 	if slices.ContainsFunc(records, func(merged record.Record) bool { return merged.Type == record.TypeTombstone }) {
@@ -156,8 +165,11 @@ func (c *committer) commitBatch(batch []submission) {
 			c.checkpointer.Wait()
 			finished.err = context.Cause(s.index.health)
 		}
+		if diskError != nil {
+			finished.err = finished.propagateDiskError(diskError)
+		}
 		memorySize += finished.getMemorySize()
-		finished.onResult(cmp.Or(diskError, finished.err, finished.voteError))
+		finished.onResult(cmp.Or(finished.err, finished.voteError))
 	}
 	s.queueCapacity.Release(memorySize)
 	if c.segment != nil && c.segment.size >= s.options.SegmentBytes {
@@ -178,6 +190,7 @@ func (c *committer) reportLatency(latency time.Duration) {
 
 // writeBatch writes and syncs the admitted records of batch.
 func (c *committer) writeBatch(batch []submission) (err error) {
+	c.closeSuspectSegment()
 	c.batchNonces = map[epochKey]uint32{}
 	frameError := c.store.CheckWritable()
 	var reserveError, relocationError error
@@ -193,6 +206,7 @@ func (c *committer) writeBatch(batch []submission) (err error) {
 		} else if next.record.Type == record.TypeFrame {
 			next.err = frameError
 		}
+		next.err = next.propagateDiskError(next.err)
 		if next.err != nil || next.operation >= operationCheckpoint || !c.admitRecord(next) {
 			continue
 		}

@@ -84,7 +84,7 @@ func (s *Store) Reclaim(ctx context.Context) error {
 	defer s.growBallast()
 	s.fileCheckLimiter.Do(func() {
 		segments, _ := s.listSegments(func(segmentUsage) bool { return true }) // the next check repeats it
-		s.checkSegmentFiles(segments)
+		s.checkSegmentFiles(append(segments, s.listActiveSegments()...))
 	})
 	if err := s.countDeletions(ctx); err != nil {
 		return err

@@ -69,10 +69,12 @@ func (s *Store) recoverSegments(segments []indexedSegment) error {
 			return err
 		}
 	}
-	s.openedEnd = s.logEnd
 	s.committer.startCheckpoint()
 	s.committer.checkpointer.Wait()
-	return context.Cause(s.index.health)
+	if err := context.Cause(s.index.health); err != nil {
+		return err
+	}
+	return s.storeOpenedEnd()
 }
 
 func (s *Store) createDirectories() error {

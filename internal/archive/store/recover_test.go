@@ -6,10 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestFailedSyncAtStartLosesNoFrame(t *testing.T) {
@@ -62,6 +65,57 @@ func TestFramesOfAnAbsentSegmentAreForgottenWithoutAScrub(t *testing.T) {
 		testenv.RequireNoError(t, errors.Join(s.rotateSegment(t.Context()), s.disk.Remove(firstSegmentPath)))
 		s.saveFrames(4, 9, "a")
 		findDamage(s).requireFrames("a", 9, 1, 2, 3)
+	}
+}
+
+func TestRemovedOpenSegmentIsForgottenAndGetsNoFurtherFrame(t *testing.T) {
+	for _, isIdle := range []bool{true, false} {
+		s := openStore(t, archivetest.NewDisk())
+		s.saveFrames(1, 3, "a")
+		testenv.RequireNoError(t, s.disk.Remove(firstSegmentPath))
+		if isIdle {
+			testenv.RequireNoError(t, s.Reclaim(t.Context()))
+			requireEqual(t, "frames", s.listFrames("a"), nil)
+		}
+		s.saveFrames(4, 9, "a")
+		testenv.RequireNoError(t, s.Reclaim(t.Context()))
+		s.requireFrames("a", 9, 1, 2, 3)
+	}
+}
+
+func TestRollbackIsDetectedAfterFurtherWritesAndRestarts(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	testenv.RequireNoError(t, s.MarkTrustInitialized())
+	s.saveFrames(1, 3, "a")
+	restored := s.cutPower()
+	s.saveFrames(4, 9, "a")
+	for started, expected := range map[*testStore]record.Trust{restored: record.TrustNone, s.cutPower(): record.TrustVote} {
+		started.saveFrames(1, 3, "b")
+		started = started.cutPower()
+		started.CompareLogEnds([]cluster.LogEnd{s.GetLogEnd()})
+		started.requireTrust("a", false, expected)
+
+		testenv.RequireNoError(t, started.MarkTrustInitialized())
+		restarted := started.cutPower()
+		restarted.CompareLogEnds([]cluster.LogEnd{started.GetLogEnd()})
+		restarted.requireTrust("c", false, record.TrustVote)
+	}
+}
+
+func TestRebuiltIndexDistrustsAnEndedMatchThatLacksASegment(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 3, "a")
+	s = s.restart()
+	s.saveFrames(11, 15, "a")
+	match := cluster.MatchRecord{State: protocol.MatchEnded, EndedAt: time.Now()}
+	match.Match, match.Archives = "a", []string{"self"}
+	manifest := record.DescribeMatch(&match, new(testenv.Must(s.GetSummary("a"))(t)))
+	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest("a", manifest)))
+	for _, expected := range []record.Trust{record.TrustVote, record.TrustNone} {
+		s = s.rebuildIndex()
+		testenv.RequireNoError(t, errors.Join(s.InitializeTrust(&match), s.MarkTrustInitialized()))
+		s.requireTrust("a", false, expected)
+		testenv.RequireNoError(t, s.disk.RemoveAll(firstSegmentPath))
 	}
 }
 

@@ -165,3 +165,22 @@ func TestCompactionThatDoesNotFitLeavesRoomForDeletions(t *testing.T) {
 	s.deleteMatch("a")
 	requireEqual(t, "copies of a deleted frame", disk.CountCopies(t, newFrameRecord("a", 50).Payload), 0)
 }
+
+func TestSourceStoresNoEndAfterAFailedFrame(t *testing.T) {
+	for name, setFault := range map[string]func(*archivetest.Disk){
+		"reserve": func(disk *archivetest.Disk) { disk.FreeBytes.Store(testReserveBytes - 1) },
+		"sync":    func(disk *archivetest.Disk) { disk.FailNextSync.Store(true) },
+	} {
+		s := openStore(t, archivetest.NewDisk())
+		setFault(s.disk)
+		frame, source, results := newFrameRecord("a", 1), s.NewSource(), make(chan error, 1)
+		for _, submitted := range []record.Record{frame, record.NewMarker(record.TypeEnd, "a", frame.FrameID)} {
+			testenv.RequireNoError(t, source.Submit(t.Context(), &submitted, func(err error) { results <- err }))
+			if <-results == nil {
+				t.Errorf("%s: the record of type %d is stored; expected a disk error", name, submitted.Type)
+			}
+			s.failure.Store(nil) // skips failureBackoff
+		}
+		requireEqual(t, "has an End", new(testenv.Must(s.GetSummary("a"))(t)).HasEnd(), false)
+	}
+}

@@ -92,7 +92,7 @@ type Store struct {
 	// active indexes the records after the latest checkpoint. frozen is that
 	// checkpoint's table, which may not have reached the index yet.
 	active, frozen *table
-	// logEnd follows the last durable record. openedEnd is its value after recovery, and needs no lock.
+	// logEnd follows the last durable record. openedEnd is identity.UncomparedEnd as of Open, and needs no lock.
 	logEnd, openedEnd position
 
 	trustMutex         sync.Mutex

@@ -31,6 +31,26 @@ func (s *Store) checkSegmentFiles(segments []indexedSegment) (suspectCount int) 
 	return suspectCount
 }
 
+// listActiveSegments returns the segments that have records after the last checkpoint.
+func (s *Store) listActiveSegments() (segments []indexedSegment) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for id, size := range s.active.segmentSizes {
+		segments = append(segments, indexedSegment{id, segmentUsage{Size: size}})
+	}
+	return segments
+}
+
+// closeSuspectSegment precedes each commit, because writes to a removed or truncated file still succeed.
+func (c *committer) closeSuspectSegment() {
+	if c.segment == nil {
+		return
+	}
+	if c.store.checkSegmentFiles([]indexedSegment{{c.segment.id, segmentUsage{Size: c.segment.syncedSize}}}) > 0 {
+		c.closeSegmentFile()
+	}
+}
+
 // addSuspectSegment also puts the whole file in the next checkpoint, so that scrubs read it again.
 func (s *Store) addSuspectSegment(id uint32) {
 	s.active.segmentSizes[id] = s.options.SegmentBytes

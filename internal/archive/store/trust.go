@@ -26,6 +26,9 @@ type identity struct {
 	HasLostRecords bool `json:"has_lost_records,omitempty"`
 	// EarlierLogEnds are those that the node had reported of other disks when it changed to this one.
 	EarlierLogEnds []cluster.LogEnd `json:"earlier_log_ends,omitempty"`
+	// UncomparedEnd is the end of the log at the first start since MarkTrustInitialized.
+	// Records that the node has written since then would hide a rollback from CompareLogEnds.
+	UncomparedEnd *position `json:"uncompared_end,omitempty"`
 }
 
 // IsTrustInitialized reports whether MarkTrustInitialized has succeeded since Open.
@@ -127,8 +130,8 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	if s.identity.HasLostRecords {
 		s.listedMatches[match.Key()] = true
 	}
-	// A rebuilt index has forgotten whether repair had finished copying the match.
-	wasComplete := s.identity.WasInitialized || held.GetLastFrame().Compare(held.Manifest.LastFrame) >= 0
+	// A rebuilt index has forgotten whether repair had finished copying the match, and whether a segment is absent.
+	wasComplete := s.identity.WasInitialized || held.HasManifestFrames()
 	if wasComplete && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
 		return s.limitTrust(match.Key(), record.TrustVote)
 	}
@@ -172,6 +175,16 @@ func (s *Store) GetLogEnd() cluster.LogEnd {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return cluster.LogEnd{Disk: s.Incarnation(), Segment: s.logEnd.Segment, Offset: s.logEnd.Offset}
+}
+
+// storeOpenedEnd precedes the first write of a process.
+func (s *Store) storeOpenedEnd() error {
+	s.identity.UncomparedEnd = cmp.Or(s.identity.UncomparedEnd, new(s.logEnd))
+	s.openedEnd = *s.identity.UncomparedEnd
+	if !s.identity.WasInitialized { // no end of this disk was reported
+		return nil
+	}
+	return s.index.writeIdentity(s.identity)
 }
 
 // CompareLogEnds precedes InitializeTrust. If an earlier process reported more than this one has
@@ -221,7 +234,7 @@ func (s *Store) MarkTrustInitialized() error {
 	s.trustMutex.Lock()
 	initialized := s.identity
 	s.trustMutex.Unlock()
-	initialized.WasInitialized, initialized.HasLostRecords = true, false
+	initialized.WasInitialized, initialized.HasLostRecords, initialized.UncomparedEnd = true, false, nil
 	if err := s.index.writeIdentity(initialized); err != nil {
 		return err
 	}

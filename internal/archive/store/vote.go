@@ -17,6 +17,8 @@ type epochKey struct {
 // so the store judges them by the preceding start of their epoch.
 type Source struct {
 	store *Store
+	// diskError refuses all later records, so that no End is stored before an earlier frame. Only the committer uses it.
+	diskError error
 	// Only the committer uses these. They have no entry for an ordinary epoch.
 	isFenced         map[epochKey]bool
 	tailLossVersions map[epochKey]uint32 // as of the latest start
@@ -41,7 +43,7 @@ func (c *committer) checkVote(next *submission, summary *record.Summary) error {
 		delete(next.source.isFenced, key)
 	}
 	if next.source.isFenced[key] || summary.IsFenced(&next.record) || isStart && !c.claimEpoch(key, &next.record) {
-		if isStart && !summary.Deleted && key.epoch > summary.SealedEpoch {
+		if isStart && !summary.IsSealed(key.epoch) {
 			next.source.isFenced[key] = true
 		}
 		return ErrFenced

@@ -52,9 +52,21 @@ func (s *Service) SealGaps(ctx context.Context, match cluster.MatchRecord) {
 	if request.Epoch == 0 || union.HasLostFrames() || !answers.CanProveAbsence() {
 		return
 	}
-	if answers = s.sendSeal(ctx, request); answers.CanProveAbsence() {
-		s.sendLimits(ctx, nodeapi.MergeRequest{ReplicaQuery: request.ReplicaQuery, Markers: planLimits(answers, request.Epoch)})
+	// An encoder that has missed the confirmation repeats its last frames and its End, so only absent frames are fenced.
+	// That is unsafe after an earlier seal, whose limits may exclude others.
+	if epoch := union.GetEpoch(request.Epoch); epoch.Ended && union.SealedEpoch < epoch.Epoch {
+		request.FencedFrames = epoch.ListUnproven()
 	}
+	answers = s.sendSeal(ctx, request)
+	lacksUnfencedFrame := len(request.FencedFrames) > 0 && !new(nodeapi.MergeSummaries(answers.Replicas)).HasFrames(&union)
+	if !answers.CanProveAbsence() || lacksUnfencedFrame {
+		return
+	}
+	limits := planLimits(answers, request.Epoch)
+	for _, sequences := range request.FencedFrames { // for a node that has missed the request
+		limits.Add(new(record.NewFrameFence("", request.Epoch, sequences)))
+	}
+	s.sendLimits(ctx, nodeapi.MergeRequest{ReplicaQuery: request.ReplicaQuery, Markers: limits})
 }
 
 // planLimits returns the seals that tell replays that a third node's other frames were not saved. answers must

@@ -1,0 +1,69 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+func TestRepairCopiesNoEndBeforeItsFrames(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	c.waitForRepair("m", 10, nodeIDs...)
+	for _, id := range []string{"b", "c"} {
+		c.nodes[id].disk.FreeBytes.Store(defaultReserveMiB << 19)
+	}
+	c.storeFrames(11, 20, "a")
+	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 20})
+	seal := record.NewSeal("m", 1, 0, 0) // repair copies it last of the markers that precede the frames
+	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end, seal))
+	c.waitForSummary(func(held *record.Summary) bool { return held.SealedEpoch == 1 }, "b")
+	if held := testenv.Must(c.nodes["b"].store.GetSummary("m"))(t); held.HasEnd() {
+		t.Fatalf("the full node holds %+v; expected no End", held)
+	}
+	c.nodes["b"].disk.FreeBytes.Store(defaultReserveMiB << 21)
+	c.waitForSummary((*record.Summary).HasEnd, "b")
+}
+
+func TestLossOfAnUnconfirmedEndIsNoDataLoss(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.cutPower("a") // stands for the only node with the End
+	c.recordEnd(20)
+	const expected = "map[1:[{1 10}]] [{1 11 20}] complete"
+	c.requireReplay("m", expected)
+	c.startNode("a", archivetest.NewDisk())
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.requireReplay("m", expected)
+}
+
+func (c *testCluster) recordEnd(last uint32) {
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.EndedAt, match.LastSequence = protocol.MatchEnded, time.Now(), last
+	})
+}
+
+func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 10).appendFrames(21, 30).finishMatch(35)
+	c.waitForSummary((*record.Summary).HasEnd, nodeIDs...)
+	c.service.SealGaps(t.Context(), c.getMatch("m"))
+	c.waitForSummary(func(held *record.Summary) bool { return held.IsSelfContained(1) }, nodeIDs...)
+
+	assignment := c.getMatch("m").Assignment
+	repeated := c.openWriter(assignment, 5).appendFrames(6, 10).appendFrames(21, 30)
+	repeated.finishMatch(35)
+	repeated.waitForState("[{6 10} {21 30}]")
+
+	c.openWriter(assignment, 10).appendFrames(11, 11).waitForState("[] fenced")
+	c.openWriter(assignment, 30).appendFrames(31, 31).waitForState("[] fenced")
+	assignment.Nonce++
+	c.openWriter(assignment, 0).appendFrames(1, 1).waitForState("[] fenced")
+	c.requireReplay("m", "map[1:[{1 10} {21 30}]] [{1 11 20} {1 31 35}] complete")
+}

@@ -1,0 +1,49 @@
+package coordinator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
+)
+
+// endQueryRecorder records the matches that FindEndedMatches is asked about.
+type endQueryRecorder struct {
+	*fixture
+	isQueried map[string]bool
+}
+
+func (r endQueryRecorder) FindEndedMatches(_ context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
+	for _, match := range matches {
+		r.isQueried[match.Match] = true
+	}
+	return nil
+}
+
+func TestArchivedEndIsLeftToAnOriginThatIsStillSaving(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
+	var origin cluster.NodeStatus
+	for _, id := range []string{"unsaved", "saved"} {
+		f.startMatch(0, id)
+		load := cluster.MatchLoad{Match: id, Key: f.getRecord(0, id).Key(), Publishing: true, Silent: true, Unsaved: id == "unsaved"}
+		origin.Load.Matches = append(origin.Load.Matches, load)
+	}
+	recorder := endQueryRecorder{f, map[string]bool{}}
+	s := &server{store: f.lastStore, sealer: recorder}
+	report := membership.Report{ReceivedAt: clock.Now() + time.Hour} // current for the whole test
+	report.Live = true
+	s.nodes.Store(&nodeTable{
+		reports: map[string]membership.Report{origin.ID: report},
+		byRole:  map[cluster.Role][]cluster.NodeStatus{cluster.RoleOrigin: {origin}},
+	})
+	f.waitForCondition("the saved match is queried", func() bool {
+		s.recordArchivedEnds(t.Context())
+		return recorder.isQueried["saved"]
+	})
+	requireEqual(t, "the unsaved match is queried", recorder.isQueried["unsaved"], false)
+}

@@ -1,0 +1,17 @@
+# WA66: The loss of an unconfirmed End gave `data_loss`
+
+**Found by** an independent model tester, on the archive. An End and 30 unconfirmed frames reached one node. Its crash made the
+replay `unavailable`, and its empty disk gave `data_loss`, although the other two nodes had lost nothing.
+
+**Cause.** Coordinators record an End that one node holds. A recorded End that no answer had then overrode every proof of absence.
+
+**Fix.** Two nodes of full trust prove absence without the End too, and the coordinators' record supplies it. Nodes that have restarted and
+not reconciled still do not, because an absent End may be the only sign of their rollback. Recording only an End that two nodes hold was rejected,
+because a confirmed End would then be ignored while only one of its nodes runs.
+
+**Test.** `TestLossOfAnUnconfirmedEndIsNoDataLoss`. It failed without the fix.
+
+**Rerun.** `end_on_one_node_gives_false_loss.py` and its control pass: both replays succeed.
+
+**Cost.** The unconfirmed tail is an unsealed gap, so a returning node or encoder can still fill it. If one of the other two nodes has restarted as well,
+the replay still reports `data_loss`.

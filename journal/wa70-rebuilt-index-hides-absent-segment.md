@@ -1,0 +1,14 @@
+# WA70: A rebuilt index hid an absent segment
+
+**Found by** an independent model tester, on the archive. One node lost its index and a segment from the middle of a finished
+match, and the only other copy was lost too. The replay called those confirmed frames never saved.
+
+**Cause.** A node with a rebuilt index took its copy of an ended match for complete if it had the last frame. Commit `e99aec8` introduced that rule.
+
+**Fix.** The manifest records the number of frames at the end of the match. A rebuilt index with fewer neither votes nor proves absence until it has reconciled.
+
+**Test.** `TestRebuiltIndexDistrustsAnEndedMatchThatLacksASegment`. It failed without the fix.
+
+**Rerun.** `rebuilt_index_denies_lost_frames.py` omitted 90 confirmed frames before the fix. It and its control now give `data_loss`.
+
+**Cost.** Manifests gain `frame_count`, which `3c65ee8` ignores. After the upgrade, repair writes one more manifest for each ended match.
