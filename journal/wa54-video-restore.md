@@ -10,4 +10,4 @@ An independent model tester found it, on the operator's procedures. All three ba
 
 **Rerun.** The script and its control pass.
 
-**Cost.** A rebuild cannot notice that a whole segment file is absent. If two nodes lose both their index and such a file, frames that the third lacks read as never saved.
+**Cost.** A rebuild did not notice that a whole segment file was absent. [WA70](wa70-rebuilt-index-hides-absent-segment.md) fixed that.

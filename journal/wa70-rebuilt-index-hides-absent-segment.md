@@ -7,8 +7,9 @@ match, and the only other copy was lost too. The replay called those confirmed f
 
 **Fix.** The manifest records the number of frames at the end of the match. A rebuilt index with fewer neither votes nor proves absence until it has reconciled.
 
-**Test.** `TestRebuiltIndexDistrustsAnEndedMatchThatLacksASegment`. It failed without the fix.
+**Test.** `TestRebuiltIndexDistrustsAnEndedMatchThatLacksASegment`. It failed without the fix. `TestAbsentSegmentOfTwoRebuiltIndexesIsALoss` was an expected failure until then.
 
 **Rerun.** `rebuilt_index_denies_lost_frames.py` omitted 90 confirmed frames before the fix. It and its control now give `data_loss`.
 
 **Cost.** Manifests gain `frame_count`, which `3c65ee8` ignores. After the upgrade, repair writes one more manifest for each ended match.
+An index that is rebuilt from earlier manifests still compares only the last frame.

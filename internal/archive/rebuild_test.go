@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package archive
 
 import (
@@ -11,11 +9,10 @@ import (
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/testing/archivetest"
-	"tuvalo.example/spectator/internal/testing/knownbug"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func TestKnownBugWA54RebuiltIndexesDenyTheFramesOfAnAbsentSegment(t *testing.T) {
+func TestAbsentSegmentOfTwoRebuiltIndexesIsALoss(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 10)
 	c.waitForRepair("m", 10, nodeIDs...)
@@ -37,9 +34,7 @@ func TestKnownBugWA54RebuiltIndexesDenyTheFramesOfAnAbsentSegment(t *testing.T) 
 	}
 	c.restorePower(nodeIDs...)
 	c.waitForRepair("m", 10, nodeIDs...)
-	var failures []string
 	if actual := c.formatReplay("m", client.ReplayOptions{}); !strings.HasSuffix(actual, "data_loss") {
-		failures = append(failures, actual)
+		t.Fatalf("replay is %q; expected data_loss", actual)
 	}
-	knownbug.Bug{ID: "WA54", Symptom: `\d\}\] complete$`}.ExpectFailures(t, failures)
 }
