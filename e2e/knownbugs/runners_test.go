@@ -27,7 +27,7 @@ func RunCommand(t *testing.T, command *exec.Cmd) (output string, exitStatus int)
 		t.Fatal(err)
 	}
 	output = strings.TrimSpace(string(testenv.Must(os.ReadFile(outputFile.Name()))(t)))
-	t.Log(output)
+	t.Log("| " + strings.ReplaceAll(output, "\n", "\n| ")) // the prefix distinguishes a child's "--- FAIL" from a failure of this test
 	return output, command.ProcessState.ExitCode()
 }
 
