@@ -350,3 +350,30 @@ func TestTimestampsOfSplitBurstsStayNearTheInput(t *testing.T) {
 		}
 	}
 }
+
+// After each start, the source steps back by 4 s, and ffmpeg holds its timestamp.
+func TestStoppedTimestampsAfterAnIrregularStartKeepTheRate(t *testing.T) {
+	const interval = 40 * time.Millisecond
+	listSteps := func(count int, step time.Duration) []time.Duration {
+		return slices.Repeat([]time.Duration{step}, count)
+	}
+	steady := listSteps(100, interval)
+	for name, start := range map[string][]time.Duration{
+		"dropped frame": slices.Concat(steady, listSteps(1, 2*interval)),
+		"jitter":        slices.Concat(steady, listSteps(1, 7*interval/4), listSteps(1, interval/4)),
+		"lower rate":    slices.Concat(listSteps(200, interval/2), listSteps(50, interval)),
+		"earlier stop":  slices.Concat(steady, listSteps(50, 0), listSteps(5, interval)),
+		"pause":         slices.Concat(steady, listSteps(1, 6*time.Second), listSteps(15, interval)),
+	} {
+		var input []time.Duration
+		var timestamp time.Duration
+		for _, step := range slices.Concat(start, listSteps(100, 0), steady) {
+			timestamp += step
+			input = append(input, timestamp)
+		}
+		frames, _ := requireFrames(t, buildIVF(t, input...))
+		if duration := frames[len(input)].Timestamp - frames[len(start)].Timestamp; (duration - 8*time.Second).Abs() > time.Second/2 {
+			t.Errorf("%s: the last 200 frames last %v; expected 8s", name, duration)
+		}
+	}
+}

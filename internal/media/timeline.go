@@ -24,6 +24,8 @@ const (
 	catchUpRatio = 0.75
 	// Progress per frame above stallRatio times its mean over meanFrameCount frames is a stall.
 	stallRatio, meanFrameCount = 1.5, 300
+	// recentStepCount is the number of long steps that determine the rate of frames whose clock has stopped.
+	recentStepCount = 20
 )
 
 // timeline maps a container's timestamps, which may repeat, wrap or restart, to
@@ -41,7 +43,7 @@ type timeline struct {
 	isDiscontinuous bool
 
 	highestInput float64
-	// followedStep is the longest recent step of the input that the output has followed.
+	// followedStep is the longest recent step of the input that the output has followed. It decays as the input advances.
 	followedStep float64
 	// regularCount is the number of consecutive steps that were no repeats.
 	regularCount int
@@ -57,6 +59,16 @@ type burstMeter struct {
 	// All are 0 before the first long step.
 	mean, spacing float64
 	sampleCount   int
+	// recentInterval is the progress per frame at recent long steps, of which one outlier changes little.
+	recentInterval float64
+}
+
+// getSpacing returns the step for a repeat. More repeats than fit the latest long step are no burst.
+func (m *burstMeter) getSpacing() float64 {
+	if float64(m.frameCount)*m.recentInterval > m.longStep+maxCatchUpSeconds {
+		return m.recentInterval
+	}
+	return m.spacing
 }
 
 func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
@@ -69,6 +81,7 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
 	}
 	measured := m.progress / float64(m.frameCount)
 	spacing := min(measured, maxFrameIntervalSeconds)
+	recentInterval := spacing + (cmp.Or(m.recentInterval, spacing)-spacing)*(1-1.0/recentStepCount)
 	if measured > stallRatio*cmp.Or(m.mean, measured) {
 		spacing = 0 // a burst after a stall belongs in the time that has already passed
 	} else if isBehind {
@@ -76,7 +89,7 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
 	}
 	sampleCount := min(m.sampleCount, meanFrameCount) + m.frameCount
 	*m = burstMeter{
-		longStep: step, spacing: max(spacing, 1.0/protocol.MaxFrameRate), sampleCount: sampleCount,
+		longStep: step, spacing: max(spacing, 1.0/protocol.MaxFrameRate), sampleCount: sampleCount, recentInterval: recentInterval,
 		mean: m.mean + (measured-m.mean)*float64(m.frameCount)/float64(sampleCount),
 	}
 }
@@ -99,7 +112,7 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 		t.offset, t.highestInput, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, wasMapped
 		return timestamp
 	}
-	spacing := cmp.Or(t.bursts.spacing, t.interval)
+	spacing := cmp.Or(t.bursts.getSpacing(), t.interval)
 	t.highestInput = max(t.highestInput, inputSeconds)
 	t.bursts.addStep(max(inputStep, 0), isRegular, t.isRepeat)
 	if t.regularCount++; !isRegular {
@@ -108,7 +121,7 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	// Repeats leave offset alone, so the gap after a burst repays them, and later frames keep their times.
 	switch {
 	case !t.isRepeat:
-		if t.followedStep = max(inputStep, t.followedStep-inputStep); !wasRepeat {
+		if t.followedStep = max(inputStep, t.followedStep*(1-inputStep/maxCatchUpSeconds)); !wasRepeat {
 			t.interval = min(step, maxFrameIntervalSeconds)
 		}
 		return t.advance(step)
