@@ -1,6 +1,7 @@
 package feedback
 
 import (
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -18,6 +19,8 @@ const (
 	silentRelayPeriod = 10 * time.Minute
 	// minSampleSpacing tells a new count from the same one, which relays forward with rounded ages.
 	minSampleSpacing = 250 * time.Millisecond
+	// maxTransitTime bounds the network delay of a count, which its age omits.
+	maxTransitTime = time.Second
 	// holdDuration is how long a majority, or its absence, lasts before a change.
 	holdDuration = 3 * time.Second
 	// settleDuration lets the effect of a change reach the reports before the next.
@@ -47,6 +50,8 @@ type BitrateController struct {
 	peak peakCounter
 	// sizesByRelay holds the size of the whole audience at the latest count of each relay with viewers.
 	sizesByRelay map[string]audienceSample
+	// recentSizes holds the size of the audience at each Update of the last peakPeriod.
+	recentSizes []audienceSample
 	// The audience has permitted direction since directionTime.
 	direction     direction
 	directionTime time.Duration
@@ -121,11 +126,13 @@ type audienceSample struct {
 // updateSizes returns the largest audience that had viewers on a relay that has not reported since.
 // Viewers that have moved from there are in freshCount, so they do not count twice.
 func (c *BitrateController) updateSizes(now time.Duration, entries []protocol.Audience, freshCount int) (viewerCount int) {
+	c.recentSizes = slices.DeleteFunc(c.recentSizes, func(size audienceSample) bool { return now > size.time+peakPeriod })
+	c.recentSizes = append(c.recentSizes, audienceSample{freshCount, now})
 	for _, entry := range entries {
 		if entry.ViewerCount == 0 {
 			delete(c.sizesByRelay, entry.Relay)
 		} else if countTime := now - time.Duration(entry.AgeMillis)*time.Millisecond; countTime > c.sizesByRelay[entry.Relay].time+minSampleSpacing {
-			c.sizesByRelay[entry.Relay] = audienceSample{freshCount, countTime}
+			c.sizesByRelay[entry.Relay] = audienceSample{max(entry.ViewerCount, c.getLeastSize(countTime-maxTransitTime)), countTime}
 		}
 	}
 	for relay, sample := range c.sizesByRelay {
@@ -133,6 +140,18 @@ func (c *BitrateController) updateSizes(now time.Duration, entries []protocol.Au
 			delete(c.sizesByRelay, relay)
 		} else {
 			viewerCount = max(viewerCount, sample.viewerCount)
+		}
+	}
+	return viewerCount
+}
+
+// getLeastSize returns the smallest audience since startTime. A relay's last count can arrive
+// after its viewers have moved, and the latest size then has them twice.
+func (c *BitrateController) getLeastSize(startTime time.Duration) int {
+	viewerCount := c.recentSizes[len(c.recentSizes)-1].viewerCount
+	for _, size := range c.recentSizes {
+		if size.time >= startTime {
+			viewerCount = min(viewerCount, size.viewerCount)
 		}
 	}
 	return viewerCount

@@ -170,3 +170,20 @@ func TestViewersOfASilentRelayCountUntilTheyAppearElsewhere(t *testing.T) {
 		t.Errorf("the target was at least %d before the move, and %d after it", slices.Min(targets[:moveSecond]), slices.Min(targets))
 	}
 }
+
+func TestDelayedLastCountOfARelayCountsNoViewerTwice(t *testing.T) {
+	targets := simulateControl(60, func(second, targetKbps int) []protocol.Audience {
+		switch {
+		case second < 9:
+			return []protocol.Audience{{Relay: "crashed", ViewerCount: 100}}
+		case second == 9:
+			return nil
+		case second == 10:
+			return []protocol.Audience{{Relay: "crashed", ViewerCount: 100, AgeMillis: 700}, {Relay: "other", ViewerCount: 100}}
+		}
+		return []protocol.Audience{countAudience("other", 100, 1200, 1800, targetKbps)}
+	})
+	if slices.Min(targets) == configuredKbps {
+		t.Error("the target never fell, although every viewer struggled")
+	}
+}
