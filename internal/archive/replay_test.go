@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -59,7 +60,14 @@ func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
 	successor := ended.assignment
 	successor.Epoch++
 	matches := append(slices.Repeat([]cluster.Assignment{live.assignment}, 2500), ended.assignment, successor) // several requests
-	if found := c.service.FindEndedMatches(t.Context(), matches); len(found) != 1 || found["ended"] != (protocol.FrameID{Epoch: 1, Sequence: 5}) {
+	var found map[string]protocol.FrameID
+	testenv.WaitUntil(t, testTimeout, func() error { // as coordinators do, because a node that exceeds ResponseTimeout is skipped
+		if found = c.service.FindEndedMatches(t.Context(), matches); len(found) == 0 {
+			return errors.New("no ended match was found")
+		}
+		return nil
+	})
+	if len(found) != 1 || found["ended"] != (protocol.FrameID{Epoch: 1, Sequence: 5}) {
 		t.Errorf("found %+v; expected frame 5 of the ended match", found)
 	}
 	c.restorePower("b")
