@@ -19,6 +19,11 @@ const (
 	// minChunkDataSize keeps the headers of a small keyframe near 4%. It also
 	// gives every chunk but the last an extended WebSocket header.
 	minChunkDataSize = 1024
+	// The acknowledgements of small frames measure a link's jitter instead of its rate. A frame of over
+	// maxSizeRatio times their size is therefore split like a keyframe, so that it measures the link itself.
+	maxSizeRatio = 16
+	// baseSizeGrowth limits the rise of Ring.baseSize per base frame, because acknowledgements take time.
+	baseSizeGrowth = 1.5
 )
 
 // Frame is an immutable frame, serialized once for all subscribers.
@@ -40,9 +45,9 @@ type Frame struct {
 	T0Offset int64
 }
 
-func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig) *Frame {
+func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig, baseSize float64) *Frame {
 	size := len(source.Payload)
-	dataSize := chooseChunkDataSize(source.Kind, size)
+	dataSize := chooseChunkDataSize(source.Kind, size, baseSize)
 	chunkCount := divideRoundingUp(size, dataSize)
 	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
 	wire := make([]byte, 0, messageBytes+chunkCount*wsframe.ExtendedHeaderSize)
@@ -59,9 +64,9 @@ func newFrame(now time.Duration, source *protocol.Frame, config *protocol.Stream
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // chooseChunkDataSize splits a payload of size bytes into nearly equal chunks.
-func chooseChunkDataSize(kind protocol.FrameKind, size int) int {
+func chooseChunkDataSize(kind protocol.FrameKind, size int, baseSize float64) int {
 	chunkCount := divideRoundingUp(size, protocol.MaxChunkDataSize)
-	if kind == protocol.Keyframe {
+	if kind == protocol.Keyframe || float64(size) > maxSizeRatio*baseSize {
 		chunkCount = max(divideRoundingUp(size, maxKeyframeChunkDataSize), minKeyframeChunkCount)
 	}
 	return max(divideRoundingUp(size, chunkCount), minChunkDataSize)

@@ -4,6 +4,7 @@
 package ring
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,6 +71,8 @@ type Ring struct {
 	budget    *Budget
 	byteCount int
 	t0Offset  int64
+	// baseSize follows the least payload size of the recent base frames.
+	baseSize float64
 	// config belongs to the newest frame's epoch, and nextConfig to the highest
 	// epoch announced.
 	config, nextConfig *protocol.StreamConfig
@@ -78,7 +81,7 @@ type Ring struct {
 
 // New returns an empty ring that shares budget with other rings. Its newest frame is exempt from budget and maxBytes.
 func New(budget *Budget) *Ring {
-	r := &Ring{budget: budget}
+	r := &Ring{budget: budget, baseSize: math.Inf(1)}
 	r.snapshot.Store(&Snapshot{KeyframeIndex: -1})
 	return r
 }
@@ -112,7 +115,10 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 	if r.config == nil || r.config.Epoch != source.Epoch {
 		return false
 	}
-	frame := newFrame(now, source, r.config)
+	frame := newFrame(now, source, r.config, r.baseSize)
+	if frame.Kind.IsBase() {
+		r.baseSize = min(float64(len(source.Payload)), baseSizeGrowth*r.baseSize)
+	}
 	if frame.T0Offset = r.t0Offset; frame.Kind == protocol.T0 {
 		r.t0Offset += int64(frame.MessageBytes)
 	}

@@ -51,7 +51,7 @@ func TestChunksAreWebSocketMessagesThatReassemble(t *testing.T) {
 		for index := range source.Payload {
 			source.Payload[index] = byte(index % 251)
 		}
-		frame := newFrame(0, source, nil)
+		frame := newFrame(0, source, nil, float64(len(source.Payload)))
 		var assembler protocol.Assembler
 		totalBytes := 0
 		for index := range frame.ChunkCount {
