@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log"
 	"log/slog"
 	"net"
@@ -62,7 +63,7 @@ func (rt *Runtime) ServeInternalHTTP(ctx context.Context, handler http.Handler) 
 
 func (rt *Runtime) newServer(security *auth.Security, handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           checkRequestSource(security, handler),
+		Handler:           limitHeaderSize(checkRequestSource(security, handler)),
 		ReadHeaderTimeout: requestTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
@@ -115,6 +116,36 @@ func serveHTTP(ctx context.Context, server *http.Server, tlsConfig *tls.Config, 
 		server.Close()
 	}
 	return nil
+}
+
+// limitHeaderSize enforces maxHeaderSize, because net/http reads up to 8 KiB beyond Server.MaxHeaderBytes.
+func limitHeaderSize(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if size := getHeaderSize(request); size > maxHeaderSize {
+			w.Header().Set("Connection", "close")
+			message := fmt.Sprintf("the request line and headers have %d bytes; the limit is %d", size, maxHeaderSize)
+			http.Error(w, message, http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+}
+
+// getHeaderSize returns the bytes before the body of request, counting one space before each field's value.
+func getHeaderSize(request *http.Request) int {
+	size := len(request.Method) + len(request.RequestURI) + len(request.Proto) + len("  \r\n\r\n")
+	addField := func(name string, values ...string) {
+		for _, value := range values {
+			size += len(name) + len(value) + len(": \r\n")
+		}
+	}
+	// net/http removes these two from request.Header.
+	addField("Host", request.Host)
+	addField("Transfer-Encoding", request.TransferEncoding...)
+	for name, values := range request.Header {
+		addField(name, values...)
+	}
+	return size
 }
 
 func checkRequestSource(security *auth.Security, next http.Handler) http.Handler {

@@ -17,6 +17,8 @@ import (
 // of a playing viewer. It limits one viewer's cost to about 2% of the bitrate.
 const viewerKeyframeInterval = 10 * time.Second
 
+var errReportForbidden = protocol.Errorf(protocol.CodeForbidden, "only a relay may send a Report")
+
 // readInput handles the messages in up to inputBufferSize bytes from the socket.
 func (s *session) readInput(now time.Duration) {
 	if s.phase == phaseClosing && s.closeReason == closedRateLimited {
@@ -175,7 +177,7 @@ func (s *session) handleKeyframeRequest(now time.Duration, after protocol.FrameI
 
 func (s *session) handleReport(report *protocol.Report) error {
 	if s.kind != Relays {
-		return protocol.Errorf(protocol.CodeForbidden, "only a relay may send a Report")
+		return errReportForbidden
 	}
 	s.subscriber.SetBaseLayerOnly(report.BaseLayerOnly)
 	s.stream.hooks.OnReport(s.id, report)

@@ -72,6 +72,8 @@ func (s *session) handleStandbyMessage(now time.Duration, data []byte) error {
 		return nil
 	case *protocol.Resume:
 		return s.activateStandby(now, message)
+	case *protocol.Report:
+		return errReportForbidden
 	}
 	return protocol.Errorf(protocol.CodeBadRequest, "a standby may send WarmUp, Ping or Resume, not a message of type %d", data[0])
 }

@@ -68,6 +68,12 @@ func TestStandbyInputIsChecked(t *testing.T) {
 	c.expectError(protocol.CodeUnknownMatch, "missing")
 }
 
+func TestReportOfAStandbyIsForbidden(t *testing.T) {
+	c := newFixture(t, Config{}, false).subscribe(Viewers, standbyRequest)
+	c.sendMessage(&protocol.Report{})
+	c.expectError(protocol.CodeForbidden, "only a relay")
+}
+
 func TestWarmUpPaddingIsLimited(t *testing.T) {
 	c := newFixture(t, Config{}, true).subscribe(Viewers, standbyRequest)
 	totalBytes := 0
