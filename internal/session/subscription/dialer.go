@@ -59,6 +59,8 @@ type dialer struct {
 	// standbyBackoff.dueAt is transport.Never while no standby is planned.
 	standbyBackoff    backoff
 	hasPlannedStandby bool
+	// hadSecondCandidate is true once a ticket has listed several relays.
+	hadSecondCandidate bool
 
 	isFull bool
 	// fullUntil delays dials after a full ticket. It is finite, because failover needs no coordinator.
@@ -85,6 +87,7 @@ func (s *Session) setCandidates(now time.Duration, ticket *protocol.Ticket) {
 		}
 	}
 	s.candidates, s.fullUntil, s.tickets.failureCount = candidates, 0, 0
+	s.hadSecondCandidate = s.hadSecondCandidate || len(candidates) > 1
 	if ticket.Full && s.current == nil {
 		s.isFull, s.lastError = true, errServiceFull
 	}
@@ -209,6 +212,11 @@ func (s *Session) dialIfDue(now time.Duration) {
 	}
 	// A ticket with one relay may be from a time when the others were down.
 	s.tickets.isNeeded = s.tickets.isNeeded || s.fault == faultState && len(s.candidates) == 1
+	// Only a new ticket gives a distant viewer its standby back when another relay has restarted.
+	needsStandby := isSettled && len(s.spares) == 0 && s.config.Timing.IsViewer && s.current.clock.MinRTT() > distantRoundTrip
+	if needsStandby && s.hadSecondCandidate && len(s.candidates) == 1 {
+		s.tickets.requestIfDue(now)
+	}
 	if s.tickets.takeRequest(now) {
 		s.handler.RequestTicket()
 	}

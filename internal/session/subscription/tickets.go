@@ -45,6 +45,9 @@ func (t *ticketSchedule) getRequestTime() time.Duration {
 	return transport.Never
 }
 
+// requestIfDue marks a ticket as needed if the least time since the previous request has passed.
+func (t *ticketSchedule) requestIfDue(now time.Duration) { t.isNeeded = t.isNeeded || now >= t.dueAt }
+
 // takeRequest reports whether to request a ticket now.
 func (t *ticketSchedule) takeRequest(now time.Duration) bool {
 	if now < t.getRequestTime() {

@@ -57,6 +57,8 @@ export class RelayDialer {
   /** Its `dueAt` is infinite while no standby is planned. */
   #standbyBackoff = { count: 0, dueAt: Infinity };
   #hasPlannedStandby = false;
+  /** True once a ticket has listed several relays. */
+  #hadSecondCandidate = false;
   /** Delays dials after a full ticket. It is finite, because failover needs no coordinator. */
   #fullUntil = 0;
 
@@ -68,6 +70,7 @@ export class RelayDialer {
   /** @param {Endpoint[]} endpoints */
   setCandidates(endpoints) {
     this.#candidates = endpoints.map((endpoint) => ({ endpoint, failedAt: this.#findCandidate(endpoint)?.failedAt ?? -Infinity }));
+    this.#hadSecondCandidate ||= endpoints.length > 1;
     this.#fullUntil = 0;
     this.tickets.recordSuccess();
   }
@@ -111,8 +114,12 @@ export class RelayDialer {
     this.#updateBackoffs(now);
     // A ticket with one relay may be from a time when the others were down.
     this.tickets.isNeeded ||= this.#connections.fault === 'state' && this.#candidates.length === 1;
+    // Only a new ticket gives a distant viewer its standby back when another relay has restarted.
+    const { current, spares, fault } = this.#connections;
+    const hasFault = fault !== 'none';
+    const needsStandby = !hasFault && current?.accepted && spares.length === 0 && current.isDistant;
+    if (needsStandby && this.#hadSecondCandidate && this.#candidates.length === 1) this.tickets.requestIfDue(now);
     if (now < this.#getDialTime()) return undefined;
-    const hasFault = this.#connections.fault !== 'none';
     const retry = hasFault ? this.#faultBackoff : this.#standbyBackoff;
     const exponent = retry.count + 1 - IMMEDIATE_DIAL_COUNT;
     if (hasFault && exponent >= 0) retry.dueAt = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, exponent);

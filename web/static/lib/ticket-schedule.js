@@ -29,6 +29,11 @@ export class TicketSchedule {
     return this.isNeeded ? this.#dueAt : Infinity;
   }
 
+  /** Marks a ticket as needed if the least time since the previous request has passed. @param {number} now */
+  requestIfDue(now) {
+    this.isNeeded ||= now >= this.#dueAt;
+  }
+
   /** Returns whether to request a ticket now. @param {number} now */
   takeRequest(now) {
     if (now < this.getRequestTime()) return false;
