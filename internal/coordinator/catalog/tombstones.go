@@ -14,11 +14,18 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
 )
 
 // formatRemovalKey returns the key whose tombstone says that an archive node was removed. No match has it.
 func formatRemovalKey(node string) cluster.MatchKey {
 	return cluster.MatchKey(cluster.FormatKeyPrefix(node) + "removed")
+}
+
+// formatReuseKey returns the key whose tombstone says that the ID of a removed node was accepted again, after
+// etcd lost the removal. It overrides the tombstone of formatRemovalKey, which cannot be deleted.
+func formatReuseKey(node string) cluster.MatchKey {
+	return cluster.MatchKey(cluster.FormatKeyPrefix(node) + "reused")
 }
 
 // listArchiveIDs returns the sorted IDs of the stored archive nodes that isSelected accepts.
@@ -47,7 +54,7 @@ func (c *Catalog) maintainTombstones(ctx context.Context) {
 		if pause = pollInterval; state == handledState || !c.Store.HasQuorum() {
 			continue
 		}
-		if err := errors.Join(c.StoreRemovals(ctx), c.importRemovals(ctx), c.replicateTombstones(ctx)); err == nil {
+		if err := c.syncTombstones(ctx); err == nil {
 			handledState = state
 		} else if ctx.Err() == nil {
 			pause = minPause + pauseFactor*time.Since(startedAt)
@@ -56,25 +63,79 @@ func (c *Catalog) maintainTombstones(ctx context.Context) {
 	}
 }
 
+func (c *Catalog) syncTombstones(ctx context.Context) error {
+	return errors.Join(c.StoreRemovals(ctx), c.storeReusedIDs(ctx), c.importRemovals(ctx), c.replicateTombstones(ctx))
+}
+
 // StoreRemovals tells the live archive nodes which nodes were removed, so that this survives the loss of etcd.
 func (c *Catalog) StoreRemovals(ctx context.Context) error {
 	batch := importBatch{Catalog: c, nodes: c.listComparisons()}
-	for ids := range slices.Chunk(c.listArchiveIDs(isRemoved), nodeapi.MaxBatchSize) {
-		keys := make([]cluster.MatchKey, len(ids))
-		for index, id := range ids {
-			keys[index] = formatRemovalKey(id)
-		}
-		callNodes(&batch, func(node string) (any, error) { return nil, c.Nodes.StoreTombstones(ctx, node, keys) })
-	}
+	batch.storeNodeTombstones(ctx, c.listArchiveIDs(isRemoved), formatRemovalKey)
 	return batch.nodeError
 }
 
+func (b *importBatch) storeNodeTombstones(ctx context.Context, ids []string, formatKey func(string) cluster.MatchKey) {
+	for page := range slices.Chunk(ids, nodeapi.MaxBatchSize) {
+		keys := formatKeys(page, formatKey)
+		callNodes(b, func(node string) (any, error) { return nil, b.Nodes.StoreTombstones(ctx, node, keys) })
+	}
+}
+
+// filterByTombstone returns those of ids whose key has a tombstone on any node of b.
+func (b *importBatch) filterByTombstone(ctx context.Context, ids []string, formatKey func(string) cluster.MatchKey) (found []string) {
+	for page := range slices.Chunk(ids, nodeapi.MaxBatchSize) {
+		for index, replicas := range b.listReplicas(ctx, formatKeys(page, formatKey)) {
+			if len(replicas) > 0 {
+				found = append(found, page[index])
+			}
+		}
+	}
+	return found
+}
+
+func formatKeys(ids []string, formatKey func(string) cluster.MatchKey) []cluster.MatchKey {
+	keys := make([]cluster.MatchKey, len(ids))
+	for index, id := range ids {
+		keys[index] = formatKey(id)
+	}
+	return keys
+}
+
+// storeReusedIDs overrides the removal tombstones of the live nodes that etcd does not list as removed.
+func (c *Catalog) storeReusedIDs(ctx context.Context) error {
+	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout}
+	ids := batch.filterByTombstone(ctx, batch.listAnsweredNodes(), formatRemovalKey)
+	batch.storeNodeTombstones(ctx, slices.DeleteFunc(ids, c.Store.IsRemovedArchive), formatReuseKey)
+	return batch.nodeError
+}
+
+// importRemovals applies the removal tombstones of unheard nodes, except those whose IDs were reused
+// or that hold a match. The second check covers a reuse that storeReusedIDs has missed.
 func (c *Catalog) importRemovals(ctx context.Context) error {
 	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout}
-	removed := slices.DeleteFunc(c.listArchiveIDs(isUnheard), func(id string) bool {
-		return len(batch.listReplicas(ctx, []cluster.MatchKey{formatRemovalKey(id)})[0]) == 0
-	})
-	return errors.Join(c.RestoreRemovals(ctx, removed), batch.nodeError)
+	ids := batch.filterByTombstone(ctx, c.listArchiveIDs(isUnheard), formatRemovalKey)
+	reusedIDs := batch.filterByTombstone(ctx, ids, formatReuseKey)
+	ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(reusedIDs, id) })
+	if len(ids) == 0 || batch.nodeError != nil {
+		return batch.nodeError
+	}
+	if err := c.ImportMatches(ctx); err != nil {
+		return err
+	}
+	for after := ""; ; {
+		matches, next, err := c.Store.ScanMatches(ctx, after, scanPageSize)
+		if err != nil {
+			return err
+		}
+		for _, match := range matches {
+			if holders := match.ListHolders(); match.State != protocol.MatchDeleted {
+				ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(holders, id) })
+			}
+		}
+		if after = next; after == "" {
+			return c.RestoreRemovals(ctx, ids)
+		}
+	}
 }
 
 // replicateTombstones gives each tombstone nodeapi.ReplicaCount copies, also if etcd has forgotten its match.

@@ -1,0 +1,28 @@
+# HG50: an old removal removed archive nodes that held newer matches
+
+## Finding
+
+An independent model tester, on the coordinators' records, reused the IDs of two decommissioned nodes after a loss of etcd. After a second
+loss, the coordinator removed both nodes before their first heartbeats. This was a regression of the [fix of BP35](bp35-nodes-removed-after-backup.md).
+
+## Cause
+
+Nothing withdrew the tombstone `ID@removed` when the ID was accepted again, and a rebuild applied it without checking the node's matches.
+
+## Fix
+
+When a live node has the ID of such a tombstone, coordinators store `ID@reused`, which overrides it. A rebuild also removes no node that a
+match names as a holder, and none while a live node fails to answer.
+
+## Tests
+
+`TestOldRemovalDoesNotApplyToAHolderOfAMatch` and `TestOldRemovalDoesNotApplyToAReusedIDWhoseMatchesAreUnknown` fail without the fix.
+`stale_removal_removes_running_node.py`, with and without `--replace`, and `restore_lists_removed_nodes.py` pass, as do their controls.
+
+## Cost
+
+After a loss of etcd, an operator must repeat the removal of a reused ID, or of a node whose matches had not moved yet, unless the backup
+has it. A rebuild reads the inventories and records once more before it applies a removal.
+
+An old removal still applies if a backup names the node, and no running node has either `ID@reused` or one of its matches. A removal in the
+backup itself is applied without these checks.
