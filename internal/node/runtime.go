@@ -86,6 +86,7 @@ func New(role cluster.Role, config Config, logger *slog.Logger) (*Runtime, error
 		rt.Membership = membership.New(membership.Config{
 			Self: rt.Self, Coordinators: rt.Coordinators, TLS: rt.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: rt.Logger,
 			ListTokenKeys: rt.Security.ListTokenKeys, Identities: rt.Identities,
+			IsStarting: func() bool { return rt.readiness.Load() == nil },
 		})
 		rt.Membership.SetReadiness(rt.checkRoleReadiness) // the coordinators check the token keys themselves
 	}
@@ -130,7 +131,8 @@ func (rt *Runtime) Close() {
 }
 
 // SetReadiness sets the role's readiness check, which must be safe for concurrent
-// use. Until it is set, the node is not ready.
+// use. Until it is set, the node is not ready and cannot stop another process with its ID,
+// so a role calls it after the last step of its start that can fail.
 func (rt *Runtime) SetReadiness(check func() error) { rt.readiness.Store(&check) }
 
 // CheckReadiness returns why the node cannot take new work, or nil.

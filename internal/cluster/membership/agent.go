@@ -45,6 +45,8 @@ type Config struct {
 	ListTokenKeys func() []string
 	// Identities receives those of the coordinators. It may be nil.
 	Identities *cluster.IdentitySet
+	// IsStarting supplies Heartbeat.IsStarting. It may be nil.
+	IsStarting func() bool
 }
 
 // coordinatorLink is the agent's state for one coordinator.
@@ -61,6 +63,7 @@ type coordinatorLink struct {
 type Agent struct {
 	self            cluster.Node
 	identities      *cluster.IdentitySet
+	isStarting      func() bool
 	instance        uint64
 	createdAt       time.Duration
 	logger          *slog.Logger
@@ -96,7 +99,7 @@ func New(config Config) *Agent {
 		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)), oldCoordinatorErrors: make(chan error, 1),
-		replacementErrors: make(chan error, 1), identities: config.Identities,
+		replacementErrors: make(chan error, 1), identities: config.Identities, isStarting: config.IsStarting,
 	}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
@@ -233,6 +236,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	var reply HeartbeatReply
 	link, sentAt := a.links[index], clock.Now()
 	heartbeat.WasDelayed, heartbeat.JoinedCluster = link.wasDelayed, a.identities.GetJoinedCluster()
+	heartbeat.IsStarting = a.isStarting != nil && a.isStarting()
 	if a.listTokenKeys != nil {
 		heartbeat.TokenKeys = a.listTokenKeys()
 	}

@@ -48,7 +48,7 @@ func (entry *registration) updateOwnership(now time.Duration, heartbeat *Heartbe
 	} else if entry.Live && entry.InternalURL != heartbeat.InternalURL {
 		entry.addressKnownAt = now + LivenessTimeout
 	}
-	if entry.latest = sender; hasReply && heartbeat.Live {
+	if entry.latest = sender; hasReply && heartbeat.Live && !heartbeat.IsStarting {
 		entry.owner = sender
 	}
 }

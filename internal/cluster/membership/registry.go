@@ -86,7 +86,7 @@ func NewRegistry(now time.Duration, selfID string, generation uint64, relayFanou
 }
 
 // HandleHeartbeat records heartbeat and returns what its sender does not know.
-// Of two processes with one ID, the later one wins and the earlier is refused. Only a relay
+// Of two processes with one ID, the later one wins once it has started, and the earlier is refused. Only a relay
 // loses its ID to another role, so that no certificate can displace a node that holds data.
 func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (HeartbeatReply, error) {
 	r.mutex.Lock()
@@ -104,6 +104,9 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeForbidden,
 			"node ID %q belongs to the %s node at %s; choose another --id, or run 'tuvalo remove-node' first",
 			heartbeat.ID, entry.Role, entry.InternalURL)
+	case heartbeat.IsStarting && entry.Live && entry.InternalURL != heartbeat.InternalURL:
+		return HeartbeatReply{}, protocol.Errorf(protocol.CodeUnavailable,
+			"node ID %q stays with the process at %s until this one has started", heartbeat.ID, entry.InternalURL)
 	case entry.Role != heartbeat.Role:
 		*entry = registration{}
 	case entry.compareWithOwner(now, heartbeat) < 0: // also after the owner has died, because the sender lacks its votes and fences

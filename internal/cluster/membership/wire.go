@@ -43,6 +43,8 @@ type Heartbeat struct {
 	Known Version `json:"known"`
 	// WasDelayed is true if the previous heartbeat to this coordinator was answered late or timed out.
 	WasDelayed bool `json:"was_delayed,omitempty"`
+	// IsStarting is true while the start of the sender's role can still fail, for example on the lock of its data directory.
+	IsStarting bool `json:"is_starting,omitempty"`
 	// TokenKeys are the IDs of the keys with which the node verifies tokens.
 	TokenKeys []string `json:"token_keys,omitempty"`
 	// JoinedCluster is the identity of the coordinator that last answered this process.
