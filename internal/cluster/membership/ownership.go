@@ -2,6 +2,7 @@ package membership
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -20,15 +21,22 @@ type process struct {
 
 // ownership tells which process of an origin or archive node has its ID.
 type ownership struct {
-	// latest sent the last accepted heartbeat. It becomes owner once it has received a reply. That
-	// proves that it ran at startedAt, so a delayed heartbeat of a dead process cannot stop its successor.
-	latest, owner process
+	// processes has the least startedAt of each of the last maxRestartCount senders, oldest first.
+	processes []process
+	// A process becomes owner once it has received a reply. That proves that it ran
+	// at startedAt, so a delayed heartbeat of a dead process cannot stop any successor.
+	owner process
 	// addressKnownAt is when the origins have had time to learn the node's last change of address.
 	addressKnownAt time.Duration
 }
 
-func newProcess(now time.Duration, heartbeat *Heartbeat) process {
-	return process{heartbeat.Instance, now - time.Duration(heartbeat.Load.UptimeMillis)*time.Millisecond}
+// findSender also returns the sender's index in o.processes, or -1.
+func (o *ownership) findSender(now time.Duration, heartbeat *Heartbeat) (sender process, index int) {
+	sender = process{heartbeat.Instance, now - time.Duration(heartbeat.Load.UptimeMillis)*time.Millisecond}
+	if index = slices.IndexFunc(o.processes, func(known process) bool { return known.instance == sender.instance }); index >= 0 {
+		sender.startedAt = min(sender.startedAt, o.processes[index].startedAt)
+	}
+	return sender, index
 }
 
 // compareWithOwner is negative if the sender started before the owner, and 0 if the order is unknown or does not apply.
@@ -37,18 +45,22 @@ func (entry *registration) compareWithOwner(now time.Duration, heartbeat *Heartb
 	if !hasOwner || entry.owner.instance == heartbeat.Instance || heartbeat.Load.UptimeMillis == 0 {
 		return 0
 	}
-	return cmp.Compare(newProcess(now, heartbeat).startedAt, entry.owner.startedAt)
+	sender, _ := entry.findSender(now, heartbeat)
+	return cmp.Compare(sender.startedAt, entry.owner.startedAt)
 }
 
-// updateOwnership must precede the change of entry.Node.
+// updateOwnership must precede the change of entry.Node and entry.Instance.
 func (entry *registration) updateOwnership(now time.Duration, heartbeat *Heartbeat, hasReply bool) {
-	sender := newProcess(now, heartbeat)
-	if entry.latest.instance == sender.instance {
-		sender.startedAt = min(sender.startedAt, entry.latest.startedAt)
-	} else if entry.Live && entry.InternalURL != heartbeat.InternalURL {
+	sender, index := entry.findSender(now, heartbeat)
+	if index >= 0 {
+		entry.processes[index] = sender
+	} else {
+		entry.processes = append(entry.processes[max(len(entry.processes)+1-maxRestartCount, 0):], sender)
+	}
+	if entry.Instance != sender.instance && entry.Live && entry.InternalURL != heartbeat.InternalURL {
 		entry.addressKnownAt = now + LivenessTimeout
 	}
-	if entry.latest = sender; hasReply && heartbeat.Live && !heartbeat.IsStarting {
+	if hasReply && heartbeat.Live && !heartbeat.IsStarting {
 		entry.owner = sender
 	}
 }

@@ -53,3 +53,19 @@ func TestDelayedHeartbeatOfADeadProcessDoesNotReplaceItsSuccessor(t *testing.T) 
 		testenv.RequireNoError(t, successor(time.Minute, time.Minute))
 	}
 }
+
+func TestDelayedHeartbeatsOfAnEarlierOwnerDoNotReplaceTheRunningProcess(t *testing.T) {
+	registry := NewRegistry(0, "coordinator", 1, 12)
+	var processes []func(_, _ time.Duration) error
+	for index := range uint64(3) {
+		startedAt := time.Duration(index) * 10 * time.Second
+		processes = append(processes, newArchiveProcess(registry, index+1, startedAt))
+		for _, now := range []time.Duration{startedAt + time.Second, startedAt + 2*time.Second} {
+			testenv.RequireNoError(t, processes[index](now, now))
+		}
+	}
+	for _, sentAt := range []time.Duration{3 * time.Second, 4 * time.Second} {
+		_ = processes[0](sentAt, time.Minute)
+	}
+	testenv.RequireNoError(t, processes[2](time.Minute, time.Minute))
+}
