@@ -35,6 +35,9 @@ func (i Identity) AddToURL(address string) string {
 // IdentitySet holds the identities that a node's cluster has had. A cluster gets another one when its
 // --coordinators change. A nil set admits every peer. It is safe for concurrent use.
 type IdentitySet struct {
+	// OnAdd, if not nil, is called for each identity that JoinCluster adds. It must be set before any other use.
+	OnAdd func(Identity)
+
 	mutex  sync.Mutex
 	known  []Identity // the node's own is the first
 	joined Identity
@@ -77,11 +80,18 @@ func (s *IdentitySet) JoinCluster(identities []Identity) {
 		return
 	}
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	previousCount := len(s.known)
 	s.joined = identities[0]
 	for _, identity := range identities {
 		if !slices.Contains(s.known, identity) {
 			s.known = append(s.known, identity)
+		}
+	}
+	added := s.known[previousCount:]
+	s.mutex.Unlock()
+	if s.OnAdd != nil {
+		for _, identity := range added {
+			s.OnAdd(identity)
 		}
 	}
 }
