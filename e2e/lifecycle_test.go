@@ -177,6 +177,11 @@ func TestRelayServesAnOutdatedRouteWithoutCoordinators(t *testing.T) {
 	stopScheduledOrigins(t, c)
 	c.StartMatch(t, "final", "--bitrate-kbps=300")
 	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool { return ticket.State == "" })
+	requireFrameWithoutCoordinator(t, c, outdated)
+}
+
+// requireFrameWithoutCoordinator kills the only coordinator, and then watches the match "final" with the ticket outdated.
+func requireFrameWithoutCoordinator(t *testing.T, c *testcluster.Cluster, outdated protocol.Ticket) {
 	c.ListNodes(cluster.RoleCoordinator)[0].Kill()
 
 	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -27,6 +29,21 @@ func TestMatchOutlivesBothOriginsOfItsGrant(t *testing.T) {
 		viewer.WaitForFrames(t, 30)
 	}
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t))) // it fails unless every frame is saved
+}
+
+func TestRelayFindsAnAddedOriginForAnOldRouteWithoutCoordinators(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Origins: 3})
+	c.StartMatch(t, "final", "--bitrate-kbps=300")
+	outdated := testenv.Must(c.Client.GetWaitingTicket(t.Context(), "final"))(t)
+	for _, origin := range fetchOrigins(t, c, "final")[:cluster.OriginCount] {
+		testenv.RequireNoError(t, c.FindNode(origin.Node).Stop(testcluster.NewContext(t)))
+	}
+	waitForSnapshotTicket(t, c, func(ticket protocol.Ticket) bool {
+		assignment, err := auth.NewInsecure().VerifyAssignment(auth.PurposeRoute, ticket.Route)
+		return err == nil && len(assignment.Origins) > cluster.OriginCount
+	})
+	requireFrameWithoutCoordinator(t, c, outdated)
 }
 
 func TestBrowserPublisherOutlivesBothOriginsOfItsGrant(t *testing.T) {

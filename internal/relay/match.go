@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/relay/upstream"
@@ -19,6 +20,9 @@ type match struct {
 	relay    *relay
 	stream   *fanout.Stream
 	observed upstream.Status // belongs to relay.maintainMatches
+	// snapshotRoute is the signed snapshotAssignment. Both belong to relay.maintainMatches.
+	snapshotRoute      string
+	snapshotAssignment cluster.Assignment
 
 	driver   *transport.Driver // guards every field below
 	upstream *upstream.Upstream
@@ -51,9 +55,15 @@ func (m *match) offerRoute(assignment cluster.Assignment, route string) (usable 
 	return usable
 }
 
-// maintain applies membership changes, records metrics, and updates observed.
+// maintain applies membership changes and added origins, records metrics, and updates observed.
 func (m *match) maintain(ctx context.Context) {
+	if route := m.relay.getSnapshotRoute(m.id); route != "" && route != m.snapshotRoute {
+		if assignment, err := m.relay.VerifyAssignment(auth.PurposeRoute, route, m.id); err == nil {
+			m.snapshotRoute, m.snapshotAssignment = route, assignment
+		}
+	}
 	m.driver.Do(func(now time.Duration) {
+		m.upstream.AddOrigins(now, m.snapshotAssignment, m.snapshotRoute)
 		if m.upstream.Maintain(now, m.relay.Membership.View()) {
 			go m.lookUp(ctx, now)
 		}

@@ -93,7 +93,8 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	route := subscribe.Route
 	if published := r.getSnapshotRoute(subscribe.Match); published != "" && published != route {
 		newer, err := r.VerifyAssignment(auth.PurposeRoute, published, subscribe.Match)
-		if err == nil && newer.Key() == assignment.Key() && newer.Epoch > assignment.Epoch {
+		order := cmp.Or(cmp.Compare(newer.Epoch, assignment.Epoch), cmp.Compare(len(newer.Origins), len(assignment.Origins)))
+		if err == nil && newer.Key() == assignment.Key() && order > 0 {
 			assignment, route = newer, published
 		}
 	}

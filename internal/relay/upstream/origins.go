@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,14 +11,16 @@ import (
 // originCheckInterval replaces rootLookupInterval on the many relays that need the origins only if their parents fail.
 const originCheckInterval = time.Minute
 
-// addOrigins adds the origins that the epoch has gained, so an older assignment changes nothing.
-func (u *Upstream) addOrigins(now time.Duration, assignment cluster.Assignment) {
+// AddOrigins adds the origins that the epoch has gained, so an older assignment changes nothing.
+// route is assignment, signed. Parents learn the added origins from it.
+func (u *Upstream) AddOrigins(now time.Duration, assignment cluster.Assignment, route string) {
 	if assignment.Key() != u.assignment.Key() || assignment.Epoch != u.assignment.Epoch || assignment.Epoch == 0 {
 		return
 	}
 	for _, id := range assignment.Origins {
 		if !slices.Contains(u.assignment.Origins, id) {
 			u.assignment.Origins = append(slices.Clip(u.assignment.Origins), id)
+			u.route = cmp.Or(route, u.route)
 			u.updateSources(now, u.view)
 		}
 	}

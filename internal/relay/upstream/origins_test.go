@@ -29,3 +29,17 @@ func TestRootSubscribesToAnAddedOriginWhileFramesArrive(t *testing.T) {
 		t.Error("the relay still asks although the match has two available origins")
 	}
 }
+
+func TestRelayTakesAnAddedOriginFromASubscribersRoute(t *testing.T) {
+	view := &cluster.View{Nodes: map[string]cluster.Node{"added": {ID: "added", Role: cluster.RoleOrigin, Live: true}}}
+	f := &fixture{Network: transporttest.Network{T: t, Now: time.Minute}}
+	f.upstream = New(f.Now, "relay-0", 1, f, f)
+	f.Machine = f.upstream
+	granted := cluster.Assignment{Match: "final", Epoch: 1, Origins: []string{"first", "second"}}
+	f.upstream.OfferRoute(f.Now, view, granted, "route")
+	f.upstream.OfferRoute(f.Now, view, cluster.Assignment{Match: "final", Epoch: 1, Origins: []string{"first", "second", "added"}}, "later route")
+	f.upstream.OfferRoute(f.Now, view, granted, "route")
+	if f.FindOpen("added"); f.upstream.sources.Route != "later route" {
+		t.Errorf("route for parents = %q, expected the one with the added origin", f.upstream.sources.Route)
+	}
+}

@@ -56,6 +56,7 @@ func (u *Upstream) OfferRoute(now time.Duration, view *cluster.View, assignment 
 		u.status.ScheduledKbps, u.isRecordInDoubt = max(kbps, u.status.ScheduledKbps), u.isRecordInDoubt || u.view != nil && u.configEpoch == 0
 	}
 	u.adoptRoute(now, view, assignment, route)
+	u.AddOrigins(now, assignment, route)
 	return true
 }
 
@@ -86,7 +87,7 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 
 // HandleLookup takes a coordinator's record of the match's ID, and its signed route.
 func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, route string) {
-	u.addOrigins(now, record.Assignment)
+	u.AddOrigins(now, record.Assignment, route)
 	isSameMatch := record.Key() == u.assignment.Key()
 	switch {
 	case isSameMatch && (record.State == protocol.MatchLive || record.State == protocol.MatchScheduled):
