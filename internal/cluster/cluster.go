@@ -82,6 +82,8 @@ type MatchRecord struct {
 	// Abandoned marks a match that ended because its encoder did not return. It
 	// becomes live again if an encoder publishes it.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Stalled is protocol.MatchInfo.Stalled. It is not stored, and is set only in the reply to a node's lookup.
+	Stalled bool `json:"stalled,omitempty"`
 	// Duration is the length of an ended match's recording, or 0 until an audit has measured it.
 	Duration protocol.Microseconds `json:"duration_us,omitempty"`
 	// KeepVersion counts the changes of IsKept, so the higher of two values is the later.

@@ -94,6 +94,7 @@ func (s *server) handleLookupMatch(request *http.Request, match string) (any, er
 	if err != nil {
 		return nil, err
 	}
+	record.Stalled = s.isStalled(&record)
 	route, err := s.signRoute(record.Assignment)
 	return membership.MatchReply{Record: record, Route: route, MayBeStale: !s.store.HasQuorum()}, err
 }

@@ -126,6 +126,8 @@ test('a download is limited to the listed frames only while its match is unfinis
   assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4?to=2000000us');
   replay.indexes.relay = createIndex(6, { error: QUORUM_ERROR });
   await assert.rejects(recording.findDownloadURL(), { code: 'unavailable' });
+  replay.indexes.relay = createIndex(6, { stalled: true, last_timestamp_us: 7 * SECOND });
+  assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4?to=7000000us');
   replay.indexes.relay = createIndex(6, { backfilling: true });
   await assert.rejects(recording.findDownloadURL(), { code: 'unavailable' });
   replay.indexes.relay = createIndex(6, { complete: true });

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"strconv"
@@ -23,11 +24,14 @@ type listing struct {
 	// shorter than one that another relay has given for the same URL.
 	playlistError         *protocol.Error
 	getPlaylist, getIndex func() *document
+	// stalledSegments are those of the MP4 file if index.Stalled. They include the last GOP.
+	stalledSegments []protocol.Segment
 }
 
 func newListing(p *plan, frames frameIndex) *listing {
 	l := &listing{plan: p, index: cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted)}
-	if trimmed := p.trimToQuorum(); trimmed != nil {
+	trimmed := p.trimToQuorum()
+	if trimmed != nil {
 		storedCount := len(l.index.Segments)
 		l.index = cutSegments(trimmed, frames, false)
 		// One segment is the usual difference between nodes. With more, an absent node may have saved them.
@@ -43,6 +47,9 @@ func newListing(p *plan, frames frameIndex) *listing {
 		l.index.Complete, l.index.Interrupted = false, true
 	}
 	l.index.Backfilling = l.isWaitingForBackfill()
+	if l.index.Stalled = p.isStalled && !isComplete && !l.index.Backfilling && l.index.Error == nil; l.index.Stalled {
+		l.stalledSegments = cutSegments(cmp.Or(trimmed, p), frames, true).Segments
+	}
 	l.getPlaylist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(l.settled, isComplete)) })
 	l.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&l.index) })
 	return l

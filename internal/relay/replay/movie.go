@@ -88,7 +88,7 @@ func (l *listing) isWaitingForBackfill() bool {
 	return afterGap.Sequence > 1 && afterGap.Compare(getLastFrame(l.index.Segments)) > 0
 }
 
-// getMovieSnapshot omits the last GOP only if a coordinator says now that the match is live.
+// getMovieSnapshot omits the last GOP only if a coordinator says now that the match is live and not stalled.
 func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 	ctx := e.request.Context()
 	view, err := e.getSnapshot(ctx, maxSnapshotAge)
@@ -99,6 +99,11 @@ func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 	view, err = e.getSnapshot(ctx, 0)
 	if err != nil || view.index.Complete || view.index.Interrupted || findSegmentAfter(view.settled, requested.to) >= 0 {
 		return view, err
+	}
+	if view.index.Stalled {
+		view = new(*view)
+		view.listing = new(*view.listing)
+		view.index.Segments = view.stalledSegments
 	}
 	return view, recordError
 }

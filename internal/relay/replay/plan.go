@@ -25,6 +25,8 @@ type plan struct {
 	lastEpoch uint32
 	// isInterrupted is true if the match has ended for lack of an encoder, which may return.
 	isInterrupted bool
+	// isStalled is true if the match is live, but its encoder has stopped sending.
+	isStalled bool
 	// finishedAt is zero unless coordinators know that the match has ended for good.
 	finishedAt time.Time
 	// The first answerCount of sources have answered. The others are assumed to hold union.
@@ -72,7 +74,7 @@ func (s *Service) createPlan(
 		firstSequence: 1,
 		areAllTrusted: answers.AreAllTrusted(),
 	}
-	p.isInterrupted = match.Abandoned
+	p.isInterrupted, p.isStalled = match.Abandoned, match.Stalled
 	if match.IsFinished() {
 		p.finishedAt = match.EndedAt
 	}

@@ -68,7 +68,7 @@ export class RecordingClient {
     const { complete, configs, error, segments, last_timestamp_us: lastTimestamp } = index;
     if (error) throw new TuvaloError(error.code, error.message);
     if (index.backfilling) throw new TuvaloError('unavailable', 'the encoder may still fill a gap in the recording');
-    const end = Math.min((segments.at(-1)?.end_us ?? 1) - 1, lastTimestamp);
+    const end = index.stalled ? lastTimestamp : Math.min((segments.at(-1)?.end_us ?? 1) - 1, lastTimestamp);
     const name = configs[0]?.codec === 'vp8' ? 'recording' : `recording.mp4${complete ? '' : `?to=${end}us`}`;
     return this.#sendRequest(name, async ({ body, url }) => {
       await body?.cancel();

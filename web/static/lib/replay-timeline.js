@@ -7,7 +7,7 @@ import { SECOND } from './protocol.js';
  * @typedef {{name: string, epoch: number, first: number, last: number, start_us: number, end_us: number,
  *   dependent?: boolean, lost?: boolean}} Segment
  * @typedef {{complete: boolean, interrupted?: boolean, last_timestamp_us: number, configs: StreamConfig[],
- *   segments: Segment[], backfilling?: boolean, error?: {code: string, message: string}}} RecordingIndex
+ *   segments: Segment[], backfilling?: boolean, stalled?: boolean, error?: {code: string, message: string}}} RecordingIndex
  */
 
 /** A backward seek into a gap ends up to this far before the gap, so that playback does not return at once. */

@@ -1,23 +1,20 @@
-//go:build knownbugs
-
 package archive
 
 import (
 	"bytes"
-	"fmt"
+	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testing/knownbug"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
 // The encoder has left after three saved GOPs, and the match stays live until --abandon-timeout.
-func TestKnownBugWA76MovieOfAStalledMatchLacksItsLastGOP(t *testing.T) {
+func TestMovieOfAStalledMatchHasItsLastGOP(t *testing.T) {
 	c := startCluster(t, Config{})
 	config := vp9Config
 	config.Epoch = 1
@@ -34,10 +31,20 @@ func TestKnownBugWA76MovieOfAStalledMatchLacksItsLastGOP(t *testing.T) {
 		testenv.RequireNoError(t, node.store.Merge(t.Context(), records...))
 	}
 	c.waitForRepair("m", 3, nodeIDs...)
-	response := c.startLimitedRelay(c.getMatch("m"), time.Now().Add(time.Hour))("recording.mp4")
-	var failures []string
-	if frameCount := bytes.Count(response.Body.Bytes(), vp9Keyframe); frameCount != 3 && response.Code != http.StatusServiceUnavailable {
-		failures = append(failures, fmt.Sprintf("status %d with %d of 3 frames", response.Code, frameCount))
+	for isStalled, expectedCount := range map[bool]int{false: 2, true: 3} {
+		match := c.getMatch("m")
+		match.Stalled = isStalled
+		fetchResource := c.startLimitedRelay(match, time.Now().Add(time.Hour))
+		for _, name := range []string{"recording.mp4", "recording.mp4?to=4s"} {
+			response := fetchResource(name)
+			if frameCount := bytes.Count(response.Body.Bytes(), vp9Keyframe); frameCount != expectedCount || response.Code != http.StatusOK {
+				t.Errorf("stalled %t: %s has status %d and %d frames; expected %d", isStalled, name, response.Code, frameCount, expectedCount)
+			}
+		}
+		var index protocol.RecordingIndex
+		testenv.RequireNoError(t, json.Unmarshal(fetchResource("index.json").Body.Bytes(), &index))
+		if index.Stalled != isStalled || index.Complete || len(index.Segments) != 2 {
+			t.Errorf("stalled %t: index = %+v", isStalled, index)
+		}
 	}
-	knownbug.Bug{ID: "WA76", Symptom: "^status 200 with 2 of"}.ExpectFailures(t, failures)
 }
