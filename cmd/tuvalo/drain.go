@@ -60,6 +60,11 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if target.Stale {
+		if directClient, node := c.findDirectCoordinator(ctx); directClient != nil {
+			adminClient, target = directClient, node
+		}
+	}
 	if _, err := c.callNodeAPI(ctx, http.MethodPost, "/drain"); err != nil {
 		return err
 	}
@@ -68,6 +73,27 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	}
 	_, err = fmt.Printf("Drained %s.\n", c.Node)
 	return err
+}
+
+// findDirectCoordinator returns a client of one coordinator that receives the node's
+// heartbeats, or nil. The others would not learn of its final heartbeat.
+func (f *nodeFlags) findDirectCoordinator(ctx context.Context) (*client.Client, cluster.NodeStatus) {
+	single := *f
+	for _, address := range f.Coordinator {
+		single.Coordinator = []string{address}
+		directClient, err := single.newClient()
+		if err != nil {
+			continue
+		}
+		statusContext, cancel := context.WithTimeout(ctx, membership.LivenessTimeout)
+		node, _, err := f.fetchNodeStatus(statusContext, directClient)
+		cancel()
+		if err == nil && node.Live && !node.Stale {
+			return directClient, node
+		}
+		directClient.Close()
+	}
+	return nil, cluster.NodeStatus{}
 }
 
 // fetchNodeStatus returns the zero value for a node that the status does not list.

@@ -74,3 +74,23 @@ func TestDrainDoesNotTakeSilenceForAnExit(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestDrainAsksACoordinatorThatHearsTheNode(t *testing.T) {
+	var wasRequested atomic.Bool
+	command := drainCommand{Timeout: 20 * time.Second}
+	command.Node = "relay-0"
+	for _, fields := range []map[bool]string{
+		{false: `"live":true,"stale":true`, true: `"silent":true`},
+		{false: `"live":true,"process":"1"`, true: `"process":"1"`},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodPost {
+				wasRequested.Store(true)
+			}
+			fmt.Fprintf(w, `{"nodes":[{"id":"relay-0",%s}]}`, fields[wasRequested.Load()])
+		}))
+		t.Cleanup(server.Close)
+		command.Coordinator = append(command.Coordinator, server.URL)
+	}
+	testenv.RequireNoError(t, command.Run(t.Context()))
+}

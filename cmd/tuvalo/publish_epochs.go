@@ -28,14 +28,23 @@ type epochGate struct {
 	// isSavingStopped is set by the publisher's callback.
 	isSavingStopped atomic.Bool
 	// A wait that times out has frozen the video, so the next one is ever later.
-	backoff    time.Duration
-	nextWaitAt time.Time
+	backoff                   time.Duration
+	nextWaitAt, lastRequestAt time.Time
 }
 
 func (g *epochGate) canCloseEpoch(ctx context.Context, isRecorded bool) bool {
-	if isRecorded && g.isSavingStopped.Load() || time.Now().Before(g.nextWaitAt) {
+	if isRecorded && g.isSavingStopped.Load() {
 		return false
 	}
+	if time.Now().Before(g.nextWaitAt) {
+		// The handshakes of a new connection could exceed epochChangeTimeout, so this keeps one open.
+		if time.Since(g.lastRequestAt) >= minChangeBackoff {
+			g.lastRequestAt = time.Now()
+			wait.StartCall(g.checkQuorum)
+		}
+		return false
+	}
+	g.lastRequestAt = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, epochChangeTimeout)
 	defer cancel()
 	select {

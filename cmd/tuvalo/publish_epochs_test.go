@@ -81,3 +81,20 @@ func TestEpochGateIgnoresALateAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestEpochGateOpensForADistantCoordinatorAfterALongBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var idleDeadline atomic.Int64
+		gate := &epochGate{backoff: maxChangeBackoff, checkQuorum: func() error {
+			if time.Now().Unix() > idleDeadline.Swap(time.Now().Unix()+30) {
+				time.Sleep(epochChangeTimeout + time.Millisecond) // the handshakes of a new connection
+			}
+			return nil
+		}}
+		for start := time.Now(); !gate.canCloseEpoch(t.Context(), false); {
+			if time.Sleep(2 * time.Second); time.Since(start) > 2*maxChangeBackoff {
+				t.Fatal("the epoch still may not close")
+			}
+		}
+	})
+}
