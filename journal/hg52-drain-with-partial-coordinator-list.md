@@ -9,6 +9,7 @@ Requiring a final heartbeat for a drain caused it.
 
 **Test.** `TestDrainAsksACoordinatorThatHearsTheNode` failed before the fix.
 
-**Rerun.** The tester's script and its control both pass on real processes.
+**Rerun.** The tester's script passes. Its control failed in its one run for another reason: a coordinator's process still ran
+one second after `drain` had reported it. A node sends its final heartbeat before its process ends.
 
 **Cost.** Such a drain first asks up to every coordinator for its status.

@@ -51,7 +51,7 @@ type BitrateController struct {
 	// sizesByRelay holds the size of the whole audience at the latest count of each relay with viewers.
 	sizesByRelay map[string]audienceSample
 	// recentSizes holds the size of the audience at each Update of the last peakPeriod.
-	recentSizes []audienceSample
+	recentSizes []relaySizes
 	// The audience has permitted direction since directionTime.
 	direction     direction
 	directionTime time.Duration
@@ -123,16 +123,26 @@ type audienceSample struct {
 	time        time.Duration
 }
 
+// relaySizes is an audienceSample with the share of each relay.
+type relaySizes struct {
+	audienceSample
+	countsByRelay map[string]int
+}
+
 // updateSizes returns the largest audience that had viewers on a relay that has not reported since.
 // Viewers that have moved from there are in freshCount, so they do not count twice.
 func (c *BitrateController) updateSizes(now time.Duration, entries []protocol.Audience, freshCount int) (viewerCount int) {
-	c.recentSizes = slices.DeleteFunc(c.recentSizes, func(size audienceSample) bool { return now > size.time+peakPeriod })
-	c.recentSizes = append(c.recentSizes, audienceSample{freshCount, now})
+	c.recentSizes = slices.DeleteFunc(c.recentSizes, func(size relaySizes) bool { return now > size.time+peakPeriod })
+	countsByRelay := make(map[string]int, len(entries))
+	c.recentSizes = append(c.recentSizes, relaySizes{audienceSample{freshCount, now}, countsByRelay})
 	for _, entry := range entries {
+		if entry.AgeMillis <= maxFreshAgeMillis {
+			countsByRelay[entry.Relay] = entry.ViewerCount
+		}
 		if entry.ViewerCount == 0 {
 			delete(c.sizesByRelay, entry.Relay)
 		} else if countTime := now - time.Duration(entry.AgeMillis)*time.Millisecond; countTime > c.sizesByRelay[entry.Relay].time+minSampleSpacing {
-			c.sizesByRelay[entry.Relay] = audienceSample{max(entry.ViewerCount, c.getLeastSize(countTime-maxTransitTime)), countTime}
+			c.sizesByRelay[entry.Relay] = audienceSample{entry.ViewerCount + c.getLeastSize(countTime-maxTransitTime, entry.Relay), countTime}
 		}
 	}
 	for relay, sample := range c.sizesByRelay {
@@ -145,13 +155,13 @@ func (c *BitrateController) updateSizes(now time.Duration, entries []protocol.Au
 	return viewerCount
 }
 
-// getLeastSize returns the smallest audience since startTime. A relay's last count can arrive
-// after its viewers have moved, and the latest size then has them twice.
-func (c *BitrateController) getLeastSize(startTime time.Duration) int {
+// getLeastSize returns the smallest audience outside excludedRelay since startTime. A relay's last count
+// can arrive after its viewers have moved, and the latest size then has them twice.
+func (c *BitrateController) getLeastSize(startTime time.Duration, excludedRelay string) int {
 	viewerCount := c.recentSizes[len(c.recentSizes)-1].viewerCount
 	for _, size := range c.recentSizes {
 		if size.time >= startTime {
-			viewerCount = min(viewerCount, size.viewerCount)
+			viewerCount = min(viewerCount, size.viewerCount-size.countsByRelay[excludedRelay])
 		}
 	}
 	return viewerCount

@@ -187,3 +187,16 @@ func TestDelayedLastCountOfARelayCountsNoViewerTwice(t *testing.T) {
 		t.Error("the target never fell, although every viewer struggled")
 	}
 }
+
+func TestBriefReturnOfASilentRelayCreatesNoMajority(t *testing.T) {
+	targets := simulateControl(60, func(second, targetKbps int) []protocol.Audience {
+		reports := []protocol.Audience{countAudience("weak", 300, 1200, 1800, targetKbps)}
+		if second < 10 || second == 15 {
+			return append(reports, protocol.Audience{Relay: "silent", ViewerCount: 500})
+		}
+		return reports
+	})
+	if slices.Min(targets) != configuredKbps {
+		t.Errorf("300 of 800 viewers lowered the target to %d", slices.Min(targets))
+	}
+}
