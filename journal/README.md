@@ -147,6 +147,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD4: a restore deleted a recording](ld4-restore-deleted-recording.md)
 - [LD5: stale records deleted recordings](ld5-stale-record-deletions.md)
 - [LD6: a mix with 8af61b8 confirmed frames that no replay found](ld6-mixed-releases.md)
+- [LD7: another cluster's origin confirmed frames](ld7-foreign-cluster.md)
 - [LD8: the origin confirmed frames that a replay dropped or misordered](ld8-unchecked-frames.md)
 - [A failed sync at start dropped a segment](ld9-failed-sync-at-start.md)
 - [A seal after a loss hid the frames of a returned disk](ld10-seal-after-loss.md)
@@ -161,6 +162,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [Two clusters without credentials merged](ld19-shared-coordinator-address.md)
 - [LD20: an empty backup replaced a good one](ld20-backup-replaced-good-file.md)
 - [LD21: Frames behind a refused epoch start were stored](ld21-pipelined-frames-of-refused-grant.md)
+- [LD22: After a restore, emptied nodes denied confirmed frames](ld22-restore-trusts-empty-disks.md)
 
 ## Bugs: security
 
@@ -186,6 +188,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA10: Ordinary inputs were misread](wa10-misread-inputs.md)
 - [WA11: A lost H.264 frame went unnoticed](wa11-lost-h264-frame.md)
 - [WA12: Repeated timestamps stretched a recording](wa12-repeated-timestamps.md)
+- [WA13: a crashed sender ended its match, and a hung one blocked its replacement](wa13-crashed-or-hung-sender.md)
 - [WA14: A failed download looked complete through nginx](wa14-download-over-http10.md)
 - [One bad bit made another match fail with `data_loss`](wa15-bad-bit-marks-other-match.md)
 - [An unused grant at a cluster's first start read as a loss](wa16-unused-first-grant.md)
@@ -195,6 +198,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA20: Relays listed different last segments](wa20-last-segment-differs.md)
 - [WA21: one request ID got different answers](wa21-overlapping-publish-requests.md)
 - [WA22: a failed end request stopped the encoder](wa22-failed-end-request.md)
+- [WA23: a match that was live again ended its new viewers](wa23-revived-match-ends-viewers.md)
 - [WA24: A partitioned relay served a deleted match](wa24-deleted-match-in-partition.md)
 - [WA25: A download continued after its match was deleted](wa25-download-after-deletion.md)
 - [WA26: a deleted match could return](wa26-single-tombstone.md)
@@ -205,6 +209,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA31: The status reported a false outage, or health while every viewer was frozen](wa31-false-health.md)
 - [WA32: a restore repeated webhooks](wa32-restored-webhooks.md)
 - [WA33: match.saved followed a deletion](wa33-saved-after-deletion.md)
+- [WA34: publishers said that saving had resumed during an outage](wa34-false-saving-resumed.md)
+- [WA35: with one origin down, relays reported a silent match as starved](wa35-starved-with-one-origin-down.md)
 - [WA36: recording.mp4 refused a range between two epochs](wa36-mp4-range-between-epochs.md)
 - [WA37: a binary request ID was not idempotent](wa37-binary-request-id.md)
 - [WA38: Pages gave wrong information](wa38-pages-mislead.md)
@@ -218,6 +224,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA46: a relay answered from a stale snapshot](wa46-stale-snapshot.md)
 - [WA47: The Download button gave a truncated file](wa47-download-button-truncates.md)
 - [WA48: A live match got an empty, ended playlist](wa48-live-playlist-ends-empty.md)
+- [WA49: a hung encoder on a lossy uplink blocked its replacement](wa49-hung-encoder-on-lossy-uplink.md)
 - [WA50: One relay refused a segment that another listed](wa50-interrupted-segment-refused.md)
 - [WA51: A download that was resumed across the upgrade was corrupt](wa51-download-across-upgrade.md)
 - [WA52: a restart ended the wait for a scheduled match](wa52-restart-ended-waiting.md)
@@ -233,6 +240,18 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA62: The highest sequence and timestamp were accepted](wa62-highest-sequence-and-timestamp.md)
 - [WA63: H.264 frames without start codes became empty MP4 samples](wa63-h264-without-start-codes.md)
 - [WA64: A replay that raced a deletion started at frame 1](wa64-replay-start-after-deletion.md)
+- [WA65: A full disk stored the End before its frames](wa65-end-before-frames.md)
+- [WA66: The loss of an unconfirmed End gave `data_loss`](wa66-unconfirmed-end-false-loss.md)
+- [WA67: The seal of a gap refused a repeated End](wa67-gap-seal-refuses-end.md)
+- [WA68: A node voted into a removed segment](wa68-removed-open-segment.md)
+- [WA69: A second restart hid a rollback](wa69-second-restart-hides-rollback.md)
+- [WA70: A rebuilt index hid an absent segment](wa70-rebuilt-index-hides-absent-segment.md)
+- [WA75: Bursts that arrived in parts stretched a recording](wa75-split-bursts.md)
+- [WA76: The MP4 file of a stalled match lacked its last GOP](wa76-stalled-movie.md)
+- [WA77: The Download button omitted everything after an open gap](wa77-download-before-open-gap.md)
+- [WA78: A VP9 MP4 showed later epochs in the first one's color space](wa78-vp9-color-space-in-mp4.md)
+- [WA79: One dropped frame compressed the repeats after it](wa79-stopped-clock-after-irregular-step.md)
+- [WA80: A stopped clock shortens an input with a low frame rate](wa80-stopped-clock-at-low-frame-rate.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -240,11 +259,14 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG2: joiners got no keyframe after one short GOP](hg2-no-keyframe-after-short-gop.md)
 - [HG3: joiners got no keyframe from a delayed encoder](hg3-no-keyframe-with-encode-delay.md)
 - [HG4: restarted roots were locked out of the origins](hg4-roots-locked-out.md)
+- [HG5: an origin whose records did not reach the archive reported nothing](hg5-link-without-verdicts.md)
+- [HG6: slow origins and archive nodes stopped saving without an alert](hg6-slow-saving.md)
 - [One crash or hung disk during a decommission stopped saving](hg7-decommission-stops-saving.md)
 - [HG8: A crash of a joining coordinator lost the quorum for good](hg8-second-member-crash.md)
 - [HG9: retries made joins collapse](hg9-join-retries.md)
 - [HG10: viewers got no End from an isolated coordinator](hg10-lookup-without-quorum.md)
 - [HG11: A viewer failed over with an outdated route](hg11-outdated-route.md)
+- [HG12: a relay without any source reported that it was healthy](hg12-healthy-without-source.md)
 - [HG13: Slow downloads pinned memory](hg13-slow-downloads-pin-memory.md)
 - [HG14: Segment loads were outside the memory budget](hg14-segment-loads-exceed-memory.md)
 - [Compaction used up the reserve of a full disk](hg15-compaction-uses-reserve.md)
@@ -263,20 +285,38 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG28: A stalled response hung the player and the publisher](hg28-stalled-response-body.md)
 - [An unfinished match needs its third node after a restart of the other two](hg29-restart-without-third-node.md)
 - [HG30: Commands ignored the first signal while a pipe blocked](hg30-blocked-pipes.md)
+- [HG31: viewers froze when a new epoch started below their timestamps](hg31-timestamp-base-too-low.md)
 - [HG32: joins delay grants at a coordinator (open)](hg32-grants-during-overload.md)
 - [HG33: The documented token function never recovered from a hung request](hg33-token-snippet-hangs.md)
 - [HG34: Two 503 answers disabled every relay in nginx](hg34-nginx-disables-relays.md)
+- [HG35: one crash during a replacement stopped saving](hg35-predecessor-vote-dropped.md)
 - [HG36: One slow archive node made replays fail](hg36-replay-stays-on-slow-archive.md)
+- [HG37: a failover without coordinators used replaced archive nodes](hg37-standby-keeps-replaced-archives.md)
 - [A match stopped when its two origins left one after the other](hg38-replacement-origin.md)
 - [Both origins of a match were in one site](hg39-origins-in-one-site.md)
+- [HG40: a polling encoder made end and keep fail](hg40-refusals-starved-changes.md)
 - [HG41: A postponed change of color space held every keyframe](hg41-postponed-change-blocks.md)
+- [HG45: A late answer let `publish` close its epoch during an outage](hg45-late-quorum-answer.md)
+- [HG46: Relays could not forward to old coordinators with a public certificate](hg46-forwarding-with-public-certificate.md)
+- [A second start that failed stopped the running archive node](hg47-failed-duplicate-start.md)
+- [A relay failover needed a coordinator once a match had moved to an added origin](hg48-old-route-lacks-added-origin.md)
+- [A grown cluster refused the grant of its own running match](hg49-learned-cluster-identity.md)
+- [HG50: an old removal removed archive nodes that held newer matches](hg50-stale-removal-of-reused-id.md)
+- [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
+- [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
+- [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
 
 ## Bugs: other broken promises
 
+- [BP1: fast viewers lost frames when motion followed a still picture](bp1-motion-after-still-picture.md)
+- [BP5: a relay missed a full public link beside a private network](bp5-public-link-beside-private-network.md)
+- [BP6: wrong estimates shed or refused healthy viewers](bp6-wrong-overload-estimates.md)
+- [BP8: a minority lowered the bitrate while another relay was silent](bp8-silent-relay-lowers-bitrate.md)
 - [BP9: Firefox emitted extra keyframes under 500 ms apart](bp9-firefox-bitrate-keyframes.md)
 - [BP10: a match that ended just after an adoption saved nothing](bp10-end-after-adoption.md)
 - [BP11: after an adoption, a reconnecting encoder needed a coordinator](bp11-reconnection-after-adoption.md)
 - [BP12: Viewers missed the first GOP after a source restarted](bp12-source-restart.md)
+- [BP13: waiting viewers missed the first GOP from other origins](bp13-waiting-viewers-miss-first-gop.md)
 - [BP14: A closed publisher took a grant](bp14-closed-publisher-takes-grant.md)
 - [BP15: The token function was not called after some refusals](bp15-token-function-after-refusal.md)
 - [BP16: The browser's replay bypassed the CDN](bp16-replay-bypasses-cdn.md)
@@ -285,11 +325,15 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP19: a publisher without `starting` bypassed the origin's limits](bp19-max-matches-bypassed.md)
 - [BP20: Firefox needed over 20 s to reconnect](bp20-firefox-reconnects-late.md)
 - [BP21: A truncated token.pub was accepted](bp21-truncated-token-keys.md)
+- [BP22: rescheduling did not lower the reserved bitrate](bp22-rescheduled-bitrate.md)
 - [BP23: Rotating the token key stopped the demo matches](bp23-demo-key-rotation.md)
 - [BP24: Input above the rate limits was delayed silently](bp24-excess-rate.md)
 - [BP25: Six valid H.264 containers were refused](bp25-valid-containers.md)
 - [BP26: recording.mp4 accepted a from after the last frame](bp26-from-after-last-frame.md)
 - [BP26: concurrent requests exceeded the limit of scheduled matches](bp26-schedule-limit.md)
+- [BP26: a standby's Report got the wrong code, and headers could exceed their limit](bp26-standby-report-and-header-limit.md)
+- [BP27: The manual contradicted itself in 14 places](bp27-contradictory-manual.md)
+- [BP28 (open): a viewer has no standby for a while after the only other relay has restarted](bp28-standby-after-restart.md)
 - [BP32: Ctrl-C on a pipeline often left the match open](bp32-interrupted-pipeline.md)
 - [BP33: `--end-at-eof` ignored a sender that stopped within a frame](bp33-end-at-truncated-pipe.md)
 - [BP34: A damaged FLV tag size ended the input](bp34-flv-tag-size.md)
@@ -301,11 +345,22 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP40: a relay showed a coordinator's internal address](bp40-reset-shows-internal-address.md)
 - [BP41: a waiting viewer gave up after a slow answer](bp41-waiting-viewer-exits.md)
 - [BP42: playlists used a relay's connections for grants](bp42-playlists-use-priority-connections.md)
+- [BP43: Repeats that were 1 ms apart stopped `publish`](bp43-millisecond-ticks.md)
+- [BP44: A download on slow links kept returning to a paused archive node](bp44-slow-nodes-after-paused-node.md)
+- [BP45: Viewers that failed over counted twice for ten minutes](bp45-moved-viewers-counted-twice.md)
+- [BP46 (open): A snapshot of etcd brings removed archive nodes back](bp46-etcd-snapshot-forgets-removals.md)
+- [BP47: A relay that returned briefly let a minority lower the bitrate](bp47-brief-return-of-a-relay.md)
+- [BP48: Still pictures keep a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
 
 ## Bugs: tests
 
 - [T1: `TestBrowserSite/CardOrder` waited for frames of a match without an encoder](t1-card-order.md)
+- [T1: A viewer of a keyframe-only stream never caught up](t1-keyframe-only-stream.md)
 - [T1: `network_public_link` lost a fast viewer's frames](t1-public-link.md)
 - [T1: `TestBacklogCountsAMatchWhileItIsCopied` saw a backlog of 0](t1-repair-backlog.md)
+- [T1: Repeated runs of the real-time tests](t1-repeated-runs.md)
+- [T1: `TestBrowserReplayPages/Rewind` timed out](t1-rewind.md)
+- [T2 (open): the scheduler's properties fail beyond their default seeds](t2-scheduler-seeds.md)
 - [`TestOperatorSequences` missed reintroduced data-loss faults](t4-operator-sequences.md)
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
+- [T7: `TestFindEndedMatchesNeedsOneNodeAndSealsNothing` failed on busy cores](t7-find-ended-matches.md)
