@@ -364,3 +364,4 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [`TestOperatorSequences` missed reintroduced data-loss faults](t4-operator-sequences.md)
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
 - [T7: `TestFindEndedMatchesNeedsOneNodeAndSealsNothing` failed on busy cores](t7-find-ended-matches.md)
+- [T8: `TestOperatorSequences` reported a deletion without a reason](t8-operator-sequence-deletion.md)

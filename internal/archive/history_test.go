@@ -115,9 +115,6 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 	recorded := h.ensureMatch(match.Key())
 	missing, isDeleted, lacksQuorum := maps.Clone(recorded.saved), recorded.mayBeDeleted, recorded.lacksQuorum
 	isDestroyed, hasLostDisks := recorded.isDestroyed, recorded.hasLostDisks
-	if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
-		recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
-	}
 	h.mutex.Unlock()
 	reader, err := h.client.Replay(ctx, match.Match, client.ReplayOptions{})
 	if err != nil {
@@ -143,6 +140,18 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 			return fmt.Errorf("frame %v of %s is %.30q, from another match or encoder", frame.FrameID, match.Key(), frame.Payload), nil
 		}
 		delete(missing, frame.FrameID)
+	}
+}
+
+// recordListedEnds must precede permitsDeletion, because retention orders matches by their current ends.
+func (h *history) recordListedEnds(matches []cluster.MatchRecord) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, match := range matches {
+		recorded := h.ensureMatch(match.Key())
+		if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
+			recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
+		}
 	}
 }
 

@@ -157,11 +157,12 @@ func (s *sequence) checkMatches() error {
 	if err = cmp.Or(deletedError, err); err != nil {
 		return err
 	}
+	s.history.recordListedEnds(records)
 	for _, match := range deleted {
 		if match.Epoch == 0 || match.State != protocol.MatchDeleted {
 			continue // a cancelled schedule, which its recording may have replaced since the list
 		} else if !s.history.permitsDeletion(match.Key(), s.config) {
-			s.t.Fatalf("at %v, a match was deleted without a reason; its record is %+v", time.Now(), match)
+			s.t.Fatalf("at %v, a match was deleted without a reason; its record is %+v, and the others are %+v", time.Now(), match, records)
 		}
 		s.history.markDeleted(match.Key())
 	}
