@@ -3,12 +3,12 @@
 **Found by** CI, once, in the seed whose retention is limited by size. The coordinator had been restored six seconds earlier,
 and the test had not read the records for the last five.
 
-**Cause.** It is probable, but not proven, because the log had neither the other records nor the reason for the deletion.
-Retention orders matches by their ends, which a restored coordinator can date again. The test allows that, but it judged
-deletions before it read the current ends. The failure did not recur in 48 runs of the unchanged test.
+**Cause.** The log had neither the other records nor the reason for the deletion, and the failure did not recur in 48 runs. A directed sequence
+gave the same verdict every time, and not without its restore: a restored coordinator [dates an interrupted match again](t11-restored-end-reorders-retention.md),
+so retention deletes a newer one. That fits the restore in the log. [One wrong clock](t12-wrong-clock-reorders-retention.md) gives this verdict too, and the log cannot exclude it.
 
-**Fix.** The test reads the current ends first. Its rule is unchanged, and a failure now prints every record.
-
-**Rerun.** Of 160 simultaneous runs, 152 passed, none failed, and 8 had not finished after 55 s. They dated an end again 1,980 times.
+**Fix.** The test orders matches by the later end of the record and the manifests, as retention does. It judges a deletion by the ends that it
+had read before, except that it accepts a new end if a restore preceded the deletion. That exception is T11's symptom. A failure prints
+retention's log line, the times of the restores, and each match's ends and bytes on each node.
 
 **Cost.** None.

@@ -49,6 +49,9 @@ type deployment struct {
 	isListingDown atomic.Bool
 	// quorumSince is when a quorum of archive nodes last began to run, or nil without one.
 	quorumSince atomic.Pointer[time.Time]
+	// restoreTimes holds the time of each call of restoreCoordinatorDisk.
+	restoreTimes []time.Time
+	retentionLog retentionLog
 }
 
 type failingCatalog struct {
@@ -107,7 +110,8 @@ func (d *deployment) startNode(id string, run func(context.Context, *node.Runtim
 		ID: id, DataDirectory: member.DataDirectory, Coordinators: []string{d.layout.FindNode(coordinatorID).InternalURL},
 		PublicListen: member.Public.String(), InternalListen: member.Internal.String(), AdminListen: member.Admin.String(),
 	}
-	logger := slog.New(slog.NewTextHandler(d.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	logger := slog.New(slog.NewMultiHandler(
+		slog.NewTextHandler(d.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}), slog.NewTextHandler(&d.retentionLog, nil)))
 	runtime := testenv.Must(node.New(member.Role, config, logger))(d.t)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup

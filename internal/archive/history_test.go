@@ -37,8 +37,9 @@ type matchHistory struct {
 	saved map[protocol.FrameID]string
 	// endedAfter precedes the match's end: it is when the last acknowledged frame was sent.
 	endedAfter time.Time
-	// listedEnd is the EndedAt of its record, which was first read at endedBefore.
-	listedEnd, endedBefore time.Time
+	// listedEnd is the later EndedAt of its record and its manifests, as in retention. It was first read at endedBefore.
+	// It is zero while the record has no end.
+	listedEnd, endedBefore, manifestEnd time.Time
 	// lacksQuorum is true if two nodes of the unfinished match have lost their disks, so nobody can tell what they held.
 	// It is also true if a restored coordinator chose two nodes that no longer existed, because too few others ran.
 	lacksQuorum bool
@@ -140,18 +141,6 @@ func (h *history) checkReplay(ctx context.Context, match *cluster.MatchRecord) (
 			return fmt.Errorf("frame %v of %s is %.30q, from another match or encoder", frame.FrameID, match.Key(), frame.Payload), nil
 		}
 		delete(missing, frame.FrameID)
-	}
-}
-
-// recordListedEnds must precede permitsDeletion, because retention orders matches by their current ends.
-func (h *history) recordListedEnds(matches []cluster.MatchRecord) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, match := range matches {
-		recorded := h.ensureMatch(match.Key())
-		if !match.EndedAt.Equal(recorded.listedEnd) { // a restored coordinator can date the end again
-			recorded.listedEnd, recorded.endedBefore = match.EndedAt, time.Now()
-		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media"
@@ -62,8 +63,9 @@ func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
 	matches := append(slices.Repeat([]cluster.Assignment{live.assignment}, 2500), ended.assignment, successor) // several requests
 	var found map[string]protocol.FrameID
 	testenv.WaitUntil(t, testTimeout, func() error { // as coordinators do, because a node that exceeds ResponseTimeout is skipped
-		if found = c.service.FindEndedMatches(t.Context(), matches); len(found) == 0 {
-			return errors.New("no ended match was found")
+		startedAt := time.Now()
+		if found = c.service.FindEndedMatches(t.Context(), matches); len(found) == 0 && time.Since(startedAt) >= nodeapi.ResponseTimeout {
+			return errors.New("the query timed out")
 		}
 		return nil
 	})

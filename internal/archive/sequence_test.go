@@ -18,7 +18,6 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 var (
@@ -157,15 +156,7 @@ func (s *sequence) checkMatches() error {
 	if err = cmp.Or(deletedError, err); err != nil {
 		return err
 	}
-	s.history.recordListedEnds(records)
-	for _, match := range deleted {
-		if match.Epoch == 0 || match.State != protocol.MatchDeleted {
-			continue // a cancelled schedule, which its recording may have replaced since the list
-		} else if !s.history.permitsDeletion(match.Key(), s.config) {
-			s.t.Fatalf("at %v, a match was deleted without a reason; its record is %+v, and the others are %+v", time.Now(), match, records)
-		}
-		s.history.markDeleted(match.Key())
-	}
+	s.checkDeletions(deleted, records)
 	s.history.mutex.Lock()
 	unlisted := maps.Clone(s.history.matches)
 	maps.DeleteFunc(unlisted, func(_ cluster.MatchKey, match *matchHistory) bool { return len(match.saved) == 0 })

@@ -29,6 +29,7 @@ func (d *deployment) copyCoordinatorDisk() string {
 // restoreCoordinatorDisk restarts the coordinator on a copy of image.
 func (d *deployment) restoreCoordinatorDisk(image string) {
 	d.stopNode(coordinatorID)
+	d.restoreTimes = append(d.restoreTimes, time.Now())
 	directory := d.layout.FindNode(coordinatorID).DataDirectory
 	testenv.RequireNoError(d.t, cmp.Or(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(image))))
 	d.startCoordinator()

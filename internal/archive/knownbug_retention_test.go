@@ -1,0 +1,65 @@
+//go:build knownbugs
+
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// startDeploymentWithOldMatch saves the live match "old" on all nodes. The size limit holds two matches.
+// The match is abandoned only after the coordinator's next start.
+func startDeploymentWithOldMatch(t *testing.T) (*deployment, *recordedEncoder) {
+	d := startDeploymentWithoutArchives(t, Config{RetentionMiB: 1}, time.Hour)
+	d.addInitialArchives()
+	d.abandonTimeout = 2 * time.Second
+	encoder := d.publishMatch("old")
+	d.waitForSummaries(func(held *record.Summary) bool { return held.GetLastFrame().Sequence == 10 })
+	return d, encoder
+}
+
+// waitForSummaries waits until isExpected holds for every listed match on every running archive node.
+func (d *deployment) waitForSummaries(isExpected func(*record.Summary) bool) {
+	testenv.WaitUntil(d.t, testTimeout, func() error {
+		records, err := d.listRecords("all")
+		for _, match := range records {
+			for node, summary := range d.readSummaries(match.Key()) {
+				if !isExpected(&summary) {
+					return fmt.Errorf("%s holds %+v", node, summary)
+				}
+			}
+		}
+		return err
+	})
+}
+
+func (d *deployment) waitForFirstRecord(state string) (records []cluster.MatchRecord) {
+	testenv.WaitUntil(d.t, testTimeout, func() (err error) {
+		if records, err = d.listRecords(state); err == nil && len(records) == 0 {
+			return fmt.Errorf("no match is %s", state)
+		}
+		return err
+	})
+	return records
+}
+
+func (d *deployment) publishMiddleMatch() {
+	testenv.RequireNoError(d.t, d.publishMatch("middle").Finish(d.t.Context()))
+	d.waitForSummaries(func(held *record.Summary) bool { return !held.Manifest.EndedAt.IsZero() })
+}
+
+// listWrongDeletions exceeds the size limit with a third match. Retention must then delete only "old".
+func (d *deployment) listWrongDeletions() (failures []string) {
+	testenv.RequireNoError(d.t, d.publishMatch("new").Finish(d.t.Context()))
+	for _, match := range d.waitForFirstRecord("deleted") {
+		if match.Match != "old" {
+			failures = append(failures, "retention deleted "+match.Match)
+		}
+	}
+	return failures
+}
