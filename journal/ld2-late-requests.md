@@ -27,3 +27,12 @@ cover the clients' retries. `hedged_request_runs_after_call_returned.py` and its
 
 These calls take one more round trip. The API has a new parameter and the code `stale_revision`. A request without the parameter, such as
 one from an earlier Go client, still takes effect whenever it arrives.
+
+## Requests without a revision
+
+A coordinator now refuses a change whose connection the client has closed, which is how a request that timed out looks after a pause.
+`TestRequestOfADisconnectedClientChangesNothing` fails without that. Changes of matches already lost a race against the cancellation by `net/http`:
+0 of 400 ran on real processes before this fix. Drains and removals ignored that cancellation. A client that half-closes its connection now gets `unavailable`.
+
+No fix exists for a request that a proxy delivers late on an open connection. It has the same bytes and the same arrival as a request that the client
+has just sent, which must take effect. Requiring `if_revision` would break every client of `3c65ee8`.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -20,17 +21,38 @@ func getPrecondition(request *http.Request) precondition {
 	return precondition(request.URL.Query().Get(protocol.RevisionParameter))
 }
 
+// checkClientConnected refuses a change that has waited in the socket, as during a pause of this process, until its client timed out.
+func checkClientConnected(request *http.Request) error {
+	if request.Method != http.MethodGet && node.HasClientDisconnected(request.Context()) {
+		return protocol.Errorf(protocol.CodeUnavailable, "the client has closed its connection, so the request was not executed")
+	}
+	return nil
+}
+
 // formatRevision includes the key, because an etcd that has lost data repeats its revisions.
 func formatRevision(match *store.Match) string {
-	digest := sha256.Sum256(fmt.Appendln(nil, match.Key(), match.Revision, match.Guard.Revision))
+	return hashRevision(match.Key(), match.Revision, match.Guard.Revision)
+}
+
+func hashRevision(fields ...any) string {
+	digest := sha256.Sum256(fmt.Appendln(nil, fields...))
 	return hex.EncodeToString(digest[:8])
 }
 
 func (p precondition) checkRevision(match *store.Match) error {
-	if current := formatRevision(match); p != "" && string(p) != current {
+	return p.compareRevision("match", formatRevision(match))
+}
+
+// checkNodeRevision ignores the coordinators' own writes, which change the record of an archive node every few seconds.
+func (p precondition) checkNodeRevision(stored *store.Node) error {
+	return p.compareRevision("node", hashRevision(stored.CreateRevision, stored.ChangeID))
+}
+
+func (p precondition) compareRevision(resource, current string) error {
+	if p != "" && string(p) != current {
 		return &protocol.Error{
 			Code: protocol.CodeStaleRevision, Revision: current,
-			Message: fmt.Sprintf("%s is %.40q, but the match has revision %q", protocol.RevisionParameter, p, current),
+			Message: fmt.Sprintf("%s is %.40q, but the %s has revision %q", protocol.RevisionParameter, p, resource, current),
 		}
 	}
 	return nil

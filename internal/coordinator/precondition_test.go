@@ -129,3 +129,39 @@ func TestRefusalsOfOtherRequestsLeaveARevisionCurrent(t *testing.T) {
 	testenv.RequireCode(t, poller.DeleteMatch(t.Context(), "final"), protocol.CodeEncoderActive)
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, endPath+revision, nil))
 }
+
+func TestLateCopyOfANodeRequestChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 2, Relays: 1, Archives: 4}, Config{})
+	delayed, deliverCopies := f.newRecordedClient(auth.ScopeAdmin)
+	sendRequest := func(method, path string) error { return delayed.Call(t.Context(), method, path, auth.AnyMatch, nil) }
+
+	const decommissionPath = "/v1/nodes/archive-0/decommission"
+	testenv.WaitUntil(t, testTimeout, func() error { return sendRequest(http.MethodPost, decommissionPath) })
+	testenv.RequireCode(t, sendRequest(http.MethodPost, "/v1/nodes/archive-1/decommission"), protocol.CodeBadRequest)
+	testenv.RequireNoError(t, f.callUntilFinal(http.MethodDelete, decommissionPath))
+	deliverCopies()
+	for id, stored := range f.lastStore.ListNodes() {
+		if stored.Decommissioning {
+			t.Errorf("a late copy decommissions %s", id)
+		}
+	}
+
+	testenv.RequireCode(t, sendRequest(http.MethodDelete, "/v1/nodes/origin-1"), protocol.CodeBadRequest)
+	f.stopAndWaitUntilDead("origin-1")
+	if deliverCopies(); f.lastStore.ListNodes()["origin-1"].Removed {
+		t.Error("a late copy of a refused request removed origin-1")
+	}
+	testenv.RequireNoError(t, sendRequest(http.MethodDelete, "/v1/nodes/origin-1"))
+
+	testenv.RequireNoError(t, sendRequest(http.MethodPost, "/v1/nodes/relay-0/drain"))
+	<-f.agents["relay-0"].DrainRequested()
+	drainedProcess := f.findNodeStatus("relay-0").Process
+	f.stopNodes("relay-0")
+	f.startNodes("relay-0")
+	f.waitForCondition("relay-0 has restarted", func() bool { return f.findNodeStatus("relay-0").Process != drainedProcess })
+	deliverCopies()
+	uptime := f.findNodeStatus("relay-0").Load.UptimeMillis
+	f.waitForCondition("relay-0 has sent further heartbeats", func() bool { return f.findNodeStatus("relay-0").Load.UptimeMillis > uptime+500 })
+	requireEqual(t, "draining after a late copy", f.findNodeStatus("relay-0").Draining, false)
+}

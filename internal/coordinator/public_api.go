@@ -35,7 +35,7 @@ func (h jsonHandler) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 func (s *server) newPublicHandler() http.Handler {
 	mux := http.NewServeMux()
 	handle := func(pattern string, handler jsonHandler, scopes ...auth.Scope) {
-		mux.Handle(pattern, s.requireScope(handler, scopes...))
+		mux.Handle(pattern, s.requireScope(httpapi.GuardHandler(handler, checkClientConnected), scopes...))
 	}
 	// A whole audience can send these requests at once, so all others go first.
 	handleViewers := func(endpoint joins.Endpoint, handler jsonHandler) {
@@ -71,14 +71,14 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("GET /v1/backup", s.handleBackup, auth.ScopeAdmin)
 	handle("POST /v1/restore", s.handleRestore, auth.ScopeAdmin)
 	handle("POST /v1/nodes/{id}/drain", func(request *http.Request, _ string) (any, error) {
-		return nil, s.drainNode(request.PathValue("id"))
+		return nil, s.drainNode(request.PathValue("id"), getPrecondition(request))
 	}, auth.ScopeAdmin)
 	for _, method := range []string{http.MethodPost, http.MethodDelete} {
 		handle(method+" /v1/matches/{match}/keep", func(request *http.Request, match string) (any, error) {
 			return nil, s.setKept(request.Context(), match, method == http.MethodPost, getPrecondition(request))
 		}, auth.ScopeAdmin)
 		handle(method+" /v1/nodes/{id}/decommission", func(request *http.Request, _ string) (any, error) {
-			return nil, s.setDecommissioning(request.Context(), request.PathValue("id"), method == http.MethodPost)
+			return nil, s.setDecommissioning(request.Context(), request.PathValue("id"), method == http.MethodPost, getPrecondition(request))
 		}, auth.ScopeAdmin)
 	}
 	handle("DELETE /v1/nodes/{id}", s.handleRemoveNode, auth.ScopeAdmin)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -32,14 +33,12 @@ func (s *server) findNode(id string) (cluster.Node, error) {
 	return report.Node, nil
 }
 
-func (s *server) drainNode(id string) error {
+// drainNode needs no quorum, so its revision is the process. A late copy then cannot stop the next process.
+func (s *server) drainNode(id string, condition precondition) error {
 	if _, err := s.findNode(id); err != nil {
 		return err
 	}
-	if !s.registry.RequestDrain(id) {
-		return protocol.Errorf(protocol.CodeUnavailable, "node %q sends no heartbeats to this coordinator", id)
-	}
-	return nil
+	return s.registry.RequestDrain(id, func(instance uint64) error { return condition.compareRevision("node", hashRevision(instance)) })
 }
 
 func (s *server) newAuditor() *replication.Auditor {
@@ -88,7 +87,7 @@ func checkArchiveCount(id string, count int) error {
 }
 
 // setDecommissioning starts or stops the auditor's moving of matches away from archive node id.
-func (s *server) setDecommissioning(ctx context.Context, id string, isDecommissioning bool) error {
+func (s *server) setDecommissioning(ctx context.Context, id string, isDecommissioning bool, condition precondition) error {
 	s.refreshNodes()
 	node, err := s.findNode(id)
 	if err == nil && node.Role != cluster.RoleArchive {
@@ -96,21 +95,36 @@ func (s *server) setDecommissioning(ctx context.Context, id string, isDecommissi
 	} else if err != nil {
 		return err
 	}
-	return s.updateNode(ctx, node, func(stored *store.Node, all map[string]store.Node) error {
+	err = s.updateNode(ctx, node, condition, func(stored *store.Node, all map[string]store.Node) error {
 		if stored.Decommissioning = isDecommissioning; !isDecommissioning {
 			return nil
 		}
 		_, stayingCount := s.countOtherArchives(id, all)
 		return checkArchiveCount(id, stayingCount)
 	})
+	return s.commitNodeRefusal(ctx, node, condition, err)
+}
+
+// commitNodeRefusal returns err. A final refusal changes the revision first, so that no other copy of the request takes effect.
+// A relay has no record, and needs none, because it can return after its removal.
+func (s *server) commitNodeRefusal(ctx context.Context, node cluster.Node, condition precondition, err error) error {
+	if condition == "" || node.Role == cluster.RoleRelay || err == nil || protocol.AsError(err).Code != protocol.CodeBadRequest {
+		return err
+	}
+	return cmp.Or(s.updateNode(ctx, node, condition, func(*store.Node, map[string]store.Node) error { return nil }), err)
 }
 
 // updateNode applies change to the record of node, again after each conflict.
-func (s *server) updateNode(ctx context.Context, node cluster.Node, change func(*store.Node, map[string]store.Node) error) error {
+func (s *server) updateNode(
+	ctx context.Context, node cluster.Node, condition precondition, change func(*store.Node, map[string]store.Node) error,
+) error {
 	node.Live, node.Draining = false, false
 	for {
 		err := s.store.UpdateNode(ctx, node.ID, func(stored *store.Node, all map[string]store.Node) error {
-			stored.Node = node
+			if err := condition.checkNodeRevision(stored); err != nil {
+				return err
+			}
+			stored.Node, stored.ChangeID = node, rand.Text()
 			return change(stored, all)
 		})
 		if !errors.Is(err, store.ErrConflict) || wait.Sleep(ctx, refreshInterval) != nil {
@@ -126,9 +140,10 @@ func (s *server) handleRemoveNode(request *http.Request, _ string) (any, error) 
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "accept_data_loss %.40q must be true or false", text)
 	}
-	ctx := context.WithoutCancel(request.Context())
+	ctx, condition := context.WithoutCancel(request.Context()), getPrecondition(request)
+	runRemoval := func() (any, error) { return nil, s.removeNode(ctx, id, acceptsLoss, condition) }
 	select {
-	case result := <-s.removals.DoChan(fmt.Sprint(acceptsLoss, id), func() (any, error) { return nil, s.removeNode(ctx, id, acceptsLoss) }):
+	case result := <-s.removals.DoChan(fmt.Sprintf("%t %q %q", acceptsLoss, id, condition), runRemoval):
 		return nil, result.Err
 	case <-time.After(removalResponseTimeout):
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "the matches of node %q are still being checked", id)
@@ -136,27 +151,30 @@ func (s *server) handleRemoveNode(request *http.Request, _ string) (any, error) 
 }
 
 // removeNode records that a node will not return. The auditor then gives its matches other nodes.
-func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool) error {
-	stored := s.store.ListNodes()[id]
-	if stored.Removed {
-		return nil
+func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool, condition precondition) error {
+	storedNodes, _, err := s.store.ReadNodes(ctx)
+	stored := storedNodes[id]
+	if err != nil || stored.Removed {
+		return err
 	}
 	s.refreshNodes()
 	node, err := s.findNode(id)
-	switch {
-	case err != nil:
+	if err := cmp.Or(err, condition.checkNodeRevision(&stored)); err != nil {
 		return err
-	case node.Live && !stored.Decommissioning: // a supervisor may have restarted a decommissioned node
-		return protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", id)
-	case node.Role == cluster.RoleArchive:
-		if err := s.checkArchiveRemoval(ctx, node, acceptsLoss); err != nil {
-			return err
-		}
 	}
-	err = s.updateNode(ctx, node, func(stored *store.Node, all map[string]store.Node) error {
-		stored.Removed = true
-		return s.checkRemovalCount(node, all)
-	})
+	switch {
+	case node.Live && !stored.Decommissioning: // a supervisor may have restarted a decommissioned node
+		err = protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", id)
+	case node.Role == cluster.RoleArchive:
+		err = s.checkArchiveRemoval(ctx, node, acceptsLoss)
+	}
+	if err == nil {
+		err = s.updateNode(ctx, node, condition, func(stored *store.Node, all map[string]store.Node) error {
+			stored.Removed = true
+			return s.checkRemovalCount(node, all)
+		})
+	}
+	err = s.commitNodeRefusal(ctx, node, condition, err)
 	if err == nil {
 		s.logger.Info("removed node", "id", id, "accept_data_loss", acceptsLoss)
 		_ = s.catalog.StoreRemovals(ctx) // the catalog repeats it after a failure

@@ -114,7 +114,7 @@ func TestSilentRelayExpiresAndIsLaterForgotten(t *testing.T) {
 func TestLaterProcessTakesOverTheID(t *testing.T) {
 	registry := NewRegistry(0, "coordinator", 1, 12)
 	testenv.Must(registry.HandleHeartbeat(0, buildHeartbeat("a", 1)))(t)
-	registry.RequestDrain("a")
+	testenv.RequireNoError(t, registry.RequestDrain("a", func(uint64) error { return nil }))
 	if testenv.Must(registry.HandleHeartbeat(0, buildHeartbeat("a", 2)))(t).DrainRequested {
 		t.Error("the later process inherited a drain request")
 	}

@@ -236,17 +236,19 @@ func (r *Registry) RemoveDeadNode(id string) {
 	}
 }
 
-// RequestDrain tells the current process of node id to drain, in the reply to
-// its next heartbeat. It returns false if the node is not live.
-func (r *Registry) RequestDrain(id string) bool {
+// RequestDrain tells the current process of node id to drain, in the reply to its next heartbeat.
+// It fails if the node is not live, or if checkInstance refuses that process.
+func (r *Registry) RequestDrain(id string, checkInstance func(instance uint64) error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entry := r.nodes[id]
 	if entry == nil || !entry.Live {
-		return false
+		return protocol.Errorf(protocol.CodeUnavailable, "node %q sends no heartbeats to this coordinator", id)
+	} else if err := checkInstance(entry.Instance); err != nil {
+		return err
 	}
 	entry.drainRequested = true
-	return true
+	return nil
 }
 
 // IsComplete reports whether every live node has had time to send a heartbeat.

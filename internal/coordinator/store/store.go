@@ -94,6 +94,10 @@ type Node struct {
 	Decommissioning bool `json:"decommissioning,omitempty"`
 	// LogEnd is a recent report of an archive node, by which its next process detects a rollback.
 	LogEnd cluster.LogEnd `json:"log_end,omitzero"`
+	// ChangeID is random, and is replaced by each request of an operator that changes the node or is refused.
+	ChangeID string `json:"change_id,omitempty"`
+	// CreateRevision tells apart the records that one ID has had. Only ReadNodes and UpdateNode set it.
+	CreateRevision int64 `json:"-"`
 	// Revision is as in Match.
 	Revision int64 `json:"-"`
 }

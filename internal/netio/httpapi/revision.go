@@ -24,6 +24,8 @@ const (
 
 var matchChangePattern = regexp.MustCompile(`^(POST /v1/matches/[^/]+/(schedule|publish|end|keep)|DELETE /v1/matches/[^/]+(/keep)?)$`)
 
+var nodeChangePattern = regexp.MustCompile(`^(POST /v1/nodes/[^/]+/(drain|decommission)|DELETE /v1/nodes/[^/]+(/decommission)?)$`)
+
 func (r *Request) getRevision() string {
 	_, rawQuery, _ := strings.Cut(r.Path, "?")
 	query, _ := url.ParseQuery(rawQuery) // servers also ignore invalid parameters
@@ -32,7 +34,8 @@ func (r *Request) getRevision() string {
 
 // needsRevision reports whether a late copy of r could undo a later request.
 func (r *Request) needsRevision() bool {
-	return matchChangePattern.MatchString(r.Method+" "+r.getDecodedPath()) && r.getRevision() == ""
+	endpoint := r.Method + " " + r.getDecodedPath()
+	return (matchChangePattern.MatchString(endpoint) || nodeChangePattern.MatchString(endpoint)) && r.getRevision() == ""
 }
 
 func (r *Request) setRevision(revision string) {
@@ -46,7 +49,7 @@ func isStale(err error) bool {
 	return err != nil && protocol.AsError(err).Code == protocol.CodeStaleRevision
 }
 
-// sendWithRevision learns the match's revision, and gives it to all attempts. It takes another only once that
+// sendWithRevision learns the revision of the match or node, and gives it to all attempts. It takes another only once that
 // one is stale, so the coordinators refuse every attempt that arrives after a success or a final error.
 // A coordinator of release 3c65ee8 ignores the parameter, and executes the first request.
 func (l *ServerList) sendWithRevision(ctx context.Context, request Request) (*http.Response, error) {
