@@ -12,3 +12,5 @@
 the shaper had dropped 59 packets, and the relay was `full` with 9 of the 24 viewers.
 
 **Cost.** Relays must reach the public listeners of coordinators and origins, or else need `--max-egress-mbps`.
+
+A policer that viewers fill gradually remains. `TestKnownBugBP5PolicerThatFillsGraduallyAdmitsViewersThatDoNotFit` shows it in the fluid model, and is expected to fail.

@@ -11,3 +11,5 @@ A model found it in a review of the release. An earlier change made deletions an
 **Rerun.** There is no script.
 
 **Cost.** A node whose index is waiting for space also waits before it stops. A file system that reports a lack of space only at a sync still makes the node exit, because a failed sync cannot be repeated safely.
+
+`TestKnownBugHG16LackOfSpaceAtASyncOfTheIndexPanics` shows what remains, and is expected to fail.

@@ -16,4 +16,4 @@ With the same number of joins for an unknown match sent to the relays, all 39 gr
 
 A fix needs a separate port for encoders and operators, which was not built.
 
-**Test.** `TestKnownBugHG32ClientWithoutATokenDisplacesAnEncoder` is expected to fail.
+**Tests.** `TestKnownBugHG32ClientWithoutATokenDisplacesAnEncoder` and `TestKnownBugHG32ViewersFillTheBacklogAheadOfAnEncoder` are expected to fail.

@@ -15,3 +15,5 @@ in the control. The script limits repair to 1 MiB/s. The pause is probably the r
 node votes; that was not measured.
 
 **Cost.** A fourth copy leaves the origin during a replacement. `slow_archives` saved every frame, with a p99 latency of 2.4 s.
+
+`TestKnownBugHG35CrashDuringTheSecondCopyOfAReplacementPausesSaving` holds that second copy, during which no frame is saved. It is expected to fail.

@@ -26,3 +26,5 @@ has it. A rebuild reads the inventories and records once more before it applies 
 
 An old removal still applies if a backup names the node, and no running node has either `ID@reused` or one of its matches. A removal in the
 backup itself is applied without these checks.
+
+`TestKnownBugHG50OldRemovalAppliesWhileOnlyDownNodesKnowTheReuse` shows what remains, and is expected to fail.

@@ -36,3 +36,5 @@ A coordinator now refuses a change whose connection the client has closed, which
 
 No fix exists for a request that a proxy delivers late on an open connection. It has the same bytes and the same arrival as a request that the client
 has just sent, which must take effect. Requiring `if_revision` would break every client of `3c65ee8`.
+
+`TestKnownBugLD2LateRequestWithoutARevisionUndoesAKeep` shows what remains, and is expected to fail.

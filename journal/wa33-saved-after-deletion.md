@@ -21,3 +21,5 @@ of 3 matches, and its control passes.
 ## Cost
 
 Each attempt takes one more read. An event that is already being sent can still overlap a deletion.
+
+`TestKnownBugWA33SavedEventInTransitFollowsADeletion` shows what remains, and is expected to fail.

@@ -13,3 +13,5 @@ match, and the only other copy was lost too. The replay called those confirmed f
 
 **Cost.** Manifests gain `frame_count`, which `3c65ee8` ignores. After the upgrade, repair writes one more manifest for each ended match.
 An index that is rebuilt from earlier manifests still compares only the last frame.
+
+`TestKnownBugWA70RebuiltIndexTrustsAnEarlierManifestDespiteAnAbsentSegment` shows what remains, and is expected to fail.

@@ -18,6 +18,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator"
+	"tuvalo.example/spectator/internal/coordinator/webhook"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/origin"
@@ -44,6 +45,7 @@ type deployment struct {
 	stopByID map[string]func() // of the running nodes
 
 	abandonTimeout time.Duration
+	webhook        webhook.Config
 	originRuntime  *node.Runtime
 	// isListingDown makes the archive nodes' requests for their matches fail.
 	isListingDown atomic.Bool
@@ -147,7 +149,7 @@ func (d *deployment) wasInOutage(since time.Time) bool {
 
 func (d *deployment) startCoordinator() {
 	const initialNodeCount = 3 + nodeapi.ReplicaCount
-	config := coordinator.Config{AbandonTimeout: d.abandonTimeout, ExpectedNodes: initialNodeCount}
+	config := coordinator.Config{AbandonTimeout: d.abandonTimeout, ExpectedNodes: initialNodeCount, Webhook: d.webhook}
 	d.startNode(coordinatorID, func(ctx context.Context, runtime *node.Runtime) error {
 		return coordinator.Run(ctx, runtime, config)
 	})
