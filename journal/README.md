@@ -252,6 +252,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA78: A VP9 MP4 showed later epochs in the first one's color space](wa78-vp9-color-space-in-mp4.md)
 - [WA79: One dropped frame compressed the repeats after it](wa79-stopped-clock-after-irregular-step.md)
 - [WA80: A stopped clock shortens an input with a low frame rate](wa80-stopped-clock-at-low-frame-rate.md)
+- [WA81: A crash hid the removal of the open segment](wa81-crash-hides-removed-segment.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -305,6 +306,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
+- [HG54: A node without its segment directory stayed ready](hg54-removed-segment-directory.md)
 
 ## Bugs: other broken promises
 

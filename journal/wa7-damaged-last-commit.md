@@ -10,4 +10,18 @@ A model found it in a review of the release. Such damage looked like a torn writ
 
 **Rerun.** There is no script.
 
-**Cost.** The marker is not synced. After a power loss, damage to every copy of a last commit that was not yet reported still looks like a torn write.
+**Cost.** The marker is not synced.
+
+## After a power loss
+
+**Fix.** An append that has not reached the disk is beyond the end of the file, or reads as zeros up to the end of a sector. A start now takes
+any other corrupt record for damage, also without the marker.
+
+**Test.** `TestOnlyDamageThatNoTornWriteExplainsIsALossInTheLastCommit`. Its flipped bit failed without the fix.
+
+**Cost.** If a file system exposes stale blocks after a power loss, as ext4 can with `data=writeback`, two such nodes report a false `data_loss`.
+
+**What remains, and why no fix is possible.** In one execution the power fails before a commit reaches any disk. In another the commit is synced and
+confirmed, the power fails before the next heartbeat, and every copy is zeroed or truncated. All disks then have the same bytes, but only the second is a
+loss. A second sync for the marker would not help against damage that covers the marker, which is in the same block.
+`TestKnownBugWA7DamageToEveryLastCommitLooksLikeATornWrite` has that case.

@@ -12,6 +12,7 @@ match, and the only other copy was lost too. The replay called those confirmed f
 **Rerun.** `rebuilt_index_denies_lost_frames.py` omitted 90 confirmed frames before the fix. It and its control now give `data_loss`.
 
 **Cost.** Manifests gain `frame_count`, which `3c65ee8` ignores. After the upgrade, repair writes one more manifest for each ended match.
-An index that is rebuilt from earlier manifests still compares only the last frame.
 
-`TestKnownBugWA70RebuiltIndexTrustsAnEarlierManifestDespiteAnAbsentSegment` shows what remains, and is expected to fail.
+**Manifests of `3c65ee8`.** They have no count, so a rebuilt index now trusts its copy only if no frame before the last is absent, or a seal excludes it.
+`TestRebuiltIndexDistrustsAGapUnderAManifestWithoutAFrameCount` failed without that. If two indexes of such a match are rebuilt, as in a restore of
+an old backup, its unsaved gaps read as lost.

@@ -103,3 +103,18 @@ func TestURLTokenReachesEarlierFramesAfterEveryNodeHasCrashed(t *testing.T) {
 		t.Errorf("status %d: %s", response.Code, response.Body)
 	}
 }
+
+// The nodes crash before repair has recorded a capture bound for the frames.
+func TestURLTokenReachesRecentFramesAfterAPowerLoss(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now() })
+	c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]").Close()
+	c.waitForRepair("m", 25, nodeIDs...)
+	c.cutPower(nodeIDs...)
+	limit := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(limit) + time.Second)
+	c.restorePower(nodeIDs...)
+	if response := c.startLimitedRelay(c.getMatch("m"), limit)("replay"); response.Code != http.StatusOK {
+		t.Fatalf("status %d: %s", response.Code, response.Body)
+	}
+}

@@ -116,9 +116,16 @@ func (s *Summary) HasFrames(other *Summary) bool {
 	})
 }
 
-// HasManifestFrames reports whether s has the frames that its manifest describes.
+// HasManifestFrames reports whether s has the frames that its manifest describes. Without
+// a FrameCount, any absent frame before LastFrame that no seal excludes may be one of them.
 func (s *Summary) HasManifestFrames() bool {
-	return s.GetLastFrame().Compare(s.Manifest.LastFrame) >= 0 && s.countFrames() >= s.Manifest.FrameCount
+	last := s.Manifest.LastFrame
+	for epoch := uint32(1); s.Manifest.FrameCount == 0 && epoch <= last.Epoch; epoch++ {
+		if unproven := s.GetEpoch(epoch).ListUnproven(); len(unproven) > 0 && (epoch < last.Epoch || unproven[0].First < last.Sequence) {
+			return false
+		}
+	}
+	return s.GetLastFrame().Compare(last) >= 0 && s.countFrames() >= s.Manifest.FrameCount
 }
 
 func (s *Summary) countFrames() (count uint64) {

@@ -20,6 +20,8 @@ const (
 	minCommitInterval = 4 * time.Millisecond
 	// failureBackoff is how long the store refuses writes after a disk error.
 	failureBackoff = time.Second
+	// checkpointInterval bounds how much later than its commit a frame is dated after a crash.
+	checkpointInterval = 30 * time.Second
 	// submissionOverhead approximates the memory of a submission beyond its record.
 	submissionOverhead = 200
 )
@@ -174,9 +176,17 @@ func (c *committer) commitBatch(batch []submission) {
 	s.queueCapacity.Release(memorySize)
 	if c.segment != nil && c.segment.size >= s.options.SegmentBytes {
 		c.closeSegment()
-	} else if s.active.recordCount >= maxTableRecords {
+	} else if s.active.recordCount >= maxTableRecords || c.isCheckpointDue() {
 		c.startCheckpoint()
 	}
+}
+
+// isCheckpointDue also holds if a failed commit has closed a segment, whose removal a start
+// detects only through the index. It is false while writes fail, because Pebble would exit the process.
+func (c *committer) isCheckpointDue() bool {
+	active := c.store.active
+	isOld := active.recordCount > 0 && clock.Now()-active.firstIndexedAt >= checkpointInterval
+	return c.segment != nil && (isOld || len(active.segmentSizes) > 1) && c.store.checkReserve() == nil
 }
 
 func (c *committer) reportLatency(latency time.Duration) {
@@ -254,7 +264,7 @@ func (c *committer) indexBatch(batch []submission) {
 	defer c.store.mutex.Unlock()
 	for index := range batch {
 		if written := &batch[index]; written.offset != 0 {
-			written.err = c.store.indexRecord(&written.record, c.segment.id, written.offset)
+			written.err = c.store.indexRecord(&written.record, c.segment.id, written.offset, time.Now())
 		}
 	}
 }

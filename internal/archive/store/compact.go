@@ -81,6 +81,9 @@ func (s *Store) countDeletions(ctx context.Context) error {
 // most one byte for each byte that it frees. On a full disk a sixteenth is enough.
 // It also removes each damaged segment whose frames have been copied again, and renews the ballast.
 func (s *Store) Reclaim(ctx context.Context) error {
+	if err := s.checkDirectories(); err != nil {
+		return err
+	}
 	defer s.growBallast()
 	s.fileCheckLimiter.Do(func() {
 		segments, _ := s.listSegments(func(segmentUsage) bool { return true }) // the next check repeats it

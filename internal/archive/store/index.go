@@ -41,6 +41,7 @@ const (
 	indexCacheBytes   = 32 << 20
 	// verifiedBatchCount is the number of recent batches whose presence a start verifies.
 	verifiedBatchCount = 1 << 16
+	indexName          = "index"
 	// rebuildMarkerName is a file that makes the next start discard the index.
 	rebuildMarkerName = "rebuild-index"
 )
@@ -96,7 +97,7 @@ func isResourceError(err error) bool {
 }
 
 func openIndex(fileSystem vfs.FS, directory string, logger *slog.Logger, waitForSpace func() bool) (*index, error) {
-	path, markerPath := fileSystem.PathJoin(directory, "index"), fileSystem.PathJoin(directory, rebuildMarkerName)
+	path, markerPath := fileSystem.PathJoin(directory, indexName), fileSystem.PathJoin(directory, rebuildMarkerName)
 	if _, err := fileSystem.Stat(markerPath); err == nil {
 		logger.Warn("discarding the archive index")
 		if err := fileSystem.RemoveAll(path); err != nil {

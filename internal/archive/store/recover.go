@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -102,8 +103,9 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	} else if err != nil {
 		return err
 	}
+	modifiedAt := s.segments.getModificationTime(id)
 	result, err := s.segments.scanSegment(id, start, func(found *record.Record, offset int64) error {
-		return s.indexRecord(found, id, offset)
+		return s.indexRecord(found, id, offset, modifiedAt)
 	})
 	if isMediumError(err) || result.hasReadError { // InitializeTrust lowers the trust, so peers supply its records
 		s.options.Logger.Error("segment is unreadable", "path", s.segments.getPath(id), "error", err)
@@ -115,6 +117,11 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	}
 	for _, damage := range result.syncedDamage {
 		if !s.markFrameAsLost(id, damage) {
+			s.identity.HasLostRecords = true
+		}
+	}
+	for _, damage := range append(result.laterDamage, byteRange{result.end, math.MaxInt64}) {
+		if entry, isFound := s.segments.findCorruptEntry(id, damage); isFound && !s.markFrameAsLost(id, entry) {
 			s.identity.HasLostRecords = true
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -160,4 +162,113 @@ func TestEveryKindOfDamageToTheIndexIsRepaired(t *testing.T) {
 			s.requireFrames("a", 400)
 		})
 	}
+}
+
+func TestCrashDoesNotHideARemovedOpenSegment(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 3, "a")
+	testenv.RequireNoError(t, s.disk.Remove(firstSegmentPath))
+	s.saveFrames(4, 9, "a")
+	summary := testenv.Must(s.cutPower().GetSummary("a"))(t)
+	requireEqual(t, "lost frames", summary.GetEpoch(1).ListLost(), record.RangeSet{{First: 1, Last: 3}})
+}
+
+func TestCrashDoesNotHideARemovedSegmentThatAFailedCommitHadClosed(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 3, "a")
+	s.disk.FailNextSync.Store(true)
+	requireErrorIs(t, s.submitRecords(newFrameRecord("a", 4)), syscall.EIO)
+	testenv.WaitUntil(t, time.Minute, s.CheckWritable)
+	s.saveFrames(4, 9, "a")
+	testenv.WaitUntil(t, 10*time.Second, func() error {
+		disk := s.disk.CloneAfterPowerLoss(nil)
+		testenv.RequireNoError(t, disk.Remove(firstSegmentPath))
+		if summary, _ := openStore(t, disk).GetSummary("a"); !summary.HasLostFrames() {
+			return errors.New("no frame of the removed segment is marked as lost")
+		}
+		return nil
+	})
+}
+
+func TestRemovedSegmentDirectoryIsCreatedAgain(t *testing.T) {
+	for _, isIdle := range []bool{true, false} {
+		s := openStore(t, archivetest.NewDisk())
+		s.saveFrames(1, 3, "a")
+		testenv.RequireNoError(t, s.disk.RemoveAll(archivetest.SegmentDirectory))
+		if isIdle {
+			testenv.RequireNoError(t, s.Reclaim(t.Context()))
+		}
+		s.saveFrames(4, 9, "a")
+		s.cutPower().requireFrames("a", 9, 1, 2, 3)
+	}
+}
+
+func TestRemovedIndexDirectoryStopsTheStore(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 3, "a")
+	testenv.RequireNoError(t, s.disk.RemoveAll(archivetest.Directory+"/index"))
+	requireErrorIs(t, s.Reclaim(t.Context()), errCorruptIndex)
+	requireErrorIs(t, s.CheckWritable(), errCorruptIndex)
+	s.restart().requireFrames("a", 3)
+}
+
+func TestRebuiltIndexDistrustsAGapUnderAManifestWithoutAFrameCount(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 10, "a")
+	s = s.restart()
+	s.saveFrames(11, 15, "a")
+	match := cluster.MatchRecord{State: protocol.MatchEnded, EndedAt: time.Now()}
+	match.Match, match.Archives = "a", []string{"self"}
+	manifest := record.DescribeMatch(&match, new(testenv.Must(s.GetSummary("a"))(t)))
+	manifest.FrameCount = 0 // as in release 3c65ee8
+	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest("a", manifest)))
+	for _, expected := range []record.Trust{record.TrustVote, record.TrustNone} {
+		s = s.rebuildIndex()
+		testenv.RequireNoError(t, errors.Join(s.InitializeTrust(&match), s.MarkTrustInitialized()))
+		s.requireTrust("a", false, expected)
+		testenv.RequireNoError(t, s.disk.RemoveAll(firstSegmentPath))
+	}
+}
+
+// The power loss has removed the separator that follows the last sync.
+func TestOnlyDamageThatNoTornWriteExplainsIsALossInTheLastCommit(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 5, "a")
+	content := s.disk.ReadFiles(t, archivetest.SegmentDirectory)[firstSegmentPath]
+	content = content[:len(content)-separatorSize]
+	for name, test := range map[string]struct {
+		damage func(content []byte) []byte
+		isLost bool
+	}{
+		"flipped bit": {func(content []byte) []byte { content[len(content)-20] ^= 1; return content }, true},
+		"truncation":  {func(content []byte) []byte { return content[:len(content)-20] }, false},
+		"zeroed end":  {func(content []byte) []byte { clear(content[len(content)-20:]); return content }, false},
+	} {
+		disk := s.disk.CloneAfterPowerLoss(nil)
+		disk.WriteFile(t, firstSegmentPath, test.damage(slices.Clone(content)))
+		recovered := openStore(t, disk)
+		recovered.requireFrames("a", 4)
+		requireEqual(t, "loss after "+name, new(testenv.Must(recovered.GetSummary("a"))(t)).HasLostFrames(), test.isLost)
+	}
+}
+
+func TestCrashAdvancesNoIndexTimeBeyondTheCheckpointInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, archivetest.NewDisk())
+		startedAt := time.Now()
+		for sequence := uint32(2); sequence <= 100; sequence++ {
+			s.saveFrames(sequence, sequence, "a")
+			time.Sleep(time.Second)
+		}
+		disk := s.disk.CloneAfterPowerLoss(nil)
+		time.Sleep(time.Hour)
+		keyframes := testenv.Must(openStore(t, disk).ListKeyframes("a", 1, 0, 100))(t)
+		requireEqual(t, "keyframe count", len(keyframes), 9)
+		for _, keyframe := range keyframes {
+			delay := time.Unix(keyframe.IndexedAt, 0).Sub(startedAt.Add(time.Duration(keyframe.Sequence-2) * time.Second))
+			if delay < 0 || delay > 32*time.Second {
+				t.Errorf("the index time of frame %d is %v after its commit; expected 0 to 32s", keyframe.Sequence, delay)
+			}
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,15 @@ type segmentDirectory struct {
 
 func (d segmentDirectory) getPath(id uint32) string {
 	return d.fileSystem.PathJoin(d.path, fmt.Sprintf("%010d%s", id, segmentSuffix))
+}
+
+// getModificationTime returns the current time if the file has no plausible one.
+func (d segmentDirectory) getModificationTime(id uint32) time.Time {
+	now := time.Now()
+	if info, err := d.fileSystem.Stat(d.getPath(id)); err == nil && info.ModTime().Unix() > 0 && info.ModTime().Before(now) {
+		return info.ModTime()
+	}
+	return now
 }
 
 func (d segmentDirectory) listIDs() ([]uint32, error) {

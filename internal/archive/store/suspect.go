@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -48,7 +50,27 @@ func (c *committer) closeSuspectSegment() {
 	}
 	if c.store.checkSegmentFiles([]indexedSegment{{c.segment.id, segmentUsage{Size: c.segment.syncedSize}}}) > 0 {
 		c.closeSegmentFile()
+		// A later segment would hide the short log from CompareLogEnds, so the index must name this one first.
+		if c.store.checkDirectories() == nil && c.store.checkIndexSpace() == nil {
+			c.startCheckpoint()
+			c.checkpointer.Wait()
+		}
 	}
+}
+
+// checkDirectories creates the segment directory again if it was removed. Without
+// the index's directory, Pebble writes to removed files, so the store fails.
+func (s *Store) checkDirectories() error {
+	fileSystem := s.options.FileSystem
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(s.options.Directory, indexName)); errors.Is(err, fs.ErrNotExist) {
+		s.index.fail(fmt.Errorf("%w: %w", errCorruptIndex, err))
+		return context.Cause(s.index.health)
+	}
+	if _, err := fileSystem.Stat(s.segments.path); errors.Is(err, fs.ErrNotExist) {
+		s.options.Logger.Error("the segment directory was removed", "path", s.segments.path)
+		return s.createDirectories()
+	}
+	return nil
 }
 
 // addSuspectSegment also puts the whole file in the next checkpoint, so that scrubs read it again.

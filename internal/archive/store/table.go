@@ -10,6 +10,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -51,6 +52,8 @@ type table struct {
 	frameBytes   int64
 	hasTombstone bool
 	isIndexed    atomic.Bool
+	// firstIndexedAt is the clock reading at the first record.
+	firstIndexedAt time.Duration
 }
 
 func newTable() *table {
@@ -71,8 +74,8 @@ func (s *Store) loadMatch(match cluster.MatchKey) (*matchState, error) {
 	return state, nil
 }
 
-// indexRecord makes a durable record visible. It requires the write lock.
-func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64) error {
+// indexRecord makes a durable record visible. It was written no later than writtenAt. It requires the write lock.
+func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64, writtenAt time.Time) error {
 	state, err := s.loadMatch(durable.Match)
 	if err != nil {
 		return err
@@ -82,7 +85,7 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 		if !state.summary.Contains(durable) {
 			state.summary.FrameBytes += separatorSize + size
 			state.addSample(&durable.Frame)
-			indexedAt := time.Now().Unix() + 1
+			indexedAt := writtenAt.Unix() + 1
 			state.summary.SetIndexTime(durable.FrameID, indexedAt)
 			if durable.Kind == protocol.Keyframe {
 				added := keyframe{durable.FrameID, protocol.ToMicroseconds(durable.Timestamp), indexedAt}
@@ -95,7 +98,9 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 	state.summary.Add(durable)
 	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
 	s.logEnd = active.end
-	active.recordCount++
+	if active.recordCount++; active.recordCount == 1 {
+		active.firstIndexedAt = clock.Now()
+	}
 	active.hasTombstone = active.hasTombstone || durable.Type == record.TypeTombstone
 	return nil
 }
