@@ -335,7 +335,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP26: concurrent requests exceeded the limit of scheduled matches](bp26-schedule-limit.md)
 - [BP26: a standby's Report got the wrong code, and headers could exceed their limit](bp26-standby-report-and-header-limit.md)
 - [BP27: The manual contradicted itself in 14 places](bp27-contradictory-manual.md)
-- [BP28 (open): a viewer has no standby for a while after the only other relay has restarted](bp28-standby-after-restart.md)
+- [BP28: a viewer has no standby for a while after the only other relay has restarted](bp28-standby-after-restart.md)
 - [BP32: Ctrl-C on a pipeline often left the match open](bp32-interrupted-pipeline.md)
 - [BP33: `--end-at-eof` ignored a sender that stopped within a frame](bp33-end-at-truncated-pipe.md)
 - [BP34: A damaged FLV tag size ended the input](bp34-flv-tag-size.md)

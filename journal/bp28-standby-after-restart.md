@@ -1,9 +1,8 @@
-# BP28 (open): a viewer has no standby for a while after the only other relay has restarted
+# BP28: a viewer has no standby for a while after the only other relay has restarted
 
-**Shown by** the simulation's `TestKnownBugBP28RelayFailureAfterTheOtherRestartedCostsFrames`, which is still an expected failure.
-A distant viewer loses frames if its relay fails before it has a standby again.
+**Shown by** the simulation. A distant viewer loses frames if its relay fails before it has a standby again.
 
-**First cause, open.** The delay between standby dials doubles up to 72 s while the other relay is down. An attempt limited it to 2 s.
+**First cause.** The delay between standby dials doubles up to 72 s while the other relay is down. An attempt limited it to 2 s.
 The table counts the seeds, of 20, that had a violation.
 
 | Outage | Time until the second fault | Limit of 72 s | Limit of 2 s |
@@ -14,12 +13,21 @@ The table counts the seeds, of 20, that had a violation.
 
 It was not kept. It fails `TestRefusedStandbysTryEachCandidateAndBackOff`, because viewers then keep dialing full relays, which often reset a connection just as a dead one does.
 Also, Chromium delays every new WebSocket of a process by 1 to 5 s once 16 have failed for each that opened (its `websocket_throttler.cc`; read, not measured).
-That would delay failovers too. A fix needs a cheap signal that the relay is back, such as a message from the current relay.
+That would delay failovers too.
 
-**Second cause, fixed.** It was found by reading the code. Failed standbys cause a ticket request, and tickets omit a dead relay. With one candidate, the viewer dialed no standby
+**Second cause.** It was found by reading the code. Failed standbys cause a ticket request, and tickets omit a dead relay. With one candidate, the viewer dialed no standby
 and requested no ticket until its next fault. The simulation hides this, because its tickets list dead relays too. Beyond a round trip of 150 ms, a viewer whose ticket has shrunk to one relay
-now asks again, at intervals that double up to 32 s. Nearer viewers do not, which spares the only relay their requests. Nor do viewers who joined during the outage.
+now asks again, at intervals that double up to 32 s. Nearer viewers do not, which spares the only relay their requests.
 
-**Test.** `web/testdata/sessions/viewer_standby_single_relay.txt` runs in both languages. It failed without the Go change. Neither cause was run on real processes.
+**Fix of the first cause, and of viewers who joined during the outage.** A relay sees in its snapshot when it stops being the only usable one, and sends its viewers PeerAvailable.
+They reset the delays of their standby and their ticket requests. The message names no relay, so that a viewer still dials only what a ticket lists.
+Viewers who connect in the next 10 s get it too, because their ticket may be older. Clients ignore unknown types, so the protocol's version stays.
 
-**Cost.** Such a viewer requests one ticket every 32 s for as long as the cluster has one relay.
+**Tests.** `TestRelayFailureAfterTheOtherRestartedCostsNoFrame` fails if the client ignores the message. `viewer_standby_single_relay.txt` and
+`viewer_standby_announced_peer.txt` in `web/testdata/sessions` run in both languages.
+
+**Real processes.** Two relays served 30 viewers at 250 to 300 ms on kernel links, half of whom joined while relay 0 was down for 25 s. Relay 1 paused 7 s after that restart.
+One run had 5,186 `fast_frame_loss` without the message, and one run had none with it.
+
+**Cost.** Each distant viewer of the only relay requests one ticket when a second relay appears, and one every 32 s while its ticket has shrunk to one relay.
+A failure in the few seconds that the new standby needs is a second simultaneous fault, as in BP3.

@@ -37,6 +37,7 @@ func listSampleMessages() []Message {
 		&Delivery{Level: LevelKeyframes, AckIntervalMillis: 100},
 		&Pause{},
 		&WarmUp{ByteCount: 9},
+		&PeerAvailable{},
 		&Resume{Cursor: Cursor{FrameID: id}},
 		&Report{Audience: []Audience{{Relay: "relay-1", ViewerCount: 4}}, Idle: true},
 		&End{Last: id},

@@ -5,6 +5,7 @@ const (
 	TypeWarmUp MessageType = iota + 48
 	// TypePadding answers WarmUp. Clients ignore it, like any unknown type.
 	TypePadding
+	TypePeerAvailable
 )
 
 // MaxWarmUpBytes is the most padding that one standby gets.
@@ -16,6 +17,13 @@ type WarmUp struct {
 	ByteCount int `json:"byte_count"`
 }
 
-func (*WarmUp) messageType() MessageType { return TypeWarmUp }
+// PeerAvailable tells a viewer that its relay is no longer the only usable one, so that it can have a standby again.
+type PeerAvailable struct{}
 
-func init() { register[WarmUp]() }
+func (*WarmUp) messageType() MessageType        { return TypeWarmUp }
+func (*PeerAvailable) messageType() MessageType { return TypePeerAvailable }
+
+func init() {
+	register[WarmUp]()
+	register[PeerAvailable]()
+}

@@ -120,6 +120,8 @@ func (p *pair) runCommand(command string, arguments []string) {
 		p.setTicket(protocol.Ticket{Incarnation: arguments[0]})
 	case "show-status":
 		p.recordEffect("level", p.viewer.Status().Level, "full", p.viewer.Status().IsFull)
+	case "announce-peer": // NODE
+		p.FindOpen(arguments[0]).Send(new(protocol.PeerAvailable))
 	case "receive-padding": // NODE
 		p.FindOpen(arguments[0]).Send(&protocol.Unknown{Type: protocol.TypePadding})
 	case "deliver-padding": // NODE, as the first chunk of keyframe 1

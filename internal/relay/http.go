@@ -35,7 +35,7 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.HasJoinBacklog), http.NewServeMux()
 	mux.Handle(protocol.RecordingPath, service)
 	mux.Handle("/", api)
-	r.getSnapshotRoute = api.GetRoute
+	r.getSnapshotRoute, api.OnPeerAvailable = api.GetRoute, r.Engine.AnnouncePeer
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { api.FollowSnapshots(ctx) })

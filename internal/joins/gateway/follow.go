@@ -116,6 +116,9 @@ func (g *Gateway) applyUpdate(update *snapshot.Update, currentAt time.Duration) 
 	g.latest.Store(&receivedSnapshot{
 		Snapshot: next, version: update.Version, receivedAt: clock.Now(), currentAt: currentAt, lists: lists,
 	})
+	if self := g.runtime.Self.ID; g.OnPeerAvailable != nil && previous != nil && !previous.HasUsablePeer(self) && next.HasUsablePeer(self) {
+		g.OnPeerAvailable()
+	}
 	return nil
 }
 

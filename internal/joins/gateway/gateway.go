@@ -24,6 +24,9 @@ import (
 
 // Gateway is an http.Handler. It is safe for concurrent use.
 type Gateway struct {
+	// OnPeerAvailable, if it is set before FollowSnapshots, is called when this relay stops being the only usable one.
+	OnPeerAvailable func()
+
 	runtime        *node.Runtime
 	waitForTurn    func(context.Context) error
 	hasJoinBacklog func() bool

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -200,6 +201,25 @@ func TestTicketIsFullOnlyDuringAJoinBacklog(t *testing.T) {
 		testenv.RequireNoError(t, json.Unmarshal(response.Body.Bytes(), &ticket))
 		if ticket.Full != hasBacklog || len(ticket.Relays) != 1 {
 			t.Errorf("ticket = %s, expected one relay and full = %v", response.Body, hasBacklog)
+		}
+	}
+}
+
+func TestPeerIsAnnouncedWhenTheRelayStopsBeingAlone(t *testing.T) {
+	f, announcementCount := newFixture(t), 0
+	f.OnPeerAvailable = func() { announcementCount++ }
+	for index, step := range []struct {
+		usableIDs     string
+		expectedCount int
+	}{{"relay b", 0}, {"relay b c", 0}, {"relay", 0}, {"relay", 0}, {"relay c", 1}, {"relay b", 1}, {"", 1}, {"relay", 1}, {"relay b", 2}} {
+		update := &snapshot.Update{IsFull: true}
+		for _, id := range []string{"b", "c", "relay"} {
+			update.Members = append(update.Members, snapshot.Member{Node: cluster.Node{ID: id}})
+			update.Loads = append(update.Loads, snapshot.Load{Unusable: !slices.Contains(strings.Fields(step.usableIDs), id)})
+		}
+		testenv.RequireNoError(t, f.applyUpdate(update, clock.Now()))
+		if announcementCount != step.expectedCount {
+			t.Fatalf("%d announcements after update %d, expected %d", announcementCount, index, step.expectedCount)
 		}
 	}
 }

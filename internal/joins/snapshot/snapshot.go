@@ -75,6 +75,16 @@ func (r *Relays) CountUsableRelays() (count int) {
 	return count
 }
 
+// HasUsablePeer reports whether tickets may list a relay other than relayID.
+func (r *Relays) HasUsablePeer(relayID string) bool {
+	for index, load := range r.Loads {
+		if !load.Unusable && r.Members[index].ID != relayID {
+			return true
+		}
+	}
+	return false
+}
+
 // ListReports returns the relays in the form that a topology.Placer takes.
 func (r *Relays) ListReports() []topology.RelayReport {
 	reports := make([]topology.RelayReport, len(r.Members))

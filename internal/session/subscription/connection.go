@@ -188,6 +188,8 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		if c.level == protocol.LevelTooSlow {
 			s.playback.markTooSlow()
 		}
+	case *protocol.PeerAvailable:
+		s.recordAvailablePeer(now)
 	case *protocol.StreamConfig:
 		c.config, s.bitrateKbps = message, message.BitrateKbps
 	case *protocol.End:

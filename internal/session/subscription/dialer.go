@@ -59,7 +59,7 @@ type dialer struct {
 	// standbyBackoff.dueAt is transport.Never while no standby is planned.
 	standbyBackoff    backoff
 	hasPlannedStandby bool
-	// hadSecondCandidate is true once a ticket has listed several relays.
+	// hadSecondCandidate is true once a ticket has listed several relays, or a relay has announced a peer.
 	hadSecondCandidate bool
 
 	isFull bool
@@ -115,6 +115,12 @@ func (s *Session) recordFailure(now time.Duration, endpoint protocol.Endpoint) {
 	if c := s.findCandidate(endpoint); c != nil {
 		c.penalizedUntil = now + failurePenalty
 	}
+}
+
+// recordAvailablePeer ends the backoffs that grew while there was no relay for a standby.
+func (s *Session) recordAvailablePeer(now time.Duration) {
+	s.hadSecondCandidate, s.standbyBackoff = true, backoff{dueAt: transport.Never}
+	s.tickets.resetInterval(now)
 }
 
 // delayDial follows a failed connection. A full relay resets most connections without

@@ -69,6 +69,8 @@ type Engine struct {
 	unsentBytes atomic.Int64
 	// drainTime is the clock reading at Drain, or scheduler.Never.
 	drainTime atomic.Int64
+	// peerAnnouncementEnd is the clock reading at which the latest AnnouncePeer expires.
+	peerAnnouncementEnd atomic.Int64
 
 	// ctx is cancelled by Close.
 	ctx    context.Context

@@ -53,6 +53,8 @@ type session struct {
 	nextSendTime time.Duration
 	// lastFrameAge is the age at which the latest frame was written, or protocol.MaxFrameAge before the first.
 	lastFrameAge time.Duration
+	// peerAnnouncementEnd is the engine's at the latest PeerAvailable.
+	peerAnnouncementEnd time.Duration
 	// phaseTime is when the current phase began.
 	phaseTime time.Duration
 	id        uint64

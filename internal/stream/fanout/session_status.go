@@ -41,6 +41,7 @@ func (s *session) pollStatus(now time.Duration, snapshot *ring.Snapshot) {
 	if status.DeliveryChanged {
 		s.writeMessage(new(status.Delivery))
 	}
+	s.writePeerAnnouncement(now)
 	s.class = s.classifyDelivery(now, status.Delivery.Level)
 	s.publishDrops()
 	s.viewing.setLevel(status.Delivery.Level)

@@ -13,6 +13,9 @@ import (
 // standbyTimeout without a Ping closes a standby. Viewers send one every 5 s.
 const standbyTimeout = 30 * time.Second
 
+// peerAnnouncementDuration extends AnnouncePeer to viewers that connect with a ticket from just before it.
+const peerAnnouncementDuration = 10 * time.Second
+
 var errPromiseRevoked = protocol.Errorf(protocol.CodeOverloaded, "this node no longer has room; try another")
 
 // paddingMessage is a WebSocket message of about three TCP segments.
@@ -113,4 +116,16 @@ func (s *session) activateStandby(now time.Duration, resume *protocol.Resume) er
 	s.engine.tasks.Done()
 	s.writeHeartbeat(s.sentState)
 	return nil
+}
+
+// AnnouncePeer sends PeerAvailable once to every viewer that plays within peerAnnouncementDuration.
+func (e *Engine) AnnouncePeer() {
+	e.peerAnnouncementEnd.Store(int64(e.readClock() + peerAnnouncementDuration))
+}
+
+func (s *session) writePeerAnnouncement(now time.Duration) {
+	if end := time.Duration(s.engine.peerAnnouncementEnd.Load()); s.kind == Viewers && now < end && end != s.peerAnnouncementEnd {
+		s.peerAnnouncementEnd = end
+		s.writeMessage(new(protocol.PeerAvailable))
+	}
 }

@@ -122,3 +122,13 @@ func TestNodeWithoutAnyT1StartsNoMatch(t *testing.T) {
 	f.sendSubscribe(Viewers, protocol.Subscribe{Match: "missing"}).expectError(protocol.CodeOverloaded, "downlink")
 	f.subscribe(Viewers, protocol.Subscribe{})
 }
+
+func TestAnnouncedPeerReachesCurrentAndJoiningViewers(t *testing.T) {
+	f := newFixture(t, Config{}, false)
+	current := f.subscribe(Viewers, protocol.Subscribe{})
+	f.engine.AnnouncePeer()
+	readUntil[*protocol.PeerAvailable](current)
+	readUntil[*protocol.PeerAvailable](f.subscribe(Viewers, protocol.Subscribe{}))
+	f.engine.AnnouncePeer()
+	readUntil[*protocol.PeerAvailable](current)
+}

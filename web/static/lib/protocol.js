@@ -59,7 +59,8 @@ export function toTuvaloError(error) {
 export const TYPE_NUMBERS = {
   Chunk: 1, Ack: 2, Heartbeat: 3, Ping: 4, Pong: 5, Saved: 6, KeyframeRequest: 7, Backfill: 8, Receipt: 9,
   Deadline: 10,
-  Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, WarmUp: 48, Padding: 49, End: 39, Error: 40,
+  Subscribe: 32, Accept: 33, StreamConfig: 34, Delivery: 35, Pause: 36, Resume: 37, End: 39, Error: 40,
+  WarmUp: 48, Padding: 49, PeerAvailable: 50,
   Publish: 41, Activate: 42, Bitrate: 43, OriginStatus: 44, Discard: 45, ReplayInfo: 64, ReplayGap: 65, ReplayEnd: 66,
 };
 const TYPE_NAMES = new Map(Object.entries(TYPE_NUMBERS).map(([name, number]) => [number, name]));

@@ -57,7 +57,7 @@ export class RelayDialer {
   /** Its `dueAt` is infinite while no standby is planned. */
   #standbyBackoff = { count: 0, dueAt: Infinity };
   #hasPlannedStandby = false;
-  /** True once a ticket has listed several relays. */
+  /** True once a ticket has listed several relays, or a relay has announced a peer. */
   #hadSecondCandidate = false;
   /** Delays dials after a full ticket. It is finite, because failover needs no coordinator. */
   #fullUntil = 0;
@@ -89,6 +89,13 @@ export class RelayDialer {
 
   recordStandbyOverload() {
     this.#standbyBackoff.count = Math.max(this.#standbyBackoff.count, OVERLOAD_FAILURE_COUNT);
+  }
+
+  /** Ends the backoffs that grew while there was no relay for a standby. @param {number} now */
+  recordAvailablePeer(now) {
+    this.#hadSecondCandidate = true;
+    this.#standbyBackoff = { count: 0, dueAt: Infinity };
+    this.tickets.resetInterval(now);
   }
 
   recordStandbySuccess() {

@@ -224,12 +224,7 @@ export class Subscription {
     const isCurrent = connection === this.#failover.current;
     switch (message.type) {
       case 'Accept':
-        Object.assign(connection, { accepted: true, state: message.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(message.standby) });
-        connection.ackInterval = (message.ack_interval_ms ?? 0) * MILLISECOND;
-        connection.clock.addSample(message.client_time_us ?? 0, message.server_time_us ?? 0, now);
-        if (isCurrent) this.#announceConnection(now, connection);
-        // A joiner's standby is this late only behind a queue.
-        else this.#playback.hasQueued = this.#failover.fault === 'silence';
+        this.#receiveAccept(now, connection, message);
         break;
       case 'Deadline':
         if (isCurrent) connection.frameDeadline = connection.clock.toLocal(now, message.time);
@@ -243,6 +238,9 @@ export class Subscription {
         break;
       case 'Delivery':
         this.#receiveDelivery(connection, message);
+        break;
+      case 'PeerAvailable':
+        this.#failover.dialer.recordAvailablePeer(now);
         break;
       case 'StreamConfig':
         connection.config = message;
@@ -258,6 +256,16 @@ export class Subscription {
     if (!isCurrent) return;
     this.#handler.handleControl(message);
     if (message.type === 'End') this.#receiveEnd(message);
+  }
+
+  /** @param {number} now @param {RelayConnection} connection @param {Message} accept */
+  #receiveAccept(now, connection, accept) {
+    Object.assign(connection, { accepted: true, state: accept.state ?? SourceState.HEALTHY, pingedAt: now, needsWarmUp: Boolean(accept.standby) });
+    connection.ackInterval = (accept.ack_interval_ms ?? 0) * MILLISECOND;
+    connection.clock.addSample(accept.client_time_us ?? 0, accept.server_time_us ?? 0, now);
+    if (connection === this.#failover.current) this.#announceConnection(now, connection);
+    // A joiner's standby is this late only behind a queue.
+    else this.#playback.hasQueued = this.#failover.fault === 'silence';
   }
 
   /** @param {number} now @param {RelayConnection} connection @param {Message & FrameID} heartbeat */
