@@ -367,5 +367,5 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
 - [T7: `TestFindEndedMatchesNeedsOneNodeAndSealsNothing` failed on busy cores](t7-find-ended-matches.md)
 - [T8: `TestOperatorSequences` reported a deletion without a reason](t8-operator-sequence-deletion.md)
-- [T11: a restored coordinator made retention delete a newer match first](t11-restored-end-reorders-retention.md)
-- [T12: one wrong clock made retention delete a newer match first](t12-wrong-clock-reorders-retention.md)
+- [LD28: a restored coordinator made retention delete a newer match first](ld28-restored-end-reorders-retention.md)
+- [LD29: one wrong clock made retention delete a newer match first](ld29-wrong-clock-reorders-retention.md)

@@ -40,7 +40,7 @@ func (l *retentionLog) findDeletion(key cluster.MatchKey) (line string, deletedA
 }
 
 // checkDeletions stops the test unless each of deleted was permitted by the ends that were read before its deletion.
-// A restored coordinator can date an end again (T11), so the end in records applies if a restore preceded the deletion.
+// A restored coordinator can date an end again (LD28), so the end in records applies if a restore preceded the deletion.
 func (s *sequence) checkDeletions(deleted, records []cluster.MatchRecord) {
 	for _, match := range deleted {
 		if match.Epoch == 0 || match.State != protocol.MatchDeleted {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -134,6 +135,7 @@ func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 			match.EndedAt = s.getEndTime()
 			return nil
 		}
+		match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)
 		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
 		match.Duration = 0
 		return nil

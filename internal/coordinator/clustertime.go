@@ -43,12 +43,6 @@ func findMedians(clocks []time.Time) (lower, upper time.Time) {
 	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
 }
 
-// getClusterTime returns the time up to which retention measures the age of a match.
-func (s *server) getClusterTime() (now time.Time, isReliable bool) {
-	now, _, isReliable = s.getTimeBounds()
-	return now, isReliable
-}
-
 // getEndTime returns the value of MatchRecord.EndedAt for a match that ends now.
 func (s *server) getEndTime() time.Time {
 	_, latest, _ := s.getTimeBounds()

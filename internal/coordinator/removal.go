@@ -43,7 +43,7 @@ func (s *server) drainNode(id string, condition precondition) error {
 
 func (s *server) newAuditor() *replication.Auditor {
 	return &replication.Auditor{Config: replication.Config{
-		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, GetClusterTime: s.getClusterTime, Logger: s.logger,
+		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, GetClusterTime: s.getTimeBounds, Logger: s.logger,
 		IsImporting: func() bool {
 			return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0
 		},

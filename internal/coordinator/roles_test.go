@@ -34,7 +34,7 @@ func TestWrongClocksMakeNoMatchOlder(t *testing.T) {
 		}
 		s := &server{runtime: &node.Runtime{}}
 		s.nodes.Store(table)
-		if now, isReliable := s.getClusterTime(); !isReliable || time.Until(now) > time.Hour {
+		if now, _, isReliable := s.getTimeBounds(); !isReliable || time.Until(now) > time.Hour {
 			t.Errorf("%s: retention's time is %v (reliable: %v), expected no later than the true time", name, now, isReliable)
 		}
 		if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour {

@@ -49,12 +49,16 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	if held.KeepVersion > match.KeepVersion {
 		match.KeepVersion, isChanged = held.KeepVersion, true
 	}
-	if union := nodeapi.MergeSummaries(replicas); union.HasContinued(&match.MatchRecord) {
+	union := nodeapi.MergeSummaries(replicas)
+	if union.HasContinued(&match.MatchRecord) {
 		match.EndedAt, isChanged = now, true
 	}
 	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
 	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned &&
 		(match.Abandoned || match.State == protocol.MatchLive && !held.EndedAt.IsZero())
+	if held.Abandoned && union.Manifest.LastFrame.Epoch == match.Epoch && lacksInterruption(match, held.EndedAt) {
+		match.State, match.Abandoned, match.EndedAt, isChanged = protocol.MatchEnded, true, held.EndedAt, true
+	}
 	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
 		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, cmp.Or(match.StartedAt, held.StartedAt), match.KeepVersion
 		held.Title, held.StartsAt = match.Title, match.StartsAt
@@ -63,4 +67,12 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 		match.Revision, match.BackupKey, isChanged = revision, backupKey, true
 	}
 	return isChanged
+}
+
+// lacksInterruption reports whether match predates an interruption of its epoch at endedAt. It is false if the
+// encoder may have returned since, and has only saved no frame yet.
+func lacksInterruption(match *store.Match, endedAt time.Time) bool {
+	mayHaveReturned := match.RevivedEpoch == match.Epoch && match.BackupKey == "" &&
+		(match.RevokedEnd.IsZero() || !endedAt.After(match.RevokedEnd))
+	return match.State == protocol.MatchLive && !match.Ending && !mayHaveReturned
 }

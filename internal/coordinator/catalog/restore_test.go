@@ -3,9 +3,11 @@ package catalog
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -99,6 +101,36 @@ func TestRestoredReplicaSetCountsAsRecovered(t *testing.T) {
 			if set := f.findMatch(match.Key()).ReplicaSet; set.Version != 1 || set.RecoveredVersion != 1 {
 				t.Errorf("replica set of %s = %+v, expected Version and RecoveredVersion 1", id, set)
 			}
+		}
+	}
+}
+
+func TestInterruptionIsImportedUnlessTheEncoderHasReturned(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	endedAt := firstTime.Add(time.Hour)
+	for id, test := range map[string]struct {
+		epoch, revivedEpoch uint32
+		revokedEnd          time.Time
+		backupKey           cluster.MatchKey
+		isInterrupted       bool
+	}{
+		"old-disk":             {epoch: 1, isInterrupted: true},
+		"backup":               {epoch: 1, revivedEpoch: 1, backupKey: "backup", isInterrupted: true},
+		"returned":             {epoch: 1, revivedEpoch: 1, revokedEnd: endedAt},
+		"returned-on-3c65ee8":  {epoch: 1, revivedEpoch: 1},
+		"second-interruption":  {epoch: 1, revivedEpoch: 1, revokedEnd: firstTime, isInterrupted: true},
+		"epoch-without-frames": {epoch: 2},
+	} {
+		key, set := f.saveMatch(id), cluster.ReplicaSet{Archives: holderIDs}
+		f.addRecords(holderIDs, record.NewEpoch(key, test.epoch, &record.Descriptor{ReplicaSet: set, Nonce: test.epoch}),
+			record.NewManifest(key, record.Manifest{ReplicaSet: set, EndedAt: endedAt, LastFrame: protocol.FrameID{Epoch: 1, Sequence: 1}}))
+		match := store.Match{RevivedEpoch: test.revivedEpoch, RevokedEnd: test.revokedEnd, BackupKey: test.backupKey}
+		match.Assignment, match.State = cluster.Assignment{Match: id, Incarnation: key, Epoch: test.epoch, ReplicaSet: set}, protocol.MatchLive
+		testenv.Must(f.Store.PutMatch(t.Context(), match))(t)
+		testenv.RequireNoError(t, f.ImportMatches(t.Context()))
+		if match = f.findMatch(key); match.Abandoned != test.isInterrupted || match.EndedAt.Equal(endedAt) != test.isInterrupted {
+			t.Errorf("%s: record = %+v, expected interrupted = %t", id, match, test.isInterrupted)
 		}
 	}
 }

@@ -54,8 +54,8 @@ type Config struct {
 	ListUncomparedNodes func() []string
 	// ChooseArchive returns the best of candidates to join the nodes of match.
 	ChooseArchive func(candidates []cluster.NodeStatus, match cluster.Assignment) string
-	// GetClusterTime also reports whether one wrong clock cannot have determined the time.
-	GetClusterTime func() (now time.Time, isReliable bool)
+	// GetClusterTime returns bounds of the current time, and whether one wrong clock cannot have determined them.
+	GetClusterTime func() (earliest, latest time.Time, isReliable bool)
 	// ExpireMatch returns store.ErrConflict if the record has another revision.
 	ExpireMatch func(context.Context, Expiry) error
 	Logger      *slog.Logger
@@ -76,6 +76,8 @@ type audit struct {
 	nodeStates string
 	startedAt  time.Duration
 	status     cluster.ReplicationStatus
+	// latestTime is the last reading of the cluster's time, which spares correctEnd one for each match.
+	latestTime time.Time
 }
 
 // formatNodeStates returns a value that changes with every event that can invalidate an audit.
@@ -172,14 +174,15 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		matchCount++
 		next, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)
-		usages.addMatch(copies, match.Revision)
+		correction := a.correctEnd(current, copies, match.EndCorrection)
+		usages.addMatch(copies, match.Revision, correction)
 		duration := match.Duration
 		if match.State == protocol.MatchEnded && copies.isFinal {
 			duration = copies.union.GetDuration()
 		}
-		if next.Version != match.Version || duration != match.Duration {
+		if next.Version != match.Version || duration != match.Duration || correction != match.EndCorrection {
 			writes.Go(func() error {
-				match.ReplicaSet, match.Duration = next, duration
+				match.ReplicaSet, match.Duration, match.EndCorrection = next, duration, correction
 				if _, err := a.Store.PutMatch(ctx, match); !errors.Is(err, store.ErrConflict) {
 					return err
 				}
@@ -197,7 +200,7 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		return matchCount, errors.Join(err, writes.Wait())
 	}
 	a.latest.Store(current)
-	now, isReliable := a.GetClusterTime()
+	now, _, isReliable := a.GetClusterTime()
 	if !isReliable {
 		now = time.Time{}
 	}

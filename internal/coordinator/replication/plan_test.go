@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -72,7 +73,7 @@ func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 		set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
 		copies := newTestCopies(fmt.Sprint("m", age), set, "a:full:9 b:full:9")
 		copies.EndedAt = time.Unix(1000-int64(age), 0)
-		usages.addMatch(copies, 7)
+		usages.addMatch(copies, 7, store.EndCorrection{})
 		if actual := fmt.Sprint(slices.Collect(maps.Keys(usages.listExpired(time.Time{})))); actual != expected {
 			t.Errorf("of %d matches, %s are expired; expected %s", age+1, actual, expected)
 		}

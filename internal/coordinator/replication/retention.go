@@ -7,6 +7,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -49,21 +50,22 @@ func newRetention(archives []cluster.NodeStatus) retention {
 	return usages
 }
 
-func (r retention) addMatch(m *matchCopies, revision int64) {
+func (r retention) addMatch(m *matchCopies, revision int64, correction store.EndCorrection) {
 	for _, replica := range m.replicas {
 		usage := r[replica.Node]
 		if usage == nil || !slices.Contains(m.Archives, replica.Node) {
 			continue
 		}
 		usage.byteCount += replica.Summary.FrameBytes
-		if m.State != protocol.MatchEnded || m.IsKept() {
+		// A restored record can be live although its nodes hold an end that no frame has followed.
+		manifest, hasEnded := &m.union.Manifest, m.State == protocol.MatchEnded
+		mayHaveEnded := hasEnded || !manifest.EndedAt.IsZero() && manifest.LastFrame.Compare(m.union.GetLastFrame()) >= 0
+		if !mayHaveEnded || m.IsKept() {
 			continue
 		}
-		// A restored record can have the time at which a match was abandoned before it continued.
-		endedAt := slices.MaxFunc([]time.Time{m.EndedAt, m.union.Manifest.EndedAt}, time.Time.Compare)
 		usage.oldest = append(usage.oldest, endedMatch{
-			Expiry: Expiry{m.Key(), revision}, isCurrent: m.isRecordCurrent(), voters: m.Archives,
-			endedAt: endedAt, startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
+			Expiry: Expiry{m.Key(), revision}, isCurrent: hasEnded && m.isRecordCurrent(), voters: m.Archives,
+			endedAt: m.getEndTime(correction), startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
 		})
 		if len(usage.oldest) == 2*maxOldestMatches {
 			usage.sortOldest()

@@ -7,7 +7,9 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
@@ -29,7 +31,7 @@ func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
 		}
 		usages, copies := newRetention(archives), newTestCopies("final", set, "a:full:9 b:full:9 c:full:9")
 		copies.EndedAt = time.Unix(1000, 0)
-		usages.addMatch(copies, 7)
+		usages.addMatch(copies, 7, store.EndCorrection{})
 		if count := len(usages.listExpired(copies.EndedAt.Add(time.Minute))); count != test.expectedCount {
 			t.Errorf("with the limits %v, %d matches are expired; expected %d", test.limits, count, test.expectedCount)
 		}
@@ -47,7 +49,7 @@ func TestAuditDoesNotWaitForRetention(t *testing.T) {
 		}
 		return reports
 	}
-	auditor.GetClusterTime = func() (time.Time, bool) { return time.Now(), true }
+	auditor.GetClusterTime = func() (time.Time, time.Time, bool) { return time.Now(), time.Now(), true }
 	started := make(chan struct{})
 	auditor.ExpireMatch = func(ctx context.Context, _ Expiry) error {
 		close(started)
@@ -61,5 +63,51 @@ func TestAuditDoesNotWaitForRetention(t *testing.T) {
 	case <-started:
 	case <-ctx.Done():
 		t.Error("retention did not start")
+	}
+}
+
+func TestEndInTheFutureIsCorrectedOnlyByTrustworthyClocks(t *testing.T) {
+	startedAt := time.Unix(1_000_000, 0)
+	wrongEnd, now := startedAt.Add(1000*time.Hour), startedAt.Add(time.Hour)
+	for name, test := range map[string]struct {
+		now, expectedEnd       time.Time
+		isReliable, areAllLive bool
+	}{
+		"reliable clocks":           {now: now, isReliable: true, expectedEnd: now},
+		"two clocks":                {now: now, areAllLive: true, expectedEnd: wrongEnd},
+		"slow clocks and node down": {now: time.Unix(1, 0), isReliable: true, expectedEnd: wrongEnd},
+		"wrong start and all live":  {now: time.Unix(1, 0), isReliable: true, areAllLive: true, expectedEnd: time.Unix(1, 0)},
+	} {
+		copies := newTestCopies("final", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9 b:full:9 c:full:9")
+		copies.StartedAt, copies.EndedAt, copies.union.Manifest.EndedAt = startedAt, wrongEnd, wrongEnd
+		var auditor Auditor
+		auditor.GetClusterTime = func() (time.Time, time.Time, bool) { return time.Time{}, test.now, test.isReliable }
+		current := &audit{planner: planner{archives: []cluster.NodeStatus{{Node: cluster.Node{Live: test.areAllLive}}}}}
+		correction := auditor.correctEnd(current, copies, store.EndCorrection{})
+		if actual := copies.getEndTime(correction); !actual.Equal(test.expectedEnd) {
+			t.Errorf("%s: end = %v, expected %v", name, actual, test.expectedEnd)
+		}
+		if copies.EndedAt = now.Add(time.Hour); copies.getEndTime(correction).Before(copies.EndedAt) {
+			t.Errorf("%s: the correction %+v applies to a later end", name, correction)
+		}
+	}
+}
+
+func TestStaleLiveRecordKeepsItsTurnInRetention(t *testing.T) {
+	limit := cluster.Retention{MaxBytes: 10}
+	usages := retention{"a": {limit: limit}, "b": {limit: limit}}
+	for index, id := range []string{"old", "middle"} {
+		copies := newTestCopies(id, cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9 b:full:9 c:full:9")
+		copies.union.Manifest.EndedAt, copies.union.Manifest.LastFrame = time.Unix(int64(1000+index), 0), copies.union.GetLastFrame()
+		if id == "old" {
+			copies.State = protocol.MatchLive
+		}
+		for index := range copies.replicas {
+			copies.replicas[index].Summary.FrameBytes = limit.MaxBytes
+		}
+		usages.addMatch(copies, 7, store.EndCorrection{})
+	}
+	if expired := usages.listExpired(time.Time{}); len(expired) > 0 {
+		t.Errorf("expired = %v, expected none", expired)
 	}
 }

@@ -55,6 +55,10 @@ type Match struct {
 	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
 	// after it was abandoned, or its record was imported.
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
+	// RevokedEnd is the EndedAt of the last interruption from which the encoder returned in the same epoch.
+	RevokedEnd time.Time `json:"revoked_end,omitzero"`
+	// EndCorrection is set if the end was in the future of a reliable clock. Only retention uses it.
+	EndCorrection EndCorrection `json:"end_correction,omitzero"`
 	// ClosingEpoch equals Epoch once a publish request has found no encoder, and may have sealed the epoch.
 	ClosingEpoch uint32 `json:"closing_epoch,omitempty"`
 	// EndRequested marks a match whose epoch an end request may have sealed. It is then followed by Ending.
@@ -68,6 +72,13 @@ type Match struct {
 	Guard RefusalGuard `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
+}
+
+// EndCorrection says that a match whose end was dated Recorded had already ended at Corrected.
+// It leaves EndedAt alone, because the archive nodes' manifests accept only a later one.
+type EndCorrection struct {
+	Recorded  time.Time `json:"recorded"`
+	Corrected time.Time `json:"corrected"`
 }
 
 func (m *Match) isCached() bool {

@@ -1,9 +1,9 @@
-//go:build knownbugs
-
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,13 +53,47 @@ func (d *deployment) publishMiddleMatch() {
 	d.waitForSummaries(func(held *record.Summary) bool { return !held.Manifest.EndedAt.IsZero() })
 }
 
-// listWrongDeletions exceeds the size limit with a third match. Retention must then delete only "old".
-func (d *deployment) listWrongDeletions() (failures []string) {
+// requireDeletionOfOldMatch exceeds the size limit with a third match. Retention must then delete only "old".
+func (d *deployment) requireDeletionOfOldMatch() {
 	testenv.RequireNoError(d.t, d.publishMatch("new").Finish(d.t.Context()))
 	for _, match := range d.waitForFirstRecord("deleted") {
 		if match.Match != "old" {
-			failures = append(failures, "retention deleted "+match.Match)
+			d.t.Errorf("retention deleted %q, expected only \"old\"", match.Match)
 		}
 	}
-	return failures
+}
+
+func TestRestoredCoordinatorDeletesAnInterruptedMatchInItsTurn(t *testing.T) {
+	t.Parallel()
+	d, encoder := startDeploymentWithOldMatch(t)
+	backup := d.copyCoordinatorDisk()
+	encoder.Close()
+	d.waitForFirstRecord("ended")
+	d.publishMiddleMatch()
+	d.restoreCoordinatorDisk(backup)
+	d.requireDeletionOfOldMatch()
+}
+
+func TestMatchThatAWrongClockHasDatedIsDeletedInItsTurn(t *testing.T) {
+	t.Parallel()
+	d, encoder := startDeploymentWithOldMatch(t)
+	d.archives[0].clockOffset.Store(int64(1000 * time.Hour))
+	d.cutPower(d.archives[1])
+	d.cutPower(d.archives[2])
+	d.stopNode(coordinatorID)
+	encoder.Close()
+	d.startCoordinator()
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if !slices.ContainsFunc(d.fetchStatus().Nodes, func(node cluster.NodeStatus) bool { return node.ID == d.archives[0].id && node.Live }) {
+			return errors.New("the coordinator has no reading of the wrong clock")
+		}
+		return nil
+	})
+	d.waitForFirstRecord("ended")
+	d.archives[0].clockOffset.Store(0)
+	d.startArchive(d.archives[1])
+	d.startArchive(d.archives[2])
+	d.waitForFullReplication()
+	d.publishMiddleMatch()
+	d.requireDeletionOfOldMatch()
 }
