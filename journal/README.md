@@ -369,3 +369,4 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T8: `TestOperatorSequences` reported a deletion without a reason](t8-operator-sequence-deletion.md)
 - [LD28: a restored coordinator made retention delete a newer match first](ld28-restored-end-reorders-retention.md)
 - [LD29: one wrong clock made retention delete a newer match first](ld29-wrong-clock-reorders-retention.md)
+- [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)

@@ -15,8 +15,9 @@ viewers:
   - {name: spam, count: 2, matches: storm, link: broadband, join_at: 15s, behavior: keyframe_spam}
   - {name: minority_fast, count: 6, matches: minority, link: broadband, initial_relay: 1}
   - {name: minority_weak, count: 5, matches: minority, link: congested, initial_relay: 2}
-  - {name: majority_fast, count: 3, matches: majority, link: broadband, initial_relay: 1}
-  - {name: majority_weak, count: 7, matches: majority, link: congested, initial_relay: 2}
+  # The bitrate must fall within 18 s of these joins.
+  - {name: majority_fast, count: 3, matches: majority, link: broadband, join_at: 6s, initial_relay: 1}
+  - {name: majority_weak, count: 7, matches: majority, link: congested, join_at: 6s, initial_relay: 2}
 faults:
   # On a busy machine the joins queue, and a viewer that gets a full ticket asks again only after seconds.
   - {at: 11s, action: kill, target: "relay:0"}

@@ -114,6 +114,14 @@ func TestRushEndsBeforeViewersFindTheNodeSilent(t *testing.T) {
 	})
 }
 
+func TestJoinsEndNearTheTrueCapacity(t *testing.T) {
+	runOnMachines(t, func(t *testing.T, m *machine) {
+		capacity := m.getCapacity(time.Second / fullLoadWriteRate)
+		m.advance(time.Minute, capacity/4, 1<<20)
+		requireBetween(t, "viewers", len(m.viewers), capacity*9/10, capacity*11/10)
+	})
+}
+
 func TestUtilizationIsNearlyProportionalToTheViewers(t *testing.T) {
 	runOnMachines(t, func(t *testing.T, m *machine) {
 		capacity := m.getCapacity(time.Second / fullLoadWriteRate)

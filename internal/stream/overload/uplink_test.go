@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -80,6 +81,22 @@ func TestKeyframesRevealTheCapacityAndASteadyFullLinkShedsNobody(t *testing.T) {
 	n.advance(5*time.Minute, UpdateInterval)
 	requireBetween(t, "viewers", len(n.viewers), 125, 142)
 	requireBetween(t, "shed viewers", n.shedCount, 0, 0)
+}
+
+func TestKeyframesRevealTheCapacityBeforeTheLinkIsFull(t *testing.T) {
+	for _, viewerCount := range []int{68, 80, 128} {
+		n := newNetwork(160, viewerCount)
+		n.advance(2500*time.Millisecond, 0) // the first keyframe is at 2 s
+		requireBetween(t, fmt.Sprint("estimate with ", viewerCount, " viewers"), n.getEstimate(), 152, 168)
+	}
+}
+
+func TestSuddenLimitIsMeasuredWithinFivePercent(t *testing.T) {
+	n := newNetwork(16_000, 320)
+	n.advance(5*time.Second, 0)
+	n.capacity = 160
+	n.advance(time.Second, 0)
+	requireBetween(t, "estimate in viewers", n.getEstimate(), 152, 168)
 }
 
 func TestSuddenLimitShedsTheNewestWithinASecondAndIsForgottenLater(t *testing.T) {

@@ -134,3 +134,29 @@ func TestOnlyANearAmpleLinkAcknowledgesRarely(t *testing.T) {
 		}
 	}
 }
+
+func TestCongestionControlRestartsAtItsIntervals(t *testing.T) {
+	f := newFixture(Options{})
+	f.slowTime = time.Second
+	// The counters wrap around.
+	state := TransportState{PacketCount: math.MaxUint32 - 100}
+	for _, step := range []struct {
+		name        string
+		elapsed     time.Duration
+		unsentBytes int
+		lossPercent uint32
+		expected    bool
+	}{
+		{"the first call", 0, 0, 0, true},
+		{"a backlog soon after a restart", minRestartInterval - 1, 1, 0, false},
+		{"a backlog and random loss", 1, 1, 3, true},
+		{"no backlog", maxRestartInterval - 1, 0, 0, false},
+		{"the end of the longest interval", 1, 0, 0, true},
+	} {
+		f.now += step.elapsed
+		state.UnsentBytes, state.PacketCount, state.LossCount = step.unsentBytes, state.PacketCount+100, state.LossCount+step.lossPercent
+		if actual := f.SetTransportState(f.now, state).ShouldRestart; actual != step.expected {
+			t.Errorf("%s: ShouldRestart = %v; expected %v", step.name, actual, step.expected)
+		}
+	}
+}
