@@ -27,15 +27,17 @@ func TestPublisherThatContradictsSavedFramesIsRefused(t *testing.T) {
 		message                   protocol.Message
 		expected                  protocol.ErrorCode
 	}{
-		"next-frame":          {13, 14, newFrameChunk(14), ""},
-		"resent-frame":        {12, 13, newFrameChunk(13), ""},
-		"wrong-reference":     {13, 14, changeChunk(14, func(c *protocol.Chunk) { c.Reference = 11 }), protocol.CodeBadFrame},
-		"restarted-timestamp": {13, 14, changeChunk(14, func(c *protocol.Chunk) { c.Timestamp = 0 }), protocol.CodeBadFrame},
-		"restarted-sequence":  {0, 13, changeChunk(1, func(c *protocol.Chunk) { c.FrameSize, c.Data = 2, []byte{1, 2} }), protocol.CodeBadFrame},
-		"highest-timestamp":   {13, 14, changeChunk(14, func(c *protocol.Chunk) { c.Timestamp = protocol.MaxTime }), protocol.CodeBadFrame},
-		"highest-sequence":    {13, math.MaxUint32, &protocol.Discard{Through: math.MaxUint32}, protocol.CodeBadRequest},
-		"false-saved-through": {15, 16, newFrameChunk(16), protocol.CodeBadRequest},
-		"end-before-saved":    {5, 5, &protocol.Heartbeat{}, protocol.CodeBadRequest},
+		"next-frame":           {13, 14, newFrameChunk(14), ""},
+		"resent-frame":         {12, 13, newFrameChunk(13), ""},
+		"wrong-reference":      {13, 14, changeChunk(14, func(c *protocol.Chunk) { c.Reference = 11 }), protocol.CodeBadFrame},
+		"restarted-timestamp":  {13, 14, changeChunk(14, func(c *protocol.Chunk) { c.Timestamp = 0 }), protocol.CodeBadFrame},
+		"restarted-sequence":   {0, 13, changeChunk(1, func(c *protocol.Chunk) { c.FrameSize, c.Data = 2, []byte{1, 2} }), protocol.CodeBadFrame},
+		"resent-payload":       {12, 13, changeChunk(13, func(c *protocol.Chunk) { c.Data = []byte{2} }), protocol.CodeBadFrame},
+		"resent-inner-payload": {5, 13, changeChunk(8, func(c *protocol.Chunk) { c.Data = []byte{2} }), protocol.CodeBadFrame},
+		"highest-timestamp":    {13, 14, changeChunk(14, func(c *protocol.Chunk) { c.Timestamp = protocol.MaxTime }), protocol.CodeBadFrame},
+		"highest-sequence":     {13, math.MaxUint32, &protocol.Discard{Through: math.MaxUint32}, protocol.CodeBadRequest},
+		"false-saved-through":  {15, 16, newFrameChunk(16), protocol.CodeBadRequest},
+		"end-before-saved":     {5, 5, &protocol.Heartbeat{}, protocol.CodeBadRequest},
 	} {
 		for originIndex := range 2 {
 			match := fmt.Sprint(name, "-", originIndex)

@@ -13,4 +13,5 @@ The coordinator stores limits only if the sealed nodes have every frame that it 
 **Rerun.** `gap_seal_refuses_repeated_end.py` and its control pass: the End is confirmed.
 
 **Cost.** A seal record uses its kind field, which `3c65ee8` ignores. A publisher that sends a frame of a sealed gap after its End was recorded
-is still refused.
+is still refused, because the recording must not change. It got `encoder_replaced` at first. Archive nodes now give such a frame its own
+verdict, so it gets `match_ended`. The same test expects that, and failed without it.

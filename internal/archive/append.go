@@ -139,6 +139,10 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.Epoch
 		verdict, err = nodeapi.VerdictFenced, nil
 	case errors.Is(err, store.ErrMoved):
 		verdict, err = nodeapi.VerdictMoved, nil
+	case errors.Is(err, store.ErrFrameConflict):
+		verdict, err = nodeapi.VerdictFrameConflict, nil
+	case errors.Is(err, store.ErrFinalGap):
+		verdict, err = nodeapi.VerdictFinalGap, nil
 	case errors.Is(err, store.ErrStartRequired):
 		verdict, err = nodeapi.VerdictCatchingUp, nil
 	}

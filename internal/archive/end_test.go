@@ -61,8 +61,8 @@ func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	repeated.finishMatch(35)
 	repeated.waitForState("[{6 10} {21 30}]")
 
-	c.openWriter(assignment, 10).appendFrames(11, 11).waitForState("[] fenced")
-	c.openWriter(assignment, 30).appendFrames(31, 31).waitForState("[] fenced")
+	c.openWriter(assignment, 10).appendFrames(11, 11).waitForState("[] match_ended")
+	c.openWriter(assignment, 30).appendFrames(31, 31).waitForState("[] match_ended")
 	assignment.Nonce++
 	c.openWriter(assignment, 0).appendFrames(1, 1).waitForState("[] fenced")
 	c.requireReplay("m", "map[1:[{1 10} {21 30}]] [{1 11 20} {1 31 35}] complete")

@@ -34,6 +34,7 @@ type testWriter struct {
 	mutex    sync.Mutex
 	saved    record.RangeSet
 	isFenced bool
+	refusal  error
 	hasMoved atomic.Bool
 }
 
@@ -58,6 +59,11 @@ func (c *testCluster) openWriter(assignment cluster.Assignment, savedThrough uin
 				c.t.Errorf("received %+v after frame %d of epoch %d", saved, savedThrough, assignment.Epoch)
 			}
 			w.saved, savedThrough = w.saved.Add(record.Range{First: saved.First, Last: saved.Last}), saved.Last
+		},
+		OnRefused: func(err error) {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.refusal = err
 		},
 		OnMoved: func() { w.hasMoved.Store(true) },
 		OnFenced: func() {
@@ -84,6 +90,8 @@ func (w *testWriter) formatState() string {
 	defer w.mutex.Unlock()
 	if w.isFenced {
 		return fmt.Sprint(w.saved, " fenced")
+	} else if w.refusal != nil {
+		return fmt.Sprint(w.saved, " ", protocol.AsError(w.refusal).Code)
 	} else if w.hasMoved.Load() {
 		return fmt.Sprint(w.saved, " moved")
 	}

@@ -82,6 +82,10 @@ const (
 	VerdictFenced
 	// VerdictMoved says that the node has left the match's replica set. The origin looks up the new one.
 	VerdictMoved
+	// VerdictFrameConflict says that the node holds a different frame with the same ID.
+	VerdictFrameConflict
+	// VerdictFinalGap says that the frame is among record.EpochSummary.FencedFrames.
+	VerdictFinalGap
 )
 
 // ReplicaQuery asks what a node holds of a match.

@@ -202,6 +202,7 @@ func (c *committer) reportLatency(latency time.Duration) {
 func (c *committer) writeBatch(batch []submission) (err error) {
 	c.closeSuspectSegment()
 	c.batchNonces = map[epochKey]uint32{}
+	duplicates := newDuplicateChecker(c.store)
 	frameError := c.store.CheckWritable()
 	var reserveError, relocationError error
 	if frameError != nil {
@@ -217,7 +218,11 @@ func (c *committer) writeBatch(batch []submission) (err error) {
 			next.err = frameError
 		}
 		next.err = next.propagateDiskError(next.err)
-		if next.err != nil || next.operation >= operationCheckpoint || !c.admitRecord(next) {
+		if next.err != nil || next.operation >= operationCheckpoint {
+			continue
+		}
+		isNew := c.admitRecord(next)
+		if duplicates.checkSubmission(next, isNew); !isNew || next.err != nil {
 			continue
 		}
 		if c.segment == nil {

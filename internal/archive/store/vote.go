@@ -31,7 +31,7 @@ func (s *Store) NewSource() *Source {
 
 // Submit queues a record, and blocks while the queue is full. Unless it fails, onResult is called
 // once, in the order of submission: with nil when the record is durable, ErrFenced, ErrMoved,
-// ErrStartRequired, or a disk error. onResult must not block.
+// ErrFrameConflict, ErrFinalGap, ErrStartRequired, or a disk error. onResult must not block.
 func (s *Source) Submit(ctx context.Context, submitted *record.Record, onResult func(error)) error {
 	return s.store.enqueue(ctx, submission{record: *submitted, operation: operationVote, source: s, onResult: onResult})
 }
@@ -41,6 +41,10 @@ func (c *committer) checkVote(next *submission, summary *record.Summary) error {
 	key, isStart := epochKey{next.record.Match, next.record.Epoch}, next.record.Type == record.TypeEpoch
 	if isStart {
 		delete(next.source.isFenced, key)
+	}
+	if next.record.Type == record.TypeFrame && !next.source.isFenced[key] && !summary.IsSealed(key.epoch) &&
+		summary.GetEpoch(key.epoch).FencedFrames.Contains(next.record.Sequence) {
+		return ErrFinalGap
 	}
 	if next.source.isFenced[key] || summary.IsFenced(&next.record) || isStart && !c.claimEpoch(key, &next.record) {
 		if isStart && !summary.IsSealed(key.epoch) {

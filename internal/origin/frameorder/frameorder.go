@@ -96,6 +96,12 @@ func NewEndedError(endSequence, sequence uint32) error {
 		"the match has ended with frame %d, not %d; publish under a new match ID", endSequence, sequence)
 }
 
+// NewConflictError refuses a frame that differs from an earlier one with the same sequence.
+func NewConflictError(sequence uint32) error {
+	return protocol.Errorf(protocol.CodeBadFrame,
+		"frame %d differs from an earlier frame with that sequence; a restarted encoder needs a new grant", sequence)
+}
+
 func newEarlyEndError(endSequence, sequence uint32) error {
 	return protocol.Errorf(protocol.CodeBadRequest, "End names frame %d, but the epoch already has frame %d", endSequence, sequence)
 }
@@ -109,8 +115,7 @@ func checkOrder(earlier, later record.Outline) error {
 	switch {
 	case earlier == later:
 	case earlier.Sequence == later.Sequence:
-		return protocol.Errorf(protocol.CodeBadFrame,
-			"frame %d differs from an earlier frame with that sequence; a restarted encoder needs a new grant", later.Sequence)
+		return NewConflictError(later.Sequence)
 	case later.Timestamp <= earlier.Timestamp:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, which is not after the previous %v of frame %d",
 			later.Sequence, later.Timestamp.Duration(), earlier.Timestamp.Duration(), earlier.Sequence)

@@ -177,3 +177,25 @@ func TestReactivationKeepsAnExpiredReferenceOnlyIfRootsLackIt(t *testing.T) {
 		}
 	}
 }
+
+func TestResentFrameMustEqualTheOriginal(t *testing.T) {
+	const frameCount = protocol.MaxResendFrameCount + 10
+	r := new(recorder)
+	match := NewMatch("origin-0", r)
+	publishKeyframes := func(first, last uint32, payload byte) error {
+		encoder := testenv.Must(match.Connect(0, r, testAssignment, &protocol.Publish{}))(t)
+		err := match.HandleMessage(0, encoder, &protocol.Activate{})
+		for sequence := first; sequence <= last && err == nil; sequence++ {
+			chunk := newChunk(protocol.Keyframe, sequence, 0)
+			chunk.Data = []byte{payload}
+			err = match.HandleMessage(0, encoder, chunk)
+		}
+		return err
+	}
+	for range 2 {
+		testenv.RequireNoError(t, publishKeyframes(1, frameCount, 1))
+	}
+	for _, sequence := range []uint32{11, frameCount - 5, frameCount} {
+		testenv.RequireCode(t, publishKeyframes(sequence, sequence, 2), protocol.CodeBadFrame)
+	}
+}

@@ -22,7 +22,8 @@ const (
 
 // epochChecks outlives the connections of its epoch.
 type epochChecks struct {
-	history frameorder.History
+	history   frameorder.History
+	checksums frameorder.Checksums
 	// paceStart is the first live frame of the current window, or zero.
 	paceStart protocol.FrameHeader
 }
@@ -49,7 +50,10 @@ func (e *Encoder) validateFrame(frame *protocol.Frame, isLive bool) error {
 			return err
 		}
 	}
-	return e.checks.history.AddFrame(record.NewOutline(frame))
+	if err := e.checks.history.AddFrame(record.NewOutline(frame)); err != nil {
+		return err
+	}
+	return e.checks.checksums.AddFrame(frame)
 }
 
 func (c *epochChecks) checkPace(header *protocol.FrameHeader) error {

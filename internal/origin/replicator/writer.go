@@ -321,6 +321,11 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 		}
 		w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
 			"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
+	case verdict == nodeapi.VerdictFrameConflict:
+		w.refusePublisher(frameorder.NewConflictError(subject.sequence))
+	case verdict == nodeapi.VerdictFinalGap:
+		w.refusePublisher(protocol.Errorf(protocol.CodeMatchEnded,
+			"the match has ended without frame %d, so that frame can no longer be saved", subject.sequence))
 	case verdict == nodeapi.VerdictMoved && r.isPredecessor():
 		r.detach()
 		w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"bytes"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+type frameKey struct {
+	match cluster.MatchKey
+	id    protocol.FrameID
+}
+
+// duplicateChecker compares the frames of one batch with earlier ones of the same ID, so that
+// a node votes for only one of two different frames.
+type duplicateChecker struct {
+	store       *Store
+	batchFrames map[frameKey]*record.Record
+	// locations caches the latest block of each match.
+	locations map[cluster.MatchKey]*blockLocations
+	buffer    []byte
+}
+
+func newDuplicateChecker(store *Store) *duplicateChecker {
+	return &duplicateChecker{
+		store: store, batchFrames: map[frameKey]*record.Record{}, locations: map[cluster.MatchKey]*blockLocations{},
+	}
+}
+
+// checkSubmission sets next.err to ErrFrameConflict if next asks for a vote on a frame that differs from
+// the node's copy. isNew is the result of admitRecord.
+func (d *duplicateChecker) checkSubmission(next *submission, isNew bool) {
+	if next.err != nil || next.record.Type != record.TypeFrame || next.operation == operationRelocate {
+		return
+	}
+	key := frameKey{next.record.Match, next.record.FrameID}
+	original := d.batchFrames[key]
+	switch {
+	case isNew && original == nil:
+		d.batchFrames[key] = &next.record
+		return
+	case next.operation != operationVote:
+		return
+	case original == nil:
+		original = d.readStoredFrame(key)
+	}
+	if original != nil && (record.NewOutline(&original.Frame) != record.NewOutline(&next.record.Frame) ||
+		!bytes.Equal(original.Payload, next.record.Payload)) {
+		next.err = ErrFrameConflict
+		next.source.isFenced[epochKey{key.match, key.id.Epoch}] = true // its later frames may reference this one
+	}
+}
+
+// readStoredFrame returns nil if the frame is unreadable, which it leaves to the scrub. The result is valid until the next call.
+func (d *duplicateChecker) readStoredFrame(key frameKey) *record.Record {
+	index, locations := key.id.Sequence%blockFrameCount, d.locations[key.match]
+	if locations == nil || locations[index].FrameID != key.id {
+		var err error
+		if locations, err = d.store.locateBlock(key.match, key.id); err != nil {
+			return nil
+		}
+		d.locations[key.match] = locations
+	}
+	reader := frameReader{store: d.store, match: key.match, buffer: d.buffer}
+	defer reader.closeFile()
+	if reader.readLocation(locations[index]) != nil {
+		return nil
+	}
+	d.buffer = reader.buffer
+	stored, _ := record.ParseUnverified(reader.buffer) // readLocation has verified it
+	return &stored
+}
