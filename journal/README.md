@@ -253,6 +253,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA79: One dropped frame compressed the repeats after it](wa79-stopped-clock-after-irregular-step.md)
 - [WA80: A stopped clock shortens an input with a low frame rate](wa80-stopped-clock-at-low-frame-rate.md)
 - [WA81: A crash hid the removal of the open segment](wa81-crash-hides-removed-segment.md)
+- [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 
 ## Bugs: crashes, hangs and outages
 

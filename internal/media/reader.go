@@ -64,7 +64,9 @@ func ReadFrames(input io.Reader, options ReadOptions) error {
 		ReadOptions: options, timeline: timeline{interval: 1.0 / defaultFrameRate}, nominalFrameRate: defaultFrameRate,
 		skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	err := container.ReadPackets(input, r.handlePacket, r.warnOnce)
+	filter := &spikeFilter{handlePacket: r.handlePacket, readStart: time.Now()}
+	err := container.ReadPackets(input, filter.addPacket, r.warnOnce)
+	err = cmp.Or(filter.flushSuspect(), err)
 	switch {
 	case err != nil && r.frameCount > 0:
 		return fmt.Errorf("frame %d: %w", r.frameCount+1, err)

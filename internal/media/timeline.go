@@ -2,6 +2,8 @@ package media
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -11,8 +13,11 @@ const (
 	defaultFrameRate = 30
 	// maxFrameGapSeconds is the longest that one picture is shown. A longer step is a discontinuity.
 	maxFrameGapSeconds = 60
-	// maxFrameIntervalSeconds keeps a pause from being taken for the frame rate.
-	maxFrameIntervalSeconds = 0.1
+	// maxFrameIntervalSeconds keeps a pause from being taken for the frame rate. It rises to at most
+	// maxSlowIntervalSeconds for an input that has no faster frames.
+	maxFrameIntervalSeconds, maxSlowIntervalSeconds = 0.1, 1
+	// The shortest interval grows by intervalGrowth per frame, so a still picture counts as the frame rate only after minutes.
+	intervalGrowth = 1.01
 	// A shorter step is a repeat that a muxer has made increase. Until a longer one has
 	// been seen, the limit is maxInitialTickSeconds, so that an excessive frame rate is refused.
 	maxTickSeconds, maxInitialTickSeconds = 0.0025, 0.0005
@@ -48,6 +53,32 @@ type timeline struct {
 	// regularCount is the number of consecutive steps that were no repeats.
 	regularCount int
 	bursts       burstMeter
+	rate         frameRateMeter
+
+	// previousOffset is the offset before the latest discontinuity. The input may return to it for returnFrameCount more frames.
+	previousOffset   float64
+	returnFrameCount int
+}
+
+// frameRateMeter finds the highest frame rate that the input has sustained. Neither a pause nor a burst changes it.
+type frameRateMeter struct {
+	samples [5]float64
+	// shortestInterval is the least median of samples, or 0 while that is unknown.
+	shortestInterval float64
+}
+
+func (m *frameRateMeter) addInterval(seconds float64) {
+	copy(m.samples[1:], m.samples[:])
+	m.samples[0] = min(seconds, maxSlowIntervalSeconds)
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	median := sorted[len(sorted)/2]
+	m.shortestInterval = min(median, cmp.Or(m.shortestInterval*intervalGrowth, median))
+}
+
+// getMaxInterval returns the longest step that is no pause.
+func (m *frameRateMeter) getMaxInterval() float64 {
+	return max(maxFrameIntervalSeconds, stallRatio*m.shortestInterval)
 }
 
 // burstMeter measures the input's progress per frame from one long step to the next, which
@@ -71,7 +102,7 @@ func (m *burstMeter) getSpacing() float64 {
 	return m.spacing
 }
 
-func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
+func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frameRateMeter) {
 	m.progress, m.maxStep, m.frameCount = m.progress+step, max(m.maxStep, step), m.frameCount+1
 	if m.progress > m.longStep { // that step was a stall
 		m.longStep = m.maxStep
@@ -80,8 +111,12 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
 		return
 	}
 	measured := m.progress / float64(m.frameCount)
-	spacing := min(measured, maxFrameIntervalSeconds)
+	rate.addInterval(measured)
+	spacing := min(measured, rate.getMaxInterval())
 	recentInterval := spacing + (cmp.Or(m.recentInterval, spacing)-spacing)*(1-1.0/recentStepCount)
+	if rate.shortestInterval > maxFrameIntervalSeconds { // the first steps were limited to that
+		recentInterval = max(recentInterval, rate.shortestInterval)
+	}
 	if measured > stallRatio*cmp.Or(m.mean, measured) {
 		spacing = 0 // a burst after a stall belongs in the time that has already passed
 	} else if isBehind {
@@ -99,7 +134,7 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool) {
 func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duration {
 	wasMapped, maxStep := t.isMapped, float64(maxFrameGapSeconds)
 	if timeBase != t.timeBase {
-		maxStep = maxFrameIntervalSeconds
+		maxStep = t.rate.getMaxInterval()
 	}
 	t.isMapped, t.timeBase = true, timeBase
 	step, wasRepeat := inputSeconds+t.offset-t.seconds, t.isRepeat
@@ -107,14 +142,18 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	isRegular := inputStep >= maxTickSeconds
 	isTick := !isRegular && (inputStep < maxInitialTickSeconds || t.bursts.mean > 0)
 	t.isRepeat = wasMapped && (step < time.Microsecond.Seconds() || isTick)
-	if !wasMapped || step > maxStep || inputStep <= -t.interval {
+	t.returnFrameCount--
+	if !wasMapped || step > maxStep || inputStep <= -t.interval || t.isReturn(inputSeconds, step) {
 		timestamp := t.advance(t.interval)
+		if wasMapped {
+			t.previousOffset, t.returnFrameCount = t.offset, steadyFrameCount
+		}
 		t.offset, t.highestInput, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, wasMapped
 		return timestamp
 	}
 	spacing := cmp.Or(t.bursts.getSpacing(), t.interval)
 	t.highestInput = max(t.highestInput, inputSeconds)
-	t.bursts.addStep(max(inputStep, 0), isRegular, t.isRepeat)
+	t.bursts.addStep(max(inputStep, 0), isRegular, t.isRepeat, &t.rate)
 	if t.regularCount++; !isRegular {
 		t.regularCount = 0
 	}
@@ -122,7 +161,7 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	switch {
 	case !t.isRepeat:
 		if t.followedStep = max(inputStep, t.followedStep*(1-inputStep/maxCatchUpSeconds)); !wasRepeat {
-			t.interval = min(step, maxFrameIntervalSeconds)
+			t.interval = min(step, t.rate.getMaxInterval())
 		}
 		return t.advance(step)
 	case !wasRepeat:
@@ -139,6 +178,12 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 		t.offset, t.bursts = t.seconds-inputSeconds, burstMeter{}
 	}
 	return timestamp
+}
+
+// isReturn reports whether step only undoes a recent step back, and so is no pause.
+func (t *timeline) isReturn(inputSeconds, step float64) bool {
+	previousStep := inputSeconds + t.previousOffset - t.seconds
+	return t.returnFrameCount > 0 && step > maxCatchUpSeconds && math.Abs(previousStep) < min(step/2, 2*t.interval+maxCatchUpSeconds)
 }
 
 // advance returns the timestamp of a frame that is displayed stepSeconds after the previous one.

@@ -1,0 +1,163 @@
+package media
+
+import (
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// timestampPattern builds the timestamps of an input whose frames were captured at a constant rate.
+type timestampPattern struct {
+	random         *rand.Rand
+	interval       time.Duration
+	jitterFraction float64
+	clock          time.Duration
+	input          []time.Duration
+}
+
+func (p *timestampPattern) addRegularFrames(count int) {
+	for range count {
+		p.clock += p.interval
+		p.input = append(p.input, p.clock+time.Duration(p.jitterFraction*p.random.Float64()*float64(p.interval)))
+	}
+}
+
+// drawJump returns a step of 2 s to 50 s, and of at least 12 frames.
+func (p *timestampPattern) drawJump() time.Duration {
+	return max(2*time.Second+time.Duration(p.random.Int64N(int64(48*time.Second))), 12*p.interval)
+}
+
+// timestampFaults add frames to a pattern, and return the time that passes in addition to their intervals.
+var timestampFaults = map[string]func(p *timestampPattern) time.Duration{
+	"stopped clock": func(p *timestampPattern) time.Duration {
+		tick := []time.Duration{0, 11 * time.Microsecond, time.Millisecond}[p.random.IntN(3)]
+		p.clock = p.input[len(p.input)-1]
+		for range int(time.Second/p.interval) + 10 + p.random.IntN(100) {
+			p.clock += tick
+			p.input = append(p.input, p.clock)
+		}
+		return 0
+	},
+	"restart": func(p *timestampPattern) time.Duration {
+		p.clock -= p.drawJump()
+		return 0
+	},
+	"jump": func(p *timestampPattern) time.Duration {
+		p.clock += time.Hour
+		return 0
+	},
+	"pause": func(p *timestampPattern) time.Duration {
+		pause := p.drawJump()
+		p.clock += pause
+		return pause
+	},
+	"dropped frame": func(p *timestampPattern) time.Duration {
+		p.clock += p.interval
+		return p.interval
+	},
+	"forward spike": func(p *timestampPattern) time.Duration {
+		p.addRegularFrames(1)
+		p.input[len(p.input)-1] += p.drawJump()
+		return 0
+	},
+	"backward spike": func(p *timestampPattern) time.Duration {
+		jump := p.drawJump()
+		p.clock -= jump
+		p.addRegularFrames(1 + p.random.IntN(5))
+		p.clock += jump
+		return 0
+	},
+}
+
+// Each fault is followed by regular frames. Together they must last as long as their capture did.
+func TestTimestampFaultsKeepTheDurationAtAnyFrameRate(t *testing.T) {
+	t.Parallel()
+	faultNames := slices.Sorted(maps.Keys(timestampFaults))
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		frameRate := []int{1, 2, 5, 8, 10, 15, 24, 30, 60, 120}[random.IntN(10)]
+		p := timestampPattern{
+			random: random, interval: time.Second / time.Duration(frameRate), jitterFraction: float64(random.IntN(2)) / 10,
+		}
+		type part struct {
+			fault                 string
+			firstIndex, lastIndex int
+			pause                 time.Duration
+		}
+		var parts []part
+		p.addRegularFrames(10 + random.IntN(50))
+		for range 5 {
+			next := part{fault: faultNames[random.IntN(len(faultNames))], firstIndex: len(p.input)}
+			next.pause = timestampFaults[next.fault](&p)
+			p.addRegularFrames(frameRate + 15 + random.IntN(50))
+			next.lastIndex = len(p.input)
+			parts = append(parts, next)
+		}
+		frames, _ := requireFrames(t, buildIVF(t, p.input...))
+		for _, part := range parts {
+			captureDuration := time.Duration(part.lastIndex-part.firstIndex) * p.interval
+			actual, expected := frames[part.lastIndex].Timestamp-frames[part.firstIndex].Timestamp, captureDuration+part.pause
+			if (actual - expected).Abs() > 2*p.interval+captureDuration/20 {
+				t.Errorf("seed %d, %d fps: a %s and the frames after it last %v; expected %v", seed, frameRate, part.fault, actual, expected)
+			}
+		}
+	}
+}
+
+// A screen capture has few frames while its picture is still. That is not its frame rate.
+func TestBurstAfterAStillPictureIsNotStretched(t *testing.T) {
+	p := timestampPattern{random: rand.New(rand.NewPCG(0, 0)), interval: 40 * time.Millisecond}
+	p.addRegularFrames(100)
+	p.interval = time.Second
+	p.addRegularFrames(60)
+	p.input = append(p.input, slices.Repeat([]time.Duration{p.clock}, 10)...)
+	frames, _ := requireFrames(t, buildIVF(t, p.input...))
+	if lead := frames[len(p.input)].Timestamp - p.clock; lead > 1100*time.Millisecond {
+		t.Errorf("10 repeats lead the input by %v", lead)
+	}
+}
+
+func TestLiveInputDelaysASpikeByOneFrameAndAPauseNotAtAll(t *testing.T) {
+	const interval, spikeIndex, pauseIndex = 40 * time.Millisecond, 10, 20
+	getCaptureTime := func(index int) time.Duration {
+		return time.Duration(index)*interval + time.Duration(index/pauseIndex)*5*time.Second
+	}
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		input, output := io.Pipe()
+		go func() {
+			writer, err := NewWriter(output, vp8Config)
+			for index := 0; index < 30 && err == nil; index++ {
+				frame := protocol.Frame{Payload: []byte("\x30\x00\x00\x9d\x01\x2a\x10\x00\x10\x00\x00")}
+				if frame.Timestamp = getCaptureTime(index); index == spikeIndex {
+					frame.Timestamp += 30 * time.Second
+				}
+				time.Sleep(getCaptureTime(index) - time.Since(startTime))
+				err = writer.WriteFrame(&frame)
+			}
+			output.CloseWithError(err)
+		}()
+		var frameCount int
+		testenv.RequireNoError(t, ReadFrames(input, ReadOptions{OnWarning: func(string) {}, OnFrame: func(frame Frame) error {
+			expectedDelay := time.Duration(0)
+			if frameCount == spikeIndex {
+				expectedDelay = interval
+			}
+			if delay := time.Since(startTime) - frame.Timestamp; frame.Timestamp != getCaptureTime(frameCount) || delay != expectedDelay {
+				t.Errorf("frame %d has timestamp %v and a delay of %v", frameCount, frame.Timestamp, delay)
+			}
+			frameCount++
+			return nil
+		}}))
+		if frameCount != 30 {
+			t.Errorf("read %d of 30 frames", frameCount)
+		}
+	})
+}
