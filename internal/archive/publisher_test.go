@@ -88,11 +88,12 @@ func (w *testWriter) appendFrames(first, last uint32) *testWriter {
 func (w *testWriter) formatState() string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isFenced {
+	switch {
+	case w.isFenced:
 		return fmt.Sprint(w.saved, " fenced")
-	} else if w.refusal != nil {
+	case w.refusal != nil:
 		return fmt.Sprint(w.saved, " ", protocol.AsError(w.refusal).Code)
-	} else if w.hasMoved.Load() {
+	case w.hasMoved.Load():
 		return fmt.Sprint(w.saved, " moved")
 	}
 	return fmt.Sprint(w.saved)
