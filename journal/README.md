@@ -163,6 +163,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD20: an empty backup replaced a good one](ld20-backup-replaced-good-file.md)
 - [LD21: Frames behind a refused epoch start were stored](ld21-pipelined-frames-of-refused-grant.md)
 - [LD22: After a restore, emptied nodes denied confirmed frames](ld22-restore-trusts-empty-disks.md)
+- [LD27: `remove-node` counted copies on nodes that it had just removed](ld27-removal-counted-removed-nodes.md)
 
 ## Bugs: security
 

@@ -18,7 +18,11 @@ import (
 
 // serveReplicas makes the archive nodes answer that they hold the frames of a match through getLastSequence.
 func (f *fixture) serveReplicas(getLastSequence func(match string) uint32) {
-	for _, member := range f.layout.ListNodes(cluster.RoleArchive) {
+	f.serveReplicasOn(f.layout.ListNodes(cluster.RoleArchive), getLastSequence)
+}
+
+func (f *fixture) serveReplicasOn(members []*localcluster.Node, getLastSequence func(match string) uint32) {
+	for _, member := range members {
 		server := &http.Server{Handler: jsonHandler(func(request *http.Request, _ string) (any, error) {
 			var queries []nodeapi.ReplicaQuery
 			err := httpapi.ReadJSON(request, 1<<20, &queries)

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -24,6 +25,19 @@ const (
 	// backgroundWriteConcurrency lets raft batch writes without crowding out grants.
 	backgroundWriteConcurrency = 32
 )
+
+// errConcurrentRemoval means that the check of a removal may have counted the copies of a node that is now removed.
+var errConcurrentRemoval = errors.New("another archive node was removed during the check")
+
+func selectRemovedArchives(storedNodes map[string]store.Node) map[string]bool {
+	removed := map[string]bool{}
+	for id, stored := range storedNodes {
+		if stored.Removed && stored.Role == cluster.RoleArchive {
+			removed[id] = true
+		}
+	}
+	return removed
+}
 
 func (s *server) findNode(id string) (cluster.Node, error) {
 	report, known := s.nodes.Load().reports[id]
@@ -141,7 +155,13 @@ func (s *server) handleRemoveNode(request *http.Request, _ string) (any, error) 
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "accept_data_loss %.40q must be true or false", text)
 	}
 	ctx, condition := context.WithoutCancel(request.Context()), getPrecondition(request)
-	runRemoval := func() (any, error) { return nil, s.removeNode(ctx, id, acceptsLoss, condition) }
+	runRemoval := func() (any, error) {
+		for {
+			if err := s.removeNode(ctx, id, acceptsLoss, condition); !errors.Is(err, errConcurrentRemoval) {
+				return nil, err
+			}
+		}
+	}
 	select {
 	case result := <-s.removals.DoChan(fmt.Sprintf("%t %q %q", acceptsLoss, id, condition), runRemoval):
 		return nil, result.Err
@@ -153,7 +173,7 @@ func (s *server) handleRemoveNode(request *http.Request, _ string) (any, error) 
 // removeNode records that a node will not return. The auditor then gives its matches other nodes.
 func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool, condition precondition) error {
 	storedNodes, _, err := s.store.ReadNodes(ctx)
-	stored := storedNodes[id]
+	stored, removed := storedNodes[id], selectRemovedArchives(storedNodes)
 	if err != nil || stored.Removed {
 		return err
 	}
@@ -166,10 +186,13 @@ func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool, co
 	case node.Live && !stored.Decommissioning: // a supervisor may have restarted a decommissioned node
 		err = protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", id)
 	case node.Role == cluster.RoleArchive:
-		err = s.checkArchiveRemoval(ctx, node, acceptsLoss)
+		err = s.checkArchiveRemoval(ctx, node, acceptsLoss, removed)
 	}
 	if err == nil {
 		err = s.updateNode(ctx, node, condition, func(stored *store.Node, all map[string]store.Node) error {
+			if !maps.Equal(removed, selectRemovedArchives(all)) {
+				return errConcurrentRemoval
+			}
 			stored.Removed = true
 			return s.checkRemovalCount(node, all)
 		})
@@ -182,7 +205,7 @@ func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool, co
 	return err
 }
 
-func (s *server) checkArchiveRemoval(ctx context.Context, node cluster.Node, acceptsLoss bool) error {
+func (s *server) checkArchiveRemoval(ctx context.Context, node cluster.Node, acceptsLoss bool, removed map[string]bool) error {
 	table := s.nodes.Load()
 	if err := s.checkRemovalCount(node, s.store.ListNodes()); err != nil {
 		return err
@@ -193,7 +216,7 @@ func (s *server) checkArchiveRemoval(ctx context.Context, node cluster.Node, acc
 	} else if err := s.catalog.ImportMatches(ctx); err != nil {
 		return err
 	}
-	return s.auditor.CheckRemoval(ctx, node.ID)
+	return s.auditor.CheckRemoval(ctx, node.ID, removed)
 }
 
 // forgetRemovedNodes deletes the records of removed nodes once every coordinator has seen

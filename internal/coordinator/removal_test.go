@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -57,4 +59,35 @@ func TestStatusNamesACoordinatorThatWasNeverHeard(t *testing.T) {
 			return problem.Summary == "Down" && slices.Equal(problem.Nodes, allCoordinators[2:])
 		})
 	})
+}
+
+// Only the three first nodes of the match answer, so no replacement gets a copy.
+func TestRemovalCountsNoCopyOnARemovedNode(t *testing.T) {
+	t.Parallel()
+	for _, isConcurrent := range []bool{false, true} {
+		t.Run(fmt.Sprint("concurrent=", isConcurrent), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1, Archives: 6}, Config{})
+			var holders []*localcluster.Node
+			for _, id := range f.getRecord(0, f.startMatch(0, "final").Match).Archives {
+				holders = append(holders, f.layout.FindNode(id))
+				testenv.RequireNoError(t, f.callUntilFinal(http.MethodPost, "/v1/nodes/"+id+"/decommission"))
+			}
+			f.serveReplicasOn(holders, func(string) uint32 { return 1 })
+			var successCount atomic.Int32
+			var group sync.WaitGroup
+			for _, holder := range holders {
+				group.Go(func() {
+					if f.callUntilFinal(http.MethodDelete, "/v1/nodes/"+holder.ID) == nil {
+						successCount.Add(1)
+					}
+				})
+				if !isConcurrent {
+					group.Wait()
+				}
+			}
+			group.Wait()
+			requireEqual(t, "removed nodes", successCount.Load(), 1)
+		})
+	}
 }

@@ -123,8 +123,10 @@ func (a *Auditor) Run(ctx context.Context) {
 }
 
 // visitMatches calls visit with each selected match that has archive nodes and is not deleted.
-func (a *Auditor) visitMatches(ctx context.Context, isSelected func(*store.Match) bool, visit func(store.Match, *matchCopies)) error {
-	failedNodes := map[string]bool{}
+// It asks no node of failedNodes, and adds those that fail.
+func (a *Auditor) visitMatches(
+	ctx context.Context, failedNodes map[string]bool, isSelected func(*store.Match) bool, visit func(store.Match, *matchCopies),
+) error {
 	for after := ""; ; {
 		matches, next, err := a.Store.ScanMatches(ctx, after, scanPageSize)
 		matches = slices.DeleteFunc(matches, func(match store.Match) bool {
@@ -170,7 +172,7 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	usages := newRetention(current.archives)
 	var writes errgroup.Group
 	writes.SetLimit(writeConcurrency)
-	err = a.visitMatches(ctx, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
+	err = a.visitMatches(ctx, map[string]bool{}, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
 		matchCount++
 		next, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)

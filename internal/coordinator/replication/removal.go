@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,8 +13,8 @@ import (
 )
 
 // CheckRemoval returns a CodeBadRequest error unless two other nodes are known to
-// hold every saved frame of each match of node. It asks them now.
-func (a *Auditor) CheckRemoval(ctx context.Context, node string) error {
+// hold every saved frame of each match of node. It asks them now. Nodes in removed may still answer, but do not count.
+func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[string]bool) error {
 	if others := a.ListUncomparedNodes(); len(others) >= nodeapi.Quorum && slices.Contains(others, node) {
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"nodes %s have been down since this coordinator started, so only they may know some matches; start them, or give up the copies of %q with --accept-data-loss",
@@ -21,7 +22,8 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string) error {
 	}
 	var needed []string
 	neededCount := 0
-	err := a.visitMatches(ctx, func(match *store.Match) bool { return slices.Contains(match.ListHolders(), node) }, func(_ store.Match, copies *matchCopies) {
+	isHeld := func(match *store.Match) bool { return slices.Contains(match.ListHolders(), node) }
+	err := a.visitMatches(ctx, maps.Clone(removed), isHeld, func(_ store.Match, copies *matchCopies) {
 		if copies.needsNode(node) {
 			if neededCount++; neededCount <= maxNamedMatches {
 				needed = append(needed, copies.Match)
