@@ -76,7 +76,7 @@ func checkDownloadAndLink(s *replaySite) {
 	s.runScript("player.pause()")
 	s.waitUntil("player.state === 'paused' && player.statistics.endSeconds === 10")
 	s.clickElement("download")
-	s.requireDownload("final.mp4", pictures[:300]) // a live match's last GOP is not listed
+	s.requireDownload("final.mp4", pictures) // with the last GOP, which is not listed yet
 	testenv.RequireNoError(s.t, publisher.Finish(testcluster.NewContext(s.t)))
 	s.waitUntil("!player.statistics.isLive")
 	s.clickElement("download")

@@ -55,13 +55,13 @@ func TestDownloadOfALiveMatchResumesWhileItGrowsAndAfterItHasEnded(t *testing.T)
 	}
 	publisher := saveEpoch(t, c, "final", video, 0)
 	waitForSegments(2, "")
-	runCurl(60)
+	runCurl(70)
 	testenv.RequireNoError(t, os.Truncate(path, testenv.Must(os.Stat(path))(t).Size()/2))
 
 	publisher.Close()
 	publisher = saveEpoch(t, c, "final", video, 0)
 	waitForSegments(5, "")
-	runCurl(130, "-C", "-")
+	runCurl(140, "-C", "-")
 
 	publisher.Close()
 	testenv.RequireNoError(t, saveEpoch(t, c, "final", video, 0).Finish(testcluster.NewContext(t)))

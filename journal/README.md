@@ -164,6 +164,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD21: Frames behind a refused epoch start were stored](ld21-pipelined-frames-of-refused-grant.md)
 - [LD22: After a restore, emptied nodes denied confirmed frames](ld22-restore-trusts-empty-disks.md)
 - [LD27: `remove-node` counted copies on nodes that it had just removed](ld27-removal-counted-removed-nodes.md)
+- [LD23: A restore of the video denied saved frames](ld23-restore-denies-saved-frames.md)
 
 ## Bugs: security
 
@@ -254,6 +255,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA79: One dropped frame compressed the repeats after it](wa79-stopped-clock-after-irregular-step.md)
 - [WA80: A stopped clock shortens an input with a low frame rate](wa80-stopped-clock-at-low-frame-rate.md)
 - [WA81: A crash hid the removal of the open segment](wa81-crash-hides-removed-segment.md)
+- [WA82: An epoch that was closed during an archive outage was never sealed](wa82-epoch-never-sealed.md)
+- [WA83: An unfinished match's MP4 file changed with its state](wa83-movie-depends-on-state.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 
 ## Bugs: crashes, hangs and outages
@@ -309,6 +312,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
 - [HG54: A node without its segment directory stayed ready](hg54-removed-segment-directory.md)
+- [HG55: A full disk and a distant node stopped live playlists](hg55-lagging-node-stops-playlist.md)
 
 ## Bugs: other broken promises
 

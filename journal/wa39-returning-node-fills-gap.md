@@ -13,6 +13,11 @@ them, because the returning node lacks that seal.
 
 **Rerun.** There is no script. The test uses real archive nodes in one process.
 
-**Cost.** The seal record uses its reference field, which `3c65ee8` ignores. Each end costs one more query. Gaps stay unsealed in matches
-that an earlier release finished, and if no quorum can prove absence when the End is recorded. A node that alone is reachable still serves
-its unacknowledged frames.
+**Cost.** The seal record uses its reference field, which `3c65ee8` ignores. Each end costs one more query.
+
+The audit [now seals](wa82-epoch-never-sealed.md) the gaps of matches that an earlier release finished, or whose End lacked a quorum.
+
+**What remains.** A node that has missed the seal, and alone is reachable, serves its unacknowledged frames. No fix is possible while one complete copy
+is enough for a replay: that node has the same records as in an execution in which those frames were saved. A node that returns before the audit's seal can also
+still fill the gap. Refusing replays until then would make a finished match depend on the coordinators.
+`TestKnownBugWA39ReturningNodeFillsAnUnsealedGap` is expected to fail.

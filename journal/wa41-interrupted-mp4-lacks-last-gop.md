@@ -12,3 +12,5 @@
 
 **Cost.** Without a coordinator quorum, a live match's MP4 file is `unavailable` unless `to` has passed. A paused coordinator can delay it
 by 4 s.
+
+[WA83](wa83-movie-depends-on-state.md) has since replaced this fix, its test and its cost.

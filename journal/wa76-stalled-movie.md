@@ -16,3 +16,5 @@ fix.
 **Rerun.** The tester's script and its control both pass on real processes.
 
 **Cost.** The index and the reply to a lookup have one more field.
+
+[WA83](wa83-movie-depends-on-state.md) has since replaced this fix and its test.

@@ -7,7 +7,7 @@ a message.
 
 **Fix.** The index has the field `backfilling`, and the button then reports that the file is not available yet.
 
-**Test.** "a download is limited to the listed frames only while its match is unfinished" in
+**Test.** "a download is limited to the saved frames only while its match is unfinished" in
 `web/test/replay-source.test.js` failed before the fix.
 
 **Rerun.** The tester's script and its control both pass on real processes.

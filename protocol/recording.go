@@ -28,7 +28,7 @@ type RecordingIndex struct {
 	Interrupted bool `json:"interrupted,omitempty"`
 	// Backfilling is true while saved frames are not listed, because the encoder may still fill a gap before them.
 	Backfilling bool `json:"backfilling,omitempty"`
-	// Stalled is true if the MP4 file continues after the listed segments, because the encoder has stopped sending.
+	// Stalled is true if the encoder of a live match has stopped sending, so that its last GOP is not listed.
 	Stalled bool `json:"stalled,omitempty"`
 	// LastTimestamp is that of the last stored frame, which a live match lists only later.
 	LastTimestamp Microseconds `json:"last_timestamp_us"`

@@ -9,7 +9,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// No seal names the gap, as in a match that 3c65ee8 has finished.
+// No seal names the gap, as before the first audit after an archive outage.
 func TestKnownBugWA39ReturningNodeFillsAnUnsealedGap(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	reveal := c.hideNode("a")

@@ -268,15 +268,16 @@ func (c *testCluster) requireMovieError(query, expected string) {
 	testenv.RequireErrorContains(c.t, err, expected)
 }
 
-func TestMovieOmitsTheLastGOPOnlyIfTheMatchIsKnownToBeLive(t *testing.T) {
-	c := startWithoutRepair(t, 25)
-	c.requireLastListedFrame(20)
+func TestMovieHasTheLastGOPWithoutACoordinator(t *testing.T) {
+	c := startWithKeyframes(t)
+	c.requireLastListedFrame(2)
 	c.isLookupDown.Store(true)
-	c.requireMovieError("", "unavailable")
-	c.requireMovieError("?to=1s", "VP8")
-	c.isLookupDown.Store(false)
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Abandoned = protocol.MatchEnded, true })
-	c.requireMovieError("?from=2200ms", "VP8")
+	c.storeKeyframes(4, 4, nodeIDs...)
+	response := testenv.Must(c.fetchResource("recording.mp4"))(t)
+	defer response.Body.Close()
+	if frameCount := bytes.Count(testenv.Must(io.ReadAll(response.Body))(t), vp9Keyframe); frameCount != 4 {
+		t.Errorf("the file has %d frames; expected 4", frameCount)
+	}
 }
 
 func TestLastSegmentIsServedRightAfterAnInterruption(t *testing.T) {

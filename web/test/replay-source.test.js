@@ -119,14 +119,14 @@ test('a seek passes a pause within a GOP', async (t) => {
   assert.deepEqual(replay.seconds, [4, 5]);
 });
 
-test('a download is limited to the listed frames only while its match is unfinished', async (t) => {
+test('a download is limited to the saved frames only while its match is unfinished', async (t) => {
   const replay = startReplay(t, { relay: createIndex(3, { interrupted: true }) });
   await replay.waitForEnd();
   const recording = new RecordingClient(['http://coordinator'], 'final', async () => '');
   assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4?to=2000000us');
   replay.indexes.relay = createIndex(6, { error: QUORUM_ERROR });
   await assert.rejects(recording.findDownloadURL(), { code: 'unavailable' });
-  replay.indexes.relay = createIndex(6, { stalled: true, last_timestamp_us: 7 * SECOND });
+  replay.indexes.relay = createIndex(6, { last_timestamp_us: 7 * SECOND });
   assert.equal(await recording.findDownloadURL(), 'http://relay/recording.mp4?to=7000000us');
   replay.indexes.relay = createIndex(6, { backfilling: true });
   await assert.rejects(recording.findDownloadURL(), { code: 'unavailable' });

@@ -96,7 +96,8 @@ func (c *Client) QueryMatch(
 		union, isFinal = MergeReplicas(match, a.Replicas)
 		// One node alone may have missed a tombstone or a seal.
 		isSufficient := isFinal && (union.Deleted || len(a.Replicas) >= Quorum) &&
-			!union.HasLostFrames() && !slices.ContainsFunc(union.Epochs, hasUnsealedGap)
+			!union.HasLostFrames() && !slices.ContainsFunc(union.Epochs, hasUnsealedGap) &&
+			(union.Deleted || !hasLaggingQuorum(match, &union, a.Replicas))
 		if union.Deleted || union.IsSelfContained(match.Epoch) {
 			return isSufficient, 0
 		}
@@ -108,4 +109,15 @@ func (c *Client) QueryMatch(
 // hasUnsealedGap reports whether another node could add frames to the replay of a closed epoch.
 func hasUnsealedGap(epoch record.EpochSummary) bool {
 	return (epoch.Ended || epoch.SequenceLimit != 0) && len(epoch.ListUnproven()) > 0
+}
+
+// hasLaggingQuorum reports whether another node's answer could show that the last frames of an open
+// epoch are saved. While frames arrive, replicas differ by those in flight. It requires a Quorum of replicas.
+func hasLaggingQuorum(match *cluster.MatchRecord, union *record.Summary, replicas []Replica) bool {
+	const maxInFlightDuration = time.Second
+	return !match.IsFinished() && slices.ContainsFunc(union.Epochs, func(epoch record.EpochSummary) bool {
+		lag := (epoch.LastTimestamp - FindQuorumEpoch(replicas, epoch.Epoch).LastTimestamp).Duration()
+		isIdle := match.Stalled || match.Abandoned || epoch.Epoch < union.GetLastEpoch()
+		return !epoch.Ended && epoch.SequenceLimit == 0 && (lag > maxInFlightDuration || lag > 0 && isIdle)
+	})
 }

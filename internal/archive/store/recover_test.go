@@ -272,3 +272,21 @@ func TestCrashAdvancesNoIndexTimeBeyondTheCheckpointInterval(t *testing.T) {
 		}
 	})
 }
+
+// The coordinators list no match after a restore of the whole cluster.
+func TestRebuiltIndexDistrustsUnlistedMatchesThatHadNotEnded(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(1, 5, "ended", "continued", "live")
+	match := cluster.MatchRecord{State: protocol.MatchEnded, EndedAt: time.Now()}
+	match.Archives = []string{"self"}
+	for _, key := range []cluster.MatchKey{"ended", "continued"} {
+		manifest := record.DescribeMatch(&match, new(testenv.Must(s.GetSummary(key))(t)))
+		testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest(key, manifest)))
+	}
+	s.saveFrames(6, 6, "continued")
+	s = s.rebuildIndex()
+	testenv.RequireNoError(t, s.MarkTrustInitialized())
+	s.requireTrust("ended", false, record.TrustVote)
+	s.requireTrust("continued", false, record.TrustNone)
+	s.requireTrust("live", false, record.TrustNone)
+}

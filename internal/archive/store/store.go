@@ -102,7 +102,7 @@ type Store struct {
 	identity           identity // all but Incarnation is guarded by trustMutex
 	isTrustInitialized atomic.Bool
 	hasComparedLogEnds bool // guarded by trustMutex
-	// listedMatches holds the arguments of InitializeTrust if the disk has lost records.
+	// listedMatches holds the arguments of InitializeTrust if hasUnknownHistory.
 	listedMatches map[cluster.MatchKey]bool // guarded by trustMutex
 
 	failure        atomic.Pointer[failure]

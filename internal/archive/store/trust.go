@@ -127,7 +127,7 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
-	if s.identity.HasLostRecords {
+	if s.hasUnknownHistory() {
 		s.listedMatches[match.Key()] = true
 	}
 	// A rebuilt index has forgotten whether repair had finished copying the match, and whether a segment is absent.
@@ -245,19 +245,30 @@ func (s *Store) MarkTrustInitialized() error {
 	return nil
 }
 
-// distrustUnlistedMatches applies a loss of records to the matches that the coordinators have yet to import.
+// hasUnknownHistory reports whether the disk has lost records, or its index was rebuilt. It requires trustMutex.
+func (s *Store) hasUnknownHistory() bool {
+	return s.identity.HasLostRecords || !s.identity.WasInitialized && s.openedEnd != position{}
+}
+
+// distrustUnlistedMatches is InitializeTrust for the matches that the coordinators have yet to import.
+// Only its manifest can tell a rebuilt index that such a match had ended.
 func (s *Store) distrustUnlistedMatches() error {
 	s.trustMutex.Lock()
-	hasLostRecords := s.identity.HasLostRecords
+	hasUnknownHistory := s.hasUnknownHistory()
 	s.trustMutex.Unlock()
-	if !hasLostRecords {
+	if !hasUnknownHistory {
 		return nil
 	}
 	return s.visitMatches(func(match cluster.MatchKey) error {
+		held, err := s.GetSummary(match)
 		s.trustMutex.Lock()
 		defer s.trustMutex.Unlock()
-		if s.listedMatches[match] {
-			return nil
+		if err != nil || s.listedMatches[match] {
+			return err
+		}
+		hadEnded := !held.Manifest.EndedAt.IsZero() && held.GetLastFrame() == held.Manifest.LastFrame
+		if hadEnded && held.HasManifestFrames() && !s.identity.HasLostRecords {
+			return s.limitTrust(match, record.TrustVote)
 		}
 		return s.limitTrust(match, record.TrustNone)
 	})

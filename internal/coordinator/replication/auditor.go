@@ -105,6 +105,9 @@ func (a *Auditor) GetStatus() *cluster.ReplicationStatus {
 func (a *Auditor) Run(ctx context.Context) {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	defer a.expiryMutex.Lock() // waits for the deletions
+	var sealing sync.WaitGroup
+	defer sealing.Wait()
+	sealing.Go(func() { a.sealLiveMatches(ctx) })
 	var nodeStates string
 	var dueAt time.Duration
 	for wait.Sleep(ctx, pollInterval) == nil {
@@ -178,6 +181,9 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		current.countMatch(copies, planError)
 		correction := a.correctEnd(current, copies, match.EndCorrection)
 		usages.addMatch(copies, match.Revision, correction)
+		if match.State != protocol.MatchLive {
+			a.startSealing(ctx, &writes, copies)
+		}
 		duration := match.Duration
 		if match.State == protocol.MatchEnded && copies.isFinal {
 			duration = copies.union.GetDuration()

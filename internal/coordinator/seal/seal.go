@@ -38,23 +38,35 @@ func (s *Service) SealEpoch(ctx context.Context, match cluster.MatchRecord) (las
 	return last, nil
 }
 
-// SealGaps makes the gaps of a finished match permanent, so that a returning node cannot change its recording.
-// It does nothing without a gap, or unless a quorum has the End.
-func (s *Service) SealGaps(ctx context.Context, match cluster.MatchRecord) {
-	answers, union, _ := s.Nodes.QueryMatch(ctx, &match)
-	request := nodeapi.SealRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
-	for _, epoch := range union.Epochs {
-		if len(epoch.ListUnproven()) > 0 {
-			request.Epoch = epoch.Epoch
+// FindUnsealedEpoch returns the last closed epoch of match to which SealGaps can add a limit, or 0.
+func FindUnsealedEpoch(match *cluster.MatchRecord, union *record.Summary) uint32 {
+	if union.Deleted || union.HasLostFrames() {
+		return 0
+	}
+	for number := match.Epoch; number > 0; number-- {
+		epoch := union.GetEpoch(number)
+		isClosed := number < match.Epoch || match.IsFinished() && epoch.Ended
+		if isClosed && len(epoch.ListUnproven()) > 0 && (!hasLossRecord(epoch) || epoch.SequenceLimit == 0) {
+			return number
 		}
 	}
-	answers.Replicas = slices.DeleteFunc(answers.Replicas, func(replica nodeapi.Replica) bool { return !replica.Summary.HasEnd() })
-	if request.Epoch == 0 || union.HasLostFrames() || !answers.CanProveAbsence() {
+	return 0
+}
+
+// SealGaps makes the gaps and the lengths of the closed epochs of match permanent, so that a returning node cannot
+// change its recording. It does nothing without a quorum, which must have the End if that has closed the epoch.
+func (s *Service) SealGaps(ctx context.Context, match cluster.MatchRecord) {
+	answers, union, _ := s.Nodes.QueryMatch(ctx, &match)
+	request := nodeapi.SealRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment), Epoch: FindUnsealedEpoch(&match, &union)}
+	if request.Epoch == match.Epoch {
+		answers.Replicas = slices.DeleteFunc(answers.Replicas, func(replica nodeapi.Replica) bool { return !replica.Summary.HasEnd() })
+	}
+	if request.Epoch == 0 || !answers.CanProveAbsence() {
 		return
 	}
 	// An encoder that has missed the confirmation repeats its last frames and its End, so only absent frames are fenced.
-	// That is unsafe after an earlier seal, whose limits may exclude others.
-	if epoch := union.GetEpoch(request.Epoch); epoch.Ended && union.SealedEpoch < epoch.Epoch {
+	// That is unsafe after an earlier seal of the whole epoch, whose limits may exclude others.
+	if epoch := union.GetEpoch(request.Epoch); epoch.Ended && !union.IsSealed(epoch.Epoch) {
 		request.FencedFrames = epoch.ListUnproven()
 	}
 	answers = s.sendSeal(ctx, request)
@@ -76,7 +88,7 @@ func planLimits(answers *nodeapi.Answers, lastEpoch uint32) (limits record.Summa
 	var lastTimestamp protocol.Microseconds
 	for index := range lastEpoch {
 		epoch := union.GetEpoch(index + 1)
-		hasLoss, tail := len(epoch.Undeniable) > 0 || epoch.TailLossVersion != 0, epoch
+		hasLoss, tail := hasLossRecord(epoch), epoch
 		isOpen := !epoch.Ended && epoch.SequenceLimit == 0 && epoch.TimestampLimit == 0
 		if epoch.Epoch == lastEpoch && isOpen && !hasLoss && answers.AreAllTrusted() {
 			// The recording would change if the only node with the last frames crashed before their repair.
@@ -97,6 +109,10 @@ func planLimits(answers *nodeapi.Answers, lastEpoch uint32) (limits record.Summa
 		limits.Add(new(record.NewSeal("", lastEpoch, 0, lastTimestamp+1)))
 	}
 	return limits
+}
+
+func hasLossRecord(epoch record.EpochSummary) bool {
+	return len(epoch.Undeniable) > 0 || epoch.TailLossVersion != 0
 }
 
 func hasLostTail(epoch record.EpochSummary) bool {

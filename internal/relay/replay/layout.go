@@ -35,9 +35,9 @@ type movie struct {
 // moviePart holds the fragments of one segment.
 type moviePart struct {
 	segment protocol.Segment
-	// The timestamps of samples, and end, count from the start of the file.
-	samples []isobmff.Sample
-	end     time.Duration
+	// The timestamps of samples, and that of the sample before them, count from the start of the file.
+	samples           []isobmff.Sample
+	previousTimestamp time.Duration
 	// offsets has the offset in the file of each sample's fragment.
 	offsets []int64
 	// isUnfragmented is true if the file has each sample's data without a fragment header.
@@ -84,13 +84,14 @@ func (s *Service) layOutMovie(
 	if format == formatLeadingIndex {
 		size = 0
 	}
+	previousTimestamp := -isobmff.DefaultFrameDuration
 	for partIndex := range parts {
 		part := &parts[partIndex]
 		part.isUnfragmented = format == formatLeadingIndex
 		for sampleIndex := range part.samples {
 			part.samples[sampleIndex].Timestamp -= start
 		}
-		part.end = part.segment.End.Duration() - start
+		part.previousTimestamp, previousTimestamp = previousTimestamp, part.samples[len(part.samples)-1].Timestamp
 		part.offsets = make([]int64, len(part.samples))
 		for sampleIndex, sample := range part.samples {
 			part.offsets[sampleIndex] = size
@@ -194,12 +195,19 @@ func (p *moviePart) getDataOffset(index int) int64 {
 	return p.offsets[index] + int64(isobmff.GetFragmentHeaderSize(p.samples[index].Timestamp, 1))
 }
 
+// encodeFragmentHeader estimates the duration from the preceding frame, so that the next frame changes
+// no byte of a growing file. Each fragment has its exact timestamp, and a whole file's index has exact durations.
 func (p *moviePart) encodeFragmentHeader(index int) ([]byte, error) {
-	end := p.end
-	if index+1 < len(p.samples) {
-		end = p.samples[index+1].Timestamp
+	const maxFrameInterval = time.Second // a longer one is a pause
+	timestamp, previous := p.samples[index].Timestamp, p.previousTimestamp
+	if index > 0 {
+		previous = p.samples[index-1].Timestamp
 	}
-	return isobmff.EncodeFragmentHeader(p.segment.First+uint32(index), p.samples[index:index+1], end)
+	duration := timestamp - previous
+	if duration > maxFrameInterval {
+		duration = isobmff.DefaultFrameDuration
+	}
+	return isobmff.EncodeFragmentHeader(p.segment.First+uint32(index), p.samples[index:index+1], timestamp+duration)
 }
 
 // selectBatch returns the samples to load for the one at index, from first until before end. They are

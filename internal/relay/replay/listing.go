@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/protocol"
@@ -24,35 +25,54 @@ type listing struct {
 	// shorter than one that another relay has given for the same URL.
 	playlistError         *protocol.Error
 	getPlaylist, getIndex func() *document
-	// stalledSegments are those of the MP4 file if index.Stalled. They include the last GOP.
-	stalledSegments []protocol.Segment
+	// movieSegments continue those of index to the last saved frame. They are nil unless plan.needsMovieSegments
+	// and the index lacks no more than a live match's last GOP.
+	movieSegments []protocol.Segment
+	// unconfirmedEnd is the timestamp of the last frame that is omitted although an absent node may have saved it, or -1.
+	unconfirmedEnd time.Duration
 }
 
 func newListing(p *plan, frames frameIndex) *listing {
-	l := &listing{plan: p, index: cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted)}
-	trimmed := p.trimToQuorum()
-	if trimmed != nil {
+	l := &listing{plan: p, unconfirmedEnd: -1}
+	l.index = cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted)
+	saved := cmp.Or(p.trimToQuorum(), p)
+	if saved != p {
 		storedCount := len(l.index.Segments)
-		l.index = cutSegments(trimmed, frames, false)
+		l.index = cutSegments(saved, frames, false)
+		if saved.info.End < p.info.End && !p.areAllTrusted {
+			l.unconfirmedEnd = p.info.End.Duration()
+		}
 		// One segment is the usual difference between nodes. With more, an absent node may have saved them.
-		if storedCount > len(l.index.Segments)+1 && !p.areAllTrusted && l.index.Error == nil {
-			const format = "too few archive nodes answered to be sure that the last frames of match %s are saved"
-			l.index.Error = protocol.AsError(newPublicError(format, p.info.Match))
+		omitsEpoch := p.union.GetLastFrame().Epoch > saved.lastEpoch
+		if (omitsEpoch || storedCount > len(l.index.Segments)+1 && !p.areAllTrusted) && l.index.Error == nil {
+			l.index.Error = protocol.AsError(p.newUnconfirmedError())
 		}
 	}
 	l.settled, l.playlistError = l.index.Segments, l.index.Error
 	isComplete := l.index.Complete
+	if l.unconfirmedEnd >= 0 && (p.isInterrupted || p.isStalled) && l.index.Error == nil {
+		l.index.Error = protocol.AsError(p.newUnconfirmedError())
+	}
 	if p.isInterrupted && !isComplete && l.index.Error == nil {
-		l.index = cutSegments(p, frames, true)
+		l.index = cutSegments(saved, frames, true)
 		l.index.Complete, l.index.Interrupted = false, true
 	}
 	l.index.Backfilling = l.isWaitingForBackfill()
-	if l.index.Stalled = p.isStalled && !isComplete && !l.index.Backfilling && l.index.Error == nil; l.index.Stalled {
-		l.stalledSegments = cutSegments(cmp.Or(trimmed, p), frames, true).Segments
+	l.index.Stalled = p.isStalled && l.lacksOnlyLastGOP()
+	if p.needsMovieSegments && l.lacksOnlyLastGOP() {
+		l.movieSegments = cutSegments(saved, frames, true).Segments
 	}
 	l.getPlaylist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(l.settled, isComplete)) })
 	l.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&l.index) })
 	return l
+}
+
+func (l *listing) lacksOnlyLastGOP() bool {
+	return !l.index.Complete && !l.index.Interrupted && !l.index.Backfilling && l.index.Error == nil
+}
+
+func (p *plan) newUnconfirmedError() error {
+	return newPublicError("too few archive nodes answered to be sure that the last frames of match %s are saved", p.info.Match)
 }
 
 // chooseListing returns next, unless that would shorten the playlist or extend it with frames that no

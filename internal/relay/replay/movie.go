@@ -88,24 +88,32 @@ func (l *listing) isWaitingForBackfill() bool {
 	return afterGap.Sequence > 1 && afterGap.Compare(getLastFrame(l.index.Segments)) > 0
 }
 
-// getMovieSnapshot omits the last GOP only if a coordinator says now that the match is live and not stalled.
+// getMovieSnapshot returns segments up to the last frame that was saved before the request, if the range reaches it.
+// So the file depends on no coordinator's opinion of the encoder, and does not shrink when that changes.
 func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 	ctx := e.request.Context()
 	view, err := e.getSnapshot(ctx, maxSnapshotAge)
 	if err != nil || view.index.Complete || findSegmentAfter(view.settled, requested.to) >= 0 && view.index.Error == nil {
 		return view, err
 	}
-	recordError := e.confirmRecord(ctx)
+	e.hasMovieRequest.Store(true)
 	view, err = e.getSnapshot(ctx, 0)
-	if err != nil || view.index.Complete || view.index.Interrupted || findSegmentAfter(view.settled, requested.to) >= 0 {
+	if err != nil || !view.lacksOnlyLastGOP() || findSegmentAfter(view.settled, requested.to) >= 0 {
 		return view, err
 	}
-	if view.index.Stalled {
-		view = new(*view)
-		view.listing = new(*view.listing)
-		view.index.Segments = view.stalledSegments
+	// These clients read one file with several requests, and the last frame's duration can still change.
+	needsSettledFile := (e.hasEarlierToken || e.isMediaElement()) && requested.to > view.index.LastTimestamp.Duration()
+	if needsSettledFile && !view.index.Stalled {
+		return view, nil
 	}
-	return view, recordError
+	isUnconfirmed := requested.to > view.index.LastTimestamp.Duration() && requested.to <= view.unconfirmedEnd
+	if isUnconfirmed || !view.plan.needsMovieSegments {
+		return nil, view.plan.newUnconfirmedError()
+	}
+	view = new(*view)
+	view.listing = new(*view.listing)
+	view.index.Segments = view.movieSegments
+	return view, nil
 }
 
 func (e *exchange) serveMovie() error {
@@ -177,12 +185,18 @@ func (e *exchange) chooseMovieFormat(isWhole bool) movieFormat {
 	return formatGrowing
 }
 
+const destinationHeader = "Sec-Fetch-Dest"
+
+// isMediaElement reports whether this is the first request of a <video>.
+func (e *exchange) isMediaElement() bool {
+	return e.request.Header.Get(destinationHeader) == "video" && e.request.Header.Get("Range") == "bytes=0-"
+}
+
 // redirectMediaElement sends a <video> from a growing file to the whole file up to end. Without
 // that file's index, a browser would read every fragment before it plays. It keeps using the new URL.
 func (e *exchange) redirectMediaElement(end time.Duration) bool {
-	const destinationHeader = "Sec-Fetch-Dest"
 	e.writer.Header().Set("Vary", destinationHeader)
-	if e.request.Header.Get(destinationHeader) != "video" || e.request.Header.Get("Range") != "bytes=0-" {
+	if !e.isMediaElement() {
 		return false
 	}
 	query := e.request.URL.Query()

@@ -27,6 +27,8 @@ type plan struct {
 	isInterrupted bool
 	// isStalled is true if the match is live, but its encoder has stopped sending.
 	isStalled bool
+	// needsMovieSegments is false until the first request for an MP4 file, because they cost a read of the last frame.
+	needsMovieSegments bool
 	// finishedAt is zero unless coordinators know that the match has ended for good.
 	finishedAt time.Time
 	// The first answerCount of sources have answered. The others are assumed to hold union.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -46,10 +47,11 @@ type recordingKey struct {
 // recording follows one incarnation of a match while viewers ask for it.
 type recording struct {
 	recordingKey
-	service *Service
-	nodes   *nodeapi.Client // presents the URL token of the first request
-	tracker *matchTracker
-	usedAt  time.Duration // guarded by Service.mutex
+	service         *Service
+	nodes           *nodeapi.Client // presents the URL token of the first request
+	tracker         *matchTracker
+	usedAt          time.Duration // guarded by Service.mutex
+	hasMovieRequest atomic.Bool
 	// The refresh in progress owns these. listed is the listing of the last snapshot without an error.
 	frames archiveIndex
 	listed *listing
@@ -124,6 +126,7 @@ func (r *recording) refreshSnapshot() {
 	}
 	next.newestPlan, next.err = r.createPlan(r.service.ctx, interval{to: unbounded}, recordAge)
 	if next.err == nil {
+		next.newestPlan.needsMovieSegments = r.hasMovieRequest.Load()
 		next.listing, next.err = r.frames.buildListing(r.service.ctx, next.newestPlan)
 	}
 	if next.err == nil {

@@ -60,16 +60,15 @@ export class RecordingClient {
 
   /**
    * Returns the URL of the recording so far, on a relay that has just offered it. An MP4 file cannot hold VP8.
-   * `to` makes the file of an unfinished match an ordinary MP4 that never changes.
+   * `to` makes the file of an unfinished match an ordinary MP4 that ends with the last saved frame.
    */
   async findDownloadURL() {
     // The parameter bypasses caches.
     const index = await this.fetchIndex({ time: String(Date.now()) });
-    const { complete, configs, error, segments, last_timestamp_us: lastTimestamp } = index;
+    const { complete, configs, error, last_timestamp_us: lastTimestamp } = index;
     if (error) throw new TuvaloError(error.code, error.message);
     if (index.backfilling) throw new TuvaloError('unavailable', 'the encoder may still fill a gap in the recording');
-    const end = index.stalled ? lastTimestamp : Math.min((segments.at(-1)?.end_us ?? 1) - 1, lastTimestamp);
-    const name = configs[0]?.codec === 'vp8' ? 'recording' : `recording.mp4${complete ? '' : `?to=${end}us`}`;
+    const name = configs[0]?.codec === 'vp8' ? 'recording' : `recording.mp4${complete ? '' : `?to=${lastTimestamp}us`}`;
     return this.#sendRequest(name, async ({ body, url }) => {
       await body?.cancel();
       return url;

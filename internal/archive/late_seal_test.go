@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// Epoch 2 has begun without an archive quorum, and only node c has the last frames of epoch 1.
+func TestLaterEpochIsNotListedWhileAnAbsentNodeCanExtendAnEarlierOne(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 45, "c")
+	c.hideNode("c")
+	c.startEpoch("m", time.Minute).appendFrames(1, 15).waitForState("[{1 15}]")
+	c.requireLastListedFrame(20)
+	c.requireMovieError("", "unavailable")
+}
+
+func TestCoordinatorSealsAnEpochThatWasClosedWithoutAnArchiveQuorum(t *testing.T) {
+	testenv.RequireLongTests(t)
+	t.Parallel()
+	d := startDeploymentWithoutArchives(t, Config{}, time.Hour)
+	d.addInitialArchives()
+	actions := map[string]string{"ended": "end", "continued": "publish"}
+	for id := range actions {
+		encoder := d.publishMatch(id)
+		encoder.waitUntilSaved(t)
+		encoder.Close()
+	}
+	d.waitForFullReplication()
+	d.cutPower(d.archives[0])
+	d.cutPower(d.archives[1])
+	matches := map[cluster.MatchKey]bool{}
+	for id, action := range actions {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			var match cluster.MatchRecord
+			err := d.callAPI(http.MethodPost, "/v1/matches/"+id+"/"+action, nil)
+			if d.waitForCall(http.MethodGet, "/v1/matches/"+id+"/assignment", &match); match.Epoch < 2 {
+				return fmt.Errorf("match %s has epoch %d: %w", id, match.Epoch, err)
+			}
+			matches[match.Key()] = true
+			return nil
+		})
+	}
+	d.startArchive(d.archives[0])
+	d.startArchive(d.archives[1])
+	for key := range matches {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			held, err := d.archives[0].server.store.GetSummary(key)
+			if epoch := held.GetEpoch(1); epoch.SequenceLimit != 11 || len(epoch.ListUnproven()) > 0 {
+				return fmt.Errorf("epoch 1 of %s is %+v", key, epoch)
+			}
+			return err
+		})
+	}
+}
