@@ -1,13 +1,19 @@
 package coordinator
 
 import (
+	"context"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -96,4 +102,61 @@ func checkExternalEtcdRestore(t *testing.T, restartsFirst bool) {
 	_, err := fetchReply[protocol.Ticket](f, 0, http.MethodPost, "/v1/matches/b/watch")
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
 	f.stopNodes("coordinator-0")
+}
+
+// pausableEndpoint forwards connections to etcd. While isPaused, it keeps them open and discards the requests.
+type pausableEndpoint struct {
+	url      string
+	isPaused atomic.Bool
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
+
+func startPausableEndpoint(t *testing.T, etcdAddress string) *pausableEndpoint {
+	listener := testenv.Must(net.Listen("tcp", anyLoopbackAddress))(t)
+	context.AfterFunc(t.Context(), func() { _ = listener.Close() })
+	endpoint := &pausableEndpoint{url: "http://" + listener.Addr().String()}
+	forwardConnection := func(client net.Conn) {
+		defer client.Close()
+		server, err := net.Dial("tcp", etcdAddress)
+		if err != nil {
+			return
+		}
+		defer server.Close()
+		go func() { _, _ = io.Copy(client, server); _ = client.Close() }()
+		_, _ = io.Copy(writerFunc(func(data []byte) (int, error) {
+			if endpoint.isPaused.Load() {
+				return len(data), nil
+			}
+			return server.Write(data)
+		}), client)
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go forwardConnection(client)
+		}
+	}()
+	return endpoint
+}
+
+// Each endpoint is paused in turn, so at least one pause hits the endpoint in use.
+func TestWritesContinueWhileOneEndpointOfAnExternalEtcdIsPaused(t *testing.T) {
+	t.Parallel()
+	const maxOutage = 8 * time.Second // gRPC's keepalive needs 12 s
+	etcd, _ := startExternalEtcd(t, filepath.Join(t.TempDir(), "etcd"), anyLoopbackAddress)
+	address := etcd.Clients[0].Addr().String()
+	endpoints := []*pausableEndpoint{startPausableEndpoint(t, address), startPausableEndpoint(t, address)}
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1},
+		Config{Etcd: consensus.ExternalConfig{Endpoints: []string{endpoints[0].url, endpoints[1].url}}})
+	for index, endpoint := range endpoints {
+		endpoint.isPaused.Store(true)
+		pausedAt := time.Now()
+		f.startMatch(0, fmt.Sprint("match-", index))
+		if outage := time.Since(pausedAt); outage > maxOutage {
+			t.Errorf("with endpoint %d paused, a grant took %v; expected at most %v", index, outage, maxOutage)
+		}
+		endpoint.isPaused.Store(false)
+	}
 }

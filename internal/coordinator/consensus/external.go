@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +57,7 @@ func RunExternal(ctx context.Context, config ExternalConfig, use ClientUser) err
 	return nil
 }
 
-// runSession ends at its client's second watch stream. Each session has its own client, because
+// runSession ends at its client's second watch stream, or when its endpoint fails. Each session has its own client, because
 // a shared one would reuse that stream, and the next break would then look like the first stream.
 func runSession(ctx context.Context, config clientv3.Config, use ClientUser) error {
 	session, endSession := context.WithCancel(ctx)
@@ -75,13 +76,24 @@ func runSession(ctx context.Context, config clientv3.Config, use ClientUser) err
 		defer context.AfterFunc(session, cancel)()
 		return cmp.Or(invoke(ctx, method, request, reply, conn, options...), session.Err())
 	}
-	config.DialOptions = []grpc.DialOption{grpc.WithChainStreamInterceptor(observeStream), grpc.WithChainUnaryInterceptor(guardRequest)}
-	client, err := clientv3.New(config)
+	sessionConfig := config
+	if len(config.Endpoints) > 1 { // if none answers, use reports the error of the first
+		sessionConfig.Endpoints = []string{cmp.Or(findServingEndpoint(ctx, config, config.Endpoints), config.Endpoints[0])}
+	}
+	sessionConfig.DialOptions = []grpc.DialOption{grpc.WithChainStreamInterceptor(observeStream), grpc.WithChainUnaryInterceptor(guardRequest)}
+	client, err := clientv3.New(sessionConfig)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
+	var monitor sync.WaitGroup
+	monitor.Go(func() {
+		waitForEndpointFailure(session, config, client)
+		endSession()
+	})
 	use(session, client)
+	endSession()
+	monitor.Wait()
 	return nil
 }
 
