@@ -23,5 +23,15 @@ fix. With real processes, empty coordinators and stopped archive nodes, the comm
 
 ## Cost
 
-There is no backup while two archive nodes have been down since the coordinators' start. A backup after a complete rebuild, but before the
-restore, still replaces the file and lacks its schedules.
+There is no backup while two archive nodes have been down since the coordinators' start.
+
+## After a complete rebuild
+
+A backup between the rebuild and the restore still replaced the file, and lacked its schedules. The command now also keeps the file if the ID of one of its
+schedules is neither in the new backup nor listed as deleted. Coordinators that hold 10,000 deleted records may have forgotten it, so they pass. A rebuilt
+database has none. A restore lists a schedule that was played and deleted as deleted, so the next backup succeeds.
+
+The expected failure is now the case `lost schedule` of `TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile`.
+`TestRestoredScheduleOfADeletedRecordingIsListedAsDeleted` covers the restore.
+
+A full etcd forgets all deleted records. If a schedule of the file was among them, the command refuses until it gets another file name.

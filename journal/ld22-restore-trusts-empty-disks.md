@@ -13,3 +13,6 @@ match for one that began after its start, and proved the absence of its frames.
 **Rerun.** `restored_record_trusts_empty_disks.py` replays all 150 frames, also with `--one-disk` and `--control`. With two emptied disks it ends with `data_loss`, because the length is unknown.
 
 **Cost.** After a restore, a recording that does not prove its own end is `unavailable` at its tail until all its nodes have answered or were removed.
+
+**A version that is already taken.** A replacement after the backup can have the same version as the restored record. That loses nothing, because
+the same version with other holders counts as outdated, and the import then unites both. `TestRestoredVersionThatANodeHoldsWithOtherNodesLosesNoHolder` passed without a change.

@@ -74,7 +74,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 }
 
 // checkReplacement refuses to replace a backup at path by one of coordinators that have lost their data and cannot
-// know it: they have no trace of any match, or of any archive node of one of its matches.
+// know it: they have no trace of any match, of one of its schedules, or of any archive node of one of its matches.
 func checkReplacement(ctx context.Context, adminClient *client.Client, path string, next *backupPage) error {
 	previous, _ := readBackup(path) // any other file has no records
 	knownNodes := slices.Concat(next.ArchiveNodes, next.RemovedArchiveNodes)
@@ -96,11 +96,46 @@ func checkReplacement(ctx context.Context, adminClient *client.Client, path stri
 	for _, match := range previous.Records {
 		isLost = isLost || len(match.Archives) > 0 && !slices.ContainsFunc(match.Archives, func(node string) bool { return isKnown[node] })
 	}
+	if !isLost {
+		var err error
+		if isLost, err = hasLostSchedule(ctx, adminClient, previous.Records, next.Records); err != nil {
+			return err
+		}
+	}
 	if isLost {
 		return fmt.Errorf("--output %s has matches of which the coordinators know nothing, so it is unchanged; "+
 			"run 'tuvalo restore' with it first, or choose another file", path)
 	}
 	return nil
+}
+
+// hasLostSchedule reports whether the ID of a schedule in previous is neither in next nor deleted. No archive node
+// holds a schedule, so a rebuild omits it. Coordinators with cluster.DeletedRecordLimit deleted records may have forgotten it.
+func hasLostSchedule(ctx context.Context, adminClient *client.Client, previous, next []cluster.MatchRecord) (bool, error) {
+	missing := map[string]bool{}
+	for _, match := range previous {
+		if match.State == protocol.MatchScheduled {
+			missing[match.Match] = true
+		}
+	}
+	for _, match := range next {
+		delete(missing, match.Match)
+	}
+	deletedCount := 0
+	for after := ""; len(missing) > 0; {
+		var deleted protocol.MatchList
+		pagePath := "/v1/matches?state=deleted&limit=1000&after=" + url.QueryEscape(after)
+		if err := adminClient.Call(ctx, http.MethodGet, pagePath, auth.AnyMatch, &deleted); err != nil {
+			return false, err
+		}
+		for _, match := range deleted.Matches {
+			delete(missing, match.Match)
+		}
+		if deletedCount, after = deletedCount+len(deleted.Matches), deleted.Next; after == "" {
+			break
+		}
+	}
+	return len(missing) > 0 && deletedCount < cluster.DeletedRecordLimit, nil
 }
 
 func (p *backupPage) addPage(page backupPage) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -22,11 +23,20 @@ func TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile(t *testing.T) {
 		match.Match, match.Archives = id, archives
 		return &membership.MatchPage{Records: []cluster.MatchRecord{match}, ArchiveNodes: archives}
 	}
+	withSchedule := newPage("final", "a")
+	withSchedule.Records = append(withSchedule.Records, cluster.MatchRecord{Assignment: cluster.Assignment{Match: "upcoming"}, State: protocol.MatchScheduled})
 	for name, test := range map[string]struct {
+		previous   *membership.MatchPage
 		next       *membership.MatchPage
 		deleted    []protocol.MatchInfo
 		isReplaced bool
 	}{
+		"lost schedule":      {previous: withSchedule, next: newPage("final", "a"), deleted: []protocol.MatchInfo{{Match: "other"}}},
+		"played schedule":    {previous: withSchedule, next: newPage("upcoming", "a"), isReplaced: true},
+		"cancelled schedule": {previous: withSchedule, next: newPage("final", "a"), deleted: []protocol.MatchInfo{{Match: "upcoming"}}, isReplaced: true},
+		"forgotten schedule": {
+			previous: withSchedule, next: newPage("final", "a"), deleted: make([]protocol.MatchInfo, cluster.DeletedRecordLimit), isReplaced: true,
+		},
 		"no record":     {next: &membership.MatchPage{ArchiveNodes: []string{"a"}}},
 		"unknown nodes": {next: newPage("later", "b")},
 		"later match":   {next: newPage("later", "a"), isReplaced: true},
@@ -44,7 +54,7 @@ func TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile(t *testing.T) {
 			defer coordinator.Close()
 			command := backupCommand{Output: filepath.Join(t.TempDir(), "matches.gz")}
 			command.Coordinator = []string{coordinator.URL}
-			page.Store(newPage("final", "a"))
+			page.Store(cmp.Or(test.previous, newPage("final", "a")))
 			testenv.RequireNoError(t, command.Run(t.Context()))
 			before := testenv.Must(os.ReadFile(command.Output))(t)
 

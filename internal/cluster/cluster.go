@@ -68,6 +68,9 @@ type Assignment struct {
 	ScheduledKbps int `json:"scheduled_kbps,omitempty"`
 }
 
+// DeletedRecordLimit is how many of the latest deleted matches keep their IDs.
+const DeletedRecordLimit = 10_000
+
 // MatchRecord is the coordinators' durable record of a match.
 type MatchRecord struct {
 	Assignment

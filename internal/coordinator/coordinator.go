@@ -41,8 +41,6 @@ const (
 	// minAbandonTimeout lets an origin report a new match before it is abandoned.
 	minAbandonTimeout = 2 * membership.HeartbeatInterval
 	defaultEtcdPrefix = "/tuvalo/"
-	// deletedRecordLimit is how many of the latest deleted matches keep their IDs.
-	deletedRecordLimit = 10_000
 	// defaultEtcdQuotaMiB is the largest size that etcd recommends.
 	defaultEtcdQuotaMiB = 8192
 )
@@ -175,7 +173,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
 		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime, IsAwaited: s.isAwaited,
-		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: deletedRecordLimit, Logger: s.logger,
+		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
 	})
 	if sender != nil {
 		s.webhooks = &webhook.Dispatcher{

@@ -111,7 +111,8 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 			return err
 		}
 		if match.State == protocol.MatchDeleted {
-			isChanged = isChanged && match.Revision != 0
+			// Without a record, the next backup would take a schedule that was played and deleted for a lost one.
+			isChanged = isChanged && (match.Revision != 0 || b.backup[key].State == protocol.MatchScheduled)
 			for _, replica := range replicas {
 				if !replica.Summary.Deleted {
 					staleKeysByNode[replica.Node] = append(staleKeysByNode[replica.Node], key)

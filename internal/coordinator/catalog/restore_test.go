@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
@@ -132,5 +133,40 @@ func TestInterruptionIsImportedUnlessTheEncoderHasReturned(t *testing.T) {
 		if match = f.findMatch(key); match.Abandoned != test.isInterrupted || match.EndedAt.Equal(endedAt) != test.isInterrupted {
 			t.Errorf("%s: record = %+v, expected interrupted = %t", id, match, test.isInterrupted)
 		}
+	}
+}
+
+func TestRestoredScheduleOfADeletedRecordingIsListedAsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	schedule := newSchedule("final")
+	f.addRecords(holderIDs, record.Record{Type: record.TypeTombstone, Match: schedule.Key()})
+	for range 2 {
+		if result := testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule}))(t); result != (cluster.RestoreResult{DeletedCount: 1}) {
+			t.Errorf("result = %+v, expected one deleted match", result)
+		}
+		f.requireImport("final deleted")
+	}
+}
+
+// A replacement after the backup has taken the version that the restore gives the record.
+func TestRestoredVersionThatANodeHoldsWithOtherNodesLosesNoHolder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	match := cluster.MatchRecord{State: protocol.MatchLive}
+	match.Match, match.Incarnation, match.Epoch, match.Archives = "final", f.saveMatch("final"), 1, holderIDs
+	match.Origins = []string{"o0"}
+	replaced := cluster.ReplicaSet{Archives: []string{"a0", "a1", "a3"}, AddedArchives: []string{"a3"}, RetiringArchives: []string{"a2"}, Version: 1}
+	f.addRecords([]string{"a0"}, record.NewManifest(match.Key(), record.Manifest{ReplicaSet: replaced}))
+	f.setDownNodes("a0", "a3")
+	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{match}))(t)
+	f.setDownNodes("a3")
+	replicas := testenv.Must(f.ListReplicas(t.Context(), "a0", []cluster.MatchKey{match.Key()}))(t)
+	if set := f.findMatch(match.Key()).ReplicaSet; set.Version != replaced.Version || !nodeapi.IsOutdated(set, replicas) {
+		t.Errorf("replica set = %+v, expected an outdated one with version %d", set, replaced.Version)
+	}
+	f.requireImport("final live")
+	if set := f.findMatch(match.Key()).ReplicaSet; set.RecoveredVersion != 2 || !slices.Contains(set.ListHolders(), "a3") {
+		t.Errorf("replica set = %+v, expected RecoveredVersion 2 and the holder a3", set)
 	}
 }
