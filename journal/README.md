@@ -309,6 +309,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [A grown cluster refused the grant of its own running match](hg49-learned-cluster-identity.md)
 - [HG50: an old removal removed archive nodes that held newer matches](hg50-stale-removal-of-reused-id.md)
 - [HG58: A paused member of an external etcd stopped writes](hg58-external-etcd-member-fault.md)
+- [HG59: A match with two full origins got no third](hg59-full-replacement-origin.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

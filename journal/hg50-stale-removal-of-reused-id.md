@@ -21,10 +21,18 @@ match names as a holder, and none while a live node fails to answer.
 
 ## Cost
 
-After a loss of etcd, an operator must repeat the removal of a reused ID, or of a node whose matches had not moved yet, unless the backup
-has it. A rebuild reads the inventories and records once more before it applies a removal.
+After a loss of etcd, an operator must repeat the removal of a reused ID. The same holds for a node whose matches had not moved yet, unless the backup
+has its removal. A rebuild reads the inventories and records once more before it applies a removal.
 
-An old removal still applies if a backup names the node, and no running node has either `ID@reused` or one of its matches. A removal in the
-backup itself is applied without these checks.
+An old removal still applies if a backup names the node, and no running node has either `ID@reused` or one of its matches.
+A removal in the backup itself now yields to `ID@reused` too. `TestRemovalInABackupDoesNotApplyToAReusedID` fails without that.
+
+## Why the rest has no fix
+
+Take two removed IDs. In one history they never return. In the other, etcd is lost, and both are reused and save a match while all other nodes are down. That cluster cannot
+know of the removal, so it must admit them. Then both stop, etcd is lost again, and the other nodes start. These nodes and the backup are the same in both histories. Keeping the removal is
+wrong in the second, and dropping it is [BP35](bp35-nodes-removed-after-backup.md) in the first. The node's frames stay on its disk, and return under a new `--id`.
+
+With one reused ID, the import could wait until every other node has answered. That was rejected, because one node that is down during a restore would then make unknown IDs `unavailable`.
 
 `TestKnownBugHG50OldRemovalAppliesWhileOnlyDownNodesKnowTheReuse` shows what remains, and is expected to fail.

@@ -12,3 +12,7 @@ and if it knows the identity of the coordinator that answered the node last.
 **Rerun.** The script and its control pass after the fix.
 
 **Cost.** Without credentials, heartbeats have two further fields, and a coordinator has the file `cluster-identities`. Two clusters with the same whole list still count as one, because that is also how a cluster is rebuilt from empty disks. They need `--cluster-id`.
+
+**Why the rest has no fix.** A running node loses its coordinator, and later an empty one answers at the same address with the same flags. That is either a second cluster, which the node must
+refuse, or the documented rebuild after a loss of all coordinators' disks, which it must join. All messages and files are equal in both cases. A random identity
+in the coordinator's directory would differ in both too. Only the operator knows which it is, and `--cluster-id` or credentials say so.

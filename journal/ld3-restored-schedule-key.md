@@ -27,3 +27,9 @@ controls pass. In one run, a viewer that waited through the loss of all coordina
 
 Records have a new field. A key can still be used twice if etcd itself is rolled back to before the first broadcast's nodes were added,
 while they are down. That recording is then not listed, and an error in the log names its nodes.
+
+## Why the coordinators cannot fix the rest
+
+After such a rollback, etcd and every running node are as they were before the first broadcast. There the schedule must keep its key, because its waiting viewers are
+subscribed under it. A new key at every start would end LD3, and would make [WA52](wa52-restart-ended-waiting.md) happen at every start. Ending both needs a protocol
+in which a waiting viewer follows its match to another key, which clients of `3c65ee8` do not do. That was not built.

@@ -22,3 +22,8 @@ A deletion is confirmed only once two nodes have stored it. It still takes effec
 
 With one running archive node, a deletion answers `unavailable`. If etcd is lost while both nodes with the tombstone are down, a third that
 has missed it still lists the match until one returns.
+
+## Why the rest has no fix
+
+That third node has the same bytes whether the match was deleted on the other two or not, and the empty etcd knows nothing. If it was not deleted, one complete copy must
+replay it. Refusing in both cases would hide every recording whose other two nodes are lost. Confirming a deletion only with three tombstones would stop deletions and retention during any single crash.

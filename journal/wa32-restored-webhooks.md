@@ -21,4 +21,10 @@ shows that the match is unfinished.
 
 ## Cost
 
-A restored live match whose encoder failed during the coordinators' outage sends no `match.interrupted`.
+A restored live match whose encoder failed during the coordinators' outage sent no `match.interrupted`. It now does if its archive nodes prove that they hold frames
+of its epoch, and neither an End nor an interruption. `TestRestoredMatchIsInterruptedWithAnEventIfItsNodesHoldNoEnd` fails without that.
+
+## Why the rest has no fix
+
+Without archive nodes, or while they are down, the backup's live record is all that the cluster has. The match may have ended after the backup, with
+`match.ended` delivered, or its encoder may have failed in the outage. The first case forbids the event, and the second requires it.

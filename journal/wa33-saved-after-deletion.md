@@ -23,3 +23,8 @@ of 3 matches, and its control passes.
 Each attempt takes one more read. An event that is already being sent can still overlap a deletion.
 
 `TestKnownBugWA33SavedEventInTransitFollowsADeletion` shows what remains, and is expected to fail.
+
+## Why the rest has no fix
+
+A request that has left the coordinator cannot be recalled. The network or the receiver can delay it for any time, also beyond the sender's timeout. A deletion
+could only come after it by waiting for the receiver's answer, and a receiver that is down would then stop all deletions. The event's `timestamp` precedes the deletion.

@@ -12,3 +12,6 @@ than two archive nodes run. A coordinator then cannot tell a removed node from o
 **Rerun.** There is no script.
 
 **Cost.** New matches can wait a few seconds after a restart of the coordinators while an archive node is down.
+
+**Why the rest has no fix.** The old disk lists the node, and only the archive nodes that are down know of its removal. The coordinator has the same disk and hears the same nodes
+as after a plain restart during an archive outage. A match must start then, because live video does not wait for the archive, and any node that it gets may be the removed one.

@@ -18,3 +18,7 @@ If every relay is cut from coordinators that keep running, a ticket can therefor
 
 **Cost.** While no coordinator runs, relays answer lists and descriptions with `unavailable`, and each sends about four probes per second.
 Relays should reach each other's public ports. There are two new response headers, which older nodes ignore.
+
+**Why the rest has no fix.** A relay that reaches no coordinator and no relay with a newer snapshot sees the same whether the coordinators have stopped, or run behind
+a partition and have deleted the match. In the first case it must issue the ticket, because joins are promised to work without coordinators. Asking the origins would
+only move the limit to a partition that includes them.

@@ -23,3 +23,8 @@ the answer is `unavailable`.
 
 Such a match starts only after the comparison with the archive nodes. If two have been down since all coordinators restarted, its waiting
 viewers must still join again.
+
+## Why the coordinators cannot fix the rest
+
+The two nodes that are down may hold a broadcast of this schedule that a rollback of etcd has hidden, and nothing that runs can tell. Keeping the key would then mix two
+recordings, which is [LD3](ld3-restored-schedule-key.md). Waiting for the nodes would let the archive stop live video. An origin's waiting viewers are no evidence, because they can have joined after the rollback.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
@@ -22,6 +23,8 @@ type abandonSweeper struct {
 	idleTimes map[*store.LiveMatch]time.Duration
 	// lastFrames holds the highest archived frame of each live match for which no origin reports an encoder.
 	lastFrames map[cluster.MatchKey]protocol.FrameID
+	// unfinished holds those of lastFrames whose archive nodes prove that they have neither ended nor been interrupted.
+	unfinished map[cluster.MatchKey]bool
 }
 
 // listSavingMatches returns the live matches that are not in publishing, but have got a frame on an archive
@@ -36,10 +39,15 @@ func (a *abandonSweeper) listSavingMatches(ctx context.Context, publishing map[c
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	previous, saving := a.lastFrames, map[cluster.MatchKey]bool{}
-	a.lastFrames = map[cluster.MatchKey]protocol.FrameID{}
+	a.lastFrames, a.unfinished = map[cluster.MatchKey]protocol.FrameID{}, map[cluster.MatchKey]bool{}
 	for index, replicas := range a.server.archiveClient.QueryReplicas(ctx, unreported, map[string]bool{}) {
 		key := unreported[index].Key()
 		a.lastFrames[key] = previous[key]
+		if match := &unreported[index]; nodeapi.CanProveAbsence(match.ReplicaSet, replicas) {
+			held := nodeapi.RecoverRecord(key, replicas)
+			hasFrames := slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool { return replica.Summary.GetLastFrame().Epoch == match.Epoch })
+			a.unfinished[key] = hasFrames && held.State == protocol.MatchLive && held.Epoch == match.Epoch
+		}
 		for _, replica := range replicas {
 			if last := replica.Summary.GetLastFrame(); last.Compare(a.lastFrames[key]) > 0 {
 				a.lastFrames[key] = last
@@ -76,7 +84,11 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 				// This coordinator may be partitioned from the origins, so the idle time does not advance.
 				a.idleTimes[live] = previous[live]
 			} else if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
-				s.abandonMatch(ctx, live.Record)
+				match := live.Record
+				if a.unfinished[match.Key()] {
+					match.BackupKey = "" // the event is no repetition
+				}
+				s.abandonMatch(ctx, match)
 			}
 		}
 		if live.Record.BackupKey == "" {

@@ -80,3 +80,15 @@ func TestScheduleThatTurnsOutToBePlayedCausesNoEvents(t *testing.T) {
 	requireEqual(t, "state", f.getRecord(0, "final").State, protocol.MatchEnded)
 	requireEqual(t, "events", f.listPendingEvents(), nil)
 }
+
+func TestRestoredMatchIsInterruptedWithAnEventIfItsNodesHoldNoEnd(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWithWebhooks(t, Config{AbandonTimeout: minAbandonTimeout})
+	f.serveGrowingReplicas()
+	match := cluster.MatchRecord{State: protocol.MatchLive}
+	match.Assignment = cluster.Assignment{Match: "final", Incarnation: cluster.NewMatchKey("final", time.Now()), Epoch: 1, Origins: []string{"origin-0"}}
+	match.Archives = []string{"archive-0", "archive-1", "archive-2"}
+	f.restorePage(membership.MatchPage{Records: []cluster.MatchRecord{match}})
+	f.waitForCondition("the match is interrupted", func() bool { return f.getRecord(0, "final").Abandoned })
+	requireEqual(t, "events", f.listPendingEvents(), []string{"final match.interrupted"})
+}

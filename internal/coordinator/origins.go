@@ -26,7 +26,7 @@ func (s *server) handleListOrigins(request *http.Request, id string) (any, error
 	ctx := request.Context()
 	record, err := s.findMatch(ctx, id, acceptRecord)
 	if live := s.store.GetLiveMatch(id); live != nil && request.URL.Query().Get("grant_id") == formatGrantID(live.Record.Assignment) {
-		if origin := s.chooseReplacementOrigin(live.Record.Origins, getVerifiedToken(request).KeyID); origin != "" {
+		if origin := s.chooseReplacementOrigin(live.Record.Assignment, getVerifiedToken(request).KeyID); origin != "" {
 			record = s.addOrigin(ctx, live.Record, origin)
 		}
 	}
@@ -40,15 +40,21 @@ func formatGrantID(match cluster.Assignment) string {
 	return strconv.FormatUint(uint64(match.Epoch)<<32|uint64(match.Nonce), 16)
 }
 
-// chooseReplacementOrigin returns "" if enough of ids are available, or if no other origin is.
-func (s *server) chooseReplacementOrigin(ids []string, keyID string) (id string) {
+// chooseReplacementOrigin returns "" if enough origins of match are available, or if no other origin is.
+// A full origin may refuse the encoder, so unless it has it already, it counts only while no other has room.
+func (s *server) chooseReplacementOrigin(match cluster.Assignment, keyID string) (id string) {
 	table := s.nodes.Load()
-	available := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !table.reports[id].IsAvailable() })
+	available := slices.DeleteFunc(slices.Clone(match.Origins), func(id string) bool { return !table.reports[id].IsAvailable() })
+	admitting := slices.DeleteFunc(slices.Clone(available), func(id string) bool {
+		return !table.hasRoom(table.reports[id].NodeStatus) && !table.getOriginLoads()[originMatch{id, match.Key()}].isActive
+	})
 	candidates, err := table.listOriginsWithKey(keyID)
-	if err != nil || len(available) >= cluster.OriginCount || !table.hasHeardEveryNode() {
+	if err != nil || len(admitting) >= cluster.OriginCount || !table.hasHeardEveryNode() {
 		return ""
 	}
-	candidates = slices.DeleteFunc(slices.Clone(candidates), func(origin cluster.NodeStatus) bool { return !origin.IsAvailable() })
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(origin cluster.NodeStatus) bool {
+		return !origin.IsAvailable() || len(available) >= cluster.OriginCount && !table.hasRoom(origin)
+	})
 	s.useSelector(func(selector *grant.Selector) { id = selector.ChooseOrigin(candidates, available) })
 	return id
 }

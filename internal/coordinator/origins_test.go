@@ -46,3 +46,26 @@ func TestRecordGainsTheOriginThatReceivesItsMatch(t *testing.T) {
 	})
 	f.waitForCondition("the record has "+other, func() bool { return slices.Contains(f.getRecord(0, "final").Origins, other) })
 }
+
+func TestMatchWhoseOriginsAreFullGetsOneWithRoom(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 4, Relays: 1}, Config{})
+	first := f.startMatch(0, "final")
+	setUtilization := func(id string, utilization float64) {
+		f.agents[id].SetLoadSource(func() cluster.Load { return cluster.Load{Utilization: utilization} })
+		f.waitForCondition(id+" reports its load", func() bool { return f.findNodeStatus(id).Load.Utilization == utilization })
+	}
+	countOrigins := func() int {
+		return len(testenv.Must(fetchReply[protocol.OriginList](f, 0, http.MethodGet, "/v1/matches/final/origins?grant_id="+first.ID))(t).Origins)
+	}
+	ids := []string{"origin-0", "origin-1", "origin-2", "origin-3"}
+	for _, id := range ids {
+		setUtilization(id, 2)
+	}
+	f.stopAndWaitUntilDead(first.Origins[0].Node)
+	f.waitForCondition("a full origin replaces the dead one", func() bool { return countOrigins() == 3 })
+	requireEqual(t, "origin count while all are full", countOrigins(), 3)
+	assigned := f.getRecord(0, "final").Origins
+	setUtilization(slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(assigned, id) })[0], 0.5)
+	requireEqual(t, "origin count once one has room", countOrigins(), 4)
+}

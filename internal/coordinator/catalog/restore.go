@@ -39,9 +39,20 @@ func (b *importBatch) prepareRestoredMatch(ctx context.Context, match *store.Mat
 	return true, nil
 }
 
-// RestoreRemovals marks those archive nodes of ids as removed that have not run since etcd lost its data.
-// The others may hold new matches.
+// RestoreRemovals applies the removals of a backup. An ID that was reused may have been so after the backup, and is listed as down instead.
 func (c *Catalog) RestoreRemovals(ctx context.Context, ids []string) error {
+	ids = slices.DeleteFunc(slices.Clone(ids), c.Store.IsRemovedArchive)
+	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: lookupTimeout}
+	reusedIDs := batch.filterByTombstone(ctx, ids, formatReuseKey)
+	if err := c.RegisterNodes(ctx, reusedIDs); err != nil {
+		return err
+	}
+	return c.applyRemovals(ctx, slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(reusedIDs, id) }))
+}
+
+// applyRemovals marks those archive nodes of ids as removed that have not run since etcd lost its data.
+// The others may hold new matches.
+func (c *Catalog) applyRemovals(ctx context.Context, ids []string) error {
 	storedNodes, reports := c.Store.ListNodes(), c.ListArchives()
 	for _, id := range ids {
 		stored := storedNodes[id]

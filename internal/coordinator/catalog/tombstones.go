@@ -133,7 +133,7 @@ func (c *Catalog) importRemovals(ctx context.Context) error {
 			}
 		}
 		if after = next; after == "" {
-			return c.RestoreRemovals(ctx, ids)
+			return c.applyRemovals(ctx, ids)
 		}
 	}
 }

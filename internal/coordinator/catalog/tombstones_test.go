@@ -44,3 +44,15 @@ func TestOldRemovalDoesNotApplyToAReusedIDWhoseMatchesAreUnknown(t *testing.T) {
 	f.saveMatch("final")
 	f.requireImportedRemovals("a4")
 }
+
+func TestRemovalInABackupDoesNotApplyToAReusedID(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	f.storeOldRemovals("a0", "a4")
+	testenv.RequireNoError(t, f.syncTombstones(t.Context()))
+	delete(f.summaries, "a0")
+	testenv.RequireNoError(t, f.RestoreRemovals(t.Context(), []string{"a0", "a4"}))
+	if removed, down := f.listArchiveIDs(isRemoved), f.listArchiveIDs(isUnheard); !slices.Equal(removed, []string{"a4"}) || !slices.Equal(down, []string{"a0"}) {
+		t.Errorf("removed nodes = %v and unheard nodes = %v, expected [a4] and [a0]", removed, down)
+	}
+}
