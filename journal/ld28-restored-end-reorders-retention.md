@@ -15,6 +15,6 @@ keeps its turn in retention, so no later one is deleted for it.
 and `TestStaleLiveRecordKeepsItsTurnInRetention` cover the two parts.
 
 **What remains.** If the match's nodes stay down for the abandon timeout, the coordinators interrupt it again before they can learn the first time.
-They cannot tell it from a match that has just lost its encoder, which they must interrupt.
+They cannot tell it from a match that has just lost its encoder, which they must interrupt. `TestKnownBugLD28RestoreDuringAnArchiveOutageReordersRetention` is expected to fail.
 
 **Cost.** Records have the field `revoked_end`. A resumed match delays size retention by its own bytes until it saves a frame.
