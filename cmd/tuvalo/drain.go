@@ -1,8 +1,8 @@
 package main
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -109,7 +109,7 @@ func (f *nodeFlags) fetchNodeStatus(
 	return node, status, err
 }
 
-// waitForNodeExit returns once the node has announced its exit, or runs another process than target. It repeats
+// waitForNodeExit returns once the node has announced its exit, and fails if it restarts without that. It repeats
 // the request while the node does not drain, because a coordinator forgets it in a restart.
 func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.Client, target cluster.NodeStatus) error {
 	for requestedAt := time.Now(); ; {
@@ -117,15 +117,19 @@ func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.
 		if err != nil {
 			return fmt.Errorf("no --coordinator answers: %w", err)
 		}
-		target.Process = cmp.Or(target.Process, node.Process)
-		hasRestarted := node.Process != target.Process
+		if target.Process == 0 || node.Draining { // the request may have reached a later process
+			target.Process = node.Process
+		}
+		hasExited := node.ExitedProcess == target.Process
 		if node.Process == 0 { // coordinators of release 3c65ee8 report none
-			hasRestarted = node.RestartCount > target.RestartCount
+			hasExited = node.RestartCount > target.RestartCount
 		}
 		isSilent := node.Silent || node.ID == ""
 		switch {
-		case hasRestarted || !node.Live && !isSilent:
+		case hasExited || !node.Live && !isSilent:
 			return nil
+		case node.Process != 0 && node.Process != target.Process:
+			return errors.New("it has restarted without announcing its exit, and is running; drain it again")
 		case node.Live && !node.Draining && time.Since(requestedAt) > membership.LivenessTimeout:
 			requestedAt = time.Now()
 			if _, err := c.callNodeAPI(ctx, http.MethodPost, "/drain"); err != nil && !protocol.AsError(err).IsRetryable() {

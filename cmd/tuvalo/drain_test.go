@@ -17,7 +17,7 @@ import (
 func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 	for name, finalStatus := range map[string]string{
 		"exit":    `{"nodes":[{"id":"relay-0","process":"1"}]}`,
-		"restart": `{"nodes":[{"id":"relay-0","live":true,"process":"2"}]}`,
+		"restart": `{"nodes":[{"id":"relay-0","live":true,"process":"2","exited_process":"1"}]}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -51,7 +51,12 @@ func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 }
 
 func TestDrainDoesNotTakeSilenceForAnExit(t *testing.T) {
-	for _, finalStatus := range []string{`{"nodes":[{"id":"relay-0","process":"1","silent":true}]}`, `{"nodes":[]}`} {
+	for _, finalStatus := range []string{
+		`{"nodes":[{"id":"relay-0","process":"1","silent":true}]}`, `{"nodes":[]}`,
+		`{"nodes":[{"id":"relay-0","live":true,"process":"2"}]}`,
+		`{"nodes":[{"id":"relay-0","live":true,"process":"2","exited_process":"3"}]}`,
+		`{"nodes":[{"id":"relay-0","live":true,"draining":true,"process":"2"}]}`,
+	} {
 		var wasRequested atomic.Bool
 		var pollCount atomic.Int32
 		ctx, cancel := context.WithCancel(t.Context())

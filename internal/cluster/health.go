@@ -53,6 +53,8 @@ type Observation struct {
 	Silent bool `json:"silent,omitempty"`
 	// Process is random for each process of the node, and 0 if this coordinator has heard none.
 	Process uint64 `json:"process,omitempty,string"`
+	// ExitedProcess is the latest Process that has announced its exit to this coordinator.
+	ExitedProcess uint64 `json:"exited_process,omitempty,string"`
 	// RestartCount counts the recent restarts, and RestartAgeSeconds is the time since the last.
 	RestartCount      int `json:"restart_count,omitempty"`
 	RestartAgeSeconds int `json:"restart_age_seconds,omitempty"`

@@ -59,6 +59,7 @@ func (r *Registry) detectOwnRestart(known Version) {
 func (report *Report) GetObservation(now time.Duration) cluster.Observation {
 	observation := cluster.Observation{Stale: report.Live && (report.ReceivedAt == 0 || now-report.ReceivedAt >= LivenessTimeout)}
 	observation.Silent = !report.Live && (report.Instance == 0 || report.exitedInstance != report.Instance)
+	observation.ExitedProcess = report.exitedInstance
 	if report.Live && !observation.Stale {
 		observation.EgressByteRate = report.egressByteRate
 	}
