@@ -258,6 +258,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA82: An epoch that was closed during an archive outage was never sealed](wa82-epoch-never-sealed.md)
 - [WA83: An unfinished match's MP4 file changed with its state](wa83-movie-depends-on-state.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
+- [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -315,10 +316,12 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
 - [HG54: A node without its segment directory stayed ready](hg54-removed-segment-directory.md)
 - [HG55: A full disk and a distant node stopped live playlists](hg55-lagging-node-stops-playlist.md)
+- [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)
 
 ## Bugs: other broken promises
 
 - [BP1: fast viewers lost frames when motion followed a still picture](bp1-motion-after-still-picture.md)
+- [BP3 (open): a distant viewer loses frames when its relay and its standby's fail at once](bp3-two-relays-at-once.md)
 - [BP5: a relay missed a full public link beside a private network](bp5-public-link-beside-private-network.md)
 - [BP6: wrong estimates shed or refused healthy viewers](bp6-wrong-overload-estimates.md)
 - [BP8: a minority lowered the bitrate while another relay was silent](bp8-silent-relay-lowers-bitrate.md)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"tuvalo.example/spectator/internal/auth"
 )
@@ -21,12 +22,16 @@ func (c *credentialsCommand) Run(context.Context) error {
 	if err := auth.CreateCredentials(c.OutputDirectory, c.Hosts); err != nil {
 		return err
 	}
-	_, err := fmt.Printf(`Wrote %s. Node certificates are valid for one year; run this command again to renew them.
+	expiry, err := auth.ReadNodeCertificateExpiry(c.OutputDirectory)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Printf(`Wrote %s. Node certificates are valid until %s; run this command again to renew them.
 
   coordinator/ origin/ relay/ archive/   copy to that role's hosts, and pass as --credentials
   ca.crt                                 public; pass to clients as --ca
   token.key                              secret; signs tokens (game backend, 'tuvalo token')
   ca.key                                 secret; keep it off the nodes
-`, c.OutputDirectory)
+`, c.OutputDirectory, expiry.Format(time.DateOnly))
 	return err
 }

@@ -213,3 +213,17 @@ func (i *issuer) writeNodeKeyPair(path string, role cluster.Role, hosts []string
 	}
 	return writePrivateKey(path, key, &pem.Block{Type: certificateBlock, Bytes: der})
 }
+
+// ReadNodeCertificateExpiry returns when the node certificates that CreateCredentials wrote to directory
+// stop being valid, which is at the latest when their authority expires.
+func ReadNodeCertificateExpiry(directory string) (time.Time, error) {
+	var expiries []time.Time
+	for _, name := range []string{CAFile, filepath.Join(string(cluster.RoleCoordinator), nodeKeyPairFile)} {
+		certificate, err := readCertificate(filepath.Join(directory, name))
+		if err != nil {
+			return time.Time{}, err
+		}
+		expiries = append(expiries, certificate.NotAfter)
+	}
+	return slices.MinFunc(expiries, time.Time.Compare), nil
+}

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -24,6 +26,7 @@ type Security struct {
 	directory         string // empty without credentials
 	authority         *x509.CertPool
 	authorityPEM      []byte
+	authorityExpiry   atomic.Pointer[time.Time] // of the issuer of nodeCertificate
 	nodeCertificate   *reloader[*tls.Certificate]
 	publicCertificate *reloader[*tls.Certificate]
 	tokenKeys         *reloader[[]tokenKey]
@@ -82,6 +85,8 @@ func Load(options Options) (*Security, error) {
 		if s.publicCertificate, err = newReloader(options.Logger, parseKeyPair, options.PublicCertFile, keyFile); err != nil {
 			return nil, err
 		}
+		// A node starts with an expired one, because its other listeners still work.
+		s.publicCertificate.parse = parseCurrentKeyPair
 	}
 	s.tokenKeys, err = newReloader(options.Logger, parseTokenKeys, filepath.Join(s.directory, tokenPublicKeyFile))
 	if err != nil {
@@ -108,8 +113,24 @@ func (s *Security) loadAssignmentKeys(role cluster.Role) (err error) {
 }
 
 func parseKeyPair(contents [][]byte) (*tls.Certificate, error) {
+	// X509KeyPair skips a damaged block of the chain.
+	if _, err := parsePEM[[]byte](contents[0], certificateBlock, func(der []byte) (any, error) { return der, nil }); err != nil {
+		return nil, err
+	}
 	certificate, err := tls.X509KeyPair(contents[0], contents[1])
 	return &certificate, err
+}
+
+// parseCurrentKeyPair also rejects a certificate outside its validity period.
+func parseCurrentKeyPair(contents [][]byte) (*tls.Certificate, error) {
+	certificate, err := parseKeyPair(contents)
+	if err != nil {
+		return nil, err
+	}
+	if leaf, now := certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return nil, fmt.Errorf("certificate is valid only from %v to %v", leaf.NotBefore, leaf.NotAfter)
+	}
+	return certificate, nil
 }
 
 // parseNodeCertificate rejects a certificate that the other nodes would reject.
@@ -121,8 +142,16 @@ func (s *Security) parseNodeCertificate(contents [][]byte, role cluster.Role) (*
 	if name := certificate.Leaf.Subject.CommonName; name != string(role) {
 		return nil, fmt.Errorf("certificate is for role %q, but this node's role is %q", name, role)
 	}
-	_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: s.authority, DNSName: InternalServerName})
-	return certificate, err
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: s.authority, DNSName: InternalServerName})
+	if err != nil {
+		return nil, err
+	}
+	var authorityExpiries []time.Time
+	for _, chain := range chains {
+		authorityExpiries = append(authorityExpiries, chain[len(chain)-1].NotAfter)
+	}
+	s.authorityExpiry.Store(new(slices.MaxFunc(authorityExpiries, time.Time.Compare)))
+	return certificate, nil
 }
 
 // HasCredentials reports whether TLS and tokens are in force.
@@ -147,12 +176,9 @@ func locateInternalFiles(directory string) Files {
 	return Files{CertFile: keyPair, KeyFile: keyPair, CAFile: filepath.Join(directory, CAFile)}
 }
 
-// CertificateExpiry returns the earlier expiry of the node and public
-// certificates. It requires credentials.
+// CertificateExpiry returns the earliest expiry of the node certificate, its authority and
+// the public certificate. It requires credentials.
 func (s *Security) CertificateExpiry() time.Time {
 	node, public := s.nodeCertificate.get().Leaf.NotAfter, s.publicCertificate.get().Leaf.NotAfter
-	if public.Before(node) {
-		return public
-	}
-	return node
+	return slices.MinFunc([]time.Time{node, public, *s.authorityExpiry.Load()}, time.Time.Compare)
 }

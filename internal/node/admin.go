@@ -42,7 +42,7 @@ func (rt *Runtime) newRegistry() *prometheus.Registry {
 	if rt.Security.HasCredentials() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tuvalo_certificate_expiry_timestamp_seconds",
-			Help: "Unix time at which the first of the node's certificates expires.",
+			Help: "Unix time at which the first of the node's certificates or their authority expires.",
 		}, func() float64 { return float64(rt.Security.CertificateExpiry().Unix()) })
 	}
 	return registry

@@ -1,0 +1,52 @@
+package auth
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		createKeyPair := func() []byte { return testenv.Must(os.ReadFile(newFixture(t).relay.InternalFiles().CertFile))(t) }
+		expired := createKeyPair()
+		time.Sleep(certificateLifetime + time.Hour)
+		f, path := newFixture(t), filepath.Join(t.TempDir(), "public.pem")
+		options := Options{Directory: filepath.Join(f.directory, "relay"), Role: cluster.RoleRelay, PublicCertFile: path}
+		// A node starts with an expired public certificate, because its other listeners still work.
+		testenv.RequireNoError(t, os.WriteFile(path, expired, 0o600))
+		security := testenv.Must(Load(options))(t)
+		isReloaded := func(content []byte) bool {
+			previous := security.publicCertificate.get()
+			testenv.RequireNoError(t, os.WriteFile(path, content, 0o600))
+			time.Sleep(reloadInterval)
+			return security.publicCertificate.get() != previous
+		}
+		authority := testenv.Must(os.ReadFile(filepath.Join(f.directory, CAFile)))(t)
+		chain := append(createKeyPair(), authority...)
+		truncated := bytes.Clone(chain[:len(chain)-200])
+		if !isReloaded(createKeyPair()) || isReloaded(expired) || isReloaded(truncated) || !isReloaded(chain) {
+			t.Error("expected the valid certificates to be reloaded, and neither the expired nor the truncated one")
+		}
+	})
+}
+
+func TestCertificateExpiryIncludesTheAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, expected := newFixture(t), time.Now().Add(authorityLifetime)
+		time.Sleep(authorityLifetime - 24*time.Hour)
+		testenv.RequireNoError(t, CreateCredentials(f.directory, nil))
+		if expiry := testenv.Must(LoadRole(f.directory, cluster.RoleRelay))(t).CertificateExpiry(); !expiry.Equal(expected) {
+			t.Errorf("the expiry is %v, expected the authority's, %v", expiry, expected)
+		}
+		if expiry := testenv.Must(ReadNodeCertificateExpiry(f.directory))(t); !expiry.Equal(expected) {
+			t.Errorf("the expiry of the directory is %v, expected %v", expiry, expected)
+		}
+	})
+}
