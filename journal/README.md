@@ -259,6 +259,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA83: An unfinished match's MP4 file changed with its state](wa83-movie-depends-on-state.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
+- [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)
 
 ## Bugs: crashes, hangs and outages
 

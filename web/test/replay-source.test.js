@@ -163,3 +163,17 @@ test('a replay continues without coordinators after its relay has restarted', as
   await replay.waitForEnd();
   assert.deepEqual([replay.error, replay.seconds.length], [undefined, 10]);
 });
+
+test('an encoder that fails and returns between two polls starts no second poller', async (t) => {
+  const replay = startReplay(t, { relay: createIndex(3) });
+  await replay.waitUntil(() => replay.seconds.length > 0);
+  for (const interrupted of [true, false]) {
+    replay.indexes.relay = createIndex(3, { interrupted });
+    replay.source.setControls({ paused: true });
+    replay.source.seek(9 * SECOND);
+    await replay.advanceTime(100);
+  }
+  const initialCount = fetch.mock.callCount();
+  await replay.advanceTime(10_000);
+  assert.equal(fetch.mock.calls.slice(initialCount).filter((call) => String(call.arguments[0]).includes('index.json')).length, 10);
+});

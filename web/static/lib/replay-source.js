@@ -34,6 +34,8 @@ export class ReplaySource {
   /** Resolves when the timeline is next extended. @type {Promise<void>} */
   #timelineUpdate;
   #hasTimeline = false;
+  /** An update of the timeline is running or scheduled. */
+  #isPolling = false;
   #decoder;
   /** Aborted by the next seek. */
   #playback = new AbortController();
@@ -127,6 +129,7 @@ export class ReplaySource {
 
   /** Extends the timeline, and schedules the next update. That continues while playback is paused. */
   async #updateTimeline() {
+    this.#isPolling = true;
     const { signal } = new AbortController();
     const hasSucceeded = await this.#repeatUntilDone(async () => {
       const timeline = this.#timeline;
@@ -136,7 +139,8 @@ export class ReplaySource {
     }, signal);
     if (!hasSucceeded) this.#playback.abort();
     this.#hasTimeline = true;
-    if (hasSucceeded && !this.#timeline.isComplete) this.#timelineUpdate = sleep(LIVE_POLL_INTERVAL).then(() => this.#updateTimeline());
+    this.#isPolling = hasSucceeded && !this.#timeline.isComplete;
+    if (this.#isPolling) this.#timelineUpdate = sleep(LIVE_POLL_INTERVAL).then(() => this.#updateTimeline());
   }
 
   /**
@@ -151,7 +155,7 @@ export class ReplaySource {
     const wasComplete = this.#timeline.isComplete;
     this.#timeline = new ReplayTimeline();
     this.#timeline.extend(index);
-    if (wasComplete && !this.#timeline.isComplete) this.#timelineUpdate = this.#updateTimeline();
+    if (wasComplete && !this.#timeline.isComplete && !this.#isPolling) this.#timelineUpdate = this.#updateTimeline();
   }
 
   /** Throws a temporary error if frames may exist beyond the timeline's end. */
