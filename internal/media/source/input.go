@@ -26,7 +26,10 @@ const (
 	maxQueuedBytes  = 64 << 20
 	// probeTimeout exceeds the time in which the pacer recognizes a live source whose bursts last up to a second.
 	probeTimeout = windowCount*time.Second + windowDuration
-	noDeadline   = time.Duration(math.MaxInt64)
+	// An input that pauses after at most maxEarlyStartBacklog of video starts before it is classified. If it
+	// is live, its first frame would otherwise expire. With more video, that frame is too old already.
+	maxEarlyStartBacklog = protocol.MaxFrameAge - 2*windowDuration
+	noDeadline           = time.Duration(math.MaxInt64)
 )
 
 // InputError is a failure of the input and not of the publisher.
@@ -181,6 +184,8 @@ func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error
 func (s *inputSource) probeInput(ctx context.Context) error {
 	var inputErr error
 	deadline := noDeadline
+	var frameCount int
+	var arrivalTime time.Duration // of the latest frame
 	err := s.waitUntil(ctx, s.arrived, func(now time.Duration) time.Duration {
 		if len(s.queue) == 0 || errors.Is(s.readErr, codec.ErrUnsupported) {
 			inputErr = s.readErr // any other error is returned after the frames before it
@@ -190,6 +195,12 @@ func (s *inputSource) probeInput(ctx context.Context) error {
 		}
 		if s.readErr != nil || s.isQueueFull() || s.pacer.isLive {
 			return now
+		}
+		if len(s.queue) > frameCount {
+			frameCount, arrivalTime = len(s.queue), now
+		}
+		if frameCount > 0 && s.queue[frameCount-1].Timestamp <= maxEarlyStartBacklog {
+			return min(deadline, arrivalTime+windowDuration)
 		}
 		return deadline
 	})

@@ -11,6 +11,8 @@ const (
 	// An input is live if its smallest offset is steady over windowCount windows.
 	windowDuration = 400 * time.Millisecond
 	windowCount    = 3
+	// Windows are shorter until an input has run for startupDuration, because its first frame ages while it is classified.
+	startupWindowDuration, startupDuration = 100 * time.Millisecond, time.Second
 	// maxRateError is how far a live source's speed may be from real time. It admits
 	// 30 frames per second that are declared as 25.
 	maxRateError = 0.25
@@ -31,9 +33,10 @@ type pacer struct {
 	// sendOffset is the schedule: a frame is sent at its timestamp plus this.
 	sendOffset time.Duration
 	// windows holds up to windowCount complete windows, and then the current one.
-	windows     []arrivalWindow
-	isLive      bool
-	isRecording bool // final
+	windows      []arrivalWindow
+	firstArrival time.Duration
+	isLive       bool
+	isRecording  bool // final
 	// burstDuration is how much video a live source regularly delivers at once.
 	burstDuration time.Duration
 }
@@ -45,10 +48,13 @@ type arrivalWindow struct {
 }
 
 func (p *pacer) observeArrival(now, timestamp time.Duration) {
-	offset := now - timestamp
+	offset, duration := now-timestamp, windowDuration
+	if !p.isLive && now-p.firstArrival < startupDuration {
+		duration = startupWindowDuration
+	}
 	if len(p.windows) == 0 {
-		p.sendOffset = offset
-	} else if current := &p.windows[len(p.windows)-1]; now-current.startTime < windowDuration {
+		p.sendOffset, p.firstArrival = offset, now
+	} else if current := &p.windows[len(p.windows)-1]; now-current.startTime < duration {
 		current.minOffset, current.maxOffset = min(current.minOffset, offset), max(current.maxOffset, offset)
 		return
 	}

@@ -158,3 +158,24 @@ func TestRestartedLiveSourceKeepsItsTrueAge(t *testing.T) {
 		}
 	})
 }
+
+// A waiting viewer needs the rest of protocol.MaxFrameAge for its relay's lookup and its own link.
+func TestFirstFrameOfALiveSourceIsSentWhileItIsFresh(t *testing.T) {
+	for name, getArrivalTime := range map[string]func(timestamp time.Duration) time.Duration{
+		"steady":        func(at time.Duration) time.Duration { return at },
+		"slow startup":  func(at time.Duration) time.Duration { return max(at, 400*time.Millisecond+at/4) },
+		"jitter":        func(at time.Duration) time.Duration { return at + at*7919%(39*time.Millisecond) },
+		"bursts of 1 s": func(at time.Duration) time.Duration { return at.Truncate(time.Second) },
+	} {
+		sent, _ := publishPipe(t, getArrivalTime)
+		if delay := sent[0].sendTime - getArrivalTime(0); delay > 600*time.Millisecond+connectDuration {
+			t.Errorf("%s: the first frame was sent %v after it arrived", name, delay)
+		}
+		for _, frame := range sent {
+			if age := frame.sendTime - frame.captureTime; age > 1300*time.Millisecond {
+				t.Errorf("%s: frame %+v has an age of %v", name, frame, age)
+				break
+			}
+		}
+	}
+}
