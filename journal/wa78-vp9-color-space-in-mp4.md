@@ -5,9 +5,9 @@
 **Cause.** The track declares one color space, which Chromium prefers for VP9. The fix of WA44 compared only rotation
 and aspect ratio.
 
-**Fix.** Such a file is refused with the same advice. AV1 was not tried.
+**Fix.** Such a file is refused with the same advice. [WA44](wa44-mp4-ignores-later-rotation.md#color-spaces) extends that to every codec.
 
-**Test.** `TestVP9MP4RefusesASecondColorSpace` failed before the fix.
+**Test.** `TestMP4RefusesASecondColorSpace` failed before the fix.
 
 **Rerun.** The tester's script now gets this refusal, and its control passes.
 

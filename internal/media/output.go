@@ -108,12 +108,12 @@ func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.F
 
 // CheckSameDisplay returns an error unless the epoch with config can continue an MP4 track that began with first.
 func CheckSameDisplay(first, config protocol.StreamConfig) error {
-	// Chromium takes the colors of VP9 from the track, and not from the bitstream.
-	if config.Display == first.Display && (config.ColorSpace == first.ColorSpace || codec.FindName(config.Codec) != codec.VP9) {
+	// Players take the colors from the track if the bitstream has none, and Chromium always does so for VP9.
+	if config.Display == first.Display && config.ColorSpace == first.ColorSpace {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeBadRequest,
-		"epoch %d changes the rotation, mirroring, aspect ratio or VP9 color space, of which an MP4 file has only one; "+
+		"epoch %d changes the rotation, mirroring, aspect ratio or color space, of which an MP4 file has only one; "+
 			"export each part with from and to", config.Epoch)
 }
 

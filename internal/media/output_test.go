@@ -111,12 +111,14 @@ func FuzzPackageKeyframe(f *testing.F) {
 	})
 }
 
-func TestVP9MP4RefusesASecondColorSpace(t *testing.T) {
-	frames, _ := requireFrames(t, mediatest.EncodePattern(t, 1, twoLayerVP9))
-	output, config := OutputFile{Path: filepath.Join(t.TempDir(), "output.mp4")}, frames[0].Config
-	defer output.Close()
-	keyframe := protocol.Frame{Payload: frames[0].Payload}
-	testenv.RequireNoError(t, output.WriteFrame(config, &keyframe))
-	config.ColorSpace.FullRange, keyframe.Timestamp = !config.ColorSpace.FullRange, time.Second
-	testenv.RequireErrorContains(t, output.WriteFrame(config, &keyframe), "color space")
+func TestMP4RefusesASecondColorSpace(t *testing.T) {
+	for _, options := range []string{twoLayerVP9, x264Options + "-f h264", "-c:v libaom-av1 -usage realtime -f ivf"} {
+		frames, _ := requireFrames(t, mediatest.EncodePattern(t, 1, options))
+		output, config := OutputFile{Path: filepath.Join(t.TempDir(), "output.mp4")}, frames[0].Config
+		keyframe := protocol.Frame{Payload: frames[0].Payload}
+		testenv.RequireNoError(t, output.WriteFrame(config, &keyframe))
+		config.ColorSpace.FullRange, keyframe.Timestamp = !config.ColorSpace.FullRange, time.Second
+		testenv.RequireErrorContains(t, output.WriteFrame(config, &keyframe), "color space")
+		testenv.RequireNoError(t, output.Close())
+	}
 }
