@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -42,28 +43,58 @@ func waitForLogText(t *testing.T, c *testcluster.Cluster, name, expected string)
 	})
 }
 
-// The proxy answers as a coordinator does whose origin has not yet seen the first epoch's connection close.
-func TestNewEpochOutlastsTheCommandsOwnConnection(t *testing.T) {
-	runInParallel(t, clusterCoreCount)
-	input := writeColorChange(t, 15, 15)
-	c := testcluster.Start(t, localcluster.Spec{Archives: 3})
+// startGrantProxy returns the URL of a proxy to the coordinator. It answers the first request for a second
+// grant with the error of refuse.
+func startGrantProxy(t *testing.T, c *testcluster.Cluster, refuse func() error) string {
 	forwarder := httputil.NewSingleHostReverseProxy(testenv.Must(url.Parse(c.CoordinatorURLs()[0]))(t))
 	var firstRequestID atomic.Pointer[string]
 	var hasRefused atomic.Bool
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if id := request.URL.Query().Get("request_id"); strings.HasSuffix(request.URL.Path, "/publish") {
 			if firstRequestID.CompareAndSwap(nil, &id); *firstRequestID.Load() != id && !hasRefused.Swap(true) {
-				httpapi.WriteError(w, protocol.Errorf(protocol.CodeEncoderActive, "another encoder is publishing"))
+				httpapi.WriteError(w, refuse())
 				return
 			}
 		}
 		forwarder.ServeHTTP(w, request)
 	}))
-	defer proxy.Close()
-	output := testenv.Must(c.RunCommand(t, "publish", "--match=final", "--input="+input, "--coordinator="+proxy.URL))(t)
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+// The proxy answers as a coordinator does whose origin has not yet seen the first epoch's connection close.
+func TestNewEpochOutlastsTheCommandsOwnConnection(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	input := writeColorChange(t, 15, 15)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3})
+	var hasRefused atomic.Bool
+	proxyURL := startGrantProxy(t, c, func() error {
+		hasRefused.Store(true)
+		return protocol.Errorf(protocol.CodeEncoderActive, "another encoder is publishing")
+	})
+	output := testenv.Must(c.RunCommand(t, "publish", "--match=final", "--input="+input, "--coordinator="+proxyURL))(t)
 	if !hasRefused.Load() || !strings.Contains(output, "published 30 frames, saved 30") {
 		t.Errorf("the proxy has refused a grant: %v; output:\n%s", hasRefused.Load(), output)
 	}
+}
+
+func TestSignalBetweenTwoEpochsEndsTheMatch(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	input := writeColorChange(t, 15, 3000)
+	c := testcluster.Start(t, localcluster.Spec{Archives: 3})
+	processes := make(chan *os.Process, 1)
+	proxyURL := startGrantProxy(t, c, func() error {
+		return cmp.Or((<-processes).Signal(syscall.SIGTERM), protocol.Errorf(protocol.CodeUnavailable, "no quorum"))
+	})
+	command := exec.CommandContext(testcluster.NewContext(t), c.Spec.Binary, "publish", "--match=final", "--input="+input, "--coordinator="+proxyURL)
+	var output strings.Builder
+	command.Env, command.Stderr = testenv.Must(c.BuildClientEnvironment())(t), &output
+	testenv.RequireNoError(t, command.Start())
+	processes <- command.Process
+	if err := command.Wait(); err != nil {
+		t.Fatalf("publish ended with %v: %s", err, &output)
+	}
+	waitForMatchInfo(t, c, "final", func(info protocol.MatchInfo) bool { return info.State == protocol.MatchEnded && !info.Abandoned })
 }
 
 func TestColorChangeDuringAnOutageKeepsTheVideoLive(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -131,7 +132,12 @@ func (c *publishCommand) publishEpoch(
 	if log.frameCount == 0 {
 		publisher, err = clusterClient.Publish(ctx, c.Match, options)
 	} else {
-		publisher, err = requestNextEpoch(ctx, clusterClient, c.Match, options)
+		grantCtx, cancel := c.newGrantContext(ctx)
+		defer cancel()
+		publisher, err = requestNextEpoch(grantCtx, clusterClient, c.Match, options)
+		if err != nil {
+			err = fmt.Errorf("%w; this command has not ended match %s", err, c.Match)
+		}
 	}
 	if err != nil {
 		return err
@@ -162,6 +168,9 @@ func (c *publishCommand) publishEpoch(
 	if (isInputError || keepsOpen && copyErr == nil) && isRecorded() {
 		log.waitForAcknowledgements(finishCtx)
 	}
+	if errors.Is(copyErr, source.ErrConfigChanged) && ctx.Err() != nil {
+		copyErr, isInputError = nil, false // no epoch follows a signal
+	}
 	if isInputError {
 		return fmt.Errorf("%w; match %s has not ended, so publishing it again continues it", copyErr, c.Match)
 	}
@@ -179,6 +188,22 @@ func (c *publishCommand) publishEpoch(
 		finishErr = nil // both report the publisher's final error
 	}
 	return errors.Join(copyErr, finishErr)
+}
+
+// newGrantContext outlasts a signal by --save-timeout if that signal must end the match, which needs the grant.
+func (c *publishCommand) newGrantContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.KeepOpen {
+		return context.WithCancel(ctx)
+	}
+	grantCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		_ = wait.Sleep(grantCtx, c.SaveTimeout) // it ends early once the grant is no longer needed
+		cancel()
+	})
+	return grantCtx, func() {
+		stop()
+		cancel()
+	}
 }
 
 // copyFrames also stops when publisher fails while the input has no frame, and warns of such a stall.
