@@ -315,6 +315,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
+- [HG62: A CDN's own error ended a replay](hg62-error-page-of-a-cdn.md)
 - [HG54: A node without its segment directory stayed ready](hg54-removed-segment-directory.md)
 - [HG55: A full disk and a distant node stopped live playlists](hg55-lagging-node-stops-playlist.md)
 - [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)

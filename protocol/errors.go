@@ -49,6 +49,12 @@ var httpStatusByCode = map[ErrorCode]int{
 	CodeUnavailable:     http.StatusServiceUnavailable,
 }
 
+// IsKnown reports whether c is one of the codes of this package.
+func (c ErrorCode) IsKnown() bool {
+	_, hasOwnStatus := httpStatusByCode[c]
+	return hasOwnStatus || c == CodeBadRequest || c == CodeBadFrame || c == CodeBadAck || c == CodeUnsupportedVersion
+}
+
 // Error is the last message of a refused connection, and the body of an HTTP error.
 type Error struct {
 	Code    ErrorCode `json:"code"`

@@ -94,3 +94,9 @@ test('a conditional request is repeated with the current revision', async (t) =>
   assert.deepEqual(revisions, ['unknown', 'current']);
   await assert.rejects(client.postWithRevision('/changing?request_id=1', ''), { code: 'unavailable' });
 });
+
+test('a proxy\'s own error code is not final', async (t) => {
+  t.mock.method(globalThis, 'fetch', async (url) => (
+    new URL(url).host === 'cdn' ? Response.json({ code: 'ServiceUnavailable', message: '' }, { status: 503 }) : Response.json('found')));
+  assert.equal(await new CoordinatorClient(['http://cdn', 'http://relay'], 'relay').fetchJSON('GET', '/', ''), 'found');
+});

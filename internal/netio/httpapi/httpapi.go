@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -74,14 +75,25 @@ func ReadError(response *http.Response) error {
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize)) // a truncated body is still reported
 	var protocolError protocol.Error
-	if json.Unmarshal(body, &protocolError) == nil && protocolError.Code != "" {
+	if json.Unmarshal(body, &protocolError) == nil && protocolError.Code.IsKnown() {
 		return &protocolError
 	}
 	code := protocol.CodeBadRequest
-	if response.StatusCode >= http.StatusInternalServerError {
+	if status := response.StatusCode; status >= http.StatusInternalServerError ||
+		status == http.StatusTooManyRequests || status == http.StatusRequestTimeout {
 		code = protocol.CodeUnavailable
 	}
-	return protocol.Errorf(code, "HTTP status %d with body %.200q", response.StatusCode, bytes.TrimSpace(body))
+	return foreignError{protocol.Errorf(code, "HTTP status %d with body %.200q", response.StatusCode, bytes.TrimSpace(body))}
+}
+
+// foreignError is a response that is no protocol.Error, such as a proxy's. It says nothing about other servers.
+type foreignError struct{ error }
+
+func (e foreignError) Unwrap() error { return e.error }
+
+func isForeign(err error) bool {
+	_, isForeign := errors.AsType[foreignError](err)
+	return isForeign
 }
 
 // BearerToken returns the token in the Authorization header, or "".

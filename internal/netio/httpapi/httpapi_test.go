@@ -61,3 +61,36 @@ func FuzzReadError(f *testing.F) {
 		}
 	})
 }
+
+func TestSendToAnyPassesTheErrorPageOfAProxy(t *testing.T) {
+	startServer := func(status int, body string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, body, status) }))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	sendRequest := func(urls ...string) error {
+		response, err := (&ServerList{URLs: urls}).SendToAny(t.Context(), Request{Client: NewClient(nil), Method: http.MethodGet, Path: "/"})
+		if err == nil {
+			err = response.Body.Close()
+		}
+		return err
+	}
+	healthy, busy := startServer(http.StatusOK, ""), startServer(http.StatusServiceUnavailable, `{"code":"unavailable"}`)
+	for _, test := range []struct {
+		status   int
+		body     string
+		expected protocol.ErrorCode // without another server
+	}{
+		{http.StatusForbidden, "<h1>Forbidden</h1>", protocol.CodeBadRequest},
+		{http.StatusNotFound, `{"code":"NoSuchKey"}`, protocol.CodeBadRequest},
+		{http.StatusTooManyRequests, "", protocol.CodeUnavailable},
+		{http.StatusServiceUnavailable, `{"code":"ServiceUnavailable"}`, protocol.CodeUnavailable},
+	} {
+		proxy := startServer(test.status, test.body)
+		testenv.RequireNoError(t, sendRequest(proxy, healthy))
+		testenv.RequireCode(t, sendRequest(proxy, busy), protocol.CodeUnavailable)
+		testenv.RequireCode(t, sendRequest(busy, proxy), protocol.CodeUnavailable)
+		testenv.RequireCode(t, sendRequest(proxy), test.expected)
+	}
+	testenv.RequireCode(t, sendRequest(startServer(http.StatusBadRequest, `{"code":"bad_frame"}`), healthy), protocol.CodeBadFrame)
+}

@@ -116,7 +116,7 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 			return nil, failures.selectError()
 		case result = <-results:
 		}
-		if result.err == nil || !protocol.AsError(result.err).IsRetryable() {
+		if result.err == nil || !protocol.AsError(result.err).IsRetryable() && !isForeign(result.err) {
 			l.preferred.Store(int64(result.index))
 			if !isStale(result.err) || request.getRevision() == protocol.UnknownRevision {
 				return result.response, result.err
@@ -137,12 +137,15 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 
 // attemptFailures holds the last error of each kind, in order of precedence.
 type attemptFailures struct {
-	stale, overloaded, answered, last error
-	count                             int
+	stale, overloaded, answered, last, foreign error
+	count                                      int
 }
 
 func (f *attemptFailures) addError(err error) (isOverloaded bool) {
-	f.count++
+	if f.count++; isForeign(err) && !protocol.AsError(err).IsRetryable() {
+		f.foreign = err
+		return false
+	}
 	f.last = ExplainReset(err)
 	isOverloaded = protocol.AsError(f.last).Code == protocol.CodeOverloaded
 	switch {
@@ -160,7 +163,7 @@ func (f *attemptFailures) selectError() error {
 	if f.stale != nil {
 		return explainStaleError(f.stale, f.answered)
 	}
-	return cmp.Or(f.overloaded, f.answered, f.last)
+	return cmp.Or(f.overloaded, f.answered, f.last, f.foreign)
 }
 
 // IsConnectionError reports whether err is that of an http.Client, and not the answer of a server.

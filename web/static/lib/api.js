@@ -16,6 +16,11 @@ const TOKEN_TIMEOUT_MS = 4000;
 /** How many servers may work on one request of an audience, however many there are. */
 const MAX_AUDIENCE_ATTEMPTS = 3;
 const AUDIENCE_PATH = /\/(watch|replay-ticket)(\?|$)/;
+/** Any other code is that of a proxy, and says nothing about the other servers. */
+const SERVER_ERROR_CODES = [
+  'bad_request', 'bad_frame', 'bad_ack', 'unsupported_version', 'unauthorized', 'forbidden', 'unknown_match', 'match_ended',
+  'encoder_active', 'encoder_replaced', 'rate_limited', 'overloaded', 'unavailable', 'data_loss',
+];
 /** How many revisions one conditional request tries. */
 const MAX_REVISION_COUNT = 4;
 const MAX_MATCH_ID_LENGTH = 128;
@@ -248,7 +253,8 @@ async function fetchResponse(method, url, token, role, signal) {
     if (response.ok) return response;
     const body = await response.json().catch(() => undefined);
     if (body?.code === 'stale_revision') throw new StaleRevisionError(body);
-    throw new TuvaloError(body?.code ?? 'unavailable', body?.message ?? `${server} answered HTTP ${response.status}`);
+    if (!SERVER_ERROR_CODES.includes(body?.code)) throw new TuvaloError('unavailable', `${server} answered HTTP ${response.status}`);
+    throw new TuvaloError(body.code, body.message ?? '');
   } finally {
     clearTimeout(timer);
   }
