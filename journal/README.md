@@ -257,6 +257,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA81: A crash hid the removal of the open segment](wa81-crash-hides-removed-segment.md)
 - [WA82: An epoch that was closed during an archive outage was never sealed](wa82-epoch-never-sealed.md)
 - [WA83: An unfinished match's MP4 file changed with its state](wa83-movie-depends-on-state.md)
+- [WA84: An unconfirmed End made a relay serve a live match as finished](wa84-unconfirmed-end-completes-listing.md)
+- [WA85: `match.saved` counted too few missing frames](wa85-missing-frame-count.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 - [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)

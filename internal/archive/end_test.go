@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -66,4 +67,35 @@ func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	assignment.Nonce++
 	c.openWriter(assignment, 0).appendFrames(1, 1).waitForState("[] fenced")
 	c.requireReplay("m", "map[1:[{1 10} {21 30}]] [{1 11 20} {1 31 35}] complete")
+}
+
+func TestEndOnOneNodeCompletesNoListingOfALiveMatch(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 45, "c")
+	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 45})
+	testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), end))
+	c.nodes["b"].delay.Store(int64(50 * time.Millisecond)) // so that c is among the first two answers
+	c.requireLastListedFrame(20)
+
+	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end))
+	c.startRelay(64<<20, unlimitedCapacity{})
+	c.requireLastListedFrame(45)
+}
+
+func TestLaterEpochReplacesACompleteListing(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 25})
+	for _, node := range c.nodes {
+		testenv.RequireNoError(t, node.store.Merge(t.Context(), end))
+	}
+	c.requireLastListedFrame(25)
+	c.startEpoch("m", time.Minute).appendFrames(1, 15).waitForState("[{1 15}]")
+	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+	testenv.WaitUntil(t, 10*time.Second, func() error {
+		index, err := recording.GetIndex(t.Context(), "")
+		if err == nil && index.Complete {
+			return errors.New("the index is still complete")
+		}
+		return err
+	})
 }

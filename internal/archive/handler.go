@@ -54,7 +54,7 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleRelay)
-	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay)
+	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay, cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.SamplesPath, newJSONHandler(s.listSamples), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.BitratePath, newJSONHandler(s.measureBitrates), cluster.RoleCoordinator)
 	return mux

@@ -93,17 +93,44 @@ func (c *Client) QueryMatch(
 	responses := CallNodes[[1]Replica](context.WithoutCancel(ctx), c, match.ListHolders(), ReplicasPath, queries)
 	getReplica := func(body [1]Replica) Replica { return body[0] }
 	answers = CollectAnswers(ctx, match.ReplicaSet, responses, getReplica, func(a *Answers) (bool, time.Duration) {
-		union, isFinal = MergeReplicas(match, a.Replicas)
+		replicas, hasUnconfirmedEnd := omitUnconfirmedEnds(match, a.Replicas)
+		union, isFinal = MergeReplicas(match, replicas)
 		// One node alone may have missed a tombstone or a seal.
 		isSufficient := isFinal && (union.Deleted || len(a.Replicas) >= Quorum) &&
 			!union.HasLostFrames() && !slices.ContainsFunc(union.Epochs, hasUnsealedGap) &&
-			(union.Deleted || !hasLaggingQuorum(match, &union, a.Replicas))
+			(union.Deleted || !hasUnconfirmedEnd && !hasLaggingQuorum(match, &union, a.Replicas))
 		if union.Deleted || union.IsSelfContained(match.Epoch) {
 			return isSufficient, 0
 		}
 		return isSufficient, c.StragglerTimeout
 	})
 	return answers, union, isFinal
+}
+
+// omitUnconfirmedEnds returns replicas without each End that only one of them holds. Until
+// the coordinators have recorded such an End, the other nodes can seal its epoch for another encoder.
+func omitUnconfirmedEnds(match *cluster.MatchRecord, replicas []Replica) (result []Replica, hasOmitted bool) {
+	if match.IsFinished() {
+		return replicas, false
+	}
+	holderCounts := map[uint32]int{}
+	for _, replica := range replicas {
+		for _, epoch := range replica.Summary.Epochs {
+			if epoch.Ended {
+				holderCounts[epoch.Epoch]++
+			}
+		}
+	}
+	for _, replica := range replicas {
+		replica.Summary.Epochs = slices.Clone(replica.Summary.Epochs)
+		for index := range replica.Summary.Epochs {
+			if epoch := &replica.Summary.Epochs[index]; epoch.Ended && holderCounts[epoch.Epoch] < Quorum {
+				epoch.Ended, epoch.EndSequence, hasOmitted = false, 0, true
+			}
+		}
+		result = append(result, replica)
+	}
+	return result, hasOmitted
 }
 
 // hasUnsealedGap reports whether another node could add frames to the replay of a closed epoch.

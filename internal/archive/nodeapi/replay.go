@@ -98,6 +98,17 @@ func (c *Client) ReadSamples(ctx context.Context, replicas []Replica, query Fram
 	})
 }
 
+// ListKeyframes returns all keyframes that node holds at or after query.Timestamp.
+func (c *Client) ListKeyframes(ctx context.Context, node string, query KeyframeQuery) (keyframes []record.Keyframe, err error) {
+	for {
+		page := <-CallNodes[[]record.Keyframe](ctx, c, []string{node}, KeyframeListPath, query)
+		if keyframes = append(keyframes, page.Body...); page.Err != nil || len(page.Body) < MaxKeyframeCount {
+			return keyframes, page.Err
+		}
+		query.Timestamp = page.Body[len(page.Body)-1].Timestamp + 1
+	}
+}
+
 type readFailure struct {
 	time time.Duration
 	// hadResult is true if the node was only slow, or failed partway.

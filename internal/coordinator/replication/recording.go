@@ -3,8 +3,11 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
@@ -27,14 +30,33 @@ func (a *Auditor) DescribeRecording(ctx context.Context, key cluster.MatchKey) (
 	if !copies.isFinal || copies.union.Deleted || copies.countComplete(copies.ListHolders()) < nodeapi.Quorum {
 		return 0, 0, errIncomplete
 	}
+	source := copies.ListHolders()[slices.IndexFunc(copies.ListHolders(), copies.isComplete)]
 	for _, epoch := range copies.union.Epochs {
-		epoch.Frames = epoch.RemoveUnacknowledged(epoch.Frames)
-		missingFrameCount += int(max(epoch.EndSequence, epoch.Frames.GetLast()))
-		for _, sequences := range epoch.Frames {
-			missingFrameCount -= int(sequences.Last - sequences.First + 1)
+		count, err := a.countMissingFrames(ctx, source, match.Key(), epoch)
+		if err != nil {
+			return 0, 0, fmt.Errorf("%w (%v)", errIncomplete, err.Error())
 		}
+		missingFrameCount += count
 	}
 	return copies.union.GetDuration(), missingFrameCount, nil
+}
+
+// countMissingFrames includes the stored frames between a gap and the next keyframe, which no replay has.
+func (a *Auditor) countMissingFrames(ctx context.Context, node string, key cluster.MatchKey, epoch record.EpochSummary) (count int, err error) {
+	frames := epoch.RemoveUnacknowledged(epoch.Frames)
+	var keyframes []record.Keyframe
+	if len(frames) > 0 && frames[len(frames)-1].First > 1 {
+		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: key, Epoch: epoch.Epoch})
+	}
+	count = int(max(epoch.EndSequence, frames.GetLast()))
+	for _, run := range frames {
+		if run.First == 1 {
+			count -= int(run.Last)
+		} else if selected := record.SelectKeyframes(keyframes, run); len(selected) > 0 {
+			count -= int(run.Last - selected[0].Sequence + 1)
+		}
+	}
+	return count, err
 }
 
 func (a *Auditor) findRecordedMatch(ctx context.Context, key cluster.MatchKey) (cluster.MatchRecord, error) {

@@ -17,14 +17,18 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func newAuditorOfEndedMatch(t *testing.T, onQuery func(node string)) (*Auditor, store.Match) {
+func newAuditorOfEndedMatch(t *testing.T, frames record.RangeSet, onQuery func(node string)) (*Auditor, store.Match) {
 	matchStore, _ := storetest.Start(t, 1<<30)
 	var match store.Match
 	match.Match, match.Epoch, match.State, match.Archives = "final", 1, protocol.MatchEnded, []string{"a", "b", "c"}
 	match = testenv.Must(matchStore.PutMatch(t.Context(), match))(t)
 	nodes := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == nodeapi.KeyframeListPath {
+			httpapi.WriteJSON(w, http.StatusOK, []record.Keyframe{{Sequence: 1}, {Sequence: 8, Timestamp: 1}})
+			return
+		}
 		replica := nodeapi.Replica{Node: request.URL.Query().Get(nodeapi.NodeParameter), Trust: record.TrustFull}
-		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 9}}, Ended: true, EndSequence: 9}}
+		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: frames, Ended: true, EndSequence: 9}}
 		onQuery(replica.Node)
 		httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{replica})
 	}))
@@ -42,7 +46,7 @@ func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing
 	var isDeleting atomic.Bool
 	var auditor *Auditor
 	var match store.Match
-	auditor, match = newAuditorOfEndedMatch(t, func(node string) {
+	auditor, match = newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(node string) {
 		if node == "c" && isDeleting.Load() {
 			deleted := match
 			deleted.MarkDeleted(time.Now())
@@ -55,5 +59,12 @@ func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing
 		_, _, err := auditor.DescribeRecording(t.Context(), match.Key())
 		testenv.RequireCode(t, err, expected)
 		isDeleting.Store(true)
+	}
+}
+
+func TestFramesBetweenAGapAndTheNextKeyframeCountAsMissing(t *testing.T) {
+	auditor, match := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 2}, {First: 4, Last: 4}, {First: 6, Last: 9}}, func(string) {})
+	if _, count, err := auditor.DescribeRecording(t.Context(), match.Key()); count != 5 || err != nil {
+		t.Errorf("DescribeRecording returned %d missing frames and error %v; expected frames 3 to 7", count, err)
 	}
 }

@@ -46,7 +46,8 @@ func FindUnsealedEpoch(match *cluster.MatchRecord, union *record.Summary) uint32
 	for number := match.Epoch; number > 0; number-- {
 		epoch := union.GetEpoch(number)
 		isClosed := number < match.Epoch || match.IsFinished() && epoch.Ended
-		if isClosed && len(epoch.ListUnproven()) > 0 && (!hasLossRecord(epoch) || epoch.SequenceLimit == 0) {
+		hasUnconfirmedEnd := number < match.Epoch && epoch.Ended && epoch.SequenceLimit == 0
+		if hasUnconfirmedEnd || isClosed && len(epoch.ListUnproven()) > 0 && (!hasLossRecord(epoch) || epoch.SequenceLimit == 0) {
 			return number
 		}
 	}

@@ -78,18 +78,11 @@ func (x *archiveIndex) fetchKeyframes(indexed *indexedEpoch, node string, epoch 
 	if earlier := record.SelectKeyframes(indexed.keyframes, record.Range{Last: unseen[0].First}); len(earlier) > 0 {
 		query.Timestamp = earlier[len(earlier)-1].Timestamp + 1
 	}
-	for {
-		client := x.plan.nodes
-		page := <-nodeapi.CallNodes[[]record.Keyframe](x.ctx, client, []string{node}, nodeapi.KeyframeListPath, query)
-		if page.Err != nil {
-			return page.Err
-		}
-		indexed.keyframes = record.SortKeyframes(append(indexed.keyframes, page.Body...))
-		if len(page.Body) < nodeapi.MaxKeyframeCount {
-			break
-		}
-		query.Timestamp = page.Body[len(page.Body)-1].Timestamp + 1
+	keyframes, err := x.plan.nodes.ListKeyframes(x.ctx, node, query)
+	if err != nil {
+		return err
 	}
+	indexed.keyframes = record.SortKeyframes(append(indexed.keyframes, keyframes...))
 	for _, sequences := range unseen {
 		indexed.covered = indexed.covered.Add(sequences)
 	}

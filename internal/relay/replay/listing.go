@@ -81,6 +81,9 @@ func chooseListing(previous, next *listing) *listing {
 	if previous == nil || previous.playlistError != nil || next.index.Complete {
 		return next
 	}
+	if previous.index.Complete && next.plan.lastEpoch > previous.plan.lastEpoch {
+		return next // repair had copied an End that a seal has overruled
+	}
 	if next.index.Error == nil && !previous.index.Complete && len(next.settled) >= len(previous.settled) {
 		return next
 	}
