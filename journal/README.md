@@ -370,6 +370,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP48: Still pictures keep a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
 - [BP49: Waiting viewers missed the first GOP of a live pipe](bp49-first-gop-of-a-pipe.md)
 - [BP50: A signal between two epochs left the match open](bp50-signal-between-epochs.md)
+- [BP51: Two relays that returned in turn let a minority lower the bitrate](bp51-two-relays-return-briefly.md)
 
 ## Bugs: tests
 

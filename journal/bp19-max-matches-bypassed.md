@@ -13,3 +13,8 @@ while the archive is down.
 **Rerun.** There is no script.
 
 **Cost.** None is known.
+
+**Why the rest stays open.** Take a match that nobody watches, and whose first origin cannot reach the archive. Its standby receives
+only the publisher's announcements and an Activate without a saved frame, exactly as from the faulty publisher. Origins do not talk to
+each other, and a failover must not need a coordinator. Refusing both would leave that real match unsaved. The holder of a `publish`
+token could also still pass the limit with a second grant, as a restarted encoder does. No change was tried.

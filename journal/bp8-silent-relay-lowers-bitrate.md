@@ -15,3 +15,17 @@ have left, and without a limit one crash could disable bitrate control for the r
 **Rerun.** There is no script.
 
 **Cost.** If the audience shrinks after a relay's crash, a justified decrease can wait up to ten minutes.
+
+## After ten minutes, and at a change of origin
+
+**Fix.** The size is now limited to the sum of all relays' last counts, so it follows an audience that shrinks. That makes the expiry
+unnecessary: after ten minutes, only those viewers are forgotten that seem to have moved. A standby origin keeps the estimate too.
+
+**Test.** `TestPartitionsOfAConstantAudienceCreateNoMajority` replaces the expected failure. It and
+`TestStandbyRemembersTheViewersOfASilentRelay` failed before the fix. Neither case was run on real processes.
+
+**Cost.** Viewers that vanish with their relay count against a decrease until that relay reports again, or as many others have joined.
+
+**Still open.** Reports have only counts, so a new viewer cannot be told from one that has moved. Counting both would keep a real
+majority from lowering the bitrate after every relay crash, as in [BP45](bp45-moved-viewers-counted-twice.md).
+`TestKnownBugBP8NewViewersAreTakenForThoseOfASilentRelay` shows it.

@@ -14,3 +14,8 @@ can grant another, and that grant seals the old one, so closing it early would d
 **Rerun.** The tester's script and its control both pass on real processes.
 
 **Cost.** Frames from the outage keep the previous color space, aspect ratio and rotation. `/origins` has the new parameter `require_quorum`.
+
+**Why a change of codec stays open.** In protocol 1 an epoch has one codec, in viewers' decoders and in the archive's descriptor, and
+a client cannot choose an epoch. Without coordinators, the new frames therefore have no valid epoch. Without an archive quorum, an
+early grant would keep the video live, but would discard up to 7,200 frames that the outage has left unsaved. That loss is worse than
+the freeze. No change was tried.

@@ -14,3 +14,9 @@ unheard as well, because only viewers know the timestamp then.
 **Rerun.** There is no script.
 
 **Cost.** A relay's heartbeat has one more optional field for each match.
+
+**Why the rest stays open.** Once every node has restarted, the cluster's state is the same whether or not unsaved video was shown.
+The only bound left is the wall time since the previous grant. It would put the whole duration of every power loss into the recording
+as a pause, and break the promise that the base follows the last known timestamp by one second. Viewers' cursors come too late, because
+the encoder can get its grant before a viewer reconnects. Clients could shift the new epoch's timestamps themselves, but those would then
+differ from the recording's. No change was tried.

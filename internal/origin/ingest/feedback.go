@@ -90,13 +90,15 @@ func (m *Match) Tick(now time.Duration) {
 		m.setStreamState(protocol.StateConnecting)
 	}
 	status := m.roots.summarizeReports(now)
-	if m.encoder == nil {
-		return
+	if m.encoder != nil {
+		m.sendStatus(now, m.encoder, status)
 	}
-	m.sendStatus(now, m.encoder, status)
-	if m.encoder.active {
-		m.sendCommands(now, m.encoder)
+	if m.IsActive() {
+		if after, send := m.keyframes.Poll(now); send {
+			m.encoder.peer.Send(&protocol.KeyframeRequest{After: after})
+		}
 	}
+	m.updateBitrate(now)
 }
 
 func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.OriginStatus) {
@@ -125,16 +127,18 @@ func (m *Match) sendStatus(now time.Duration, encoder *Encoder, status protocol.
 	}
 }
 
-func (m *Match) sendCommands(now time.Duration, encoder *Encoder) {
-	if after, send := m.keyframes.Poll(now); send {
-		encoder.peer.Send(&protocol.KeyframeRequest{After: after})
-	}
-	if encoder.bitrate == nil || now < m.bitrateAt {
+func (m *Match) updateBitrate(now time.Duration) {
+	if now < m.bitrateAt {
 		return
 	}
 	m.bitrateAt = now + bitrateInterval
-	if targetKbps, changed := encoder.bitrate.Update(now, m.audiences.GetEntries(now)); changed {
-		encoder.peer.Send(&protocol.Bitrate{TargetKbps: targetKbps})
+	entries := m.audiences.GetEntries(now)
+	audienceSize := m.audienceSize.Update(now, entries)
+	if !m.IsActive() || m.encoder.bitrate == nil {
+		return
+	}
+	if targetKbps, changed := m.encoder.bitrate.Update(now, entries, audienceSize); changed {
+		m.encoder.peer.Send(&protocol.Bitrate{TargetKbps: targetKbps})
 	}
 }
 

@@ -77,8 +77,10 @@ type Match struct {
 
 	keyframes feedback.KeyframeMerger
 	audiences feedback.AudienceTable
-	roots     rootReports
-	bitrateAt time.Duration
+	// audienceSize outlives encoders and activations, so that a failover forgets no silent relay.
+	audienceSize feedback.SizeEstimator
+	roots        rootReports
+	bitrateAt    time.Duration
 }
 
 // NewMatch returns a match without an encoder.

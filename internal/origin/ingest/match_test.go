@@ -199,3 +199,27 @@ func TestResentFrameMustEqualTheOriginal(t *testing.T) {
 		testenv.RequireCode(t, publishKeyframes(sequence, sequence, 2), protocol.CodeBadFrame)
 	}
 }
+
+func TestStandbyRemembersTheViewersOfASilentRelay(t *testing.T) {
+	for _, silentCount := range []int{0, 520} {
+		r := new(recorder)
+		match := NewMatch("origin-1", r)
+		encoder := testenv.Must(match.Connect(0, r, testAssignment, &protocol.Publish{Config: protocol.StreamConfig{BitrateKbps: 2500}}))(t)
+		for now := time.Second; now < time.Minute; now += time.Second {
+			audience := []protocol.Audience{{Relay: "weak", ViewerCount: 480, StrugglingCount: 480, StrugglingRateKbps: 1500}}
+			if now < 10*time.Second {
+				audience = append(audience, protocol.Audience{Relay: "silent", ViewerCount: silentCount})
+			} else if now == 30*time.Second {
+				testenv.RequireNoError(t, match.HandleMessage(now, encoder, &protocol.Activate{}))
+			}
+			match.HandleReport(now, 1, &protocol.Report{Audience: audience})
+		}
+		isLowered := slices.ContainsFunc(r.sent, func(message protocol.Message) bool {
+			_, isBitrate := message.(*protocol.Bitrate)
+			return isBitrate
+		})
+		if isLowered != (silentCount == 0) {
+			t.Errorf("with %d viewers on a silent relay, the bitrate was lowered: %v", silentCount, isLowered)
+		}
+	}
+}

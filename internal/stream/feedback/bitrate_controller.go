@@ -1,7 +1,6 @@
 package feedback
 
 import (
-	"slices"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -14,13 +13,6 @@ const (
 	// peakPeriod is the least time for which a viewer that vanishes from the
 	// reports still counts, because it may be reconnecting.
 	peakPeriod = 6 * time.Second
-	// silentRelayPeriod is how long the viewers of a relay that stops reporting count, unless others replace
-	// them. Without a limit, a relay's crash would keep the audience at that size for the rest of the match.
-	silentRelayPeriod = 10 * time.Minute
-	// minSampleSpacing tells a new count from the same one, which relays forward with rounded ages.
-	minSampleSpacing = 250 * time.Millisecond
-	// maxTransitTime bounds the network delay of a count, which its age omits.
-	maxTransitTime = time.Second
 	// holdDuration is how long a majority, or its absence, lasts before a change.
 	holdDuration = 3 * time.Second
 	// settleDuration lets the effect of a change reach the reports before the next.
@@ -48,10 +40,6 @@ type BitrateController struct {
 	configuredKbps, floorKbps, targetKbps int
 
 	peak peakCounter
-	// sizesByRelay holds the size of the whole audience at the latest count of each relay with viewers.
-	sizesByRelay map[string]audienceSample
-	// recentSizes holds the size of the audience at each Update of the last peakPeriod.
-	recentSizes []relaySizes
 	// The audience has permitted direction since directionTime.
 	direction     direction
 	directionTime time.Duration
@@ -81,15 +69,14 @@ func NewBitrateController(configuredKbps, currentKbps int) *BitrateController {
 	floorKbps := min(configuredKbps, max(minTargetKbps, configuredKbps/floorDivisor))
 	return &BitrateController{
 		configuredKbps: configuredKbps,
-		sizesByRelay:   map[string]audienceSample{},
 		floorKbps:      floorKbps,
 		targetKbps:     max(floorKbps, min(currentKbps, configuredKbps)),
 	}
 }
 
-// Update takes the result of AudienceTable.GetEntries and returns the target. Call it
-// at least once a second.
-func (c *BitrateController) Update(now time.Duration, entries []protocol.Audience) (targetKbps int, changed bool) {
+// Update takes the result of AudienceTable.GetEntries and that of SizeEstimator.Update, and returns the target.
+// Call it at least once a second.
+func (c *BitrateController) Update(now time.Duration, entries []protocol.Audience, estimatedSize int) (targetKbps int, changed bool) {
 	var all, fresh totals
 	for _, entry := range entries {
 		all.addEntry(entry)
@@ -98,7 +85,7 @@ func (c *BitrateController) Update(now time.Duration, entries []protocol.Audienc
 		}
 	}
 	// A viewer whose state is unknown counts against either change.
-	audienceSize := max(all.viewerCount, c.peak.observeCount(now, fresh.viewerCount), c.updateSizes(now, entries, fresh.viewerCount))
+	audienceSize := max(all.viewerCount, c.peak.observeCount(now, fresh.viewerCount), estimatedSize)
 	share := max(all.getStrugglingShare(), fresh.getStrugglingShare())
 	next := direction{mayDecrease: 2*fresh.strugglingCount > audienceSize, mayIncrease: share <= 0.5}
 	wasPaused := now-c.lastUpdateTime >= holdDuration // so nothing is known about the interval
@@ -116,55 +103,6 @@ func (c *BitrateController) Update(now time.Duration, entries []protocol.Audienc
 		c.increaseTarget(now, share)
 	}
 	return c.targetKbps, c.targetKbps != previousKbps
-}
-
-type audienceSample struct {
-	viewerCount int
-	time        time.Duration
-}
-
-// relaySizes is an audienceSample with the share of each relay.
-type relaySizes struct {
-	audienceSample
-	countsByRelay map[string]int
-}
-
-// updateSizes returns the largest audience that had viewers on a relay that has not reported since.
-// Viewers that have moved from there are in freshCount, so they do not count twice.
-func (c *BitrateController) updateSizes(now time.Duration, entries []protocol.Audience, freshCount int) (viewerCount int) {
-	c.recentSizes = slices.DeleteFunc(c.recentSizes, func(size relaySizes) bool { return now > size.time+peakPeriod })
-	countsByRelay := make(map[string]int, len(entries))
-	c.recentSizes = append(c.recentSizes, relaySizes{audienceSample{freshCount, now}, countsByRelay})
-	for _, entry := range entries {
-		if entry.AgeMillis <= maxFreshAgeMillis {
-			countsByRelay[entry.Relay] = entry.ViewerCount
-		}
-		if entry.ViewerCount == 0 {
-			delete(c.sizesByRelay, entry.Relay)
-		} else if countTime := now - time.Duration(entry.AgeMillis)*time.Millisecond; countTime > c.sizesByRelay[entry.Relay].time+minSampleSpacing {
-			c.sizesByRelay[entry.Relay] = audienceSample{entry.ViewerCount + c.getLeastSize(countTime-maxTransitTime, entry.Relay), countTime}
-		}
-	}
-	for relay, sample := range c.sizesByRelay {
-		if now >= sample.time+silentRelayPeriod {
-			delete(c.sizesByRelay, relay)
-		} else {
-			viewerCount = max(viewerCount, sample.viewerCount)
-		}
-	}
-	return viewerCount
-}
-
-// getLeastSize returns the smallest audience outside excludedRelay since startTime. A relay's last count
-// can arrive after its viewers have moved, and the latest size then has them twice.
-func (c *BitrateController) getLeastSize(startTime time.Duration, excludedRelay string) int {
-	viewerCount := c.recentSizes[len(c.recentSizes)-1].viewerCount
-	for _, size := range c.recentSizes {
-		if size.time >= startTime {
-			viewerCount = min(viewerCount, size.viewerCount-size.countsByRelay[excludedRelay])
-		}
-	}
-	return viewerCount
 }
 
 func (c *BitrateController) decreaseTarget(now time.Duration, linkRateKbps int) {

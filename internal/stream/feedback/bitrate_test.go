@@ -3,6 +3,7 @@ package feedback
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -29,12 +30,14 @@ func countAudience(relay string, viewerCount, lowKbps, highKbps, targetKbps int)
 // simulateControl returns the target after each second. Reports reflect the target of 2 s earlier.
 func simulateControl(seconds int, getReports func(second, targetKbps int) []protocol.Audience) []int {
 	var audiences AudienceTable
+	var estimator SizeEstimator
 	controller := NewBitrateController(configuredKbps, 0)
 	targets := slices.Repeat([]int{configuredKbps}, seconds)
 	for second := range targets {
 		now := time.Duration(second) * time.Second
 		audiences.Update(now, getReports(second, targets[max(0, second-2)]))
-		targets[second], _ = controller.Update(now, audiences.GetEntries(now))
+		entries := audiences.GetEntries(now)
+		targets[second], _ = controller.Update(now, entries, estimator.Update(now, entries))
 	}
 	return targets
 }
@@ -118,7 +121,7 @@ func TestNoDecreaseWithoutEvidence(t *testing.T) {
 
 func TestInitialTarget(t *testing.T) {
 	for _, test := range [][3]int{{2500, 1200, 1200}, {2500, 0, 2500}, {2500, 9000, 2500}, {2500, 1, 500}, {0, 700, 0}} {
-		if target, changed := NewBitrateController(test[0], test[1]).Update(time.Hour, nil); target != test[2] || changed {
+		if target, changed := NewBitrateController(test[0], test[1]).Update(time.Hour, nil, 0); target != test[2] || changed {
 			t.Errorf("configured %d, current %d: target %d, changed %v", test[0], test[1], target, changed)
 		}
 	}
@@ -198,5 +201,49 @@ func TestBriefReturnOfASilentRelayCreatesNoMajority(t *testing.T) {
 	})
 	if slices.Min(targets) != configuredKbps {
 		t.Errorf("300 of 800 viewers lowered the target to %d", slices.Min(targets))
+	}
+}
+
+// Each relay with fast viewers is cut off and returns at random, for half an hour. No viewer moves.
+func TestPartitionsOfAConstantAudienceCreateNoMajority(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fastCounts, fastCount := make([]int, 1+random.IntN(4)), 0
+		for index := range fastCounts {
+			fastCounts[index] = 1 + random.IntN(20)
+			fastCount += fastCounts[index]
+		}
+		isSilent, changeSeconds := make([]bool, len(fastCounts)), slices.Repeat([]int{10}, len(fastCounts))
+		targets := simulateControl(30*60, func(second, targetKbps int) []protocol.Audience {
+			reports := []protocol.Audience{countAudience("weak", fastCount, 1200, 1800, targetKbps)}
+			for index, viewerCount := range fastCounts {
+				if second == changeSeconds[index] {
+					isSilent[index] = !isSilent[index]
+					changeSeconds[index] += 1 + random.IntN([]int{5, 30, 1500}[random.IntN(3)])
+				}
+				if !isSilent[index] {
+					reports = append(reports, protocol.Audience{Relay: fmt.Sprint("fast-", index), ViewerCount: viewerCount})
+				}
+			}
+			return reports
+		})
+		if second := slices.IndexFunc(targets, func(targetKbps int) bool { return targetKbps < configuredKbps }); second >= 0 {
+			t.Errorf("seed %d: half of the viewers lowered the target after %d s", seed, second)
+		}
+	}
+}
+
+func TestViewersThatMovedAndLeftAreForgotten(t *testing.T) {
+	targets := simulateControl(11*60, func(second, targetKbps int) []protocol.Audience {
+		reports := []protocol.Audience{countAudience("weak", 100, 1200, 1800, targetKbps)}
+		if second < 10 {
+			return append(reports, protocol.Audience{Relay: "crashed", ViewerCount: 900})
+		} else if second < 60 {
+			return append(reports, protocol.Audience{Relay: "new", ViewerCount: 900})
+		}
+		return append(reports, protocol.Audience{Relay: "new"})
+	})
+	if slices.Min(targets) == configuredKbps {
+		t.Error("the target never fell, although every remaining viewer struggled")
 	}
 }

@@ -3,7 +3,6 @@
 package feedback
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -11,17 +10,16 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func TestKnownBugBP8MinorityLowersTheBitrateAfterTenMinutesWithoutARelaysReports(t *testing.T) {
-	targets := simulateControl(15*60, func(second, targetKbps int) []protocol.Audience {
-		minority := countAudience("weak", 480, 1200, 1800, targetKbps)
-		if second >= 10 {
-			return []protocol.Audience{minority}
+func TestKnownBugBP8NewViewersAreTakenForThoseOfASilentRelay(t *testing.T) {
+	targets := simulateControl(60, func(second, targetKbps int) []protocol.Audience {
+		if second < 10 {
+			return []protocol.Audience{countAudience("weak", 400, 1200, 1800, targetKbps), {Relay: "silent", ViewerCount: 600}}
 		}
-		return []protocol.Audience{minority, {Relay: "silent", ViewerCount: 520}}
+		return []protocol.Audience{countAudience("weak", 550, 1200, 1800, targetKbps)}
 	})
 	var failures []string
-	if second := slices.IndexFunc(targets, func(targetKbps int) bool { return targetKbps < configuredKbps }); second >= 0 {
-		failures = append(failures, fmt.Sprintf("the bitrate falls after %d minutes", second/60))
+	if slices.Min(targets) < configuredKbps {
+		failures = append(failures, "550 of 1150 viewers lower the bitrate")
 	}
-	knownbug.Bug{ID: "BP8", Symptom: "after 10 minutes"}.ExpectFailures(t, failures)
+	knownbug.Bug{ID: "BP8", Symptom: "lower the bitrate"}.ExpectFailures(t, failures)
 }
