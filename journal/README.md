@@ -321,6 +321,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG54: A node without its segment directory stayed ready](hg54-removed-segment-directory.md)
 - [HG55: A full disk and a distant node stopped live playlists](hg55-lagging-node-stops-playlist.md)
 - [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)
+- [HG67: the documented growth to three coordinators left the first as a single point of failure](hg67-growth-omits-other-nodes.md)
 
 ## Bugs: other broken promises
 
@@ -387,4 +388,5 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T8: `TestOperatorSequences` reported a deletion without a reason](t8-operator-sequence-deletion.md)
 - [LD28: a restored coordinator made retention delete a newer match first](ld28-restored-end-reorders-retention.md)
 - [LD29: one wrong clock made retention delete a newer match first](ld29-wrong-clock-reorders-retention.md)
+- [LD42: a number with a leading zero was read as octal](ld42-octal-flags.md)
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)

@@ -70,6 +70,7 @@ func newParser(ctx context.Context) *kong.Kong {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindFor(ctx),
 	}
+	options = append(options, listDecimalMappers()...)
 	slices.SortStableFunc(commands, func(a, b commandEntry) int { return cmp.Compare(a.group, b.group) })
 	for _, entry := range commands {
 		options = append(options, kong.DynamicCommand(entry.name, entry.help, string(entry.group), entry.flags))
