@@ -322,6 +322,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG55: A full disk and a distant node stopped live playlists](hg55-lagging-node-stops-playlist.md)
 - [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)
 - [HG67: the documented growth to three coordinators left the first as a single point of failure](hg67-growth-omits-other-nodes.md)
+- [HG68: an archive node kept running after its index had panicked](hg68-recovered-index-panic.md)
 
 ## Bugs: other broken promises
 

@@ -76,7 +76,10 @@ func (x *index) commitBatch(batch *pebble.Batch, storedChange int64) error {
 	if err != nil {
 		return err
 	}
-	return batch.Commit(pebble.Sync)
+	// Pebble panics after a failed write of its log, and is then unusable. net/http would recover that on a handler's goroutine.
+	committed := make(chan error, 1)
+	go func() { committed <- batch.Commit(pebble.Sync) }()
+	return <-committed
 }
 
 // writeIdentity uses a counted batch, so that loadCheckpoint detects a loss of the trust that precedes it.
