@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"testing"
 
 	"tuvalo.example/spectator/internal/localcluster"
@@ -18,7 +19,11 @@ var barColors = [][3]int{{16, 16, 16}, {235, 235, 235}, {32, 192, 64}, {200, 40,
 // checkBarColors plays match live and then from the archive, and compares the player's canvas with barColors.
 func (b *browserTab) checkBarColors(coordinatorURL, match string) {
 	const tolerance = 4 // rounding to 8-bit YUV and quantization
-	for _, attributes := range []string{"", "replay: ''"} {
+	b.compareBarColors(coordinatorURL, match, tolerance, "", "replay: ''")
+}
+
+func (b *browserTab) compareBarColors(coordinatorURL, match string, tolerance int, attributeLists ...string) {
+	for _, attributes := range attributeLists {
 		b.runScript("await embedPlayer(%q, {match: %q, %s})", coordinatorURL, match, attributes)
 		b.waitForPictures(3)
 		actual := testenv.Must(evaluateScript[[][3]int](b, "readBars(4)"))(b.t)
@@ -39,6 +44,23 @@ func TestBrowserDrawsCanvasColors(t *testing.T) {
 		tab.runScript("await publishBars(%q, {match: %q, codec: %[2]q}, %s)", coordinatorURL, codec, testenv.Must(json.Marshal(barColors))(t))
 		tab.waitUntil("publisher.statistics.savedCount > 5")
 		tab.checkBarColors(coordinatorURL, codec)
+	}
+}
+
+func TestBrowserDrawsTheColorsThatFirefoxPublishes(t *testing.T) {
+	const tolerance = 6 // Firefox's own conversion is less exact
+	runInParallel(t, browserCoreCount)
+	coordinatorURL := testcluster.Start(t, localcluster.Spec{Archives: 3}).CoordinatorURLs()[0]
+	query := url.Values{
+		"coordinator": {coordinatorURL}, "codec": {"vp8", "vp09.00.10.08"}, "colors": {string(testenv.Must(json.Marshal(barColors))(t))},
+	}
+	if report := runFirefox(t, http.NewServeMux(), "/firefox-colors.html?"+query.Encode()); report.Error != "" {
+		t.Fatal(report.Error)
+	}
+	tab := startBrowser(t)
+	tab.openGame(coordinatorURL, http.NewServeMux())
+	for _, codec := range query["codec"] {
+		tab.compareBarColors(coordinatorURL, codec, tolerance, "replay: ''")
 	}
 }
 

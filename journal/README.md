@@ -262,6 +262,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 - [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)
+- [WA95: Matches that Firefox published had wrong colors](wa95-firefox-publisher-colors.md)
 
 ## Bugs: crashes, hangs and outages
 

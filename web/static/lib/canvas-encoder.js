@@ -1,3 +1,4 @@
+import { PROBE_COLOR, measureMatrix } from './color-matrix.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
@@ -87,19 +88,23 @@ export class CanvasEncoder {
   async probeColorSpace() {
     /** @type {ColorSpace | undefined} */
     let colorSpace;
+    /** @type {EncodedVideoChunk | undefined} */
+    let keyframe;
     const encoder = new VideoEncoder({
-      output: (_chunk, metadata) => {
+      output: (chunk, metadata) => {
+        keyframe = chunk;
         const { primaries, transfer, matrix, fullRange } = metadata?.decoderConfig?.colorSpace ?? {};
         if (matrix) colorSpace = { primaries, transfer, matrix, full_range: fullRange };
       },
       error: () => {}, // flush rejects with the same error
     });
     encoder.configure(this.#config);
+    this.#context.fillStyle = `rgb(${PROBE_COLOR})`;
     this.#context.fillRect(0, 0, this.#config.width, this.#config.height);
     this.#encodePicture(encoder, 0, { keyFrame: true });
     await encoder.flush().catch(({ message }) => { throw new TuvaloError('encode_failed', `the encoder failed at its first frame: ${message}`); });
     encoder.close();
-    return colorSpace;
+    return colorSpace && keyframe && { ...colorSpace, matrix: await measureMatrix(this.#config, colorSpace, keyframe) };
   }
 
   /** Returns false if no frame is due or the encoder is busy. @param {number} now @param {HTMLCanvasElement | OffscreenCanvas} canvas */
