@@ -230,6 +230,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA50: One relay refused a segment that another listed](wa50-interrupted-segment-refused.md)
 - [WA51: A download that was resumed across the upgrade was corrupt](wa51-download-across-upgrade.md)
 - [WA52: a restart ended the wait for a scheduled match](wa52-restart-ended-waiting.md)
+- [WA87: `tuvalo end` succeeded with its End on one disk](wa87-end-confirmed-with-one-copy.md)
+- [WA88: `drain` reported a coordinator as drained while it still ran](wa88-coordinator-drained-early.md)
 - [Nodes that returned to an earlier directory hid a loss](wa53-earlier-directory.md)
 - [Restoring video made an interrupted recording fail](wa54-video-restore.md)
 - [WA55: removals lost the tombstones of a deleted match](wa55-tombstones-of-removed-nodes.md)
@@ -315,6 +317,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG50: an old removal removed archive nodes that held newer matches](hg50-stale-removal-of-reused-id.md)
 - [HG58: A paused member of an external etcd stopped writes](hg58-external-etcd-member-fault.md)
 - [HG59: A match with two full origins got no third](hg59-full-replacement-origin.md)
+- [HG60 (open): A coordinator that crashed during its rejoin cannot vote](hg60-crash-in-rejoin.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

@@ -21,7 +21,8 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 	var idle []cluster.Assignment
 	for _, live := range s.store.ListLiveMatches() {
 		// The origin of a new epoch has not had time to report its encoder.
-		if !publishing[live.Record.Key()] && clock.Now()-live.SeenAt > grant.ConnectGrace {
+		// completeForcedEnds records the End of a match with Ending, once a quorum has it.
+		if !publishing[live.Record.Key()] && !live.Record.Ending && clock.Now()-live.SeenAt > grant.ConnectGrace {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}

@@ -2,12 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -46,4 +48,18 @@ func TestArchivedEndIsLeftToAnOriginThatIsStillSaving(t *testing.T) {
 		return recorder.isQueried["saved"]
 	})
 	requireEqual(t, "the unsaved match is queried", recorder.isQueried["unsaved"], false)
+}
+
+// The End of a request to end the match is on one node, and no other answers.
+func TestForcedEndOnOneArchiveNodeIsNotRecorded(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
+	f.startMatch(0, "forced")
+	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/forced/end", nil), protocol.CodeUnavailable)
+	f.withState(func() { f.archivedEnds = []string{"forced", "first", "second"} })
+	for _, id := range []string{"first", "second"} { // the sweep that ends the first may have begun too early
+		f.startMatch(0, id)
+		f.waitForCondition(id+" has ended", func() bool { return f.getRecord(0, id).State == protocol.MatchEnded })
+	}
+	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/forced/end", nil), protocol.CodeUnavailable)
 }

@@ -225,9 +225,15 @@ func (s *server) run(ctx context.Context) error {
 		return s.runtime.ServeInternalHTTP(internalContext, s.newInternalHandler(member, publicHandler))
 	})
 
+	// The last heartbeat tells 'tuvalo drain' that the process has exited, so it follows everything else.
+	agentContext, stopAgent := context.WithCancel(context.WithoutCancel(ctx))
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
+	defer stopAgent()
+	heartbeats.Go(func() { s.agent.Run(agentContext) })
+
 	var tasks sync.WaitGroup
 	sweeper := &abandonSweeper{server: s}
-	tasks.Go(func() { s.agent.Run(ctx) })
 	tasks.Go(func() { s.catalog.Run(ctx) })
 	tasks.Go(func() { s.auditor.Run(ctx) })
 	tasks.Go(func() { s.auditor.ReplaceSlowVoters(ctx) })
@@ -249,6 +255,7 @@ func (s *server) run(ctx context.Context) error {
 	case <-s.agent.DrainRequested():
 		cancel()
 	}
+	s.agent.SetDraining()
 	tasks.Wait()
 	s.snapshots.Close()
 	return group.Wait()

@@ -1,13 +1,16 @@
 package coordinator
 
 import (
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -111,4 +114,23 @@ func TestEtcdUsesTheLastValidNodeCertificate(t *testing.T) {
 	testenv.RequireNoError(t, os.Truncate(filepath.Join(directory, "node.pem"), 100))
 	f.startMatch(0, "b")
 	f.requireMatchesEverywhere("a", "b")
+}
+
+// A connection without a request delays the end of the coordinator's public server, and so that of its etcd member.
+func TestCoordinatorAnnouncesItsExitOnlyAfterEtcdHasStopped(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, replicatedSpec, Config{})
+	f.startMatch(2, "a")
+	time.Sleep(membership.LivenessTimeout + membership.HeartbeatInterval) // until then, no node counts as down
+	leaving := f.coordinators[2]
+	connection := testenv.Must(net.Dial("tcp", leaving.Public.String()))(t)
+	defer connection.Close()
+	testenv.RequireNoError(t, f.callUntilFinal(http.MethodPost, "/v1/nodes/"+leaving.ID+"/drain"))
+	f.waitForCondition("the exit is announced", func() bool {
+		return slices.ContainsFunc(f.getStatus(0).Nodes, func(node cluster.NodeStatus) bool { return node.ID == leaving.ID && !node.Live && !node.Silent })
+	})
+	if peerConnection, err := net.Dial("tcp", leaving.Internal.String()); err == nil {
+		_ = peerConnection.Close()
+		t.Error("the coordinator still accepts connections of its etcd peers")
+	}
 }
