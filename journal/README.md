@@ -165,6 +165,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD22: After a restore, emptied nodes denied confirmed frames](ld22-restore-trusts-empty-disks.md)
 - [LD27: `remove-node` counted copies on nodes that it had just removed](ld27-removal-counted-removed-nodes.md)
 - [LD23: A restore of the video denied saved frames](ld23-restore-denies-saved-frames.md)
+- [LD24: `tuvalo keep` after a restore made empty disks deny frames](ld24-manifest-hides-empty-disk.md)
 
 ## Bugs: security
 
@@ -261,6 +262,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA83: An unfinished match's MP4 file changed with its state](wa83-movie-depends-on-state.md)
 - [WA84: An unconfirmed End made a relay serve a live match as finished](wa84-unconfirmed-end-completes-listing.md)
 - [WA85: `match.saved` counted too few missing frames](wa85-missing-frame-count.md)
+- [WA86: A stale origin's backlog ended a loss](wa86-stale-origin-bounds-loss.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 - [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)

@@ -42,6 +42,7 @@ type appendSession struct {
 	verdicts    []nodeapi.Verdict                       // guarded by mutex
 	states      map[int]*nodeapi.EpochState             // guarded by mutex
 	replicaSets map[cluster.MatchKey]cluster.ReplicaSet // guarded by mutex
+	diskClaims  map[cluster.MatchKey]record.DiskClaims  // guarded by mutex
 	// diskError ends the session, because verdicts are matched to records by position.
 	diskError error // guarded by mutex
 }
@@ -74,6 +75,7 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 
 func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader) error {
 	source, submitter := bufio.NewReaderSize(connection, appendBufferSize), a.server.store.NewSource()
+	submitter.OnDiskClaims = a.addDiskClaims
 	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, nil, err) }
 	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, nil, err) }
 	for {
@@ -115,7 +117,20 @@ func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
 	if err != nil || !a.server.store.IsTrustInitialized() {
 		return record.TrustNone, err
 	}
+	held, err := a.server.store.GetSummary(start.Match)
+	if err != nil || !held.HasEnd() && a.server.store.NeedsDiskClaim(descriptor.ReplicaSet, &held) {
+		return record.TrustNone, err
+	}
 	return a.server.store.GetTrust(start.Match, descriptor.ReplicaSet)
+}
+
+func (a *appendSession) addDiskClaims(match cluster.MatchKey, claims record.DiskClaims) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.diskClaims == nil {
+		a.diskClaims = map[cluster.MatchKey]record.DiskClaims{}
+	}
+	a.diskClaims[match] = claims
 }
 
 // addLaterReplicaSet lets the origin that sent start follow a replacement without coordinators.
@@ -160,8 +175,8 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.Epoch
 
 func (a *appendSession) takeReceipt() nodeapi.Receipt {
 	a.mutex.Lock()
-	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts, ReplicaSets: a.replicaSets}, a.diskError
-	a.verdicts, a.replicaSets = nil, nil
+	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts, ReplicaSets: a.replicaSets, DiskClaims: a.diskClaims}, a.diskError
+	a.verdicts, a.replicaSets, a.diskClaims = nil, nil, nil
 	if len(a.states) > 0 {
 		receipt.States, a.states = a.states, map[int]*nodeapi.EpochState{}
 	}

@@ -62,7 +62,30 @@ type testNode struct {
 	disk *archivetest.Disk
 	stop func()
 	// delay precedes the answer to each request, in nanoseconds.
-	delay *atomic.Int64
+	delay            *atomic.Int64
+	isCutFromCatalog *atomic.Bool
+}
+
+// nodeCatalog is the catalog as one process reaches it.
+type nodeCatalog struct {
+	*testCluster
+	isCut atomic.Bool
+}
+
+var errCutFromCatalog = errors.New("the process is cut from the coordinators")
+
+func (c *nodeCatalog) LookupMatch(ctx context.Context, id string) (cluster.MatchRecord, string, error) {
+	if c.isCut.Load() {
+		return cluster.MatchRecord{}, "", errCutFromCatalog
+	}
+	return c.testCluster.LookupMatch(ctx, id)
+}
+
+func (c *nodeCatalog) ListArchiveMatches(ctx context.Context, node, after string) (membership.MatchPage, error) {
+	if c.isCut.Load() {
+		return membership.MatchPage{}, errCutFromCatalog
+	}
+	return c.testCluster.ListArchiveMatches(ctx, node, after)
 }
 
 func startCluster(t testing.TB, config Config) *testCluster {
@@ -134,7 +157,8 @@ func (c *testCluster) startNode(id string, disk *archivetest.Disk) {
 }
 
 func (c *testCluster) startServer(env environment) *testNode {
-	env.catalog, env.peers, env.logger = c, nodeapi.NewClient(c.getPeerView, nil), discardLogger
+	catalog := &nodeCatalog{testCluster: c}
+	env.catalog, env.peers, env.logger = catalog, nodeapi.NewClient(c.getPeerView, nil), discardLogger
 	s := testenv.Must(openServer(c.config, env))(c.t)
 	ctx, cancel := context.WithCancel(context.Background())
 	handler, delay := s.newHandler(ctx), new(atomic.Int64)
@@ -149,7 +173,7 @@ func (c *testCluster) startServer(env environment) *testNode {
 			return listener.Config.Close()
 		})
 	}()
-	node := &testNode{server: s, delay: delay, stop: sync.OnceFunc(func() {
+	node := &testNode{server: s, delay: delay, isCutFromCatalog: &catalog.isCut, stop: sync.OnceFunc(func() {
 		c.setAddress(env.id, "") // or a parallel test's node could be reached at the old port
 		cancel()
 		testenv.RequireNoError(c.t, <-result)

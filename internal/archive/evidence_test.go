@@ -3,12 +3,14 @@ package archive
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -93,7 +95,8 @@ func TestOldDiskWithSomeLostFramesLeavesTheOthersLost(t *testing.T) {
 func TestEncoderThatContinuesBoundsALoss(t *testing.T) {
 	c := startCluster(t, Config{})
 	_, oldDisk := c.loseTail()
-	c.openWriter(c.getMatch("m").Assignment, 30).appendFrames(31, 40).waitForState("[{31 40}]")
+	w := c.openWriter(c.getMatch("m").Assignment, 30).appendFrames(31, 39).waitForState("[{31 39}]")
+	w.appendFrames(40, 40).waitForState("[{31 40}]")
 	c.waitForReplay("m", "map[1:[{1 10} {31 40}]] [{1 11 30 lost}] data_loss")
 	c.startNode("d", oldDisk)
 	c.importMatch("d")
@@ -107,8 +110,60 @@ func TestLossThatIsRecordedDuringAConnectionIsBounded(t *testing.T) {
 		testenv.RequireNoError(t, node.store.Merge(t.Context(), record.NewTailLoss("m", 1, 1, 0)))
 	}
 	c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
-	w.appendFrames(11, 20).waitForState("[{1 20}]")
+	w.appendFrames(11, 19).waitForState("[{1 19}]").appendFrames(20, 20).waitForState("[{1 20}]")
 	c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
+}
+
+// startStaleOrigin returns a writer with frames 11 to 15 of match m, which its encoder has
+// left. It reaches no node until reconnect.
+func (c *testCluster) startStaleOrigin() (w *testWriter, reconnect func()) {
+	var isConnected atomic.Bool
+	c.replicator = replicator.New(replicator.Config{Logger: discardLogger, View: func() *cluster.View {
+		if isConnected.Load() {
+			return c.getView()
+		}
+		return &cluster.View{}
+	}})
+	c.t.Cleanup(c.replicator.Close)
+	return c.openWriter(c.getMatch("m").Assignment, 10).appendFrames(11, 15), func() { isConnected.Store(true) }
+}
+
+func TestBacklogOfAStaleOriginBoundsNoLoss(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.loseTail()
+	w, reconnect := c.startStaleOrigin()
+	reconnect()
+	w.waitForState("[{11 15}]")
+	time.Sleep(observationPeriod)
+	c.requireReplay("m", "map[1:[{1 15}]] [{1 16 16 lost}] data_loss")
+}
+
+func TestEncoderThatContinuesRestoresTrustWithoutTheThirdNode(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.cutPower(nodeIDs...)
+	c.restorePower("a", "b")
+	w.appendFrames(11, 19).waitForState("[{1 19}]").appendFrames(20, 20).waitForState("[{1 20}]")
+	c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
+	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+}
+
+// Node b, which stays down, has frames 1 to 30. Node a starts on a snapshot with 1 to 20.
+func TestRolledBackNodeRegainsNoTrustFromAStaleOriginOrAcrossAGap(t *testing.T) {
+	c := startCluster(t, Config{})
+	snapshot := c.saveOnTwoNodes()
+	stale, reconnect := c.startStaleOrigin()
+	c.startNode("a", snapshot)
+	c.restorePower("c")
+	reconnect()
+	stale.waitForState("[{11 15}]")
+	time.Sleep(observationPeriod)
+	c.requireReplay("m", "map[1:[{1 20}]] [] unavailable")
+
+	w := c.openWriter(stale.assignment, 30).appendFrames(31, 39).waitForState("[{31 39}]")
+	w.appendFrames(40, 40).waitForState("[{31 40}]")
+	time.Sleep(observationPeriod)
+	c.requireReplay("m", "map[1:[{1 20}]] [] unavailable")
 }
 
 func TestOneCopyReplaysAFinishedMatchWithEmptyEpochs(t *testing.T) {

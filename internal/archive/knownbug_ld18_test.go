@@ -6,26 +6,19 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/origin/replicator"
-	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/knownbug"
 )
 
 // The origin, node c and the earlier process of node a are cut from all other nodes.
-func TestKnownBugLD18IsolatedOriginCountsAReplacedProcess(t *testing.T) {
+func TestKnownBugLD18IsolatedOriginCountsAProcessWhoseDiskWasCloned(t *testing.T) {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
-	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
 	c.waitForRepair("m", 10, nodeIDs...)
-	staleView := c.getView()
-	delete(staleView.Nodes, "b")
-	c.startNode("a", archivetest.NewDisk())
+	c.startIsolatedOrigin()
+	c.startNode("a", c.nodes["a"].disk.CloneAfterPowerLoss(nil))
 	c.waitForRepair("m", 10, "a")
 	c.arePeersCut.Store(true)
 	c.hideNode("c")
-
-	c.replicator = replicator.New(replicator.Config{View: func() *cluster.View { return staleView }, Logger: discardLogger})
-	t.Cleanup(c.replicator.Close)
 	c.openWriter(c.getMatch("m").Assignment, 10).appendFrames(11, 20).waitForState("[{11 20}]")
 	bug := knownbug.Bug{ID: "LD18", Symptom: `^\Qmap[1:[{1 10}]] [] complete\E$`}
 	bug.ExpectFailures(t, c.listReplayFailures("map[1:[{1 10}]] [] unavailable"))

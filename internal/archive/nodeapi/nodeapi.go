@@ -61,6 +61,8 @@ type Receipt struct {
 	States map[int]*EpochState `json:"states,omitempty"`
 	// ReplicaSets holds the stored sets that are later than those in the starts of epochs.
 	ReplicaSets map[cluster.MatchKey]cluster.ReplicaSet `json:"replica_sets,omitempty"`
+	// DiskClaims holds those that have changed since the start of an epoch. They precede the verdicts that they affect.
+	DiskClaims map[cluster.MatchKey]record.DiskClaims `json:"disk_claims,omitempty"`
 	// Error says why the node cannot vote. The node then closes the connection.
 	Error string `json:"error,omitempty"`
 	// Stall says why verdicts are delayed. The connection and its pending votes stay valid.

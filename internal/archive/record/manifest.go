@@ -25,6 +25,7 @@ type Manifest struct {
 	FrameCount uint64 `json:"frame_count,omitempty"`
 	// CaptureBounds is in increasing order.
 	CaptureBounds []CaptureBound `json:"capture_bounds,omitempty"`
+	DiskClaims    DiskClaims     `json:"disk_claims,omitempty"`
 }
 
 // DescribeMatch returns the manifest of match, whose records have the summary stored.
@@ -51,8 +52,8 @@ func NewManifest(match cluster.MatchKey, manifest Manifest) Record {
 	return marker
 }
 
-// parseManifest returns the zero Manifest for an invalid payload.
-func (r *Record) parseManifest() (manifest Manifest) {
+// ParseManifest returns the zero Manifest for an invalid payload.
+func (r *Record) ParseManifest() (manifest Manifest) {
 	if json.Unmarshal(r.Payload, &manifest) != nil {
 		return Manifest{}
 	}
@@ -79,6 +80,9 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	}
 	if other.KeepVersion > m.KeepVersion {
 		m.KeepVersion, isChanged = other.KeepVersion, true
+	}
+	if merged, hasLaterClaim := m.DiskClaims.Merge(other.DiskClaims); hasLaterClaim {
+		m.DiskClaims, isChanged = merged, true
 	}
 	held, offered := m.getLatestCaptureBound(), other.getLatestCaptureBound()
 	if cmp.Or(offered.Frame.Compare(held.Frame), cmp.Compare(held.UnixTime, offered.UnixTime)) > 0 {

@@ -43,7 +43,8 @@ type Type uint8
 const (
 	// TypeFrame is one frame.
 	TypeFrame Type = iota + 1
-	// TypeEpoch starts Epoch and seals all lower epochs. Its payload is a Descriptor.
+	// TypeEpoch starts Epoch and seals all lower epochs. Its payload is a Descriptor. From an origin,
+	// a Reference other than 0 is the sequence after the highest that the origin has received so far.
 	TypeEpoch
 	// TypeEnd says that Sequence is the last frame of Epoch and of the match.
 	TypeEnd

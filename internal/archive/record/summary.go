@@ -99,7 +99,7 @@ func (s *Summary) Contains(candidate *Record) bool {
 			mergeLimits(epoch.TimestampLimit, protocol.ToMicroseconds(candidate.Timestamp)) == epoch.TimestampLimit
 	case TypeManifest:
 		merged := s.Manifest
-		return !merged.Merge(candidate.parseManifest())
+		return !merged.Merge(candidate.ParseManifest())
 	case TypeLoss:
 		return candidate.getTailLossVersion() <= epoch.TailLossVersion && candidate.isRangeIn(epoch.Undeniable)
 	default:
@@ -173,7 +173,7 @@ func (s *Summary) Add(added *Record) {
 	case TypeTombstone:
 		*s = Summary{Deleted: true}
 	case TypeManifest:
-		s.Manifest.Merge(added.parseManifest())
+		s.Manifest.Merge(added.ParseManifest())
 	case TypeLoss:
 		epoch := s.ensureEpoch(added.Epoch)
 		epoch.TailLossVersion = max(epoch.TailLossVersion, added.getTailLossVersion())

@@ -26,7 +26,10 @@ const (
 	inFlightDelay = 100 * time.Millisecond
 )
 
-var errInProgress = errors.New("another round is repairing the match")
+var (
+	errInProgress = errors.New("another round is repairing the match")
+	errAbsentPeer = errors.New("a holder is absent")
+)
 
 // round is one pass over some matches.
 type round struct {
@@ -118,15 +121,22 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 		return err
 	}
 	union, err := r.mergePeers(ctx, match, trust, peers)
-	if err != nil || union.Deleted || trust == record.TrustFull {
+	if errors.Is(err, errAbsentPeer) && trust == record.TrustVote && r.Store.HasResumed(match, &union) {
+		return errors.Join(err, r.Store.RestoreTrust(key, match.Version, &union))
+	} else if err != nil || union.Deleted || trust == record.TrustFull {
 		return err
 	}
+	manifest := record.Manifest{ReplicaSet: match.ReplicaSet, DiskClaims: union.Manifest.DiskClaims}
 	if slices.Contains(match.AddedArchives, r.Node) {
 		// The predecessor has voted during the copy. This node inherits those votes once it has stopped.
-		union, err = r.mergePeers(ctx, match, trust, r.fenceRetiringNodes(ctx, match, peers))
-		if err != nil {
-			return err
-		}
+		union, err = r.mergePeers(ctx, match, trust, r.fenceRetiringNodes(ctx, match, manifest, peers))
+	} else if trust == record.TrustNone && !match.IsFinished() {
+		// An earlier process with this ID may still run. Its votes count until the other voters have the claim.
+		retiring := slices.DeleteFunc(slices.Clone(peers), func(peer nodeapi.Replica) bool { return slices.Contains(match.Archives, peer.Node) })
+		union, err = r.mergePeers(ctx, match, trust, append(retiring, r.storeManifestOnPeers(ctx, match, manifest, r.listOtherVoters(match))...))
+	}
+	if err != nil {
+		return err
 	}
 	err = r.Store.RestoreTrust(key, match.Version, &union)
 	if err == nil {
@@ -138,22 +148,26 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 // fenceRetiringNodes stores the replica set on the other holders, and returns their answers. That ends the votes
 // of the retiring nodes, so they come last, and are omitted if this node could not vote in their place.
 func (r *round) fenceRetiringNodes(
-	ctx context.Context, match *cluster.MatchRecord, peers []nodeapi.Replica,
+	ctx context.Context, match *cluster.MatchRecord, manifest record.Manifest, peers []nodeapi.Replica,
 ) []nodeapi.Replica {
-	voters := slices.DeleteFunc(slices.Clone(match.Archives), func(node string) bool { return node == r.Node })
-	answers := r.storeManifestOnPeers(ctx, match, voters)
+	voters := r.listOtherVoters(match)
+	answers := r.storeManifestOnPeers(ctx, match, manifest, voters)
 	if len(answers) < len(voters) && !r.canInheritVotes(match, peers) {
 		return answers
 	}
-	return append(answers, r.storeManifestOnPeers(ctx, match, match.RetiringArchives)...)
+	return append(answers, r.storeManifestOnPeers(ctx, match, manifest, match.RetiringArchives)...)
 }
 
-// storeManifestOnPeers returns the replicas of those of nodes that have synced the replica set.
+func (r *round) listOtherVoters(match *cluster.MatchRecord) []string {
+	return slices.DeleteFunc(slices.Clone(match.Archives), func(node string) bool { return node == r.Node })
+}
+
+// storeManifestOnPeers returns the replicas of those of nodes that have synced manifest.
 func (r *round) storeManifestOnPeers(
-	ctx context.Context, match *cluster.MatchRecord, nodes []string,
+	ctx context.Context, match *cluster.MatchRecord, manifest record.Manifest, nodes []string,
 ) (peers []nodeapi.Replica) {
 	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
-	request.Markers.Manifest.ReplicaSet = match.ReplicaSet
+	request.Markers.Manifest = manifest
 	requests := []nodeapi.MergeRequest{request}
 	responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, nodes, nodeapi.MergePath, requests)
 	for range nodes {
@@ -196,6 +210,9 @@ func (r *round) mergePeers(
 	union.Manifest.Merge(record.DescribeMatch(match, &union))
 	if !match.IsFinished() {
 		union.Manifest.AddCaptureBound(union.GetLastFrame(), time.Now())
+		if trust == record.TrustNone || r.Store.NeedsDiskClaim(match.ReplicaSet, &union) {
+			union.Manifest.DiskClaims = union.Manifest.DiskClaims.WithDisk(r.Node, r.Store.Incarnation())
+		}
 	}
 	if err := r.copyMissing(ctx, match.Key(), &union, orderSources(match, peers)); err != nil || union.Deleted {
 		return union, err
@@ -203,7 +220,10 @@ func (r *round) mergePeers(
 	if trust == record.TrustNone && r.canInheritVotes(match, peers) {
 		return union, nil
 	}
-	return union, nodeapi.CheckAllAnswered(match.ReplicaSet, replicas)
+	if err := nodeapi.CheckAllAnswered(match.ReplicaSet, replicas); err != nil {
+		return union, fmt.Errorf("%w: %w", errAbsentPeer, err)
+	}
+	return union, nil
 }
 
 // orderSources returns the voters among peers in random order, and then the retiring nodes, which may be slow.

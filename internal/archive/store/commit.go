@@ -66,6 +66,13 @@ func (s *Store) Merge(ctx context.Context, records ...record.Record) error {
 	if slices.ContainsFunc(records, func(merged record.Record) bool { return merged.Type == record.TypeTombstone }) {
 		s.releaseBallast(s.getBallastSize())
 	}
+	for index := range records {
+		if merged := &records[index]; merged.Type == record.TypeManifest {
+			if err := s.DistrustUnknownMatch(merged.Match, merged.ParseManifest().ReplicaSet); err != nil {
+				return err
+			}
+		}
+	}
 	return s.execute(ctx, operationMerge, records)
 }
 

@@ -290,3 +290,11 @@ func TestRebuiltIndexDistrustsUnlistedMatchesThatHadNotEnded(t *testing.T) {
 	s.requireTrust("continued", false, record.TrustNone)
 	s.requireTrust("live", false, record.TrustNone)
 }
+
+func TestManifestDoesNotHideThatTheDiskLackedARecoveredMatch(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	set := cluster.ReplicaSet{Archives: []string{"self"}, Version: 1, RecoveredVersion: 1}
+	manifest := record.NewManifest("a", record.Manifest{ReplicaSet: set, KeepVersion: 1})
+	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.Merge(t.Context(), manifest)))
+	requireEqual(t, "trust", testenv.Must(s.cutPower().GetTrust("a", set))(t), record.TrustNone)
+}

@@ -22,6 +22,7 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -104,6 +105,8 @@ type Store struct {
 	hasComparedLogEnds bool // guarded by trustMutex
 	// listedMatches holds the arguments of InitializeTrust if hasUnknownHistory.
 	listedMatches map[cluster.MatchKey]bool // guarded by trustMutex
+	// freshFrames has an entry for each match that was unfinished at the start, until its trust is restored.
+	freshFrames map[cluster.MatchKey]protocol.FrameID // guarded by trustMutex
 
 	failure        atomic.Pointer[failure]
 	commitDeadline atomic.Int64 // when the current commit counts as stalled, or 0
@@ -151,6 +154,7 @@ func openOnce(options Options) (*Store, error) {
 		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},
 		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
 		throttle:      rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
+		freshFrames:   map[cluster.MatchKey]protocol.FrameID{},
 		listedMatches: map[cluster.MatchKey]bool{}, fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
 	}
 	s.committer.store = s

@@ -9,6 +9,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 // After each start the node lists the matches that are assigned to it, and stores
@@ -51,6 +52,15 @@ func (s *Store) GetDiskTrust(match cluster.MatchKey, set cluster.ReplicaSet) rec
 	return trust
 }
 
+// NeedsDiskClaim reports whether the grant of a match, or a claim in held, names another disk for this node.
+// This process may then have been replaced. It casts no vote until repair, which needs the coordinators, has claimed the match.
+func (s *Store) NeedsDiskClaim(set cluster.ReplicaSet, held *record.Summary) bool {
+	if claims := held.Manifest.DiskClaims; claims[s.options.Node].Version > 0 {
+		return claims.Excludes(s.options.Node, s.Incarnation())
+	}
+	return len(set.Disks) > 0 && len(set.Disks) == len(set.Archives) && !set.HasDisk(s.Incarnation())
+}
+
 // isUnknownMatch reports whether match may be older than the disk without having been in the coordinators' list.
 func (s *Store) isUnknownMatch(match cluster.MatchKey, set cluster.ReplicaSet) (bool, error) {
 	if set.RecoveredVersion == 0 || set.HasDisk(s.Incarnation()) || set.AddedVersions[s.options.Node] > set.RecoveredVersion {
@@ -61,6 +71,7 @@ func (s *Store) isUnknownMatch(match cluster.MatchKey, set cluster.ReplicaSet) (
 }
 
 // DistrustUnknownMatch must precede the copying of records, which would hide that the disk had none.
+// Merge calls it for each manifest.
 func (s *Store) DistrustUnknownMatch(match cluster.MatchKey, set cluster.ReplicaSet) error {
 	if isUnknown, err := s.isUnknownMatch(match, set); !isUnknown || err != nil {
 		return err
@@ -129,6 +140,9 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	defer s.trustMutex.Unlock()
 	if s.hasUnknownHistory() {
 		s.listedMatches[match.Key()] = true
+	}
+	if !match.IsFinished() {
+		s.freshFrames[match.Key()] = protocol.FrameID{}
 	}
 	// A rebuilt index has forgotten whether repair had finished copying the match, and whether a segment is absent.
 	wasComplete := s.identity.WasInitialized || held.HasManifestFrames()
@@ -298,6 +312,7 @@ func (s *Store) writeFullTrust(match cluster.MatchKey, version uint32, peers *re
 	}
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
+	delete(s.freshFrames, match)
 	restored := storedTrust{record.TrustFull, true, version}
 	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), restored, pebble.NoSync)
 }

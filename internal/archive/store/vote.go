@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -16,17 +17,27 @@ type epochKey struct {
 // Source submits the records of one connection of an origin. Frames do not name their grant,
 // so the store judges them by the preceding start of their epoch.
 type Source struct {
+	// OnDiskClaims, unless nil, gets the claims of a match before the result of each start, and of
+	// the first record after a change. It must not block or call the store.
+	OnDiskClaims func(cluster.MatchKey, record.DiskClaims)
+
 	store *Store
 	// diskError refuses all later records, so that no End is stored before an earlier frame. Only the committer uses it.
 	diskError error
 	// Only the committer uses these. They have no entry for an ordinary epoch.
 	isFenced         map[epochKey]bool
 	tailLossVersions map[epochKey]uint32 // as of the latest start
+	reportedClaims   map[cluster.MatchKey]record.DiskClaims
+	// freshSequences holds the Reference of the latest start, until a frame has reached it.
+	freshSequences map[epochKey]uint32
 }
 
 // NewSource returns the Source for a new connection.
 func (s *Store) NewSource() *Source {
-	return &Source{store: s, isFenced: map[epochKey]bool{}, tailLossVersions: map[epochKey]uint32{}}
+	return &Source{
+		store: s, isFenced: map[epochKey]bool{}, tailLossVersions: map[epochKey]uint32{},
+		reportedClaims: map[cluster.MatchKey]record.DiskClaims{}, freshSequences: map[epochKey]uint32{},
+	}
 }
 
 // Submit queues a record, and blocks while the queue is full. Unless it fails, onResult is called
@@ -55,10 +66,39 @@ func (c *committer) checkVote(next *submission, summary *record.Summary) error {
 	if archives := summary.Manifest.Archives; len(archives) > 0 && !slices.Contains(archives, c.store.options.Node) {
 		return ErrMoved
 	}
+	next.source.reportClaims(key.match, summary.Manifest.DiskClaims, isStart)
+	isBacklog := next.source.trackFreshFrames(key, &next.record)
 	if epoch := summary.GetEpoch(key.epoch); epoch.HasUnboundedLoss() {
-		next.voteError = next.source.boundLoss(key, epoch.TailLossVersion, &next.record)
+		next.voteError = next.source.boundLoss(key, epoch.TailLossVersion, &next.record, isBacklog)
 	}
 	return nil
+}
+
+func (s *Source) reportClaims(match cluster.MatchKey, claims record.DiskClaims, isStart bool) {
+	if s.OnDiskClaims != nil && len(claims) > 0 && (isStart || !maps.Equal(claims, s.reportedClaims[match])) {
+		s.reportedClaims[match] = claims
+		s.OnDiskClaims(match, claims)
+	}
+}
+
+// trackFreshFrames reports whether received is a frame that the origin had before its start. The encoder may have left
+// that origin since. Any other frame is fresh: it follows all those that the encoder knows to be saved.
+// Origins of earlier releases do not tell the two apart.
+func (s *Source) trackFreshFrames(key epochKey, received *record.Record) (isBacklog bool) {
+	first, isAwaited := s.freshSequences[key]
+	switch {
+	case received.Type == record.TypeEpoch && received.Reference != 0:
+		s.freshSequences[key], received.Reference = received.Reference, 0 // which is not stored
+	case received.Type == record.TypeEnd:
+		delete(s.freshSequences, key)
+	case received.Type != record.TypeFrame || !isAwaited:
+	case received.Sequence < first:
+		return true
+	default:
+		delete(s.freshSequences, key)
+		s.store.addFreshFrame(key.match, received.FrameID)
+	}
+	return false
 }
 
 // claimEpoch returns false if start, which is valid, follows that of another grant in the current batch.
@@ -70,16 +110,16 @@ func (c *committer) claimEpoch(key epochKey, start *record.Record) bool {
 	return c.batchNonces[key] == descriptor.Nonce
 }
 
-// boundLoss ends a loss of unknown length when the encoder continues the epoch. After a start, an origin
-// sends only frames that follow all those that it had acknowledged. Any other frame may predate the loss.
-func (s *Source) boundLoss(key epochKey, version uint32, received *record.Record) error {
+// boundLoss ends a loss of unknown length when the encoder continues the epoch. Only
+// a fresh frame after a start that has followed the loss shows that.
+func (s *Source) boundLoss(key epochKey, version uint32, received *record.Record, isBacklog bool) error {
 	switch {
 	case received.Type == record.TypeEpoch:
 		s.tailLossVersions[key] = version
 	case received.Type != record.TypeFrame:
 	case s.tailLossVersions[key] < version:
 		return ErrStartRequired
-	case s.tailLossVersions[key] == version:
+	case s.tailLossVersions[key] == version && !isBacklog:
 		s.tailLossVersions[key]++
 		bound := record.NewTailLoss(key.match, key.epoch, version+1, max(received.Sequence, 1)-1)
 		// A failed commit ends the connection, and the next one repeats this.

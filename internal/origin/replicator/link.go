@@ -72,6 +72,7 @@ type link struct {
 	failure    error                   // nil while connected
 	disconnect context.CancelCauseFunc // ends the current connection
 	address    string                  // the InternalURL of the current connection
+	disk       string                  // the Incarnation of the current connection
 	stall      string                  // of the latest receipt
 	heardAt    time.Duration
 	// unansweredTime is how long records were in flight without a verdict. It counts calls of maintain, and so no pause of this process.
@@ -163,7 +164,7 @@ func (l *link) runConnection(ctx context.Context) error {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
 		err = l.readReceipts(connection, func(incarnation string) {
 			handshakeTimer.Stop()
-			l.handleConnect(disconnect)
+			l.handleConnect(disconnect, incarnation)
 			l.replicator.config.Logger.Info("archive node connected", "archive", l.node, "incarnation", incarnation)
 			sender.Go(func() { disconnect(l.sendQueue(ctx, connection)) })
 		})
@@ -219,10 +220,11 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnatio
 	}
 }
 
-func (l *link) handleConnect(disconnect context.CancelCauseFunc) {
+func (l *link) handleConnect(disconnect context.CancelCauseFunc, disk string) {
 	l.replicator.mutex.Lock()
 	defer l.replicator.mutex.Unlock()
 	l.failure, l.disconnect, l.heardAt, l.unansweredTime = nil, disconnect, clock.Now(), 0
+	l.disk = disk
 	for target := range l.replicas {
 		l.enqueue(target, target.writer.getStart())
 		target.resendUnsaved()
@@ -250,6 +252,13 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 		return fmt.Errorf("received %d verdicts for %d records", len(verdicts), len(l.inFlight))
 	}
 	l.heardAt, l.stall = clock.Now(), receipt.Stall
+	if len(receipt.DiskClaims) > 0 {
+		for target := range l.replicas {
+			if claims, hasChanged := receipt.DiskClaims[target.writer.assignment.Key()]; hasChanged {
+				target.setDiskClaims(claims)
+			}
+		}
+	}
 	for index, verdict := range verdicts {
 		l.unansweredTime = 0
 		l.lag.answeredBytes += l.inFlight[index].entry.getMemorySize()

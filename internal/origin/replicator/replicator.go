@@ -137,11 +137,14 @@ func (w *Writer) CheckQuorum() error {
 	now := clock.Now()
 	for _, target := range w.replicas {
 		all |= target.voteBit
-		if err := target.link.checkHealth(now); err != nil {
+		switch err := target.link.checkHealth(now); {
+		case err != nil:
 			reasons = append(reasons, fmt.Sprintf("%s: %v", target.link.node, err))
-		} else if target.wasRefused && !target.isVoting {
+		case target.wasRefused && !target.isVoting:
 			reasons = append(reasons, target.link.node+": has not copied the match from both peers yet")
-		} else {
+		case target.isReplaced():
+			reasons = append(reasons, target.link.node+": a later process has taken its ID")
+		default:
 			available |= target.voteBit
 		}
 	}

@@ -12,8 +12,6 @@ import (
 // have saved. Any quorum of nodes holds them all, and no frame is saved before one has answered.
 type verification struct {
 	savedThrough uint32
-	// query is the epoch's start with a request for the node's state.
-	query *entry
 	// states holds the answers by node. One is nil if the node gave none. The map is nil once the writer is verified.
 	states map[string]*nodeapi.EpochState
 }
@@ -22,10 +20,12 @@ func (v *verification) isVerified() bool { return v.states == nil }
 
 // getStart returns the entry that precedes the writer's others on a connection.
 func (w *Writer) getStart() *entry {
-	if w.isVerified() {
-		return w.start
+	start := w.start
+	start.Reference = w.newestSequence + 1
+	if !w.isVerified() {
+		start.Sequence = w.savedThrough + 1 // asks for the node's state
 	}
-	return w.query
+	return newEntry(start)
 }
 
 // takesFrames is false while the node could store a frame that was not compared with the saved ones.

@@ -75,6 +75,8 @@ type replica struct {
 	wasRefused bool
 	// isDetached is true once the writer ignores the replica's verdicts.
 	isDetached bool
+	// diskClaims are those that the node has reported on the current connection.
+	diskClaims record.DiskClaims
 }
 
 // Writer saves the frames of one epoch of one match.
@@ -83,7 +85,7 @@ type Writer struct {
 	assignment cluster.Assignment
 	config     protocol.StreamConfig
 	hooks      Hooks
-	start      *entry
+	start      record.Record
 	replicas   []*replica
 	done       chan struct{} // closed with the writer, after result is set
 
@@ -92,6 +94,7 @@ type Writer struct {
 	newestSequence uint32
 	ledger         *Ledger
 	history        frameorder.History
+	diskClaims     record.DiskClaims
 	verification
 	isFinishing bool
 	isClosed    bool
@@ -121,9 +124,7 @@ func (w *Writer) SetArchives(archives cluster.ReplicaSet) {
 		return
 	}
 	w.detachReplicas()
-	w.start = newEntry(start)
-	start.Sequence = w.savedThrough + 1
-	w.query = newEntry(start)
+	w.start = start
 	clear(w.states)
 	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives.Archives))) {
 		w.addReplica(node, 1<<index)
@@ -151,6 +152,18 @@ func countVoters(votes uint8) int {
 }
 
 func (r *replica) isPredecessor() bool { return r.voteBit>>predecessorShift != 0 }
+
+// setDiskClaims makes the writer forget the node's earlier claims, which may have been lost with its disk.
+func (r *replica) setDiskClaims(claims record.DiskClaims) {
+	w := r.writer
+	r.diskClaims, w.diskClaims = claims, nil
+	for _, source := range w.replicas {
+		w.diskClaims, _ = w.diskClaims.Merge(source.diskClaims)
+	}
+}
+
+// isReplaced reports whether a node has said that another disk votes under this replica's ID.
+func (r *replica) isReplaced() bool { return r.writer.diskClaims.Excludes(r.link.node, r.link.disk) }
 
 func (r *replica) detach() {
 	r.voidVotes()
@@ -305,6 +318,7 @@ func (r *replica) resendUnsaved() {
 // voidVotes forgets the pending votes, because the node may return with another disk.
 func (r *replica) voidVotes() {
 	r.isVoting, r.wasRefused = false, false
+	r.setDiskClaims(nil)
 	for _, unsaved := range r.writer.unsaved {
 		unsaved.votes &^= r.voteBit
 	}
@@ -312,7 +326,7 @@ func (r *replica) voidVotes() {
 
 func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodeapi.Verdict, state *nodeapi.EpochState) {
 	w := r.writer
-	isStart := subject == w.start || subject == w.query
+	isStart := subject.recordType == record.TypeEpoch
 	switch {
 	case r.isDetached:
 	case verdict == nodeapi.VerdictFenced:
@@ -352,8 +366,13 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 
 // releaseSaved releases the longest prefix of the unsaved entries that has a quorum.
 func (w *Writer) releaseSaved(now time.Duration) {
-	isEndSaved := false
-	for len(w.unsaved) > 0 && countVoters(w.unsaved[0].votes) >= nodeapi.Quorum {
+	isEndSaved, voidVotes := false, uint8(0)
+	for _, target := range w.replicas {
+		if target.isReplaced() {
+			voidVotes |= target.voteBit
+		}
+	}
+	for len(w.unsaved) > 0 && countVoters(w.unsaved[0].votes&^voidVotes) >= nodeapi.Quorum {
 		oldest := w.releaseOldest()
 		if isEndSaved = oldest.recordType == record.TypeEnd; !isEndSaved {
 			w.ledger.MarkDurable(oldest.sequence)
