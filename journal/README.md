@@ -267,6 +267,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 - [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)
 - [WA95: Matches that Firefox published had wrong colors](wa95-firefox-publisher-colors.md)
+- [WA96: A still picture before bursts stretched a recording](wa96-still-start-stretches-bursts.md)
+- [WA97: Two names of one color space prevented an MP4 file](wa97-equivalent-color-spaces.md)
 
 ## Bugs: crashes, hangs and outages
 

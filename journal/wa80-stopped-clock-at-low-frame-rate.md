@@ -5,12 +5,16 @@ The publisher of `3c65ee8` does the same.
 
 **Cause.** The interval for repeats is limited to 0.1 s, so that a pause is not taken for the frame rate.
 
-**Fix.** The limit rises for an input that has no faster frames. It follows the least median of five intervals, up to 1 s. That
-minimum grows by 1% per frame, so a screen capture's still picture is not taken for its frame rate either.
+**Fix.** The timeline learns a slow input's interval, up to 1 s, as the least median of five. A repeat gets that interval only as far as
+it has really arrived that slowly. A restart or a jump continues at it too.
 
 **Test.** `TestTimestampFaultsKeepTheDurationAtAnyFrameRate` combines seven faults at 1 to 120 frames/s. It failed at 1 to 8
-frames/s before the fix, and passes with 30,000 seeds. `TestBurstAfterAStillPictureIsNotStretched` guards the opposite case.
+frames/s before the fix.
 
-**Rerun.** On real processes, the 18 s were recorded as 15.35 s before the fix and as 17.9 s after it.
+**Rerun.** On real processes, 18 s from a live pipe are recorded as 17.99 s, instead of 15.35 s.
 
-**Cost.** If an input has had only slow frames, a burst with one timestamp is now spaced at that rate.
+**Still open for files.** The first fix used the slow interval for every repeat, and caused [WA96](wa96-still-start-stretches-bursts.md).
+In a file, only the frames after the repeats tell them from a burst, and reading that far ahead was not tried.
+`TestKnownBugWA80StoppedClockShortensALowFrameRate` shows it.
+
+**Cost.** A discontinuity right after a still picture can add up to 1 s.

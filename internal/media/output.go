@@ -109,7 +109,7 @@ func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.F
 // CheckSameDisplay returns an error unless the epoch with config can continue an MP4 track that began with first.
 func CheckSameDisplay(first, config protocol.StreamConfig) error {
 	// Players take the colors from the track if the bitstream has none, and Chromium always does so for VP9.
-	if config.Display == first.Display && config.ColorSpace == first.ColorSpace {
+	if config.Display == first.Display && codec.Color(config.ColorSpace).Normalize() == codec.Color(first.ColorSpace).Normalize() {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeBadRequest,

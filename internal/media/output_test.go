@@ -122,3 +122,11 @@ func TestMP4RefusesASecondColorSpace(t *testing.T) {
 		testenv.RequireNoError(t, output.Close())
 	}
 }
+
+func TestMP4AcceptsAnotherNameOfItsColorSpace(t *testing.T) {
+	first := protocol.StreamConfig{ColorSpace: protocol.ColorSpace{Matrix: "bt470bg", Transfer: "bt709"}}
+	second := protocol.StreamConfig{ColorSpace: protocol.ColorSpace{Matrix: "smpte170m", Transfer: "smpte170m"}}
+	testenv.RequireNoError(t, CheckSameDisplay(first, second))
+	second.ColorSpace.Matrix = "bt709"
+	testenv.RequireErrorContains(t, CheckSameDisplay(first, second), "color space")
+}

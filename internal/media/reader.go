@@ -64,9 +64,9 @@ func ReadFrames(input io.Reader, options ReadOptions) error {
 		ReadOptions: options, timeline: timeline{interval: 1.0 / defaultFrameRate}, nominalFrameRate: defaultFrameRate,
 		skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	filter := &spikeFilter{handlePacket: r.handlePacket, readStart: time.Now()}
-	err := container.ReadPackets(input, filter.addPacket, r.warnOnce)
-	err = cmp.Or(filter.flushSuspect(), err)
+	r.filter = spikeFilter{handlePacket: r.handlePacket, readStart: time.Now()}
+	err := container.ReadPackets(input, r.filter.addPacket, r.warnOnce)
+	err = cmp.Or(r.filter.flushSuspect(), err)
 	switch {
 	case err != nil && r.frameCount > 0:
 		return fmt.Errorf("frame %d: %w", r.frameCount+1, err)
@@ -88,6 +88,7 @@ type reader struct {
 	codec            codec.Name
 	parser           codec.Parser
 	config           protocol.StreamConfig
+	filter           spikeFilter
 	timeline         timeline
 	limiter          RateLimiter
 	nominalFrameRate float64 // for frames without a timestamp
@@ -164,7 +165,7 @@ func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) t
 	case frame.IsHidden: // encoders give it the timestamp of a neighbor
 		return r.timeline.advance(0)
 	case r.FrameRate == 0 && packet.HasTimestamp:
-		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase)
+		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase, r.filter.arrivalInterval.Seconds())
 	}
 	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
 }

@@ -19,12 +19,14 @@ type spikeFilter struct {
 	// counts too, because some containers complete a frame only at the start of the next.
 	readStart    time.Time
 	previousWait time.Duration
+	// arrivalInterval is the shorter of the two.
+	arrivalInterval time.Duration
 }
 
 func (f *spikeFilter) addPacket(packet container.Packet) error {
 	wait := time.Since(f.readStart)
 	silence := wait + f.previousWait
-	f.previousWait = wait
+	f.previousWait, f.arrivalInterval = wait, min(wait, f.previousWait)
 	defer func() { f.readStart = time.Now() }()
 	if step, isComparable := f.getStep(&packet); f.suspect != nil && isComparable &&
 		0 <= step && step < (f.suspect.Seconds-f.previous.Seconds)/2 {

@@ -13,8 +13,8 @@ const (
 	defaultFrameRate = 30
 	// maxFrameGapSeconds is the longest that one picture is shown. A longer step is a discontinuity.
 	maxFrameGapSeconds = 60
-	// maxFrameIntervalSeconds keeps a pause from being taken for the frame rate. It rises to at most
-	// maxSlowIntervalSeconds for an input that has no faster frames.
+	// maxFrameIntervalSeconds keeps a pause from being taken for the frame rate. An input that has no faster
+	// frames may have an interval of up to maxSlowIntervalSeconds.
 	maxFrameIntervalSeconds, maxSlowIntervalSeconds = 0.1, 1
 	// The shortest interval grows by intervalGrowth per frame, so a still picture counts as the frame rate only after minutes.
 	intervalGrowth = 1.01
@@ -70,15 +70,22 @@ type frameRateMeter struct {
 func (m *frameRateMeter) addInterval(seconds float64) {
 	copy(m.samples[1:], m.samples[:])
 	m.samples[0] = min(seconds, maxSlowIntervalSeconds)
-	sorted := m.samples
-	slices.Sort(sorted[:])
-	median := sorted[len(sorted)/2]
+	median := m.getMedian()
 	m.shortestInterval = min(median, cmp.Or(m.shortestInterval*intervalGrowth, median))
 }
 
-// getMaxInterval returns the longest step that is no pause.
-func (m *frameRateMeter) getMaxInterval() float64 {
-	return max(maxFrameIntervalSeconds, stallRatio*m.shortestInterval)
+func (m *frameRateMeter) getMedian() float64 {
+	sorted := m.samples
+	slices.Sort(sorted[:])
+	return sorted[len(sorted)/2]
+}
+
+// getSlowInterval returns 0 unless the input's interval exceeds maxFrameIntervalSeconds.
+func (m *frameRateMeter) getSlowInterval() float64 {
+	if m.shortestInterval <= maxFrameIntervalSeconds {
+		return 0
+	}
+	return m.shortestInterval
 }
 
 // burstMeter measures the input's progress per frame from one long step to the next, which
@@ -112,10 +119,10 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frame
 	}
 	measured := m.progress / float64(m.frameCount)
 	rate.addInterval(measured)
-	spacing := min(measured, rate.getMaxInterval())
+	spacing := min(measured, maxFrameIntervalSeconds)
 	recentInterval := spacing + (cmp.Or(m.recentInterval, spacing)-spacing)*(1-1.0/recentStepCount)
-	if rate.shortestInterval > maxFrameIntervalSeconds { // the first steps were limited to that
-		recentInterval = max(recentInterval, rate.shortestInterval)
+	if median := rate.getMedian(); median > 0 { // a still picture has ended
+		recentInterval = min(recentInterval, stallRatio*median)
 	}
 	if measured > stallRatio*cmp.Or(m.mean, measured) {
 		spacing = 0 // a burst after a stall belongs in the time that has already passed
@@ -131,10 +138,12 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frame
 
 // mapTimestamp keeps each plausible step of the input, and replaces any other with the expected one.
 // Some muxers mark every segment as a new timeBase, so a step of one frame is plausible there too.
-func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duration {
+// arrivalSeconds is the real time between the latest frames, which is about 0 in a burst or a file.
+func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSeconds float64) time.Duration {
+	slowInterval := t.rate.getSlowInterval()
 	wasMapped, maxStep := t.isMapped, float64(maxFrameGapSeconds)
 	if timeBase != t.timeBase {
-		maxStep = t.rate.getMaxInterval()
+		maxStep = max(maxFrameIntervalSeconds, stallRatio*slowInterval)
 	}
 	t.isMapped, t.timeBase = true, timeBase
 	step, wasRepeat := inputSeconds+t.offset-t.seconds, t.isRepeat
@@ -144,14 +153,16 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	t.isRepeat = wasMapped && (step < time.Microsecond.Seconds() || isTick)
 	t.returnFrameCount--
 	if !wasMapped || step > maxStep || inputStep <= -t.interval || t.isReturn(inputSeconds, step) {
-		timestamp := t.advance(t.interval)
+		timestamp := t.advance(max(t.interval, slowInterval))
 		if wasMapped {
 			t.previousOffset, t.returnFrameCount = t.offset, steadyFrameCount
 		}
 		t.offset, t.highestInput, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, wasMapped
 		return timestamp
 	}
-	spacing := cmp.Or(t.bursts.getSpacing(), t.interval)
+	// A slow input may have been a still picture, so only repeats that arrive slowly get its interval.
+	minSpacing := min(slowInterval, arrivalSeconds)
+	spacing := max(cmp.Or(t.bursts.getSpacing(), t.interval), minSpacing)
 	t.highestInput = max(t.highestInput, inputSeconds)
 	t.bursts.addStep(max(inputStep, 0), isRegular, t.isRepeat, &t.rate)
 	if t.regularCount++; !isRegular {
@@ -161,11 +172,11 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 	switch {
 	case !t.isRepeat:
 		if t.followedStep = max(inputStep, t.followedStep*(1-inputStep/maxCatchUpSeconds)); !wasRepeat {
-			t.interval = min(step, t.rate.getMaxInterval())
+			t.interval = min(step, maxFrameIntervalSeconds)
 		}
 		return t.advance(step)
 	case !wasRepeat:
-		return t.advance(t.interval / 2)
+		return t.advance(max(t.interval/2, minSpacing))
 	case !isRegular:
 		return t.advance(spacing)
 	case t.regularCount == 1:
@@ -182,8 +193,8 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int) time.Duratio
 
 // isReturn reports whether step only undoes a recent step back, and so is no pause.
 func (t *timeline) isReturn(inputSeconds, step float64) bool {
-	previousStep := inputSeconds + t.previousOffset - t.seconds
-	return t.returnFrameCount > 0 && step > maxCatchUpSeconds && math.Abs(previousStep) < min(step/2, 2*t.interval+maxCatchUpSeconds)
+	previousStep, interval := inputSeconds+t.previousOffset-t.seconds, max(t.interval, t.rate.getSlowInterval())
+	return t.returnFrameCount > 0 && step > maxCatchUpSeconds && math.Abs(previousStep) < min(step/2, 2*interval+maxCatchUpSeconds)
 }
 
 // advance returns the timestamp of a frame that is displayed stepSeconds after the previous one.

@@ -101,6 +101,9 @@ func TestTimestampFaultsKeepTheDurationAtAnyFrameRate(t *testing.T) {
 			parts = append(parts, next)
 		}
 		frames, _ := requireFrames(t, buildIVF(t, p.input...))
+		if frameRate < 10 || seed%10 == 0 { // only their arrival tells slow repeats from a burst
+			frames = readLiveFrames(t, p.input, func(index int) time.Duration { return time.Duration(index) * p.interval })
+		}
 		for _, part := range parts {
 			captureDuration := time.Duration(part.lastIndex-part.firstIndex) * p.interval
 			actual, expected := frames[part.lastIndex].Timestamp-frames[part.firstIndex].Timestamp, captureDuration+part.pause
@@ -111,16 +114,55 @@ func TestTimestampFaultsKeepTheDurationAtAnyFrameRate(t *testing.T) {
 	}
 }
 
-// A screen capture has few frames while its picture is still. That is not its frame rate.
-func TestBurstAfterAStillPictureIsNotStretched(t *testing.T) {
-	p := timestampPattern{random: rand.New(rand.NewPCG(0, 0)), interval: 40 * time.Millisecond}
-	p.addRegularFrames(100)
-	p.interval = time.Second
-	p.addRegularFrames(60)
-	p.input = append(p.input, slices.Repeat([]time.Duration{p.clock}, 10)...)
-	frames, _ := requireFrames(t, buildIVF(t, p.input...))
-	if lead := frames[len(p.input)].Timestamp - p.clock; lead > 1100*time.Millisecond {
-		t.Errorf("10 repeats lead the input by %v", lead)
+// readLiveFrames passes the result of buildIVF to ReadFrames through a pipe, each frame at its arrival time.
+func readLiveFrames(t *testing.T, input []time.Duration, getArrivalTime func(index int) time.Duration) (frames []Frame) {
+	const frameSize = 12 + 4
+	content := buildIVF(t, input...)
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		reader, writer := io.Pipe()
+		go func() {
+			for index := -1; index < len(input); index++ {
+				time.Sleep(getArrivalTime(max(index, 0)) - time.Since(startTime))
+				size := len(content) - (len(input)-1-index)*frameSize
+				_, _ = writer.Write(content[:size]) // fails only after ReadFrames has failed
+				content = content[size:]
+			}
+			_ = writer.Close()
+		}()
+		defer reader.Close()
+		var err error
+		frames, _, err = readAllFrames(reader)
+		testenv.RequireNoError(t, err)
+	})
+	return frames
+}
+
+// A screen capture has few frames while its picture is still. Its motion is stamped on arrival, in bursts.
+func TestBurstsAfterAStillPictureAreNotStretched(t *testing.T) {
+	const interval = time.Second / 30
+	for _, burstSize := range []int{2, 6, 30} {
+		for _, stillInterval := range []time.Duration{200 * time.Millisecond, time.Second} {
+			var input []time.Duration
+			for index := range 10 {
+				input = append(input, time.Duration(index+1)*stillInterval)
+			}
+			for index := range 600 {
+				input = append(input, 11*stillInterval+time.Duration(index-index%burstSize)*interval)
+			}
+			fileFrames, _ := requireFrames(t, buildIVF(t, input...))
+			for name, frames := range map[string][]Frame{
+				"file":                            fileFrames,
+				"live":                            readLiveFrames(t, input, func(index int) time.Duration { return input[index] }),
+				"live, with a frame of lookahead": readLiveFrames(t, input, func(index int) time.Duration { return input[min(index+1, len(input)-1)] }),
+			} {
+				// A burst whose rate is still unknown is spaced by up to maxFrameIntervalSeconds.
+				maxLead := time.Duration(burstSize)*100*time.Millisecond + time.Second
+				if lead := frames[len(input)].Timestamp - input[len(input)-1]; lead > maxLead {
+					t.Errorf("%s, bursts of %d after steps of %v: the last frame leads the input by %v", name, burstSize, stillInterval, lead)
+				}
+			}
+		}
 	}
 }
 

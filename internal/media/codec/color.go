@@ -44,6 +44,17 @@ func ResolveColorSpace(bitstream, container Color) protocol.ColorSpace {
 	}
 }
 
+// Normalize gives one name to the matrices, and to the transfer functions, that ITU-T H.273 defines as equal.
+func (c Color) Normalize() Color {
+	if c.Matrix == "bt470bg" {
+		c.Matrix = "smpte170m"
+	}
+	if c.Transfer == "smpte170m" {
+		c.Transfer = "bt709"
+	}
+	return c
+}
+
 // GetCodePoints is the inverse of NewColor.
 func (c Color) GetCodePoints() (primaries, transfer, matrix uint16) {
 	primariesCode := findCodePoint(primariesNames, c.Primaries)
