@@ -233,6 +233,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA52: a restart ended the wait for a scheduled match](wa52-restart-ended-waiting.md)
 - [WA87: `tuvalo end` succeeded with its End on one disk](wa87-end-confirmed-with-one-copy.md)
 - [WA88: `drain` reported a coordinator as drained while it still ran](wa88-coordinator-drained-early.md)
+- [WA89: Ending an interrupted match sent no `match.ended` or `match.saved`](wa89-import-dropped-end-webhooks.md)
 - [Nodes that returned to an earlier directory hid a loss](wa53-earlier-directory.md)
 - [Restoring video made an interrupted recording fail](wa54-video-restore.md)
 - [WA55: removals lost the tombstones of a deleted match](wa55-tombstones-of-removed-nodes.md)
@@ -322,6 +323,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG58: A paused member of an external etcd stopped writes](hg58-external-etcd-member-fault.md)
 - [HG59: A match with two full origins got no third](hg59-full-replacement-origin.md)
 - [HG60 (open): A coordinator that crashed during its rejoin cannot vote](hg60-crash-in-rejoin.md)
+- [HG61: A decommission never ended when its replacement's disk filled](hg61-decommission-with-full-replacement.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

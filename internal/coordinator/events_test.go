@@ -92,3 +92,13 @@ func TestRestoredMatchIsInterruptedWithAnEventIfItsNodesHoldNoEnd(t *testing.T) 
 	f.waitForCondition("the match is interrupted", func() bool { return f.getRecord(0, "final").Abandoned })
 	requireEqual(t, "events", f.listPendingEvents(), []string{"final match.interrupted"})
 }
+
+func TestNewEpochRevokesTheTimeOfAnInterruption(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{AbandonTimeout: minAbandonTimeout})
+	f.startMatch(0, "final")
+	f.waitForCondition("the match is interrupted", func() bool { return f.getRecord(0, "final").Abandoned })
+	interruptedAt := f.getRecord(0, "final").EndedAt
+	testenv.Must(f.requestGrant("final"))(t)
+	requireEqual(t, "RevokedEnd", testenv.Must(f.lastStore.GetMatch(t.Context(), "final"))(t).RevokedEnd, interruptedAt)
+}

@@ -56,7 +56,7 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
 	// That of a match with Ending is left to the coordinators, which confirm it only once a quorum has it.
 	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned && !match.Ending &&
-		(match.Abandoned || match.State == protocol.MatchLive && !held.EndedAt.IsZero())
+		(match.Abandoned || match.State == protocol.MatchLive && held.EndedAt.After(match.RevokedEnd))
 	if held.Abandoned && union.Manifest.LastFrame.Epoch == match.Epoch && lacksInterruption(match, held.EndedAt) {
 		match.State, match.Abandoned, match.EndedAt, isChanged = protocol.MatchEnded, true, held.EndedAt, true
 	}

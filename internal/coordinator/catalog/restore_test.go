@@ -171,14 +171,21 @@ func TestRestoredVersionThatANodeHoldsWithOtherNodesLosesNoHolder(t *testing.T) 
 	}
 }
 
-// The manifest has the time of the interruption that preceded the request to end the match.
+// The manifest has the time of an interruption, which is no sign that a coordinator has recorded the End.
 func TestImportLeavesAForcedEndToItsRequest(t *testing.T) {
+	checkEndIsNotImported(t, store.Match{Ending: true})
+}
+
+func TestImportLeavesTheEndOfAResumedEncoderToItsOrigin(t *testing.T) {
+	checkEndIsNotImported(t, store.Match{RevokedEnd: firstTime})
+}
+
+func checkEndIsNotImported(t *testing.T, match store.Match) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	key, set := f.saveMatch("final"), cluster.ReplicaSet{Archives: holderIDs}
 	f.addRecords(holderIDs[:1], record.NewMarker(record.TypeEnd, key, protocol.FrameID{Epoch: 2}),
 		record.NewManifest(key, record.Manifest{ReplicaSet: set, EndedAt: firstTime, LastFrame: protocol.FrameID{Epoch: 1, Sequence: 1}}))
-	match := store.Match{Ending: true}
 	match.Assignment, match.State = cluster.Assignment{Match: "final", Incarnation: key, Epoch: 2, ReplicaSet: set}, protocol.MatchLive
 	testenv.Must(f.Store.PutMatch(t.Context(), match))(t)
 	f.requireImport("final live")

@@ -42,6 +42,11 @@ func (m *matchCopies) cannotVote(node string) bool {
 	return m.getReplica(node).Trust == record.TrustNone
 }
 
+// isCopying reports whether node is a replacement that is not known to have reconciled the match.
+func (m *matchCopies) isCopying(node string) bool {
+	return slices.Contains(m.AddedArchives, node) && m.getReplica(node).Trust != record.TrustFull
+}
+
 // isComplete reports whether node is known to hold every frame that was saved when the holders answered.
 func (m *matchCopies) isComplete(node string) bool {
 	replica := m.getReplica(node)
@@ -99,6 +104,13 @@ func (p *planner) isHealthy(node cluster.NodeStatus) bool {
 	return node.IsAvailable() && node.Ready && !p.decommissioning[node.ID] && node.SlowLagMillis == 0
 }
 
+// hasStorageError reports whether node runs, and says that it cannot store frames.
+func (p *planner) hasStorageError(node string) bool {
+	return slices.ContainsFunc(p.archives, func(status cluster.NodeStatus) bool {
+		return status.ID == node && status.Live && status.Load.Archive != nil && status.Load.Archive.Error != ""
+	})
+}
+
 // planReplicaSet returns a later version if the set must change. slowVoter, unless it is empty, is
 // replaced like a node that is being decommissioned. The error says why a node cannot leave now.
 func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.ReplicaSet, error) {
@@ -113,8 +125,11 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 		// A slow node is replaced without them too, if its own copy suffices for that.
 		isSettled := len(next.AddedArchives) == 0
 		othersVote := !slices.ContainsFunc(removeNode(m.Archives, node), m.cannotVote)
-		if p.removed[node] || p.decommissioning[node] && isSettled && othersVote {
+		isUnfinished := slices.Equal(next.AddedArchives, []string{node})
+		if p.removed[node] || p.decommissioning[node] && (isSettled || isUnfinished) && othersVote {
 			err = cmp.Or(err, p.assignVoter(&next, index, nil))
+		} else if isUnfinished && othersVote && p.hasStorageError(node) {
+			err = cmp.Or(err, p.assignVoter(&next, index, m.ListStoringNodes()))
 		} else if node == slowVoter && isSettled && (othersVote || m.getReplica(node).Trust == record.TrustFull) {
 			// A match never returns to a node for speed, so these moves cannot loop.
 			err = cmp.Or(err, p.assignVoter(&next, index, m.ListStoringNodes()))
@@ -130,7 +145,8 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 			version, predecessor := m.AddedVersions[node], m.Predecessors[node]
 			if index := slices.Index(next.Archives, node); !slices.Contains(m.Archives, node) {
 				version, predecessor = next.Version, ""
-				if index < len(m.Archives) {
+				// An unfinished replacement lacks the votes of its own predecessor, so it cannot answer for them.
+				if index < len(m.Archives) && !m.isCopying(m.Archives[index]) {
 					predecessor = m.Archives[index]
 				}
 			}
@@ -148,7 +164,7 @@ func (p *planner) advanceReplacements(m *matchCopies) cluster.ReplicaSet {
 	next := m.ReplicaSet
 	next.Archives = slices.Clone(next.Archives)
 	next.AddedArchives = slices.DeleteFunc(slices.Clone(next.AddedArchives), func(node string) bool {
-		return m.getReplica(node).Trust == record.TrustFull
+		return !m.isCopying(node)
 	})
 	if m.countComplete(m.Archives) == nodeapi.ReplicaCount {
 		next.RetiringArchives, next.RetiredArchives = nil, slices.Concat(m.RetiredArchives, m.RetiringArchives)

@@ -104,3 +104,33 @@ func TestRemovalNeedsTwoCopiesWithoutAKnownLoss(t *testing.T) {
 		}
 	}
 }
+
+// The new node has no predecessor, because the unfinished one lacks the votes of "a".
+func TestReplacementThatCannotFinishIsReplaced(t *testing.T) {
+	moving := cluster.ReplicaSet{
+		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1,
+		AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
+	}
+	const moved, unchanged = "[e b c] [a d] map[]", "[d b c] [a] map[d:a]"
+	for name, test := range map[string]struct{ decommissioning, full, answers, expected string }{
+		"decommissioned":   {"d", "", "a:full:9 b:full:9 c:full:9 d:none:1", moved},
+		"full":             {"", "d", "a:full:9 b:full:9 c:full:9 d:none:1", moved},
+		"still copying":    {"", "", "a:full:9 b:full:9 c:full:9 d:none:1", unchanged},
+		"other voter down": {"d", "d", "a:full:9 b:full:9 d:none:1", unchanged},
+		"all full":         {"", "de", "a:full:9 b:full:9 c:full:9 d:none:1", unchanged},
+	} {
+		p := planner{decommissioning: map[string]bool{"a": true, test.decommissioning: true}}
+		p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
+		for _, id := range []string{"e", "a", "b", "c", "d"} {
+			node := cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: !strings.Contains(test.full, id)}
+			if !node.Ready {
+				node.Load.Archive = &cluster.ArchiveHealth{Error: "disk is full"}
+			}
+			p.archives = append(p.archives, node)
+		}
+		next, _ := p.planReplicaSet(newTestCopies("m", moving, test.answers), "")
+		if actual := fmt.Sprint(next.Archives, next.RetiringArchives, next.Predecessors); actual != test.expected {
+			t.Errorf("%s: voters, retiring nodes and predecessors are %s; expected %s", name, actual, test.expected)
+		}
+	}
+}

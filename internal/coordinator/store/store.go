@@ -55,7 +55,7 @@ type Match struct {
 	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
 	// after it was abandoned, or its record was imported.
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
-	// RevokedEnd is the EndedAt of the last interruption from which the encoder returned in the same epoch.
+	// RevokedEnd is the EndedAt of the last interruption after which the match became live again.
 	RevokedEnd time.Time `json:"revoked_end,omitzero"`
 	// EndCorrection is set if the end was in the future of a reliable clock. Only retention uses it.
 	EndCorrection EndCorrection `json:"end_correction,omitzero"`
