@@ -126,12 +126,12 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 		isSettled := len(next.AddedArchives) == 0
 		othersVote := !slices.ContainsFunc(removeNode(m.Archives, node), m.cannotVote)
 		isUnfinished := slices.Equal(next.AddedArchives, []string{node})
-		if p.removed[node] || p.decommissioning[node] && (isSettled || isUnfinished) && othersVote {
+		switch {
+		case p.removed[node] || p.decommissioning[node] && (isSettled || isUnfinished) && othersVote:
 			err = cmp.Or(err, p.assignVoter(&next, index, nil))
-		} else if isUnfinished && othersVote && p.hasStorageError(node) {
-			err = cmp.Or(err, p.assignVoter(&next, index, m.ListStoringNodes()))
-		} else if node == slowVoter && isSettled && (othersVote || m.getReplica(node).Trust == record.TrustFull) {
-			// A match never returns to a node for speed, so these moves cannot loop.
+		case isUnfinished && othersVote && p.hasStorageError(node),
+			node == slowVoter && isSettled && (othersVote || m.getReplica(node).Trust == record.TrustFull):
+			// A match never returns to a node for speed or space, so these moves cannot loop.
 			err = cmp.Or(err, p.assignVoter(&next, index, m.ListStoringNodes()))
 		}
 	}
