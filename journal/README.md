@@ -383,6 +383,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP49: Waiting viewers missed the first GOP of a live pipe](bp49-first-gop-of-a-pipe.md)
 - [BP50: A signal between two epochs left the match open](bp50-signal-between-epochs.md)
 - [BP51: Two relays that returned in turn let a minority lower the bitrate](bp51-two-relays-return-briefly.md)
+- [BP52: A fast pipe with a slow start got a false age](bp52-fast-pipe-gets-false-age.md)
 
 ## Bugs: tests
 

@@ -4,7 +4,7 @@
 
 **Cause.** The names were compared, but the matrices `bt470bg` and `smpte170m` are equal, as are the transfer functions `smpte170m` and `bt709`.
 
-**Fix.** Equivalent names count as one.
+**Fix.** Equivalent names count as one. An H.264 or AV1 epoch without a color space, such as the synthetic encoder's, contradicts no other.
 
 **Test.** `TestMP4AcceptsAnotherNameOfItsColorSpace` failed before the fix.
 

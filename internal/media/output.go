@@ -109,7 +109,9 @@ func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.F
 // CheckSameDisplay returns an error unless the epoch with config can continue an MP4 track that began with first.
 func CheckSameDisplay(first, config protocol.StreamConfig) error {
 	// Players take the colors from the track if the bitstream has none, and Chromium always does so for VP9.
-	if config.Display == first.Display && codec.Color(config.ColorSpace).Normalize() == codec.Color(first.ColorSpace).Normalize() {
+	firstColor, color := codec.Color(first.ColorSpace).Normalize(), codec.Color(config.ColorSpace).Normalize()
+	isUnspecified := (firstColor == codec.Color{} || color == codec.Color{}) && codec.FindName(config.Codec) != codec.VP9
+	if config.Display == first.Display && (color == firstColor || isUnspecified) {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeBadRequest,

@@ -127,6 +127,9 @@ func TestMP4AcceptsAnotherNameOfItsColorSpace(t *testing.T) {
 	first := protocol.StreamConfig{ColorSpace: protocol.ColorSpace{Matrix: "bt470bg", Transfer: "bt709"}}
 	second := protocol.StreamConfig{ColorSpace: protocol.ColorSpace{Matrix: "smpte170m", Transfer: "smpte170m"}}
 	testenv.RequireNoError(t, CheckSameDisplay(first, second))
+	testenv.RequireNoError(t, CheckSameDisplay(protocol.StreamConfig{}, second))
+	testenv.RequireNoError(t, CheckSameDisplay(first, protocol.StreamConfig{}))
+	testenv.RequireErrorContains(t, CheckSameDisplay(first, protocol.StreamConfig{Codec: "vp09.00.10.08"}), "color space")
 	second.ColorSpace.Matrix = "bt709"
 	testenv.RequireErrorContains(t, CheckSameDisplay(first, second), "color space")
 }

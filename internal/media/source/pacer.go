@@ -37,6 +37,8 @@ type pacer struct {
 	firstArrival time.Duration
 	isLive       bool
 	isRecording  bool // final
+	// isProvisional is true while isLive rests on the short windows of the startup.
+	isProvisional bool
 	// burstDuration is how much video a live source regularly delivers at once.
 	burstDuration time.Duration
 }
@@ -49,6 +51,9 @@ type arrivalWindow struct {
 
 func (p *pacer) observeArrival(now, timestamp time.Duration) {
 	offset, duration := now-timestamp, windowDuration
+	if p.isProvisional && offset < p.sendOffset-maxCountedWait { // a recording has sped up
+		p.isLive, p.isProvisional = false, false
+	}
 	if !p.isLive && now-p.firstArrival < startupDuration {
 		duration = startupWindowDuration
 	}
@@ -62,6 +67,7 @@ func (p *pacer) observeArrival(now, timestamp time.Duration) {
 	if !p.isRecording && p.isSteady() {
 		// The delay that every window needed evens out regular bursts, and ignores a single stall.
 		p.isLive, p.sendOffset, p.burstDuration = true, math.MaxInt64, math.MaxInt64
+		p.isProvisional = now-p.windows[0].startTime < windowCount*windowDuration
 		for _, window := range p.windows {
 			p.sendOffset = min(p.sendOffset, window.maxOffset)
 			p.burstDuration = min(p.burstDuration, window.maxOffset-window.minOffset)

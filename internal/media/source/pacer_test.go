@@ -179,3 +179,17 @@ func TestFirstFrameOfALiveSourceIsSentWhileItIsFresh(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordingThatStartsInRealTimeGetsNoLastingAge(t *testing.T) {
+	const slowDuration = 600 * time.Millisecond
+	for _, speed := range []time.Duration{2, 1000} {
+		sent, _ := publishPipe(t, func(at time.Duration) time.Duration { return min(at, slowDuration+(at-slowDuration)/speed) })
+		sent = sent[2*time.Second/frameInterval:]
+		for _, frame := range sent {
+			if frame.captureTime != frame.sendTime || frame.sendTime-sent[0].sendTime != frame.timestamp-sent[0].timestamp {
+				t.Errorf("at %d times real time, frame %+v is old or not in real time", speed, frame)
+				break
+			}
+		}
+	}
+}
