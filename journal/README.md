@@ -270,6 +270,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA95: Matches that Firefox published had wrong colors](wa95-firefox-publisher-colors.md)
 - [WA96: A still picture before bursts stretched a recording](wa96-still-start-stretches-bursts.md)
 - [WA97: Two names of one color space prevented an MP4 file](wa97-equivalent-color-spaces.md)
+- [WA98 (open): A stopped clock changes the duration of an irregular input](wa98-stopped-clock-with-bursts.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -328,6 +329,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
 - [HG62: A CDN's own error ended a replay](hg62-error-page-of-a-cdn.md)
+- [HG63: The browser's replay stayed on a CDN with a truncated segment](hg63-truncated-segment-of-a-cdn.md)
 - [HG54: A node without its segment directory stayed ready](hg54-removed-segment-directory.md)
 - [HG55: A full disk and a distant node stopped live playlists](hg55-lagging-node-stops-playlist.md)
 - [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)

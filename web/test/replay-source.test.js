@@ -37,7 +37,7 @@ function encodeSegment(second) {
     encodeBox('tfdt', encodeIntegers(0, second * SECOND)), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
 }
 
-/** Each key of `indexes` is the host of a relay. The test may change the result's `indexes` and `downHosts`. */
+/** Each key of `indexes` is the host of a relay. The test may set the result's `indexes`, `downHosts` and `truncatingHost`. */
 function startReplay(t, indexes) {
   const replay = { ...installFakeClock(t), indexes, downHosts: [], requestedHosts: new Set(), seconds: [], error: undefined };
   t.mock.method(globalThis, 'fetch', async (url) => {
@@ -47,7 +47,8 @@ function startReplay(t, indexes) {
     if (host === 'coordinator') return Response.json({ incarnation: 'a', urls: Object.keys(indexes).map((relay) => `http://${relay}/`) });
     const index = replay.indexes[host];
     const segments = index.segments.slice(Number(searchParams.get('after') || -1) + 1);
-    const response = pathname === '/index.json' ? Response.json({ ...index, segments }) : new Response(encodeSegment(Number(pathname.slice(1))));
+    const response = pathname === '/index.json' ? Response.json({ ...index, segments }) : new Response(
+      host === replay.truncatingHost ? new Uint8Array(8) : encodeSegment(Number(pathname.slice(1))));
     return Object.defineProperty(response, 'url', { value: url });
   });
   replay.source = new ReplaySource({ coordinators: ['http://coordinator'], match: 'final' }, {
@@ -176,4 +177,12 @@ test('an encoder that fails and returns between two polls starts no second polle
   const initialCount = fetch.mock.callCount();
   await replay.advanceTime(10_000);
   assert.equal(fetch.mock.calls.slice(initialCount).filter((call) => String(call.arguments[0]).includes('index.json')).length, 10);
+});
+
+test('a CDN that truncates segments is left', async (t) => {
+  const index = createIndex(3, { complete: true });
+  const replay = startReplay(t, { cdn: index, relay: index });
+  replay.truncatingHost = 'cdn';
+  await replay.waitForEnd();
+  assert.deepEqual(replay.seconds, [0, 1, 2]);
 });

@@ -27,11 +27,13 @@ export class RecordingClient {
   }
 
   /**
-   * Returns a whole resource, so that no connection stays occupied while playback is paused.
-   * @param {string} name @param {AbortSignal} signal
+   * Reads a whole resource, so that no connection stays occupied while playback is paused.
+   * @template Result
+   * @param {string} name @param {(body: ArrayBuffer) => Result} parseBody Its error is a failure of that server.
+   * @param {AbortSignal} signal
    */
-  fetchResource(name, signal) {
-    return this.#sendRequest(name, readBody, signal);
+  fetchResource(name, parseBody, signal) {
+    return this.#sendRequest(name, async (response) => parseBody(await readBody(response)), signal);
   }
 
   /**

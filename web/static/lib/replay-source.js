@@ -233,7 +233,7 @@ export class ReplaySource {
 
   /** @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal */
   async #fetchFrames({ name, epoch, lost }, signal) {
-    return lost ? [] : parseFragment(await this.#recording.fetchResource(name, signal), this.#getConfig(epoch));
+    return lost ? [] : this.#recording.fetchResource(name, (body) => parseFragment(body, this.#getConfig(epoch)), signal);
   }
 
   /** @param {number} epoch */
