@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,8 +32,17 @@ func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
 		authority := testenv.Must(os.ReadFile(filepath.Join(f.directory, CAFile)))(t)
 		chain := append(createKeyPair(), authority...)
 		truncated := bytes.Clone(chain[:len(chain)-200])
-		if !isReloaded(createKeyPair()) || isReloaded(expired) || isReloaded(truncated) || !isReloaded(chain) {
-			t.Error("expected the valid certificates to be reloaded, and neither the expired nor the truncated one")
+		lines := bytes.SplitAfter(chain, []byte("\n"))
+		damaged := bytes.Join(slices.Delete(lines, len(lines)-5, len(lines)-4), nil)
+		for name, content := range map[string][]byte{
+			"expired": expired, "truncated": truncated, "damaged issuer": damaged, "expired issuer": append(createKeyPair(), expired...),
+		} {
+			if !isReloaded(createKeyPair()) || isReloaded(content) {
+				t.Errorf("%s: expected only the valid certificate before it to be reloaded", name)
+			}
+		}
+		if !isReloaded(chain) || !isReloaded(append(chain, expired...)) {
+			t.Error("a chain whose first two certificates are valid was not reloaded")
 		}
 	})
 }

@@ -85,10 +85,10 @@ func readPrivateKey[T any](path string) (T, error) {
 }
 
 func readCertificate(path string) (*x509.Certificate, error) {
-	return readPEM[*x509.Certificate](path, certificateBlock, func(der []byte) (any, error) {
-		return x509.ParseCertificate(der)
-	})
+	return readPEM[*x509.Certificate](path, certificateBlock, parseCertificate)
 }
+
+func parseCertificate(der []byte) (any, error) { return x509.ParseCertificate(der) }
 
 // writePEM replaces path atomically, so that a running node never reads a partial
 // file. A file with a private key is readable only by its owner.

@@ -114,7 +114,7 @@ func (s *Security) loadAssignmentKeys(role cluster.Role) (err error) {
 
 func parseKeyPair(contents [][]byte) (*tls.Certificate, error) {
 	// X509KeyPair skips a damaged block of the chain.
-	if _, err := parsePEM[[]byte](contents[0], certificateBlock, func(der []byte) (any, error) { return der, nil }); err != nil {
+	if _, err := parsePEM[*x509.Certificate](contents[0], certificateBlock, parseCertificate); err != nil {
 		return nil, err
 	}
 	certificate, err := tls.X509KeyPair(contents[0], contents[1])
@@ -127,10 +127,22 @@ func parseCurrentKeyPair(contents [][]byte) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if leaf, now := certificate.Leaf, time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-		return nil, fmt.Errorf("certificate is valid only from %v to %v", leaf.NotBefore, leaf.NotAfter)
+	if start, end := getValidityPeriod(certificate); time.Now().Before(start) || time.Now().After(end) {
+		return nil, fmt.Errorf("the certificate and its issuer are valid only from %v to %v", start, end)
 	}
 	return certificate, nil
+}
+
+// getValidityPeriod covers the leaf and the next certificate of a chain from parseKeyPair.
+// Later ones are often cross-signed roots, which most clients do not need.
+func getValidityPeriod(certificate *tls.Certificate) (start, end time.Time) {
+	start, end = certificate.Leaf.NotBefore, certificate.Leaf.NotAfter
+	if len(certificate.Certificate) > 1 {
+		issuer, _ := x509.ParseCertificate(certificate.Certificate[1]) // parseKeyPair has parsed it
+		start = slices.MaxFunc([]time.Time{start, issuer.NotBefore}, time.Time.Compare)
+		end = slices.MinFunc([]time.Time{end, issuer.NotAfter}, time.Time.Compare)
+	}
+	return start, end
 }
 
 // parseNodeCertificate rejects a certificate that the other nodes would reject.
@@ -179,6 +191,7 @@ func locateInternalFiles(directory string) Files {
 // CertificateExpiry returns the earliest expiry of the node certificate, its authority and
 // the public certificate. It requires credentials.
 func (s *Security) CertificateExpiry() time.Time {
-	node, public := s.nodeCertificate.get().Leaf.NotAfter, s.publicCertificate.get().Leaf.NotAfter
+	node := s.nodeCertificate.get().Leaf.NotAfter
+	_, public := getValidityPeriod(s.publicCertificate.get())
 	return slices.MinFunc([]time.Time{node, public, *s.authorityExpiry.Load()}, time.Time.Compare)
 }
