@@ -29,5 +29,11 @@ Viewers who connect in the next 10 s get it too, because their ticket may be old
 **Real processes.** Two relays served 30 viewers at 250 to 300 ms on kernel links, half of whom joined while relay 0 was down for 25 s. Relay 1 paused 7 s after that restart.
 One run had 5,186 `fast_frame_loss` without the message, and one run had none with it.
 
-**Cost.** Each distant viewer of the only relay requests one ticket when a second relay appears, and one every 32 s while its ticket has shrunk to one relay.
+**Near viewers and sites.** An independent model tester found two gaps in that fix. Viewers within 150 ms kept their ticket with one relay, and froze for 9 to 11 s
+when it fell silent, as in `3c65ee8`. They now renew it after the announcement, when their standby is due, and any viewer does so when it dials its only relay again because of silence.
+And a relay of another site suppressed the announcement, which now also follows a site's second relay.
+`viewer_single_relay_near.txt`, `viewer_single_relay_silent.txt` and `TestPeerIsAnnouncedWhenTheRelayStopsBeingAlone` failed before. The tester's scripts pass for Go viewers.
+Chromium's failover took 2.2 s instead of 10.2 when the second fault came 10 s after the restart, and 0.3 s in three runs with 15 s. A near viewer's standby can take 10 s to return.
+
+**Cost.** Each viewer of the only relay requests one ticket when a second relay appears, and one every 32 s while its ticket has shrunk to one relay.
 A failure in the few seconds that the new standby needs is a second simultaneous fault, as in BP3.

@@ -17,7 +17,8 @@ type WarmUp struct {
 	ByteCount int `json:"byte_count"`
 }
 
-// PeerAvailable tells a viewer that its relay is no longer the only usable one, so that it can have a standby again.
+// PeerAvailable tells a viewer that its relay is no longer the only usable one of its site or cluster,
+// so that it can have a standby again.
 type PeerAvailable struct{}
 
 func (*WarmUp) messageType() MessageType        { return TypeWarmUp }

@@ -116,7 +116,7 @@ func (g *Gateway) applyUpdate(update *snapshot.Update, currentAt time.Duration) 
 	g.latest.Store(&receivedSnapshot{
 		Snapshot: next, version: update.Version, receivedAt: clock.Now(), currentAt: currentAt, lists: lists,
 	})
-	if self := g.runtime.Self.ID; g.OnPeerAvailable != nil && previous != nil && !previous.HasUsablePeer(self) && next.HasUsablePeer(self) {
+	if g.OnPeerAvailable != nil && previous != nil && next.HasGainedPeer(&previous.Relays, g.runtime.Self) {
 		g.OnPeerAvailable()
 	}
 	return nil

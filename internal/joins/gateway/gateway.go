@@ -24,7 +24,7 @@ import (
 
 // Gateway is an http.Handler. It is safe for concurrent use.
 type Gateway struct {
-	// OnPeerAvailable, if it is set before FollowSnapshots, is called when this relay stops being the only usable one.
+	// OnPeerAvailable, if it is set before FollowSnapshots, is called when this relay stops being the only usable one of its site or cluster.
 	OnPeerAvailable func()
 
 	runtime        *node.Runtime

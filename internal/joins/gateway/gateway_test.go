@@ -211,10 +211,12 @@ func TestPeerIsAnnouncedWhenTheRelayStopsBeingAlone(t *testing.T) {
 	for index, step := range []struct {
 		usableIDs     string
 		expectedCount int
-	}{{"relay b", 0}, {"relay b c", 0}, {"relay", 0}, {"relay", 0}, {"relay c", 1}, {"relay b", 1}, {"", 1}, {"relay", 1}, {"relay b", 2}} {
+	}{{"relay b", 0}, {"relay b c", 0}, {"relay", 0}, {"relay", 0}, {"relay c", 1}, {"relay b", 1}, {"", 1}, {"relay", 1}, {"relay b", 2},
+		{"relay remote", 2}, {"relay b remote", 3}, {"relay", 3}, {"relay remote", 4}} {
 		update := &snapshot.Update{IsFull: true}
-		for _, id := range []string{"b", "c", "relay"} {
-			update.Members = append(update.Members, snapshot.Member{Node: cluster.Node{ID: id}})
+		for _, id := range []string{"b", "c", "relay", "remote"} {
+			site := map[string]string{"remote": "other"}[id]
+			update.Members = append(update.Members, snapshot.Member{Node: cluster.Node{ID: id, Site: site}})
 			update.Loads = append(update.Loads, snapshot.Load{Unusable: !slices.Contains(strings.Fields(step.usableIDs), id)})
 		}
 		testenv.RequireNoError(t, f.applyUpdate(update, clock.Now()))

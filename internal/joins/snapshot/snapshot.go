@@ -75,14 +75,21 @@ func (r *Relays) CountUsableRelays() (count int) {
 	return count
 }
 
-// HasUsablePeer reports whether tickets may list a relay other than relayID.
-func (r *Relays) HasUsablePeer(relayID string) bool {
+// HasGainedPeer reports whether tickets may list a relay besides self, and could not with previous.
+// That is judged for the site of self, and for the cluster.
+func (r *Relays) HasGainedPeer(previous *Relays, self cluster.Node) bool {
+	hadPeer, hadSitePeer := previous.findUsablePeers(self)
+	hasPeer, hasSitePeer := r.findUsablePeers(self)
+	return hasPeer && !hadPeer || hasSitePeer && !hadSitePeer
+}
+
+func (r *Relays) findUsablePeers(self cluster.Node) (hasPeer, hasSitePeer bool) {
 	for index, load := range r.Loads {
-		if !load.Unusable && r.Members[index].ID != relayID {
-			return true
+		if member := &r.Members[index]; !load.Unusable && member.ID != self.ID {
+			hasPeer, hasSitePeer = true, hasSitePeer || member.Site == self.Site
 		}
 	}
-	return false
+	return hasPeer, hasSitePeer
 }
 
 // ListReports returns the relays in the form that a topology.Placer takes.

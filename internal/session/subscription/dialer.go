@@ -59,8 +59,10 @@ type dialer struct {
 	// standbyBackoff.dueAt is transport.Never while no standby is planned.
 	standbyBackoff    backoff
 	hasPlannedStandby bool
-	// hadSecondCandidate is true once a ticket has listed several relays, or a relay has announced a peer.
+	// hadSecondCandidate is true once a ticket has listed several relays.
 	hadSecondCandidate bool
+	// expectsPeer is true from a PeerAvailable until a ticket lists several relays.
+	expectsPeer bool
 
 	isFull bool
 	// fullUntil delays dials after a full ticket. It is finite, because failover needs no coordinator.
@@ -88,6 +90,7 @@ func (s *Session) setCandidates(now time.Duration, ticket *protocol.Ticket) {
 	}
 	s.candidates, s.fullUntil, s.tickets.failureCount = candidates, 0, 0
 	s.hadSecondCandidate = s.hadSecondCandidate || len(candidates) > 1
+	s.expectsPeer = s.expectsPeer && len(candidates) <= 1
 	if ticket.Full && s.current == nil {
 		s.isFull, s.lastError = true, errServiceFull
 	}
@@ -119,7 +122,7 @@ func (s *Session) recordFailure(now time.Duration, endpoint protocol.Endpoint) {
 
 // recordAvailablePeer ends the backoffs that grew while there was no relay for a standby.
 func (s *Session) recordAvailablePeer(now time.Duration) {
-	s.hadSecondCandidate, s.standbyBackoff = true, backoff{dueAt: transport.Never}
+	s.expectsPeer, s.standbyBackoff = len(s.candidates) == 1, backoff{dueAt: transport.Never}
 	s.tickets.resetInterval(now)
 }
 
@@ -219,8 +222,9 @@ func (s *Session) dialIfDue(now time.Duration) {
 	// A ticket with one relay may be from a time when the others were down.
 	s.tickets.isNeeded = s.tickets.isNeeded || s.fault == faultState && len(s.candidates) == 1
 	// Only a new ticket gives a distant viewer its standby back when another relay has restarted.
-	needsStandby := isSettled && len(s.spares) == 0 && s.config.Timing.IsViewer && s.current.clock.MinRTT() > distantRoundTrip
-	if needsStandby && s.hadSecondCandidate && len(s.candidates) == 1 {
+	// After an announcement every viewer asks, when its standby is due, so that the audience does not ask at once.
+	lacksCandidate := isSettled && len(s.spares) == 0 && s.config.Timing.IsViewer && len(s.candidates) == 1
+	if lacksCandidate && (s.hadSecondCandidate && s.current.clock.MinRTT() > distantRoundTrip || s.expectsPeer && now >= s.standbyBackoff.dueAt) {
 		s.tickets.requestIfDue(now)
 	}
 	if s.tickets.takeRequest(now) {
@@ -269,7 +273,8 @@ func (s *Session) dialBestCandidate(now time.Duration) {
 	} else if exponent := retry.count + 1 - immediateDialCount; exponent >= 0 {
 		retry.dueAt = now + transport.GetBackoff(s.random, initialBackoff, s.config.Timing.MaxBackoff, exponent)
 	}
-	hasTriedAll := retry.count > 0 && retry.count%len(s.candidates) == 0
+	isOnlyRelaySilent := s.config.Timing.IsViewer && s.fault == faultSilence && len(s.candidates) == 1
+	hasTriedAll := isOnlyRelaySilent || retry.count > 0 && retry.count%len(s.candidates) == 0
 	s.tickets.isNeeded, s.standbyBackoff.dueAt = s.tickets.isNeeded || hasTriedAll, transport.Never
 	retry.count++
 }

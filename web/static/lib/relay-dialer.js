@@ -57,8 +57,10 @@ export class RelayDialer {
   /** Its `dueAt` is infinite while no standby is planned. */
   #standbyBackoff = { count: 0, dueAt: Infinity };
   #hasPlannedStandby = false;
-  /** True once a ticket has listed several relays, or a relay has announced a peer. */
+  /** True once a ticket has listed several relays. */
   #hadSecondCandidate = false;
+  /** True from a PeerAvailable until a ticket lists several relays. */
+  #expectsPeer = false;
   /** Delays dials after a full ticket. It is finite, because failover needs no coordinator. */
   #fullUntil = 0;
 
@@ -71,6 +73,7 @@ export class RelayDialer {
   setCandidates(endpoints) {
     this.#candidates = endpoints.map((endpoint) => ({ endpoint, failedAt: this.#findCandidate(endpoint)?.failedAt ?? -Infinity }));
     this.#hadSecondCandidate ||= endpoints.length > 1;
+    this.#expectsPeer &&= endpoints.length <= 1;
     this.#fullUntil = 0;
     this.tickets.recordSuccess();
   }
@@ -93,7 +96,7 @@ export class RelayDialer {
 
   /** Ends the backoffs that grew while there was no relay for a standby. @param {number} now */
   recordAvailablePeer(now) {
-    this.#hadSecondCandidate = true;
+    this.#expectsPeer = this.#candidates.length === 1;
     this.#standbyBackoff = { count: 0, dueAt: Infinity };
     this.tickets.resetInterval(now);
   }
@@ -119,24 +122,31 @@ export class RelayDialer {
   /** Returns the endpoint to dial now: by the ticket's order, and then the one that failed longest ago. @param {number} now */
   takeEndpoint(now) {
     this.#updateBackoffs(now);
-    // A ticket with one relay may be from a time when the others were down.
-    this.tickets.isNeeded ||= this.#connections.fault === 'state' && this.#candidates.length === 1;
-    // Only a new ticket gives a distant viewer its standby back when another relay has restarted.
-    const { current, spares, fault } = this.#connections;
+    if (this.#candidates.length === 1) this.#renewSingleRelayTicket(now);
+    const { fault } = this.#connections;
     const hasFault = fault !== 'none';
-    const needsStandby = !hasFault && current?.accepted && spares.length === 0 && current.isDistant;
-    if (needsStandby && this.#hadSecondCandidate && this.#candidates.length === 1) this.tickets.requestIfDue(now);
     if (now < this.#getDialTime()) return undefined;
     const retry = hasFault ? this.#faultBackoff : this.#standbyBackoff;
     const exponent = retry.count + 1 - IMMEDIATE_DIAL_COUNT;
     if (hasFault && exponent >= 0) retry.dueAt = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, exponent);
-    this.tickets.isNeeded ||= retry.count > 0 && retry.count % this.#candidates.length === 0;
+    const isOnlyRelaySilent = fault === 'silence' && this.#candidates.length === 1;
+    this.tickets.isNeeded ||= isOnlyRelaySilent || retry.count > 0 && retry.count % this.#candidates.length === 0;
     this.#standbyBackoff.dueAt = Infinity;
     retry.count++;
     return this.#candidates
       .filter(({ endpoint }) => now >= this.#getAvailableTime(endpoint))
       .reduce((best, candidate) => (this.#getFailureTime(candidate) < this.#getFailureTime(best) ? candidate : best))
       .endpoint;
+  }
+
+  /** A ticket with one relay may be from a time when the others were down. @param {number} now */
+  #renewSingleRelayTicket(now) {
+    const { current, spares, fault } = this.#connections;
+    this.tickets.isNeeded ||= fault === 'state';
+    if (fault !== 'none' || !current?.accepted || spares.length > 0) return;
+    // Only a new ticket gives a distant viewer its standby back when another relay has restarted.
+    // After an announcement every viewer asks, when its standby is due, so that the audience does not ask at once.
+    if (this.#hadSecondCandidate && current.isDistant || this.#expectsPeer && now >= this.#standbyBackoff.dueAt) this.tickets.requestIfDue(now);
   }
 
   /**
