@@ -264,6 +264,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA84: An unconfirmed End made a relay serve a live match as finished](wa84-unconfirmed-end-completes-listing.md)
 - [WA85: `match.saved` counted too few missing frames](wa85-missing-frame-count.md)
 - [WA86: A stale origin's backlog ended a loss](wa86-stale-origin-bounds-loss.md)
+- [WA99 (open): A returning node can fill a listed gap of a live epoch](wa99-returning-node-fills-live-gap.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 - [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)

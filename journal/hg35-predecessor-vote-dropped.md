@@ -17,3 +17,14 @@ node votes; that was not measured.
 **Cost.** A fourth copy leaves the origin during a replacement. `slow_archives` saved every frame, with a p99 latency of 2.4 s.
 
 `TestKnownBugHG35CrashDuringTheSecondCopyOfAReplacementPausesSaving` holds that second copy, during which no frame is saved. It is expected to fail.
+
+## The second copy
+
+That copy had every frame that the replacement had missed during the first.
+
+**Fix.** After a first copy of over 250 ms, the replacement copies once more before it fences its predecessor. The origin sends it the later frames.
+
+**Test.** `TestReplacementCatchesUpBeforeItFencesItsPredecessor`. It failed without the fix. The tester's script was not rerun.
+
+**What remains.** Neither node votes while the frames in flight are copied. Voting right after the fence was not attempted, because the coordinators'
+plans take a node that has not reconciled for one that cannot vote.

@@ -12,3 +12,7 @@ An independent model tester found it, on the archive. Two nodes lost their disks
 also expect success, and now get `data_loss` for the frame after the last. That follows from [the rule for a lost tail](wa5-partial-old-disk.md).
 
 **Cost.** Replays of such an epoch may include unconfirmed frames. A limit that `3c65ee8` stored together with its loss record still applies.
+
+**Why that `data_loss` cannot be cleared.** In one execution the returned disk is intact, and the encoder stopped at frame 300. In another, that disk is a snapshot from
+frame 300, and the two lost disks confirmed frame 301 before their next heartbeat. Every surviving disk and the coordinators then hold the same bytes,
+but only the first replay is complete. `TestKnownBugLD10ReturnedDiskWithEveryFrameLeavesDataLoss` is expected to fail.

@@ -12,5 +12,14 @@ repeat that check every 5 s. A deletion is confirmed only after two nodes have s
 
 **Rerun.** The script and its control pass.
 
-**Cost.** With two archive nodes down and no coordinator quorum, replays are `unavailable`. With two paused, each refresh takes 2 s. A relay
-that is cut off together with two nodes of a match still serves it if other archive nodes confirmed the deletion in their place.
+**Cost.** With two archive nodes down and no coordinator quorum, replays are `unavailable`. With two paused, each refresh takes 2 s.
+
+## Two nodes that missed the deletion
+
+Other archive nodes could confirm a deletion in place of two of the match's own. A relay that was cut off with those two still served it.
+
+**Fix.** A deletion is confirmed only once at most one holder lacks it. Removed nodes do not count.
+
+**Test.** `TestDeletionIsConfirmedOnlyWithTwoTombstones` now requires that, and failed without the fix. It replaces the expected failure.
+
+**Cost.** While two nodes of a match are down, its deletion takes effect but answers `unavailable`, however many other nodes run.

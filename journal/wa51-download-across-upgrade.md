@@ -10,5 +10,19 @@
 
 **Rerun.** 240 of 240 frames decode, and the control passes.
 
-**Cost.** Relays keep a second layout. One case remains: a download that is resumed from the unsigned path after the coordinators' upgrade.
-Its request has only an offset, so no server can tell which layout it began with. The upgrade steps say so.
+**Cost.** Relays keep a second layout.
+
+## The unsigned path
+
+A download that is resumed from the unsigned path gets a new URL token, and its request has only an offset.
+
+**Fix.** A match that had finished on `3c65ee8` keeps that layout for every URL. Its manifest has neither `archive_disks` nor a capture bound,
+and repair adds a bound at once to each such match that is unfinished.
+
+**Test.** `TestMatchThatFinishedOnAnEarlierReleaseKeepsItsMP4Layout`. It failed without the fix.
+
+**Rerun.** On real processes, the file of a finished match differed after a rolling upgrade from `3c65ee8` before the fix, and is identical after it.
+
+**What remains, and why no fix is possible.** A match that is unfinished during the upgrade has downloads of both layouts, because the old one cannot grow.
+Two requests with the same offset then need different bytes. Refusing both would stop every player that seeks.
+`TestKnownBugWA51DownloadOfAnUnfinishedMatchThatResumesWithANewURLIsCorrupt` is expected to fail.

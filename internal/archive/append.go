@@ -158,6 +158,8 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.Epoch
 		verdict, err = nodeapi.VerdictFrameConflict, nil
 	case errors.Is(err, store.ErrFinalGap):
 		verdict, err = nodeapi.VerdictFinalGap, nil
+	case errors.Is(err, store.ErrTooManyGaps):
+		verdict, err = nodeapi.VerdictTooManyGaps, nil
 	case errors.Is(err, store.ErrStartRequired):
 		verdict, err = nodeapi.VerdictCatchingUp, nil
 	}

@@ -61,3 +61,22 @@ func TestMatchWithManyGapsDoesNotStopRepair(t *testing.T) {
 		t.Errorf("repair made %d requests for %d ranges", count, rangeCount)
 	}
 }
+
+func TestPublisherIsRefusedAtTheLimitOfGaps(t *testing.T) {
+	const rangeCount = 50_000
+	c := startWithoutRepair(t, 1)
+	frames := make([]record.Record, rangeCount-1)
+	for index := range frames {
+		sequence := uint32(index+1)*archivetest.GOPFrameCount + 1
+		frames[index] = record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, sequence)}
+		frames[index].Payload = []byte{0}
+	}
+	for _, id := range []string{"a", "b"} {
+		testenv.RequireNoError(t, c.nodes[id].store.Merge(t.Context(), frames...))
+	}
+	c.cutPower("c")
+	last := frames[len(frames)-1].Sequence
+	w := c.openWriter(c.getMatch("m").Assignment, last).appendFrames(last+1, last+1)
+	saved := fmt.Sprintf("[{%d %d}]", last+1, last+1)
+	w.waitForState(saved).appendFrames(last+10, last+10).waitForState(saved + " bad_request")
+}

@@ -11,14 +11,15 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/knownbug"
+	"tuvalo.example/spectator/protocol"
 )
 
 // The unsigned path redirects to a URL token of 3c65ee8 before the upgrade, and to a current one after it.
-func TestKnownBugWA51DownloadThatResumesWithANewURLIsCorrupt(t *testing.T) {
-	c := startWithoutRepair(t, 1)
-	c.saveGOP(vp9Config, vp9Keyframe, []byte("delta frame"))
+func TestKnownBugWA51DownloadOfAnUnfinishedMatchThatResumesWithANewURLIsCorrupt(t *testing.T) {
+	c := startWithKeyframes(t)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Abandoned = protocol.MatchEnded, true })
 	downloadFile := func(claimed cluster.MatchRecord) []byte {
-		response := c.startRelayWithToken(c.getMatch("m"), claimed, time.Time{})("recording.mp4?from=10s")
+		response := c.startRelayWithToken(c.getMatch("m"), claimed, time.Time{})("recording.mp4")
 		if response.Code != http.StatusOK {
 			t.Fatalf("status %d: %s", response.Code, response.Body)
 		}

@@ -366,3 +366,27 @@ func TestMovieAcceptsARangeBetweenEpochs(t *testing.T) {
 	c.saveGOP(testConfig, []byte("frame"))
 	c.requireMovieError("?from=5s&to=6s", "VP8")
 }
+
+// The unsigned path redirects to a URL token of 3c65ee8 before the upgrade, and to a current one after it.
+func TestMatchThatFinishedOnAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
+	t.Parallel()
+	for name, wasSeenUnfinished := range map[string]bool{"finished_before": false, "finished_after": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			for _, node := range c.nodes {
+				node.isCutFromCatalog.Store(!wasSeenUnfinished)
+			}
+			c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now() })
+			c.storeKeyframes(1, 3, nodeIDs...)
+			if wasSeenUnfinished {
+				c.waitForSummary(func(held *record.Summary) bool { return len(held.Manifest.CaptureBounds) > 0 }, nodeIDs...)
+			}
+			c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 3})
+			earlierClaim := cluster.MatchRecord{Assignment: cluster.Assignment{Match: "m"}}
+			before := c.startRelayWithToken(c.getMatch("m"), earlierClaim, time.Time{})("recording.mp4").Body.Bytes()
+			if isEqual := bytes.Equal(before, c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)); isEqual == wasSeenUnfinished {
+				t.Errorf("the file has the layout of 3c65ee8: %t", isEqual)
+			}
+		})
+	}
+}

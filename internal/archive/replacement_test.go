@@ -212,3 +212,21 @@ func TestNodesTellAnOriginTheirLaterReplicaSet(t *testing.T) {
 		return nil
 	})
 }
+
+// Neither node votes between the fence and the end of the second copy.
+func TestReplacementCatchesUpBeforeItFencesItsPredecessor(t *testing.T) {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c.startNode("d", archivetest.NewDisk())
+	c.storeKeyframes(1, 3, nodeIDs...)
+	for _, id := range nodeIDs {
+		c.nodes[id].delay.Store(int64(400 * time.Millisecond)) // stands for a long copy
+	}
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReplicaSet = replacementSet })
+	c.nodes["d"].repairer.Request("m")
+	c.waitForSummary(func(held *record.Summary) bool { return !held.IsEmpty() }, "d")
+	c.storeKeyframes(4, 9, nodeIDs...)
+	c.waitForSummary(func(held *record.Summary) bool { return held.Manifest.Version == 1 }, "a")
+	if held := testenv.Must(c.nodes["d"].store.GetSummary("m"))(t); held.GetLastFrame().Sequence != 9 {
+		t.Errorf("d has frames up to %d at the fence; expected 9", held.GetLastFrame().Sequence)
+	}
+}

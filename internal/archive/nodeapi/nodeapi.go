@@ -88,6 +88,8 @@ const (
 	VerdictFrameConflict
 	// VerdictFinalGap says that the frame is among record.EpochSummary.FencedFrames.
 	VerdictFinalGap
+	// VerdictTooManyGaps says that the frame would exceed record.MaxRangeCount.
+	VerdictTooManyGaps
 )
 
 // ReplicaQuery asks what a node holds of a match.

@@ -25,12 +25,16 @@ type CaptureBound struct {
 func (m *Manifest) AddCaptureBound(last protocol.FrameID, now time.Time) {
 	latest := m.getLatestCaptureBound()
 	dueAt := time.Unix(max(latest.UnixTime, m.StartedAt.Unix()), 0).Add(captureBoundInterval)
-	if m.StartedAt.IsZero() || now.Before(dueAt) || last.Compare(latest.Frame) <= 0 {
+	if m.StartedAt.IsZero() || now.Before(dueAt) && !m.IsOfEarlierRelease() || last.Compare(latest.Frame) <= 0 {
 		return
 	}
 	kept := m.CaptureBounds[max(len(m.CaptureBounds)+1-maxCaptureBoundCount, 0):]
 	m.CaptureBounds = append(slices.Clip(kept), CaptureBound{last, now.Unix() + 1})
 }
+
+// IsOfEarlierRelease reports whether the match neither began nor was seen unfinished after release 3c65ee8.
+// The first sweep that finds it unfinished makes this false for good, by adding a capture bound.
+func (m *Manifest) IsOfEarlierRelease() bool { return len(m.Disks) == 0 && len(m.CaptureBounds) == 0 }
 
 func (m *Manifest) getLatestCaptureBound() CaptureBound {
 	if len(m.CaptureBounds) == 0 {

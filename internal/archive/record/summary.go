@@ -241,6 +241,23 @@ func (s *Summary) Merge(other *Summary) {
 	}
 }
 
+// MaxRangeCount bounds the runs of consecutive frames that publishers may leave in one match.
+// It keeps a summary well within the size limit of a response.
+const MaxRangeCount = 50_000
+
+// ExceedsRangeLimit reports whether candidate is a frame that would begin a run beyond MaxRangeCount.
+func (s *Summary) ExceedsRangeLimit(candidate *Record) bool {
+	frames := s.GetEpoch(candidate.Epoch).Frames
+	if candidate.Type != TypeFrame || frames.Contains(candidate.Sequence-1) || frames.Contains(candidate.Sequence) {
+		return false
+	}
+	rangeCount := 0
+	for index := range s.Epochs {
+		rangeCount += len(s.Epochs[index].Frames)
+	}
+	return rangeCount >= MaxRangeCount
+}
+
 // EstimateSize approximates the length of the JSON encoding, which grows with every gap and epoch.
 func (s *Summary) EstimateSize() (byteCount int) {
 	const epochSize, rangeSize = 300, 30

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	// inFlightDelay lets a live match's frames that a peer has synced first arrive from
 	// the origin, so that they are not copied as well.
 	inFlightDelay = 100 * time.Millisecond
+	// After a copy of longCopyDuration, a replacement asks its peers again before it fences its predecessor.
+	longCopyDuration = 250 * time.Millisecond
 )
 
 var (
@@ -120,7 +123,13 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 	if err != nil {
 		return err
 	}
+	startedAt := time.Now()
 	union, err := r.mergePeers(ctx, match, trust, peers)
+	// Neither a replacement nor its predecessor votes during the copy after the fence, so that copy must be short.
+	if err == nil && trust == record.TrustNone && match.Predecessors[r.Node] != "" && time.Since(startedAt) > longCopyDuration {
+		peers = r.Peers.QueryReplicas(ctx, []cluster.MatchRecord{*match}, maps.Clone(r.skipped))[0]
+		union, err = r.mergePeers(ctx, match, trust, peers)
+	}
 	if errors.Is(err, errAbsentPeer) && trust == record.TrustVote && r.Store.HasResumed(match, &union) {
 		return errors.Join(err, r.Store.RestoreTrust(key, match.Version, &union))
 	} else if err != nil || union.Deleted || trust == record.TrustFull {

@@ -48,9 +48,10 @@ var (
 	ErrMoved    = errors.New("the node has left the replica set of the match")
 	ErrDiskFull = errors.New("the archive disk is full")
 	ErrClosed   = errors.New("the archive store is closed")
-	// ErrFrameConflict and ErrFinalGap refuse one frame, and leave its epoch open.
+	// ErrFrameConflict, ErrFinalGap and ErrTooManyGaps refuse one frame, and leave its epoch open.
 	ErrFrameConflict = errors.New("the node holds a different frame with that ID")
 	ErrFinalGap      = errors.New("the frame is in a gap of a match that has ended")
+	ErrTooManyGaps   = errors.New("the match has reached the limit of gaps")
 	// ErrStartRequired is no vote, but the record is durable.
 	ErrStartRequired = errors.New("the origin must repeat the start of the epoch")
 	ErrNotHeld       = errors.New("the frame is not on this node")

@@ -42,7 +42,7 @@ func (s *Store) NewSource() *Source {
 
 // Submit queues a record, and blocks while the queue is full. Unless it fails, onResult is called
 // once, in the order of submission: with nil when the record is durable, ErrFenced, ErrMoved,
-// ErrFrameConflict, ErrFinalGap, ErrStartRequired, or a disk error. onResult must not block.
+// ErrFrameConflict, ErrFinalGap, ErrTooManyGaps, ErrStartRequired, or a disk error. onResult must not block.
 func (s *Source) Submit(ctx context.Context, submitted *record.Record, onResult func(error)) error {
 	return s.store.enqueue(ctx, submission{record: *submitted, operation: operationVote, source: s, onResult: onResult})
 }
@@ -65,6 +65,9 @@ func (c *committer) checkVote(next *submission, summary *record.Summary) error {
 	}
 	if archives := summary.Manifest.Archives; len(archives) > 0 && !slices.Contains(archives, c.store.options.Node) {
 		return ErrMoved
+	}
+	if summary.ExceedsRangeLimit(&next.record) {
+		return ErrTooManyGaps
 	}
 	next.source.reportClaims(key.match, summary.Manifest.DiskClaims, isStart)
 	isBacklog := next.source.trackFreshFrames(key, &next.record)

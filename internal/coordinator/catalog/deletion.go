@@ -55,27 +55,37 @@ func (c *Catalog) listTombstoneNodes(match store.Match) (ids []string) {
 	return append(ids, others[:min(len(others), substituteCount)]...)
 }
 
-// storeTombstone fails if fewer than nodeapi.Quorum nodes store the tombstone.
+// storeTombstone fails if fewer than nodeapi.Quorum nodes store the tombstone. It also fails if
+// that many holders lack it, because relays replay a match from those without a coordinator.
 func (c *Catalog) storeTombstone(ctx context.Context, match store.Match) error {
 	nodes := c.listTombstoneNodes(match)
-	results := make(chan error, len(nodes))
+	results := make(chan nodeapi.Response[struct{}], len(nodes))
 	for _, node := range nodes {
 		go func() {
-			results <- c.Nodes.StoreTombstones(context.WithoutCancel(ctx), node, []cluster.MatchKey{match.Key()})
+			err := c.Nodes.StoreTombstones(context.WithoutCancel(ctx), node, []cluster.MatchKey{match.Key()})
+			results <- nodeapi.Response[struct{}]{Node: node, Err: err}
 		}()
 	}
 	var failures []error
 	storedCount := 0
+	unawareHolders := slices.DeleteFunc(match.ListHolders(), func(node string) bool { return !slices.Contains(nodes, node) })
 	for range nodes {
-		if err := <-results; err != nil {
-			failures = append(failures, err)
-		} else if storedCount++; storedCount == nodeapi.Quorum {
+		result := <-results
+		if result.Err != nil {
+			failures = append(failures, result.Err)
+			continue
+		}
+		unawareHolders = slices.DeleteFunc(unawareHolders, func(node string) bool { return node == result.Node })
+		if storedCount++; storedCount >= nodeapi.Quorum && len(unawareHolders) < nodeapi.Quorum {
 			break
 		}
 	}
 	if storedCount < min(nodeapi.Quorum, len(match.Archives)) {
 		return protocol.Errorf(protocol.CodeUnavailable, "%d archive nodes have stored the deletion of match %q, but %d must; repeat it (%v)",
 			storedCount, match.Match, nodeapi.Quorum, errors.Join(failures...))
+	} else if len(unawareHolders) >= nodeapi.Quorum {
+		return protocol.Errorf(protocol.CodeUnavailable, "archive nodes %v hold match %q and have not stored its deletion; start or remove them, and repeat it (%v)",
+			unawareHolders, match.Match, errors.Join(failures...))
 	}
 	return nil
 }

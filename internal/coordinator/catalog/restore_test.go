@@ -72,7 +72,9 @@ func TestDeletionIsConfirmedOnlyWithTwoTombstones(t *testing.T) {
 	f.requireImport("final live")
 	f.setDownNodes("a1", "a2", "a3")
 	testenv.RequireCode(t, f.DeleteMatch(t.Context(), f.findMatch(key)), protocol.CodeUnavailable)
-	f.setDownNodes("a1", "a2")
+	f.setDownNodes("a1", "a2") // a3 can take a tombstone, but a relay could still replay the match from these two
+	testenv.RequireCode(t, f.DeleteMatch(t.Context(), f.findMatch(key)), protocol.CodeUnavailable)
+	f.setDownNodes("a2")
 	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.findMatch(key)))
 	testenv.RequireNoError(t, f.Store.DeleteMatch(t.Context(), f.findMatch(key)))
 	f.setDownNodes("a0")

@@ -340,6 +340,9 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 	case verdict == nodeapi.VerdictFinalGap:
 		w.refusePublisher(protocol.Errorf(protocol.CodeMatchEnded,
 			"the match has ended without frame %d, so that frame can no longer be saved", subject.sequence))
+	case verdict == nodeapi.VerdictTooManyGaps:
+		w.refusePublisher(protocol.Errorf(protocol.CodeBadRequest,
+			"the match has reached the limit of %d gaps and epochs at frame %d; start another match", record.MaxRangeCount, subject.sequence))
 	case verdict == nodeapi.VerdictMoved && r.isPredecessor():
 		r.detach()
 		w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })

@@ -50,7 +50,7 @@ type movieFormat int
 const (
 	formatGrowing movieFormat = iota
 	formatWhole
-	// formatLeadingIndex is that of release 3c65ee8. Its URLs keep it, so that their downloads can be resumed.
+	// formatLeadingIndex is that of release 3c65ee8. Its URLs and finished matches keep it, so that their downloads can be resumed.
 	formatLeadingIndex
 )
 

@@ -146,7 +146,7 @@ func (e *exchange) serveMovie() error {
 				"which would corrupt a resumed download; end the match, or request the frames so far with to=%dus",
 			e.match, view.getFinalTimestamp().Microseconds())
 	}
-	digest, format := xxhash.New(), e.chooseMovieFormat(isWhole)
+	digest, format := xxhash.New(), e.chooseMovieFormat(view.listing, isWhole)
 	for _, segment := range segments {
 		_, _ = digest.WriteString(segment.Name) // a hash never fails
 	}
@@ -175,9 +175,11 @@ func (e *exchange) serveMovie() error {
 	return nil
 }
 
-func (e *exchange) chooseMovieFormat(isWhole bool) movieFormat {
+// chooseMovieFormat keeps the layout of release 3c65ee8 for its URLs, and for the matches that had finished on it.
+func (e *exchange) chooseMovieFormat(l *listing, isWhole bool) movieFormat {
+	hadFinishedEarlier := l.index.Complete && len(l.plan.match.Disks) == 0 && l.plan.union.Manifest.IsOfEarlierRelease()
 	switch {
-	case e.hasEarlierToken:
+	case e.hasEarlierToken || hadFinishedEarlier:
 		return formatLeadingIndex
 	case isWhole:
 		return formatWhole
