@@ -382,7 +382,11 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP45: Viewers that failed over counted twice for ten minutes](bp45-moved-viewers-counted-twice.md)
 - [BP46 (open): A snapshot of etcd brings removed archive nodes back](bp46-etcd-snapshot-forgets-removals.md)
 - [BP47: A relay that returned briefly let a minority lower the bitrate](bp47-brief-return-of-a-relay.md)
-- [BP48: Still pictures keep a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
+- [BP48: Still pictures kept a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
+- [BP2 (narrowed): frames arrive late on slow links](bp2-late-frames.md)
+- [BP30 (open): distant viewers with packet loss miss frames](bp30-distant-lossy-viewers.md)
+- [BP31 (open): a keyframe that takes 2 s on a fast link costs its GOP](bp31-keyframe-exceeds-link.md)
+- [BP53: one lost packet cost a nearby joiner its first GOP](bp53-joiner-with-packet-loss.md)
 - [BP49: Waiting viewers missed the first GOP of a live pipe](bp49-first-gop-of-a-pipe.md)
 - [BP50: A signal between two epochs left the match open](bp50-signal-between-epochs.md)
 - [BP51: Two relays that returned in turn let a minority lower the bitrate](bp51-two-relays-return-briefly.md)
@@ -396,7 +400,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T1: `TestBacklogCountsAMatchWhileItIsCopied` saw a backlog of 0](t1-repair-backlog.md)
 - [T1: Repeated runs of the real-time tests](t1-repeated-runs.md)
 - [T1: `TestBrowserReplayPages/Rewind` timed out](t1-rewind.md)
-- [T2 (open): the scheduler's properties fail beyond their default seeds](t2-scheduler-seeds.md)
+- [T2 (narrowed): the scheduler's properties fail beyond their default seeds](t2-scheduler-seeds.md)
+- [T3: the checker excused late frames of any age, and T9 (open)](t3-late-frame-exemptions.md)
 - [`TestOperatorSequences` missed reintroduced data-loss faults](t4-operator-sequences.md)
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
 - [T7: `TestFindEndedMatchesNeedsOneNodeAndSealsNothing` failed on busy cores](t7-find-ended-matches.md)

@@ -1,14 +1,18 @@
-# T2 (open): the scheduler's properties fail beyond their default seeds
+# T2 (narrowed): the scheduler's properties fail beyond their default seeds
 
-**Shown by** `TestKnownBugT2SchedulerPropertiesFailBeyondTheirDefaultSeeds`. At `-seeds 72`, seven simulated viewers have a violation.
+**Shown by** `TestKnownBugT2SchedulerPropertiesFailBeyondTheirDefaultSeeds`. The properties pass with `-seeds 36`. At `-seeds 72`, four simulated viewers
+have a violation, where seven had.
 
-**Cause.** Five are fast viewers with a round trip of 382 to 399 ms, behind a proxy, on a relay that runs only every 100 ms. The traces of two were read.
-The estimator trusts at most 100 ms of the handshake's round trip, so it counts the rest as transfer time, and takes a link of 13 Mbit/s for one of 0.4.
-The catch-up window follows that rate. Each correction takes 500 ms, and a base frame of the first GOP expires before the window covers the stream.
+| Cause | Fix | Effect in the model |
+|---|---|---|
+| The estimator trusts at most 100 ms of the handshake's round trip, and counted the rest as transfer time | Two samples of one write confirm it, except for 200 ms | Of 4,800 fast joiners beyond 340 ms on a relay that runs every 100 ms, 12 miss frames instead of 66 |
+| A round trip that is too short by a frame interval makes a link seem always busy, and the low rate then confirms that round trip | A larger write that takes no longer than the least sample bounds the transfer time | Of 6,000 viewers of narrow streams, 4 do not recover instead of 10 |
+| A child relay with a low estimate got one frame in each round trip, whose sample could not raise it. It stayed at a few frames a second | Its idle link gets up to 9,000 bytes | One failure of the recovery property less |
 
-One of the others gets a late frame at 13 kbit/s, and one still misses frames 25 s after its link has recovered. Their causes were not established.
+**Tests.** `TestDistantJoinersOfABusyRelayLoseNoFrame` and `TestChildRelayRecoversOnALongerRoute` failed without the fixes. The second rule has no test of its own,
+but without it `TestDeliveryRecoversFromArbitraryConditions` fails at its default seeds.
 
-**Attempt.** `maxInitialRoundTrip` was raised to 400 ms. That made frames late: 86 viewers of `TestOverstatedHandshakeMakesNoFrameLate` got one, and
-`TestPromisesHoldOnEveryScenarioLink` and `TestJoinersWithAStandbyHaveNoViolation` failed too. It was not kept.
+**What remains.** Three of the four are fast viewers at 382 to 399 ms on such a relay. The fourth gets a late frame at 13 kbit/s, where queued heartbeats count as distance.
 
-**Left to try.** A joiner could wait with its first keyframe's last chunk while the estimated round trip is far below the handshake's, because it is owed frames only from then on.
+**Attempts.** Trusting up to 200 ms of the handshake ended the failures of those 4,800 joiners. But 48 instead of 2 of 16,000 weak viewers with an overstated
+handshake then got a late frame. A limit of 400 ms had failed in the same way. Letting a joiner's first keyframe wait for a better estimate changed nothing.

@@ -30,6 +30,15 @@ const (
 	// to two periods. A period ends after burstTime of the stream, or after maxPeriodTime.
 	burstTime     = 500 * time.Millisecond
 	maxPeriodTime = 4 * time.Second
+	// A write is small below minSampleBytes or minSampleTime of the stream, as in a still picture. If it arrives
+	// within maxSmallWriteDelay of the round trip, it measures the jitter, and is only a lower bound of the rate.
+	minSampleBytes     = 256
+	minSampleTime      = 15 * time.Millisecond
+	maxSmallWriteDelay = 100 * time.Millisecond
+	// The rate is outdated after small writes for maxRateAge.
+	maxRateAge = 700 * time.Millisecond
+	// heartbeatBytes is what a heartbeat takes of the link. Acknowledgements do not count it.
+	heartbeatBytes = 52
 	// lowerBoundRatio of the expected rate is its lower bound.
 	lowerBoundRatio = 0.8
 
@@ -40,12 +49,16 @@ const (
 	// The handshake is only an upper bound of a round trip above maxInitialRoundTrip: it may
 	// have waited for a busy host, or behind an earlier connection's bytes.
 	maxInitialRoundTrip = 100 * time.Millisecond
+	// Two samples of one write confirm it except for pairTolerance, because a pause can compress them.
+	pairTolerance = 200 * time.Millisecond
+	// The durations of two samples of a link that keeps up may differ by sampleNoise without a cause.
+	sampleNoise = 10 * time.Millisecond
 )
 
 // roundTripSample is the time from a write to the arrival of its first byteCount bytes.
 type roundTripSample struct {
-	duration  time.Duration
-	byteCount int
+	duration, sendTime time.Duration
+	byteCount          int
 }
 
 // estimator models a connection's path as one first-in, first-out queue followed by a delay.
@@ -70,6 +83,11 @@ type estimator struct {
 	// extraMemory is added to rateMemory.
 	extraMemory time.Duration
 
+	// smallWriteTime is for how long only small writes have been acknowledged.
+	smallWriteTime time.Duration
+	// remeasureTime is when a sample last replaced an outdated rate.
+	remeasureTime time.Duration
+
 	sentBytes, ackedBytes uint64
 	// byteSum and busySeconds are exponentially decayed sums over the samples.
 	byteSum, busySeconds float64
@@ -92,6 +110,7 @@ func newEstimator(handshakeRoundTrip time.Duration) estimator {
 	return estimator{
 		rate: minByteRate, roundTrip: min(limit, maxInitialRoundTrip), roundTripLimit: limit,
 		least: roundTripSample{duration: protocol.MaxFrameAge}, leastTime: distantPast, lastArrival: distantPast,
+		remeasureTime: distantPast,
 	}
 }
 
@@ -107,6 +126,13 @@ func divideByRate(byteCount int, byteRate float64) time.Duration {
 func getRetention(timeConstant, elapsed time.Duration) float64 {
 	return float64(timeConstant) / float64(timeConstant+elapsed)
 }
+
+// getMinSampleSize returns the size in bytes from which a write measures the rate.
+func getMinSampleSize(streamRate float64) int {
+	return max(minSampleBytes, int(streamRate*minSampleTime.Seconds()))
+}
+
+func (e *estimator) isRateOutdated() bool { return e.smallWriteTime > maxRateAge }
 
 func (e *estimator) getLowerRate() float64 { return lowerBoundRatio * e.rate }
 
@@ -127,7 +153,13 @@ func (e *estimator) getFlightStart(now time.Duration) time.Duration {
 
 // predictArrival returns the arrival time of byteCount more bytes that are sent now, if the link has byteRate.
 func (e *estimator) predictArrival(now time.Duration, byteCount int, byteRate float64) time.Duration {
-	flightEnd := e.getFlightStart(now) + divideByRate(e.countBytesInFlight(), byteRate)
+	transferTime := divideByRate(e.countBytesInFlight(), byteRate)
+	flightEnd := e.getFlightStart(now) + transferTime
+	if e.ackedBytes > 0 {
+		// Heartbeats queue up behind a write that takes a narrow link seconds, and remain after its acknowledgement.
+		heartbeatTime := divideByRate(heartbeatBytes*e.log.countHeartbeats(now), max(byteRate, minByteRate))
+		flightEnd = max(flightEnd, e.lastArrival+transferTime+heartbeatTime)
+	}
 	return max(flightEnd, now+e.roundTrip) + divideByRate(byteCount, byteRate)
 }
 
@@ -163,9 +195,11 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 	readDelay := e.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
 	last, lastStart := e.log.findWrite(ack.ByteCount)
 	arrival := max(ack.ReceiveTime+e.clockOffset, last.sendTime)
-	previousArrival := min(max(e.lastArrival, arrival-protocol.MaxFrameAge), arrival)
-	sample := roundTripSample{arrival - last.sendTime, int(ack.ByteCount - lastStart)}
+	// Idle time counts for at most MaxFrameAge, but a transfer can take longer.
+	previousArrival := min(max(e.lastArrival, min(arrival-protocol.MaxFrameAge, e.getOldestSendTime(now))), arrival)
+	sample := roundTripSample{arrival - last.sendTime, last.sendTime, int(ack.ByteCount - lastStart)}
 	isUnqueued := lastStart == e.idleOffset && lastStart >= e.ackedBytes
+	e.compareWithLeast(sample, streamRate)
 	e.updateRoundTrip(now, sample, isUnqueued)
 
 	byteCount, busyTime := e.measureTransfer(ack.ByteCount, previousArrival, arrival)
@@ -177,11 +211,22 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 			delay, outage = 0, 0
 		}
 	}
+	minRate := minByteRate
+	if e.log.findLargestWrite(ack.ByteCount) < getMinSampleSize(streamRate) {
+		if e.smallWriteTime += arrival - previousArrival; sample.duration < e.roundTrip+maxSmallWriteDelay {
+			minRate = e.rate
+		}
+	} else {
+		if e.isRateOutdated() { // the link may have changed unnoticed, so only this sample counts
+			delay, outage, e.byteSum, e.busySeconds, e.remeasureTime = 0, 0, 0, 0, now
+		}
+		e.smallWriteTime = 0
+	}
 	elapsed := arrival - previousArrival - outage
 	flightTime = max(min(elapsed, arrival-e.getFlightStart(now)), 0)
 	retention := getRetention(rateMemory+e.extraMemory, elapsed)
 	e.byteSum, e.busySeconds = retention*e.byteSum+float64(byteCount), retention*e.busySeconds+(busyTime-outage).Seconds()
-	e.updateRates(now, ack.ByteCount, byteCount, streamRate)
+	e.updateRates(now, ack.ByteCount, byteCount, streamRate, minRate)
 
 	delay = min(max(delay, 0)+readDelay, maxSampleDelay)
 	e.jitter = delay + scaleDuration(e.jitter-delay, getRetention(jitterMemory, elapsed))
@@ -192,9 +237,9 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 }
 
 // updateRates derives the rates from the sums, to which a sample of byteCount bytes before endOffset was added.
-func (e *estimator) updateRates(now time.Duration, endOffset uint64, byteCount int, streamRate float64) {
+func (e *estimator) updateRates(now time.Duration, endOffset uint64, byteCount int, streamRate, minRate float64) {
 	gain := 1 + float64(byteCount)/min(doublingBytes, streamRate*doublingTime.Seconds())
-	e.rate = max(min(e.byteSum/(e.busySeconds+timingNoise.Seconds()), gain*max(e.rate, initialRateRatio*streamRate)), minByteRate)
+	e.rate = max(min(e.byteSum/(e.busySeconds+timingNoise.Seconds()), gain*max(e.rate, initialRateRatio*streamRate)), minRate)
 	e.sustainedRate, e.periodRate = min(e.sustainedRate, e.rate), min(e.periodRate, e.rate)
 	if float64(endOffset-e.periodOffset) > streamRate*burstTime.Seconds() || now-e.periodTime > maxPeriodTime {
 		e.sustainedRate, e.periodRate, e.periodOffset, e.periodTime = e.periodRate, e.rate, endOffset, now
@@ -232,12 +277,29 @@ func (e *estimator) measureTransfer(endOffset uint64, previousArrival, arrival t
 	return byteCount, busyTime
 }
 
+// compareWithLeast raises the round trip if a larger sample took little longer than the least one. That bounds the
+// transfer time without the rate, which is too low for as long as the round trip is.
+func (e *estimator) compareWithLeast(sample roundTripSample, streamRate float64) {
+	extraBytes, extraTime := sample.byteCount-e.least.byteCount, sample.duration-e.least.duration
+	getLowerBound := func(noise time.Duration) time.Duration {
+		transferTime := scaleDuration(max(extraTime, 0)+noise, float64(e.least.byteCount)/float64(extraBytes))
+		return min(e.least.duration-transferTime, e.roundTripLimit)
+	}
+	switch {
+	case e.ackedBytes == 0 || extraBytes <= 0:
+	case e.rate > lowerBoundRatio*streamRate && extraTime.Abs() < roundTripTolerance:
+		e.roundTrip = max(e.roundTrip, getLowerBound(sampleNoise))
+	case sample.sendTime == e.least.sendTime && extraBytes >= e.least.byteCount && e.least.byteCount >= minSampleBytes:
+		e.roundTrip = max(e.roundTrip, getLowerBound(0)-pairTolerance)
+	}
+}
+
 // updateRoundTrip accepts a longer route only from two writes on an idle link. Otherwise a
 // standing queue or a pause would count as distance.
 func (e *estimator) updateRoundTrip(now time.Duration, sample roundTripSample, isUnqueued bool) {
-	// A smaller write that waited in the queue may be shorter without showing the round trip.
+	// A smaller write that waited in the queue may be shorter without showing the round trip, unless it disproves the estimate.
 	if sample.duration < e.least.duration &&
-		(isUnqueued || sample.duration+divideByRate(e.least.byteCount-sample.byteCount, e.rate) < e.least.duration) {
+		(isUnqueued || sample.duration < e.roundTrip || sample.duration+divideByRate(e.least.byteCount-sample.byteCount, e.rate) < e.least.duration) {
 		e.least = sample
 	}
 	if sample.duration < e.roundTrip {

@@ -30,7 +30,7 @@ func (g generator) drawPauses(start time.Duration, count, maxGapMillis, maxMilli
 }
 
 // TestDelaysRarelyCauseViolations counts fast viewers that miss a frame and weak
-// ones that receive one late. Some draws cannot be told from a slow link, so most limits exceed 0.
+// ones that receive one late. A longer route can look like a slow link (T2), so its limit exceeds 0.
 func TestDelaysRarelyCauseViolations(t *testing.T) {
 	testenv.RequireLongTests(t)
 	const streamCount, viewerCount = 8, 100
@@ -40,17 +40,17 @@ func TestDelaysRarelyCauseViolations(t *testing.T) {
 		bitrateKbps, maxCount int
 		drawViewer            func(generator) conditions
 	}{
-		{"pauses during a join", 250, 3, func(g generator) conditions {
+		{"pauses during a join", 250, 0, func(g generator) conditions {
 			viewer := g.drawJitteryViewer()
 			viewer.readPauses = g.drawPauses(viewer.joinTime, 2, 250, 250)
 			return viewer
 		}},
-		{"repeated pauses", 250, 1, func(g generator) conditions {
+		{"repeated pauses", 250, 0, func(g generator) conditions {
 			viewer := g.drawJitteryViewer()
 			viewer.readPauses = g.drawPauses(g.drawMillis(4000, 6000), 4, 150, 500)
 			return viewer
 		}},
-		{"longer route", 250, 2, func(g generator) conditions {
+		{"longer route", 250, 1, func(g generator) conditions {
 			viewer := g.drawJitteryViewer()
 			viewer.extraDelay, viewer.extraDelayTime = g.drawMillis(0, 250), g.drawMillis(0, 5000)
 			return viewer
@@ -61,7 +61,7 @@ func TestDelaysRarelyCauseViolations(t *testing.T) {
 			useIdleDriver(&viewer)
 			return viewer
 		}},
-		{"lower rate and handshakes after an outage", 250, 3, func(g generator) conditions {
+		{"lower rate and handshakes after an outage", 250, 0, func(g generator) conditions {
 			viewer := g.drawNarrowPhone(false)
 			viewer.link.Steps[1].RateKbps, viewer.link.Steps[3].RateKbps = g.drawLogUniform(120, 140), g.drawLogUniform(90, 100)
 			viewer.jitter, viewer.uplinkJitter, viewer.driverTick = g.drawMillis(15, 40), g.drawMillis(15, 40), 35*millisecond

@@ -27,5 +27,13 @@ func TestKnownBugBP2FramesArriveLateBehindATokenBucket(t *testing.T) {
 			}
 		}
 	}
+	stream, g := recordStream(streamOptions{duration: 14 * time.Second}), generator{rand.New(rand.NewPCG(0, 0))}
+	for range 100 {
+		viewer := g.drawWeakResumer(stream)
+		viewer.obeysDeadlines = false
+		if violation := findStaleFrame(stream, &viewer, simulateViewer(stream, viewer)); violation != "" {
+			failures = append(failures, violation)
+		}
+	}
 	knownbug.Bug{ID: "BP2", Symptom: `^frame \d+ arrived at age `}.ExpectFailures(t, failures)
 }

@@ -25,6 +25,12 @@ const (
 	// That is also the time of a failover.
 	joinRoundTrips  = 2
 	burstRoundTrips = 5
+	// However short the round trip, one lost packet can cost a retransmission timeout and a larger margin.
+	minCachedSlack = 330 * time.Millisecond
+
+	// Any link carries a still picture in state full. After its end, margins apply for remeasureMarginTime,
+	// in which a slow link leaves that state.
+	remeasureMarginTime = 4 * time.Second
 
 	// When a token bucket is empty, its link is assumed to have at least minBucketRateRatio of the stream's rate.
 	minBucketRateRatio = 0.25
@@ -58,8 +64,8 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 		(frame.Kind == protocol.Keyframe || frame.Kind == protocol.T0 && !s.hasNewerKeyframe)
 	switch responseTime := link.getResponseTime(); {
 	case s.isJoining() && s.precedesWarmUp(frame):
-		slack = max(slack+joinRoundTrips*responseTime, burstRoundTrips*(responseTime+catchUpQueueTime))
-	case s.state == stateFull:
+		slack = max(slack+joinRoundTrips*responseTime, burstRoundTrips*(responseTime+catchUpQueueTime), minCachedSlack)
+	case s.state == stateFull && now-link.remeasureTime > remeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
 		return 0, byteRate
 	case s.state == stateProbing && s.started && s.slowTime > keepUpLag && link.getOldestSendTime(now) == now:

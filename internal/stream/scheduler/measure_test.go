@@ -24,12 +24,14 @@ func (r *receipt) isPresented(viewer *conditions) bool {
 	return r.getAge()+viewer.link.RTT/2 <= protocol.MaxFrameAge
 }
 
-// countLate counts the frames received after 2 s that scenarios/README.md does not excuse.
+// countLate counts the frames received after 2 s that scenarios/README.md does not excuse. For a viewer that
+// ignores Deadline, it omits those after a slowdown or a packet loss, or before the first acknowledgement (BP2).
 func (o *outcome) countLate(viewer *conditions) (count int) {
 	for _, frame := range o.receipts {
 		start := frame.CaptureTime - time.Second
-		isExcused := frame.beforeFirstAck || frame.lossTime >= start || viewer.link.HasSlowed(start, frame.arrivalTime)
-		if frame.getAge() > protocol.MaxFrameAge && !isExcused {
+		slowdownDelay := viewer.link.GetSlowdownDelay(start, frame.arrivalTime)
+		isExcused := !viewer.obeysDeadlines && (frame.beforeFirstAck || frame.lossTime >= start || slowdownDelay > 0)
+		if frame.getAge() > protocol.MaxFrameAge+slowdownDelay && !isExcused {
 			count++
 		}
 	}
@@ -48,6 +50,15 @@ func (o *outcome) countMissed(stream *recordedStream, viewer *conditions) int {
 		}
 	}
 	return count
+}
+
+// countMissedAtEnd counts those of the stream's last frameCount frames that the viewer did not receive.
+func (o *outcome) countMissedAtEnd(stream *recordedStream, frameCount int) int {
+	first := slices.IndexFunc(o.receipts, func(frame receipt) bool { return int(frame.Sequence) > len(stream.frames)-frameCount })
+	if first < 0 {
+		return frameCount
+	}
+	return frameCount - len(o.receipts[first:])
 }
 
 // groupResult sums the outcomes of one viewer group.

@@ -1,6 +1,10 @@
 package scheduler
 
-import "time"
+import (
+	"time"
+
+	"tuvalo.example/spectator/protocol"
+)
 
 // sendLogSize holds one second of writes at 30 frames per second.
 const sendLogSize = 32
@@ -17,7 +21,11 @@ type sendLog struct {
 	// startOffset is where the oldest write begins.
 	startOffset  uint64
 	head, length int
-	writes       [sendLogSize]write
+	// ackedSendTime is that of the write with the last acknowledged byte. heartbeatCount heartbeats
+	// lie between that write and the newest, whose sendTime is lastSendTime.
+	ackedSendTime, lastSendTime time.Duration
+	heartbeatCount              int
+	writes                      [sendLogSize]write
 }
 
 func (l *sendLog) getWrite(index int) *write { return &l.writes[uint(l.head+index)%sendLogSize] }
@@ -28,6 +36,7 @@ func (l *sendLog) appendWrite(now time.Duration, endOffset uint64) {
 	if l.length == 0 || l.length < sendLogSize && l.getWrite(l.length-1).sendTime != now {
 		l.getWrite(l.length).sendTime = now
 		l.length++
+		l.heartbeatCount, l.lastSendTime = l.countHeartbeats(now), now
 	}
 	l.getWrite(l.length - 1).endOffset = endOffset
 }
@@ -43,8 +52,27 @@ func (l *sendLog) findWrite(offset uint64) (found *write, startOffset uint64) {
 
 // removeWrites removes the writes that end at or before offset.
 func (l *sendLog) removeWrites(offset uint64) {
-	for l.length > 0 && l.getWrite(0).endOffset <= offset {
-		l.startOffset = l.getWrite(0).endOffset
+	for l.startOffset < offset {
+		oldest := l.getWrite(0)
+		l.heartbeatCount -= int((oldest.sendTime - l.ackedSendTime) / protocol.HeartbeatInterval)
+		if l.ackedSendTime = oldest.sendTime; oldest.endOffset > offset {
+			return
+		}
+		l.startOffset = oldest.endOffset
 		l.head, l.length = (l.head+1)%sendLogSize, l.length-1
 	}
+}
+
+// countHeartbeats returns how many heartbeats follow the last acknowledged byte, if the driver sends one in each idle interval.
+func (l *sendLog) countHeartbeats(now time.Duration) int {
+	return l.heartbeatCount + int((now-l.lastSendTime)/protocol.HeartbeatInterval)
+}
+
+// findLargestWrite returns the size in bytes of the largest write that begins before offset.
+func (l *sendLog) findLargestWrite(offset uint64) (byteCount int) {
+	for index, start := 0, l.startOffset; start < offset; index++ {
+		end := l.getWrite(index).endOffset
+		byteCount, start = max(byteCount, int(end-start)), end
+	}
+	return byteCount
 }

@@ -101,7 +101,7 @@ func (s *Subscriber) updateSlowTime(elapsed time.Duration) {
 		}
 		return
 	}
-	s.slowTime = max(s.slowTime-scaleDuration(elapsed, s.getRateRatio()), 0)
+	s.slowTime = max(s.slowTime-scaleDuration(elapsed, s.link.rate/s.streamRate), 0)
 	if s.slowTime == 0 && s.isMeasured() && !s.isJoining() && s.lag < keepUpLag {
 		s.state = stateFull
 	}

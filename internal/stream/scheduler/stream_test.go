@@ -44,8 +44,9 @@ type streamOptions struct {
 	sizeVariation    float64
 	// stalls delay the frames captured in them until their end, and holes lose them.
 	stalls, holes []interval
-	// stills truncate the frames captured in them to stillFrameSize.
-	stills []interval
+	// stills truncate the frames captured in them to stillBytes, by default stillFrameSize.
+	stills     []interval
+	stillBytes int
 }
 
 // recordedStream is every state of a ring during one match. Simulated viewers share it.
@@ -76,7 +77,7 @@ func recordStream(options streamOptions) *recordedStream {
 	for index := 0; synthetic.GetFrameTime(index) < options.duration; index++ {
 		encoded := encoder.Encode(synthetic.GetFrameTime(index))
 		if deferPast(encoded.CaptureTime, options.stills) != encoded.CaptureTime {
-			encoded.Payload = encoded.Payload[:stillFrameSize]
+			encoded.Payload = encoded.Payload[:min(cmp.Or(options.stillBytes, stillFrameSize), len(encoded.Payload))]
 		}
 		stream.frames = append(stream.frames, optimum.Frame{Kind: encoded.Kind, CapturedAt: encoded.CaptureTime, Size: len(encoded.Payload)})
 		if deferPast(encoded.CaptureTime, options.holes) != encoded.CaptureTime {

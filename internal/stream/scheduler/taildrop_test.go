@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,4 +55,23 @@ func TestNoFrameIsLateAtASlowReader(t *testing.T) {
 		viewer.tcp.BurstBytes, viewer.link.Queue, viewer.obeysDeadlines = 0, time.Minute, false
 		return viewer
 	}, findShapedViewerViolation)
+}
+
+// The queue holds less than minWindow. These viewers ignore Deadline, so the cached frames that follow the
+// first burst of their token bucket can be late (BP2), and only those captured after the join count.
+func TestNoFrameIsLateBehindTheQueueOfANarrowLink(t *testing.T) {
+	t.Parallel()
+	viewers := audience{streamOptions{duration: 12 * time.Second, bitrateKbps: 250}, 20, 40, func(g generator, stream *recordedStream) conditions {
+		viewer := g.drawShapedViewer(stream)
+		viewer.link = link.NewConstant(g.drawLogUniform(60, 90), millisecond, 200*millisecond)
+		viewer.disconnections, viewer.obeysDeadlines = nil, false
+		return viewer
+	}}
+	count := viewers.countViolations(t, func(stream *recordedStream, viewer *conditions, result *outcome) string {
+		result.receipts = slices.DeleteFunc(result.receipts, func(frame receipt) bool { return frame.CaptureTime < viewer.joinTime })
+		return findShapedViewerViolation(stream, viewer, result)
+	})
+	if count > 0 {
+		t.Errorf("%d viewers had a violation; expected 0", count)
+	}
 }

@@ -160,3 +160,17 @@ func TestCongestionControlRestartsAtItsIntervals(t *testing.T) {
 		}
 	}
 }
+
+// These viewers join when the cached keyframe is just young enough to be sent.
+func TestPacketLossCostsNearbyJoinersNoFrame(t *testing.T) {
+	t.Parallel()
+	joiners := audience{streamOptions{duration: 5 * time.Second}, 40, 150, func(g generator, _ *recordedStream) conditions {
+		profile := link.NewConstant(g.drawLogUniform(15_000, 40_000), g.drawMillis(10, 30), 150*millisecond)
+		viewer := g.drawStandbyViewer(profile, tcplink.Config{LossPercent: 1})
+		viewer.joinTime, viewer.obeysDeadlines = g.drawMillis(3400, 3750), true
+		return viewer
+	}}
+	if count := joiners.countViolations(t, findFastViewerViolation); count > 0 {
+		t.Errorf("%d viewers had a violation; expected 0", count)
+	}
+}

@@ -21,6 +21,8 @@ const (
 	// minWindow lets small chunks follow each other, which measures the rate whatever the round trip.
 	minWindow        = 4500
 	minCatchUpWindow = 2 * minWindow
+	// On a narrow link it adds at most minWindowQueueTime to the response time, because more would overflow the queue.
+	minWindowQueueTime = 150 * time.Millisecond
 	// The first chunks of a keyframe probe for a higher rate with a larger window.
 	keyframeWindowGain = 1.5
 	// A sample is recent for recentRoundTrips, and at least for fullQueueTime.
@@ -41,14 +43,22 @@ func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 	isSampleOld := now-link.lastArrival > max(recentRoundTrips*link.getResponseTime(), fullQueueTime)
 	isRateProven := s.state == stateFull && (s.relay || s.hasOutlastedBurst())
 	switch {
-	case s.relay && s.state == stateFull && link.countBytesInFlight() == 0:
-		return true // a late frame harms no relay, and only a sample can correct the estimate
+	case s.relay && s.state == stateFull && link.getOldestSendTime(now) == now && link.countBytesInFlight() < minCatchUpWindow:
+		return true // a late frame harms no relay, and only samples of several frames can correct the estimate
+	case !s.relay && s.awaitsRateSample(frame):
+		return false
 	case s.isJoining() && link.countBytesInFlight() > 0 && isSampleOld:
 		return false // a joiner is owed every frame after its first, so that one waits for a recent sample
 	case !isRateProven && !s.hasCatchUpWindow() && !s.survivesBurstEnd(now, frame):
 		return false
 	}
 	return s.hasWindow(now, false) && s.arrivesInTime(now, frame)
+}
+
+// awaitsRateSample reports whether frame ends a still picture, and a write in flight will replace the outdated rate.
+func (s *Subscriber) awaitsRateSample(frame *ring.Frame) bool {
+	link := &s.link
+	return link.isRateOutdated() && min(frame.MessageBytes, link.log.findLargestWrite(link.sentBytes)) >= getMinSampleSize(s.streamRate)
 }
 
 // hasCatchUpWindow reports whether less is in flight than a viewer needs to catch up at fastRateRatio.
@@ -99,5 +109,17 @@ func (s *Subscriber) getWindow(isProbe bool) float64 {
 		// Two more round trips leave room for TCP's slow start.
 		queueTime = min(probingQueueTime+link.jitter+2*link.roundTrip+s.writeInterval, fullQueueTime)
 	}
-	return max(gain*link.rate*(link.roundTrip+queueTime).Seconds(), minWindow)
+	return max(gain*link.rate*(link.roundTrip+queueTime).Seconds(), s.getMinWindow())
+}
+
+func (s *Subscriber) getMinWindow() float64 {
+	link := &s.link
+	if link.ackedBytes == 0 {
+		return minWindow
+	}
+	flightTime := link.getResponseTime() + minWindowQueueTime
+	if s.state == stateProbing {
+		flightTime += link.getResponseTime() // a distant link's first samples understate its rate
+	}
+	return min(link.rate*flightTime.Seconds(), minWindow)
 }

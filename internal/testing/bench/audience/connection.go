@@ -11,7 +11,6 @@ import (
 	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/session/transport"
-	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -33,8 +32,6 @@ type connection struct {
 	// abandoned is set once the session has closed the connection. The socket
 	// stays open until the close has crossed the link.
 	abandoned bool
-	// firstAckAt is when the first acknowledgement reached the server.
-	firstAckAt time.Duration
 
 	readable, hungUp bool
 	// buffered says when the unread bytes were first seen in the receive buffer.
@@ -54,7 +51,7 @@ func (v *viewer) Dial(endpoint protocol.Endpoint) transport.ConnectionID {
 	v.recorder.RecordAttempt()
 	ctx, cancel := context.WithCancel(v.loop.lifetime)
 	c := &connection{
-		viewer: v, endpoint: endpoint, id: transport.ConnectionID(v.dialCount), cancelDial: cancel, firstAckAt: link.Never,
+		viewer: v, endpoint: endpoint, id: transport.ConnectionID(v.dialCount), cancelDial: cancel,
 		decoder:   wsframe.NewDecoder(ws.StateClientSide, protocol.MaxFrameSize),
 		inspector: frameInspector{matchHash: synthetic.HashMatch(v.plan.Match.ID)},
 	}
@@ -150,13 +147,9 @@ func (v *viewer) Close(id transport.ConnectionID) {
 // sendFrame writes a WebSocket frame to the socket once it has crossed the link.
 func (c *connection) sendFrame(opCode ws.OpCode, payload []byte) {
 	frame := ws.MaskFrameInPlace(ws.NewFrame(opCode, true, bytes.Clone(payload)))
-	isAck := opCode == ws.OpBinary && protocol.GetType(payload) == protocol.TypeAck
 	c.viewer.sendUp(func(now time.Duration) {
 		if c.socket == nil {
 			return
-		}
-		if isAck && c.firstAckAt == link.Never {
-			c.firstAckAt = c.viewer.getServerArrivalTime()
 		}
 		if err := c.socket.writeFrame(frame); err != nil {
 			c.failConnection(now, "write", err)

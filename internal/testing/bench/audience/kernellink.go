@@ -1,10 +1,7 @@
 package audience
 
 import (
-	"time"
-
 	"tuvalo.example/spectator/internal/testing/bench/kernellink"
-	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
 
@@ -41,12 +38,4 @@ func (w *worker) startDelayLines(viewers []*population.Viewer) (lines []*kernell
 		}
 	}
 	return lines, nil
-}
-
-// getServerArrivalTime returns when the bytes that the viewer writes to a socket now reach the server.
-func (v *viewer) getServerArrivalTime() time.Duration {
-	if v.kernelLink == nil {
-		return v.loop.getRunTime() // They have crossed the simulated link already.
-	}
-	return (&link.Link{Profile: v.plan.Link}).SendUp(v.loop.getRunTime())
 }

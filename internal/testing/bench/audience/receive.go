@@ -175,11 +175,8 @@ func (c *connection) deliverMessage(message []byte, leftServerAt, arrivesAt time
 		}
 		c.history.heardAt = now
 		if v.session.HandleMessage(now, c.id, message); completesFrame {
-			receipt.LeftServerAt, receipt.BeforeFirstAck = leftServerAt, leftServerAt <= c.firstAckAt
+			receipt.LeftServerAt = leftServerAt
 			receipt.ArrivedAt, receipt.Presented, receipt.IsFromOtherSite = now, v.presented, v.usesOtherSite
-			if v.kernelLink != nil {
-				receipt.PacketLostAt = v.kernelLink.GetLastLossTime()
-			}
 			c.history.lastFrameAge = now - receipt.CapturedAt
 			v.recorder.RecordFrame(&receipt)
 		}

@@ -115,7 +115,7 @@ func (r *testRun) addFault(action scenario.Action, node string, startSecond, end
 	return &r.faults[len(r.faults)-1]
 }
 
-// collectEvidence runs the first stage. All viewers use relay-1, whose parent is relay-0.
+// collectEvidence runs the first stage. All viewers use relay-1.
 func (r *testRun) collectEvidence(t *testing.T) *Evidence {
 	source := testenv.Must(scenario.Parse([]byte(strings.NewReplacer(r.scenarioEdits...).Replace(testScenario))))(t)
 	result, digests := &Result{Groups: make([]GroupCounters, len(source.Viewers))}, NewDigests(1)
@@ -139,11 +139,7 @@ func (r *testRun) collectEvidence(t *testing.T) *Evidence {
 	return &Evidence{
 		Scenario: source, Results: []*Result{copyThroughGob(t, result)}, Matches: []MatchSummary{*copyThroughGob(t, &summary)},
 		ReplicaPeriods: map[string][]ReplicaPeriod{"ranked-0": r.replicaPeriods},
-		Faults:         r.faults, Tree: []TreeEdge{
-			{Match: "ranked-0", Node: "relay-1", Parent: "relay-0", Until: source.Duration},
-			{Match: "ranked-0", Node: "relay-0", Parent: "origin-0", Until: source.Duration},
-			{Match: "ranked-0", Node: "relay-2", Parent: "relay-1", Until: source.Duration},
-		},
+		Faults:         r.faults,
 	}
 }
 

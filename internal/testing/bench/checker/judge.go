@@ -15,7 +15,6 @@ type Evidence struct {
 	Results  []*Result
 	Matches  []MatchSummary
 	Faults   []Fault
-	Tree     []TreeEdge
 	// ReplicaPeriods holds the periods of each match ID, in the order of their first samples.
 	ReplicaPeriods map[string][]ReplicaPeriod
 }
@@ -24,7 +23,6 @@ type Evidence struct {
 type judge struct {
 	population     *population.Population
 	faults         []Fault
-	tree           tree
 	replicaPeriods map[string][]ReplicaPeriod
 	timelines      []*timeline // by match index
 	merged         Result
@@ -34,7 +32,7 @@ type judge struct {
 // Judge completes the checks and computes the clients' side of the report.
 func Judge(evidence *Evidence) *Verdict {
 	j := &judge{
-		population: population.New(evidence.Scenario), faults: evidence.Faults, tree: newTree(evidence.Tree),
+		population: population.New(evidence.Scenario), faults: evidence.Faults,
 		replicaPeriods: evidence.ReplicaPeriods, merged: Result{Groups: make([]GroupCounters, len(evidence.Scenario.Viewers))},
 	}
 	for _, result := range evidence.Results {

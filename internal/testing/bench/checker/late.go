@@ -1,20 +1,26 @@
 package checker
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
+	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 )
 
-// exemptionLookback is how long before a frame's capture a slowdown, a packet loss or a fault
-// may have occurred and still excuse its late receipt.
+// exemptionLookback is how long before a frame's capture a slowdown or a fault may have
+// begun and still excuse its late receipt.
 const exemptionLookback = time.Second
+
+// getUnexcusedLateness returns by how much receipt would be late if viewer's link had not slowed.
+func getUnexcusedLateness(viewer *population.Viewer, receipt *Receipt) time.Duration {
+	slowdownDelay := viewer.Link.GetSlowdownDelay(receipt.CapturedAt-exemptionLookback, receipt.ArrivedAt)
+	return receipt.ArrivedAt - receipt.CapturedAt - maxFrameAge - slowdownDelay
+}
 
 // checkStaleArrival judges a frame that arrived after maxFrameAge. If only a fault can
 // excuse it, it leaves the decision to Judge, which knows the faults.
 func (r *Recorder) checkStaleArrival(receipt *Receipt) {
-	start := receipt.CapturedAt - exemptionLookback
 	switch {
 	case receipt.Presented:
 		r.counters.LateCount++
@@ -22,25 +28,27 @@ func (r *Recorder) checkStaleArrival(receipt *Receipt) {
 	case receipt.LeftServerAt-receipt.CapturedAt > maxFrameAge:
 		r.counters.LateCount++
 		r.addViolation(Late, receipt, "left the relay's kernel late")
-	case receipt.BeforeFirstAck:
-	case r.viewer.Link.HasSlowed(start, receipt.ArrivedAt):
-	case receipt.PacketLostAt != 0 && receipt.PacketLostAt >= start:
-	default:
+	case getUnexcusedLateness(r.viewer, receipt) > 0:
 		r.record.LateReceipts = append(r.record.LateReceipts, *receipt)
 	}
 }
 
+// checkLateReceipts excuses as much lateness as a fault of the viewer's relay has lasted. A fault
+// elsewhere excuses none, because the relay knows the age of each frame that reaches it.
 func (j *judge) checkLateReceipts(viewer *population.Viewer, record *ViewerRecord) {
 	for index := range record.LateReceipts {
 		receipt := &record.LateReceipts[index]
-		isExcuse := func(fault Fault) bool {
-			return receipt.CapturedAt-exemptionLookback <= fault.BeganAt && fault.BeganAt <= receipt.ArrivedAt &&
-				j.tree.isOnPath(&fault, viewer.Match, record.findRelay(fault.BeganAt))
+		lateness := getUnexcusedLateness(viewer, receipt)
+		for _, fault := range j.faults {
+			isRecent := receipt.CapturedAt-exemptionLookback <= fault.BeganAt && fault.BeganAt <= receipt.ArrivedAt
+			if isRecent && fault.Node != "" && fault.Node == record.findRelay(fault.BeganAt) {
+				lateness -= min(cmp.Or(fault.EndedAt, link.Never), receipt.ArrivedAt) - fault.BeganAt
+			}
 		}
-		if !slices.ContainsFunc(j.faults, isExcuse) {
+		if lateness > 0 {
 			j.verdict.ViewerGroups[viewer.Group.Name].LateCount++
 			j.merged.Findings.add(Late, 1, func() Example {
-				return describeReceipt(viewer, record, receipt, "arrived late without a slowdown, a packet loss or a fault on its path")
+				return describeReceipt(viewer, record, receipt, "arrived later than a slowdown of its link or a fault of its relay explains")
 			})
 		}
 	}

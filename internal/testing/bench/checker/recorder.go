@@ -32,10 +32,6 @@ type Receipt struct {
 	// LeftServerAt is when the last byte first left the relay's kernel, and ArrivedAt
 	// is when the viewer could read it.
 	LeftServerAt, ArrivedAt time.Duration
-	// PacketLostAt is when loss_percent last dropped a packet of this viewer, or 0.
-	PacketLostAt time.Duration
-	// BeforeFirstAck is true if the server had no acknowledgement at LeftServerAt.
-	BeforeFirstAck bool
 	// Presented is the client's decision.
 	Presented bool
 	// IsFromOtherSite is true if the viewer has a site, and its relay is in another.

@@ -68,7 +68,7 @@ type ViewerRecord struct {
 	PresentedCount int
 	// Gaps lists the frames not presented after First. Only fast and sampled viewers have it.
 	Gaps []Gap
-	// LateReceipts are those that only a fault on the viewer's path can excuse.
+	// LateReceipts are those that only a fault of the viewer's relay can excuse.
 	LateReceipts []Receipt
 	// Connections lists the connections that carried frames, for a viewer with no frame
 	// or with LateReceipts, and for a fast viewer with a gap.

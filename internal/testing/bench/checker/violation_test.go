@@ -90,27 +90,31 @@ func TestLate(t *testing.T) {
 		{"link slowed over 1 s before capture", 1, func(r *testRun) { r.delayFrame(weakViewer, 277) }},
 		{"presented although the link slowed", 1, func(r *testRun) { r.delayFrame(weakViewer, 251).Presented = true }},
 		{"left the kernel late although the link slowed", 1, func(r *testRun) { r.delayFrame(weakViewer, 251).LeftServerAt += 2001 * time.Millisecond }},
-		{"sent before the first acknowledgement", 0, func(r *testRun) { r.delayFrame(weakViewer, 1).BeforeFirstAck = true }},
-		{"fault began in flight", 0, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-0", 5, 9) }},
-		{"fault on another path", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-2", 5, 9) }},
+		{"as late as the slowdown explains", 0, func(r *testRun) { r.delayFrame(weakViewer, 251).ArrivedAt += 1490 * time.Millisecond }},
+		{"later than the slowdown explains", 1, func(r *testRun) { r.delayFrame(weakViewer, 251).ArrivedAt += 1510 * time.Millisecond }},
+		{"first frame of a connection", 1, func(r *testRun) { r.delayFrame(weakViewer, 0) }},
+		{"fault began in flight", 0, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-1", 5, 9) }},
+		{"later than the fault lasted", 1, func(r *testRun) {
+			r.delayFrame(weakViewer, 101).ArrivedAt += time.Second
+			r.addFault(scenario.ActionPause, "relay-1", 5, 6)
+		}},
+		{"fault on the encoder", 1, func(r *testRun) {
+			r.delayFrame(weakViewer, 101)
+			r.addFault(scenario.ActionPause, "", 5, 9).MatchGroup = "ranked"
+		}},
+		{"fault on another relay", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-2", 5, 9) }},
 		{"fault on a coordinator", 1, func(r *testRun) {
 			r.delayFrame(weakViewer, 101)
 			r.addFault(scenario.ActionKill, "coordinator-0", 5, 9)
 		}},
 		{"fault on the relay that the viewer then left", 0, moveAndDelay(5500 * time.Millisecond)},
 		{"fault on a relay that the viewer had left", 1, moveAndDelay(4500 * time.Millisecond)},
-		{"packet lost under 1 s before capture", 0, func(r *testRun) { r.delayFrame(weakViewer, 101).PacketLostAt = 3100 * time.Millisecond }},
-		{"packet lost over 1 s before capture", 1, func(r *testRun) { r.delayFrame(weakViewer, 101).PacketLostAt = 3 * time.Second }},
-		{"left the kernel late although a packet was lost", 1, func(r *testRun) {
-			receipt := r.delayFrame(weakViewer, 101)
-			receipt.PacketLostAt, receipt.LeftServerAt = 5*time.Second, receipt.ArrivedAt
-		}},
-		{"kernel link", 1, func(r *testRun) {
+		{"kernel link with packet loss", 1, func(r *testRun) {
 			r.scenarioEdits = []string{"link: phone", "link: phone, kernel_link: true, loss_percent: 1"}
 			r.delayFrame(weakViewer, 101)
 		}},
-		{"fault began long before", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-0", 2, 9) }},
-		{"fault began after arrival", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-0", 7, 9) }},
+		{"fault began long before", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-1", 2, 9) }},
+		{"fault began after arrival", 1, func(r *testRun) { r.delayFrame(weakViewer, 101); r.addFault(scenario.ActionPause, "relay-1", 7, 9) }},
 	})
 }
 

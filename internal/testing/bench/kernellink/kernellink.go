@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/bench/link"
@@ -55,9 +54,8 @@ type Link struct {
 	bottleneck link.Link
 	random     *rand.Rand
 
-	lastLossTime atomic.Int64
-	mutex        sync.Mutex // guards flows and their fields
-	flows        []*Flow
+	mutex sync.Mutex // guards flows and their fields
+	flows []*Flow
 }
 
 // NewLink returns a link with an empty queue.
@@ -82,9 +80,6 @@ func (l *Link) EstimatePacketRate(bitrateKbps int) int {
 	return min(bitrateKbps, int(l.config.MeanRateKbps())) * 1000 / 8 / max(l.bytesPerAck, segmentSize)
 }
 
-// GetLastLossTime returns when Config.LossPercent last dropped a packet, or 0.
-func (l *Link) GetLastLossTime() time.Duration { return time.Duration(l.lastLossTime.Load()) }
-
 // schedulePacket returns when a packet that enters the link at now arrives, or link.Never.
 func (l *Link) schedulePacket(now time.Duration, payloadSize int, isFromClient bool) time.Duration {
 	arrivesAt := link.Never
@@ -95,7 +90,6 @@ func (l *Link) schedulePacket(now time.Duration, payloadSize int, isFromClient b
 		arrivesAt = l.bottleneck.SendDown(now, size)
 	}
 	if arrivesAt < link.Never && l.config.LossPercent > 0 && 100*l.random.Float64() < l.config.LossPercent {
-		l.lastLossTime.Store(int64(now))
 		return link.Never
 	}
 	return min(arrivesAt, link.Never)

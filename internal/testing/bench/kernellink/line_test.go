@@ -89,8 +89,8 @@ func TestBottleneckDelaysAndDropsInOneDirection(t *testing.T) {
 			countArrivals(unshaped, 48*time.Millisecond), countArrivals(unshaped, 52*time.Millisecond),
 			countArrivals(shaped, 58*time.Millisecond), countArrivals(shaped, 92*time.Millisecond), countArrivals(shaped, time.Second),
 		}
-		if expected := [...]int{0, 30, 0, 4, 6}; counts != expected || line.links[0].GetLastLossTime() != 0 {
-			t.Errorf("IsUplink %t: the arrival counts are %v; expected %v, and no random loss", isUplink, counts, expected)
+		if expected := [...]int{0, 30, 0, 4, 6}; counts != expected {
+			t.Errorf("IsUplink %t: the arrival counts are %v; expected %v", isUplink, counts, expected)
 		}
 	}
 }
@@ -111,8 +111,8 @@ func TestLossAppliesToEachSegment(t *testing.T) {
 	for range 100 {
 		line.sendToClient(time.Second, 0, 40*segmentSize)
 	}
-	if count := countArrivals(&line.client, 2*time.Second); count < 3540 || count > 3660 || line.links[0].GetLastLossTime() != time.Second {
-		t.Errorf("%d of 4000 segments arrived, and the last loss was at %v", count, line.links[0].GetLastLossTime())
+	if count := countArrivals(&line.client, 2*time.Second); count < 3540 || count > 3660 {
+		t.Errorf("%d of 4000 segments arrived", count)
 	}
 }
 

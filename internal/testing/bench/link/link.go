@@ -85,17 +85,18 @@ func (p *Profile) MinRateKbps() float64 {
 	return lowest
 }
 
-// HasSlowed reports whether the rate fell at any time from start to end inclusive.
-func (p *Profile) HasSlowed(start, end time.Duration) bool {
-	previous, until := p.GetRate(start - 1)
-	for until <= end {
-		var rate float64
-		if rate, until = p.GetRate(until); rate < previous {
-			return true
+// GetSlowdownDelay returns how much of the time from start to end the link would have saved
+// if its rate had never fallen below an earlier one. The rate just before start counts too.
+func (p *Profile) GetSlowdownDelay(start, end time.Duration) (delay time.Duration) {
+	peakRate, _ := p.GetRate(start - 1)
+	for start < end {
+		rate, until := p.GetRate(start)
+		if peakRate = max(peakRate, rate); rate < peakRate {
+			delay += time.Duration(float64(min(until, end)-start) * (1 - rate/peakRate))
 		}
-		previous = rate
+		start = until
 	}
-	return false
+	return delay
 }
 
 // CountBytes returns how many bytes the link can transmit from start to end.

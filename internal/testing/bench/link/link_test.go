@@ -44,12 +44,13 @@ func TestDeadLinkNeverDelivers(t *testing.T) {
 	}
 }
 
-func TestHasSlowedFindsOnlyDecreases(t *testing.T) {
-	for interval, expected := range map[[2]int]bool{
-		{100, 900}: false, {100, 1000}: true, {1000, 1100}: true, {1100, 3900}: false, {3900, 4100}: true, {-500, 100}: true,
+func TestGetSlowdownDelayCountsOnlyDecreases(t *testing.T) {
+	for interval, expectedMs := range map[[2]int]int{
+		{100, 900}: 0, {100, 1500}: 500, {1000, 1100}: 100, {1100, 3900}: 0, {500, 3900}: 2000, {3900, 4100}: 50, {-500, 100}: 50,
 	} {
-		if phone.HasSlowed(time.Duration(interval[0])*time.Millisecond, time.Duration(interval[1])*time.Millisecond) != expected {
-			t.Errorf("HasSlowed for %v ms is not %t", interval, expected)
+		delay := phone.GetSlowdownDelay(time.Duration(interval[0])*time.Millisecond, time.Duration(interval[1])*time.Millisecond)
+		if delay != time.Duration(expectedMs)*time.Millisecond {
+			t.Errorf("GetSlowdownDelay for %v ms is %v; expected %d ms", interval, delay, expectedMs)
 		}
 	}
 }

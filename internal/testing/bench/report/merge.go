@@ -173,7 +173,7 @@ func (m *merger) addTree(tree *monitor.TreeHistory) {
 	if tree.SampleCount == 0 {
 		m.addInvalidReason("no coordinator answered a status request, so the relay tree is unknown")
 	}
-	m.evidence.Tree, m.evidence.ReplicaPeriods = tree.Edges, tree.ReplicaPeriods
+	m.evidence.ReplicaPeriods = tree.ReplicaPeriods
 	m.addSiteEntries(tree.Edges)
 	for _, match := range m.scenario.ListMatches() {
 		group := m.MatchGroups[match.Group.Name]
