@@ -3,10 +3,11 @@
 **Found by** an independent model tester, on the core, once in a random history with I/O errors. The node logged "http: panic serving" with a failed write of the index's log.
 
 **Cause.** Pebble panics after such a write, and may then hold its commit lock for good. A request that changes a match's trust writes the index
-on its handler's goroutine, where `net/http` recovers panics. A resulting hang was read in Pebble's source, and not observed.
+on its handler's goroutine, where `net/http` recovers panics. The node then stayed ready, or ignored SIGTERM.
 
-**Fix.** Every commit of the index runs on a goroutine of its own, so the process ends as it does for a checkpoint, and its supervisor restarts it.
+**Fix.** Every write of the index runs on a goroutine of its own, so the process ends as it does for a checkpoint, and its supervisor restarts it.
+The first attempt covered only checkpoints, which no handler writes. A second tester showed that on real processes.
 
-**Test.** `TestFailedIndexSyncEndsTheProcessAlthoughItsCallerRecovers` failed before. The random history was not repeated, because it showed this only once.
+**Test.** `TestFailedIndexSyncEndsTheProcessAlthoughItsCallerRecovers` failed before, for a checkpoint and for a change of trust. The second tester's two scripts pass.
 
-**Cost.** One goroutine for each commit of the index.
+**Cost.** One goroutine for each write of the index.

@@ -76,10 +76,7 @@ func (x *index) commitBatch(batch *pebble.Batch, storedChange int64) error {
 	if err != nil {
 		return err
 	}
-	// Pebble panics after a failed write of its log, and is then unusable. net/http would recover that on a handler's goroutine.
-	committed := make(chan error, 1)
-	go func() { committed <- batch.Commit(pebble.Sync) }()
-	return <-committed
+	return runIndexWrite(func() error { return batch.Commit(pebble.Sync) })
 }
 
 // writeIdentity uses a counted batch, so that loadCheckpoint detects a loss of the trust that precedes it.

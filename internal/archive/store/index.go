@@ -240,6 +240,23 @@ func writeJSON(writer pebble.Writer, key []byte, value any, options *pebble.Writ
 	return writer.Set(key, data, options)
 }
 
+// runIndexWrite must enclose every write to the database. Pebble panics after a failed write of its log, and is
+// then unusable. net/http would recover that on a handler's goroutine, so write runs on one of its own.
+func runIndexWrite(write func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- write() }()
+	return <-result
+}
+
+// writeUnsynced stores value as JSON. It is durable after the next sync.
+func (x *index) writeUnsynced(key []byte, value any) error {
+	return runIndexWrite(func() error { return writeJSON(x.database, key, value, pebble.NoSync) })
+}
+
+func (x *index) syncLog() error {
+	return runIndexWrite(func() error { return x.database.LogData(nil, pebble.Sync) })
+}
+
 // visitKeys calls visit for the keys from lower until before upper.
 func (x *index) visitKeys(lower, upper []byte, visit func(key, value []byte) error) error {
 	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})

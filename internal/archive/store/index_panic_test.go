@@ -10,13 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-// runWithFailingIndexSync repeats t in a child process. There it writes a checkpoint whose sync
+// runWithFailingIndexSync repeats t in a child process. There it calls write, whose sync
 // fails with cause, and recovers a panic as net/http does. It returns the child's output and exit error.
-func runWithFailingIndexSync(t *testing.T, cause error) (output string, err error) {
+func runWithFailingIndexSync(t *testing.T, cause error, write func(*Store) error) (output string, err error) {
 	t.Helper()
 	const childVariable = "FAIL_INDEX_SYNC"
 	if os.Getenv(childVariable) == "" {
@@ -39,14 +40,23 @@ func runWithFailingIndexSync(t *testing.T, cause error) (output string, err erro
 	failsNextSync.Store(true)
 	func() {
 		defer func() { _ = recover() }()
-		_ = s.index.writeCheckpoint(newTable())
+		_ = write(s)
 	}()
 	os.Exit(0)
 	return "", nil
 }
 
+func writeEmptyCheckpoint(s *Store) error { return s.index.writeCheckpoint(newTable()) }
+
 func TestFailedIndexSyncEndsTheProcessAlthoughItsCallerRecovers(t *testing.T) {
-	if output, err := runWithFailingIndexSync(t, syscall.EIO); err == nil || !strings.Contains(output, "panic: archive index") {
-		t.Errorf("the process ended with error %v and output %q, expected the index's panic", err, output)
+	for name, write := range map[string]func(*Store) error{
+		"checkpoint": writeEmptyCheckpoint,
+		"trust":      func(s *Store) error { return s.DistrustUnknownMatch("final", cluster.ReplicaSet{RecoveredVersion: 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if output, err := runWithFailingIndexSync(t, syscall.EIO, write); err == nil || !strings.Contains(output, "panic: archive index") {
+				t.Errorf("the process ended with error %v and output %q, expected the index's panic", err, output)
+			}
+		})
 	}
 }

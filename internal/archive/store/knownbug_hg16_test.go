@@ -12,7 +12,7 @@ import (
 
 func TestKnownBugHG16LackOfSpaceAtASyncOfTheIndexPanics(t *testing.T) {
 	var failures []string
-	if output, err := runWithFailingIndexSync(t, syscall.ENOSPC); err != nil {
+	if output, err := runWithFailingIndexSync(t, syscall.ENOSPC, writeEmptyCheckpoint); err != nil {
 		firstLine, _, _ := strings.Cut(output, "\n")
 		failures = append(failures, firstLine)
 	}

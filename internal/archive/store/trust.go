@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
@@ -82,7 +80,7 @@ func (s *Store) DistrustUnknownMatch(match cluster.MatchKey, set cluster.Replica
 	if err != nil {
 		return err
 	}
-	return s.index.database.LogData(nil, pebble.Sync)
+	return s.index.syncLog()
 }
 
 // storedTrust is the value of a key with prefixTrust.
@@ -163,7 +161,7 @@ func (s *Store) limitTrust(match cluster.MatchKey, limit record.Trust) error {
 	}
 	stored.Limit = min(stored.Limit, limit)
 	// No sync is needed, because InitializeTrust lowers it again after a crash.
-	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), stored, pebble.NoSync)
+	return s.index.writeUnsynced(newMatchKey(prefixTrust, match), stored)
 }
 
 // distrustActiveMatches precedes each checkpoint of a recovery. The matches of that checkpoint
@@ -297,7 +295,7 @@ func (s *Store) RestoreTrust(match cluster.MatchKey, version uint32, peers *reco
 	if err := s.writeFullTrust(match, version, peers); err != nil {
 		return err
 	}
-	return s.index.database.LogData(nil, pebble.Sync) // or a crash would take the node's vote away again
+	return s.index.syncLog() // or a crash would take the node's vote away again
 }
 
 func (s *Store) writeFullTrust(match cluster.MatchKey, version uint32, peers *record.Summary) error {
@@ -314,5 +312,5 @@ func (s *Store) writeFullTrust(match cluster.MatchKey, version uint32, peers *re
 	defer s.trustMutex.Unlock()
 	delete(s.freshFrames, match)
 	restored := storedTrust{record.TrustFull, true, version}
-	return writeJSON(s.index.database, newMatchKey(prefixTrust, match), restored, pebble.NoSync)
+	return s.index.writeUnsynced(newMatchKey(prefixTrust, match), restored)
 }
