@@ -273,7 +273,7 @@ func (s *Session) dialBestCandidate(now time.Duration) {
 	} else if exponent := retry.count + 1 - immediateDialCount; exponent >= 0 {
 		retry.dueAt = now + transport.GetBackoff(s.random, initialBackoff, s.config.Timing.MaxBackoff, exponent)
 	}
-	isOnlyRelaySilent := s.config.Timing.IsViewer && s.fault == faultSilence && len(s.candidates) == 1
+	isOnlyRelaySilent := s.fault == faultSilence && s.expectsPeer
 	hasTriedAll := isOnlyRelaySilent || retry.count > 0 && retry.count%len(s.candidates) == 0
 	s.tickets.isNeeded, s.standbyBackoff.dueAt = s.tickets.isNeeded || hasTriedAll, transport.Never
 	retry.count++

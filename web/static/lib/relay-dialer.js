@@ -129,7 +129,7 @@ export class RelayDialer {
     const retry = hasFault ? this.#faultBackoff : this.#standbyBackoff;
     const exponent = retry.count + 1 - IMMEDIATE_DIAL_COUNT;
     if (hasFault && exponent >= 0) retry.dueAt = now + getBackoff(INITIAL_BACKOFF, MAX_BACKOFF, exponent);
-    const isOnlyRelaySilent = fault === 'silence' && this.#candidates.length === 1;
+    const isOnlyRelaySilent = fault === 'silence' && this.#expectsPeer;
     this.tickets.isNeeded ||= isOnlyRelaySilent || retry.count > 0 && retry.count % this.#candidates.length === 0;
     this.#standbyBackoff.dueAt = Infinity;
     retry.count++;
