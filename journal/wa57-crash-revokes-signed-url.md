@@ -16,9 +16,13 @@
 
 Those bounds left three minutes uncovered, and all of a coordinator outage.
 
-**Fix.** A node that keeps saving writes a checkpoint, which stores the times, at least every 30 s. A start dates the later frames by their segment's modification time.
+**Fix.** A start dates the frames after the last checkpoint by their segment's modification time. That covers a limit that passes while the nodes are down.
 
-**Test.** `TestCrashAdvancesNoIndexTimeBeyondTheCheckpointInterval` and `TestURLTokenReachesRecentFramesAfterAPowerLoss`, which was an expected failure.
+**Test.** `TestURLTokenReachesRecentFramesAfterAPowerLoss`, which was an expected failure.
 
-**What remains.** If the limit passes between the last checkpoint and the crash, the URL loses up to 30 s of its four to nine minutes beyond the token's expiry.
+**An attempt that was undone.** A checkpoint every 30 s narrowed the rest to that time. `TestNodesReleaseResourcesAfterChurn` then failed under the race detector,
+with an archive node's heap at 20 MB instead of at most 11. That test had caused no checkpoint before. The probable cause is that Pebble's race build puts its memtables and cache
+on the Go heap in a random half of the processes (`useGoAllocation`); no profile confirmed that. A new attempt needs a test that measures Pebble's memory apart.
+
+**What remains.** If the limit passes between the last capture bound and the crash, the URL refuses the frames since that bound.
 An exact time would need a new record in the segments, which `3c65ee8` takes for damage, or a manifest for every GOP.

@@ -20,8 +20,6 @@ const (
 	minCommitInterval = 4 * time.Millisecond
 	// failureBackoff is how long the store refuses writes after a disk error.
 	failureBackoff = time.Second
-	// checkpointInterval bounds how much later than its commit a frame is dated after a crash.
-	checkpointInterval = 30 * time.Second
 	// submissionOverhead approximates the memory of a submission beyond its record.
 	submissionOverhead = 200
 )
@@ -188,12 +186,10 @@ func (c *committer) commitBatch(batch []submission) {
 	}
 }
 
-// isCheckpointDue also holds if a failed commit has closed a segment, whose removal a start
+// isCheckpointDue holds if a failed commit has closed a segment, whose removal a start
 // detects only through the index. It is false while writes fail, because Pebble would exit the process.
 func (c *committer) isCheckpointDue() bool {
-	active := c.store.active
-	isOld := active.recordCount > 0 && clock.Now()-active.firstIndexedAt >= checkpointInterval
-	return c.segment != nil && (isOld || len(active.segmentSizes) > 1) && c.store.checkReserve() == nil
+	return c.segment != nil && len(c.store.active.segmentSizes) > 1 && c.store.checkReserve() == nil
 }
 
 func (c *committer) reportLatency(latency time.Duration) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -250,27 +249,6 @@ func TestOnlyDamageThatNoTornWriteExplainsIsALossInTheLastCommit(t *testing.T) {
 		recovered.requireFrames("a", 4)
 		requireEqual(t, "loss after "+name, new(testenv.Must(recovered.GetSummary("a"))(t)).HasLostFrames(), test.isLost)
 	}
-}
-
-func TestCrashAdvancesNoIndexTimeBeyondTheCheckpointInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := openStore(t, archivetest.NewDisk())
-		startedAt := time.Now()
-		for sequence := uint32(2); sequence <= 100; sequence++ {
-			s.saveFrames(sequence, sequence, "a")
-			time.Sleep(time.Second)
-		}
-		disk := s.disk.CloneAfterPowerLoss(nil)
-		time.Sleep(time.Hour)
-		keyframes := testenv.Must(openStore(t, disk).ListKeyframes("a", 1, 0, 100))(t)
-		requireEqual(t, "keyframe count", len(keyframes), 9)
-		for _, keyframe := range keyframes {
-			delay := time.Unix(keyframe.IndexedAt, 0).Sub(startedAt.Add(time.Duration(keyframe.Sequence-2) * time.Second))
-			if delay < 0 || delay > 32*time.Second {
-				t.Errorf("the index time of frame %d is %v after its commit; expected 0 to 32s", keyframe.Sequence, delay)
-			}
-		}
-	})
 }
 
 // The coordinators list no match after a restore of the whole cluster.

@@ -10,7 +10,6 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -52,8 +51,6 @@ type table struct {
 	frameBytes   int64
 	hasTombstone bool
 	isIndexed    atomic.Bool
-	// firstIndexedAt is the clock reading at the first record.
-	firstIndexedAt time.Duration
 }
 
 func newTable() *table {
@@ -98,9 +95,7 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 	state.summary.Add(durable)
 	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
 	s.logEnd = active.end
-	if active.recordCount++; active.recordCount == 1 {
-		active.firstIndexedAt = clock.Now()
-	}
+	active.recordCount++
 	active.hasTombstone = active.hasTombstone || durable.Type == record.TypeTombstone
 	return nil
 }
