@@ -15,3 +15,4 @@ declares BT.601 if only that picture equals the canvas's. If the measurement fai
 
 **Related.** Chromium's VP8 is full-range BT.709, which neither VP8 nor IVF can declare. Other players show such an export with wrong
 colors, and [the manual](../docs/media.md#writing-a-file) says how to correct them.
+`TestKnownBugWA95ExportOfVP8LacksItsColorSpace` is expected to fail.

@@ -203,3 +203,16 @@ func TestLiveInputDelaysASpikeByOneFrameAndAPauseNotAtAll(t *testing.T) {
 		}
 	})
 }
+
+// A screen capture has few frames while its picture is still. That is not its frame rate.
+func TestOneBurstAfterAStillPictureIsNotStretched(t *testing.T) {
+	p := timestampPattern{random: rand.New(rand.NewPCG(0, 0)), interval: 40 * time.Millisecond}
+	p.addRegularFrames(100)
+	p.interval = time.Second
+	p.addRegularFrames(60)
+	p.input = append(p.input, slices.Repeat([]time.Duration{p.clock}, 10)...)
+	frames, _ := requireFrames(t, buildIVF(t, p.input...))
+	if lead := frames[len(p.input)].Timestamp - p.clock; lead > 1100*time.Millisecond {
+		t.Errorf("10 repeats lead the input by %v", lead)
+	}
+}

@@ -14,7 +14,7 @@ func TestRelayFailureAfterTheOtherRestartedCostsNoFrame(t *testing.T) {
 	// announcementDelay covers the restarted relay's heartbeat and the next snapshot.
 	const announcementDelay, recoveryDuration = time.Second, 4 * time.Second
 	for _, outageDuration := range []time.Duration{8 * time.Second, 30 * time.Second} {
-		runSeeds(20, func(seed uint64) {
+		runSeeds(40, func(seed uint64) {
 			w, v := startDistantViewer(seed, 2, 0)
 			end := w.now + outageDuration + recoveryDuration + finalPeriod + time.Second
 			w.faults = append(w.faults, faultInterval{w.now, end})

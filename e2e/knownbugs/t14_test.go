@@ -1,0 +1,47 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/knownbug"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+func TestKnownBugT14ViewerWaitsForAMatchThatEndedWithoutCoordinators(t *testing.T) {
+	t.Parallel()
+	RunIsolated(t, func() {
+		c := testcluster.Start(t, localcluster.Spec{Archives: 3})
+		relayClient := testenv.Must(client.New(client.Options{Coordinators: []string{c.FindNode("relay-0").PublicURL}}))(t)
+		defer relayClient.Close()
+		publisher := c.StartMatch(t, "final")
+		viewer := testcluster.StartViewer(t, relayClient, "final")
+		time.Sleep(3 * time.Second) // until the relay's snapshot has the match
+		c.FindNode("coordinator-0").Kill()
+		testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
+		viewer.Close()
+		time.Sleep(17 * time.Second) // exceeds the sum of lingerPeriod in the relay and the origin
+
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		lateViewer, err := relayClient.Watch(ctx, "final", client.WatchOptions{})
+		if err == nil {
+			defer lateViewer.Close()
+		}
+		for err == nil {
+			_, err = lateViewer.ReadFrame(ctx)
+		}
+		var failures []string
+		if errors.Is(err, context.DeadlineExceeded) {
+			failures = append(failures, "the viewer got neither an end nor an error within 5 s")
+		}
+		knownbug.Bug{ID: "T14", Symptom: "neither an end nor an error", IsTimingDependent: true}.ExpectFailures(t, failures)
+	})
+}
