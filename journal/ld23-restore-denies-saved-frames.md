@@ -13,3 +13,7 @@ without 361 of 640 saved frames, and `tuvalo end` sealed them as never saved, so
 
 **Cost.** Every match that was live during the backup ends with `data_loss`. One that was interrupted then, and continued later, replays as it was at the backup,
 because its segments equal those of a match that never continued.
+
+**A match that continued between two snapshots.** A second tester found that the two earlier snapshots still denied its frames. A node that has kept its vote on
+its manifest's word now reports that manifest's last frame, and proves nothing once any answer has a later one.
+`TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue` failed without that, and `restore_denies_frames_of_resumed_match.py` passes.

@@ -13,6 +13,9 @@ match, and the only other copy was lost too. The replay called those confirmed f
 
 **Cost.** Manifests gain `frame_count`, which `3c65ee8` ignores. After the upgrade, repair writes one more manifest for each ended match.
 
-**Manifests of `3c65ee8`.** They have no count, so a rebuilt index now trusts its copy only if no frame before the last is absent, or a seal excludes it.
-`TestRebuiltIndexDistrustsAGapUnderAManifestWithoutAFrameCount` failed without that. If two indexes of such a match are rebuilt, as in a restore of
-an old backup, its unsaved gaps read as lost.
+**Manifests of `3c65ee8`.** They have no count, so a rebuilt index now trusts its copy only if the IDs of its segments have no gap, or if it lacks no frame before the last that no seal excludes.
+`TestRebuiltIndexDistrustsAGapUnderAManifestWithoutAFrameCount` failed without that.
+
+A first version ignored the segments' IDs and the seals of empty epochs. Two independent model testers found that it restored complete matches of an old backup with `data_loss`.
+`TestRebuiltIndexTrustsAGapUnderAnEarlierManifestIfNoSegmentIsAbsent` failed with it. Compaction leaves a gap in the IDs too, so after deletions the unsaved gaps
+of such a backup still read as lost.

@@ -14,3 +14,6 @@ and `TestNextFrameChangesNoByteOfAGrowingMovie`. All failed without the fix. The
 **Rerun.** `2-stalled-mp4-shrinks.py`, also with `--restart`, and `interrupted_movie_has_unsaved_frames.py` pass.
 
 **Cost.** Requests for a live match's file no longer share a layout for a whole segment. Durations in a growing file are estimates. The file no longer needs a coordinator.
+
+**One full disk and one absent node.** A third tester found that a live match's file then lacked up to a segment of saved frames. The relay now waits up to a second for a second
+node to have them, and otherwise answers `unavailable`. `TestMovieOfALiveMatchWaitsForFramesThatAnAbsentNodeMayHaveSaved` failed without that, and `live_movie_omits_saved_frames.py` passes.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, on the core. A gap ended within a GOP. The replay lacked 30 frames, but `missing_frame_count` was 2.
 
-**Cause.** The stored frames between a gap and the next keyframe counted as present, although they are never confirmed or replayed.
+**Cause.** The stored frames between a gap and the next keyframe counted as present, although they are never confirmed, and HLS and MP4 omit them.
 
 **Fix.** For an epoch with a gap, the coordinator asks an archive node for the keyframes.
 
@@ -10,4 +10,5 @@
 
 **Rerun.** `saved_webhook_undercounts_gap.py` passes.
 
-**Cost.** Coordinators may now list keyframes. Archive nodes must be upgraded first, as they are in a rolling upgrade.
+**Cost.** After a gap of only T1 frames, `replay` has the following frames although they count as missing.
+Coordinators may now list keyframes. Archive nodes must be upgraded first, as they are in a rolling upgrade.

@@ -84,6 +84,9 @@ func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error)
 	if replica.Trust == record.TrustNone {
 		replica.DiskTrust = s.store.GetDiskTrust(query.Match, query.ReplicaSet)
 	}
+	if replica.Trust == record.TrustVote && err == nil {
+		replica.TrustedEnd, err = s.store.GetTrustedEnd(query.Match)
+	}
 	return replica, errors.Join(errBefore, err, errAfter)
 }
 

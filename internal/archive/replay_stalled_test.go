@@ -97,3 +97,14 @@ func TestNextFrameChangesNoByteOfAGrowingMovie(t *testing.T) {
 		t.Error("the earlier file is no prefix of the later one")
 	}
 }
+
+// Node a has a full disk, and node b has crashed after it saved frame 4 together with c.
+func TestMovieOfALiveMatchWaitsForFramesThatAnAbsentNodeMayHaveSaved(t *testing.T) {
+	c := startWithKeyframes(t)
+	c.storeKeyframes(4, 4, "b", "c")
+	c.hideNode("b")
+	c.requireMovieError("", "unavailable")
+	c.requireMovieFrames(c.getMatch("m"), "recording.mp4?to=4s", 3)
+	c.storeKeyframes(4, 4, "a")
+	c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 4)
+}

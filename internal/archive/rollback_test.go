@@ -165,3 +165,29 @@ func TestSegmentsAloneProveTheEndOfAMatchThatHasNotContinued(t *testing.T) {
 	c.requireReplay("interrupted", "map[1:[{1 5}]] [] complete")
 	c.requireReplay("continued", "map[1:[{1 5}]] [{1 6 6 lost}] data_loss")
 }
+
+// The backup of c is later than those of a and b, and has frames from after the interruption.
+func TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
+	c.waitForRepair("m", 5, nodeIDs...)
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
+	})
+	c.waitForManifest("m")
+	c.nodes["a"].stop()
+	c.nodes["b"].stop()
+	c.storeFrames(6, 10, "c")
+	c.nodes["c"].stop()
+	for _, node := range c.nodes {
+		testenv.RequireNoError(t, node.disk.RemoveAll(archivetest.Directory+"/index"))
+	}
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.Archives, match.State, match.Abandoned, match.EndedAt = nil, protocol.MatchLive, false, time.Time{}
+	})
+	c.restorePower(nodeIDs...)
+	c.importMatch()
+	const expected = "map[1:[{1 10}]] [{1 11 11 lost}] data_loss"
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.requireReplay("m", expected)
+}

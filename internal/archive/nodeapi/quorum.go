@@ -140,11 +140,16 @@ func countTrustedVoters(set cluster.ReplicaSet, replicas []Replica, minTrust rec
 	for _, node := range set.Archives {
 		voter, predecessor := FindReplica(replicas, node), FindReplica(replicas, set.Predecessors[node])
 		hasNotVoted := voter.DiskTrust >= minTrust || predecessor.Summary.Manifest.Version < set.AddedVersions[node]
-		if voter.Trust >= minTrust || hasNotVoted && max(predecessor.Trust, predecessor.DiskTrust) >= minTrust {
+		if voter.Trust >= minTrust && !HasFrameAfter(replicas, voter.TrustedEnd) || hasNotVoted && max(predecessor.Trust, predecessor.DiskTrust) >= minTrust {
 			count++
 		}
 	}
 	return count
+}
+
+// HasFrameAfter reports whether one of replicas has a frame after end. It is false if end is nil.
+func HasFrameAfter(replicas []Replica, end *protocol.FrameID) bool {
+	return end != nil && slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Summary.GetLastFrame().Compare(*end) > 0 })
 }
 
 // IsOutdated reports whether one of replicas knows another replica set, whose nodes may hold more.

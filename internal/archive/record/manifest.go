@@ -120,16 +120,24 @@ func (s *Summary) HasFrames(other *Summary) bool {
 	})
 }
 
-// HasManifestFrames reports whether s has the frames that its manifest describes. Without
-// a FrameCount, any absent frame before LastFrame that no seal excludes may be one of them.
+// HasManifestFrames reports whether s has the frames that its manifest describes.
 func (s *Summary) HasManifestFrames() bool {
+	return s.GetLastFrame().Compare(s.Manifest.LastFrame) >= 0 && s.countFrames() >= s.Manifest.FrameCount
+}
+
+// HasUnprovenGap reports whether s lacks a frame before the manifest's LastFrame that no seal excludes.
+func (s *Summary) HasUnprovenGap() bool {
 	last := s.Manifest.LastFrame
-	for epoch := uint32(1); s.Manifest.FrameCount == 0 && epoch <= last.Epoch; epoch++ {
-		if unproven := s.GetEpoch(epoch).ListUnproven(); len(unproven) > 0 && (epoch < last.Epoch || unproven[0].First < last.Sequence) {
-			return false
+	var lastTimestamp protocol.Microseconds
+	for number := uint32(1); number <= last.Epoch; number++ {
+		epoch := s.GetEpoch(number)
+		lastTimestamp = max(lastTimestamp, epoch.LastTimestamp)
+		isEmpty := len(epoch.Frames) == 0 && epoch.TimestampLimit != 0 && epoch.TimestampLimit <= lastTimestamp+1
+		if unproven := epoch.ListUnproven(); len(unproven) > 0 && !isEmpty && (number < last.Epoch || unproven[0].First < last.Sequence) {
+			return true
 		}
 	}
-	return s.GetLastFrame().Compare(last) >= 0 && s.countFrames() >= s.Manifest.FrameCount
+	return false
 }
 
 func (s *Summary) countFrames() (count uint64) {

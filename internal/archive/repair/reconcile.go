@@ -123,6 +123,11 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 	if err != nil {
 		return err
 	}
+	if trust == record.TrustVote {
+		if trust, err = r.checkTrustedEnd(key, peers); err != nil {
+			return err
+		}
+	}
 	startedAt := time.Now()
 	union, err := r.mergePeers(ctx, match, trust, peers)
 	// Neither a replacement nor its predecessor votes during the copy after the fence, so that copy must be short.
@@ -152,6 +157,15 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 		r.backlog.Add(-1)
 	}
 	return err
+}
+
+// checkTrustedEnd returns the trust of a match with record.TrustVote, after it has applied nodeapi.Replica.TrustedEnd.
+func (r *round) checkTrustedEnd(match cluster.MatchKey, peers []nodeapi.Replica) (record.Trust, error) {
+	end, err := r.Store.GetTrustedEnd(match)
+	if err != nil || !nodeapi.HasFrameAfter(peers, end) {
+		return record.TrustVote, err
+	}
+	return record.TrustNone, r.Store.DistrustMatch(match)
 }
 
 // fenceRetiringNodes stores the replica set on the other holders, and returns their answers. That ends the votes

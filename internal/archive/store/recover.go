@@ -54,6 +54,7 @@ func (s *Store) recoverSegments(segments []indexedSegment) error {
 	if err != nil {
 		return err
 	}
+	s.hasSegmentIDGap = len(ids) > 0 && int(ids[len(ids)-1]) != len(ids)
 	indexed := s.index.end
 	s.committer.lastSegmentID, s.logEnd = indexed.Segment, indexed
 	for _, id := range ids {

@@ -276,3 +276,14 @@ func TestManifestDoesNotHideThatTheDiskLackedARecoveredMatch(t *testing.T) {
 	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.Merge(t.Context(), manifest)))
 	requireEqual(t, "trust", testenv.Must(s.cutPower().GetTrust("a", set))(t), record.TrustNone)
 }
+
+func TestRebuiltIndexTrustsAGapUnderAnEarlierManifestIfNoSegmentIsAbsent(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	s.saveFrames(11, 15, "a")
+	manifest := record.Manifest{EndedAt: time.Now(), LastFrame: protocol.FrameID{Epoch: 1, Sequence: 15}}
+	manifest.Archives = []string{"self"}
+	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest("a", manifest)))
+	s = s.rebuildIndex()
+	testenv.RequireNoError(t, s.MarkTrustInitialized())
+	s.requireTrust("a", false, record.TrustVote)
+}

@@ -100,6 +100,9 @@ type Store struct {
 	// logEnd follows the last durable record. openedEnd is identity.UncomparedEnd as of Open, and needs no lock.
 	logEnd, openedEnd position
 
+	// hasSegmentIDGap is true if a segment was compacted or lost before Open.
+	hasSegmentIDGap bool
+
 	trustMutex         sync.Mutex
 	identity           identity // all but Incarnation is guarded by trustMutex
 	isTrustInitialized atomic.Bool

@@ -74,6 +74,11 @@ func (s *Store) DistrustUnknownMatch(match cluster.MatchKey, set cluster.Replica
 	if isUnknown, err := s.isUnknownMatch(match, set); !isUnknown || err != nil {
 		return err
 	}
+	return s.DistrustMatch(match)
+}
+
+// DistrustMatch durably gives match record.TrustNone.
+func (s *Store) DistrustMatch(match cluster.MatchKey) error {
 	s.trustMutex.Lock()
 	err := s.limitTrust(match, record.TrustNone)
 	s.trustMutex.Unlock()
@@ -89,6 +94,8 @@ type storedTrust struct {
 	// WasReconciled is true if the match was ever reconciled on this disk, last in Version of its replica set.
 	WasReconciled bool   `json:"was_reconciled,omitempty"`
 	Version       uint32 `json:"version,omitempty"`
+	// TrustedEnd is the last frame of a manifest on whose word alone a rebuilt index has kept its vote.
+	TrustedEnd *protocol.FrameID `json:"trusted_end,omitempty"`
 }
 
 func (s *Store) readStoredTrust(match cluster.MatchKey) (storedTrust, error) {
@@ -143,15 +150,31 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 		s.freshFrames[match.Key()] = protocol.FrameID{}
 	}
 	// A rebuilt index has forgotten whether repair had finished copying the match, and whether a segment is absent.
-	wasComplete := s.identity.WasInitialized || held.HasManifestFrames()
+	wasComplete := s.identity.WasInitialized || s.hasManifestFrames(&held)
 	if wasComplete && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
 		return s.limitTrust(match.Key(), record.TrustVote)
 	}
 	return s.limitTrust(match.Key(), s.getLoweredTrust())
 }
 
+// hasManifestFrames cannot count the frames of a manifest of release 3c65ee8. If a segment is absent, any gap may be its frames.
+func (s *Store) hasManifestFrames(held *record.Summary) bool {
+	return held.HasManifestFrames() && (held.Manifest.FrameCount > 0 || !s.hasSegmentIDGap || !held.HasUnprovenGap())
+}
+
+// GetTrustedEnd returns nil, or the frame after which match must not have continued for its trust to hold.
+func (s *Store) GetTrustedEnd(match cluster.MatchKey) (*protocol.FrameID, error) {
+	stored, err := s.readStoredTrust(match)
+	return stored.TrustedEnd, err
+}
+
 // limitTrust requires trustMutex.
 func (s *Store) limitTrust(match cluster.MatchKey, limit record.Trust) error {
+	return s.limitTrustThrough(match, limit, nil)
+}
+
+// limitTrustThrough is limitTrust, and also sets storedTrust.TrustedEnd unless end is nil.
+func (s *Store) limitTrustThrough(match cluster.MatchKey, limit record.Trust, end *protocol.FrameID) error {
 	if err := s.checkReserve(); err != nil {
 		return err
 	}
@@ -159,7 +182,7 @@ func (s *Store) limitTrust(match cluster.MatchKey, limit record.Trust) error {
 	if err != nil {
 		return err
 	}
-	stored.Limit = min(stored.Limit, limit)
+	stored.Limit, stored.TrustedEnd = min(stored.Limit, limit), cmp.Or(stored.TrustedEnd, end)
 	// No sync is needed, because InitializeTrust lowers it again after a crash.
 	return s.index.writeUnsynced(newMatchKey(prefixTrust, match), stored)
 }
@@ -279,8 +302,8 @@ func (s *Store) distrustUnlistedMatches() error {
 			return err
 		}
 		hadEnded := !held.Manifest.EndedAt.IsZero() && held.GetLastFrame() == held.Manifest.LastFrame
-		if hadEnded && held.HasManifestFrames() && !s.identity.HasLostRecords {
-			return s.limitTrust(match, record.TrustVote)
+		if hadEnded && s.hasManifestFrames(&held) && !s.identity.HasLostRecords {
+			return s.limitTrustThrough(match, record.TrustVote, &held.Manifest.LastFrame)
 		}
 		return s.limitTrust(match, record.TrustNone)
 	})
@@ -311,6 +334,6 @@ func (s *Store) writeFullTrust(match cluster.MatchKey, version uint32, peers *re
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
 	delete(s.freshFrames, match)
-	restored := storedTrust{record.TrustFull, true, version}
+	restored := storedTrust{Limit: record.TrustFull, WasReconciled: true, Version: version}
 	return s.index.writeUnsynced(newMatchKey(prefixTrust, match), restored)
 }

@@ -15,6 +15,7 @@ import (
 
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -97,7 +98,7 @@ func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 		return view, err
 	}
 	e.hasMovieRequest.Store(true)
-	view, err = e.getSnapshot(ctx, 0)
+	view, err = e.getConfirmedSnapshot(requested)
 	if err != nil || !view.lacksOnlyLastGOP() || findSegmentAfter(view.settled, requested.to) >= 0 {
 		return view, err
 	}
@@ -106,14 +107,34 @@ func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 	if needsSettledFile && !view.index.Stalled {
 		return view, nil
 	}
-	isUnconfirmed := requested.to > view.index.LastTimestamp.Duration() && requested.to <= view.unconfirmedEnd
-	if isUnconfirmed || !view.plan.needsMovieSegments {
+	if !view.plan.needsMovieSegments {
 		return nil, view.plan.newUnconfirmedError()
 	}
 	view = new(*view)
 	view.listing = new(*view.listing)
 	view.index.Segments = view.movieSegments
 	return view, nil
+}
+
+// getConfirmedSnapshot returns a new snapshot. If that omits requested frames which an absent
+// node may have saved, it waits until a second node has them, as it soon does unless it has failed.
+func (e *exchange) getConfirmedSnapshot(requested interval) (*snapshot, error) {
+	const timeout = time.Second
+	ctx := e.request.Context()
+	view, err := e.getSnapshot(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	required, deadline := min(requested.to, view.unconfirmedEnd), time.Now().Add(timeout)
+	for err == nil && view.lacksOnlyLastGOP() && view.unconfirmedEnd >= 0 && view.index.LastTimestamp.Duration() < required {
+		if time.Now().After(deadline) {
+			return nil, view.plan.newUnconfirmedError()
+		}
+		if err = wait.Sleep(ctx, minSnapshotAge); err == nil {
+			view, err = e.getSnapshot(ctx, 0)
+		}
+	}
+	return view, err
 }
 
 func (e *exchange) serveMovie() error {
