@@ -325,7 +325,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG58: A paused member of an external etcd stopped writes](hg58-external-etcd-member-fault.md)
 - [HG59: A match with two full origins got no third](hg59-full-replacement-origin.md)
 - [HG60 (open): A coordinator that crashed during its rejoin cannot vote](hg60-crash-in-rejoin.md)
-- [HG61: A decommission never ended when its replacement's disk filled](hg61-decommission-with-full-replacement.md)
+- [HG61 (open): A decommission waits while its replacement's disk is full](hg61-decommission-with-full-replacement.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

@@ -255,8 +255,8 @@ func (a *audit) countMatch(m *matchCopies, planError error) {
 		if progress := a.status.Decommissions[node]; progress != nil {
 			progress.MatchCount++
 			progress.ByteCount += m.countUncopiedBytes(node)
-			if planError != nil && progress.Error == "" {
-				progress.Error = fmt.Sprintf("match %s: %v", m.Match, planError)
+			if err := cmp.Or(a.checkVoterStorage(m), planError); err != nil && progress.Error == "" {
+				progress.Error = fmt.Sprintf("match %s: %v", m.Match, err)
 			}
 		}
 	}

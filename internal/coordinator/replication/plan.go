@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -40,11 +41,6 @@ func (m *matchCopies) getReplica(node string) nodeapi.Replica {
 
 func (m *matchCopies) cannotVote(node string) bool {
 	return m.getReplica(node).Trust == record.TrustNone
-}
-
-// isCopying reports whether node is a replacement that is not known to have reconciled the match.
-func (m *matchCopies) isCopying(node string) bool {
-	return slices.Contains(m.AddedArchives, node) && m.getReplica(node).Trust != record.TrustFull
 }
 
 // isComplete reports whether node is known to hold every frame that was saved when the holders answered.
@@ -104,11 +100,19 @@ func (p *planner) isHealthy(node cluster.NodeStatus) bool {
 	return node.IsAvailable() && node.Ready && !p.decommissioning[node.ID] && node.SlowLagMillis == 0
 }
 
-// hasStorageError reports whether node runs, and says that it cannot store frames.
-func (p *planner) hasStorageError(node string) bool {
-	return slices.ContainsFunc(p.archives, func(status cluster.NodeStatus) bool {
-		return status.ID == node && status.Live && status.Load.Archive != nil && status.Load.Archive.Error != ""
-	})
+// checkVoterStorage returns an error if a move of m waits for a voter that reports a storage error.
+func (p *planner) checkVoterStorage(m *matchCopies) error {
+	for _, node := range p.archives {
+		if !node.Live || node.Load.Archive == nil || node.Load.Archive.Error == "" || !slices.Contains(m.Archives, node.ID) {
+			continue
+		}
+		isCopying := slices.Contains(m.AddedArchives, node.ID) && m.getReplica(node.ID).Trust != record.TrustFull
+		if isCopying || len(m.RetiringArchives) > 0 && !m.isComplete(node.ID) {
+			return fmt.Errorf("node %s cannot store its copy (%s); no other node takes over that copy, "+
+				"so free space on its disk, or restart it with the same ID on a working disk that has space", node.ID, node.Load.Archive.Error)
+		}
+	}
+	return nil
 }
 
 // planReplicaSet returns a later version if the set must change. slowVoter, unless it is empty, is
@@ -125,13 +129,10 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 		// A slow node is replaced without them too, if its own copy suffices for that.
 		isSettled := len(next.AddedArchives) == 0
 		othersVote := !slices.ContainsFunc(removeNode(m.Archives, node), m.cannotVote)
-		isUnfinished := slices.Equal(next.AddedArchives, []string{node})
-		switch {
-		case p.removed[node] || p.decommissioning[node] && (isSettled || isUnfinished) && othersVote:
+		if p.removed[node] || p.decommissioning[node] && isSettled && othersVote {
 			err = cmp.Or(err, p.assignVoter(&next, index, nil))
-		case isUnfinished && othersVote && p.hasStorageError(node),
-			node == slowVoter && isSettled && (othersVote || m.getReplica(node).Trust == record.TrustFull):
-			// A match never returns to a node for speed or space, so these moves cannot loop.
+		} else if node == slowVoter && isSettled && (othersVote || m.getReplica(node).Trust == record.TrustFull) {
+			// A match never returns to a node for speed, so these moves cannot loop.
 			err = cmp.Or(err, p.assignVoter(&next, index, m.ListStoringNodes()))
 		}
 	}
@@ -145,8 +146,7 @@ func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.Repl
 			version, predecessor := m.AddedVersions[node], m.Predecessors[node]
 			if index := slices.Index(next.Archives, node); !slices.Contains(m.Archives, node) {
 				version, predecessor = next.Version, ""
-				// An unfinished replacement lacks the votes of its own predecessor, so it cannot answer for them.
-				if index < len(m.Archives) && !m.isCopying(m.Archives[index]) {
+				if index < len(m.Archives) {
 					predecessor = m.Archives[index]
 				}
 			}
@@ -164,7 +164,7 @@ func (p *planner) advanceReplacements(m *matchCopies) cluster.ReplicaSet {
 	next := m.ReplicaSet
 	next.Archives = slices.Clone(next.Archives)
 	next.AddedArchives = slices.DeleteFunc(slices.Clone(next.AddedArchives), func(node string) bool {
-		return !m.isCopying(node)
+		return m.getReplica(node).Trust == record.TrustFull
 	})
 	if m.countComplete(m.Archives) == nodeapi.ReplicaCount {
 		next.RetiringArchives, next.RetiredArchives = nil, slices.Concat(m.RetiredArchives, m.RetiringArchives)

@@ -105,32 +105,52 @@ func TestRemovalNeedsTwoCopiesWithoutAKnownLoss(t *testing.T) {
 	}
 }
 
-// The new node has no predecessor, because the unfinished one lacks the votes of "a".
-func TestReplacementThatCannotFinishIsReplaced(t *testing.T) {
-	moving := cluster.ReplicaSet{
+// newReplacementPlanner returns a planner that decommissions "a" and prefers "e". Each letter of fullNodes is a node with a storage error.
+func newReplacementPlanner(fullNodes string) planner {
+	p := planner{decommissioning: map[string]bool{"a": true}}
+	p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
+	for _, id := range []string{"e", "a", "b", "c", "d"} {
+		node := cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: !strings.Contains(fullNodes, id)}
+		if !node.Ready {
+			node.Load.Archive = &cluster.ArchiveHealth{Error: "disk is full"}
+		}
+		p.archives = append(p.archives, node)
+	}
+	return p
+}
+
+// newReplacementCopies returns a match in which "d" replaces "a".
+func newReplacementCopies(answers string) *matchCopies {
+	return newTestCopies("m", cluster.ReplicaSet{
 		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1,
 		AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
-	}
-	const moved, unchanged = "[e b c] [a d] map[]", "[d b c] [a] map[d:a]"
-	for name, test := range map[string]struct{ decommissioning, full, answers, expected string }{
-		"decommissioned":   {"d", "", "a:full:9 b:full:9 c:full:9 d:none:1", moved},
-		"full":             {"", "d", "a:full:9 b:full:9 c:full:9 d:none:1", moved},
-		"still copying":    {"", "", "a:full:9 b:full:9 c:full:9 d:none:1", unchanged},
-		"other voter down": {"d", "d", "a:full:9 b:full:9 d:none:1", unchanged},
-		"all full":         {"", "de", "a:full:9 b:full:9 c:full:9 d:none:1", unchanged},
+	}, answers)
+}
+
+func TestDecommissionNamesTheVoterWithAStorageError(t *testing.T) {
+	for name, test := range map[string]struct{ fullNodes, answers, expectedNode string }{
+		"full replacement":            {"d", "a:full:9 b:full:9 c:full:9 d:none:1", "d"},
+		"replacement does not answer": {"d", "a:full:9 b:full:9 c:full:9", "d"},
+		"full voter lacks frames":     {"b", "a:full:9 b:full:5 c:full:9 d:full:9", "b"},
+		"full voter is complete":      {"b", "a:full:9 b:full:9 c:full:9 d:none:1", ""},
+		"full nodes are not voters":   {"ae", "a:full:5 b:full:9 c:full:9 d:none:1", ""},
 	} {
-		p := planner{decommissioning: map[string]bool{"a": true, test.decommissioning: true}}
-		p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
-		for _, id := range []string{"e", "a", "b", "c", "d"} {
-			node := cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: !strings.Contains(test.full, id)}
-			if !node.Ready {
-				node.Load.Archive = &cluster.ArchiveHealth{Error: "disk is full"}
-			}
-			p.archives = append(p.archives, node)
+		progress := &cluster.DecommissionProgress{}
+		current := audit{planner: newReplacementPlanner(test.fullNodes)}
+		current.status.Decommissions = map[string]*cluster.DecommissionProgress{"a": progress}
+		copies := newReplacementCopies(test.answers)
+		next, planError := current.planReplicaSet(copies, "")
+		current.countMatch(copies, planError)
+		actual, _, _ := strings.Cut(progress.Error, "; no other node")
+		expected := ""
+		if test.expectedNode != "" {
+			expected = "match m: node " + test.expectedNode + " cannot store its copy (disk is full)"
 		}
-		next, _ := p.planReplicaSet(newTestCopies("m", moving, test.answers), "")
-		if actual := fmt.Sprint(next.Archives, next.RetiringArchives, next.Predecessors); actual != test.expected {
-			t.Errorf("%s: voters, retiring nodes and predecessors are %s; expected %s", name, actual, test.expected)
+		if actual != expected {
+			t.Errorf("%s: the error is %q; expected %q", name, progress.Error, expected)
+		}
+		if len(next.AddedArchives) > 0 && next.Predecessors[next.AddedArchives[0]] != "a" {
+			t.Errorf("%s: the predecessors of %v are %v; expected a", name, next.AddedArchives, next.Predecessors)
 		}
 	}
 }
