@@ -12,3 +12,5 @@
 
 **Cost.** After a gap of only T1 frames, `replay` has the following frames although they count as missing.
 Coordinators may now list keyframes. Archive nodes must be upgraded first, as they are in a rolling upgrade.
+
+`TestKnownBugWA85IndexOmitsDecodableFramesAfterAGap` shows that difference, which an independent model tester found. It is expected to fail.
