@@ -13,3 +13,6 @@ of the last five intervals. Without that, bursts of 30 frames still gained 10 s.
 **Rerun.** The tester's scripts pass on real processes, with bursts of six frames and of two, and with the files.
 
 **Cost.** [WA80](wa80-stopped-clock-at-low-frame-rate.md) is open again for files.
+
+**What remains of WA96.** An independent model tester sent 60 frames per timestamp after a still start, and 20 s lasted 30 s. The first bursts probably get 0.1 s per frame,
+and that lead is never repaid. `TestKnownBugWA96LongBurstsAfterAStillStartAreStretched` is expected to fail.
