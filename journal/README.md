@@ -272,6 +272,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA96: A still picture before bursts stretched a recording](wa96-still-start-stretches-bursts.md)
 - [WA97: Two names of one color space prevented an MP4 file](wa97-equivalent-color-spaces.md)
 - [WA98 (open): A stopped clock changes the duration of an irregular input](wa98-stopped-clock-with-bursts.md)
+- [WA100: resources disagree after a gap of one T1 frame](wa100-t1-gap-differs-between-resources.md)
+- [WA101: a growing MP4 file has a hole at each pause in Firefox](wa101-growing-movie-has-holes.md)
 
 ## Bugs: crashes, hangs and outages
 

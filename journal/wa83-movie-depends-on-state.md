@@ -18,5 +18,4 @@ and `TestNextFrameChangesNoByteOfAGrowingMovie`. All failed without the fix. The
 **One full disk and one absent node.** A third tester found that a live match's file then lacked up to a segment of saved frames. The relay now waits up to a second for a second
 node to have them, and otherwise answers `unavailable`. `TestMovieOfALiveMatchWaitsForFramesThatAnAbsentNodeMayHaveSaved` failed without that, and `live_movie_omits_saved_frames.py` passes.
 
-**What remains.** An independent model tester found that this fix caused holes in Firefox. A fragment's duration comes from the preceding frame, so that
-the file only grows, and the frame before a pause therefore lasts 33 ms. `TestKnownBugWA83GrowingMovieHasAHoleAtEachPause` is expected to fail.
+This fix caused [WA101](wa101-growing-movie-has-holes.md).

@@ -13,4 +13,4 @@
 **Cost.** After a gap of only T1 frames, `replay` has the following frames although they count as missing.
 Coordinators may now list keyframes. Archive nodes must be upgraded first, as they are in a rolling upgrade.
 
-`TestKnownBugWA85IndexOmitsDecodableFramesAfterAGap` shows that difference, which an independent model tester found. It is expected to fail.
+The difference after a gap of T1 frames is [WA100](wa100-t1-gap-differs-between-resources.md).

@@ -12,7 +12,7 @@ import (
 )
 
 // Frame 12 is a T1 frame, which no other frame references.
-func TestKnownBugWA85IndexOmitsDecodableFramesAfterAGap(t *testing.T) {
+func TestKnownBugWA100IndexOmitsDecodableFramesAfterAGap(t *testing.T) {
 	c := startWithoutRepair(t, 11)
 	c.storeFrames(13, 30, nodeIDs...)
 	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
@@ -26,5 +26,5 @@ func TestKnownBugWA85IndexOmitsDecodableFramesAfterAGap(t *testing.T) {
 	if listedCount < 29 {
 		failures = append(failures, fmt.Sprintf("the index lists %d of the replay's 29 frames", listedCount))
 	}
-	knownbug.Bug{ID: "WA85", Symptom: "lists 21 of"}.ExpectFailures(t, failures)
+	knownbug.Bug{ID: "WA100", Symptom: "lists 21 of"}.ExpectFailures(t, failures)
 }

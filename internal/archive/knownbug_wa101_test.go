@@ -12,7 +12,7 @@ import (
 )
 
 // The frames are 2 s apart. Firefox takes the rest of such a pause for a hole.
-func TestKnownBugWA83GrowingMovieHasAHoleAtEachPause(t *testing.T) {
+func TestKnownBugWA101GrowingMovieHasAHoleAtEachPause(t *testing.T) {
 	c := startWithKeyframes(t)
 	file := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
 	const startOffset, durationOffset = 4, 12 // after the box's type
@@ -22,5 +22,5 @@ func TestKnownBugWA83GrowingMovieHasAHoleAtEachPause(t *testing.T) {
 	if firstDuration != secondStart {
 		failures = append(failures, fmt.Sprintf("the first frame ends at %d, and the second starts at %d", firstDuration, secondStart))
 	}
-	knownbug.Bug{ID: "WA83", Symptom: "ends at 33333, and the second starts at 2000000$"}.ExpectFailures(t, failures)
+	knownbug.Bug{ID: "WA101", Symptom: "ends at 33333, and the second starts at 2000000$"}.ExpectFailures(t, failures)
 }
