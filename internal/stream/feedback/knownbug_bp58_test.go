@@ -11,7 +11,7 @@ import (
 )
 
 // These are the reports at a standby origin that missed the last count of relay "idle", which was 0.
-func TestKnownBugT15DepartedViewersKeepTheBitrateFromFalling(t *testing.T) {
+func TestKnownBugBP58DepartedViewersKeepTheBitrateFromFalling(t *testing.T) {
 	targets := simulateControl(15*60, func(second, targetKbps int) []protocol.Audience {
 		reports := []protocol.Audience{countAudience("weak", 4, 1200, 1800, targetKbps)}
 		if second < 10 {
@@ -23,5 +23,5 @@ func TestKnownBugT15DepartedViewersKeepTheBitrateFromFalling(t *testing.T) {
 	if slices.Min(targets) == configuredKbps {
 		failures = append(failures, "the bitrate has not fallen after 15 minutes")
 	}
-	knownbug.Bug{ID: "T15", Symptom: "has not fallen"}.ExpectFailures(t, failures)
+	knownbug.Bug{ID: "BP58", Symptom: "has not fallen"}.ExpectFailures(t, failures)
 }

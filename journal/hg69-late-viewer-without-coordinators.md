@@ -1,4 +1,4 @@
-# T14: a viewer waits for a match that ended without coordinators (open)
+# HG69: a viewer waits for a match that ended without coordinators (open)
 
 **Found by** an independent model tester, as a lead. Another model reproduced it on real processes.
 
@@ -7,4 +7,4 @@ After 15 s without a viewer, 10 of 10 got a ticket, and then neither video nor a
 
 **Cause.** The relay's last snapshot lists the match as live. The origin and the relay probably forget the end after their `lingerPeriod`. No fix was attempted.
 
-**Test.** `TestKnownBugT14ViewerWaitsForAMatchThatEndedWithoutCoordinators` is expected to fail.
+**Test.** `TestKnownBugHG69ViewerWaitsForAMatchThatEndedWithoutCoordinators` is expected to fail.

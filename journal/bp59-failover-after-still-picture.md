@@ -1,4 +1,4 @@
-# T16: a failover at the end of a still picture costs frames (open)
+# BP59: a failover at the end of a still picture costs frames (open)
 
 **Found by** an independent model tester, on the live path. `ad241fd` has it too.
 
@@ -7,4 +7,4 @@
 
 **Cause.** It was read, not proved. A still picture gives no link rate, so the standby gets no WarmUp and Resume has no usable `link_kbps`. No fix was attempted.
 
-**Test.** `TestKnownBugT16FailoverAtTheEndOfAStillPictureCostsFrames` is expected to fail. Its scenario did in 13 of 13 runs.
+**Test.** `TestKnownBugBP59FailoverAtTheEndOfAStillPictureCostsFrames` is expected to fail. Its scenario did in 13 of 13 runs.

@@ -15,7 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func TestKnownBugT14ViewerWaitsForAMatchThatEndedWithoutCoordinators(t *testing.T) {
+func TestKnownBugHG69ViewerWaitsForAMatchThatEndedWithoutCoordinators(t *testing.T) {
 	t.Parallel()
 	RunIsolated(t, func() {
 		c := testcluster.Start(t, localcluster.Spec{Archives: 3})
@@ -42,6 +42,6 @@ func TestKnownBugT14ViewerWaitsForAMatchThatEndedWithoutCoordinators(t *testing.
 		if errors.Is(err, context.DeadlineExceeded) {
 			failures = append(failures, "the viewer got neither an end nor an error within 5 s")
 		}
-		knownbug.Bug{ID: "T14", Symptom: "neither an end nor an error", IsTimingDependent: true}.ExpectFailures(t, failures)
+		knownbug.Bug{ID: "HG69", Symptom: "neither an end nor an error", IsTimingDependent: true}.ExpectFailures(t, failures)
 	})
 }
