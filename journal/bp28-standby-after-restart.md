@@ -33,7 +33,7 @@ One run had 5,186 `fast_frame_loss` without the message, and one run had none wi
 when it fell silent, as in `3c65ee8`. They now renew it after the announcement, when their standby is due or when they dial their only relay again because of silence.
 At first every viewer did the latter, also without an announcement. Another tester showed that a pause of 1.3 s then ended all viewers whose fixed token had expired.
 And a relay of another site suppressed the announcement, which now also follows a site's second relay.
-`viewer_single_relay_near.txt`, `viewer_single_relay_silent.txt` and `TestPeerIsAnnouncedWhenTheRelayStopsBeingAlone` failed before. The tester's scripts pass for Go viewers.
+`viewer_single_relay_near.txt`, `viewer_single_relay_silent_announced.txt` and `TestPeerIsAnnouncedWhenTheRelayStopsBeingAlone` failed before. The tester's scripts pass for Go viewers.
 Chromium's failover took 2.2 s instead of 10.2 when the second fault came 10 s after the restart, and 0.3 s in three runs with 15 s. A near viewer's standby can take 10 s to return.
 
 **Cost.** Each viewer of the only relay requests one ticket when a second relay appears, and one every 32 s while its ticket has shrunk to one relay.

@@ -18,7 +18,7 @@ Those bounds left three minutes uncovered, and all of a coordinator outage.
 
 **Fix.** A start dates the frames after the last checkpoint by their segment's modification time. That covers a limit that passes while the nodes are down.
 
-**Test.** `TestURLTokenReachesRecentFramesAfterAPowerLoss`, which was an expected failure.
+**Test.** `TestIndexTimeAfterACrashIsBetweenTheCommitAndTheCrash` and `TestURLTokenReachesRecentFramesAfterAPowerLoss`, which was an expected failure.
 
 **An attempt that was undone.** A checkpoint every 30 s narrowed the rest to that time. `TestNodesReleaseResourcesAfterChurn` then failed under the race detector,
 with an archive node's heap at 20 MB instead of at most 11. That test had caused no checkpoint before. The probable cause is that Pebble's race build puts its memtables and cache
