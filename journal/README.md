@@ -411,6 +411,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD28: a restored coordinator made retention delete a newer match first](ld28-restored-end-reorders-retention.md)
 - [LD29: one wrong clock made retention delete a newer match first](ld29-wrong-clock-reorders-retention.md)
 - [LD42: a number with a leading zero was read as octal](ld42-octal-flags.md)
+- [LD58: A restored coordinator outvoted the newest log although all three ran](ld58-restored-coordinator-election.md)
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)

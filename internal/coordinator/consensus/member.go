@@ -134,14 +134,12 @@ func (m *Member) Run(ctx context.Context, use ClientUser) error {
 }
 
 func (m *Member) startWhenSafe(ctx context.Context) (*embed.Etcd, error) {
-	waitingSince, loggedAt := time.Now(), time.Now()
+	var timer peerTimer
+	loggedAt := time.Now()
 	for {
 		self, logError := m.readState()
 		peers := m.fetchPeerStates(ctx)
-		if len(peers) == 0 {
-			waitingSince = time.Now()
-		}
-		action := chooseStartAction(self, peers, len(m.peerURLs), time.Since(waitingSince))
+		action := chooseStartAction(self, peers, len(m.peerURLs), timer.measureElapsed(len(peers)))
 		var rejoinError error
 		switch {
 		case action == actionRejoin:

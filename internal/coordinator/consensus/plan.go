@@ -10,8 +10,8 @@ const (
 	// absentPeerTimeout is how long two members wait for the third before they
 	// form a quorum from their own disks.
 	absentPeerTimeout = 3 * time.Second
-	// peerElectionTimeout is how long the member with the oldest log waits for the
-	// other two to elect a leader.
+	// peerElectionTimeout is how long the excluded member waits for the other two
+	// to elect a leader, unless its vote could lose entries.
 	peerElectionTimeout = 10 * time.Second
 )
 
@@ -66,11 +66,42 @@ func isSoleVoter(self memberState, peers []memberState) bool {
 	return self.hasLog() && !self.Removed && len(peers) == replicatedMemberCount-1 && hasEveryEntry
 }
 
-// hasRestoredDisk reports whether a member has a copied directory, or lacks entries that another has seen it hold.
+// isRestored reports whether s has a copied directory, or lacks entries that one of members has seen it hold.
+func (s memberState) isRestored(members []memberState) bool {
+	return s.Copied || s.hasLog() && slices.ContainsFunc(members, func(other memberState) bool { return s.LogIndex < other.PeerIndexes[s.URL] })
+}
+
 func hasRestoredDisk(self memberState, peers []memberState) bool {
-	return self.Copied || slices.ContainsFunc(peers, func(peer memberState) bool {
-		return peer.Copied || self.LogIndex < peer.PeerIndexes[self.URL] || peer.hasLog() && peer.LogIndex < self.PeerIndexes[peer.URL]
-	})
+	members := append([]memberState{self}, peers...)
+	return slices.ContainsFunc(members, func(member memberState) bool { return member.isRestored(members) })
+}
+
+// isExcludedFromElection reports whether self stays out while both peers can vote. Any two
+// running members can elect a leader, so only one runs beside the one with the newest log.
+func isExcludedFromElection(self memberState, peers []memberState, elapsed time.Duration) bool {
+	members := append([]memberState{self}, peers...)
+	slices.SortFunc(members, func(a, b memberState) int { return cmp.Or(compareLogs(a, b), cmp.Compare(a.URL, b.URL)) })
+	oldest, middle, newest := members[0], members[1], members[2]
+	excluded := oldest
+	if middle.isRestored(members) && !oldest.isRestored(members) {
+		excluded = middle // the oldest may be running already
+	}
+	canLoseEntries := excluded.isRestored(members) && compareLogs(middle, newest) < 0
+	return excluded.URL == self.URL && (canLoseEntries || elapsed < peerElectionTimeout)
+}
+
+// peerTimer measures the elapsed argument of chooseStartAction.
+type peerTimer struct {
+	start        time.Time
+	maxPeerCount int
+}
+
+// measureElapsed restarts when a further peer answers, because no election with that peer was possible before.
+func (t *peerTimer) measureElapsed(peerCount int) time.Duration {
+	if peerCount == 0 || peerCount > t.maxPeerCount {
+		t.start, t.maxPeerCount = time.Now(), peerCount
+	}
+	return time.Since(t.start)
 }
 
 type startAction string
@@ -90,7 +121,7 @@ const (
 // forgot entries or votes. So a disk is used only if no quorum can form without it, and
 // one that is known to be restored only if every peer can contribute its log.
 func chooseStartAction(self memberState, peers []memberState, peerCount int, elapsed time.Duration) startAction {
-	joinedCount, logCount, newerLogCount := 0, 0, 0
+	joinedCount, logCount := 0, 0
 	for _, peer := range peers {
 		if peer.HasLeader {
 			return actionRejoin
@@ -98,12 +129,8 @@ func chooseStartAction(self memberState, peers []memberState, peerCount int, ela
 		if peer.Joined {
 			joinedCount++
 		}
-		if !peer.canVote() {
-			continue
-		}
-		logCount++
-		if cmp.Or(compareLogs(peer, self), cmp.Compare(peer.URL, self.URL)) > 0 {
-			newerLogCount++
+		if peer.canVote() {
+			logCount++
 		}
 	}
 	allPeersNew := len(peers) == peerCount && joinedCount == 0
@@ -118,7 +145,7 @@ func chooseStartAction(self memberState, peers []memberState, peerCount int, ela
 		return actionBootstrap
 	case !self.hasLog() || logCount == 0,
 		len(peers) < peerCount && (elapsed < absentPeerTimeout || hasRestoredDisk(self, peers)),
-		newerLogCount == peerCount && elapsed < peerElectionTimeout:
+		logCount == replicatedMemberCount-1 && isExcludedFromElection(self, peers, elapsed):
 		return actionWait
 	}
 	return actionResume

@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -14,7 +17,7 @@ func TestChooseStartAction(t *testing.T) {
 	removed := memberState{Joined: true, Removed: true, LogTerm: 3, LogIndex: 50}
 	copied, pairMember, witness := current, current, old
 	copied.Copied, pairMember.MemberCount = true, 2
-	witness.URL, witness.PeerIndexes = "witness", map[string]uint64{current.URL: current.LogIndex + 1}
+	witness.PeerIndexes = map[string]uint64{"self": current.LogIndex + 1, "peer-0": current.LogIndex + 1}
 	for name, test := range map[string]struct {
 		self     memberState
 		peers    []memberState
@@ -46,10 +49,58 @@ func TestChooseStartAction(t *testing.T) {
 		"a removed member does not resume":   {removed, []memberState{current, empty}, time.Hour, actionWait},
 		"a single member gets two new peers": {current, []memberState{empty, empty}, 0, actionResume},
 	} {
+		test.self.URL = "self"
+		for index := range test.peers {
+			test.peers[index].URL = fmt.Sprint("peer-", index)
+		}
 		if action := chooseStartAction(test.self, test.peers, 2, test.elapsed); action != test.expected {
 			t.Errorf("%s: action = %s, expected %s", name, action, test.expected)
 		}
 	}
+}
+
+// Raft lets any two running members elect the one with the newer log. If one of them
+// has a restored disk, that log may lack committed entries that only the third has.
+func TestRestoredDiskNeverVotesInAPairWithoutTheNewestLog(t *testing.T) {
+	var variants []memberState
+	for logIndex := range uint64(3) {
+		for _, isCopied := range []bool{false, true} {
+			variants = append(variants, memberState{Joined: true, LogTerm: 1, LogIndex: logIndex + 1, Copied: isCopied})
+		}
+	}
+	count := len(variants)
+	for combination := range count * count * count {
+		members := []memberState{variants[combination%count], variants[combination/count%count], variants[combination/count/count]}
+		members[0].URL, members[1].URL, members[2].URL = "a", "b", "c"
+		newest := slices.MaxFunc(members, compareLogs)
+		for _, elapsed := range []time.Duration{0, time.Hour} {
+			var voters []memberState
+			for index, self := range members {
+				if chooseStartAction(self, slices.Delete(slices.Clone(members), index, index+1), 2, elapsed) == actionResume {
+					voters = append(voters, self)
+				}
+			}
+			if len(voters) < 2 {
+				t.Fatalf("after %v, only %d of %+v vote", elapsed, len(voters), members)
+			}
+			outdated := slices.DeleteFunc(voters, func(voter memberState) bool { return compareLogs(voter, newest) == 0 })
+			if len(outdated) == 2 && (outdated[0].Copied || outdated[1].Copied) {
+				t.Fatalf("after %v, %s and %s of %+v can elect a leader", elapsed, outdated[0].URL, outdated[1].URL, members)
+			}
+		}
+	}
+}
+
+func TestPeerTimerCountsFromTheLastPeersFirstAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timer peerTimer
+		for index, step := range []struct{ peerCount, expectedSeconds int }{{0, 0}, {1, 0}, {1, 1}, {2, 0}, {1, 1}, {2, 2}, {0, 0}, {1, 0}} {
+			if elapsed := timer.measureElapsed(step.peerCount); elapsed != time.Duration(step.expectedSeconds)*time.Second {
+				t.Errorf("step %d: elapsed = %v, expected %d s", index, elapsed, step.expectedSeconds)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 func TestNewMemberRejectsBadURLs(t *testing.T) {
