@@ -415,5 +415,5 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
-- [BP58: departed viewers keep the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
+- [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59: a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)

@@ -2,12 +2,18 @@ package coordinator
 
 import (
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/node/clock"
 )
+
+// maxRelayListSize holds the longest IDs of all relays whose viewers an origin counts for one match.
+const maxRelayListSize = 1 << 20
 
 // audienceSample is the viewer counts of one heartbeat of a relay.
 type audienceSample struct {
@@ -68,4 +74,24 @@ func (h audienceHistory) countViewers() (total int, byMatch map[string]int) {
 		}
 	}
 	return total, byMatch
+}
+
+func (s *server) handleDepartedRelays(request *http.Request, match string) (any, error) {
+	var body membership.RelayList
+	if err := httpapi.ReadJSON(request, maxRelayListSize, &body); err != nil {
+		return nil, err
+	}
+	table, now := s.nodes.Load(), clock.Now()
+	body.Relays = slices.DeleteFunc(body.Relays, func(id string) bool { return !table.hasRelayDeparted(now, id, match) })
+	return body, nil
+}
+
+// hasRelayDeparted reports whether the relay has announced its exit, or has a recent heartbeat without match.
+// A relay that this coordinator does not hear may still have viewers.
+func (t *nodeTable) hasRelayDeparted(now time.Duration, id, match string) bool {
+	report, isKnown := t.reports[id]
+	if observation := report.GetObservation(now); !isKnown || observation.Silent || observation.Stale {
+		return false
+	}
+	return !report.Live || !slices.ContainsFunc(report.Load.Matches, func(load cluster.MatchLoad) bool { return load.Match == match })
 }

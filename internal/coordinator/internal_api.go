@@ -40,6 +40,7 @@ func (s *server) newInternalHandler(member *consensus.Member, publicHandler http
 	mux.Handle("GET "+membership.MatchesPath, s.requireRole(cluster.RoleArchive, listMatches))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))
 	mux.Handle("POST "+matchPath+"/verify", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleVerifyEpoch)))
+	mux.Handle("POST "+matchPath+"/departed-relays", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleDepartedRelays)))
 	mux.Handle("POST "+snapshot.UpdatePath, s.requireRole(cluster.RoleRelay, http.HandlerFunc(s.handleSnapshotUpdate)))
 	mux.Handle(snapshot.ForwardPrefix+"/v1/", s.requireRole(cluster.RoleRelay, newForwardedHandler(publicHandler)))
 	if member != nil {

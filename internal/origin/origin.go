@@ -119,10 +119,25 @@ func (o *origin) tickMatches(draining bool) (activeCount int) {
 			if state.Tick(now); state.IsActive() {
 				activeCount++
 			}
+			if relays := state.PollSilentRelays(now); len(relays) > 0 {
+				go o.checkSilentRelays(m, relays)
+			}
 		})
 	}
 	o.mergesSaved.Store(activeCount > maxUnmergedEncoderCount)
 	return activeCount
+}
+
+// checkSilentRelays asks a coordinator which of relays have left m. Without an answer their viewers still count.
+func (o *origin) checkSilentRelays(m *match, relays []string) {
+	ctx, cancel := context.WithTimeout(context.Background(), ingest.RelayCheckInterval)
+	defer cancel()
+	departedRelays, err := o.Membership.FindDepartedRelays(ctx, m.key.Name(), relays)
+	if err != nil {
+		o.Logger.Debug("check of silent relays failed", "match", m.key.Name(), "error", err)
+		return
+	}
+	m.withState(func(now time.Duration, state *ingest.Match) { state.HandleDepartedRelays(now, departedRelays) })
 }
 
 // admitSubscriber admits a relay, or a coordinator's Probe. The route's epoch

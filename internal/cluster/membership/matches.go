@@ -74,6 +74,13 @@ func (a *Agent) VerifyEpoch(ctx context.Context, match cluster.MatchKey, epoch u
 	return a.callAny(ctx, http.MethodPost, formatMatchPath(match.Name())+"/verify", &VerifyRequest{Key: match, Epoch: epoch}, nil)
 }
 
+// FindDepartedRelays returns those of relays that a coordinator knows to have closed match or to have exited.
+func (a *Agent) FindDepartedRelays(ctx context.Context, match string, relays []string) ([]string, error) {
+	var reply RelayList
+	err := a.callAny(ctx, http.MethodPost, formatMatchPath(match)+"/departed-relays", &RelayList{Relays: relays}, &reply)
+	return reply.Relays, err
+}
+
 // ListArchiveMatches returns one linearizable page of the matches assigned to
 // archiveID, tombstones included, in ID order. Next is the value of after for
 // the following page, or empty on the last. Any page may be empty.

@@ -88,6 +88,11 @@ type VerifyRequest struct {
 	Epoch uint32           `json:"epoch"`
 }
 
+// RelayList is the body of POST MatchesPath/{match}/departed-relays, and of its reply.
+type RelayList struct {
+	Relays []string `json:"relays"`
+}
+
 // MatchPage answers GET MatchesPath?archive=&after=.
 type MatchPage struct {
 	Records []cluster.MatchRecord `json:"records"`

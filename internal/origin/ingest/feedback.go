@@ -1,14 +1,18 @@
 package ingest
 
 import (
+	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/stream/feedback"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
 	// TickInterval is how often the owner calls Tick.
 	TickInterval = 50 * time.Millisecond
+	// RelayCheckInterval is the least time between two results of PollSilentRelays.
+	RelayCheckInterval = 5 * time.Second
 	// encoderTimeout is the silence after which an encoder no longer counts as
 	// publishing, so that a restarted one can take over.
 	encoderTimeout  = 700 * time.Millisecond
@@ -82,6 +86,28 @@ func (m *Match) HandleReport(now time.Duration, subscriberID uint64, report *pro
 	m.roots.addReport(now, subscriberID, report)
 	m.audiences.Update(now, report.Audience)
 	m.Tick(now)
+}
+
+// PollSilentRelays returns the silent relays whose viewers may be preventing a decrease of the bitrate.
+// A relay that has closed the match never reports again, so the owner must find out which of them have.
+func (m *Match) PollSilentRelays(now time.Duration) []string {
+	if now < m.relayCheckAt || !m.IsActive() || m.encoder.bitrate == nil {
+		return nil
+	}
+	m.relayCheckAt = now + RelayCheckInterval
+	if !feedback.HasStrugglingMajority(m.audiences.GetEntries(now)) {
+		return nil
+	}
+	return m.audienceSize.ListSilentRelays(now)
+}
+
+// HandleDepartedRelays records a count of 0 for those of relays that are still silent.
+func (m *Match) HandleDepartedRelays(now time.Duration, relays []string) {
+	for _, relay := range m.audienceSize.ListSilentRelays(now) {
+		if slices.Contains(relays, relay) {
+			m.audiences.Update(now, []protocol.Audience{{Relay: relay}})
+		}
+	}
 }
 
 // Tick sends the encoder whatever is due.

@@ -81,6 +81,7 @@ type Match struct {
 	audienceSize feedback.SizeEstimator
 	roots        rootReports
 	bitrateAt    time.Duration
+	relayCheckAt time.Duration
 }
 
 // NewMatch returns a match without an encoder.

@@ -200,26 +200,43 @@ func TestResentFrameMustEqualTheOriginal(t *testing.T) {
 	}
 }
 
+// The standby hears relay "silent" for 10 s, and takes over at 30 s.
 func TestStandbyRemembersTheViewersOfASilentRelay(t *testing.T) {
-	for _, silentCount := range []int{0, 520} {
+	for _, test := range []struct {
+		name           string
+		silentCount    int
+		departedRelays []string // the coordinator's answer
+		isReturning    bool     // the relay reports again before that answer arrives
+		isLowered      bool
+	}{
+		{name: "its last count is 0", isLowered: true},
+		{name: "it is cut off", silentCount: 520},
+		{name: "it has closed the match", silentCount: 520, departedRelays: []string{"silent"}, isLowered: true},
+		{name: "another relay has closed the match", silentCount: 520, departedRelays: []string{"other"}},
+		{name: "the answer is outdated", silentCount: 520, departedRelays: []string{"silent"}, isReturning: true},
+	} {
 		r := new(recorder)
 		match := NewMatch("origin-1", r)
 		encoder := testenv.Must(match.Connect(0, r, testAssignment, &protocol.Publish{Config: protocol.StreamConfig{BitrateKbps: 2500}}))(t)
+		isAnswerPending := false
 		for now := time.Second; now < time.Minute; now += time.Second {
 			audience := []protocol.Audience{{Relay: "weak", ViewerCount: 480, StrugglingCount: 480, StrugglingRateKbps: 1500}}
-			if now < 10*time.Second {
-				audience = append(audience, protocol.Audience{Relay: "silent", ViewerCount: silentCount})
+			if now < 10*time.Second || test.isReturning && isAnswerPending {
+				audience = append(audience, protocol.Audience{Relay: "silent", ViewerCount: test.silentCount})
 			} else if now == 30*time.Second {
 				testenv.RequireNoError(t, match.HandleMessage(now, encoder, &protocol.Activate{}))
 			}
-			match.HandleReport(now, 1, &protocol.Report{Audience: audience})
+			if match.HandleReport(now, 1, &protocol.Report{Audience: audience}); isAnswerPending {
+				match.HandleDepartedRelays(now, test.departedRelays)
+			}
+			isAnswerPending = slices.Contains(match.PollSilentRelays(now), "silent")
 		}
 		isLowered := slices.ContainsFunc(r.sent, func(message protocol.Message) bool {
 			_, isBitrate := message.(*protocol.Bitrate)
 			return isBitrate
 		})
-		if isLowered != (silentCount == 0) {
-			t.Errorf("with %d viewers on a silent relay, the bitrate was lowered: %v", silentCount, isLowered)
+		if isLowered != test.isLowered {
+			t.Errorf("%s: the bitrate was lowered: %v", test.name, isLowered)
 		}
 	}
 }

@@ -105,6 +105,15 @@ func (c *BitrateController) Update(now time.Duration, entries []protocol.Audienc
 	return c.targetKbps, c.targetKbps != previousKbps
 }
 
+// HasStrugglingMajority reports whether most viewers of entries struggle.
+func HasStrugglingMajority(entries []protocol.Audience) bool {
+	var all totals
+	for _, entry := range entries {
+		all.addEntry(entry)
+	}
+	return all.getStrugglingShare() > 0.5
+}
+
 func (c *BitrateController) decreaseTarget(now time.Duration, linkRateKbps int) {
 	targetKbps := int(linkUtilization * float64(linkRateKbps))
 	if previousKbps := c.lastIncrease.previousKbps; previousKbps > 0 && float64(previousKbps)*(1-minStep) <= float64(linkRateKbps) {

@@ -77,6 +77,16 @@ func (e *SizeEstimator) Update(now time.Duration, entries []protocol.Audience) (
 	return audienceSize
 }
 
+// ListSilentRelays returns, in no order, the relays whose viewers count although their entries have expired.
+func (e *SizeEstimator) ListSilentRelays(now time.Duration) (relays []string) {
+	for relay, sample := range e.samples {
+		if now >= sample.time+entryLifetime {
+			relays = append(relays, relay)
+		}
+	}
+	return relays
+}
+
 func (e *SizeEstimator) addSample(countTime time.Duration, entry protocol.Audience) {
 	previous, isKnown := e.samples[entry.Relay]
 	if isKnown && entry.ViewerCount > 0 && countTime <= previous.time+minSampleSpacing || !isKnown && len(e.samples) >= maxEntryCount {
