@@ -10,6 +10,6 @@ therefore started at once, and A and C could elect a leader without B. The same 
 disk that stays out never joins that election if its vote could lose entries.
 
 **Tests.** `TestRestoredDiskNeverVotesInAPairWithoutTheNewestLog` tries every combination of three logs, and failed before the fix.
-`TestPeerTimerCountsFromTheLastPeersFirstAnswer` covers the timer. With the wait for B lengthened to 11 s, the original test failed 23 of 48 runs before the fix, and none of 96 after it.
+`TestPeerTimerCountsFromTheLastPeersFirstAnswer` covers the timer. With the wait for B lengthened to 11 s, the original test failed 23 of 48 runs before the fix, by that loss or a panic of raft, and none of 96 after it.
 
 **Cost.** A coordinator on a restored disk keeps waiting while the other two answer it but cannot reach each other.
