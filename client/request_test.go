@@ -68,6 +68,8 @@ func TestCallRetriesResetsAndOverloadButGetTicketDoesNot(t *testing.T) {
 			_ = connection.Close()
 		case 3:
 			refuseWith(protocol.CodeOverloaded)(w, r)
+		default:
+			w.WriteHeader(http.StatusNoContent)
 		}
 	}, refuseWith(protocol.CodeUnavailable))
 	_, err := c.GetTicket(t.Context(), "final")

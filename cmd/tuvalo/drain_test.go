@@ -29,6 +29,7 @@ func TestDrainIsRepeatedUntilTheProcessExits(t *testing.T) {
 				switch {
 				case request.Method == http.MethodPost:
 					drainCount++
+					w.WriteHeader(http.StatusNoContent)
 				case drainCount == 1 && !hasHeardNode:
 					hasHeardNode = true
 					fmt.Fprint(w, `{"nodes":[],"incomplete":true}`)
@@ -64,6 +65,7 @@ func TestDrainDoesNotTakeSilenceForAnExit(t *testing.T) {
 			switch {
 			case request.Method == http.MethodPost:
 				wasRequested.Store(true)
+				w.WriteHeader(http.StatusNoContent)
 			case !wasRequested.Load():
 				fmt.Fprint(w, `{"nodes":[{"id":"relay-0","live":true,"process":"1"}]}`)
 			case pollCount.Add(1) < 3:
@@ -91,6 +93,8 @@ func TestDrainAsksACoordinatorThatHearsTheNode(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodPost {
 				wasRequested.Store(true)
+				w.WriteHeader(http.StatusNoContent)
+				return
 			}
 			fmt.Fprintf(w, `{"nodes":[{"id":"relay-0",%s}]}`, fields[wasRequested.Load()])
 		}))

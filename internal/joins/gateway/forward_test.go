@@ -21,7 +21,7 @@ func TestForwardedChangesHaveARevision(t *testing.T) {
 		case "":
 			t.Errorf("%s %s would take effect whenever it arrives", request.Method, request.URL)
 		case "current":
-			w.WriteHeader(forwardedStatus)
+			httpapi.WriteJSON(w, forwardedStatus, nil)
 		default:
 			httpapi.WriteError(w, &protocol.Error{Code: protocol.CodeStaleRevision, Revision: "current"})
 		}

@@ -92,7 +92,7 @@ func (f *fixture) acceptForwardedRequests(record func(*http.Request)) {
 	f.coordinator.HandleFunc(snapshot.ForwardPrefix+"/", func(w http.ResponseWriter, request *http.Request) {
 		record(request)
 		w.Header().Set(snapshot.ForwardedHeader, "true")
-		w.WriteHeader(forwardedStatus)
+		httpapi.WriteJSON(w, forwardedStatus, nil)
 	})
 }
 
@@ -176,7 +176,7 @@ func checkPublicFallback(t *testing.T, f *fixture) {
 		var schedule protocol.Schedule
 		if httpapi.ReadJSON(request, maxBodySize, &schedule) == nil && schedule.Title == "Final" &&
 			httpapi.BearerToken(request) == "a.b.c" && request.URL.Path == "/v1/matches/final/schedule" {
-			w.WriteHeader(forwardedStatus)
+			httpapi.WriteJSON(w, forwardedStatus, nil)
 		}
 	})).URL
 	f.setMembers(cluster.Node{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL})

@@ -11,6 +11,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/joins/snapshot"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -50,7 +51,7 @@ func TestStaleSnapshotGivesOnlyTicketsAndOnlyWithoutACurrentPeer(t *testing.T) {
 	peer.setSnapshot(time.Minute)
 	peerMux := http.NewServeMux()
 	peerMux.Handle("/readyz", peer)
-	peerMux.HandleFunc("/v1/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(forwardedStatus) })
+	peerMux.HandleFunc("/v1/", func(w http.ResponseWriter, _ *http.Request) { httpapi.WriteJSON(w, forwardedStatus, nil) })
 	f.setMembers(
 		cluster.Node{ID: "peer", Role: cluster.RoleRelay, PublicURL: f.startServer(peerMux).URL},
 		cluster.Node{ID: "origin", Role: cluster.RoleOrigin, InternalURL: f.startServer(nil).URL},

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -93,4 +94,55 @@ func TestSendToAnyPassesTheErrorPageOfAProxy(t *testing.T) {
 		testenv.RequireCode(t, sendRequest(proxy), test.expected)
 	}
 	testenv.RequireCode(t, sendRequest(startServer(http.StatusBadRequest, `{"code":"bad_frame"}`), healthy), protocol.CodeBadFrame)
+}
+
+func TestSendToAnyTakesNoAnswerOfAProxyForASuccess(t *testing.T) {
+	startServer := func(handler http.HandlerFunc) string {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	var lastMethod atomic.Value
+	node := startServer(func(w http.ResponseWriter, request *http.Request) {
+		lastMethod.Store(request.Method)
+		WriteJSON(w, http.StatusOK, struct{}{})
+	})
+	sendRequest := func(method string, urls ...string) error {
+		lastMethod.Store("")
+		response, err := (&ServerList{URLs: urls}).SendToAny(t.Context(), Request{Client: NewClient(nil), Method: method, Path: "/v1/matches/a"})
+		if err == nil {
+			err = response.Body.Close()
+		}
+		return err
+	}
+	for _, test := range []struct {
+		method, contentType string
+		status              int
+		expectedError       string
+	}{
+		{http.MethodDelete, "", http.StatusMovedPermanently, "redirects DELETE to " + node},
+		{http.MethodPost, "", http.StatusFound, "redirects POST to " + node},
+		{http.MethodDelete, "", http.StatusPermanentRedirect, ""},
+		{http.MethodGet, "", http.StatusMovedPermanently, ""},
+		{http.MethodDelete, "text/html", http.StatusOK, "text/html"},
+		{http.MethodPost, "text/plain", http.StatusOK, "text/plain"},
+		{http.MethodGet, "text/html; charset=utf-8", http.StatusOK, "text/html"},
+		{http.MethodGet, "", http.StatusNotModified, "HTTP status 304"},
+	} {
+		proxy := startServer(func(w http.ResponseWriter, request *http.Request) {
+			if test.status != http.StatusNotModified {
+				w.Header().Set("Location", node+request.URL.RequestURI())
+			}
+			w.Header().Set("Content-Type", test.contentType)
+			w.WriteHeader(test.status)
+		})
+		urls := []string{proxy}
+		if test.expectedError != "" {
+			testenv.RequireErrorContains(t, sendRequest(test.method, proxy), test.expectedError)
+			urls = append(urls, node)
+		}
+		if err := sendRequest(test.method, urls...); err != nil || lastMethod.Load() != test.method {
+			t.Errorf("%+v: error = %v, and the node got method %q", test, err, lastMethod.Load())
+		}
+	}
 }

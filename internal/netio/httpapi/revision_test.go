@@ -39,8 +39,12 @@ func (r *revisionTransport) RoundTrip(request *http.Request) (*http.Response, er
 	recorder := httptest.NewRecorder()
 	if err != nil {
 		WriteError(recorder, err)
+	} else {
+		recorder.WriteHeader(http.StatusNoContent)
 	}
-	return recorder.Result(), nil
+	response := recorder.Result()
+	response.Request = request
+	return response, nil
 }
 
 func TestAttemptsOfAChangeShareOneRevision(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"mime"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -80,7 +81,7 @@ type attemptResult struct {
 	isHandshakeReset bool
 }
 
-// SendToAny returns the first response below status 400, or final error, from any server.
+// SendToAny returns the first success, unfollowed redirect or final error from any server.
 // request must be idempotent, because several attempts may be in progress at once. A change to a match gets a
 // precondition, because an abandoned attempt can still arrive after the call has returned.
 //
@@ -208,11 +209,29 @@ func (r *Request) send(ctx, undecided context.Context, serverURL string) (*http.
 		return nil, redactReplayURL(err)
 	}
 	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
-	if response.StatusCode >= http.StatusBadRequest {
-		defer response.Body.Close()
-		return nil, ReadError(response)
+	if err := r.checkResponse(response); err != nil {
+		_ = response.Body.Close()
+		return nil, err
 	}
 	return response, nil
+}
+
+// checkResponse accepts a redirect that r.Client has not followed, and a success that a node can have sent for r.
+func (r *Request) checkResponse(response *http.Response) error {
+	status, target := response.StatusCode, response.Request.URL
+	mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")) // empty if it is invalid
+	isChange := r.Method != http.MethodGet && r.Method != http.MethodHead
+	switch {
+	case response.Request.Method != r.Method: // net/http follows status 301, 302 and 303 with GET
+		return foreignError{protocol.Errorf(protocol.CodeBadRequest,
+			"a proxy redirects %s to %s://%s as GET; use that URL, or redirect with status 308", r.Method, target.Scheme, target.Host)}
+	case status/100 == 3 && response.Header.Get("Location") != "", status == http.StatusNoContent:
+		return nil
+	case status/100 == 2 && (mediaType == "text/html" || isChange && mediaType != "application/json"):
+		return foreignError{protocol.Errorf(protocol.CodeUnavailable,
+			"%s answered HTTP status %d with Content-Type %.100q, which is not the answer of a node", target.Host, status, mediaType)}
+	}
+	return ReadError(response)
 }
 
 // ExplainReset gives a connection reset the code that it usually stands for. The result wraps err.
