@@ -12,7 +12,10 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-var errIncomplete = errors.New("fewer than two archive nodes are known to hold the whole recording")
+var (
+	errIncomplete = errors.New("fewer than two archive nodes are known to hold the whole recording")
+	errLostFrames = errors.New("the recording has lost frames, which only an earlier disk can restore")
+)
 
 // DescribeRecording succeeds once a quorum of archive nodes each hold the whole recording of an
 // ended match. The error is CodeUnknownMatch if it has no recording any more.
@@ -29,6 +32,9 @@ func (a *Auditor) DescribeRecording(ctx context.Context, key cluster.MatchKey) (
 	}
 	if !copies.isFinal || copies.union.Deleted || copies.countComplete(copies.ListHolders()) < nodeapi.Quorum {
 		return 0, 0, errIncomplete
+	}
+	if copies.union.HasLostFrames() {
+		return 0, 0, errLostFrames
 	}
 	source := copies.ListHolders()[slices.IndexFunc(copies.ListHolders(), copies.isComplete)]
 	for _, epoch := range copies.union.Epochs {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func newAuditorOfEndedMatch(t *testing.T, frames record.RangeSet, onQuery func(node string)) (*Auditor, store.Match) {
+func newAuditorOfEndedMatch(t *testing.T, frames record.RangeSet, onQuery func(*nodeapi.Replica)) (*Auditor, store.Match) {
 	matchStore, _ := storetest.Start(t, 1<<30)
 	var match store.Match
 	match.Match, match.Epoch, match.State, match.Archives = "final", 1, protocol.MatchEnded, []string{"a", "b", "c"}
@@ -29,7 +30,7 @@ func newAuditorOfEndedMatch(t *testing.T, frames record.RangeSet, onQuery func(n
 		}
 		replica := nodeapi.Replica{Node: request.URL.Query().Get(nodeapi.NodeParameter), Trust: record.TrustFull}
 		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: frames, Ended: true, EndSequence: 9}}
-		onQuery(replica.Node)
+		onQuery(&replica)
 		httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{replica})
 	}))
 	t.Cleanup(nodes.Close)
@@ -46,8 +47,8 @@ func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing
 	var isDeleting atomic.Bool
 	var auditor *Auditor
 	var match store.Match
-	auditor, match = newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(node string) {
-		if node == "c" && isDeleting.Load() {
+	auditor, match = newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(replica *nodeapi.Replica) {
+		if replica.Node == "c" && isDeleting.Load() {
 			deleted := match
 			deleted.MarkDeleted(time.Now())
 			if _, err := auditor.Store.PutMatch(t.Context(), deleted); err != nil {
@@ -63,8 +64,22 @@ func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing
 }
 
 func TestFramesBetweenAGapAndTheNextKeyframeCountAsMissing(t *testing.T) {
-	auditor, match := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 2}, {First: 4, Last: 4}, {First: 6, Last: 9}}, func(string) {})
+	auditor, match := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 2}, {First: 4, Last: 4}, {First: 6, Last: 9}}, func(*nodeapi.Replica) {})
 	if _, count, err := auditor.DescribeRecording(t.Context(), match.Key()); count != 5 || err != nil {
 		t.Errorf("DescribeRecording returned %d missing frames and error %v; expected frames 3 to 7", count, err)
+	}
+}
+
+func TestRecordingWithLostFramesIsNotDescribedAsSaved(t *testing.T) {
+	for name, lost := range map[string]record.EpochSummary{
+		"tail":  {Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 9}}, TailLossVersion: 1},
+		"range": {Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 7}}, Undeniable: record.RangeSet{{First: 8, Last: 9}}, SequenceLimit: 10},
+	} {
+		auditor, match := newAuditorOfEndedMatch(t, nil, func(replica *nodeapi.Replica) {
+			replica.Summary.Epochs = []record.EpochSummary{lost, {Epoch: 2, Ended: true}}
+		})
+		if _, count, err := auditor.DescribeRecording(t.Context(), match.Key()); !errors.Is(err, errLostFrames) {
+			t.Errorf("%s: DescribeRecording returned %d missing frames and error %v; expected errLostFrames", name, count, err)
+		}
 	}
 }

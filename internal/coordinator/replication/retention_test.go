@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -40,7 +41,7 @@ func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
 }
 
 func TestAuditDoesNotWaitForRetention(t *testing.T) {
-	auditor, _ := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(string) {})
+	auditor, _ := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(*nodeapi.Replica) {})
 	auditor.ListArchives = func() (reports []membership.Report) {
 		for _, id := range []string{"a", "b", "c"} {
 			var report membership.Report
