@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -190,4 +191,31 @@ func TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue(t *testing.T) {
 	const expected = "map[1:[{1 10}]] [{1 11 11 lost}] data_loss"
 	c.waitForRepair("m", 10, nodeIDs...)
 	c.requireReplay("m", expected)
+}
+
+// The coordinators know the interruption, from the earliest backup, before the nodes start.
+func TestRestoredNodesDenyNoFrameOfAMatchThatIsListedAsInterrupted(t *testing.T) {
+	t.Parallel()
+	for name, continuedIDs := range map[string][]string{"one_later_backup": {"c"}, "two_later_backups": {"b", "c"}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
+			c.waitForRepair("m", 5, nodeIDs...)
+			c.updateMatch("m", func(match *cluster.MatchRecord) {
+				match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
+			})
+			c.waitForManifest("m")
+			for _, id := range nodeIDs {
+				if slices.Contains(continuedIDs, id) {
+					c.storeFrames(6, 10, id)
+				}
+				c.nodes[id].stop()
+				testenv.RequireNoError(t, c.nodes[id].disk.RemoveAll(archivetest.Directory+"/index"))
+			}
+			c.importMatch()
+			c.restorePower(nodeIDs...)
+			c.waitForRepair("m", 10, nodeIDs...)
+			c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
+		})
+	}
 }

@@ -151,8 +151,13 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	}
 	// A rebuilt index has forgotten whether repair had finished copying the match, and whether a segment is absent.
 	wasComplete := s.identity.WasInitialized || s.hasManifestFrames(&held)
-	if wasComplete && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt) {
+	hadEnded := wasComplete && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt)
+	switch {
+	case !hadEnded:
+	case match.IsFinished() || !s.hasUnknownHistory():
 		return s.limitTrust(match.Key(), record.TrustVote)
+	case !held.HasContinued(match): // the record may come from a backup too, and another disk may have later frames
+		return s.limitTrustThrough(match.Key(), record.TrustVote, &held.Manifest.LastFrame)
 	}
 	return s.limitTrust(match.Key(), s.getLoweredTrust())
 }
