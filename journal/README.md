@@ -166,6 +166,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD27: `remove-node` counted copies on nodes that it had just removed](ld27-removal-counted-removed-nodes.md)
 - [LD23: A restore of the video denied saved frames](ld23-restore-denies-saved-frames.md)
 - [LD24: `tuvalo keep` after a restore made empty disks deny frames](ld24-manifest-hides-empty-disk.md)
+- [LD43: A retiring node missed a new disk's claim](ld43-retiring-node-misses-claim.md)
 
 ## Bugs: security
 
@@ -275,6 +276,9 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA100: resources disagree after a gap of one T1 frame](wa100-t1-gap-differs-between-resources.md)
 - [WA101: a growing MP4 file has a hole at each pause in Firefox](wa101-growing-movie-has-holes.md)
 - [WA145: A proxy's redirect or page counted as the success of a change](wa145-proxy-answer-as-success.md)
+- [WA115: `match.saved` was sent for a recording with lost frames](wa115-saved-webhook-despite-loss.md)
+- [WA116: A replaced archive process proved the absence of frames](wa116-replaced-process-proves-absence.md)
+- [WA117: Restored nodes that started late denied saved frames](wa117-staggered-restore-denies-frames.md)
 
 ## Bugs: crashes, hangs and outages
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/testing/archivetest"
@@ -72,5 +74,59 @@ func TestEachNewDiskVotesInPlaceOfTheLast(t *testing.T) {
 		c.cutPower("b")
 		last := uint32(10*index + 10)
 		w.appendFrames(last-9, last).waitForState(fmt.Sprintf("[{1 %d}]", last))
+	}
+}
+
+// Node d replaces c, which votes until d has copied the match. That copy never begins.
+func TestNewDiskStoresItsClaimOnARetiringNode(t *testing.T) {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c.startNode("d", archivetest.NewDisk())
+	c.nodes["d"].isCutFromCatalog.Store(true)
+	c.startIsolatedOrigin()
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.ReplicaSet = cluster.ReplicaSet{
+			Archives: []string{"a", "b", "d"}, RetiringArchives: []string{"c"}, Version: 1, AddedArchives: []string{"d"},
+			AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "c"},
+		}
+	})
+	c.startNode("a", archivetest.NewDisk())
+	c.waitForRepair("m", 10, "a")
+	w.appendFrames(11, 20).requireUnchangedState("[{1 10}]")
+	held := testenv.Must(c.nodes["c"].store.GetSummary("m"))(t)
+	if claim := held.Manifest.DiskClaims["a"]; claim.Disk != c.nodes["a"].store.Incarnation() || held.Manifest.Version != 0 {
+		t.Errorf("c has the manifest %+v; expected the claim of a, without the replica set that ends the votes of c", held.Manifest)
+	}
+}
+
+// A reader without coordinators still has the address of the earlier process of a.
+func TestReplacedProcessProvesNoAbsence(t *testing.T) {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	c.waitForRepair("m", 10, nodeIDs...)
+	match := c.getMatch("m")
+	getReplica := func(id string) nodeapi.Replica {
+		return testenv.Must(c.nodes[id].getReplica(nodeapi.NewReplicaQuery(&match.Assignment)))(t)
+	}
+	replaced := getReplica("a")
+	c.nodes["a"].stop()
+	c.startNode("a", archivetest.NewDisk())
+	c.waitForRepair("m", 10, "a")
+	current := getReplica("a")
+	current.Summary.Manifest.DiskClaims = nil // an answer that precedes the claim of its own disk stays valid
+	if _, isFinal := nodeapi.MergeReplicas(&match, []nodeapi.Replica{current, getReplica("b")}); !isFinal {
+		t.Error("b and the current process of a prove no absence")
+	}
+	answers := nodeapi.Answers{Set: match.ReplicaSet, Replicas: []nodeapi.Replica{replaced, getReplica("b")}}
+	if _, isFinal := nodeapi.MergeReplicas(&match, answers.Replicas); isFinal {
+		t.Error("b and the replaced process deny frames that c and the current process may have saved")
+	}
+	answers.Add(getReplica("c"), nil)
+	if answers.AreAllTrusted() || !answers.CanProveAbsence() {
+		t.Errorf("with c, AreAllTrusted = %t and CanProveAbsence = %t", answers.AreAllTrusted(), answers.CanProveAbsence())
+	}
+	answers.Replicas[2].Trust = record.TrustNone
+	if union, isFinal := nodeapi.MergeReplicas(&match, answers.Replicas); isFinal || union.HasLostFrames() {
+		t.Error("the replaced process counts as an answer of a")
 	}
 }

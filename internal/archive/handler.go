@@ -76,7 +76,7 @@ func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Outp
 // getReplica reads the trust on both sides of the summary, because repair raises it
 // after adding frames and corruption lowers it before removing one.
 func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error) {
-	replica := nodeapi.Replica{Node: s.id, IsTrustPending: s.store.IsTrustPending()}
+	replica := nodeapi.Replica{Node: s.id, Disk: s.store.Incarnation(), IsTrustPending: s.store.IsTrustPending()}
 	trustBefore, errBefore := s.store.GetTrust(query.Match, query.ReplicaSet)
 	summary, lastFrames, err := s.store.GetTimedSummary(query.Match)
 	trustAfter, errAfter := s.store.GetTrust(query.Match, query.ReplicaSet)

@@ -40,7 +40,9 @@ func (a *Answers) FormatReasons() string { return strings.Join(a.reasons, "; ") 
 
 // AreAllTrusted reports whether every node has answered, and holds each record for which it has ever voted.
 func (a *Answers) AreAllTrusted() bool {
-	isDoubtful := func(replica Replica) bool { return replica.Trust != record.TrustFull }
+	isDoubtful := func(replica Replica) bool {
+		return replica.Trust != record.TrustFull || isSuperseded(a.Replicas, replica.Node)
+	}
 	return len(a.Replicas) == ReplicaCount && len(a.Set.ListHolders()) == ReplicaCount &&
 		a.CanProveAbsence() && !slices.ContainsFunc(a.Replicas, isDoubtful)
 }

@@ -117,6 +117,8 @@ type Replica struct {
 	Node    string         `json:"node"`
 	Trust   record.Trust   `json:"trust"`
 	Summary record.Summary `json:"summary"`
+	// Disk identifies the node's disk, as in a record.DiskClaim. Release 3c65ee8 omits it.
+	Disk string `json:"disk,omitempty"`
 	// LastFrames says when the node stored the last frame of each epoch.
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
 	// IsTrustPending is true until a node that has started knows which records its disk may have lost.

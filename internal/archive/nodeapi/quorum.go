@@ -104,13 +104,15 @@ func (c *Client) QueryReplicas(
 	return replicas
 }
 
-// CheckAllAnswered returns an error that names a holder without a replica, or whose trust is pending.
+// CheckAllAnswered returns an error that names a holder without a replica of its current process, or whose trust is pending.
 func CheckAllAnswered(set cluster.ReplicaSet, replicas []Replica) error {
 	for _, node := range set.ListHolders() {
 		if replica := FindReplica(replicas, node); replica.Node == "" {
 			return fmt.Errorf("%s did not answer", node)
 		} else if replica.IsTrustPending {
 			return fmt.Errorf("%s has not listed its assigned matches yet", node)
+		} else if max(replica.Trust, replica.DiskTrust) != record.TrustNone && isSuperseded(replicas, node) {
+			return fmt.Errorf("%s lacks the latest claim to its votes, so another process may have its ID", node)
 		}
 	}
 	return nil
@@ -133,6 +135,16 @@ func FindReplica(replicas []Replica, node string) Replica {
 	return Replica{}
 }
 
+// isSuperseded reports whether one of replicas has a claim to the votes of node by another disk, which the answer of node lacks.
+// A disk that holds such a claim has succeeded its owner or copied its records.
+func isSuperseded(replicas []Replica, node string) bool {
+	answer := FindReplica(replicas, node)
+	return slices.ContainsFunc(replicas, func(replica Replica) bool {
+		claim := replica.Summary.Manifest.DiskClaims[node]
+		return claim.Version > answer.Summary.Manifest.DiskClaims[node].Version && claim.Disk != answer.Disk
+	})
+}
+
 // countTrustedVoters counts the voters whose votes are in replicas with at least minTrust. A predecessor
 // answers for a replacement that has not voted, also after it has filled another vacancy. A replacement says
 // so itself. It also casts no vote before its predecessor has stored the version that added it.
@@ -140,7 +152,9 @@ func countTrustedVoters(set cluster.ReplicaSet, replicas []Replica, minTrust rec
 	for _, node := range set.Archives {
 		voter, predecessor := FindReplica(replicas, node), FindReplica(replicas, set.Predecessors[node])
 		hasNotVoted := voter.DiskTrust >= minTrust || predecessor.Summary.Manifest.Version < set.AddedVersions[node]
-		if voter.Trust >= minTrust && !HasFrameAfter(replicas, voter.TrustedEnd) || hasNotVoted && max(predecessor.Trust, predecessor.DiskTrust) >= minTrust {
+		isVoterTrusted := voter.Trust >= minTrust && !HasFrameAfter(replicas, voter.TrustedEnd)
+		isPredecessorTrusted := max(predecessor.Trust, predecessor.DiskTrust) >= minTrust && !isSuperseded(replicas, predecessor.Node)
+		if isVoterTrusted && !isSuperseded(replicas, node) || hasNotVoted && isPredecessorTrusted {
 			count++
 		}
 	}

@@ -63,8 +63,9 @@ func (r *Record) ParseManifest() (manifest Manifest) {
 // Merge keeps the later value of each part. Of two replica sets with one version it keeps
 // the first, so that at most one of them is stored by all nodes that they share.
 func (m *Manifest) Merge(other Manifest) (isChanged bool) {
-	if len(other.Archives) == 0 {
-		return false
+	m.DiskClaims, isChanged = m.DiskClaims.Merge(other.DiskClaims)
+	if len(other.Archives) == 0 { // other has at most claims
+		return isChanged
 	}
 	if len(m.Archives) == 0 || other.Version > m.Version {
 		m.ReplicaSet, isChanged = other.ReplicaSet, true
@@ -80,9 +81,6 @@ func (m *Manifest) Merge(other Manifest) (isChanged bool) {
 	}
 	if other.KeepVersion > m.KeepVersion {
 		m.KeepVersion, isChanged = other.KeepVersion, true
-	}
-	if merged, hasLaterClaim := m.DiskClaims.Merge(other.DiskClaims); hasLaterClaim {
-		m.DiskClaims, isChanged = merged, true
 	}
 	held, offered := m.getLatestCaptureBound(), other.getLatestCaptureBound()
 	if cmp.Or(offered.Frame.Compare(held.Frame), cmp.Compare(held.UnixTime, offered.UnixTime)) > 0 {

@@ -217,7 +217,7 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 			markers = append(markers, NewMarker(TypeEnd, match, end))
 		}
 	}
-	if len(s.Manifest.Archives) > 0 {
+	if len(s.Manifest.Archives) > 0 || len(s.Manifest.DiskClaims) > 0 {
 		markers = append(markers, NewManifest(match, s.Manifest))
 	}
 	if s.SealedEpoch != 0 {

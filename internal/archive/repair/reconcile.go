@@ -145,8 +145,9 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 		// The predecessor has voted during the copy. This node inherits those votes once it has stopped.
 		union, err = r.mergePeers(ctx, match, trust, r.fenceRetiringNodes(ctx, match, manifest, peers))
 	} else if trust == record.TrustNone && !match.IsFinished() {
-		// An earlier process with this ID may still run. Its votes count until the other voters have the claim.
-		retiring := slices.DeleteFunc(slices.Clone(peers), func(peer nodeapi.Replica) bool { return slices.Contains(match.Archives, peer.Node) })
+		// An earlier process with this ID may still run. Its votes count until the other holders have the claim.
+		// Retiring nodes get it without the replica set, which would end their votes.
+		retiring := r.storeManifestOnPeers(ctx, match, record.Manifest{DiskClaims: manifest.DiskClaims}, match.RetiringArchives)
 		union, err = r.mergePeers(ctx, match, trust, append(retiring, r.storeManifestOnPeers(ctx, match, manifest, r.listOtherVoters(match))...))
 	}
 	if err != nil {
@@ -219,7 +220,8 @@ func (r *round) mergePeers(
 		return held, err
 	}
 	replicas := append(slices.Clip(peers), nodeapi.Replica{
-		Node: r.Node, Trust: trust, DiskTrust: r.Store.GetDiskTrust(match.Key(), match.ReplicaSet), Summary: held,
+		Node: r.Node, Disk: r.Store.Incarnation(), Summary: held,
+		Trust: trust, DiskTrust: r.Store.GetDiskTrust(match.Key(), match.ReplicaSet),
 	})
 	if nodeapi.IsOutdated(match.ReplicaSet, replicas) {
 		return held, fmt.Errorf("version %d of its replica set is outdated", match.Version)
