@@ -167,6 +167,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD23: A restore of the video denied saved frames](ld23-restore-denies-saved-frames.md)
 - [LD24: `tuvalo keep` after a restore made empty disks deny frames](ld24-manifest-hides-empty-disk.md)
 - [LD43: A retiring node missed a new disk's claim](ld43-retiring-node-misses-claim.md)
+- [LD44: An origin counted the votes of a removed archive node](ld44-removed-node-still-votes.md)
 
 ## Bugs: security
 

@@ -75,7 +75,7 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 
 func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader) error {
 	source, submitter := bufio.NewReaderSize(connection, appendBufferSize), a.server.store.NewSource()
-	submitter.OnDiskClaims = a.addDiskClaims
+	submitter.OnDiskClaims, submitter.OnReplicaSet = a.addDiskClaims, a.addReplicaSet
 	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, nil, err) }
 	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, nil, err) }
 	for {
@@ -137,15 +137,20 @@ func (a *appendSession) addDiskClaims(match cluster.MatchKey, claims record.Disk
 func (a *appendSession) addLaterReplicaSet(start *record.Record) {
 	descriptor, err := start.ParseDescriptor()
 	summary, _ := a.server.store.GetSummary(start.Match) // the verdict reports a disk error
-	if err != nil || summary.Manifest.Version <= descriptor.Version {
-		return
+	if err == nil && summary.Manifest.Version > descriptor.Version {
+		a.addReplicaSet(start.Match, summary.Manifest.ReplicaSet)
 	}
+}
+
+func (a *appendSession) addReplicaSet(match cluster.MatchKey, set cluster.ReplicaSet) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.replicaSets == nil {
 		a.replicaSets = map[cluster.MatchKey]cluster.ReplicaSet{}
 	}
-	a.replicaSets[start.Match] = summary.Manifest.ReplicaSet
+	if set.Version > a.replicaSets[match].Version {
+		a.replicaSets[match] = set
+	}
 }
 
 func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.EpochState, err error) {

@@ -230,3 +230,18 @@ func TestReplacementCatchesUpBeforeItFencesItsPredecessor(t *testing.T) {
 		t.Errorf("d has frames up to %d at the fence; expected 9", held.GetLastFrame().Sequence)
 	}
 }
+
+// The origin and a are cut from the coordinators, which have removed a. The origin reaches only a and c.
+func TestIsolatedOriginCountsNoVoteOfARemovedNode(t *testing.T) {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c.startIsolatedOrigin()
+	c.startNode("d", archivetest.NewDisk())
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.ReplicaSet = cluster.ReplicaSet{
+			Archives: []string{"d", "b", "c"}, Version: 1, AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 1},
+		}
+	})
+	c.reconcileReplacement()
+	w.appendFrames(11, 20).requireUnchangedState("[{1 10}]")
+}

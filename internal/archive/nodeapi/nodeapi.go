@@ -59,7 +59,8 @@ type Receipt struct {
 	// States maps the index of a verdict to the state that its record asked for. It lacks one that
 	// the node could not read, and nodes of release 3c65ee8 send none.
 	States map[int]*EpochState `json:"states,omitempty"`
-	// ReplicaSets holds the stored sets that are later than those in the starts of epochs.
+	// ReplicaSets holds the stored sets that are later than those in the starts of epochs, or have changed since.
+	// They precede the verdicts that they affect.
 	ReplicaSets map[cluster.MatchKey]cluster.ReplicaSet `json:"replica_sets,omitempty"`
 	// DiskClaims holds those that have changed since the start of an epoch. They precede the verdicts that they affect.
 	DiskClaims map[cluster.MatchKey]record.DiskClaims `json:"disk_claims,omitempty"`

@@ -20,6 +20,9 @@ type Source struct {
 	// OnDiskClaims, unless nil, gets the claims of a match before the result of each start, and of
 	// the first record after a change. It must not block or call the store.
 	OnDiskClaims func(cluster.MatchKey, record.DiskClaims)
+	// OnReplicaSet, unless nil, gets a match's replica set before the result of the first record
+	// after a change. It must not block or call the store.
+	OnReplicaSet func(cluster.MatchKey, cluster.ReplicaSet)
 
 	store *Store
 	// diskError refuses all later records, so that no End is stored before an earlier frame. Only the committer uses it.
@@ -28,6 +31,7 @@ type Source struct {
 	isFenced         map[epochKey]bool
 	tailLossVersions map[epochKey]uint32 // as of the latest start
 	reportedClaims   map[cluster.MatchKey]record.DiskClaims
+	reportedVersions map[cluster.MatchKey]uint32 // of the replica sets
 	// freshSequences holds the Reference of the latest start, until a frame has reached it.
 	freshSequences map[epochKey]uint32
 }
@@ -37,6 +41,7 @@ func (s *Store) NewSource() *Source {
 	return &Source{
 		store: s, isFenced: map[epochKey]bool{}, tailLossVersions: map[epochKey]uint32{},
 		reportedClaims: map[cluster.MatchKey]record.DiskClaims{}, freshSequences: map[epochKey]uint32{},
+		reportedVersions: map[cluster.MatchKey]uint32{},
 	}
 }
 
@@ -70,6 +75,7 @@ func (c *committer) checkVote(next *submission, summary *record.Summary) error {
 		return ErrTooManyGaps
 	}
 	next.source.reportClaims(key.match, summary.Manifest.DiskClaims, isStart)
+	next.source.reportReplicaSet(key.match, &summary.Manifest.ReplicaSet)
 	isBacklog := next.source.trackFreshFrames(key, &next.record)
 	if epoch := summary.GetEpoch(key.epoch); epoch.HasUnboundedLoss() {
 		next.voteError = next.source.boundLoss(key, epoch.TailLossVersion, &next.record, isBacklog)
@@ -81,6 +87,13 @@ func (s *Source) reportClaims(match cluster.MatchKey, claims record.DiskClaims, 
 	if s.OnDiskClaims != nil && len(claims) > 0 && (isStart || !maps.Equal(claims, s.reportedClaims[match])) {
 		s.reportedClaims[match] = claims
 		s.OnDiskClaims(match, claims)
+	}
+}
+
+func (s *Source) reportReplicaSet(match cluster.MatchKey, set *cluster.ReplicaSet) {
+	if s.OnReplicaSet != nil && set.Version > s.reportedVersions[match] {
+		s.reportedVersions[match] = set.Version
+		s.OnReplicaSet(match, *set)
 	}
 }
 

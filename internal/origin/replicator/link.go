@@ -259,13 +259,13 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 			}
 		}
 	}
+	if len(receipt.ReplicaSets) > 0 {
+		l.reportReplicaSets(receipt.ReplicaSets)
+	}
 	for index, verdict := range verdicts {
 		l.unansweredTime = 0
 		l.lag.answeredBytes += l.inFlight[index].entry.getMemorySize()
 		l.inFlight[index].replica.handleVerdict(l.heardAt, l.inFlight[index].entry, verdict, receipt.States[index])
-	}
-	if len(receipt.ReplicaSets) > 0 {
-		l.reportReplicaSets(receipt.ReplicaSets)
 	}
 	clear(l.inFlight[:len(verdicts)])
 	l.inFlight = l.inFlight[len(verdicts):]
@@ -274,8 +274,12 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 
 func (l *link) reportReplicaSets(sets map[cluster.MatchKey]cluster.ReplicaSet) {
 	for target := range l.replicas {
-		if set, isLater := sets[target.writer.assignment.Key()]; isLater && target.writer.hooks.OnReplicaSet != nil {
-			l.replicator.queueHook(func() { target.writer.hooks.OnReplicaSet(set) })
+		w := target.writer
+		if set := sets[w.assignment.Key()]; set.Version > w.latestSet.Version {
+			w.latestSet = set
+			if w.hooks.OnReplicaSet != nil {
+				l.replicator.queueHook(func() { w.hooks.OnReplicaSet(set) })
+			}
 		}
 	}
 }

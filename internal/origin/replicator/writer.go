@@ -95,6 +95,8 @@ type Writer struct {
 	ledger         *Ledger
 	history        frameorder.History
 	diskClaims     record.DiskClaims
+	// latestSet is that of SetArchives, or a later one that a node has reported since.
+	latestSet cluster.ReplicaSet
 	verification
 	isFinishing bool
 	isClosed    bool
@@ -124,7 +126,7 @@ func (w *Writer) SetArchives(archives cluster.ReplicaSet) {
 		return
 	}
 	w.detachReplicas()
-	w.start = start
+	w.start, w.latestSet = start, archives
 	clear(w.states)
 	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives.Archives))) {
 		w.addReplica(node, 1<<index)
@@ -164,6 +166,12 @@ func (r *replica) setDiskClaims(claims record.DiskClaims) {
 
 // isReplaced reports whether a node has said that another disk votes under this replica's ID.
 func (r *replica) isReplaced() bool { return r.writer.diskClaims.Excludes(r.link.node, r.link.disk) }
+
+// hasLeftSet reports whether readers no longer ask the node. A removed node may not know that, and still votes.
+func (r *replica) hasLeftSet() bool {
+	set := &r.writer.latestSet
+	return !slices.Contains(set.Archives, r.link.node) && !slices.Contains(set.RetiringArchives, r.link.node)
+}
 
 func (r *replica) detach() {
 	r.voidVotes()
@@ -371,7 +379,7 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 func (w *Writer) releaseSaved(now time.Duration) {
 	isEndSaved, voidVotes := false, uint8(0)
 	for _, target := range w.replicas {
-		if target.isReplaced() {
+		if target.isReplaced() || target.hasLeftSet() {
 			voidVotes |= target.voteBit
 		}
 	}
