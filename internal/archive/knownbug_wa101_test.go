@@ -3,24 +3,21 @@
 package archive
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
 	"testing"
 
 	"tuvalo.example/spectator/internal/testing/knownbug"
 )
 
-// The frames are 2 s apart. Firefox takes the rest of such a pause for a hole.
-func TestKnownBugWA101GrowingMovieHasAHoleAtEachPause(t *testing.T) {
+// The frames are 2 s apart. The first download ends within a pause, and a second one appends to it.
+func TestKnownBugWA101ResumedMovieHasAHoleAtItsResumeOffset(t *testing.T) {
 	c := startWithKeyframes(t)
 	file := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
-	const startOffset, durationOffset = 4, 12 // after the box's type
-	secondStart := binary.BigEndian.Uint32(bytes.Split(file, []byte("tfdt"))[2][startOffset:])
-	firstDuration := binary.BigEndian.Uint32(bytes.Split(file, []byte("trun"))[1][durationOffset:])
+	c.storeKeyframes(4, 4, nodeIDs...)
+	times, _ := listFragmentTimes(append(file, c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 4)[len(file):]...))
 	var failures []string
-	if firstDuration != secondStart {
-		failures = append(failures, fmt.Sprintf("the first frame ends at %d, and the second starts at %d", firstDuration, secondStart))
+	if end := times[2][0] + times[2][1]; end != times[3][0] {
+		failures = append(failures, fmt.Sprintf("the third frame ends at %d, and the fourth starts at %d", end, times[3][0]))
 	}
-	knownbug.Bug{ID: "WA101", Symptom: "ends at 33333, and the second starts at 2000000$"}.ExpectFailures(t, failures)
+	knownbug.Bug{ID: "WA101", Symptom: "ends at 4033333, and the fourth starts at 6000000$"}.ExpectFailures(t, failures)
 }

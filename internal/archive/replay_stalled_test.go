@@ -2,8 +2,10 @@ package archive
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,12 +91,52 @@ func TestListingWaitsForTheThirdNodeIfOneOfTwoIsBehind(t *testing.T) {
 	c.requireLastListedFrame(8)
 }
 
-func TestNextFrameChangesNoByteOfAGrowingMovie(t *testing.T) {
+// listFragmentTimes returns the start and the duration, in microseconds, of each fragment, and the offset of the last duration.
+func listFragmentTimes(file []byte) (times [][2]uint32, lastDurationOffset int) {
+	const startOffset, durationOffset = 4, 16 // from the end of "tfdt" and the start of "trun"
+	for _, fragment := range bytes.Split(file, []byte("tfdt"))[1:] {
+		duration := fragment[bytes.Index(fragment, []byte("trun"))+durationOffset:]
+		times = append(times, [2]uint32{binary.BigEndian.Uint32(fragment[startOffset:]), binary.BigEndian.Uint32(duration)})
+	}
+	return times, bytes.LastIndex(file, []byte("trun")) + durationOffset
+}
+
+// The frames are 2 s apart. Firefox would take the rest of such a pause for a hole.
+func TestFrameOfAGrowingMovieLastsUntilTheNext(t *testing.T) {
+	c := startWithKeyframes(t)
+	times, _ := listFragmentTimes(c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3))
+	if expected := [][2]uint32{{0, 2e6}, {2e6, 2e6}, {4e6, 33333}}; !slices.Equal(times, expected) {
+		t.Errorf("the fragments have the starts and durations %v; expected %v", times, expected)
+	}
+}
+
+func TestFrameAfterAPauseChangesOnlyTheLastDurationOfAGrowingMovie(t *testing.T) {
 	c := startWithKeyframes(t)
 	before := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
+	_, offset := listFragmentTimes(before)
+	binary.BigEndian.PutUint32(before[offset:], 2e6)
 	c.storeKeyframes(4, 4, nodeIDs...)
 	if after := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 4); !bytes.HasPrefix(after, before) {
-		t.Error("the earlier file is no prefix of the later one")
+		t.Error("the earlier file, with the exact duration of its last frame, is no prefix of the later one")
+	}
+}
+
+// The timestamps are rounded to milliseconds, so the intervals are 33 or 34 ms.
+func TestNextFrameAtAConstantRateChangesNoByteOfAGrowingMovie(t *testing.T) {
+	c := startWithKeyframes(t)
+	var before []byte
+	for sequence := uint32(4); sequence <= 8; sequence++ {
+		stored := record.Record{Type: record.TypeFrame, Match: "m", Frame: protocol.Frame{Payload: vp9Keyframe}}
+		stored.Epoch, stored.Sequence = 1, sequence
+		stored.Timestamp = (4*time.Second + time.Duration(sequence-3)*time.Second/30).Round(time.Millisecond)
+		for _, node := range c.nodes {
+			testenv.RequireNoError(t, node.store.Merge(t.Context(), stored))
+		}
+		after := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", int(sequence))
+		if !bytes.HasPrefix(after, before) {
+			t.Errorf("the file before frame %d is no prefix of the later one", sequence)
+		}
+		before = after
 	}
 }
 

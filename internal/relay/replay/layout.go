@@ -35,9 +35,10 @@ type movie struct {
 // moviePart holds the fragments of one segment.
 type moviePart struct {
 	segment protocol.Segment
-	// The timestamps of samples, and that of the sample before them, count from the start of the file.
-	samples           []isobmff.Sample
-	previousTimestamp time.Duration
+	// The timestamps of samples, and those of the samples before and after them, count from the start of the file.
+	// nextTimestamp is 0 in the last part.
+	samples                          []isobmff.Sample
+	previousTimestamp, nextTimestamp time.Duration
 	// offsets has the offset in the file of each sample's fragment.
 	offsets []int64
 	// isUnfragmented is true if the file has each sample's data without a fragment header.
@@ -92,6 +93,9 @@ func (s *Service) layOutMovie(
 			part.samples[sampleIndex].Timestamp -= start
 		}
 		part.previousTimestamp, previousTimestamp = previousTimestamp, part.samples[len(part.samples)-1].Timestamp
+		if partIndex > 0 {
+			parts[partIndex-1].nextTimestamp = part.samples[0].Timestamp
+		}
 		part.offsets = make([]int64, len(part.samples))
 		for sampleIndex, sample := range part.samples {
 			part.offsets[sampleIndex] = size
@@ -195,17 +199,27 @@ func (p *moviePart) getDataOffset(index int) int64 {
 	return p.offsets[index] + int64(isobmff.GetFragmentHeaderSize(p.samples[index].Timestamp, 1))
 }
 
-// encodeFragmentHeader estimates the duration from the preceding frame, so that the next frame changes
-// no byte of a growing file. Each fragment has its exact timestamp, and a whole file's index has exact durations.
+// encodeFragmentHeader makes the sample at index last until the next one, because Firefox does not play across
+// a hole. The file's last sample has the duration of its predecessor. A longer file keeps that estimate
+// unless its error exceeds maxRoundingError, and otherwise differs from the shorter one only in that field.
 func (p *moviePart) encodeFragmentHeader(index int) ([]byte, error) {
-	const maxFrameInterval = time.Second // a longer one is a pause
-	timestamp, previous := p.samples[index].Timestamp, p.previousTimestamp
+	const (
+		maxFrameInterval = time.Second // a longer one is a pause
+		maxRoundingError = time.Millisecond
+	)
+	timestamp, previous, next := p.samples[index].Timestamp, p.previousTimestamp, p.nextTimestamp
 	if index > 0 {
 		previous = p.samples[index-1].Timestamp
+	}
+	if index+1 < len(p.samples) {
+		next = p.samples[index+1].Timestamp
 	}
 	duration := timestamp - previous
 	if duration > maxFrameInterval {
 		duration = isobmff.DefaultFrameDuration
+	}
+	if next > timestamp && (next-timestamp-duration).Abs() > maxRoundingError {
+		duration = next - timestamp
 	}
 	return isobmff.EncodeFragmentHeader(p.segment.First+uint32(index), p.samples[index:index+1], timestamp+duration)
 }
