@@ -21,10 +21,10 @@ the answer is `unavailable`.
 
 ## Cost
 
-Such a match starts only after the comparison with the archive nodes. If two have been down since all coordinators restarted, its waiting
-viewers must still join again.
+Such a match starts only after the comparison with the live archive nodes.
 
-## Why the coordinators cannot fix the rest
+## While two archive nodes stay down
 
-The two nodes that are down may hold a broadcast of this schedule that a rollback of etcd has hidden, and nothing that runs can tell. Keeping the key would then mix two
-recordings, which is [LD3](ld3-restored-schedule-key.md). Waiting for the nodes would let the archive stop live video. An origin's waiting viewers are no evidence, because they can have joined after the rollback.
+Those nodes may hold a broadcast of the schedule that a rollback of etcd has hidden, so the match needs a new key, which ended the wait. Waiting viewers now
+[follow the match to its new key](ld3-restored-schedule-key.md#after-a-rollback-of-etcd). `TestScheduleKeepsItsViewersWhileTwoArchiveNodesStayDown` was the expected failure.
+On real processes, four waiting viewers got an end and no frame before, and 120 of 120 frames after.

@@ -24,7 +24,7 @@ type Event struct {
 // EventData describes a match as it was after the change.
 type EventData struct {
 	MatchInfo
-	// Incarnation is as in Ticket.
+	// Incarnation is as in ReplayTicket.
 	Incarnation string `json:"incarnation"`
 	// MissingFrameCount, in EventSaved, counts the frames in the recording's gaps.
 	MissingFrameCount int `json:"missing_frame_count,omitempty"`

@@ -8,20 +8,45 @@ import (
 	"time"
 )
 
-// keySeparator is not a legal character of a match ID.
-const keySeparator = "@"
+// Neither separator is a legal character of a match ID.
+const (
+	keySeparator       = "@"
+	broadcastSeparator = "+"
+)
+
+// randomLength characters of rand.Text have 50 bits.
+const randomLength = 10
 
 // MatchKey identifies one incarnation of a match. Coordinators that have lost data can
 // grant a match ID twice, so every table of frames, epochs or tombstones is indexed by key.
 //
 // Its form is ID@CREATED-RANDOM, with the Unix time in milliseconds in base 36. The key
-// of a match in segment format 1 is its ID.
+// of a match in segment format 1 is its ID. A scheduled match adds +RANDOM when it starts.
 type MatchKey string
 
 // NewMatchKey returns a key that no other match has. It does not rely on createdAt for that.
 func NewMatchKey(id string, createdAt time.Time) MatchKey {
-	const randomLength = 10 // 50 bits
 	return MatchKey(fmt.Sprint(id, keySeparator, strconv.FormatInt(max(createdAt.UnixMilli(), 0), 36), "-", rand.Text()[:randomLength]))
+}
+
+// NewBroadcastKey returns the key under which the schedule with key k starts. It differs for each call,
+// because a rollback of etcd lets one schedule start twice.
+func (k MatchKey) NewBroadcastKey() MatchKey {
+	return MatchKey(k.FormatBroadcastPrefix() + rand.Text()[:randomLength])
+}
+
+// FormatBroadcastPrefix returns the start of every key that NewBroadcastKey returns for k.
+func (k MatchKey) FormatBroadcastPrefix() string { return string(k.StreamKey()) + broadcastSeparator }
+
+// StreamKey returns the key by which live viewers know the match. That is the key of its schedule, if it had one, and otherwise k.
+func (k MatchKey) StreamKey() MatchKey {
+	key, _, _ := strings.Cut(string(k), broadcastSeparator)
+	return MatchKey(key)
+}
+
+// SharesStream reports whether k and other are equal, or are the keys of a schedule and of one of its broadcasts.
+func (k MatchKey) SharesStream(other MatchKey) bool {
+	return k == other || k.StreamKey() == other || k == other.StreamKey()
 }
 
 // FormatKeyPrefix returns the start of every key that NewMatchKey returns for id.

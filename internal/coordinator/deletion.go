@@ -25,8 +25,10 @@ func (s *server) deleteMatch(ctx context.Context, id string, condition precondit
 		if err == nil {
 			err = s.commitRefusal(ctx, match, s.deleteIdleMatch(ctx, match))
 		}
-		if key = match.Key(); !errors.Is(err, store.ErrConflict) {
+		if !errors.Is(err, store.ErrConflict) {
 			return err
+		} else if match.Epoch > 0 { // the key of a schedule changes at its start
+			key = match.Key()
 		}
 	}
 }

@@ -45,7 +45,7 @@ func TestScheduledMatchAndForcedEnd(t *testing.T) {
 
 	f.startMatch(0, "final")
 	live := f.getRecord(0, "final")
-	requireEqual(t, "first epoch", []any{live.Epoch, live.Title, live.Origins, string(live.Key())}, []any{uint32(1), title, scheduled.Origins, ticket.Incarnation})
+	requireEqual(t, "first epoch", []any{live.Epoch, live.Title, live.Origins, string(live.Key().StreamKey())}, []any{uint32(1), title, scheduled.Origins, ticket.Incarnation})
 	testenv.RequireCode(t, admin.ScheduleMatch(t.Context(), "final", protocol.Schedule{}), protocol.CodeEncoderActive)
 
 	f.withState(func() { f.encoderStatus[live.Origins[0]] = protocol.EncoderStatus{Epoch: 1, Publishing: true} })

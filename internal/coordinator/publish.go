@@ -6,12 +6,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
+	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -68,12 +70,9 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, 
 		switch {
 		case err != nil:
 		case match.State == protocol.MatchScheduled && lookup.Doubt != nil && !s.isDoubtLasting(table):
-			err = lookup.Doubt // a new key would end the match for its waiting viewers
+			err = lookup.Doubt // the import may yet show that the schedule was played
 		case match.Revision == 0 || match.State == protocol.MatchScheduled:
-			if lookup.Doubt != nil {
-				match.Incarnation = "" // the schedule's key may have a first epoch already
-			}
-			match.Match, match.RequestID = id, requestID
+			match.Match, match.Incarnation, match.RequestID = id, table.chooseStartKey(lookup), requestID
 			match, err = s.startMatch(ctx, match, keyID)
 		case match.Ending || match.EndRequested:
 			err = protocol.Errorf(protocol.CodeMatchEnded, "match %q is ending; publish under a new match ID", id)
@@ -91,6 +90,30 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, 
 			return match, err
 		}
 	}
+}
+
+// chooseStartKey returns the key of the first epoch of a new or scheduled match. An empty one stands for a key
+// that is unrelated to the schedule's, and ends the match for its waiting viewers.
+func (t *nodeTable) chooseStartKey(lookup catalog.Lookup) cluster.MatchKey {
+	switch key := lookup.Key(); {
+	case lookup.Revision == 0 || t.hasBroadcastOf(key):
+		return ""
+	case t.supportsBroadcastKeys() && lookup.Incarnation != "":
+		return key.NewBroadcastKey()
+	case lookup.Doubt != nil:
+		return "" // the schedule's key may have a first epoch already
+	}
+	return lookup.Incarnation
+}
+
+// hasBroadcastOf reports whether a live origin holds a broadcast of schedule, whose start etcd must then have lost.
+func (t *nodeTable) hasBroadcastOf(schedule cluster.MatchKey) bool {
+	prefix := schedule.FormatBroadcastPrefix()
+	return slices.ContainsFunc(t.byRole[cluster.RoleOrigin], func(origin cluster.NodeStatus) bool {
+		return origin.Live && slices.ContainsFunc(origin.Load.Matches, func(load cluster.MatchLoad) bool {
+			return strings.HasPrefix(string(load.Key), prefix)
+		})
+	})
 }
 
 // startMatch commits the first epoch of a new or scheduled match.

@@ -41,3 +41,13 @@ func (s *server) checkReleasesForGrant() error {
 	}
 	return nil
 }
+
+// supportsBroadcastKeys is false while a live node is known to be of a release that drops waiting viewers when a schedule's key changes.
+func (t *nodeTable) supportsBroadcastKeys() bool {
+	for _, report := range t.reports {
+		if report.Live && report.ReceivedAt > 0 && report.Role != cluster.RoleArchive && !report.Load.KnowsBroadcastKeys {
+			return false
+		}
+	}
+	return true
+}

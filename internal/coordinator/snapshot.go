@@ -44,7 +44,7 @@ func (t *nodeTable) describeRelays(now time.Duration, tokenKeys []string) snapsh
 func (s *server) describeSignedMatch(record cluster.MatchRecord) (snapshot.Match, error) {
 	route, err := s.signRoute(record.Assignment)
 	return snapshot.Match{
-		MatchInfo: s.describeMatch(record), Incarnation: record.Key(), Route: route,
+		MatchInfo: s.describeMatch(record), Incarnation: record.Key().StreamKey(), Route: route,
 		OriginSites: s.nodes.Load().listOriginSites(record.Assignment),
 	}, err
 }

@@ -48,7 +48,7 @@ func TestRestartedCoordinatorDoubtsNothingThatItsPeersHaveCompared(t *testing.T)
 	_, err := fetchReply[any](f, 0, http.MethodGet, "/v1/matches/unlisted")
 	testenv.RequireCode(t, err, protocol.CodeUnknownMatch)
 	f.startMatch(0, "final")
-	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key(), scheduledKey)
+	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key().StreamKey(), scheduledKey)
 }
 
 func TestLookupPrefersACoordinatorWithAQuorum(t *testing.T) {
@@ -101,5 +101,5 @@ func TestScheduleKeepsItsKeyWhileARestartedCoordinatorWaitsForArchiveNodes(t *te
 
 	f.startNodes(others...)
 	f.startMatch(0, "final")
-	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key(), scheduledKey)
+	requireEqual(t, "key of the waiting viewers", f.getRecord(0, "final").Key().StreamKey(), scheduledKey)
 }

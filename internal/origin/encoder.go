@@ -61,7 +61,8 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 		return err
 	}
 	defer reserved.releaseConnection()
-	m := o.AcquireMatch(peer.assignment.Key())
+	peer.key = peer.assignment.Key()
+	m := o.acquireMatch(peer.key)
 	peer.match = m
 	var encoder *ingest.Encoder
 	m.withState(func(now time.Duration, state *ingest.Match) {

@@ -55,7 +55,7 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 	if err := p.acceptEnd(last); err != nil {
 		return err
 	}
-	finalResult, err := p.origin.ends.reportEnd(p.match.key, last)
+	finalResult, err := p.origin.ends.reportEnd(p.key, last)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (p *encoderPeer) acceptEnd(last protocol.FrameID) (err error) {
 		if state.GetEncoderStatus(now).Epoch > p.assignment.Epoch {
 			err = errFenced
 		} else {
-			p.origin.ends.addEnd(p.match.key, last)
+			p.origin.ends.addEnd(p.key, last)
 		}
 	})
 	return err

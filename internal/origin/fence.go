@@ -46,14 +46,14 @@ func (t *fenceTable) getEpoch(match cluster.MatchKey) (epoch uint32, isComplete 
 
 // knowsEveryFence reports whether this process would know if the peer's epoch had been fenced.
 func (p *encoderPeer) knowsEveryFence() bool {
-	_, isComplete := p.origin.fences.getEpoch(p.match.key)
+	_, isComplete := p.origin.fences.getEpoch(p.key)
 	return p.match.verifiedEpoch.Load() == p.assignment.Epoch ||
 		isComplete && slices.Contains(p.assignment.OriginInstances, p.origin.Membership.Instance())
 }
 
 // verifyEpoch asks the coordinators whether the peer's epoch is current, until they answer or ctx ends.
 func (p *encoderPeer) verifyEpoch(ctx context.Context) {
-	match, epoch := p.match.key, p.assignment.Epoch
+	match, epoch := p.key, p.assignment.Epoch
 	err := p.origin.Membership.VerifyEpoch(ctx, match, epoch)
 	for isRetryable(err) && wait.Sleep(ctx, coordinatorRetryInterval) == nil {
 		err = p.origin.Membership.VerifyEpoch(ctx, match, epoch)

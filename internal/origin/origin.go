@@ -148,11 +148,11 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 		return nil, err
 	}
 	o.fences.addEpoch(assignment.Key(), assignment.Epoch)
-	m := o.AcquireMatch(assignment.Key())
+	m := o.acquireMatch(assignment.Key())
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
-		last := o.ends.getLastFrame(m.key)
+		last := o.ends.getLastFrame(assignment.Key())
 		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
 	})
 	if err := topology.CheckFeedLimit(subscribe, m.stream.SubscriberCount()); err != nil {
@@ -163,7 +163,6 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 
 // match joins one match's ingest state to its local stream.
 type match struct {
-	key    cluster.MatchKey
 	stream *fanout.Stream
 	// verifiedEpoch is the latest epoch that the coordinators confirmed to verifyEpoch.
 	verifiedEpoch atomic.Uint32
@@ -172,6 +171,21 @@ type match struct {
 	state *ingest.Match // guarded by mutex
 	// archives are the nodes of the open writer, if any. Guarded by mutex.
 	archives []string
+	// key changes once, from that of a schedule to that of its broadcast. Guarded by mutex.
+	key cluster.MatchKey
+}
+
+// acquireMatch is AcquireMatch, and applies the fence of key.
+func (o *origin) acquireMatch(key cluster.MatchKey) *match {
+	m := o.AcquireMatch(key)
+	m.withState(func(_ time.Duration, state *ingest.Match) {
+		if key != key.StreamKey() {
+			m.key = key
+		}
+		fencedEpoch, _ := o.fences.getEpoch(key)
+		state.ObserveEpoch(fencedEpoch)
+	})
+	return m
 }
 
 func (o *origin) createMatch(key cluster.MatchKey) *match {
@@ -185,8 +199,6 @@ func (o *origin) createMatch(key cluster.MatchKey) *match {
 		},
 	})
 	m.state = ingest.NewMatch(o.Self.ID, m.stream)
-	fencedEpoch, _ := o.fences.getEpoch(key)
-	m.state.ObserveEpoch(fencedEpoch)
 	return m
 }
 
@@ -203,10 +215,10 @@ func (m *match) IsInUse() (hasEncoder bool) {
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {
-	load := cluster.MatchLoad{Match: m.key.Name(), Key: m.key}
+	var load cluster.MatchLoad
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		load.Publishing, load.Silent, load.Unsaved = state.IsActive(), state.IsSilent(now), state.HasSaveError()
-		load.Archives = m.archives
+		load.Match, load.Key, load.Archives = m.key.Name(), m.key, m.archives
 	})
 	return load
 }

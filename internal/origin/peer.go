@@ -35,6 +35,7 @@ type encoderPeer struct {
 	origin       *origin
 	socket       *wsconn.Conn
 	match        *match
+	key          cluster.MatchKey   // of assignment
 	assignment   cluster.Assignment // its archive nodes are guarded by the match's mutex
 	config       protocol.StreamConfig
 	output       encoderOutput

@@ -94,7 +94,7 @@ func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accep
 	if published := r.getSnapshotRoute(subscribe.Match); published != "" && published != route {
 		newer, err := r.VerifyAssignment(auth.PurposeRoute, published, subscribe.Match)
 		order := cmp.Or(cmp.Compare(newer.Epoch, assignment.Epoch), cmp.Compare(len(newer.Origins), len(assignment.Origins)))
-		if err == nil && newer.Key() == assignment.Key() && order > 0 {
+		if err == nil && newer.Key().SharesStream(assignment.Key()) && order > 0 {
 			assignment, route = newer, published
 		}
 	}

@@ -216,7 +216,7 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 	if source := a.loadSource.Load(); source != nil {
 		status.Load = (*source)()
 	}
-	status.Load.Version = version.String()
+	status.Load.Version, status.Load.KnowsBroadcastKeys = version.String(), true
 	status.Load.UptimeMillis = (clock.Now() - a.createdAt).Milliseconds()
 	if status.Load.WallTime.IsZero() {
 		status.Load.WallTime = time.Now().UTC()

@@ -81,7 +81,7 @@ func (f *fixture) ListInventory(_ context.Context, node string, query nodeapi.In
 		}
 		start, _ := slices.BinarySearch(f.sortedKeys[node], query.After)
 		for _, key := range f.sortedKeys[node][start:] {
-			if summary := held[key]; key > query.After && strings.HasPrefix(string(key), query.Prefix) && !summary.Deleted {
+			if summary := held[key]; key > query.After && strings.HasPrefix(string(key), query.Prefix) && (!summary.Deleted || !query.OmitDeleted) {
 				page.Entries = append(page.Entries, nodeapi.InventoryEntry{Match: key, Replica: nodeapi.Replica{Node: node, Summary: summary.Clone()}})
 			}
 			if len(page.Entries) == nodeapi.MaxBatchSize {

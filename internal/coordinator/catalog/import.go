@@ -47,8 +47,7 @@ func (c *Catalog) RestoreMatches(
 		backup:         map[cluster.MatchKey]cluster.MatchRecord{},
 		isMissingByKey: map[cluster.MatchKey]bool{}, isDeletedByKey: map[cluster.MatchKey]bool{},
 	}
-	keys := make([]cluster.MatchKey, len(records))
-	for index, match := range records {
+	for _, match := range records {
 		if err := cmp.Or(protocol.ValidateMatchID(match.Match), record.ValidateKey(match.Key())); err != nil {
 			return result, err
 		}
@@ -57,6 +56,10 @@ func (c *Catalog) RestoreMatches(
 			return result, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch and "+
 				"the state live or ended, or else the state scheduled, and no empty node ID", match.Match)
 		}
+	}
+	keys := batch.findBroadcastKeys(ctx, records)
+	for index, match := range records {
+		match.Incarnation = cmp.Or(keys[index], match.Incarnation)
 		keys[index], batch.backup[match.Key()] = match.Key(), match
 	}
 	err = batch.importKeys(ctx, keys)

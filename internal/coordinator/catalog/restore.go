@@ -3,6 +3,9 @@ package catalog
 import (
 	"context"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
@@ -13,6 +16,9 @@ import (
 
 // maxAbsentEpochCount bounds the epochs of a restored record that no node holds. Each gets a loss marker.
 const maxAbsentEpochCount = 10_000
+
+// queryConcurrency bounds the requests of findBroadcastKeys to one node.
+const queryConcurrency = 32
 
 // prepareRestoredMatch adapts match, which etcd lacks, for its insertion from a backup.
 //
@@ -37,6 +43,34 @@ func (b *importBatch) prepareRestoredMatch(ctx context.Context, match *store.Mat
 		match.Incarnation = cluster.NewMatchKey(match.Match, b.now)
 	}
 	return true, nil
+}
+
+// findBroadcastKeys returns, for each of records, "" unless it is a schedule of which a node holds a broadcast or its tombstone.
+// It removes the nodes that fail from b, so that the import does not wait for them again.
+func (b *importBatch) findBroadcastKeys(ctx context.Context, records []cluster.MatchRecord) []cluster.MatchKey {
+	keys := make([]cluster.MatchKey, len(records))
+	var mutex sync.Mutex
+	callNodes(b, func(node string) (any, error) {
+		queries, ctx := errgroup.WithContext(ctx)
+		queries.SetLimit(queryConcurrency)
+		for index, match := range records {
+			if match.State != protocol.MatchScheduled || ctx.Err() != nil {
+				continue
+			}
+			queries.Go(func() error {
+				page, err := b.Nodes.ListInventory(ctx, node, nodeapi.InventoryQuery{Prefix: match.Key().FormatBroadcastPrefix()})
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, entry := range page.Entries {
+					keys[index] = max(keys[index], entry.Match) // the import finds any other broadcast by itself
+				}
+				return err
+			})
+		}
+		return nil, queries.Wait()
+	})
+	b.nodes = slices.DeleteFunc(b.nodes, func(target comparison) bool { return slices.Contains(b.failedNodes, target.node) })
+	return keys
 }
 
 // RestoreRemovals applies the removals of a backup. An ID that was reused may have been so after the backup, and is listed as down instead.

@@ -37,6 +37,48 @@ func TestRestoredScheduleHasANewKeyAndYieldsToItsRecording(t *testing.T) {
 	f.requireImport("final live")
 }
 
+func TestBroadcastReplacesItsSchedule(t *testing.T) {
+	t.Parallel()
+	for name, addSchedule := range map[string]func(*testing.T, *fixture, cluster.MatchRecord){
+		"after a rollback of etcd": func(t *testing.T, f *fixture, schedule cluster.MatchRecord) {
+			testenv.Must(f.Store.PutMatch(t.Context(), store.Match{MatchRecord: schedule}))(t)
+		},
+		"after a restore": func(t *testing.T, f *fixture, schedule cluster.MatchRecord) {
+			testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule}))(t)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, schedule := newFixture(t, largeQuota), newSchedule("final")
+			addSchedule(t, f, schedule)
+			key := schedule.Key().NewBroadcastKey()
+			f.saveEpoch(key, 1, cluster.ReplicaSet{Archives: holderIDs})
+			f.requireImport("final live")
+			if match := f.findMatch(key); match.Match != "final" || match.Epoch != 1 {
+				t.Errorf("record of %s = %+v, expected epoch 1 of final", key, match)
+			}
+
+			second := schedule.Key().NewBroadcastKey()
+			f.saveEpoch(second, 1, cluster.ReplicaSet{Archives: holderIDs})
+			testenv.RequireNoError(t, f.ImportMatches(t.Context()))
+			if first, other := f.findMatch(key), f.findMatch(second); first.Match != "final" || other.Revision == 0 || !other.IsRenamed() {
+				t.Errorf("IDs of the two broadcasts = %q and %q, expected final and an alias", first.Match, other.Match)
+			}
+		})
+	}
+}
+
+func TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted(t *testing.T) {
+	t.Parallel()
+	f, schedule := newFixture(t, largeQuota), newSchedule("final")
+	f.addRecords(holderIDs, record.NewMarker(record.TypeTombstone, schedule.Key().NewBroadcastKey(), protocol.FrameID{}))
+	result := testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule}))(t)
+	if expected := (cluster.RestoreResult{DeletedCount: 1}); result != expected {
+		t.Errorf("result = %+v, expected %+v", result, expected)
+	}
+	f.requireImport("final deleted")
+}
+
 func TestCopyOfAnotherGrantIsNeitherMergedNorDeleted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)

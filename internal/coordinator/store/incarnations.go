@@ -41,7 +41,8 @@ func ListOriginalIDs(id string) []string {
 // origins and relays know it by its original ID.
 func (m *Match) IsRenamed() bool { return m.Match != m.Key().Name() }
 
-// FindMatches returns the record of each key, whose Revision is 0 if there is none.
+// FindMatches returns the record of each key, whose Revision is 0 if there is none. If etcd has lost the start of
+// a broadcast, that is the record of its schedule, with the broadcast's key.
 func (s *Store) FindMatches(ctx context.Context, keys ...cluster.MatchKey) ([]Match, error) {
 	matches := make([]Match, len(keys))
 	for _, formatID := range []func(cluster.MatchKey) string{cluster.MatchKey.Name, formatAlias} {
@@ -57,8 +58,11 @@ func (s *Store) FindMatches(ctx context.Context, keys ...cluster.MatchKey) ([]Ma
 			return nil, err
 		}
 		for position, index := range indexes {
-			if candidates[position].Key() == keys[index] {
-				matches[index] = candidates[position]
+			if candidate, key := candidates[position], keys[index]; candidate.Key() == key {
+				matches[index] = candidate
+			} else if candidate.Epoch == 0 && candidate.Key() == key.StreamKey() {
+				candidate.Incarnation = key
+				matches[index] = candidate
 			}
 		}
 	}
@@ -100,7 +104,7 @@ func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 		return err
 	}
 	target, other := 0, 1
-	if stored[0].BackupKey == key && stored[0].Epoch == 0 && match.Epoch > 0 {
+	if stored[0].BackupKey.SharesStream(key) && stored[0].Epoch == 0 && match.Epoch > 0 {
 		match.Revision = stored[0].Revision
 		match.Title, match.StartsAt = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt
 	} else if match.IsRenamed() || stored[0].Revision != 0 {

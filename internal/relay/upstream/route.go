@@ -88,7 +88,7 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 // HandleLookup takes a coordinator's record of the match's ID, and its signed route.
 func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, route string) {
 	u.AddOrigins(now, record.Assignment, route)
-	isSameMatch := record.Key() == u.assignment.Key()
+	isSameMatch := record.Key().SharesStream(u.assignment.Key())
 	switch {
 	case isSameMatch && (record.State == protocol.MatchLive || record.State == protocol.MatchScheduled):
 		u.clearInterruption()

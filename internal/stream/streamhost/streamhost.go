@@ -50,7 +50,9 @@ type Host[M Match] struct {
 }
 
 type entry[M Match] struct {
-	match  M
+	match M
+	// key is that of a schedule until AcquireMatch has been called for one of its broadcasts.
+	key    cluster.MatchKey
 	usedAt time.Duration
 }
 
@@ -125,14 +127,20 @@ func (h *Host[M]) VerifyAssignment(purpose auth.Purpose, signed, match string) (
 }
 
 // AcquireMatch returns the match with key, creating it if needed. It stays open
-// for at least the linger period.
+// for at least the linger period. A schedule shares its match with the first of its broadcasts.
 func (h *Host[M]) AcquireMatch(key cluster.MatchKey) M {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	e := h.entries[key]
+	index := key.StreamKey()
+	if shared := h.entries[index]; h.entries[key] != nil || shared != nil && !shared.key.SharesStream(key) {
+		index = key
+	}
+	e := h.entries[index]
 	if e == nil {
-		e = &entry[M]{match: h.createMatch(key)}
-		h.entries[key] = e
+		e = &entry[M]{match: h.createMatch(key), key: key}
+		h.entries[index] = e
+	} else if key != key.StreamKey() {
+		e.key = key
 	}
 	e.usedAt = clock.Now()
 	return e.match
