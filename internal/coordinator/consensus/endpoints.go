@@ -60,9 +60,12 @@ func findServingEndpoint(ctx context.Context, config clientv3.Config, endpoints 
 func waitForEndpointFailure(ctx context.Context, config clientv3.Config, client *clientv3.Client) {
 	others := slices.DeleteFunc(slices.Clone(config.Endpoints), func(endpoint string) bool { return slices.Contains(client.Endpoints(), endpoint) })
 	for wait.Sleep(ctx, endpointProbeInterval) == nil {
-		// All endpoints fail during an election, so the last probe tells its end from a fault of this one.
-		if len(others) > 0 && !servesReads(ctx, client, endpointProbeTimeout) && findServingEndpoint(ctx, config, others) != "" &&
-			!servesReads(ctx, client, endpointProbeTimeout/2) {
+		if len(others) == 0 || servesReads(ctx, client, endpointProbeTimeout) {
+			continue
+		}
+		// All endpoints fail during an election, and all may be slow. So this one gets another probe, with more time than the other took.
+		searchStart := time.Now()
+		if findServingEndpoint(ctx, config, others) != "" && !servesReads(ctx, client, time.Since(searchStart)+endpointProbeTimeout/2) {
 			return
 		}
 	}
