@@ -1,14 +1,17 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
@@ -34,6 +37,24 @@ func TestAlertRulesPassPromtool(t *testing.T) {
 			t.Errorf("alert %s has no unit test", alert[1])
 		}
 	}
+}
+
+func TestMetricShowsThatANodeReachesNoCoordinator(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{})
+	waitForValue := func(expected float64) {
+		testenv.WaitUntil(t, time.Minute, func() error {
+			for _, id := range []string{"origin-0", "relay-0"} {
+				if value := readUnlabeledMetric(t, c.FindNode(id), "tuvalo_node_reaches_coordinator"); value != expected {
+					return fmt.Errorf("%s has the value %v, expected %v", id, value, expected)
+				}
+			}
+			return nil
+		})
+	}
+	waitForValue(1)
+	c.FindNode("coordinator-0").Kill()
+	waitForValue(0)
 }
 
 func TestNodesExportTheMetricsOfAlertsAndDocs(t *testing.T) {

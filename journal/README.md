@@ -280,6 +280,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA115: `match.saved` was sent for a recording with lost frames](wa115-saved-webhook-despite-loss.md)
 - [WA116: A replaced archive process proved the absence of frames](wa116-replaced-process-proves-absence.md)
 - [WA117: Restored nodes that started late denied saved frames](wa117-staggered-restore-denies-frames.md)
+- [WA146: No alert fired for a node that was cut from the coordinators](wa146-no-alert-for-cut-node.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -422,5 +423,6 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
+- [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59: a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)

@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: The node takes no new work. Its /readyz says why.
 
+      - alert: TuvaloNodeReachesNoCoordinator
+        expr: tuvalo_node_reaches_coordinator == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No coordinator accepts this node's heartbeats, so it gets no new work. Check its network, or stop it.
+
       - alert: TuvaloCertificateExpiresSoon
         expr: tuvalo_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 10m

@@ -29,6 +29,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'tuvalo_node_reaches_coordinator{instance="faulty"}', values: '0+0x40'}
+      - {series: 'tuvalo_node_reaches_coordinator{instance="healthy"}', values: '1x29 0+0x10'}
+    alert_rule_test:
+      - alertname: TuvaloNodeReachesNoCoordinator
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: faulty, severity: warning}
+            exp_annotations:
+              summary: No coordinator accepts this node's heartbeats, so it gets no new work. Check its network, or stop it.
+
+  - interval: 1m
+    input_series:
       - {series: 'tuvalo_certificate_expiry_timestamp_seconds{instance="faulty"}', values: '864000x40'}
       - {series: 'tuvalo_certificate_expiry_timestamp_seconds{instance="healthy"}', values: '2592000x40'}
     alert_rule_test:

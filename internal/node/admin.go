@@ -39,6 +39,9 @@ func (rt *Runtime) newRegistry() *prometheus.Registry {
 	}
 	addBooleanGauge("tuvalo_node_ready", "1 while /readyz answers 200.", func() bool { return rt.CheckReadiness() == nil })
 	addBooleanGauge("tuvalo_node_draining", "1 during a drain.", rt.draining.Load)
+	if rt.Membership != nil {
+		addBooleanGauge("tuvalo_node_reaches_coordinator", "1 while a coordinator accepts the node's heartbeats.", rt.Membership.ReachesCoordinator)
+	}
 	if rt.Security.HasCredentials() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "tuvalo_certificate_expiry_timestamp_seconds",

@@ -95,6 +95,11 @@ func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string)
 
 func formatMatchPath(match string) string { return MatchesPath + "/" + url.PathEscape(match) }
 
+// ReachesCoordinator reports whether any coordinator has accepted its latest heartbeat.
+func (a *Agent) ReachesCoordinator() bool {
+	return slices.ContainsFunc(a.links, func(link *coordinatorLink) bool { return link.reachable.Load() })
+}
+
 // callAny tries each coordinator once, the reachable ones first, until one gives
 // a definite answer.
 func (a *Agent) callAny(ctx context.Context, method, path string, request, reply any) error {
