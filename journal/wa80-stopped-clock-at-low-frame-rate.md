@@ -14,7 +14,8 @@ frames/s before the fix.
 **Rerun.** On real processes, 18 s from a live pipe are recorded as 17.99 s, instead of 15.35 s.
 
 **Still open for files.** The first fix used the slow interval for every repeat, and caused [WA96](wa96-still-start-stretches-bursts.md).
-In a file, only the frames after the repeats tell them from a burst, and reading that far ahead was not tried.
+No rule can get every file right, however far it reads ahead. A stop of 5 s at 5 frames/s has the same timestamps as a still picture
+with one burst of 25 frames, which must not be stretched (`TestOneBurstAfterAStillPictureIsNotStretched`).
 `TestKnownBugWA80StoppedClockShortensALowFrameRate` shows it.
 
 **Cost.** A discontinuity right after a still picture can add up to 1 s.

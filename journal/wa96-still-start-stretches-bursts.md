@@ -14,5 +14,18 @@ of the last five intervals. Without that, bursts of 30 frames still gained 10 s.
 
 **Cost.** [WA80](wa80-stopped-clock-at-low-frame-rate.md) is open again for files.
 
-**What remains of WA96.** An independent model tester sent 60 frames per timestamp after a still start, and 20 s lasted 30 s. The first bursts probably get 0.1 s per frame,
-and that lead is never repaid. `TestKnownBugWA96LongBurstsAfterAStillStartAreStretched` is expected to fail.
+## Long bursts
+
+**Found by** an independent model tester. With 60 frames per timestamp after a still start, 20 s from a pipe lasted 30 s.
+
+**Cause.** Until three bursts had been measured, each exceeded what the slow rate allowed. It counted as a stopped clock, at 0.1 s per frame.
+
+**Fix.** Repeats are a burst as long as they are no more than the previous burst had. In a slow input that arrives in real time, repeats that arrive at once always are.
+
+**Test.** `TestLongBurstsOfALiveInputAreNotStretched` and `TestLaterBurstsOfAFileAreNotStretched` failed before the fix.
+[WA98](wa98-stopped-clock-with-bursts.md) has a comparison on generated inputs.
+
+**Rerun.** On real processes the 20 s are recorded as 20.8 s, instead of 31.1 s.
+
+**Still open.** The first burst of a file is stretched, and so is that of a pipe whose rate is still unknown. A shorter spacing would make
+[WA80](wa80-stopped-clock-at-low-frame-rate.md) worse, which has the same frames up to that point. `TestKnownBugWA96FirstBurstOfAFileIsStretched` is expected to fail.

@@ -10,17 +10,12 @@ import (
 	"tuvalo.example/spectator/internal/testing/knownbug"
 )
 
-func TestKnownBugWA98StoppedClockShortensAnInputWithBursts(t *testing.T) {
-	const frameCount, stopTime, stopDuration = 720, 5 * time.Second, 5 * time.Second
-	var input []time.Duration
-	for index := 1; index <= frameCount; index++ {
-		arrivalTime := time.Duration(index/3) * 100 * time.Millisecond
-		input = append(input, max(min(arrivalTime, stopTime), arrivalTime-stopDuration))
-	}
+func TestKnownBugWA98StoppedClockShortensAnInputWithLongBursts(t *testing.T) {
+	input := listBurstsWithAStop(30, 30)
 	frames, _ := requireFrames(t, buildIVF(t, input...))
 	var failures []string
-	if duration := frames[frameCount].Timestamp; (duration - 24*time.Second).Abs() > time.Second {
+	if duration := frames[len(input)].Timestamp; (duration - 24*time.Second).Abs() > time.Second {
 		failures = append(failures, fmt.Sprintf("24s were recorded as %v", duration))
 	}
-	knownbug.Bug{ID: "WA98", Symptom: `^24s were recorded as 1[89]`}.ExpectFailures(t, failures)
+	knownbug.Bug{ID: "WA98", Symptom: `^24s were recorded as (19|2[0-2])`}.ExpectFailures(t, failures)
 }

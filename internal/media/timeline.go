@@ -44,6 +44,8 @@ type timeline struct {
 	interval  float64 // the expected step, in seconds
 	isRepeat  bool    // the latest input did not advance
 	latest    time.Duration
+	// isLive is true once slow frames have arrived as slowly as their timestamps say.
+	isLive bool
 	// isDiscontinuous is true if the latest frame has changed offset.
 	isDiscontinuous bool
 
@@ -92,7 +94,11 @@ func (m *frameRateMeter) getSlowInterval() float64 {
 // makes it independent of how a burst is split. Without bursts, every step is long.
 type burstMeter struct {
 	longStep, maxStep, progress float64
-	frameCount                  int
+	// previousFrameCount is the frameCount at the latest long step.
+	frameCount, previousFrameCount int
+	// period is the latest long step. steadyCount counts the consecutive bursts whose rate was within a factor of 2 of the recent one.
+	period      float64
+	steadyCount int
 	// mean is the progress per frame of about sampleCount frames, and spacing the step for repeats.
 	// All are 0 before the first long step.
 	mean, spacing float64
@@ -101,12 +107,22 @@ type burstMeter struct {
 	recentInterval float64
 }
 
-// getSpacing returns the step for a repeat. More repeats than fit the latest long step are no burst.
+// getSpacing returns the step for a repeat. More repeats than fit the latest long step, and than it had, are no burst.
 func (m *burstMeter) getSpacing() float64 {
-	if float64(m.frameCount)*m.recentInterval > m.longStep+maxCatchUpSeconds {
+	if float64(m.frameCount)*m.recentInterval > m.longStep+maxCatchUpSeconds && m.frameCount > m.previousFrameCount {
 		return m.recentInterval
 	}
 	return m.spacing
+}
+
+// measureStop returns for how long the clock of an input with bursts had stopped, if step ends more repeats
+// than any frame rate could put into a burst. Otherwise the result is not positive.
+func (m *burstMeter) measureStop(step float64, rate *frameRateMeter) (seconds float64) {
+	progress, frameCount := m.progress+step, float64(m.frameCount)
+	if m.steadyCount < steadyFrameCount || step < max(m.period/2, maxTickSeconds) || frameCount/protocol.MaxFrameRate < progress+m.period {
+		return 0
+	}
+	return frameCount*min(m.recentInterval, rate.getMedian()) - progress
 }
 
 func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frameRateMeter) {
@@ -129,10 +145,15 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frame
 	} else if isBehind {
 		spacing *= catchUpRatio
 	}
+	steadyCount := 0
+	if m.frameCount > 1 && measured < 2*m.recentInterval && m.recentInterval < 2*measured {
+		steadyCount = m.steadyCount + 1
+	}
 	sampleCount := min(m.sampleCount, meanFrameCount) + m.frameCount
 	*m = burstMeter{
 		longStep: step, spacing: max(spacing, 1.0/protocol.MaxFrameRate), sampleCount: sampleCount, recentInterval: recentInterval,
-		mean: m.mean + (measured-m.mean)*float64(m.frameCount)/float64(sampleCount),
+		mean: m.mean + (measured-m.mean)*float64(m.frameCount)/float64(sampleCount), previousFrameCount: m.frameCount,
+		period: step, steadyCount: steadyCount,
 	}
 }
 
@@ -160,9 +181,17 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSecon
 		t.offset, t.highestInput, t.isDiscontinuous = t.seconds-inputSeconds, inputSeconds, wasMapped
 		return timestamp
 	}
+	if stopped := min(t.bursts.measureStop(inputStep, &t.rate), -step); stopped > 0 { // no later burst repays it
+		t.offset, step = t.offset+stopped, step+stopped
+		t.bursts.progress, t.bursts.frameCount = 0, t.bursts.previousFrameCount-1 // the meter sees one more ordinary burst
+	}
 	// A slow input may have been a still picture, so only repeats that arrive slowly get its interval.
 	minSpacing := min(slowInterval, arrivalSeconds)
 	spacing := max(cmp.Or(t.bursts.getSpacing(), t.interval), minSpacing)
+	if slowInterval > 0 && t.isLive { // its clock would stop in real time, so repeats that arrive at once are a burst
+		spacing = max(minSpacing, 1.0/protocol.MaxFrameRate)
+	}
+	t.isLive = t.isLive || inputStep > maxFrameIntervalSeconds && arrivalSeconds > inputStep/2
 	t.highestInput = max(t.highestInput, inputSeconds)
 	t.bursts.addStep(max(inputStep, 0), isRegular, t.isRepeat, &t.rate)
 	if t.regularCount++; !isRegular {

@@ -216,3 +216,60 @@ func TestOneBurstAfterAStillPictureIsNotStretched(t *testing.T) {
 		t.Errorf("10 repeats lead the input by %v", lead)
 	}
 }
+
+// listBurstsAfterAStillPicture returns 7 s at 1 frame/s, and then 13 s with frameRate frames per timestamp.
+func listBurstsAfterAStillPicture(frameRate int) (input []time.Duration) {
+	for second := 1; second <= 7; second++ {
+		input = append(input, time.Duration(second)*time.Second)
+	}
+	for index := range frameRate * 13 {
+		input = append(input, time.Duration(8+index/frameRate)*time.Second)
+	}
+	return input
+}
+
+func TestLongBurstsOfALiveInputAreNotStretched(t *testing.T) {
+	for _, frameRate := range []int{30, 60, 120} {
+		input := listBurstsAfterAStillPicture(frameRate)
+		for lookahead := range 2 {
+			frames := readLiveFrames(t, input, func(index int) time.Duration { return input[min(index+lookahead, len(input)-1)] })
+			for index, timestamp := range input {
+				if lead := frames[index+1].Timestamp - timestamp; lead > 1500*time.Millisecond {
+					t.Errorf("%d fps, lookahead %d: frame %d leads the input by %v", frameRate, lookahead, index, lead)
+					break
+				}
+			}
+		}
+	}
+}
+
+// Only the first burst has an unknown rate.
+func TestLaterBurstsOfAFileAreNotStretched(t *testing.T) {
+	const frameRate, stillCount = 60, 7
+	input := listBurstsAfterAStillPicture(frameRate)
+	frames, _ := requireFrames(t, buildIVF(t, input...))
+	if duration := frames[len(input)].Timestamp - frames[stillCount+frameRate].Timestamp; duration > 12*time.Second {
+		t.Errorf("the last 12s last %v", duration)
+	}
+}
+
+// listBurstsWithAStop returns 24 s at frameRate in bursts of burstSize frames, whose clock stops from 12 s to 17 s.
+func listBurstsWithAStop(frameRate, burstSize int) (input []time.Duration) {
+	for index := 1; index <= 24*frameRate; index++ {
+		arrivalTime := time.Duration(index-index%burstSize) * time.Second / time.Duration(frameRate)
+		input = append(input, max(min(arrivalTime, 12*time.Second), arrivalTime-5*time.Second))
+	}
+	return input
+}
+
+func TestStoppedClockKeepsTheDurationOfAnInputWithBursts(t *testing.T) {
+	for _, frameRate := range []int{25, 30, 60, 120} {
+		for _, burstSize := range []int{2, 3, 5} {
+			input := listBurstsWithAStop(frameRate, burstSize)
+			frames, _ := requireFrames(t, buildIVF(t, input...))
+			if duration := frames[len(input)].Timestamp; (duration - 24*time.Second).Abs() > time.Second/2 {
+				t.Errorf("%d fps in bursts of %d: 24s were recorded as %v", frameRate, burstSize, duration)
+			}
+		}
+	}
+}
