@@ -281,6 +281,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA116: A replaced archive process proved the absence of frames](wa116-replaced-process-proves-absence.md)
 - [WA117: Restored nodes that started late denied saved frames](wa117-staggered-restore-denies-frames.md)
 - [WA146: No alert fired for a node that was cut from the coordinators](wa146-no-alert-for-cut-node.md)
+- [WA118: After a restore, a running encoder's confirmed frames counted as never saved](wa118-encoder-outlives-restore.md)
 
 ## Bugs: crashes, hangs and outages
 

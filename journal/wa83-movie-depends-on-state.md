@@ -9,7 +9,7 @@ It lacked that GOP for some seconds after the encoder had left. An interrupted m
 may have saved later frames of a stalled or interrupted match, the answer is `unavailable`. A fragment's duration now depends only on earlier frames.
 
 **Test.** `TestMovieOfALiveMatchHasItsLastGOPWhetherOrNotItIsStalled`, `TestMovieHasTheLastGOPWithoutACoordinator`, `TestMovieOfAnInterruptedMatchOmitsFramesThatASealCanExclude`
-and `TestNextFrameChangesNoByteOfAGrowingMovie`. All failed without the fix. The first two replace tests that required the omission.
+and a test of the appended bytes, which WA101 has replaced. All failed without the fix. The first two replace tests that required the omission.
 
 **Rerun.** `2-stalled-mp4-shrinks.py`, also with `--restart`, and `interrupted_movie_has_unsaved_frames.py` pass.
 

@@ -20,7 +20,7 @@ func (s *server) readEpochState(ctx context.Context, start *record.Record, trust
 	hasLoss := len(epoch.Undeniable) > 0 || epoch.TailLossVersion > 0
 	state := &nodeapi.EpochState{
 		IsIntact: trust == record.TrustFull && !hasLoss && summary.GetReplicaSet().Version == 0,
-		Ended:    epoch.Ended, EndSequence: epoch.EndSequence,
+		Ended:    epoch.Ended, EndSequence: epoch.EndSequence, IsRecovered: summary.GetReplicaSet().RecoveredVersion != 0,
 	}
 	addBoundary := func(sequence uint32) {
 		outline, readError := s.readOutline(ctx, start, sequence)

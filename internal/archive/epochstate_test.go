@@ -1,6 +1,9 @@
 package archive
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestEpochContinuesInMidGOPIfOnlyOneVoterHoldsTheSavedFrames(t *testing.T) {
 	c := startCluster(t, Config{})
@@ -17,4 +20,25 @@ func TestEndFencesTheLaterFramesOfAnOpenWriter(t *testing.T) {
 	w := c.startEpoch("m", 0).appendFrames(1, 2).waitForState("[{1 2}]")
 	c.openWriter(w.assignment, 2).finishMatch(2)
 	w.appendFrames(3, 3).waitForState("[{1 2}] fenced")
+}
+
+// The nodes were restored to frame 5, and have reconciled. The encoder has got Saved through frame 25 since the backup.
+func TestEncoderThatOutlivesARestoreRevealsItsLostFrames(t *testing.T) {
+	t.Parallel()
+	for epoch, expected := range map[uint32]string{
+		1: "map[1:[{1 5} {31 35}]] [{1 6 30 lost}] data_loss",
+		2: "map[1:[{1 5}] 2:[{31 35}]] [{2 1 30 lost}] data_loss",
+	} {
+		t.Run(fmt.Sprint("epoch_", epoch), func(t *testing.T) {
+			c := startCluster(t, Config{})
+			w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+			w.Close()
+			c.waitForRepair("m", 5, nodeIDs...)
+			c.importMatch()
+			c.waitForRepair("m", 5, nodeIDs...)
+			w.assignment.Epoch = epoch
+			c.openWriter(w.assignment, 25).appendFrames(31, 35).waitForState("[{31 35}]")
+			c.requireReplay("m", expected)
+		})
+	}
 }

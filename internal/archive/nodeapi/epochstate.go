@@ -14,4 +14,6 @@ type EpochState struct {
 	IsIntact    bool   `json:"intact,omitempty"`
 	Ended       bool   `json:"ended,omitempty"`
 	EndSequence uint32 `json:"end_sequence,omitempty"`
+	// IsRecovered is true if the coordinators have rebuilt the match's record. All nodes may then be from a backup.
+	IsRecovered bool `json:"recovered,omitempty"`
 }

@@ -61,12 +61,13 @@ func (w *Writer) addState(node string, state *nodeapi.EpochState) {
 func (w *Writer) checkSavedThrough() error {
 	gop := record.Range{First: 1, Last: w.savedThrough}
 	var held record.RangeSet
-	isIntact := true
+	isIntact, isRecovered := true, false
 	for _, state := range w.states {
 		if state == nil || w.savedThrough == 0 {
 			return nil
 		}
 		gop.First, isIntact = max(gop.First, state.Keyframe), isIntact && state.IsIntact
+		isRecovered = isRecovered || state.IsRecovered
 		for _, sequences := range state.GOPFrames {
 			held = held.Add(sequences)
 		}
@@ -77,7 +78,18 @@ func (w *Writer) checkSavedThrough() error {
 	} else if len(missing) > 0 {
 		w.ledger.RequireKeyframe() // the archive may have lost the frame, so the publisher may be right
 	}
+	if isRecovered && held.GetLast() < w.savedThrough {
+		w.prependLoss(record.Range{First: held.GetLast() + 1, Last: w.savedThrough})
+	}
 	return nil
+}
+
+// prependLoss makes a quorum store the loss of sequences before any later frame is saved. Only
+// the publisher knows of the frames that were saved after a backup. No node may have taken a frame yet.
+func (w *Writer) prependLoss(sequences record.Range) {
+	loss := newEntry(record.NewLoss(w.assignment.Key(), w.assignment.Epoch, sequences))
+	w.unsaved = slices.Insert(w.unsaved, 0, loss)
+	w.addUnsavedBytes(loss.getMemorySize())
 }
 
 func (w *Writer) addStoredFrames(state *nodeapi.EpochState) error {

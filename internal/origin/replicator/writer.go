@@ -246,8 +246,7 @@ func (w *Writer) addEntry(added *entry, historyError error) {
 		return
 	}
 	w.unsaved = append(w.unsaved, added)
-	w.unsavedBytes += added.getMemorySize()
-	w.replicator.unsavedBytes += added.getMemorySize()
+	w.addUnsavedBytes(added.getMemorySize())
 	isLive := added.sequence > w.newestSequence
 	w.newestSequence = max(w.newestSequence, added.sequence)
 	for _, target := range w.replicas {
@@ -265,9 +264,13 @@ func (w *Writer) releaseOldest() *entry {
 	oldest := w.unsaved[0]
 	w.unsaved[0], w.unsaved = nil, w.unsaved[1:]
 	oldest.isReleased = true
-	w.unsavedBytes -= oldest.getMemorySize()
-	w.replicator.unsavedBytes -= oldest.getMemorySize()
+	w.addUnsavedBytes(-oldest.getMemorySize())
 	return oldest
+}
+
+func (w *Writer) addUnsavedBytes(byteCount int64) {
+	w.unsavedBytes += byteCount
+	w.replicator.unsavedBytes += byteCount
 }
 
 // Finish records that last is the match's final frame. It returns nil once that
@@ -385,7 +388,7 @@ func (w *Writer) releaseSaved(now time.Duration) {
 	}
 	for len(w.unsaved) > 0 && countVoters(w.unsaved[0].votes&^voidVotes) >= nodeapi.Quorum {
 		oldest := w.releaseOldest()
-		if isEndSaved = oldest.recordType == record.TypeEnd; !isEndSaved {
+		if isEndSaved = oldest.recordType == record.TypeEnd; oldest.recordType == record.TypeFrame {
 			w.ledger.MarkDurable(oldest.sequence)
 			w.replicator.savedFrames.Inc()
 			w.replicator.saveLatency.Observe((now - oldest.createdAt).Seconds())
