@@ -425,5 +425,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
+- [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
+- [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59: a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)

@@ -2,9 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/auth"
@@ -13,9 +17,26 @@ import (
 // clientFlags is embedded by every command that talks to a cluster.
 type clientFlags struct {
 	Coordinator []string `default:"http://127.0.0.1:8080" help:"Public URLs of one or more coordinators."`
-	Token       string   `xor:"token" placeholder:"JWT" help:"Token for a cluster with credentials. Prefer the variable: other users can read a command line."`
-	TokenFile   string   `xor:"token" placeholder:"FILE" help:"File that holds the token. It is read again before the token expires."`
+	Token       string   `placeholder:"JWT" help:"Token for a cluster with credentials. Prefer the variable: other users can read a command line."`
+	TokenFile   string   `placeholder:"FILE" help:"File that holds the token. It is read again before the token expires."`
 	CA          string   `placeholder:"FILE" help:"PEM certificate authority to trust instead of the system's."`
+}
+
+// AfterApply lets --token or --token-file override the variable of the other, which kong's xor does not.
+func (f *clientFlags) AfterApply(invocation *kong.Context) error {
+	isOnCommandLine := func(name string) bool {
+		return slices.ContainsFunc(invocation.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == name })
+	}
+	switch hasTokenFlag := isOnCommandLine("token"); {
+	case f.Token == "" || f.TokenFile == "":
+	case hasTokenFlag == isOnCommandLine("token-file"):
+		return errors.New("--token and --token-file cannot be used together, and neither can their variables")
+	case hasTokenFlag:
+		f.TokenFile = ""
+	default:
+		f.Token = ""
+	}
+	return nil
 }
 
 func (f *clientFlags) newClient() (*client.Client, error) { return f.newSiteClient("") }

@@ -60,3 +60,25 @@ func TestTokenAndKeyFilesAsEditorsSaveThem(t *testing.T) {
 		testenv.RequireErrorContains(t, err, "--token-file "+flags.TokenFile+" "+expected)
 	}
 }
+
+func TestTokenFlagOverridesTheVariableOfTheOther(t *testing.T) {
+	parseTokenFlags := func(arguments ...string) (string, error) {
+		invocation, err := newParser(t.Context()).Parse(append([]string{"status"}, arguments...))
+		if err != nil {
+			return "", err
+		}
+		flags := invocation.Selected().Target.Addr().Interface().(*statusCommand).clientFlags
+		return flags.Token + "|" + flags.TokenFile, nil
+	}
+	t.Setenv("TUVALO_TOKEN", "variable")
+	t.Setenv("TUVALO_TOKEN_FILE", "variable")
+	for argument, expected := range map[string]string{"--token=flag": "flag|", "--token-file=flag": "|flag"} {
+		if actual, err := parseTokenFlags(argument); actual != expected {
+			t.Errorf("%s gives %q and the error %v, expected %q", argument, actual, err, expected)
+		}
+	}
+	for _, arguments := range [][]string{nil, {"--token=flag", "--token-file=flag"}} {
+		_, err := parseTokenFlags(arguments...)
+		testenv.RequireErrorContains(t, err, "--token and --token-file")
+	}
+}

@@ -109,7 +109,7 @@ func BearerToken(request *http.Request) string {
 // and leaves the overall timeout to the request's context. tlsConfig may be nil.
 func NewClient(tlsConfig *tls.Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:         dialNode,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: connectTimeout,
 		IdleConnTimeout:     clientIdleTimeout,

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"mime"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strings"
@@ -174,13 +172,18 @@ func IsConnectionError(err error) bool {
 }
 
 func (l *ServerList) runAttempt(ctx, undecided context.Context, r *Request, index int, results chan<- attemptResult) {
-	var isHandshakeReset atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
-		isHandshakeReset.Store(errors.Is(err, syscall.ECONNRESET))
-	}})
+	var trace addressTrace
+	ctx = trace.attachToContext(ctx)
 	response, err := r.send(ctx, undecided, l.URLs[index])
+	for count := 1; IsConnectionError(err) && count < maxAddressAttempts && undecided.Err() == nil; count++ {
+		address := trace.selectNextAddress()
+		if address == "" {
+			break
+		}
+		response, err = r.send(context.WithValue(ctx, addressKey{}, address), undecided, l.URLs[index])
+	}
 	select {
-	case results <- attemptResult{index, response, err, isHandshakeReset.Load()}:
+	case results <- attemptResult{index, response, err, errors.Is(trace.getHandshakeError(), syscall.ECONNRESET)}:
 	case <-undecided.Done():
 		if err == nil {
 			_ = response.Body.Close()
