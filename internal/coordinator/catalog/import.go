@@ -155,6 +155,10 @@ func (b *importBatch) resolveRecord(
 	if b.backup == nil {
 		return isChanged, nil
 	}
+	// The nodes do not store StartsAt, so a record that was imported from them lacks it.
+	if startsAt := b.backup[key].StartsAt; match.RevivedEpoch > 0 && match.StartsAt.IsZero() && !startsAt.IsZero() {
+		match.StartsAt, isChanged = startsAt, true
+	}
 	b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
 	if isMissing && match.State != protocol.MatchDeleted {
 		// A disk may have been emptied while no record existed. updateRecord marks only a set that it changes.

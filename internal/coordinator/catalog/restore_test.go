@@ -79,6 +79,25 @@ func TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted(t *testing.T) {
 	f.requireImport("final deleted")
 }
 
+func TestRestoreAddsTheScheduledStartToARebuiltRecord(t *testing.T) {
+	t.Parallel()
+	f, startsAt := newFixture(t, largeQuota), time.Unix(2_000_000_000, 0)
+	schedule, started := newSchedule("scheduled"), f.saveMatch("started")
+	broadcast := schedule.Key().NewBroadcastKey()
+	f.saveEpoch(broadcast, 1, cluster.ReplicaSet{Archives: holderIDs})
+	f.requireImport("scheduled live", "started live")
+	backup := []cluster.MatchRecord{schedule, f.findMatch(started).MatchRecord}
+	backup[0].StartsAt, backup[1].StartsAt = startsAt, startsAt
+	if result := testenv.Must(f.RestoreMatches(t.Context(), backup))(t); result != (cluster.RestoreResult{ExistingCount: 2}) {
+		t.Errorf("result = %+v, expected two existing records", result)
+	}
+	for _, key := range []cluster.MatchKey{broadcast, started} {
+		if actual := f.findMatch(key).StartsAt; !actual.Equal(startsAt) {
+			t.Errorf("StartsAt of %s = %v, expected %v", key, actual, startsAt)
+		}
+	}
+}
+
 func TestCopyOfAnotherGrantIsNeitherMergedNorDeleted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
