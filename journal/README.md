@@ -336,6 +336,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG59: A match with two full origins got no third](hg59-full-replacement-origin.md)
 - [HG60 (open): A coordinator that crashed during its rejoin cannot vote](hg60-crash-in-rejoin.md)
 - [HG61 (open): A decommission waits while its replacement's disk is full](hg61-decommission-with-full-replacement.md)
+- [WA136: removing an unfinished replacement let one lost disk cause a false `data_loss`](wa136-removed-replacement.md)
+- [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

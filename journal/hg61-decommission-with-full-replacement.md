@@ -13,12 +13,14 @@ because the first lacks the votes of the original node. Another independent mode
 2. With 2 MiB free, the first replacement could not store the manifest that `fenceRetiringNodes` needs on every retiring node. The second replacement never voted, so the command
    still hung, and the match stayed on two voters. One crash then stopped saving.
 
-**Not yet tried.** That tester suggests passing the unfinished node's own predecessor on to the second replacement, if that predecessor has not been fenced. This changes who may vote,
-and it must also work when the unfinished node cannot store a manifest.
+**Fix for finished matches.** The move is cancelled: the predecessor is a voter again, and an ordinary move to another node follows. That needs no write on the full node, and no new state.
+`tuvalo decommission` and the status also name the voter that a move waits for, its storage error and the remedy.
 
-**What changed.** `tuvalo decommission` and the status name the voter that the move waits for, its storage error and the remedy. On real processes, the command finished within 16 s, with every saved frame,
-after each of these: freeing space, restarting the node on a larger disk with or without its data, and stopping and removing it. A removal gives the next replacement no predecessor either, so the message does not suggest it.
+**Why live and interrupted matches still wait.** A replacement that runs can find space, fence its predecessor and vote just after the coordinator has read that it had not. A predecessor that returns, or a
+second replacement that inherits from it, would then deny frames that it never saw. Excluding that needs a conditional write on the predecessor, which archive nodes do not have. That was not built.
+[Stopping and removing the full node](wa136-removed-replacement.md) is now safe.
 
-**Tests.** `TestKnownBugHG61ReplacementThatCannotFinishIsNotReplaced` shows the bug. `TestDecommissionNamesTheVoterWithAStorageError` checks the message, and that the predecessor stays.
-After the revert, the first find's script passes with a lost disk and with a crash. In the second find's script the command waits, but saving continues after the crash.
-The publisher's last `save_error` in that run said that only one node was available, although its frames were saved.
+**Tests.** `TestPredecessorReturnsIfItsReplacementCannotFinish` fails without the fix, and `decommission_stuck_on_full_replacement.py` passes.
+`TestKnownBugHG61FullReplacementStaysInAnUnfinishedMatch` shows what remains. `TestDecommissionNamesTheVoterWithAStorageError` checks the message.
+
+**Cost.** The full node keeps its partial copy until the match is deleted.

@@ -103,12 +103,12 @@ func (p *planner) isHealthy(node cluster.NodeStatus) bool {
 // checkVoterStorage returns an error if a move of m waits for a voter that reports a storage error.
 func (p *planner) checkVoterStorage(m *matchCopies) error {
 	for _, node := range p.archives {
-		if !node.Live || node.Load.Archive == nil || node.Load.Archive.Error == "" || !slices.Contains(m.Archives, node.ID) {
+		if !reportsStorageError(node) || !slices.Contains(m.Archives, node.ID) {
 			continue
 		}
 		isCopying := slices.Contains(m.AddedArchives, node.ID) && m.getReplica(node.ID).Trust != record.TrustFull
 		if isCopying || len(m.RetiringArchives) > 0 && !m.isComplete(node.ID) {
-			return fmt.Errorf("node %s cannot store its copy (%s); no other node takes over that copy, "+
+			return fmt.Errorf("node %s cannot store its copy (%s); no other node can take over that copy now, "+
 				"so free space on its disk, or restart it with the same ID on a working disk that has space", node.ID, node.Load.Archive.Error)
 		}
 	}
@@ -120,6 +120,9 @@ func (p *planner) checkVoterStorage(m *matchCopies) error {
 func (p *planner) planReplicaSet(m *matchCopies, slowVoter string) (cluster.ReplicaSet, error) {
 	if m.isOutdated {
 		return m.ReplicaSet, errOutdated
+	}
+	if next, isCancelled := p.cancelReplacement(m); isCancelled {
+		return next, nil
 	}
 	next := m.Assignment
 	next.ReplicaSet = p.advanceReplacements(m)
