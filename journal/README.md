@@ -282,6 +282,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA117: Restored nodes that started late denied saved frames](wa117-staggered-restore-denies-frames.md)
 - [WA146: No alert fired for a node that was cut from the coordinators](wa146-no-alert-for-cut-node.md)
 - [WA118: After a restore, a running encoder's confirmed frames counted as never saved](wa118-encoder-outlives-restore.md)
+- [WA119: A live match's MP4 file came from an earlier listing](wa119-movie-of-earlier-listing.md)
+- [WA120: A node that had left a match confirmed that it still existed](wa120-retired-node-confirms-match.md)
 
 ## Bugs: crashes, hangs and outages
 

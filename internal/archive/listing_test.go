@@ -151,6 +151,20 @@ func TestOneCopyIsServedOnlyWhileACoordinatorKnowsTheMatch(t *testing.T) {
 	c.requireReplay("m", complete)
 }
 
+// The URL token names a, which d has replaced. A deletion need not reach a.
+func TestNodeThatHasLeftAMatchDoesNotConfirmItsExistence(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 15})
+	for _, node := range c.nodes {
+		testenv.RequireNoError(t, node.store.Merge(t.Context(), record.NewManifest("m", record.Manifest{ReplicaSet: replacementSet})))
+	}
+	c.isLookupDown.Store(true)
+	c.nodes["c"].delay.Store(int64(50 * time.Millisecond))
+	c.requireReplay("m", "map[1:[{1 15}]] [] complete")
+	c.hideNode("c")
+	c.requireReplay("m", "unavailable")
+}
+
 func TestEveryResourceRefusesFromAfterTheLastFrame(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 15})

@@ -33,6 +33,15 @@ func (c *testCluster) storeKeyframes(first, last uint32, ids ...string) {
 	}
 }
 
+// storeKeyframeAt gives ids one more frame of the epoch that storeKeyframes has begun.
+func (c *testCluster) storeKeyframeAt(sequence uint32, timestamp time.Duration, ids ...string) {
+	stored := record.Record{Type: record.TypeFrame, Match: "m", Frame: protocol.Frame{Payload: vp9Keyframe}}
+	stored.Epoch, stored.Sequence, stored.Timestamp = 1, sequence, timestamp
+	for _, id := range ids {
+		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), stored))
+	}
+}
+
 // startWithKeyframes returns a cluster without repair whose nodes all have three frames of match m.
 func startWithKeyframes(t *testing.T) *testCluster {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
@@ -126,12 +135,7 @@ func TestNextFrameAtAConstantRateChangesNoByteOfAGrowingMovie(t *testing.T) {
 	c := startWithKeyframes(t)
 	var before []byte
 	for sequence := uint32(4); sequence <= 8; sequence++ {
-		stored := record.Record{Type: record.TypeFrame, Match: "m", Frame: protocol.Frame{Payload: vp9Keyframe}}
-		stored.Epoch, stored.Sequence = 1, sequence
-		stored.Timestamp = (4*time.Second + time.Duration(sequence-3)*time.Second/30).Round(time.Millisecond)
-		for _, node := range c.nodes {
-			testenv.RequireNoError(t, node.store.Merge(t.Context(), stored))
-		}
+		c.storeKeyframeAt(sequence, (4*time.Second + time.Duration(sequence-3)*time.Second/30).Round(time.Millisecond), nodeIDs...)
 		after := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", int(sequence))
 		if !bytes.HasPrefix(after, before) {
 			t.Errorf("the file before frame %d is no prefix of the later one", sequence)
@@ -149,4 +153,19 @@ func TestMovieOfALiveMatchWaitsForFramesThatAnAbsentNodeMayHaveSaved(t *testing.
 	c.requireMovieFrames(c.getMatch("m"), "recording.mp4?to=4s", 3)
 	c.storeKeyframes(4, 4, "a")
 	c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 4)
+}
+
+// The relay keeps its earlier listing, because the quorum of a and c has a shorter one.
+func TestEarlierListingOmitsNoSavedFrameFromAMovie(t *testing.T) {
+	c := startWithKeyframes(t)
+	c.storeKeyframes(4, 4, "b", "c")
+	fetchResource := c.startLimitedRelay(c.getMatch("m"), time.Now().Add(time.Hour))
+	if frameCount := bytes.Count(fetchResource("recording.mp4").Body.Bytes(), vp9Keyframe); frameCount != 4 {
+		t.Fatalf("the first file has %d frames; expected 4", frameCount)
+	}
+	c.storeKeyframeAt(5, 6100*time.Millisecond, "b", "c")
+	c.hideNode("b")
+	if response := fetchResource("recording.mp4"); response.Code != http.StatusServiceUnavailable {
+		t.Errorf("the second file has status %d and %d of 5 frames", response.Code, bytes.Count(response.Body.Bytes(), vp9Keyframe))
+	}
 }

@@ -47,6 +47,22 @@ func (a *Answers) AreAllTrusted() bool {
 		a.CanProveAbsence() && !slices.ContainsFunc(a.Replicas, isDoubtful)
 }
 
+// CountVoters returns how many of replicas are from voters of set, or of the latest set that one of them stores.
+// A confirmed deletion has reached one of any Quorum of these, but maybe no node that has left.
+func CountVoters(set cluster.ReplicaSet, replicas []Replica) (count int) {
+	for index := range replicas {
+		if stored := replicas[index].Summary.GetReplicaSet(); stored.Version > set.Version {
+			set = stored
+		}
+	}
+	for _, node := range set.Archives {
+		if FindReplica(replicas, node).Node != "" {
+			count++
+		}
+	}
+	return count
+}
+
 // FindQuorumEpoch returns the copy of an epoch whose last frame is the highest that a Quorum of replicas has reached.
 // It requires that many replicas.
 func FindQuorumEpoch(replicas []Replica, epoch uint32) record.EpochSummary {
@@ -98,7 +114,7 @@ func (c *Client) QueryMatch(
 		replicas, hasUnconfirmedEnd := omitUnconfirmedEnds(match, a.Replicas)
 		union, isFinal = MergeReplicas(match, replicas)
 		// One node alone may have missed a tombstone or a seal.
-		isSufficient := isFinal && (union.Deleted || len(a.Replicas) >= Quorum) &&
+		isSufficient := isFinal && (union.Deleted || CountVoters(a.Set, a.Replicas) >= Quorum) &&
 			!union.HasLostFrames() && !slices.ContainsFunc(union.Epochs, hasUnsealedGap) &&
 			(union.Deleted || !hasUnconfirmedEnd && !hasLaggingQuorum(match, &union, a.Replicas))
 		if union.Deleted || union.IsSelfContained(match.Epoch) {

@@ -89,7 +89,10 @@ func chooseListing(previous, next *listing) *listing {
 	}
 	kept := *previous
 	if !kept.index.Complete {
-		kept.index.Error = next.index.Error
+		kept.index.Error, kept.unconfirmedEnd = next.index.Error, next.unconfirmedEnd
+		if kept.index.Interrupted && kept.unconfirmedEnd > kept.index.LastTimestamp.Duration() && kept.index.Error == nil {
+			kept.index.Error = protocol.AsError(next.plan.newUnconfirmedError()) // the encoder has returned
+		}
 		kept.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&kept.index) })
 	}
 	return &kept

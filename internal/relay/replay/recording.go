@@ -149,7 +149,7 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if !isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}
-	if err == nil && planned.answerCount < min(nodeapi.Quorum, len(match.ListHolders())) {
+	if err == nil && nodeapi.CountVoters(match.ReplicaSet, planned.sources[:planned.answerCount]) < min(nodeapi.Quorum, len(match.Archives)) {
 		err = r.confirmRecord(ctx) // one archive node may have missed a deletion
 	}
 	return planned, err
