@@ -276,6 +276,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA98 (open): A stopped clock changes the duration of an irregular input](wa98-stopped-clock-with-bursts.md)
 - [WA100: resources disagree after a gap of one T1 frame](wa100-t1-gap-differs-between-resources.md)
 - [WA101: a growing MP4 file has a hole at each pause in Firefox](wa101-growing-movie-has-holes.md)
+- [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
 - [WA145: A proxy's redirect or page counted as the success of a change](wa145-proxy-answer-as-success.md)
 - [WA115: `match.saved` was sent for a recording with lost frames](wa115-saved-webhook-despite-loss.md)
 - [WA116: A replaced archive process proved the absence of frames](wa116-replaced-process-proves-absence.md)

@@ -6,11 +6,14 @@ import "time"
 // Each relay cuts segments by itself, and viewers move between relays, so a change of these
 // values breaks replays during an upgrade.
 const (
-	// TargetDuration is that of every playlist. It must never change, and a live match's longest
-	// GOP is unknown. It holds x264's default GOP of 250 frames down to 24 frames/s.
+	// TargetDuration is that of every playlist without a longer frame. It should never change, and a live
+	// match's longest GOP is unknown. It holds x264's default GOP of 250 frames down to 24 frames/s.
 	TargetDuration = 10 * time.Second
 	// MaxSegmentDuration rounds to TargetDuration, also with one more frame.
 	MaxSegmentDuration = TargetDuration + 450*time.Millisecond
+	// MaxFrameDuration is the longest pause within a GOP that a segment's last frame covers. It
+	// exceeds those that tuvalo publish keeps. Players stay three target durations behind a live match.
+	MaxFrameDuration = 2 * time.Minute
 	// MaxSegmentFrameCount bounds a segment's memory.
 	MaxSegmentFrameCount = 256
 )

@@ -9,6 +9,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/media/hls"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -65,16 +66,42 @@ func endMatch(p *plan)       { p.info.State = protocol.MatchEnded }
 func interruptMatch(p *plan) { p.info.State, p.isInterrupted = protocol.MatchEnded, true }
 func loseQuorum(p *plan)     { p.quorumError = newPublicError("no quorum") }
 
+// splitPlaylist returns the target duration, and the lines after it.
+func splitPlaylist(t *testing.T, l *listing) (targetDuration time.Duration, entries string) {
+	_, remainder, _ := strings.Cut(string(l.getPlaylist().plain), "#EXT-X-TARGETDURATION:")
+	seconds, entries, _ := strings.Cut(remainder, "\n")
+	return testenv.Must(time.ParseDuration(seconds + "s"))(t), entries
+}
+
+// computeTargetDuration exceeds hls.TargetDuration only for a segment that ends with a long pause within a GOP.
+func (f irregularFrames) computeTargetDuration(segments []protocol.Segment) time.Duration {
+	targetDuration := hls.TargetDuration
+	for _, segment := range segments {
+		if next := int(segment.Last); next < len(f) && f[next].Kind != protocol.Keyframe &&
+			f[next].Timestamp-f[next-1].Timestamp > hls.MaxSegmentDuration {
+			targetDuration = max(targetDuration, (f[next].Timestamp - segment.Start.Duration()).Round(time.Second))
+		}
+	}
+	return targetDuration
+}
+
 func TestPlaylistOnlyGrowsAndKeepsItsTargetDurationWithAnyTiming(t *testing.T) {
 	const frameCount = 700
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		frames := newIrregularFrames(random, frameCount)
 		final := frames.buildListing(frameCount, endMatch)
+		finalTarget, finalEntries := splitPlaylist(t, final)
+		if expected := frames.computeTargetDuration(final.settled); finalTarget != expected {
+			t.Fatalf("seed %d: the final target duration is %v; expected %v", seed, finalTarget, expected)
+		}
 		for count := 1; count <= frameCount; count += 1 + random.IntN(40) {
 			interrupted := frames.buildListing(count, interruptMatch)
-			playlist := string(interrupted.getPlaylist().plain)
-			if !strings.HasPrefix(string(final.getPlaylist().plain), playlist) {
+			target, playlist := splitPlaylist(t, interrupted)
+			if expected := frames.computeTargetDuration(interrupted.settled); target != expected {
+				t.Fatalf("seed %d: the target duration of %d frames is %v; expected %v", seed, count, target, expected)
+			}
+			if !strings.HasPrefix(finalEntries, playlist) {
 				t.Fatalf("seed %d: the playlist of %d frames is no prefix of the final one:\n%s", seed, count, playlist)
 			}
 			index := interrupted.index
@@ -88,12 +115,29 @@ func TestPlaylistOnlyGrowsAndKeepsItsTargetDurationWithAnyTiming(t *testing.T) {
 			isInOrder := segment.First == previous.Last+1 && segment.Start >= previous.End
 			holdsItsFrames := segment.Start.Duration() == frames[segment.First-1].Timestamp &&
 				segment.End.Duration() > frames[segment.Last-1].Timestamp
-			isInLimits := duration.Round(time.Second) <= hls.TargetDuration &&
+			isInLimits := duration.Round(time.Second) <= frames.computeTargetDuration([]protocol.Segment{segment}) &&
 				segment.Last-segment.First < hls.MaxSegmentFrameCount
 			if !isInOrder || !holdsItsFrames || !isInLimits {
 				t.Fatalf("seed %d: %+v follows %+v", seed, segment, previous)
 			}
 			previous = segment
+		}
+	}
+}
+
+// hasDiscontinuityAtPause reports whether players reset their decoder at a pause before a frame of nextKind.
+func hasDiscontinuityAtPause(t *testing.T, pause time.Duration, nextKind protocol.FrameKind) bool {
+	frames := irregularFrames{{}, {Kind: protocol.T0, Timestamp: time.Second}, {Kind: nextKind, Timestamp: time.Second + pause}}
+	_, entries := splitPlaylist(t, frames.buildListing(len(frames), endMatch))
+	return strings.Contains(entries, "#EXT-X-DISCONTINUITY")
+}
+
+func TestLongPauseIsADiscontinuityOnlyBeforeAKeyframe(t *testing.T) {
+	for _, pause := range []time.Duration{11 * time.Second, time.Minute, hls.MaxFrameDuration} {
+		for _, kind := range []protocol.FrameKind{protocol.Keyframe, protocol.T0, protocol.T1} {
+			if actual := hasDiscontinuityAtPause(t, pause, kind); actual != (kind == protocol.Keyframe) {
+				t.Errorf("a pause of %v before a frame of kind %v is a discontinuity: %v", pause, kind, actual)
+			}
 		}
 	}
 }

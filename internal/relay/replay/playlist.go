@@ -16,8 +16,12 @@ func formatInitializationName(segment *protocol.Segment) string {
 // formatPlaylist returns the media playlist of RFC 8216. Lost frames are a segment like any
 // other, without EXT-X-GAP, so that a player reports them instead of skipping them.
 func formatPlaylist(segments []protocol.Segment, isComplete bool) []byte {
+	targetDuration := hls.TargetDuration
+	for _, segment := range segments {
+		targetDuration = max(targetDuration, (segment.End - segment.Start).Duration().Round(time.Second))
+	}
 	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-PLAYLIST-TYPE:EVENT\n",
-		hls.TargetDuration/time.Second)
+		targetDuration/time.Second)
 	var initializedEpoch uint32
 	var previous protocol.Segment
 	for _, segment := range segments {

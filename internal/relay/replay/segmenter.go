@@ -123,13 +123,17 @@ type runCutter struct {
 	start     time.Duration
 }
 
+func (r *runCutter) isKeyframe(sequence uint32) bool {
+	return len(record.SelectKeyframes(r.keyframes, record.Range{First: sequence, Last: sequence})) > 0
+}
+
 // cutBefore adds a segment that lasts until end, unless it would be empty.
 func (r *runCutter) cutBefore(next uint32, end, nextStart time.Duration) {
 	if next > r.first {
 		r.addSegment(protocol.Segment{
 			Epoch: r.epoch.Epoch, First: r.first, Last: next - 1,
 			Start: protocol.ToMicroseconds(r.start + r.epoch.shift), End: protocol.ToMicroseconds(end + r.epoch.shift),
-			Dependent: len(record.SelectKeyframes(r.keyframes, record.Range{First: r.first, Last: r.first})) == 0,
+			Dependent: !r.isKeyframe(r.first),
 		})
 	}
 	r.first, r.start = next, nextStart
@@ -150,11 +154,16 @@ func (r *runCutter) splitThrough(last uint32, maxTimestamp time.Duration) {
 			return
 		}
 		// The frame next is the last that starts within the limits. If it is followed by a pause that no segment
-		// can hold, it is shown briefly and the pause becomes a discontinuity. Otherwise it starts a segment.
+		// can hold, it ends this one. Otherwise it starts a segment.
 		timestamp := r.getTimestamp(r.epoch, next)
 		if next-r.first < hls.MaxSegmentFrameCount &&
 			r.getTimestamp(r.epoch, next+1)-timestamp > hls.MaxSegmentDuration {
-			r.cutBefore(next+1, timestamp+isobmff.DefaultFrameDuration, r.getTimestamp(r.epoch, next+1))
+			// Players skip a pause as a discontinuity, after which they can decode only from a keyframe.
+			end, nextStart := timestamp+isobmff.DefaultFrameDuration, r.getTimestamp(r.epoch, next+1)
+			if !r.isKeyframe(next+1) && nextStart-timestamp <= hls.MaxFrameDuration {
+				end = nextStart
+			}
+			r.cutBefore(next+1, end, nextStart)
 		} else {
 			r.cutBefore(next, timestamp, timestamp)
 		}
