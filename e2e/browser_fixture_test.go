@@ -33,8 +33,10 @@ func startBrowser(t *testing.T, options ...chromedp.ExecAllocatorOption) *browse
 	defaults := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WSURLReadTimeout(testcluster.Timeout),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		// The first two are chromedp's. The others preload the address bar's pages, which takes seconds of CPU time.
+		chromedp.Flag("disable-features", "Translate,BlinkGenPropertyTrees,WebUIOmniboxPopup,WebUIOmniboxAimPopup"),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium refuses to start as root with its sandbox
-		chromedp.IgnoreCertErrors,                      // a test cluster has its own certificate authority
+		chromedp.IgnoreCertErrors, // a test cluster has its own certificate authority
 	)
 	allocator, cancel := chromedp.NewExecAllocator(context.Background(), append(defaults, options...)...)
 	t.Cleanup(cancel)
@@ -109,6 +111,7 @@ func (b *browserTab) openGame(coordinatorURL string, mux *http.ServeMux) {
 type drawnPicture struct {
 	Timestamp     protocol.Microseconds
 	DrawnAtMillis int64
+	DrawingMillis int
 	Hash          [sha256.Size]byte
 	Counter       int
 }
@@ -217,7 +220,9 @@ func (m *browserMatch) checkLivePictures() (skippedCount int) {
 	m.t.Helper()
 	var sequences []uint32
 	var maxAge time.Duration
+	var drawingMillis int
 	for _, picture := range m.takePictures() {
+		drawingMillis += picture.DrawingMillis
 		tag := m.requireExactPixels(picture)
 		sequences = append(sequences, tag.Sequence)
 		maxAge = max(maxAge, time.Duration(picture.DrawnAtMillis)*time.Millisecond-tag.CaptureTime)
@@ -226,6 +231,7 @@ func (m *browserMatch) checkLivePictures() (skippedCount int) {
 		m.t.Errorf("a picture was drawn %v after its capture", maxAge)
 	}
 	skippedCount = int(sequences[len(sequences)-1]-sequences[0]) + 1 - len(sequences)
-	m.t.Logf("%d pictures drawn, %d frames skipped, highest age %v", len(sequences), skippedCount, maxAge)
+	m.t.Logf("%d pictures drawn in a mean of %d ms, %d frames skipped, highest age %v",
+		len(sequences), drawingMillis/len(sequences), skippedCount, maxAge)
 	return skippedCount
 }

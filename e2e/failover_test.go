@@ -18,10 +18,9 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// This test is sequential. A failover leaves its frames about 0.6 s of slack, so a process that waits for a core loses some.
 func TestDistantBrowserDrawsEveryFrameThroughRelayKillAndPause(t *testing.T) {
 	const roundTrip = 250 * time.Millisecond
-	skipUnlessSelected(t)
+	runInParallel(t, browserCoreCount)
 	linktest.RunIsolated(t, func() {
 		m := startBrowserMatch(t, localcluster.Spec{Relays: 3, TLS: true}, fullMatchKbps)
 		relays := m.cluster.ListNodes(cluster.RoleRelay)

@@ -2,16 +2,24 @@
 
 **Found by** CI, once. `TestDistantBrowserDrawsEveryFrameThroughRelayKillAndPause` missed 36 frames, and its oldest picture had an age of 1.82 s instead of the usual 1.15.
 
-**Cause.** It is probably a lack of CPU, because the test ran beside the other end-to-end tests, and it is the only one that requires every frame in a browser.
-The log has no measure of CPU. These runs were on 32 cores, half with the scheduler before the fix of BP48 and half with the one after it.
+**Cause.** The test's probe copied and hashed every picture on the page's thread. That took 6 ms, in addition to the 9 ms that Chromium needs to draw a picture without a GPU.
+A player acknowledges frames only as fast as its page takes them, so the relay sees a slow page as a slow link. Only a link with 1.5 times the stream's rate is promised every frame,
+which allows a page 22 ms per picture.
 
-| Copies at once | Runs that lost frames, before / after | Oldest picture |
+A trace of the sockets and the drawings reproduced the loss and that age on busy cores. In those traces the relay reported a link rate below the stream's and shed frames, or the page discarded late pictures.
+The log of CI has no such trace, but that machine was slow: the simulation took 1.6 times as long as in the next run, and the capacity test measured 2.4 times the CPU time per frame.
+
+**Fix.** A worker copies and hashes the pictures, for all browser tests. Chromium no longer preloads the address bar's pages, which took about 2 s of CPU time per start.
+The tests log the mean time of a drawing. The limits, workload and faults are unchanged. For a short time the test ran alone, which was less strict and is undone.
+
+| Copies on 8 cores | Time of the page per picture, before / after | Runs that lost frames, before / after |
 |---|---|---|
-| 16 | 0 of 16 / 0 of 16 | At most 1.35 s |
-| 40 | 33 of 40 / 32 of 40 | Mostly 1.81 to 1.84 s |
+| 4 | 15 to 16 ms / 11 to 13 ms | 0 of 8 / 0 of 8 |
+| 10 | 25 to 50 ms / 19 to 31 ms | 18 of 20 / 12 of 20 |
 
-**Fix.** The test runs alone. Its limits, workload and faults are unchanged.
+The tests' budget of cores allows 1.6 copies on 8 cores. No run with less than 22 ms per picture lost a frame. The test can still fail on a machine that draws at half the usual speed.
 
-**Unexplained.** In one of those runs the page failed to fetch `player.js`, and a second failed before it counted pictures. Chromium may abort requests when the test creates its network devices.
+## A failed fetch of `player.js`
 
-**Cost.** The tests take about 15 s longer.
+`ShapePorts` creates two TUN devices, and the kernel gave each a link-local IPv6 address. Chromium takes that for a change of network.
+A pending HTTP/2 request failed in 4 of 4 runs, and in none once the devices got no address. `TestShapePortsAddsNoInterfaceAddress` shows the fix.

@@ -5,18 +5,25 @@ import { readCounter } from './game.js';
 const records = [];
 const { drawImage } = CanvasRenderingContext2D.prototype;
 
+// A copy and a hash take over half as long as the drawing. On the page's thread they would make the player shed frames.
+const hashWorker = new Worker(new URL('hash-worker.js', import.meta.url), { type: 'module' });
+
+/** Adds the hash of `picture` to `fields`, and closes `picture`. @param {VideoFrame} picture @param {object} fields */
 async function describePicture(picture, fields) {
-  const pixels = new Uint8Array(picture.allocationSize());
-  await picture.copyTo(pixels);
-  picture.close();
-  return { ...fields, hash: [...new Uint8Array(await crypto.subtle.digest('SHA-256', pixels))] };
+  const { port1, port2 } = new MessageChannel();
+  hashWorker.postMessage(picture, [picture, port2]);
+  const { data: hash } = await new Promise((resolve) => { port1.onmessage = resolve; });
+  port1.close();
+  if (hash instanceof Error) throw hash;
+  return { ...fields, hash };
 }
 
 // The wall clock is independent of the player, which uses only monotonic clocks.
 CanvasRenderingContext2D.prototype.drawImage = function recordDrawing(picture, ...position) {
   const drawnAtMillis = Date.now();
   drawImage.call(this, picture, ...position);
-  records.push(describePicture(picture.clone(), { drawnAtMillis, timestamp: picture.timestamp, counter: readCounter(this) }));
+  const fields = { drawnAtMillis, timestamp: picture.timestamp, counter: readCounter(this) };
+  records.push(describePicture(picture.clone(), { ...fields, drawingMillis: Date.now() - drawnAtMillis }));
 };
 
 Object.assign(window, {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"reflect"
 	"testing"
 	"time"
 
@@ -38,6 +39,17 @@ func TestShapedPortsHaveTheDelayAndRateOfTheLink(t *testing.T) {
 			if elapsed := time.Since(start); !bytes.Equal(received, sent) || dialTime < rtt*9/10 || elapsed < transferTime {
 				t.Errorf("IsUplink %t: the dial took %v, and %d of %d bytes took %v", isUplink, dialTime, len(received), len(sent), elapsed)
 			}
+		}
+	})
+}
+
+// Chromium takes a new address for a change of network, and aborts requests.
+func TestShapePortsAddsNoInterfaceAddress(t *testing.T) {
+	RunIsolated(t, func() {
+		expected := testenv.Must(net.InterfaceAddrs())(t)
+		ShapePorts(t, kernellink.Config{Profile: link.NewConstant(2000, time.Millisecond, time.Second)}, 1)
+		if actual := testenv.Must(net.InterfaceAddrs())(t); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the addresses are %v; expected %v", actual, expected)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -47,6 +48,10 @@ func (d *device) configure() error {
 		return err
 	}
 	d.index = created.Attrs().Index
+	// Chromium aborts its HTTP/2 requests when any device gets an address. A kernel without IPv6 assigns none.
+	if err := netlink.LinkSetIP6AddrGenMode(created, nl.IN6_ADDR_GEN_MODE_NONE); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
+		return fmt.Errorf("disable the link-local address of %s: %w", request.Name(), err)
+	}
 	d.handle, err = netlink.NewHandle(unix.NETLINK_ROUTE)
 	return errors.Join(err, unix.IoctlSetInt(d.descriptor, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4),
 		netlink.LinkSetTxQLen(created, deviceQueueLength), netlink.LinkSetMTU(created, mtu), netlink.LinkSetUp(created))
