@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tuvalo.example/spectator/internal/localcluster"
@@ -27,23 +29,50 @@ func (b *browserTab) compareBarColors(coordinatorURL, match string, tolerance in
 		b.runScript("await embedPlayer(%q, {match: %q, %s})", coordinatorURL, match, attributes)
 		b.waitForPictures(3)
 		actual := testenv.Must(evaluateScript[[][3]int](b, "readBars(4)"))(b.t)
-		for index := range 3 * len(barColors) {
-			if difference := actual[index/3][index%3] - barColors[index/3][index%3]; max(difference, -difference) > tolerance {
-				b.t.Errorf("%s {%s} is drawn as %v, expected %v", match, attributes, actual, barColors)
-				break
-			}
+		if !isNearBarColors(actual, tolerance) {
+			b.t.Errorf("%s {%s} is drawn as %v, expected %v", match, attributes, actual, barColors)
 		}
+	}
+}
+
+func isNearBarColors(actual [][3]int, tolerance int) bool {
+	for index := range 3 * len(barColors) {
+		if difference := actual[index/3][index%3] - barColors[index/3][index%3]; max(difference, -difference) > tolerance {
+			return false
+		}
+	}
+	return true
+}
+
+// checkExportedBarColors decodes the first picture of the IVF file of match with ffmpeg.
+func checkExportedBarColors(t *testing.T, c *testcluster.Cluster, match string) {
+	const tolerance, barWidth = 6, 64 // ffmpeg's conversion is less exact
+	path := filepath.Join(t.TempDir(), "export.ivf")
+	testenv.Must(c.RunCommand(t, "replay", "--match", match, "--output", path))(t)
+	row := mediatest.RunFFmpeg(t, testenv.Must(os.ReadFile(path))(t), "-i - -frames:v 1 -vf format=rgb24,scale=256:1:flags=neighbor -f rawvideo -")
+	var actual [][3]int
+	for index := range barColors {
+		pixel := row[3*(index*barWidth+barWidth/2):]
+		actual = append(actual, [3]int{int(pixel[0]), int(pixel[1]), int(pixel[2])})
+	}
+	if !isNearBarColors(actual, tolerance) {
+		t.Errorf("ffmpeg decodes the export of %s as %v, expected %v", match, actual, barColors)
 	}
 }
 
 func TestBrowserDrawsCanvasColors(t *testing.T) {
 	runInParallel(t, browserCoreCount)
-	tab, coordinatorURL := startBrowser(t), testcluster.Start(t, localcluster.Spec{Archives: 3}).CoordinatorURLs()[0]
+	tab, c := startBrowser(t), testcluster.Start(t, localcluster.Spec{Archives: 3})
+	coordinatorURL := c.CoordinatorURLs()[0]
 	tab.openGame(coordinatorURL, http.NewServeMux())
 	for _, codec := range []string{"vp8", "vp09.00.10.08", "av01.0.04M.08", "avc1.42e01f"} {
 		tab.runScript("await publishBars(%q, {match: %q, codec: %[2]q}, %s)", coordinatorURL, codec, testenv.Must(json.Marshal(barColors))(t))
 		tab.waitUntil("publisher.statistics.savedCount > 5")
 		tab.checkBarColors(coordinatorURL, codec)
+		if codec == "vp8" { // neither it nor IVF declares a color space
+			tab.runScript("await publisher.finish()")
+			checkExportedBarColors(t, c, codec)
+		}
 	}
 }
 

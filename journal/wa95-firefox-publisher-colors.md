@@ -13,6 +13,16 @@ declares BT.601 if only that picture equals the canvas's. If the measurement fai
 
 **Cost.** `start` encodes two more frames and decodes three. Earlier recordings keep their declaration.
 
-**Related.** Chromium's VP8 is full-range BT.709, which neither VP8 nor IVF can declare. Other players show such an export with wrong
-colors, and [the manual](../docs/media.md#writing-a-file) says how to correct them.
+## VP8 exports
+
+**Cause.** Chromium converts every RGB picture with BT.709, also one that is labeled BT.601, and neither VP8 nor IVF can declare that.
+ffmpeg decoded an export's gray of 16 as 0, and its green of 192 as 232.
+
+**Fix.** For VP8, the publisher converts each picture to limited-range BT.601 itself.
+
+**Test.** `TestBrowserDrawsCanvasColors` now decodes the export of a real cluster with ffmpeg, and failed before the fix.
+
+**Cost.** With VP8, a 720p frame takes 11 ms of the page's thread instead of under 1 ms, on a busy machine without a GPU. H.264, the default, is unchanged.
+
+**Still open.** Earlier recordings, and VP8 files with another color space, would need a second encode. [The manual](../docs/media.md#writing-a-file) says how to correct them.
 `TestKnownBugWA95ExportOfVP8LacksItsColorSpace` is expected to fail.

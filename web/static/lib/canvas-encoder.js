@@ -1,3 +1,4 @@
+import { BT601_COLOR_SPACE, convertToBT601 } from './bt601.js';
 import { PROBE_COLOR, measureMatrix } from './color-matrix.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
@@ -57,6 +58,8 @@ export class CanvasEncoder {
   #handler;
   /** Every picture is copied here, because an encoder's color space depends on the kind of canvas that it reads. */
   #context;
+  /** VP8 and its IVF files cannot declare a color space. */
+  #needsBT601;
   #frameInterval;
   #keyframeInterval;
   /** Undefined until a capture starts it. @type {VideoEncoder | undefined} */
@@ -78,7 +81,9 @@ export class CanvasEncoder {
   constructor(config, settings, handler) {
     this.#config = config;
     this.#handler = handler;
-    this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(config.width, config.height).getContext('2d'));
+    this.#needsBT601 = config.codec === 'vp8';
+    const canvas = new OffscreenCanvas(config.width, config.height);
+    this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: this.#needsBT601 }));
     Object.assign(this.#context, { globalCompositeOperation: 'copy', imageSmoothingQuality: 'medium' });
     this.#frameInterval = SECOND / settings.frameRate;
     this.#keyframeInterval = settings.keyframeIntervalMs * MILLISECOND;
@@ -104,6 +109,7 @@ export class CanvasEncoder {
     this.#encodePicture(encoder, 0, { keyFrame: true });
     await encoder.flush().catch(({ message }) => { throw new TuvaloError('encode_failed', `the encoder failed at its first frame: ${message}`); });
     encoder.close();
+    if (this.#needsBT601) return BT601_COLOR_SPACE;
     return colorSpace && keyframe && { ...colorSpace, matrix: await measureMatrix(this.#config, colorSpace, keyframe) };
   }
 
@@ -153,7 +159,9 @@ export class CanvasEncoder {
 
   /** @param {VideoEncoder} encoder @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
   #encodePicture(encoder, timestamp, options) {
-    const picture = new VideoFrame(this.#context.canvas, { timestamp, alpha: 'discard' });
+    const picture = this.#needsBT601
+      ? convertToBT601(this.#context.getImageData(0, 0, this.#config.width, this.#config.height), timestamp)
+      : new VideoFrame(this.#context.canvas, { timestamp, alpha: 'discard' });
     encoder.encode(picture, options);
     picture.close();
   }
