@@ -80,8 +80,8 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
 		if !publishing[live.Record.Key()] && !saving[live.Record.Key()] && !unheard && !live.Record.Ending {
-			if !hasQuorum {
-				// This coordinator may be partitioned from the origins, so the idle time does not advance.
+			if s.store.CheckWritable() != nil {
+				// This coordinator may be partitioned from the origins, or unable to record an End, so the idle time does not advance.
 				a.idleTimes[live] = previous[live]
 			} else if a.idleTimes[live] = previous[live] + sweepInterval; a.idleTimes[live] > s.config.AbandonTimeout {
 				match := live.Record

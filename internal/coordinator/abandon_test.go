@@ -2,8 +2,11 @@ package coordinator
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/testing/storetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -42,4 +46,29 @@ func TestQuorumLossSuspendsTheAbandonTimeout(t *testing.T) {
 	sweeper.sweepMatches(t.Context())
 	requireEqual(t, "idle time without an encoder", sweeper.idleTimes[idle], time.Minute)
 	requireEqual(t, "idle time with an encoder", sweeper.idleTimes[published], 0)
+}
+
+// The End of an idle match may be waiting for the same space.
+func TestFullEtcdSuspendsTheAbandonTimeout(t *testing.T) {
+	t.Parallel()
+	matchStore, _ := storetest.Start(t, 1<<20)
+	var match store.Match
+	match.Match, match.State = "idle", protocol.MatchLive
+	testenv.Must(matchStore.PutMatch(t.Context(), match))(t)
+	match.State, match.Title = protocol.MatchEnded, strings.Repeat("x", 256<<10)
+	fillerCount := 0
+	testenv.WaitUntil(t, time.Minute, func() error {
+		fillerCount++
+		match.Match = fmt.Sprint("filler", fillerCount)
+		if _, _ = matchStore.PutMatch(t.Context(), match); !errors.Is(matchStore.CheckWritable(), store.ErrFull) {
+			return fmt.Errorf("etcd is not known to be full after %d writes", fillerCount)
+		}
+		return nil
+	})
+	s := &server{store: matchStore, config: Config{AbandonTimeout: time.Hour}}
+	s.nodes.Store(&nodeTable{})
+	idle := matchStore.GetLiveMatch("idle")
+	sweeper := abandonSweeper{server: s, idleTimes: map[*store.LiveMatch]time.Duration{idle: time.Minute}}
+	sweeper.sweepMatches(t.Context())
+	requireEqual(t, "idle time", sweeper.idleTimes[idle], time.Minute)
 }
