@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -93,6 +94,27 @@ func TestRelayServesTheAPIWithAndWithoutCoordinators(t *testing.T) {
 		requireTicketError(asker, "final", expected)
 		testenv.RequireCode(t, asker.Call(ctx, http.MethodGet, "/v1/matches", "*", nil), expected)
 		testenv.RequireCode(t, asker.Call(ctx, http.MethodGet, "/v1/matches/final", "final", nil), expected)
+	}
+}
+
+func TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators(t *testing.T) {
+	runInParallel(t, clusterCoreCount)
+	c := testcluster.Start(t, localcluster.Spec{Origins: 1, Relays: 1, Archives: 3})
+	publisher := c.StartMatch(t, "final", "--bitrate-kbps=300")
+	waitForSnapshotTicket(t, c, func(protocol.Ticket) bool { return true })
+	c.FindNode("coordinator-0").Kill()
+	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		if count := readUnlabeledMetric(t, c.FindNode("origin-0"), "tuvalo_hosted_matches"); count > 0 {
+			return fmt.Errorf("the origin still holds %v matches", count)
+		}
+		return nil
+	})
+	ctx := testcluster.NewContext(t)
+	viewer := testenv.Must(newRelayClient(t, c, "", "").Watch(ctx, "final", client.WatchOptions{}))(t)
+	defer viewer.Close()
+	if _, err := viewer.ReadFrame(ctx); !errors.Is(err, io.EOF) {
+		t.Errorf("ReadFrame error = %v, expected the end of the match", err)
 	}
 }
 

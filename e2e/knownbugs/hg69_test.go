@@ -15,10 +15,10 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func TestKnownBugHG69ViewerWaitsForAMatchThatEndedWithoutCoordinators(t *testing.T) {
+func TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators(t *testing.T) {
 	t.Parallel()
 	RunIsolated(t, func() {
-		c := testcluster.Start(t, localcluster.Spec{Archives: 3})
+		c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3})
 		relayClient := testenv.Must(client.New(client.Options{Coordinators: []string{c.FindNode("relay-0").PublicURL}}))(t)
 		defer relayClient.Close()
 		publisher := c.StartMatch(t, "final")
@@ -27,7 +27,11 @@ func TestKnownBugHG69ViewerWaitsForAMatchThatEndedWithoutCoordinators(t *testing
 		c.FindNode("coordinator-0").Kill()
 		testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
 		viewer.Close()
-		time.Sleep(17 * time.Second) // exceeds the sum of lingerPeriod in the relay and the origin
+		for _, id := range []string{"origin-0", "origin-1"} {
+			c.FindNode(id).Kill()
+			testenv.RequireNoError(t, c.FindNode(id).Start())
+		}
+		time.Sleep(5 * time.Second) // exceeds the relay's lingerPeriod
 
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()

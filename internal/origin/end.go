@@ -65,6 +65,7 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 			return err
 		}
 	}
+	p.origin.ends.markAnnounced(p.key, last, end)
 	p.match.stream.End(end)
 	if err := waitForSubscribersToLeave(ctx, p.match.stream); err != nil || writer != nil {
 		return err
@@ -125,20 +126,44 @@ func waitForSubscribersToLeave(ctx context.Context, stream interface{ Subscriber
 // endReporter keeps each accepted End until a coordinator has answered it. No match
 // starts without coordinators, which bounds its size. It is safe for concurrent use.
 type endReporter struct {
-	ctx        context.Context // ends the retries
-	endMatch   func(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error
-	lastFrames sync.Map // cluster.MatchKey -> protocol.FrameID
+	ctx      context.Context // ends the retries
+	endMatch func(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error
+
+	mutex sync.Mutex
+	ends  map[cluster.MatchKey]unansweredEnd // guarded by mutex
+}
+
+type unansweredEnd struct {
+	last protocol.FrameID
+	// announced is the End that subscribers got, or nil while it can still be refused.
+	announced *protocol.End
 }
 
 func (r *endReporter) addEnd(match cluster.MatchKey, last protocol.FrameID) {
-	r.lastFrames.Store(match, last)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ends == nil {
+		r.ends = map[cluster.MatchKey]unansweredEnd{}
+	}
+	if r.ends[match].last != last {
+		r.ends[match] = unansweredEnd{last: last}
+	}
 }
 
-// getLastFrame returns the frame that the unanswered End of match names, or zero.
-func (r *endReporter) getLastFrame(match cluster.MatchKey) protocol.FrameID {
-	value, _ := r.lastFrames.Load(match)
-	last, _ := value.(protocol.FrameID)
-	return last
+// markAnnounced does nothing if a coordinator has answered the End that names last.
+func (r *endReporter) markAnnounced(match cluster.MatchKey, last protocol.FrameID, end protocol.End) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ends[match].last == last {
+		r.ends[match] = unansweredEnd{last, &end}
+	}
+}
+
+// getEnd returns zero if match has no unanswered End.
+func (r *endReporter) getEnd(match cluster.MatchKey) unansweredEnd {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.ends[match]
 }
 
 // reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
@@ -161,8 +186,10 @@ func (r *endReporter) sendEnd(match cluster.MatchKey, last protocol.FrameID) err
 	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
 	defer cancel()
 	err := r.endMatch(ctx, match, last)
-	if !isRetryable(err) {
-		r.lastFrames.CompareAndDelete(match, last)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isRetryable(err) && r.ends[match].last == last {
+		delete(r.ends, match)
 	}
 	return err
 }

@@ -36,7 +36,7 @@ func TestEndThatIsSavedAfterAFenceIsNotConfirmed(t *testing.T) {
 	}
 	peer.match.state.ObserveEpoch(2)
 	testenv.RequireCode(t, peer.commitEnd(t.Context(), nil, protocol.End{}), protocol.CodeEncoderReplaced)
-	if epoch := peer.origin.ends.getLastFrame("final").Epoch; epoch != 0 {
+	if epoch := peer.origin.ends.getEnd("final").last.Epoch; epoch != 0 {
 		t.Errorf("the origin holds an End of epoch %d", epoch)
 	}
 }
@@ -52,10 +52,10 @@ func TestEndIsKeptUntilACoordinatorAnswers(t *testing.T) {
 		}}
 		reporter.addEnd("final", protocol.FrameID{Epoch: 3})
 		finalResult := testenv.Must(reporter.reportEnd("final", protocol.FrameID{Epoch: 3}))(t)
-		if time.Sleep(time.Hour); reporter.getLastFrame("final").Epoch != 3 || len(finalResult) > 0 {
+		if time.Sleep(time.Hour); reporter.getEnd("final").last.Epoch != 3 || len(finalResult) > 0 {
 			t.Error("the End was discarded during the outage")
 		}
-		if testenv.RequireNoError(t, <-finalResult); reporter.getLastFrame("final").Epoch != 0 {
+		if testenv.RequireNoError(t, <-finalResult); reporter.getEnd("final").last.Epoch != 0 {
 			t.Error("the End was kept after it was recorded")
 		}
 	})

@@ -152,8 +152,12 @@ func (o *origin) admitSubscriber(subscribe *protocol.Subscribe, accept *protocol
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		state.ObserveEpoch(assignment.Epoch)
 		accept.Encoder = new(state.GetEncoderStatus(now))
-		last := o.ends.getLastFrame(assignment.Key())
-		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = last.Epoch, last.Sequence, o.Membership.Instance()
+		end := o.ends.getEnd(assignment.Key())
+		accept.Encoder.EndedEpoch, accept.Encoder.EndedSequence, accept.Encoder.Instance = end.last.Epoch, end.last.Sequence, o.Membership.Instance()
+		// The stream may be newer than the End, of which no coordinator can tell a relay.
+		if end.announced != nil && accept.Encoder.Epoch <= end.last.Epoch {
+			m.stream.End(*end.announced)
+		}
 	})
 	if err := topology.CheckFeedLimit(subscribe, m.stream.SubscriberCount()); err != nil {
 		return nil, err
