@@ -110,3 +110,11 @@ func TestIndexComesFromARelayThatReachesTheArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherJSONOfACDNIsNoEmptyIndex(t *testing.T) {
+	relayClient := startRelays(t, serveJSON(struct{}{}), serveJSON(protocol.RecordingIndex{Complete: true}))
+	recording := testenv.Must(relayClient.OpenRecording(t.Context(), "m"))(t)
+	if index := testenv.Must(recording.GetIndex(t.Context(), ""))(t); !index.Complete {
+		t.Errorf("index is %+v; expected the relay's", index)
+	}
+}

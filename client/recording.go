@@ -119,6 +119,9 @@ func (r *Recording) GetIndex(ctx context.Context, after string) (protocol.Record
 		var index protocol.RecordingIndex
 		lastError = json.NewDecoder(response.Body).Decode(&index)
 		_ = response.Body.Close()
+		if lastError == nil && index.Segments == nil && !index.Complete && index.Error == nil {
+			lastError = protocol.Errorf(protocol.CodeUnavailable, "index.json lacks segments")
+		}
 		if lastError == nil && index.Error == nil {
 			return index, nil
 		} else if lastError == nil && (longest == nil || len(index.Segments) > len(longest.Segments)) {

@@ -20,8 +20,9 @@ import (
 )
 
 // startReplayCache runs nginx at address with deploy/nginx/replay-cache.conf. It edits only what an operator edits.
-func startReplayCache(t *testing.T, c *testcluster.Cluster, address string) {
+func startReplayCache(t *testing.T, c *testcluster.Cluster, address string) (errorLogPath string) {
 	directory, relays := t.TempDir(), c.ListNodes(cluster.RoleRelay)
+	errorLogPath = filepath.Join(directory, "error.log")
 	certificatePath := filepath.Join(c.Spec.CredentialsDirectory, "relay", "node.pem")
 	example := readText(t, "../deploy/nginx/replay-cache.conf")
 	for original, replacement := range map[string]string{
@@ -39,18 +40,22 @@ func startReplayCache(t *testing.T, c *testcluster.Cluster, address string) {
 		}
 		example = strings.ReplaceAll(example, original, replacement)
 	}
+	example = strings.ReplaceAll(example, "/var/log/nginx/error.log", errorLogPath)
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		example += fmt.Sprintf("%s_temp_path %s;\n", module, filepath.Join(directory, module))
 	}
-	config := fmt.Sprintf("daemon off; pid nginx.pid; user %s; events {} http {\n%s}",
-		testenv.Must(user.Current())(t).Username, example)
+	config := fmt.Sprintf("daemon off; pid nginx.pid; user %s; error_log %s; events {} http {\n%s}",
+		testenv.Must(user.Current())(t).Username, errorLogPath, example)
 	testenv.RequireNoError(t, os.WriteFile(filepath.Join(directory, "nginx.conf"), []byte(config), 0o600))
 
 	command := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
 	command.Stderr = t.Output()
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	testenv.RequireNoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
+	t.Cleanup(func() {
+		_ = command.Wait()
+		t.Log(readText(t, errorLogPath))
+	})
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
@@ -58,6 +63,7 @@ func startReplayCache(t *testing.T, c *testcluster.Cluster, address string) {
 		}
 		return conn.Close()
 	})
+	return errorLogPath
 }
 
 func TestNginxExampleCachesReplays(t *testing.T) {
@@ -72,7 +78,7 @@ func TestNginxExampleCachesReplays(t *testing.T) {
 		},
 	})
 	testenv.RequireNoError(t, listener.Close())
-	startReplayCache(t, c, cacheAddress)
+	errorLogPath := startReplayCache(t, c, cacheAddress)
 	testenv.Must(c.RunCommand(t, "publish", "--match=final", "--duration=3s"))(t)
 	waitForBody(t, c, fetchReplayURLs(t, c, "final")[0]+"media.m3u8", func(playlist string) bool {
 		return strings.Contains(playlist, "#EXT-X-ENDLIST")
@@ -115,12 +121,20 @@ func TestNginxExampleCachesReplays(t *testing.T) {
 		t.Errorf("a cached segment with an invalid URL token has status %d; expected 401", status)
 	}
 
-	for _, relay := range c.ListNodes(cluster.RoleRelay) {
-		if !strings.HasPrefix(relayURL, relay.PublicURL+"/") {
-			relay.Kill()
-		}
+	otherRelay := c.ListNodes(cluster.RoleRelay)[0]
+	if strings.HasPrefix(relayURL, otherRelay.PublicURL+"/") {
+		otherRelay = c.ListNodes(cluster.RoleRelay)[1]
 	}
-	// nginx alternates between its relays, so one of these two requests first goes to the killed relay.
+	// nginx alternates between its relays, so one of each two requests first goes to the failed relay.
+	// It has an open connection to that one, on which its default timeout exceeds that of this test.
+	testenv.RequireNoError(t, otherRelay.Pause())
+	for range 2 {
+		requireRelayResponse("recording.mp4", http.StatusOK, "")
+	}
+	otherRelay.Kill()
 	requireRelayResponse(segments[1], http.StatusOK, "MISS")
 	requireRelayResponse("recording", http.StatusOK, "")
+	if strings.Contains(readText(t, errorLogPath), "/v1/recordings/") {
+		t.Error("the error log of nginx contains a signed URL")
+	}
 }

@@ -178,6 +178,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [Matches with many gaps stopped the repair of others](sec5-gaps-stop-repair.md)
 - [SEC6: timestamps in milliseconds made a relay refuse other matches](sec6-timestamps-in-milliseconds.md)
 - [SEC7: Unlisted claims changed a token's meaning](sec7-token-claims.md)
+- [SEC8: The nginx example logged signed URLs, and waited 60 s for a paused relay](sec8-nginx-example-logs-urls.md)
 
 ## Bugs: wrong answers
 
@@ -433,5 +434,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
+- [HG108: A public certificate without its issuer replaced the valid one](hg108-chain-without-its-issuer.md)
+- [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59: a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)

@@ -2,6 +2,12 @@ package auth
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,12 +36,14 @@ func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
 			return security.publicCertificate.get() != previous
 		}
 		authority := testenv.Must(os.ReadFile(filepath.Join(f.directory, CAFile)))(t)
-		chain := append(createKeyPair(), authority...)
+		leaf := testenv.Must(os.ReadFile(f.relay.InternalFiles().CertFile))(t)
+		chain := slices.Concat(leaf, authority)
 		truncated := bytes.Clone(chain[:len(chain)-200])
 		lines := bytes.SplitAfter(chain, []byte("\n"))
 		damaged := bytes.Join(slices.Delete(lines, len(lines)-5, len(lines)-4), nil)
 		for name, content := range map[string][]byte{
 			"expired": expired, "truncated": truncated, "damaged issuer": damaged, "expired issuer": append(createKeyPair(), expired...),
+			"another issuer": append(createKeyPair(), authority...),
 		} {
 			if !isReloaded(createKeyPair()) || isReloaded(content) {
 				t.Errorf("%s: expected only the valid certificate before it to be reloaded", name)
@@ -43,6 +51,11 @@ func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
 		}
 		if !isReloaded(chain) || !isReloaded(append(chain, expired...)) {
 			t.Error("a chain whose first two certificates are valid was not reloaded")
+		}
+
+		leaf, intermediate := createChainWithIntermediate(t)
+		if !isReloaded(slices.Concat(leaf, intermediate)) || isReloaded(leaf) || isReloaded(slices.Concat(leaf, make([]byte, len(intermediate)))) {
+			t.Error("expected only the chain with its intermediate certificate to be reloaded")
 		}
 	})
 }
@@ -59,4 +72,25 @@ func TestCertificateExpiryIncludesTheAuthority(t *testing.T) {
 			t.Errorf("the expiry of the directory is %v, expected %v", expiry, expected)
 		}
 	})
+}
+
+// createChainWithIntermediate returns PEM text. leaf includes the private key.
+func createChainWithIntermediate(t *testing.T) (leaf, intermediate []byte) {
+	var issuer *x509.Certificate
+	var issuerKey ed25519.PrivateKey
+	var blocks [][]byte
+	for _, name := range []string{"root", "intermediate", "leaf"} {
+		key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", name))
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), BasicConstraintsValid: true, IsCA: name != "leaf",
+		}
+		if issuer == nil {
+			issuer, issuerKey = template, key
+		}
+		der := testenv.Must(x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), issuerKey))(t)
+		blocks = append(blocks, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der}))
+		issuer, issuerKey = template, key
+	}
+	keyBlock := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testenv.Must(x509.MarshalPKCS8PrivateKey(issuerKey))(t)})
+	return slices.Concat(keyBlock, blocks[2]), blocks[1]
 }

@@ -3,10 +3,12 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -86,7 +88,7 @@ func Load(options Options) (*Security, error) {
 			return nil, err
 		}
 		// A node starts with an expired one, because its other listeners still work.
-		s.publicCertificate.parse = parseCurrentKeyPair
+		s.publicCertificate.parse = s.parseRenewedKeyPair
 	}
 	s.tokenKeys, err = newReloader(options.Logger, parseTokenKeys, filepath.Join(s.directory, tokenPublicKeyFile))
 	if err != nil {
@@ -121,8 +123,8 @@ func parseKeyPair(contents [][]byte) (*tls.Certificate, error) {
 	return &certificate, err
 }
 
-// parseCurrentKeyPair also rejects a certificate outside its validity period.
-func parseCurrentKeyPair(contents [][]byte) (*tls.Certificate, error) {
+// parseRenewedKeyPair also rejects a public certificate outside its validity period or without its issuer.
+func (s *Security) parseRenewedKeyPair(contents [][]byte) (*tls.Certificate, error) {
 	certificate, err := parseKeyPair(contents)
 	if err != nil {
 		return nil, err
@@ -130,15 +132,29 @@ func parseCurrentKeyPair(contents [][]byte) (*tls.Certificate, error) {
 	if start, end := getValidityPeriod(certificate); time.Now().Before(start) || time.Now().After(end) {
 		return nil, fmt.Errorf("the certificate and its issuer are valid only from %v to %v", start, end)
 	}
+	issuers, previousIssuers := listIssuers(certificate), listIssuers(*s.publicCertificate.value.Load())
+	hasSignedLeaf := func(issuer *x509.Certificate) bool { return certificate.Leaf.CheckSignatureFrom(issuer) == nil }
+	switch {
+	case len(issuers) > 0 && !slices.ContainsFunc(issuers, hasSignedLeaf):
+		return nil, errors.New("no certificate of the chain has signed the first one")
+	case len(issuers) == 0 && len(previousIssuers) > 0 && !bytes.Equal(previousIssuers[0].RawIssuer, previousIssuers[0].RawSubject):
+		return nil, errors.New("the file has no intermediate certificate, unlike the previous one; if it needs none, restart the node")
+	}
 	return certificate, nil
+}
+
+// listIssuers returns the certificates after the leaf of a chain from parseKeyPair.
+func listIssuers(certificate *tls.Certificate) []*x509.Certificate {
+	issuers, _ := x509.ParseCertificates(slices.Concat(certificate.Certificate[1:]...)) // parseKeyPair has parsed them
+	return issuers
 }
 
 // getValidityPeriod covers the leaf and the next certificate of a chain from parseKeyPair.
 // Later ones are often cross-signed roots, which most clients do not need.
 func getValidityPeriod(certificate *tls.Certificate) (start, end time.Time) {
 	start, end = certificate.Leaf.NotBefore, certificate.Leaf.NotAfter
-	if len(certificate.Certificate) > 1 {
-		issuer, _ := x509.ParseCertificate(certificate.Certificate[1]) // parseKeyPair has parsed it
+	if issuers := listIssuers(certificate); len(issuers) > 0 {
+		issuer := issuers[0]
 		start = slices.MaxFunc([]time.Time{start, issuer.NotBefore}, time.Time.Compare)
 		end = slices.MinFunc([]time.Time{end, issuer.NotAfter}, time.Time.Compare)
 	}

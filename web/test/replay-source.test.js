@@ -37,7 +37,7 @@ function encodeSegment(second) {
     encodeBox('tfdt', encodeIntegers(0, second * SECOND)), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
 }
 
-/** Each key of `indexes` is the host of a relay. The test may set the result's `indexes`, `downHosts` and `truncatingHost`. */
+/** Each key of `indexes` is the host of a relay. The test may set the result's `indexes`, `downHosts`, `truncatingHost` and `foreignHost`. */
 function startReplay(t, indexes) {
   const replay = { ...installFakeClock(t), indexes, downHosts: [], requestedHosts: new Set(), seconds: [], error: undefined };
   t.mock.method(globalThis, 'fetch', async (url) => {
@@ -45,6 +45,7 @@ function startReplay(t, indexes) {
     replay.requestedHosts.add(host);
     if (replay.downHosts.includes(host)) throw new TypeError('Failed to fetch');
     if (host === 'coordinator') return Response.json({ incarnation: 'a', urls: Object.keys(indexes).map((relay) => `http://${relay}/`) });
+    if (host === replay.foreignHost) return Response.json({});
     const index = replay.indexes[host];
     const segments = index.segments.slice(Number(searchParams.get('after') || -1) + 1);
     const response = pathname === '/index.json' ? Response.json({ ...index, segments }) : new Response(
@@ -183,6 +184,14 @@ test('a CDN that truncates segments is left', async (t) => {
   const index = createIndex(3, { complete: true });
   const replay = startReplay(t, { cdn: index, relay: index });
   replay.truncatingHost = 'cdn';
+  await replay.waitForEnd();
+  assert.deepEqual(replay.seconds, [0, 1, 2]);
+});
+
+test('a CDN that answers with other JSON is left', async (t) => {
+  const index = createIndex(3, { complete: true });
+  const replay = startReplay(t, { cdn: index, relay: index });
+  replay.foreignHost = 'cdn';
   await replay.waitForEnd();
   assert.deepEqual(replay.seconds, [0, 1, 2]);
 });

@@ -45,6 +45,7 @@ export class RecordingClient {
     let longest;
     const readIndex = async (/** @type {Response} */ response) => {
       const index = await readJSON(response);
+      if (![index?.configs, index?.segments].every(Array.isArray)) throw new TuvaloError('unavailable', 'index.json lacks configs or segments');
       if (!index.error) return index;
       if (!longest || index.segments.length > longest.segments.length) longest = index;
       throw new TuvaloError(index.error.code, index.error.message);
