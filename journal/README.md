@@ -426,6 +426,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [LD28: a restored coordinator made retention delete a newer match first](ld28-restored-end-reorders-retention.md)
 - [LD29: one wrong clock made retention delete a newer match first](ld29-wrong-clock-reorders-retention.md)
 - [LD53: one host's wrong clock made retention delete new matches while another host was down](ld53-wrong-host-clock.md)
+- [LD54: the correction of future ends backdated right ones, and retention deleted those matches](ld54-end-correction-backdated-matches.md)
 - [LD42: a number with a leading zero was read as octal](ld42-octal-flags.md)
 - [LD58: A restored coordinator outvoted the newest log although all three ran](ld58-restored-coordinator-election.md)
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)

@@ -11,5 +11,6 @@ matches that were seconds old. If that clock was slow instead, the matches that 
 Two slow clocks and a right one look the same as two right ones and a fast one, so the promise needs two running nodes with the right time.
 
 **Test.** `TestNodesThatAreDownGiveWrongClocksNoMajority` fails without the fix. `wrong_host_clock_deletes_matches.py` passes with and without `--slow`.
+`TestKnownBugLD53SlowClocksOutvoteTheOnlyCorrectOne` shows what remains.
 
 **Cost.** While half of the listed nodes are down, one slow clock delays retention by age, and two fast ones date ends too late.

@@ -43,25 +43,30 @@ func TestWrongClocksMakeNoMatchOlder(t *testing.T) {
 	}
 }
 
-func TestNodesThatAreDownGiveWrongClocksNoMajority(t *testing.T) {
+// newServerWithClocks returns a coordinator with a correct clock. Each character of archives and relays is a node
+// with a correct clock (=), with a fast (+) or slow (-) one, or that is down (x).
+func newServerWithClocks(archives, relays string) *server {
 	const month = 31 * 24 * time.Hour
-	// Each character is a node with a correct clock (=), with a fast (+) or slow (-) one, or that is down (x). The coordinator's is correct.
+	table := &nodeTable{reports: map[string]membership.Report{}}
+	for role, states := range map[cluster.Role]string{cluster.RoleArchive: archives, cluster.RoleRelay: relays} {
+		for index, state := range states {
+			report := membership.Report{ReceivedAt: clock.Now()}
+			report.Role, report.Live = role, state != 'x'
+			report.Load.WallTime = time.Now().Add(map[rune]time.Duration{'+': month, '-': -month}[state])
+			table.reports[fmt.Sprint(role, index)] = report
+		}
+	}
+	s := &server{runtime: &node.Runtime{}}
+	s.nodes.Store(table)
+	return s
+}
+
+func TestNodesThatAreDownGiveWrongClocksNoMajority(t *testing.T) {
 	for _, test := range []struct{ archives, relays string }{
 		{"++x", "++=xx"}, {"--x", "--=xx"}, {"++xx", "xxx"},
 		{"+=xxxx", "=xxxx"}, // one clock alone does not date an end
 	} {
-		table := &nodeTable{reports: map[string]membership.Report{"": {}}}
-		for role, states := range map[cluster.Role]string{cluster.RoleArchive: test.archives, cluster.RoleRelay: test.relays} {
-			for index, state := range states {
-				report := membership.Report{ReceivedAt: clock.Now()}
-				report.Role, report.Live = role, state != 'x'
-				report.Load.WallTime = time.Now().Add(map[rune]time.Duration{'+': month, '-': -month}[state])
-				table.reports[fmt.Sprint(role, index)] = report
-			}
-		}
-		s := &server{runtime: &node.Runtime{}}
-		s.nodes.Store(table)
-		earliest, latest, _ := s.getTimeBounds()
+		earliest, latest, _ := newServerWithClocks(test.archives, test.relays).getTimeBounds()
 		if time.Until(earliest) > time.Hour || time.Since(latest) > time.Hour || test.archives[1] == '=' && time.Until(latest) > time.Hour {
 			t.Errorf("%+v: the time is between %v and %v, expected %v", test, earliest, latest, time.Now())
 		}
