@@ -286,6 +286,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA118: After a restore, a running encoder's confirmed frames counted as never saved](wa118-encoder-outlives-restore.md)
 - [WA119: A live match's MP4 file came from an earlier listing](wa119-movie-of-earlier-listing.md)
 - [WA120: A node that had left a match confirmed that it still existed](wa120-retired-node-confirms-match.md)
+- [WA121: A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
 
 ## Bugs: crashes, hangs and outages
 

@@ -10,7 +10,6 @@
 
 **Rerun.** `saved_webhook_undercounts_gap.py` passes.
 
-**Cost.** After a gap of only T1 frames, `replay` has the following frames although they count as missing.
-Coordinators may now list keyframes. Archive nodes must be upgraded first, as they are in a rolling upgrade.
+**Cost.** Coordinators may now list keyframes. Archive nodes must be upgraded first, as they are in a rolling upgrade.
 
-The difference after a gap of T1 frames is [WA100](wa100-t1-gap-differs-between-resources.md).
+The difference after a gap of T1 frames was [WA100](wa100-t1-gap-differs-between-resources.md).

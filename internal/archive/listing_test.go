@@ -165,6 +165,32 @@ func TestNodeThatHasLeftAMatchDoesNotConfirmItsExistence(t *testing.T) {
 	c.requireReplay("m", "unavailable")
 }
 
+// Frame 12 is a T1 frame, which no other frame references. After a gap, origins confirm nothing before a keyframe.
+func TestReplayAndIndexHaveTheSameFramesAfterAGapOfOneT1Frame(t *testing.T) {
+	c := startWithoutRepair(t, 11)
+	c.storeFrames(13, 30, nodeIDs...)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
+	c.requireReplay("m", "map[1:[{1 11} {21 30}]] [{1 12 20}] complete")
+	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+	var listed record.RangeSet
+	for _, segment := range testenv.Must(recording.GetIndex(t.Context(), ""))(t).Segments {
+		listed = listed.Add(record.Range{First: segment.First, Last: segment.Last})
+	}
+	if actual := fmt.Sprint(listed); actual != "[{1 11} {21 30}]" {
+		t.Errorf("the index lists the frames %s", actual)
+	}
+}
+
+func TestReplayKeepsTheSavedFramesAfterALostT1Frame(t *testing.T) {
+	c := startWithoutRepair(t, 11)
+	c.storeFrames(13, 30, nodeIDs...)
+	for _, node := range c.nodes {
+		testenv.RequireNoError(t, node.store.Merge(t.Context(), record.NewLoss("m", 1, record.Range{First: 12, Last: 12})))
+	}
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
+	c.requireReplay("m", "map[1:[{1 11} {13 30}]] [{1 12 12 lost}] data_loss")
+}
+
 func TestEveryResourceRefusesFromAfterTheLastFrame(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 15})

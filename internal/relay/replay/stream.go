@@ -146,8 +146,10 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 	}
 	frame.Timestamp += s.epoch.shift
 	isBeyondRange := frame.Timestamp > s.plan.requested.to
-	if !isBeyondRange && !s.cursor.CanDecode(&frame.FrameHeader) {
-		return nil // part of a gap: it cannot have been acknowledged without its reference
+	// After frames that were never saved, origins acknowledge none before a keyframe.
+	isAfterGap := frame.Sequence > s.nextSequence && frame.Kind != protocol.Keyframe && !s.isLostThrough(frame.Sequence-1)
+	if !isBeyondRange && (isAfterGap || !s.cursor.CanDecode(&frame.FrameHeader)) {
+		return nil // part of a gap
 	}
 	if err := s.writeGapThrough(frame.Sequence - 1); err != nil || isBeyondRange {
 		return cmp.Or(err, errRangeComplete)

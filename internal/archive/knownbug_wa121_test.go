@@ -1,0 +1,53 @@
+//go:build knownbugs
+
+package archive
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/seal"
+	"tuvalo.example/spectator/internal/testing/knownbug"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// Only c has frames 26 to 45. One coordinator plans its limits with a and b, but they arrive after those that another has planned with a and c.
+func TestKnownBugWA121DelayedSealWithdrawsReplayedFrames(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 45, "c")
+	delayed, view := make(chan func(), 2), c.getView()
+	delete(view.Nodes, "c")
+	for id, node := range view.Nodes {
+		handler := c.nodes[id].newHandler(t.Context())
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != nodeapi.MergePath {
+				handler.ServeHTTP(w, request)
+				return
+			}
+			body, _ := io.ReadAll(request.Body) // a truncated one stores no limit, which the test reports
+			copied := request.Clone(t.Context())
+			copied.Body = io.NopCloser(bytes.NewReader(body))
+			delayed <- func() { handler.ServeHTTP(httptest.NewRecorder(), copied) }
+			w.WriteHeader(http.StatusGatewayTimeout)
+		}))
+		t.Cleanup(proxy.Close)
+		node.InternalURL = proxy.URL
+		view.Nodes[id] = node
+	}
+	first := &seal.Service{Nodes: nodeapi.NewClient(func() *cluster.View { return view }, nil)}
+	t.Cleanup(first.Nodes.Close)
+	testenv.Must(first.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	c.hideNode("b")
+	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	const expected = "map[1:[{1 45}]] [] complete"
+	c.requireReplay("m", expected)
+	for range view.Nodes {
+		(<-delayed)()
+	}
+	knownbug.Bug{ID: "WA121", Symptom: `^map\[1:\[\{1 25\}\]\] \[\] complete$`}.ExpectFailures(t, c.listReplayFailures(expected))
+}
