@@ -42,11 +42,13 @@ func (f *indexFileSystem) reportReadError(err error) error {
 }
 
 func (f *indexFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	file, err := f.openFile(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	return f.wrapLog(name, file), err
 }
 
 func (f *indexFileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openFile(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+	file, err := f.openFile(func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+	return f.wrapLog(newName, file), err
 }
 
 func (f *indexFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
