@@ -287,6 +287,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA119: A live match's MP4 file came from an earlier listing](wa119-movie-of-earlier-listing.md)
 - [WA120: A node that had left a match confirmed that it still existed](wa120-retired-node-confirms-match.md)
 - [WA121: A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
+- [WA122: A relay cached an emptied node's list of keyframes](wa122-empty-keyframe-list-cached.md)
 
 ## Bugs: crashes, hangs and outages
 

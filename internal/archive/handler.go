@@ -155,26 +155,41 @@ func (s *server) listInventory(
 	return page, err
 }
 
-func (s *server) findKeyframe(ctx context.Context, query nodeapi.KeyframeQuery) (uint32, error) {
-	if err := checkMatchAccess(ctx, query.Match); err != nil {
-		return 0, err
-	}
-	sequence, err := s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
-	if err != nil {
-		return 0, err
-	}
-	summary, err := s.store.GetSummary(query.Match) // after the search, which a deletion may have preceded
-	if summary.Deleted {
-		return 0, protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", query.Match.Name())
-	}
+func (s *server) findKeyframe(ctx context.Context, query nodeapi.KeyframeQuery) (sequence uint32, err error) {
+	err = s.searchKeyframes(ctx, query, func() (err error) {
+		sequence, err = s.store.FindKeyframe(query.Match, query.Epoch, query.Timestamp)
+		return err
+	})
 	return sequence, err
 }
 
-func (s *server) listKeyframes(ctx context.Context, query nodeapi.KeyframeQuery) ([]record.Keyframe, error) {
+func (s *server) listKeyframes(ctx context.Context, query nodeapi.KeyframeQuery) (keyframes []record.Keyframe, err error) {
+	err = s.searchKeyframes(ctx, query, func() (err error) {
+		keyframes, err = s.store.ListKeyframes(query.Match, query.Epoch, max(query.Timestamp, 0), nodeapi.MaxKeyframeCount)
+		return err
+	})
+	return keyframes, err
+}
+
+// searchKeyframes checks the frames on both sides of search, because repair adds frames, and corruption or a deletion removes them.
+func (s *server) searchKeyframes(ctx context.Context, query nodeapi.KeyframeQuery, search func() error) error {
 	if err := checkMatchAccess(ctx, query.Match); err != nil {
-		return nil, err
+		return err
 	}
-	return s.store.ListKeyframes(query.Match, query.Epoch, max(query.Timestamp, 0), nodeapi.MaxKeyframeCount)
+	if err := s.checkRequiredFrames(query); err != nil {
+		return err
+	}
+	return cmp.Or(search(), s.checkRequiredFrames(query))
+}
+
+func (s *server) checkRequiredFrames(query nodeapi.KeyframeQuery) error {
+	summary, err := s.store.GetSummary(query.Match)
+	if summary.Deleted {
+		return protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", query.Match.Name())
+	} else if missing := query.RequiredFrames.Subtract(summary.GetEpoch(query.Epoch).Frames); err == nil && len(missing) > 0 {
+		return protocol.Errorf(protocol.CodeUnavailable, "it lacks frame %d of epoch %d", missing[0].First, query.Epoch)
+	}
+	return err
 }
 
 func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {

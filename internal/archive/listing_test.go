@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -189,6 +190,39 @@ func TestReplayKeepsTheSavedFramesAfterALostT1Frame(t *testing.T) {
 	}
 	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
 	c.requireReplay("m", "map[1:[{1 11} {13 30}]] [{1 12 12 lost}] data_loss")
+}
+
+// Each node gets an empty disk between its summary and the query of its keyframes.
+func TestEmptiedNodeDoesNotDenyTheKeyframesOfItsEarlierSummary(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 25})
+	var isEmptied atomic.Bool
+	isEmptied.Store(true)
+	for _, id := range nodeIDs {
+		earlier := c.nodes[id].newHandler(t.Context())
+		c.startNode(id, archivetest.NewDisk())
+		emptied := c.nodes[id].newHandler(t.Context())
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, nodeapi.KeyframePath) && isEmptied.Load() {
+				emptied.ServeHTTP(w, request)
+			} else {
+				earlier.ServeHTTP(w, request)
+			}
+		}))
+		t.Cleanup(proxy.Close)
+		c.setAddress(id, proxy.URL)
+	}
+	for _, resource := range []string{"media.m3u8", "replay?from=2s"} {
+		_, err := c.fetchResource(resource) //nolint:bodyclose // an error has no body
+		testenv.RequireCode(t, err, protocol.CodeUnavailable)
+	}
+	isEmptied.Store(false)
+	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+	testenv.WaitUntil(t, testTimeout, func() error { // the relay caches an error briefly
+		_, err := recording.GetIndex(t.Context(), "")
+		return err
+	})
+	c.requireLastListedFrame(25)
 }
 
 func TestEveryResourceRefusesFromAfterTheLastFrame(t *testing.T) {

@@ -147,6 +147,9 @@ type KeyframeQuery struct {
 	Match     cluster.MatchKey      `json:"match"`
 	Epoch     uint32                `json:"epoch"`
 	Timestamp protocol.Microseconds `json:"timestamp_us"`
+	// RequiredFrames makes the query fail unless the node holds them. It may have lost its disk since
+	// it reported them, and its answer would then deny their keyframes. Earlier releases ignore it.
+	RequiredFrames record.RangeSet `json:"required_frames,omitempty"`
 }
 
 // FramesQuery asks for a range of frames.

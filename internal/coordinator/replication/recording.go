@@ -52,7 +52,7 @@ func (a *Auditor) countMissingFrames(ctx context.Context, node string, key clust
 	frames := epoch.RemoveUnacknowledged(epoch.Frames)
 	var keyframes []record.Keyframe
 	if len(frames) > 0 && frames[len(frames)-1].First > 1 {
-		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: key, Epoch: epoch.Epoch})
+		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: key, Epoch: epoch.Epoch, RequiredFrames: frames})
 	}
 	count = int(max(epoch.EndSequence, frames.GetLast()))
 	for _, run := range frames {

@@ -74,7 +74,7 @@ func (x *archiveIndex) listKeyframes(epoch *record.EpochSummary) []record.Keyfra
 
 // fetchKeyframes covers unseen, which node has reported to hold.
 func (x *archiveIndex) fetchKeyframes(indexed *indexedEpoch, node string, epoch uint32, unseen record.RangeSet) error {
-	query := nodeapi.KeyframeQuery{Match: x.plan.key, Epoch: epoch}
+	query := nodeapi.KeyframeQuery{Match: x.plan.key, Epoch: epoch, RequiredFrames: unseen}
 	if earlier := record.SelectKeyframes(indexed.keyframes, record.Range{Last: unseen[0].First}); len(earlier) > 0 {
 		query.Timestamp = earlier[len(earlier)-1].Timestamp + 1
 	}

@@ -62,16 +62,16 @@ func (p *plan) findReplayedKeyframe(ctx context.Context, epoch *plannedEpoch, ti
 // findKeyframe returns the sequence of the last stored keyframe of epoch at or before timestamp, or 0.
 func (p *plan) findKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp time.Duration) (uint32, error) {
 	query := nodeapi.KeyframeQuery{Match: p.key, Epoch: epoch.Epoch, Timestamp: protocol.ToMicroseconds(timestamp)}
-	var nodes []string
+	var calls []<-chan nodeapi.Response[uint32]
 	for _, source := range p.sources {
-		nodes = append(nodes, source.Node)
+		query.RequiredFrames = source.Summary.GetEpoch(epoch.Epoch).Frames
+		calls = append(calls, nodeapi.CallNodes[uint32](ctx, p.nodes, []string{source.Node}, nodeapi.KeyframePath, query))
 	}
-	responses := nodeapi.CallNodes[uint32](ctx, p.nodes, nodes, nodeapi.KeyframePath, query)
 	var failures []error
 	var keyframe uint32
 	unsearched := epoch.Frames
-	for range nodes {
-		response := <-responses
+	for _, call := range calls {
+		response := <-call
 		if response.Err != nil {
 			failures = append(failures, response.Err)
 			continue
