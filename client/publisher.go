@@ -95,7 +95,9 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 	p.driver.Start(p.session)
 	context.AfterFunc(p.lifetime, p.driver.Stop)
 	go p.handler.refresher.run(p.lifetime, token, func(bool) string {
-		fresh, err := c.getToken(p.lifetime, match)
+		ctx, cancel := context.WithTimeout(p.lifetime, renewalTimeout)
+		defer cancel()
+		fresh, err := c.getToken(ctx, match)
 		if err == nil {
 			p.driver.Do(func(time.Duration) { p.session.SetToken(fresh) })
 		}
@@ -135,9 +137,11 @@ func (p *Publisher) serveLookups(c *Client) {
 		case <-p.handler.lookups:
 		}
 		var list protocol.OriginList
-		if err := c.Call(p.lifetime, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list); err == nil {
+		ctx, cancel := context.WithTimeout(p.lifetime, 2*renewalTimeout) // for the token and then the request
+		if err := c.Call(ctx, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list); err == nil {
 			p.driver.Do(func(now time.Duration) { p.session.SetOrigins(now, list) })
 		}
+		cancel()
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 const (
 	minRefreshInterval = time.Second
 	maxRefreshInterval = 10 * time.Minute
-	// A viewer waits renewalWaitTimeout for a new token, and cancels the token source's call after renewalTimeout.
+	// A viewer waits renewalWaitTimeout for a new token. A session cancels its own calls of the token source after renewalTimeout.
 	renewalWaitTimeout = 250 * time.Millisecond
 	renewalTimeout     = 10 * time.Second
 )

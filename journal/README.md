@@ -277,6 +277,9 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA98 (open): A stopped clock changes the duration of an irregular input](wa98-stopped-clock-with-bursts.md)
 - [WA100: resources disagree after a gap of one T1 frame](wa100-t1-gap-differs-between-resources.md)
 - [WA101: a growing MP4 file has a hole at each pause in Firefox](wa101-growing-movie-has-holes.md)
+- [WA126: `--end-at-eof` left the match live after a cut within a `moof` box](wa126-cut-in-moof.md)
+- [WA127: One hung call of the token source stopped a Go publisher's renewals](wa127-hung-token-call.md)
+- [WA128: A replay in the browser skipped undecodable GOPs and reported its end](wa128-replay-ends-without-pictures.md)
 - [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
 - [WA145: A proxy's redirect or page counted as the success of a change](wa145-proxy-answer-as-success.md)
 - [WA115: `match.saved` was sent for a recording with lost frames](wa115-saved-webhook-despite-loss.md)

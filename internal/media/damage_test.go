@@ -11,6 +11,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/testing/mediatest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -163,6 +164,16 @@ func TestEveryLostH264ReferenceFrameIsNoticed(t *testing.T) {
 			if isNoticed := strings.Contains(warnings, "a reference frame is missing"); isNoticed != whole[index].Kind.IsBase() {
 				t.Errorf("without frame %d of kind %v, the warnings are %q", index, whole[index].Kind, warnings)
 			}
+		}
+	}
+}
+
+func TestCutWithinAFragmentHeaderIsATruncation(t *testing.T) {
+	content := mediatest.EncodePattern(t, 60, x264Options+"-movflags frag_keyframe+empty_moov -f mp4")
+	start, end := bytes.LastIndex(content, []byte("moof"))-4, bytes.LastIndex(content, []byte("mdat"))
+	for size := start + 4; size < end; size++ {
+		if _, _, err := readAllFrames(bytes.NewBuffer(content[:size])); !errors.Is(err, container.ErrTruncated) {
+			t.Fatalf("a cut %d bytes into the moof box gives %v", size-start, err)
 		}
 	}
 }

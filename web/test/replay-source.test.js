@@ -195,3 +195,18 @@ test('a CDN that answers with other JSON is left', async (t) => {
   await replay.waitForEnd();
   assert.deepEqual(replay.seconds, [0, 1, 2]);
 });
+
+// An error at second 0 precedes every picture of its decoder, and one at second 2 follows some.
+for (const [failingSeconds, expectedCode] of [[[0], 'decode_failed'], [[2, 3], 'decode_failed'], [[2], undefined]]) {
+  test(`a replay whose decoder fails at seconds ${failingSeconds} ends with ${expectedCode}`, async (t) => {
+    t.mock.method(globalThis, 'EncodedVideoChunk', class {
+      constructor({ timestamp }) {
+        if (failingSeconds.includes(timestamp / SECOND)) throw new Error('unsupported bit depth');
+        this.timestamp = timestamp;
+      }
+    });
+    const replay = startReplay(t, { relay: createIndex(5, { complete: true }) });
+    await replay.waitForEnd();
+    assert.deepEqual([replay.error?.code, replay.seconds.length], [expectedCode, 5 - failingSeconds.length]);
+  });
+}

@@ -139,6 +139,8 @@ func (d *mp4Demuxer) readBox(start uint64, header mp4.BoxHeader) error {
 	}
 	if errors.Is(err, avc.ErrLengthSize) {
 		return errLengthSize
+	} else if d.offset < start+header.Size && d.input.isAtEnd() { // mp4ff reports a short box without io.EOF
+		return io.ErrUnexpectedEOF
 	}
 	return fmt.Errorf("the MP4 index is corrupt: %w", err)
 }

@@ -27,11 +27,14 @@ const MAX_REFERENCE_COUNT = 200;
  */
 export class FrameDecoder {
   errorCount = 0;
+  /** Counts the errors before the first picture of a configuration. Each has cost a whole GOP. */
+  failedStartCount = 0;
 
   #handler;
   /** Undefined until a keyframe starts it. @type {VideoDecoder | undefined} */
   #decoder;
   #epoch = 0;
+  #hasPicture = false;
   #consecutiveErrorCount = 0;
   /** The frames inside the decoder, oldest first. @type {FrameHeader[]} */
   #headers = [];
@@ -130,6 +133,7 @@ export class FrameDecoder {
   #configureDecoder(decoder, { epoch, codec, width, height, color_space: colorSpace }) {
     // Without optimizeForLatency, Chromium holds back one H.264 picture.
     const config = { codec, codedWidth: width, codedHeight: height, colorSpace: convertColorSpace(colorSpace), optimizeForLatency: true };
+    this.#hasPicture = false;
     const prefersSoftware = this.#consecutiveErrorCount === SOFTWARE_FALLBACK_ERROR_COUNT;
     decoder.configure({ ...config, hardwareAcceleration: prefersSoftware ? 'prefer-software' : 'no-preference' });
     this.#epoch = epoch;
@@ -145,6 +149,7 @@ export class FrameDecoder {
     // A frame may produce no picture, so earlier headers are discarded. A reference that was decoded again has no header.
     const index = this.#headers.findIndex(({ timestamp }) => timestamp === picture.timestamp);
     const header = this.#headers.splice(0, index + 1).pop();
+    this.#hasPicture ||= header?.epoch === this.#epoch;
     this.#restartIdleTimer();
     if (header) this.#handler.handlePicture(picture, header);
     else picture.close();
@@ -154,6 +159,7 @@ export class FrameDecoder {
   #handleError(error) {
     this.reset();
     this.errorCount++;
+    if (!this.#hasPicture) this.failedStartCount++;
     if (++this.#consecutiveErrorCount < MAX_CONSECUTIVE_ERROR_COUNT) return;
     this.#handler.handleFailure(new TuvaloError('decode_failed', `${MAX_CONSECUTIVE_ERROR_COUNT} decoder errors in a row: ${error.message}`));
   }

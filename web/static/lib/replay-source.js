@@ -93,6 +93,7 @@ export class ReplaySource {
     this.#playback.abort();
     this.#playback = new AbortController();
     this.#decoder.reset();
+    this.#decoder.failedStartCount = 0;
     this.#notifyControls();
     this.#position = timestamp > this.#timeline.end ? timestamp : this.#timeline.resolveSeek(this.#position, timestamp);
     this.#previous = undefined;
@@ -191,6 +192,8 @@ export class ReplaySource {
       } while (await this.#fetchContinuation(signal));
       signal.throwIfAborted();
       if (this.hasPassedLoss) throw new TuvaloError('data_loss', 'the archive has lost saved frames of this match');
+      const { failedStartCount } = this.#decoder;
+      if (failedStartCount > 0) throw new TuvaloError('decode_failed', `this browser could not decode ${failedStartCount} GOPs of the recording`);
       this.#state = 'ended';
     } catch (error) {
       await this.#presentation;
