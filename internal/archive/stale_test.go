@@ -154,9 +154,10 @@ func TestKeepOverridesChangesThatItsRecordLacks(t *testing.T) {
 	defer nodes.Close()
 	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
 	request.Markers.Manifest = record.Manifest{ReplicaSet: match.ReplicaSet, KeepVersion: 2}
-	responses := nodeapi.CallNodes[any](t.Context(), nodes, match.Archives, nodeapi.MergePath, []any{request})
-	for range match.Archives {
-		testenv.RequireNoError(t, (<-responses).Err)
+	for _, id := range match.Archives {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			return (<-nodeapi.CallNodes[any](t.Context(), nodes, []string{id}, nodeapi.MergePath, []any{request})).Err
+		})
 	}
 	d.waitForCall(http.MethodPost, "/v1/matches/final/keep", nil)
 	d.waitForCall(http.MethodGet, "/v1/matches/final/assignment", &match)

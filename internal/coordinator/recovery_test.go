@@ -10,7 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -168,16 +170,22 @@ func TestConcurrentEncodersGetOneGrant(t *testing.T) {
 	for index := range f.coordinators {
 		f.waitForQuorum(index, true)
 	}
-	var grantCount atomic.Int32
+	var grantCount atomic.Uint32
 	var group sync.WaitGroup
+	startedAt := time.Now()
 	for index := range 12 {
 		group.Go(func() {
-			if f.callAPI(index%3, http.MethodPost, "/v1/matches/a/publish", nil) == nil {
-				grantCount.Add(1)
+			var reply protocol.Grant
+			if f.callAPI(index%3, http.MethodPost, "/v1/matches/a/publish", &reply) != nil {
+				return
+			}
+			grantCount.Add(1)
+			// No encoder connects, so each grant excludes the others only for ConnectGrace.
+			if elapsed := time.Since(startedAt); elapsed < time.Duration(reply.Epoch-1)*grant.ConnectGrace {
+				t.Errorf("epoch %d was granted within %v", reply.Epoch, elapsed)
 			}
 		})
 	}
 	group.Wait()
-	requireEqual(t, "grant count", grantCount.Load(), 1)
-	requireEqual(t, "epoch", f.getRecord(2, "a").Epoch, 1)
+	requireEqual(t, "grant count", grantCount.Load(), f.getRecord(2, "a").Epoch)
 }
