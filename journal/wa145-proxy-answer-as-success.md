@@ -5,7 +5,7 @@ A maintenance page with status 200 made `keep`, `end`, `schedule` and `delete` s
 
 **Cause.** net/http follows statuses 301, 302 and 303 with GET, which a node answers with 200. The Go client accepted any 2xx without reading it.
 
-**Fix.** A redirect that changes the method is an error that names the new URL. A change succeeds only with status 204 or JSON, and no request does with HTML
+**Fix.** A redirect that changes the method is an error that names the new URL. A change succeeds only with status 204 or JSON, and no request to the API does with HTML
 or with status 304. The client asks the next server after each. The browser parses every answer as the value that it expects, so it did not have this bug.
 
 **Test.** `TestSendToAnyTakesNoAnswerOfAProxyForASuccess` failed before the fix. The mock servers of several tests now answer a change as a node does.

@@ -212,25 +212,26 @@ func (r *Request) send(ctx, undecided context.Context, serverURL string) (*http.
 		return nil, redactReplayURL(err)
 	}
 	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
-	if err := r.checkResponse(response); err != nil {
+	if err := checkResponse(request, response); err != nil {
 		_ = response.Body.Close()
 		return nil, err
 	}
 	return response, nil
 }
 
-// checkResponse accepts a redirect that r.Client has not followed, and a success that a node can have sent for r.
-func (r *Request) checkResponse(response *http.Response) error {
+// checkResponse accepts a redirect that the client has not followed, and a success that a node can have sent for r.
+func checkResponse(r *http.Request, response *http.Response) error {
 	status, target := response.StatusCode, response.Request.URL
 	mediaType, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")) // empty if it is invalid
 	isChange := r.Method != http.MethodGet && r.Method != http.MethodHead
+	isUnexpectedPage := mediaType == "text/html" && strings.Contains(r.URL.Path, "/v1/") // a server's URL may have a prefix
 	switch {
 	case response.Request.Method != r.Method: // net/http follows status 301, 302 and 303 with GET
 		return foreignError{protocol.Errorf(protocol.CodeBadRequest,
 			"a proxy redirects %s to %s://%s as GET; use that URL, or redirect with status 308", r.Method, target.Scheme, target.Host)}
 	case status/100 == 3 && response.Header.Get("Location") != "", status == http.StatusNoContent:
 		return nil
-	case status/100 == 2 && (mediaType == "text/html" || isChange && mediaType != "application/json"):
+	case status/100 == 2 && (isUnexpectedPage || isChange && mediaType != "application/json"):
 		return foreignError{protocol.Errorf(protocol.CodeUnavailable,
 			"%s answered HTTP status %d with Content-Type %.100q, which is not the answer of a node", target.Host, status, mediaType)}
 	}
