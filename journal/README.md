@@ -291,6 +291,8 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA120: A node that had left a match confirmed that it still existed](wa120-retired-node-confirms-match.md)
 - [WA121: A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
 - [WA122: A relay cached an emptied node's list of keyframes](wa122-empty-keyframe-list-cached.md)
+- [WA123: `save_error` was set while a retiring node kept saving](wa123-false-save-error-during-replacement.md)
+- [WA124: A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
 
 ## Bugs: crashes, hangs and outages
 

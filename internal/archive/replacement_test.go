@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -244,4 +245,18 @@ func TestIsolatedOriginCountsNoVoteOfARemovedNode(t *testing.T) {
 	})
 	c.reconcileReplacement()
 	w.appendFrames(11, 20).requireUnchangedState("[{1 10}]")
+}
+
+// The replacement d has never run.
+func TestPredecessorCountsAsAvailableInPlaceOfItsReplacement(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower("b")
+	testenv.WaitUntil(t, testTimeout, func() error { return c.replicator.CheckSetQuorum(replacementSet) })
+	c.cutPower("a")
+	testenv.WaitUntil(t, testTimeout, func() error {
+		if c.replicator.CheckSetQuorum(replacementSet) == nil {
+			return errors.New("c alone is a quorum")
+		}
+		return nil
+	})
 }

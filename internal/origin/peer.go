@@ -96,7 +96,7 @@ func (p *encoderPeer) CheckArchive() error {
 	if len(p.assignment.Archives) == 0 {
 		return errNoArchive
 	}
-	return p.origin.replicator.CheckQuorum(p.assignment.Archives)
+	return p.origin.replicator.CheckSetQuorum(p.assignment.ReplicaSet)
 }
 
 func (p *encoderPeer) IsSavingSlow() bool {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -122,6 +123,20 @@ func (r *Replicator) CheckQuorum(archives []string) error {
 		}
 	}
 	return checkAvailableCount(len(archives)-len(reasons), len(archives), reasons)
+}
+
+// CheckSetQuorum is CheckQuorum for the voters of set. A predecessor counts in place of a replacement that cannot write.
+func (r *Replicator) CheckSetQuorum(set cluster.ReplicaSet) error {
+	nodes := slices.Clone(set.Archives)
+	r.mutex.Lock()
+	for index, node := range nodes {
+		predecessor := set.Predecessors[node]
+		if slices.Contains(set.RetiringArchives, predecessor) && r.ensureLink(node).checkHealth(clock.Now()) != nil {
+			nodes[index] = predecessor
+		}
+	}
+	r.mutex.Unlock()
+	return r.CheckQuorum(nodes)
 }
 
 // CheckQuorum is Replicator.CheckQuorum for the writer's nodes, without those that
