@@ -17,4 +17,8 @@ while the archive is down.
 **Why the rest stays open.** Take a match that nobody watches, and whose first origin cannot reach the archive. Its standby receives
 only the publisher's announcements and an Activate without a saved frame, exactly as from the faulty publisher. Origins do not talk to
 each other, and a failover must not need a coordinator. Refusing both would leave that real match unsaved. The holder of a `publish`
-token could also still pass the limit with a second grant, as a restarted encoder does. No change was tried.
+token could also still pass the limit with a second grant, as a restarted encoder does.
+
+**Attempt.** With announcements ignored, `TestNewMatchWithoutStartingCannotExceedMaxMatches` still passed, but that test has no failover without a saved frame.
+By the code, the change refuses exactly that failover. It also closes nothing, because an Activate that claims a saved frame is admitted unchecked, and checking it
+would make a failover wait for the archive. It was discarded. A receipt from the first origin cannot be required either, since publishers of `3c65ee8` present none.

@@ -19,4 +19,9 @@ unheard as well, because only viewers know the timestamp then.
 The only bound left is the wall time since the previous grant. It would put the whole duration of every power loss into the recording
 as a pause, and break the promise that the base follows the last known timestamp by one second. Viewers' cursors come too late, because
 the encoder can get its grant before a viewer reconnects. Clients could shift the new epoch's timestamps themselves, but those would then
-differ from the recording's. No change was tried.
+differ from the recording's.
+
+**Attempt.** The base was raised to the match's age whenever no origin or relay remembered the epoch. On real processes that put it above the viewer's timestamp.
+After 15 s without power, however, the base was 23.4 s although the video had stopped at 6 s. Every power loss would leave such a pause, so the change was discarded.
+
+**Left to try.** Coordinators could store the relays' last timestamps in etcd while an origin reports unsaved frames. That would cover every case but a simultaneous loss of their quorum.
