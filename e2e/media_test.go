@@ -104,6 +104,7 @@ func startWeakLink(t *testing.T, ticket protocol.Ticket) string {
 	ticket.Relays = []protocol.Endpoint{protocol.NewEndpoint(ticket.Relays[0].Node, proxy.URL, protocol.SubscribePath)}
 	coordinator := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Access-Control-Allow-Origin", "*")
+		response.Header().Set("Content-Type", "application/json")
 		if err := json.NewEncoder(response).Encode(ticket); err != nil {
 			t.Error(err)
 		}
