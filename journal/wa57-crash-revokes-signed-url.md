@@ -21,8 +21,8 @@ Those bounds left three minutes uncovered, and all of a coordinator outage.
 **Test.** `TestIndexTimeAfterACrashIsBetweenTheCommitAndTheCrash` and `TestURLTokenReachesRecentFramesAfterAPowerLoss`, which was an expected failure.
 
 **An attempt that was undone.** A checkpoint every 30 s narrowed the rest to that time. `TestNodesReleaseResourcesAfterChurn` then failed under the race detector,
-with an archive node's heap at 20 MB instead of at most 11. That test had caused no checkpoint before. The probable cause is that Pebble's race build puts its memtables and cache
-on the Go heap in a random half of the processes (`useGoAllocation`); no profile confirmed that. A new attempt needs a test that measures Pebble's memory apart.
+with an archive node's heap at 20 MB instead of at most 11. That test had caused no checkpoint before. Pebble's race build puts its memtables and cache
+on the Go heap in a random half of the processes (`useGoAllocation`). In a repetition, the heap profiles of two of three nodes had 6.5 MiB from its `manual.New`, and the third had none. A new attempt needs a test that measures Pebble's memory apart.
 
 **What remains.** If the limit passes between the last capture bound and the crash, the URL refuses the frames since that bound.
 An exact time would need a new record in the segments, which `3c65ee8` takes for damage, or a manifest for every GOP.
