@@ -10,4 +10,7 @@
 
 **Rerun.** The three commands of the tester's script succeed, each 5 s later than without the fault.
 
-**Limits.** A request on a connection that was open before the pause still fails once, after 15 s. A script in a browser cannot choose an address, and browsers were not tried.
+**What remains.** A request of the Go client on a connection that was open before the pause still fails once, after 15 s.
+In Chromium the tester's player stayed `unreachable` for the whole 60 s of its run, because each retry dials the paused address again. After SIGKILL it plays at once.
+A script can neither resolve a name nor choose among its addresses, and a first join knows no other name.
+`TestKnownBugHG106BrowserKeepsDialingAPausedAddressOfAName` shows it as an expected failure.

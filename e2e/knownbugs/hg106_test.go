@@ -1,0 +1,86 @@
+//go:build knownbugs
+
+package knownbugs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"tuvalo.example/spectator/internal/testing/knownbug"
+	"tuvalo.example/spectator/internal/testing/testcluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
+// sharedNamePage requests a ticket twice from the name at %s, and reports the outcomes.
+const sharedNamePage = `<script type="module">
+import { CoordinatorClient } from '/lib/api.js';
+const client = new CoordinatorClient(['%s']);
+const requestTicket = () => client.fetchJSON('POST', '/v1/matches/final/watch', '').then(() => 'ticket', (error) => error.code);
+await fetch('/outcomes?' + [await requestTicket(), await requestTicket()].join());
+</script>`
+
+// Chromium resolves watch.localhost to both loopback addresses. The first that gets a request never answers, like a paused relay.
+func TestKnownBugHG106BrowserKeepsDialingAPausedAddressOfAName(t *testing.T) {
+	t.Parallel()
+	RunIsolated(t, func() {
+		const port = "8080" // of the test's own network namespace
+		var pausedAddress atomic.Value
+		for _, address := range []string{"[::1]:" + port, "127.0.0.1:" + port} {
+			relay := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				if pausedAddress.CompareAndSwap(nil, address); pausedAddress.Load() == address {
+					<-request.Context().Done()
+					return
+				}
+				w.Header().Set("Access-Control-Allow-Origin", "*")
+				_, _ = fmt.Fprint(w, "{}")
+			})}
+			listener, err := net.Listen("tcp", address)
+			if errors.Is(err, syscall.EAFNOSUPPORT) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+				t.Logf("HG106: without IPv6 the name has one address, so the symptom cannot occur: %v", err)
+				return
+			}
+			testenv.RequireNoError(t, err)
+			go func() { _ = relay.Serve(listener) }()
+			defer relay.Close()
+		}
+		outcomes, mux := make(chan string, 1), http.NewServeMux()
+		mux.Handle("/lib/", http.FileServer(http.Dir("../../web/static")))
+		mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(w, sharedNamePage, "http://watch.localhost:"+port)
+		})
+		mux.HandleFunc("/outcomes", func(_ http.ResponseWriter, request *http.Request) { outcomes <- request.URL.RawQuery })
+		site := httptest.NewServer(mux)
+		defer site.Close()
+
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		ctx, cancelBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.DisableGPU,
+			chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.WSURLReadTimeout(testcluster.Timeout))...)
+		defer cancelBrowser()
+		ctx, cancelTab := chromedp.NewContext(ctx)
+		defer cancelTab()
+		testenv.Must(chromedp.Run(ctx, chromedp.Navigate(site.URL)))(t)
+		var failures []string
+		select {
+		case outcome := <-outcomes:
+			if !strings.Contains(outcome, "ticket") {
+				failures = append(failures, "the requests ended with "+outcome)
+			}
+		case <-ctx.Done():
+			t.Fatal("the page reported no outcome")
+		}
+		// Chromium also dials the second address if the first connection takes 300 ms.
+		knownbug.Bug{ID: "HG106", Symptom: "ended with unavailable,unavailable$", IsTimingDependent: true}.ExpectFailures(t, failures)
+	})
+}
