@@ -10,6 +10,9 @@ the interruption from the first node, and its time equaled that in the others' m
 
 **Test.** `TestRestoredNodesDenyNoFrameOfAMatchThatIsListedAsInterrupted`. Both cases failed without the fix.
 
+The rule also applies to a predecessor that answers for its replacement. The tester noticed that omission by reading, and
+`TestRestoredPredecessorProvesNoAbsenceAfterItsTrustedEnd` failed with it.
+
 **Rerun.** `staggered_restore_denies_saved_frames.py` failed before the fix, and now gets `data_loss`.
 
 **Cost.** A node with a rebuilt index loses its vote in an interrupted match that continues before the node has reconciled it.

@@ -13,6 +13,7 @@ import (
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // sparseReplay is that of startReplacement's match. Only nodes that can prove the gap replay the frames after it.
@@ -259,4 +260,19 @@ func TestPredecessorCountsAsAvailableInPlaceOfItsReplacement(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The backup of a ends at frame 5. Nodes c and d have no trust.
+func TestRestoredPredecessorProvesNoAbsenceAfterItsTrustedEnd(t *testing.T) {
+	end := &protocol.FrameID{Epoch: 1, Sequence: 5}
+	replicas := []nodeapi.Replica{
+		{Node: "a", Trust: record.TrustVote, TrustedEnd: end}, {Node: "b", Trust: record.TrustVote},
+		{Node: "c"}, {Node: "d"},
+	}
+	for last, expected := range map[uint32]bool{5: true, 10: false} {
+		replicas[2].Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: last}}}}
+		if actual := nodeapi.CanProveAbsence(replacementSet, replicas); actual != expected {
+			t.Errorf("with frames through %d on c, CanProveAbsence = %t", last, actual)
+		}
+	}
 }

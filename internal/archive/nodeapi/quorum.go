@@ -149,12 +149,14 @@ func isSuperseded(replicas []Replica, node string) bool {
 // answers for a replacement that has not voted, also after it has filled another vacancy. A replacement says
 // so itself. It also casts no vote before its predecessor has stored the version that added it.
 func countTrustedVoters(set cluster.ReplicaSet, replicas []Replica, minTrust record.Trust) (count int) {
+	isCurrent := func(replica Replica) bool {
+		return !HasFrameAfter(replicas, replica.TrustedEnd) && !isSuperseded(replicas, replica.Node)
+	}
 	for _, node := range set.Archives {
 		voter, predecessor := FindReplica(replicas, node), FindReplica(replicas, set.Predecessors[node])
 		hasNotVoted := voter.DiskTrust >= minTrust || predecessor.Summary.Manifest.Version < set.AddedVersions[node]
-		isVoterTrusted := voter.Trust >= minTrust && !HasFrameAfter(replicas, voter.TrustedEnd)
-		isPredecessorTrusted := max(predecessor.Trust, predecessor.DiskTrust) >= minTrust && !isSuperseded(replicas, predecessor.Node)
-		if isVoterTrusted && !isSuperseded(replicas, node) || hasNotVoted && isPredecessorTrusted {
+		isPredecessorTrusted := max(predecessor.Trust, predecessor.DiskTrust) >= minTrust && isCurrent(predecessor)
+		if voter.Trust >= minTrust && isCurrent(voter) || hasNotVoted && isPredecessorTrusted {
 			count++
 		}
 	}
