@@ -102,8 +102,9 @@ func TestNewDiskStoresItsClaimOnARetiringNode(t *testing.T) {
 // A reader without coordinators still has the address of the earlier process of a.
 func TestReplacedProcessProvesNoAbsence(t *testing.T) {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
-	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	c.waitForRepair("m", 10, nodeIDs...)
+	w.Close()
 	match := c.getMatch("m")
 	getReplica := func(id string) nodeapi.Replica {
 		return testenv.Must(c.nodes[id].getReplica(nodeapi.NewReplicaQuery(&match.Assignment)))(t)

@@ -12,8 +12,9 @@ import (
 // The origin, node c and the earlier process of node a are cut from all other nodes.
 func TestKnownBugLD18IsolatedOriginCountsAProcessWhoseDiskWasCloned(t *testing.T) {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
-	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	c.waitForRepair("m", 10, nodeIDs...)
+	w.Close()
 	c.startIsolatedOrigin()
 	c.startNode("a", c.nodes["a"].disk.CloneAfterPowerLoss(nil))
 	c.waitForRepair("m", 10, "a")

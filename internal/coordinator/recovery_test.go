@@ -175,8 +175,8 @@ func TestConcurrentEncodersGetOneGrant(t *testing.T) {
 	startedAt := time.Now()
 	for index := range 12 {
 		group.Go(func() {
-			var reply protocol.Grant
-			if f.callAPI(index%3, http.MethodPost, "/v1/matches/a/publish", &reply) != nil {
+			reply, err := fetchReply[protocol.Grant](f, index%3, http.MethodPost, "/v1/matches/a/publish")
+			if err != nil {
 				return
 			}
 			grantCount.Add(1)
