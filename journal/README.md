@@ -440,6 +440,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [T17: two tests failed on busy cores although the coordinators were right](t17-coordinator-tests-on-busy-cores.md)
 - [T18: two archive tests closed their writer before the third node had connected](t18-writer-closes-before-the-third-node.md)
+- [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
 - [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
