@@ -66,11 +66,11 @@ func endMatch(p *plan)       { p.info.State = protocol.MatchEnded }
 func interruptMatch(p *plan) { p.info.State, p.isInterrupted = protocol.MatchEnded, true }
 func loseQuorum(p *plan)     { p.quorumError = newPublicError("no quorum") }
 
-// splitPlaylist returns the target duration, and the lines after it.
+// splitPlaylist returns the target duration, and all other lines.
 func splitPlaylist(t *testing.T, l *listing) (targetDuration time.Duration, entries string) {
-	_, remainder, _ := strings.Cut(string(l.getPlaylist().plain), "#EXT-X-TARGETDURATION:")
+	header, remainder, _ := strings.Cut(string(l.getPlaylist().plain), "#EXT-X-TARGETDURATION:")
 	seconds, entries, _ := strings.Cut(remainder, "\n")
-	return testenv.Must(time.ParseDuration(seconds + "s"))(t), entries
+	return testenv.Must(time.ParseDuration(seconds + "s"))(t), header + entries
 }
 
 // computeTargetDuration exceeds hls.TargetDuration only for a segment that ends with a long pause within a GOP.
@@ -116,6 +116,7 @@ func TestPlaylistOnlyGrowsAndKeepsItsTargetDurationWithAnyTiming(t *testing.T) {
 			holdsItsFrames := segment.Start.Duration() == frames[segment.First-1].Timestamp &&
 				segment.End.Duration() > frames[segment.Last-1].Timestamp
 			isInLimits := duration.Round(time.Second) <= frames.computeTargetDuration([]protocol.Segment{segment}) &&
+				frames[segment.Last-1].Timestamp-segment.Start.Duration() <= hls.MaxSegmentDuration &&
 				segment.Last-segment.First < hls.MaxSegmentFrameCount
 			if !isInOrder || !holdsItsFrames || !isInLimits {
 				t.Fatalf("seed %d: %+v follows %+v", seed, segment, previous)
