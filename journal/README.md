@@ -3,6 +3,7 @@
 Each entry records one design decision: the problem, the options that were tried with their measurements, and the wrong
 guesses. An entry describes the code as it was when the entry was written, so its names and mechanisms may have changed
 since. [The manual](../docs/architecture.md) describes the present. Start with the first entry of a group.
+The Python scripts that entries name are the testers' reproductions on real processes, and are not in this repository.
 
 ## Measurements and audits
 
@@ -64,7 +65,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [When the standby is silent too](silent-standby.md)
 - [A failover in a viewer's first seconds](joiner-failover.md)
 - [8,000 viewers at once](reconnection-storm.md)
-- [The publisher's standby on a lossy uplink](publisher-standby.md)
+- [The publisher's standby on a lossy uplink, and BP4 (open)](publisher-standby.md)
 
 ## Joins and placement
 
@@ -136,7 +137,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [Synthetic encoder: motion vectors instead of raw macroblocks](synthetic-encoder.md)
 - [Real-time tests in CI](continuous-integration.md)
 - [A first test run within five minutes](test-duration.md)
-- [The loss of a site](site-loss.md)
+- [The loss of a site, and BP29 (open)](site-loss.md)
 - [Sites](sites.md)
 
 ## Bugs: lost data
@@ -289,10 +290,10 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [WA118: After a restore, a running encoder's confirmed frames counted as never saved](wa118-encoder-outlives-restore.md)
 - [WA119: A live match's MP4 file came from an earlier listing](wa119-movie-of-earlier-listing.md)
 - [WA120: A node that had left a match confirmed that it still existed](wa120-retired-node-confirms-match.md)
-- [WA121: A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
+- [WA121 (open): A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
 - [WA122: A relay cached an emptied node's list of keyframes](wa122-empty-keyframe-list-cached.md)
 - [WA123: `save_error` was set while a retiring node kept saving](wa123-false-save-error-during-replacement.md)
-- [WA124: A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
+- [WA124 (open): A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -408,6 +409,7 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [BP47: A relay that returned briefly let a minority lower the bitrate](bp47-brief-return-of-a-relay.md)
 - [BP48: Still pictures kept a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
 - [BP2 (narrowed): frames arrive late on slow links](bp2-late-frames.md)
+- [BP7 (open): a failover to nearly full relays costs frames](bp7-failover-to-full-relays.md)
 - [BP30 (open): distant viewers with packet loss miss frames](bp30-distant-lossy-viewers.md)
 - [BP31 (open): a keyframe that takes 2 s on a fast link costs its GOP](bp31-keyframe-exceeds-link.md)
 - [BP53: one lost packet cost a nearby joiner its first GOP](bp53-joiner-with-packet-loss.md)
@@ -442,10 +444,12 @@ since. [The manual](../docs/architecture.md) describes the present. Start with t
 - [T18: two archive tests closed their writer before the third node had connected](t18-writer-closes-before-the-third-node.md)
 - [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
 - [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
+- [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
+- [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
 - [HG108: A public certificate without its issuer replaced the valid one](hg108-chain-without-its-issuer.md)
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
-- [BP59: a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
+- [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)

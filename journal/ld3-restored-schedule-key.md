@@ -33,7 +33,7 @@ A key could still be used twice if etcd was rolled back to before the first broa
 a schedule now gets a new key at every start: its own key, `+` and a random part. Origins, relays and live tickets use the part before the `+`, so waiting viewers stay, with unchanged
 clients. That also ends [WA52](wa52-restart-ended-waiting.md). The import and the restore find a schedule's broadcasts by that prefix.
 
-`TestRollbackOfEtcdGrantsNoKeyTwice` was the expected failure. `TestChooseStartKey`, `TestBroadcastReplacesItsSchedule`, `TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted` and
+`TestRollbackOfEtcdGrantsNoKeyTwice` was the expected failure, and fails without the fix. `TestChooseStartKey`, `TestBroadcastReplacesItsSchedule`, `TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted` and
 `TestScheduleSharesItsMatchWithOneBroadcast` cover the parts. On real processes, 120 of the first broadcast's 120 saved frames were in no replay before, and none after.
 
 Keys of scheduled matches are 11 characters longer, and heartbeats have a new field. A restore asks each archive node once for each schedule. The `incarnation` of a live

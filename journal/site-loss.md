@@ -1,4 +1,4 @@
-# The loss of a site
+# The loss of a site, and BP29 (open)
 
 `site_loss` ran on 15 machines in three sites, 80, 115 and 150 ms apart, with 0.5% loss each way and an MTU of 60,000 bytes. Each row is one run.
 No run lost a saved frame. Its six expectations hold in the last three runs, but **the scenario still fails on `fast_frame_loss`**.

@@ -26,5 +26,5 @@ Such a match starts only after the comparison with the live archive nodes.
 ## While two archive nodes stay down
 
 Those nodes may hold a broadcast of the schedule that a rollback of etcd has hidden, so the match needs a new key, which ended the wait. Waiting viewers now
-[follow the match to its new key](ld3-restored-schedule-key.md#after-a-rollback-of-etcd). `TestScheduleKeepsItsViewersWhileTwoArchiveNodesStayDown` was the expected failure.
+[follow the match to its new key](ld3-restored-schedule-key.md#after-a-rollback-of-etcd). `TestScheduleKeepsItsViewersWhileTwoArchiveNodesStayDown` was the expected failure, and fails without the fix.
 On real processes, four waiting viewers got an end and no frame before, and 120 of 120 frames after.
