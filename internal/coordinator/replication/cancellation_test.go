@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -33,5 +34,14 @@ func TestPredecessorReturnsIfItsReplacementCannotFinish(t *testing.T) {
 		if actual := fmt.Sprint(next.Archives, next.AddedArchives, next.RetiringArchives, next.RetiredArchives, next.Predecessors); actual != test.expected {
 			t.Errorf("%s: voters, added, retiring and retired nodes and predecessors are %s; expected %s", name, actual, test.expected)
 		}
+	}
+}
+
+func TestReplacementThatIsBeingDecommissionedContinuesItsCopy(t *testing.T) {
+	p := newReplacementPlanner("")
+	p.decommissioning["d"] = true
+	next, _ := p.planReplicaSet(newReplacementCopies("a:full:9 b:full:9 c:full:9 d:none:1"), "")
+	if !slices.Equal(next.Archives, []string{"d", "b", "c"}) || next.Predecessors["d"] != "a" {
+		t.Errorf("the replica set is %+v; expected d to remain the replacement of a", next)
 	}
 }
