@@ -102,16 +102,21 @@ func TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators(t *testing.T) 
 	c := testcluster.Start(t, localcluster.Spec{Origins: 1, Relays: 1, Archives: 3})
 	publisher := c.StartMatch(t, "final", "--bitrate-kbps=300")
 	waitForSnapshotTicket(t, c, func(protocol.Ticket) bool { return true })
+	relayClient := newRelayClient(t, c, "", "")
+	earlyViewer := testcluster.StartViewer(t, relayClient, "final")
 	c.FindNode("coordinator-0").Kill()
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
+	earlyViewer.Close()
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		if count := readUnlabeledMetric(t, c.FindNode("origin-0"), "tuvalo_hosted_matches"); count > 0 {
-			return fmt.Errorf("the origin still holds %v matches", count)
+		for _, id := range []string{"relay-0", "origin-0"} {
+			if count := readUnlabeledMetric(t, c.FindNode(id), "tuvalo_hosted_matches"); count > 0 {
+				return fmt.Errorf("%s still holds %v matches", id, count)
+			}
 		}
 		return nil
 	})
 	ctx := testcluster.NewContext(t)
-	viewer := testenv.Must(newRelayClient(t, c, "", "").Watch(ctx, "final", client.WatchOptions{}))(t)
+	viewer := testenv.Must(relayClient.Watch(ctx, "final", client.WatchOptions{}))(t)
 	defer viewer.Close()
 	if _, err := viewer.ReadFrame(ctx); !errors.Is(err, io.EOF) {
 		t.Errorf("ReadFrame error = %v, expected the end of the match", err)
