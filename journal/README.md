@@ -443,7 +443,6 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T17: two tests failed on busy cores although the coordinators were right](t17-coordinator-tests-on-busy-cores.md)
 - [T18: two archive tests closed their writer before the third node had connected](t18-writer-closes-before-the-third-node.md)
 - [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
-- [HG69: a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
 - [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
