@@ -7,7 +7,7 @@ A player acknowledges frames only as fast as its page takes them, so the relay s
 which allows a page 22 ms per picture.
 
 A trace of the sockets and the drawings reproduced the loss and that age on busy cores. In those traces the relay reported a link rate below the stream's and shed frames, or the page discarded late pictures.
-The log of CI has no such trace, but that machine was slow: the simulation took 1.6 times as long as in the next run, and the capacity test measured 2.4 times the CPU time per frame.
+The log of CI has no such trace, but that machine was slow: the simulation, which runs alone, took 1.6 times as long as in the next run.
 
 **Fix.** A worker copies and hashes the pictures, for all browser tests. Chromium no longer preloads the address bar's pages, which took about 2 s of CPU time per start.
 The tests log the mean time of a drawing. The limits, workload and faults are unchanged. For a short time the test ran alone, which was less strict and is undone.
