@@ -452,3 +452,4 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
+- [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)

@@ -3,6 +3,7 @@ import { Buffer } from 'node:buffer';
 import { test } from 'node:test';
 import { TokenRefresher, resolveToken } from '../static/lib/api.js';
 import { LiveSource } from '../static/lib/live-source.js';
+import { encodeMessage } from '../static/lib/protocol.js';
 import { installFakeClock } from './fake-clock.js';
 
 /** Starts a viewer whose token function returns `tokens` in turn, and hangs for an undefined one. It polls for its match. */
@@ -41,4 +42,27 @@ test('a refresh that fails after the token has expired is repeated soon', async 
   const refresher = new TokenRefresher(() => resolveToken(() => results.shift(), 'final'));
   await refresher.refresh();
   await waitUntil(() => refresher.token === 'second', 10_000);
+});
+
+test('a link stays too slow for the duration of a redial', async (t) => {
+  const { advanceTime, waitUntil } = installFakeClock(t);
+  const sockets = [];
+  t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }] }));
+  globalThis.WebSocket = class {
+    constructor() { sockets.push(this); }
+    send() {}
+    close() {}
+  };
+  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final' }, { fetchToken: async () => '' });
+  await waitUntil(() => sockets.length > 0);
+  sockets[0].onopen();
+  for (const message of [{ type: 'Accept' }, { type: 'Delivery', level: 'too_slow' }]) {
+    sockets[0].onmessage({ data: encodeMessage(message).buffer });
+  }
+  assert.equal(source.getStatus().state, 'too_slow');
+  sockets[0].onclose({ code: 1006 });
+  await advanceTime(4000);
+  assert.equal(source.getStatus().state, 'too_slow');
+  await advanceTime(1500);
+  assert.equal(source.getStatus().state, 'reconnecting');
 });

@@ -17,6 +17,8 @@ import { Subscription } from './subscription.js';
 const KEYFRAME_REQUEST_INTERVAL = SECOND;
 /** A failover that is faster than this is not shown to the viewer. */
 const RECONNECTING_DELAY = SECOND;
+/** A link that is too slow also loses its connections. This covers the longest backoff of a dial, and its handshake. */
+const TOO_SLOW_HOLD_TIME = 5 * SECOND;
 
 /** Receives and decodes a live match. It implements Source, and runs until its worker ends. */
 export class LiveSource {
@@ -48,6 +50,8 @@ export class LiveSource {
   /** @type {string | undefined} */
   #matchState;
   #pictureAt = -Infinity;
+  /** When the level was last `too_slow`, unless a connection has had another level since. */
+  #tooSlowAt = -Infinity;
   #startedAt = readClock();
   #nextKeyframeRequestAt = 0;
 
@@ -100,7 +104,9 @@ export class LiveSource {
     if (this.#paused) return 'paused';
     if (this.#waitState === 'not_found') return 'not_found';
     if (this.#subscription.isFull && now - this.#pictureAt > RECONNECTING_DELAY) return 'full';
-    if (this.#subscription.level === 'too_slow') return 'too_slow';
+    if (this.#subscription.level === 'too_slow') this.#tooSlowAt = now;
+    else if (this.#subscription.isConnected) this.#tooSlowAt = -Infinity;
+    if (now - this.#tooSlowAt < TOO_SLOW_HOLD_TIME) return 'too_slow';
     if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
       if (this.#connectionCount > 0) return 'reconnecting';
       return (this.#ticketError || this.#subscription.lastError) && now - this.#startedAt > MAX_PICTURE_GAP ? 'unreachable' : 'connecting';
