@@ -351,6 +351,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA136: removing an unfinished replacement let one lost disk cause a false `data_loss`](wa136-removed-replacement.md)
 - [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
+- [WA147, WA148, HG110: Three regressions of the keys of broadcasts](wa147-broadcast-key-regressions.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

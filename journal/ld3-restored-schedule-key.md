@@ -30,12 +30,12 @@ Records have a new field.
 ## After a rollback of etcd
 
 A key could still be used twice if etcd was rolled back to before the first broadcast's nodes were added, while they were down. Nothing that runs can detect that, so
-a schedule now gets a new key at every start: its own key, `+` and a random part. Origins, relays and live tickets use the part before the `+`, so waiting viewers stay, with unchanged
+a schedule now gets a new key at every start: its own key, `+`, the time and a random part. Origins, relays and live tickets use the part before the `+`, so waiting viewers stay, with unchanged
 clients. That also ends [WA52](wa52-restart-ended-waiting.md). The import and the restore find a schedule's broadcasts by that prefix.
 
 `TestRollbackOfEtcdGrantsNoKeyTwice` was the expected failure, and fails without the fix. `TestChooseStartKey`, `TestBroadcastReplacesItsSchedule`, `TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted` and
 `TestScheduleSharesItsMatchWithOneBroadcast` cover the parts. On real processes, 120 of the first broadcast's 120 saved frames were in no replay before, and none after.
 
-Keys of scheduled matches are 11 characters longer, and heartbeats have a new field. A restore asks each archive node once for each schedule. The `incarnation` of a live
-ticket is now only the start of that in webhooks and replay tickets. The fix takes effect once no live coordinator, origin or relay is of `3c65ee8`. With a relay or an origin
+Keys of scheduled matches are 20 characters longer, and heartbeats have a new field. A restore asks each archive node once for each schedule. The `incarnation` of a live
+ticket is now only the start of that in webhooks and replay tickets. The fix takes effect once no known coordinator, origin or relay is of `3c65ee8`. With a relay or an origin
 of that release, the schedule kept its key, and waiting viewers got 120 of 120 frames.

@@ -77,6 +77,9 @@ type StreamConfig struct {
 	// ColorSpace is zero if the encoder gave none. Decoders then rely on the bitstream, or guess.
 	ColorSpace ColorSpace `json:"color_space,omitzero"`
 	Display    Display    `json:"display,omitzero"`
+	// Broadcast is opaque, and set by origins on the live stream of a scheduled match. It differs
+	// between two starts of one schedule, whose tickets have the same Incarnation.
+	Broadcast string `json:"broadcast,omitempty"`
 }
 
 // ColorSpace says how a picture's samples map to colors. Its strings are those of a

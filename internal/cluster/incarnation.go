@@ -1,8 +1,8 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/rand"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -21,18 +21,28 @@ const randomLength = 10
 // grant a match ID twice, so every table of frames, epochs or tombstones is indexed by key.
 //
 // Its form is ID@CREATED-RANDOM, with the Unix time in milliseconds in base 36. The key
-// of a match in segment format 1 is its ID. A scheduled match adds +RANDOM when it starts.
+// of a match in segment format 1 is its ID. A scheduled match adds +STARTED-RANDOM when it starts.
 type MatchKey string
 
 // NewMatchKey returns a key that no other match has. It does not rely on createdAt for that.
 func NewMatchKey(id string, createdAt time.Time) MatchKey {
-	return MatchKey(fmt.Sprint(id, keySeparator, strconv.FormatInt(max(createdAt.UnixMilli(), 0), 36), "-", rand.Text()[:randomLength]))
+	return MatchKey(FormatKeyPrefix(id) + generateSuffix(createdAt))
+}
+
+func generateSuffix(createdAt time.Time) string {
+	return strconv.FormatInt(max(createdAt.UnixMilli(), 0), 36) + "-" + rand.Text()[:randomLength]
 }
 
 // NewBroadcastKey returns the key under which the schedule with key k starts. It differs for each call,
 // because a rollback of etcd lets one schedule start twice.
-func (k MatchKey) NewBroadcastKey() MatchKey {
-	return MatchKey(k.FormatBroadcastPrefix() + rand.Text()[:randomLength])
+func (k MatchKey) NewBroadcastKey(startedAt time.Time) MatchKey {
+	return MatchKey(k.FormatBroadcastPrefix() + generateSuffix(startedAt))
+}
+
+// BroadcastSuffix returns what NewBroadcastKey has added, or "" for any other key.
+func (k MatchKey) BroadcastSuffix() string {
+	_, suffix, _ := strings.Cut(string(k), broadcastSeparator)
+	return suffix
 }
 
 // FormatBroadcastPrefix returns the start of every key that NewBroadcastKey returns for k.
@@ -58,10 +68,10 @@ func (k MatchKey) Name() string {
 	return name
 }
 
-// CreatedAt returns the zero time for a key of segment format 1.
+// CreatedAt returns the start of a broadcast, and the zero time for a key of segment format 1.
 func (k MatchKey) CreatedAt() time.Time {
 	_, suffix, _ := strings.Cut(string(k), keySeparator)
-	digits, _, _ := strings.Cut(suffix, "-")
+	digits, _, _ := strings.Cut(cmp.Or(k.BroadcastSuffix(), suffix), "-")
 	milliseconds, err := strconv.ParseInt(digits, 36, 64)
 	if err != nil {
 		return time.Time{}

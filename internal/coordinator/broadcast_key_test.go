@@ -3,6 +3,7 @@ package coordinator
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -56,18 +57,19 @@ func TestChooseStartKey(t *testing.T) {
 		doubt    error
 		expected string
 	}{
-		"current relay":            {cluster.RoleRelay, true, current, nil, "broadcast"},
-		"old relay":                {cluster.RoleRelay, true, cluster.Load{}, nil, "schedule"},
-		"old origin":               {cluster.RoleOrigin, true, cluster.Load{}, nil, "schedule"},
-		"old coordinator":          {cluster.RoleCoordinator, true, cluster.Load{}, nil, "schedule"},
-		"old archive node":         {cluster.RoleArchive, true, cluster.Load{}, nil, "broadcast"},
-		"old relay that is down":   {cluster.RoleRelay, false, cluster.Load{}, nil, "broadcast"},
-		"old relay, doubted state": {cluster.RoleRelay, true, cluster.Load{}, errStarting, "unrelated"},
+		"current relay":              {cluster.RoleRelay, true, current, nil, "broadcast"},
+		"old relay":                  {cluster.RoleRelay, true, cluster.Load{}, nil, "schedule"},
+		"old origin":                 {cluster.RoleOrigin, true, cluster.Load{}, nil, "schedule"},
+		"old coordinator":            {cluster.RoleCoordinator, true, cluster.Load{}, nil, "schedule"},
+		"old archive node":           {cluster.RoleArchive, true, cluster.Load{}, nil, "broadcast"},
+		"old relay that is down":     {cluster.RoleRelay, false, cluster.Load{}, nil, "schedule"},
+		"current relay that is down": {cluster.RoleRelay, false, current, nil, "broadcast"},
+		"old relay, doubted state":   {cluster.RoleRelay, true, cluster.Load{}, errStarting, "unrelated"},
 		"origin with waiting viewers": {
 			cluster.RoleOrigin, true, cluster.Load{KnowsBroadcastKeys: true, Matches: []cluster.MatchLoad{{Key: schedule}}}, nil, "broadcast",
 		},
 		"origin with a broadcast": {
-			cluster.RoleOrigin, true, cluster.Load{KnowsBroadcastKeys: true, Matches: []cluster.MatchLoad{{Key: schedule.NewBroadcastKey()}}}, nil, "unrelated",
+			cluster.RoleOrigin, true, cluster.Load{KnowsBroadcastKeys: true, Matches: []cluster.MatchLoad{{Key: schedule.NewBroadcastKey(time.Now())}}}, nil, "unrelated",
 		},
 	} {
 		status := cluster.NodeStatus{Node: cluster.Node{ID: "node", Role: test.role, Live: test.isLive}, Load: test.load}

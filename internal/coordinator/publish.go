@@ -99,7 +99,7 @@ func (t *nodeTable) chooseStartKey(lookup catalog.Lookup) cluster.MatchKey {
 	case lookup.Revision == 0 || t.hasBroadcastOf(key):
 		return ""
 	case t.supportsBroadcastKeys() && lookup.Incarnation != "":
-		return key.NewBroadcastKey()
+		return key.NewBroadcastKey(time.Now())
 	case lookup.Doubt != nil:
 		return "" // the schedule's key may have a first epoch already
 	}

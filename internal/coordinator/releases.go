@@ -42,10 +42,11 @@ func (s *server) checkReleasesForGrant() error {
 	return nil
 }
 
-// supportsBroadcastKeys is false while a live node is known to be of a release that drops waiting viewers when a schedule's key changes.
+// supportsBroadcastKeys is false while a node is known to be of a release that drops waiting viewers when a schedule's key changes.
+// One that is down may return with that release.
 func (t *nodeTable) supportsBroadcastKeys() bool {
 	for _, report := range t.reports {
-		if report.Live && report.ReceivedAt > 0 && report.Role != cluster.RoleArchive && !report.Load.KnowsBroadcastKeys {
+		if report.ReceivedAt > 0 && report.Role != cluster.RoleArchive && !report.Load.KnowsBroadcastKeys {
 			return false
 		}
 	}

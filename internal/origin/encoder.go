@@ -131,6 +131,7 @@ func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
 	}
 	o.replicaSets.updateGrant(&peer.assignment)
 	publish.Config.Epoch = peer.assignment.Epoch
+	publish.Config.Broadcast = "" // a publisher may have copied it from a viewer
 	peer.config, peer.usesBackfill = publish.Config, publish.Backfill
 	return publish, publish.Config.Validate()
 }

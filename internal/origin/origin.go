@@ -120,7 +120,7 @@ func (o *origin) tickMatches(draining bool) (activeCount int) {
 				activeCount++
 			}
 			if relays := state.PollSilentRelays(now); len(relays) > 0 {
-				go o.checkSilentRelays(m, relays)
+				go o.checkSilentRelays(m, m.key.Name(), relays)
 			}
 		})
 	}
@@ -129,12 +129,12 @@ func (o *origin) tickMatches(draining bool) (activeCount int) {
 }
 
 // checkSilentRelays asks a coordinator which of relays have left m. Without an answer their viewers still count.
-func (o *origin) checkSilentRelays(m *match, relays []string) {
+func (o *origin) checkSilentRelays(m *match, id string, relays []string) {
 	ctx, cancel := context.WithTimeout(context.Background(), ingest.RelayCheckInterval)
 	defer cancel()
-	departedRelays, err := o.Membership.FindDepartedRelays(ctx, m.key.Name(), relays)
+	departedRelays, err := o.Membership.FindDepartedRelays(ctx, id, relays)
 	if err != nil {
-		o.Logger.Debug("check of silent relays failed", "match", m.key.Name(), "error", err)
+		o.Logger.Debug("check of silent relays failed", "match", id, "error", err)
 		return
 	}
 	m.withState(func(now time.Duration, state *ingest.Match) { state.HandleDepartedRelays(now, departedRelays) })

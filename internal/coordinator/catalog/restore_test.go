@@ -51,14 +51,14 @@ func TestBroadcastReplacesItsSchedule(t *testing.T) {
 			t.Parallel()
 			f, schedule := newFixture(t, largeQuota), newSchedule("final")
 			addSchedule(t, f, schedule)
-			key := schedule.Key().NewBroadcastKey()
+			key := schedule.Key().NewBroadcastKey(time.Now())
 			f.saveEpoch(key, 1, cluster.ReplicaSet{Archives: holderIDs})
 			f.requireImport("final live")
 			if match := f.findMatch(key); match.Match != "final" || match.Epoch != 1 {
 				t.Errorf("record of %s = %+v, expected epoch 1 of final", key, match)
 			}
 
-			second := schedule.Key().NewBroadcastKey()
+			second := schedule.Key().NewBroadcastKey(time.Now())
 			f.saveEpoch(second, 1, cluster.ReplicaSet{Archives: holderIDs})
 			testenv.RequireNoError(t, f.ImportMatches(t.Context()))
 			if first, other := f.findMatch(key), f.findMatch(second); first.Match != "final" || other.Revision == 0 || !other.IsRenamed() {
@@ -71,7 +71,7 @@ func TestBroadcastReplacesItsSchedule(t *testing.T) {
 func TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted(t *testing.T) {
 	t.Parallel()
 	f, schedule := newFixture(t, largeQuota), newSchedule("final")
-	f.addRecords(holderIDs, record.NewMarker(record.TypeTombstone, schedule.Key().NewBroadcastKey(), protocol.FrameID{}))
+	f.addRecords(holderIDs, record.NewMarker(record.TypeTombstone, schedule.Key().NewBroadcastKey(time.Now()), protocol.FrameID{}))
 	result := testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule}))(t)
 	if expected := (cluster.RestoreResult{DeletedCount: 1}); result != expected {
 		t.Errorf("result = %+v, expected %+v", result, expected)
@@ -83,7 +83,7 @@ func TestRestoreAddsTheScheduledStartToARebuiltRecord(t *testing.T) {
 	t.Parallel()
 	f, startsAt := newFixture(t, largeQuota), time.Unix(2_000_000_000, 0)
 	schedule, started := newSchedule("scheduled"), f.saveMatch("started")
-	broadcast := schedule.Key().NewBroadcastKey()
+	broadcast := schedule.Key().NewBroadcastKey(time.Now())
 	f.saveEpoch(broadcast, 1, cluster.ReplicaSet{Archives: holderIDs})
 	f.requireImport("scheduled live", "started live")
 	backup := []cluster.MatchRecord{schedule, f.findMatch(started).MatchRecord}
@@ -252,4 +252,19 @@ func checkEndIsNotImported(t *testing.T, match store.Match) {
 	match.Assignment, match.State = cluster.Assignment{Match: "final", Incarnation: key, Epoch: 2, ReplicaSet: set}, protocol.MatchLive
 	testenv.Must(f.Store.PutMatch(t.Context(), match))(t)
 	f.requireImport("final live")
+}
+
+func TestRebuildGivesTheIDToTheLatestBroadcast(t *testing.T) {
+	t.Parallel()
+	const broadcastCount = 12
+	f, schedule := newFixture(t, largeQuota), newSchedule("final")
+	var key cluster.MatchKey
+	for index := range broadcastCount {
+		key = schedule.Key().NewBroadcastKey(time.Now().Add(time.Duration(index-broadcastCount) * time.Minute))
+		f.saveEpoch(key, 1, cluster.ReplicaSet{Archives: holderIDs})
+	}
+	testenv.RequireNoError(t, f.ImportMatches(t.Context()))
+	if id := f.findMatch(key).Match; id != "final" {
+		t.Errorf("the latest broadcast has the ID %q, expected final", id)
+	}
 }

@@ -111,7 +111,9 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	}
 	encoder.checks, encoder.sentState = m.checks, m.getOriginState(peer.CheckArchive())
 	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
-	m.stream.SetConfig(publish.Config)
+	liveConfig := publish.Config
+	liveConfig.Broadcast = assignment.Key().BroadcastSuffix()
+	m.stream.SetConfig(liveConfig)
 	m.keyframes.EnforceBudget(publish.Config)
 	if encoder.usesBackfill {
 		peer.Send(new(m.newReceipt(now, encoder)))

@@ -20,24 +20,25 @@ type recorder struct {
 	refusal, voteError error
 	missing            record.Range
 	isFinished         bool
+	config             protocol.StreamConfig
 }
 
-func (*recorder) SetConfig(protocol.StreamConfig)     {}
-func (*recorder) SetState(protocol.SourceState)       {}
-func (*recorder) AnnounceNewest(protocol.FrameID)     {}
-func (*recorder) LastSendTime() time.Duration         { return 0 }
-func (*recorder) CheckArchive() error                 { return nil }
-func (*recorder) IsSavingSlow() bool                  { return false }
-func (*recorder) HasLostPacket() bool                 { return false }
-func (*recorder) StartSaving(uint32)                  {}
-func (*recorder) StopSaving()                         {}
-func (r *recorder) FinishMatch(protocol.End)          { r.isFinished = true }
-func (r *recorder) AbandonFrames(through uint32)      { r.missing.First = through + 1 }
-func (r *recorder) FindMissing() (record.Range, bool) { return r.missing, true }
-func (r *recorder) CheckVotes() error                 { return r.voteError }
-func (r *recorder) Send(message protocol.Message)     { r.sent = append(r.sent, message) }
-func (r *recorder) Refuse(err error)                  { r.refusal = err }
-func (r *recorder) SaveFrame(frame *protocol.Frame)   { r.saved = append(r.saved, frame.Sequence) }
+func (r *recorder) SetConfig(config protocol.StreamConfig) { r.config = config }
+func (*recorder) SetState(protocol.SourceState)            {}
+func (*recorder) AnnounceNewest(protocol.FrameID)          {}
+func (*recorder) LastSendTime() time.Duration              { return 0 }
+func (*recorder) CheckArchive() error                      { return nil }
+func (*recorder) IsSavingSlow() bool                       { return false }
+func (*recorder) HasLostPacket() bool                      { return false }
+func (*recorder) StartSaving(uint32)                       {}
+func (*recorder) StopSaving()                              {}
+func (r *recorder) FinishMatch(protocol.End)               { r.isFinished = true }
+func (r *recorder) AbandonFrames(through uint32)           { r.missing.First = through + 1 }
+func (r *recorder) FindMissing() (record.Range, bool)      { return r.missing, true }
+func (r *recorder) CheckVotes() error                      { return r.voteError }
+func (r *recorder) Send(message protocol.Message)          { r.sent = append(r.sent, message) }
+func (r *recorder) Refuse(err error)                       { r.refusal = err }
+func (r *recorder) SaveFrame(frame *protocol.Frame)        { r.saved = append(r.saved, frame.Sequence) }
 
 func (r *recorder) Append(frame *protocol.Frame) bool {
 	r.appended = append(r.appended, frame.Sequence)
@@ -238,5 +239,14 @@ func TestStandbyRemembersTheViewersOfASilentRelay(t *testing.T) {
 		if isLowered != test.isLowered {
 			t.Errorf("%s: the bitrate was lowered: %v", test.name, isLowered)
 		}
+	}
+}
+
+func TestLiveStreamNamesItsBroadcast(t *testing.T) {
+	r := new(recorder)
+	assignment := cluster.Assignment{Incarnation: "final@1-A+2-B", Epoch: 1}
+	testenv.Must(NewMatch("origin-0", r).Connect(0, r, assignment, &protocol.Publish{}))(t)
+	if r.config.Broadcast != "2-B" {
+		t.Errorf("broadcast = %q, expected 2-B", r.config.Broadcast)
 	}
 }

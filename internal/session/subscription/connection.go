@@ -192,6 +192,9 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 		s.recordAvailablePeer(now)
 	case *protocol.StreamConfig:
 		c.config, s.bitrateKbps = message, message.BitrateKbps
+		if s.config.Timing.IsViewer {
+			s.checkIdentity(&s.broadcast, message.Broadcast)
+		}
 	case *protocol.End:
 		if message.Last.Epoch < s.cursor.Epoch {
 			return protocol.Errorf(protocol.CodeUnavailable, "end of replaced epoch %d", message.Last.Epoch)

@@ -64,6 +64,7 @@ type Session struct {
 	random    *rand.Rand
 
 	match, incarnation, route, token string
+	broadcast                        string // see protocol.StreamConfig
 	cursor                           protocol.Cursor
 	newestKeyframe                   protocol.FrameID
 	linkKbps                         int // of the latest Delivery
@@ -99,12 +100,17 @@ func (s *Session) SetFeedLimit(limit int) { s.feedLimit = limit }
 // SetTicket replaces the candidates. Open connections stay. A ticket for another
 // incarnation of the match ends the session.
 func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
-	if s.incarnation = cmp.Or(s.incarnation, ticket.Incarnation); !s.finished && cmp.Or(ticket.Incarnation, s.incarnation) != s.incarnation {
-		s.finish(protocol.Errorf(protocol.CodeMatchEnded, "the ID %s now names another match", s.match))
-	}
+	s.checkIdentity(&s.incarnation, ticket.Incarnation)
 	s.match, s.route = ticket.Match, ticket.Route
 	s.setCandidates(now, &ticket)
 	s.Tick(now)
+}
+
+// checkIdentity keeps the first value that is not empty in known, and ends the session at any other.
+func (s *Session) checkIdentity(known *string, received string) {
+	if *known = cmp.Or(*known, received); !s.finished && cmp.Or(received, *known) != *known {
+		s.finish(protocol.Errorf(protocol.CodeMatchEnded, "the ID %s now names another match", s.match))
+	}
 }
 
 // SetTicketError reports a ticket request that failed with err and may be repeated. A session

@@ -2,6 +2,7 @@ package streamhost
 
 import (
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
 )
@@ -16,7 +17,7 @@ func (*fakeMatch) Close()                       {}
 
 func TestScheduleSharesItsMatchWithOneBroadcast(t *testing.T) {
 	const schedule = cluster.MatchKey("final@1-A")
-	first, second := schedule.NewBroadcastKey(), schedule.NewBroadcastKey()
+	first, second := schedule.NewBroadcastKey(time.Now()), schedule.NewBroadcastKey(time.Now())
 	for _, keys := range [][]cluster.MatchKey{{schedule, first}, {first, schedule}} {
 		host := Host[*fakeMatch]{
 			entries:     map[cluster.MatchKey]*entry[*fakeMatch]{},

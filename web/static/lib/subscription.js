@@ -49,7 +49,8 @@ export class Subscription {
   #playback = new PlaybackMonitor();
   /** @type {Ticket} */
   #ticket = { match: '', route: '', relays: [] };
-  #incarnation = '';
+  /** The first values of a ticket's `incarnation` and of a StreamConfig's `broadcast`. */
+  #identity = { incarnation: '', broadcast: '' };
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
   /** Of the latest Delivery. */
@@ -91,11 +92,8 @@ export class Subscription {
 
   /** Replaces the candidates. Open connections stay. @param {number} now @param {Ticket} ticket */
   setTicket(now, ticket) {
-    this.#incarnation ||= ticket.incarnation ?? '';
-    if (!this.#finished && ticket.incarnation && ticket.incarnation !== this.#incarnation) {
-      this.#finish(new TuvaloError('match_ended', `the ID ${ticket.match} now names another match`));
-    }
     this.#ticket = ticket;
+    this.#checkIdentity('incarnation', ticket.incarnation);
     this.#failover.dialer.setCandidates(ticket.relays ?? []);
     if (ticket.full && !this.#failover.current) {
       this.isFull = true;
@@ -245,6 +243,8 @@ export class Subscription {
       case 'StreamConfig':
         connection.config = message;
         this.#bitrateKbps = message.bitrate_kbps ?? 0;
+        this.#checkIdentity('broadcast', message.broadcast);
+        if (this.#finished) return;
         break;
       case 'End':
         if (message.last.epoch < this.#cursor.epoch) throw new Error(`end of replaced epoch ${message.last.epoch}`);
@@ -256,6 +256,14 @@ export class Subscription {
     if (!isCurrent) return;
     this.#handler.handleControl(message);
     if (message.type === 'End') this.#receiveEnd(message);
+  }
+
+  /** Ends the session if `value` differs from an earlier one. @param {'incarnation' | 'broadcast'} field */
+  #checkIdentity(field, value = '') {
+    this.#identity[field] ||= value;
+    if (!this.#finished && value && value !== this.#identity[field]) {
+      this.#finish(new TuvaloError('match_ended', `the ID ${this.#ticket?.match} now names another match`));
+    }
   }
 
   /** @param {number} now @param {RelayConnection} connection @param {Message} accept */
