@@ -352,6 +352,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
 - [WA147, WA148, HG110: Three regressions of the keys of broadcasts](wa147-broadcast-key-regressions.md)
+- [WA149: VP8 from a canvas showed translucent pixels at full intensity](wa149-vp8-translucent-pixels.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
@@ -451,6 +452,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
 - [HG108: A public certificate without its issuer replaced the valid one](hg108-chain-without-its-issuer.md)
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
+- [HG111: Webhooks stayed on a dead HTTP/2 connection](hg111-webhooks-on-dead-connection.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)

@@ -4,7 +4,8 @@
 
 **Cause.** The client chose among URLs, and `net.Dialer` tries a name's next address only if TCP fails. The kernel of a paused process still accepts connections.
 
-**Fix.** After a TLS handshake has timed out, the request goes to another address of the name, and to at most three in all.
+**Fix.** After a TLS handshake has timed out, the request goes to another address of the name, and to at most three in all. A second tester showed that the
+first version also sent a redirect to another host to that address. The address now applies to its own name only, and the test follows such a redirect.
 
 **Test.** `TestSendToAnyLeavesAPausedAddressOfAName` failed before the fix.
 

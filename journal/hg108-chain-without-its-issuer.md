@@ -6,6 +6,7 @@ zeroed after the leaf, had the previous issuer's intermediate, or had a wrong bi
 **Cause.** The fix of [HG66](hg66-invalid-public-certificate.md) checked syntax and dates only.
 
 **Fix.** On a reload, a certificate of the chain must have signed the leaf. A leaf alone is refused if the previous file had an intermediate.
+A second tester damaged a chain after its first intermediate, so the signatures along the chain count too, and a zero byte is refused.
 
 **Test.** New cases of `TestInvalidPublicCertificateKeepsThePreviousOne` failed before the fix. Its valid chain had joined a leaf to another cluster's authority, and now has the leaf's own.
 

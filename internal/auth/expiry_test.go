@@ -53,9 +53,17 @@ func TestInvalidPublicCertificateKeepsThePreviousOne(t *testing.T) {
 			t.Error("a chain whose first two certificates are valid was not reloaded")
 		}
 
-		leaf, intermediate := createChainWithIntermediate(t)
-		if !isReloaded(slices.Concat(leaf, intermediate)) || isReloaded(leaf) || isReloaded(slices.Concat(leaf, make([]byte, len(intermediate)))) {
-			t.Error("expected only the chain with its intermediate certificate to be reloaded")
+		leaf, issuer, upperIssuer := createChainWithIntermediates(t)
+		block, _ := pem.Decode(issuer)
+		block.Bytes[len(block.Bytes)-1] ^= 1
+		for name, content := range map[string][]byte{
+			"cut after the leaf": leaf, "zeroed after the leaf": slices.Concat(leaf, make([]byte, len(issuer))),
+			"zeroed after the issuer":             slices.Concat(leaf, issuer, make([]byte, len(upperIssuer))),
+			"wrong bit in the issuer's signature": slices.Concat(leaf, pem.EncodeToMemory(block), upperIssuer),
+		} {
+			if !isReloaded(slices.Concat(leaf, upperIssuer, issuer)) || !isReloaded(slices.Concat(leaf, issuer, upperIssuer)) || isReloaded(content) {
+				t.Errorf("%s: expected only the complete chains before it to be reloaded", name)
+			}
 		}
 	})
 }
@@ -74,12 +82,12 @@ func TestCertificateExpiryIncludesTheAuthority(t *testing.T) {
 	})
 }
 
-// createChainWithIntermediate returns PEM text. leaf includes the private key.
-func createChainWithIntermediate(t *testing.T) (leaf, intermediate []byte) {
+// createChainWithIntermediates returns PEM text. leaf includes the private key.
+func createChainWithIntermediates(t *testing.T) (leaf, lower, upper []byte) {
 	var issuer *x509.Certificate
 	var issuerKey ed25519.PrivateKey
 	var blocks [][]byte
-	for _, name := range []string{"root", "intermediate", "leaf"} {
+	for _, name := range []string{"root", "upper", "lower", "leaf"} {
 		key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", name))
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: name}, NotAfter: time.Now().Add(time.Hour), BasicConstraintsValid: true, IsCA: name != "leaf",
@@ -92,5 +100,5 @@ func createChainWithIntermediate(t *testing.T) (leaf, intermediate []byte) {
 		issuer, issuerKey = template, key
 	}
 	keyBlock := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testenv.Must(x509.MarshalPKCS8PrivateKey(issuerKey))(t)})
-	return slices.Concat(keyBlock, blocks[2]), blocks[1]
+	return slices.Concat(keyBlock, blocks[3]), blocks[2], blocks[1]
 }

@@ -133,14 +133,29 @@ func (s *Security) parseRenewedKeyPair(contents [][]byte) (*tls.Certificate, err
 		return nil, fmt.Errorf("the certificate and its issuer are valid only from %v to %v", start, end)
 	}
 	issuers, previousIssuers := listIssuers(certificate), listIssuers(*s.publicCertificate.value.Load())
-	hasSignedLeaf := func(issuer *x509.Certificate) bool { return certificate.Leaf.CheckSignatureFrom(issuer) == nil }
 	switch {
-	case len(issuers) > 0 && !slices.ContainsFunc(issuers, hasSignedLeaf):
-		return nil, errors.New("no certificate of the chain has signed the first one")
+	case bytes.ContainsRune(contents[0], 0):
+		return nil, errors.New("the file has a zero byte, as after a crash during its copy")
+	case len(issuers) > 0 && !isSignedBy(certificate.Leaf, issuers):
+		return nil, errors.New("a certificate of the chain has another issuer or a wrong signature")
 	case len(issuers) == 0 && len(previousIssuers) > 0 && !bytes.Equal(previousIssuers[0].RawIssuer, previousIssuers[0].RawSubject):
 		return nil, errors.New("the file has no intermediate certificate, unlike the previous one; if it needs none, restart the node")
 	}
 	return certificate, nil
+}
+
+// isSignedBy reports whether one of issuers has signed certificate, and the same holds for that one if the others name its issuer.
+func isSignedBy(certificate *x509.Certificate, issuers []*x509.Certificate) bool {
+	for index, issuer := range issuers {
+		if certificate.CheckSignatureFrom(issuer) != nil {
+			continue
+		}
+		others := slices.Delete(slices.Clone(issuers), index, index+1)
+		isNamed := func(other *x509.Certificate) bool { return bytes.Equal(other.RawSubject, issuer.RawIssuer) }
+		// Clients check no signature of a root, which may use SHA-1.
+		return bytes.Equal(issuer.RawSubject, issuer.RawIssuer) || !slices.ContainsFunc(others, isNamed) || isSignedBy(issuer, others)
+	}
+	return false
 }
 
 // listIssuers returns the certificates after the leaf of a chain from parseKeyPair.

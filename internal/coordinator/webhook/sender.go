@@ -50,7 +50,7 @@ func NewSender(config Config) (*Sender, error) {
 	if parsed, err := url.Parse(config.URL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, errors.New("--webhook-url must be an http or https URL")
 	}
-	sender := &Sender{url: config.URL}
+	sender := &Sender{url: config.URL, client: http.Client{Transport: newTransport()}}
 	sender.client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	for _, path := range config.SecretFiles {
 		content, err := auth.ReadTextFile(path)
@@ -65,6 +65,13 @@ func NewSender(config Config) (*Sender, error) {
 		sender.signers = append(sender.signers, signer)
 	}
 	return sender, nil
+}
+
+// newTransport pings a silent HTTP/2 connection, because a request's timeout closes only its stream.
+func newTransport() *http.Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: attemptTimeout / 2, PingTimeout: attemptTimeout}
+	return transport
 }
 
 // Send makes one attempt, and returns nil for a 2xx response.

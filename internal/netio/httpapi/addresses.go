@@ -15,13 +15,16 @@ import (
 // maxAddressAttempts is how many addresses of one name may time out in their TLS handshake.
 const maxAddressAttempts = 3
 
-// addressKey is the context key of the IP address that replaces the host of a request's new connection.
+// selectedAddress is the IP address that replaces the name in a request's new connections to hostPort, but not after a redirect to another.
+type selectedAddress struct{ hostPort, ip string }
+
+// addressKey is the context key of a selectedAddress.
 type addressKey struct{}
 
 func dialNode(ctx context.Context, network, address string) (net.Conn, error) {
-	if host, isSelected := ctx.Value(addressKey{}).(string); isSelected {
+	if selected, _ := ctx.Value(addressKey{}).(selectedAddress); selected.hostPort == address {
 		_, port, _ := net.SplitHostPort(address) // net/http always adds one
-		address = net.JoinHostPort(host, port)
+		address = net.JoinHostPort(selected.ip, port)
 	}
 	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
 }
@@ -29,6 +32,7 @@ func dialNode(ctx context.Context, network, address string) (net.Conn, error) {
 // addressTrace observes the connections of one request to one name.
 type addressTrace struct {
 	mutex          sync.Mutex
+	hostPort       string // of the latest request, which a redirect changes
 	resolved       []net.IPAddr
 	dialed         []string
 	handshakeError error
@@ -41,6 +45,7 @@ func (a *addressTrace) attachToContext(ctx context.Context) context.Context {
 		action()
 	}
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn: func(hostPort string) { withLock(func() { a.hostPort = hostPort }) },
 		DNSDone: func(info httptrace.DNSDoneInfo) { withLock(func() { a.resolved = info.Addrs }) },
 		ConnectStart: func(_, address string) {
 			host, _, _ := net.SplitHostPort(address) // the dialer has joined them
@@ -56,17 +61,17 @@ func (a *addressTrace) getHandshakeError() error {
 	return a.handshakeError
 }
 
-// selectNextAddress returns an address that has not been dialed if the latest handshake has timed out, and otherwise "".
-func (a *addressTrace) selectNextAddress() string {
+// selectNextAddress returns an address that has not been dialed if the latest handshake has timed out, and otherwise zero.
+func (a *addressTrace) selectNextAddress() selectedAddress {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if timeout, isNetError := errors.AsType[net.Error](a.handshakeError); !isNetError || !timeout.Timeout() {
-		return ""
+		return selectedAddress{}
 	}
 	for _, address := range a.resolved {
 		if !slices.Contains(a.dialed, address.String()) {
-			return address.String()
+			return selectedAddress{a.hostPort, address.String()}
 		}
 	}
-	return ""
+	return selectedAddress{}
 }

@@ -30,7 +30,10 @@ func TestSendToAnyLeavesAPausedAddressOfAName(t *testing.T) {
 	paused := testenv.Must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer paused.Close()
 	_, port, _ := net.SplitHostPort(paused.Addr().String())
-	healthy := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	// A redirect to another host must not go to the address that was selected for the first.
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	defer target.Close()
+	healthy := httptest.NewUnstartedServer(http.RedirectHandler(target.URL, http.StatusTemporaryRedirect))
 	testenv.RequireNoError(t, healthy.Listener.Close())
 	healthy.Listener = testenv.Must(net.Listen("tcp", "127.0.0.2:"+port))(t)
 	healthy.StartTLS()

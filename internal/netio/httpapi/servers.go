@@ -177,7 +177,7 @@ func (l *ServerList) runAttempt(ctx, undecided context.Context, r *Request, inde
 	response, err := r.send(ctx, undecided, l.URLs[index])
 	for count := 1; IsConnectionError(err) && count < maxAddressAttempts && undecided.Err() == nil; count++ {
 		address := trace.selectNextAddress()
-		if address == "" {
+		if address.ip == "" {
 			break
 		}
 		response, err = r.send(context.WithValue(ctx, addressKey{}, address), undecided, l.URLs[index])

@@ -6,20 +6,21 @@
 export const BT601_COLOR_SPACE = { primaries: 'bt709', transfer: 'iec61966-2-1', matrix: 'smpte170m', full_range: false };
 
 /**
- * Returns the pixel at `index` with 10 bits per channel, so that four can be added. All weights of
+ * Returns the pixel at `index` over black, with 10 bits per channel, so that four can be added. All weights of
  * this file have 16 fractional bits, and each offset includes 0.5 for rounding.
  * @param {DataView} pixels @param {Uint8Array} planes @param {number} index
  */
 function storeLuma(pixels, planes, index) {
   const pixel = pixels.getInt32(4 * index, true);
-  const red = pixel & 255;
-  const green = (pixel >> 8) & 255;
-  const blue = (pixel >> 16) & 255;
+  const opacity = 257 * (pixel >>> 24);
+  const red = ((pixel & 255) * opacity + (1 << 15)) >> 16;
+  const green = (((pixel >> 8) & 255) * opacity + (1 << 15)) >> 16;
+  const blue = (((pixel >> 16) & 255) * opacity + (1 << 15)) >> 16;
   planes[index] = (16829 * red + 33039 * green + 6416 * blue + (33 << 15)) >> 16;
   return red | (green << 10) | (blue << 20);
 }
 
-/** Returns `image` as limited-range BT.601 in I420. Alpha is ignored. @param {ImageData} image @param {number} timestamp */
+/** Returns `image` as limited-range BT.601 in I420. @param {ImageData} image @param {number} timestamp */
 export function convertToBT601({ data, width, height }, timestamp) {
   const lumaSize = width * height;
   const chromaSize = Math.ceil(width / 2) * Math.ceil(height / 2);
