@@ -94,9 +94,10 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 	p.session = publication.New(publication.Config{Grant: p.grant, Stream: options.Config, Token: token, Seed: rand.Uint64()}, p.driver, p.handler)
 	p.driver.Start(p.session)
 	context.AfterFunc(p.lifetime, p.driver.Stop)
+	var timeout growingTimeout
 	go p.handler.refresher.run(p.lifetime, token, func(bool) string {
-		ctx, cancel := context.WithTimeout(p.lifetime, renewalTimeout)
-		defer cancel()
+		ctx, finish := timeout.startCall(p.lifetime)
+		defer finish()
 		fresh, err := c.getToken(ctx, match)
 		if err == nil {
 			p.driver.Do(func(time.Duration) { p.session.SetToken(fresh) })
@@ -130,6 +131,7 @@ func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol
 
 // serveLookups answers the session's requests for its origins' addresses. The session repeats one that fails.
 func (p *Publisher) serveLookups(c *Client) {
+	var timeout growingTimeout
 	for {
 		select {
 		case <-p.lifetime.Done():
@@ -137,11 +139,11 @@ func (p *Publisher) serveLookups(c *Client) {
 		case <-p.handler.lookups:
 		}
 		var list protocol.OriginList
-		ctx, cancel := context.WithTimeout(p.lifetime, 2*renewalTimeout) // for the token and then the request
+		ctx, finish := timeout.startCall(p.lifetime)
 		if err := c.Call(ctx, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list); err == nil {
 			p.driver.Do(func(now time.Duration) { p.session.SetOrigins(now, list) })
 		}
-		cancel()
+		finish()
 	}
 }
 

@@ -14,8 +14,9 @@ const (
 	minRefreshInterval = time.Second
 	maxRefreshInterval = 10 * time.Minute
 	// A viewer waits renewalWaitTimeout for a new token. A session cancels its own calls of the token source after renewalTimeout.
-	renewalWaitTimeout = 250 * time.Millisecond
-	renewalTimeout     = 10 * time.Second
+	renewalWaitTimeout  = 250 * time.Millisecond
+	renewalTimeout      = 10 * time.Second
+	maxTimeoutDoublings = 3
 )
 
 // StaticToken returns a TokenSource that always supplies token. Failover stops
@@ -33,6 +34,21 @@ func (c *Client) getToken(ctx context.Context, match string) (string, error) {
 		return "", fmt.Errorf("get token for match %q: %w", match, err)
 	}
 	return token, nil
+}
+
+// growingTimeout ends a hung call of the token source, and doubles when it expires, so that a slow source still works.
+// It allows one call at a time.
+type growingTimeout struct{ expiryCount int }
+
+// startCall returns the context of a call, and the function that must follow it.
+func (g *growingTimeout) startCall(ctx context.Context) (_ context.Context, finish func()) {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout<<min(g.expiryCount, maxTimeoutDoublings))
+	return ctx, func() {
+		if ctx.Err() != nil {
+			g.expiryCount++
+		}
+		cancel()
+	}
 }
 
 func isTokenError(err error) bool {

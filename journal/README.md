@@ -353,6 +353,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
 - [WA147, WA148, HG110: Three regressions of the keys of broadcasts](wa147-broadcast-key-regressions.md)
 - [WA149: VP8 from a canvas showed translucent pixels at full intensity](wa149-vp8-translucent-pixels.md)
+- [WA159: A slow live pipe whose clock stopped was recorded too short](wa159-slow-pipe-in-batches.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

@@ -4,10 +4,10 @@
 
 **Cause.** The renewal and the lookup of origins each called the token source on their only goroutine, without a timeout.
 
-**Fix.** A renewal has the viewer's timeout of 10 s, and a lookup has 20 s. The browser had a timeout already.
+**Fix.** A renewal and a lookup have the viewer's timeout of 10 s. A second tester showed that a source that takes 11 s then never renewed, so each expiry doubles the timeout, also for viewers. The browser had a timeout already.
 
-**Test.** `TestPublisherLimitsItsOwnCallsOfTheTokenSource` failed before the fix, for both calls.
+**Test.** `TestPublisherLimitsItsOwnCallsOfTheTokenSource` failed before the fix, for both calls. `TestRenewalTimeoutGrowsUntilASlowTokenSourceFits` fails without the doubling.
 
-**Rerun.** The tester's script passes on real processes.
+**Rerun.** Both testers' scripts pass on real processes.
 
-**Cost.** A token source that always takes over 10 s renews nothing.
+**Cost.** A token source that always takes over 80 s renews nothing.

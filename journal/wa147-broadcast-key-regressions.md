@@ -10,6 +10,6 @@
 
 The tester also read that `checkSilentRelays` used the key without its mutex. It now gets the ID as an argument.
 
-**Rerun.** RERUN
+**Rerun.** The tester's three scripts pass on real processes, the last with a coordinator and with a relay.
 
 **Limits.** A client of `3c65ee8` ignores the new field, as it ignored a reused key. A coordinator does not know the release of a node that has been down since before its own start.

@@ -165,7 +165,7 @@ func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) t
 	case frame.IsHidden: // encoders give it the timestamp of a neighbor
 		return r.timeline.advance(0)
 	case r.FrameRate == 0 && packet.HasTimestamp:
-		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase, r.filter.arrivalInterval.Seconds())
+		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase, r.filter.arrivalInterval.Seconds(), r.filter.totalWait.Seconds())
 	}
 	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
 }

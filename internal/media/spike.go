@@ -21,10 +21,15 @@ type spikeFilter struct {
 	previousWait time.Duration
 	// arrivalInterval is the shorter of the two.
 	arrivalInterval time.Duration
+	// totalWait is the sum of all waits after the first packet.
+	totalWait time.Duration
 }
 
 func (f *spikeFilter) addPacket(packet container.Packet) error {
 	wait := time.Since(f.readStart)
+	if !f.readStart.IsZero() {
+		f.totalWait += wait
+	}
 	silence := wait + f.previousWait
 	f.previousWait, f.arrivalInterval = wait, min(wait, f.previousWait)
 	defer func() { f.readStart = time.Now() }()

@@ -46,6 +46,8 @@ type timeline struct {
 	latest    time.Duration
 	// isLive is true once slow frames have arrived as slowly as their timestamps say.
 	isLive bool
+	// arrivalOffset is the real time minus the output at the latest regular step.
+	arrivalOffset float64
 	// isDiscontinuous is true if the latest frame has changed offset.
 	isDiscontinuous bool
 
@@ -159,8 +161,8 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frame
 
 // mapTimestamp keeps each plausible step of the input, and replaces any other with the expected one.
 // Some muxers mark every segment as a new timeBase, so a step of one frame is plausible there too.
-// arrivalSeconds is the real time between the latest frames, which is about 0 in a burst or a file.
-func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSeconds float64) time.Duration {
+// arrivalSeconds is the real time between the latest frames, which is about 0 in a burst or a file. waitedSeconds is all waiting for the input so far.
+func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSeconds, waitedSeconds float64) time.Duration {
 	slowInterval := t.rate.getSlowInterval()
 	wasMapped, maxStep := t.isMapped, float64(maxFrameGapSeconds)
 	if timeBase != t.timeBase {
@@ -188,7 +190,11 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSecon
 	// A slow input may have been a still picture, so only repeats that arrive slowly get its interval.
 	minSpacing := min(slowInterval, arrivalSeconds)
 	spacing := max(cmp.Or(t.bursts.getSpacing(), t.interval), minSpacing)
-	if slowInterval > 0 && t.isLive { // its clock would stop in real time, so repeats that arrive at once are a burst
+	if isRegular {
+		t.arrivalOffset = waitedSeconds - t.seconds - max(step, 0)
+	}
+	if slowInterval > 0 && t.isLive { // its clock would stop in real time, so repeats are a burst unless they have fallen behind that
+		minSpacing = max(minSpacing, min(slowInterval, waitedSeconds-t.arrivalOffset-t.seconds-slowInterval))
 		spacing = max(minSpacing, 1.0/protocol.MaxFrameRate)
 	}
 	t.isLive = t.isLive || inputStep > maxFrameIntervalSeconds && arrivalSeconds > inputStep/2

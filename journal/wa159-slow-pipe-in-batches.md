@@ -1,0 +1,14 @@
+# WA159: A slow live pipe whose clock stopped was recorded too short
+
+**Found by** an independent model tester, on the fix of WA96. At under 10 frames/s, the timestamps stopped for 8 s while frames arrived two or more at a time. 24 s were recorded as 16 s, and before that fix as 16 to 22 s.
+
+**Cause.** Repeats of a live input got only the shorter of two waits, which is 0 for every frame of a batch.
+
+**Fix.** They get the input's frame interval while they are more than that interval behind the real time since the timestamps last advanced.
+
+**Test.** `TestStoppedClockKeepsTheDurationOfASlowLiveInputThatArrivesInBatches` failed before the fix.
+
+**Rerun.** On real processes, 24 s are now recorded as 20 to 24 s, depending on the size of the batches.
+
+**What remains.** The frames of the first batch look like a burst, so the recording is short by about one batch. ffmpeg's Matroska has batches of seconds, and gives 15.5 s at 2 frames/s, as before
+the fix of WA96. Telling that batch from a burst needs the next one, for which live frames cannot wait. `TestKnownBugWA159LargeBatchShortensASlowLiveInput` is expected to fail.
