@@ -6,12 +6,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc/test/bufconn"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -44,23 +47,38 @@ func TestRefusedTicketRequestReachesFewServersAndMovesOn(t *testing.T) {
 	}
 }
 
+// It uses virtual time, because net/http replaces a connection whose writing goroutine is not scheduled for 50 ms.
 func TestConcurrentRefusedTicketRequestsShareFewConnections(t *testing.T) {
-	var mutex sync.Mutex
-	addresses := map[string]bool{}
-	c := newTestClient(t, func(w http.ResponseWriter, request *http.Request) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		addresses[request.RemoteAddr] = true
-		refuseWith(protocol.CodeOverloaded)(w, request)
+	// The race detector can crash if the timers of one synctest bubble run on several threads (golang/go#78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		listener := bufconn.Listen(1 << 16)
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			time.Sleep(time.Millisecond) // until every request has begun
+			refuseWith(protocol.CodeOverloaded)(w, request)
+		})}
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		c := testenv.Must(New(Options{Coordinators: []string{"http://relay"}}))(t)
+		defer c.Close()
+		var connectionCount atomic.Int32
+		c.ticketClient.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			connectionCount.Add(1)
+			return listener.DialContext(ctx)
+		}
+		var group sync.WaitGroup
+		for range 500 {
+			group.Go(func() {
+				if _, err := c.GetTicket(t.Context(), "final"); err == nil || protocol.AsError(err).Code != protocol.CodeOverloaded {
+					t.Errorf("error = %v, expected the server's refusal", err)
+				}
+			})
+		}
+		group.Wait()
+		if count := connectionCount.Load(); count > maxTicketConnections {
+			t.Errorf("%d connections, expected at most %d", count, maxTicketConnections)
+		}
 	})
-	var group sync.WaitGroup
-	for range 500 {
-		group.Go(func() { _, _ = c.GetTicket(t.Context(), "final") })
-	}
-	group.Wait()
-	if len(addresses) > maxTicketConnections {
-		t.Errorf("%d connections, expected at most %d", len(addresses), maxTicketConnections)
-	}
 }
 
 func TestResetHandshakeEndsATicketRequest(t *testing.T) {
