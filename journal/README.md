@@ -445,6 +445,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [T17: two tests failed on busy cores although the coordinators were right](t17-coordinator-tests-on-busy-cores.md)
 - [T18: two archive tests closed their writer before the third node had connected](t18-writer-closes-before-the-third-node.md)
+- [T19: a test counted too many connections on busy cores](t19-connections-of-refused-requests.md)
 - [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
 - [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
 - [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
@@ -453,6 +454,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
 - [HG108: A public certificate without its issuer replaced the valid one](hg108-chain-without-its-issuer.md)
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
+- [HG112 (open): without credentials, a browser's CORS request for a recording fails](hg112-redirected-cors-request.md)
 - [HG111: Webhooks stayed on a dead HTTP/2 connection](hg111-webhooks-on-dead-connection.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)

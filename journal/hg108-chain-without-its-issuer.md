@@ -13,3 +13,7 @@ A second tester damaged a chain after its first intermediate, so the signatures 
 **Rerun.** The tester's script and its control pass on real processes.
 
 **Cost.** A change to an authority without intermediates needs a restart, or the root in the file.
+
+**What remains.** A chain is still loaded if it is cut exactly after one of several intermediates, or has a wrong bit in the signature of its last certificate.
+The node lacks its clients' roots, and such a cut equals an authority's deliberate removal of a cross-signed certificate.
+`TestKnownBugHG108ChainWithADamagedEndReplacesTheValidOne` shows both as an expected failure.
