@@ -10,5 +10,5 @@
 
 **Rerun.** On real processes, 24 s are now recorded as 20 to 24 s, depending on the size of the batches.
 
-**What remains.** The frames of the first batch look like a burst, so the recording is short by about one batch. ffmpeg's Matroska has batches of seconds, and gives 15.5 s at 2 frames/s, as before
-the fix of WA96. Telling that batch from a burst needs the next one, for which live frames cannot wait. `TestKnownBugWA159LargeBatchShortensASlowLiveInput` is expected to fail.
+**What remains.** If the stop begins within a batch, the recording is short by up to that batch. ffmpeg's Matroska always has batches of seconds, and gives 15.5 s at 2 frames/s, as before
+the fix of WA96. Counting all real time instead of only the waits for the input changed neither result. `TestKnownBugWA159LargeBatchShortensASlowLiveInput` is expected to fail.

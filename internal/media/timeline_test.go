@@ -274,14 +274,15 @@ func TestStoppedClockKeepsTheDurationOfAnInputWithBursts(t *testing.T) {
 	}
 }
 
-// recordBatchesWithAStop returns the duration of a live input of 24 s, whose frames arrive in batches while its clock stops from 8 s to 16 s.
-func recordBatchesWithAStop(t *testing.T, frameRate, batchSize int) time.Duration {
+// recordBatchesWithAStop returns the duration of a live input of 24 s, whose clock stops from 8 s to 16 s.
+// Its frames arrive in batches from batchStart until then.
+func recordBatchesWithAStop(t *testing.T, frameRate, batchSize int, batchStart time.Duration) time.Duration {
 	const stopStart, stopEnd = 8 * time.Second, 16 * time.Second
 	var input, arrivalTimes []time.Duration
 	for index := 1; index <= 24*frameRate; index++ {
 		captureTime := time.Duration(index) * time.Second / time.Duration(frameRate)
 		input = append(input, max(min(captureTime, stopStart), captureTime-(stopEnd-stopStart)))
-		if stopStart < captureTime && captureTime < stopEnd {
+		if batchStart < captureTime && captureTime < stopEnd {
 			captureTime += time.Duration(batchSize-1-index%batchSize) * time.Second / time.Duration(frameRate)
 		}
 		arrivalTimes = append(arrivalTimes, captureTime)
@@ -292,7 +293,7 @@ func recordBatchesWithAStop(t *testing.T, frameRate, batchSize int) time.Duratio
 func TestStoppedClockKeepsTheDurationOfASlowLiveInputThatArrivesInBatches(t *testing.T) {
 	for _, frameRate := range []int{2, 5, 8} {
 		for _, batchSize := range []int{2, 3} {
-			if duration := recordBatchesWithAStop(t, frameRate, batchSize); (duration - 24*time.Second).Abs() > 2*time.Second {
+			if duration := recordBatchesWithAStop(t, frameRate, batchSize, 8*time.Second); (duration - 24*time.Second).Abs() > 2*time.Second {
 				t.Errorf("%d fps in batches of %d: 24s were recorded as %v", frameRate, batchSize, duration)
 			}
 		}
