@@ -6,7 +6,7 @@
 On two cores under the race detector, its twelve requests took 0.7 to 5.0 s. Only the runs of more than 4 s had a second grant.
 
 The test now requires that no epoch is granted twice, and that each further epoch follows at least 2 s later per epoch. If the requests finish within 2 s, that is the earlier assertion.
-It also repeats a request that gets `unavailable`, because all twelve did in one run that briefly lost its quorum.
+It also repeats a request that gets `unavailable`, because all twelve did in one run that briefly lost its quorum. Each such request may have committed one epoch.
 
 **Setup of a keep.** `TestKeepOverridesChangesThatItsRecordLacks` failed once, when a request that prepares its archive nodes exceeded `ResponseTimeout`.
 That request is idempotent, and the test now repeats it. Its assertion is unchanged.

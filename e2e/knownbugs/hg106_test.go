@@ -4,11 +4,12 @@ package knownbugs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -30,13 +31,16 @@ const requestTicket = () => client.fetchJSON('POST', '/v1/matches/final/watch', 
 await fetch('/outcomes?' + [await requestTicket(), await requestTicket()].join());
 </script>`
 
-// Chromium resolves watch.localhost to both loopback addresses. The first that gets a request never answers, like a paused relay.
+// The name watch.test has two addresses. The first that gets a request never answers, like a paused relay.
 func TestKnownBugHG106BrowserKeepsDialingAPausedAddressOfAName(t *testing.T) {
 	t.Parallel()
 	RunIsolated(t, func() {
 		const port = "8080" // of the test's own network namespace
+		hostsPath := filepath.Join(t.TempDir(), "hosts")
+		testenv.RequireNoError(t, os.WriteFile(hostsPath, []byte("127.0.0.1 localhost watch.test\n127.0.0.2 watch.test\n"), 0o644))
+		testenv.RequireNoError(t, syscall.Mount(hostsPath, "/etc/hosts", "", syscall.MS_BIND, "")) // in the test's own mount namespace
 		var pausedAddress atomic.Value
-		for _, address := range []string{"[::1]:" + port, "127.0.0.1:" + port} {
+		for _, address := range []string{"127.0.0.1:" + port, "127.0.0.2:" + port} {
 			relay := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 				if pausedAddress.CompareAndSwap(nil, address); pausedAddress.Load() == address {
 					<-request.Context().Done()
@@ -45,19 +49,14 @@ func TestKnownBugHG106BrowserKeepsDialingAPausedAddressOfAName(t *testing.T) {
 				w.Header().Set("Access-Control-Allow-Origin", "*")
 				_, _ = fmt.Fprint(w, "{}")
 			})}
-			listener, err := net.Listen("tcp", address)
-			if errors.Is(err, syscall.EAFNOSUPPORT) || errors.Is(err, syscall.EADDRNOTAVAIL) {
-				t.Logf("HG106: without IPv6 the name has one address, so the symptom cannot occur: %v", err)
-				return
-			}
-			testenv.RequireNoError(t, err)
+			listener := testenv.Must(net.Listen("tcp", address))(t)
 			go func() { _ = relay.Serve(listener) }()
 			defer relay.Close()
 		}
 		outcomes, mux := make(chan string, 1), http.NewServeMux()
 		mux.Handle("/lib/", http.FileServer(http.Dir("../../web/static")))
 		mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
-			_, _ = fmt.Fprintf(w, sharedNamePage, "http://watch.localhost:"+port)
+			_, _ = fmt.Fprintf(w, sharedNamePage, "http://watch.test:"+port)
 		})
 		mux.HandleFunc("/outcomes", func(_ http.ResponseWriter, request *http.Request) { outcomes <- request.URL.RawQuery })
 		site := httptest.NewServer(mux)
@@ -66,6 +65,7 @@ func TestKnownBugHG106BrowserKeepsDialingAPausedAddressOfAName(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		ctx, cancelBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.DisableGPU,
+			chromedp.Flag("disable-features", "AsyncDns"), // that resolver reads only the first address of a name
 			chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.WSURLReadTimeout(testcluster.Timeout))...)
 		defer cancelBrowser()
 		ctx, cancelTab := chromedp.NewContext(ctx)

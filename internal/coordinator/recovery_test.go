@@ -170,16 +170,28 @@ func TestConcurrentEncodersGetOneGrant(t *testing.T) {
 	for index := range f.coordinators {
 		f.waitForQuorum(index, true)
 	}
-	var grantCount atomic.Uint32
+	var grantCount, failureCount atomic.Uint32
+	var grantedEpochs sync.Map
 	var group sync.WaitGroup
 	startedAt := time.Now()
 	for index := range 12 {
 		group.Go(func() {
-			reply, err := fetchReply[protocol.Grant](f, index%3, http.MethodPost, "/v1/matches/a/publish")
-			if err != nil {
+			var reply protocol.Grant
+			testenv.WaitUntil(t, testTimeout, func() error {
+				err := f.callAPI(index%3, http.MethodPost, "/v1/matches/a/publish", &reply)
+				if err == nil || isEncoderActive(err) {
+					return nil
+				}
+				failureCount.Add(1) // its grant may have been committed
+				return err
+			})
+			if reply.Epoch == 0 {
 				return
 			}
 			grantCount.Add(1)
+			if _, isDuplicate := grantedEpochs.LoadOrStore(reply.Epoch, true); isDuplicate {
+				t.Errorf("epoch %d was granted twice", reply.Epoch)
+			}
 			// No encoder connects, so each grant excludes the others only for ConnectGrace.
 			if elapsed := time.Since(startedAt); elapsed < time.Duration(reply.Epoch-1)*grant.ConnectGrace {
 				t.Errorf("epoch %d was granted within %v", reply.Epoch, elapsed)
@@ -187,5 +199,7 @@ func TestConcurrentEncodersGetOneGrant(t *testing.T) {
 		})
 	}
 	group.Wait()
-	requireEqual(t, "grant count", grantCount.Load(), f.getRecord(2, "a").Epoch)
+	if epoch := f.getRecord(2, "a").Epoch; epoch < grantCount.Load() || epoch > grantCount.Load()+failureCount.Load() {
+		t.Errorf("the epoch is %d after %d grants and %d requests without a result", epoch, grantCount.Load(), failureCount.Load())
+	}
 }
