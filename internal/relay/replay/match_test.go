@@ -35,3 +35,17 @@ func TestPausedCoordinatorsDelayOnlyTheStartOfALookup(t *testing.T) {
 		answers <- match
 	})
 }
+
+func TestStaleScheduleDoesNotDenyItsBroadcast(t *testing.T) {
+	schedule := cluster.MatchRecord{State: protocol.MatchScheduled}
+	schedule.Match, schedule.Incarnation = "final", cluster.NewMatchKey("final", time.Now())
+	broadcast := cluster.MatchRecord{State: protocol.MatchLive, Assignment: schedule.Assignment}
+	broadcast.Incarnation, broadcast.Archives = cluster.MatchKey(schedule.Key().FormatBroadcastPrefix()+"1"), []string{"a"}
+	tracker := matchTracker{key: broadcast.Key(), match: new(broadcast)}
+	testenv.RequireNoError(t, tracker.applyLookup(schedule, nil))
+	if tracker.match.State != protocol.MatchLive {
+		t.Errorf("the tracker has the record %+v; expected that of the broadcast", tracker.match)
+	}
+	broadcast.Incarnation += "2" // another start of the schedule, after a rollback of etcd
+	testenv.RequireCode(t, tracker.applyLookup(broadcast, nil), protocol.CodeUnknownMatch)
+}
