@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -127,6 +128,9 @@ func (s *server) mergeMarkers(ctx context.Context, requests []nodeapi.MergeReque
 		}
 		markers = append(markers, request.Markers.ListMarkers(request.Match)...)
 		queries = append(queries, request.ReplicaQuery)
+	}
+	if slices.ContainsFunc(markers, func(marker record.Record) bool { return marker.Type == record.TypeManifest }) {
+		s.store.MakeMarkerSpace() // a new disk or a replacement cannot vote until this node has stored its manifest
 	}
 	if err := s.store.Merge(ctx, markers...); err != nil {
 		return nil, err
