@@ -294,6 +294,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA122: A relay cached an emptied node's list of keyframes](wa122-empty-keyframe-list-cached.md)
 - [WA123: `save_error` was set while a retiring node kept saving](wa123-false-save-error-during-replacement.md)
 - [WA124 (open): A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
+- [WA124: A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
+- [WA160: A schedule that had just started answered 404 at a relay](wa160-started-schedule-is-unknown.md)
+- [WA161, WA162: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -364,6 +367,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)
 - [HG67: the documented growth to three coordinators left the first as a single point of failure](hg67-growth-omits-other-nodes.md)
 - [HG68: an archive node kept running after its index had panicked](hg68-recovered-index-panic.md)
+- [HG70, HG71: A node with a full disk blocked a new disk, or its own decommission](hg70-full-node-refuses-manifest.md)
 
 ## Bugs: other broken promises
 

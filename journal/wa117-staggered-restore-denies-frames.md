@@ -15,4 +15,4 @@ The rule also applies to a predecessor that answers for its replacement. The tes
 
 **Rerun.** `staggered_restore_denies_saved_frames.py` failed before the fix, and now gets `data_loss`.
 
-**Cost.** A node with a rebuilt index loses its vote in an interrupted match that continues before the node has reconciled it.
+**Cost.** A node with a rebuilt index loses its vote in an interrupted match that continues [without it](wa161-rebuilt-indexes-false-loss.md) before it has reconciled the match.

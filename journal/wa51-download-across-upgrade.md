@@ -23,6 +23,6 @@ and repair adds a bound at once to each such match that is unfinished.
 
 **Rerun.** On real processes, the file of a finished match differed after a rolling upgrade from `3c65ee8` before the fix, and is identical after it.
 
-**What remains, and why no fix is possible.** A match that is unfinished during the upgrade has downloads of both layouts, because the old one cannot grow.
+**What remains, and why no fix is possible.** A match that is unfinished at any time during the upgrade has downloads of both layouts, because the old one cannot grow.
 Two requests with the same offset then need different bytes. Refusing both would stop every player that seeks.
 `TestKnownBugWA51DownloadOfAnUnfinishedMatchThatResumesWithANewURLIsCorrupt` is expected to fail.

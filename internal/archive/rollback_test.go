@@ -3,11 +3,14 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -217,5 +220,77 @@ func TestRestoredNodesDenyNoFrameOfAMatchThatIsListedAsInterrupted(t *testing.T)
 			c.waitForRepair("m", 10, nodeIDs...)
 			c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
 		})
+	}
+}
+
+// interruptMatch saves frames 1 to 5 of match m on every node, and waits until their manifests have its interruption.
+func (c *testCluster) interruptMatch() {
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.waitForRepair("m", 5, nodeIDs...)
+	w.Close()
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
+	})
+	c.waitForManifest("m")
+}
+
+// Nodes a and b rebuild their indexes, and save further frames while c is down. No node repairs until c has returned.
+func TestRebuiltIndexesKeepTheirTrustInAMatchThatTheySawResume(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		epoch, first, lastOnC uint32
+		expected              string
+	}{
+		"same_epoch":        {1, 6, 5, "map[1:[{1 10}]] [] complete"},
+		"next_epoch":        {2, 1, 5, "map[1:[{1 5}] 2:[{1 10}]] [] complete"},
+		"later_backup_of_c": {2, 1, 7, "map[1:[{1 7}] 2:[{1 10}]] [{1 8 8 lost} {2 11 11 lost}] data_loss"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			c.interruptMatch()
+			for _, id := range []string{"a", "b"} {
+				c.nodes[id].stop()
+				testenv.RequireNoError(t, c.nodes[id].disk.RemoveAll(archivetest.Directory+"/index"))
+			}
+			c.storeFrames(6, test.lastOnC, "c")
+			c.nodes["c"].stop()
+			c.arePeersCut.Store(true)
+			c.restorePower("a", "b")
+			c.updateMatch("m", func(match *cluster.MatchRecord) {
+				match.State, match.Abandoned, match.EndedAt, match.Epoch = protocol.MatchLive, false, time.Time{}, test.epoch
+				match.TimestampBase = protocol.ToMicroseconds(time.Duration(test.epoch-1) * time.Second)
+			})
+			w := c.openWriter(c.getMatch("m").Assignment, test.first-1).appendFrames(test.first, 10)
+			w.waitForState(fmt.Sprintf("[{%d 10}]", test.first)).Close()
+			c.restorePower("c")
+			c.arePeersCut.Store(false)
+			c.waitForRepair("m", test.lastOnC, nodeIDs...)
+			c.requireReplay("m", test.expected)
+		})
+	}
+}
+
+// The manifest of the node ends at frame 5 of epoch 1.
+func TestOnlyFramesThatANodeHasMissedVoidItsTrustedEnd(t *testing.T) {
+	newEpoch := func(number, nonce, first, last uint32) record.EpochSummary {
+		return record.EpochSummary{Epoch: number, Descriptor: &record.Descriptor{Nonce: nonce}, Frames: record.RangeSet{{First: first, Last: last}}}
+	}
+	for name, test := range map[string]struct {
+		held, offered record.EpochSummary
+		expected      bool
+	}{
+		"no_later_frame":        {newEpoch(1, 1, 3, 5), newEpoch(1, 1, 1, 5), false},
+		"missed_frame":          {newEpoch(1, 1, 1, 5), newEpoch(1, 1, 1, 6), true},
+		"missed_epoch":          {newEpoch(1, 1, 1, 6), newEpoch(2, 2, 1, 1), true},
+		"frames_in_flight":      {newEpoch(2, 2, 1, 3), newEpoch(2, 2, 1, 9), false},
+		"peer_joined_later":     {newEpoch(2, 2, 1, 3), newEpoch(2, 2, 4, 9), false},
+		"missed_start_of_epoch": {newEpoch(2, 2, 7, 9), newEpoch(2, 2, 1, 9), true},
+		"epoch_granted_twice":   {newEpoch(2, 2, 1, 9), newEpoch(2, 3, 1, 9), true},
+	} {
+		node, peer := nodeapi.Replica{TrustedEnd: &protocol.FrameID{Epoch: 1, Sequence: 5}}, nodeapi.Replica{}
+		node.Summary.Epochs, peer.Summary.Epochs = []record.EpochSummary{test.held}, []record.EpochSummary{test.offered}
+		if actual := node.HasMissedContinuation([]nodeapi.Replica{node, peer}); actual != test.expected {
+			t.Errorf("%s: HasMissedContinuation = %t", name, actual)
+		}
 	}
 }

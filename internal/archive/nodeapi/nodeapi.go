@@ -126,7 +126,7 @@ type Replica struct {
 	IsTrustPending bool `json:"trust_pending,omitempty"`
 	// DiskTrust is set by a replacement that has not reconciled yet. It covers only the node's own votes.
 	DiskTrust record.Trust `json:"disk_trust,omitempty"`
-	// TrustedEnd, unless nil, voids the trust if any replica has a later frame: the disk is then from before those frames.
+	// TrustedEnd, unless nil, voids the trust if HasMissedContinuation: the disk is then from before the later frames.
 	TrustedEnd *protocol.FrameID `json:"trusted_end,omitempty"`
 	// IsOmitted is the only field of the answer to a query with OmitLarge if the summary is large.
 	IsOmitted bool `json:"omitted,omitempty"`

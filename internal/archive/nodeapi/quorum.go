@@ -150,7 +150,7 @@ func isSuperseded(replicas []Replica, node string) bool {
 // so itself. It also casts no vote before its predecessor has stored the version that added it.
 func countTrustedVoters(set cluster.ReplicaSet, replicas []Replica, minTrust record.Trust) (count int) {
 	isCurrent := func(replica Replica) bool {
-		return !HasFrameAfter(replicas, replica.TrustedEnd) && !isSuperseded(replicas, replica.Node)
+		return !replica.HasMissedContinuation(replicas) && !isSuperseded(replicas, replica.Node)
 	}
 	for _, node := range set.Archives {
 		voter, predecessor := FindReplica(replicas, node), FindReplica(replicas, set.Predecessors[node])
@@ -163,9 +163,25 @@ func countTrustedVoters(set cluster.ReplicaSet, replicas []Replica, minTrust rec
 	return count
 }
 
-// HasFrameAfter reports whether one of replicas has a frame after end. It is false if end is nil.
-func HasFrameAfter(replicas []Replica, end *protocol.FrameID) bool {
-	return end != nil && slices.ContainsFunc(replicas, func(replica Replica) bool { return replica.Summary.GetLastFrame().Compare(*end) > 0 })
+// HasMissedContinuation reports whether one of replicas shows that the match continued after r.TrustedEnd without r.
+// A node checks this before it copies frames, so each later frame that r holds is from an origin. If no replica has an
+// earlier one of that epoch, the epoch has continued since the index of r was rebuilt.
+func (r *Replica) HasMissedContinuation(replicas []Replica) bool {
+	listLaterFrames := func(epoch record.EpochSummary) record.RangeSet {
+		if epoch.Epoch < r.TrustedEnd.Epoch {
+			return nil
+		} else if epoch.Epoch > r.TrustedEnd.Epoch {
+			return epoch.Frames
+		}
+		return epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: r.TrustedEnd.Sequence}})
+	}
+	hasMissed := func(epoch record.EpochSummary) bool {
+		own := r.Summary.GetEpoch(epoch.Epoch)
+		offered, held := listLaterFrames(epoch), listLaterFrames(own)
+		isOtherGrant := own.Descriptor != nil && epoch.Descriptor != nil && own.Descriptor.Nonce != epoch.Descriptor.Nonce
+		return len(offered) > 0 && (isOtherGrant || len(held) == 0 || offered[0].First < held[0].First)
+	}
+	return r.TrustedEnd != nil && slices.ContainsFunc(replicas, func(other Replica) bool { return slices.ContainsFunc(other.Summary.Epochs, hasMissed) })
 }
 
 // IsOutdated reports whether one of replicas knows another replica set, whose nodes may hold more.

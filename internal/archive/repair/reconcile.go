@@ -163,7 +163,11 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 // checkTrustedEnd returns the trust of a match with record.TrustVote, after it has applied nodeapi.Replica.TrustedEnd.
 func (r *round) checkTrustedEnd(match cluster.MatchKey, peers []nodeapi.Replica) (record.Trust, error) {
 	end, err := r.Store.GetTrustedEnd(match)
-	if err != nil || !nodeapi.HasFrameAfter(peers, end) {
+	if err != nil || end == nil {
+		return record.TrustVote, err
+	}
+	held, err := r.Store.GetSummary(match)
+	if own := (nodeapi.Replica{Summary: held, TrustedEnd: end}); err != nil || !own.HasMissedContinuation(peers) {
 		return record.TrustVote, err
 	}
 	return record.TrustNone, r.Store.DistrustMatch(match)

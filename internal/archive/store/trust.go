@@ -167,7 +167,7 @@ func (s *Store) hasManifestFrames(held *record.Summary) bool {
 	return held.HasManifestFrames() && (held.Manifest.FrameCount > 0 || !s.hasSegmentIDGap || !held.HasUnprovenGap())
 }
 
-// GetTrustedEnd returns nil, or the frame after which match must not have continued for its trust to hold.
+// GetTrustedEnd returns nil, or the frame after which match must not have continued without this node for its trust to hold.
 func (s *Store) GetTrustedEnd(match cluster.MatchKey) (*protocol.FrameID, error) {
 	stored, err := s.readStoredTrust(match)
 	return stored.TrustedEnd, err
