@@ -451,6 +451,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T18: two archive tests closed their writer before the third node had connected](t18-writer-closes-before-the-third-node.md)
 - [T19: a test counted too many connections on busy cores](t19-connections-of-refused-requests.md)
 - [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
+- [T21: a test of allocations waited for a withheld frame](t21-allocation-test-without-acks.md)
 - [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
 - [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/internal/auth"
@@ -129,7 +130,13 @@ func TestCoordinatorsTokenKeysDecide(t *testing.T) {
 	}
 }
 
+// net/http replaces a connection whose writing goroutine is not scheduled for 50 ms.
+// That timer never fires in a bubble, whose time is constant while its listeners wait for the network.
 func TestForwardedTicketRequestsShareFewConnections(t *testing.T) {
+	synctest.Test(t, checkForwardedConnectionCount)
+}
+
+func checkForwardedConnectionCount(t *testing.T) {
 	f := newFixture(t)
 	var mutex sync.Mutex
 	addresses := map[string]bool{}
