@@ -94,11 +94,8 @@ func (c *Client) Publish(ctx context.Context, match string, options PublishOptio
 	p.session = publication.New(publication.Config{Grant: p.grant, Stream: options.Config, Token: token, Seed: rand.Uint64()}, p.driver, p.handler)
 	p.driver.Start(p.session)
 	context.AfterFunc(p.lifetime, p.driver.Stop)
-	var timeout growingTimeout
 	go p.handler.refresher.run(p.lifetime, token, func(bool) string {
-		ctx, finish := timeout.startCall(p.lifetime)
-		defer finish()
-		fresh, err := c.getToken(ctx, match)
+		fresh, err := c.renewToken(p.lifetime, match)
 		if err == nil {
 			p.driver.Do(func(time.Duration) { p.session.SetToken(fresh) })
 		}
@@ -131,19 +128,19 @@ func (c *Client) requestGrant(ctx context.Context, match string, grant *protocol
 
 // serveLookups answers the session's requests for its origins' addresses. The session repeats one that fails.
 func (p *Publisher) serveLookups(c *Client) {
-	var timeout growingTimeout
 	for {
 		select {
 		case <-p.lifetime.Done():
 			return
 		case <-p.handler.lookups:
 		}
-		var list protocol.OriginList
-		ctx, finish := timeout.startCall(p.lifetime)
-		if err := c.Call(ctx, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list); err == nil {
+		list, err := callWithHedging(p.lifetime, func(ctx context.Context) (list protocol.OriginList, err error) {
+			err = c.Call(ctx, http.MethodGet, "/v1/matches/"+p.grant.Match+"/origins?grant_id="+p.grant.ID, p.grant.Match, &list)
+			return list, err
+		})
+		if err == nil {
 			p.driver.Do(func(now time.Duration) { p.session.SetOrigins(now, list) })
 		}
-		finish()
 	}
 }
 

@@ -14,9 +14,9 @@ const (
 	minRefreshInterval = time.Second
 	maxRefreshInterval = 10 * time.Minute
 	// A viewer waits renewalWaitTimeout for a new token. A session cancels its own calls of the token source after renewalTimeout.
-	renewalWaitTimeout  = 250 * time.Millisecond
-	renewalTimeout      = 10 * time.Second
-	maxTimeoutDoublings = 3
+	renewalWaitTimeout = 250 * time.Millisecond
+	renewalTimeout     = 85 * time.Second
+	renewalHedgeDelay  = 10 * time.Second
 )
 
 // StaticToken returns a TokenSource that always supplies token. Failover stops
@@ -36,19 +36,37 @@ func (c *Client) getToken(ctx context.Context, match string) (string, error) {
 	return token, nil
 }
 
-// growingTimeout ends a hung call of the token source, and doubles when it expires, so that a slow source still works.
-// It allows one call at a time.
-type growingTimeout struct{ expiryCount int }
-
-// startCall returns the context of a call, and the function that must follow it.
-func (g *growingTimeout) startCall(ctx context.Context) (_ context.Context, finish func()) {
-	ctx, cancel := context.WithTimeout(ctx, renewalTimeout<<min(g.expiryCount, maxTimeoutDoublings))
-	return ctx, func() {
-		if ctx.Err() != nil {
-			g.expiryCount++
-		}
-		cancel()
+// callWithHedging returns the first result of call, which gets a token. It starts another call after each
+// renewalHedgeDelay and leaves the earlier ones running, so that neither a hung nor a slow token source stops a session.
+func callWithHedging[T any](ctx context.Context, call func(context.Context) (T, error)) (value T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
+	defer cancel()
+	type result struct {
+		value T
+		err   error
 	}
+	results := make(chan result)
+	for {
+		go func() {
+			value, err := call(ctx)
+			select {
+			case results <- result{value, err}:
+			case <-ctx.Done():
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.value, first.err
+		case <-ctx.Done():
+			return value, ctx.Err()
+		case <-time.After(renewalHedgeDelay):
+		}
+	}
+}
+
+// renewToken is getToken for a session, whose context does not end a hung call.
+func (c *Client) renewToken(ctx context.Context, match string) (string, error) {
+	return callWithHedging(ctx, func(ctx context.Context) (string, error) { return c.getToken(ctx, match) })
 }
 
 func isTokenError(err error) bool {

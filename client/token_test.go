@@ -1,7 +1,7 @@
 package client
 
 import (
-	"slices"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,19 +9,26 @@ import (
 	"tuvalo.example/spectator/internal/node/wait"
 )
 
-func TestRenewalTimeoutGrowsUntilASlowTokenSourceFits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var timeout growingTimeout
-		var seconds []float64
-		for _, delay := range []time.Duration{time.Second, 11 * time.Second, 11 * time.Second, time.Hour, time.Hour, time.Hour, time.Hour} {
+func TestRenewalOutlastsASlowOrHungTokenSource(t *testing.T) {
+	// A call that starts within outage hangs, and any other takes delay.
+	for _, test := range []struct{ outage, delay, expected time.Duration }{
+		{0, 11 * time.Second, 11 * time.Second},
+		{45 * time.Second, 0, 50 * time.Second},
+		{time.Hour, 0, renewalTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			ctx, finish := timeout.startCall(t.Context())
-			_ = wait.Sleep(ctx, delay)
-			finish()
-			seconds = append(seconds, time.Since(start).Seconds())
-		}
-		if expected := []float64{1, 10, 11, 20, 40, 80, 80}; !slices.Equal(seconds, expected) {
-			t.Errorf("the calls took %v s, expected %v", seconds, expected)
-		}
-	})
+			c := Client{options: Options{Token: func(ctx context.Context, _ string) (string, error) {
+				if time.Since(start) < test.outage {
+					<-ctx.Done()
+					return "", ctx.Err()
+				}
+				return "token", wait.Sleep(ctx, test.delay)
+			}}}
+			_, err := c.renewToken(t.Context(), "final")
+			if elapsed := time.Since(start); elapsed != test.expected || (err != nil) != (test.expected == renewalTimeout) {
+				t.Errorf("%+v: the renewal took %v, and its error is %v", test, elapsed, err)
+			}
+		})
+	}
 }

@@ -202,13 +202,12 @@ func (v *Viewer) Close() { v.stop(ErrClosed) }
 // viewerHandler is the part of a Viewer that runs under its driver's lock.
 type viewerHandler struct {
 	*Viewer
-	refresher      refresher
-	ticketAction   string
-	assembler      protocol.Assembler
-	cursor         protocol.Cursor
-	config         protocol.StreamConfig
-	renewals       singleflight.Group
-	renewalTimeout growingTimeout
+	refresher    refresher
+	ticketAction string
+	assembler    protocol.Assembler
+	cursor       protocol.Cursor
+	config       protocol.StreamConfig
+	renewals     singleflight.Group
 	// Each renewal stores a new pointer in token. refusedToken is that of the last ticket request if it was refused.
 	token        atomic.Pointer[string]
 	refusedToken *string
@@ -247,9 +246,7 @@ func (h *viewerHandler) refresh(c *Client, match string, renewTicket bool) strin
 // A slower call continues, so that a failover can use the previous token meanwhile.
 func (h *viewerHandler) renewToken(c *Client, match string) {
 	renewal := h.renewals.DoChan(match, func() (any, error) {
-		ctx, finish := h.renewalTimeout.startCall(h.lifetime)
-		defer finish()
-		token, err := c.getToken(ctx, match)
+		token, err := c.renewToken(h.lifetime, match)
 		if err == nil {
 			h.token.Store(&token)
 			h.driver.Do(func(time.Duration) { h.session.SetToken(token) })

@@ -15,3 +15,6 @@ was really silent for that long. A forward step that undoes a backward one withi
 
 **Cost.** A live frame whose timestamp runs ahead of the real time is delayed by one frame. Two or more late timestamps in a row
 still count as a pause and a restart.
+
+**What remains.** A second tester put two wrong timestamps within ten frames, or one on the second frame of an input of 3 frames/s. 6 s were recorded as 36 to 66 s.
+By reading, `isReturn` remembers one earlier offset, and needs a known frame interval. No fix was attempted. `TestKnownBugWA93TwoWrongTimestampsLengthenARecording` is expected to fail.
