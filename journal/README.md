@@ -65,7 +65,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [When the standby is silent too](silent-standby.md)
 - [A failover in a viewer's first seconds](joiner-failover.md)
 - [8,000 viewers at once](reconnection-storm.md)
-- [The publisher's standby on a lossy uplink, and BP4 (open)](publisher-standby.md)
+- [The publisher's standby on a lossy uplink](publisher-standby.md)
 
 ## Joins and placement
 
@@ -282,6 +282,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA127: One hung call of the token source stopped a Go publisher's renewals](wa127-hung-token-call.md)
 - [WA128: A replay in the browser skipped undecodable GOPs and reported its end](wa128-replay-ends-without-pictures.md)
 - [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
+- [BP83 (open): A live playlist's target duration rises after a long pause](bp83-target-duration-rises.md)
 - [WA145: A proxy's redirect or page counted as the success of a change](wa145-proxy-answer-as-success.md)
 - [WA115: `match.saved` was sent for a recording with lost frames](wa115-saved-webhook-despite-loss.md)
 - [WA116: A replaced archive process proved the absence of frames](wa116-replaced-process-proves-absence.md)
@@ -354,7 +355,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA136: removing an unfinished replacement let one lost disk cause a false `data_loss`](wa136-removed-replacement.md)
 - [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
-- [WA147, WA148, HG110: Three regressions of the keys of broadcasts](wa147-broadcast-key-regressions.md)
+- [WA147: A rebuild gave a schedule's ID to its older recording](wa147-rebuild-chooses-older-broadcast.md)
+- [WA148: A viewer got two broadcasts as one stream](wa148-two-broadcasts-in-one-stream.md)
+- [HG110: A returning node of `3c65ee8` ended the viewers of a live match](hg110-returning-old-node-ends-viewers.md)
 - [WA149: VP8 from a canvas showed translucent pixels at full intensity](wa149-vp8-translucent-pixels.md)
 - [WA159: A slow live pipe whose clock stopped was recorded too short](wa159-slow-pipe-in-batches.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
@@ -367,7 +370,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG66: a truncated or expired public certificate replaced the valid one](hg66-invalid-public-certificate.md)
 - [HG67: the documented growth to three coordinators left the first as a single point of failure](hg67-growth-omits-other-nodes.md)
 - [HG68: an archive node kept running after its index had panicked](hg68-recovered-index-panic.md)
-- [HG70, HG71: A node with a full disk blocked a new disk, or its own decommission](hg70-full-node-refuses-manifest.md)
+- [HG70: A node with a full disk blocked a new disk, or its own decommission](hg70-full-node-refuses-manifest.md)
+- [HG71 (open): A disk that stays unwritable blocks a new disk, or its own decommission](hg71-unwritable-disk.md)
 
 ## Bugs: other broken promises
 
@@ -461,6 +465,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [HG112 (open): without credentials, a browser's CORS request for a recording fails](hg112-redirected-cors-request.md)
 - [HG111: Webhooks stayed on a dead HTTP/2 connection](hg111-webhooks-on-dead-connection.md)
+- [BP4 (open): An origin's failure costs frames on a lossy uplink](bp4-origin-failover-on-lossy-uplink.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)

@@ -13,8 +13,4 @@ so saving stopped. The full node's replacement never voted either, and `tuvalo d
 
 **Cost.** If the other program takes that space too, the node has no ballast for a deletion or a start.
 
-## HG71 (open): A disk that stays unwritable
-
-Without a ballast, or on a disk that fails every write, the manifest is still refused. The new disk cannot continue without it: the node votes again once
-it can write, and would then form a quorum with the replaced process, which loses saved frames (LD43). A claim that is held only in memory would not survive its restart.
-`TestKnownBugHG71FullNodeWithoutBallastBlocksANewDisk` is expected to fail.
+A disk that stays unwritable is [HG71](hg71-unwritable-disk.md).

@@ -56,21 +56,4 @@ error as no loss. Its unit tests passed. `TestOriginReportsPacketLossOnlyOnALoss
 - For about four round trips after each loss there is no standby, and a failover then is a cold one.
 - A TCP proxy in front of an origin hides the loss.
 
-## Attempts on the remaining failures (BP4 and T2)
-
-The model's uplink tests ran with 1,200 seeds, and the expected failure of BP4 with its 100. The table counts the runs that lost frames.
-
-| Variant | After an uplink fault | After an origin fault | BP4 |
-|---|---|---|---|
-| Unchanged | 13 | 21 | 3 |
-| A live window of 400 ms | 16 | 19 | 3 |
-| A live window of 1,200 ms | 33 | 29 | 3 |
-| A window of two round trips and 100 ms for 3 s after a move | 15 | 21 | 3 |
-| No queue for backfill | 12 | 21 | 3 |
-| A probe of the standby after 200 ms | 13 | 19 | 2 |
-| A redial after 1.2 s of an outage | 16 | 21 | 3 |
-| The model's origin reports a standby's lost packets, as the real one does | 16 | 19 | 2 |
-
-No variant gains more than the noise, so none was kept. Every failing link has a round trip of over 120 ms. In three traced failovers with
-CUBIC, the new connection carried about half of the stream's bitrate for 3 s. In one with bbr and a short queue, it stalled twice.
-The publisher cannot send faster than TCP lets it, and a browser cannot choose the algorithm. Spreading the backlog over several connections is left to try.
+The attempts on these failures are under [BP4](bp4-origin-failover-on-lossy-uplink.md).

@@ -20,7 +20,7 @@ required the fixed value in this case too, and now requires exactly the raised o
 **Rerun.** hls.js and Shaka Player decode all 300 frames in Chromium, with and without a further keyframe. Chromium's own HLS player still stalls at the pause.
 It also drops frames after one of 8 s, which was never a discontinuity.
 
-**Cost.** In such a match the target duration changes while it is live, which RFC 8216 forbids, and players then stay three of the longer target durations behind.
+**Cost.** In such a match the target duration changes while it is live, which RFC 8216 forbids, and players then stay three of the longer target durations behind. That is [BP83](bp83-target-duration-rises.md).
 
 **Still open.** A pause of over two minutes remains a discontinuity, because that delay would make the live playlist useless. `tuvalo publish` removes
 pauses of over one minute. `TestKnownBugWA125PauseOfMinutesResetsTheDecoderWithinAGOP` is expected to fail.
