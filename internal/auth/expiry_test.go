@@ -2,7 +2,9 @@ package auth
 
 import (
 	"bytes"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -101,4 +103,32 @@ func createChainWithIntermediates(t *testing.T) (leaf, lower, upper []byte) {
 	}
 	keyBlock := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testenv.Must(x509.MarshalPKCS8PrivateKey(issuerKey))(t)})
 	return slices.Concat(keyBlock, blocks[3]), blocks[2], blocks[1]
+}
+
+// Clients that trust the newer root ignore its cross-certificate, so that may use SHA-1.
+func TestChainMayHaveACrossCertificateWithSHA1(t *testing.T) {
+	var chain []*x509.Certificate // from the older root to the leaf
+	var issuerKey *ecdsa.PrivateKey
+	for index, name := range []string{"older root", "newer root", "intermediate", "leaf"} {
+		key := testenv.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))(t)
+		template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, BasicConstraintsValid: true, IsCA: name != "leaf"}
+		if index < 2 {
+			template.SignatureAlgorithm = x509.ECDSAWithSHA1
+		}
+		issuer := template
+		if index == 0 {
+			issuerKey = key
+		} else {
+			issuer = chain[index-1]
+		}
+		der := testenv.Must(x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), issuerKey))(t)
+		chain, issuerKey = append(chain, testenv.Must(x509.ParseCertificate(der))(t)), key
+	}
+	leaf, crossCertificate := chain[3], chain[1]
+	if !isSignedBy(leaf, chain[:3]) {
+		t.Error("the valid chain is refused")
+	}
+	if crossCertificate.Signature[len(crossCertificate.Signature)-1] ^= 1; isSignedBy(leaf, chain[:3]) {
+		t.Error("the chain is accepted with a wrong bit in the signature of its cross-certificate")
+	}
 }

@@ -147,7 +147,12 @@ func (s *Security) parseRenewedKeyPair(contents [][]byte) (*tls.Certificate, err
 // isSignedBy reports whether one of issuers has signed certificate, and the same holds for that one if the others name its issuer.
 func isSignedBy(certificate *x509.Certificate, issuers []*x509.Certificate) bool {
 	for index, issuer := range issuers {
-		if certificate.CheckSignatureFrom(issuer) != nil {
+		err := certificate.CheckSignatureFrom(issuer)
+		if _, isInsecure := errors.AsType[x509.InsecureAlgorithmError](err); isInsecure && certificate.IsCA {
+			// Clients that trust a newer root ignore its cross-certificate. CheckSignature accepts SHA-1.
+			err = issuer.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
+		}
+		if err != nil {
 			continue
 		}
 		others := slices.Delete(slices.Clone(issuers), index, index+1)
