@@ -462,6 +462,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
 - [HG108: A public certificate without its issuer replaced the valid one](hg108-chain-without-its-issuer.md)
+- [HG118: `--token-file` failed for a pipe](hg118-token-from-a-pipe.md)
+- [HG119: Conflicting token flags had another exit status](hg119-token-flags-exit-status.md)
 - [HG120: A valid chain with a SHA-1 cross-certificate was not reloaded](hg120-sha1-cross-certificate.md)
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [HG112 (open): without credentials, a browser's CORS request for a recording fails](hg112-redirected-cors-request.md)

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/alecthomas/kong"
 
@@ -22,8 +24,9 @@ type clientFlags struct {
 	CA          string   `placeholder:"FILE" help:"PEM certificate authority to trust instead of the system's."`
 }
 
-// AfterApply lets --token or --token-file override the variable of the other, which kong's xor does not.
-func (f *clientFlags) AfterApply(invocation *kong.Context) error {
+// Validate is a kong hook, whose error is a usage error. It lets
+// --token or --token-file override the variable of the other, which kong's xor does not.
+func (f *clientFlags) Validate(invocation *kong.Context) error {
 	isOnCommandLine := func(name string) bool {
 		return slices.ContainsFunc(invocation.Path, func(path *kong.Path) bool { return path.Flag != nil && path.Flag.Name == name })
 	}
@@ -61,6 +64,9 @@ func (f *clientFlags) newSiteClient(site string) (*client.Client, error) {
 
 var tokenPattern = regexp.MustCompile(`^[\w-]+\.[\w-]+\.[\w-]*$`)
 
+// tokenByPipe maps the path of a pipe to the last token from it, because a read drains the pipe for all clients of the process.
+var tokenByPipe sync.Map
+
 // readToken never quotes the file in an error, because it may hold another secret.
 func (f *clientFlags) readToken(context.Context, string) (string, error) {
 	if f.TokenFile == "" {
@@ -72,10 +78,16 @@ func (f *clientFlags) readToken(context.Context, string) (string, error) {
 	case err != nil:
 		return "", fmt.Errorf("--token-file: %w", err)
 	case token == "":
+		if previous, isDrained := tokenByPipe.Load(f.TokenFile); isDrained {
+			return previous.(string), nil
+		}
 		return "", fmt.Errorf("--token-file %s is empty", f.TokenFile)
 	case !tokenPattern.MatchString(token):
 		return "", fmt.Errorf("--token-file %s is not one token: expected only the output of 'tuvalo token', "+
 			"in UTF-8 or in UTF-16 with a byte order mark", f.TokenFile)
+	}
+	if info, err := os.Stat(f.TokenFile); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+		tokenByPipe.Store(f.TokenFile, token)
 	}
 	return token, nil
 }

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/text/encoding/unicode"
 
 	"tuvalo.example/spectator/internal/auth"
@@ -80,5 +83,32 @@ func TestTokenFlagOverridesTheVariableOfTheOther(t *testing.T) {
 	for _, arguments := range [][]string{nil, {"--token=flag", "--token-file=flag"}} {
 		_, err := parseTokenFlags(arguments...)
 		testenv.RequireErrorContains(t, err, "--token and --token-file")
+	}
+}
+
+func TestConflictingTokenFlagsAreAUsageError(t *testing.T) {
+	const usageExitCode = 80
+	_, err := newParser(t.Context()).Parse([]string{"status", "--token=flag", "--token-file=flag"})
+	if parseError, ok := errors.AsType[*kong.ParseError](err); !ok || parseError.ExitCode() != usageExitCode {
+		t.Errorf("error = %#v, expected the exit code %d", err, usageExitCode)
+	}
+}
+
+// A shell passes <(command) as /dev/fd/N.
+func TestTokenFileMayBeAPipe(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	testenv.RequireNoError(t, err)
+	defer reader.Close()
+	testenv.Must(writer.WriteString("a.b.c\n"))(t)
+	testenv.RequireNoError(t, writer.Close())
+	for path, expectsToken := range map[string]bool{fmt.Sprintf("/dev/fd/%d", reader.Fd()): true, writeTextFile(t, "a.b.c\n"): false} {
+		flags := clientFlags{Coordinator: []string{"http://127.0.0.1:1"}, TokenFile: path}
+		testenv.Must(flags.newClient())(t).Close()
+		if !expectsToken {
+			testenv.RequireNoError(t, os.Truncate(path, 0))
+		}
+		if token, err := flags.readToken(t.Context(), "final"); (token == "a.b.c") != expectsToken || (err == nil) != expectsToken {
+			t.Errorf("second read of %s = %q, %v; expected the first token only from a pipe", path, token, err)
+		}
 	}
 }
