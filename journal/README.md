@@ -354,6 +354,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG61 (open): A decommission waits while its replacement's disk is full](hg61-decommission-with-full-replacement.md)
 - [WA136: removing an unfinished replacement let one lost disk cause a false `data_loss`](wa136-removed-replacement.md)
 - [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
+- [WA175: A restore scheduled a deleted match again while archive nodes were slow](wa175-restore-without-answers.md)
+- [WA176: A restore returned a `starts_at` that had been cleared](wa176-restore-of-a-cleared-start.md)
+- [WA177: `tuvalo restore` printed wrong counts for coordinators of `3c65ee8`](wa177-restore-counts-of-old-coordinators.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
 - [WA147: A rebuild gave a schedule's ID to its older recording](wa147-rebuild-chooses-older-broadcast.md)
 - [WA148: A viewer got two broadcasts as one stream](wa148-two-broadcasts-in-one-stream.md)

@@ -188,9 +188,17 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		total.ExistingCount += result.ExistingCount
 		total.DeletedCount += result.DeletedCount
 	}
-	_, err = fmt.Printf("Match records in the backup: %d. Restored: %d. Already present: %d. Deleted since: %d.\n",
-		len(backup.Records), total.RestoredCount, total.ExistingCount, total.DeletedCount)
+	_, err = fmt.Println(formatRestoreResult(len(backup.Records), total))
 	return err
+}
+
+// formatRestoreResult omits the counts that a coordinator of release 3c65ee8 does not return.
+func formatRestoreResult(recordCount int, total cluster.RestoreResult) string {
+	text := fmt.Sprintf("Match records in the backup: %d. Restored: %d.", recordCount, total.RestoredCount)
+	if total.RestoredCount+total.ExistingCount+total.DeletedCount < recordCount {
+		return text + " The others exist already or were deleted."
+	}
+	return text + fmt.Sprintf(" Already present: %d. Deleted since: %d.", total.ExistingCount, total.DeletedCount)
 }
 
 // readBackup returns no record until it has verified the checksum of all.

@@ -148,6 +148,7 @@ func (b *importBatch) resolveRecord(
 		*match = newImportedMatch(saved, nil, b.now)
 	} else if isMissing && len(replicas) > 0 {
 		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.now)
+		match.IsStartsAtUnknown = true
 	} else if isMissing {
 		return false, nil
 	}
@@ -155,9 +156,9 @@ func (b *importBatch) resolveRecord(
 	if b.backup == nil {
 		return isChanged, nil
 	}
-	// The nodes do not store StartsAt, so a record that was imported from them lacks it.
-	if startsAt := b.backup[key].StartsAt; match.RevivedEpoch > 0 && match.StartsAt.IsZero() && !startsAt.IsZero() {
-		match.StartsAt, isChanged = startsAt, true
+	// A match that never had a schedule needs no write.
+	if startsAt := b.backup[key].StartsAt; match.IsStartsAtUnknown && (!startsAt.IsZero() || key != key.StreamKey()) {
+		match.StartsAt, match.IsStartsAtUnknown, isChanged = startsAt, false, true
 	}
 	b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
 	if isMissing && match.State != protocol.MatchDeleted {

@@ -63,9 +63,9 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, now time.Time)
 	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
 		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, cmp.Or(match.StartedAt, held.StartedAt), match.KeepVersion
 		held.Title, held.StartsAt = match.Title, match.StartsAt
-		revision, backupKey := match.Revision, match.BackupKey
+		previous := *match
 		*match = newImportedMatch(held, replicas, now)
-		match.Revision, match.BackupKey, isChanged = revision, backupKey, true
+		match.Revision, match.BackupKey, match.IsStartsAtUnknown, isChanged = previous.Revision, previous.BackupKey, previous.IsStartsAtUnknown, true
 	}
 	return isChanged
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,11 @@ func (b *importBatch) prepareRestoredMatch(ctx context.Context, match *store.Mat
 	if err != nil || owner.Revision != 0 {
 		b.isDeletedByKey[key] = owner.State == protocol.MatchDeleted
 		return false, err
+	}
+	if failedNodes := slices.Compact(slices.Sorted(slices.Values(b.failedNodes))); len(failedNodes) >= nodeapi.Quorum {
+		return false, protocol.Errorf(protocol.CodeUnavailable,
+			"archive nodes %s did not answer whether the scheduled match %q was played or deleted: %v",
+			strings.Join(failedNodes, ", "), match.Match, b.nodeError)
 	}
 	if match.IsRenamed() || b.IsAwaited == nil || !b.IsAwaited(ctx, match.Assignment) {
 		match.Incarnation = cluster.NewMatchKey(match.Match, b.now)

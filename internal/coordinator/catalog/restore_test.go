@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -79,6 +80,25 @@ func TestRestoreSkipsAScheduleWhoseBroadcastWasDeleted(t *testing.T) {
 	f.requireImport("final deleted")
 }
 
+// The nodes still count as live, as in the first seconds of a pause or under load.
+func TestRestoreOfAScheduleFailsWhileTwoLiveNodesDoNotAnswer(t *testing.T) {
+	t.Parallel()
+	f, deleted := newFixture(t, largeQuota), newSchedule("deleted")
+	f.addRecords(holderIDs[:2], record.NewMarker(record.TypeTombstone, deleted.Key().NewBroadcastKey(time.Now()), protocol.FrameID{}))
+	reports := f.listReports()
+	f.ListArchives = func() []membership.Report { return reports }
+	backup := []cluster.MatchRecord{deleted, newSchedule("final")}
+	f.setDownNodes(holderIDs[:2]...)
+	_, err := f.RestoreMatches(t.Context(), backup)
+	testenv.RequireCode(t, err, protocol.CodeUnavailable)
+
+	f.setDownNodes(holderIDs[0])
+	result := testenv.Must(f.RestoreMatches(t.Context(), backup))(t)
+	if expected := (cluster.RestoreResult{RestoredCount: 1, DeletedCount: 1}); result != expected {
+		t.Errorf("result = %+v, expected %+v", result, expected)
+	}
+}
+
 func TestRestoreAddsTheScheduledStartToARebuiltRecord(t *testing.T) {
 	t.Parallel()
 	f, startsAt := newFixture(t, largeQuota), time.Unix(2_000_000_000, 0)
@@ -94,6 +114,30 @@ func TestRestoreAddsTheScheduledStartToARebuiltRecord(t *testing.T) {
 	for _, key := range []cluster.MatchKey{broadcast, started} {
 		if actual := f.findMatch(key).StartsAt; !actual.Equal(startsAt) {
 			t.Errorf("StartsAt of %s = %v, expected %v", key, actual, startsAt)
+		}
+	}
+}
+
+func TestRestoreKeepsAScheduledStartThatWasCleared(t *testing.T) {
+	t.Parallel()
+	f, schedule := newFixture(t, largeQuota), newSchedule("final")
+	match := store.Match{MatchRecord: schedule, RevivedEpoch: 1} // its encoder has returned after an interruption
+	match.Incarnation, match.State, match.Epoch = schedule.Key().NewBroadcastKey(time.Now()), protocol.MatchLive, 1
+	match.Archives = holderIDs
+	testenv.Must(f.Store.PutMatch(t.Context(), match))(t)
+	rebuilt := newSchedule("rebuilt")
+	keys := []cluster.MatchKey{match.Key(), rebuilt.Key().NewBroadcastKey(time.Now())}
+	for _, key := range keys {
+		f.saveEpoch(key, 1, cluster.ReplicaSet{Archives: holderIDs})
+	}
+	f.requireImport("final live", "rebuilt live")
+	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{rebuilt}))(t) // a backup from after the clearing
+
+	schedule.StartsAt, rebuilt.StartsAt = firstTime, firstTime
+	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule, rebuilt}))(t)
+	for _, key := range keys {
+		if actual := f.findMatch(key).StartsAt; !actual.IsZero() {
+			t.Errorf("StartsAt of %s = %v, expected none", key, actual)
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 	target, other := 0, 1
 	if stored[0].BackupKey.SharesStream(key) && stored[0].Epoch == 0 && match.Epoch > 0 {
 		match.Revision = stored[0].Revision
-		match.Title, match.StartsAt = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt
+		match.Title, match.StartsAt, match.IsStartsAtUnknown = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt, false
 	} else if match.IsRenamed() || stored[0].Revision != 0 {
 		target, other = 1, 0
 	}

@@ -68,6 +68,8 @@ type Match struct {
 	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
 	// the match has not ended since. Until then its changes may be repetitions, and cause no events.
 	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
+	// IsStartsAtUnknown marks a record that was rebuilt from the archive nodes, which do not store StartsAt.
+	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
 	// Guard, if set, is a further condition of the next write.
 	Guard RefusalGuard `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
