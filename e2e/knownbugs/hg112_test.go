@@ -14,6 +14,7 @@ import (
 )
 
 // In CORS mode, a browser sends "Origin: null" after a redirect from one foreign origin to another.
+// This page's referrer policy omits the Referer header.
 func TestKnownBugHG112RedirectedCORSRequestIsRefusedWithoutCredentials(t *testing.T) {
 	t.Parallel()
 	RunIsolated(t, func() {

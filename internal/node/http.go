@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -151,7 +153,7 @@ func getHeaderSize(request *http.Request) int {
 func checkRequestSource(security *auth.Security, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		err := security.CheckRequest(request.Host, request.Header.Get("Origin"))
+		err := security.CheckRequest(request.Host, getPageOrigin(request))
 		if err == nil && !security.HasCredentials() && isEmbeddedByOtherSite(request.Header) {
 			err = protocol.Errorf(protocol.CodeForbidden, "a cross-site request needs a loopback Origin header, because this node has no credentials")
 		}
@@ -161,6 +163,17 @@ func checkRequestSource(security *auth.Security, next http.Handler) http.Handler
 		}
 		next.ServeHTTP(w, request)
 	})
+}
+
+// getPageOrigin returns the Origin header, or the Referer header for a read of a recording whose Origin is "null". A browser
+// sends that after a coordinator's redirect to a relay. A page can omit its Referer, but cannot name another origin in it.
+func getPageOrigin(request *http.Request) string {
+	origin := request.Header.Get("Origin")
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.Method == http.MethodOptions
+	if origin == "null" && isRead && strings.HasPrefix(request.URL.Path, protocol.RecordingPath) {
+		return cmp.Or(request.Referer(), origin)
+	}
+	return origin
 }
 
 // isEmbeddedByOtherSite detects the requests that browsers send without an Origin

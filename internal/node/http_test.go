@@ -16,6 +16,7 @@ import (
 	"tuvalo.example/spectator/internal/netio/wsconn"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func describeVideoRequest(referrer string) http.Header {
@@ -52,6 +53,32 @@ func TestPublicRequestChecks(t *testing.T) {
 		allowsOrigin := response.Header.Get("Access-Control-Allow-Origin") != ""
 		if response.StatusCode != test.expectedStatus || allowsOrigin != (test.expectedStatus < 300) {
 			t.Errorf("%s: status = %d, CORS = %v; expected status %d", test.name, response.StatusCode, allowsOrigin, test.expectedStatus)
+		}
+	}
+}
+
+// After a redirect from one foreign origin to another, a browser sends "Origin: null" and the page's Referer.
+func TestNullOriginMayOnlyReadRecordingsForALoopbackPage(t *testing.T) {
+	const recording, page = protocol.RecordingPath + "token/recording.mp4", "http://localhost:5173/"
+	handler := checkRequestSource(auth.NewInsecure(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for _, test := range []struct {
+		method, path, origin, referrer string
+		expectedStatus                 int
+	}{
+		{"GET", recording, "null", page, 200},
+		{"HEAD", recording, "null", page, 200},
+		{"OPTIONS", recording, "null", page, 200},
+		{"GET", recording, "null", "", 403},
+		{"GET", recording, "null", "https://other.example/", 403},
+		{"GET", recording, "null", "http://localhost.other.example/", 403},
+		{"GET", recording, "https://other.example", page, 403},
+		{"POST", recording, "null", page, 403},
+		{"GET", "/v1/matches", "null", page, 403},
+	} {
+		request, response := httptest.NewRequest(test.method, "http://127.0.0.1"+test.path, nil), httptest.NewRecorder()
+		request.Header = http.Header{"Origin": {test.origin}, "Referer": {test.referrer}, "Sec-Fetch-Site": {"cross-site"}}
+		if handler.ServeHTTP(response, request); response.Code != test.expectedStatus {
+			t.Errorf("%+v: status = %d", test, response.Code)
 		}
 	}
 }
