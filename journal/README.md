@@ -472,6 +472,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG112 (open): without credentials, a browser's CORS request for a recording fails](hg112-redirected-cors-request.md)
 - [HG111: Webhooks stayed on a dead HTTP/2 connection](hg111-webhooks-on-dead-connection.md)
 - [BP4 (open): An origin's failure costs frames on a lossy uplink](bp4-origin-failover-on-lossy-uplink.md)
+- [HG115: A relay refused a segment that another relay had just listed](hg115-segment-listed-by-another-relay.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)

@@ -13,6 +13,8 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -134,7 +136,13 @@ func (e *exchange) findListedSegment(name string) (*snapshot, *protocol.Segment,
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, maxAge := range []time.Duration{maxSnapshotAge, minSnapshotAge} {
+	requestedAt := clock.Now()
+	for attempt, maxAge := range []time.Duration{maxSnapshotAge, minSnapshotAge, minSnapshotAge} {
+		if attempt == 2 { // only a snapshot from after requestedAt has all that another relay has listed
+			if err := wait.Sleep(e.request.Context(), requestedAt+minSnapshotAge-clock.Now()); err != nil {
+				return nil, nil, err
+			}
+		}
 		if maxAge == minSnapshotAge { // another relay may have learned of an interruption first
 			_, _, _ = e.tracker.getRecord(e.request.Context(), maxAge) // the snapshot has its error
 		}
