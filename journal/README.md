@@ -296,7 +296,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA123: `save_error` was set while a retiring node kept saving](wa123-false-save-error-during-replacement.md)
 - [WA124 (open): A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
 - [WA160: A schedule that had just started answered 404 at a relay](wa160-started-schedule-is-unknown.md)
-- [WA161, WA162: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
+- [WA161: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
+- [WA162 (narrowed): A match that resumed before two indexes were rebuilt got a false `data_loss`](wa162-match-resumes-before-rebuild.md)
 - [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages

@@ -17,9 +17,4 @@ false loss in 3 of 12 runs with three rebuilt indexes.
 
 **Cost.** None.
 
-## WA162 (open): The match resumes before the rebuilt nodes have listed it
-
-The same tester rebuilt all indexes while an encoder was waiting, and got the false `data_loss`, also before WA117. The record is then live, and the disks equal
-a backup from the interruption, after which frames may have been saved. Two nodes that have listed the match but miss its first later frames are in the same position.
-Trusting the manifests would deny saved frames after a restore, which is worse. The log ends that the nodes have reported to the coordinators could tell the two apart, if a rebuilt
-index kept the identity of its disk. That was not attempted. `TestKnownBugWA162MatchThatResumesBeforeTwoIndexesAreRebuiltReportsALoss` is expected to fail.
+A match that resumes before the rebuilt nodes have listed it is [WA162](wa162-match-resumes-before-rebuild.md).
