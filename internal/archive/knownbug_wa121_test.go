@@ -16,10 +16,8 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-// Only c has frames 26 to 45. One coordinator plans its limits with a and b, but they arrive after those that another has planned with a and c.
-func TestKnownBugWA121DelayedSealWithdrawsReplayedFrames(t *testing.T) {
-	c := startWithoutRepair(t, 25)
-	c.storeFrames(26, 45, "c")
+// startDelayedSeal seals the epoch on a and b. Its limits arrive only at the call of deliverLimits.
+func (c *testCluster) startDelayedSeal(t *testing.T) (deliverLimits func()) {
 	delayed, view := make(chan func(), 2), c.getView()
 	delete(view.Nodes, "c")
 	for id, node := range view.Nodes {
@@ -42,12 +40,33 @@ func TestKnownBugWA121DelayedSealWithdrawsReplayedFrames(t *testing.T) {
 	first := &seal.Service{Nodes: nodeapi.NewClient(func() *cluster.View { return view }, nil)}
 	t.Cleanup(first.Nodes.Close)
 	testenv.Must(first.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	return func() {
+		for range view.Nodes {
+			(<-delayed)()
+		}
+	}
+}
+
+// Only c has frames 26 to 45. One coordinator plans its limits with a and b, but they arrive after those that another has planned with a and c.
+func TestKnownBugWA121DelayedSealWithdrawsReplayedFrames(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 45, "c")
+	deliverLimits := c.startDelayedSeal(t)
 	c.hideNode("b")
 	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
 	const expected = "map[1:[{1 45}]] [] complete"
 	c.requireReplay("m", expected)
-	for range view.Nodes {
-		(<-delayed)()
-	}
+	deliverLimits()
 	knownbug.Bug{ID: "WA121", Symptom: `^map\[1:\[\{1 25\}\]\] \[\] complete$`}.ExpectFailures(t, c.listReplayFailures(expected))
+}
+
+// One coordinator is enough if repair copies the frames of c before the limits arrive.
+func TestKnownBugWA121DelayedSealWithdrawsRepairedFrames(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 45, "c")
+	deliverLimits := c.startDelayedSeal(t)
+	c.storeFrames(26, 45, "a", "b")
+	c.requireLastListedFrame(40)
+	deliverLimits()
+	knownbug.Bug{ID: "WA121", Symptom: `^map\[1:\[\{1 25\}\]\] \[\] complete$`}.ExpectFailures(t, c.listReplayFailures("map[1:[{1 45}]] [] complete"))
 }
