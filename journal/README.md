@@ -298,6 +298,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA160: A schedule that had just started answered 404 at a relay](wa160-started-schedule-is-unknown.md)
 - [WA161: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
 - [WA162 (narrowed): A match that resumed before two indexes were rebuilt got a false `data_loss`](wa162-match-resumes-before-rebuild.md)
+- [WA170: An origin reported slow saving while a predecessor completed the quorum](wa170-false-slow-saving-during-replacement.md)
 - [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages

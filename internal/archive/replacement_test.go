@@ -262,6 +262,23 @@ func TestPredecessorCountsAsAvailableInPlaceOfItsReplacement(t *testing.T) {
 	})
 }
 
+// The replacement d has never run.
+func TestSavingIsNotSlowWhileAPredecessorCompletesTheQuorum(t *testing.T) {
+	c := startCluster(t, Config{})
+	for _, step := range []struct {
+		stoppedNode string
+		expected    bool
+	}{{"b", false}, {"a", true}} {
+		c.cutPower(step.stoppedNode)
+		testenv.WaitUntil(t, testTimeout, func() error {
+			if actual := c.replicator.IsSetSlow(replacementSet, false); actual != step.expected {
+				return fmt.Errorf("after %s has stopped, IsSetSlow = %t", step.stoppedNode, actual)
+			}
+			return nil
+		})
+	}
+}
+
 // The backup of a ends at frame 5. Nodes c and d have no trust.
 func TestRestoredPredecessorProvesNoAbsenceAfterItsTrustedEnd(t *testing.T) {
 	end := &protocol.FrameID{Epoch: 1, Sequence: 5}

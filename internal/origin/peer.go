@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/wsconn"
@@ -100,7 +99,7 @@ func (p *encoderPeer) CheckArchive() error {
 }
 
 func (p *encoderPeer) IsSavingSlow() bool {
-	return p.origin.replicator.CountFastNodes(p.assignment.Archives, !p.isActive) < nodeapi.Quorum
+	return p.origin.replicator.IsSetSlow(p.assignment.ReplicaSet, !p.isActive)
 }
 
 // expectsOtherArchives reports whether coordinators may have replaced an archive node of the match, or

@@ -127,16 +127,21 @@ func (r *Replicator) CheckQuorum(archives []string) error {
 
 // CheckSetQuorum is CheckQuorum for the voters of set. A predecessor counts in place of a replacement that cannot write.
 func (r *Replicator) CheckSetQuorum(set cluster.ReplicaSet) error {
+	return r.CheckQuorum(r.listVoters(set))
+}
+
+// listVoters returns the nodes of set, with a predecessor in place of each replacement that cannot write.
+func (r *Replicator) listVoters(set cluster.ReplicaSet) []string {
 	nodes := slices.Clone(set.Archives)
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for index, node := range nodes {
 		predecessor := set.Predecessors[node]
 		if slices.Contains(set.RetiringArchives, predecessor) && r.ensureLink(node).checkHealth(clock.Now()) != nil {
 			nodes[index] = predecessor
 		}
 	}
-	r.mutex.Unlock()
-	return r.CheckQuorum(nodes)
+	return nodes
 }
 
 // CheckQuorum is Replicator.CheckQuorum for the writer's nodes, without those that
