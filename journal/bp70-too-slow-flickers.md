@@ -11,5 +11,4 @@ so the player showed `reconnecting` until the next connection opened, and then `
 
 **Cost.** A viewer whose link is too slow sees `reconnecting` up to 5 s later in a real outage.
 
-**Not changed.** In that test, `too_slow` first appears after 2 to 38 s. Once a late frame has closed the first connection, its remaining bytes still occupy the link of `simulate-kbps`, whose queue has no limit.
-Until they have passed, the player alternates between `reconnecting` and `waiting`.
+In that test, `too_slow` also appeared late. That is [BP84](bp84-simulated-link-keeps-closed-backlog.md).

@@ -44,8 +44,9 @@ test('a refresh that fails after the token has expired is repeated soon', async 
   await waitUntil(() => refresher.token === 'second', 10_000);
 });
 
-test('a link stays too slow for the duration of a redial', async (t) => {
-  const { advanceTime, waitUntil } = installFakeClock(t);
+/** Starts a viewer of one relay, and opens its first socket. `sockets` has every socket that it has dialed. */
+async function connectViewer(t) {
+  const clock = installFakeClock(t);
   const sockets = [];
   t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }] }));
   globalThis.WebSocket = class {
@@ -54,8 +55,13 @@ test('a link stays too slow for the duration of a redial', async (t) => {
     close() {}
   };
   const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final' }, { fetchToken: async () => '' });
-  await waitUntil(() => sockets.length > 0);
+  await clock.waitUntil(() => sockets.length > 0);
   sockets[0].onopen();
+  return { ...clock, sockets, source };
+}
+
+test('a link stays too slow for the duration of a redial', async (t) => {
+  const { advanceTime, sockets, source } = await connectViewer(t);
   for (const message of [{ type: 'Accept' }, { type: 'Delivery', level: 'too_slow' }]) {
     sockets[0].onmessage({ data: encodeMessage(message).buffer });
   }
@@ -65,4 +71,19 @@ test('a link stays too slow for the duration of a redial', async (t) => {
   assert.equal(source.getStatus().state, 'too_slow');
   await advanceTime(1500);
   assert.equal(source.getStatus().state, 'reconnecting');
+});
+
+test('the backlog of a closed connection does not occupy the simulated link', async (t) => {
+  const { advanceTime, waitUntil, sockets, source } = await connectViewer(t);
+  const backlogByteCount = 250_000; // 40 s at linkKbps
+  sockets[0].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
+  source.setControls({ paused: false, linkKbps: 50 });
+  sockets[0].onmessage({ data: encodeMessage({ type: 'Deadline', time: 0 }).buffer });
+  sockets[0].onmessage({ data: new ArrayBuffer(backlogByteCount) });
+  await waitUntil(() => sockets.length > 1);
+  assert.match(source.getStatus().detail, /deadline/);
+  sockets[1].onopen();
+  sockets[1].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
+  await advanceTime(100);
+  assert.equal(source.getStatus().connectionCount, 2);
 });

@@ -47,7 +47,7 @@ export class Driver {
   #timerDue = Infinity;
   #deliver;
 
-  /** @param {(size: number, callback: () => void) => void} deliver may delay socket events, in order */
+  /** @param {(size: number, callback: () => void, isOpen: () => boolean) => void} deliver may delay socket events, in order */
   constructor(deliver = (_size, callback) => callback()) {
     this.#deliver = deliver;
   }
@@ -134,6 +134,7 @@ export class Driver {
 
   /** @param {number} id @param {number} size @param {(now: number, machine: Machine) => void} action */
   #dispatch(id, size, action) {
-    this.#deliver(size, () => this.#connections.has(id) && this.run(action));
+    const isOpen = () => this.#connections.has(id);
+    this.#deliver(size, () => isOpen() && this.run(action), isOpen);
   }
 }

@@ -29,7 +29,7 @@ export class LiveSource {
   #decoder;
   #subscription;
   #link = new SimulatedLink();
-  #driver = new Driver((size, callback) => this.#link.deliver(size, callback));
+  #driver = new Driver((size, callback, isOpen) => this.#link.deliver(size, callback, isOpen));
   #assembler = new FrameAssembler();
   /** Chunks that wait for the decoder. The relay bounds them, because they are not acknowledged. */
   #decodeQueue = Promise.resolve();
