@@ -461,6 +461,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T19: a test counted too many connections on busy cores](t19-connections-of-refused-requests.md)
 - [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
 - [T21: a test of allocations waited for a withheld frame](t21-allocation-test-without-acks.md)
+- [T42: Scenarios under the race detector lost frames at their joins](t42-relays-without-cpu-at-joins.md)
 - [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
 - [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
@@ -478,3 +479,4 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)
+- [BP84: With `simulate-kbps`, a closed connection blocked the link for half a minute](bp84-simulated-link-keeps-closed-backlog.md)
