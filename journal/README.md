@@ -299,6 +299,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA161: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
 - [WA162 (narrowed): A match that resumed before two indexes were rebuilt got a false `data_loss`](wa162-match-resumes-before-rebuild.md)
 - [WA170: An origin reported slow saving while a predecessor completed the quorum](wa170-false-slow-saving-during-replacement.md)
+- [WA171: A range of `recording.mp4` omitted the frames of a restarted encoder](wa171-estimated-end-overlaps-later-frames.md)
 - [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages

@@ -69,7 +69,7 @@ func (e *exchange) checkStreamAccess(planned *plan) error {
 		return err
 	}
 	last := planned.union.GetLastFrame()
-	if index := findSegmentAfter(view.index.Segments, planned.requested.to); index >= 0 {
+	if index := view.findSegmentAfter(view.index.Segments, planned.requested.to); index >= 0 {
 		last = getLastFrame(view.index.Segments[:index+1])
 	}
 	return e.checkAccess(view, last)

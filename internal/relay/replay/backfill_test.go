@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
@@ -41,7 +42,7 @@ func TestGapIsFinalOnceLaterFramesExceedTheResendBytes(t *testing.T) {
 		}
 		testenv.RequireNoError(t, index.plan.planEpochs())
 		index.plan.backfillFloor = index.findBackfillFloor()
-		if last := getLastFrame(cutSegments(index.plan, frames, false).Segments); last.Sequence != test.expectedLast {
+		if last := getLastFrame(cutSegments(index.plan, frames, false, map[string]time.Duration{}).Segments); last.Sequence != test.expectedLast {
 			t.Errorf("%+v: the last listed frame is %v", test, last)
 		}
 	}

@@ -96,9 +96,15 @@ func findSegment(segments []protocol.Segment, id protocol.FrameID) (index int, f
 	})
 }
 
-// findSegmentAfter returns the index of the first of segments that ends after timestamp, or -1.
-func findSegmentAfter(segments []protocol.Segment, timestamp time.Duration) int {
-	return slices.IndexFunc(segments, func(segment protocol.Segment) bool { return segment.End.Duration() > timestamp })
+// findSegmentAfter returns the index of the first of segments after which every frame is known to follow timestamp, or -1.
+func (l *listing) findSegmentAfter(segments []protocol.Segment, timestamp time.Duration) int {
+	return slices.IndexFunc(segments, func(segment protocol.Segment) bool {
+		if segment.Lost || segment.End.Duration() <= timestamp {
+			return false
+		}
+		last, isEstimated := l.lastTimestamps[segment.Name]
+		return !isEstimated || last >= timestamp
+	})
 }
 
 // getLastFrame returns zero without a segment.

@@ -30,15 +30,18 @@ type listing struct {
 	movieSegments []protocol.Segment
 	// unconfirmedEnd is the timestamp of the last frame that is omitted although an absent node may have saved it, or -1.
 	unconfirmedEnd time.Duration
+	// lastTimestamps holds, by name, the timestamp of the last frame of each segment whose End is an estimate.
+	// Later frames can precede that End.
+	lastTimestamps map[string]time.Duration
 }
 
 func newListing(p *plan, frames frameIndex) *listing {
-	l := &listing{plan: p, unconfirmedEnd: -1}
-	l.index = cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted)
+	l := &listing{plan: p, unconfirmedEnd: -1, lastTimestamps: map[string]time.Duration{}}
+	l.index = cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted, l.lastTimestamps)
 	saved := cmp.Or(p.trimToQuorum(), p)
 	if saved != p {
 		storedCount := len(l.index.Segments)
-		l.index = cutSegments(saved, frames, false)
+		l.index = cutSegments(saved, frames, false, l.lastTimestamps)
 		if saved.info.End < p.info.End && !p.areAllTrusted {
 			l.unconfirmedEnd = p.info.End.Duration()
 		}
@@ -54,13 +57,13 @@ func newListing(p *plan, frames frameIndex) *listing {
 		l.index.Error = protocol.AsError(p.newUnconfirmedError())
 	}
 	if p.isInterrupted && !isComplete && l.index.Error == nil {
-		l.index = cutSegments(saved, frames, true)
+		l.index = cutSegments(saved, frames, true, l.lastTimestamps)
 		l.index.Complete, l.index.Interrupted = false, true
 	}
 	l.index.Backfilling = l.isWaitingForBackfill()
 	l.index.Stalled = p.isStalled && l.lacksOnlyLastGOP()
 	if p.needsMovieSegments && l.lacksOnlyLastGOP() {
-		l.movieSegments = cutSegments(saved, frames, true).Segments
+		l.movieSegments = cutSegments(saved, frames, true, l.lastTimestamps).Segments
 	}
 	l.getPlaylist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(l.settled, isComplete)) })
 	l.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&l.index) })

@@ -23,14 +23,18 @@ import (
 func (l *listing) selectSegments(requested interval) ([]protocol.Segment, error) {
 	segments := l.index.Segments
 	end := slices.IndexFunc(segments, func(segment protocol.Segment) bool {
-		return segment.Start.Duration() > requested.to
+		return !segment.Lost && segment.Start.Duration() > requested.to
 	})
+	// The Start of lost frames is the estimated End of the segment before them.
+	if next := l.findSegmentAfter(segments, requested.to) + 1; next > 0 && next < len(segments) && (end < 0 || next < end) {
+		end = next
+	}
 	switch {
 	case end >= 0:
 		segments = segments[:end]
 	case l.index.Error != nil:
 		return nil, publicError{l.index.Error}
-	case l.index.Backfilling && findSegmentAfter(segments, requested.to) < 0:
+	case l.index.Backfilling && l.findSegmentAfter(segments, requested.to) < 0:
 		return nil, newPublicError("the encoder of match %s may still fill a gap in the requested range", l.plan.info.Match)
 	}
 	for index, segment := range slices.Backward(segments) {
@@ -94,12 +98,12 @@ func (l *listing) isWaitingForBackfill() bool {
 func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 	ctx := e.request.Context()
 	view, err := e.getSnapshot(ctx, maxSnapshotAge)
-	if err != nil || view.index.Complete || findSegmentAfter(view.settled, requested.to) >= 0 && view.index.Error == nil {
+	if err != nil || view.index.Complete || view.findSegmentAfter(view.settled, requested.to) >= 0 && view.index.Error == nil {
 		return view, err
 	}
 	e.hasMovieRequest.Store(true)
 	view, err = e.getConfirmedSnapshot(requested)
-	if err != nil || !view.lacksOnlyLastGOP() || findSegmentAfter(view.settled, requested.to) >= 0 {
+	if err != nil || !view.lacksOnlyLastGOP() || view.findSegmentAfter(view.settled, requested.to) >= 0 {
 		return view, err
 	}
 	// These clients read one file with several requests, and the last frame's duration can still change.
@@ -180,7 +184,7 @@ func (e *exchange) serveMovie() error {
 	}
 	defer release()
 	e.setImmutableHeaders(name)
-	e.setCacheLifetime(view.index.Complete || findSegmentAfter(view.settled, requested.to) >= 0)
+	e.setCacheLifetime(view.index.Complete || view.findSegmentAfter(view.settled, requested.to) >= 0)
 	setFileName(e.writer, e.match+media.MP4Extension)
 	// For several ranges, http.ServeContent would read in a goroutine that outlives it.
 	// RFC 9110 lets a server ignore them.

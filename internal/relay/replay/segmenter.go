@@ -25,11 +25,13 @@ type segmenter struct {
 	frames frameIndex
 	index  protocol.RecordingIndex
 	// isOver is true if no encoder will add to the last epoch.
-	isOver bool
+	isOver         bool
+	lastTimestamps map[string]time.Duration
 }
 
-func cutSegments(p *plan, frames frameIndex, isOver bool) protocol.RecordingIndex {
-	s := segmenter{plan: p, frames: frames, isOver: isOver}
+// cutSegments also adds to lastTimestamps; see listing.
+func cutSegments(p *plan, frames frameIndex, isOver bool, lastTimestamps map[string]time.Duration) protocol.RecordingIndex {
+	s := segmenter{plan: p, frames: frames, isOver: isOver, lastTimestamps: lastTimestamps}
 	s.index = protocol.RecordingIndex{
 		LastTimestamp: p.info.End,
 		Configs:       []protocol.StreamConfig{},
@@ -109,8 +111,12 @@ func (s *segmenter) cutRun(epoch *plannedEpoch, keyframes []record.Keyframe, las
 	}
 	run.splitThrough(last, epoch.LastTimestamp.Duration())
 	if isFinal {
-		end := isobmff.EstimateEnd(run.start, s.getTimestamp(epoch, last), int(last-run.first)+1)
+		lastTimestamp, count := s.getTimestamp(epoch, last), len(s.index.Segments)
+		end := isobmff.EstimateEnd(run.start, lastTimestamp, int(last-run.first)+1)
 		run.cutBefore(last+1, min(end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), end)
+		if len(s.index.Segments) > count {
+			s.lastTimestamps[s.index.Segments[count].Name] = lastTimestamp + epoch.shift
+		}
 	}
 }
 

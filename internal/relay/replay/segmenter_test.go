@@ -50,7 +50,7 @@ func (f regularFrames) buildIndex(hasQuorum bool, epochs ...record.EpochSummary)
 	if err := p.planEpochs(); err != nil {
 		panic(err)
 	}
-	return cutSegments(p, f, false)
+	return cutSegments(p, f, false, map[string]time.Duration{})
 }
 
 func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
