@@ -9,10 +9,14 @@ After 15 s without a viewer, 10 of 10 got a ticket, and then neither video nor a
 
 **Fix.** An origin already kept each End until a coordinator had answered it. It now ends the stream again for a later subscriber, if it had announced that End and knows no later epoch.
 
-**What remains.** The origin keeps that End only in memory. If it stops during the outage, only the archive nodes have it, and the live path does not ask them. The same holds
-if the coordinators fail after they have recorded the End, and before the relay's next snapshot. A query of the archive nodes by a relay whose lookups fail was not tried.
+The origin keeps that End only in memory, and forgets it once a coordinator has answered. A relay whose lookup fails therefore asks the archive nodes, if it pulls from the origins and has had no frame.
+It ends the stream if two of them hold the same End, which no epoch can follow. A first version used the query for summaries, which [needs a replay URL](sec2-relay-access.md) in a cluster with credentials.
+A new request returns only the End, and needs the match's signed route.
 
-**Tests.** `TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators` fails without the fix, on real processes.
-`TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators` shows what remains.
+**What remains.** If fewer than two running archive nodes have the End, the relay keeps waiting. An End that only one node holds may have been followed by another epoch.
 
-**Cost.** None.
+**Tests.** `TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators` fails without the origin's fix, on real processes. It now kills the archive nodes, so that they cannot answer in the origin's place.
+`TestLateViewerGetsTheArchivedEndWithoutCoordinatorsAndOrigins` fails without the relay's. `TestEndIsConfirmedOnlyByAQuorum` and `TestArchiveIsQueriedWithBackoffAndOnlyBeforeTheFirstFrame` cover its parts.
+`TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators` shows what remains, and so also kills two archive nodes.
+
+**Cost.** Archive nodes have a new internal request, which those of `3c65ee8` refuse. While no coordinator answers, such a relay sends it at most 12 times in a silent match's first minute, and then ever less often.
