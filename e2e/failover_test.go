@@ -20,12 +20,16 @@ import (
 
 func TestDistantBrowserDrawsEveryFrameThroughRelayKillAndPause(t *testing.T) {
 	const roundTrip = 250 * time.Millisecond
+	// Without a GPU, Chromium needs 7 to 9 ms per picture on an idle host. On a slow host that time would make
+	// the page a slow viewer, which is not promised every frame. See journal/t14-distant-browser-on-busy-cores.md.
+	const drawingTimeMs = 9
 	runInParallel(t, browserCoreCount)
 	linktest.RunIsolated(t, func() {
 		m := startBrowserMatch(t, localcluster.Spec{Relays: 3, TLS: true}, fullMatchKbps)
 		relays := m.cluster.ListNodes(cluster.RoleRelay)
 		linktest.ShapePorts(t, kernellink.Config{Profile: link.NewConstant(20_000, roundTrip, roundTrip)},
 			relays[0].Public.Port, relays[1].Public.Port, relays[2].Public.Port)
+		m.runScript("setDrawingTime(%d)", drawingTimeMs)
 		m.runScript("await embedPlayer(%q, {match: 'final', token: %q})", m.coordinatorURL, testenv.Must(m.cluster.MintToken(auth.ScopeWatch, "final"))(t))
 		m.waitUntil("records.length > 0 && player.statistics.delayMs < 600")
 		m.takePictures()

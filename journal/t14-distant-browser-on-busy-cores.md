@@ -17,7 +17,21 @@ The tests log the mean time of a drawing. The limits, workload and faults are un
 | 4 | 15 to 16 ms / 11 to 13 ms | 0 of 8 / 0 of 8 |
 | 10 | 25 to 50 ms / 19 to 31 ms | 18 of 20 / 12 of 20 |
 
-The tests' budget of cores allows 1.6 copies on 8 cores. No run with less than 22 ms per picture lost a frame. The test can still fail on a machine that draws at half the usual speed.
+The tests' budget of cores allows 1.6 copies on 8 cores. No run with less than 22 ms per picture lost a frame.
+
+## A drawing time that does not depend on the host
+
+The test still failed on a host that drew at half the usual speed, because its page was then no fast viewer. Nearly all of that time is Chromium's drawing of a 720p picture without a GPU.
+The test never checked the canvas: it checks the pictures that the player passes to `drawImage`. In this test alone, the probe now replaces that call with a wait of 9 ms on the page's thread,
+where the call took 7 to 9 ms on an idle host. The stream, link, faults and assertions are unchanged, and the other browser tests still draw.
+
+| Case | Runs that failed, before / after |
+|---|---|
+| 4 copies on 4 cores, which is five times the budget | 3 of 8 / 0 of 8 |
+| 5 copies on 4 cores | 5 of 5 / 1 of 10 |
+| A player that discards the pictures of a burst | 2 of 2 / 2 of 2 |
+| A player that waits 1.3 s for a silent relay | 2 of 2 / 2 of 2 |
+| A player that never warms up its standby | 0 of 2 / 0 of 2, with a highest age of 1.62 s in both |
 
 ## A failed fetch of `player.js`
 

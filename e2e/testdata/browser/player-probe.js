@@ -3,7 +3,7 @@
 import { readCounter } from './game.js';
 
 const records = [];
-const { drawImage } = CanvasRenderingContext2D.prototype;
+let { drawImage } = CanvasRenderingContext2D.prototype;
 
 // A copy and a hash take over half as long as the drawing. On the page's thread they would make the player shed frames.
 const hashWorker = new Worker(new URL('hash-worker.js', import.meta.url), { type: 'module' });
@@ -45,6 +45,11 @@ Object.assign(window, {
 
   blockPage(durationMs) {
     for (const end = Date.now() + durationMs; Date.now() < end;);
+  },
+
+  // Later drawings leave the canvas unchanged, and block the page for durationMs on a host of any speed.
+  setDrawingTime(durationMs) {
+    drawImage = () => window.blockPage(durationMs);
   },
 
   // Later workers run the module at path before their own code.
