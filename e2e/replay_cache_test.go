@@ -15,6 +15,7 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -134,6 +135,13 @@ func TestNginxExampleCachesReplays(t *testing.T) {
 	otherRelay.Kill()
 	requireRelayResponse(segments[1], http.StatusOK, "MISS")
 	requireRelayResponse("recording", http.StatusOK, "")
+	// nginx logs a failure of the cache's disk at the level crit.
+	cachePath := filepath.Join(filepath.Dir(errorLogPath), "cache")
+	testenv.RequireNoError(t, os.Rename(cachePath, cachePath+".old"))
+	testenv.RequireNoError(t, os.WriteFile(cachePath, nil, 0o600))
+	if httpapi.CallJSON(testcluster.NewContext(t), httpapi.NewClient(c.ClientTLS), http.MethodGet, cacheURL+segments[1], nil, nil) == nil {
+		t.Error("nginx serves a segment without a cache directory, so this test causes no error to log")
+	}
 	if strings.Contains(readText(t, errorLogPath), "/v1/recordings/") {
 		t.Error("the error log of nginx contains a signed URL")
 	}
