@@ -96,6 +96,36 @@ func TestSendToAnyPassesTheErrorPageOfAProxy(t *testing.T) {
 	testenv.RequireCode(t, sendRequest(startServer(http.StatusBadRequest, `{"code":"bad_frame"}`), healthy), protocol.CodeBadFrame)
 }
 
+func TestSendToAnyTakesNoJSONOfAProxyForASuccess(t *testing.T) {
+	startServer := func(body string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if w.Header().Set("Content-Type", "application/json"); body == "" {
+				w.WriteHeader(http.StatusNoContent)
+			}
+			_, _ = io.WriteString(w, body)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	proxy := startServer(`{"status": "maintenance"}`)
+	for requestLine, nodeBody := range map[string]string{
+		"DELETE /v1/matches/a": "", "POST /v1/matches/a/keep": "", "DELETE /v1/matches/a/keep": "", "POST /v1/matches/a/end": "",
+		"POST /v1/nodes/a/drain": "", "POST /v1/nodes/a/decommission": "", "DELETE /v1/nodes/a?accept_data_loss=true": "",
+		"POST /v1/matches/a/schedule": `{"match":"a"}`, "POST /v1/restore": `{"restored_count":0}`, "GET /v1/backup?after=": `{"records":[]}`,
+		"GET /v1/matches?state=live": `{"matches":null}`, "GET /v1/status": `{"nodes":[]}`,
+	} {
+		request := Request{Client: NewClient(nil)}
+		request.Method, request.Path, _ = strings.Cut(requestLine, " ")
+		_, err := (&ServerList{URLs: []string{proxy}}).sendAttempts(t.Context(), request) //nolint:bodyclose // it fails
+		testenv.RequireErrorContains(t, err, "not the answer of a node")
+		response := testenv.Must((&ServerList{URLs: []string{proxy, startServer(nodeBody)}}).sendAttempts(t.Context(), request))(t) //nolint:bodyclose // closed below
+		if body, err := io.ReadAll(response.Body); string(body) != nodeBody || err != nil {
+			t.Errorf("%s returned %q, %v; expected %q", requestLine, body, err, nodeBody)
+		}
+		testenv.RequireNoError(t, response.Body.Close())
+	}
+}
+
 func TestSendToAnyTakesNoAnswerOfAProxyForASuccess(t *testing.T) {
 	startServer := func(handler http.HandlerFunc) string {
 		server := httptest.NewServer(handler)
@@ -105,7 +135,7 @@ func TestSendToAnyTakesNoAnswerOfAProxyForASuccess(t *testing.T) {
 	var lastMethod atomic.Value
 	node := startServer(func(w http.ResponseWriter, request *http.Request) {
 		lastMethod.Store(request.Method)
-		WriteJSON(w, http.StatusOK, struct{}{})
+		w.WriteHeader(http.StatusNoContent)
 	})
 	sendRequest := func(method string, urls ...string) error {
 		lastMethod.Store("")

@@ -212,7 +212,10 @@ func (r *Request) send(ctx, undecided context.Context, serverURL string) (*http.
 		return nil, redactReplayURL(err)
 	}
 	response.Body = cancelingBody{ReadCloser: response.Body, cancel: cancel}
-	if err := checkResponse(request, response); err != nil {
+	if err = checkResponse(request, response); err == nil {
+		err = r.checkAnswer(response)
+	}
+	if err != nil {
 		_ = response.Body.Close()
 		return nil, err
 	}
