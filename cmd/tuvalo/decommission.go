@@ -65,6 +65,13 @@ func (c *decommissionCommand) waitUntilCopied(
 	var printed string
 	for markedAt := time.Now(); wait.Sleep(ctx, progressInterval) == nil; {
 		node, status, err := c.fetchNodeStatus(ctx, adminClient)
+		if len(c.Coordinator) > 1 && (err != nil || !status.HasQuorum) {
+			if other, _ := c.findCoordinator(ctx, hasQuorum); other != nil {
+				adminClient.Close()
+				adminClient = other
+				node, status, err = c.fetchNodeStatus(ctx, adminClient)
+			}
+		}
 		line := "Waiting for the coordinators to compare the replicas."
 		switch {
 		case err != nil && !protocol.AsError(err).IsRetryable():
@@ -88,6 +95,8 @@ func (c *decommissionCommand) waitUntilCopied(
 	}
 	return false, ctx.Err()
 }
+
+func hasQuorum(_ cluster.NodeStatus, status *cluster.Status) bool { return status.HasQuorum }
 
 func formatProgress(node string, progress *cluster.DecommissionProgress) string {
 	remainingMiB := float64(progress.ByteCount) / bytesPerMebibyte

@@ -61,7 +61,8 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if target.Stale {
-		if directClient, node := c.findDirectCoordinator(ctx); directClient != nil {
+		// A coordinator that does not receive the node's heartbeats would not learn of the final one.
+		if directClient, node := c.findCoordinator(ctx, func(node cluster.NodeStatus, _ *cluster.Status) bool { return isHeard(node) }); directClient != nil {
 			adminClient, target = directClient, node
 		}
 	}
@@ -75,9 +76,12 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// findDirectCoordinator returns a client of one coordinator that receives the node's
-// heartbeats, or nil. The others would not learn of its final heartbeat.
-func (f *nodeFlags) findDirectCoordinator(ctx context.Context) (*client.Client, cluster.NodeStatus) {
+func isHeard(node cluster.NodeStatus) bool { return node.Live && !node.Stale }
+
+// findCoordinator returns a client of the first coordinator whose status satisfies isSuitable, or nil.
+func (f *nodeFlags) findCoordinator(
+	ctx context.Context, isSuitable func(cluster.NodeStatus, *cluster.Status) bool,
+) (*client.Client, cluster.NodeStatus) {
 	single := *f
 	for _, address := range f.Coordinator {
 		single.Coordinator = []string{address}
@@ -86,9 +90,9 @@ func (f *nodeFlags) findDirectCoordinator(ctx context.Context) (*client.Client, 
 			continue
 		}
 		statusContext, cancel := context.WithTimeout(ctx, membership.LivenessTimeout)
-		node, _, err := f.fetchNodeStatus(statusContext, directClient)
+		node, status, err := f.fetchNodeStatus(statusContext, directClient)
 		cancel()
-		if err == nil && node.Live && !node.Stale {
+		if err == nil && isSuitable(node, status) {
 			return directClient, node
 		}
 		directClient.Close()
@@ -109,11 +113,30 @@ func (f *nodeFlags) fetchNodeStatus(
 	return node, status, err
 }
 
+// fetchInformedStatus is fetchNodeStatus. If the coordinator of adminClient does not hear the node, it
+// returns the client and the answer of another one that does, or that has seen the exit of process.
+func (c *drainCommand) fetchInformedStatus(
+	ctx context.Context, adminClient *client.Client, process uint64,
+) (*client.Client, cluster.NodeStatus, error) {
+	node, _, err := c.fetchNodeStatus(ctx, adminClient)
+	if len(c.Coordinator) > 1 && (err != nil || node.Stale || node.Silent || node.ID == "") {
+		otherClient, otherNode := c.findCoordinator(ctx, func(node cluster.NodeStatus, _ *cluster.Status) bool {
+			return isHeard(node) || process != 0 && node.ExitedProcess == process
+		})
+		if otherClient != nil {
+			adminClient.Close()
+			return otherClient, otherNode, nil
+		}
+	}
+	return adminClient, node, err
+}
+
 // waitForNodeExit returns once the node has announced its exit, and fails if it restarts without that. It repeats
 // the request while the node does not drain, because a coordinator forgets it in a restart.
 func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.Client, target cluster.NodeStatus) error {
 	for requestedAt := time.Now(); ; {
-		node, _, err := c.fetchNodeStatus(ctx, adminClient)
+		informedClient, node, err := c.fetchInformedStatus(ctx, adminClient, target.Process)
+		adminClient = informedClient
 		if err != nil {
 			return fmt.Errorf("no --coordinator answers: %w", err)
 		}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
@@ -102,4 +104,41 @@ func TestDrainAsksACoordinatorThatHearsTheNode(t *testing.T) {
 		command.Coordinator = append(command.Coordinator, server.URL)
 	}
 	testenv.RequireNoError(t, command.Run(t.Context()))
+}
+
+// newCutOffFlags returns flags whose first coordinator answers with isolatedStatus, and a client that has selected that one.
+func newCutOffFlags(t *testing.T, isolatedStatus string, otherStatuses ...string) (nodeFlags, *client.Client) {
+	flags := nodeFlags{Node: "archive-0"}
+	var isolatedClient *client.Client
+	for _, status := range append([]string{isolatedStatus}, otherStatuses...) {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, status) }))
+		t.Cleanup(server.Close)
+		if flags.Coordinator = append(flags.Coordinator, server.URL); isolatedClient == nil {
+			isolatedClient = testenv.Must(flags.newClient())(t)
+		}
+	}
+	return flags, isolatedClient
+}
+
+func TestDecommissionLeavesACoordinatorWithoutAQuorum(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	flags, isolatedClient := newCutOffFlags(t, `{"nodes":[]}`,
+		`{"has_quorum":true,"nodes":[{"id":"archive-0","live":true}],"replication":{"decommissions":{"archive-0":{}}}}`)
+	if isLive, err := (&decommissionCommand{nodeFlags: flags}).waitUntilCopied(ctx, isolatedClient); !isLive || err != nil {
+		t.Errorf("waitUntilCopied returned %v, %v; expected true, nil", isLive, err)
+	}
+}
+
+func TestDrainLeavesACoordinatorThatNoLongerHearsTheNode(t *testing.T) {
+	const staleStatus = `{"nodes":[{"id":"archive-0","live":true,"stale":true,"process":"2"}]}`
+	for exitedProcess, timeout := range map[int]time.Duration{1: time.Second, 2: 30 * time.Second} {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		flags, isolatedClient := newCutOffFlags(t, staleStatus,
+			fmt.Sprintf(`{"nodes":[{"id":"archive-0","process":"%[1]d","exited_process":"%[1]d"}]}`, exitedProcess))
+		err := (&drainCommand{nodeFlags: flags}).waitForNodeExit(ctx, isolatedClient, cluster.NodeStatus{Observation: cluster.Observation{Process: 2}})
+		if cancel(); (err == nil) != (exitedProcess == 2) {
+			t.Errorf("draining process 2 returned %v after the exit of process %d", err, exitedProcess)
+		}
+	}
 }
