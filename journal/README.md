@@ -180,6 +180,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [SEC6: timestamps in milliseconds made a relay refuse other matches](sec6-timestamps-in-milliseconds.md)
 - [SEC7: Unlisted claims changed a token's meaning](sec7-token-claims.md)
 - [SEC8: The nginx example logged signed URLs, and waited 60 s for a paused relay](sec8-nginx-example-logs-urls.md)
+- [SEC10: The nginx example logged signed URLs when its cache disk failed](sec10-nginx-logs-urls-at-crit.md)
 
 ## Bugs: wrong answers
 
@@ -366,6 +367,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG110: A returning node of `3c65ee8` ended the viewers of a live match](hg110-returning-old-node-ends-viewers.md)
 - [WA149: VP8 from a canvas showed translucent pixels at full intensity](wa149-vp8-translucent-pixels.md)
 - [WA159: A slow live pipe whose clock stopped was recorded too short](wa159-slow-pipe-in-batches.md)
+- [WA195: A proxy's JSON answer counted as a success](wa195-json-of-a-proxy.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)
@@ -455,6 +457,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD54: the correction of future ends backdated right ones, and retention deleted those matches](ld54-end-correction-backdated-matches.md)
 - [LD42: a number with a leading zero was read as octal](ld42-octal-flags.md)
 - [LD58: A restored coordinator outvoted the newest log although all three ran](ld58-restored-coordinator-election.md)
+- [LD70: After a coordinator's restart, a minority of fast clocks made retention delete new matches](ld70-forgotten-nodes-clock-majority.md)
+- [LD71: A starting coordinator with a slow clock dated an end too early, and retention deleted the match](ld71-starting-coordinator-backdates-end.md)
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [T17: two tests failed on busy cores although the coordinators were right](t17-coordinator-tests-on-busy-cores.md)
@@ -475,6 +479,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [HG112 (open): without credentials, a browser's CORS request for a recording fails](hg112-redirected-cors-request.md)
 - [HG111: Webhooks stayed on a dead HTTP/2 connection](hg111-webhooks-on-dead-connection.md)
+- [HG126: `tuvalo decommission` and `tuvalo drain` stayed with a coordinator that was cut off](hg126-commands-stay-on-cut-coordinator.md)
 - [BP4 (open): An origin's failure costs frames on a lossy uplink](bp4-origin-failover-on-lossy-uplink.md)
 - [HG115: A relay refused a segment that another relay had just listed](hg115-segment-listed-by-another-relay.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/node/clock"
 )
 
@@ -18,12 +19,10 @@ const minClockCount = 3
 func (s *server) getTimeBounds() (earliest, latest time.Time, isReliable bool) {
 	allClocks := []time.Time{time.Now().UTC()}
 	trustedClocks := slices.Clone(allClocks)
-	unknownCount := 0
-	for id, report := range s.nodes.Load().reports {
-		if id == s.runtime.Self.ID {
-			continue
-		} else if !report.Live || report.Load.WallTime.IsZero() {
-			unknownCount++
+	table := s.nodes.Load()
+	unknownCount := s.countUnknownClocks(table)
+	for id, report := range table.reports {
+		if id == s.runtime.Self.ID || !hasClock(&report) {
 			continue
 		}
 		wallTime := report.Load.WallTime.Add(clock.Now() - report.ReceivedAt).UTC()
@@ -37,14 +36,28 @@ func (s *server) getTimeBounds() (earliest, latest time.Time, isReliable bool) {
 	// This many live clocks are a majority together with the unknown ones.
 	liveCount := len(allClocks)
 	requiredCount := (liveCount+unknownCount)/2 + 1 - unknownCount
-	if bound := allClocks[max(requiredCount, 1)-1]; bound.Before(earliest) {
+	// Relays that are down are forgotten, so any two clocks can be the correct ones.
+	if bound := allClocks[min(max(requiredCount, 1), 2)-1]; bound.Before(earliest) {
 		earliest = bound
 	}
 	// One fast clock must not date an end, which would change the order of retention by size.
 	if bound := allClocks[max(liveCount-max(requiredCount, 2), 0)]; bound.After(latest) {
 		latest = bound
 	}
-	return earliest, latest, len(trustedClocks) >= minClockCount
+	return earliest, latest, len(trustedClocks) >= minClockCount && table.hasHeardEveryNode()
+}
+
+func hasClock(report *membership.Report) bool { return report.Live && !report.Load.WallTime.IsZero() }
+
+// countUnknownClocks includes the coordinators that have been down since this one started.
+func (s *server) countUnknownClocks(table *nodeTable) int {
+	count := max(len(s.coordinatorURLs)-len(table.byRole[cluster.RoleCoordinator]), 0)
+	for id, report := range table.reports {
+		if id != s.runtime.Self.ID && !hasClock(&report) {
+			count++
+		}
+	}
+	return count
 }
 
 // findMedians sorts clocks. The results differ only for an even count.
@@ -53,8 +66,15 @@ func findMedians(clocks []time.Time) (lower, upper time.Time) {
 	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
 }
 
-// getEndTime returns the value of MatchRecord.EndedAt for a match that ends now.
+// getEndTime returns the value of MatchRecord.EndedAt for a match that ends now. A coordinator that has just started
+// first waits for the clocks of the nodes that it knows, because those that it hears first may be a wrong minority.
 func (s *server) getEndTime() time.Time {
+	for range 2 * membership.LivenessTimeout / refreshInterval {
+		if table := s.nodes.Load(); table.hasHeardEveryNode() || table.hasStoredNodes && s.countUnknownClocks(table) == 0 {
+			break
+		}
+		time.Sleep(refreshInterval)
+	}
 	_, latest, _ := s.getTimeBounds()
 	return latest
 }

@@ -162,13 +162,14 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 			Self: runtime.Self, Coordinators: urls, TLS: runtime.Security.InternalClientTLS(cluster.RoleCoordinator), Logger: runtime.Logger,
 			ListTokenKeys: runtime.Security.ListTokenKeys, Identities: runtime.Identities,
 		}),
-		store:        store.New(storeConfig),
 		keyUsage:     keyUsage{expiresAt: map[keyUse]time.Time{}},
 		publicServer: runtime.NewAPIServer(),
 		grantSlots:   make(chan struct{}, maxConcurrentGrants),
 		issuer:       joins.NewIssuer(),
 		snapshots:    snapshot.NewLog(rand.Uint64()),
 	}
+	storeConfig.GetEndTime = s.getEndTime
+	s.store = store.New(storeConfig)
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
 	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{

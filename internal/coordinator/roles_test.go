@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
@@ -24,7 +25,7 @@ func TestWrongClocksMakeNoMatchOlder(t *testing.T) {
 		"archive nodes are ahead":  {cluster.RoleArchive: month},
 		"archive nodes are behind": {cluster.RoleArchive: -month},
 	} {
-		table := &nodeTable{reports: map[string]membership.Report{}}
+		table := &nodeTable{reports: map[string]membership.Report{}, complete: true}
 		for role, count := range map[cluster.Role]int{cluster.RoleArchive: 3, cluster.RoleOrigin: 2, cluster.RoleRelay: 9} {
 			for index := range count {
 				report := membership.Report{ReceivedAt: clock.Now()}
@@ -47,7 +48,7 @@ func TestWrongClocksMakeNoMatchOlder(t *testing.T) {
 // with a correct clock (=), with a fast (+) or slow (-) one, or that is down (x).
 func newServerWithClocks(archives, relays string) *server {
 	const month = 31 * 24 * time.Hour
-	table := &nodeTable{reports: map[string]membership.Report{}}
+	table := &nodeTable{reports: map[string]membership.Report{}, complete: true}
 	for role, states := range map[cluster.Role]string{cluster.RoleArchive: archives, cluster.RoleRelay: relays} {
 		for index, state := range states {
 			report := membership.Report{ReceivedAt: clock.Now()}
@@ -70,6 +71,42 @@ func TestNodesThatAreDownGiveWrongClocksNoMajority(t *testing.T) {
 		if time.Until(earliest) > time.Hour || time.Since(latest) > time.Hour || test.archives[1] == '=' && time.Until(latest) > time.Hour {
 			t.Errorf("%+v: the time is between %v and %v, expected %v", test, earliest, latest, time.Now())
 		}
+	}
+}
+
+func TestNodesThatACoordinatorHasNotHeardGiveWrongClocksNoMajority(t *testing.T) {
+	// A restart has made the coordinator forget any number of relays that are down.
+	s := newServerWithClocks("++++x", "+++=")
+	if earliest, _, _ := s.getTimeBounds(); time.Until(earliest) > time.Hour {
+		t.Errorf("retention's time is %v, although two clocks have %v", earliest, time.Now())
+	}
+	s.nodes.Load().complete = false
+	if _, _, isReliable := s.getTimeBounds(); isReliable {
+		t.Error("the time is reliable before the coordinator has heard every running node")
+	}
+
+	s = newServerWithClocks("--x", "--=")
+	s.coordinatorURLs = []string{"self", "down-0", "down-1"}
+	s.nodes.Load().byRole = map[cluster.Role][]cluster.NodeStatus{cluster.RoleCoordinator: make([]cluster.NodeStatus, 1)}
+	if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour {
+		t.Errorf("four slow clocks of nine date an end at %v", endedAt)
+	}
+}
+
+func TestStartingCoordinatorDatesNoEndBeforeItHearsTheOtherClocks(t *testing.T) {
+	for _, test := range []struct {
+		archives       string
+		hasStoredNodes bool
+		expectedDelay  time.Duration
+	}{{"--x", true, time.Second}, {"--", false, time.Second}, {"-==", true, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			s, startedAt := newServerWithClocks(test.archives, "-"), time.Now()
+			s.nodes.Load().complete, s.nodes.Load().hasStoredNodes = false, test.hasStoredNodes
+			defer time.AfterFunc(time.Second-1, func() { s.nodes.Store(newServerWithClocks("--===", "-==").nodes.Load()) }).Stop()
+			if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour || time.Since(startedAt) != test.expectedDelay {
+				t.Errorf("%+v: the end is dated %v after %v; expected %v", test, endedAt, time.Since(startedAt), time.Now())
+			}
+		})
 	}
 }
 

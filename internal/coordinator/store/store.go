@@ -123,7 +123,9 @@ type Config struct {
 	SnapshotPath string
 	// DeriveEvents, if set, returns the events that PutMatch stores together with a change.
 	DeriveEvents func(previous, next *Match) []Event
-	Logger       *slog.Logger
+	// GetEndTime dates the interruption of a live match that is stored under an alias. The default is the local clock.
+	GetEndTime func() time.Time
+	Logger     *slog.Logger
 }
 
 // Store is safe for concurrent use. Its methods that take a context are
@@ -141,6 +143,9 @@ type Store struct {
 
 // New returns a store whose cache holds the last snapshot, if there is one.
 func New(config Config) *Store {
+	if config.GetEndTime == nil {
+		config.GetEndTime = time.Now
+	}
 	store := &Store{Cache: newCache(config.Prefix), config: config}
 	if err := store.readSnapshot(config.SnapshotPath); err != nil {
 		config.Logger.Warn("ignoring the snapshot of live matches", "path", config.SnapshotPath, "error", err)
@@ -317,7 +322,7 @@ func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
 
 func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3.Op, conditions ...clientv3.Cmp) (Match, error) {
 	if match.State == protocol.MatchLive && match.IsRenamed() {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, s.config.GetEndTime().UTC()
 	} else if match.State == protocol.MatchScheduled && match.Revision == 0 {
 		operations = append(operations, clientv3.OpPut(s.config.Prefix+scheduleCounterKey, ""))
 	}

@@ -21,13 +21,17 @@ import (
 )
 
 // Start returns a writable store that stops with the test, and the path of its database file.
-func Start(t testing.TB, quotaBytes int64) (s *store.Store, databasePath string) {
+func Start(t testing.TB, quotaBytes int64, options ...func(*store.Config)) (s *store.Store, databasePath string) {
 	const selfURL = "http://127.0.0.1:7400" // a single member opens no port and dials no peer
 	directory, logger := t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	member := testenv.Must(consensus.NewMember(consensus.MemberConfig{
 		Directory: directory, SelfURL: selfURL, URLs: []string{selfURL}, QuotaBytes: quotaBytes, Security: auth.NewInsecure(), Logger: logger,
 	}))(t)
-	s = store.New(store.Config{SnapshotPath: filepath.Join(directory, "live.json"), Logger: logger})
+	storeConfig := store.Config{SnapshotPath: filepath.Join(directory, "live.json"), Logger: logger}
+	for _, applyOption := range options {
+		applyOption(&storeConfig)
+	}
+	s = store.New(storeConfig)
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
 	group.Go(func() {
