@@ -36,8 +36,9 @@ func (c *Client) getToken(ctx context.Context, match string) (string, error) {
 	return token, nil
 }
 
-// callWithHedging returns the first result of call, which gets a token. It starts another call after each
+// callWithHedging returns the first success of call, which gets a token. It starts another call after each
 // renewalHedgeDelay and leaves the earlier ones running, so that neither a hung nor a slow token source stops a session.
+// It returns an error only if no other call is running, because a token source may refuse concurrent calls.
 func callWithHedging[T any](ctx context.Context, call func(context.Context) (T, error)) (value T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
@@ -46,20 +47,27 @@ func callWithHedging[T any](ctx context.Context, call func(context.Context) (T, 
 		err   error
 	}
 	results := make(chan result)
-	for {
-		go func() {
-			value, err := call(ctx)
-			select {
-			case results <- result{value, err}:
-			case <-ctx.Done():
-			}
-		}()
+	runCall := func() {
+		value, err := call(ctx)
 		select {
-		case first := <-results:
-			return first.value, first.err
+		case results <- result{value, err}:
+		case <-ctx.Done():
+		}
+	}
+	hedges := time.NewTicker(renewalHedgeDelay)
+	defer hedges.Stop()
+	go runCall()
+	for runningCount := 1; ; {
+		select {
+		case next := <-results:
+			if runningCount--; next.err == nil || runningCount == 0 {
+				return next.value, next.err
+			}
 		case <-ctx.Done():
 			return value, ctx.Err()
-		case <-time.After(renewalHedgeDelay):
+		case <-hedges.C:
+			runningCount++
+			go runCall()
 		}
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestWaitingViewerRetriesAfterAResponseTimeout(t *testing.T) {
@@ -26,5 +28,28 @@ func TestWaitingViewerRetriesAfterAResponseTimeout(t *testing.T) {
 		if _, err := c.Watch(ctx, "final", WatchOptions{Wait: true}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("error = %v, expected retries until the deadline of ctx", err)
 		}
+	})
+}
+
+func TestWaitingViewerOutlastsAHungCallOfTheTokenSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int32
+		c := testenv.Must(New(Options{Coordinators: []string{"http://relay"}, Token: func(ctx context.Context, _ string) (string, error) {
+			switch callCount.Add(1) {
+			case 1:
+				return "", protocol.Errorf(protocol.CodeUnknownMatch, "polling starts")
+			case 2:
+				<-ctx.Done()
+				return "", ctx.Err()
+			}
+			return "token", nil
+		}}))(t)
+		c.ticketClient.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+			return nil, protocol.Errorf(protocol.CodeForbidden, "polling ends")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := c.Watch(ctx, "final", WatchOptions{Wait: true})
+		testenv.RequireCode(t, err, protocol.CodeForbidden)
 	})
 }
