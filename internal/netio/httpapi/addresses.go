@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,9 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 )
 
 // net.Dialer tries a name's next address only if TCP fails, but the kernel of a paused process still accepts connections.
@@ -21,12 +25,53 @@ type selectedAddress struct{ hostPort, ip string }
 // addressKey is the context key of a selectedAddress.
 type addressKey struct{}
 
+// avoidancePeriod outlasts the requests that were waiting for a connection when a handshake timed out.
+const avoidancePeriod = 2 * responseTimeout
+
+var errAvoidedAddress = errors.New("a TLS handshake with this address has timed out recently")
+
+// addressHistory lets the requests of one ServerList learn from each other's handshakes. The zero value is ready to use.
+type addressHistory struct {
+	// timeoutTimes maps IP:port to the time.Time of its latest handshake timeout.
+	timeoutTimes sync.Map
+	// resolver is nil except in tests.
+	resolver *net.Resolver
+}
+
+// historyKey is the context key of an *addressHistory.
+type historyKey struct{}
+
+func (h *addressHistory) isAvoided(address string) bool {
+	timeoutTime, isFound := h.timeoutTimes.Load(address)
+	return isFound && time.Since(timeoutTime.(time.Time)) < avoidancePeriod
+}
+
+// dialAddress connects to an avoided address only if no other address of the name accepts the connection.
+func (h *addressHistory) dialAddress(ctx context.Context, network, address string) (net.Conn, error) {
+	var hasSkipped atomic.Bool
+	dialer := net.Dialer{Timeout: connectTimeout, Resolver: h.resolver}
+	selectiveDialer := dialer
+	selectiveDialer.Control = func(_, resolved string, _ syscall.RawConn) error {
+		if h.isAvoided(resolved) {
+			hasSkipped.Store(true)
+			return errAvoidedAddress
+		}
+		return nil
+	}
+	connection, err := selectiveDialer.DialContext(ctx, network, address)
+	if err != nil && hasSkipped.Load() {
+		return dialer.DialContext(ctx, network, address)
+	}
+	return connection, err
+}
+
 func dialNode(ctx context.Context, network, address string) (net.Conn, error) {
 	if selected, _ := ctx.Value(addressKey{}).(selectedAddress); selected.hostPort == address {
 		_, port, _ := net.SplitHostPort(address) // net/http always adds one
 		address = net.JoinHostPort(selected.ip, port)
 	}
-	return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
+	history, _ := ctx.Value(historyKey{}).(*addressHistory)
+	return cmp.Or(history, new(addressHistory)).dialAddress(ctx, network, address)
 }
 
 // addressTrace observes the connections of one request to one name.
@@ -35,24 +80,41 @@ type addressTrace struct {
 	hostPort       string // of the latest request, which a redirect changes
 	resolved       []net.IPAddr
 	dialed         []string
+	connected      string // the IP:port of the latest connection
 	handshakeError error
 }
 
-func (a *addressTrace) attachToContext(ctx context.Context) context.Context {
+func (a *addressTrace) attachToContext(ctx context.Context, history *addressHistory) context.Context {
 	withLock := func(action func()) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		action()
 	}
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+	return httptrace.WithClientTrace(context.WithValue(ctx, historyKey{}, history), &httptrace.ClientTrace{
 		GetConn: func(hostPort string) { withLock(func() { a.hostPort = hostPort }) },
 		DNSDone: func(info httptrace.DNSDoneInfo) { withLock(func() { a.resolved = info.Addrs }) },
 		ConnectStart: func(_, address string) {
 			host, _, _ := net.SplitHostPort(address) // the dialer has joined them
 			withLock(func() { a.dialed = append(a.dialed, host) })
 		},
-		TLSHandshakeDone: func(_ tls.ConnectionState, err error) { withLock(func() { a.handshakeError = err }) },
+		ConnectDone: func(_, address string, err error) {
+			if err == nil {
+				withLock(func() { a.connected = address })
+			}
+		},
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+			withLock(func() {
+				if a.handshakeError = err; isTimeout(err) {
+					history.timeoutTimes.Store(a.connected, time.Now())
+				}
+			})
+		},
 	})
+}
+
+func isTimeout(err error) bool {
+	netError, isNetError := errors.AsType[net.Error](err)
+	return isNetError && netError.Timeout()
 }
 
 func (a *addressTrace) getHandshakeError() error {
@@ -65,7 +127,7 @@ func (a *addressTrace) getHandshakeError() error {
 func (a *addressTrace) selectNextAddress() selectedAddress {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if timeout, isNetError := errors.AsType[net.Error](a.handshakeError); !isNetError || !timeout.Timeout() {
+	if !isTimeout(a.handshakeError) {
 		return selectedAddress{}
 	}
 	for _, address := range a.resolved {

@@ -62,6 +62,7 @@ type ServerList struct {
 	URLs []string
 	// preferred is the index of the server to ask first.
 	preferred atomic.Int64
+	addresses addressHistory
 }
 
 // NewRandomServerList returns a list whose first request goes to a random one of urls.
@@ -173,7 +174,7 @@ func IsConnectionError(err error) bool {
 
 func (l *ServerList) runAttempt(ctx, undecided context.Context, r *Request, index int, results chan<- attemptResult) {
 	var trace addressTrace
-	ctx = trace.attachToContext(ctx)
+	ctx = trace.attachToContext(ctx, &l.addresses)
 	response, err := r.send(ctx, undecided, l.URLs[index])
 	for count := 1; IsConnectionError(err) && count < maxAddressAttempts && undecided.Err() == nil; count++ {
 		address := trace.selectNextAddress()
