@@ -81,15 +81,16 @@ func TestBrowserDrawsTheColorsThatFirefoxPublishes(t *testing.T) {
 	runInParallel(t, browserCoreCount)
 	coordinatorURL := testcluster.Start(t, localcluster.Spec{Archives: 3}).CoordinatorURLs()[0]
 	query := url.Values{
-		"coordinator": {coordinatorURL}, "codec": {"vp8", "vp09.00.10.08"}, "colors": {string(testenv.Must(json.Marshal(barColors))(t))},
+		"coordinator": {coordinatorURL}, "colors": {string(testenv.Must(json.Marshal(barColors))(t))},
+		"match": {"vp8", "vp09.00.10.08", "placeholder-vp8"},
 	}
 	if report := runFirefox(t, http.NewServeMux(), "/firefox-colors.html?"+query.Encode()); report.Error != "" {
 		t.Fatal(report.Error)
 	}
 	tab := startBrowser(t)
 	tab.openGame(coordinatorURL, http.NewServeMux())
-	for _, codec := range query["codec"] {
-		tab.compareBarColors(coordinatorURL, codec, tolerance, "replay: ''")
+	for _, match := range query["match"] {
+		tab.compareBarColors(coordinatorURL, match, tolerance, "replay: ''")
 	}
 }
 

@@ -45,7 +45,7 @@ test('a refresh that fails after the token has expired is repeated soon', async 
 });
 
 /** Starts a viewer of one relay, and opens its first socket. `sockets` has every socket that it has dialed. */
-async function connectViewer(t) {
+async function connectViewer(t, options = {}) {
   const clock = installFakeClock(t);
   const sockets = [];
   t.mock.method(globalThis, 'fetch', async () => Response.json({ match: 'final', relays: [{ node: 'relay-0', url: 'ws://relay' }] }));
@@ -54,7 +54,7 @@ async function connectViewer(t) {
     send() {}
     close() {}
   };
-  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final' }, { fetchToken: async () => '' });
+  const source = new LiveSource({ coordinators: ['http://coordinator'], match: 'final', ...options }, { fetchToken: async () => '' });
   await clock.waitUntil(() => sockets.length > 0);
   sockets[0].onopen();
   return { ...clock, sockets, source };
@@ -86,4 +86,14 @@ test('the backlog of a closed connection does not occupy the simulated link', as
   sockets[1].onmessage({ data: encodeMessage({ type: 'Accept' }).buffer });
   await advanceTime(100);
   assert.equal(source.getStatus().connectionCount, 2);
+});
+
+test('a slow link does not hide an interruption', async (t) => {
+  const { sockets, source } = await connectViewer(t, { waits: true });
+  const receiveMessage = (message) => sockets[0].onmessage({ data: encodeMessage(message).buffer });
+  receiveMessage({ type: 'Accept' });
+  receiveMessage({ type: 'Delivery', level: 'too_slow' });
+  assert.equal(source.getStatus().state, 'too_slow');
+  receiveMessage({ type: 'End', last: { epoch: 1, sequence: 1 }, interrupted: true });
+  assert.equal(source.getStatus().state, 'interrupted');
 });

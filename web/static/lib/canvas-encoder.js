@@ -1,5 +1,5 @@
 import { BT601_COLOR_SPACE, convertToBT601 } from './bt601.js';
-import { PROBE_COLOR, measureMatrix } from './color-matrix.js';
+import { PROBE_COLOR, canReadImageData, measureMatrix } from './color-matrix.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
@@ -58,7 +58,7 @@ export class CanvasEncoder {
   #handler;
   /** Every picture is copied here, because an encoder's color space depends on the kind of canvas that it reads. */
   #context;
-  /** VP8 and its IVF files cannot declare a color space. */
+  /** VP8 and its IVF files cannot declare a color space. Without readable pixels, the browser converts them as for any codec. */
   #needsBT601;
   #frameInterval;
   #keyframeInterval;
@@ -81,7 +81,7 @@ export class CanvasEncoder {
   constructor(config, settings, handler) {
     this.#config = config;
     this.#handler = handler;
-    this.#needsBT601 = config.codec === 'vp8';
+    this.#needsBT601 = config.codec === 'vp8' && canReadImageData();
     const canvas = new OffscreenCanvas(config.width, config.height);
     this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: this.#needsBT601 }));
     Object.assign(this.#context, { globalCompositeOperation: 'copy', imageSmoothingQuality: 'medium' });

@@ -11,6 +11,32 @@ const MAX_COLOR_DISTANCE = 12;
 /** A decoder that takes longer must not delay the match. */
 const PROBE_TIMEOUT_MS = 2000;
 
+/** Reports whether `getImageData` returns a canvas's pixels. A browser that resists fingerprinting returns a placeholder. */
+export function canReadImageData() {
+  const context = createPixelContext();
+  context.fillStyle = `rgb(${PROBE_COLOR})`;
+  context.fillRect(0, 0, 1, 1);
+  return isSameColor(PROBE_COLOR, [...context.getImageData(0, 0, 1, 1).data]);
+}
+
+function createPixelContext() {
+  return /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true }));
+}
+
+/** @param {number[]} color @param {number[]} other has at least the channels of `color`. */
+function isSameColor(color, other) {
+  return color.reduce((sum, value, channel) => sum + Math.abs(value - other[channel]), 0) <= MAX_COLOR_DISTANCE;
+}
+
+/** Returns the channels of the only pixel of `context`, in an order that depends on the browser. @param {OffscreenCanvasRenderingContext2D} context */
+async function readPixel(context) {
+  if (canReadImageData()) return [...context.getImageData(0, 0, 1, 1).data];
+  const picture = new VideoFrame(context.canvas, { timestamp: 0 });
+  const channels = new Uint8Array(picture.allocationSize());
+  await picture.copyTo(channels).finally(() => picture.close());
+  return [...channels];
+}
+
 /**
  * Returns the matrix that gives the same picture as the canvas did, or the reported one if that cannot be measured.
  * All pictures pass through one decoder, so the result does not depend on how that converts them.
@@ -24,12 +50,14 @@ export async function measureMatrix(config, reported, canvasKeyframe) {
   /** @type {number[][]} */
   const colors = [];
   const decodeColors = async () => {
-    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(1, 1).getContext('2d', { willReadFrequently: true }));
+    /** @type {OffscreenCanvasRenderingContext2D[]} */
+    const contexts = [];
     const decoder = new VideoDecoder({
       output: (picture) => {
+        const context = createPixelContext();
         context.drawImage(picture, 0, 0, 1, 1);
         picture.close();
-        colors.push([...context.getImageData(0, 0, 1, 1).data]);
+        contexts.push(context);
       },
       error: () => {}, // flush rejects with the same error
     });
@@ -47,14 +75,13 @@ export async function measureMatrix(config, reported, canvasKeyframe) {
     decoder.configure({ codec: config.codec, codedWidth: config.width, codedHeight: config.height });
     for (const keyframe of keyframes) decoder.decode(keyframe);
     await decoder.flush();
+    colors.push(...await Promise.all(contexts.map(readPixel)));
   };
   let timer = 0;
   await Promise.race([decodeColors().catch(() => {}), new Promise((resolve) => { timer = setTimeout(resolve, PROBE_TIMEOUT_MS); })]);
   clearTimeout(timer);
   for (const codec of codecs) if (codec.state !== 'closed') codec.close();
-  const isCanvasColor = (/** @type {number[]} */ color) => (
-    color.reduce((sum, value, channel) => sum + Math.abs(value - colors[0][channel]), 0) <= MAX_COLOR_DISTANCE);
-  return colors.length === 3 && !isCanvasColor(colors[1]) && isCanvasColor(colors[2]) ? 'smpte170m' : reported.matrix;
+  return colors.length === 3 && !isSameColor(colors[1], colors[0]) && isSameColor(colors[2], colors[0]) ? 'smpte170m' : reported.matrix;
 }
 
 /**

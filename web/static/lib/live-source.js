@@ -106,7 +106,8 @@ export class LiveSource {
     if (this.#subscription.isFull && now - this.#pictureAt > RECONNECTING_DELAY) return 'full';
     if (this.#subscription.level === 'too_slow') this.#tooSlowAt = now;
     else if (this.#subscription.isConnected) this.#tooSlowAt = -Infinity;
-    if (now - this.#tooSlowAt < TOO_SLOW_HOLD_TIME) return 'too_slow';
+    // Only pictures end that level, and a match with a wait state has none.
+    if (!this.#waitState && now - this.#tooSlowAt < TOO_SLOW_HOLD_TIME) return 'too_slow';
     if (!this.#subscription.isConnected && now - this.#pictureAt > RECONNECTING_DELAY) {
       if (this.#connectionCount > 0) return 'reconnecting';
       return (this.#ticketError || this.#subscription.lastError) && now - this.#startedAt > MAX_PICTURE_GAP ? 'unreachable' : 'connecting';
