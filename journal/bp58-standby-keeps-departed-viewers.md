@@ -13,6 +13,7 @@ the active origin asks a coordinator about it every 5 s. A recent heartbeat with
 
 **Test.** `TestStandbyRemembersTheViewersOfASilentRelay` has the case of the expected failure, and failed without the fix.
 `TestOriginLearnsWhichRelaysHaveLeftAMatch` and `TestUnheardRelayHasDepartedOnlyIfItAnnouncedItsExit` check the coordinator's answer.
+`TestBitrateFallsOnceACoordinatorConfirmsThatASilentRelayHasDeparted` fails without the origin's call.
 
 **Rerun.** On real processes the bitrate fell 6 s after the 4 viewers began to struggle, and without the fix not in 50 s.
 It did not fall when the relay was paused with its 8 viewers.

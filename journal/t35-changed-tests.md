@@ -11,7 +11,7 @@
 | The late viewer (HG69) | The ordinary test lacked the expected failure's earlier viewer, and has it again. |
 | The unfinished replacement (HG61) | The dropped case of a replacement that is being decommissioned is now an ordinary test. |
 | Concurrent grants (T17) | It is as strict for 2 s. After that it accepts the further grants that the design allows. |
-| The departed relay (BP58) | The origin's state and the coordinator's answer are tested apart. No test covers the call between them. |
+| The departed relay (BP58) | The origin's state and the coordinator's answer are tested apart. The call between them had no test, and now has one. |
 | The gap of one T1 frame (WA100) | The resources must still agree, but now on fewer frames, as its entry explains. |
 | The race detector's pass (T20) | Every test still runs, unchanged. Fewer run at once, so the pass sees less contention for CPU. |
 | Mock servers (WA145), certificates (HG108), bursts (WA96, WA98), the writer's close (T18) and the others | They are as strict or stricter. |
