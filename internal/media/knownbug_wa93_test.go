@@ -10,13 +10,11 @@ import (
 	"tuvalo.example/spectator/internal/testing/knownbug"
 )
 
-func TestKnownBugWA93TwoWrongTimestampsLengthenARecording(t *testing.T) {
-	var input []time.Duration
-	for index := 1; index <= 6*30; index++ {
-		input = append(input, 100*time.Second+time.Duration(index)*time.Second/30)
+func TestKnownBugWA93ThreeLateTimestampsLengthenARecording(t *testing.T) {
+	input := listRegularTimestamps(6*30, time.Second/30)
+	for index := 6; index < 9; index++ {
+		input[index] += 30 * time.Second
 	}
-	input[6] -= 30 * time.Second
-	input[8] -= 20 * time.Second
 	frames, _ := requireFrames(t, buildIVF(t, input...))
 	var failures []string
 	if duration := frames[len(input)].Timestamp - frames[1].Timestamp; duration > 7*time.Second {

@@ -66,7 +66,7 @@ func ReadFrames(input io.Reader, options ReadOptions) error {
 	}
 	r.filter = spikeFilter{handlePacket: r.handlePacket, readStart: time.Now()}
 	err := container.ReadPackets(input, r.filter.addPacket, r.warnOnce)
-	err = cmp.Or(r.filter.flushSuspect(), err)
+	err = cmp.Or(r.filter.forwardPending(true), err)
 	switch {
 	case err != nil && r.frameCount > 0:
 		return fmt.Errorf("frame %d: %w", r.frameCount+1, err)
@@ -165,7 +165,7 @@ func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) t
 	case frame.IsHidden: // encoders give it the timestamp of a neighbor
 		return r.timeline.advance(0)
 	case r.FrameRate == 0 && packet.HasTimestamp:
-		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase, r.filter.arrivalInterval.Seconds(), r.filter.totalWait.Seconds())
+		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase, r.filter.isReturn, r.filter.arrivalInterval.Seconds(), r.filter.totalWait.Seconds())
 	}
 	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
 }

@@ -161,8 +161,9 @@ func (m *burstMeter) addStep(step float64, isRegular, isBehind bool, rate *frame
 
 // mapTimestamp keeps each plausible step of the input, and replaces any other with the expected one.
 // Some muxers mark every segment as a new timeBase, so a step of one frame is plausible there too.
+// isKnownReturn is spikeFilter.isReturn.
 // arrivalSeconds is the real time between the latest frames, which is about 0 in a burst or a file. waitedSeconds is all waiting for the input so far.
-func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSeconds, waitedSeconds float64) time.Duration {
+func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, isKnownReturn bool, arrivalSeconds, waitedSeconds float64) time.Duration {
 	slowInterval := t.rate.getSlowInterval()
 	wasMapped, maxStep := t.isMapped, float64(maxFrameGapSeconds)
 	if timeBase != t.timeBase {
@@ -175,7 +176,7 @@ func (t *timeline) mapTimestamp(inputSeconds float64, timeBase int, arrivalSecon
 	isTick := !isRegular && (inputStep < maxInitialTickSeconds || t.bursts.mean > 0)
 	t.isRepeat = wasMapped && (step < time.Microsecond.Seconds() || isTick)
 	t.returnFrameCount--
-	if !wasMapped || step > maxStep || inputStep <= -t.interval || t.isReturn(inputSeconds, step) {
+	if !wasMapped || step > maxStep || inputStep <= -t.interval || isKnownReturn || t.isReturn(inputSeconds, step) {
 		timestamp := t.advance(max(t.interval, slowInterval))
 		if wasMapped {
 			t.previousOffset, t.returnFrameCount = t.offset, steadyFrameCount
