@@ -281,6 +281,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA101: a growing MP4 file has a hole at each pause in Firefox](wa101-growing-movie-has-holes.md)
 - [WA126: `--end-at-eof` left the match live after a cut within a `moof` box](wa126-cut-in-moof.md)
 - [WA127: One hung call of the token source stopped a Go publisher's renewals](wa127-hung-token-call.md)
+- [LD80: A refused second call of the token source cancelled a renewal](ld80-refused-call-cancels-renewal.md)
+- [WA185: A canvas that Firefox protects from fingerprinting was published as noise](wa185-protected-canvas.md)
+- [WA186: `too_slow` hid an interruption](wa186-too-slow-hides-interruption.md)
 - [WA128: A replay in the browser skipped undecodable GOPs and reported its end](wa128-replay-ends-without-pictures.md)
 - [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
 - [BP83 (open): A live playlist's target duration rises after a long pause](bp83-target-duration-rises.md)
@@ -471,6 +474,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
+- [HG122: Concurrent joins failed behind a paused relay of the shared name](hg122-concurrent-joins-behind-a-paused-relay.md)
+- [HG123: One hung call of the token source stopped a Go viewer that waited for its match](hg123-hung-token-call-stops-waiting.md)
+- [HG124 (open): A viewer that asks only coordinators keeps a ticket with one relay while they are down](hg124-one-relay-ticket-without-coordinators.md)
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
 - [HG108: A public certificate without its issuer replaced the valid one](hg108-chain-without-its-issuer.md)
 - [HG118: `--token-file` failed for a pipe](hg118-token-from-a-pipe.md)

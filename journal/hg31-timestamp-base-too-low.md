@@ -24,4 +24,6 @@ differ from the recording's.
 **Attempt.** The base was raised to the match's age whenever no origin or relay remembered the epoch. On real processes that put it above the viewer's timestamp.
 After 15 s without power, however, the base was 23.4 s although the video had stopped at 6 s. Every power loss would leave such a pause, so the change was discarded.
 
-**Left to try.** Coordinators could store the relays' last timestamps in etcd while an origin reports unsaved frames. That would cover every case but a simultaneous loss of their quorum.
+**Left to try.** Coordinators could store the relays' last timestamps in etcd while an origin reports unsaved frames. That was considered, but not implemented, because it is no small change.
+Coordinators would write for every unsaved match throughout an archive outage, and each such key would need a rule for deletion, restores and reused IDs.
+The stored value would also lag by a heartbeat and a write, and by any time without a quorum, so the freeze would become shorter and remain possible.
