@@ -284,6 +284,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD80: A refused second call of the token source cancelled a renewal](ld80-refused-call-cancels-renewal.md)
 - [WA185: A canvas that Firefox protects from fingerprinting was published as noise](wa185-protected-canvas.md)
 - [WA186: `too_slow` hid an interruption](wa186-too-slow-hides-interruption.md)
+- [WA187: The second of two fragmented MP4 files in one input was not read](wa187-concatenated-fragmented-mp4.md)
+- [WA188 (open): An input that ends within a frame can publish a broken last picture](wa188-input-ends-within-a-frame.md)
 - [WA128: A replay in the browser skipped undecodable GOPs and reported its end](wa128-replay-ends-without-pictures.md)
 - [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
 - [BP83 (open): A live playlist's target duration rises after a long pause](bp83-target-duration-rises.md)

@@ -30,6 +30,8 @@ type mp4Demuxer struct {
 	input  stream
 	offset uint64 // of the next byte of input
 	handle packetHandler
+	// fileStart is where the latest of several concatenated files begins. Its index counts offsets from there.
+	fileStart uint64
 
 	movie    *mp4.MoovBox
 	video    *mp4.TrakBox
@@ -125,6 +127,9 @@ func (d *mp4Demuxer) readBox(start uint64, header mp4.BoxHeader) error {
 		return fmt.Errorf("the MP4 is damaged: it has a box %q of %d bytes", header.Name, header.Size)
 	case header.Name == "mdat":
 		return d.readSamples()
+	case header.Name == "ftyp" && d.movie != nil:
+		d.fileStart = start
+		return nil
 	case header.Name != "moov" && (header.Name != "moof" || d.movie == nil):
 		return nil
 	case header.Size > maxIndexSize:
@@ -185,6 +190,7 @@ func (d *mp4Demuxer) indexSamples(table *mp4.StblBox) error {
 		return fmt.Errorf("the MP4 index is corrupt: %w", err)
 	}
 	index := 0
+	d.ticks = 0
 	for _, chunk := range chunks {
 		var samples []mp4.Sample
 		for size := uint64(0); size < chunk.Size && index < len(durations); index++ {
@@ -193,7 +199,7 @@ func (d *mp4Demuxer) indexSamples(table *mp4.StblBox) error {
 			})
 			size += uint64(samples[len(samples)-1].Size)
 		}
-		d.addRun(chunk.Offset, samples)
+		d.addRun(d.fileStart+chunk.Offset, samples)
 	}
 	return nil
 }
@@ -206,7 +212,10 @@ func (d *mp4Demuxer) indexFragment(start uint64, fragment *mp4.MoofBox) error {
 		case track.Tfhd == nil:
 			return errors.New("the MP4 index is corrupt: a track fragment lacks its header")
 		case track.Tfhd.HasBaseDataOffset():
-			offset = track.Tfhd.BaseDataOffset
+			// A muxer that repeats its header in one output keeps counting from the first.
+			if offset = track.Tfhd.BaseDataOffset; offset < start && d.fileStart+offset >= start {
+				offset += d.fileStart
+			}
 		case track.Tfhd.DefaultBaseIfMoof():
 			offset = start
 		}
