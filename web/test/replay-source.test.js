@@ -82,6 +82,25 @@ for (const hasPassedLoss of [false, true]) {
   });
 }
 
+test('a replay is waiting while a segment downloads slowly, but not after a pause', async (t) => {
+  const replay = startReplay(t, { relay: createIndex(16, { complete: true }) });
+  await replay.waitUntil(() => replay.seconds.includes(1));
+  replay.source.setControls({ paused: true });
+  await replay.advanceTime(5000);
+  replay.source.setControls({ paused: false });
+  assert.equal(replay.source.getStatus().state, 'playing');
+
+  let finishDownloads;
+  const delay = new Promise((resolve) => { finishDownloads = resolve; });
+  const { fetchResource } = RecordingClient.prototype;
+  t.mock.method(RecordingClient.prototype, 'fetchResource', function (...parameters) { return delay.then(() => fetchResource.apply(this, parameters)); });
+  await replay.waitUntil(() => replay.source.getStatus().state === 'waiting');
+  const pictureCount = replay.seconds.length;
+  finishDownloads();
+  await replay.waitUntil(() => replay.seconds.length > pictureCount);
+  assert.equal(replay.source.getStatus().state, 'playing');
+});
+
 test('only the first URL of the ticket is asked while it works', async (t) => {
   t.mock.method(Math, 'random', () => 0.9);
   const index = createIndex(2, { complete: true });

@@ -2,6 +2,7 @@ import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { getBackoff, sleep } from './driver.js';
 import { parseFragment } from './fragment.js';
+import { MAX_PICTURE_GAP } from './playback-monitor.js';
 import { SECOND, TuvaloError, toTuvaloError } from './protocol.js';
 import { RecordingClient } from './recording.js';
 import { ReplayTimeline } from './replay-timeline.js';
@@ -44,6 +45,8 @@ export class ReplaySource {
   #detail = '';
   #codec = '';
   #paused = false;
+  /** When the latest picture was presented, or a pause ended. */
+  #activeAt = 0;
   #notifyControls = () => {};
   /** Earlier frames are decoded as references, and not presented. */
   #position = 0;
@@ -70,6 +73,7 @@ export class ReplaySource {
 
   /** @param {Controls} controls */
   setControls({ paused }) {
+    if (this.#paused && !paused) this.#activeAt = readClock();
     this.#paused = paused;
     this.#notifyControls();
   }
@@ -77,11 +81,18 @@ export class ReplaySource {
   /** @returns {SourceStatus} */
   getStatus() {
     return {
-      state: this.#paused && this.#state === 'playing' ? 'paused' : this.#state, detail: this.#detail,
+      state: this.#getState(), detail: this.#detail,
       codec: this.#codec, decoderErrorCount: this.#decoder.errorCount, matchState: this.#recording.matchState,
       startSeconds: this.#timeline.start / SECOND, endSeconds: this.#timeline.end / SECOND,
       gaps: this.#timeline.gaps, isLive: this.#hasTimeline && !this.#timeline.isComplete,
     };
+  }
+
+  /** @returns {PlayerState} */
+  #getState() {
+    if (this.#state !== 'playing') return this.#state;
+    if (this.#paused) return 'paused';
+    return readClock() - this.#activeAt < MAX_PICTURE_GAP ? 'playing' : 'waiting';
   }
 
   /**
@@ -272,6 +283,7 @@ export class ReplaySource {
     }
     this.#position = header.timestamp + 1;
     this.#state = 'playing';
+    this.#activeAt = readClock();
     this.#output.presentPicture(picture, header);
   }
 
