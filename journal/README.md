@@ -373,6 +373,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA149: VP8 from a canvas showed translucent pixels at full intensity](wa149-vp8-translucent-pixels.md)
 - [WA159: A slow live pipe whose clock stopped was recorded too short](wa159-slow-pipe-in-batches.md)
 - [WA195: A proxy's JSON answer counted as a success](wa195-json-of-a-proxy.md)
+- [WA196: An archive node whose disk hung reported no disk error](wa196-hung-disk-looks-healthy.md)
+- [WA197: A coordinator that was cut off confirmed a drain, which stopped the node when the partition ended](wa197-isolated-coordinator-accepts-drain.md)
+- [WA198: A replay that waited for a download reported `playing`](wa198-frozen-replay-reports-playing.md)
 - [A dead process's delayed heartbeat stopped a restarted node](hg51-delayed-heartbeat.md)
 - [HG52: `drain` timed out for a node that lists only some coordinators](hg52-drain-with-partial-coordinator-list.md)
 - [HG53: After an outage, a distant publisher never applied a new color space](hg53-distant-publisher-keeps-color-space.md)

@@ -155,8 +155,11 @@ func (s *server) repeatTask(
 	}
 }
 
+// checkDisk fails while the disk is full, failing or hung.
+func (s *server) checkDisk() error { return cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()) }
+
 func (s *server) checkReadiness() error {
-	if err := s.store.CheckWritable(); err != nil {
+	if err := s.checkDisk(); err != nil {
 		return err
 	}
 	if !s.store.IsTrustInitialized() {
@@ -172,7 +175,7 @@ func (s *server) getLoad() cluster.Load {
 		LogEnd:    s.store.GetLogEnd(),
 		Retention: cluster.Retention{MaxAge: s.config.RetentionAge, MaxBytes: int64(s.config.RetentionMiB) << 20},
 	}
-	if err := cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()); err != nil {
+	if err := s.checkDisk(); err != nil {
 		health.Error = err.Error()
 		return cluster.Load{Utilization: 1, Archive: health}
 	}

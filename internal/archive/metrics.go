@@ -40,7 +40,7 @@ func (s *server) registerGauges() {
 	addGauge("tuvalo_archive_repair_backlog", "Matches that are not reconciled with all peers.",
 		func() float64 { return float64(s.repairer.Backlog()) })
 	addGauge("tuvalo_archive_disk_error", "1 while a full or failing disk stops saving.", func() float64 {
-		if s.store.CheckWritable() != nil {
+		if s.checkDisk() != nil {
 			return 1
 		}
 		return 0

@@ -33,6 +33,7 @@ func TestOneStalledNodeDoesNotDelaySavingAndTwoStopIt(t *testing.T) {
 		if c.nodes["b"].getLoad().Archive.Error == "" {
 			t.Error("the load of a stalled node has no error")
 		}
+		testenv.RequireErrorContains(t, c.nodes["b"].checkReadiness(), "has not returned")
 	}()
 	c.waitForQuorumError("<nil>")
 	w.finishMatch(40)

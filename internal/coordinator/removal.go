@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
@@ -52,7 +53,7 @@ func (s *server) drainNode(id string, condition precondition) error {
 	if _, err := s.findNode(id); err != nil {
 		return err
 	}
-	return s.registry.RequestDrain(id, func(instance uint64) error { return condition.compareRevision("node", hashRevision(instance)) })
+	return s.registry.RequestDrain(clock.Now(), id, func(instance uint64) error { return condition.compareRevision("node", hashRevision(instance)) })
 }
 
 func (s *server) newAuditor() *replication.Auditor {

@@ -114,7 +114,7 @@ func TestSilentRelayExpiresAndIsLaterForgotten(t *testing.T) {
 func TestLaterProcessTakesOverTheID(t *testing.T) {
 	registry := NewRegistry(0, "coordinator", 1, 12)
 	testenv.Must(registry.HandleHeartbeat(0, buildHeartbeat("a", 1)))(t)
-	testenv.RequireNoError(t, registry.RequestDrain("a", func(uint64) error { return nil }))
+	testenv.RequireNoError(t, registry.RequestDrain(0, "a", func(uint64) error { return nil }))
 	if testenv.Must(registry.HandleHeartbeat(0, buildHeartbeat("a", 2)))(t).DrainRequested {
 		t.Error("the later process inherited a drain request")
 	}
@@ -123,6 +123,15 @@ func TestLaterProcessTakesOverTheID(t *testing.T) {
 	testenv.Must(registry.HandleHeartbeat(LivenessTimeout, buildHeartbeat("a", 1)))(t)
 	_, err = registry.HandleHeartbeat(0, buildHeartbeat("", 1))
 	testenv.RequireErrorContains(t, err, "needs id")
+}
+
+func TestIsolatedRegistryRefusesADrain(t *testing.T) {
+	registry := NewRegistry(0, "coordinator", 1, 12)
+	testenv.Must(registry.HandleHeartbeat(0, buildHeartbeat("a", 1)))(t)
+	testenv.RequireErrorContains(t, registry.RequestDrain(LivenessTimeout, "a", func(uint64) error { return nil }), "sends no heartbeats")
+	if testenv.Must(registry.HandleHeartbeat(time.Minute, buildHeartbeat("a", 1)))(t).DrainRequested {
+		t.Error("the node is told to drain after the partition")
+	}
 }
 
 func TestOverloadedRegistryExpiresOnlyDeadNodes(t *testing.T) {

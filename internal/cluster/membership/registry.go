@@ -238,11 +238,11 @@ func (r *Registry) RemoveDeadNode(id string) {
 
 // RequestDrain tells the current process of node id to drain, in the reply to its next heartbeat.
 // It fails if the node is not live, or if checkInstance refuses that process.
-func (r *Registry) RequestDrain(id string, checkInstance func(instance uint64) error) error {
+func (r *Registry) RequestDrain(now time.Duration, id string, checkInstance func(instance uint64) error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entry := r.nodes[id]
-	if entry == nil || !entry.Live {
+	if entry == nil || !entry.Live || now-entry.ReceivedAt >= LivenessTimeout { // an isolated registry expires no node
 		return protocol.Errorf(protocol.CodeUnavailable, "node %q sends no heartbeats to this coordinator", id)
 	} else if err := checkInstance(entry.Instance); err != nil {
 		return err
