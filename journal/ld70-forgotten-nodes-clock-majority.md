@@ -8,12 +8,12 @@
 **Cause.** The fix of [LD53](ld53-wrong-host-clock.md) counts the nodes that are down. A coordinator that restarts learns from etcd only of origins and archive nodes,
 so it no longer counted the relays and coordinators of that host.
 
-**Fix.** Nothing records a relay that is down, so retention no longer depends on their number: its time is at most that of the second earliest clock. It deletes nothing by age until the coordinator has
+**Fix.** Nothing records a relay that is down, so while any known node is down, retention's time is at most that of the second earliest clock. It deletes nothing by age until the coordinator has
 heard every running node. The coordinators of `--coordinators` that it has not heard count as down.
 
 **Test.** `TestNodesThatACoordinatorHasNotHeardGiveWrongClocksNoMajority` failed before the fix. The tester's script passes with one coordinator and with three.
 
-**Cost.** Two slow clocks delay retention by age until they are corrected.
+**Cost.** While a node is down, two slow clocks delay retention by age. A first version did that also while all nodes ran, and failed `TestRetentionByAgeIgnoresAMinorityOfClocks`.
 
-**What remains.** Slow clocks that are a majority without the forgotten relays still date an end too early, which is part of LD53. Dating ends by the second latest clock would
+**What remains.** Clocks that are a majority without the forgotten relays still decide if they are slow, or if no other node is down. That is part of LD53. Dating ends by the second latest clock would
 let two fast ones reorder retention by size, which was [LD29](ld29-wrong-clock-reorders-retention.md).

@@ -36,8 +36,11 @@ func (s *server) getTimeBounds() (earliest, latest time.Time, isReliable bool) {
 	// This many live clocks are a majority together with the unknown ones.
 	liveCount := len(allClocks)
 	requiredCount := (liveCount+unknownCount)/2 + 1 - unknownCount
-	// Relays that are down are forgotten, so any two clocks can be the correct ones.
-	if bound := allClocks[min(max(requiredCount, 1), 2)-1]; bound.Before(earliest) {
+	earliestCount := max(requiredCount, 1)
+	if unknownCount > 0 { // any number of forgotten relays may be down with those nodes, so two clocks can be the correct ones
+		earliestCount = min(earliestCount, 2)
+	}
+	if bound := allClocks[earliestCount-1]; bound.Before(earliest) {
 		earliest = bound
 	}
 	// One fast clock must not date an end, which would change the order of retention by size.
