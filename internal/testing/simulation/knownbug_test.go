@@ -12,10 +12,19 @@ import (
 // expectFrameLoss requires fast_frame_loss with at least one seed, and no other violation.
 func expectFrameLoss(t *testing.T, bugID string, runSeed func(seed uint64) *world) {
 	t.Helper()
-	t.Parallel()
 	const knownBugSeedCount = 40
+	seeds := make([]uint64, knownBugSeedCount)
+	for index := range seeds {
+		seeds[index] = uint64(index)
+	}
+	expectFrameLossWithSeeds(t, bugID, seeds, runSeed)
+}
+
+func expectFrameLossWithSeeds(t *testing.T, bugID string, seeds []uint64, runSeed func(seed uint64) *world) {
+	t.Helper()
+	t.Parallel()
 	var failures []string
-	for seed := range uint64(knownBugSeedCount) {
+	for _, seed := range seeds {
 		for kind, example := range runSeed(seed).violations {
 			failures = append(failures, fmt.Sprintf("%s with seed %d %s", kind, seed, example))
 		}

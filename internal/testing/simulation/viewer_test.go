@@ -17,7 +17,7 @@ const (
 	ticketDelay          = 50 * time.Millisecond
 	// maxFreeze is the acceptance scenarios' limit for origin faults and congested links.
 	maxFreeze = 1500 * time.Millisecond
-	// Beyond maxRoundTrip, a fault on its path may cost a viewer frames for faultExemption.
+	// Beyond maxRoundTrip, a failover may cost a viewer frames (BP78), at most until faultExemption after the fault began.
 	maxRoundTrip   = 300 * time.Millisecond
 	faultExemption = 5 * time.Second
 	// clockRoundingError is the truncation of capture times to microseconds over all hops.
@@ -37,6 +37,8 @@ type viewer struct {
 	candidateIDs      []string
 	relayID           string
 	exemptFaultStarts []time.Duration
+	// exemptFailoverTimes are the times of the connections that followed one of exemptFaultStarts.
+	exemptFailoverTimes []time.Duration
 
 	configEpoch uint32
 	presentedAt time.Duration
@@ -109,7 +111,9 @@ func (v *viewer) requestKeyframe() {
 }
 
 func (v *viewer) HandleConnect(_ time.Duration, endpoint protocol.Endpoint) {
-	v.relayID = endpoint.Node
+	if v.relayID = endpoint.Node; len(v.exemptFaultStarts) > 0 {
+		v.exemptFailoverTimes = append(v.exemptFailoverTimes, v.world.now)
+	}
 	v.world.totals["viewer connections"]++
 	v.world.logEvent("%s uses %s after frame %v", v.id, endpoint.Node, v.last.FrameID)
 }
@@ -219,12 +223,27 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 	}
 }
 
-// isExempt reports whether a frame captured at captureTime was deliverable during the first
-// faultExemption of an exempt fault.
+// isExempt reports whether a frame captured at captureTime was deliverable during the first faultExemption of
+// an exempt fault, was not yet expired at a failover, and precedes the first keyframe that the new relay could send live.
 func (v *viewer) isExempt(captureTime time.Duration) bool {
-	return slices.ContainsFunc(v.exemptFaultStarts, func(start time.Duration) bool {
+	isNearFault := slices.ContainsFunc(v.exemptFaultStarts, func(start time.Duration) bool {
 		return captureTime+protocol.MaxFrameAge >= start && captureTime < start+faultExemption
 	})
+	return isNearFault && slices.ContainsFunc(v.exemptFailoverTimes, func(failoverAt time.Duration) bool {
+		return captureTime+protocol.MaxFrameAge >= failoverAt && !v.world.hasKeyframeBetween(failoverAt+v.delay, captureTime)
+	})
+}
+
+// hasKeyframeBetween reports whether a keyframe was captured from start through end.
+func (w *world) hasKeyframeBetween(start, end time.Duration) bool {
+	for _, e := range w.encoders {
+		for _, frame := range e.frames {
+			if frame.Kind == protocol.Keyframe && start <= frame.CaptureTime && frame.CaptureTime <= end {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recordFault is called when a fault of target begins.
