@@ -70,6 +70,21 @@ four round trips. 12 of 21 connections were closed after about 0.85 s with their
 | **A child is reset only if a frame stays unsent for 2 s** | 23 | 8 | 3.8 s | 0 |
 | Also the receive window limits the estimate of slow start | 22 | 7 | 3.8 s | 205 |
 
+## A failed attempt at BP29
+
+Each cell counts the seeds of 100 in which a viewer of the lost site missed frames in the simulation. A killed site cost no frame with any option.
+
+| Option | Pause | Pause with 0.5% loss |
+|---|---|---|
+| Unchanged | 17 | 22 |
+| The standby is always in the other site | 5 | 10 |
+| The viewer dials the other site as soon as its relay is silent, without waiting for its standby's answer | 4 | 9, and one freeze of over 3 s |
+
+Neither removes the bug. The probable reason is that a standby subscribes to nothing, so the other site's relay must still start the match over a cold connection.
+Both also make the common fault, that of one relay, more expensive. With the first, its viewers leave their site. With the second, each of them starts a TLS handshake
+in another site although its standby works. Those costs follow from the code, and were not measured. Neither option was kept.
+What remains untried is to keep each match running in the other site, which costs its bitrate between the sites at all times.
+
 ## What remains
 
 - On `20fda1b`, four viewers of the paused site missed 28 to 49 frames each. They had their new connection after 1.7 s or more, instead of about 1.2 s, probably
