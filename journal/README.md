@@ -454,7 +454,10 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T1: Repeated runs of the real-time tests](t1-repeated-runs.md)
 - [T1: `TestBrowserReplayPages/Rewind` timed out](t1-rewind.md)
 - [T2 (narrowed): the scheduler's properties fail beyond their default seeds](t2-scheduler-seeds.md)
-- [T3: the checker excused late frames of any age, and T9 (open)](t3-late-frame-exemptions.md)
+- [T3: the checker excused late frames of any age](t3-late-frame-exemptions.md)
+- [T9 (narrowed): the checker excused more frame loss than a fault must cause](t9-frame-loss-exemptions.md)
+- [BP78 (open): a failover beyond a round trip of 300 ms costs frames](bp78-failover-beyond-300-ms.md)
+- [BP79 (open): a failover rarely costs a distant joiner on a narrow link frames](bp79-joiner-failover-on-narrow-link.md)
 - [`TestOperatorSequences` missed reintroduced data-loss faults](t4-operator-sequences.md)
 - [T6: etcd's database sometimes kept its old records](t6-database-does-not-shrink.md)
 - [T7: `TestFindEndedMatchesNeedsOneNodeAndSealsNothing` failed on busy cores](t7-find-ended-matches.md)

@@ -20,14 +20,19 @@ The scheduler's model applies the same rule to viewers that obey Deadline. The o
 **Test.** New cases of `TestLate` replace the expected failure. Reduced runs of `lossy_links`, `phone_networks`, slow sockets and narrow links had 1,141 stale receipts.
 Slowdowns explained all of them, with at least 359 ms to spare.
 
-## T9 (open): exemptions from frame loss
+The exemptions from frame loss are [T9](t9-frame-loss-exemptions.md).
 
-These remain, and their bounds come from passing runs. `TestKnownBugT9EncoderFaultExcusesLossAfterItsEnd` shows the first.
+## The simulation's exemption beyond 300 ms
 
-| Exemption | What no sender can avoid | What is not shown |
-|---|---|---|
-| From 2 s before an encoder's fault or slow uplink until 3 s after | Frames that had not left the encoder, and those up to the next keyframe | That this keyframe takes 3 s. The exemption should end at the first keyframe that could arrive in time |
-| From 2 s before the fault of a `no_resume` viewer's relay until 5 s after | Such a viewer needs a keyframe, and extra keyframes are rationed | The 5 s, likewise |
-| The limits of `starved_cluster`, `undersized_links`, `surplus_failover` and `rehearsal_overload` | Their links or relays cannot carry the demand | That the counts are near the least possible |
+**Cause.** Beyond a round trip of 300 ms, the simulation excused every frame from 2 s before until 5 s after any fault on the viewer's path, and a freeze of 5 s.
 
-No change was tried. Loss before a viewer's first frame is not counted either, but no promise covers it, and `first_frame_p99_ms` bounds it.
+**What a fault must cause.** Without the exemption, 11 of 5,000 schedules with isolated faults failed beyond 300 ms. In the eight that were traced, the viewer
+had changed its relay. A fault of an encoder, an origin or a parent looks the same to a distant viewer as to a near one, so it needs no exemption.
+
+**Fix.** Within the old bounds, a frame is now exempt only if the viewer changed its relay, the frame had not expired by then, and it precedes the first keyframe
+that was captured after the viewer's Resume arrived. That loss is no flaw of the checker but one of the product, and is now [BP78](bp78-failover-beyond-300-ms.md).
+
+**Test.** `TestOnlyAFailoverExcusesLossOnADistantLink` replaces the expected failure. Three of its five cases fail with the old rule.
+
+**Cost.** Of 10,000 schedules with isolated faults, the seeds 8674, 10068 and 11642 now fail beyond 300 ms. Five others fail with either rule, which is
+[BP79](bp79-joiner-failover-on-narrow-link.md). CI runs the seeds below 4,000, and the simulation is deterministic.

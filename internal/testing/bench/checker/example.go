@@ -46,7 +46,7 @@ func describeReceipt(viewer *population.Viewer, record *ViewerRecord, receipt *R
 
 func describeLoss(match *timeline, viewer *population.Viewer, record *ViewerRecord, missed missedFrames) Example {
 	start, end := match.captureTimes[missed.start], match.captureTimes[missed.end-1]
-	gapStart, gapEnd := time.Duration(missed.StartMs)*time.Millisecond, time.Duration(missed.EndMs)*time.Millisecond
+	gapStart, gapEnd := missed.getArrivalTimes()
 	return describeViewer(viewer, start, record.findRelay(start), fmt.Sprintf(
 		"missed the match's frames %d to %d%s, captured from %v to %v; presented nothing from %v to %v, "+
 			"and discarded %d frames then; %s; last error %q",

@@ -84,7 +84,7 @@ func (j *judge) buildTimelines(summaries []MatchSummary) {
 			missing = append(missing, match.ID)
 		}
 		frames := newTimeline(match, &summary)
-		frames.encoderExemptions = j.listEncoderExemptions(match)
+		frames.encoderProblems = j.listEncoderProblems(match)
 		j.timelines = append(j.timelines, frames)
 	}
 	j.requireNone(missing, "matches have no encoder log")

@@ -1,17 +1,14 @@
 package checker
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"tuvalo.example/spectator/internal/testing/bench/link"
 	"tuvalo.example/spectator/internal/testing/bench/optimum"
 	"tuvalo.example/spectator/internal/testing/bench/population"
-	"tuvalo.example/spectator/internal/testing/bench/scenario"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -19,11 +16,6 @@ const (
 	// A fast viewer may miss maxWindowLoss of any lossWindowSize consecutive frames.
 	lossWindowSize = 30
 	maxWindowLoss  = 1
-	// An exemption starts exemptionLead before its cause. It lasts until noResumeRecovery after
-	// a no_resume viewer's relay fails, or until encoderRecovery after the encoder's problem ends.
-	exemptionLead    = 2 * time.Second
-	noResumeRecovery = 5 * time.Second
-	encoderRecovery  = 3 * time.Second
 	// firstFrameTimeout after its admission, a viewer that never gets a frame starts to lose them.
 	firstFrameTimeout = 2 * time.Second
 )
@@ -85,53 +77,15 @@ func (j *judge) checkLoss(match *timeline, viewer *population.Viewer, record *Vi
 		if len(report.MissedFrameExamples) < maxExampleCount {
 			report.MissedFrameExamples = append(report.MissedFrameExamples, describeLoss(match, viewer, record, missed))
 		}
-		for index := missed.start; index < missed.end; index++ {
-			lost = append(lost, index)
-		}
+		lost = append(lost, j.listUnexcusedFrames(match, viewer, record, missed)...)
 	}
-	exemptions := slices.Concat(match.encoderExemptions, j.listNoResumeExemptions(viewer, record))
-	windowStarts := slices.DeleteFunc(listBadWindows(lost, expected), func(start int) bool {
-		return slices.ContainsFunc(exemptions, func(exempt interval) bool {
-			return exempt.start <= match.captureTimes[start+lossWindowSize-1] && match.captureTimes[start] < exempt.end
-		})
-	})
+	windowStarts := listBadWindows(lost, expected)
 	if len(windowStarts) > 0 {
 		report.FastFrameLossCount += len(windowStarts)
-		first := gaps[slices.IndexFunc(gaps, func(missed missedFrames) bool { return missed.end > windowStarts[0] })]
+		position, _ := slices.BinarySearch(lost, windowStarts[0])
+		first := gaps[slices.IndexFunc(gaps, func(missed missedFrames) bool { return missed.end > lost[position] })]
 		j.merged.Findings.add(FastFrameLoss, len(windowStarts), func() Example { return describeLoss(match, viewer, record, first) })
 	}
-}
-
-// listEncoderExemptions returns the capture times around the faults of the encoder of
-// match, and around the periods in which its uplink is not fast.
-func (j *judge) listEncoderExemptions(match *scenario.Match) (exemptions []interval) {
-	for _, fault := range j.faults {
-		if fault.Node == "" && fault.MatchGroup == match.Group.Name {
-			exemptions = append(exemptions, interval{fault.BeganAt - exemptionLead, cmp.Or(fault.EndedAt, link.Never) + encoderRecovery})
-		}
-	}
-	if match.Group.Uplink == "" {
-		return exemptions
-	}
-	uplink := j.population.GetUplink(match)
-	for start := time.Duration(0); start < match.End; {
-		rateKbps, end := uplink.GetRate(start)
-		if rateKbps < population.FastRateRatio*float64(match.Group.BitrateKbps) {
-			exemptions = append(exemptions, interval{start - exemptionLead, end + encoderRecovery})
-		}
-		start = end
-	}
-	return exemptions
-}
-
-// listNoResumeExemptions returns the capture times around the faults of a no_resume viewer's relay.
-func (j *judge) listNoResumeExemptions(viewer *population.Viewer, record *ViewerRecord) (exemptions []interval) {
-	for _, fault := range j.faults {
-		if viewer.Group.Behavior == scenario.BehaviorNoResume && fault.Node != "" && fault.Node == record.findRelay(fault.BeganAt) {
-			exemptions = append(exemptions, interval{fault.BeganAt - exemptionLead, fault.BeganAt + noResumeRecovery})
-		}
-	}
-	return exemptions
 }
 
 // listBadWindows returns the first frame index of each sliding window inside expected

@@ -96,6 +96,11 @@ type Gap struct {
 	DiscardedCount int
 }
 
+// getArrivalTimes returns StartMs and EndMs as run times.
+func (g Gap) getArrivalTimes() (start, end time.Duration) {
+	return time.Duration(g.StartMs) * time.Millisecond, time.Duration(g.EndMs) * time.Millisecond
+}
+
 // Connection says that Relay served a viewer from At on.
 type Connection struct {
 	At    time.Duration

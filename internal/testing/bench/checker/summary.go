@@ -40,6 +40,8 @@ type EpochSummary struct {
 	// SaveDelays count saveDelayUnit from capture to acknowledgement, rounded up.
 	// 0 means never acknowledged.
 	SaveDelays []uint32
+	// KeyframeSequences has one element per keyframe.
+	KeyframeSequences []uint32
 	// Kinds and Sizes are set only if a sampled viewer watches the match.
 	Kinds []protocol.FrameKind
 	Sizes []uint32
@@ -126,6 +128,9 @@ func (s *Summarizer) appendFrames(summary *MatchSummary, frames []loggedFrame) e
 		epoch.Fingerprints = append(epoch.Fingerprints, byte(fingerprint), byte(fingerprint>>8))
 		epoch.CaptureDeltasMs = append(epoch.CaptureDeltasMs, int32(frame.CapturedAt.Milliseconds()-previousMs))
 		previousMs = frame.CapturedAt.Milliseconds()
+		if frame.Kind == protocol.Keyframe {
+			epoch.KeyframeSequences = append(epoch.KeyframeSequences, frame.Sequence)
+		}
 		if s.sampledMatches[summary.Match] {
 			epoch.Kinds, epoch.Sizes = append(epoch.Kinds, frame.Kind), append(epoch.Sizes, frame.Size)
 		}

@@ -23,13 +23,19 @@ type timeline struct {
 	summary      *MatchSummary
 	captureTimes []time.Duration // truncated to milliseconds
 	viewers      []*population.Viewer
-	// encoderExemptions are the capture times that exempt every viewer from fast_frame_loss.
-	encoderExemptions []interval
+	// encoderProblems can exempt frames of every viewer from fast_frame_loss.
+	encoderProblems []encoderProblem
+	// keyframeIndexes and epochStartIndexes are ascending.
+	keyframeIndexes, epochStartIndexes []int
 }
 
 func newTimeline(match *scenario.Match, summary *MatchSummary) *timeline {
 	t := &timeline{Match: match, summary: summary}
 	for _, epoch := range summary.Epochs {
+		t.epochStartIndexes = append(t.epochStartIndexes, len(t.captureTimes))
+		for _, sequence := range epoch.KeyframeSequences {
+			t.keyframeIndexes = append(t.keyframeIndexes, len(t.captureTimes)+int(sequence)-1)
+		}
 		var capturedAt time.Duration
 		for _, deltaMs := range epoch.CaptureDeltasMs {
 			capturedAt += time.Duration(deltaMs) * time.Millisecond
@@ -54,6 +60,30 @@ func (t *timeline) countThrough(id protocol.FrameID) (count int) {
 // countBefore returns the number of frames captured before instant.
 func (t *timeline) countBefore(instant time.Duration) int {
 	return sort.Search(len(t.captureTimes), func(index int) bool { return t.captureTimes[index] >= instant })
+}
+
+// findKeyframe returns the index of the first keyframe captured from instant on, or the number of frames.
+func (t *timeline) findKeyframe(instant time.Duration) int {
+	return t.findCapturedFrom(t.keyframeIndexes, instant)
+}
+
+// findEpochStart is findKeyframe for the first frames of epochs.
+func (t *timeline) findEpochStart(instant time.Duration) int {
+	return t.findCapturedFrom(t.epochStartIndexes, instant)
+}
+
+func (t *timeline) findCapturedFrom(indexes []int, instant time.Duration) int {
+	if position, _ := slices.BinarySearch(indexes, t.countBefore(instant)); position < len(indexes) {
+		return indexes[position]
+	}
+	return len(t.captureTimes)
+}
+
+// isSavedBy reports whether the encoder had the acknowledgement of the frame at index by instant.
+func (t *timeline) isSavedBy(index int, instant time.Duration) bool {
+	count, _ := slices.BinarySearch(t.epochStartIndexes, index+1)
+	delay := t.summary.Epochs[count-1].SaveDelays[index-t.epochStartIndexes[count-1]]
+	return delay > 0 && t.captureTimes[index]+time.Duration(delay)*saveDelayUnit <= instant
 }
 
 // listTargets returns the bitrate commands in order, with the return to the

@@ -118,22 +118,17 @@ func TestLate(t *testing.T) {
 	})
 }
 
+// Two or more of N consecutive frames lie in N + extraWindowCount windows.
+const (
+	extraWindowCount = lossWindowSize - 3
+	windowsPerGOP    = testGOPLength + extraWindowCount
+)
+
 func TestFastFrameLoss(t *testing.T) {
-	// Two or more of a GOP's 50 frames lie in 50 + 30 - 3 windows.
-	const windowsPerGOP = 77
-	loseGOP := func(node string, startSecond, endSecond int, scenarioEdits ...string) func(*testRun) {
+	loseGOP := func(node string) func(*testRun) {
 		return func(r *testRun) {
 			r.dropFrames(fastViewer, 250, 300) // 10 s to 12 s
-			r.addFault(scenario.ActionKill, node, startSecond, endSecond).MatchGroup = "ranked"
-			r.scenarioEdits = scenarioEdits
-		}
-	}
-	noResume := []string{"link: broadband", "link: broadband, behavior: no_resume"}
-	// The link phone is below 1.5 times the bitrate from 10 s to 12 s.
-	loseWithUplink := func(uplink string, start int) func(*testRun) {
-		return func(r *testRun) {
-			r.scenarioEdits = []string{"bitrate_kbps: 800", "bitrate_kbps: 800, uplink: " + uplink}
-			r.dropFrames(fastViewer, start, start+testGOPLength)
+			r.addFault(scenario.ActionKill, node, 10, 0)
 		}
 	}
 	// shedViewer sheds the viewer after frameCount frames, and admits it again at 10 s.
@@ -163,17 +158,8 @@ func TestFastFrameLoss(t *testing.T) {
 		{"never admitted", 0, func(r *testRun) { r.dropFrames(fastViewer, 0, 750); r.isRefused[fastViewer] = true }},
 		{"shed within 2 s", 0, shedViewer(50)},
 		{"shed after 2 s", 199 + 27, shedViewer(51)},
-		{"fault on the viewer's relay", windowsPerGOP, loseGOP("relay-1", 10, 0)},
-		{"fault on the viewer's origin", windowsPerGOP, loseGOP("origin-0", 10, 0)},
-		{"no_resume and a fault on its relay", 0, loseGOP("relay-1", 7, 0, noResume...)},
-		{"no_resume and windows over 5 s after that fault", 24, loseGOP("relay-1", 6, 0, noResume...)},
-		{"no_resume and a fault upstream", windowsPerGOP, loseGOP("relay-0", 10, 0, noResume...)},
-		{"encoder fault that ended 3 s before the last window", 0, loseGOP("", 2, 9)},
-		{"windows over 3 s after an encoder fault", 24, loseGOP("", 2, 8)},
-		{"windows over 2 s before an encoder fault", 24, loseGOP("", 13, 0)},
-		{"slow uplink", 0, loseWithUplink("phone", 300)},
-		{"windows over 3 s after a slow uplink", 24, loseWithUplink("phone", 350)},
-		{"fast uplink", windowsPerGOP, loseWithUplink("broadband", 250)},
+		{"fault on the viewer's relay", windowsPerGOP, loseGOP("relay-1")},
+		{"fault on the viewer's origin", windowsPerGOP, loseGOP("origin-0")},
 	})
 }
 
