@@ -47,6 +47,7 @@ func TestEncoderFaultExemption(t *testing.T) {
 		{"such a gap before the next keyframe", 20 + extraWindowCount, pauseEncoder(9, 230, 250)},
 		{"frames that were saved before the fault", 10 + extraWindowCount, pauseEncoder(9, 180, 250)},
 		{"unsaved frames over 2 s before the fault", 10 + extraWindowCount, func(r *testRun) { pauseEncoder(9, 140, 250)(r); r.delaySaves(0) }},
+		{"a fault of another group's encoder", 60 + extraWindowCount, func(r *testRun) { pauseEncoder(9, 190, 250)(r); r.faults[0].MatchGroup = "other" }},
 		{"the tail of the replaced epoch", 0, replaceEncoder(225)},
 		{"the first GOP of the next epoch", windowsPerGOP, replaceEncoder(275)},
 	})

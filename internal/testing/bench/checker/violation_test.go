@@ -128,7 +128,7 @@ func TestFastFrameLoss(t *testing.T) {
 	loseGOP := func(node string) func(*testRun) {
 		return func(r *testRun) {
 			r.dropFrames(fastViewer, 250, 300) // 10 s to 12 s
-			r.addFault(scenario.ActionKill, node, 10, 0)
+			r.addFault(scenario.ActionKill, node, 10, 0).MatchGroup = "ranked"
 		}
 	}
 	// shedViewer sheds the viewer after frameCount frames, and admits it again at 10 s.
