@@ -500,3 +500,4 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)
 - [BP84: With `simulate-kbps`, a closed connection blocked the link for half a minute](bp84-simulated-link-keeps-closed-backlog.md)
+- [BP85 (open): The rings briefly exceed `--ring-memory-mib`](bp85-rings-exceed-their-budget.md)
