@@ -21,15 +21,23 @@ func TestForwardedChangesHaveARevision(t *testing.T) {
 		case "":
 			t.Errorf("%s %s would take effect whenever it arrives", request.Method, request.URL)
 		case "current":
-			httpapi.WriteJSON(w, forwardedStatus, nil)
+			if strings.HasSuffix(request.URL.Path, "/schedule") {
+				httpapi.WriteJSON(w, forwardedStatus, forwardedBody)
+			} else {
+				w.WriteHeader(http.StatusNoContent)
+			}
 		default:
 			httpapi.WriteError(w, &protocol.Error{Code: protocol.CodeStaleRevision, Revision: "current"})
 		}
 	})
 	for _, change := range []string{"DELETE final", "DELETE final/keep", "DELETE final/%6Beep", "POST final/keep", "POST final/end", "POST final/schedule"} {
 		method, path, _ := strings.Cut(change, " ")
-		if status := f.sendRequest(method, "/v1/matches/"+path, "", ""); status != forwardedStatus {
-			t.Errorf("%s: status %d, expected %d", change, status, forwardedStatus)
+		expected := http.StatusNoContent
+		if path == "final/schedule" {
+			expected = forwardedStatus
+		}
+		if status := f.sendRequest(method, "/v1/matches/"+path, "", ""); status != expected {
+			t.Errorf("%s: status %d, expected %d", change, status, expected)
 		}
 	}
 }

@@ -32,6 +32,9 @@ import (
 // forwardedStatus marks the answers of the fake coordinator.
 const forwardedStatus = http.StatusAccepted
 
+// forwardedBody has the field that each kind of answer requires.
+var forwardedBody = map[string]int{"match": 0, "matches": 0, "nodes": 0, "records": 0, "restored_count": 0}
+
 type fixture struct {
 	*Gateway
 	hasBacklog        atomic.Bool
@@ -93,7 +96,7 @@ func (f *fixture) acceptForwardedRequests(record func(*http.Request)) {
 	f.coordinator.HandleFunc(snapshot.ForwardPrefix+"/", func(w http.ResponseWriter, request *http.Request) {
 		record(request)
 		w.Header().Set(snapshot.ForwardedHeader, "true")
-		httpapi.WriteJSON(w, forwardedStatus, nil)
+		httpapi.WriteJSON(w, forwardedStatus, forwardedBody)
 	})
 }
 
@@ -183,7 +186,7 @@ func checkPublicFallback(t *testing.T, f *fixture) {
 		var schedule protocol.Schedule
 		if httpapi.ReadJSON(request, maxBodySize, &schedule) == nil && schedule.Title == "Final" &&
 			httpapi.BearerToken(request) == "a.b.c" && request.URL.Path == "/v1/matches/final/schedule" {
-			httpapi.WriteJSON(w, forwardedStatus, nil)
+			httpapi.WriteJSON(w, forwardedStatus, forwardedBody)
 		}
 	})).URL
 	f.setMembers(cluster.Node{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL})

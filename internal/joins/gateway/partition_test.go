@@ -51,7 +51,7 @@ func TestStaleSnapshotGivesOnlyTicketsAndOnlyWithoutACurrentPeer(t *testing.T) {
 	peer.setSnapshot(time.Minute)
 	peerMux := http.NewServeMux()
 	peerMux.Handle("/readyz", peer)
-	peerMux.HandleFunc("/v1/", func(w http.ResponseWriter, _ *http.Request) { httpapi.WriteJSON(w, forwardedStatus, nil) })
+	peerMux.HandleFunc("/v1/", func(w http.ResponseWriter, _ *http.Request) { httpapi.WriteJSON(w, forwardedStatus, forwardedBody) })
 	f.setMembers(
 		cluster.Node{ID: "peer", Role: cluster.RoleRelay, PublicURL: f.startServer(peerMux).URL},
 		cluster.Node{ID: "origin", Role: cluster.RoleOrigin, InternalURL: f.startServer(nil).URL},

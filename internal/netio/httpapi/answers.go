@@ -16,18 +16,19 @@ import (
 var requiredFields = map[*regexp.Regexp]string{
 	regexp.MustCompile(`^DELETE /v1/(matches|nodes)/`):                                   "",
 	regexp.MustCompile(`^POST /v1/(matches|nodes)/[^/]+/(keep|end|drain|decommission)$`): "",
-	regexp.MustCompile(`^POST /v1/matches/[^/]+/schedule$`):                              "match",
+	regexp.MustCompile(`^POST /v1/matches/[^/]+/(schedule|publish|watch)$`):              "match",
+	regexp.MustCompile(`^GET /v1/matches/[^/]+/replay-ticket$`):                          "match",
 	regexp.MustCompile(`^POST /v1/restore$`):                                             "restored_count",
 	regexp.MustCompile(`^GET /v1/backup$`):                                               "records",
 	regexp.MustCompile(`^GET /v1/matches$`):                                              "matches",
 	regexp.MustCompile(`^GET /v1/status$`):                                               "nodes",
 }
 
-// checkAnswer rejects an answer with status 200 that lacks the required field of r. The body of response remains readable.
+// checkAnswer rejects a success that lacks the required field of r. The body of response remains readable.
 func (r *Request) checkAnswer(response *http.Response) error {
 	requestLine := r.Method + " " + r.getDecodedPath()
 	for pattern, field := range requiredFields {
-		if response.StatusCode != http.StatusOK || !pattern.MatchString(requestLine) {
+		if response.StatusCode/100 != 2 || field == "" && response.StatusCode == http.StatusNoContent || !pattern.MatchString(requestLine) {
 			continue
 		}
 		body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSize))

@@ -97,28 +97,37 @@ func TestSendToAnyPassesTheErrorPageOfAProxy(t *testing.T) {
 }
 
 func TestSendToAnyTakesNoJSONOfAProxyForASuccess(t *testing.T) {
-	startServer := func(body string) string {
+	for _, status := range []int{http.StatusOK, http.StatusAccepted} {
+		checkProxyIsPassed(t, status)
+	}
+}
+
+func checkProxyIsPassed(t *testing.T, proxyStatus int) {
+	startServer := func(body string, status int) string {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			if w.Header().Set("Content-Type", "application/json"); body == "" {
 				w.WriteHeader(http.StatusNoContent)
+				return
 			}
+			w.WriteHeader(status)
 			_, _ = io.WriteString(w, body)
 		}))
 		t.Cleanup(server.Close)
 		return server.URL
 	}
-	proxy := startServer(`{"status": "maintenance"}`)
+	proxy := startServer(`{"status": "maintenance"}`, proxyStatus)
 	for requestLine, nodeBody := range map[string]string{
 		"DELETE /v1/matches/a": "", "POST /v1/matches/a/keep": "", "DELETE /v1/matches/a/keep": "", "POST /v1/matches/a/end": "",
 		"POST /v1/nodes/a/drain": "", "POST /v1/nodes/a/decommission": "", "DELETE /v1/nodes/a?accept_data_loss=true": "",
 		"POST /v1/matches/a/schedule": `{"match":"a"}`, "POST /v1/restore": `{"restored_count":0}`, "GET /v1/backup?after=": `{"records":[]}`,
 		"GET /v1/matches?state=live": `{"matches":null}`, "GET /v1/status": `{"nodes":[]}`,
+		"POST /v1/matches/a/publish": `{"match":"a"}`, "POST /v1/matches/a/watch": `{"match":"a"}`, "GET /v1/matches/a/replay-ticket": `{"match":"a"}`,
 	} {
 		request := Request{Client: NewClient(nil)}
 		request.Method, request.Path, _ = strings.Cut(requestLine, " ")
 		_, err := (&ServerList{URLs: []string{proxy}}).sendAttempts(t.Context(), request) //nolint:bodyclose // it fails
 		testenv.RequireErrorContains(t, err, "not the answer of a node")
-		response := testenv.Must((&ServerList{URLs: []string{proxy, startServer(nodeBody)}}).sendAttempts(t.Context(), request))(t) //nolint:bodyclose // closed below
+		response := testenv.Must((&ServerList{URLs: []string{proxy, startServer(nodeBody, http.StatusOK)}}).sendAttempts(t.Context(), request))(t) //nolint:bodyclose // closed below
 		if body, err := io.ReadAll(response.Body); string(body) != nodeBody || err != nil {
 			t.Errorf("%s returned %q, %v; expected %q", requestLine, body, err, nodeBody)
 		}
