@@ -13,7 +13,11 @@ heard every running node. The coordinators of `--coordinators` that it has not h
 
 **Test.** `TestNodesThatACoordinatorHasNotHeardGiveWrongClocksNoMajority` failed before the fix. The tester's script passes with one coordinator and with three.
 
-**Cost.** While a node is down, two slow clocks delay retention by age. A first version did that also while all nodes ran, and failed `TestRetentionByAgeIgnoresAMinorityOfClocks`.
+**Cost.** While a node is down, two slow clocks delay retention by age.
 
 **What remains.** Clocks that are a majority without the forgotten relays still decide if they are slow, or if no other node is down. That is part of LD53. Dating ends by the second latest clock would
 let two fast ones reorder retention by size, which was [LD29](ld29-wrong-clock-reorders-retention.md).
+
+A first version used the second earliest clock also while all known nodes ran. That closes the case of fast clocks, but lets one host with a slow clock stop retention by age,
+and it failed `TestRetentionByAgeIgnoresAMinorityOfClocks`. Storing the relays in etcd would satisfy both, and was not tried. An independent model tester showed the remainder on real processes,
+and `TestKnownBugLD53FastClocksOutvoteForgottenRelays` is expected to fail.

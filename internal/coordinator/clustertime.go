@@ -70,10 +70,10 @@ func findMedians(clocks []time.Time) (lower, upper time.Time) {
 }
 
 // getEndTime returns the value of MatchRecord.EndedAt for a match that ends now. A coordinator that has just started
-// first waits for the clocks of the nodes that it knows, because those that it hears first may be a wrong minority.
+// first waits for the clocks of all running nodes, because those that it hears first may be a wrong minority.
 func (s *server) getEndTime() time.Time {
 	for range 2 * membership.LivenessTimeout / refreshInterval {
-		if table := s.nodes.Load(); table.hasHeardEveryNode() || table.hasStoredNodes && s.countUnknownClocks(table) == 0 {
+		if s.nodes.Load().hasHeardEveryNode() {
 			break
 		}
 		time.Sleep(refreshInterval)

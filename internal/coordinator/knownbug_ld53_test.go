@@ -16,3 +16,12 @@ func TestKnownBugLD53SlowClocksOutvoteTheOnlyCorrectOne(t *testing.T) {
 	}
 	knownbug.Bug{ID: "LD53", Symptom: "^two slow clocks"}.ExpectFailures(t, failures)
 }
+
+// Three more relays are down, and the coordinator has forgotten them.
+func TestKnownBugLD53FastClocksOutvoteForgottenRelays(t *testing.T) {
+	var failures []string
+	if earliest, _, isReliable := newServerWithClocks("+++", "+==").getTimeBounds(); isReliable && time.Until(earliest) > time.Hour {
+		failures = append(failures, "four fast clocks of ten set the time of retention")
+	}
+	knownbug.Bug{ID: "LD53", Symptom: "^four fast clocks"}.ExpectFailures(t, failures)
+}

@@ -33,8 +33,6 @@ type nodeTable struct {
 	outdated map[string]bool
 	// complete is true once every live node has had time to appear.
 	complete bool
-	// hasStoredNodes is true if reports includes the origins and archive nodes that etcd lists.
-	hasStoredNodes bool
 	// isolated is true while this coordinator hears no other node. Live is then out of date.
 	isolated bool
 	// reachedExpectedNodes is true once Config.ExpectedNodes, if set, have been ready.
@@ -51,12 +49,10 @@ type nodeTable struct {
 func (s *server) refreshNodes() {
 	s.refreshMutex.Lock()
 	defer s.refreshMutex.Unlock()
-	hasStoredNodes := s.store.IsLoaded()
 	now, storedNodes, acceptedKeys := clock.Now(), s.store.ListNodes(), s.security.ListTokenKeys()
 	table := &nodeTable{
 		reports: map[string]membership.Report{}, byRole: map[cluster.Role][]cluster.NodeStatus{},
 		readyCounts: map[cluster.Role]int{}, outdated: map[string]bool{}, complete: s.registry.IsComplete(), isolated: true,
-		hasStoredNodes: hasStoredNodes,
 	}
 	table.getQuality = sync.OnceValues(table.computeQuality)
 	table.getOriginLoads = sync.OnceValue(table.indexOriginLoads)

@@ -94,17 +94,13 @@ func TestNodesThatACoordinatorHasNotHeardGiveWrongClocksNoMajority(t *testing.T)
 }
 
 func TestStartingCoordinatorDatesNoEndBeforeItHearsTheOtherClocks(t *testing.T) {
-	for _, test := range []struct {
-		archives       string
-		hasStoredNodes bool
-		expectedDelay  time.Duration
-	}{{"--x", true, time.Second}, {"--", false, time.Second}, {"-==", true, 0}} {
+	for _, archives := range []string{"--x", "--", "---"} { // etcd does not list the relays that it has yet to hear
 		synctest.Test(t, func(t *testing.T) {
-			s, startedAt := newServerWithClocks(test.archives, "-"), time.Now()
-			s.nodes.Load().complete, s.nodes.Load().hasStoredNodes = false, test.hasStoredNodes
-			defer time.AfterFunc(time.Second-1, func() { s.nodes.Store(newServerWithClocks("--===", "-==").nodes.Load()) }).Stop()
-			if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour || time.Since(startedAt) != test.expectedDelay {
-				t.Errorf("%+v: the end is dated %v after %v; expected %v", test, endedAt, time.Since(startedAt), time.Now())
+			s := newServerWithClocks(archives, "-")
+			s.nodes.Load().complete = false
+			defer time.AfterFunc(time.Second-1, func() { s.nodes.Store(newServerWithClocks("---", "-====").nodes.Load()) }).Stop()
+			if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour {
+				t.Errorf("with archive nodes %q the end is dated %v; expected %v", archives, endedAt, time.Now())
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,8 @@ type importBatch struct {
 	// backup supplies the records that etcd lacks, in place of the nodes.
 	backup map[cluster.MatchKey]cluster.MatchRecord
 
-	now          time.Time
-	nodeError    error // the first failure of a node
+	getTime      func() time.Time // calls GetTime once, and only if a record needs it, because it may wait
+	nodeError    error            // the first failure of a node
 	failedNodes  []string
 	writtenCount atomic.Int64
 	// isMissingByKey says whether etcd lacked a record of backup before this batch wrote anything.
@@ -82,7 +83,7 @@ func (b *importBatch) importKeys(ctx context.Context, keys []cluster.MatchKey) (
 	slices.SortFunc(keys, func(first, second cluster.MatchKey) int {
 		return cmp.Or(second.CreatedAt().Compare(first.CreatedAt()), cmp.Compare(first, second))
 	})
-	b.now = b.GetTime()
+	b.getTime = sync.OnceValue(b.GetTime)
 	for page := range slices.Chunk(slices.Compact(keys), nodeapi.MaxBatchSize) {
 		for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
 			err = b.importPage(ctx, page)
@@ -145,14 +146,14 @@ func (b *importBatch) resolveRecord(
 ) (isChanged bool, err error) {
 	isMissing := match.Revision == 0
 	if saved, isInBackup := b.backup[key]; isMissing && isInBackup {
-		*match = newImportedMatch(saved, nil, b.now)
+		*match = newImportedMatch(saved, nil, b.getTime)
 	} else if isMissing && len(replicas) > 0 {
-		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.now)
+		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.getTime)
 		match.IsStartsAtUnknown = true
 	} else if isMissing {
 		return false, nil
 	}
-	isChanged = updateRecord(match, replicas, b.now) || isMissing
+	isChanged = updateRecord(match, replicas, b.getTime) || isMissing
 	if b.backup == nil {
 		return isChanged, nil
 	}

@@ -56,7 +56,7 @@ func (r *reconciliation) compareEntries(ctx context.Context, entries []nodeapi.I
 	for index, entry := range entries {
 		r.copyCounts[entry.Match]++
 		match := matches[index]
-		if match.Revision == 0 || match.State == protocol.MatchDeleted || updateRecord(&match, []nodeapi.Replica{entry.Replica}, time.Time{}) {
+		if match.Revision == 0 || match.State == protocol.MatchDeleted || updateRecord(&match, []nodeapi.Replica{entry.Replica}, time.Now) {
 			r.differences[entry.Match] = true
 		}
 	}

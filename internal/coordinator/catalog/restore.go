@@ -46,7 +46,7 @@ func (b *importBatch) prepareRestoredMatch(ctx context.Context, match *store.Mat
 			strings.Join(failedNodes, ", "), match.Match, b.nodeError)
 	}
 	if match.IsRenamed() || b.IsAwaited == nil || !b.IsAwaited(ctx, match.Assignment) {
-		match.Incarnation = cluster.NewMatchKey(match.Match, b.now)
+		match.Incarnation = cluster.NewMatchKey(match.Match, b.getTime())
 	}
 	return true, nil
 }
