@@ -478,6 +478,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T20: the race detector's pass of CI needed every core](t20-race-pass-needs-every-core.md)
 - [T21: a test of allocations waited for a withheld frame](t21-allocation-test-without-acks.md)
 - [T42: Scenarios under the race detector lost frames at their joins](t42-relays-without-cpu-at-joins.md)
+- [T43: The outage of `network_uplinks` could precede its viewers' first frame](t43-uplink-outage-precedes-first-frame.md)
 - [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
 - [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
