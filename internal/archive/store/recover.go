@@ -96,7 +96,10 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	// A killed process leaves records in the page cache. They count as held only once synced.
 	file, err := s.options.FileSystem.OpenReadWrite(s.segments.getPath(id), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.SyncData(), file.Close())
+		err = file.SyncData()
+		// Linux reports a failed writeback once, perhaps to an earlier process, and keeps its pages as clean.
+		evictPageCache(file)
+		err = errors.Join(err, file.Close())
 	}
 	if isMediumError(err) { // Open copies the records, which makes them durable
 		s.options.Logger.Error("cannot sync a segment", "path", s.segments.getPath(id), "error", err)
