@@ -135,8 +135,12 @@ func (c *Client) sendWithRetries(ctx context.Context, method, path, match string
 	if err != nil {
 		return nil, err
 	}
+	return c.sendWithToken(ctx, method, path, token, body, shouldRetry)
+}
+
+func (c *Client) sendWithToken(ctx context.Context, method, path, token string, body []byte, shouldRetry func(error) bool) (*http.Response, error) {
 	var response *http.Response
-	err = retryRequest(ctx, retryInterval, shouldRetry, func() (err error) {
+	err := retryRequest(ctx, retryInterval, shouldRetry, func() (err error) {
 		response, err = c.sendToAny(ctx, method, path, token, body) //nolint:bodyclose // the caller closes it
 		return err
 	})

@@ -39,8 +39,20 @@ func (c *Client) OpenRecording(ctx context.Context, match string) (*Recording, e
 }
 
 func (r *Recording) renewTicket(ctx context.Context) error {
+	getToken := r.client.getToken
+	if r.relays != nil { // the context of a running replay does not end a hung call
+		getToken = r.client.renewToken
+	}
+	token, err := getToken(ctx, r.ticket.Match)
+	if err != nil {
+		return err
+	}
+	response, err := r.client.sendWithToken(ctx, http.MethodGet, "/v1/matches/"+r.ticket.Match+"/replay-ticket", token, nil, isOverloaded) //nolint:bodyclose // ReadResponse closes it
+	if err != nil {
+		return err
+	}
 	var ticket protocol.ReplayTicket
-	if err := r.client.Call(ctx, http.MethodGet, "/v1/matches/"+r.ticket.Match+"/replay-ticket", r.ticket.Match, &ticket); err != nil {
+	if err := httpapi.ReadResponse(response, &ticket); err != nil {
 		return err
 	}
 	if r.relays != nil && ticket.Incarnation != r.ticket.Incarnation {
