@@ -50,3 +50,13 @@ test('the timeline grows, marks gaps, and lets a seek cross them in its directio
 test('a link names a moment in seconds, with colons or with units', () => {
   assert.deepEqual(['90', '90.5', '1:30', '1:01:30', '1h1m30s', '2m', '', '-1', 'x'].map(parseTime), [90, 90.5, 90, 3690, 3690, 120, 0, NaN, NaN]);
 });
+
+test('a seek into an epoch that an estimated end overlaps starts in that epoch', () => {
+  const timeline = new ReplayTimeline();
+  timeline.segments = [
+    { name: 'a', epoch: 1, start_us: 0, end_us: 9 * SECOND },
+    { name: 'b', epoch: 2, start_us: 6 * SECOND, end_us: 8 * SECOND },
+    { name: 'c', epoch: 2, start_us: 8 * SECOND, end_us: 10 * SECOND },
+  ];
+  assert.deepEqual([5, 6, 7, 8.5].map((seconds) => timeline.findStart(seconds * SECOND)), [0, 1, 1, 2]);
+});

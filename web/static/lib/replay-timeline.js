@@ -65,7 +65,12 @@ export class ReplayTimeline {
 
   /** Returns the index of the segment with the keyframe that precedes `timestamp`, or follows its gap. @param {number} timestamp */
   findStart(timestamp) {
-    let index = this.segments.findIndex((segment) => segment.end_us > timestamp || segment.start_us >= timestamp);
+    let index = this.segments.findIndex((segment, segmentIndex) => {
+      // The end of an epoch's last segment is an estimate, which can follow the start of the next epoch.
+      const next = this.segments[segmentIndex + 1];
+      const end = next && !next.lost ? Math.min(segment.end_us, next.start_us) : segment.end_us;
+      return end > timestamp || segment.start_us >= timestamp;
+    });
     if (index < 0) index = Math.max(this.segments.length - 1, 0);
     while (this.segments[index]?.dependent) index--;
     return index;
