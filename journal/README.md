@@ -306,6 +306,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA162 (narrowed): A match that resumed before two indexes were rebuilt got a false `data_loss`](wa162-match-resumes-before-rebuild.md)
 - [WA170: An origin reported slow saving while a predecessor completed the quorum](wa170-false-slow-saving-during-replacement.md)
 - [WA171: A range of `recording.mp4` omitted the frames of a restarted encoder](wa171-estimated-end-overlaps-later-frames.md)
+- [WA172: A seek in the web player could end in the previous epoch](wa172-seek-uses-estimated-end.md)
+- [WA173: The manual was wrong about a video restore after a decommission](wa173-restore-after-decommission.md)
 - [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages
@@ -469,6 +471,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD42: a number with a leading zero was read as octal](ld42-octal-flags.md)
 - [LD58: A restored coordinator outvoted the newest log although all three ran](ld58-restored-coordinator-election.md)
 - [LD70: After a coordinator's restart, a minority of fast clocks made retention delete new matches](ld70-forgotten-nodes-clock-majority.md)
+- [LD72: A start trusted records that only the page cache held](ld72-start-trusts-the-page-cache.md)
 - [LD71: A starting coordinator with a slow clock dated an end too early, and retention deleted the match](ld71-starting-coordinator-backdates-end.md)
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
@@ -484,6 +487,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
 - [HG122: Concurrent joins failed behind a paused relay of the shared name](hg122-concurrent-joins-behind-a-paused-relay.md)
+- [HG116: One hung call of the token source stopped a Go replay](hg116-hung-token-call-stops-replay.md)
 - [HG123: One hung call of the token source stopped a Go viewer that waited for its match](hg123-hung-token-call-stops-waiting.md)
 - [HG124 (open): A viewer that asks only coordinators keeps a ticket with one relay while they are down](hg124-one-relay-ticket-without-coordinators.md)
 - [HG107: `--token-file` was refused while `TUVALO_TOKEN` was set](hg107-token-file-and-variable.md)
