@@ -99,20 +99,10 @@ func TestRelayServesTheAPIWithAndWithoutCoordinators(t *testing.T) {
 
 func TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators(t *testing.T) {
 	runInParallel(t, clusterCoreCount)
-	requireEndForLateViewer(t, false, "archive-0", "archive-1", "archive-2")
-}
-
-func TestLateViewerGetsTheArchivedEndWithoutCoordinatorsAndOrigins(t *testing.T) {
-	runInParallel(t, clusterCoreCount)
-	requireEndForLateViewer(t, true, "origin-0")
-}
-
-// requireEndForLateViewer ends a match without a coordinator, and kills the nodes killedIDs before a viewer joins.
-func requireEndForLateViewer(t *testing.T, hasCredentials bool, killedIDs ...string) {
-	c := testcluster.Start(t, localcluster.Spec{Origins: 1, Relays: 1, Archives: 3, TLS: hasCredentials})
+	c := testcluster.Start(t, localcluster.Spec{Origins: 1, Relays: 1, Archives: 3})
 	publisher := c.StartMatch(t, "final", "--bitrate-kbps=300")
 	waitForSnapshotTicket(t, c, func(protocol.Ticket) bool { return true })
-	relayClient := newRelayClient(t, c, auth.ScopeWatch, "final")
+	relayClient := newRelayClient(t, c, "", "")
 	earlyViewer := testcluster.StartViewer(t, relayClient, "final")
 	c.FindNode("coordinator-0").Kill()
 	testenv.RequireNoError(t, publisher.Stop(testcluster.NewContext(t)))
@@ -125,9 +115,6 @@ func requireEndForLateViewer(t *testing.T, hasCredentials bool, killedIDs ...str
 		}
 		return nil
 	})
-	for _, id := range killedIDs {
-		c.FindNode(id).Kill()
-	}
 	ctx := testcluster.NewContext(t)
 	viewer := testenv.Must(relayClient.Watch(ctx, "final", client.WatchOptions{}))(t)
 	defer viewer.Close()

@@ -36,12 +36,6 @@ func TestRelayCertificateReadsOnlyTheMatchOfAReplayURL(t *testing.T) {
 	if err := httpapi.CallJSON(t.Context(), httpClient, http.MethodGet, listURL, nil, nil); err == nil || protocol.AsError(err).Code != protocol.CodeForbidden {
 		t.Errorf("listing the recordings gave %v, expected forbidden", err)
 	}
-	for _, unsigned := range []string{string(private.Key()), path.Base(fetchReplayURLs(t, c, "public")[0])} {
-		err := httpapi.CallJSON(t.Context(), httpClient, http.MethodPost, c.FindNode("archive-0").InternalURL+nodeapi.EndPath, unsigned, nil)
-		if err == nil || protocol.AsError(err).IsRetryable() {
-			t.Errorf("the query of the End with %.20q in place of a route gave %v, expected a refusal", unsigned, err)
-		}
-	}
 	frames := nodeapi.FramesQuery{Match: private.Key(), Epoch: 1, Range: record.Range{First: 1, Last: 1}}
 	keyframes := nodeapi.KeyframeQuery{Match: private.Key(), Epoch: 1}
 	for urlToken, isPermitted := range map[string]bool{

@@ -9,14 +9,15 @@ After 15 s without a viewer, 10 of 10 got a ticket, and then neither video nor a
 
 **Fix.** An origin already kept each End until a coordinator had answered it. It now ends the stream again for a later subscriber, if it had announced that End and knows no later epoch.
 
-The origin keeps that End only in memory, and forgets it once a coordinator has answered. A relay whose lookup fails therefore asks the archive nodes, if it pulls from the origins and has had no frame.
-It ends the stream if two of them hold the same End, which no epoch can follow. A first version used the query for summaries, which [needs a replay URL](sec2-relay-access.md) in a cluster with credentials.
-A new request returns only the End, and needs the match's signed route.
+**What remains.** The origin keeps that End only in memory. If it stops during the outage, only the archive nodes have it, and the live path does not ask them. The same holds
+if the coordinators fail after they have recorded the End, and before the relay's next snapshot.
 
-**What remains.** If fewer than two running archive nodes have the End, the relay keeps waiting. An End that only one node holds may have been followed by another epoch.
+**Failed attempt.** A relay whose lookups failed asked the archive nodes, and ended the stream if two of them held the same End. An independent model tester showed a false End
+with `false_end.py`, in 3 of 3 runs. An End had reached only one node, the other two had sealed its epoch, and the next epoch had been granted. Repair then copied the End to all three.
+Ignoring the Ends of sealed epochs is not enough, because an epoch can also be granted without an archive quorum, and so without a seal. The archive nodes have no record of such
+a grant until its first frame arrives. The change was reverted, because a viewer that waits is better than a false End.
 
-**Tests.** `TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators` fails without the origin's fix, on real processes. It now kills the archive nodes, so that they cannot answer in the origin's place.
-`TestLateViewerGetsTheArchivedEndWithoutCoordinatorsAndOrigins` fails without the relay's. `TestEndIsConfirmedOnlyByAQuorum` and `TestArchiveIsQueriedWithBackoffAndOnlyBeforeTheFirstFrame` cover its parts.
-`TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators` shows what remains, and so also kills two archive nodes.
+**Tests.** `TestLateViewerGetsTheEndOfAMatchThatEndedWithoutCoordinators` fails without the fix, on real processes.
+`TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators` shows what remains.
 
-**Cost.** Archive nodes have a new internal request, which those of `3c65ee8` refuse. While no coordinator answers, such a relay sends it at most 12 times in a silent match's first minute, and then ever less often.
+**Cost.** None.

@@ -31,8 +31,6 @@ func TestKnownBugHG69ViewerWaitsForAnEndThatItsOriginLostWithoutCoordinators(t *
 			c.FindNode(id).Kill()
 			testenv.RequireNoError(t, c.FindNode(id).Start())
 		}
-		c.FindNode("archive-0").Kill() // one archive node cannot confirm the End
-		c.FindNode("archive-1").Kill()
 		time.Sleep(5 * time.Second) // exceeds the relay's lingerPeriod
 
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

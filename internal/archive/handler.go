@@ -13,7 +13,6 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
-	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
@@ -51,7 +50,6 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("GET "+nodeapi.AppendPath, serveAppend, cluster.RoleOrigin)
 	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas),
 		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
-	addRoute("POST "+nodeapi.EndPath, newJSONHandler(s.findEnd), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleRelay, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.SealPath, newJSONHandler(s.sealEpoch), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator, cluster.RoleArchive)
@@ -106,18 +104,6 @@ func (s *server) listReplicas(
 		}
 	}
 	return replicas, err
-}
-
-func (s *server) findEnd(_ context.Context, route string) (protocol.FrameID, error) {
-	assignment, err := s.security.VerifyAssignment(auth.PurposeRoute, route)
-	if err != nil {
-		return protocol.FrameID{}, err
-	}
-	summary, err := s.store.GetSummary(assignment.Key())
-	if last := summary.GetEpoch(max(assignment.Epoch, summary.GetLastEpoch())); err == nil && last.Ended {
-		return protocol.FrameID{Epoch: last.Epoch, Sequence: last.EndSequence}, nil
-	}
-	return protocol.FrameID{}, err
 }
 
 func (s *server) sealEpoch(ctx context.Context, request nodeapi.SealRequest) (nodeapi.Replica, error) {

@@ -80,15 +80,14 @@ func (m *match) maintain(ctx context.Context) {
 	})
 }
 
-// lookUp asks a coordinator about a silent match. Without an answer, only an archived End stops the wait.
+// lookUp asks a coordinator about a silent match. Without an answer the relay keeps waiting.
 func (m *match) lookUp(ctx context.Context, startedAt time.Duration) {
 	const lookupTimeout = 3 * time.Second
-	lookupContext, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	record, route, err := m.relay.Membership.LookupMatch(lookupContext, m.id)
+	record, route, err := m.relay.Membership.LookupMatch(ctx, m.id)
 	if err != nil {
 		m.relay.Logger.Debug("match lookup failed", "match", m.id, "error", err)
-		m.applyArchivedEnd(ctx)
 		return
 	}
 	m.driver.Do(func(now time.Duration) {
@@ -98,19 +97,6 @@ func (m *match) lookUp(ctx context.Context, startedAt time.Duration) {
 			m.stream.ExpectBitrate(m.upstream.Status().ScheduledKbps)
 		}
 	})
-}
-
-// applyArchivedEnd ends the stream if the archive nodes confirm the End of the match.
-func (m *match) applyArchivedEnd(ctx context.Context) {
-	record, route, needsQuery := cluster.MatchRecord{State: protocol.MatchEnded}, "", false
-	m.driver.Do(func(now time.Duration) { record.Assignment, route, needsQuery = m.upstream.HandleLookupFailure(now) })
-	if !needsQuery {
-		return
-	}
-	if last, isConfirmed := m.relay.archives.FindConfirmedEnd(ctx, record.Archives, route); isConfirmed {
-		record.Epoch, record.LastSequence = last.Epoch, last.Sequence
-		m.driver.Do(func(now time.Duration) { m.upstream.HandleLookup(now, &record, route) })
-	}
 }
 
 func (m *match) GetLoad() cluster.MatchLoad {

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
@@ -25,9 +24,6 @@ import (
 // lingerPeriod is how long a match without subscribers is still pulled.
 const lingerPeriod = 3 * time.Second
 
-// maxArchiveConnections bounds the queries for the Ends of matches that are in progress at one archive node.
-const maxArchiveConnections = 2
-
 // Config holds the relay's own flags.
 type Config struct {
 	Fanout         fanout.Config `embed:""`
@@ -36,7 +32,6 @@ type Config struct {
 
 type relay struct {
 	*streamhost.Host[*match]
-	archives      *nodeapi.Client
 	starvedCount  prometheus.Gauge
 	parentChanges prometheus.Counter
 	congestions   prometheus.Counter
@@ -52,9 +47,6 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	if r.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, r.createMatch); err != nil {
 		return err
 	}
-	r.archives = nodeapi.NewClient(r.Membership.View, r.Security.InternalClientTLS(cluster.RoleArchive))
-	r.archives.LimitConnections(maxArchiveConnections)
-	defer r.archives.Close()
 	r.starvedCount = promauto.With(r.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_relay_starved_matches", Help: "Matches for which no parent delivers the whole stream.",
 	})

@@ -31,9 +31,6 @@ const (
 	AppendProtocol = "tuvalo-archive.v1"
 	// ReplicasPath maps a list of ReplicaQuery to a list of Replica.
 	ReplicasPath = "/v1/archive/replicas"
-	// EndPath maps a signed route to the protocol.FrameID that the End of its match's last epoch names, or to the zero value.
-	// A relay needs no URL token for it, because the coordinators tell relays the same.
-	EndPath = "/v1/archive/end"
 	// SealPath maps a SealRequest to the Replica as it is once the seal is durable.
 	SealPath = "/v1/archive/seal"
 	// MergePath maps a list of MergeRequest to each Replica as it is once the markers are durable.

@@ -24,8 +24,6 @@ const (
 	minLookupInterval = 500 * time.Millisecond
 	// lookupLifetime is how long an answer shows that the match has no encoder.
 	lookupLifetime = 3 * time.Second
-	// archiveBackoffDivisor makes the interval between queries of the archive nodes half of the match's silence.
-	archiveBackoffDivisor = 2
 )
 
 // routing is what an Upstream computes its sources from.
@@ -38,8 +36,6 @@ type routing struct {
 	isRecordInDoubt      bool
 	// noEncoderUntil is lookupLifetime after a lookup that found the match scheduled or interrupted.
 	noEncoderUntil time.Duration
-	// archiveQueryAt is the earliest time of the next query of the archive nodes.
-	archiveQueryAt time.Duration
 }
 
 // OfferRoute adopts a new subscriber's verified route if its epoch is the highest so far. It returns false
@@ -108,18 +104,6 @@ func (u *Upstream) HandleLookup(now time.Duration, record *cluster.MatchRecord, 
 	if isSameMatch && (record.State == protocol.MatchScheduled || record.Abandoned) && u.awaitsEncoder() {
 		u.noEncoderUntil = now + lookupLifetime
 	}
-}
-
-// HandleLookupFailure reports whether the caller should ask the archive nodes of assignment for the match's End.
-// Only a relay that pulls from the origins and has had no frame does so, so a failure of the origins causes few queries.
-func (u *Upstream) HandleLookupFailure(now time.Duration) (assignment cluster.Assignment, route string, needsQuery bool) {
-	silence := now - u.status.LastFrameAt
-	needsQuery = u.usesOrigins && u.status.Newest.Epoch == 0 && !u.status.Ended && len(u.assignment.Archives) > 0 &&
-		silence >= lookupInterval && now >= u.archiveQueryAt
-	if needsQuery {
-		u.archiveQueryAt = now + silence/archiveBackoffDivisor
-	}
-	return u.assignment, u.route, needsQuery
 }
 
 func (u *Upstream) updateSources(now time.Duration, view *cluster.View) {

@@ -101,23 +101,3 @@ func TestLookupLowersTheScheduledBitrate(t *testing.T) {
 		t.Errorf("ScheduledKbps is %d before the lookup and %d after it; expected 25000 and 2500", before, f.upstream.Status().ScheduledKbps)
 	}
 }
-
-func TestArchiveIsQueriedWithBackoffAndOnlyBeforeTheFirstFrame(t *testing.T) {
-	countQueries := func(archives []string, newest protocol.FrameID) (queryCount int) {
-		f := newRootFixture(t, "", 1, nil)
-		f.upstream.assignment.Archives, f.upstream.status.Newest = archives, newest
-		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += minLookupInterval {
-			if _, _, needsQuery := f.upstream.HandleLookupFailure(f.Now + elapsed); needsQuery {
-				queryCount++
-			}
-		}
-		return queryCount
-	}
-	archives := []string{"a0", "a1", "a2"}
-	if count := countQueries(archives, protocol.FrameID{}); count < 5 || count > 12 {
-		t.Errorf("%d queries in the first minute, expected 5 to 12", count)
-	}
-	if count := countQueries(nil, protocol.FrameID{}) + countQueries(archives, protocol.FrameID{Epoch: 1, Sequence: 1}); count > 0 {
-		t.Errorf("%d queries without archive nodes or after a frame, expected none", count)
-	}
-}
