@@ -303,7 +303,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA124 (open): A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
 - [WA160: A schedule that had just started answered 404 at a relay](wa160-started-schedule-is-unknown.md)
 - [WA161: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
-- [WA162 (narrowed): A match that resumed before two indexes were rebuilt got a false `data_loss`](wa162-match-resumes-before-rebuild.md)
+- [WA162 (open): A match that resumes before two indexes are rebuilt gets a false `data_loss`](wa162-match-resumes-before-rebuild.md)
 - [WA170: An origin reported slow saving while a predecessor completed the quorum](wa170-false-slow-saving-during-replacement.md)
 - [WA171: A range of `recording.mp4` omitted the frames of a restarted encoder](wa171-estimated-end-overlaps-later-frames.md)
 - [WA172: A seek in the web player could end in the previous epoch](wa172-seek-uses-estimated-end.md)

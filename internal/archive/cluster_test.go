@@ -55,8 +55,6 @@ type testCluster struct {
 	mutex   sync.Mutex
 	members map[string]cluster.Node
 	matches map[string]cluster.MatchRecord
-	// logEnds holds the results of reportLogEnd by node.
-	logEnds map[string][]cluster.LogEnd
 }
 
 type testNode struct {
@@ -97,7 +95,6 @@ func startCluster(t testing.TB, config Config) *testCluster {
 	config.SweepInterval = cmp.Or(config.SweepInterval, 100*time.Millisecond)
 	c := &testCluster{
 		t: t, config: config, nodes: map[string]*testNode{}, members: map[string]cluster.Node{}, matches: map[string]cluster.MatchRecord{},
-		logEnds: map[string][]cluster.LogEnd{},
 	}
 	for _, id := range nodeIDs {
 		c.startNode(id, archivetest.NewDisk())
@@ -268,15 +265,6 @@ func (c *testCluster) LookupMatch(_ context.Context, id string) (cluster.MatchRe
 	return c.getMatch(id), "", nil
 }
 
-// reportLogEnd stands in for a heartbeat of node id.
-func (c *testCluster) reportLogEnd(id string) { c.setLogEnds(id, c.nodes[id].store.GetLogEnd()) }
-
-func (c *testCluster) setLogEnds(id string, ends ...cluster.LogEnd) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.logEnds[id] = ends
-}
-
 // ListArchiveMatches returns an empty page first, as a coordinator may.
 func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) (page membership.MatchPage, err error) {
 	if c.isCatalogDown.Load() {
@@ -286,7 +274,6 @@ func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) 
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	page.LogEnds = c.logEnds[node]
 	for _, match := range c.matches {
 		if slices.Contains(match.ListStoringNodes(), node) {
 			page.Records = append(page.Records, match)

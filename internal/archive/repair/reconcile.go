@@ -274,7 +274,6 @@ func orderSources(match *cluster.MatchRecord, peers []nodeapi.Replica) (sources 
 func (r *round) copyMissing(
 	ctx context.Context, match cluster.MatchKey, union *record.Summary, peers []nodeapi.Replica,
 ) error {
-	r.Store.TrackInterruption(match, union)
 	held, err := r.Store.GetSummary(match)
 	if err != nil || held.Deleted {
 		return err

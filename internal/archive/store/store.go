@@ -111,9 +111,6 @@ type Store struct {
 	listedMatches map[cluster.MatchKey]bool // guarded by trustMutex
 	// freshFrames has an entry for each match that was unfinished at the start, until its trust is restored.
 	freshFrames map[cluster.MatchKey]protocol.FrameID // guarded by trustMutex
-	// interruptedMatches holds the candidates for the next shutdownState, and shutdown is the previous one.
-	interruptedMatches map[cluster.MatchKey]struct{} // guarded by trustMutex
-	shutdown           shutdownState                 // guarded by trustMutex
 
 	failure        atomic.Pointer[failure]
 	commitDeadline atomic.Int64 // when the current commit counts as stalled, or 0
@@ -163,7 +160,6 @@ func openOnce(options Options) (*Store, error) {
 		throttle:      rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
 		freshFrames:   map[cluster.MatchKey]protocol.FrameID{},
 		listedMatches: map[cluster.MatchKey]bool{}, fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
-		interruptedMatches: map[cluster.MatchKey]struct{}{},
 	}
 	s.committer.store = s
 	if err := s.recoverState(); err != nil {
@@ -172,7 +168,6 @@ func openOnce(options Options) (*Store, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("open the archive in %s: %w", options.Directory, err), s.closeFiles())
 	}
-	s.loadShutdownState()
 	s.growBallast()
 	s.isServing.Store(true)
 	s.goroutines.Go(s.committer.run)
@@ -189,9 +184,6 @@ func (s *Store) Close() error {
 	close(s.queueReady)
 	s.queueMutex.Unlock()
 	s.goroutines.Wait()
-	if err := s.writeShutdownState(); err != nil { // only a rebuilt index needs it
-		s.options.Logger.Warn("cannot write the shutdown state", "path", s.getShutdownPath(), "error", err)
-	}
 	return s.closeFiles()
 }
 

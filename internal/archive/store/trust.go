@@ -153,8 +153,6 @@ func (s *Store) InitializeTrust(match *cluster.MatchRecord) error {
 	wasComplete := s.identity.WasInitialized || s.hasManifestFrames(&held)
 	hadEnded := wasComplete && !match.EndedAt.IsZero() && match.EndedAt.Equal(held.Manifest.EndedAt)
 	switch {
-	case s.shutdown.hasAllVotes(match.Key()):
-		return s.limitTrust(match.Key(), record.TrustVote)
 	case !hadEnded:
 	case match.IsFinished() || !s.hasUnknownHistory():
 		return s.limitTrust(match.Key(), record.TrustVote)
@@ -235,7 +233,6 @@ func (s *Store) CompareLogEnds(reported []cluster.LogEnd) {
 	s.trustMutex.Lock()
 	defer s.trustMutex.Unlock()
 	for _, end := range reported {
-		s.shutdown.compareLogEnd(end)
 		if s.coversLogEnd(end) {
 			continue
 		}
@@ -253,15 +250,12 @@ func (s *Store) CompareLogEnds(reported []cluster.LogEnd) {
 
 // coversLogEnd reports whether the trust accounts for all votes before reported. It requires trustMutex.
 func (s *Store) coversLogEnd(reported cluster.LogEnd) bool {
-	covers := func(end cluster.LogEnd) bool { return coversPosition(end, reported) }
+	covers := func(end cluster.LogEnd) bool {
+		return end.Disk == reported.Disk &&
+			cmp.Or(cmp.Compare(reported.Segment, end.Segment), cmp.Compare(reported.Offset, end.Offset)) <= 0
+	}
 	opened := cluster.LogEnd{Disk: s.Incarnation(), Segment: s.openedEnd.Segment, Offset: s.openedEnd.Offset}
 	return reported.Disk == "" || covers(opened) || slices.ContainsFunc(s.identity.EarlierLogEnds, covers)
-}
-
-// coversPosition reports whether reported is on the disk of end, and not after it.
-func coversPosition(end, reported cluster.LogEnd) bool {
-	return end.Disk == reported.Disk &&
-		cmp.Or(cmp.Compare(reported.Segment, end.Segment), cmp.Compare(reported.Offset, end.Offset)) <= 0
 }
 
 // IsTrustPending reports whether GetTrust may still be too high, or too low, until MarkTrustInitialized.
@@ -275,9 +269,6 @@ func (s *Store) IsTrustPending() bool {
 // to the node before Open.
 func (s *Store) MarkTrustInitialized() error {
 	if err := cmp.Or(s.checkReserve(), s.distrustUnlistedMatches()); err != nil {
-		return err
-	}
-	if err := s.removeShutdownState(); err != nil {
 		return err
 	}
 	s.trustMutex.Lock()
