@@ -308,6 +308,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA171: A range of `recording.mp4` omitted the frames of a restarted encoder](wa171-estimated-end-overlaps-later-frames.md)
 - [WA172: A seek in the web player could end in the previous epoch](wa172-seek-uses-estimated-end.md)
 - [WA173: The manual was wrong about a video restore after a decommission](wa173-restore-after-decommission.md)
+- [WA199 (open): Restored copies with their indexes omit saved frames without an error](wa199-restored-indexes-omit-frames.md)
 - [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages
