@@ -368,6 +368,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
 - [WA175: A restore scheduled a deleted match again while archive nodes were slow](wa175-restore-without-answers.md)
 - [WA176: A restore returned a `starts_at` that had been cleared](wa176-restore-of-a-cleared-start.md)
+- [WA178 (open): A restore schedules a deleted match again while archive nodes are down](wa178-restore-while-archives-are-down.md)
+- [WA179: A backup from after a rebuild made `starts_at` unrestorable](wa179-newer-backup-blocks-starts-at.md)
 - [WA177: `tuvalo restore` printed wrong counts for coordinators of `3c65ee8`](wa177-restore-counts-of-old-coordinators.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
 - [WA147: A rebuild gave a schedule's ID to its older recording](wa147-rebuild-chooses-older-broadcast.md)
@@ -496,10 +498,14 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG118: `--token-file` failed for a pipe](hg118-token-from-a-pipe.md)
 - [HG119: Conflicting token flags had another exit status](hg119-token-flags-exit-status.md)
 - [HG120: A valid chain with a SHA-1 cross-certificate was not reloaded](hg120-sha1-cross-certificate.md)
+- [HG121: A chain with a SHA-1 intermediate replaced a valid certificate](hg121-sha1-intermediate.md)
 - [HG109: A replay stayed on a CDN that answered `index.json` with other JSON](hg109-cdn-answers-other-json.md)
 - [HG112 (open): without credentials, a browser's CORS request for a recording fails](hg112-redirected-cors-request.md)
 - [HG111: Webhooks stayed on a dead HTTP/2 connection](hg111-webhooks-on-dead-connection.md)
 - [HG126: `tuvalo decommission` and `tuvalo drain` stayed with a coordinator that was cut off](hg126-commands-stay-on-cut-coordinator.md)
+- [HG127: `tuvalo remove-node` failed right after `tuvalo drain`](hg127-removal-after-drain.md)
+- [HG128: `tuvalo decommission` failed at its last step on a large archive](hg128-decommission-of-large-archive.md)
+- [WA180: `tuvalo drain` reported a running node as drained](wa180-drain-awaits-previous-process.md)
 - [BP4 (open): An origin's failure costs frames on a lossy uplink](bp4-origin-failover-on-lossy-uplink.md)
 - [HG115: A relay refused a segment that another relay had just listed](hg115-segment-listed-by-another-relay.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)

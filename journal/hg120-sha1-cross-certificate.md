@@ -6,7 +6,7 @@
 
 **Cause.** Go's `CheckSignatureFrom` refuses SHA-1. Clients that trust the newer root never check that signature.
 
-**Fix.** The check accepts a correct SHA-1 signature on an authority's certificate. It only detects damage, and grants no trust.
+**Fix.** The check accepts a correct SHA-1 signature on an authority's certificate [above the leaf's issuer](hg121-sha1-intermediate.md). It only detects damage, and grants no trust.
 
 **Test.** `TestChainMayHaveACrossCertificateWithSHA1` fails without the fix.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestRestoreOfAScheduleFailsWhileTwoLiveNodesDoNotAnswer` fails without the fix. On real processes, the same restore now succeeds, and the match stays deleted.
 
-**Cost.** Such a restore fails if two nodes send heartbeats and answer no query during all retries. Nodes that are listed as down are still not awaited, which is WA26.
+**Cost.** Such a restore fails if two nodes send heartbeats and answer no query during all retries. Nodes that are listed as down are still not awaited, which is [WA178](wa178-restore-while-archives-are-down.md).

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -60,8 +61,8 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if target.Stale {
-		// A coordinator that does not receive the node's heartbeats would not learn of the final one.
+	if !isHeard(target) {
+		// A coordinator that does not receive the node's heartbeats would not learn of the final one, and may know only an earlier process.
 		if directClient, node := c.findCoordinator(ctx, func(node cluster.NodeStatus, _ *cluster.Status) bool { return isHeard(node) }); directClient != nil {
 			adminClient, target = directClient, node
 		}
@@ -177,17 +178,29 @@ type removeNodeCommand struct {
 
 func (c *removeNodeCommand) Run(ctx context.Context) error {
 	query := fmt.Sprint("?accept_data_loss=", c.AcceptDataLoss)
-	// The check is unavailable while a node that has stopped still counts as live,
-	// and overloaded while it is in progress.
-	for deadline := time.Now().Add(2 * membership.LivenessTimeout); ; {
+	err := retryRemoval(ctx, func() error {
 		_, err := c.callNodeAPI(ctx, http.MethodDelete, query)
+		return err
+	})
+	if err == nil {
+		_, err = fmt.Printf("Removed %s.\n", c.Node)
+	}
+	return err
+}
+
+// retryRemoval repeats requestRemoval, which is unavailable while a node that has stopped still counts as live,
+// and overloaded while its check is in progress.
+func retryRemoval(ctx context.Context, requestRemoval func() error) error {
+	// The deadline counts from the first unavailable, because the check of a large archive takes longer.
+	getDeadline := sync.OnceValue(func() time.Time { return time.Now().Add(2 * membership.LivenessTimeout) })
+	for {
+		err := requestRemoval()
 		if err == nil {
-			_, err = fmt.Printf("Removed %s.\n", c.Node)
-			return err
+			return nil
 		}
 		if code := protocol.AsError(err).Code; code == protocol.CodeOverloaded {
 			fmt.Fprintln(os.Stderr, err)
-		} else if code != protocol.CodeUnavailable || time.Now().After(deadline) ||
+		} else if code != protocol.CodeUnavailable || time.Now().After(getDeadline()) ||
 			wait.Sleep(ctx, progressInterval) != nil {
 			return err
 		}

@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // The coordinator restarts after the first request, so it forgets that and has not heard the node at first.
@@ -141,4 +144,46 @@ func TestDrainLeavesACoordinatorThatNoLongerHearsTheNode(t *testing.T) {
 			t.Errorf("draining process 2 returned %v after the exit of process %d", err, exitedProcess)
 		}
 	}
+}
+
+// The first coordinator knows only the exit or the crash of process 1. The client selects it or the other at random.
+func TestDrainIgnoresThePreviousProcessAtACutOffCoordinator(t *testing.T) {
+	for _, fields := range slices.Repeat([]string{`"exited_process":"1"`, `"silent":true`}, 8) {
+		flags, _ := newCutOffFlags(t, fmt.Sprintf(`{"nodes":[{"id":"archive-0","process":"1",%s}]}`, fields))
+		var statusCount atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			switch {
+			case request.Method == http.MethodPost:
+				w.WriteHeader(http.StatusNoContent)
+			case statusCount.Add(1) == 1:
+				fmt.Fprint(w, `{"nodes":[{"id":"archive-0","live":true,"process":"2"}]}`)
+			default:
+				fmt.Fprint(w, `{"nodes":[{"id":"archive-0","process":"2","exited_process":"2"}]}`)
+			}
+		}))
+		t.Cleanup(server.Close)
+		flags.Coordinator = append(flags.Coordinator, server.URL)
+		testenv.RequireNoError(t, (&drainCommand{nodeFlags: flags, Timeout: time.Minute}).Run(t.Context()))
+		if statusCount.Load() < 2 {
+			t.Fatal("the command succeeded before the exit of process 2")
+		}
+	}
+}
+
+func TestRemovalIsRetriedAfterASlowCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, failureCount := range []int{1, 100} {
+			callCount := 0
+			err := retryRemoval(t.Context(), func() error {
+				if callCount++; callCount > failureCount {
+					return nil
+				}
+				time.Sleep(time.Minute)
+				return protocol.Errorf(protocol.CodeUnavailable, "connection refused")
+			})
+			if callCount != 2 || (err == nil) != (failureCount == 1) {
+				t.Errorf("%d failures: returned %v after %d calls, expected 2 calls", failureCount, err, callCount)
+			}
+		}
+	})
 }

@@ -128,6 +128,9 @@ func TestChainMayHaveACrossCertificateWithSHA1(t *testing.T) {
 	if !isSignedBy(leaf, chain[:3]) {
 		t.Error("the valid chain is refused")
 	}
+	if isSignedBy(chain[2], chain[:2]) {
+		t.Error("a chain is accepted whose leaf has a direct issuer with a SHA-1 signature")
+	}
 	if crossCertificate.Signature[len(crossCertificate.Signature)-1] ^= 1; isSignedBy(leaf, chain[:3]) {
 		t.Error("the chain is accepted with a wrong bit in the signature of its cross-certificate")
 	}

@@ -146,10 +146,15 @@ func (s *Security) parseRenewedKeyPair(contents [][]byte) (*tls.Certificate, err
 
 // isSignedBy reports whether one of issuers has signed certificate, and the same holds for that one if the others name its issuer.
 func isSignedBy(certificate *x509.Certificate, issuers []*x509.Certificate) bool {
+	return isSignedAtDepth(certificate, issuers, 0)
+}
+
+// isSignedAtDepth is isSignedBy for a certificate that is depth signatures away from the leaf.
+func isSignedAtDepth(certificate *x509.Certificate, issuers []*x509.Certificate, depth int) bool {
 	for index, issuer := range issuers {
 		err := certificate.CheckSignatureFrom(issuer)
-		if _, isInsecure := errors.AsType[x509.InsecureAlgorithmError](err); isInsecure && certificate.IsCA {
-			// Clients that trust a newer root ignore its cross-certificate. CheckSignature accepts SHA-1.
+		if _, isInsecure := errors.AsType[x509.InsecureAlgorithmError](err); isInsecure && depth > 1 {
+			// Clients that trust a newer root ignore its cross-certificate, but need the leaf's issuer. CheckSignature accepts SHA-1.
 			err = issuer.CheckSignature(certificate.SignatureAlgorithm, certificate.RawTBSCertificate, certificate.Signature)
 		}
 		if err != nil {
@@ -158,7 +163,7 @@ func isSignedBy(certificate *x509.Certificate, issuers []*x509.Certificate) bool
 		others := slices.Delete(slices.Clone(issuers), index, index+1)
 		isNamed := func(other *x509.Certificate) bool { return bytes.Equal(other.RawSubject, issuer.RawIssuer) }
 		// Clients check no signature of a root, which may use SHA-1.
-		return bytes.Equal(issuer.RawSubject, issuer.RawIssuer) || !slices.ContainsFunc(others, isNamed) || isSignedBy(issuer, others)
+		return bytes.Equal(issuer.RawSubject, issuer.RawIssuer) || !slices.ContainsFunc(others, isNamed) || isSignedAtDepth(issuer, others, depth+1)
 	}
 	return false
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
@@ -185,7 +186,7 @@ func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool, co
 	}
 	switch {
 	case node.Live && !stored.Decommissioning: // a supervisor may have restarted a decommissioned node
-		err = protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", id)
+		err = newLiveNodeError(s.nodes.Load().reports[id])
 	case node.Role == cluster.RoleArchive:
 		err = s.checkArchiveRemoval(ctx, node, acceptsLoss, removed)
 	}
@@ -204,6 +205,15 @@ func (s *server) removeNode(ctx context.Context, id string, acceptsLoss bool, co
 		_ = s.catalog.StoreRemovals(ctx) // the catalog repeats it after a failure
 	}
 	return err
+}
+
+// newLiveNodeError is retryable for a node that drains or has announced its exit,
+// because the peers' views list it as live for a heartbeat after its exit.
+func newLiveNodeError(report membership.Report) error {
+	if report.Draining || report.Instance != 0 && report.GetObservation(clock.Now()).ExitedProcess == report.Instance {
+		return protocol.Errorf(protocol.CodeUnavailable, "node %q is live, and is draining or has just exited; try again", report.ID)
+	}
+	return protocol.Errorf(protocol.CodeBadRequest, "node %q is live; stop it before removing it, or run 'tuvalo decommission' for an archive node", report.ID)
 }
 
 func (s *server) checkArchiveRemoval(ctx context.Context, node cluster.Node, acceptsLoss bool, removed map[string]bool) error {

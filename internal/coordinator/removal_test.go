@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,4 +91,14 @@ func TestRemovalCountsNoCopyOnARemovedNode(t *testing.T) {
 			requireEqual(t, "removed nodes", successCount.Load(), 1)
 		})
 	}
+}
+
+func TestRemovalOfADrainingNodeIsRetryable(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 2}, Config{})
+	f.agents["relay-0"].SetDraining()
+	f.waitForCondition("the removal is refused as unavailable", func() bool {
+		err := f.callAPI(0, http.MethodDelete, "/v1/nodes/relay-0", nil)
+		return err != nil && protocol.AsError(err).Code == protocol.CodeUnavailable && strings.Contains(err.Error(), "is draining")
+	})
 }

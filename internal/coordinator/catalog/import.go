@@ -157,9 +157,9 @@ func (b *importBatch) resolveRecord(
 	if b.backup == nil {
 		return isChanged, nil
 	}
-	// A match that never had a schedule needs no write.
-	if startsAt := b.backup[key].StartsAt; match.IsStartsAtUnknown && (!startsAt.IsZero() || key != key.StreamKey()) {
-		match.StartsAt, match.IsStartsAtUnknown, isChanged = startsAt, false, true
+	// The empty StartsAt of a started match may come from a rebuilt record, so only that of a schedule counts as cleared.
+	if saved := b.backup[key]; match.IsStartsAtUnknown && (!saved.StartsAt.IsZero() || saved.State == protocol.MatchScheduled) {
+		match.StartsAt, match.IsStartsAtUnknown, isChanged = saved.StartsAt, false, true
 	}
 	b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
 	if isMissing && match.State != protocol.MatchDeleted {

@@ -106,6 +106,8 @@ func TestRestoreAddsTheScheduledStartToARebuiltRecord(t *testing.T) {
 	broadcast := schedule.Key().NewBroadcastKey(time.Now())
 	f.saveEpoch(broadcast, 1, cluster.ReplicaSet{Archives: holderIDs})
 	f.requireImport("scheduled live", "started live")
+	backupAfterRebuild := []cluster.MatchRecord{f.findMatch(broadcast).MatchRecord, f.findMatch(started).MatchRecord}
+	testenv.Must(f.RestoreMatches(t.Context(), backupAfterRebuild))(t)
 	backup := []cluster.MatchRecord{schedule, f.findMatch(started).MatchRecord}
 	backup[0].StartsAt, backup[1].StartsAt = startsAt, startsAt
 	if result := testenv.Must(f.RestoreMatches(t.Context(), backup))(t); result != (cluster.RestoreResult{ExistingCount: 2}) {

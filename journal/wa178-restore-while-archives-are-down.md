@@ -1,0 +1,11 @@
+# WA178 (open): A restore schedules a deleted match again while archive nodes are down
+
+**Found by** an independent model tester, as the remainder of [WA175](wa175-restore-without-answers.md).
+
+**Symptom.** A schedule of the backup had been played and deleted, and etcd was lost. The archive nodes were paused for 5 s during the restore. The match stayed `scheduled` after they had resumed. No video returns.
+
+**Cause.** Nodes that are listed as down are not asked. The restored schedule gets a new key, which their tombstones do not cover.
+
+**Why it is open.** No fix was attempted. Refusing the restore would keep upcoming matches from being scheduled during an archive outage, which `TestRestoredScheduleHasANewKeyAndYieldsToItsRecording` requires. A fix must apply a late tombstone to the schedule by its `BackupKey`, unless it has been used since.
+
+**Test.** `TestKnownBugWA178RestoreSchedulesADeletedMatchWhileItsTombstonesAreDown` is an expected failure.
