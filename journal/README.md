@@ -309,6 +309,9 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA172: A seek in the web player could end in the previous epoch](wa172-seek-uses-estimated-end.md)
 - [WA173: The manual was wrong about a video restore after a decommission](wa173-restore-after-decommission.md)
 - [WA199 (open): Restored copies with their indexes omit saved frames without an error](wa199-restored-indexes-omit-frames.md)
+- [WA200 (open): A replacement and its predecessor count as two copies of a listed frame](wa200-replacement-counts-twice.md)
+- [WA201 (open): The loss record of a repaired frame prevents the seal of a gap](wa201-repaired-frame-prevents-gap-seal.md)
+- [WA202 (open): A relay keeps its listing after the loss of all disks](wa202-listing-outlives-all-disks.md)
 - [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages
