@@ -177,6 +177,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [SEC3: A replay URL reached the live edge after its token had expired](sec3-replay-url-lifetime.md)
 - [SEC4: Callers did not check a server's role](sec4-server-roles.md)
 - [Matches with many gaps stopped the repair of others](sec5-gaps-stop-repair.md)
+- [LD81: Resent frames exceeded the rate limit, and the publisher lost its buffer](ld81-resends-exceed-rate-limit.md)
 - [SEC6: timestamps in milliseconds made a relay refuse other matches](sec6-timestamps-in-milliseconds.md)
 - [SEC7: Unlisted claims changed a token's meaning](sec7-token-claims.md)
 - [SEC8: The nginx example logged signed URLs, and waited 60 s for a paused relay](sec8-nginx-example-logs-urls.md)

@@ -30,6 +30,8 @@ const (
 	maxMessageBurst      = maxMessagesPerSecond * protocol.MaxResendFrameCount / protocol.MaxFrameRate
 	// minChunkCost is the least that a chunk counts toward the byte rate.
 	minChunkCost = 512
+	// maxRenewalCount bounds the additional bursts that an encoderLimiter allows for resent frames.
+	maxRenewalCount = 8
 )
 
 // serveEncoder runs one encoder connection until it fails or ctx ends.
@@ -78,21 +80,16 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 		go peer.verifyEpoch(ctx)
 	}
 
-	// A frame that the origin had no room to save comes twice, so backfill has its own limits.
-	liveLimiter, backfillLimiter := newEncoderLimiter(), newEncoderLimiter()
+	limiter := newConnectionLimiter(peer.mayLackFrame)
 	return o.encoderLoop.Serve(peer.socket, idleTimeout, func(data []byte) error {
 		message, err := protocol.Parse(data)
 		if err != nil {
 			return err
 		}
-		limiter, charged := liveLimiter, message
-		if backfill, ok := message.(*protocol.Backfill); ok {
-			limiter, charged = backfillLimiter, &backfill.Chunk
-		}
-		if err := limiter.chargeMessage(charged); err != nil {
+		if err := limiter.chargeMessage(message); err != nil {
 			return err
 		}
-		if chunk, ok := charged.(*protocol.Chunk); ok {
+		if chunk, ok := unwrapBackfill(message).(*protocol.Chunk); ok {
 			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
 		}
 		m.withState(func(now time.Duration, state *ingest.Match) {
@@ -136,19 +133,78 @@ func (o *origin) readPublish(peer *encoderPeer) (*protocol.Publish, error) {
 	return publish, publish.Config.Validate()
 }
 
-// encoderLimiter enforces the rate limits of one connection.
+// connectionLimiter enforces the rate limits of one connection.
+type connectionLimiter struct {
+	// A frame that the origin had no room to save comes twice, so backfill has its own limits.
+	live, backfill *encoderLimiter
+	mayLackFrame   func(sequence uint32) bool
+}
+
+func newConnectionLimiter(mayLackFrame func(sequence uint32) bool) connectionLimiter {
+	return connectionLimiter{live: newEncoderLimiter(), backfill: newEncoderLimiter(), mayLackFrame: mayLackFrame}
+}
+
+func (c connectionLimiter) chargeMessage(message protocol.Message) error {
+	limiter, charged := c.live, unwrapBackfill(message)
+	_, isBackfill := message.(*protocol.Backfill)
+	if isBackfill {
+		limiter = c.backfill
+	}
+	if chunk, ok := charged.(*protocol.Chunk); ok && chunk.Offset == 0 {
+		if chunk.Sequence > limiter.highestSequence {
+			limiter.highestSequence = chunk.Sequence
+		} else if !limiter.hasResentFrame {
+			// A live sequence repeats only after an Activate, or ingest.Match refuses it.
+			limiter.hasResentFrame = !isBackfill || c.mayLackFrame(chunk.Sequence)
+		}
+	}
+	return limiter.chargeMessage(charged)
+}
+
+// unwrapBackfill returns the Chunk of a Backfill, and any other message unchanged.
+func unwrapBackfill(message protocol.Message) protocol.Message {
+	if backfill, ok := message.(*protocol.Backfill); ok {
+		return &backfill.Chunk
+	}
+	return message
+}
+
+// encoderLimiter limits either the backfill of a connection or all its other messages.
 type encoderLimiter struct {
 	bytes, messages *rate.Limiter
+	highestSequence uint32
+	// hasResentFrame is true if the current burst was charged for a frame that the origin needed again.
+	hasResentFrame bool
+	renewalCount   int
 }
 
-func newEncoderLimiter() encoderLimiter {
-	return encoderLimiter{
-		bytes:    rate.NewLimiter(maxBytesPerSecond, maxByteBurst),
-		messages: rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst),
+func newEncoderLimiter() *encoderLimiter {
+	limiter := new(encoderLimiter)
+	limiter.resetBurst()
+	return limiter
+}
+
+func (l *encoderLimiter) resetBurst() {
+	l.bytes = rate.NewLimiter(maxBytesPerSecond, maxByteBurst)
+	l.messages = rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst)
+	l.hasResentFrame = false
+}
+
+// chargeMessage returns rate_limited, which publishers treat as final, only for a burst without resent
+// frames. Any other exhausted burst is renewed, and after maxRenewalCount renewals the error is retryable.
+func (l *encoderLimiter) chargeMessage(message protocol.Message) error {
+	if err := l.consumeTokens(message); err == nil || !l.hasResentFrame {
+		return err
+	} else if l.renewalCount == maxRenewalCount {
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"resent frames exceeded the rate limit's burst more than %d times on this connection; connect again", maxRenewalCount)
 	}
+	l.renewalCount++
+	l.resetBurst()
+	return l.consumeTokens(message)
 }
 
-func (l encoderLimiter) chargeMessage(message protocol.Message) error {
+func (l *encoderLimiter) consumeTokens(message protocol.Message) error {
 	now := time.Now()
 	chunk, isChunk := message.(*protocol.Chunk)
 	if isChunk && !l.bytes.AllowN(now, max(len(chunk.Data), minChunkCost)) {

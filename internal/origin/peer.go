@@ -198,6 +198,13 @@ func (p *encoderPeer) FindMissing() (missing record.Range, hasRoom bool) {
 	return p.writer.FindMissing()
 }
 
+// mayLackFrame reports whether sequence is not below the missing range. It locks the match's mutex.
+func (p *encoderPeer) mayLackFrame(sequence uint32) bool {
+	var missing record.Range
+	p.match.withState(func(time.Duration, *ingest.Match) { missing, _ = p.FindMissing() })
+	return sequence >= missing.First
+}
+
 func (p *encoderPeer) AbandonFrames(through uint32) {
 	if p.writer != nil {
 		p.writer.Abandon(through)
