@@ -103,12 +103,13 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 	var err error
 	if options.Wait {
 		// ctx may allow hours of polling, so it cannot end a hung call of the token source.
-		err = pollForMatch(ctx, requestTicket(), func() (err error) {
+		requestTicket = func() (err error) {
 			if token, err = c.renewToken(ctx, match); err != nil {
 				return err
 			}
 			return c.postWithToken(ctx, match, action, token, &ticket)
-		})
+		}
+		err = pollForMatch(ctx, requestTicket(), requestTicket)
 	} else {
 		err = retryRequest(ctx, joinRetryInterval, isOverloaded, requestTicket)
 	}

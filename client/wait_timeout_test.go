@@ -32,15 +32,20 @@ func TestWaitingViewerRetriesAfterAResponseTimeout(t *testing.T) {
 }
 
 func TestWaitingViewerOutlastsAHungCallOfTheTokenSource(t *testing.T) {
+	checkViewerOutlastsHungCall(t, 1)
+	checkViewerOutlastsHungCall(t, 2)
+}
+
+func checkViewerOutlastsHungCall(t *testing.T, hungCallNumber int32) {
 	synctest.Test(t, func(t *testing.T) {
 		var callCount atomic.Int32
 		c := testenv.Must(New(Options{Coordinators: []string{"http://relay"}, Token: func(ctx context.Context, _ string) (string, error) {
 			switch callCount.Add(1) {
-			case 1:
-				return "", protocol.Errorf(protocol.CodeUnknownMatch, "polling starts")
-			case 2:
+			case hungCallNumber:
 				<-ctx.Done()
 				return "", ctx.Err()
+			case 1:
+				return "", protocol.Errorf(protocol.CodeUnknownMatch, "polling starts")
 			}
 			return "token", nil
 		}}))(t)

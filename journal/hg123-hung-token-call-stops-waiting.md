@@ -4,7 +4,7 @@
 
 **Cause.** Each poll called the token source with the caller's context, which may allow hours.
 
-**Fix.** Every poll after the first gets its token as a renewal does.
+**Fix.** Every poll gets its token as a renewal does. Another independent model tester found that the first version omitted the first poll.
 
 **Test.** `TestWaitingViewerOutlastsAHungCallOfTheTokenSource` failed before the fix.
 
