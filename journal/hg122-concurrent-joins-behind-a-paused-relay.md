@@ -11,3 +11,6 @@
 **Rerun.** In the tester's script all 100 calls succeed after 5 s.
 
 **Cost.** During those 30 s a new connection may resolve its name twice. It waits up to 5 s longer if the other addresses drop its packets.
+
+**A regression of the first version.** Another independent model tester paused two relays and resumed one, and later requests failed although that one was healthy.
+An address that had been skipped counted as dialed, so no later attempt selected it. The test now covers that, and failed before the correction.

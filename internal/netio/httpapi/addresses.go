@@ -98,9 +98,14 @@ func (a *addressTrace) attachToContext(ctx context.Context, history *addressHist
 			withLock(func() { a.dialed = append(a.dialed, host) })
 		},
 		ConnectDone: func(_, address string, err error) {
-			if err == nil {
-				withLock(func() { a.connected = address })
-			}
+			host, _, _ := net.SplitHostPort(address)
+			withLock(func() {
+				if err == nil {
+					a.connected = address
+				} else if errors.Is(err, errAvoidedAddress) { // it was skipped, so a later attempt may select it
+					a.dialed = slices.DeleteFunc(a.dialed, func(dialed string) bool { return dialed == host })
+				}
+			})
 		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			withLock(func() {

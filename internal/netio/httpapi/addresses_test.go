@@ -119,7 +119,10 @@ func TestLaterRequestsDialAPausedAddressOfANameLast(t *testing.T) {
 	if transport.pausedCount != 1 {
 		t.Errorf("the paused address got %d handshakes; expected 1", transport.pausedCount)
 	}
-	// It resumes, and is the only one left.
+	// It resumes, and the other one pauses.
+	transport.pausedAddress = healthy.Addr().String()
+	sendRequest()
+	// It is the only one left.
 	transport.pausedAddress = ""
 	testenv.RequireNoError(t, healthy.Close())
 	sendRequest()
