@@ -283,6 +283,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA126: `--end-at-eof` left the match live after a cut within a `moof` box](wa126-cut-in-moof.md)
 - [WA127: One hung call of the token source stopped a Go publisher's renewals](wa127-hung-token-call.md)
 - [LD80: A refused second call of the token source cancelled a renewal](ld80-refused-call-cancels-renewal.md)
+- [HG129 (open): One hung call of the token source blocks a renewal for 85 s](hg129-hung-call-blocks-renewal.md)
 - [WA185: A canvas that Firefox protects from fingerprinting was published as noise](wa185-protected-canvas.md)
 - [WA186: `too_slow` hid an interruption](wa186-too-slow-hides-interruption.md)
 - [WA187: The second of two fragmented MP4 files in one input was not read](wa187-concatenated-fragmented-mp4.md)
@@ -374,6 +375,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA176: A restore returned a `starts_at` that had been cleared](wa176-restore-of-a-cleared-start.md)
 - [WA178 (open): A restore schedules a deleted match again while archive nodes are down](wa178-restore-while-archives-are-down.md)
 - [WA179: A backup from after a rebuild made `starts_at` unrestorable](wa179-newer-backup-blocks-starts-at.md)
+- [WA203: Only the first of several unfragmented MP4 files was published](wa203-concatenated-plain-mp4.md)
+- [WA204 (open): After a second loss of etcd, an older backup cannot add `starts_at`](wa204-restored-rebuilt-record.md)
 - [WA177: `tuvalo restore` printed wrong counts for coordinators of `3c65ee8`](wa177-restore-counts-of-old-coordinators.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
 - [WA147: A rebuild gave a schedule's ID to its older recording](wa147-rebuild-chooses-older-broadcast.md)

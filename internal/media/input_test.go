@@ -263,6 +263,7 @@ func FuzzReadFrames(f *testing.F) {
 		f.Add(content)
 	}
 	f.Add(setEditList(f, remuxToFile(f, mediatest.EncodePattern(f, 4, "-s 16x16 -g 2 "+h264), "-c copy -aspect 2 -f mp4"), [2]int64{50, 60}))
+	f.Add(bytes.Repeat(remuxToFile(f, mediatest.EncodePattern(f, 2, "-s 16x16 "+h264), "-c copy -movflags faststart -f mp4"), 2))
 	f.Add(buildMatroska(f, element{"Video": element{"Projection": element{"ProjectionPoseRoll": 90.0}}}, buildIVF(f)[32+12:]))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		// A pipe reveals less damage if its data arrives late.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"tuvalo.example/spectator/internal/testing/mediatest"
@@ -25,6 +26,42 @@ func TestConcatenatedFragmentedMP4HasTheFramesOfEachFile(t *testing.T) {
 			testenv.RequireNoError(t, err)
 			if warnings != "" || !slices.EqualFunc(actual, expected, func(a, b Frame) bool { return bytes.Equal(a.Payload, b.Payload) }) {
 				t.Errorf("%s with %s: the %d frames differ from the %d of its parts; warnings: %s", name, flags, len(actual), len(expected), warnings)
+			}
+		}
+	}
+}
+
+func TestConcatenatedPlainMP4HasTheFramesOfEachFile(t *testing.T) {
+	t.Parallel()
+	source := mediatest.EncodePattern(t, 12, "-c:v libx264 -preset ultrafast -g 5 -f flv")
+	plain := remuxToFile(t, source, "-c copy -movflags faststart -f mp4")
+	indexLast := remuxToFile(t, source, "-c copy -f mp4")
+	fragmented := remuxToFile(t, source, "-c copy -movflags frag_keyframe+empty_moov -f mp4")
+	frames, _ := requireFrames(t, plain)
+	const largeBox = "\x00\x00\x00\x01free\x00\x00\x00\x00\x00\x00\x00\x11x"
+	for name, test := range map[string]struct {
+		parts       [][]byte
+		fileCount   int
+		isPipeError bool
+	}{
+		"plain":          {[][]byte{plain, plain, plain}, 3, false},
+		"mixed":          {[][]byte{fragmented, plain, fragmented}, 3, false},
+		"index last":     {[][]byte{plain, indexLast, indexLast, plain}, 4, true},
+		"box between":    {[][]byte{plain, []byte(largeBox), plain}, 2, false},
+		"trailing box":   {[][]byte{plain, []byte(largeBox)}, 1, false},
+		"partial header": {[][]byte{plain, []byte(largeBox[:12])}, 1, false},
+		"trailing text":  {[][]byte{plain, []byte("this is not a box")}, 1, false},
+		"trailing zeros": {[][]byte{plain, make([]byte, 20), {1}}, 1, false},
+	} {
+		content, expected := slices.Concat(test.parts...), slices.Repeat(frames, test.fileCount)
+		for kind, input := range map[string]io.Reader{"file": bytes.NewReader(content), "pipe": bytes.NewBuffer(content)} {
+			actual, warnings, err := readAllFrames(input)
+			if kind == "pipe" && test.isPipeError {
+				if err == nil || !strings.Contains(err.Error(), "follows its frames") {
+					t.Errorf("%s, pipe: error = %v, expected one about the position of the index", name, err)
+				}
+			} else if err != nil || warnings != "" || !slices.EqualFunc(actual, expected, func(a, b Frame) bool { return bytes.Equal(a.Payload, b.Payload) }) {
+				t.Errorf("%s, %s: the %d frames differ from the expected %d; error: %v; warnings: %s", name, kind, len(actual), len(expected), err, warnings)
 			}
 		}
 	}

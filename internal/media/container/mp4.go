@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/Eyevinn/mp4ff/avc"
@@ -48,10 +49,10 @@ type sampleRun struct {
 	samples       []mp4.Sample
 }
 
-// readMP4 reads plain and fragmented files.
+// readMP4 reads plain and fragmented files, also concatenated ones.
 func readMP4(input stream, handle packetHandler) error {
 	d := &mp4Demuxer{input: input, handle: handle}
-	for isComplete := false; !isComplete; isComplete = d.movie != nil && (d.movie.Mvex == nil || input.isAtEnd()) {
+	for d.movie == nil || !input.isAtEnd() {
 		if size, _ := input.Peek(4); string(size) == "\x00\x00\x00\x00" && d.movie != nil {
 			return d.readLastBox()
 		}
@@ -72,8 +73,50 @@ func readMP4(input stream, handle packetHandler) error {
 		if err != nil {
 			return err
 		}
+		if d.movie != nil && d.movie.Mvex == nil {
+			if hasNextFile, err := d.readPlainFile(start + header.Size); !hasNextFile {
+				return err
+			}
+			d.movie, d.fileStart = nil, d.offset
+		}
 	}
 	return d.readSamples()
+}
+
+// readPlainFile reads the samples of an unfragmented file whose moov box ends at boxOffset.
+// If hasNextFile is true, the input is at the start of a concatenated file.
+func (d *mp4Demuxer) readPlainFile(boxOffset uint64) (hasNextFile bool, err error) {
+	if len(d.runs) > 0 { // a pipe cannot return to the header of the mdat box
+		boxOffset, _ = d.findFileTypeBox(boxOffset, d.runs[0].offset)
+	}
+	if err := d.readSamples(); err != nil {
+		return false, err
+	}
+	_, hasNextFile = d.findFileTypeBox(boxOffset, math.MaxInt64)
+	return hasNextFile, nil
+}
+
+// findFileTypeBox skips boxes from offset, and returns the offset of the first that is an ftyp box, is unreadable
+// or does not start before limit. It reports no error, because a plain file may end with arbitrary bytes.
+func (d *mp4Demuxer) findFileTypeBox(offset, limit uint64) (boxOffset uint64, isFound bool) {
+	const sizeLength, headerLength, largeHeaderLength = 4, 8, 16
+	for offset < limit && d.seek(offset) == nil {
+		header, err := d.input.Peek(headerLength)
+		if err != nil || string(header[sizeLength:]) == "ftyp" {
+			return offset, err == nil
+		}
+		size := readUint(header[:sizeLength])
+		if size == 1 {
+			if header, err = d.input.Peek(largeHeaderLength); err == nil {
+				size = readUint(header[headerLength:])
+			}
+		}
+		if size < headerLength {
+			break
+		}
+		offset += uint64(size)
+	}
+	return offset, false
 }
 
 // readLastBox follows a size of 0. That begins a box that extends to the end of the input, or
