@@ -483,6 +483,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [LD70: After a coordinator's restart, a minority of fast clocks made retention delete new matches](ld70-forgotten-nodes-clock-majority.md)
 - [LD72: A start trusted records that only the page cache held](ld72-start-trusts-the-page-cache.md)
 - [LD71: A starting coordinator with a slow clock dated an end too early, and retention deleted the match](ld71-starting-coordinator-backdates-end.md)
+- [LD82: With very short GOPs, a publisher discarded its whole full buffer instead of saving it](ld82-discard-never-backfills.md)
 - [T13: some tests were less strict than in `3c65ee8`](t13-tests-that-lost-strictness.md)
 - [T14: the distant browser's failover test lost frames in CI](t14-distant-browser-on-busy-cores.md)
 - [T17: two tests failed on busy cores although the coordinators were right](t17-coordinator-tests-on-busy-cores.md)

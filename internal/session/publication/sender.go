@@ -174,7 +174,10 @@ func (s *sender) sendBackfill(now time.Duration) {
 	}
 	if first <= s.buffer.droppedThrough {
 		s.discardFrames(first, last)
-		return
+		// The next keyframe may leave a full buffer before a receipt asks for it.
+		if first = s.discardedThrough + 1; first <= s.buffer.droppedThrough || first > last {
+			return
+		}
 	}
 	// With nothing in flight, a frame that is still missing was dropped by the origin.
 	if next.Sequence < first || next.Sequence > first && receipt.ByteCount >= s.backfillEndOffset {

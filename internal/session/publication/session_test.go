@@ -273,3 +273,17 @@ func TestMissingRangeOfAnEarlierActivationIsIgnored(t *testing.T) {
 		t.Errorf("sent %d Discard messages after activating %v; expected none after the return", len(discards), f.activatedNodes)
 	}
 }
+
+// The keyframe after a Discard may leave the full buffer before the next receipt.
+func TestBackfillFollowsADiscardWithoutAnotherReceipt(t *testing.T) {
+	f := startPublishing(t)
+	f.active.SendReceipt(protocol.Receipt{})
+	f.session.buffer.trim(f.Now, 50)
+	oldest := f.session.buffer.frames[0].Sequence
+	f.active.SendReceipt(protocol.Receipt{MissingFirst: 1, MissingLast: 45})
+	discards := transporttest.ListReceived[*protocol.Discard](f.active)
+	backfills := transporttest.ListReceived[*protocol.Backfill](f.active)
+	if len(discards) != 1 || discards[0].Through != oldest-1 || len(backfills) == 0 || backfills[0].Sequence != oldest {
+		t.Errorf("sent %d Discard and %d Backfill messages; expected a Discard through %d, and then frame %d", len(discards), len(backfills), oldest-1, oldest)
+	}
+}

@@ -135,11 +135,14 @@ export class FrameSender {
   #sendBackfill(now) {
     const [link, next, { receipt }] = [this.#link, this.#backfill, this.#link];
     while (now - this.#recentProgress[0]?.receivedAt > link.clock.minRTT + BACKFILL_DELAY) this.#recentProgress.shift();
-    const [first, last] = [receipt.missing_first, Math.min(receipt.missing_last, this.#findBackfillLimit())];
+    let first = receipt.missing_first;
+    const last = Math.min(receipt.missing_last, this.#findBackfillLimit());
     if (first === 0 || first > last) return;
     if (first <= this.#buffer.droppedThrough) {
       this.#discardFrames(first, last);
-      return;
+      // The next keyframe may leave a full buffer before a receipt asks for it.
+      first = this.#discardedThrough + 1;
+      if (first <= this.#buffer.droppedThrough || first > last) return;
     }
     // With nothing in flight, a frame that is still missing was dropped by the origin.
     if (next.sequence < first || (next.sequence > first && receipt.byte_count >= this.#backfillEndOffset)) {
