@@ -10,4 +10,5 @@
 
 **Test.** `TestChainMayHaveACrossCertificateWithSHA1` fails without the fix.
 
-**Cost.** None. A higher intermediate with SHA-1 still loads, because only a client's roots distinguish it from a cross-certificate. That is listed with HG108.
+**What remains.** A higher intermediate with SHA-1 still loads, because only a client's roots distinguish it from a cross-certificate. That is listed with HG108.
+Another independent model tester found that the first one also loads if the file omits its root, and that a leaf is refused whose trusted root follows it as a SHA-1 cross-certificate. Neither is a regression.

@@ -21,3 +21,4 @@ Withholding the missing range was rejected. It does not stop backfill that is in
 
 **Cost.** A faulty publisher that repeats frames can send nine bursts per limiter on one connection instead of one, and then gets a retryable error.
 It could already get a new burst by connecting again.
+Another independent model tester showed that repeating the start of one frame per burst suffices for those nine, and that the bound holds.

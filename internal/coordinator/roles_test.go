@@ -96,11 +96,11 @@ func TestNodesThatACoordinatorHasNotHeardGiveWrongClocksNoMajority(t *testing.T)
 func TestStartingCoordinatorDatesNoEndBeforeItHearsTheOtherClocks(t *testing.T) {
 	for _, archives := range []string{"--x", "--", "---"} { // etcd does not list the relays that it has yet to hear
 		synctest.Test(t, func(t *testing.T) {
-			s := newServerWithClocks(archives, "-")
+			s, startedAt := newServerWithClocks(archives, "-"), time.Now()
 			s.nodes.Load().complete = false
 			defer time.AfterFunc(time.Second-1, func() { s.nodes.Store(newServerWithClocks("---", "-====").nodes.Load()) }).Stop()
-			if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour {
-				t.Errorf("with archive nodes %q the end is dated %v; expected %v", archives, endedAt, time.Now())
+			if endedAt := s.getEndTime(); time.Since(endedAt) > time.Hour || time.Since(startedAt) != time.Second {
+				t.Errorf("with archive nodes %q the end is dated %v after %v; expected %v after 1s", archives, endedAt, time.Since(startedAt), time.Now())
 			}
 		})
 	}

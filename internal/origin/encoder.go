@@ -154,7 +154,7 @@ func (c connectionLimiter) chargeMessage(message protocol.Message) error {
 		if chunk.Sequence > limiter.highestSequence {
 			limiter.highestSequence = chunk.Sequence
 		} else if !limiter.hasResentFrame {
-			// A live sequence repeats only after an Activate, or ingest.Match refuses it.
+			// A live sequence repeats after an Activate, or to restart an incomplete frame.
 			limiter.hasResentFrame = !isBackfill || c.mayLackFrame(chunk.Sequence)
 		}
 	}
