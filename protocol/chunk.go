@@ -7,19 +7,23 @@ import (
 )
 
 const (
-	// ChunkHeaderSize is the size of a chunk message without its data.
+	// ChunkHeaderSize is the size of a chunk message without its data and presentation offset.
 	ChunkHeaderSize = 38
 	// MaxChunkDataSize is the most payload in one chunk message.
 	MaxChunkDataSize = MaxMessageSize - ChunkHeaderSize
+	// presentationOffsetFlag, in the kind byte, says that the header ends with a presentation offset.
+	presentationOffsetFlag = 0x80
+	presentationOffsetSize = 4
 	// maxWireTime is MaxTime in microseconds.
 	maxWireTime = 1 << 51
 )
 
 // Chunk carries the bytes of a frame's payload from Offset on. A frame's chunks
-// are sent in order. A chunk with Offset 0 abandons any incomplete frame.
+// are sent in order. A chunk with Offset 0 abandons any incomplete frame, unless it is audio.
+// An audio frame is always one chunk, and may come between the chunks of a video frame.
 //
 //	type u8 | kind u8 | epoch u32 | sequence u32 | reference u32 |
-//	timestamp i64 | capture_time i64 | frame_size u32 | offset u32 | data
+//	timestamp i64 | capture_time i64 | frame_size u32 | offset u32 | [presentation_offset i32] | data
 type Chunk struct {
 	FrameHeader
 	FrameSize uint32
@@ -30,10 +34,27 @@ type Chunk struct {
 // IsLast reports whether the chunk completes its frame.
 func (c *Chunk) IsLast() bool { return int(c.Offset)+len(c.Data) == int(c.FrameSize) }
 
-// SplitFrame yields the chunks of frame, each with at most dataSize bytes of payload.
-func SplitFrame(frame *Frame, dataSize int) iter.Seq[Chunk] {
+// GetChunkHeaderSize returns the size of each of the frame's chunk messages without its data.
+func (h *FrameHeader) GetChunkHeaderSize() int {
+	if h.PresentationOffset != 0 {
+		return ChunkHeaderSize + presentationOffsetSize
+	}
+	return ChunkHeaderSize
+}
+
+// GetChunkDataSize returns the payload in each of the frame's chunks but the last. It is
+// preferredSize, unless a chunk cannot hold that much or the frame cannot be split.
+func (h *FrameHeader) GetChunkDataSize(preferredSize int) int {
+	if h.Kind == Audio {
+		return MaxChunkDataSize
+	}
+	return min(preferredSize, MaxMessageSize-h.GetChunkHeaderSize())
+}
+
+// SplitFrame yields the chunks of frame, split at GetChunkDataSize(preferredSize).
+func SplitFrame(frame *Frame, preferredSize int) iter.Seq[Chunk] {
 	return func(yield func(Chunk) bool) {
-		size := len(frame.Payload)
+		size, dataSize := len(frame.Payload), frame.GetChunkDataSize(preferredSize)
 		for offset := 0; offset < size; offset += dataSize {
 			data := frame.Payload[offset:min(offset+dataSize, size)]
 			chunk := Chunk{FrameHeader: frame.FrameHeader, FrameSize: uint32(size), Offset: uint32(offset), Data: data}
@@ -46,7 +67,11 @@ func SplitFrame(frame *Frame, dataSize int) iter.Seq[Chunk] {
 
 // AppendChunk appends the message for chunk to buffer.
 func AppendChunk(buffer []byte, chunk *Chunk) []byte {
-	buffer = append(buffer, byte(TypeChunk), byte(chunk.Kind))
+	kind := byte(chunk.Kind)
+	if chunk.PresentationOffset != 0 {
+		kind |= presentationOffsetFlag
+	}
+	buffer = append(buffer, byte(TypeChunk), kind)
 	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Epoch)
 	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Sequence)
 	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Reference)
@@ -54,6 +79,9 @@ func AppendChunk(buffer []byte, chunk *Chunk) []byte {
 	buffer = appendTime(buffer, chunk.CaptureTime)
 	buffer = binary.BigEndian.AppendUint32(buffer, chunk.FrameSize)
 	buffer = binary.BigEndian.AppendUint32(buffer, chunk.Offset)
+	if chunk.PresentationOffset != 0 {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(chunk.PresentationOffset.Microseconds()))
+	}
 	return append(buffer, chunk.Data...)
 }
 
@@ -64,12 +92,20 @@ func ParseChunk(message []byte) (Chunk, error) {
 			len(message), ChunkHeaderSize+1, MaxMessageSize)
 	}
 	fields := fieldReader{data: message[2:]}
-	chunk := Chunk{Data: message[ChunkHeaderSize:]}
-	chunk.Kind = FrameKind(message[1])
+	var chunk Chunk
+	chunk.Kind = FrameKind(message[1] &^ presentationOffsetFlag)
 	chunk.FrameID, chunk.Reference = fields.readFrameID(), fields.readUint32()
 	chunk.Timestamp, chunk.CaptureTime = fields.readTime(), fields.readTime()
 	chunk.FrameSize, chunk.Offset = fields.readUint32(), fields.readUint32()
-	if fields.timeOutOfRange || chunk.Timestamp < 0 {
+	if message[1]&presentationOffsetFlag != 0 {
+		chunk.PresentationOffset = Microseconds(int32(fields.readUint32())).Duration()
+		if chunk.PresentationOffset == 0 || len(fields.data) == 0 {
+			return Chunk{}, Errorf(CodeBadFrame,
+				"chunk of frame %d has the presentation offset flag, and an offset of 0 or no data", chunk.Sequence)
+		}
+	}
+	chunk.Data = fields.data
+	if fields.timeOutOfRange || min(chunk.Timestamp, chunk.GetPresentationTime()) < 0 {
 		return Chunk{}, Errorf(CodeBadFrame, "frame %d has a timestamp or capture time out of range", chunk.Sequence)
 	}
 	return chunk, chunk.validate()
@@ -77,12 +113,17 @@ func ParseChunk(message []byte) (Chunk, error) {
 
 func (c *Chunk) validate() error {
 	switch {
-	case c.Kind > T1:
+	case !c.Kind.IsValid():
 		return Errorf(CodeBadFrame, "frame %d has unknown kind %d", c.Sequence, uint8(c.Kind))
 	case c.Epoch == 0 || c.Sequence == 0:
 		return Errorf(CodeBadFrame, "frame has epoch %d and sequence %d; both start at 1", c.Epoch, c.Sequence)
-	case (c.Kind == Keyframe) != (c.Reference == 0) || c.Reference >= c.Sequence:
+	case c.Kind.HasReference() == (c.Reference == 0) || c.Reference >= c.Sequence:
 		return Errorf(CodeBadFrame, "frame %d of kind %v cannot have reference %d", c.Sequence, c.Kind, c.Reference)
+	case c.Kind == Audio && (c.FrameSize > MaxAudioFrameSize || len(c.Data) != int(c.FrameSize)):
+		return Errorf(CodeBadFrame, "audio frame %d has %d bytes, and its chunk %d; expected one chunk of at most %d",
+			c.Sequence, c.FrameSize, len(c.Data), MaxAudioFrameSize)
+	case c.Kind == Audio && c.PresentationOffset != 0:
+		return Errorf(CodeBadFrame, "audio frame %d cannot have presentation offset %v", c.Sequence, c.PresentationOffset)
 	case c.FrameSize > MaxFrameSize:
 		return Errorf(CodeBadFrame, "frame %d has %d bytes; the limit is %d", c.Sequence, c.FrameSize, MaxFrameSize)
 	case uint64(c.Offset)+uint64(len(c.Data)) > uint64(c.FrameSize):
@@ -102,6 +143,9 @@ type Assembler struct {
 // Add consumes chunk, and returns its frame if the chunk completes it. The
 // payload aliases chunk.Data or a buffer that the next call reuses.
 func (a *Assembler) Add(chunk *Chunk) (frame Frame, complete bool, err error) {
+	if chunk.Kind == Audio {
+		return Frame{FrameHeader: chunk.FrameHeader, Payload: chunk.Data}, true, nil
+	}
 	if chunk.Offset == 0 {
 		a.header, a.frameSize, a.payload = chunk.FrameHeader, chunk.FrameSize, a.payload[:0]
 		if chunk.IsLast() {

@@ -10,6 +10,12 @@ type Subscribe struct {
 	// Route is Ticket.Route.
 	Route  string `json:"route"`
 	Cursor Cursor `json:"cursor,omitzero"`
+	// Tracks lists the tracks that the subscriber takes. Video is delivered even if it is
+	// absent, and unknown names are ignored.
+	Tracks []Track `json:"tracks,omitempty"`
+	// AcceptsReordering is true if the subscriber applies presentation offsets. Otherwise
+	// an epoch with a ReorderDepth ends the subscription with CodeUnsupportedVersion.
+	AcceptsReordering bool `json:"accepts_reordering,omitempty"`
 	// LinkKbps repeats the latest Delivery.LinkKbps of an earlier connection, so that
 	// the server need not measure the link before it sends the frames after Cursor.
 	LinkKbps int `json:"link_kbps,omitempty"`
@@ -77,10 +83,17 @@ type StreamConfig struct {
 	// ColorSpace is zero if the encoder gave none. Decoders then rely on the bitstream, or guess.
 	ColorSpace ColorSpace `json:"color_space,omitzero"`
 	Display    Display    `json:"display,omitzero"`
+	// ReorderDepth is above 0 if frames may have a PresentationOffset. It is the most frames
+	// that precede any frame in decode order and follow it in presentation order.
+	ReorderDepth int         `json:"reorder_depth,omitempty"`
+	Audio        AudioConfig `json:"audio,omitzero"`
 	// Broadcast is opaque, and set by origins on the live stream of a scheduled match. It differs
 	// between two starts of one schedule, whose tickets have the same Incarnation.
 	Broadcast string `json:"broadcast,omitempty"`
 }
+
+// HasAudio reports whether the epoch has an audio track.
+func (c *StreamConfig) HasAudio() bool { return c.Audio != AudioConfig{} }
 
 // ColorSpace says how a picture's samples map to colors. Its strings are those of a
 // WebCodecs VideoColorSpace, such as "bt709".
@@ -120,6 +133,13 @@ func (c *StreamConfig) Validate() error {
 	case c.KeyframeIntervalMillis < 0 || c.KeyframeIntervalMillis > maxKeyframeIntervalMillis:
 		return Errorf(CodeBadRequest, "keyframe_interval_ms %d must be between 0 and %d",
 			c.KeyframeIntervalMillis, maxKeyframeIntervalMillis)
+	case c.ReorderDepth < 0 || c.ReorderDepth > MaxReorderDepth:
+		return Errorf(CodeBadRequest, "reorder_depth %d must be between 0 and %d", c.ReorderDepth, MaxReorderDepth)
+	}
+	if c.HasAudio() {
+		if err := c.Audio.validate(); err != nil {
+			return err
+		}
 	}
 	for _, name := range []string{c.ColorSpace.Primaries, c.ColorSpace.Transfer, c.ColorSpace.Matrix} {
 		if name != "" && !webCodecsNamePattern.MatchString(name) {

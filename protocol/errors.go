@@ -14,7 +14,7 @@ const (
 	CodeBadRequest         ErrorCode = "bad_request"         // malformed message, parameter or body
 	CodeBadFrame           ErrorCode = "bad_frame"           // malformed, oversized or out-of-structure frame
 	CodeBadAck             ErrorCode = "bad_ack"             // acknowledges bytes that were not sent
-	CodeUnsupportedVersion ErrorCode = "unsupported_version" // Subprotocol was not offered
+	CodeUnsupportedVersion ErrorCode = "unsupported_version" // Subprotocol, or a capability that the match needs, was not offered
 	CodeUnauthorized       ErrorCode = "unauthorized"        // missing, invalid or expired credential
 	CodeForbidden          ErrorCode = "forbidden"           // credential for another scope or match
 	CodeUnknownMatch       ErrorCode = "unknown_match"

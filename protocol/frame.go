@@ -50,7 +50,7 @@ func ToMicroseconds(duration time.Duration) Microseconds {
 // Duration converts m to a time.Duration.
 func (m Microseconds) Duration() time.Duration { return time.Duration(m) * time.Microsecond }
 
-// FrameKind is a frame's role in the L1T2 structure.
+// FrameKind is a frame's track and, for video, its role in the L1T2 structure.
 type FrameKind uint8
 
 // Frame kinds. Keyframes and T0 frames are the base frames.
@@ -58,20 +58,31 @@ const (
 	Keyframe FrameKind = iota // no reference
 	T0                        // references the previous base frame
 	T1                        // references the previous base frame; never referenced
+	_                         // reserved for a third temporal layer
+	Audio                     // one Opus or AAC packet; no reference, and never referenced
 )
 
+// IsVideo reports whether a frame of this kind is a picture.
+func (k FrameKind) IsVideo() bool { return k <= T1 }
+
+// IsValid reports whether k is one of the kinds of this package.
+func (k FrameKind) IsValid() bool { return k <= T1 || k == Audio }
+
+// HasReference reports whether a frame of this kind depends on an earlier one.
+func (k FrameKind) HasReference() bool { return k == T0 || k == T1 }
+
 // IsBase reports whether later frames may reference a frame of this kind.
-func (k FrameKind) IsBase() bool { return k != T1 }
+func (k FrameKind) IsBase() bool { return k <= T0 }
 
 func (k FrameKind) String() string {
-	if k > T1 {
+	if !k.IsValid() {
 		return fmt.Sprintf("FrameKind(%d)", uint8(k))
 	}
-	return [...]string{"keyframe", "T0", "T1"}[k]
+	return [...]string{"keyframe", "T0", "T1", Audio: "audio"}[k]
 }
 
 // FrameID identifies a frame within a match. Epochs and sequences start at 1, so
-// the zero FrameID precedes every frame.
+// the zero FrameID precedes every frame. All tracks of an epoch share its sequences.
 type FrameID struct {
 	Epoch    uint32 `json:"epoch"`
 	Sequence uint32 `json:"sequence"`
@@ -85,18 +96,24 @@ func (id FrameID) Compare(other FrameID) int {
 // FrameHeader is everything that servers know about a frame.
 type FrameHeader struct {
 	FrameID
-	// Reference is the sequence of the latest earlier base frame, or 0 in a keyframe.
+	// Reference is the sequence of the latest earlier base frame, or 0 in a keyframe or audio frame.
 	Reference uint32
 	Kind      FrameKind
-	// Timestamp is the presentation time since the start of the match, in whole
-	// microseconds. It strictly increases, across epochs too.
+	// Timestamp is the decode time since the start of the match, in whole
+	// microseconds. It strictly increases within a track, across epochs too.
 	Timestamp time.Duration
+	// PresentationOffset is the presentation time minus Timestamp, in whole microseconds.
+	// It is 0 for audio, and unless the epoch has a StreamConfig.ReorderDepth.
+	PresentationOffset time.Duration
 	// CaptureTime is a monotonic clock reading. On the wire it is on the clock of
 	// the connection's server; the client translates it.
 	CaptureTime time.Duration
 }
 
-// Frame is one encoded picture. Its payload is opaque to servers.
+// GetPresentationTime returns when the frame is presented, since the start of the match.
+func (h *FrameHeader) GetPresentationTime() time.Duration { return h.Timestamp + h.PresentationOffset }
+
+// Frame is one encoded picture or audio packet. Its payload is opaque to servers.
 type Frame struct {
 	FrameHeader
 	Payload []byte
@@ -104,28 +121,47 @@ type Frame struct {
 
 // Cursor is a subscriber's position. The zero Cursor has received nothing.
 type Cursor struct {
-	// FrameID is the last frame received whole.
+	// FrameID is the last video frame received whole.
 	FrameID
 	// BaseSequence is the last base frame that the decoder holds. With 0, delivery
 	// continues at a keyframe.
 	BaseSequence uint32 `json:"base_sequence"`
-	// Timestamp is that of the last frame received. It applies if Epoch is not 0.
+	// Timestamp is that of the last video frame received. It applies if Epoch is not 0.
 	Timestamp Microseconds `json:"timestamp_us"`
+	Audio     AudioCursor  `json:"audio,omitzero"`
 }
 
-// Precedes reports whether header is later than the cursor in both identifier
-// and timestamp.
+// Precedes reports whether header is later than the cursor's position in its track, in both
+// identifier and timestamp, and in no earlier epoch than the other track.
 func (c Cursor) Precedes(header *FrameHeader) bool {
+	if header.Epoch < max(c.Epoch, c.Audio.Epoch) {
+		return false
+	}
+	if header.Kind == Audio {
+		return c.Audio.Epoch == 0 || header.Compare(c.Audio.FrameID) > 0 && header.Timestamp > c.Audio.Timestamp.Duration()
+	}
 	return c.Epoch == 0 || header.Compare(c.FrameID) > 0 && header.Timestamp > c.Timestamp.Duration()
 }
 
 // CanDecode reports whether a decoder at the cursor holds header's reference.
 func (c Cursor) CanDecode(header *FrameHeader) bool {
-	return header.Kind == Keyframe || header.Epoch == c.Epoch && header.Reference == c.BaseSequence
+	return !header.Kind.HasReference() || header.Epoch == c.Epoch && header.Reference == c.BaseSequence
 }
 
-// Advance moves the cursor past header.
+// GetNewest returns the latest frame received in any track.
+func (c Cursor) GetNewest() FrameID {
+	if c.Audio.Compare(c.FrameID) > 0 {
+		return c.Audio.FrameID
+	}
+	return c.FrameID
+}
+
+// Advance moves the cursor past header, in its track.
 func (c *Cursor) Advance(header *FrameHeader) {
+	if header.Kind == Audio {
+		c.Audio = AudioCursor{FrameID: header.FrameID, Timestamp: ToMicroseconds(header.Timestamp)}
+		return
+	}
 	c.FrameID, c.Timestamp, c.BaseSequence = header.FrameID, ToMicroseconds(header.Timestamp), header.Reference
 	if header.Kind.IsBase() {
 		c.BaseSequence = header.Sequence

@@ -118,6 +118,9 @@ func FuzzParse(f *testing.F) {
 	for _, message := range listSampleMessages() {
 		f.Add(Append(nil, message))
 	}
+	for _, message := range listTrackMessages() {
+		f.Add(Append(nil, message))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := Parse(data)
 		if err != nil {
