@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -42,6 +43,39 @@ func TestLossOfAnUnconfirmedEndIsNoDataLoss(t *testing.T) {
 	c.startNode("a", archivetest.NewDisk())
 	c.waitForRepair("m", 10, nodeIDs...)
 	c.requireReplay("m", expected)
+}
+
+func TestOriginSendsTheEndOnlyAfterItsFramesHaveAQuorum(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.cutPower("b", "c")
+	ctx, cancel := context.WithTimeout(t.Context(), observationPeriod)
+	defer cancel()
+	err := w.appendFrames(11, 20).Finish(ctx, protocol.FrameID{Epoch: 1, Sequence: 20})
+	c.waitForSummary(func(held *record.Summary) bool { return held.GetLastFrame().Sequence == 20 }, "a")
+	if held := testenv.Must(c.nodes["a"].store.GetSummary("m"))(t); err == nil || held.HasEnd() {
+		t.Fatalf("Finish returned %v, and the only running node holds %+v; expected a timeout and no End", err, held)
+	}
+	c.restorePower("b")
+	w.finishMatch(20)
+	c.requireReplay("m", "map[1:[{1 20}]] [] complete")
+}
+
+func TestLossOfTheOnlyEndAfterAnotherRestartIsNoDataLoss(t *testing.T) {
+	for _, secondHolder := range []string{"b", "c"} {
+		t.Run(secondHolder, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+			c.storeFrames(11, 20, "a", secondHolder)
+			c.cutPower("a", "b") // a stands for the only node with the End
+			c.recordEnd(20)
+			c.startNode("a", archivetest.NewDisk())
+			c.restorePower("b")
+			c.waitForRepair("m", 20, nodeIDs...)
+			c.requireReplay("m", "map[1:[{1 20}]] [] complete")
+		})
+	}
 }
 
 func (c *testCluster) recordEnd(last uint32) {

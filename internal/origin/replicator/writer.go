@@ -99,8 +99,10 @@ type Writer struct {
 	latestSet cluster.ReplicaSet
 	verification
 	isFinishing bool
-	isClosed    bool
-	result      error
+	// pendingEnd waits until unsaved is empty, so that an End on any one node proves that its frames have a quorum.
+	pendingEnd *entry
+	isClosed   bool
+	result     error
 }
 
 // Open returns a writer for the frames after savedThrough, which an earlier
@@ -202,7 +204,11 @@ func (w *Writer) Insert(frame *protocol.Frame) {
 	switch {
 	case w.isClosed || w.isFinishing || !w.ledger.IsMissing(frame.Sequence):
 	case w.hasCapacity(added.createdAt, added.getMemorySize()) && w.ledger.Add(&frame.FrameHeader):
-		w.addEntry(added, w.history.AddFrame(record.NewOutline(frame)))
+		if err := w.history.AddFrame(record.NewOutline(frame)); err != nil {
+			w.refusePublisher(err)
+		} else {
+			w.addEntry(added)
+		}
 	default:
 		w.replicator.droppedFrames.Inc()
 	}
@@ -239,12 +245,7 @@ func (w *Writer) hasCapacity(now time.Duration, size int64) bool {
 	return w.unsavedBytes+size <= maxWriterBytes && w.replicator.unsavedBytes+size <= budget
 }
 
-// addEntry takes the result of adding the entry to the history.
-func (w *Writer) addEntry(added *entry, historyError error) {
-	if historyError != nil {
-		w.refusePublisher(historyError)
-		return
-	}
+func (w *Writer) addEntry(added *entry) {
 	w.unsaved = append(w.unsaved, added)
 	w.addUnsavedBytes(added.getMemorySize())
 	isLive := added.sequence > w.newestSequence
@@ -283,7 +284,12 @@ func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
 	w.replicator.mutex.Lock()
 	if !w.isClosed && !w.isFinishing {
 		w.isFinishing = true
-		w.addEntry(newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last)), w.history.AddEnd(last.Sequence))
+		if err := w.history.AddEnd(last.Sequence); err != nil {
+			w.refusePublisher(err)
+		} else {
+			w.pendingEnd = newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last))
+			w.sendPendingEnd()
+		}
 	}
 	w.replicator.mutex.Unlock()
 	select {
@@ -293,6 +299,13 @@ func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
 		return errClosed
 	case <-ctx.Done():
 		return fmt.Errorf("save the end of match %s: %w", w.assignment.Match, ctx.Err())
+	}
+}
+
+func (w *Writer) sendPendingEnd() {
+	if end := w.pendingEnd; end != nil && len(w.unsaved) == 0 {
+		w.pendingEnd, end.createdAt = nil, clock.Now()
+		w.addEntry(end)
 	}
 }
 
@@ -397,6 +410,7 @@ func (w *Writer) releaseSaved(now time.Duration) {
 	if w.reportSaved(); isEndSaved {
 		w.closeWithResult(nil)
 	}
+	w.sendPendingEnd()
 }
 
 func (w *Writer) reportSaved() {
