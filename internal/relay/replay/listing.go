@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"encoding/json"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -78,10 +79,19 @@ func (p *plan) newUnconfirmedError() error {
 	return newPublicError("too few archive nodes answered to be sure that the last frames of match %s are saved", p.info.Match)
 }
 
-// chooseListing returns next, unless that would shorten the playlist or extend it with frames that no
-// quorum of archive nodes has confirmed. previous may be nil.
+// hasLostFramesOf reports whether l knows of the loss of a frame that previous lists.
+func (l *listing) hasLostFramesOf(previous *listing) bool {
+	return l.plan.quorumError == nil && l.plan.union.HasLostFrames() &&
+		slices.ContainsFunc(previous.index.Segments, func(segment protocol.Segment) bool {
+			listed := record.RangeSet{{First: segment.First, Last: segment.Last}}
+			return !segment.Lost && !slices.Equal(listed, listed.Subtract(l.plan.union.GetEpoch(segment.Epoch).ListLost()))
+		})
+}
+
+// chooseListing returns next, unless that would shorten the playlist without a loss, or extend it with frames that
+// no quorum of archive nodes has confirmed. previous may be nil.
 func chooseListing(previous, next *listing) *listing {
-	if previous == nil || previous.playlistError != nil || next.index.Complete {
+	if previous == nil || previous.playlistError != nil || next.index.Complete || next.hasLostFramesOf(previous) {
 		return next
 	}
 	if previous.index.Complete && next.plan.lastEpoch > previous.plan.lastEpoch {
