@@ -19,6 +19,8 @@ const (
 	viewingSampleInterval = 2 * time.Second
 	// viewingBucketCount intervals make up a stream's window.
 	viewingBucketCount = 5
+	// stallConfirmationDelay is the time in which a node that resumes reads the close of a viewer that has left it.
+	stallConfirmationDelay = time.Second
 	// A session reports the age of one frame in frameAgeSampleInterval, which shares no factor with a GOP's pattern.
 	frameAgeSampleInterval = 7
 )
@@ -67,17 +69,41 @@ type viewingMeter struct {
 	startTime, sampleTime, lastFrameTime time.Duration
 	// frozenUntil is the end of the last span that was added to sample.FrozenMillis.
 	frozenUntil time.Duration
+	// activeTime is that of the latest frame or poll, which are less than maxFrameGap apart unless the node stalls.
+	activeTime time.Duration
+	// stallDuration is the length of the stalls that no sample has yet. The last of them ended at stallEnd.
+	stallDuration, stallEnd time.Duration
 }
 
 func (m *viewingMeter) start(now time.Duration) {
-	*m = viewingMeter{isRunning: true, startTime: now, sampleTime: now, lastFrameTime: now}
+	*m = viewingMeter{isRunning: true, startTime: now, sampleTime: now, lastFrameTime: now, activeTime: now}
+}
+
+// excludeStall keeps a stall of this node out of the sample, because the viewer may have moved to another relay.
+func (m *viewingMeter) excludeStall(now time.Duration) {
+	if stall := now - m.activeTime; stall > maxFrameGap && !m.isJoining {
+		m.stallDuration, m.stallEnd = m.stallDuration+stall, now
+		m.sampleTime, m.lastFrameTime, m.frozenUntil = m.sampleTime+stall, m.lastFrameTime+stall, m.frozenUntil+stall
+	}
+	m.activeTime = now
+}
+
+// poll must precede takeSample. It counts the stalls as a freeze once the viewer has evidently waited through them.
+func (m *viewingMeter) poll(now time.Duration, metrics *viewingMetrics) {
+	if m.excludeStall(now); m.stallDuration == 0 || now-m.stallEnd < stallConfirmationDelay {
+		return
+	}
+	m.sample.FreezeCount++
+	m.sample.FrozenMillis += m.stallDuration.Milliseconds()
+	metrics.freeze.Observe(m.stallDuration.Seconds())
+	m.sampleTime, m.stallDuration = m.sampleTime-m.stallDuration, 0
 }
 
 func (m *viewingMeter) recordFrame(now, captureTime time.Duration, metrics *viewingMetrics) {
 	if !m.isRunning {
 		return
 	}
-	if now-m.lastFrameTime > maxFrameGap {
+	if m.excludeStall(now); now-m.lastFrameTime > maxFrameGap {
 		m.endGap(now, metrics)
 	}
 	if m.isJoining {
@@ -175,6 +201,9 @@ func (s *Stream) expectsFrames() bool {
 func (s *session) updateViewing(now time.Duration) {
 	meter, metrics := &s.viewing, s.engine.viewingMetrics
 	shouldRun := s.kind == Viewers && s.phase == phasePlaying && s.stream.expectsFrames()
+	if meter.isRunning {
+		meter.poll(now, metrics)
+	}
 	switch {
 	case shouldRun && !meter.isRunning:
 		meter.start(now)

@@ -23,7 +23,7 @@ func TestViewingCountsAFreezeOnceAcrossSamplesAndExpires(t *testing.T) {
 		if elapsed == 7*time.Second {
 			meter.setLevel(protocol.LevelBaseLayer)
 		}
-		if elapsed%viewingSampleInterval == 0 {
+		if meter.poll(start+elapsed, metrics); elapsed%viewingSampleInterval == 0 {
 			window.addSample(start+elapsed, meter.takeSample(start+elapsed, metrics))
 		}
 	}
@@ -40,6 +40,37 @@ func TestViewingCountsAFreezeOnceAcrossSamplesAndExpires(t *testing.T) {
 	}
 	if sums = window.sumSamples(start + 18*time.Second); sums.ComputeQuality() != nil {
 		t.Errorf("sums = %+v 10 s after the last sample, expected none", sums)
+	}
+}
+
+func TestStallOfTheRelayIsAFreezeOnlyForAViewerThatStays(t *testing.T) {
+	const start, step, stall = time.Hour, 100 * time.Millisecond, 14 * time.Second
+	for name, test := range map[string]struct {
+		timeAfterStall       time.Duration
+		expectedFrozenMillis int64
+	}{
+		"closed before any frame": {-step, 0},
+		"closed after a frame":    {0, 0},
+		"stayed":                  {2 * time.Second, stall.Milliseconds()},
+	} {
+		var meter viewingMeter
+		metrics, stallEnd := newViewingMetrics(nil), start+time.Second+stall
+		meter.start(start)
+		for now := start + step; now <= stallEnd+test.timeAfterStall; now += step {
+			if now <= start+time.Second || now >= stallEnd {
+				meter.recordFrame(now, now, metrics)
+				meter.poll(now, metrics)
+			}
+		}
+		closeTime := stallEnd + max(test.timeAfterStall, 0)
+		meter.poll(closeTime, metrics)
+		sample := meter.takeSample(closeTime, metrics)
+		expectedViewingMillis := (time.Second + closeTime - stallEnd).Milliseconds()
+		if sample.FrozenMillis != test.expectedFrozenMillis || sample.NoVideoMillis != test.expectedFrozenMillis ||
+			sample.LevelMillis[0] != expectedViewingMillis {
+			t.Errorf("%s: sample = %+v; expected %d ms frozen and %d ms of video",
+				name, sample, test.expectedFrozenMillis, expectedViewingMillis)
+		}
 	}
 }
 
