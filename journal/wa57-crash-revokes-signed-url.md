@@ -26,3 +26,13 @@ on the Go heap in a random half of the processes (`useGoAllocation`). In a repet
 
 **What remains.** If the limit passes between the last capture bound and the crash, the URL refuses the frames since that bound.
 An exact time would need a new record in the segments, which `3c65ee8` takes for damage, or a manifest for every GOP.
+
+## The time is in the record
+
+**Fix.** Segment format 3 stores when the origin received each frame, and the index uses that time. A crash, a rebuilt index and a repair
+therefore give the same time. Frames of earlier formats keep the bounds above.
+
+**Options.** The plan was a time on keyframes alone. That leaves the last GOP of each epoch without a bound, because no later keyframe follows it before the limit,
+and timestamps cannot fill in, because the encoder chooses them. A time on every frame costs 8 bytes, which is 0.08% at 2.5 Mbit/s and 30 frames per second.
+
+**Test.** `TestURLTokenReachesEarlierFramesAfterACrashThatFollowsItsLimit` replaces the expected failure.

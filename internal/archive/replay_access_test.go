@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -116,5 +117,26 @@ func TestURLTokenReachesRecentFramesAfterAPowerLoss(t *testing.T) {
 	c.restorePower(nodeIDs...)
 	if response := c.startLimitedRelay(c.getMatch("m"), limit)("replay"); response.Code != http.StatusOK {
 		t.Fatalf("status %d: %s", response.Code, response.Body)
+	}
+}
+
+// The first epoch's last GOP has no later keyframe before the limit, and the restart indexes every frame again.
+func TestURLTokenReachesEarlierFramesAfterACrashThatFollowsItsLimit(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]").Close()
+	c.waitForRepair("m", 25, nodeIDs...)
+	limit := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(limit) + time.Millisecond)
+	c.startEpoch("m", 5*time.Second).appendFrames(1, 5).finishMatch(5)
+	c.cutPower(nodeIDs...)
+	c.restorePower(nodeIDs...)
+	fetchResource := c.startLimitedRelay(c.getMatch("m"), limit)
+	for name, expected := range map[string]int{"replay?to=2400ms": http.StatusOK, "replay": http.StatusUnauthorized} {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			if response := fetchResource(name); response.Code != expected {
+				return fmt.Errorf("%s has status %d; expected %d", name, response.Code, expected)
+			}
+			return nil
+		})
 	}
 }

@@ -85,8 +85,8 @@ func (s RangeSet) Subtract(other RangeSet) RangeSet {
 type Keyframe struct {
 	Sequence  uint32                `json:"sequence"`
 	Timestamp protocol.Microseconds `json:"timestamp_us"`
-	// IndexedAt is when a node indexed the frame, in Unix seconds on its clock, rounded up. The frame and all
-	// before it were captured earlier. It is 0 in an index that an earlier release wrote.
+	// IndexedAt is the frame's Record.ReceivedAt, or without one when a node indexed it, in Unix seconds, rounded up.
+	// The frame and all before it were captured earlier. It is 0 in an index of release 8af61b8.
 	IndexedAt int64 `json:"indexed_at,omitempty"`
 }
 

@@ -5,30 +5,38 @@ package record
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
 // The encoding is big-endian. The CRC-32C covers every byte after it, and size
-// counts the whole record.
+// counts the whole record. Each field in brackets is present if it is not 0, and a flag in kind says so.
 //
-//	crc u32 | size u32 | type u8 | kind u8 | match_size u8 | epoch u32 |
-//	sequence u32 | reference u32 | timestamp_us i64 | match | payload
+//	crc u32 | size u32 | type u8 | kind u8 | match_size u8 | epoch u32 | sequence u32 | reference u32 |
+//	timestamp_us i64 | [presentation_offset_us i32] | [received_at_us i64] | match | payload
 const (
-	// HeaderSize is the size of a record without its match ID and payload.
+	// HeaderSize is the size of a record without its optional fields, its match ID and its payload.
 	HeaderSize = 31
 	// MaxSize is the size of the largest record.
-	MaxSize = HeaderSize + maxKeySize + protocol.MaxFrameSize
+	MaxSize = maxPrefixSize + protocol.MaxFrameSize
 
-	maxKeySize   = 255
-	checksumSize = 4
+	maxKeySize             = 255
+	checksumSize           = 4
+	presentationOffsetSize = 4
+	receivedAtSize         = 8
+	maxPrefixSize          = HeaderSize + presentationOffsetSize + receivedAtSize + maxKeySize
+
+	flagPresentationOffset = 0x80
+	flagReceivedAt         = 0x40
 )
 
 // ErrCorrupt is wrapped by every error about an invalid encoding.
@@ -68,6 +76,9 @@ type Record struct {
 	Type  Type
 	Match cluster.MatchKey
 	protocol.Frame
+	// ReceivedAt is when an origin received the frame, in Unix microseconds on its clock. It is 0 before segment
+	// format 3. It is no part of the frame's content: two origins give one frame different times.
+	ReceivedAt int64
 }
 
 // Descriptor holds the constants of an epoch.
@@ -126,21 +137,68 @@ func (r *Record) ParseDescriptor() (*Descriptor, error) {
 }
 
 // Size returns the length of the record's encoding.
-func (r *Record) Size() int { return HeaderSize + len(r.Match) + len(r.Payload) }
+func (r *Record) Size() int { return HeaderSize + r.GetOptionalSize() + len(r.Match) + len(r.Payload) }
+
+// GetOptionalSize returns the length of the encoding's optional fields.
+func (r *Record) GetOptionalSize() int { return getOptionalSize(r.getKindAndFlags()) }
+
+func (r *Record) getKindAndFlags() byte {
+	kindAndFlags := byte(r.Kind)
+	if r.PresentationOffset.Microseconds() != 0 {
+		kindAndFlags |= flagPresentationOffset
+	}
+	if r.ReceivedAt != 0 {
+		kindAndFlags |= flagReceivedAt
+	}
+	return kindAndFlags
+}
+
+func getOptionalSize(kindAndFlags byte) (size int) {
+	if kindAndFlags&flagPresentationOffset != 0 {
+		size += presentationOffsetSize
+	}
+	if kindAndFlags&flagReceivedAt != 0 {
+		size += receivedAtSize
+	}
+	return size
+}
+
+// ComputeContentChecksum returns the CRC that the record would have without ReceivedAt. It is equal for
+// all copies of one frame, whichever origin sent them.
+func (r *Record) ComputeContentChecksum() uint32 {
+	content := *r
+	content.ReceivedAt = 0
+	var buffer [maxPrefixSize]byte
+	return binary.BigEndian.Uint32(content.AppendPrefix(buffer[:0]))
+}
+
+// HasEqualContent reports whether two records of one frame differ at most in ReceivedAt.
+func (r *Record) HasEqualContent(other *Record) bool {
+	header := other.FrameHeader
+	header.CaptureTime = r.CaptureTime // which is not stored
+	return r.FrameHeader == header && bytes.Equal(r.Payload, other.Payload)
+}
 
 // Append appends the record's encoding to buffer.
 func (r *Record) Append(buffer []byte) []byte { return append(r.AppendPrefix(buffer), r.Payload...) }
 
 // AppendPrefix appends the part of the encoding that precedes the payload.
 func (r *Record) AppendPrefix(buffer []byte) []byte {
-	start := len(buffer)
+	start, kindAndFlags := len(buffer), r.getKindAndFlags()
+	buffer = slices.Grow(buffer, r.Size()-len(r.Payload))
 	buffer = binary.BigEndian.AppendUint32(buffer, 0)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.Size()))
-	buffer = append(buffer, byte(r.Type), byte(r.Kind), byte(len(r.Match)))
+	buffer = append(buffer, byte(r.Type), kindAndFlags, byte(len(r.Match)))
 	for _, field := range [...]uint32{r.Epoch, r.Sequence, r.Reference} {
 		buffer = binary.BigEndian.AppendUint32(buffer, field)
 	}
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.Timestamp.Microseconds()))
+	if kindAndFlags&flagPresentationOffset != 0 {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.PresentationOffset.Microseconds()))
+	}
+	if kindAndFlags&flagReceivedAt != 0 {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.ReceivedAt))
+	}
 	buffer = append(buffer, r.Match...)
 	checksum := crc32.Checksum(buffer[start+checksumSize:], checksumTable)
 	binary.BigEndian.PutUint32(buffer[start:], crc32.Update(checksum, checksumTable, r.Payload))
@@ -174,12 +232,23 @@ func ParseUnverified(data []byte) (Record, error) {
 	if len(data) < HeaderSize {
 		return Record{}, fmt.Errorf("%w: %d bytes are less than a header", ErrCorrupt, len(data))
 	}
-	payloadOffset := HeaderSize + int(data[10])
+	kindAndFlags := data[9]
+	keyOffset := HeaderSize + getOptionalSize(kindAndFlags)
+	payloadOffset := keyOffset + int(data[10])
 	if size, err := ParseSize(data); err != nil || size != len(data) || payloadOffset > size {
 		return Record{}, fmt.Errorf("%w: size fields do not match the length of %d bytes", ErrCorrupt, len(data))
 	}
-	parsed := Record{Type: Type(data[8]), Match: cluster.MatchKey(data[HeaderSize:payloadOffset])}
-	parsed.Kind = protocol.FrameKind(data[9])
+	parsed := Record{Type: Type(data[8]), Match: cluster.MatchKey(data[keyOffset:payloadOffset])}
+	parsed.Kind = protocol.FrameKind(kindAndFlags &^ (flagPresentationOffset | flagReceivedAt))
+	if kindAndFlags&flagPresentationOffset != 0 {
+		parsed.PresentationOffset = protocol.Microseconds(int32(binary.BigEndian.Uint32(data[HeaderSize:]))).Duration()
+	}
+	if kindAndFlags&flagReceivedAt != 0 {
+		parsed.ReceivedAt = int64(binary.BigEndian.Uint64(data[keyOffset-receivedAtSize:]))
+	}
+	if parsed.getKindAndFlags() != kindAndFlags { // Size would not be the length of data
+		return Record{}, fmt.Errorf("%w: the flags %#x name a field that is 0", ErrCorrupt, kindAndFlags)
+	}
 	parsed.Epoch = binary.BigEndian.Uint32(data[11:])
 	parsed.Sequence = binary.BigEndian.Uint32(data[15:])
 	parsed.Reference = binary.BigEndian.Uint32(data[19:])

@@ -42,10 +42,35 @@ func TestParseDetectsEveryFlippedBitAndTruncation(t *testing.T) {
 	}
 }
 
+func TestContentOfAFrameExcludesOnlyItsTimeOfReception(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*Record)
+		isEqual bool
+	}{
+		"received_at":         {func(r *Record) { r.ReceivedAt = 1_800_000_000_000_000 }, true},
+		"presentation offset": {func(r *Record) { r.PresentationOffset = -time.Microsecond }, false},
+		"kind":                {func(r *Record) { r.Kind = protocol.Audio }, false},
+		"payload":             {func(r *Record) { r.Payload = bytes.ToUpper(r.Payload) }, false},
+	} {
+		changed := sampleRecord
+		test.change(&changed)
+		if parsed, err := Parse(changed.Append(nil)); err != nil || !reflect.DeepEqual(parsed, changed) {
+			t.Errorf("%s: Parse returned %+v, %v", name, parsed.FrameHeader, err)
+		}
+		hasEqualChecksum := changed.ComputeContentChecksum() == binary.BigEndian.Uint32(sampleRecord.Append(nil))
+		if isEqual := changed.HasEqualContent(&sampleRecord); isEqual != test.isEqual || hasEqualChecksum != test.isEqual {
+			t.Errorf("%s: equal content is %t and equal checksum is %t; expected %t", name, isEqual, hasEqualChecksum, test.isEqual)
+		}
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	start := NewEpoch("final", 2, &Descriptor{TimestampBase: 5})
 	f.Add(sampleRecord.Append(nil))
 	f.Add(start.Append(nil))
+	reordered := sampleRecord
+	reordered.PresentationOffset, reordered.ReceivedAt = -time.Second, 1
+	f.Add(reordered.Append(nil))
 	f.Add(new(NewManifest("final", Manifest{ReplicaSet: cluster.ReplicaSet{Archives: []string{"a"}}})).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) >= checksumSize { // or no mutation would pass the checksum

@@ -100,7 +100,7 @@ func writeLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchSta
 	for id, locations := range blocks {
 		value = value[:0]
 		for _, added := range locations {
-			value = appendUint32s(value, added.Sequence, added.offset, added.size)
+			value = appendUint32s(value, added.Sequence, added.offset, uint32(added.optionalSize)<<locationSizeBits|added.size)
 		}
 		err = errors.Join(err, batch.Set(id.newKey(match, locations[0].offset), value, nil))
 	}

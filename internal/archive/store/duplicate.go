@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
@@ -46,8 +44,7 @@ func (d *duplicateChecker) checkSubmission(next *submission, isNew bool) {
 	case original == nil:
 		original = d.readStoredFrame(key)
 	}
-	if original != nil && (record.NewOutline(&original.Frame) != record.NewOutline(&next.record.Frame) ||
-		!bytes.Equal(original.Payload, next.record.Payload)) {
+	if original != nil && !original.HasEqualContent(&next.record) {
 		next.err = ErrFrameConflict
 		next.source.isFenced[epochKey{key.match, key.id.Epoch}] = true // its later frames may reference this one
 	}

@@ -25,6 +25,14 @@ func TestFrameThatDiffersFromTheStoredOneGetsNoVote(t *testing.T) {
 	}
 }
 
+func TestFrameThatAnotherOriginReceivedLaterGetsAVote(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	first, second := newFrameRecord("m", 1), newFrameRecord("m", 1)
+	first.ReceivedAt, second.ReceivedAt = 1, 2
+	testenv.RequireNoError(t, s.submitRecords(first))
+	testenv.RequireNoError(t, s.submitRecords(second))
+}
+
 // Consecutive submissions mostly share a batch, and so precede its indexing.
 func TestOnlyTheFirstOfTwoConcurrentFramesGetsAVote(t *testing.T) {
 	const frameCount = 20

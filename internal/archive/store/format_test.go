@@ -18,6 +18,7 @@ import (
 const (
 	fixturePath         = "testdata/format-v1/segments/0000000001.segment"
 	version2FixturePath = "testdata/format-v2/segments/0000000001.segment"
+	version3FixturePath = "testdata/format-v3/segments/0000000001.segment"
 	firstSegmentPath    = archivetest.SegmentDirectory + "/0000000001.segment"
 )
 
@@ -56,6 +57,40 @@ func TestOpensFormatVersion2AfterVersion1(t *testing.T) {
 	requireEqual(t, "deleted incarnation", testenv.Must(s.GetSummary("final@2-B"))(t), record.Summary{Deleted: true})
 }
 
+// listVersion3Frames returns the frames of version3FixturePath, which have every combination of the optional fields.
+func listVersion3Frames() []record.Record {
+	frames := make([]record.Record, 4)
+	for index := range frames {
+		frames[index] = record.Record{Type: record.TypeFrame, Match: "a", Frame: archivetest.NewFrame("a", 1, uint32(11+index))}
+	}
+	frames[0].PresentationOffset, frames[0].ReceivedAt = 200*time.Millisecond, 1_800_000_000_500_000
+	frames[1].PresentationOffset = -100 * time.Millisecond
+	frames[3].Kind, frames[3].Reference, frames[3].Timestamp = protocol.Audio, 0, 1100*time.Millisecond
+	frames[3].ReceivedAt = 1_800_000_002_000_000
+	return frames
+}
+
+func TestOpensFormatVersion3(t *testing.T) {
+	disk, expected := archivetest.NewDisk(), listVersion3Frames()
+	disk.WriteFile(t, firstSegmentPath, testenv.Must(os.ReadFile(version3FixturePath))(t))
+	s := openStore(t, disk).restart() // which reads the locations from the index
+	sequences := record.Range{First: 11, Last: 14}
+	sizes := testenv.Must(s.ListPayloadSizes("a", 1, sequences))(t)
+	index := 0
+	testenv.RequireNoError(t, s.ReadFrames(t.Context(), "a", 1, record.RangeSet{sequences}, func(encoded []byte) error {
+		requireEqual(t, "frame", testenv.Must(record.Parse(encoded))(t), expected[index])
+		requireEqual(t, "payload size", sizes[index], len(expected[index].Payload))
+		index++
+		return nil
+	}))
+	requireEqual(t, "keyframes", testenv.Must(s.ListKeyframes("a", 1, 0, 10))(t),
+		[]record.Keyframe{{Sequence: 11, Timestamp: 1_000_000, IndexedAt: 1_800_000_001}})
+	summary, lastFrames, err := s.GetTimedSummary("a")
+	testenv.RequireNoError(t, err)
+	requireEqual(t, "last timestamp", summary.GetEpoch(1).LastTimestamp, 1_200_000)
+	requireEqual(t, "last frames", lastFrames, []record.CaptureBound{{Frame: expected[3].FrameID, UnixTime: 1_800_000_003}})
+}
+
 func TestIndexOfFormatVersion1YieldsMatchSizes(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
 	s.saveFrames(1, 600, "a")
@@ -69,16 +104,17 @@ func TestIndexOfFormatVersion1YieldsMatchSizes(t *testing.T) {
 
 func TestRefusesALaterFormatVersion(t *testing.T) {
 	disk, content := archivetest.NewDisk(), testenv.Must(os.ReadFile(fixturePath))(t)
-	binary.BigEndian.PutUint32(content[len(segmentMagic):], 3)
+	binary.BigEndian.PutUint32(content[len(segmentMagic):], 4)
 	binary.BigEndian.PutUint32(content[checksumOffset:], crc32.ChecksumIEEE(content[:checksumOffset]))
 	disk.WriteFile(t, firstSegmentPath, content)
 	_, err := Open(newOptions(disk))
-	testenv.RequireErrorContains(t, err, "format version is 3")
+	testenv.RequireErrorContains(t, err, "format version is 4")
 }
 
 func FuzzScanSegment(f *testing.F) {
 	f.Add(testenv.Must(os.ReadFile(fixturePath))(f))
 	f.Add(testenv.Must(os.ReadFile(version2FixturePath))(f))
+	f.Add(testenv.Must(os.ReadFile(version3FixturePath))(f))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		disk := archivetest.NewDisk()
 		disk.WriteFile(t, firstSegmentPath, content)

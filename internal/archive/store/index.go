@@ -24,7 +24,7 @@ import (
 const (
 	prefixBatch      = 'b' // number u64 -> nothing
 	prefixCheckpoint = 'c' // -> checkpoint
-	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset, size u32)...
+	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset u32, optional size u8, size u24)...
 	prefixIdentity   = 'i' // -> identity
 	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
 	prefixSummary    = 'm' // match -> record.Summary
@@ -38,6 +38,7 @@ const (
 	blockFrameCount   = 256
 	framesKeyTailSize = 16
 	locationSize      = 12
+	locationSizeBits  = 24
 	indexCacheBytes   = 32 << 20
 	// verifiedBatchCount is the number of recent batches whose presence a start verifies.
 	verifiedBatchCount = 1 << 16
@@ -278,7 +279,8 @@ func (x *index) visitLocations(lower, upper []byte, visit func(match cluster.Mat
 		found.Epoch = binary.BigEndian.Uint32(tail)
 		for ; len(value) >= locationSize; value = value[locationSize:] {
 			found.Sequence = binary.BigEndian.Uint32(value)
-			found.offset, found.size = binary.BigEndian.Uint32(value[4:]), binary.BigEndian.Uint32(value[8:])
+			found.offset = binary.BigEndian.Uint32(value[4:])
+			found.optionalSize, found.size = value[8], binary.BigEndian.Uint32(value[8:])&(1<<locationSizeBits-1)
 			visit(match, found)
 		}
 		return nil

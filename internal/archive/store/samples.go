@@ -106,7 +106,8 @@ func (s *Store) ListPayloadSizes(match cluster.MatchKey, epoch uint32, sequences
 				return nil, err
 			}
 		}
-		sizes[index] = max(int(locations[id.Sequence%blockFrameCount].size)-record.HeaderSize-len(match), 0)
+		found := locations[id.Sequence%blockFrameCount]
+		sizes[index] = max(int(found.size)-record.HeaderSize-int(found.optionalSize)-len(match), 0)
 	}
 	return sizes, nil
 }

@@ -24,10 +24,10 @@ import (
 // damage by it, and cannot mistake a payload that contains an encoded record for one.
 // The first separator of each commit has its last byte inverted: all earlier bytes were synced.
 // It is written right after that sync, so a segment can end with a separator.
-// Every record of version 1 is a record of version 2 with the same meaning.
+// Every record of an earlier version is a record of this one with the same meaning.
 const (
 	segmentMagic      = "TUVALOSG"
-	segmentVersion    = 2
+	segmentVersion    = 3
 	separatorOffset   = len(segmentMagic) + 4
 	separatorSize     = 8
 	checksumOffset    = separatorOffset + separatorSize

@@ -20,6 +20,7 @@ const maxTableRecords = 200_000
 type location struct {
 	protocol.FrameID
 	segment, offset, size uint32
+	optionalSize          uint8 // see record.Record.GetOptionalSize
 }
 
 // isNewerThan orders copies by the time of writing. The newest is the valid one.
@@ -82,6 +83,9 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 		if !state.summary.Contains(durable) {
 			state.summary.FrameBytes += separatorSize + size
 			state.addSample(&durable.Frame)
+			if durable.ReceivedAt != 0 {
+				writtenAt = time.UnixMicro(durable.ReceivedAt)
+			}
 			indexedAt := writtenAt.Unix() + 1
 			state.summary.SetIndexTime(durable.FrameID, indexedAt)
 			if durable.Kind == protocol.Keyframe {
@@ -89,7 +93,9 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 				state.keyframes = append(state.keyframes, added)
 			}
 		}
-		state.locations = append(state.locations, location{durable.FrameID, segment, uint32(offset), uint32(size)})
+		state.locations = append(state.locations, location{
+			durable.FrameID, segment, uint32(offset), uint32(size), uint8(durable.GetOptionalSize()),
+		})
 		active.frameBytes += separatorSize + size
 	}
 	state.summary.Add(durable)

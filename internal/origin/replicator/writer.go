@@ -55,7 +55,7 @@ type entry struct {
 
 func newEntry(source record.Record) *entry {
 	return &entry{
-		prefix:  source.AppendPrefix(make([]byte, 0, record.HeaderSize+len(source.Match))),
+		prefix:  source.AppendPrefix(nil),
 		payload: source.Payload, recordType: source.Type, sequence: source.Sequence, createdAt: clock.Now(),
 	}
 }
@@ -198,7 +198,9 @@ func (w *Writer) Append(frame *protocol.Frame) {
 // Insert takes ownership of the payload of frame and never blocks. It takes frames in any
 // order, and ignores duplicates. A frame for which there is no room remains missing.
 func (w *Writer) Insert(frame *protocol.Frame) {
-	added := newEntry(record.Record{Type: record.TypeFrame, Match: w.assignment.Key(), Frame: *frame})
+	added := newEntry(record.Record{
+		Type: record.TypeFrame, Match: w.assignment.Key(), Frame: *frame, ReceivedAt: time.Now().UnixMicro(),
+	})
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	switch {
