@@ -88,7 +88,7 @@ func TestLiveMatchSavesOnTheReplacementOfARemovedArchive(t *testing.T) {
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
 		var replicas [1]nodeapi.Replica
 		queries := []nodeapi.ReplicaQuery{{Match: match.Key(), ReplicaSet: cluster.ReplicaSet{AddedArchives: []string{spare.ID}}}}
-		err := httpapi.CallJSON(t.Context(), http.DefaultClient, http.MethodPost, spare.InternalURL+nodeapi.ReplicasPath, queries, &replicas)
+		err := httpapi.CallJSON(t.Context(), http.DefaultClient, http.MethodPost, cluster.Identity("").AddToURL(spare.InternalURL+nodeapi.ReplicasPath), queries, &replicas)
 		if err == nil && replicas[0].Trust != record.TrustFull {
 			return fmt.Errorf("%s has not reconciled the match", spare.ID)
 		}

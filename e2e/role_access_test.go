@@ -32,7 +32,7 @@ func TestRelayCertificateReadsOnlyTheMatchOfAReplayURL(t *testing.T) {
 	httpClient := httpapi.NewClient(relay.InternalClientTLS(cluster.RoleCoordinator, cluster.RoleArchive))
 	defer httpClient.CloseIdleConnections()
 
-	listURL := c.FindNode("coordinator-0").InternalURL + membership.MatchesPath + "?archive=archive-0"
+	listURL := cluster.Identity("").AddToURL(c.FindNode("coordinator-0").InternalURL + membership.MatchesPath + "?archive=archive-0")
 	if err := httpapi.CallJSON(t.Context(), httpClient, http.MethodGet, listURL, nil, nil); err == nil || protocol.AsError(err).Code != protocol.CodeForbidden {
 		t.Errorf("listing the recordings gave %v, expected forbidden", err)
 	}
@@ -48,7 +48,8 @@ func TestRelayCertificateReadsOnlyTheMatchOfAReplayURL(t *testing.T) {
 			nodeapi.ReplicasPath: []nodeapi.ReplicaQuery{{Match: private.Key()}},
 		} {
 			body := bytes.NewReader(testenv.Must(json.Marshal(query))(t))
-			request := testenv.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, c.FindNode("archive-0").InternalURL+route, body))(t)
+			address := cluster.Identity("").AddToURL(c.FindNode("archive-0").InternalURL + route)
+			request := testenv.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, address, body))(t)
 			request.Header.Set(nodeapi.URLTokenHeader, urlToken)
 			response := testenv.Must(httpClient.Do(request))(t)
 			content, _ := io.ReadAll(response.Body)

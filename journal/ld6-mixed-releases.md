@@ -24,3 +24,7 @@ refused every grant for 12 s, and named the old nodes. From `3c65ee8`, the scrip
 ## Cost
 
 A coordinator that has just started can answer a publish request with `unavailable` for up to 3.5 s.
+
+## Outcome
+
+[One cluster version](cluster-version.md) has replaced this check and its tests.

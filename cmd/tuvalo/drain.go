@@ -144,10 +144,7 @@ func (c *drainCommand) waitForNodeExit(ctx context.Context, adminClient *client.
 		if target.Process == 0 || node.Draining { // the request may have reached a later process
 			target.Process = node.Process
 		}
-		hasExited := node.ExitedProcess == target.Process
-		if node.Process == 0 { // coordinators of release 3c65ee8 report none
-			hasExited = node.RestartCount > target.RestartCount
-		}
+		hasExited := target.Process != 0 && node.ExitedProcess == target.Process
 		isSilent := node.Silent || node.ID == ""
 		switch {
 		case hasExited || !node.Live && !isSilent:

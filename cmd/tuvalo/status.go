@@ -85,11 +85,9 @@ func writeStatusTable(output io.Writer, status *cluster.Status) error {
 
 func writeHealth(output io.Writer, status *cluster.Status) {
 	health := status.Health
-	watchingLevel := cmp.Or(health.Watching.Level, cluster.HealthUnknown)
-	fmt.Fprintf(output, "Watching: %s. %s\n", watchingLevel, health.Watching.Summary)
-	fmt.Fprintf(output, "Saving: %s. %s\n", cmp.Or(health.Saving.Level, cluster.HealthUnknown), health.Saving.Summary)
-	fmt.Fprintf(output, "Relay failover: %s. %s\n", cmp.Or(health.Failover.Level, cluster.HealthUnknown),
-		cmp.Or(health.Failover.Summary, "The coordinator does not report it. It may run an earlier release."))
+	fmt.Fprintf(output, "Watching: %s. %s\n", health.Watching.Level, health.Watching.Summary)
+	fmt.Fprintf(output, "Saving: %s. %s\n", health.Saving.Level, health.Saving.Summary)
+	fmt.Fprintf(output, "Relay failover: %s. %s\n", health.Failover.Level, health.Failover.Summary)
 	for _, problem := range health.Problems {
 		fmt.Fprintf(output, "%s: %s\n", problem.Summary, strings.Join(problem.Nodes, ", "))
 	}

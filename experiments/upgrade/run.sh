@@ -3,6 +3,7 @@
 #
 # Runs an upgrade procedure of docs/operations.md on a local cluster under load, from the repository's root.
 # It uses ports 17000 to 17299 on loopback, and fails if a frame is lost. See journal/upgrade.md.
+# The rolling procedure needs two programs of the same cluster version.
 set -euo pipefail
 old=$(realpath "$1") new=$(realpath "$2") procedure=$3 security=$4
 match_count=${MATCH_COUNT:-10} viewer_pair_count=${VIEWER_PAIR_COUNT:-5}

@@ -24,7 +24,7 @@ func (s *server) checkCaller(request *http.Request, allowed []cluster.Role) (*ht
 	if !slices.Contains(allowed, role) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "role %q may not call %s", role, request.URL.Path)
 	}
-	if role != cluster.RoleRelay || s.isURLTokenOptional() {
+	if role != cluster.RoleRelay {
 		return request, nil
 	}
 	match, err := s.security.GetURLTokenMatch(request.Header.Get(nodeapi.URLTokenHeader))

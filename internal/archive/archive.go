@@ -67,7 +67,7 @@ func Run(ctx context.Context, rt *node.Runtime, config Config) error {
 	defer peers.Close()
 	s, err := openServer(config, environment{
 		id: rt.Self.ID, directory: rt.DataDirectory, catalog: rt.Membership, peers: peers,
-		logger: rt.Logger, metrics: rt.Metrics, security: rt.Security, isURLTokenOptional: rt.Membership.IsURLTokenOptional,
+		logger: rt.Logger, metrics: rt.Metrics, security: rt.Security,
 	})
 	if err != nil {
 		return err
@@ -86,9 +86,8 @@ type environment struct {
 	peers         *nodeapi.Client
 	logger        *slog.Logger
 	metrics       prometheus.Registerer
-	// These are used only for requests over TLS.
-	security           *auth.Security
-	isURLTokenOptional func() bool
+	// security is used only for requests over TLS.
+	security *auth.Security
 }
 
 type server struct {

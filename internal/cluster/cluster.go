@@ -143,8 +143,6 @@ type Load struct {
 	WallTime time.Time `json:"wall_time,omitzero"`
 	// Version is the release of the node's program.
 	Version string `json:"version,omitempty"`
-	// KnowsBroadcastKeys is false in releases that lack MatchKey.StreamKey.
-	KnowsBroadcastKeys bool `json:"knows_broadcast_keys,omitempty"`
 	// UptimeMillis is the age of the process on a monotonic clock.
 	UptimeMillis int64 `json:"uptime_ms,omitempty"`
 	// Full is true while new viewers are refused. Overloaded is also true while a relay sheds viewers.

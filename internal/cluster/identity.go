@@ -3,6 +3,7 @@ package cluster
 import (
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -21,15 +22,16 @@ func NewIdentity(names ...string) Identity {
 	return Identity(strings.Join(slices.Sorted(slices.Values(names)), ","))
 }
 
-// AddToURL returns address, which may have a query, with IdentityParameter.
+// AddToURL returns the address of an internal request, which may have a query, with VersionParameter and IdentityParameter.
 func (i Identity) AddToURL(address string) string {
-	separator := "?"
-	if i == "" {
-		return address
-	} else if strings.Contains(address, "?") {
+	separator, query := "?", url.Values{VersionParameter: {strconv.Itoa(Version)}}
+	if strings.Contains(address, "?") {
 		separator = "&"
 	}
-	return address + separator + IdentityParameter + "=" + url.QueryEscape(string(i))
+	if i != "" {
+		query.Set(IdentityParameter, string(i))
+	}
+	return address + separator + query.Encode()
 }
 
 // IdentitySet holds the identities that a node's cluster has had. A cluster gets another one when its

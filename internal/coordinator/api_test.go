@@ -74,7 +74,7 @@ func TestRelayCertificateCannotActAsAnotherRole(t *testing.T) {
 	defer relayClient.CloseIdleConnections()
 	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "origin-9", Role: cluster.RoleOrigin}}}
 	for _, path := range []string{"/raft", "/members", "/internal/v1/etcd/replace", membership.HeartbeatPath} {
-		err := httpapi.CallJSON(t.Context(), relayClient, http.MethodPost, f.internalURLs[0]+path, heartbeat, nil)
+		err := httpapi.CallJSON(t.Context(), relayClient, http.MethodPost, f.formatInternalURL(path), heartbeat, nil)
 		testenv.RequireCode(t, err, protocol.CodeForbidden)
 	}
 }

@@ -49,7 +49,6 @@ func TestScheduleKeepsItsViewersWhileTwoArchiveNodesStayDown(t *testing.T) {
 func TestChooseStartKey(t *testing.T) {
 	t.Parallel()
 	const schedule = cluster.MatchKey("final@1-A")
-	current := cluster.Load{KnowsBroadcastKeys: true}
 	for name, test := range map[string]struct {
 		role     cluster.Role
 		isLive   bool
@@ -57,19 +56,14 @@ func TestChooseStartKey(t *testing.T) {
 		doubt    error
 		expected string
 	}{
-		"current relay":              {cluster.RoleRelay, true, current, nil, "broadcast"},
-		"old relay":                  {cluster.RoleRelay, true, cluster.Load{}, nil, "schedule"},
-		"old origin":                 {cluster.RoleOrigin, true, cluster.Load{}, nil, "schedule"},
-		"old coordinator":            {cluster.RoleCoordinator, true, cluster.Load{}, nil, "schedule"},
-		"old archive node":           {cluster.RoleArchive, true, cluster.Load{}, nil, "broadcast"},
-		"old relay that is down":     {cluster.RoleRelay, false, cluster.Load{}, nil, "schedule"},
-		"current relay that is down": {cluster.RoleRelay, false, current, nil, "broadcast"},
-		"old relay, doubted state":   {cluster.RoleRelay, true, cluster.Load{}, errStarting, "unrelated"},
+		"relay":              {cluster.RoleRelay, true, cluster.Load{}, nil, "broadcast"},
+		"relay that is down": {cluster.RoleRelay, false, cluster.Load{}, nil, "broadcast"},
+		"doubted state":      {cluster.RoleRelay, true, cluster.Load{}, errStarting, "broadcast"},
 		"origin with waiting viewers": {
-			cluster.RoleOrigin, true, cluster.Load{KnowsBroadcastKeys: true, Matches: []cluster.MatchLoad{{Key: schedule}}}, nil, "broadcast",
+			cluster.RoleOrigin, true, cluster.Load{Matches: []cluster.MatchLoad{{Key: schedule}}}, nil, "broadcast",
 		},
 		"origin with a broadcast": {
-			cluster.RoleOrigin, true, cluster.Load{KnowsBroadcastKeys: true, Matches: []cluster.MatchLoad{{Key: schedule.NewBroadcastKey(time.Now())}}}, nil, "unrelated",
+			cluster.RoleOrigin, true, cluster.Load{Matches: []cluster.MatchLoad{{Key: schedule.NewBroadcastKey(time.Now())}}}, nil, "unrelated",
 		},
 	} {
 		status := cluster.NodeStatus{Node: cluster.Node{ID: "node", Role: test.role, Live: test.isLive}, Load: test.load}

@@ -113,8 +113,6 @@ type server struct {
 	grantSlots chan struct{}
 	keyUsage   keyUsage
 
-	lastOldNode atomic.Pointer[oldNode]
-
 	refreshMutex sync.Mutex // serializes refreshNodes
 
 	issuer    *joins.Issuer
@@ -217,7 +215,9 @@ func (s *server) run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		defer stopInternal()
-		if member == nil {
+		if err := s.agent.CheckCoordinatorVersions(ctx); err != nil {
+			return err
+		} else if member == nil {
 			return consensus.RunExternal(etcdContext, s.config.Etcd, s.store.UseClient)
 		}
 		return member.Run(etcdContext, s.store.UseClient)

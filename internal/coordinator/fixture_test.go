@@ -195,6 +195,11 @@ func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignme
 	return ended
 }
 
+// formatInternalURL returns the address at which a node calls path on the first coordinator.
+func (f *fixture) formatInternalURL(path string) string {
+	return cluster.Identity("").AddToURL(f.internalURLs[0] + path)
+}
+
 func (f *fixture) callAPI(coordinatorIndex int, method, path string, reply any) error {
 	return f.callWithToken(coordinatorIndex, f.adminToken, method, path, reply)
 }

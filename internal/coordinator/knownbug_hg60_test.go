@@ -24,7 +24,7 @@ func TestKnownBugHG60CoordinatorThatCrashedInItsRejoinCannotVote(t *testing.T) {
 	defer peerClient.CloseIdleConnections()
 	testenv.WaitUntil(t, testTimeout, func() error {
 		return httpapi.CallJSON(t.Context(), peerClient, http.MethodPost,
-			f.internalURLs[0]+"/internal/v1/etcd/replace", map[string]string{"url": f.internalURLs[1]}, nil)
+			f.formatInternalURL("/internal/v1/etcd/replace"), map[string]string{"url": f.internalURLs[1]}, nil)
 	})
 	f.stopNodes("coordinator-2")
 	f.waitForQuorum(0, false)

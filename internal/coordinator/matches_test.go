@@ -189,7 +189,7 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "match-0").Key(), lastFrame))
 	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "is live")
 	f.stopAndWaitUntilDead("archive-0")
-	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "6 matches have fewer than two copies")
+	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0", nil), "unavailable: the copies of 6 matches on")
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, "/v1/nodes/archive-0?accept_data_loss=true", nil))
 
 	for _, old := range before {
@@ -202,7 +202,7 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 	}
 	f.waitForCondition("the node has left the views", func() bool { return f.agents["relay-0"].View().Nodes["archive-0"].ID == "" })
 	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "archive-0"}}}
-	err := httpapi.CallJSON(t.Context(), f.httpClient, http.MethodPost, f.internalURLs[0]+membership.HeartbeatPath, heartbeat, nil)
+	err := httpapi.CallJSON(t.Context(), f.httpClient, http.MethodPost, f.formatInternalURL(membership.HeartbeatPath), heartbeat, nil)
 	testenv.RequireErrorContains(t, err, "was removed")
 
 	f.stopAndWaitUntilDead("archive-1")

@@ -39,9 +39,6 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 	default:
 		return protocol.Grant{}, protocol.Errorf(protocol.CodeOverloaded, "%d publish requests are already in progress", maxConcurrentGrants)
 	}
-	if err := s.checkReleasesForGrant(); err != nil {
-		return protocol.Grant{}, err
-	}
 	s.recordTokenUse(cluster.RoleOrigin, token)
 	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID, condition)
 	if err != nil {
@@ -95,15 +92,10 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, 
 // chooseStartKey returns the key of the first epoch of a new or scheduled match. An empty one stands for a key
 // that is unrelated to the schedule's, and ends the match for its waiting viewers.
 func (t *nodeTable) chooseStartKey(lookup catalog.Lookup) cluster.MatchKey {
-	switch key := lookup.Key(); {
-	case lookup.Revision == 0 || t.hasBroadcastOf(key):
+	if lookup.Revision == 0 || lookup.Incarnation == "" || t.hasBroadcastOf(lookup.Key()) {
 		return ""
-	case t.supportsBroadcastKeys() && lookup.Incarnation != "":
-		return key.NewBroadcastKey(time.Now())
-	case lookup.Doubt != nil:
-		return "" // the schedule's key may have a first epoch already
 	}
-	return lookup.Incarnation
+	return lookup.Key().NewBroadcastKey(time.Now())
 }
 
 // hasBroadcastOf reports whether a live origin holds a broadcast of schedule, whose start etcd must then have lost.

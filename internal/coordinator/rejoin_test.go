@@ -89,10 +89,10 @@ func TestCrashOfTheSecondMemberDuringItsJoinNeedsNoOperator(t *testing.T) {
 	peerClient := httpapi.NewClient(f.loadSecurity(cluster.RoleCoordinator).InternalClientTLS(cluster.RoleCoordinator))
 	defer peerClient.CloseIdleConnections()
 	testenv.RequireNoError(t, httpapi.CallJSON(t.Context(), peerClient, http.MethodPost,
-		f.internalURLs[0]+"/internal/v1/etcd/replace", map[string]string{"url": f.internalURLs[1]}, nil))
+		f.formatInternalURL("/internal/v1/etcd/replace"), map[string]string{"url": f.internalURLs[1]}, nil))
 	f.waitForCondition("coordinator 0 has no leader", func() bool {
 		var state map[string]any
-		err := httpapi.CallJSON(t.Context(), peerClient, http.MethodGet, f.internalURLs[0]+"/internal/v1/etcd/state", nil, &state)
+		err := httpapi.CallJSON(t.Context(), peerClient, http.MethodGet, f.formatInternalURL("/internal/v1/etcd/state"), nil, &state)
 		return err == nil && state["has_leader"] == false
 	})
 	f.startNodes("coordinator-1", "coordinator-2")

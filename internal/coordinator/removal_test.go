@@ -79,9 +79,13 @@ func TestRemovalCountsNoCopyOnARemovedNode(t *testing.T) {
 			var group sync.WaitGroup
 			for _, holder := range holders {
 				group.Go(func() {
-					if f.callUntilFinal(http.MethodDelete, "/v1/nodes/"+holder.ID) == nil {
-						successCount.Add(1)
-					}
+					f.waitForCondition("the copies are counted", func() bool {
+						err := f.callAPI(0, http.MethodDelete, "/v1/nodes/"+holder.ID, nil)
+						if err == nil {
+							successCount.Add(1)
+						}
+						return err == nil || !protocol.AsError(err).IsRetryable() || strings.Contains(err.Error(), "are unknown")
+					})
 				})
 				if !isConcurrent {
 					group.Wait()

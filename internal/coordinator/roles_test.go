@@ -115,7 +115,7 @@ func TestRelayCannotTakeTheIDOfAnotherRole(t *testing.T) {
 		heartbeat := membership.Heartbeat{Instance: 7}
 		heartbeat.Node = cluster.Node{ID: id, Role: cluster.RoleRelay, InternalURL: f.layout.FindNode("relay-0").InternalURL, Live: true}
 		heartbeat.Load.WallTime = time.Now()
-		err := httpapi.CallJSON(t.Context(), relayClient, http.MethodPost, f.internalURLs[0]+membership.HeartbeatPath, heartbeat, nil)
+		err := httpapi.CallJSON(t.Context(), relayClient, http.MethodPost, f.formatInternalURL(membership.HeartbeatPath), heartbeat, nil)
 		testenv.RequireCode(t, err, protocol.CodeForbidden)
 		requireEqual(t, "role of "+id, f.findNodeStatus(id).Role, f.layout.FindNode(id).Role)
 	}

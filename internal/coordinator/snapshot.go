@@ -135,8 +135,8 @@ func newForwardedHandler(publicHandler http.Handler) http.Handler {
 	return http.StripPrefix(snapshot.ForwardPrefix, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		query := request.URL.Query()
 		query.Del(cluster.IdentityParameter)
+		query.Del(cluster.VersionParameter)
 		request.URL.RawQuery = query.Encode()
-		w.Header().Set(snapshot.ForwardedHeader, "true")
 		publicHandler.ServeHTTP(w, request)
 	}))
 }

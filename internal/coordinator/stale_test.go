@@ -93,7 +93,7 @@ func TestScheduleKeepsItsKeyWhileARestartedCoordinatorWaitsForArchiveNodes(t *te
 		member := f.layout.FindNode(id)
 		heartbeat := membership.Heartbeat{Instance: 2, NodeStatus: cluster.NodeStatus{Ready: true, Load: cluster.Load{WallTime: time.Now()}}}
 		heartbeat.Node = cluster.Node{ID: id, Role: member.Role, InternalURL: member.InternalURL, Live: true}
-		address := f.internalURLs[0] + membership.HeartbeatPath
+		address := f.formatInternalURL(membership.HeartbeatPath)
 		testenv.RequireNoError(t, httpapi.CallJSON(t.Context(), f.httpClient, http.MethodPost, address, heartbeat, nil))
 	}
 	f.waitForCondition("the origin is live", func() bool { return f.findNodeStatus("origin-0").Live })

@@ -21,6 +21,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/protocol"
 )
@@ -51,16 +52,33 @@ func (rt *Runtime) ServePublicHTTP(ctx context.Context, handler http.Handler, tl
 	return serveHTTP(ctx, server, tlsConfig, listener)
 }
 
-// ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled.
+// ServeInternalHTTP serves handler on InternalListener, with mutual TLS, until ctx is cancelled. It refuses
+// the requests of other clusters and of other cluster versions.
 func (rt *Runtime) ServeInternalHTTP(ctx context.Context, handler http.Handler) error {
-	server := rt.newServer(rt.Security, httpapi.GuardHandler(handler, func(request *http.Request) error {
-		peer := cluster.Identity(request.URL.Query().Get(cluster.IdentityParameter))
-		if rt.Self.Role == cluster.RoleCoordinator {
-			return rt.Identities.CheckMember(peer)
+	server := rt.newServer(rt.Security, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if err := rt.checkPeer(w, request); err != nil {
+			httpapi.WriteError(w, err)
+			return
 		}
-		return rt.Identities.CheckPeer(peer)
+		handler.ServeHTTP(w, request)
 	}))
 	return serveHTTP(ctx, server, rt.Security.InternalServerTLS(), rt.InternalListener)
+}
+
+func (rt *Runtime) checkPeer(w http.ResponseWriter, request *http.Request) error {
+	isCoordinator := rt.Self.Role == cluster.RoleCoordinator
+	if isCoordinator && !strings.HasPrefix(request.URL.Path, "/internal/") {
+		return nil // etcd's own requests state neither a version nor a cluster
+	}
+	if err := membership.CheckPeerVersion(w, request); err != nil {
+		rt.Logger.Warn("refused a node of another cluster version", "address", request.RemoteAddr, "error", err)
+		return err
+	}
+	peer := cluster.Identity(request.URL.Query().Get(cluster.IdentityParameter))
+	if isCoordinator {
+		return rt.Identities.CheckMember(peer)
+	}
+	return rt.Identities.CheckPeer(peer)
 }
 
 func (rt *Runtime) newServer(security *auth.Security, handler http.Handler) *http.Server {

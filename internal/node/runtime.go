@@ -170,11 +170,14 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 		}
 	})
 	var drainRequested <-chan struct{}
-	var oldCoordinatorFound, replaced <-chan error
+	var replaced <-chan error
 	if rt.Membership != nil {
-		drainRequested, oldCoordinatorFound = rt.Membership.DrainRequested(), rt.Membership.OldCoordinatorFound()
-		replaced = rt.Membership.Replaced()
+		drainRequested, replaced = rt.Membership.DrainRequested(), rt.Membership.Replaced()
 		services.Go(func() { rt.Membership.Run(serviceContext) })
+		// The role has not opened its data yet, so the release that wrote them can still start.
+		if err := rt.Membership.CheckCoordinatorVersions(ctx); err != nil {
+			return err
+		}
 	}
 	rt.Logger.Info("node started", "role", rt.Self.Role, "version", version.String(),
 		"public_url", rt.Self.PublicURL, "internal_url", rt.Self.InternalURL, "admin_url", rt.Self.AdminURL,
@@ -189,8 +192,6 @@ func (rt *Runtime) Run(ctx context.Context, runRole func(ctx context.Context) er
 		return err
 	case <-ctx.Done():
 	case <-drainRequested:
-	case err := <-oldCoordinatorFound:
-		return errors.Join(err, rt.drainRole(stopRole, result))
 	case err := <-replaced:
 		rt.Logger.Error("this process serves nothing until it is restarted", "error", err)
 		if drainError := rt.drainRole(stopRole, result); drainError != nil {

@@ -51,7 +51,7 @@ func serveRegistry(t *testing.T, registry *membership.Registry) (url string, dec
 	var once sync.Once
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		var heartbeat membership.Heartbeat
-		if httpapi.ReadJSON(request, 1<<20, &heartbeat) != nil {
+		if membership.CheckPeerVersion(w, request) != nil || httpapi.ReadJSON(request, 1<<20, &heartbeat) != nil {
 			return // the sender has cancelled the request
 		}
 		reply, err := registry.HandleHeartbeat(time.Hour, &heartbeat)

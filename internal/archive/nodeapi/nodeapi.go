@@ -26,24 +26,24 @@ const (
 
 	// AppendPath upgrades to AppendProtocol: the origin sends records, and the node
 	// sends one Receipt per line.
-	AppendPath = "/v1/archive/append"
+	AppendPath = "/v2/archive/append"
 	// AppendProtocol is the value of the Upgrade header on AppendPath.
 	AppendProtocol = "tuvalo-archive.v1"
 	// ReplicasPath maps a list of ReplicaQuery to a list of Replica.
-	ReplicasPath = "/v1/archive/replicas"
+	ReplicasPath = "/v2/archive/replicas"
 	// SealPath maps a SealRequest to the Replica as it is once the seal is durable.
-	SealPath = "/v1/archive/seal"
+	SealPath = "/v2/archive/seal"
 	// MergePath maps a list of MergeRequest to each Replica as it is once the markers are durable.
-	MergePath = "/v1/archive/merge"
+	MergePath = "/v2/archive/merge"
 	// InventoryPath maps an InventoryQuery to an InventoryPage.
-	InventoryPath = "/v1/archive/inventory"
+	InventoryPath = "/v2/archive/inventory"
 	// KeyframePath maps a KeyframeQuery to the sequence of the last keyframe at or before it, or to 0.
-	KeyframePath = "/v1/archive/keyframe"
+	KeyframePath = "/v2/archive/keyframe"
 	// KeyframeListPath maps a KeyframeQuery to the first MaxKeyframeCount of record.Keyframe at or after its Timestamp.
-	KeyframeListPath = "/v1/archive/keyframes"
+	KeyframeListPath = "/v2/archive/keyframes"
 	// FramesPath maps a FramesQuery to consecutive records. The response ends before
 	// the first frame that the node cannot read.
-	FramesPath = "/v1/archive/frames"
+	FramesPath = "/v2/archive/frames"
 
 	// ReceiptInterval is the longest that a node stays silent on AppendPath.
 	ReceiptInterval = 100 * time.Millisecond

@@ -18,11 +18,11 @@ import (
 const (
 	// SamplesPath maps a FramesQuery to the record.SampleList of consecutive frames from its first on.
 	// The list may end before the query's last frame.
-	SamplesPath = "/v1/archive/samples"
+	SamplesPath = "/v2/archive/samples"
 	// MaxSampleCount is the most samples in one response.
 	MaxSampleCount = 32768
 	// BitratePath maps a cluster.MatchKey to the Bitrates of the frames that the node holds.
-	BitratePath = "/v1/archive/bitrate"
+	BitratePath = "/v2/archive/bitrate"
 	// URLTokenHeader carries the signed part of a replay URL in each request of a relay.
 	URLTokenHeader = "Tuvalo-Url-Token"
 

@@ -51,12 +51,11 @@ type Config struct {
 
 // coordinatorLink is the agent's state for one coordinator.
 type coordinatorLink struct {
-	url                  string
-	wake                 chan struct{} // requests a heartbeat ahead of the interval
-	reachable            atomic.Bool   // the last heartbeat was answered
-	wasDelayed           bool          // see Heartbeat.WasDelayed; owned by runLink
-	compatibleGeneration uint64        // the last Version.Generation that passed checkRelease; owned by runLink
-	missingKeys          []string      // of the last heartbeat's reply; guarded by Agent.keyMutex
+	url         string
+	wake        chan struct{} // requests a heartbeat ahead of the interval
+	reachable   atomic.Bool   // the last heartbeat was answered
+	wasDelayed  bool          // see Heartbeat.WasDelayed; owned by runLink
+	missingKeys []string      // of the last heartbeat's reply; guarded by Agent.keyMutex
 }
 
 // Agent is a node's client of the coordinators. It is safe for concurrent use.
@@ -78,11 +77,12 @@ type Agent struct {
 	drainRequested chan struct{}
 	drainOnce      sync.Once
 
-	// These record a HeartbeatReply of any kind, and one with RequiresURLToken.
-	hasReply, requiresURLToken atomic.Bool
+	hasReply atomic.Bool
+	// firstResults receives the result of the first heartbeat to each coordinator.
+	firstResults chan error
 
-	oldCoordinatorErrors, replacementErrors chan error
-	isReplaced                              atomic.Bool
+	replacementErrors chan error
+	isReplaced        atomic.Bool
 
 	mergerMutex sync.Mutex
 	merger      *merger
@@ -98,9 +98,11 @@ func New(config Config) *Agent {
 	agent := &Agent{
 		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
-		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)), oldCoordinatorErrors: make(chan error, 1),
+		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
+		firstResults:      make(chan error, len(config.Coordinators)),
 		replacementErrors: make(chan error, 1), identities: config.Identities, isStarting: config.IsStarting,
 	}
+	agent.heartbeatClient.Transport = versionCheckingTransport{agent.heartbeatClient.Transport.(*http.Transport)}
 	if agent.logger == nil {
 		agent.logger = slog.New(slog.DiscardHandler)
 	}
@@ -178,7 +180,11 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 		next := time.After(interval - rand.N(interval/10))
 		err := a.sendHeartbeat(ctx, index, a.sampleStatus())
 		link.reachable.Store(err == nil)
+		if count == 0 {
+			a.firstResults <- err
+		}
 		_, isRefusal := errors.AsType[*protocol.Error](err)
+		isRefusal = isRefusal || errors.Is(err, ErrVersionMismatch)
 		if err == nil && warned {
 			warned = false
 			a.logger.Info("coordinator accepts heartbeats again", "coordinator", link.url)
@@ -201,7 +207,7 @@ func (a *Agent) runLink(ctx context.Context, index int) {
 	leaveContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	status := cluster.NodeStatus{Node: a.self}
-	status.Live, status.Load.KnowsBroadcastKeys = false, true
+	status.Live = false
 	_ = a.sendHeartbeat(leaveContext, index, status) // on failure the node expires after LivenessTimeout
 }
 
@@ -216,7 +222,7 @@ func (a *Agent) sampleStatus() cluster.NodeStatus {
 	if source := a.loadSource.Load(); source != nil {
 		status.Load = (*source)()
 	}
-	status.Load.Version, status.Load.KnowsBroadcastKeys = version.String(), true
+	status.Load.Version = version.String()
 	status.Load.UptimeMillis = (clock.Now() - a.createdAt).Milliseconds()
 	if status.Load.WallTime.IsZero() {
 		status.Load.WallTime = time.Now().UTC()
@@ -247,12 +253,6 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 		a.detectReplacement(err)
 		return err
 	}
-	if err := a.checkRelease(ctx, link, heartbeat, &reply); err != nil {
-		return err
-	}
-	if reply.RequiresURLToken {
-		a.requiresURLToken.Store(true)
-	}
 	a.identities.JoinCluster(reply.Identities)
 	a.hasReply.Store(true)
 	if reply.DrainRequested {
@@ -267,7 +267,3 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 
 // Instance returns the random number by which heartbeats identify this process.
 func (a *Agent) Instance() uint64 { return a.instance }
-
-// IsURLTokenOptional is true during an upgrade from release 3c65ee8, whose relays send archive nodes no
-// URL token. Coordinators are upgraded last, so the first upgraded one ends that. No relay has a say in it.
-func (a *Agent) IsURLTokenOptional() bool { return a.hasReply.Load() && !a.requiresURLToken.Load() }

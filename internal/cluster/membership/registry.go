@@ -94,7 +94,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	entry := r.nodes[heartbeat.ID]
 	switch {
 	case heartbeat.ID == "" || heartbeat.Role == "" || heartbeat.InternalURL == "" || heartbeat.Instance == 0:
-		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest, "heartbeat needs id, role, internal_url and instance")
+		return HeartbeatReply{}, protocol.Errorf(protocol.CodeBadRequest, "heartbeat needs id, role, internal_url and process_id")
 	case entry == nil && len(r.nodes) >= MaxNodeCount:
 		return HeartbeatReply{}, protocol.Errorf(protocol.CodeOverloaded, "cluster has the maximum of %d nodes", MaxNodeCount)
 	case entry == nil:
@@ -135,7 +135,7 @@ func (r *Registry) HandleHeartbeat(now time.Duration, heartbeat *Heartbeat) (Hea
 	}
 	return HeartbeatReply{
 		Version: r.version, Nodes: r.listChanges(heartbeat.Known), Complete: r.complete,
-		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested, RequiresURLToken: true,
+		RelayFanout: r.relayFanout, DrainRequested: entry.drainRequested,
 	}, nil
 }
 

@@ -37,8 +37,9 @@ type Version struct {
 type Heartbeat struct {
 	// NodeStatus has Live false in the last heartbeat of a process.
 	cluster.NodeStatus
-	// Instance is random for each process.
-	Instance uint64 `json:"instance"`
+	// Instance is random for each process. A coordinator that checks no cluster.Version requires it under another
+	// name, and so registers no node of a later version.
+	Instance uint64 `json:"process_id"`
 	// Known is the Version of the last reply from this coordinator.
 	Known Version `json:"known"`
 	// WasDelayed is true if the previous heartbeat to this coordinator was answered late or timed out.
@@ -62,8 +63,6 @@ type HeartbeatReply struct {
 	DrainRequested bool `json:"drain_requested,omitempty"`
 	// MissingTokenKeys are the keys that the node needs to be ready, beyond Heartbeat.TokenKeys.
 	MissingTokenKeys []string `json:"missing_token_keys,omitempty"`
-	// RequiresURLToken is false only from a coordinator of release 3c65ee8.
-	RequiresURLToken bool `json:"requires_url_token,omitempty"`
 	// Identities are those of a cluster without credentials, the coordinator's own first.
 	Identities []cluster.Identity `json:"identities,omitempty"`
 }

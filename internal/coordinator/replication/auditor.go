@@ -76,6 +76,8 @@ type audit struct {
 	nodeStates string
 	startedAt  time.Duration
 	status     cluster.ReplicationStatus
+	// hasUnansweredCopies is true if a live node did not answer, so that status is unknown.
+	hasUnansweredCopies bool
 	// latestTime is the last reading of the cluster's time, which spares correctEnd one for each match.
 	latestTime time.Time
 }
@@ -90,10 +92,11 @@ func (a *Auditor) formatNodeStates() string {
 	return states.String()
 }
 
-// GetStatus returns nil unless an audit has run entirely since the last change to an archive node.
+// GetStatus returns nil unless an audit has run entirely since the last change to an archive node,
+// and every live node has answered it.
 func (a *Auditor) GetStatus() *cluster.ReplicationStatus {
 	latest := a.latest.Load()
-	if latest == nil || latest.nodeStates != a.formatNodeStates() || a.IsImporting() || !a.Store.HasQuorum() {
+	if latest == nil || latest.hasUnansweredCopies || latest.nodeStates != a.formatNodeStates() || a.IsImporting() || !a.Store.HasQuorum() {
 		return nil
 	}
 	status := latest.status
@@ -140,7 +143,7 @@ func (a *Auditor) visitMatches(
 			records[index] = matches[index].MatchRecord
 		}
 		page := make([]*matchCopies, len(matches))
-		for index, replicas := range a.Nodes.QueryReplicas(ctx, records, failedNodes) {
+		for index, replicas := range a.queryReplicas(ctx, records, failedNodes) {
 			page[index] = newMatchCopies(&records[index], replicas)
 		}
 		a.waitForLiveFrames(ctx, page, failedNodes)
@@ -175,7 +178,8 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	usages := newRetention(current.archives)
 	var writes errgroup.Group
 	writes.SetLimit(writeConcurrency)
-	err = a.visitMatches(ctx, map[string]bool{}, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
+	failedNodes := map[string]bool{}
+	err = a.visitMatches(ctx, failedNodes, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
 		matchCount++
 		next, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)
@@ -207,6 +211,7 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		a.latest.Store(nil)
 		return matchCount, errors.Join(err, writes.Wait())
 	}
+	current.hasUnansweredCopies = len(a.listSilentNodes(failedNodes)) > 0
 	a.latest.Store(current)
 	now, _, isReliable := a.GetClusterTime()
 	if !isReliable {

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ func (m *matchCopies) isLagging() bool {
 
 // waitForLiveFrames sets caughtUpNodes. A node that has stopped storing a live match then counts as incomplete.
 func (a *Auditor) waitForLiveFrames(ctx context.Context, matches []*matchCopies, failedNodes map[string]bool) {
-	matches, failedNodes = slices.Clone(matches), maps.Clone(failedNodes)
+	matches = slices.Clone(matches)
 	for delay := minCatchUpDelay; delay <= maxCatchUpDelay; delay *= 2 {
 		matches = slices.DeleteFunc(matches, func(m *matchCopies) bool { return !m.isLagging() })
 		if len(matches) == 0 || wait.Sleep(ctx, delay) != nil {
@@ -37,7 +36,7 @@ func (a *Auditor) waitForLiveFrames(ctx context.Context, matches []*matchCopies,
 		for index, m := range matches {
 			records[index] = *m.MatchRecord
 		}
-		for index, replicas := range a.Nodes.QueryReplicas(ctx, records, failedNodes) {
+		for index, replicas := range a.queryReplicas(ctx, records, failedNodes) {
 			for _, replica := range replicas {
 				if m := matches[index]; replica.Summary.HasFrames(&m.union) {
 					m.caughtUpNodes = append(m.caughtUpNodes, replica.Node)

@@ -30,7 +30,10 @@ func newAuditorOfEndedMatch(t *testing.T, frames record.RangeSet, onQuery func(*
 		}
 		replica := nodeapi.Replica{Node: request.URL.Query().Get(nodeapi.NodeParameter), Trust: record.TrustFull}
 		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: frames, Ended: true, EndSequence: 9}}
-		onQuery(&replica)
+		if onQuery(&replica); replica.Node == "" {
+			http.Error(w, "no answer", http.StatusServiceUnavailable)
+			return
+		}
 		httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{replica})
 	}))
 	t.Cleanup(nodes.Close)

@@ -23,7 +23,8 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[str
 	var needed []string
 	neededCount := 0
 	isHeld := func(match *store.Match) bool { return slices.Contains(match.ListHolders(), node) }
-	err := a.visitMatches(ctx, maps.Clone(removed), isHeld, func(_ store.Match, copies *matchCopies) {
+	failedNodes := maps.Clone(removed)
+	err := a.visitMatches(ctx, failedNodes, isHeld, func(_ store.Match, copies *matchCopies) {
 		if copies.needsNode(node) {
 			if neededCount++; neededCount <= maxNamedMatches {
 				needed = append(needed, copies.Match)
@@ -32,6 +33,11 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[str
 	})
 	if err != nil || neededCount == 0 {
 		return err
+	}
+	maps.DeleteFunc(failedNodes, func(failed string, _ bool) bool { return removed[failed] || failed == node })
+	if silent := a.listSilentNodes(failedNodes); len(silent) > 0 {
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"the copies of %d matches on %s are unknown, because those nodes did not answer", neededCount, strings.Join(silent, ", "))
 	}
 	return protocol.Errorf(protocol.CodeBadRequest,
 		"without node %q, %d matches have fewer than two copies that are known to be complete, among them %s; "+

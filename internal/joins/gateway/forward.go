@@ -3,7 +3,6 @@ package gateway
 import (
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -59,9 +58,7 @@ func newForwarder(runtime *node.Runtime) *forwarder {
 		runtime: runtime, coordinators: httpapi.NewRandomServerList(runtime.Coordinators),
 		coordinatorClients: newClientPair(runtime.Security.InternalClientTLS(cluster.RoleCoordinator),
 			func(transport *http.Transport) http.RoundTripper {
-				public := transport.Clone()
-				public.TLSClientConfig = runtime.Security.PublicClientTLS()
-				return forwardingTransport{transport, public, runtime}
+				return forwardingTransport{transport, runtime.Self.Cluster}
 			}),
 		peerClients: newClientPair(runtime.Security.PublicClientTLS(),
 			func(transport *http.Transport) http.RoundTripper { return transport }),
@@ -106,6 +103,7 @@ func (f *forwarder) forwardRequest(request *http.Request, peerURL string) (*http
 		query.Set(joins.RelaySiteParameter, site)
 	}
 	query.Del(cluster.IdentityParameter)
+	query.Del(cluster.VersionParameter)
 	target.RawQuery = query.Encode()
 	servers, clients := f.coordinators, f.coordinatorClients
 	if peerURL != "" {
@@ -147,45 +145,17 @@ func (f *forwarder) readBody(request *http.Request) ([]byte, error) {
 
 // forwardingTransport sends a request for a coordinator's internal URL to snapshot.ForwardPrefix.
 type forwardingTransport struct {
-	internal, public *http.Transport
-	runtime          *node.Runtime
+	*http.Transport
+	identity cluster.Identity
 }
 
-func (t forwardingTransport) CloseIdleConnections() {
-	t.internal.CloseIdleConnections()
-	t.public.CloseIdleConnections()
-}
-
-// RoundTrip uses the public URL of a coordinator that has no ForwardPrefix, as during a rolling upgrade.
 func (t forwardingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	internalURL, target := request.URL.Scheme+"://"+request.URL.Host, request.URL.RequestURI()
-	response, err := sendTo(t.internal, request, t.runtime.Self.Cluster.AddToURL(internalURL+snapshot.ForwardPrefix+target))
-	if err != nil || response.Header.Get(snapshot.ForwardedHeader) != "" {
-		return response, err
-	}
-	_, _ = io.Copy(io.Discard, response.Body) // keeps the connection
-	_ = response.Body.Close()
-	for _, coordinator := range t.runtime.Membership.View().Nodes {
-		if coordinator.Role == cluster.RoleCoordinator && coordinator.InternalURL == internalURL {
-			response, err := sendTo(t.public, request, coordinator.PublicURL+target)
-			if _, isRefused := errors.AsType[*tls.CertificateVerificationError](err); isRefused { // a node certificate may lack the host
-				return sendTo(t.internal, request, coordinator.PublicURL+target)
-			}
-			return response, err
-		}
-	}
-	return nil, protocol.Errorf(protocol.CodeUnavailable, "a coordinator does not accept forwarded requests")
-}
-
-func sendTo(transport *http.Transport, request *http.Request, address string) (response *http.Response, err error) {
-	request = request.Clone(request.Context())
-	request.Host = ""
-	request.URL, err = url.Parse(address)
-	if err == nil && request.GetBody != nil {
-		request.Body, err = request.GetBody()
-	}
+	internalURL := request.URL.Scheme + "://" + request.URL.Host
+	address, err := url.Parse(t.identity.AddToURL(internalURL + snapshot.ForwardPrefix + request.URL.RequestURI()))
 	if err != nil {
 		return nil, err
 	}
-	return transport.RoundTrip(request)
+	request = request.Clone(request.Context())
+	request.URL = address
+	return t.Transport.RoundTrip(request)
 }

@@ -16,7 +16,6 @@ import (
 func TestForwardedChangesHaveARevision(t *testing.T) {
 	f := newFixture(t)
 	f.coordinator.HandleFunc(snapshot.ForwardPrefix+"/", func(w http.ResponseWriter, request *http.Request) {
-		w.Header().Set(snapshot.ForwardedHeader, "true")
 		switch request.URL.Query().Get(protocol.RevisionParameter) {
 		case "":
 			t.Errorf("%s %s would take effect whenever it arrives", request.Method, request.URL)

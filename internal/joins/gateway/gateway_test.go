@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -42,7 +41,6 @@ type fixture struct {
 	credentials       string
 	coordinator       *http.ServeMux
 	tlsConfig         *tls.Config
-	publicTLSConfig   *tls.Config // replaces tlsConfig for later servers
 	internalURL       string
 	coordinatorServer *httptest.Server
 }
@@ -67,7 +65,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) startServer(handler http.Handler) *httptest.Server {
-	server, config := httptest.NewUnstartedServer(handler), cmp.Or(f.publicTLSConfig, f.tlsConfig)
+	server, config := httptest.NewUnstartedServer(handler), f.tlsConfig
 	// httptest would give its own certificate to a client that sends no server name.
 	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return config, nil }}
 	server.StartTLS()
@@ -95,7 +93,6 @@ func (f *fixture) setMembers(members ...cluster.Node) {
 func (f *fixture) acceptForwardedRequests(record func(*http.Request)) {
 	f.coordinator.HandleFunc(snapshot.ForwardPrefix+"/", func(w http.ResponseWriter, request *http.Request) {
 		record(request)
-		w.Header().Set(snapshot.ForwardedHeader, "true")
 		httpapi.WriteJSON(w, forwardedStatus, forwardedBody)
 	})
 }
@@ -168,35 +165,6 @@ func TestLargeBodyNeedsAnAdminToken(t *testing.T) {
 			t.Errorf("scope %s: status %d, expected %d", scope, status, expected)
 		}
 	}
-}
-
-func TestCoordinatorWithoutForwardPrefixIsAskedAtItsPublicURL(t *testing.T) {
-	checkPublicFallback(t, newFixture(t))
-}
-
-// The relay's certificate stands for one that is valid for the host, but is not a coordinator's node certificate.
-func TestPublicURLMayHaveAPublicCertificate(t *testing.T) {
-	f := newFixture(t)
-	f.publicTLSConfig = f.runtime.Security.PublicServerTLS()
-	checkPublicFallback(t, f)
-}
-
-func checkPublicFallback(t *testing.T, f *fixture) {
-	publicURL := f.startServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		var schedule protocol.Schedule
-		if httpapi.ReadJSON(request, maxBodySize, &schedule) == nil && schedule.Title == "Final" &&
-			httpapi.BearerToken(request) == "a.b.c" && request.URL.Path == "/v1/matches/final/schedule" {
-			httpapi.WriteJSON(w, forwardedStatus, forwardedBody)
-		}
-	})).URL
-	f.setMembers(cluster.Node{ID: "coordinator", Role: cluster.RoleCoordinator, InternalURL: f.internalURL, PublicURL: publicURL})
-	testenv.WaitUntil(t, time.Minute, func() error {
-		status := f.sendRequest(http.MethodPost, "/v1/matches/final/schedule", "a.b.c", `{"title": "Final"}`)
-		if status != forwardedStatus {
-			return fmt.Errorf("status %d, expected %d", status, forwardedStatus)
-		}
-		return nil
-	})
 }
 
 func TestTicketIsFullOnlyDuringAJoinBacklog(t *testing.T) {

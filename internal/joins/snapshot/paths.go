@@ -8,6 +8,4 @@ const (
 	LatestRevisionHeader = "Tuvalo-Latest-Revision"
 	// ForwardPrefix precedes the path of a client's request that a snapshot cannot answer.
 	ForwardPrefix = "/internal/v1/forwarded"
-	// ForwardedHeader is in every response below ForwardPrefix.
-	ForwardedHeader = "Tuvalo-Forwarded"
 )

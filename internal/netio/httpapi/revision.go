@@ -51,7 +51,6 @@ func isStale(err error) bool {
 
 // sendWithRevision learns the revision of the match or node, and gives it to all attempts. It takes another only once that
 // one is stale, so the coordinators refuse every attempt that arrives after a success or a final error.
-// A coordinator of release 3c65ee8 ignores the parameter, and executes the first request.
 func (l *ServerList) sendWithRevision(ctx context.Context, request Request) (*http.Response, error) {
 	request.setRevision(protocol.UnknownRevision)
 	response, err := l.sendAttempts(ctx, request)
