@@ -22,8 +22,27 @@ type ReplayOptions struct {
 	From time.Duration
 	// To is the highest timestamp to return, or 0 for no limit.
 	To time.Duration
+	// Audio adds the frames of the audio track, in the order in which they were published.
+	Audio bool
+	// AcceptsReordering says that the caller applies each frame's PresentationOffset. Without it,
+	// an epoch with B-frames ends the replay with protocol.CodeUnsupportedVersion.
+	AcceptsReordering bool
 	// OnGap, if set, is called by ReadFrame for each range of frames that was not saved or is lost.
 	OnGap func(protocol.ReplayGap)
+}
+
+func (o *ReplayOptions) encodeQuery(from time.Duration) string {
+	query := url.Values{"from": {from.String()}}
+	if o.To != 0 {
+		query.Set("to", o.To.String())
+	}
+	if o.Audio {
+		query.Set(protocol.TracksParameter, string(protocol.TrackVideo+","+protocol.TrackAudio))
+	}
+	if o.AcceptsReordering {
+		query.Set(protocol.ReorderingParameter, "true")
+	}
+	return query.Encode()
 }
 
 // ReplayReader reads saved frames in order. It is not safe for concurrent use.
@@ -42,10 +61,10 @@ type ReplayReader struct {
 	openBody func(from time.Duration) (io.ReadCloser, error)
 	// failureCount bodies have failed since the last new frame. Beyond relayCount, the replay fails.
 	failureCount, relayCount int
-	// cursor is the last frame returned, and gapEnd the last one reported absent.
+	// cursor has the last frames returned, and gapEnd the last one reported absent.
 	cursor protocol.Cursor
 	gapEnd protocol.FrameID
-	// resumeFrom is the cursor's timestamp, or ReplayOptions.From before the first frame.
+	// resumeFrom is the timestamp of the last video frame, or ReplayOptions.From before the first frame.
 	resumeFrom time.Duration
 	// lossError describes the first lost gap. A later body starts after it, and does not report it again.
 	lossError error
@@ -63,11 +82,7 @@ func (c *Client) Replay(ctx context.Context, match string, options ReplayOptions
 		if response != nil {
 			recording.avoidRelay(response)
 		}
-		query := url.Values{"from": {from.String()}}
-		if options.To != 0 {
-			query.Set("to", options.To.String())
-		}
-		if response, err = recording.Get(ctx, "replay?"+query.Encode()); err != nil { //nolint:bodyclose // the reader closes it
+		if response, err = recording.Get(ctx, "replay?"+options.encodeQuery(from)); err != nil { //nolint:bodyclose // the reader closes it
 			return nil, err
 		}
 		return response.Body, nil
@@ -144,18 +159,18 @@ func (r *ReplayReader) ReadFrame() (protocol.Frame, error) {
 		if r.result = err; isComplete {
 			r.frameCount++
 		}
-		if !isComplete || frame.Compare(r.cursor.FrameID) <= 0 {
+		if !isComplete || frame.Compare(r.cursor.GetNewest()) <= 0 {
 			continue
 		}
 		// A later body repeats the cursor's keyframe. Without it, frames may be absent after the cursor.
-		if r.cursor.Epoch != 0 && (r.frameCount == 1 || r.failureCount > 0 && frame.Timestamp <= r.resumeFrom) {
+		if r.cursor.Epoch != 0 && (r.frameCount == 1 || r.failureCount > 0 && !r.cursor.Precedes(&frame.FrameHeader)) {
 			r.result = r.resumeBody(protocol.Errorf(protocol.CodeUnavailable,
 				"frame %v at %v does not continue the replay after frame %v at %v",
 				frame.FrameID, frame.Timestamp, r.cursor.FrameID, r.resumeFrom))
 			continue
 		}
 		r.cursor.Advance(&frame.FrameHeader)
-		r.resumeFrom, r.failureCount = frame.Timestamp, 0
+		r.resumeFrom, r.failureCount = r.cursor.Timestamp.Duration(), 0
 		return frame, nil
 	}
 	return protocol.Frame{}, r.result

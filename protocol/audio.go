@@ -22,6 +22,8 @@ const (
 	MaxAudioBitrateKbps = 1536
 	// MaxAudioFrameRate is the highest sustained rate of audio packets, per second.
 	MaxAudioFrameRate = 110
+	// MaxTrackSkew is the most by which a frame's Timestamp is below that of an earlier frame of its epoch.
+	MaxTrackSkew = 2 * time.Second
 	// MaxPresentationOffset bounds the magnitude of FrameHeader.PresentationOffset.
 	MaxPresentationOffset = (1<<31 - 1) * time.Microsecond
 	// MaxReorderDepth is the highest StreamConfig.ReorderDepth.

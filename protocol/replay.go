@@ -26,6 +26,14 @@ const (
 	lengthPrefixSize  = 4
 )
 
+// Query parameters with which a client of a replay declares the fields of Subscribe that have these names.
+const (
+	// TracksParameter is a list of Track names, separated by commas.
+	TracksParameter = "tracks"
+	// ReorderingParameter is "true" or "false".
+	ReorderingParameter = "accepts_reordering"
+)
+
 // ReplayInfo describes the whole stored match, whatever range was requested.
 type ReplayInfo struct {
 	Match string     `json:"match"`

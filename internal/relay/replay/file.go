@@ -20,6 +20,8 @@ type fileWriter struct {
 	writer *media.Writer
 }
 
+func (*fileWriter) acceptsAudio() bool { return false }
+
 func (f *fileWriter) writeConfig(config protocol.StreamConfig) (err error) {
 	if f.writer == nil {
 		f.writer, err = media.NewWriter(f.output, config)

@@ -2,10 +2,13 @@ package replay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -38,6 +41,8 @@ func parseInterval(query url.Values) (interval, error) {
 
 // sink consumes a replay.
 type sink interface {
+	// acceptsAudio reports whether writeFrame takes audio frames.
+	acceptsAudio() bool
 	writeConfig(config protocol.StreamConfig) error
 	writeFrame(frame *protocol.Frame) error
 	writeGap(gap protocol.ReplayGap) error
@@ -48,7 +53,24 @@ type messageWriter struct {
 	output     *bufio.Writer
 	buffer     []byte
 	frameCount int
+	// The client declares these.
+	hasAudio, acceptsReordering bool
 }
+
+func newMessageWriter(w http.ResponseWriter, query url.Values) (*messageWriter, error) {
+	reordering := cmp.Or(query.Get(protocol.ReorderingParameter), "false")
+	if reordering != "true" && reordering != "false" {
+		return nil, protocol.Errorf(protocol.CodeBadRequest,
+			"%s %.40q must be true or false", protocol.ReorderingParameter, reordering)
+	}
+	tracks := strings.Split(query.Get(protocol.TracksParameter), ",")
+	return &messageWriter{
+		output:   bufio.NewWriterSize(w, outputBufferSize),
+		hasAudio: slices.Contains(tracks, string(protocol.TrackAudio)), acceptsReordering: reordering == "true",
+	}, nil
+}
+
+func (m *messageWriter) acceptsAudio() bool { return m.hasAudio }
 
 func (m *messageWriter) writeMessage(message protocol.Message) error {
 	m.buffer = protocol.AppendPrefixed(m.buffer[:0], message)
@@ -57,6 +79,14 @@ func (m *messageWriter) writeMessage(message protocol.Message) error {
 }
 
 func (m *messageWriter) writeConfig(config protocol.StreamConfig) error {
+	if config.ReorderDepth > 0 && !m.acceptsReordering {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion,
+			"epoch %d has B-frames, so a client must apply presentation offsets and declare %s=true",
+			config.Epoch, protocol.ReorderingParameter)
+	}
+	if !m.hasAudio {
+		config.Audio = protocol.AudioConfig{}
+	}
 	return m.writeMessage(&config)
 }
 
@@ -72,15 +102,18 @@ func (m *messageWriter) writeFrame(frame *protocol.Frame) error {
 	return nil
 }
 
-func (s *Service) writeMessages(ctx context.Context, w http.ResponseWriter, planned *plan) error {
+func (e *exchange) writeMessages(ctx context.Context, w http.ResponseWriter, planned *plan) error {
+	writer, err := newMessageWriter(w, e.request.URL.Query())
+	if err != nil {
+		return err
+	}
 	w.Header().Set("Content-Type", protocol.ReplayContentType)
-	writer := messageWriter{output: bufio.NewWriterSize(w, outputBufferSize)}
 	// The ignored errors mean that the client has disconnected.
 	_ = writer.writeMessage(&planned.info)
 	_ = writer.output.Flush()
 	_ = http.NewResponseController(w).Flush()
-	if err := planned.streamEpochs(ctx, &writer); err != nil {
-		_ = writer.writeMessage(s.redactError(ctx, err))
+	if err := planned.streamEpochs(ctx, writer); err != nil {
+		_ = writer.writeMessage(e.service.redactError(ctx, err))
 	} else {
 		_ = writer.writeMessage(&protocol.ReplayEnd{FrameCount: writer.frameCount})
 	}

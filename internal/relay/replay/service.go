@@ -142,7 +142,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	case "index.json":
 		return e.serveIndex()
 	case "replay":
-		return s.runDownload(func() error { return e.serveStream(s.writeMessages) })
+		return s.runDownload(func() error { return e.serveStream(e.writeMessages) })
 	case "recording":
 		return s.runDownload(func() error { return e.serveStream(e.writeFile) })
 	case "recording.mp4":

@@ -62,6 +62,8 @@ type epochStream struct {
 	// nextSequence follows the last frame or gap that was written.
 	nextSequence uint32
 	cursor       protocol.Cursor
+	// A track is complete once it has passed the requested range.
+	isVideoComplete, isAudioComplete bool
 }
 
 func (s *epochStream) streamFrames(ctx context.Context) error {
@@ -82,6 +84,9 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 			return err
 		}
 		remaining = s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: unreadable.Sequence}})
+	}
+	if s.isVideoComplete || s.isAudioComplete { // the other track ends within the range
+		return errRangeComplete
 	}
 	return s.writeFinalGap()
 }
@@ -146,13 +151,17 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 	}
 	frame.Timestamp += s.epoch.shift
 	isBeyondRange := frame.Timestamp > s.plan.requested.to
-	// After frames that were never saved, origins acknowledge none before a keyframe.
-	isAfterGap := frame.Sequence > s.nextSequence && frame.Kind != protocol.Keyframe && !s.isLostThrough(frame.Sequence-1)
-	if !isBeyondRange && (isAfterGap || !s.cursor.CanDecode(&frame.FrameHeader)) {
+	if !isBeyondRange && !s.canContinueWith(&frame.FrameHeader) {
 		return nil // part of a gap
 	}
-	if err := s.writeGapThrough(frame.Sequence - 1); err != nil || isBeyondRange {
-		return cmp.Or(err, errRangeComplete)
+	if err := s.writeGapThrough(frame.Sequence - 1); err != nil {
+		return err
+	}
+	s.nextSequence = frame.Sequence + 1
+	if isBeyondRange {
+		return s.endTrack(&frame.FrameHeader)
+	} else if frame.Kind == protocol.Audio && !s.output.acceptsAudio() {
+		return nil
 	}
 	if s.cursor.Epoch == 0 {
 		if err := s.output.writeConfig(s.epoch.Descriptor.Config); err != nil {
@@ -160,6 +169,27 @@ func (s *epochStream) writeFrame(stored *record.Record) error {
 		}
 	}
 	s.cursor.Advance(&frame.FrameHeader)
-	s.nextSequence = frame.Sequence + 1
 	return s.output.writeFrame(frame)
+}
+
+// canContinueWith reports whether frame is decodable and may have been acknowledged.
+func (s *epochStream) canContinueWith(frame *protocol.FrameHeader) bool {
+	isAfterGap := frame.Sequence > s.nextSequence
+	if frame.Kind == protocol.Audio { // a gap covers all tracks, so it lasts until the video continues
+		return !isAfterGap && s.cursor.Epoch != 0
+	}
+	// After frames that were never saved, origins acknowledge none before a keyframe.
+	return s.cursor.CanDecode(frame) && (!isAfterGap || frame.Kind == protocol.Keyframe || s.isLostThrough(frame.Sequence-1))
+}
+
+// endTrack takes a frame beyond the requested range. It returns errRangeComplete unless
+// a later frame of the other track can be within the range.
+func (s *epochStream) endTrack(frame *protocol.FrameHeader) error {
+	s.isVideoComplete = s.isVideoComplete || frame.Kind.IsVideo()
+	s.isAudioComplete = s.isAudioComplete || frame.Kind == protocol.Audio ||
+		!s.output.acceptsAudio() || !s.epoch.Descriptor.Config.HasAudio() || s.cursor.Epoch == 0
+	if s.isVideoComplete && s.isAudioComplete || frame.Timestamp-protocol.MaxTrackSkew >= s.plan.requested.to {
+		return errRangeComplete
+	}
+	return nil
 }
