@@ -74,6 +74,10 @@ const DeletedRecordLimit = 10_000
 // MatchRecord is the coordinators' durable record of a match.
 type MatchRecord struct {
 	Assignment
+	// RecordVersion increases with each write by a coordinator. It is 0 in the records of releases without ledgers.
+	RecordVersion uint64 `json:"record_version,omitempty"`
+	// Decision covers the ledgers through Ledgers.DecidedThrough.
+	Decision  Decision            `json:"decision,omitzero"`
 	State     protocol.MatchState `json:"state"`
 	StartedAt time.Time           `json:"started_at"`
 	EndedAt   time.Time           `json:"ended_at,omitzero"`
@@ -172,6 +176,11 @@ type MatchLoad struct {
 	Unsaved bool `json:"unsaved,omitempty"`
 	// Archives are the nodes to which the publishing origin sends the frames.
 	Archives []string `json:"archives,omitempty"`
+	// AbandonedThrough is the last frame above the floor that the publishing origin knows will never be saved,
+	// once every earlier one is saved or abandoned too. Only heartbeats have it.
+	AbandonedThrough protocol.FrameID `json:"abandoned_through,omitzero"`
+	// Ledger is the last one that the publishing origin knows.
+	Ledger LedgerID `json:"ledger,omitzero"`
 	// Viewing covers a relay's own viewers in the last ten seconds. Only heartbeats have it.
 	Viewing *Viewing `json:"viewing,omitempty"`
 }
@@ -185,6 +194,9 @@ type ArchiveHealth struct {
 	Error         string    `json:"error,omitempty"`
 	Retention     Retention `json:"retention,omitzero"`
 	LogEnd        LogEnd    `json:"log_end,omitzero"`
+	// Process and Disk are those of a Member. They are empty until the node knows whether its disk has lost records.
+	Process string `json:"process,omitempty"`
+	Disk    string `json:"disk,omitempty"`
 }
 
 // NodeStatus is a node with its last report.

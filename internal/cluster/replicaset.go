@@ -10,6 +10,8 @@ import (
 type ReplicaSet struct {
 	// Archives are the nodes that vote.
 	Archives []string `json:"archives,omitempty"`
+	// Ledgers merges by itself, so a change of it alone does not increase Version.
+	Ledgers LedgerSet `json:"ledgers,omitzero"`
 	// AddedArchives are the members of Archives that replaced another node. They neither
 	// vote nor prove absence until they have reconciled the match in their entry of AddedVersions, or later.
 	AddedArchives []string          `json:"added_archives,omitempty"`
@@ -50,7 +52,15 @@ func (r ReplicaSet) HasDisk(disk string) bool {
 }
 
 // ListHolders returns every node that may hold a saved frame of the match.
-func (r ReplicaSet) ListHolders() []string { return slices.Concat(r.Archives, r.RetiringArchives) }
+func (r ReplicaSet) ListHolders() []string {
+	holders := slices.Concat(r.Archives, r.RetiringArchives)
+	for _, node := range r.Ledgers.ListNodes() {
+		if !slices.Contains(holders, node) {
+			holders = append(holders, node)
+		}
+	}
+	return holders
+}
 
 // ListStoringNodes returns every node that may store a record of the match.
 func (r ReplicaSet) ListStoringNodes() []string { return append(r.ListHolders(), r.RetiredArchives...) }

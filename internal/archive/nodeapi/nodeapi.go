@@ -13,7 +13,7 @@ const (
 	// ReplicaCount is the number of nodes that vote on a match.
 	ReplicaCount = 3
 	// Quorum is the number of them that must hold a saved record.
-	Quorum = 2
+	Quorum = cluster.QuorumSize
 
 	// MaxBatchSize is the most matches in one request or page. It keeps a response well within ResponseTimeout.
 	MaxBatchSize = 1000
@@ -35,6 +35,9 @@ const (
 	SealPath = "/v2/archive/seal"
 	// MergePath maps a list of MergeRequest to each Replica as it is once the markers are durable.
 	MergePath = "/v2/archive/merge"
+	// RecordsPath maps a list of cluster.MatchRecord to each Replica as it is once the node has merged the record.
+	// That fences every ledger but the last.
+	RecordsPath = "/v1/archive/records"
 	// InventoryPath maps an InventoryQuery to an InventoryPage.
 	InventoryPath = "/v2/archive/inventory"
 	// KeyframePath maps a KeyframeQuery to the sequence of the last keyframe at or before it, or to 0.
@@ -54,6 +57,13 @@ type Receipt struct {
 	// Node and Incarnation identify the voter and its disk in the first receipt.
 	Node        string `json:"node,omitempty"`
 	Incarnation string `json:"incarnation,omitempty"`
+	// Process and Disk are in the first receipt. A node accepts no connection before it knows them,
+	// and closes its connections when they change.
+	Process string `json:"process,omitempty"`
+	Disk    string `json:"disk,omitempty"`
+	// Ledgers holds the node's set for each match for which it differs from the one in the connection's last start.
+	// It precedes the verdicts that it affects.
+	Ledgers map[cluster.MatchKey]cluster.LedgerSet `json:"ledgers,omitempty"`
 	// Verdicts has one entry for each further record, in the order of arrival.
 	Verdicts []Verdict `json:"verdicts,omitempty"`
 	// States maps the index of a verdict to the state that its record asked for. It lacks one that
@@ -91,6 +101,11 @@ const (
 	VerdictFinalGap
 	// VerdictTooManyGaps says that the frame would exceed record.MaxRangeCount.
 	VerdictTooManyGaps
+	// VerdictNotVoter answers a start that the node has stored although it does not vote in the start's last ledger,
+	// and each frame or End on which it casts no vote. The origin then repeats the start, with any later ledger.
+	VerdictNotVoter
+	// VerdictDecided says that the node's decision already has this frame or End, which is therefore saved.
+	VerdictDecided
 )
 
 // ReplicaQuery asks what a node holds of a match.
@@ -120,6 +135,16 @@ type Replica struct {
 	Summary record.Summary `json:"summary"`
 	// Disk identifies the node's disk, as in a record.DiskClaim. Release 3c65ee8 omits it.
 	Disk string `json:"disk,omitempty"`
+	// Process is that of a cluster.Member.
+	Process string `json:"process,omitempty"`
+	// IsStarting is true, and Process and Disk are empty, until the node knows whether its disk has lost records.
+	IsStarting bool `json:"starting,omitempty"`
+	// HasLegacyVotes says that the disk holds every vote that the node cast on the match in segment formats 1 and 2.
+	HasLegacyVotes bool `json:"has_legacy_votes,omitempty"`
+	// Resumed is that of the latest ledger in which this process has voted on a fresh frame, if the match had earlier ones.
+	Resumed Resumption `json:"resumed,omitzero"`
+	// IsRemoved marks the empty answer that a coordinator supplies for a node that an operator has removed.
+	IsRemoved bool `json:"-"`
 	// LastFrames says when the node stored the last frame of each epoch.
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
 	// IsTrustPending is true until a node that has started knows which records its disk may have lost.

@@ -17,18 +17,19 @@ func NewLoss(match cluster.MatchKey, epoch uint32, sequences Range) Record {
 
 // NewTailLoss returns a record of TypeLoss that sets TailLossVersion and names the sequences from 1 to last.
 func NewTailLoss(match cluster.MatchKey, epoch, version, last uint32) Record {
-	marker := NewLoss(match, epoch, Range{1, last})
+	marker := NewLoss(match, epoch, Range{First: 1, Last: last})
 	marker.Timestamp = protocol.Microseconds(version).Duration()
 	return marker
 }
 
 func (r *Record) getTailLossVersion() uint32 { return uint32(r.Timestamp.Microseconds()) }
 
-func (e EpochSummary) hasTailLoss() bool { return e.TailLossVersion%2 == 1 }
+// HasTailLoss reports whether a record of TypeLoss covers the frames after the last.
+func (e EpochSummary) HasTailLoss() bool { return e.TailLossVersion%2 == 1 }
 
 // HasUnboundedLoss reports whether any number of frames after the last may have been acknowledged.
 func (e EpochSummary) HasUnboundedLoss() bool {
-	return e.hasTailLoss() && !e.Ended && e.SequenceLimit == 0
+	return e.HasTailLoss() && !e.Ended && e.SequenceLimit == 0
 }
 
 // RemoveUnacknowledged returns sequences without those that the epoch's seal proves unacknowledged.
@@ -39,12 +40,12 @@ func (e EpochSummary) RemoveUnacknowledged(sequences RangeSet) RangeSet {
 	if e.SequenceLimit == 0 || sequences.GetLast() < e.SequenceLimit {
 		return sequences
 	}
-	return sequences.Subtract(RangeSet{{e.SequenceLimit, math.MaxUint32}})
+	return sequences.Subtract(cluster.NewRangeSet(e.SequenceLimit, math.MaxUint32))
 }
 
 // ListLost returns the absent frames that may have been acknowledged.
 func (e EpochSummary) ListLost() RangeSet {
-	if e.hasTailLoss() {
+	if e.HasTailLoss() {
 		return e.ListUnproven()
 	}
 	return e.RemoveUnacknowledged(e.Undeniable.Subtract(e.Frames))
@@ -56,7 +57,7 @@ func (s *Summary) MarkUnprovenAsLost(number uint32) {
 	for _, sequences := range epoch.ListUnproven() {
 		s.Add(new(NewLoss("", number, sequences)))
 	}
-	if _, isKnown := epoch.findLastSequence(); !isKnown {
+	if _, isKnown := epoch.FindLastSequence(); !isKnown {
 		s.Add(new(NewTailLoss("", number, epoch.TailLossVersion|1, 0)))
 	}
 }
@@ -79,8 +80,8 @@ func (s *Summary) GetLastEpoch() uint32 {
 	return max(s.SealedEpoch, s.Epochs[len(s.Epochs)-1].Epoch)
 }
 
-// findLastSequence returns the last sequence that may have been acknowledged, or if not isKnown the last stored one.
-func (e EpochSummary) findLastSequence() (last uint32, isKnown bool) {
+// FindLastSequence returns the last sequence that may have been acknowledged, or if not isKnown the last stored one.
+func (e EpochSummary) FindLastSequence() (last uint32, isKnown bool) {
 	switch {
 	case e.SequenceLimit != 0:
 		return e.SequenceLimit - 1, true
@@ -89,19 +90,19 @@ func (e EpochSummary) findLastSequence() (last uint32, isKnown bool) {
 	}
 	// A seal of an earlier release has only a TimestampLimit, and ignores a lost tail.
 	last = e.Frames.GetLast()
-	return last, last > 0 && e.TimestampLimit != 0 && e.LastTimestamp+1 >= e.TimestampLimit && !e.hasTailLoss()
+	return last, last > 0 && e.TimestampLimit != 0 && e.LastTimestamp+1 >= e.TimestampLimit && !e.HasTailLoss()
 }
 
 // ListUnproven returns the absent frames of which the epoch's own records do not prove that
 // they were never acknowledged. If its length is unknown, one frame stands for all after the last.
 func (e EpochSummary) ListUnproven() RangeSet {
-	last, isKnown := e.findLastSequence()
+	last, isKnown := e.FindLastSequence()
 	if !isKnown && last < math.MaxUint32 {
 		last++
 	}
 	unproven := slices.Clone(e.Undeniable)
 	if last > 0 {
-		unproven = unproven.Add(Range{1, last})
+		unproven = unproven.Add(Range{First: 1, Last: last})
 	}
 	return e.RemoveUnacknowledged(unproven.Subtract(e.Frames))
 }

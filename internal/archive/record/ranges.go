@@ -2,84 +2,19 @@ package record
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"sort"
 
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
 )
 
-// Range is the sequences from First to Last inclusive.
-type Range struct {
-	First uint32 `json:"first"`
-	Last  uint32 `json:"last"`
-}
-
-// RangeSet is a set of sequences as sorted ranges that neither overlap nor adjoin.
-type RangeSet []Range
-
-// findIndex returns the index of the first range that ends at or after sequence.
-func (s RangeSet) findIndex(sequence uint32) int {
-	return sort.Search(len(s), func(index int) bool { return s[index].Last >= sequence })
-}
-
-// Contains reports whether sequence is in the set.
-func (s RangeSet) Contains(sequence uint32) bool {
-	index := s.findIndex(sequence)
-	return index < len(s) && s[index].First <= sequence
-}
-
-// GetLast returns the highest sequence, or 0 for an empty set.
-func (s RangeSet) GetLast() uint32 {
-	if len(s) == 0 {
-		return 0
-	}
-	return s[len(s)-1].Last
-}
-
-// All yields the sequences in order.
-func (s RangeSet) All() iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for _, sequences := range s {
-			for sequence := uint64(sequences.First); sequence <= uint64(sequences.Last); sequence++ {
-				if !yield(uint32(sequence)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// Add returns the union of s and added. It reuses the memory of s.
-func (s RangeSet) Add(added Range) RangeSet {
-	start := s.findIndex(max(added.First, 1) - 1)
-	end := start
-	for ; end < len(s) && uint64(s[end].First) <= uint64(added.Last)+1; end++ {
-		added = Range{min(added.First, s[end].First), max(added.Last, s[end].Last)}
-	}
-	return slices.Replace(s, start, end, added)
-}
-
-// Subtract returns a new set of the sequences that are in s and not in other.
-func (s RangeSet) Subtract(other RangeSet) RangeSet {
-	var difference RangeSet
-	for _, remainder := range s {
-		isCovered := false
-		for _, removed := range other[other.findIndex(remainder.First):] {
-			if removed.First > remainder.Last {
-				break
-			}
-			if removed.First > remainder.First {
-				difference = append(difference, Range{remainder.First, removed.First - 1})
-			}
-			remainder.First, isCovered = removed.Last+1, removed.Last >= remainder.Last
-		}
-		if !isCovered {
-			difference = append(difference, remainder)
-		}
-	}
-	return difference
-}
+type (
+	// Range is the sequences from First to Last inclusive.
+	Range = cluster.Range
+	// RangeSet is a set of sequences.
+	RangeSet = cluster.RangeSet
+)
 
 // Keyframe locates a keyframe within its epoch.
 type Keyframe struct {

@@ -142,7 +142,7 @@ func TestSummaryIsIndependentOfOrderAndPartition(t *testing.T) {
 }
 
 func TestEmptyEpochWithASealIsNoSignOfAnAbsentSegment(t *testing.T) {
-	held := Summary{Epochs: []EpochSummary{{Epoch: 1}, {Epoch: 2, Frames: RangeSet{{1, 9}}, LastTimestamp: 9}}}
+	held := Summary{Epochs: []EpochSummary{{Epoch: 1}, {Epoch: 2, Frames: RangeSet{{First: 1, Last: 9}}, LastTimestamp: 9}}}
 	held.Manifest.LastFrame = held.GetLastFrame()
 	for limit, expected := range map[protocol.Microseconds]bool{0: true, 1: false, 5: true} {
 		held.Epochs[0].TimestampLimit = limit

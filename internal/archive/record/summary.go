@@ -15,6 +15,10 @@ type Summary struct {
 	// SealedEpoch is the highest epoch that gets no more votes, unless it has FencedFrames.
 	SealedEpoch uint32   `json:"sealed_epoch,omitempty"`
 	Manifest    Manifest `json:"manifest,omitzero"`
+	// Record is the result of cluster.MergeRecords for all records of TypeMatch, or nil. It is immutable.
+	Record *cluster.MatchRecord `json:"record,omitempty"`
+	// Ledgers merges those of Record with those that origins have passed on.
+	Ledgers cluster.LedgerSet `json:"ledgers,omitzero"`
 	// FrameBytes is the size of the frames on one node. Its store sets it; Add and Merge do not.
 	FrameBytes int64 `json:"frame_bytes,omitempty"`
 	// Epochs is in increasing order.
@@ -109,7 +113,7 @@ func (s *Summary) Contains(candidate *Record) bool {
 
 // isRangeIn reports whether set has every sequence from r.Reference to r.Sequence.
 func (r *Record) isRangeIn(set RangeSet) bool {
-	index := set.findIndex(r.Sequence)
+	index := set.FindIndex(r.Sequence)
 	return r.Reference > r.Sequence || index < len(set) && set[index].First <= r.Reference
 }
 
@@ -149,7 +153,7 @@ func (s *Summary) Add(added *Record) {
 	timestamp := protocol.ToMicroseconds(added.Timestamp)
 	switch added.Type {
 	case TypeFrame:
-		s.ensureEpoch(added.Epoch).addFrames(Range{added.Sequence, added.Sequence}, timestamp)
+		s.ensureEpoch(added.Epoch).addFrames(Range{First: added.Sequence, Last: added.Sequence}, timestamp)
 	case TypeEpoch:
 		s.ensureEpoch(added.Epoch).Descriptor, _ = added.ParseDescriptor() // an invalid one counts as missing
 		s.SealedEpoch = max(s.SealedEpoch, max(added.Epoch, 1)-1)
@@ -161,10 +165,10 @@ func (s *Summary) Add(added *Record) {
 		switch {
 		case added.isFrameFence():
 			epoch := s.ensureEpoch(added.Epoch)
-			epoch.FencedFrames = epoch.FencedFrames.Add(Range{added.Reference, added.Sequence})
+			epoch.FencedFrames = epoch.FencedFrames.Add(Range{First: added.Reference, Last: added.Sequence})
 		case added.Reference != 0:
 			epoch := s.ensureEpoch(added.Epoch)
-			epoch.Gaps = epoch.Gaps.Add(Range{added.Reference, added.Sequence})
+			epoch.Gaps = epoch.Gaps.Add(Range{First: added.Reference, Last: added.Sequence})
 		case timestamp != 0 || added.Sequence != 0:
 			epoch := s.ensureEpoch(added.Epoch)
 			epoch.SequenceLimit = mergeLimits(epoch.SequenceLimit, added.Sequence)
@@ -178,7 +182,7 @@ func (s *Summary) Add(added *Record) {
 		epoch := s.ensureEpoch(added.Epoch)
 		epoch.TailLossVersion = max(epoch.TailLossVersion, added.getTailLossVersion())
 		if added.Reference <= added.Sequence {
-			epoch.Undeniable = epoch.Undeniable.Add(Range{added.Reference, added.Sequence})
+			epoch.Undeniable = epoch.Undeniable.Add(Range{First: added.Reference, Last: added.Sequence})
 		}
 	}
 }

@@ -1,0 +1,111 @@
+package nodeapi
+
+import (
+	"slices"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Resumption is the first frame that a voter of Ledger has received fresh from the encoder.
+// Every frame that an earlier ledger of that epoch has saved precedes it.
+type Resumption struct {
+	Ledger   cluster.LedgerID `json:"ledger"`
+	Sequence uint32           `json:"sequence"`
+}
+
+// MergeRecord returns match with everything that replicas know of its record and its ledgers.
+// The caller must also ask every holder of the result that it has not asked yet.
+func MergeRecord(match cluster.MatchRecord, replicas []Replica) cluster.MatchRecord {
+	for index := range replicas {
+		summary := &replicas[index].Summary
+		if summary.Record != nil {
+			match = cluster.MergeRecords(match, *summary.Record)
+		}
+		match.Ledgers, _ = match.Ledgers.Merge(summary.Ledgers)
+	}
+	return match
+}
+
+// ledgerAnswers counts the answers of one ledger's nodes.
+type ledgerAnswers struct {
+	// voterCount counts the processes that vote in the ledger, and originalDiskCount the disks that hold their votes.
+	voterCount, originalDiskCount int
+	// informedCount counts the nodes that know the ledger or a later one, or were removed.
+	informedCount int
+	// absentNodes have not answered, or do not know yet whether their disks have lost records.
+	absentNodes []string
+}
+
+func countAnswers(ledger cluster.Ledger, replicas []Replica) (answers ledgerAnswers) {
+	for _, member := range ledger.Members {
+		replica := FindReplica(replicas, member.Node)
+		if replica.knowsLedger(ledger.LedgerID) {
+			answers.informedCount++
+		}
+		if replica.Node == "" || replica.IsStarting {
+			answers.absentNodes = append(answers.absentNodes, member.Node)
+			continue
+		}
+		if ledger.IsVoter(replica.Node, replica.Process) {
+			answers.voterCount++
+		}
+		if isLegacy := ledger.LedgerID == cluster.LegacyLedgerID; isLegacy && replica.HasLegacyVotes || !isLegacy && member.HasVotesOn(replica.Disk) {
+			answers.originalDiskCount++
+		}
+	}
+	return answers
+}
+
+// provesAbsence reports whether a frame that none of the answers names was never saved in ledger. Two voters overlap
+// with every pair that saved a frame. A restarted process may have an old disk, so all nodes must then answer.
+func (a ledgerAnswers) provesAbsence(ledger cluster.Ledger) bool {
+	if ledger.IsClosing() {
+		return a.informedCount >= Quorum
+	}
+	return a.voterCount >= Quorum || len(a.absentNodes) == 0 && a.originalDiskCount >= max(Quorum, len(ledger.Members)-1)
+}
+
+func (r *Replica) knowsLedger(id cluster.LedgerID) bool {
+	return r.IsRemoved || r.Node != "" && r.Summary.Ledgers.GetLast().Compare(id) >= 0
+}
+
+// ListUnfencedVoters returns those of replicas that vote in the last ledger of match, and have stored it.
+// A frame above the floor that a Quorum of them holds is in every later decision. match must be a result of MergeRecord.
+func ListUnfencedVoters(match *cluster.MatchRecord, replicas []Replica) []Replica {
+	last := match.Ledgers.GetLast()
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool {
+		return !last.IsVoter(replica.Node, replica.Process) || replica.Summary.Ledgers.GetLast().LedgerID != last.LedgerID
+	})
+}
+
+// ListReplicatedFrames returns the frames of epoch that a Quorum of replicas holds.
+func ListReplicatedFrames(replicas []Replica, epoch uint32) (replicated record.RangeSet) {
+	var seen record.RangeSet
+	for index := range replicas {
+		held := replicas[index].Summary.GetEpoch(epoch).Frames
+		replicated, seen = replicated.Union(seen.Intersect(held)), seen.Union(held)
+	}
+	return replicated
+}
+
+// FindConfirmedEnd returns the last frame of match if no later epoch can overrule its End: the coordinators have recorded
+// it, or a Quorum of the last ledger's nodes holds it, so that every fence finds it. match must be a result of MergeRecord.
+func FindConfirmedEnd(match *cluster.MatchRecord, replicas []Replica) (last protocol.FrameID, isConfirmed bool) {
+	if match.IsFinished() {
+		return protocol.FrameID{Epoch: match.Epoch, Sequence: match.LastSequence}, true
+	}
+	ledger, holderCount := match.Ledgers.GetLast(), 0
+	if ledger.IsClosing() { // repair may have copied the End after the fence
+		return protocol.FrameID{}, false
+	}
+	last.Epoch = max(match.Epoch, ledger.Epoch)
+	for _, member := range ledger.Members {
+		summary := FindReplica(replicas, member.Node).Summary
+		if epoch := summary.GetEpoch(last.Epoch); epoch.Ended {
+			last.Sequence, holderCount = epoch.EndSequence, holderCount+1
+		}
+	}
+	return last, holderCount >= Quorum
+}
