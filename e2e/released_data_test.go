@@ -1,9 +1,13 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +16,7 @@ import (
 	"strings"
 	"testing"
 
+	"tuvalo.example/spectator/client"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testcluster"
@@ -24,7 +29,7 @@ const releaseWithoutLifeCycle = "8af61b8"
 
 func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{releaseWithoutLifeCycle, "3c65ee8"} {
+	for _, release := range []string{releaseWithoutLifeCycle, "3c65ee8", "6194cdb"} {
 		for name, hasCoordinatorData := range map[string]bool{"whole": true, "without the coordinator": false} {
 			t.Run(release+" "+name, func(t *testing.T) {
 				runInParallel(t, clusterCoreCount)
@@ -34,11 +39,16 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	}
 }
 
-func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
-	fixturePath := "testdata/released/" + release + ".tar.gz"
-	directory := t.TempDir()
-	tar := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "tar"), "-xzf", fixturePath, "-C", directory)
+func extractFixture(t *testing.T, name, directory string) {
+	path := testenv.Must(filepath.Glob("testdata/released/" + name + ".tar.?z"))(t)[0]
+	tar := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "tar"), "-xf", path, "-C", directory)
 	testenv.RequireNoError(t, tar.Run())
+}
+
+func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
+	directory := t.TempDir()
+	extractFixture(t, release, directory)
+	extractFixture(t, "exports", directory)
 	readExpected := func(name string) []byte {
 		return testenv.Must(os.ReadFile(filepath.Join(directory, "expected", name)))(t)
 	}
@@ -47,14 +57,15 @@ func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
 			node.Arguments = []string{"--data-dir=" + filepath.Join(directory, node.ID)}
 		}
 	}
-	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: 3, ConfigureNode: useFixture})
+	archiveCount := len(testenv.Must(filepath.Glob(filepath.Join(directory, "archive-?")))(t))
+	c := testcluster.Start(t, localcluster.Spec{Origins: 2, Archives: archiveCount, ConfigureNode: useFixture})
 	var released protocol.MatchList
 	testenv.RequireNoError(t, json.Unmarshal(readExpected("matches.json"), &released))
 	// An audit computes the durations that releaseWithoutLifeCycle lacks from the frames.
 	durations := map[string]protocol.Microseconds{"abandoned": 933_333, "ended": 966_666, "epochs": 2_867_167}
 	var matches []protocol.MatchInfo
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		matches = waitForMatchCount(t, c, 3)
+		matches = waitForMatchCount(t, c, len(released.Matches))
 		if slices.ContainsFunc(matches, func(match protocol.MatchInfo) bool { return match.Duration == 0 }) {
 			return fmt.Errorf("matches = %+v, expected a duration for each", matches)
 		}
@@ -69,7 +80,10 @@ func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("match = %+v, expected %+v", actual, expected)
 		}
-		requireRecording(t, c, actual.Match, string(readExpected(actual.Match)))
+		if !strings.HasPrefix(actual.Match, "lost-") { // whose frame streams have the others
+			requireRecording(t, c, actual.Match, string(readExpected(actual.Match)))
+		}
+		requireReleasedExports(t, c, actual.Match, filepath.Join(directory, "exports", release))
 	}
 	_, err := c.RunCommand(t, "replay", "--match=deleted", "--output=-")
 	testenv.RequireErrorContains(t, err, string(protocol.CodeUnknownMatch))
@@ -90,4 +104,53 @@ func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
 		}
 		recordMatch(t, c, "scheduled", 10)
 	}
+}
+
+// requireReleasedExports compares the resources of match with the answers of release 6194cdb in directory.
+// A resource without a file must fail, as it did then.
+func requireReleasedExports(t *testing.T, c *testcluster.Cluster, match, directory string) {
+	t.Helper()
+	recording := testenv.Must(c.Client.OpenRecording(t.Context(), match))(t)
+	for _, name := range []string{"replay", "media.m3u8", "recording.mp4"} {
+		expected, err := os.ReadFile(filepath.Join(directory, match+"."+name))
+		if !errors.Is(err, fs.ErrNotExist) {
+			testenv.RequireNoError(t, err)
+		}
+		actual := downloadResource(t, recording, name)
+		if name == "replay" {
+			expected, actual = selectFramesAndGaps(t, expected), selectFramesAndGaps(t, actual)
+		}
+		if !bytes.Equal(actual, expected) {
+			t.Errorf("%s of match %q has %d bytes, which differ from the released %d", name, match, len(actual), len(expected))
+		}
+	}
+}
+
+// downloadResource returns nil after a final error.
+func downloadResource(t *testing.T, recording *client.Recording, name string) (content []byte) {
+	t.Helper()
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		response, err := recording.Get(t.Context(), name)
+		if err == nil {
+			defer response.Body.Close()
+			content, err = io.ReadAll(response.Body)
+		} else if !protocol.AsError(err).IsRetryable() {
+			content, err = nil, nil
+		}
+		return err
+	})
+	return content
+}
+
+// selectFramesAndGaps returns the messages of a frame stream that no release may change.
+func selectFramesAndGaps(t *testing.T, stream []byte) (selected []byte) {
+	for source, buffer := bytes.NewReader(stream), new([protocol.MaxMessageSize]byte); source.Len() > 0; {
+		switch message := testenv.Must(protocol.ReadPrefixed(source, buffer))(t); message := message.(type) {
+		case *protocol.Chunk, *protocol.ReplayEnd:
+			selected = protocol.AppendPrefixed(selected, message)
+		case *protocol.ReplayGap:
+			selected = fmt.Append(selected, message.Epoch, message.First, message.Last, message.Lost)
+		}
+	}
+	return selected
 }
