@@ -160,7 +160,7 @@ func (f *secureFixture) testHTTPEndpoints(t *testing.T) {
 		{"GET", "/v1/matches/final/replay", "final", []auth.Scope{replay}, ""},
 		{"GET", "/v1/matches/final/recording", "final", []auth.Scope{replay}, ""},
 		{"GET", "/v1/matches/final/assignment", "final", []auth.Scope{admin}, ""},
-		{"DELETE", "/v1/matches/obsolete", "obsolete", []auth.Scope{admin}, ""},
+		{"DELETE", "/v1/matches/obsolete", "obsolete", []auth.Scope{admin}, protocol.CodeStaleRevision},
 		{"GET", "/v1/status", "*", []auth.Scope{admin}, ""},
 		{"GET", "/v1/backup", "*", []auth.Scope{admin}, ""},
 		{"POST", "/v1/restore", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
@@ -169,7 +169,7 @@ func (f *secureFixture) testHTTPEndpoints(t *testing.T) {
 		{"DELETE", "/v1/nodes/unknown/decommission", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
 		{"GET", "/v1/matches/final/origins", "final", []auth.Scope{publish}, ""},
 		{"POST", "/v1/matches/later/schedule", "later", []auth.Scope{publish}, ""},
-		{"DELETE", "/v1/nodes/relay-0", "*", []auth.Scope{admin}, protocol.CodeBadRequest},
+		{"DELETE", "/v1/nodes/relay-0", "*", []auth.Scope{admin}, protocol.CodeStaleRevision},
 	} {
 		t.Run(endpoint.method+" "+endpoint.path, func(t *testing.T) {
 			testenv.RequireNoError(t, f.sendFromGameOrigin(t, http.MethodOptions, endpoint.path, ""))

@@ -16,3 +16,8 @@ and if it knows the identity of the coordinator that answered the node last.
 **Why the rest has no fix.** A running node loses its coordinator, and later an empty one answers at the same address with the same flags. That is either a second cluster, which the node must
 refuse, or the documented rebuild after a loss of all coordinators' disks, which it must join. All messages and files are equal in both cases. A random identity
 in the coordinator's directory would differ in both too. Only the operator knows which it is, and `--cluster-id` or credentials say so.
+
+**Safe default.** The operator now also says it with `tuvalo restore`. Without credentials and `--cluster-id`, etcd holds a random installation ID, which a node
+keeps in memory and sends with each heartbeat. Coordinators refuse an ID that they lack, and a restore adds those that they are refusing. A node that is started
+has no ID and joins, because whoever starts it has chosen its coordinators. Until the restore, running matches continue as they do without coordinators.
+`TestEmptyCoordinatorRefusesRunningNodesUntilARestore` fails without this.

@@ -34,7 +34,15 @@ A coordinator now refuses a change whose connection the client has closed, which
 `TestRequestOfADisconnectedClientChangesNothing` fails without that. Changes of matches already lost a race against the cancellation by `net/http`:
 0 of 400 ran on real processes before this fix. Drains and removals ignored that cancellation. A client that half-closes its connection now gets `unavailable`.
 
-No fix exists for a request that a proxy delivers late on an open connection. It has the same bytes and the same arrival as a request that the client
-has just sent, which must take effect. Requiring `if_revision` would break every client of `3c65ee8`.
+## A mandatory revision
 
-`TestKnownBugLD2LateRequestWithoutARevisionUndoesAKeep` shows what remains, and is expected to fail.
+A request that a proxy delivers late on an open connection has the same bytes and the same arrival as one that the client has just sent. The first
+must not take effect, and the second must. No rule separates them, so the default now refuses both where the effect cannot be undone: the deletion of a
+match, the cancellation of a `keep`, after which retention deletes it, and the removal of a node. The refusal is the existing `stale_revision`, which
+names the revision to use, so the API gains no code.
+
+An option `--require-revision` was the first plan. It would have left the default unsafe. A check in the coordinator alone was not enough either: a
+relay supplied the revision of any request that it forwarded, also of one that was delayed on its way to that relay.
+
+`TestDestructiveRequestWithoutARevisionIsRefused` and `TestForwardedChangesHaveARevision` fail without the fix. Scripts that send these three requests
+need a second one. A late unconditional `schedule`, `end`, `publish`, `drain` or `decommission` still takes effect, and destroys no saved frame.

@@ -14,3 +14,5 @@ so that slow clocks among the remaining nodes expire nothing.
 **Tests.** `TestMatchThatAWrongClockHasDatedIsDeletedInItsTurn` was the expected failure. `TestEndInTheFutureIsCorrectedOnlyByTrustworthyClocks` has the guards.
 
 **Cost.** Such a record has the field `end_correction`, and its `ended_at` stays as it was dated. The match counts as ended when a third clock returned.
+
+**Outcome.** The [uptime counter](ld53-wrong-host-clock.md) has replaced this fix and its unit tests. Retention no longer reads the clocks of other nodes.

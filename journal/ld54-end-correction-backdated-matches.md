@@ -11,3 +11,5 @@
 **Test.** The slow case of `TestNodesThatAreDownGiveWrongClocksNoMajority`. `end_correction_deletes_matches.py` fails before that fix, and passes after it.
 
 **Cost.** None beyond that of LD53.
+
+**Outcome.** The [uptime counter](ld53-wrong-host-clock.md) has replaced this fix and its unit tests. Retention no longer reads the clocks of other nodes.

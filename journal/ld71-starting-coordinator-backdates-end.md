@@ -17,3 +17,5 @@ and found that grants waited 4 s while a node was down. With the final version, 
 The first tester's script lost a match in 8 of 40 restarts before it, and in 0 of 20 with it.
 
 **Cost.** An end, or the import of a missing record, waits until its coordinator has run for about 4 s, or until `--expected-nodes` are ready.
+
+**Outcome.** The [uptime counter](ld53-wrong-host-clock.md) has replaced this fix and its unit tests. Retention no longer reads the clocks of other nodes.

@@ -16,7 +16,7 @@ shows that the match is unfinished.
 
 ## Tests
 
-`TestScheduleThatTurnsOutToBePlayedCausesNoEvents` and `TestRestoredRecordCausesEventsOnlyOnceItHasAnEncoder` fail without the fix.
+`TestScheduleThatTurnsOutToBePlayedCausesNoEvents` and `TestRestoredRecordCausesOnlyAMarkedInterruptionUntilItHasAnEncoder` fail without the fix.
 `restore_repeats_webhooks.py` and its control pass.
 
 ## Cost
@@ -28,3 +28,8 @@ of its epoch, and neither an End nor an interruption. `TestRestoredMatchIsInterr
 
 Without archive nodes, or while they are down, the backup's live record is all that the cluster has. The match may have ended after the backup, with
 `match.ended` delivered, or its encoder may have failed in the outage. The first case forbids the event, and the second requires it.
+
+## Safe default
+
+The receiver knows which case holds, because it has or has not seen the end. The event is therefore sent in both, with `"restored": true`. Silence
+left a backend waiting for a match that it believed live.

@@ -26,6 +26,8 @@ type EventData struct {
 	MatchInfo
 	// Incarnation is as in ReplayTicket.
 	Incarnation string `json:"incarnation"`
+	// Restored marks an event of a match from a backup. It may be older than events that were sent after that backup.
+	Restored bool `json:"restored,omitempty"`
 	// MissingFrameCount, in EventSaved, counts the frames in the recording's gaps.
 	MissingFrameCount int `json:"missing_frame_count,omitempty"`
 }

@@ -61,6 +61,7 @@ type Grant struct {
 }
 
 // openResponse tries each coordinator once. It returns a body and "ok", or nil and an error code.
+// It repeats a request that needs a revision with the current one.
 // If all fail, the code is "overloaded" only if each answered with it.
 func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
 	firstIndex, overloadedCount := int(c.requestCount.Add(1)), 0
@@ -82,7 +83,12 @@ func (c *Client) openResponse(method, path string) (io.ReadCloser, string) {
 			body.Code = response.Status
 		}
 		response.Body.Close()
-		if body.Code == "overloaded" {
+		switch body.Code {
+		case "stale_revision":
+			query := request.URL.Query()
+			query.Set("if_revision", body.Revision)
+			return c.openResponse(method, request.URL.Path+"?"+query.Encode())
+		case "overloaded":
 			overloadedCount++
 		}
 		if response.StatusCode != http.StatusServiceUnavailable || overloadedCount == len(c.Coordinators) {

@@ -65,6 +65,7 @@ type fields struct {
 	AckIntervalMs int   `json:"ack_interval_ms"`
 	Last          record.FrameID
 	Code, Message string
+	Revision      string
 	TargetKbps    int            `json:"target_kbps"`
 	LinkKbps      int            `json:"link_kbps"`
 	HasRoots      bool           `json:"has_roots"`

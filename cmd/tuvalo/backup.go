@@ -164,7 +164,8 @@ func writeBackup(ctx context.Context, adminClient *client.Client, output io.Writ
 
 type restoreCommand struct {
 	clientFlags
-	Input string `required:"" placeholder:"FILE" help:"File from 'tuvalo backup'."`
+	Input         string `required:"" xor:"source" placeholder:"FILE" help:"File from 'tuvalo backup'."`
+	WithoutBackup bool   `required:"" xor:"source" help:"Only admit the running nodes of a cluster without credentials and --cluster-id."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -172,7 +173,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	backup, err := readBackup(c.Input)
+	var backup backupPage
+	if !c.WithoutBackup {
+		backup, err = readBackup(c.Input)
+	}
 	if err != nil {
 		return fmt.Errorf("--input %s must be a complete, unchanged file from 'tuvalo backup': %w", c.Input, err)
 	}

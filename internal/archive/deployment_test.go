@@ -110,6 +110,7 @@ func (d *deployment) startNode(id string, run func(context.Context, *node.Runtim
 	member := d.layout.FindNode(id)
 	config := node.Config{
 		ID: id, DataDirectory: member.DataDirectory, Coordinators: []string{d.layout.FindNode(coordinatorID).InternalURL},
+		ClusterID:    "deployment",
 		PublicListen: member.Public.String(), InternalListen: member.Internal.String(), AdminListen: member.Admin.String(),
 	}
 	logger := slog.New(slog.NewMultiHandler(

@@ -58,18 +58,17 @@ func TestRetentionBySizeDeletesOnlyTheOldestEndedMatches(t *testing.T) {
 	d.requireMatches("[live m1]")
 }
 
-func TestRetentionByAgeIgnoresAMinorityOfClocks(t *testing.T) {
+func TestRetentionByAgeDeletesOnlyEndedMatchesOfThatAge(t *testing.T) {
 	testenv.RequireLongTests(t)
 	t.Parallel()
-	d := startDeploymentWithLiveMatch(t, Config{RetentionAge: 90 * time.Minute})
-	testenv.RequireNoError(t, d.publishMatch("old").Finish(t.Context()))
-	d.archives[0].clockOffset.Store(int64(1000 * time.Hour))
-	d.requireMatches("[live old]")
-
-	for _, a := range d.archives { // now the coordinator's clock is slow
-		a.clockOffset.Store(int64(2 * time.Hour))
+	const retentionAge = 4 * time.Second
+	d := startDeploymentWithLiveMatch(t, Config{RetentionAge: retentionAge})
+	encoder := d.publishMatch("old")
+	endedAfter := time.Now()
+	testenv.RequireNoError(t, encoder.Finish(t.Context()))
+	d.waitForFirstRecord("deleted")
+	if age := time.Since(endedAfter); age < retentionAge {
+		t.Errorf("the match was deleted at the age of %v, expected at least %v", age, retentionAge)
 	}
 	d.requireMatches("[live]")
-	testenv.RequireNoError(t, d.publishMatch("new").Finish(t.Context()))
-	d.requireMatches("[live new]")
 }

@@ -43,6 +43,8 @@ type IdentitySet struct {
 	mutex  sync.Mutex
 	known  []Identity // the node's own is the first
 	joined Identity
+	// installation is the HeartbeatReply.Installation that this process received last.
+	installation string
 }
 
 // NewIdentitySet returns the set of own and of those former identities that share a name with it.
@@ -106,6 +108,26 @@ func (s *IdentitySet) GetJoinedCluster() Identity {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.joined
+}
+
+// JoinInstallation records the random ID of the coordinators' data, unless it is empty.
+func (s *IdentitySet) JoinInstallation(id string) {
+	if s == nil || id == "" {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.installation = id
+}
+
+// GetInstallation returns the ID of the last JoinInstallation, or "".
+func (s *IdentitySet) GetInstallation() string {
+	if s == nil {
+		return ""
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.installation
 }
 
 // CheckPeer returns a retryable error unless peer is in the set. An empty one passes,

@@ -128,7 +128,7 @@ func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
 }
 
 func (s *server) abandonMatch(ctx context.Context, match store.Match) {
-	match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, s.getEndTime()
+	match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
 	if _, err := s.store.PutMatch(ctx, match); err == nil {
 		s.metrics.abandonedMatches.Inc()
 		s.logger.Info("ended a match that has no encoder", "match", match.Match, "abandon_timeout", s.config.AbandonTimeout)
@@ -144,7 +144,7 @@ func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 		}
 		match.BackupKey = ""
 		if match.IsRenamed() { // it cannot be live, but retention must not count from before its last frame
-			match.EndedAt = s.getEndTime()
+			match.EndedAt = time.Now().UTC()
 			return nil
 		}
 		match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)

@@ -94,6 +94,9 @@ func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 		return nil, protocol.Errorf(protocol.CodeBadRequest,
 			"archive_nodes and removed_archive_nodes must have at most %d IDs, and no empty one", membership.MaxNodeCount)
 	}
+	if err := s.admitRefusedNodes(request.Context()); err != nil {
+		return nil, err
+	}
 	if err := s.catalog.RestoreRemovals(request.Context(), page.RemovedArchiveNodes); err != nil {
 		return nil, err
 	}

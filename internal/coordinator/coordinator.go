@@ -113,6 +113,8 @@ type server struct {
 	grantSlots chan struct{}
 	keyUsage   keyUsage
 
+	refusedInstallations refusedInstallations
+
 	refreshMutex sync.Mutex // serializes refreshNodes
 
 	issuer    *joins.Issuer
@@ -166,12 +168,12 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		issuer:       joins.NewIssuer(),
 		snapshots:    snapshot.NewLog(rand.Uint64()),
 	}
-	storeConfig.GetEndTime = s.getEndTime
+	s.refusedInstallations.refusedAt = map[string]time.Duration{}
 	s.store = store.New(storeConfig)
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
 	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
-		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, GetTime: s.getEndTime, IsAwaited: s.isAwaited,
+		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, IsAwaited: s.isAwaited,
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
 	})
 	if sender != nil {
@@ -242,6 +244,7 @@ func (s *server) run(ctx context.Context) error {
 	tasks.Go(func() { repeatTask(ctx, snapshot.PublishInterval, s.publishSnapshot) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.adoptComparisons) })
+	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.createInstallation) })
 	tasks.Go(func() { repeatTask(ctx, logEndInterval, s.storeLogEnds) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.forgetRemovedNodes) })
 	tasks.Go(func() { repeatTask(ctx, sweepInterval, s.addActiveOrigins) })

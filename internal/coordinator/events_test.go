@@ -36,12 +36,16 @@ func (f *fixture) listPendingEvents() (descriptions []string) {
 	events, _, err := f.lastStore.ListEvents(f.t.Context(), 100)
 	testenv.RequireNoError(f.t, err)
 	for _, event := range events {
-		descriptions = append(descriptions, event.Match.Match+" "+string(event.Type))
+		description := event.Match.Match + " " + string(event.Type)
+		if event.IsRestored {
+			description += " restored"
+		}
+		descriptions = append(descriptions, description)
 	}
 	return descriptions
 }
 
-func TestRestoredRecordCausesEventsOnlyOnceItHasAnEncoder(t *testing.T) {
+func TestRestoredRecordCausesOnlyAMarkedInterruptionUntilItHasAnEncoder(t *testing.T) {
 	t.Parallel()
 	f := startFixtureWithWebhooks(t, Config{AbandonTimeout: minAbandonTimeout})
 	var page membership.MatchPage
@@ -55,7 +59,11 @@ func TestRestoredRecordCausesEventsOnlyOnceItHasAnEncoder(t *testing.T) {
 	f.restorePage(page)
 	f.waitForCondition("no match is live", func() bool { return len(f.listMatchIDs(0, "")) == 0 })
 	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "running").Key(), lastFrame))
-	requireEqual(t, "events", f.listPendingEvents(), []string{"running match.ended", "running match.saved"})
+	// The sweep can interrupt "ended" before its End is found.
+	events := slices.DeleteFunc(f.listPendingEvents(), func(event string) bool { return event == "ended match.interrupted restored" })
+	requireEqual(t, "events", events, []string{
+		"idle match.interrupted restored", "running match.interrupted restored", "running match.ended", "running match.saved",
+	})
 }
 
 // endedArchives stands for archive nodes that hold the End of every match.
@@ -73,7 +81,7 @@ func TestScheduleThatTurnsOutToBePlayedCausesNoEvents(t *testing.T) {
 	var report membership.Report
 	report.ID, report.Live = "archive-0", true
 	importer := catalog.New(catalog.Config{
-		Store: f.lastStore, Nodes: endedArchives{}, GetTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Store: f.lastStore, Nodes: endedArchives{}, Logger: slog.New(slog.DiscardHandler),
 		ListArchives: func() []membership.Report { return []membership.Report{report} },
 	})
 	testenv.Must(importer.RestoreMatches(t.Context(), []cluster.MatchRecord{f.getRecord(0, "final")}))(t)

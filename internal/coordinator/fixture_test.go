@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -204,7 +205,22 @@ func (f *fixture) callAPI(coordinatorIndex int, method, path string, reply any) 
 	return f.callWithToken(coordinatorIndex, f.adminToken, method, path, reply)
 }
 
+// callWithToken repeats a DELETE request that lacks a revision with the one that its refusal names.
 func (f *fixture) callWithToken(coordinatorIndex int, token, method, path string, reply any) error {
+	err := f.sendRequest(coordinatorIndex, token, method, path, reply)
+	target := testenv.Must(url.Parse(path))(f.t)
+	query := target.Query()
+	if method != http.MethodDelete || query.Has(protocol.RevisionParameter) {
+		return err
+	}
+	for err != nil && protocol.AsError(err).Code == protocol.CodeStaleRevision {
+		query.Set(protocol.RevisionParameter, protocol.AsError(err).Revision)
+		err = f.sendRequest(coordinatorIndex, token, method, target.Path+"?"+query.Encode(), reply)
+	}
+	return err
+}
+
+func (f *fixture) sendRequest(coordinatorIndex int, token, method, path string, reply any) error {
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.coordinators[coordinatorIndex].PublicURL+path, nil)
 	if err != nil {
 		return err

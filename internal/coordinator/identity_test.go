@@ -11,6 +11,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -36,7 +37,7 @@ func (f *fixture) startRuntimeNode(coordinatorURLs []string) *runtimeNode {
 	var group sync.WaitGroup
 	group.Go(func() { _ = n.Run(f.t.Context(), func(ctx context.Context) error { <-ctx.Done(); return nil }) })
 	f.t.Cleanup(group.Wait)
-	f.waitForCondition("the node has joined", func() bool { return n.Membership.View().Nodes["extra"].Live })
+	f.waitForCondition("the node has joined", func() bool { return n.Identities.GetInstallation() != "" })
 	return n
 }
 
@@ -82,7 +83,12 @@ func TestNodeKeepsItsClusterThroughGrowthAndALossOfAllCoordinatorDisks(t *testin
 	n, firstGrant := f.startRuntimeNode(f.internalURLs), f.startMatch(0, "first")
 	for _, keepsData := range []bool{true, false} {
 		f.restartCoordinators(3, keepsData)
-		f.waitForCondition("the node has joined again", func() bool { return f.findNodeStatus("extra").Live })
+		f.waitForCondition("the node has joined again", func() bool {
+			if !keepsData {
+				f.restorePage(membership.MatchPage{})
+			}
+			return f.findNodeStatus("extra").Live
+		})
 		for _, signed := range []string{firstGrant.Signed, f.startMatch(2, "second").Signed} {
 			testenv.WaitUntil(t, testTimeout, func() error {
 				_, err := n.Security.VerifyAssignment(auth.PurposeGrant, signed)
@@ -90,4 +96,16 @@ func TestNodeKeepsItsClusterThroughGrowthAndALossOfAllCoordinatorDisks(t *testin
 			})
 		}
 	}
+}
+
+func TestEmptyCoordinatorRefusesRunningNodesUntilARestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1}, Config{})
+	n := f.startRuntimeNode(f.internalURLs)
+	f.restartCoordinators(1, false)
+	f.waitForQuorum(0, true)
+	f.waitForCondition("the coordinator has answered the node", func() bool { return n.wasRefused.Load() || f.findNodeStatus("extra").Live })
+	requireEqual(t, "the node before the restore", f.findNodeStatus("extra").ID, "")
+	f.restorePage(membership.MatchPage{})
+	requireEqual(t, "the node is live after the restore", f.findNodeStatus("extra").Live, true)
 }

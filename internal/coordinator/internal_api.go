@@ -81,8 +81,12 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	if s.store.IsRemovedArchive(heartbeat.ID) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "archive node %q was removed; start it with a new --id and an empty --data-dir", heartbeat.ID)
 	}
+	installation, err := s.checkInstallation(&heartbeat)
+	if err != nil {
+		return nil, err
+	}
 	reply, err := s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
-	reply.Identities = s.runtime.Identities.ListIdentities()
+	reply.Identities, reply.Installation = s.runtime.Identities.ListIdentities(), installation
 	reply.MissingTokenKeys = s.keyUsage.listMissingKeys(time.Now(), s.security.ListTokenKeys(), heartbeat.Role, heartbeat.TokenKeys)
 	return reply, err
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
@@ -69,7 +70,7 @@ func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, 
 				return err
 			}
 		}
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, s.getEndTime()
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
 		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch
 		match.OriginInstances, match.Ending = nil, false            // saves space
 		finished = match.MatchRecord

@@ -21,6 +21,12 @@ func getPrecondition(request *http.Request) precondition {
 	return precondition(request.URL.Query().Get(protocol.RevisionParameter))
 }
 
+// getMandatoryPrecondition is getPrecondition for a request that can destroy a recording. A late copy of one without a
+// revision cannot be distinguished from a new request, so it only gets the revision to use.
+func getMandatoryPrecondition(request *http.Request) precondition {
+	return cmp.Or(getPrecondition(request), protocol.UnknownRevision)
+}
+
 // checkClientConnected refuses a change that has waited in the socket, as during a pause of this process, until its client timed out.
 func checkClientConnected(request *http.Request) error {
 	if request.Method != http.MethodGet && node.HasClientDisconnected(request.Context()) {
@@ -49,13 +55,14 @@ func (p precondition) checkNodeRevision(stored *store.Node) error {
 }
 
 func (p precondition) compareRevision(resource, current string) error {
-	if p != "" && string(p) != current {
-		return &protocol.Error{
-			Code: protocol.CodeStaleRevision, Revision: current,
-			Message: fmt.Sprintf("%s is %.40q, but the %s has revision %q", protocol.RevisionParameter, p, resource, current),
-		}
+	if p == "" || string(p) == current {
+		return nil
 	}
-	return nil
+	message := fmt.Sprintf("%s is %.40q, but the %s has revision %q", protocol.RevisionParameter, p, resource, current)
+	if p == protocol.UnknownRevision {
+		message = fmt.Sprintf("the %s is unchanged; repeat the request with %s=%s", resource, protocol.RevisionParameter, current)
+	}
+	return &protocol.Error{Code: protocol.CodeStaleRevision, Revision: current, Message: message}
 }
 
 // checkGuardedRevision is checkRevision for a request that commitRefusal may refuse. It sets match.Guard.

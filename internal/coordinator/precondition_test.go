@@ -165,3 +165,28 @@ func TestLateCopyOfANodeRequestChangesNothing(t *testing.T) {
 	f.waitForCondition("relay-0 has sent further heartbeats", func() bool { return f.findNodeStatus("relay-0").Load.UptimeMillis > uptime+500 })
 	requireEqual(t, "draining after a late copy", f.findNodeStatus("relay-0").Draining, false)
 }
+
+func TestDestructiveRequestWithoutARevisionIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 2, Relays: 1, Archives: 3}, Config{AbandonTimeout: time.Hour})
+	f.serveGrowingReplicas()
+	f.startMatch(0, "final")
+	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/keep", nil))
+	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "final").Key(), lastFrame))
+	f.stopAndWaitUntilDead("origin-1")
+	for _, test := range []struct {
+		path      string
+		isApplied func() bool
+	}{
+		{"/v1/matches/final/keep", func() bool { return !new(f.getRecord(0, "final")).IsKept() }},
+		{"/v1/matches/final", func() bool { return f.getRecord(0, "final").State == protocol.MatchDeleted }},
+		{"/v1/nodes/origin-1", func() bool { return f.lastStore.ListNodes()["origin-1"].Removed }},
+	} {
+		refusal := f.sendRequest(0, f.adminToken, http.MethodDelete, test.path, nil)
+		testenv.RequireCode(t, refusal, protocol.CodeStaleRevision)
+		testenv.RequireErrorContains(t, refusal, "if_revision="+protocol.AsError(refusal).Revision)
+		requireEqual(t, test.path+" applied without a revision", test.isApplied(), false)
+		testenv.RequireNoError(t, f.callAPI(0, http.MethodDelete, test.path, nil))
+		requireEqual(t, test.path+" applied with the revision", test.isApplied(), true)
+	}
+}

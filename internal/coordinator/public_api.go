@@ -73,10 +73,13 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("POST /v1/nodes/{id}/drain", func(request *http.Request, _ string) (any, error) {
 		return nil, s.drainNode(request.PathValue("id"), getPrecondition(request))
 	}, auth.ScopeAdmin)
+	handle("POST /v1/matches/{match}/keep", func(request *http.Request, match string) (any, error) {
+		return nil, s.setKept(request.Context(), match, true, getPrecondition(request))
+	}, auth.ScopeAdmin)
+	handle("DELETE /v1/matches/{match}/keep", func(request *http.Request, match string) (any, error) {
+		return nil, s.setKept(request.Context(), match, false, getMandatoryPrecondition(request))
+	}, auth.ScopeAdmin)
 	for _, method := range []string{http.MethodPost, http.MethodDelete} {
-		handle(method+" /v1/matches/{match}/keep", func(request *http.Request, match string) (any, error) {
-			return nil, s.setKept(request.Context(), match, method == http.MethodPost, getPrecondition(request))
-		}, auth.ScopeAdmin)
 		handle(method+" /v1/nodes/{id}/decommission", func(request *http.Request, _ string) (any, error) {
 			return nil, s.setDecommissioning(request.Context(), request.PathValue("id"), method == http.MethodPost, getPrecondition(request))
 		}, auth.ScopeAdmin)
@@ -140,5 +143,5 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 }
 
 func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
-	return nil, s.deleteMatch(request.Context(), match, getPrecondition(request))
+	return nil, s.deleteMatch(request.Context(), match, getMandatoryPrecondition(request))
 }

@@ -59,7 +59,7 @@ func (s *server) drainNode(id string, condition precondition) error {
 
 func (s *server) newAuditor() *replication.Auditor {
 	return &replication.Auditor{Config: replication.Config{
-		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, GetClusterTime: s.getTimeBounds, Logger: s.logger,
+		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, Logger: s.logger,
 		IsImporting: func() bool {
 			return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0
 		},
@@ -156,7 +156,7 @@ func (s *server) handleRemoveNode(request *http.Request, _ string) (any, error) 
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeBadRequest, "accept_data_loss %.40q must be true or false", text)
 	}
-	ctx, condition := context.WithoutCancel(request.Context()), getPrecondition(request)
+	ctx, condition := context.WithoutCancel(request.Context()), getMandatoryPrecondition(request)
 	runRemoval := func() (any, error) {
 		for {
 			if err := s.removeNode(ctx, id, acceptsLoss, condition); !errors.Is(err, errConcurrentRemoval) {

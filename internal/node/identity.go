@@ -29,6 +29,7 @@ func (rt *Runtime) setIdentity(config *Config) (err error) {
 	var stored []cluster.Identity
 	var onAdd func(cluster.Identity)
 	if rt.Self.Role == cluster.RoleCoordinator && config.ClusterID == "" {
+		rt.IsIdentifiedByAddresses = true
 		path := filepath.Join(rt.DataDirectory, identityFileName)
 		if stored, err = storeIdentity(path, rt.Self.Cluster); err != nil {
 			return fmt.Errorf("--data-dir: %w", err)

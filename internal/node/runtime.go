@@ -37,6 +37,8 @@ type Runtime struct {
 	Security     *auth.Security
 	// Identities is nil with credentials.
 	Identities *cluster.IdentitySet
+	// IsIdentifiedByAddresses is true for a coordinator without credentials and --cluster-id.
+	IsIdentifiedByAddresses bool
 	// An archive node has no PublicListener.
 	PublicListener, InternalListener *net.TCPListener
 	// Membership is nil on coordinators. It keeps running during a drain.

@@ -242,6 +242,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	var reply HeartbeatReply
 	link, sentAt := a.links[index], clock.Now()
 	heartbeat.WasDelayed, heartbeat.JoinedCluster = link.wasDelayed, a.identities.GetJoinedCluster()
+	heartbeat.Installation = a.identities.GetInstallation()
 	heartbeat.IsStarting = a.isStarting != nil && a.isStarting()
 	if a.listTokenKeys != nil {
 		heartbeat.TokenKeys = a.listTokenKeys()
@@ -254,6 +255,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 		return err
 	}
 	a.identities.JoinCluster(reply.Identities)
+	a.identities.JoinInstallation(reply.Installation)
 	a.hasReply.Store(true)
 	if reply.DrainRequested {
 		a.drainOnce.Do(func() { close(a.drainRequested) })

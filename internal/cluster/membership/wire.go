@@ -50,6 +50,8 @@ type Heartbeat struct {
 	TokenKeys []string `json:"token_keys,omitempty"`
 	// JoinedCluster is the identity of the coordinator that last answered this process.
 	JoinedCluster cluster.Identity `json:"joined_cluster,omitempty"`
+	// Installation is the last HeartbeatReply.Installation that this process received.
+	Installation string `json:"installation,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -65,6 +67,8 @@ type HeartbeatReply struct {
 	MissingTokenKeys []string `json:"missing_token_keys,omitempty"`
 	// Identities are those of a cluster without credentials, the coordinator's own first.
 	Identities []cluster.Identity `json:"identities,omitempty"`
+	// Installation identifies the coordinators' data in a cluster without credentials and --cluster-id.
+	Installation string `json:"installation,omitempty"`
 }
 
 // MatchReply answers GET MatchesPath/{match}.

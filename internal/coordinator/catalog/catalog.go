@@ -40,8 +40,6 @@ type Config struct {
 	Nodes NodeClient
 	// ListArchives returns the archive nodes that were not removed, live or not.
 	ListArchives func() []membership.Report
-	// GetTime dates the end of an imported match whose nodes do not know it.
-	GetTime func() time.Time
 	// IsAwaited reports whether an origin still holds a scheduled match for waiting viewers, and knows no epoch of it.
 	IsAwaited func(context.Context, cluster.Assignment) bool
 	// DeletedRecordLimit is the number of deleted matches whose records stay.

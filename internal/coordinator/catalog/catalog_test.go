@@ -189,17 +189,3 @@ func BenchmarkImport(b *testing.B) {
 		})
 	}
 }
-
-// GetTime waits while a coordinator starts, and grants wait for the comparison.
-func TestComparisonWithoutAChangeDoesNotReadTheTime(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, largeQuota)
-	f.saveMatch("final")
-	testenv.RequireNoError(t, f.ImportMatches(t.Context()))
-	config := f.Config
-	config.GetTime = func() time.Time {
-		t.Error("GetTime was called, although no record changes")
-		return time.Now()
-	}
-	testenv.RequireNoError(t, New(config).ImportMatches(t.Context()))
-}

@@ -43,7 +43,7 @@ func newFixture(t testing.TB, quotaBytes int64) *fixture {
 	f := &fixture{t: t, summaries: map[string]map[cluster.MatchKey]record.Summary{"a0": {}, "a1": {}, "a2": {}, "a3": {}}}
 	f.sortedKeys = map[string][]cluster.MatchKey{}
 	matchStore, _ := storetest.Start(t, quotaBytes)
-	f.Catalog = New(Config{Store: matchStore, Nodes: f, ListArchives: f.listReports, GetTime: time.Now, DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler)})
+	f.Catalog = New(Config{Store: matchStore, Nodes: f, ListArchives: f.listReports, DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler)})
 	return f
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +27,7 @@ type importBatch struct {
 	// backup supplies the records that etcd lacks, in place of the nodes.
 	backup map[cluster.MatchKey]cluster.MatchRecord
 
-	getTime      func() time.Time // calls GetTime once, and only if a record needs it, because it may wait
-	nodeError    error            // the first failure of a node
+	nodeError    error // the first failure of a node
 	failedNodes  []string
 	writtenCount atomic.Int64
 	// isMissingByKey says whether etcd lacked a record of backup before this batch wrote anything.
@@ -83,7 +81,6 @@ func (b *importBatch) importKeys(ctx context.Context, keys []cluster.MatchKey) (
 	slices.SortFunc(keys, func(first, second cluster.MatchKey) int {
 		return cmp.Or(second.CreatedAt().Compare(first.CreatedAt()), cmp.Compare(first, second))
 	})
-	b.getTime = sync.OnceValue(b.GetTime)
 	for page := range slices.Chunk(slices.Compact(keys), nodeapi.MaxBatchSize) {
 		for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
 			err = b.importPage(ctx, page)
@@ -146,14 +143,14 @@ func (b *importBatch) resolveRecord(
 ) (isChanged bool, err error) {
 	isMissing := match.Revision == 0
 	if saved, isInBackup := b.backup[key]; isMissing && isInBackup {
-		*match = newImportedMatch(saved, nil, b.getTime)
+		*match = newImportedMatch(saved, nil)
 	} else if isMissing && len(replicas) > 0 {
-		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas, b.getTime)
+		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas)
 		match.IsStartsAtUnknown = true
 	} else if isMissing {
 		return false, nil
 	}
-	isChanged = updateRecord(match, replicas, b.getTime) || isMissing
+	isChanged = updateRecord(match, replicas) || isMissing
 	if b.backup == nil {
 		return isChanged, nil
 	}

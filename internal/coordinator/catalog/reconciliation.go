@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
@@ -56,7 +55,7 @@ func (r *reconciliation) compareEntries(ctx context.Context, entries []nodeapi.I
 	for index, entry := range entries {
 		r.copyCounts[entry.Match]++
 		match := matches[index]
-		if match.Revision == 0 || match.State == protocol.MatchDeleted || updateRecord(&match, []nodeapi.Replica{entry.Replica}, time.Now) {
+		if match.Revision == 0 || match.State == protocol.MatchDeleted || updateRecord(&match, []nodeapi.Replica{entry.Replica}) {
 			r.differences[entry.Match] = true
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // newImportedMatch completes a record that comes from replicas or a backup. A missing end becomes
 // now, which is never too early for retention. The start plus the video's duration is, if the source was slow.
-func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, getTime func() time.Time) store.Match {
+func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica) store.Match {
 	if record.State == protocol.MatchScheduled {
 		return store.Match{MatchRecord: record}
 	} else if record.State == protocol.MatchLive && len(record.Origins) == 0 {
@@ -23,24 +23,24 @@ func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica, ge
 		duration = max(duration, epoch.LastTimestamp.Duration())
 	}
 	if record.StartedAt.IsZero() {
-		record.StartedAt = getTime().Add(-duration)
+		record.StartedAt = time.Now().UTC().Add(-duration)
 	}
 	if record.State != protocol.MatchLive && record.EndedAt.IsZero() {
-		record.EndedAt = getTime()
+		record.EndedAt = time.Now().UTC()
 	}
 	return store.Match{MatchRecord: record, RevivedEpoch: record.Epoch}
 }
 
 // updateRecord adds to match what only replicas know. It never moves a match back in its life cycle.
 // A cancelled schedule says nothing of frames, so a recording under its key replaces it.
-func updateRecord(match *store.Match, replicas []nodeapi.Replica, getTime func() time.Time) (isChanged bool) {
+func updateRecord(match *store.Match, replicas []nodeapi.Replica) (isChanged bool) {
 	if len(replicas) == 0 || match.State == protocol.MatchDeleted && match.IsFinal() {
 		return false
 	}
 	held := nodeapi.RecoverRecord(match.Key(), replicas)
 	if held.State == protocol.MatchDeleted {
 		match.Epoch = max(match.Epoch, held.Epoch)
-		match.MarkDeleted(getTime())
+		match.MarkDeleted(time.Now().UTC())
 		return true
 	}
 	if resolved := nodeapi.ResolveReplicaSet(match.ReplicaSet, replicas); resolved.Version != match.Version {
@@ -51,7 +51,7 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, getTime func()
 	}
 	union := nodeapi.MergeSummaries(replicas)
 	if union.HasContinued(&match.MatchRecord) {
-		match.EndedAt, isChanged = getTime(), true
+		match.EndedAt, isChanged = time.Now().UTC(), true
 	}
 	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
 	// That of a match with Ending is left to the coordinators, which confirm it only once a quorum has it.
@@ -64,7 +64,7 @@ func updateRecord(match *store.Match, replicas []nodeapi.Replica, getTime func()
 		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, cmp.Or(match.StartedAt, held.StartedAt), match.KeepVersion
 		held.Title, held.StartsAt = match.Title, match.StartsAt
 		previous := *match
-		*match = newImportedMatch(held, replicas, getTime)
+		*match = newImportedMatch(held, replicas)
 		match.Revision, match.BackupKey, match.IsStartsAtUnknown, isChanged = previous.Revision, previous.BackupKey, previous.IsStartsAtUnknown, true
 	}
 	return isChanged

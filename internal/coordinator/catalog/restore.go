@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +47,7 @@ func (b *importBatch) prepareRestoredMatch(ctx context.Context, match *store.Mat
 			strings.Join(failedNodes, ", "), match.Match, b.nodeError)
 	}
 	if match.IsRenamed() || b.IsAwaited == nil || !b.IsAwaited(ctx, match.Assignment) {
-		match.Incarnation = cluster.NewMatchKey(match.Match, b.getTime())
+		match.Incarnation = cluster.NewMatchKey(match.Match, time.Now())
 	}
 	return true, nil
 }

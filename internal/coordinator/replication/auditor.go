@@ -54,8 +54,6 @@ type Config struct {
 	ListUncomparedNodes func() []string
 	// ChooseArchive returns the best of candidates to join the nodes of match.
 	ChooseArchive func(candidates []cluster.NodeStatus, match cluster.Assignment) string
-	// GetClusterTime returns bounds of the current time, and whether one wrong clock cannot have determined them.
-	GetClusterTime func() (earliest, latest time.Time, isReliable bool)
 	// ExpireMatch returns store.ErrConflict if the record has another revision.
 	ExpireMatch func(context.Context, Expiry) error
 	Logger      *slog.Logger
@@ -78,8 +76,6 @@ type audit struct {
 	status     cluster.ReplicationStatus
 	// hasUnansweredCopies is true if a live node did not answer, so that status is unknown.
 	hasUnansweredCopies bool
-	// latestTime is the last reading of the cluster's time, which spares correctEnd one for each match.
-	latestTime time.Time
 }
 
 // formatNodeStates returns a value that changes with every event that can invalidate an audit.
@@ -183,8 +179,7 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		matchCount++
 		next, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)
-		correction := a.correctEnd(current, copies, match.EndCorrection)
-		usages.addMatch(copies, match.Revision, correction)
+		usages.addMatch(copies, match.Revision, match.EndMark)
 		if match.State != protocol.MatchLive {
 			a.startSealing(ctx, &writes, copies)
 		}
@@ -192,9 +187,9 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 		if match.State == protocol.MatchEnded && copies.isFinal {
 			duration = copies.union.GetDuration()
 		}
-		if next.Version != match.Version || duration != match.Duration || correction != match.EndCorrection {
+		if next.Version != match.Version || duration != match.Duration {
 			writes.Go(func() error {
-				match.ReplicaSet, match.Duration, match.EndCorrection = next, duration, correction
+				match.ReplicaSet, match.Duration = next, duration
 				if _, err := a.Store.PutMatch(ctx, match); !errors.Is(err, store.ErrConflict) {
 					return err
 				}
@@ -213,15 +208,15 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	}
 	current.hasUnansweredCopies = len(a.listSilentNodes(failedNodes)) > 0
 	a.latest.Store(current)
-	now, _, isReliable := a.GetClusterTime()
-	if !isReliable {
-		now = time.Time{}
+	uptime, err := a.Store.ReadUptime(ctx)
+	if err != nil {
+		return matchCount, errors.Join(err, writes.Wait())
 	}
 	// A deletion can wait seconds for evidence, which must delay neither audits nor adoptions.
 	if a.expiryMutex.TryLock() {
 		go func() {
 			defer a.expiryMutex.Unlock()
-			a.expireMatches(ctx, usages.listExpired(now))
+			a.expireMatches(ctx, usages.listExpired(time.Now(), uptime))
 		}()
 	}
 	return matchCount, writes.Wait()

@@ -73,8 +73,8 @@ func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 		set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
 		copies := newTestCopies(fmt.Sprint("m", age), set, "a:full:9 b:full:9")
 		copies.EndedAt = time.Unix(1000-int64(age), 0)
-		usages.addMatch(copies, 7, store.EndCorrection{})
-		if actual := fmt.Sprint(slices.Collect(maps.Keys(usages.listExpired(time.Time{})))); actual != expected {
+		usages.addMatch(copies, 7, store.EndMark{EndedAt: copies.EndedAt})
+		if actual := fmt.Sprint(slices.Collect(maps.Keys(usages.listExpired(time.Time{}, 0)))); actual != expected {
 			t.Errorf("of %d matches, %s are expired; expected %s", age+1, actual, expected)
 		}
 	}

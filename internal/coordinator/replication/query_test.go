@@ -3,7 +3,6 @@ package replication
 import (
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
@@ -27,7 +26,6 @@ func TestUnansweredCopyIsUnknown(t *testing.T) {
 	auditor.ListArchives = func() []membership.Report { return reports }
 	auditor.IsImporting = func() bool { return false }
 	auditor.ListUncomparedNodes = func() []string { return nil }
-	auditor.GetClusterTime = func() (_, _ time.Time, _ bool) { return time.Now(), time.Now(), true }
 	runAudit := func(failedQueryCount int32) *cluster.ReplicationStatus {
 		failureCount.Store(failedQueryCount)
 		testenv.Must(auditor.auditMatches(t.Context(), auditor.formatNodeStates()))(t)

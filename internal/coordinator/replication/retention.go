@@ -34,10 +34,11 @@ type Expiry struct {
 type endedMatch struct {
 	Expiry
 	// isCurrent is false if the record may be stale. The match then stays, and no later one takes its turn.
-	isCurrent          bool
-	voters             []string
-	endedAt, startedAt time.Time
-	byteCount          int64
+	isCurrent bool
+	voters    []string
+	end       store.EndMark
+	startedAt time.Time
+	byteCount int64
 }
 
 func newRetention(archives []cluster.NodeStatus) retention {
@@ -50,7 +51,11 @@ func newRetention(archives []cluster.NodeStatus) retention {
 	return usages
 }
 
-func (r retention) addMatch(m *matchCopies, revision int64, correction store.EndCorrection) {
+func (r retention) addMatch(m *matchCopies, revision int64, end store.EndMark) {
+	// A restored record can lack its end, or have the time at which the match was interrupted before it continued.
+	if heldEnd := m.union.Manifest.EndedAt; heldEnd.After(end.EndedAt) {
+		end.EndedAt, end.IsImported = heldEnd, true
+	}
 	for _, replica := range m.replicas {
 		usage := r[replica.Node]
 		if usage == nil || !slices.Contains(m.Archives, replica.Node) {
@@ -65,7 +70,7 @@ func (r retention) addMatch(m *matchCopies, revision int64, correction store.End
 		}
 		usage.oldest = append(usage.oldest, endedMatch{
 			Expiry: Expiry{m.Key(), revision}, isCurrent: hasEnded && m.isRecordCurrent(), voters: m.Archives,
-			endedAt: m.getEndTime(correction), startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
+			end: end, startedAt: m.StartedAt, byteCount: replica.Summary.FrameBytes,
 		})
 		if len(usage.oldest) == 2*maxOldestMatches {
 			usage.sortOldest()
@@ -81,27 +86,50 @@ func (m *matchCopies) isRecordCurrent() bool {
 		m.union.Manifest.KeepVersion <= m.KeepVersion && m.union.GetLastEpoch() <= m.Epoch
 }
 
+// sortOldest orders the ends by uptime. An imported end has only its wall-clock time, by which it is merged among them.
 func (u *nodeUsage) sortOldest() {
-	slices.SortFunc(u.oldest, func(first, second endedMatch) int {
-		return cmp.Or(first.endedAt.Compare(second.endedAt), first.startedAt.Compare(second.startedAt),
-			cmp.Compare(first.Key, second.Key))
+	var marked, imported []endedMatch
+	for _, match := range u.oldest {
+		if match.end.IsImported {
+			imported = append(imported, match)
+		} else {
+			marked = append(marked, match)
+		}
+	}
+	slices.SortFunc(imported, compareWallTimes)
+	slices.SortFunc(marked, func(first, second endedMatch) int {
+		return cmp.Or(cmp.Compare(first.end.Uptime, second.end.Uptime), compareWallTimes(first, second))
 	})
 	u.oldest = u.oldest[:min(len(u.oldest), maxOldestMatches)]
+	for index := range u.oldest {
+		if len(marked) == 0 || len(imported) > 0 && compareWallTimes(imported[0], marked[0]) < 0 {
+			u.oldest[index], imported = imported[0], imported[1:]
+		} else {
+			u.oldest[index], marked = marked[0], marked[1:]
+		}
+	}
 }
 
-// listExpired returns, for each match to delete, a node whose limit it exceeds. If now is zero, no match is too old.
-func (r retention) listExpired(now time.Time) map[Expiry]string {
+func compareWallTimes(first, second endedMatch) int {
+	return cmp.Or(first.end.EndedAt.Compare(second.end.EndedAt), first.startedAt.Compare(second.startedAt),
+		cmp.Compare(first.Key, second.Key))
+}
+
+// listExpired returns, for each match to delete, a node whose limit it exceeds.
+// The age of a match is the smaller of those that the wall-clock time now and uptime give.
+func (r retention) listExpired(now time.Time, uptime time.Duration) map[Expiry]string {
 	expired := map[Expiry]string{}
 	for node, usage := range r {
 		usage.sortOldest()
 		byteCount := usage.byteCount
 		for _, match := range usage.oldest {
+			age := min(now.Sub(match.end.EndedAt), uptime-match.end.Uptime)
 			exceedsLimit := func(voter string) bool {
 				if r[voter] == nil {
 					return false
 				}
 				limit := r[voter].limit
-				return limit.MaxBytes > 0 && byteCount > limit.MaxBytes || limit.MaxAge > 0 && now.Sub(match.endedAt) > limit.MaxAge
+				return limit.MaxBytes > 0 && byteCount > limit.MaxBytes || limit.MaxAge > 0 && age > limit.MaxAge
 			}
 			if exceedsLimit(node) {
 				isConfirmed := slices.ContainsFunc(removeNode(match.voters, node), exceedsLimit)

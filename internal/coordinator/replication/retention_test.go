@@ -2,6 +2,8 @@ package replication
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,25 +35,24 @@ func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
 		}
 		usages, copies := newRetention(archives), newTestCopies("final", set, "a:full:9 b:full:9 c:full:9")
 		copies.EndedAt = time.Unix(1000, 0)
-		usages.addMatch(copies, 7, store.EndCorrection{})
-		if count := len(usages.listExpired(copies.EndedAt.Add(time.Minute))); count != test.expectedCount {
+		usages.addMatch(copies, 7, store.EndMark{EndedAt: copies.EndedAt})
+		if count := len(usages.listExpired(copies.EndedAt.Add(time.Minute), time.Minute)); count != test.expectedCount {
 			t.Errorf("with the limits %v, %d matches are expired; expected %d", test.limits, count, test.expectedCount)
 		}
 	}
 }
 
 func TestAuditDoesNotWaitForRetention(t *testing.T) {
-	auditor, _ := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(*nodeapi.Replica) {})
+	auditor, _ := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(replica *nodeapi.Replica) { replica.Summary.FrameBytes = 2 })
 	auditor.ListArchives = func() (reports []membership.Report) {
 		for _, id := range []string{"a", "b", "c"} {
 			var report membership.Report
 			report.ID, report.Live = id, true
-			report.Load.Archive = &cluster.ArchiveHealth{Retention: cluster.Retention{MaxAge: time.Second}}
+			report.Load.Archive = &cluster.ArchiveHealth{Retention: cluster.Retention{MaxBytes: 1}}
 			reports = append(reports, report)
 		}
 		return reports
 	}
-	auditor.GetClusterTime = func() (time.Time, time.Time, bool) { return time.Now(), time.Now(), true }
 	started := make(chan struct{})
 	auditor.ExpireMatch = func(ctx context.Context, _ Expiry) error {
 		close(started)
@@ -68,29 +69,59 @@ func TestAuditDoesNotWaitForRetention(t *testing.T) {
 	}
 }
 
-func TestEndInTheFutureIsCorrectedOnlyByTrustworthyClocks(t *testing.T) {
-	startedAt := time.Unix(1_000_000, 0)
-	wrongEnd, now := startedAt.Add(1000*time.Hour), startedAt.Add(time.Hour)
-	for name, test := range map[string]struct {
-		now, expectedEnd       time.Time
-		isReliable, areAllLive bool
-	}{
-		"reliable clocks":           {now: now, isReliable: true, expectedEnd: now},
-		"two clocks":                {now: now, areAllLive: true, expectedEnd: wrongEnd},
-		"slow clocks and node down": {now: time.Unix(1, 0), isReliable: true, expectedEnd: wrongEnd},
-		"wrong start and all live":  {now: time.Unix(1, 0), isReliable: true, areAllLive: true, expectedEnd: time.Unix(1, 0)},
-	} {
-		copies := newTestCopies("final", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9 b:full:9 c:full:9")
-		copies.StartedAt, copies.EndedAt, copies.union.Manifest.EndedAt = startedAt, wrongEnd, wrongEnd
-		var auditor Auditor
-		auditor.GetClusterTime = func() (time.Time, time.Time, bool) { return time.Time{}, test.now, test.isReliable }
-		current := &audit{planner: planner{archives: []cluster.NodeStatus{{Node: cluster.Node{Live: test.areAllLive}}}}}
-		correction := auditor.correctEnd(current, copies, store.EndCorrection{})
-		if actual := copies.getEndTime(correction); !actual.Equal(test.expectedEnd) {
-			t.Errorf("%s: end = %v, expected %v", name, actual, test.expectedEnd)
+// listExpiredKeys applies limit to matches of 10 bytes that have the given ends.
+func listExpiredKeys(limit cluster.Retention, ends map[string]store.EndMark, now time.Time, uptime time.Duration) string {
+	usages := retention{"a": {limit: limit}, "b": {limit: limit}}
+	for id, end := range ends {
+		copies := newTestCopies(id, cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9 b:full:9 c:full:9")
+		for index := range copies.replicas {
+			copies.replicas[index].Summary.FrameBytes = 10
 		}
-		if copies.EndedAt = now.Add(time.Hour); copies.getEndTime(correction).Before(copies.EndedAt) {
-			t.Errorf("%s: the correction %+v applies to a later end", name, correction)
+		copies.EndedAt = end.EndedAt
+		usages.addMatch(copies, 7, end)
+	}
+	var keys []string
+	for expiry := range usages.listExpired(now, uptime) {
+		keys = append(keys, string(expiry.Key))
+	}
+	slices.Sort(keys)
+	return strings.Join(keys, " ")
+}
+
+func TestRetentionByAgeNeedsBothTheWallClockAndTheUptime(t *testing.T) {
+	const day, uptime = 24 * time.Hour, 100 * 24 * time.Hour
+	now := time.Unix(2_000_000_000, 0)
+	ends := map[string]store.EndMark{
+		"old":              {EndedAt: now.Add(-31 * day), Uptime: uptime - 31*day},
+		"before-counter":   {EndedAt: now.Add(-200 * day)},
+		"slow-clock":       {EndedAt: now.Add(-60 * day), Uptime: uptime - time.Second},
+		"imported":         {EndedAt: now.Add(-60 * day), Uptime: uptime - day, IsImported: true},
+		"new-by-wall-time": {EndedAt: now.Add(-day), Uptime: uptime - 31*day},
+	}
+	for _, test := range []struct {
+		clockOffset time.Duration
+		expected    string
+	}{{0, "before-counter old"}, {1000 * day, "before-counter new-by-wall-time old"}, {-1000 * day, ""}} {
+		actual := listExpiredKeys(cluster.Retention{MaxAge: 30 * day}, ends, now.Add(test.clockOffset), uptime)
+		if actual != test.expected {
+			t.Errorf("with a clock offset of %v, %q are expired; expected %q", test.clockOffset, actual, test.expected)
+		}
+	}
+}
+
+func TestRetentionBySizeOrdersByUptimeAndImportedEndsByWallTime(t *testing.T) {
+	ends := map[string]store.EndMark{
+		"1": {EndedAt: time.Unix(100, 0), Uptime: 900, IsImported: true},
+		"2": {EndedAt: time.Unix(200, 0)}, // it predates the counter
+		"3": {EndedAt: time.Unix(300, 0), Uptime: 800, IsImported: true},
+		"4": {EndedAt: time.Unix(1e9, 0), Uptime: 400}, // dated by a fast clock
+		"5": {EndedAt: time.Unix(500, 0), Uptime: 500},
+		"6": {EndedAt: time.Unix(1, 0), Uptime: 600}, // dated by a slow clock
+	}
+	for index, expected := range []string{"1", "1 2", "1 2 3", "1 2 3 4", "1 2 3 4 5"} {
+		limit := cluster.Retention{MaxBytes: int64(50 - 10*index)}
+		if actual := listExpiredKeys(limit, ends, time.Time{}, 0); actual != expected {
+			t.Errorf("with MaxBytes %d, %q are expired; expected %q", limit.MaxBytes, actual, expected)
 		}
 	}
 }
@@ -107,9 +138,9 @@ func TestStaleLiveRecordKeepsItsTurnInRetention(t *testing.T) {
 		for index := range copies.replicas {
 			copies.replicas[index].Summary.FrameBytes = limit.MaxBytes
 		}
-		usages.addMatch(copies, 7, store.EndCorrection{})
+		usages.addMatch(copies, 7, store.EndMark{EndedAt: copies.EndedAt})
 	}
-	if expired := usages.listExpired(time.Time{}); len(expired) > 0 {
+	if expired := usages.listExpired(time.Time{}, 0); len(expired) > 0 {
 		t.Errorf("expired = %v, expected none", expired)
 	}
 }

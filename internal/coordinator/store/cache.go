@@ -34,12 +34,13 @@ type LiveMatch struct {
 type Cache struct {
 	prefix string
 
-	mutex    sync.RWMutex
-	loaded   bool
-	revision int64 // every change up to this one has been applied
-	matches  map[string]*LiveMatch
-	sorted   map[protocol.MatchState][]*LiveMatch // nil after a change
-	nodes    map[string]Node
+	mutex         sync.RWMutex
+	loaded        bool
+	revision      int64 // every change up to this one has been applied
+	matches       map[string]*LiveMatch
+	sorted        map[protocol.MatchState][]*LiveMatch // nil after a change
+	nodes         map[string]Node
+	installations []string
 	// createdScheduleCount is the version of scheduleCounterKey.
 	createdScheduleCount int64
 }
@@ -120,7 +121,7 @@ func (c *Cache) replaceAll(revision int64, pairs []*mvccpb.KeyValue) error {
 		}
 	}
 	c.loaded, c.revision, c.matches, c.sorted, c.nodes = true, revision, replacement.matches, nil, replacement.nodes
-	c.createdScheduleCount = replacement.createdScheduleCount
+	c.createdScheduleCount, c.installations = replacement.createdScheduleCount, replacement.installations
 	return nil
 }
 
@@ -166,6 +167,10 @@ func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
 	switch key := string(pair.Key); {
 	case key == c.prefix+scheduleCounterKey:
 		c.createdScheduleCount = pair.Version
+	case strings.HasPrefix(key, c.prefix+installationPrefix):
+		if id := strings.TrimPrefix(key, c.prefix+installationPrefix); !slices.Contains(c.installations, id) {
+			c.installations = append(c.installations, id)
+		}
 	case strings.HasPrefix(key, c.prefix+livePrefix):
 		match, err := decodeMatch(pair)
 		if err != nil {

@@ -21,13 +21,15 @@ type Event struct {
 	Type  protocol.EventType `json:"type"`
 	Key   cluster.MatchKey   `json:"key"`
 	Match protocol.MatchInfo `json:"match"`
+	// IsRestored is protocol.EventData.Restored.
+	IsRestored bool `json:"restored,omitempty"`
 	// Revision is that of the change.
 	Revision int64 `json:"-"`
 }
 
 // prepareEvents returns the writes of the events that storing match causes.
 func (s *Store) prepareEvents(ctx context.Context, match *Match) (writes []clientv3.Op, err error) {
-	if s.config.DeriveEvents == nil || match.BackupKey != "" {
+	if s.config.DeriveEvents == nil {
 		return nil, nil
 	}
 	previous, err := s.GetMatch(ctx, match.Match) // if it has another revision, the transaction fails

@@ -115,7 +115,7 @@ func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 	} else if stored[target].Revision != match.Revision {
 		return protocol.Errorf(protocol.CodeBadRequest, "cannot import match %s, because another match has the ID %q", key, ids[target])
 	}
-	match.Match, match.Incarnation = ids[target], key
+	match.Match, match.Incarnation, match.isImported = ids[target], key, true
 	_, err = s.putMatch(ctx, match, nil, hasRevision(s.config.Prefix+historyPrefix+ids[other], stored[other].Revision))
 	return err
 }

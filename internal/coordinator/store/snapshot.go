@@ -15,8 +15,9 @@ const snapshotInterval = time.Second
 // snapshot lets a coordinator that restarts without a quorum issue tickets. It is
 // not synced: etcd replaces it as soon as there is a quorum.
 type snapshot struct {
-	Matches []Match         `json:"matches"`
-	Nodes   map[string]Node `json:"nodes"`
+	Matches       []Match         `json:"matches"`
+	Nodes         map[string]Node `json:"nodes"`
+	Installations []string        `json:"installations,omitempty"`
 }
 
 // readSnapshot must be called before the cache is shared.
@@ -35,12 +36,12 @@ func (c *Cache) readSnapshot(path string) error {
 		c.putMatch(match)
 	}
 	maps.Copy(c.nodes, saved.Nodes)
-	c.loaded = true
+	c.loaded, c.installations = true, saved.Installations
 	return nil
 }
 
 func (c *Cache) writeSnapshot(path string) error {
-	saved := snapshot{Nodes: c.ListNodes()}
+	saved := snapshot{Nodes: c.ListNodes(), Installations: c.ListInstallations()}
 	for _, match := range c.ListCachedMatches() {
 		saved.Matches = append(saved.Matches, match.Record)
 	}

@@ -57,8 +57,8 @@ type Match struct {
 	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
 	// RevokedEnd is the EndedAt of the last interruption after which the match became live again.
 	RevokedEnd time.Time `json:"revoked_end,omitzero"`
-	// EndCorrection is set if the end was in the future of a reliable clock. Only retention uses it.
-	EndCorrection EndCorrection `json:"end_correction,omitzero"`
+	// EndMark is set for an ended or interrupted match. Only retention uses it.
+	EndMark EndMark `json:"end_mark,omitzero"`
 	// ClosingEpoch equals Epoch once a publish request has found no encoder, and may have sealed the epoch.
 	ClosingEpoch uint32 `json:"closing_epoch,omitempty"`
 	// EndRequested marks a match whose epoch an end request may have sealed. It is then followed by Ending.
@@ -66,7 +66,7 @@ type Match struct {
 	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
 	Ending bool `json:"ending,omitempty"`
 	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
-	// the match has not ended since. Until then its changes may be repetitions, and cause no events.
+	// the match has not ended since. Until then its changes may be repetitions.
 	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
 	// IsStartsAtUnknown marks a record that was rebuilt from the archive nodes, which do not store StartsAt.
 	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
@@ -74,13 +74,8 @@ type Match struct {
 	Guard RefusalGuard `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
 	Revision int64 `json:"-"`
-}
-
-// EndCorrection says that a match whose end was dated Recorded had already ended at Corrected.
-// It leaves EndedAt alone, because the archive nodes' manifests accept only a later one.
-type EndCorrection struct {
-	Recorded  time.Time `json:"recorded"`
-	Corrected time.Time `json:"corrected"`
+	// isImported is true during a write whose changes come from the archive nodes or a backup.
+	isImported bool
 }
 
 func (m *Match) isCached() bool {
@@ -123,9 +118,7 @@ type Config struct {
 	SnapshotPath string
 	// DeriveEvents, if set, returns the events that PutMatch stores together with a change.
 	DeriveEvents func(previous, next *Match) []Event
-	// GetEndTime dates the interruption of a live match that is stored under an alias. The default is the local clock.
-	GetEndTime func() time.Time
-	Logger     *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Store is safe for concurrent use. Its methods that take a context are
@@ -143,9 +136,6 @@ type Store struct {
 
 // New returns a store whose cache holds the last snapshot, if there is one.
 func New(config Config) *Store {
-	if config.GetEndTime == nil {
-		config.GetEndTime = time.Now
-	}
 	store := &Store{Cache: newCache(config.Prefix), config: config}
 	if err := store.readSnapshot(config.SnapshotPath); err != nil {
 		config.Logger.Warn("ignoring the snapshot of live matches", "path", config.SnapshotPath, "error", err)
@@ -209,6 +199,7 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	group.Go(func() { s.monitorQuorum(ctx, client) })
 	group.Go(func() { s.writeSnapshots(ctx) })
 	group.Go(func() { s.monitorSpace(ctx) })
+	group.Go(func() { s.advanceUptime(ctx) })
 	// A member that is cut off from its leader would otherwise keep a silent watch open.
 	for changes := range client.Watch(clientv3.WithRequireLeader(ctx), prefix, clientv3.WithPrefix(), clientv3.WithRev(response.Header.Revision+1)) {
 		if err := errors.Join(changes.Err(), s.applyEvents(changes.Events)); err != nil {
@@ -311,6 +302,7 @@ func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
 // CorrectMatch is PutMatch for a change that only the archive nodes know. It repeats one that etcd has lost, and causes
 // no events, unless it is the End of an interrupted match, which no coordinator has had to record.
 func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
+	match.isImported = true
 	previous, err := s.GetMatch(ctx, match.Match)
 	if err == nil && previous.Abandoned && match.IsFinished() && previous.Epoch == match.Epoch {
 		_, err = s.PutMatch(ctx, match)
@@ -322,11 +314,15 @@ func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
 
 func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3.Op, conditions ...clientv3.Cmp) (Match, error) {
 	if match.State == protocol.MatchLive && match.IsRenamed() {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, s.config.GetEndTime().UTC()
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
 	} else if match.State == protocol.MatchScheduled && match.Revision == 0 {
 		operations = append(operations, clientv3.OpPut(s.config.Prefix+scheduleCounterKey, ""))
 	}
 	match.EndRequested = match.EndRequested && !match.IsFinal()
+	if err := s.markEnd(ctx, &match); err != nil {
+		return Match{}, err
+	}
+	match.isImported = false
 	value, err := json.Marshal(match)
 	if err != nil {
 		return Match{}, err
@@ -404,6 +400,9 @@ func (s *Store) DeleteNode(ctx context.Context, node Node) error {
 func decodeMatch(pair *mvccpb.KeyValue) (Match, error) {
 	match := Match{Revision: pair.ModRevision}
 	err := decodeValue(pair, &match)
+	if match.State == protocol.MatchEnded && match.EndMark.EndedAt.IsZero() {
+		match.EndMark.EndedAt = match.EndedAt // the end predates the uptime counter
+	}
 	return match, err
 }
 

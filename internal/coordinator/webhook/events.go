@@ -9,8 +9,12 @@ import (
 
 // DeriveEvents returns the events of a change from previous, which is zero for a new match, to next.
 func DeriveEvents(previous, next *store.Match) (events []store.Event) {
+	isRestored := next.BackupKey != ""
 	addEvent := func(eventType protocol.EventType) {
-		events = append(events, store.Event{Type: eventType, Key: next.Key(), Match: next.Describe()})
+		// The change of a restored record may be a repetition. Its interruption may also be new, and so may what follows it.
+		if !isRestored || next.Abandoned || previous.Abandoned {
+			events = append(events, store.Event{Type: eventType, Key: next.Key(), Match: next.Describe(), IsRestored: isRestored})
+		}
 	}
 	if previous.Epoch == 0 && next.Epoch > 0 {
 		addEvent(protocol.EventStarted)

@@ -112,6 +112,7 @@ func (f *forwarder) forwardRequest(request *http.Request, peerURL string) (*http
 	forwarded := httpapi.Request{
 		Client: clients.priority, Method: request.Method, Path: target.String(), Token: httpapi.BearerToken(request),
 	}
+	forwarded.RequireSenderRevision()
 	if !forwarded.HasPriority() {
 		forwarded.Client = clients.audience
 	}

@@ -29,13 +29,15 @@ func TestForwardedChangesHaveARevision(t *testing.T) {
 			httpapi.WriteError(w, &protocol.Error{Code: protocol.CodeStaleRevision, Revision: "current"})
 		}
 	})
-	for _, change := range []string{"DELETE final", "DELETE final/keep", "DELETE final/%6Beep", "POST final/keep", "POST final/end", "POST final/schedule"} {
+	for change, expected := range map[string]int{
+		"POST matches/final/keep": http.StatusNoContent, "POST matches/final/%6Beep": http.StatusNoContent,
+		"POST matches/final/end": http.StatusNoContent, "POST matches/final/schedule": forwardedStatus,
+		"DELETE matches/final": http.StatusPreconditionFailed, "DELETE matches/final/keep": http.StatusPreconditionFailed,
+		"DELETE matches/final/%6Beep": http.StatusPreconditionFailed, "DELETE nodes/a": http.StatusPreconditionFailed,
+		"DELETE matches/final?if_revision=current": http.StatusNoContent, "DELETE nodes/a/decommission": http.StatusNoContent,
+	} {
 		method, path, _ := strings.Cut(change, " ")
-		expected := http.StatusNoContent
-		if path == "final/schedule" {
-			expected = forwardedStatus
-		}
-		if status := f.sendRequest(method, "/v1/matches/"+path, "", ""); status != expected {
+		if status := f.sendRequest(method, "/v1/"+path, "", ""); status != expected {
 			t.Errorf("%s: status %d, expected %d", change, status, expected)
 		}
 	}

@@ -26,6 +26,16 @@ var matchChangePattern = regexp.MustCompile(`^(POST /v1/matches/[^/]+/(schedule|
 
 var nodeChangePattern = regexp.MustCompile(`^(POST /v1/nodes/[^/]+/(drain|decommission)|DELETE /v1/nodes/[^/]+(/decommission)?)$`)
 
+var destructiveChangePattern = regexp.MustCompile(`^DELETE /v1/(matches/[^/]+(/keep)?|nodes/[^/]+)$`)
+
+// RequireSenderRevision keeps SendToAny from supplying the revision of a request that can destroy a recording.
+// A proxy calls it, because the request may have been delayed before it reached the proxy.
+func (r *Request) RequireSenderRevision() {
+	if destructiveChangePattern.MatchString(r.Method+" "+r.getDecodedPath()) && r.getRevision() == "" {
+		r.setRevision(protocol.UnknownRevision)
+	}
+}
+
 func (r *Request) getRevision() string {
 	_, rawQuery, _ := strings.Cut(r.Path, "?")
 	query, _ := url.ParseQuery(rawQuery) // servers also ignore invalid parameters
