@@ -116,7 +116,7 @@ func (s RangeSet) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON also reads a list of Range objects, which the indexes of segment formats 1 and 2 hold.
 func (s *RangeSet) UnmarshalJSON(data []byte) error {
 	if bytes.ContainsRune(data, '{') {
-		return json.Unmarshal(data, (*[]Range)(s))
+		return s.unmarshalObjects(data)
 	}
 	var differences []uint32
 	if err := json.Unmarshal(data, &differences); err != nil {
@@ -134,4 +134,17 @@ func (s *RangeSet) UnmarshalJSON(data []byte) error {
 		*s = s.Add(Range{uint32(first), uint32(last)})
 	}
 	return nil
+}
+
+func (s *RangeSet) unmarshalObjects(data []byte) error {
+	var ranges []Range
+	err := json.Unmarshal(data, &ranges)
+	*s = nil
+	for _, sequences := range ranges {
+		if sequences.First > sequences.Last {
+			return fmt.Errorf("a range has first %d above last %d", sequences.First, sequences.Last)
+		}
+		*s = s.Add(sequences)
+	}
+	return err
 }

@@ -104,7 +104,6 @@ func (b *decisionBuilder) addAbsentNodes(nodes []string, subject string) {
 func (b *decisionBuilder) addLedger(index int) (isComplete bool) {
 	ledger := b.match.Ledgers.Open[index]
 	answers, epochs := countAnswers(ledger, b.replicas), b.listEpochs(index)
-	b.next.Through = ledger.LedgerID
 	isComplete = !ledger.IsClosing()
 	for _, epoch := range epochs {
 		last, isBounded := b.findLastSequence(ledger.LedgerID, epoch)
@@ -120,6 +119,7 @@ func (b *decisionBuilder) addLedger(index int) (isComplete bool) {
 	for _, epoch := range epochs {
 		b.addEpoch(ledger.LedgerID, epoch, !isProven && len(answers.absentNodes) == 0)
 	}
+	b.next.Through = ledger.LedgerID
 	return isComplete
 }
 
@@ -186,8 +186,8 @@ func (b *decisionBuilder) addEpoch(id cluster.LedgerID, epoch uint32, isLost boo
 	}
 	if isLost || id == cluster.LegacyLedgerID && held.HasTailLoss() {
 		decided.HasLostTail = true
-	} else if decided.HasLostTail { // the loss is in an earlier ledger, so a resumption in this one bounds it
-		id.Number, id.Nonce = id.Number-1, ^uint32(0)
+	} else {
+		id = b.next.Through // any lost tail is that of an earlier ledger, so a resumption in this one bounds it
 	}
 	if decided.HasLostTail {
 		last, isBounded := b.findLastSequence(id, epoch)

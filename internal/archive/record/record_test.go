@@ -93,7 +93,7 @@ func TestRangeSetMatchesABitmap(t *testing.T) {
 			for range rapid.IntRange(0, 6).Draw(t, "range_count") {
 				first := rapid.Uint32Range(0, size-1).Draw(t, "first")
 				last := rapid.Uint32Range(first, size-1).Draw(t, "last")
-				set, bitmap = set.Add(Range{base + first, base + last}), bitmap|(2<<last-1<<first)
+				set, bitmap = set.Add(Range{First: base + first, Last: base + last}), bitmap|(2<<last-1<<first)
 			}
 			return set, bitmap
 		}
