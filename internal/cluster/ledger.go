@@ -47,6 +47,8 @@ func (m Member) HasVotesOn(disk string) bool { return m.Process == "" || m.Disk 
 type Ledger struct {
 	LedgerID
 	Members []Member `json:"members"`
+	// Floor is that of the set to which the ledger was appended. The decision on its predecessors is final up to it.
+	Floor protocol.FrameID `json:"floor,omitzero"`
 }
 
 // FindMember returns the zero Member if node is none.
@@ -72,7 +74,7 @@ type LedgerSet struct {
 	// Open holds the ledgers after DecidedThrough, in order. Only the last one is not fenced.
 	Open           []Ledger `json:"open,omitempty"`
 	DecidedThrough LedgerID `json:"decided_through,omitzero"`
-	// Floor is the frame at or below which the last ledger accepts nothing.
+	// Floor is the frame at or below which no ledger accepts anything. It exceeds that of the last one only after etcd has lost a write.
 	Floor protocol.FrameID `json:"floor,omitzero"`
 }
 
@@ -88,9 +90,10 @@ func (s LedgerSet) GetLast() Ledger {
 func (s LedgerSet) IsEmpty() bool { return s.GetLast().LedgerID == LedgerID{} }
 
 // Append returns s with a successor of its ledgers. epoch must be at least that of the last, and nonce must be random.
+// To make a gap final, raise s.Floor first.
 func (s LedgerSet) Append(epoch, nonce uint32, members []Member) LedgerSet {
-	s.Open = append(slices.Clip(s.Open), Ledger{LedgerID{epoch, s.GetLast().Number + 1, nonce}, members})
 	s.Floor = maxFrameID(s.Floor, protocol.FrameID{Epoch: epoch})
+	s.Open = append(slices.Clip(s.Open), Ledger{LedgerID{epoch, s.GetLast().Number + 1, nonce}, members, s.Floor})
 	return s
 }
 

@@ -34,8 +34,10 @@ func ProposeDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.De
 		}
 		builder.addLedger(index)
 	}
-	if builder.next.Floor = match.Ledgers.Floor; isFinal {
+	if isFinal {
 		builder.next.Through, builder.next.Floor = last.LedgerID, cluster.FinalFloor
+	} else if last.Floor.Compare(builder.next.Floor) > 0 { // the last ledger may have saved frames below the floor of its set
+		builder.next.Floor = last.Floor
 	}
 	return builder.finish(isFinal)
 }

@@ -194,8 +194,9 @@ func TestReadDecisionOfOpenLedger(t *testing.T) {
 }
 
 func TestFrameBelowDecidedFloorStaysExcluded(t *testing.T) {
-	match := newMatch("a1 b1 c1", "a1 b1 c1")
+	match := newMatch("a1 b1 c1")
 	match.Ledgers.Floor = protocol.FrameID{Epoch: 1, Sequence: 7}
+	match.Ledgers = match.Ledgers.Append(1, 7, listMembers("a1 b1 c1"))
 	answers := []answer{holds("a1", "1-4 8-9"), holds("b1", "1-4 8-8")}
 	decision, err := ProposeDecision(match, listReplicas(match, answers))
 	if err != nil || HasQuorumCopies(&match.Decision, &decision, listReplicas(match, answers)) {
@@ -227,5 +228,21 @@ func TestDecisionWithMostGapsFitsInEtcd(t *testing.T) {
 	// One transaction writes the record of a live match twice.
 	if t.Logf("%d bytes", len(encoded)); err != nil || 2*len(encoded) > etcdRequestLimit {
 		t.Errorf("the decision has %d bytes and the error %v; expected at most %d", len(encoded), err, etcdRequestLimit/2)
+	}
+}
+
+func TestFloorOfForkedLedgerHidesNoSavedFrame(t *testing.T) {
+	match := newMatch("a1 b1 c1", "a1 b1 d1")
+	rolledBack := newMatch("a1 b1 c1").Ledgers
+	rolledBack.Floor = protocol.FrameID{Epoch: 1, Sequence: 7}
+	match.Ledgers, _ = match.Ledgers.Merge(rolledBack.Append(1, 6, listMembers("a1 b1 c1")))
+	decision, err := ProposeDecision(match, listReplicas(match, []answer{holds("a1", "1-3"), holds("c1", "1-3")}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	match.ApplyDecision(decision)
+	answers := []answer{holds("b1", "1-5"), holds("d1", "4-5")}
+	if actual, expected := formatDecision(ReadDecision(match, listReplicas(match, answers))), "[{1 5}]"; actual != expected {
+		t.Errorf("decision = %s, expected %s", actual, expected)
 	}
 }

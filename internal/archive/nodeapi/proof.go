@@ -102,8 +102,8 @@ func FindConfirmedEnd(match *cluster.MatchRecord, replicas []Replica) (last prot
 	}
 	last.Epoch = max(match.Epoch, ledger.Epoch)
 	for _, member := range ledger.Members {
-		summary := FindReplica(replicas, member.Node).Summary
-		if epoch := summary.GetEpoch(last.Epoch); epoch.Ended {
+		replica := FindReplica(replicas, member.Node)
+		if epoch := replica.Summary.GetEpoch(last.Epoch); epoch.Ended && !replica.IsStarting { // its disk may lack a fence
 			last.Sequence, holderCount = epoch.EndSequence, holderCount+1
 		}
 	}
