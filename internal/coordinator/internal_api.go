@@ -35,6 +35,9 @@ func (s *server) newInternalHandler(member *consensus.Member, publicHandler http
 				return nil, err
 			}
 		}
+		if query.Has("current") {
+			return s.listCurrentArchiveMatches(request.Context(), query.Get("archive"))
+		}
 		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"))
 	})
 	mux.Handle("GET "+membership.MatchesPath, s.requireRole(cluster.RoleArchive, listMatches))

@@ -144,12 +144,23 @@ func (s *server) listStoredMatches(ctx context.Context, after string, limit int,
 
 func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error) {
 	matches, next, err := s.store.ScanMatches(ctx, after, scanPageSize)
-	page := membership.MatchPage{Next: next}
+	page := s.selectArchiveMatches(matches, archiveID)
+	page.Next = next
+	return page, err
+}
+
+// listCurrentArchiveMatches omits the decided matches, so its cost does not grow with their number.
+func (s *server) listCurrentArchiveMatches(ctx context.Context, archiveID string) (membership.MatchPage, error) {
+	matches, err := s.store.ReadCachedMatches(ctx)
+	return s.selectArchiveMatches(matches, archiveID), err
+}
+
+func (s *server) selectArchiveMatches(matches []store.Match, archiveID string) (page membership.MatchPage) {
 	page.LogEnds = []cluster.LogEnd{s.nodes.Load().reports[archiveID].LogEnd, s.store.ListNodes()[archiveID].LogEnd}
 	for _, match := range matches {
 		if slices.Contains(match.ListStoringNodes(), archiveID) {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}
-	return page, err
+	return page
 }

@@ -85,8 +85,17 @@ func (a *Agent) FindDepartedRelays(ctx context.Context, match string, relays []s
 // archiveID, tombstones included, in ID order. Next is the value of after for
 // the following page, or empty on the last. Any page may be empty.
 func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string) (page MatchPage, err error) {
-	query := url.Values{"archive": {archiveID}, "after": {after}}
-	if archiveID == a.self.ID {
+	return a.fetchMatchPage(ctx, url.Values{"archive": {archiveID}, "after": {after}})
+}
+
+// ListCurrentMatches returns, in one linearizable page with LogEnds, the matches of this archive node that are live
+// or have a fenced ledger without a decision.
+func (a *Agent) ListCurrentMatches(ctx context.Context) (MatchPage, error) {
+	return a.fetchMatchPage(ctx, url.Values{"archive": {a.self.ID}, "current": {"true"}})
+}
+
+func (a *Agent) fetchMatchPage(ctx context.Context, query url.Values) (page MatchPage, err error) {
+	if query.Get("archive") == a.self.ID {
 		query.Set("instance", strconv.FormatUint(a.instance, 10))
 	}
 	err = a.callAny(ctx, http.MethodGet, MatchesPath+"?"+query.Encode(), nil, &page)

@@ -29,8 +29,8 @@ type LiveMatch struct {
 	Route atomic.Pointer[string]
 }
 
-// Cache holds the live and scheduled matches, those with EndRequested, and the stored nodes. Without a quorum it keeps
-// its last contents. It is safe for concurrent use.
+// Cache holds the live and scheduled matches, those with EndRequested or an undecided ledger, and the stored nodes.
+// Without a quorum it keeps its last contents. It is safe for concurrent use.
 type Cache struct {
 	prefix string
 
@@ -69,6 +69,11 @@ func (c *Cache) ListLiveMatches() []*LiveMatch { return c.ListMatches(protocol.M
 // ListCachedMatches returns the live matches, and then the scheduled ones.
 func (c *Cache) ListCachedMatches() []*LiveMatch {
 	return slices.Concat(c.ListLiveMatches(), c.ListMatches(protocol.MatchScheduled))
+}
+
+// ListStartedMatches returns the live matches, and then the cached ones that have ended or are interrupted.
+func (c *Cache) ListStartedMatches() []*LiveMatch {
+	return slices.Concat(c.ListLiveMatches(), c.ListMatches(protocol.MatchEnded))
 }
 
 // ListMatches returns the cached matches in state as a shared slice, ordered by ID.

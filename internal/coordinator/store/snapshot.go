@@ -33,6 +33,7 @@ func (c *Cache) readSnapshot(path string) error {
 		return err
 	}
 	for _, match := range saved.Matches {
+		match.completeDecoding()
 		c.putMatch(match)
 	}
 	maps.Copy(c.nodes, saved.Nodes)

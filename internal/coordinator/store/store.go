@@ -26,7 +26,7 @@ const (
 	historyPrefix = "history/" // every match
 	eventPrefix   = "events/"  // undelivered webhooks
 	currentPrefix = "current/"
-	livePrefix    = currentPrefix + "match/" // a copy of each live or scheduled match's record
+	livePrefix    = currentPrefix + "match/" // a copy of each cached match's record
 	nodePrefix    = currentPrefix + "node/"  // origins and archive nodes
 )
 
@@ -46,52 +46,6 @@ var ErrNoQuorum = protocol.Errorf(protocol.CodeUnavailable, "this coordinator is
 
 // ErrFull means that etcd accepts only reads and deletions.
 var ErrFull = protocol.Errorf(protocol.CodeUnavailable, "the coordinators' etcd database has reached its quota; delete matches or raise the quota")
-
-// Match is a stored match record.
-type Match struct {
-	cluster.MatchRecord
-	// RequestID identifies the publish request that won the epoch.
-	RequestID string `json:"request_id,omitempty"`
-	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
-	// after it was abandoned, or its record was imported.
-	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
-	// RevokedEnd is the EndedAt of the last interruption after which the match became live again.
-	RevokedEnd time.Time `json:"revoked_end,omitzero"`
-	// EndMark is set for an ended or interrupted match. Only retention uses it.
-	EndMark EndMark `json:"end_mark,omitzero"`
-	// ClosingEpoch equals Epoch once a publish request has found no encoder, and may have sealed the epoch.
-	ClosingEpoch uint32 `json:"closing_epoch,omitempty"`
-	// EndRequested marks a match whose epoch an end request may have sealed. It is then followed by Ending.
-	EndRequested bool `json:"end_requested,omitempty"`
-	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
-	Ending bool `json:"ending,omitempty"`
-	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
-	// the match has not ended since. Until then its changes may be repetitions.
-	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
-	// IsStartsAtUnknown marks a record that was rebuilt from the archive nodes, which do not store StartsAt.
-	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
-	// Guard, if set, is a further condition of the next write.
-	Guard RefusalGuard `json:"-"`
-	// Revision is that of the last write, or 0 for a record that is not stored.
-	Revision int64 `json:"-"`
-	// isImported is true during a write whose changes come from the archive nodes or a backup.
-	isImported bool
-}
-
-func (m *Match) isCached() bool {
-	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested
-}
-
-// IsFinal reports whether the match has started and can get no further frame. No archive node can contradict that.
-func (m *Match) IsFinal() bool { return m.Epoch > 0 && m.State != protocol.MatchLive && !m.Abandoned }
-
-// MarkDeleted changes the state of m, which ends at now unless it has ended.
-func (m *Match) MarkDeleted(now time.Time) {
-	m.State, m.Abandoned, m.OriginInstances = protocol.MatchDeleted, false, nil
-	if m.EndedAt.IsZero() {
-		m.EndedAt = now
-	}
-}
 
 // Node is the stored address of an origin or archive node.
 type Node struct {
@@ -118,7 +72,10 @@ type Config struct {
 	SnapshotPath string
 	// DeriveEvents, if set, returns the events that PutMatch stores together with a change.
 	DeriveEvents func(previous, next *Match) []Event
-	Logger       *slog.Logger
+	// OnWrite, if set, receives each match that this store has written, and the key of the schedule that
+	// the write has replaced, or "". It must not block.
+	OnWrite func(match Match, previousSchedule cluster.MatchKey)
+	Logger  *slog.Logger
 }
 
 // Store is safe for concurrent use. Its methods that take a context are
@@ -290,7 +247,7 @@ func (s *Store) GetMatch(ctx context.Context, id string) (Match, error) {
 	return decodeMatch(response.Get().Kvs[0])
 }
 
-// PutMatch stores match, or returns ErrConflict if match.Revision is not current.
+// PutMatch stores match with the next RecordVersion, or returns ErrConflict if match.Revision is not current.
 func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
 	events, err := s.prepareEvents(ctx, &match)
 	if err != nil {
@@ -313,12 +270,9 @@ func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
 }
 
 func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3.Op, conditions ...clientv3.Cmp) (Match, error) {
-	if match.State == protocol.MatchLive && match.IsRenamed() {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
-	} else if match.State == protocol.MatchScheduled && match.Revision == 0 {
+	if match.prepareWrite(); match.State == protocol.MatchScheduled && match.Revision == 0 {
 		operations = append(operations, clientv3.OpPut(s.config.Prefix+scheduleCounterKey, ""))
 	}
-	match.EndRequested = match.EndRequested && !match.IsFinal()
 	if err := s.markEnd(ctx, &match); err != nil {
 		return Match{}, err
 	}
@@ -340,7 +294,13 @@ func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3
 	if err != nil {
 		return Match{}, err
 	}
+	previousSchedule := match.storedSchedule
+	match.storedSchedule = ""
+	match.completeDecoding()
 	s.applyOwnWrite(match)
+	if s.config.OnWrite != nil {
+		s.config.OnWrite(match, previousSchedule)
+	}
 	return match, nil
 }
 
@@ -364,16 +324,22 @@ func (s *Store) ScanMatches(ctx context.Context, after string, limit int) (match
 	if err != nil {
 		return nil, "", err
 	}
-	matches = make([]Match, len(response.Get().Kvs))
-	for index, pair := range response.Get().Kvs {
-		if matches[index], err = decodeMatch(pair); err != nil {
-			return nil, "", err
-		}
+	if matches, err = decodeMatches(response.Get().Kvs); err != nil {
+		return nil, "", err
 	}
 	if response.Get().More {
 		next = matches[len(matches)-1].Match
 	}
 	return matches, next, nil
+}
+
+// ReadCachedMatches returns the current records of the matches that belong in the cache.
+func (s *Store) ReadCachedMatches(ctx context.Context) ([]Match, error) {
+	response, err := s.executeOperation(ctx, clientv3.OpGet(s.config.Prefix+livePrefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	return decodeMatches(response.Get().Kvs)
 }
 
 // PutNode stores node, or returns ErrConflict if node.Revision is not current or a condition fails.
@@ -395,15 +361,6 @@ func (s *Store) DeleteNode(ctx context.Context, node Node) error {
 	key := s.config.Prefix + nodePrefix + node.ID
 	_, err := s.compareAndSwap(ctx, key, node.Revision, clientv3.OpDelete(key))
 	return err
-}
-
-func decodeMatch(pair *mvccpb.KeyValue) (Match, error) {
-	match := Match{Revision: pair.ModRevision}
-	err := decodeValue(pair, &match)
-	if match.State == protocol.MatchEnded && match.EndMark.EndedAt.IsZero() {
-		match.EndMark.EndedAt = match.EndedAt // the end predates the uptime counter
-	}
-	return match, err
 }
 
 func decodeValue(pair *mvccpb.KeyValue, record any) error {

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Match is a stored match record.
+type Match struct {
+	cluster.MatchRecord
+	// RequestID identifies the publish request that won the epoch.
+	RequestID string `json:"request_id,omitempty"`
+	// RevivedEpoch is the last epoch that became live long after its grant: its encoder returned
+	// after it was abandoned, or its record was imported.
+	RevivedEpoch uint32 `json:"revived_epoch,omitempty"`
+	// RevokedEnd is the EndedAt of the last interruption after which the match became live again.
+	RevokedEnd time.Time `json:"revoked_end,omitzero"`
+	// EndMark is set for an ended or interrupted match. Only retention uses it.
+	EndMark EndMark `json:"end_mark,omitzero"`
+	// ClosingEpoch equals Epoch once a publish request has found no encoder, and may have sealed the epoch.
+	ClosingEpoch uint32 `json:"closing_epoch,omitempty"`
+	// EndRequested marks a match whose epoch an end request may have sealed. It is then followed by Ending.
+	EndRequested bool `json:"end_requested,omitempty"`
+	// Ending marks a live match whose epoch has no encoder, and exists only to hold its End.
+	Ending bool `json:"ending,omitempty"`
+	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
+	// the match has not ended since. Until then its changes may be repetitions.
+	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
+	// IsStartsAtUnknown marks a record that was rebuilt from the archive nodes, which do not store StartsAt.
+	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
+	// Guard, if set, is a further condition of the next write.
+	Guard RefusalGuard `json:"-"`
+	// Revision is that of the last write, or 0 for a record that is not stored.
+	Revision int64 `json:"-"`
+	// isImported is true during a write whose changes come from the archive nodes or a backup.
+	isImported bool
+	// storedSchedule is the key of the record at Revision if that is scheduled.
+	storedSchedule cluster.MatchKey
+}
+
+// isCached excludes the ended matches of earlier releases, of which there can be millions, until they get a closing ledger.
+func (m *Match) isCached() bool {
+	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested ||
+		m.NeedsDecision() && !m.hasOnlyLegacyLedger()
+}
+
+// IsFinal reports whether the match has started and can get no further frame. No archive node can contradict that.
+func (m *Match) IsFinal() bool { return m.Epoch > 0 && m.State != protocol.MatchLive && !m.Abandoned }
+
+// MarkDeleted changes the state of m, which ends at now unless it has ended.
+func (m *Match) MarkDeleted(now time.Time) {
+	m.State, m.Abandoned, m.OriginInstances = protocol.MatchDeleted, false, nil
+	if m.EndedAt.IsZero() {
+		m.EndedAt = now
+	}
+}
+
+// prepareWrite establishes what holds for every stored record.
+func (m *Match) prepareWrite() {
+	if m.State == protocol.MatchLive && m.IsRenamed() {
+		m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+	}
+	// An import can leave a voting ledger last. The audit closes legacy ledgers, at its own rate.
+	if last := m.Ledgers.GetLast(); m.State == protocol.MatchEnded && !last.IsClosing() && !m.hasOnlyLegacyLedger() {
+		members := make([]cluster.Member, len(m.Archives))
+		for index, node := range m.Archives {
+			members[index].Node = node
+		}
+		m.Ledgers = m.Ledgers.Append(max(m.Epoch, last.Epoch), rand.Uint32(), members)
+	}
+	m.EndRequested = m.EndRequested && !m.IsFinal()
+	m.RecordVersion++
+}
+
+func (m *Match) hasOnlyLegacyLedger() bool {
+	return m.Ledgers.GetLast().LedgerID == cluster.LegacyLedgerID
+}
+
+// completeDecoding converts a record of a release without ledgers or an uptime.
+func (m *Match) completeDecoding() {
+	if m.RecordVersion == 0 {
+		m.AddLegacyLedger()
+	}
+	if m.State == protocol.MatchEnded && m.EndMark.EndedAt.IsZero() {
+		m.EndMark.EndedAt = m.EndedAt
+	}
+	if m.State == protocol.MatchScheduled {
+		m.storedSchedule = m.Key()
+	}
+}
+
+func decodeMatch(pair *mvccpb.KeyValue) (Match, error) {
+	match := Match{Revision: pair.ModRevision}
+	err := decodeValue(pair, &match)
+	match.completeDecoding()
+	return match, err
+}
+
+func decodeMatches(pairs []*mvccpb.KeyValue) (matches []Match, err error) {
+	matches = make([]Match, len(pairs))
+	for index, pair := range pairs {
+		if matches[index], err = decodeMatch(pair); err != nil {
+			return nil, err
+		}
+	}
+	return matches, nil
+}
