@@ -181,7 +181,7 @@ func (b *decisionBuilder) addEpoch(id cluster.LedgerID, epoch uint32, isLost boo
 		decided.TimestampLimit = b.findTimestampLimit(&held)
 	}
 	unreadable := held.RemoveUnacknowledged(held.Undeniable).Intersect(undecided).Subtract(decided.Frames).Subtract(decided.Lost)
-	if absentNodes := b.listAbsentHolders(); len(unreadable) > 0 && len(absentNodes) > 0 {
+	if absentNodes := ListAbsentHolders(b.match, b.replicas); len(unreadable) > 0 && len(absentNodes) > 0 {
 		b.addAbsentNodes(absentNodes, fmt.Sprintf("frame %d of epoch %d", unreadable[0].First, epoch))
 	} else {
 		decided.Lost = decided.Lost.Union(unreadable)
@@ -197,10 +197,6 @@ func (b *decisionBuilder) addEpoch(id cluster.LedgerID, epoch uint32, isLost boo
 	}
 	decided.Lost = decided.Lost.Subtract(decided.Frames)
 	b.next.SetEpoch(decided)
-}
-
-func (b *decisionBuilder) listAbsentHolders() []string {
-	return slices.DeleteFunc(b.match.ListHolders(), func(node string) bool { return FindReplica(b.replicas, node).Node != "" })
 }
 
 // findTimestampLimit returns the limit of the seals that exclude a stored frame of held, or 0.

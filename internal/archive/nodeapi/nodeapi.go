@@ -19,6 +19,10 @@ const (
 	MaxBatchSize = 1000
 	// MaxKeyframeCount is the most keyframes in one page.
 	MaxKeyframeCount = 16384
+	// MaxChecksumCount is the most checksums in one response.
+	MaxChecksumCount = 65536
+	// MaxRequestSize exceeds a request for MaxBatchSize matches without decisions. A batch of records must be split by size.
+	MaxRequestSize = 4 << 20
 
 	// NodeParameter is the query parameter that names the node for which a request is meant.
 	// A replacement at the same address must not answer for its predecessor.
@@ -37,13 +41,17 @@ const (
 	MergePath = "/v2/archive/merge"
 	// RecordsPath maps a list of cluster.MatchRecord to each Replica as it is once the node has merged the record.
 	// That fences every ledger but the last.
-	RecordsPath = "/v1/archive/records"
+	RecordsPath = "/v2/archive/records"
 	// InventoryPath maps an InventoryQuery to an InventoryPage.
 	InventoryPath = "/v2/archive/inventory"
 	// KeyframePath maps a KeyframeQuery to the sequence of the last keyframe at or before it, or to 0.
 	KeyframePath = "/v2/archive/keyframe"
 	// KeyframeListPath maps a KeyframeQuery to the first MaxKeyframeCount of record.Keyframe at or after its Timestamp.
 	KeyframeListPath = "/v2/archive/keyframes"
+	// DigestsPath maps a DigestQuery to one digest for each of its sets. It fails unless the node has all their checksums.
+	DigestsPath = "/v2/archive/digests"
+	// ChecksumsPath maps a FramesQuery to the content checksums of its first MaxChecksumCount frames, by sequence.
+	ChecksumsPath = "/v2/archive/checksums"
 	// FramesPath maps a FramesQuery to consecutive records. The response ends before
 	// the first frame that the node cannot read.
 	FramesPath = "/v2/archive/frames"
@@ -143,6 +151,8 @@ type Replica struct {
 	HasLegacyVotes bool `json:"has_legacy_votes,omitempty"`
 	// Resumed is that of the latest ledger in which this process has voted on a fresh frame, if the match had earlier ones.
 	Resumed Resumption `json:"resumed,omitzero"`
+	// IsUnsynced says that the disk could not store a record on RecordsPath. The process then only fences, in memory.
+	IsUnsynced bool `json:"unsynced,omitempty"`
 	// IsRemoved marks the empty answer that a coordinator supplies for a node that an operator has removed.
 	IsRemoved bool `json:"-"`
 	// LastFrames says when the node stored the last frame of each epoch.
@@ -175,6 +185,13 @@ type KeyframeQuery struct {
 	// RequiredFrames makes the query fail unless the node holds them. It may have lost its disk since
 	// it reported them, and its answer would then deny their keyframes. Earlier releases ignore it.
 	RequiredFrames record.RangeSet `json:"required_frames,omitempty"`
+}
+
+// DigestQuery asks for the digests of sets of frames; see record.HashFrame.
+type DigestQuery struct {
+	Match cluster.MatchKey  `json:"match"`
+	Epoch uint32            `json:"epoch"`
+	Sets  []record.RangeSet `json:"sets"`
 }
 
 // FramesQuery asks for a range of frames.

@@ -45,7 +45,7 @@ func (m *Manifest) getLatestCaptureBound() CaptureBound {
 
 // SetIndexTime sets the IndexedAt of the epoch of frame, if frame is about to become its last.
 func (s *Summary) SetIndexTime(frame protocol.FrameID, indexedAt int64) {
-	if epoch := s.ensureEpoch(frame.Epoch); frame.Sequence > epoch.Frames.GetLast() {
+	if epoch := s.EnsureEpoch(frame.Epoch); frame.Sequence > epoch.Frames.GetLast() {
 		epoch.IndexedAt = indexedAt
 	}
 }

@@ -32,6 +32,8 @@ type EpochSummary struct {
 	Descriptor    *Descriptor           `json:"descriptor,omitempty"`
 	Frames        RangeSet              `json:"frames,omitempty"`
 	LastTimestamp protocol.Microseconds `json:"last_timestamp_us,omitempty"`
+	// Digest covers Frames on one node, or is 0 if its index lacks a checksum. Its store sets it; Add and Merge do not.
+	Digest uint64 `json:"digest,omitempty,string"`
 	// TimestampLimit is the lowest nonzero timestamp of the epoch's seals, or 0.
 	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
 	Ended          bool                  `json:"ended,omitempty"`
@@ -71,7 +73,8 @@ func (s *Summary) GetEpoch(epoch uint32) EpochSummary {
 	return EpochSummary{Epoch: epoch}
 }
 
-func (s *Summary) ensureEpoch(epoch uint32) *EpochSummary {
+// EnsureEpoch returns the summary of epoch, which it adds if s has none.
+func (s *Summary) EnsureEpoch(epoch uint32) *EpochSummary {
 	index, found := s.findEpoch(epoch)
 	if !found {
 		s.Epochs = slices.Insert(s.Epochs, index, EpochSummary{Epoch: epoch})
@@ -153,24 +156,24 @@ func (s *Summary) Add(added *Record) {
 	timestamp := protocol.ToMicroseconds(added.Timestamp)
 	switch added.Type {
 	case TypeFrame:
-		s.ensureEpoch(added.Epoch).addFrames(Range{First: added.Sequence, Last: added.Sequence}, timestamp)
+		s.EnsureEpoch(added.Epoch).addFrames(Range{First: added.Sequence, Last: added.Sequence}, timestamp)
 	case TypeEpoch:
-		s.ensureEpoch(added.Epoch).Descriptor, _ = added.ParseDescriptor() // an invalid one counts as missing
+		s.EnsureEpoch(added.Epoch).Descriptor, _ = added.ParseDescriptor() // an invalid one counts as missing
 		s.SealedEpoch = max(s.SealedEpoch, max(added.Epoch, 1)-1)
 	case TypeEnd:
-		epoch := s.ensureEpoch(added.Epoch)
+		epoch := s.EnsureEpoch(added.Epoch)
 		epoch.Ended, epoch.EndSequence = true, added.Sequence
 	case TypeSeal:
 		s.SealedEpoch = max(s.SealedEpoch, added.Epoch)
 		switch {
 		case added.isFrameFence():
-			epoch := s.ensureEpoch(added.Epoch)
+			epoch := s.EnsureEpoch(added.Epoch)
 			epoch.FencedFrames = epoch.FencedFrames.Add(Range{First: added.Reference, Last: added.Sequence})
 		case added.Reference != 0:
-			epoch := s.ensureEpoch(added.Epoch)
+			epoch := s.EnsureEpoch(added.Epoch)
 			epoch.Gaps = epoch.Gaps.Add(Range{First: added.Reference, Last: added.Sequence})
 		case timestamp != 0 || added.Sequence != 0:
-			epoch := s.ensureEpoch(added.Epoch)
+			epoch := s.EnsureEpoch(added.Epoch)
 			epoch.SequenceLimit = mergeLimits(epoch.SequenceLimit, added.Sequence)
 			epoch.TimestampLimit = mergeLimits(epoch.TimestampLimit, timestamp)
 		}
@@ -179,7 +182,7 @@ func (s *Summary) Add(added *Record) {
 	case TypeManifest:
 		s.Manifest.Merge(added.ParseManifest())
 	case TypeLoss:
-		epoch := s.ensureEpoch(added.Epoch)
+		epoch := s.EnsureEpoch(added.Epoch)
 		epoch.TailLossVersion = max(epoch.TailLossVersion, added.getTailLossVersion())
 		if added.Reference <= added.Sequence {
 			epoch.Undeniable = epoch.Undeniable.Add(Range{First: added.Reference, Last: added.Sequence})
@@ -240,7 +243,7 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	for _, epoch := range other.Epochs {
 		for _, sequences := range epoch.Frames {
-			s.ensureEpoch(epoch.Epoch).addFrames(sequences, epoch.LastTimestamp)
+			s.EnsureEpoch(epoch.Epoch).addFrames(sequences, epoch.LastTimestamp)
 		}
 	}
 }
