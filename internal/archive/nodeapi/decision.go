@@ -148,7 +148,7 @@ func (b *decisionBuilder) listEpochs(index int) (epochs []uint32) {
 // If not isBounded, it returns the last stored one.
 func (b *decisionBuilder) findLastSequence(id cluster.LedgerID, epoch uint32) (last uint32, isBounded bool) {
 	last, isBounded = new(b.union.GetEpoch(epoch)).FindLastSequence()
-	if b.hasEnd && b.end.Epoch == epoch && (!isBounded || last > b.end.Sequence) {
+	if !isBounded && b.hasEnd && b.end.Epoch == epoch && b.end.Sequence > 0 { // an old record may lack the sequence
 		last, isBounded = b.end.Sequence, true
 	}
 	// Only the nodes of the last ledger can show that no other encoder has overruled an End.
