@@ -43,7 +43,7 @@ type assignmentClaims struct {
 // credentials, only a coordinator has the key.
 func (s *Security) SignAssignment(purpose Purpose, assignment cluster.Assignment) (string, error) {
 	if purpose == PurposeRoute {
-		assignment.OriginInstances = nil
+		assignment.OriginInstances, assignment.Ledgers = nil, cluster.LedgerSet{}
 	}
 	return s.signClaims(&assignmentClaims{Assignment: assignment, Purpose: purpose})
 }

@@ -37,6 +37,7 @@ func (s *Security) SignURLToken(
 	expiresAt = now.Truncate(urlTokenPeriod).Add(urlTokenPeriod + minURLLifetime).UTC()
 	claims := assignmentClaims{Purpose: purposeReplay}
 	claims.Match, claims.Incarnation, claims.ReplicaSet = match.Match, match.Incarnation, match.ReplicaSet
+	claims.Ledgers = cluster.LedgerSet{}
 	claims.ExpiresAt = jwt.NewNumericDate(expiresAt)
 	captureLimit := token.ExpiresAt.Add(captureGrace).Truncate(capturePeriod)
 	if match.IsFinished() {

@@ -181,6 +181,8 @@ type MatchLoad struct {
 	AbandonedThrough protocol.FrameID `json:"abandoned_through,omitzero"`
 	// Ledger is the last one that the publishing origin knows.
 	Ledger LedgerID `json:"ledger,omitzero"`
+	// AwaitsLedger is true while the publishing origin has an unsaved frame or End, and Ledger is a closing one.
+	AwaitsLedger bool `json:"awaits_ledger,omitempty"`
 	// Viewing covers a relay's own viewers in the last ten seconds. Only heartbeats have it.
 	Viewing *Viewing `json:"viewing,omitempty"`
 }

@@ -47,13 +47,23 @@ func (p *encoderPeer) FinishMatch(end protocol.End) {
 // to refuse it, because a replaced encoder must not end a match.
 func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, end protocol.End) error {
 	if writer != nil {
-		if err := writer.Finish(ctx, end.Last); err != nil {
+		if err := writer.Flush(ctx, end.Last); err != nil {
 			return err
 		}
 	}
+	// Relays trust an End on two archive nodes, so a probe must read it from before the first can have it.
 	last := protocol.FrameID{Epoch: p.assignment.Epoch, Sequence: end.Last.Sequence}
 	if err := p.acceptEnd(last); err != nil {
 		return err
+	}
+	if writer != nil {
+		if err := writer.Finish(ctx, end.Last); isRetryable(err) {
+			_, _ = p.origin.ends.reportEnd(p.key, last) // a node may have it, and the encoder repeats it elsewhere
+			return err
+		} else if err != nil {
+			p.origin.ends.removeEnd(p.key, last)
+			return err
+		}
 	}
 	finalResult, err := p.origin.ends.reportEnd(p.key, last)
 	if err != nil {
@@ -186,12 +196,18 @@ func (r *endReporter) sendEnd(match cluster.MatchKey, last protocol.FrameID) err
 	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
 	defer cancel()
 	err := r.endMatch(ctx, match, last)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !isRetryable(err) && r.ends[match].last == last {
-		delete(r.ends, match)
+	if !isRetryable(err) {
+		r.removeEnd(match, last)
 	}
 	return err
+}
+
+func (r *endReporter) removeEnd(match cluster.MatchKey, last protocol.FrameID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ends[match].last == last {
+		delete(r.ends, match)
+	}
 }
 
 func isRetryable(err error) bool { return err != nil && protocol.AsError(err).IsRetryable() }

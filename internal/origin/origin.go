@@ -173,8 +173,8 @@ type match struct {
 
 	mutex sync.Mutex
 	state *ingest.Match // guarded by mutex
-	// archives are the nodes of the open writer, if any. Guarded by mutex.
-	archives []string
+	// writer is that of the active encoder, if any. Guarded by mutex.
+	writer *replicator.Writer
 	// key changes once, from that of a schedule to that of its broadcast. Guarded by mutex.
 	key cluster.MatchKey
 }
@@ -222,7 +222,10 @@ func (m *match) GetLoad() cluster.MatchLoad {
 	var load cluster.MatchLoad
 	m.withState(func(now time.Duration, state *ingest.Match) {
 		load.Publishing, load.Silent, load.Unsaved = state.IsActive(), state.IsSilent(now), state.HasSaveError()
-		load.Match, load.Key, load.Archives = m.key.Name(), m.key, m.archives
+		load.Match, load.Key = m.key.Name(), m.key
+		if m.writer != nil {
+			m.writer.Describe(&load)
+		}
 	})
 	return load
 }

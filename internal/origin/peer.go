@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/netio/wsconn"
@@ -39,7 +39,6 @@ type encoderPeer struct {
 	config       protocol.StreamConfig
 	output       encoderOutput
 	usesBackfill bool
-	hasMoved     atomic.Bool // an archive node has left the replica set since the last check
 
 	// Guarded by the match's mutex. writer is nil while nothing is being saved.
 	writer        *replicator.Writer
@@ -87,7 +86,7 @@ func (p *encoderPeer) Refuse(err error) {
 func (p *encoderPeer) CheckArchive() error {
 	if now := clock.Now(); now >= p.refreshAt {
 		p.refreshAt = now + archiveRefreshInterval
-		if p.hasMoved.Swap(false) || p.expectsOtherArchives(now) {
+		if p.expectsOtherArchives(now) {
 			p.lookupAt = now + faultLookupInterval
 			go p.refreshArchives()
 		}
@@ -95,31 +94,35 @@ func (p *encoderPeer) CheckArchive() error {
 	if len(p.assignment.Archives) == 0 {
 		return errNoArchive
 	}
-	return p.origin.replicator.CheckSetQuorum(p.assignment.ReplicaSet)
+	return p.origin.replicator.CheckQuorum(p.listArchives())
 }
 
 func (p *encoderPeer) IsSavingSlow() bool {
-	return p.origin.replicator.IsSetSlow(p.assignment.ReplicaSet, !p.isActive)
+	return p.origin.replicator.CountFastNodes(p.listArchives(), !p.isActive) < nodeapi.Quorum
 }
 
-// expectsOtherArchives reports whether coordinators may have replaced an archive node of the match, or
+func (p *encoderPeer) listArchives() []string {
+	return replicator.ListCurrentNodes(p.assignment.ReplicaSet)
+}
+
+// expectsOtherArchives reports whether coordinators may have opened a ledger that no node has reported, or
 // the match has none although the cluster does.
 func (p *encoderPeer) expectsOtherArchives(now time.Duration) bool {
-	archives := p.assignment.Archives
+	archives := p.listArchives()
 	if p.origin.replicator.CountFastNodes(archives, true) < len(archives) && now >= p.lookupAt {
 		return true
-	} else if p.isActive && p.IsSavingSlow() && p.origin.replicator.CheckQuorum(archives) == nil {
+	} else if p.isActive && (p.IsSavingSlow() || p.CheckVotes() != nil) && p.origin.replicator.CheckQuorum(archives) == nil {
 		return true
 	}
 	members := p.origin.Membership.View().Nodes
-	if len(p.assignment.Archives) == 0 {
+	if len(archives) == 0 {
 		for _, member := range members {
 			if member.Role == cluster.RoleArchive {
 				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(p.assignment.Archives, func(id string) bool { return members[id].ID == "" })
+	return slices.ContainsFunc(archives, func(id string) bool { return members[id].ID == "" })
 }
 
 func (p *encoderPeer) CheckVotes() error {
@@ -129,7 +132,7 @@ func (p *encoderPeer) CheckVotes() error {
 	return p.writer.CheckQuorum()
 }
 
-// refreshArchives replaces the grant's archive nodes with those that the match has now. It returns
+// refreshArchives adds the archive nodes and ledgers that the match has now to the grant's. It returns
 // the coordinators' record of the grant's epoch, or zero if they give none.
 func (p *encoderPeer) refreshArchives() cluster.MatchRecord {
 	ctx, cancel := context.WithTimeout(context.Background(), archiveRefreshInterval)
@@ -146,15 +149,15 @@ func (p *encoderPeer) refreshArchives() cluster.MatchRecord {
 }
 
 // updateReplicaSet requires the match's mutex.
-func (p *encoderPeer) updateReplicaSet(set cluster.ReplicaSet) {
-	if set.Version < p.assignment.Version || slices.Equal(set.ListHolders(), p.assignment.ListHolders()) {
+func (p *encoderPeer) updateReplicaSet(learned cluster.ReplicaSet) {
+	set, isChanged := replicator.MergeReplicaSets(p.assignment.ReplicaSet, learned)
+	if !isChanged {
 		return
 	}
 	p.assignment.ReplicaSet = set
 	p.origin.replicaSets.addAssignment(&p.assignment)
 	if p.writer != nil {
-		p.writer.SetArchives(set)
-		p.match.archives = set.Archives
+		p.writer.MergeReplicaSet(set)
 	} else if p.isActive && p.cancelFinish == nil {
 		p.openWriter()
 	}
@@ -168,16 +171,15 @@ func (p *encoderPeer) StartSaving(savedThrough uint32) {
 
 func (p *encoderPeer) openWriter() {
 	if len(p.assignment.Archives) > 0 {
-		p.match.archives = p.assignment.Archives
 		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, replicator.Hooks{
 			OnSaved: p.reportSaved,
-			OnMoved: func() { p.hasMoved.Store(true) },
 			OnReplicaSet: func(set cluster.ReplicaSet) {
 				p.match.withState(func(time.Duration, *ingest.Match) { p.updateReplicaSet(set) })
 			},
 			OnRefused: p.Refuse,
 			OnFenced:  func() { p.Refuse(errFenced) },
 		})
+		p.match.writer = p.writer
 	}
 }
 
@@ -219,6 +221,6 @@ func (p *encoderPeer) StopSaving() {
 	if p.writer != nil {
 		p.writer.Close()
 	}
-	p.writer, p.cancelFinish, p.isActive, p.match.archives = nil, nil, false, nil
+	p.writer, p.cancelFinish, p.isActive, p.match.writer = nil, nil, false, nil
 	p.output.flushSaved(clock.Now(), 0)
 }

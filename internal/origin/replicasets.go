@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/origin/replicator"
 )
 
 // maxReplicaSetCount is several times the matches of an origin.
@@ -32,7 +33,8 @@ func (t *replicaSetTable) addAssignment(assignment *cluster.Assignment) {
 	if t.current == nil || len(t.current) >= maxReplicaSetCount {
 		t.current, t.previous = map[grantKey]cluster.ReplicaSet{}, t.current
 	}
-	t.current[newGrantKey(assignment)] = assignment.ReplicaSet
+	key := newGrantKey(assignment)
+	t.current[key], _ = replicator.MergeReplicaSets(t.current[key], assignment.ReplicaSet)
 }
 
 // updateGrant gives grant its latest known replica set.
@@ -40,8 +42,6 @@ func (t *replicaSetTable) updateGrant(grant *cluster.Assignment) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, sets := range []map[grantKey]cluster.ReplicaSet{t.previous, t.current} {
-		if set, isKnown := sets[newGrantKey(grant)]; isKnown && set.Version >= grant.Version {
-			grant.ReplicaSet = set
-		}
+		grant.ReplicaSet, _ = replicator.MergeReplicaSets(grant.ReplicaSet, sets[newGrantKey(grant)])
 	}
 }

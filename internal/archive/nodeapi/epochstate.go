@@ -10,6 +10,8 @@ type EpochState struct {
 	// Keyframe is the last one up to saved_through, or 0. GOPFrames holds the frames between the two.
 	Keyframe  uint32          `json:"keyframe,omitempty"`
 	GOPFrames record.RangeSet `json:"gop_frames,omitempty"`
+	// LastAbsent is the highest sequence up to saved_through that the node neither holds nor has in its decision, or 0.
+	LastAbsent uint32 `json:"last_absent,omitempty"`
 	// IsIntact is true if the match has its first replica set, and the node knows of no loss.
 	IsIntact    bool   `json:"intact,omitempty"`
 	Ended       bool   `json:"ended,omitempty"`

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -66,16 +65,6 @@ func (l *link) sampleLag(now time.Duration) {
 		l.replicator.config.Logger.Warn("saving to an archive node is slow",
 			"archive", l.node, "oldest_unsaved_age", lag.Round(time.Millisecond).String(), "match_count", len(l.replicas))
 	}
-}
-
-// IsSetSlow reports whether CountFastNodes is below a quorum for set. Predecessors count only if
-// there is no quorum without them, because one that has stopped voting would hide a slow voter.
-func (r *Replicator) IsSetSlow(set cluster.ReplicaSet, isNewWork bool) bool {
-	nodes := set.Archives
-	if len(set.RetiringArchives) > 0 && r.CheckQuorum(nodes) != nil {
-		nodes = r.listVoters(set)
-	}
-	return r.CountFastNodes(nodes, isNewWork) < nodeapi.Quorum
 }
 
 // CountFastNodes returns how many of archives are available and not slow. For new work, a link

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -68,13 +69,13 @@ type link struct {
 	backlogLimiter *rate.Limiter
 
 	// The remaining fields are guarded by replicator.mutex.
-	replicas   map[*replica]struct{}
-	failure    error                   // nil while connected
-	disconnect context.CancelCauseFunc // ends the current connection
-	address    string                  // the InternalURL of the current connection
-	disk       string                  // the Incarnation of the current connection
-	stall      string                  // of the latest receipt
-	heardAt    time.Duration
+	replicas      map[*replica]struct{}
+	failure       error                   // nil while connected
+	disconnect    context.CancelCauseFunc // ends the current connection
+	address       string                  // the InternalURL of the current connection
+	process, disk string                  // of the current connection
+	stall         string                  // of the latest receipt
+	heardAt       time.Duration
 	// unansweredTime is how long records were in flight without a verdict. It counts calls of maintain, and so no pause of this process.
 	unansweredTime time.Duration
 	lag            lagMonitor
@@ -84,7 +85,7 @@ type link struct {
 	addedBytes    int64          // appended by writers since trimmedAt
 	queue         []transmission // not yet written
 	inFlight      []transmission // written, and without a verdict
-	refused       []*replica     // to be asked again whether the node has caught up
+	refused       []*replica     // due for repeatRefused
 }
 
 func (l *link) checkHealth(now time.Duration) error {
@@ -126,7 +127,7 @@ func (l *link) maintain(now time.Duration, address string, isMember bool) {
 		l.unansweredTime += maintenanceInterval
 	}
 	for _, target := range l.refused {
-		l.enqueue(target, target.writer.getStart())
+		target.repeatRefused()
 	}
 	l.refused = nil
 	if now-l.trimmedAt > maxReleasedAge/2 {
@@ -162,10 +163,10 @@ func (l *link) runConnection(ctx context.Context) error {
 	connection, err := l.dial(ctx)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = connection.Close() })
-		err = l.readReceipts(connection, func(incarnation string) {
+		err = l.readReceipts(connection, func(first *nodeapi.Receipt) {
 			handshakeTimer.Stop()
-			l.handleConnect(disconnect, incarnation)
-			l.replicator.config.Logger.Info("archive node connected", "archive", l.node, "incarnation", incarnation)
+			l.handleConnect(disconnect, first)
+			l.replicator.config.Logger.Info("archive node connected", "archive", l.node, "process", first.Process, "disk", first.Disk)
 			sender.Go(func() { disconnect(l.sendQueue(ctx, connection)) })
 		})
 	}
@@ -199,7 +200,7 @@ func (l *link) dial(ctx context.Context) (io.ReadWriteCloser, error) {
 	return nil, fmt.Errorf("upgrade to %s returned HTTP status %d", nodeapi.AppendProtocol, response.StatusCode)
 }
 
-func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnation string)) error {
+func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(*nodeapi.Receipt)) error {
 	decoder := json.NewDecoder(connection)
 	for isFirst := true; ; isFirst = false {
 		var receipt nodeapi.Receipt
@@ -212,7 +213,7 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnatio
 		case isFirst && receipt.Node != l.node:
 			return fmt.Errorf("its address belongs to node %q", receipt.Node)
 		case isFirst:
-			onFirstReceipt(receipt.Incarnation)
+			onFirstReceipt(&receipt)
 		}
 		if err := l.handleVerdicts(&receipt); err != nil {
 			return err
@@ -220,14 +221,13 @@ func (l *link) readReceipts(connection io.Reader, onFirstReceipt func(incarnatio
 	}
 }
 
-func (l *link) handleConnect(disconnect context.CancelCauseFunc, disk string) {
+func (l *link) handleConnect(disconnect context.CancelCauseFunc, first *nodeapi.Receipt) {
 	l.replicator.mutex.Lock()
 	defer l.replicator.mutex.Unlock()
 	l.failure, l.disconnect, l.heardAt, l.unansweredTime = nil, disconnect, clock.Now(), 0
-	l.disk = disk
+	l.process, l.disk = first.Process, first.Disk
 	for target := range l.replicas {
-		l.enqueue(target, target.writer.getStart())
-		target.resendUnsaved()
+		target.sendStart()
 	}
 }
 
@@ -252,15 +252,12 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 		return fmt.Errorf("received %d verdicts for %d records", len(verdicts), len(l.inFlight))
 	}
 	l.heardAt, l.stall = clock.Now(), receipt.Stall
-	if len(receipt.DiskClaims) > 0 {
-		for target := range l.replicas {
-			if claims, hasChanged := receipt.DiskClaims[target.writer.assignment.Key()]; hasChanged {
-				target.setDiskClaims(claims)
+	if len(receipt.Ledgers) > 0 {
+		for _, target := range slices.Collect(maps.Keys(l.replicas)) { // a merge replaces replicas
+			if ledgers, hasChanged := receipt.Ledgers[target.writer.assignment.Key()]; hasChanged {
+				target.writer.mergeReplicaSet(cluster.ReplicaSet{Ledgers: ledgers})
 			}
 		}
-	}
-	if len(receipt.ReplicaSets) > 0 {
-		l.reportReplicaSets(receipt.ReplicaSets)
 	}
 	for index, verdict := range verdicts {
 		l.unansweredTime = 0
@@ -270,18 +267,6 @@ func (l *link) handleVerdicts(receipt *nodeapi.Receipt) error {
 	clear(l.inFlight[:len(verdicts)])
 	l.inFlight = l.inFlight[len(verdicts):]
 	return nil
-}
-
-func (l *link) reportReplicaSets(sets map[cluster.MatchKey]cluster.ReplicaSet) {
-	for target := range l.replicas {
-		w := target.writer
-		if set := sets[w.assignment.Key()]; set.Version > w.latestSet.Version {
-			w.latestSet = set
-			if w.hooks.OnReplicaSet != nil {
-				l.replicator.queueHook(func() { w.hooks.OnReplicaSet(set) })
-			}
-		}
-	}
 }
 
 func (l *link) sendQueue(ctx context.Context, connection io.Writer) error {
@@ -326,7 +311,7 @@ func (l *link) takeBatch() (batch []transmission, hasMore bool) {
 	for size := int64(0); count < len(l.queue) && size < batchBytes; count++ {
 		size += l.queue[count].entry.getMemorySize()
 	}
-	batch = slices.Clone(l.queue[:count])
+	batch = slices.DeleteFunc(slices.Clone(l.queue[:count]), func(queued transmission) bool { return queued.replica.isSuperseded })
 	clear(l.queue[:count])
 	l.queue, l.inFlight = l.queue[count:], append(l.inFlight, batch...)
 	return batch, len(l.queue) > 0

@@ -1,6 +1,7 @@
 // Package replicator is the origin's side of the archive. It sends each frame to
-// the match's three archive nodes and reports it saved once two have synced it
-// and all earlier frames are saved. Nothing in it blocks the caller on a node.
+// the match's three archive nodes and reports it saved once two voters of one
+// ledger have synced it and all earlier frames are saved.
+// Nothing in it blocks the caller on a node.
 package replicator
 
 import (
@@ -10,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -122,57 +122,12 @@ func (r *Replicator) CheckQuorum(archives []string) error {
 			reasons = append(reasons, fmt.Sprintf("%s: %v", node, err))
 		}
 	}
-	return checkAvailableCount(len(archives)-len(reasons), len(archives), reasons)
-}
-
-// CheckSetQuorum is CheckQuorum for the voters of set. A predecessor counts in place of a replacement that cannot write.
-func (r *Replicator) CheckSetQuorum(set cluster.ReplicaSet) error {
-	return r.CheckQuorum(r.listVoters(set))
-}
-
-// listVoters returns the nodes of set, with a predecessor in place of each replacement that cannot write.
-func (r *Replicator) listVoters(set cluster.ReplicaSet) []string {
-	nodes := slices.Clone(set.Archives)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for index, node := range nodes {
-		predecessor := set.Predecessors[node]
-		if slices.Contains(set.RetiringArchives, predecessor) && r.ensureLink(node).checkHealth(clock.Now()) != nil {
-			nodes[index] = predecessor
-		}
-	}
-	return nodes
-}
-
-// CheckQuorum is Replicator.CheckQuorum for the writer's nodes, without those that
-// refuse to vote on its match. It returns nil after Close.
-func (w *Writer) CheckQuorum() error {
-	w.replicator.mutex.Lock()
-	defer w.replicator.mutex.Unlock()
-	if w.isClosed {
-		return nil
-	}
-	var reasons []string
-	var all, available uint8
-	now := clock.Now()
-	for _, target := range w.replicas {
-		all |= target.voteBit
-		switch err := target.link.checkHealth(now); {
-		case err != nil:
-			reasons = append(reasons, fmt.Sprintf("%s: %v", target.link.node, err))
-		case target.wasRefused && !target.isVoting:
-			reasons = append(reasons, target.link.node+": has not copied the match from both peers yet")
-		case target.isReplaced():
-			reasons = append(reasons, target.link.node+": a later process has taken its ID")
-		default:
-			available |= target.voteBit
-		}
-	}
-	return checkAvailableCount(countVoters(available), countVoters(all), reasons)
+	return checkAvailableCount(len(archives), reasons)
 }
 
 // checkAvailableCount takes one reason for each node that is unavailable.
-func checkAvailableCount(availableCount, nodeCount int, reasons []string) error {
+func checkAvailableCount(nodeCount int, reasons []string) error {
+	availableCount := nodeCount - len(reasons)
 	if availableCount >= nodeapi.Quorum {
 		return nil
 	}

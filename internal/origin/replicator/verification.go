@@ -9,7 +9,7 @@ import (
 )
 
 // verification checks a publisher against the frames that earlier writers, also of other origins,
-// have saved. Any quorum of nodes holds them all, and no frame is saved before one has answered.
+// have saved. No frame is saved before a quorum of each open ledger has answered, which holds them all.
 type verification struct {
 	savedThrough uint32
 	// states holds the answers by node. One is nil if the node gave none. The map is nil once the writer is verified.
@@ -28,68 +28,68 @@ func (w *Writer) getStart() *entry {
 	return newEntry(start)
 }
 
-// takesFrames is false while the node could store a frame that was not compared with the saved ones.
-func (r *replica) takesFrames() bool {
-	w := r.writer
-	state, hasAnswered := w.states[r.link.node]
-	return w.isVerified() || hasAnswered && (state == nil || w.savedThrough == 0 || state.GOPFrames.Contains(w.savedThrough))
+// hasComparedFrames is false while node could store a frame that was not compared with the saved ones.
+func (v *verification) hasComparedFrames(node string) bool {
+	state, hasAnswered := v.states[node]
+	return v.isVerified() || hasAnswered && (state == nil || v.savedThrough == 0 || state.GOPFrames.Contains(v.savedThrough))
 }
 
 func (w *Writer) addState(node string, state *nodeapi.EpochState) {
-	waiting := slices.DeleteFunc(slices.Clone(w.replicas), (*replica).takesFrames)
+	if w.isVerified() {
+		return
+	}
 	err := w.addStoredFrames(state)
 	w.states[node] = state
-	var answers uint8
-	for _, target := range w.replicas {
-		if _, hasAnswered := w.states[target.link.node]; hasAnswered {
-			answers |= target.voteBit
-		}
-	}
-	if err == nil && countVoters(answers) >= nodeapi.Quorum {
+	// An active ledger has the answers of a quorum of each earlier open one.
+	answers := slices.DeleteFunc(slices.Clone(ListCurrentNodes(w.set)), func(node string) bool {
+		_, hasAnswered := w.states[node]
+		return !hasAnswered
+	})
+	if err == nil && len(answers) >= nodeapi.Quorum && (w.isActive || w.isFinal()) {
 		err = w.checkSavedThrough()
 		w.states = nil
 	}
 	if err != nil {
 		w.refusePublisher(err)
-		return
 	}
-	for _, target := range waiting {
-		target.resendUnsaved()
+	for _, target := range w.replicas {
+		target.sendUnsaved()
 	}
 }
 
 func (w *Writer) checkSavedThrough() error {
 	gop := record.Range{First: 1, Last: w.savedThrough}
 	var held record.RangeSet
-	isIntact, isRecovered := true, false
+	isIntact, lastAbsent := true, w.savedThrough
 	for _, state := range w.states {
 		if state == nil || w.savedThrough == 0 {
 			return nil
 		}
 		gop.First, isIntact = max(gop.First, state.Keyframe), isIntact && state.IsIntact
-		isRecovered = isRecovered || state.IsRecovered
-		for _, sequences := range state.GOPFrames {
-			held = held.Add(sequences)
-		}
+		held, lastAbsent = held.Union(state.GOPFrames), min(lastAbsent, state.LastAbsent)
 	}
+	w.sequencer.AddEarlierGap(lastAbsent)
 	if missing := (record.RangeSet{gop}).Subtract(held); len(missing) > 0 && isIntact {
 		return protocol.Errorf(protocol.CodeBadRequest, "Activate has saved_through %d, but frame %d of epoch %d was never saved",
 			w.savedThrough, missing[0].First, w.assignment.Epoch)
 	} else if len(missing) > 0 {
-		w.ledger.RequireKeyframe() // the archive may have lost the frame, so the publisher may be right
+		w.sequencer.RequireKeyframe() // the archive may have lost the frame, so the publisher may be right
 	}
-	if isRecovered && held.GetLast() < w.savedThrough {
+	if held.GetLast() < w.savedThrough {
 		w.prependLoss(record.Range{First: held.GetLast() + 1, Last: w.savedThrough})
 	}
 	return nil
 }
 
 // prependLoss makes a quorum store the loss of sequences before any later frame is saved. Only
-// the publisher knows of the frames that were saved after a backup. No node may have taken a frame yet.
+// the publisher knows of the frames that were saved after a backup.
 func (w *Writer) prependLoss(sequences record.Range) {
 	loss := newEntry(record.NewLoss(w.assignment.Key(), w.assignment.Epoch, sequences))
 	w.unsaved = slices.Insert(w.unsaved, 0, loss)
 	w.addUnsavedBytes(loss.getMemorySize())
+	for _, target := range w.replicas {
+		target.isSending = false
+	}
 }
 
 func (w *Writer) addStoredFrames(state *nodeapi.EpochState) error {

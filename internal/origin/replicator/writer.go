@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/bits"
-	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -24,8 +23,6 @@ const (
 	// has waited for stallAge, so that matches without a quorum do not stop the others.
 	reserveDivisor = 8
 	stallAge       = time.Second
-	// predecessorShift exceeds nodeapi.ReplicaCount.
-	predecessorShift = 4
 )
 
 // Hooks report a writer's progress. One goroutine calls all hooks of a Replicator
@@ -33,13 +30,11 @@ const (
 // called just after Writer.Close.
 type Hooks struct {
 	OnSaved func(protocol.Saved)
-	// OnFenced says that the epoch was sealed or the match deleted. The writer is closed.
+	// OnFenced says that a later epoch has begun, or the match was deleted. The writer is closed.
 	OnFenced func()
 	// OnRefused says why the publisher contradicts the stored frames. The writer is closed.
 	OnRefused func(error)
-	// OnMoved says that a node has left the replica set. It repeats until SetArchives.
-	OnMoved func()
-	// OnReplicaSet passes on a node's replica set that is later than the writer's.
+	// OnReplicaSet passes on the writer's replica set after each change.
 	OnReplicaSet func(cluster.ReplicaSet)
 }
 
@@ -50,7 +45,9 @@ type entry struct {
 	sequence        uint32
 	createdAt       time.Duration
 	votes           uint8 // a union of replica.voteBit
-	isReleased      bool  // saved, or abandoned by its writer
+	// decision is nodeapi.VerdictDecided or VerdictFinalGap once a node's decision covers the entry, which then needs no vote.
+	decision   nodeapi.Verdict
+	isReleased bool // saved, or abandoned by its writer
 }
 
 func newEntry(source record.Record) *entry {
@@ -61,23 +58,6 @@ func newEntry(source record.Record) *entry {
 }
 
 func (e *entry) getMemorySize() int64 { return int64(cap(e.prefix) + cap(e.payload) + entryOverhead) }
-
-// replica is the state of one writer on one link.
-type replica struct {
-	writer *Writer
-	link   *link
-	// voteBit is that of the node's index in the replica set, shifted by predecessorShift if the node is being replaced.
-	voteBit uint8
-	// isVoting is true once the node has synced the epoch's start, and so sealed the
-	// older epochs, on the current connection.
-	isVoting bool
-	// wasRefused is true if verdicts were ignored because the node was catching up.
-	wasRefused bool
-	// isDetached is true once the writer ignores the replica's verdicts.
-	isDetached bool
-	// diskClaims are those that the node has reported on the current connection.
-	diskClaims record.DiskClaims
-}
 
 // Writer saves the frames of one epoch of one match.
 type Writer struct {
@@ -92,17 +72,20 @@ type Writer struct {
 	unsaved        []*entry // without a quorum, in order of arrival
 	unsavedBytes   int64
 	newestSequence uint32
-	ledger         *Ledger
+	sequencer      *Sequencer
 	history        frameorder.History
-	diskClaims     record.DiskClaims
-	// latestSet is that of SetArchives, or a later one that a node has reported since.
-	latestSet cluster.ReplicaSet
+	// set merges the grant's replica set with all that the writer has learned since.
+	set cluster.ReplicaSet
+	// informedDisks has, by node, the disks that have stored the last ledger. isActive is the result of IsActive for them.
+	informedDisks map[string]string
+	isActive      bool
 	verification
-	isFinishing bool
-	// pendingEnd waits until unsaved is empty, so that an End on any one node proves that its frames have a quorum.
-	pendingEnd *entry
-	isClosed   bool
-	result     error
+	// end is nil until Flush. It is sent only once flushed is closed, so an End on any one node proves that its frames have a quorum.
+	end                  *entry
+	flushed              chan struct{}
+	isFlushed, isEndSent bool
+	isClosed             bool
+	result               error
 }
 
 // Open returns a writer for the frames after savedThrough, which an earlier
@@ -111,81 +94,14 @@ func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamC
 	config.Epoch = assignment.Epoch
 	w := &Writer{
 		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
-		ledger: NewLedger(savedThrough), verification: verification{savedThrough: savedThrough, states: map[string]*nodeapi.EpochState{}},
+		flushed: make(chan struct{}), set: assignment.ReplicaSet, informedDisks: map[string]string{},
+		sequencer:    NewSequencer(savedThrough),
+		verification: verification{savedThrough: savedThrough, states: map[string]*nodeapi.EpochState{}},
 	}
-	w.SetArchives(assignment.ReplicaSet)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	w.updateReplicas(false)
 	return w
-}
-
-// SetArchives sends the unsaved frames, and all later ones, to archives. It voids the pending votes.
-func (w *Writer) SetArchives(archives cluster.ReplicaSet) {
-	start := record.NewEpoch(w.assignment.Key(), w.assignment.Epoch, &record.Descriptor{
-		Config: w.config, TimestampBase: w.assignment.TimestampBase, ReplicaSet: archives, Origins: w.assignment.Origins, Nonce: w.assignment.Nonce,
-	})
-	w.replicator.mutex.Lock()
-	defer w.replicator.mutex.Unlock()
-	if w.isClosed {
-		return
-	}
-	w.detachReplicas()
-	w.start, w.latestSet = start, archives
-	clear(w.states)
-	for index, node := range slices.Compact(slices.Sorted(slices.Values(archives.Archives))) {
-		w.addReplica(node, 1<<index)
-		// A predecessor votes until its replacement has copied the match.
-		if predecessor := archives.Predecessors[node]; slices.Contains(archives.RetiringArchives, predecessor) {
-			w.addReplica(predecessor, 1<<(index+predecessorShift))
-		}
-	}
-}
-
-func (w *Writer) addReplica(node string, voteBit uint8) {
-	if slices.ContainsFunc(w.replicas, func(other *replica) bool { return other.link.node == node }) {
-		return
-	}
-	added := &replica{writer: w, link: w.replicator.ensureLink(node), voteBit: voteBit}
-	w.replicas = append(w.replicas, added)
-	added.link.replicas[added] = struct{}{}
-	added.link.enqueue(added, w.getStart())
-	added.resendUnsaved()
-}
-
-// countVoters takes a union of replica.voteBit. A predecessor and its replacement are one voter.
-func countVoters(votes uint8) int {
-	return bits.OnesCount8((votes | votes>>predecessorShift) & (1<<predecessorShift - 1))
-}
-
-func (r *replica) isPredecessor() bool { return r.voteBit>>predecessorShift != 0 }
-
-// setDiskClaims makes the writer forget the node's earlier claims, which may have been lost with its disk.
-func (r *replica) setDiskClaims(claims record.DiskClaims) {
-	w := r.writer
-	r.diskClaims, w.diskClaims = claims, nil
-	for _, source := range w.replicas {
-		w.diskClaims, _ = w.diskClaims.Merge(source.diskClaims)
-	}
-}
-
-// isReplaced reports whether a node has said that another disk votes under this replica's ID.
-func (r *replica) isReplaced() bool { return r.writer.diskClaims.Excludes(r.link.node, r.link.disk) }
-
-// hasLeftSet reports whether readers no longer ask the node. A removed node may not know that, and still votes.
-func (r *replica) hasLeftSet() bool {
-	set := &r.writer.latestSet
-	return !slices.Contains(set.Archives, r.link.node) && !slices.Contains(set.RetiringArchives, r.link.node)
-}
-
-func (r *replica) detach() {
-	r.voidVotes()
-	r.isDetached = true
-	delete(r.link.replicas, r)
-}
-
-func (w *Writer) detachReplicas() {
-	for _, removed := range w.replicas {
-		removed.detach()
-	}
-	w.replicas = nil
 }
 
 // Append is Insert for a publisher that sends no backfill. After a skipped sequence or a
@@ -204,8 +120,8 @@ func (w *Writer) Insert(frame *protocol.Frame) {
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	switch {
-	case w.isClosed || w.isFinishing || !w.ledger.IsMissing(frame.Sequence):
-	case w.hasCapacity(added.createdAt, added.getMemorySize()) && w.ledger.Add(&frame.FrameHeader):
+	case w.isClosed || w.end != nil || !w.sequencer.IsMissing(frame.Sequence):
+	case w.hasCapacity(added.createdAt, added.getMemorySize()) && w.sequencer.Add(&frame.FrameHeader):
 		if err := w.history.AddFrame(record.NewOutline(frame)); err != nil {
 			w.refusePublisher(err)
 		} else {
@@ -221,7 +137,7 @@ func (w *Writer) Abandon(through uint32) {
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	if !w.isClosed {
-		w.ledger.Abandon(through)
+		w.sequencer.Abandon(through)
 		w.reportSaved()
 	}
 }
@@ -232,7 +148,7 @@ func (w *Writer) FindMissing() (missing record.Range, hasRoom bool) {
 	w.replicator.mutex.Lock()
 	defer w.replicator.mutex.Unlock()
 	now := clock.Now()
-	return w.ledger.FindMissing(), !w.isStalled(now) && w.hasCapacity(now, protocol.MaxFrameSize)
+	return w.sequencer.FindMissing(), !w.isStalled(now) && w.hasCapacity(now, protocol.MaxFrameSize)
 }
 
 func (w *Writer) isStalled(now time.Duration) bool {
@@ -257,7 +173,7 @@ func (w *Writer) addEntry(added *entry) {
 		if target.link.addedBytes += added.getMemorySize(); isLive {
 			target.link.lag.addedBytes += added.getMemorySize()
 		}
-		if target.takesFrames() {
+		if target.isSending {
 			target.link.enqueue(target, added)
 		}
 	}
@@ -276,38 +192,50 @@ func (w *Writer) addUnsavedBytes(byteCount int64) {
 	w.replicator.unsavedBytes += byteCount
 }
 
-// Finish records that last is the match's final frame. It returns nil once that
-// marker is saved and OnSaved has returned for all buffered frames. It may be
-// called again after ctx ends.
-func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
+// Flush accepts no further frame, and returns nil once each earlier one has a quorum or is abandoned.
+// last is the match's final frame. It may be called again after ctx ends.
+func (w *Writer) Flush(ctx context.Context, last protocol.FrameID) error {
 	if last.Epoch != w.assignment.Epoch {
 		last = protocol.FrameID{Epoch: w.assignment.Epoch} // this epoch has no frame
 	}
 	w.replicator.mutex.Lock()
-	if !w.isClosed && !w.isFinishing {
-		w.isFinishing = true
+	if !w.isClosed && w.end == nil {
+		w.end = newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last))
 		if err := w.history.AddEnd(last.Sequence); err != nil {
 			w.refusePublisher(err)
-		} else {
-			w.pendingEnd = newEntry(record.NewMarker(record.TypeEnd, w.assignment.Key(), last))
-			w.sendPendingEnd()
 		}
+		w.releaseSaved(clock.Now())
 	}
 	w.replicator.mutex.Unlock()
+	return w.waitFor(ctx, w.flushed)
+}
+
+// Finish calls Flush, and then sends the End. It returns nil once that is saved and OnSaved has
+// returned for all buffered frames. It may be called again after ctx ends.
+func (w *Writer) Finish(ctx context.Context, last protocol.FrameID) error {
+	if err := w.Flush(ctx, last); err != nil {
+		return err
+	}
+	w.replicator.mutex.Lock()
+	if !w.isClosed && !w.isEndSent {
+		w.isEndSent, w.end.createdAt = true, clock.Now()
+		w.addEntry(w.end)
+	}
+	w.replicator.mutex.Unlock()
+	return w.waitFor(ctx, nil)
+}
+
+// waitFor returns nil once event is closed, and the writer's result once the writer is.
+func (w *Writer) waitFor(ctx context.Context, event <-chan struct{}) error {
 	select {
+	case <-event:
+		return nil
 	case <-w.done:
 		return w.result
 	case <-w.replicator.ctx.Done():
 		return errClosed
 	case <-ctx.Done():
 		return fmt.Errorf("save the end of match %s: %w", w.assignment.Match, ctx.Err())
-	}
-}
-
-func (w *Writer) sendPendingEnd() {
-	if end := w.pendingEnd; end != nil && len(w.unsaved) == 0 {
-		w.pendingEnd, end.createdAt = nil, clock.Now()
-		w.addEntry(end)
 	}
 }
 
@@ -328,95 +256,56 @@ func (w *Writer) closeWithResult(result error) {
 	for len(w.unsaved) > 0 {
 		w.releaseOldest()
 	}
-	w.detachReplicas()
+	for _, target := range w.replicas {
+		target.detach()
+	}
+	w.replicas = nil
 	w.replicator.queueHook(func() { close(w.done) })
 }
 
-// resendUnsaved queues the entries that lack the replica's vote.
-func (r *replica) resendUnsaved() {
-	for _, unsaved := range r.writer.unsaved {
-		if unsaved.votes&r.voteBit == 0 && r.takesFrames() {
-			r.link.enqueue(r, unsaved)
-		}
+func (w *Writer) closeAsFenced() {
+	if w.hooks.OnFenced != nil {
+		w.replicator.queueHook(w.hooks.OnFenced)
 	}
+	w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
+		"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
 }
 
-// voidVotes forgets the pending votes, because the node may return with another disk.
-func (r *replica) voidVotes() {
-	r.isVoting, r.wasRefused = false, false
-	r.setDiskClaims(nil)
-	for _, unsaved := range r.writer.unsaved {
-		unsaved.votes &^= r.voteBit
-	}
+// isSettled reports whether pending has a quorum in an active ledger, or can get no further vote.
+func (w *Writer) isSettled(pending *entry) bool {
+	return w.isActive && bits.OnesCount8(pending.votes) >= nodeapi.Quorum || pending.decision != 0 ||
+		pending.recordType == record.TypeLoss && w.isFinal()
 }
 
-func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodeapi.Verdict, state *nodeapi.EpochState) {
-	w := r.writer
-	isStart := subject.recordType == record.TypeEpoch
-	switch {
-	case r.isDetached:
-	case verdict == nodeapi.VerdictFenced:
-		if w.hooks.OnFenced != nil {
-			w.replicator.queueHook(w.hooks.OnFenced)
-		}
-		w.closeWithResult(protocol.Errorf(protocol.CodeEncoderReplaced,
-			"epoch %d of match %s was replaced or deleted", w.assignment.Epoch, w.assignment.Match))
-	case verdict == nodeapi.VerdictFrameConflict:
-		w.refusePublisher(frameorder.NewConflictError(subject.sequence))
-	case verdict == nodeapi.VerdictFinalGap:
-		w.refusePublisher(protocol.Errorf(protocol.CodeMatchEnded,
-			"the match has ended without frame %d, so that frame can no longer be saved", subject.sequence))
-	case verdict == nodeapi.VerdictTooManyGaps:
-		w.refusePublisher(protocol.Errorf(protocol.CodeBadRequest,
-			"the match has reached the limit of %d gaps and epochs at frame %d; start another match", record.MaxRangeCount, subject.sequence))
-	case verdict == nodeapi.VerdictMoved && r.isPredecessor():
-		r.detach()
-		w.replicas = slices.DeleteFunc(w.replicas, func(other *replica) bool { return other == r })
-	case verdict != nodeapi.VerdictSynced && !r.isVoting && !isStart: // the link already repeats the start
-	case verdict != nodeapi.VerdictSynced:
-		r.isVoting, r.wasRefused = false, true
-		r.link.refused = append(r.link.refused, r)
-		if verdict == nodeapi.VerdictMoved && w.hooks.OnMoved != nil {
-			w.replicator.queueHook(w.hooks.OnMoved)
-		}
-	case isStart:
-		r.isVoting = true
-		if r.wasRefused {
-			r.resendUnsaved()
-		}
-		if !w.isVerified() {
-			w.addState(r.link.node, state)
-		}
-	case r.isVoting:
-		subject.votes |= r.voteBit
-		w.releaseSaved(now)
-	}
-}
-
-// releaseSaved releases the longest prefix of the unsaved entries that has a quorum.
+// releaseSaved releases the longest prefix of the unsaved entries that is settled.
 func (w *Writer) releaseSaved(now time.Duration) {
-	isEndSaved, voidVotes := false, uint8(0)
-	for _, target := range w.replicas {
-		if target.isReplaced() || target.hasLeftSet() {
-			voidVotes |= target.voteBit
-		}
+	if w.isClosed || !w.isVerified() {
+		return
 	}
-	for len(w.unsaved) > 0 && countVoters(w.unsaved[0].votes&^voidVotes) >= nodeapi.Quorum {
-		oldest := w.releaseOldest()
-		if isEndSaved = oldest.recordType == record.TypeEnd; oldest.recordType == record.TypeFrame {
-			w.ledger.MarkDurable(oldest.sequence)
+	isEndSaved := false
+	for len(w.unsaved) > 0 && w.isSettled(w.unsaved[0]) {
+		switch oldest := w.releaseOldest(); {
+		case oldest.recordType != record.TypeFrame:
+			isEndSaved = oldest.recordType == record.TypeEnd
+		case oldest.decision == nodeapi.VerdictFinalGap:
+			w.sequencer.MarkExcluded(oldest.sequence)
+			w.replicator.droppedFrames.Inc()
+		default:
+			w.sequencer.MarkDurable(oldest.sequence)
 			w.replicator.savedFrames.Inc()
 			w.replicator.saveLatency.Observe((now - oldest.createdAt).Seconds())
 		}
 	}
 	if w.reportSaved(); isEndSaved {
 		w.closeWithResult(nil)
+	} else if w.end != nil && !w.isFlushed && len(w.unsaved) == 0 {
+		w.isFlushed = true
+		close(w.flushed)
 	}
-	w.sendPendingEnd()
 }
 
 func (w *Writer) reportSaved() {
-	for _, sequences := range w.ledger.TakeSaved() {
+	for _, sequences := range w.sequencer.TakeSaved() {
 		if w.hooks.OnSaved != nil {
 			w.replicator.queueHook(func() {
 				w.hooks.OnSaved(protocol.Saved{Epoch: w.assignment.Epoch, First: sequences.First, Last: sequences.Last})

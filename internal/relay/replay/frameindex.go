@@ -27,7 +27,6 @@ type indexedEpoch struct {
 	// keyframes includes every keyframe among covered.
 	keyframes []record.Keyframe
 	covered   record.RangeSet
-	measured  []measuredRange // see findBackfillFloor
 }
 
 func (x *archiveIndex) ensureEpoch(epoch uint32) *indexedEpoch {
@@ -40,7 +39,6 @@ func (x *archiveIndex) buildListing(ctx context.Context, p *plan) (*listing, err
 	if x.epochs == nil {
 		x.epochs, x.timestamps = map[uint32]*indexedEpoch{}, map[protocol.FrameID]time.Duration{}
 	}
-	p.backfillFloor = x.findBackfillFloor()
 	built := newListing(p, x)
 	built.captureBounds = x.listCaptureBounds()
 	return built, x.err

@@ -2,9 +2,9 @@ package replay
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"encoding/json"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,17 +38,14 @@ type listing struct {
 
 func newListing(p *plan, frames frameIndex) *listing {
 	l := &listing{plan: p, unconfirmedEnd: -1, lastTimestamps: map[string]time.Duration{}}
-	l.index = cutSegments(p, frames, p.info.State != protocol.MatchLive && !p.isInterrupted, l.lastTimestamps)
-	saved := cmp.Or(p.trimToQuorum(), p)
-	if saved != p {
-		storedCount := len(l.index.Segments)
-		l.index = cutSegments(saved, frames, false, l.lastTimestamps)
-		if saved.info.End < p.info.End && !p.areAllTrusted {
-			l.unconfirmedEnd = p.info.End.Duration()
-		}
+	saved := p.omitUnconfirmed(frames)
+	l.index = cutSegments(saved, frames, false, l.lastTimestamps)
+	if saved != p && !p.areAllVoters {
+		l.unconfirmedEnd = p.info.End.Duration()
 		// One segment is the usual difference between nodes. With more, an absent node may have saved them.
-		omitsEpoch := p.union.GetLastFrame().Epoch > saved.lastEpoch
-		if (omitsEpoch || storedCount > len(l.index.Segments)+1 && !p.areAllTrusted) && l.index.Error == nil {
+		countSegments := func() int { return len(cutSegments(p, frames, false, map[string]time.Duration{}).Segments) }
+		omitsEarlierEpoch := slices.Min(slices.Collect(maps.Keys(p.unconfirmed))) < p.lastEpoch
+		if l.index.Error == nil && (omitsEarlierEpoch || countSegments() > len(l.index.Segments)+1) {
 			l.index.Error = protocol.AsError(p.newUnconfirmedError())
 		}
 	}
@@ -61,7 +58,6 @@ func newListing(p *plan, frames frameIndex) *listing {
 		l.index = cutSegments(saved, frames, true, l.lastTimestamps)
 		l.index.Complete, l.index.Interrupted = false, true
 	}
-	l.index.Backfilling = l.isWaitingForBackfill()
 	l.index.Stalled = p.isStalled && l.lacksOnlyLastGOP()
 	if p.needsMovieSegments && l.lacksOnlyLastGOP() {
 		l.movieSegments = cutSegments(saved, frames, true, l.lastTimestamps).Segments
@@ -95,7 +91,7 @@ func chooseListing(previous, next *listing) *listing {
 		return next
 	}
 	if previous.index.Complete && next.plan.lastEpoch > previous.plan.lastEpoch {
-		return next // repair had copied an End that a seal has overruled
+		return next // the End had reached no fenced quorum, and another encoder has continued
 	}
 	if next.index.Error == nil && !previous.index.Complete && len(next.settled) >= len(previous.settled) {
 		return next

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -62,7 +63,7 @@ func (f irregularFrames) buildListing(count int, configure func(*plan)) *listing
 	return newListing(p, f[:count])
 }
 
-func endMatch(p *plan)       { p.info.State = protocol.MatchEnded }
+func endMatch(p *plan)       { p.info.State, p.floor = protocol.MatchEnded, cluster.FinalFloor }
 func interruptMatch(p *plan) { p.info.State, p.isInterrupted = protocol.MatchEnded, true }
 func loseQuorum(p *plan)     { p.quorumError = newPublicError("no quorum") }
 

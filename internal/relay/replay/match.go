@@ -43,9 +43,6 @@ func (t *matchTracker) getRecord(
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.err == nil && len(t.match.Archives) == 0 { // the URL token of an earlier release names none
-		return nil, true, newPublicError("no coordinator has answered about match %s", t.match.Match)
-	}
 	return t.match, awaited != nil, t.err
 }
 

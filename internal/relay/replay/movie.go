@@ -83,16 +83,6 @@ func (l *listing) hasOpenGap() bool {
 	return false
 }
 
-// isWaitingForBackfill reports whether a live match has stored frames after a gap that follows the listed segments.
-func (l *listing) isWaitingForBackfill() bool {
-	if l.index.Complete || l.index.Interrupted || len(l.plan.epochs) == 0 {
-		return false
-	}
-	epoch := &l.plan.epochs[len(l.plan.epochs)-1]
-	afterGap := protocol.FrameID{Epoch: epoch.Epoch, Sequence: epoch.Frames[len(epoch.Frames)-1].First}
-	return afterGap.Sequence > 1 && afterGap.Compare(getLastFrame(l.index.Segments)) > 0
-}
-
 // getMovieSnapshot returns segments up to the last frame that was saved before the request, if the range reaches it.
 // So the file depends on no coordinator's opinion of the encoder, and does not shrink when that changes.
 func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {

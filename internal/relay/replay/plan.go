@@ -3,7 +3,6 @@ package replay
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// plan is what the nodes held of a match when its replay began.
+// plan is what a match contained when its replay began.
 type plan struct {
 	service   *Service
 	nodes     *nodeapi.Client
@@ -21,7 +20,7 @@ type plan struct {
 	key       cluster.MatchKey
 	info      protocol.ReplayInfo
 	requested interval
-	union     record.Summary
+	contents
 	lastEpoch uint32
 	// isInterrupted is true if the match has ended for lack of an encoder, which may return.
 	isInterrupted bool
@@ -34,15 +33,10 @@ type plan struct {
 	// The first answerCount of sources have answered. The others are assumed to hold union.
 	sources     []nodeapi.Replica
 	answerCount int
-	// quorumError is the error for any frame that is absent from union, or nil if the
-	// nodes that answered can prove its absence or know that it is lost.
-	quorumError error
-	// areAllTrusted is true if a frame that fewer than two of sources hold is not saved.
-	areAllTrusted bool
+	// hasQuorum is true if so many nodes have answered that one of them would have a confirmed deletion.
+	hasQuorum bool
 	// checkExistence is set for a stream. It returns an error once the match may have been deleted.
 	checkExistence func(context.Context) error
-	// backfillFloor is a sequence of the last epoch before which no gap can be filled.
-	backfillFloor uint32
 	// lossError describes the first lost frames that the replay has passed.
 	lossError error
 	// epochs holds the epochs that have frames. The replay starts at firstSequence
@@ -61,7 +55,9 @@ type plannedEpoch struct {
 func (s *Service) createPlan(
 	ctx context.Context, nodes *nodeapi.Client, match *cluster.MatchRecord, requested interval,
 ) (*plan, error) {
-	answers, union, isFinal := nodes.QueryMatch(ctx, match)
+	isStalled := match.Stalled
+	found := nodes.QueryRecording(ctx, match)
+	match = &found.Match
 	p := &plan{
 		service:       s,
 		nodes:         nodes,
@@ -69,24 +65,21 @@ func (s *Service) createPlan(
 		key:           match.Key(),
 		info:          protocol.ReplayInfo{Match: match.Match, State: match.State},
 		requested:     requested,
-		union:         union,
-		sources:       answers.Replicas,
-		answerCount:   len(answers.Replicas),
-		lastEpoch:     max(match.Epoch, union.GetLastEpoch(), 1), // a URL token may omit the epoch
+		contents:      newContents(&found),
+		sources:       found.Replicas,
+		answerCount:   len(found.Replicas),
+		hasQuorum:     found.CountArchiveAnswers() >= min(nodeapi.Quorum, len(match.Archives)),
 		firstSequence: 1,
-		areAllTrusted: answers.AreAllTrusted(),
+		isInterrupted: match.Abandoned,
+		isStalled:     isStalled,
 	}
-	p.isInterrupted, p.isStalled = match.Abandoned, match.Stalled
+	p.lastEpoch = max(match.Epoch, match.Ledgers.GetLast().Epoch, p.union.GetLastEpoch(), 1) // a URL token may omit the epoch
 	if match.IsFinished() {
 		p.finishedAt = match.EndedAt
 	}
-	if !isFinal {
-		const format = "too few archive nodes answered to be sure that the replay of match %s is complete"
-		p.quorumError = fmt.Errorf("%w (%s)", newPublicError(format, match.Match), answers.FormatReasons())
-	}
-	if p.union.Deleted {
+	if found.IsDeleted || match.State == protocol.MatchDeleted {
 		return nil, protocol.Errorf(protocol.CodeUnknownMatch, "match %q was deleted", match.Match)
-	} else if p.union.GetEpoch(p.lastEpoch).Ended {
+	} else if p.union.HasEnd() {
 		p.info.State = protocol.MatchEnded
 	}
 	if err := p.planEpochs(); err != nil {
@@ -106,6 +99,23 @@ func (s *Service) createPlan(
 	return p, nil
 }
 
+// confirmLoss asks the nodes again, because a read can reveal damage. If they have lost the
+// frame of epoch with sequence, it removes their lost frames from epoch and p.union, and returns true.
+func (p *plan) confirmLoss(ctx context.Context, epoch *plannedEpoch, sequence uint32) bool {
+	current, err := p.service.createPlan(ctx, p.nodes, p.match, interval{to: unbounded})
+	if err != nil {
+		return false
+	}
+	lost := current.union.GetEpoch(epoch.Epoch).ListLost()
+	if !lost.Contains(sequence) {
+		return false
+	}
+	epoch.Frames, epoch.Undeniable = epoch.Frames.Subtract(lost), epoch.Undeniable.Union(lost)
+	index := slices.IndexFunc(p.union.Epochs, func(other record.EpochSummary) bool { return other.Epoch == epoch.Epoch })
+	p.union.Epochs[index] = epoch.EpochSummary
+	return true
+}
+
 func (p *plan) planEpochs() error {
 	epochs, err := p.union.ListReplayedEpochs()
 	for _, epoch := range epochs {
@@ -113,18 +123,6 @@ func (p *plan) planEpochs() error {
 		p.info.Start, p.info.End = protocol.ToMicroseconds(epochs[0].Start), protocol.ToMicroseconds(epoch.End)
 	}
 	return err
-}
-
-// checkLoss returns an error if a frame after the given one is lost.
-func (p *plan) checkLoss(after protocol.FrameID) error {
-	for _, epoch := range p.union.Epochs {
-		for _, lost := range epoch.ListLost() {
-			if first := (protocol.FrameID{Epoch: epoch.Epoch, Sequence: lost.First}); first.Compare(after) > 0 {
-				return protocol.NewLossError(p.info.Match, first)
-			}
-		}
-	}
-	return nil
 }
 
 // getEpoch requires that the epoch has frames.

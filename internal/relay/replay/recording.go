@@ -10,6 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -24,6 +25,8 @@ const (
 	maxRecordAge = 10 * time.Second
 	// confirmationTimeout lets confirmRecord pass over one paused coordinator.
 	confirmationTimeout = 5 * time.Second
+	// decisionTimeout is how long after the end of a match a listing waits for its final decision.
+	decisionTimeout = 2 * time.Second
 
 	maxRecordingCount    = 2048
 	recordingIdleTimeout = time.Minute
@@ -124,10 +127,15 @@ func (r *recording) refreshSnapshot() {
 	if r.listed != nil && r.listed.index.Complete {
 		recordAge = maxRecordAge
 	}
-	next.newestPlan, next.err = r.createPlan(r.service.ctx, interval{to: unbounded}, recordAge)
+	ctx := r.service.ctx
+	next.newestPlan, next.err = r.createPlan(ctx, interval{to: unbounded}, recordAge)
+	for next.err == nil && next.newestPlan.expectsFinalDecision() && clock.Now()-next.takenAt < decisionTimeout &&
+		wait.Sleep(ctx, minSnapshotAge) == nil {
+		next.newestPlan, next.err = r.createPlan(ctx, interval{to: unbounded}, 0)
+	}
 	if next.err == nil {
 		next.newestPlan.needsMovieSegments = r.hasMovieRequest.Load()
-		next.listing, next.err = r.frames.buildListing(r.service.ctx, next.newestPlan)
+		next.listing, next.err = r.frames.buildListing(ctx, next.newestPlan)
 	}
 	if next.err == nil {
 		r.listed = chooseListing(r.listed, next.listing)
@@ -137,6 +145,11 @@ func (r *recording) refreshSnapshot() {
 	defer r.mutex.Unlock()
 	close(r.refreshed)
 	r.latest, r.refreshed = next, nil
+}
+
+// expectsFinalDecision reports whether the match has just ended, so that coordinators are still deciding its gaps.
+func (p *plan) expectsFinalDecision() bool {
+	return p.floor != cluster.FinalFloor && p.quorumError == nil && time.Since(p.finishedAt).Abs() < decisionTimeout
 }
 
 // createPlan repeats with the current record if an older one gives no quorum: the match may have moved.
@@ -149,22 +162,26 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if !isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}
-	if err == nil && nodeapi.CountVoters(match.ReplicaSet, planned.sources[:planned.answerCount]) < min(nodeapi.Quorum, len(match.Archives)) {
-		err = r.confirmRecord(ctx) // one archive node may have missed a deletion
+	if err != nil || planned.hasQuorum {
+		return planned, err
 	}
-	return planned, err
+	confirmed, err := r.confirmRecord(ctx) // one archive node may have missed a deletion or a decision
+	if err != nil || confirmed.RecordVersion <= planned.match.RecordVersion {
+		return planned, err
+	}
+	return r.service.createPlan(ctx, r.nodes, confirmed, requested)
 }
 
-// confirmRecord gives the tracker a coordinator's current answer, or returns an error.
-func (r *recording) confirmRecord(ctx context.Context) error {
+// confirmRecord returns a coordinator's current answer, and gives it to the tracker.
+func (r *recording) confirmRecord(ctx context.Context) (*cluster.MatchRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	found, err := r.service.LookupMatch(ctx, r.match)
 	if err != nil && protocol.AsError(err).IsRetryable() {
 		const format = "no coordinator has confirmed the state of match %s"
-		return fmt.Errorf("%w (%v)", newPublicError(format, r.match), err.Error())
+		return nil, fmt.Errorf("%w (%v)", newPublicError(format, r.match), err.Error())
 	}
-	return r.tracker.applyLookup(found, err)
+	return &found, r.tracker.applyLookup(found, err)
 }
 
 // newExistenceCheck returns the plan.checkExistence of a plan that has just been created.

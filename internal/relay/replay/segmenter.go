@@ -1,11 +1,13 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"sort"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
@@ -24,7 +26,7 @@ type segmenter struct {
 	*plan
 	frames frameIndex
 	index  protocol.RecordingIndex
-	// isOver is true if no encoder will add to the last epoch.
+	// isOver is true if the last epoch is cut as if no encoder could add to it.
 	isOver         bool
 	lastTimestamps map[string]time.Duration
 }
@@ -40,13 +42,14 @@ func cutSegments(p *plan, frames frameIndex, isOver bool, lastTimestamps map[str
 	planned, isSettled := p.epochs, true
 	for number := uint32(1); number <= p.lastEpoch && isSettled; number++ {
 		epoch := &plannedEpoch{EpochSummary: p.union.GetEpoch(number)}
+		epoch.Frames = nil // unless planned has them
 		if len(planned) > 0 && planned[0].Epoch == number {
 			epoch, planned = &planned[0], planned[1:]
 			s.index.Configs = append(s.index.Configs, epoch.Descriptor.Config)
 		}
 		isSettled = s.cutEpoch(epoch)
 	}
-	s.index.Complete = isSettled
+	s.index.Complete, s.index.Backfilling = isSettled, s.index.Backfilling || len(planned) > 0
 	if !isSettled && p.quorumError != nil {
 		s.index.Error = protocol.AsError(p.quorumError)
 	}
@@ -55,22 +58,22 @@ func cutSegments(p *plan, frames frameIndex, isOver bool, lastTimestamps map[str
 
 // cutEpoch returns true if nothing can be added to epoch.
 func (s *segmenter) cutEpoch(epoch *plannedEpoch) (isSettled bool) {
-	isClosed := epoch.Ended || epoch.Epoch < s.lastEpoch || s.isOver
-	isSettled = epoch.Ended && epoch.Frames.GetLast() >= epoch.EndSequence || isClosed && s.quorumError == nil
+	isSettled = s.isFinalThrough(epoch.Epoch, protocol.MaxSequence) || s.isOver && epoch.Epoch == s.lastEpoch && s.quorumError == nil
 	keyframes, expected := s.frames.listKeyframes(&epoch.EpochSummary), uint32(1)
-	// isGapFinal judges the absent frames before next. A publisher can backfill only those that it still buffers.
-	isGapFinal := func(next uint32) bool {
-		isEvicted := next <= s.backfillFloor || epoch.Frames.GetLast()-next >= protocol.MaxResendFrameCount
-		return s.quorumError == nil && (isClosed || isEvicted)
+	// isGapFinal judges the absent frames from first until next. An encoder does not resend those that are lost.
+	isGapFinal := func(first, next uint32) bool {
+		open := cluster.NewRangeSet(first, next-1).Subtract(epoch.Undeniable)
+		return isSettled || len(open) == 0 && s.quorumError == nil || s.isFinalThrough(epoch.Epoch, cmp.Or(open.GetLast(), next-1))
 	}
 	for index, run := range epoch.Frames {
-		if run.First != expected && !isGapFinal(run.First) {
+		if run.First != expected && !isGapFinal(expected, run.First) {
+			s.index.Backfilling = true
 			return false
 		}
 		s.addLosses(epoch, record.Range{First: expected, Last: run.First - 1})
 		isRunFinal := isSettled
 		if index+1 < len(epoch.Frames) {
-			isRunFinal = isGapFinal(epoch.Frames[index+1].First)
+			isRunFinal = isGapFinal(run.Last+1, epoch.Frames[index+1].First)
 		}
 		expected, run.Last = run.Last+1, s.findLastBelowLimit(epoch, run)
 		s.cutRun(epoch, record.SelectKeyframes(keyframes, run), run.Last, isRunFinal)

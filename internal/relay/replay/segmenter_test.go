@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/protocol"
 )
@@ -36,8 +37,9 @@ func newRanges(bounds ...uint32) (set record.RangeSet) {
 	return set
 }
 
-func (f regularFrames) buildIndex(hasQuorum bool, epochs ...record.EpochSummary) protocol.RecordingIndex {
+func (f regularFrames) buildIndex(floor protocol.FrameID, hasQuorum bool, epochs ...record.EpochSummary) protocol.RecordingIndex {
 	p := &plan{info: protocol.ReplayInfo{State: protocol.MatchLive}, lastEpoch: uint32(len(epochs))}
+	p.floor = floor
 	for index, epoch := range epochs {
 		epoch.Epoch = uint32(index + 1)
 		epoch.Descriptor = &record.Descriptor{TimestampBase: protocol.ToMicroseconds(f.getTimestamp(protocol.FrameID{Epoch: epoch.Epoch, Sequence: 1}))}
@@ -55,28 +57,35 @@ func (f regularFrames) buildIndex(hasQuorum bool, epochs ...record.EpochSummary)
 
 func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
 	type epochs = []record.EpochSummary
+	none, final := protocol.FrameID{}, cluster.FinalFloor
 	for name, test := range map[string]struct {
 		gopLength regularFrames
+		floor     protocol.FrameID
 		hasQuorum bool
 		epochs    epochs
 		expected  string
 	}{
-		"live":                     {20, true, epochs{{Frames: newRanges(1, 45)}}, "1-20 21-40"},
-		"ended, from one node":     {20, false, epochs{{Frames: newRanges(1, 45), Ended: true, EndSequence: 45}}, "1-20 21-40 41-45 complete"},
-		"short GOPs":               {3, true, epochs{{Frames: newRanges(1, 25)}}, "1-12 13-21"},
-		"long GOP":                 {300, true, epochs{{Frames: newRanges(1, 301)}}, "1-104 +105-208 +209-300"},
-		"backfill pending":         {20, true, epochs{{Frames: newRanges(1, 25, 61, 200)}}, "1-20"},
-		"backfill impossible":      {9000, true, epochs{{Frames: newRanges(1, 25, 61, 61+protocol.MaxResendFrameCount)}}, "1-25"},
-		"gap":                      {20, true, epochs{{Frames: newRanges(1, 25, 30, 45), Ended: true, EndSequence: 50}}, "1-20 21-25 41-45 complete"},
-		"gap without quorum":       {20, false, epochs{{Frames: newRanges(1, 25, 41, 45), Ended: true, EndSequence: 45}}, "1-20 unavailable"},
-		"old epoch without quorum": {20, false, epochs{{Frames: newRanges(1, 25)}, {Frames: newRanges(1, 25)}}, "1-20 unavailable"},
-		"sealed epoch":             {20, true, epochs{{Frames: newRanges(1, 45), TimestampLimit: 2_400_001}, {}, {Frames: newRanges(1, 25)}}, "1-20 21-25 1-20"},
+		"live":                     {20, none, true, epochs{{Frames: newRanges(1, 45)}}, "1-20 21-40"},
+		"ended, from one node":     {20, final, false, epochs{{Frames: newRanges(1, 45)}}, "1-20 21-40 41-45 complete"},
+		"short GOPs":               {3, none, true, epochs{{Frames: newRanges(1, 25)}}, "1-12 13-21"},
+		"long GOP":                 {300, none, true, epochs{{Frames: newRanges(1, 301)}}, "1-104 +105-208 +209-300"},
+		"undecided gap":            {20, none, true, epochs{{Frames: newRanges(1, 25, 61, 100_000)}}, "1-20 backfilling"},
+		"partly decided gap":       {20, protocol.FrameID{Epoch: 1, Sequence: 59}, true, epochs{{Frames: newRanges(1, 25, 61, 85)}}, "1-20 backfilling"},
+		"decided gap":              {20, protocol.FrameID{Epoch: 1, Sequence: 60}, true, epochs{{Frames: newRanges(1, 25, 61, 85)}}, "1-20 21-25 61-80"},
+		"final gap":                {20, final, true, epochs{{Frames: newRanges(1, 25, 30, 45)}}, "1-20 21-25 41-45 complete"},
+		"gap without quorum":       {20, none, false, epochs{{Frames: newRanges(1, 25, 41, 45), Ended: true, EndSequence: 45}}, "1-20 unavailable"},
+		"old epoch without quorum": {20, none, false, epochs{{Frames: newRanges(1, 25)}, {Frames: newRanges(1, 25)}}, "1-20 unavailable"},
+		"undecided epoch":          {20, none, true, epochs{{Frames: newRanges(1, 25)}, {Frames: newRanges(1, 25)}}, "1-20 backfilling"},
+		"sealed epoch": {
+			20, protocol.FrameID{Epoch: 3}, true, epochs{{Frames: newRanges(1, 45), TimestampLimit: 2_400_001}, {}, {Frames: newRanges(1, 25)}}, "1-20 21-25 1-20",
+		},
+		"loss in a live epoch": {20, none, true, epochs{{Frames: newRanges(1, 24, 41, 65), Undeniable: newRanges(25, 40)}}, "1-20 21-24 lost25-40 41-60"},
 		"losses": {
-			20, true, epochs{{Frames: newRanges(1, 24, 26, 45), Undeniable: newRanges(25, 25, 46, 50), Ended: true, EndSequence: 50}},
+			20, final, true, epochs{{Frames: newRanges(1, 24, 26, 45), Undeniable: newRanges(25, 25, 46, 50)}},
 			"1-20 21-24 lost25-25 41-45 lost46-50 complete",
 		},
 	} {
-		index := test.gopLength.buildIndex(test.hasQuorum, test.epochs...)
+		index := test.gopLength.buildIndex(test.floor, test.hasQuorum, test.epochs...)
 		var fields []string
 		for _, segment := range index.Segments {
 			prefix := map[bool]string{true: "+"}[segment.Dependent] + map[bool]string{true: "lost"}[segment.Lost]
@@ -86,6 +95,8 @@ func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
 			fields = append(fields, "complete")
 		} else if index.Error != nil {
 			fields = append(fields, string(index.Error.Code))
+		} else if index.Backfilling {
+			fields = append(fields, "backfilling")
 		}
 		if actual := strings.Join(fields, " "); actual != test.expected {
 			t.Errorf("%s: the index is %q; expected %q", name, actual, test.expected)
@@ -102,7 +113,8 @@ func TestPlaylistOnlyGrowsInAnyOrderOfArrival(t *testing.T) {
 		for count, block := range rand.New(rand.NewPCG(uint64(seed), 0)).Perm(blockCount) {
 			epoch.Frames = epoch.Frames.Add(record.Range{First: uint32(block*blockSize + 1), Last: uint32((block + 1) * blockSize)})
 			epoch.Ended, epoch.EndSequence = count == blockCount-1, blockCount*blockSize
-			segments := gopLength.buildIndex(true, epoch).Segments
+			floor := map[bool]protocol.FrameID{true: cluster.FinalFloor}[epoch.Ended]
+			segments := gopLength.buildIndex(floor, true, epoch).Segments
 			if len(segments) < len(previous) || !slices.Equal(segments[:len(previous)], previous) {
 				t.Fatalf("seed %d: with frames %v, the segments changed from %v to %v", seed, epoch.Frames, previous, segments)
 			}
@@ -119,7 +131,7 @@ func TestPlaylistOnlyGrowsInAnyOrderOfArrival(t *testing.T) {
 }
 
 func TestPlaylistMarksGapsLossesAndEpochs(t *testing.T) {
-	index := regularFrames(20).buildIndex(true, record.EpochSummary{Frames: newRanges(1, 20, 41, 45), Undeniable: newRanges(46, 46)},
+	index := regularFrames(20).buildIndex(cluster.FinalFloor, true, record.EpochSummary{Frames: newRanges(1, 20, 41, 45), Undeniable: newRanges(46, 46)},
 		record.EpochSummary{Frames: newRanges(1, 2), Ended: true, EndSequence: 2})
 	expected := `#EXTM3U #EXT-X-VERSION:6 #EXT-X-TARGETDURATION:10 #EXT-X-PLAYLIST-TYPE:EVENT
 		#EXT-X-MAP:URI="1-1-init.mp4" #EXTINF:2.000000, 1-1-20-2000000.m4s

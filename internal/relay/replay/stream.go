@@ -71,8 +71,8 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 	expected := s.nextSequence
 	for remaining := s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: expected - 1}}); len(remaining) > 0; {
 		sequences := remaining[0]
-		if sequences.First != expected && p.quorumError != nil {
-			return p.quorumError
+		if err := p.checkAbsence(s.epoch.Epoch, sequences.First-1); err != nil && sequences.First != expected {
+			return err
 		}
 		err := p.visitFrames(ctx, s.epoch.Epoch, sequences, s.writeFrame)
 		if err == nil {
@@ -80,7 +80,7 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 			continue
 		}
 		unreadable, isUnreadable := errors.AsType[*nodeapi.UnreadableError](err)
-		if !isUnreadable || !s.confirmLoss(ctx, unreadable.Sequence) {
+		if !isUnreadable || !p.confirmLoss(ctx, s.epoch, unreadable.Sequence) {
 			return err
 		}
 		remaining = s.epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: unreadable.Sequence}})
@@ -91,30 +91,11 @@ func (s *epochStream) streamFrames(ctx context.Context) error {
 	return s.writeFinalGap()
 }
 
-// confirmLoss asks the nodes again, because a read can reveal damage. If they have lost the
-// frame with sequence, it removes their lost frames from the plan and returns true.
-func (s *epochStream) confirmLoss(ctx context.Context, sequence uint32) bool {
-	_, union, isFinal := s.plan.nodes.QueryMatch(ctx, s.plan.match)
-	lost := union.GetEpoch(s.epoch.Epoch).ListLost()
-	if !isFinal || !lost.Contains(sequence) {
-		return false
-	}
-	s.epoch.Frames = s.epoch.Frames.Subtract(lost)
-	for _, sequences := range lost {
-		s.plan.union.Add(new(record.NewLoss("", s.epoch.Epoch, sequences)))
-	}
-	for index := range s.plan.union.Epochs {
-		if epoch := &s.plan.union.Epochs[index]; epoch.Epoch == s.epoch.Epoch {
-			epoch.Frames, s.epoch.Undeniable = s.epoch.Frames, epoch.Undeniable
-		}
-	}
-	return true
-}
-
 // writeFinalGap accounts for the frames after the last one that a node holds.
 func (s *epochStream) writeFinalGap() error {
-	if (!s.epoch.Ended || s.epoch.Frames.GetLast() < s.epoch.EndSequence) && s.plan.quorumError != nil {
-		return s.plan.quorumError
+	hasLastFrame := s.epoch.Ended && s.epoch.Frames.GetLast() >= s.epoch.EndSequence
+	if err := s.plan.checkAbsence(s.epoch.Epoch, protocol.MaxSequence); err != nil && !hasLastFrame {
+		return err
 	}
 	last := s.epoch.EndSequence
 	if lastLost := s.epoch.ListLost().GetLast(); lastLost >= s.nextSequence {

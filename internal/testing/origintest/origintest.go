@@ -8,20 +8,20 @@ import (
 )
 
 // Archive is the saving half of an ingest.Peer. SaveFrame makes a frame durable at once, and the real
-// ledger orders the Saved messages.
+// sequencer orders the Saved messages.
 type Archive struct {
-	ledger *replicator.Ledger // nil while nothing is saved
-	epoch  uint32
-	send   func(protocol.Message)
+	sequencer *replicator.Sequencer // nil while nothing is saved
+	epoch     uint32
+	send      func(protocol.Message)
 }
 
 // Open does the work of StartSaving. Saved messages go to send.
 func (a *Archive) Open(savedThrough uint32, send func(protocol.Message)) {
-	a.ledger, a.send = replicator.NewLedger(savedThrough), send
+	a.sequencer, a.send = replicator.NewSequencer(savedThrough), send
 }
 
 // StopSaving implements ingest.Peer.
-func (a *Archive) StopSaving() { a.ledger = nil }
+func (a *Archive) StopSaving() { a.sequencer = nil }
 
 // CheckArchive implements ingest.Peer.
 func (*Archive) CheckArchive() error { return nil }
@@ -37,7 +37,7 @@ func (*Archive) HasLostPacket() bool { return false }
 
 // FindMissing implements ingest.Peer.
 func (a *Archive) FindMissing() (missing record.Range, hasRoom bool) {
-	return a.ledger.FindMissing(), true
+	return a.sequencer.FindMissing(), true
 }
 
 // SaveFrame implements ingest.Peer.
@@ -49,21 +49,21 @@ func (a *Archive) SaveFrame(frame *protocol.Frame) {
 // AddFrame takes a frame that is not durable yet.
 func (a *Archive) AddFrame(header *protocol.FrameHeader) {
 	a.epoch = header.Epoch
-	a.ledger.Add(header)
+	a.sequencer.Add(header)
 }
 
 // MarkDurable completes AddFrame.
 func (a *Archive) MarkDurable(ids ...protocol.FrameID) {
 	for _, id := range ids {
-		a.ledger.MarkDurable(id.Sequence)
+		a.sequencer.MarkDurable(id.Sequence)
 	}
 	a.AbandonFrames(0)
 }
 
 // AbandonFrames implements ingest.Peer.
 func (a *Archive) AbandonFrames(through uint32) {
-	a.ledger.Abandon(through)
-	for _, saved := range a.ledger.TakeSaved() {
+	a.sequencer.Abandon(through)
+	for _, saved := range a.sequencer.TakeSaved() {
 		a.send(&protocol.Saved{Epoch: a.epoch, First: saved.First, Last: saved.Last})
 	}
 }

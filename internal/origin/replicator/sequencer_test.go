@@ -27,14 +27,14 @@ func listDecodable(sequences []uint32) (decodable []uint32) {
 	return decodable
 }
 
-func TestLedgerSavesExactlyTheDecodableFramesInOrder(t *testing.T) {
+func TestSequencerSavesExactlyTheDecodableFramesInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const frameCount = 20
 		arrivals := rapid.SliceOfNDistinct(rapid.Uint32Range(1, frameCount), 0, frameCount, rapid.ID).Draw(t, "arrivals")
-		ledger, isDurable := NewLedger(0), map[uint32]bool{}
+		sequencer, isDurable := NewSequencer(0), map[uint32]bool{}
 		var saved []uint32
 		takeSaved := func() {
-			for _, sequences := range ledger.TakeSaved() {
+			for _, sequences := range sequencer.TakeSaved() {
 				for sequence := sequences.First; sequence <= sequences.Last; sequence++ {
 					if saved = append(saved, sequence); !isDurable[sequence] {
 						t.Fatalf("frame %d is saved but not durable", sequence)
@@ -43,17 +43,17 @@ func TestLedgerSavesExactlyTheDecodableFramesInOrder(t *testing.T) {
 			}
 		}
 		for _, sequence := range arrivals {
-			if !ledger.Add(newHeader(sequence)) || ledger.Add(newHeader(sequence)) {
+			if !sequencer.Add(newHeader(sequence)) || sequencer.Add(newHeader(sequence)) {
 				t.Fatalf("frame %d was not added exactly once", sequence)
 			}
 			if isDurable[sequence] = rapid.Bool().Draw(t, "isDurable"); isDurable[sequence] {
-				ledger.MarkDurable(sequence)
+				sequencer.MarkDurable(sequence)
 			}
 			takeSaved()
 		}
-		ledger.Abandon(frameCount)
+		sequencer.Abandon(frameCount)
 		for _, sequence := range arrivals {
-			ledger.MarkDurable(sequence)
+			sequencer.MarkDurable(sequence)
 			isDurable[sequence] = true
 			takeSaved()
 		}
@@ -63,26 +63,26 @@ func TestLedgerSavesExactlyTheDecodableFramesInOrder(t *testing.T) {
 	})
 }
 
-func TestLedgerBoundsTheFramesAfterAMissingOne(t *testing.T) {
-	ledger := NewLedger(0)
+func TestSequencerBoundsTheFramesAfterAMissingOne(t *testing.T) {
+	sequencer := NewSequencer(0)
 	for sequence := range uint32(maxUnorderedCount + 10) {
-		ledger.Add(newHeader(sequence + 2))
+		sequencer.Add(newHeader(sequence + 2))
 	}
-	if !ledger.Add(newHeader(1)) || ledger.FindMissing().First != maxUnorderedCount+2 {
-		t.Errorf("frames %v are missing; expected those from %d", ledger.FindMissing(), maxUnorderedCount+2)
+	if !sequencer.Add(newHeader(1)) || sequencer.FindMissing().First != maxUnorderedCount+2 {
+		t.Errorf("frames %v are missing; expected those from %d", sequencer.FindMissing(), maxUnorderedCount+2)
 	}
 }
 
-func TestLedgerWithoutItsSavedFramesContinuesAtAKeyframe(t *testing.T) {
+func TestSequencerWithoutItsSavedFramesContinuesAtAKeyframe(t *testing.T) {
 	for lastUnverified := uint32(3); lastUnverified <= 7; lastUnverified++ {
-		ledger := NewLedger(2)
+		sequencer := NewSequencer(2)
 		for sequence := uint32(3); sequence <= 7; sequence++ {
-			ledger.Add(newHeader(sequence))
-			if ledger.MarkDurable(sequence); sequence == lastUnverified {
-				ledger.RequireKeyframe()
+			sequencer.Add(newHeader(sequence))
+			if sequencer.MarkDurable(sequence); sequence == lastUnverified {
+				sequencer.RequireKeyframe()
 			}
 		}
-		if saved := ledger.TakeSaved(); len(saved) != 1 || saved[0].First != 6 || saved[0].Last != 7 {
+		if saved := sequencer.TakeSaved(); len(saved) != 1 || saved[0].First != 6 || saved[0].Last != 7 {
 			t.Errorf("saved %v after a verification at frame %d; expected 6 to 7", saved, lastUnverified)
 		}
 	}
