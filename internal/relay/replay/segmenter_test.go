@@ -55,6 +55,22 @@ func (f regularFrames) buildIndex(floor protocol.FrameID, hasQuorum bool, epochs
 	return cutSegments(p, f, false, map[string]time.Duration{})
 }
 
+func formatIndex(index protocol.RecordingIndex) string {
+	var fields []string
+	for _, segment := range index.Segments {
+		prefix := map[bool]string{true: "+"}[segment.Dependent] + map[bool]string{true: "lost"}[segment.Lost]
+		fields = append(fields, fmt.Sprintf("%s%d-%d", prefix, segment.First, segment.Last))
+	}
+	if index.Complete {
+		fields = append(fields, "complete")
+	} else if index.Error != nil {
+		fields = append(fields, string(index.Error.Code))
+	} else if index.Backfilling {
+		fields = append(fields, "backfilling")
+	}
+	return strings.Join(fields, " ")
+}
+
 func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
 	type epochs = []record.EpochSummary
 	none, final := protocol.FrameID{}, cluster.FinalFloor
@@ -86,19 +102,7 @@ func TestSegmentsAreListedOnceNothingCanChangeThem(t *testing.T) {
 		},
 	} {
 		index := test.gopLength.buildIndex(test.floor, test.hasQuorum, test.epochs...)
-		var fields []string
-		for _, segment := range index.Segments {
-			prefix := map[bool]string{true: "+"}[segment.Dependent] + map[bool]string{true: "lost"}[segment.Lost]
-			fields = append(fields, fmt.Sprintf("%s%d-%d", prefix, segment.First, segment.Last))
-		}
-		if index.Complete {
-			fields = append(fields, "complete")
-		} else if index.Error != nil {
-			fields = append(fields, string(index.Error.Code))
-		} else if index.Backfilling {
-			fields = append(fields, "backfilling")
-		}
-		if actual := strings.Join(fields, " "); actual != test.expected {
+		if actual := formatIndex(index); actual != test.expected {
 			t.Errorf("%s: the index is %q; expected %q", name, actual, test.expected)
 		}
 	}
