@@ -26,8 +26,14 @@ type EventData struct {
 	MatchInfo
 	// Incarnation is as in ReplayTicket.
 	Incarnation string `json:"incarnation"`
+	// Version increases with each change of the incarnation. See MatchVersionHeader.
+	Version uint64 `json:"version"`
 	// Restored marks an event of a match from a backup. It may be older than events that were sent after that backup.
 	Restored bool `json:"restored,omitempty"`
 	// MissingFrameCount, in EventSaved, counts the frames in the recording's gaps.
 	MissingFrameCount int `json:"missing_frame_count,omitempty"`
 }
+
+// MatchVersionHeader, in the answer to the deletion of a match, has the EventData.Version of that deletion.
+// An event with a lower one was already in transit.
+const MatchVersionHeader = "Tuvalo-Match-Version"

@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	backupVersion = 1
+	// backupVersion 2 has ledgers, which a release that reads only version 1 would drop.
+	backupVersion = 2
 	// restoreBatchSize lets a coordinator answer before the client asks the next one too.
-	restoreBatchSize = 500
+	restoreBatchSize  = 500
+	restoreBatchBytes = 4 << 20
 )
 
 func init() {
@@ -39,6 +41,7 @@ type backupPage struct {
 	Records             []cluster.MatchRecord `json:"records"`
 	ArchiveNodes        []string              `json:"archive_nodes,omitempty"`
 	RemovedArchiveNodes []string              `json:"removed_archive_nodes,omitempty"`
+	ArchiveDisks        map[string]string     `json:"archive_disks,omitempty"`
 }
 
 type backupCommand struct {
@@ -87,9 +90,6 @@ func checkReplacement(ctx context.Context, adminClient *client.Client, path stri
 		isLost = len(deleted.Matches) == 0
 	}
 	isKnown := map[string]bool{}
-	for _, match := range next.Records { // a coordinator of release 3c65ee8 names no nodes
-		knownNodes = append(knownNodes, match.Archives...)
-	}
 	for _, node := range knownNodes {
 		isKnown[node] = true
 	}
@@ -109,8 +109,8 @@ func checkReplacement(ctx context.Context, adminClient *client.Client, path stri
 	return nil
 }
 
-// hasLostSchedule reports whether the ID of a schedule in previous is neither in next nor deleted. No archive node
-// holds a schedule, so a rebuild omits it. Coordinators with cluster.DeletedRecordLimit deleted records may have forgotten it.
+// hasLostSchedule reports whether the ID of a schedule in previous is neither in next nor deleted. A rebuild omits
+// a schedule whose copies are on nodes that are down. Coordinators with cluster.DeletedRecordLimit deleted records may have forgotten it.
 func hasLostSchedule(ctx context.Context, adminClient *client.Client, previous, next []cluster.MatchRecord) (bool, error) {
 	missing := map[string]bool{}
 	for _, match := range previous {
@@ -140,6 +140,7 @@ func hasLostSchedule(ctx context.Context, adminClient *client.Client, previous, 
 
 func (p *backupPage) addPage(page backupPage) {
 	p.Records, p.ArchiveNodes, p.RemovedArchiveNodes = append(p.Records, page.Records...), page.ArchiveNodes, page.RemovedArchiveNodes
+	p.ArchiveDisks = page.ArchiveDisks
 }
 
 func writeBackup(ctx context.Context, adminClient *client.Client, output io.Writer) (backup backupPage, err error) {
@@ -150,7 +151,7 @@ func writeBackup(ctx context.Context, adminClient *client.Client, output io.Writ
 		if err := adminClient.Call(ctx, http.MethodGet, pagePath, auth.AnyMatch, &page); err != nil {
 			return backup, err
 		}
-		line := backupPage{backupVersion, page.Records, page.ArchiveNodes, page.RemovedArchiveNodes}
+		line := backupPage{backupVersion, page.Records, page.ArchiveNodes, page.RemovedArchiveNodes, page.ArchiveDisks}
 		if err := json.NewEncoder(compressor).Encode(line); err != nil {
 			return backup, err
 		}
@@ -181,10 +182,15 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--input %s must be a complete, unchanged file from 'tuvalo backup': %w", c.Input, err)
 	}
 	var total cluster.RestoreResult
-	for start := 0; start == 0 || start < len(backup.Records); start += restoreBatchSize { // without records, it still has nodes
-		batch := backup.Records[start:min(start+restoreBatchSize, len(backup.Records))]
+	batches := slices.Collect(cluster.SplitRecords(backup.Records, restoreBatchSize, restoreBatchBytes))
+	if len(batches) == 0 { // without records, it still has nodes
+		batches = append(batches, nil)
+	}
+	for _, batch := range batches {
 		var result cluster.RestoreResult
-		page := membership.MatchPage{Records: batch, ArchiveNodes: backup.ArchiveNodes, RemovedArchiveNodes: backup.RemovedArchiveNodes}
+		page := membership.MatchPage{
+			Records: batch, ArchiveNodes: backup.ArchiveNodes, RemovedArchiveNodes: backup.RemovedArchiveNodes, ArchiveDisks: backup.ArchiveDisks,
+		}
 		if err := adminClient.Post(ctx, "/v1/restore", auth.AnyMatch, page, &result); err != nil {
 			return fmt.Errorf("the restore stopped after %d records, and can be repeated: %w", total.RestoredCount, err)
 		}
@@ -192,17 +198,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		total.ExistingCount += result.ExistingCount
 		total.DeletedCount += result.DeletedCount
 	}
-	_, err = fmt.Println(formatRestoreResult(len(backup.Records), total))
+	_, err = fmt.Printf("Match records in the backup: %d. Restored: %d. Already present: %d. Deleted since: %d.\n",
+		len(backup.Records), total.RestoredCount, total.ExistingCount, total.DeletedCount)
 	return err
-}
-
-// formatRestoreResult omits the counts that a coordinator of release 3c65ee8 does not return.
-func formatRestoreResult(recordCount int, total cluster.RestoreResult) string {
-	text := fmt.Sprintf("Match records in the backup: %d. Restored: %d.", recordCount, total.RestoredCount)
-	if total.RestoredCount+total.ExistingCount+total.DeletedCount < recordCount {
-		return text + " The others exist already or were deleted."
-	}
-	return text + fmt.Sprintf(" Already present: %d. Deleted since: %d.", total.ExistingCount, total.DeletedCount)
 }
 
 // readBackup returns no record until it has verified the checksum of all.
@@ -222,8 +220,8 @@ func readBackup(path string) (backup backupPage, err error) {
 			return backup, nil
 		} else if err != nil {
 			return backupPage{}, err
-		} else if page.Version != backupVersion {
-			return backupPage{}, fmt.Errorf("tuvalo_backup is %d; this release reads version %d",
+		} else if page.Version < 1 || page.Version > backupVersion {
+			return backupPage{}, fmt.Errorf("tuvalo_backup is %d; this release reads versions 1 to %d",
 				page.Version, backupVersion)
 		}
 		backup.addPage(page)

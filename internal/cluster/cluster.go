@@ -84,6 +84,8 @@ type MatchRecord struct {
 	// Title and StartsAt come from the match's protocol.Schedule.
 	Title    string    `json:"title,omitempty"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
+	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.
+	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
 	// LastSequence is the frame that the encoder's End named, or 0 without one.
 	LastSequence uint32 `json:"last_sequence,omitempty"`
 	// Abandoned marks a match that ended because its encoder did not return. It

@@ -39,6 +39,15 @@ func (k MatchKey) NewBroadcastKey(startedAt time.Time) MatchKey {
 	return MatchKey(k.FormatBroadcastPrefix() + generateSuffix(startedAt))
 }
 
+// FormatScheduleKey returns the key under which archive nodes store the schedule with key k. It never has frames, so
+// its tombstone deletes none. Its CreatedAt precedes that of every broadcast.
+func (k MatchKey) FormatScheduleKey() MatchKey {
+	return MatchKey(k.FormatBroadcastPrefix() + "0-schedule")
+}
+
+// IsScheduleKey reports whether k is a result of FormatScheduleKey.
+func (k MatchKey) IsScheduleKey() bool { return k == k.FormatScheduleKey() }
+
 // BroadcastSuffix returns what NewBroadcastKey has added, or "" for any other key.
 func (k MatchKey) BroadcastSuffix() string {
 	_, suffix, _ := strings.Cut(string(k), broadcastSeparator)

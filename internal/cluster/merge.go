@@ -2,6 +2,9 @@ package cluster
 
 import (
 	"cmp"
+	"encoding/json"
+	"iter"
+	"slices"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -28,11 +31,42 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 		other.Decision.Through.Compare(merged.Decision.Through),
 	) > 0 {
 		merged.Decision = other.Decision
+		// Without a later voting ledger, merged has only repeated the end that other has decided.
+		hasVoters := slices.ContainsFunc(ledgers.Open, func(ledger Ledger) bool { return !ledger.IsClosing() })
+		if !hasVoters && other.State == protocol.MatchEnded && merged.State == other.State && merged.Abandoned == other.Abandoned {
+			merged.EndedAt, merged.Duration = other.EndedAt, other.Duration
+		}
+	}
+	if merged.IsStartsAtUnknown {
+		merged.StartsAt, merged.IsStartsAtUnknown = other.StartsAt, other.IsStartsAtUnknown
+		merged.Title = cmp.Or(merged.Title, other.Title)
 	}
 	merged.Ledgers = ledgers
 	merged.RecordVersion = max(merged.RecordVersion, other.RecordVersion)
 	merged.KeepVersion = max(merged.KeepVersion, other.KeepVersion)
 	return merged
+}
+
+// HasOnlyLegacyLedger reports whether no release with ledgers has continued, closed or decided the match.
+func (r ReplicaSet) HasOnlyLegacyLedger() bool { return r.Ledgers.GetLast().LedgerID == LegacyLedgerID }
+
+// SplitRecords yields batches of at most maxCount records and about maxSize bytes of JSON. A larger record is alone.
+func SplitRecords(records []MatchRecord, maxCount, maxSize int) iter.Seq[[]MatchRecord] {
+	return func(yield func([]MatchRecord) bool) {
+		start, size := 0, 0
+		for index := range records {
+			encoded, _ := json.Marshal(&records[index]) // its times were decoded from JSON
+			if size += len(encoded); index > start && (index-start == maxCount || size > maxSize) {
+				if !yield(records[start:index]) {
+					return
+				}
+				start, size = index, len(encoded)
+			}
+		}
+		if start < len(records) {
+			yield(records[start:])
+		}
+	}
 }
 
 // compareBools orders false before true.

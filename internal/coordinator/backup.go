@@ -3,13 +3,13 @@ package coordinator
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
-	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -19,6 +19,8 @@ import (
 // maxRestoreSize holds a page of scanPageSize records with the longest match and node IDs.
 const maxRestoreSize = 8 << 20
 
+var diskPattern = regexp.MustCompile(`^[\w-]{1,64}$`)
+
 // handleBackup names the archive nodes, any of which may later save a match that is scheduled now. It omits
 // deleted matches, so that no restore can delete a match. Pages need not be of one revision,
 // because each record is restored by itself.
@@ -27,17 +29,20 @@ func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 		return nil, err
 	}
 	matches, next, err := s.store.ScanMatches(request.Context(), request.URL.Query().Get("after"), scanPageSize)
-	page := membership.MatchPage{Records: []cluster.MatchRecord{}, Next: next}
+	page := membership.MatchPage{Records: []cluster.MatchRecord{}, Next: next, ArchiveDisks: map[string]string{}}
 	for _, report := range s.listArchiveReports() {
 		page.ArchiveNodes = append(page.ArchiveNodes, report.ID)
 	}
-	for id := range s.store.ListNodes() {
+	for id, stored := range s.store.ListNodes() {
+		if disk := stored.GetDisk(); disk != "" {
+			page.ArchiveDisks[id] = disk
+		}
 		if s.store.IsRemovedArchive(id) {
 			page.RemovedArchiveNodes = append(page.RemovedArchiveNodes, id)
 		}
 	}
 	for _, match := range matches {
-		if match.State != protocol.MatchDeleted {
+		if match.State != protocol.MatchDeleted && match.IsConfirmed() {
 			match.OriginInstances = nil
 			page.Records = append(page.Records, match.MatchRecord)
 		}
@@ -68,20 +73,6 @@ func (s *server) checkCatalogComplete(ctx context.Context) error {
 	return nil
 }
 
-// isAwaited implements catalog.Config.IsAwaited.
-func (s *server) isAwaited(ctx context.Context, schedule cluster.Assignment) bool {
-	loads := s.nodes.Load().getOriginLoads()
-	var holders []string
-	for _, origin := range s.nodes.Load().byRole[cluster.RoleOrigin] {
-		if _, isHeld := loads[originMatch{origin.ID, schedule.Key()}]; isHeld {
-			holders = append(holders, origin.ID)
-		}
-	}
-	return len(holders) > 0 && !slices.ContainsFunc(s.probeOrigins(ctx, schedule, holders), func(origin grant.OriginEvidence) bool {
-		return origin.Status == nil || origin.Status.Epoch > 0
-	})
-}
-
 func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 	var page membership.MatchPage
 	if err := httpapi.ReadJSON(request, maxRestoreSize, &page); err != nil {
@@ -94,13 +85,18 @@ func (s *server) handleRestore(request *http.Request, _ string) (any, error) {
 		return nil, protocol.Errorf(protocol.CodeBadRequest,
 			"archive_nodes and removed_archive_nodes must have at most %d IDs, and no empty one", membership.MaxNodeCount)
 	}
+	for id, disk := range page.ArchiveDisks {
+		if !diskPattern.MatchString(disk) {
+			return nil, protocol.Errorf(protocol.CodeBadRequest, "archive_disks has the invalid disk %.80q for node %.80q", disk, id)
+		}
+	}
 	if err := s.admitRefusedNodes(request.Context()); err != nil {
 		return nil, err
 	}
-	if err := s.catalog.RestoreRemovals(request.Context(), page.RemovedArchiveNodes); err != nil {
+	if err := s.catalog.RestoreRemovals(request.Context(), page.RemovedArchiveNodes, page.ArchiveDisks); err != nil {
 		return nil, err
 	}
-	if err := s.catalog.RegisterNodes(request.Context(), page.ArchiveNodes); err != nil {
+	if err := s.catalog.RegisterNodes(request.Context(), page.ArchiveNodes, page.ArchiveDisks); err != nil {
 		return nil, err
 	}
 	s.refreshNodes()

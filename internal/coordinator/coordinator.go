@@ -169,11 +169,14 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		snapshots:    snapshot.NewLog(rand.Uint64()),
 	}
 	s.refusedInstallations.refusedAt = map[string]time.Duration{}
+	storeConfig.OnWrite = func(match store.Match, previousSchedule cluster.MatchKey) {
+		s.catalog.CopyRecord(match, previousSchedule)
+	}
 	s.store = store.New(storeConfig)
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
 	s.auditor = s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
-		Nodes: catalog.RemoteNodes{Client: s.archiveClient}, IsAwaited: s.isAwaited,
+		Nodes: catalog.RemoteNodes{Client: s.archiveClient},
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
 	})
 	if sender != nil {

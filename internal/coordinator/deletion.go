@@ -15,8 +15,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// deleteMatch deletes whichever match has id. It is idempotent.
-func (s *server) deleteMatch(ctx context.Context, id string, condition precondition) error {
+// deleteMatch deletes whichever match has id, and returns the RecordVersion of the deletion. It is idempotent.
+func (s *server) deleteMatch(ctx context.Context, id string, condition precondition) (version uint64, err error) {
 	for key := cluster.MatchKey(""); ; {
 		match, err := s.readIncarnation(ctx, id, key)
 		if err == nil {
@@ -26,7 +26,10 @@ func (s *server) deleteMatch(ctx context.Context, id string, condition precondit
 			err = s.commitRefusal(ctx, match, s.deleteIdleMatch(ctx, match))
 		}
 		if !errors.Is(err, store.ErrConflict) {
-			return err
+			if match.State != protocol.MatchDeleted {
+				match.RecordVersion++
+			}
+			return match.RecordVersion, err
 		} else if match.Epoch > 0 { // the key of a schedule changes at its start
 			key = match.Key()
 		}
@@ -99,7 +102,8 @@ func (s *server) checkArchiveIdle(ctx context.Context, match cluster.MatchRecord
 // queryVoters returns the union of enough replicas that one of them takes part in the saving of any frame.
 func (s *server) queryVoters(ctx context.Context, match cluster.MatchRecord, failedNodes map[string]bool) (record.Summary, error) {
 	replicas := s.archiveClient.QueryReplicas(ctx, []cluster.MatchRecord{match}, failedNodes)[0]
-	if len(match.ListHolders())-len(replicas) >= nodeapi.Quorum || nodeapi.IsOutdated(match.ReplicaSet, replicas) {
+	match = nodeapi.MergeRecord(match, replicas) // the nodes may know holders that etcd has lost
+	if len(match.ListHolders())-len(replicas) >= nodeapi.Quorum {
 		return record.Summary{}, protocol.Errorf(protocol.CodeUnavailable,
 			"too few of origins %v and archive nodes %v can tell whether an encoder is publishing match %q",
 			match.Origins, match.ListHolders(), match.Match)

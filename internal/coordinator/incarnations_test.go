@@ -26,6 +26,10 @@ func (emptyArchives) ListReplicas(_ context.Context, _ string, keys []cluster.Ma
 	return make([]nodeapi.Replica, len(keys)), nil
 }
 
+func (emptyArchives) StoreRecords(_ context.Context, _ string, records []cluster.MatchRecord) ([]nodeapi.Replica, error) {
+	return make([]nodeapi.Replica, len(records)), nil
+}
+
 func (emptyArchives) StoreTombstones(context.Context, string, []cluster.MatchKey) error { return nil }
 
 func TestOriginOfAnotherIncarnationChangesNoMatch(t *testing.T) {

@@ -81,8 +81,8 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	if err := cmp.Or(s.checkPeerRole(request, heartbeat.Role), s.runtime.Identities.CheckPeer(heartbeat.JoinedCluster)); err != nil {
 		return nil, err
 	}
-	if s.store.IsRemovedArchive(heartbeat.ID) {
-		return nil, protocol.Errorf(protocol.CodeForbidden, "archive node %q was removed; start it with a new --id and an empty --data-dir", heartbeat.ID)
+	if err := s.catalog.CheckNodeAdmitted(request.Context(), &heartbeat.NodeStatus); err != nil {
+		return nil, err
 	}
 	installation, err := s.checkInstallation(&heartbeat)
 	if err != nil {

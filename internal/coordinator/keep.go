@@ -29,9 +29,8 @@ func (s *server) setKept(ctx context.Context, id string, isKept bool, condition 
 		} else if err != nil {
 			return err
 		}
-		manifest := record.Manifest{ReplicaSet: match.ReplicaSet, KeepVersion: match.KeepVersion}
-		held, err := s.storeMarkers(ctx, &match.MatchRecord, record.Summary{Manifest: manifest})
-		heldVersion = held.Manifest.KeepVersion
+		held, err := s.catalog.StoreRecord(ctx, match.MatchRecord)
+		heldVersion = held.KeepVersion
 		if err != nil || heldVersion <= match.KeepVersion {
 			return err
 		}

@@ -127,6 +127,9 @@ func (s *server) listStoredMatches(ctx context.Context, after string, limit int,
 			return protocol.MatchList{}, err
 		}
 		for _, match := range matches {
+			if !match.IsConfirmed() {
+				continue
+			}
 			if isInterrupted := match.Abandoned && slices.Contains(states, protocol.MatchInterrupted); !isInterrupted && !slices.Contains(states, match.State) {
 				continue
 			}

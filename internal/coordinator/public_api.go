@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"strconv"
 	"unicode/utf8"
 
 	"tuvalo.example/spectator/internal/auth"
@@ -53,7 +54,8 @@ func (s *server) newPublicHandler() http.Handler {
 		}
 		return s.issueTicket(request.Context(), ticketRequest)
 	})
-	handle("DELETE /v1/matches/{match}", s.handleDeleteMatch, auth.ScopeAdmin)
+	mux.Handle("DELETE /v1/matches/{match}",
+		s.requireScope(httpapi.GuardHandler(http.HandlerFunc(s.handleDeleteMatch), checkClientConnected), auth.ScopeAdmin))
 	handle("POST /v1/matches/{match}/publish", s.handlePublish, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/schedule", s.handleSchedule, auth.ScopePublish)
 	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
@@ -142,6 +144,12 @@ func (s *server) handlePublish(request *http.Request, match string) (any, error)
 	return s.issueGrant(request.Context(), match, requestID, getPrecondition(request), getVerifiedToken(request))
 }
 
-func (s *server) handleDeleteMatch(request *http.Request, match string) (any, error) {
-	return nil, s.deleteMatch(request.Context(), match, getMandatoryPrecondition(request))
+func (s *server) handleDeleteMatch(w http.ResponseWriter, request *http.Request) {
+	version, err := s.deleteMatch(request.Context(), request.PathValue("match"), getMandatoryPrecondition(request))
+	if err != nil {
+		httpapi.WriteError(w, err)
+		return
+	}
+	w.Header().Set(protocol.MatchVersionHeader, strconv.FormatUint(version, 10))
+	w.WriteHeader(http.StatusNoContent)
 }

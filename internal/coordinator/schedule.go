@@ -50,9 +50,12 @@ func (s *server) handleSchedule(request *http.Request, id string) (any, error) {
 		}
 		match.Title, match.StartsAt, match.ScheduledKbps = schedule.Title, schedule.StartsAt, cmp.Or(schedule.BitrateKbps, defaultScheduledKbps)
 		if match.Revision == 0 {
-			err = s.store.CreateSchedule(request.Context(), match, maxScheduledMatches)
+			match, err = s.store.CreateSchedule(request.Context(), match, maxScheduledMatches)
 		} else {
-			_, err = s.store.PutMatch(request.Context(), match)
+			match, err = s.store.PutMatch(request.Context(), match)
+		}
+		if err == nil { // scheduling needs no archive node, and the catalog repeats a failed copy
+			_ = s.catalog.StoreSchedule(request.Context(), match.MatchRecord)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return s.describeMatch(match.MatchRecord), err

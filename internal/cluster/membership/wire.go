@@ -105,4 +105,6 @@ type MatchPage struct {
 	// ArchiveNodes and RemovedArchiveNodes are set in a page of a backup.
 	ArchiveNodes        []string `json:"archive_nodes,omitempty"`
 	RemovedArchiveNodes []string `json:"removed_archive_nodes,omitempty"`
+	// ArchiveDisks has the last known LogEnd.Disk of those nodes.
+	ArchiveDisks map[string]string `json:"archive_disks,omitempty"`
 }

@@ -1,6 +1,6 @@
 // Package catalog keeps the coordinators' match records consistent with the archive nodes,
-// which are the authority on what was saved and deleted. It imports the matches that etcd
-// lacks, restores backups, makes deletions durable and forgets old deleted records. Every
+// which are the authority on what was saved and deleted. It copies each record to them, imports the
+// matches that etcd lacks, restores backups, makes deletions durable and forgets old deleted records. Every
 // write is a compare-and-swap, so all coordinators run it. See internal/coordinator/README.md.
 package catalog
 
@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -34,14 +33,12 @@ const (
 	writeConcurrency = 32
 )
 
-// Config configures a Catalog. Every field except IsAwaited is required.
+// Config configures a Catalog. Every field is required.
 type Config struct {
 	Store *store.Store
 	Nodes NodeClient
 	// ListArchives returns the archive nodes that were not removed, live or not.
 	ListArchives func() []membership.Report
-	// IsAwaited reports whether an origin still holds a scheduled match for waiting viewers, and knows no epoch of it.
-	IsAwaited func(context.Context, cluster.Assignment) bool
 	// DeletedRecordLimit is the number of deleted matches whose records stay.
 	DeletedRecordLimit int
 	Logger             *slog.Logger
@@ -54,6 +51,9 @@ type Catalog struct {
 	otherGrantLog rate.Sometimes
 	lookups       singleflight.Group
 	passMutex     sync.Mutex // serializes ImportMatches
+
+	queueMutex sync.Mutex
+	queues     map[string]*copyQueue // by node
 
 	mutex sync.Mutex
 	// compared holds the live nodes whose inventories a reconciliation has imported.
@@ -72,7 +72,7 @@ type comparison struct {
 func New(config Config) *Catalog {
 	return &Catalog{
 		Config: config, compared: map[comparison]bool{}, comparedLoadCounts: map[string]uint64{},
-		otherGrantLog: rate.Sometimes{Interval: time.Minute},
+		queues: map[string]*copyQueue{}, otherGrantLog: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -109,6 +109,7 @@ func (c *Catalog) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { c.maintainTombstones(ctx) })
+	tasks.Go(func() { c.sendCopies(ctx) })
 	var dueAt time.Time
 	for pause := pollInterval; wait.Sleep(ctx, pause) == nil; {
 		startedAt, storeError := time.Now(), c.Store.CheckWritable()

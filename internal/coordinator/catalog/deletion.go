@@ -31,7 +31,12 @@ func (c *Catalog) DeleteMatch(ctx context.Context, match store.Match) (err error
 	if err != nil && !isFull {
 		return err
 	}
-	if err := c.storeTombstone(ctx, match); err != nil || !isFull {
+	if match.Epoch == 0 {
+		err = c.StoreSchedule(ctx, match.MatchRecord)
+	} else {
+		err = c.storeTombstone(ctx, match)
+	}
+	if err != nil || !isFull {
 		return err
 	}
 	return c.Store.DeleteMatch(ctx, match)

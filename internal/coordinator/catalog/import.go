@@ -12,9 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
@@ -24,8 +22,11 @@ type importBatch struct {
 	*Catalog
 	nodes       []comparison
 	nodeTimeout time.Duration
-	// backup supplies the records that etcd lacks, in place of the nodes.
+	// backup holds the records of a restore, by the keys that they have on the nodes.
 	backup map[cluster.MatchKey]cluster.MatchRecord
+
+	// startedSchedules holds the schedule keys of which a node has a broadcast, or its tombstone.
+	startedSchedules map[cluster.MatchKey]bool
 
 	nodeError    error // the first failure of a node
 	failedNodes  []string
@@ -36,64 +37,36 @@ type importBatch struct {
 	isDeletedByKey map[cluster.MatchKey]bool
 }
 
-// RestoreMatches adds those of records that etcd lacks and that were not deleted since.
-// The archive nodes' later knowledge overrides a record.
-func (c *Catalog) RestoreMatches(
-	ctx context.Context, records []cluster.MatchRecord,
-) (result cluster.RestoreResult, err error) {
-	batch := importBatch{
-		Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout,
-		backup:         map[cluster.MatchKey]cluster.MatchRecord{},
-		isMissingByKey: map[cluster.MatchKey]bool{}, isDeletedByKey: map[cluster.MatchKey]bool{},
-	}
-	for _, match := range records {
-		if err := cmp.Or(protocol.ValidateMatchID(match.Match), record.ValidateKey(match.Key())); err != nil {
-			return result, err
-		}
-		hasStarted := match.Epoch > 0 && (match.State == protocol.MatchLive || match.State == protocol.MatchEnded)
-		if isScheduled := match.Epoch == 0 && match.State == protocol.MatchScheduled; !hasStarted && !isScheduled || slices.Contains(match.ListHolders(), "") {
-			return result, protocol.Errorf(protocol.CodeBadRequest, "the record of match %q needs an epoch and "+
-				"the state live or ended, or else the state scheduled, and no empty node ID", match.Match)
-		}
-	}
-	keys := batch.findBroadcastKeys(ctx, records)
-	for index, match := range records {
-		match.Incarnation = cmp.Or(keys[index], match.Incarnation)
-		keys[index], batch.backup[match.Key()] = match.Key(), match
-	}
-	err = batch.importKeys(ctx, keys)
-	for key, isMissing := range batch.isMissingByKey {
-		switch {
-		case batch.isDeletedByKey[key]:
-			result.DeletedCount++
-		case isMissing:
-			result.RestoredCount++
-		default:
-			result.ExistingCount++
-		}
-	}
-	return result, err
-}
-
 // importKeys starts with the newest match, so live matches return first, and the newest of
 // several incarnations gets their ID. It fails only if etcd does.
 func (b *importBatch) importKeys(ctx context.Context, keys []cluster.MatchKey) (err error) {
+	keys = append(keys, b.findBroadcasts(ctx, keys)...)
 	slices.SortFunc(keys, func(first, second cluster.MatchKey) int {
 		return cmp.Or(second.CreatedAt().Compare(first.CreatedAt()), cmp.Compare(first, second))
 	})
-	for page := range slices.Chunk(slices.Compact(keys), nodeapi.MaxBatchSize) {
-		for err = store.ErrConflict; errors.Is(err, store.ErrConflict); {
-			err = b.importPage(ctx, page)
-		}
-		if err != nil {
-			break
-		}
+	keys = slices.Compact(keys)
+	scheduleKeys := slices.DeleteFunc(slices.Clone(keys), func(key cluster.MatchKey) bool { return !key.IsScheduleKey() })
+	if err = importPages(ctx, slices.DeleteFunc(keys, cluster.MatchKey.IsScheduleKey), b.importPage); err == nil {
+		err = importPages(ctx, scheduleKeys, b.importSchedules)
 	}
 	if count := b.writtenCount.Load(); count > 0 {
 		b.importedCount.Add(count)
 		b.Logger.Warn("imported match records that were missing or outdated", "match_count", count, "from_backup", b.backup != nil)
 	}
 	return err
+}
+
+func importPages(ctx context.Context, keys []cluster.MatchKey, importPage func(context.Context, []cluster.MatchKey) error) error {
+	for page := range slices.Chunk(keys, nodeapi.MaxBatchSize) {
+		err := store.ErrConflict
+		for errors.Is(err, store.ErrConflict) {
+			err = importPage(ctx, page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // importPage reads the records before the replicas, so a replica that is ahead of its record
@@ -103,22 +76,18 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 	if err != nil {
 		return err
 	}
-	changesByName, staleKeysByNode, holders := map[string][]store.Match{}, map[string][]cluster.MatchKey{}, map[string]bool{}
+	changesByName, staleKeysByNode, holders := map[string][]store.Match{}, staleKeys{}, map[string]bool{}
 	for index, replicas := range b.listReplicas(ctx, keys) {
 		key, match := keys[index], matches[index]
 		replicas = b.removeOtherGrants(key, &match, replicas)
-		isChanged, err := b.resolveRecord(ctx, key, &match, replicas)
+		isChanged, err := b.resolveRecord(key, &match, replicas)
 		if err != nil {
 			return err
 		}
 		if match.State == protocol.MatchDeleted {
 			// Without a record, the next backup would take a schedule that was played and deleted for a lost one.
 			isChanged = isChanged && (match.Revision != 0 || b.backup[key].State == protocol.MatchScheduled)
-			for _, replica := range replicas {
-				if !replica.Summary.Deleted {
-					staleKeysByNode[replica.Node] = append(staleKeysByNode[replica.Node], key)
-				}
-			}
+			staleKeysByNode.addCopies(key, replicas)
 		} else if isChanged {
 			for _, id := range match.ListHolders() {
 				holders[id] = true
@@ -128,57 +97,97 @@ func (b *importBatch) importPage(ctx context.Context, keys []cluster.MatchKey) e
 			changesByName[key.Name()] = append(changesByName[key.Name()], match)
 		}
 	}
-	for node, staleKeys := range staleKeysByNode {
-		b.nodeError = cmp.Or(b.nodeError, b.Nodes.StoreTombstones(ctx, node, staleKeys))
-	}
-	if err := b.RegisterNodes(ctx, slices.Collect(maps.Keys(holders))); err != nil {
+	b.deleteStaleCopies(ctx, staleKeysByNode)
+	if err := b.RegisterNodes(ctx, slices.Collect(maps.Keys(holders)), nil); err != nil {
 		return err
 	}
 	return b.writeChanges(ctx, changesByName)
 }
 
-// resolveRecord makes match, which is zero if etcd lacks key, agree with replicas and the backup.
-func (b *importBatch) resolveRecord(
-	ctx context.Context, key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica,
-) (isChanged bool, err error) {
-	isMissing := match.Revision == 0
-	if saved, isInBackup := b.backup[key]; isMissing && isInBackup {
-		*match = newImportedMatch(saved, nil)
-	} else if isMissing && len(replicas) > 0 {
-		*match = newImportedMatch(nodeapi.RecoverRecord(key, replicas), replicas)
-		match.IsStartsAtUnknown = true
-	} else if isMissing {
-		return false, nil
+// staleKeys holds, by node, the keys of deleted matches and retired schedules of which it has a copy.
+type staleKeys map[string][]cluster.MatchKey
+
+func (s staleKeys) addCopies(key cluster.MatchKey, replicas []nodeapi.Replica) {
+	for _, replica := range replicas {
+		if !replica.Summary.Deleted {
+			s[replica.Node] = append(s[replica.Node], key)
+		}
 	}
-	isChanged = updateRecord(match, replicas) || isMissing
-	if b.backup == nil {
+}
+
+func (b *importBatch) deleteStaleCopies(ctx context.Context, keysByNode staleKeys) {
+	for node, keys := range keysByNode {
+		b.nodeError = cmp.Or(b.nodeError, b.Nodes.StoreTombstones(ctx, node, keys))
+	}
+}
+
+// resolveRecord makes match, which is zero if etcd lacks key, agree with replicas and the backup.
+func (b *importBatch) resolveRecord(key cluster.MatchKey, match *store.Match, replicas []nodeapi.Replica) (isChanged bool, err error) {
+	isMissing, wasConfirmed := match.Revision == 0, match.IsConfirmed()
+	if isMissing {
+		match.MatchRecord = newUnknownRecord(key)
+	}
+	saved, isInBackup := b.backup[key]
+	if !isInBackup {
+		isRebuilt := match.Epoch == 0
+		if isChanged = mergeCopies(match, nil, replicas); isRebuilt && isChanged || !wasConfirmed {
+			isChanged = b.confirmRecord(match, replicas) || isChanged
+		}
 		return isChanged, nil
 	}
-	// The empty StartsAt of a started match may come from a rebuilt record, so only that of a schedule counts as cleared.
-	if saved := b.backup[key]; match.IsStartsAtUnknown && (!saved.StartsAt.IsZero() || saved.State == protocol.MatchScheduled) {
-		match.StartsAt, match.IsStartsAtUnknown, isChanged = saved.StartsAt, false, true
+	if err := checkSavedEpoch(&saved, match.Epoch, replicas); err != nil {
+		return false, err
 	}
-	b.isDeletedByKey[key] = match.State == protocol.MatchDeleted
-	if isMissing && match.State != protocol.MatchDeleted {
-		// A disk may have been emptied while no record existed. updateRecord marks only a set that it changes.
-		if len(match.Archives) > 0 && match.Version == b.backup[key].Version {
-			match.Version++
-			match.RecoveredVersion = match.Version
+	if isMissing {
+		match.Match, match.BackupKey = saved.Match, key
+	}
+	match.AnsweredNodes = nil // the operator has asked for the record
+	isChanged = mergeCopies(match, &saved, replicas) || !wasConfirmed
+	b.countRestoredRecord(key, isMissing, match.State == protocol.MatchDeleted)
+	return isChanged, nil
+}
+
+// confirmRecord updates match.AnsweredNodes. A confirmed deletion has reached all holders but one, so
+// the answers of two holders rule it out, and so does the removal of those that could contradict the others.
+func (b *importBatch) confirmRecord(match *store.Match, replicas []nodeapi.Replica) (isChanged bool) {
+	answered := slices.Concat(match.AnsweredNodes, b.listAnsweredNodes())
+	previousCount := len(match.AnsweredNodes)
+	var answeredHolders []string
+	for _, node := range match.ListHolders() {
+		if slices.Contains(answered, node) {
+			answeredHolders = append(answeredHolders, node)
 		}
-		isMissing, err = b.prepareRestoredMatch(ctx, match, replicas)
-		isChanged = isMissing
 	}
-	b.isMissingByKey[key] = b.isMissingByKey[key] || isMissing
-	return isChanged, err
+	if len(answeredHolders) >= nodeapi.Quorum || len(b.listSilentHolders(match, answered)) < nodeapi.Quorum ||
+		match.State == protocol.MatchDeleted {
+		match.AnsweredNodes = nil
+	} else {
+		for _, replica := range replicas {
+			answeredHolders = append(answeredHolders, replica.Node)
+		}
+		match.AnsweredNodes = slices.Compact(slices.Sorted(slices.Values(append(answeredHolders, match.AnsweredNodes...))))
+	}
+	return len(match.AnsweredNodes) != previousCount
+}
+
+// listSilentHolders returns the holders of match that are neither in answered nor removed.
+func (c *Catalog) listSilentHolders(match *store.Match, answered []string) []string {
+	return slices.DeleteFunc(match.ListHolders(), func(node string) bool {
+		return slices.Contains(answered, node) || c.Store.IsRemovedArchive(node)
+	})
+}
+
+func (b *importBatch) limitDuration(ctx context.Context) (context.Context, context.CancelFunc) {
+	if b.nodeTimeout < nodeapi.ResponseTimeout { // each request has that timeout, and large summaries take several
+		return context.WithTimeout(ctx, b.nodeTimeout)
+	}
+	return context.WithCancel(ctx)
 }
 
 // listReplicas returns the copies of each key that are not empty.
 func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey) [][]nodeapi.Replica {
-	if b.nodeTimeout < nodeapi.ResponseTimeout { // each request has that timeout, and large summaries take several
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, b.nodeTimeout)
-		defer cancel()
-	}
+	ctx, cancel := b.limitDuration(ctx)
+	defer cancel()
 	answers := callNodes(b, func(node string) ([]nodeapi.Replica, error) {
 		return b.Nodes.ListReplicas(ctx, node, keys)
 	})
@@ -191,22 +200,6 @@ func (b *importBatch) listReplicas(ctx context.Context, keys []cluster.MatchKey)
 		}
 	}
 	return replicas
-}
-
-// RegisterNodes lists as down those archive nodes of ids that no coordinator has heard since etcd lost
-// its data. They then count as uncompared. An operator can remove them, which gives their matches other nodes.
-func (c *Catalog) RegisterNodes(ctx context.Context, ids []string) error {
-	stored, heard := c.Store.ListNodes(), c.ListArchives()
-	for _, id := range ids {
-		if _, isStored := stored[id]; isStored || slices.ContainsFunc(heard, func(report membership.Report) bool { return report.ID == id }) {
-			continue
-		}
-		err := c.Store.PutNode(ctx, store.Node{Node: cluster.Node{ID: id, Role: cluster.RoleArchive}})
-		if err != nil && !errors.Is(err, store.ErrConflict) {
-			return err
-		}
-	}
-	return nil
 }
 
 // writeChanges writes the matches of one name in order.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -74,7 +75,12 @@ func (c *Catalog) AdoptComparisons(ids []string) {
 func (c *Catalog) LookUpMatch(ctx context.Context, id string) (lookup Lookup, err error) {
 	// Both lists precede the read, which an import could follow.
 	hasPendingNodes, uncompared := len(c.ListPendingNodes()) > 0, c.ListUncomparedNodes()
-	if lookup.Match, err = c.Store.GetMatch(ctx, id); err != nil || lookup.IsFinal() {
+	if lookup.Match, err = c.Store.GetMatch(ctx, id); err == nil && !lookup.IsConfirmed() {
+		if _, err = c.ImportID(ctx, id); err == nil {
+			lookup.Match, err = c.Store.GetMatch(ctx, id)
+		}
+	}
+	if err = cmp.Or(err, c.checkConfirmed(&lookup.Match)); err != nil || lookup.IsFinal() {
 		return lookup, err
 	}
 	if holders := lookup.ListHolders(); len(holders) > 0 {
@@ -85,17 +91,27 @@ func (c *Catalog) LookUpMatch(ctx context.Context, id string) (lookup Lookup, er
 		if err == nil {
 			lookup.Match, err = c.Store.GetMatch(ctx, id)
 		}
-		if err != nil || lookup.IsFinal() {
+		if err = cmp.Or(err, c.checkConfirmed(&lookup.Match)); err != nil || lookup.IsFinal() {
 			return lookup, err
 		}
 		uncompared = slices.DeleteFunc(uncompared, func(node string) bool { return slices.Contains(answered, node) })
 	}
 	if len(uncompared) >= nodeapi.Quorum {
-		lookup.Doubt = protocol.Errorf(protocol.CodeUnavailable,
-			"archive nodes %s may know more of match %q than the coordinators do; start or remove them",
-			strings.Join(uncompared, ", "), id)
+		lookup.Doubt = newDoubt(uncompared, id)
 	}
 	return lookup, nil
+}
+
+func newDoubt(nodes []string, id string) error {
+	return protocol.Errorf(protocol.CodeUnavailable,
+		"archive nodes %s may know more of match %q than the coordinators do; start or remove them", strings.Join(nodes, ", "), id)
+}
+
+func (c *Catalog) checkConfirmed(match *store.Match) error {
+	if match.IsConfirmed() {
+		return nil
+	}
+	return newDoubt(c.listSilentHolders(match, match.AnsweredNodes), match.Match)
 }
 
 // ImportID imports the matches that can have id without waiting for a reconciliation. It returns the nodes
@@ -109,7 +125,16 @@ func (c *Catalog) ImportID(ctx context.Context, id string) (answered []string, e
 		found := callNodes(&batch, func(node string) ([]cluster.MatchKey, error) {
 			return c.listKeysOfID(listContext, node, id)
 		})
-		err := batch.importKeys(ctx, slices.Concat(found...))
+		keys := slices.Concat(found...)
+		stored, err := c.Store.GetMatch(ctx, id) // no inventory lists its tombstones
+		if stored.State == protocol.MatchScheduled && stored.Incarnation != "" {
+			keys = append(keys, stored.Key().FormatScheduleKey())
+		} else if stored.Epoch > 0 {
+			keys = append(keys, stored.Key())
+		}
+		if err == nil {
+			err = batch.importKeys(ctx, keys)
+		}
 		return batch.listAnsweredNodes(), err
 	})
 	return result.([]string), err

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -16,6 +17,8 @@ type NodeClient interface {
 	ListInventory(ctx context.Context, node string, query nodeapi.InventoryQuery) (nodeapi.InventoryPage, error)
 	// ListReplicas returns one replica for each key.
 	ListReplicas(ctx context.Context, node string, keys []cluster.MatchKey) ([]nodeapi.Replica, error)
+	// StoreRecords returns one replica for each record, once the node has merged them durably.
+	StoreRecords(ctx context.Context, node string, records []cluster.MatchRecord) ([]nodeapi.Replica, error)
 	// StoreTombstones returns nil once the tombstones are durable.
 	StoreTombstones(ctx context.Context, node string, keys []cluster.MatchKey) error
 }
@@ -30,6 +33,15 @@ func (n RemoteNodes) ListReplicas(ctx context.Context, node string, keys []clust
 		queries[index].Match = key
 	}
 	return n.Client.ListReplicas(ctx, node, queries)
+}
+
+// StoreRecords implements NodeClient.
+func (n RemoteNodes) StoreRecords(ctx context.Context, node string, records []cluster.MatchRecord) ([]nodeapi.Replica, error) {
+	response := <-nodeapi.CallNodes[[]nodeapi.Replica](ctx, n.Client, []string{node}, nodeapi.RecordsPath, records)
+	if slices.ContainsFunc(response.Body, func(replica nodeapi.Replica) bool { return replica.IsUnsynced }) {
+		return nil, fmt.Errorf("%s: its disk accepts no write", node)
+	}
+	return response.Body, response.Err
 }
 
 // StoreTombstones implements NodeClient.

@@ -19,6 +19,8 @@ type reconciliation struct {
 	copyCounts  map[cluster.MatchKey]int
 	differences map[cluster.MatchKey]bool
 	deleted     []deletedRecord
+	// hasPendingNodes says that a node may hold the tombstone of a broadcast, which no inventory lists, of any schedule.
+	hasPendingNodes bool
 }
 
 // runReconciliation imports what it can although some nodes fail.
@@ -26,6 +28,7 @@ func (c *Catalog) runReconciliation(ctx context.Context) (matchCount int, err er
 	c.passMutex.Lock()
 	defer c.passMutex.Unlock()
 	r := reconciliation{Catalog: c, copyCounts: map[cluster.MatchKey]int{}, differences: map[cluster.MatchKey]bool{}}
+	r.hasPendingNodes = len(c.ListPendingNodes()) > 0
 	var nodeErrors error
 	nodes := slices.DeleteFunc(c.listComparisons(), func(target comparison) bool {
 		err := c.visitInventory(ctx, target.node, "", func(entries []nodeapi.InventoryEntry) error { return r.compareEntries(ctx, entries) })
@@ -55,21 +58,32 @@ func (r *reconciliation) compareEntries(ctx context.Context, entries []nodeapi.I
 	for index, entry := range entries {
 		r.copyCounts[entry.Match]++
 		match := matches[index]
-		if match.Revision == 0 || match.State == protocol.MatchDeleted || updateRecord(&match, []nodeapi.Replica{entry.Replica}) {
+		stored, held, isSchedule := match, entry.Summary.Record, entry.Match.IsScheduleKey()
+		switch {
+		case match.Revision == 0 || match.State == protocol.MatchDeleted,
+			isSchedule && (held == nil || held.RecordVersion != match.RecordVersion || hasDivergedCopy(&match.MatchRecord, []nodeapi.Replica{entry.Replica})),
+			!isSchedule && mergeCopies(&match, nil, []nodeapi.Replica{entry.Replica}):
 			r.differences[entry.Match] = true
+		case stored.RecordVersion > 0 && stored.IsConfirmed() && slices.Contains(stored.ListHolders(), entry.Node) &&
+			(held == nil || held.RecordVersion < stored.RecordVersion):
+			r.queueCopy([]string{entry.Node}, stored.MatchRecord)
 		}
 	}
 	return nil
 }
 
-// scanRecords finds the records whose copies a deletion may have replaced with tombstones.
+// scanRecords finds the records whose copies a deletion may have replaced with tombstones, and the unconfirmed ones.
 func (r *reconciliation) scanRecords(ctx context.Context) error {
 	for after := ""; ; {
 		matches, next, err := r.Store.ScanMatches(ctx, after, scanPageSize)
 		for _, match := range matches {
 			if match.State == protocol.MatchDeleted {
 				r.deleted = append(r.deleted, deletedRecord{match.Key(), match.Revision})
-			} else if len(match.Archives) > 0 && r.copyCounts[match.Key()] < nodeapi.Quorum {
+			} else if key := match.Key().FormatScheduleKey(); match.State == protocol.MatchScheduled && match.Incarnation != "" {
+				if r.hasPendingNodes || r.copyCounts[key] < len(r.listScheduleNodes(key)) {
+					r.differences[key] = true
+				}
+			} else if len(match.Archives) > 0 && r.copyCounts[match.Key()] < nodeapi.Quorum || !match.IsConfirmed() {
 				r.differences[match.Key()] = true
 			}
 		}

@@ -1,79 +1,128 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/json"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/protocol"
 )
 
-// newImportedMatch completes a record that comes from replicas or a backup. A missing end becomes
-// now, which is never too early for retention. The start plus the video's duration is, if the source was slow.
-func newImportedMatch(record cluster.MatchRecord, replicas []nodeapi.Replica) store.Match {
-	if record.State == protocol.MatchScheduled {
-		return store.Match{MatchRecord: record}
-	} else if record.State == protocol.MatchLive && len(record.Origins) == 0 {
-		record.State, record.Abandoned = protocol.MatchEnded, true
-	}
-	var duration time.Duration
-	for _, epoch := range nodeapi.MergeSummaries(replicas).Epochs {
-		duration = max(duration, epoch.LastTimestamp.Duration())
-	}
-	if record.StartedAt.IsZero() {
-		record.StartedAt = time.Now().UTC().Add(-duration)
-	}
-	if record.State != protocol.MatchLive && record.EndedAt.IsZero() {
-		record.EndedAt = time.Now().UTC()
-	}
-	return store.Match{MatchRecord: record, RevivedEpoch: record.Epoch}
+// newUnknownRecord returns the record that every copy of the match with key overrides.
+func newUnknownRecord(key cluster.MatchKey) cluster.MatchRecord {
+	match := cluster.MatchRecord{State: protocol.MatchScheduled, IsStartsAtUnknown: true}
+	match.Match, match.Incarnation = key.Name(), key
+	return match
 }
 
-// updateRecord adds to match what only replicas know. It never moves a match back in its life cycle.
-// A cancelled schedule says nothing of frames, so a recording under its key replaces it.
-func updateRecord(match *store.Match, replicas []nodeapi.Replica) (isChanged bool) {
-	if len(replicas) == 0 || match.State == protocol.MatchDeleted && match.IsFinal() {
+// mergeCopies adds to match what a backup and replicas know of its broadcast. saved may be nil.
+// Import, rebuild and restore differ only in which of the three they have.
+func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []nodeapi.Replica) (isChanged bool) {
+	if match.State == protocol.MatchDeleted && match.IsFinal() || saved == nil && len(replicas) == 0 {
 		return false
 	}
-	held := nodeapi.RecoverRecord(match.Key(), replicas)
-	if held.State == protocol.MatchDeleted {
-		match.Epoch = max(match.Epoch, held.Epoch)
+	previous, union := *match, nodeapi.MergeSummaries(replicas)
+	if match.Epoch == 0 { // the cancellation of a schedule says nothing of its broadcasts
+		match.State, match.EndedAt = protocol.MatchScheduled, time.Time{}
+	}
+	if saved != nil {
+		match.MatchRecord = cluster.MergeRecords(match.MatchRecord, *saved)
+	}
+	match.MatchRecord = nodeapi.MergeRecord(match.MatchRecord, replicas)
+	match.Match, match.Incarnation = previous.Match, previous.Incarnation
+	recordedEpoch := match.Epoch
+	mergeEpochs(&match.MatchRecord, &union)
+	if union.Deleted {
 		match.MarkDeleted(time.Now().UTC())
 		return true
 	}
-	if resolved := nodeapi.ResolveReplicaSet(match.ReplicaSet, replicas); resolved.Version != match.Version {
-		match.ReplicaSet, isChanged = resolved, true
+	addHolders(&match.MatchRecord, replicas)
+	mergeLegacyRecords(match, &union, match.Epoch > recordedEpoch)
+	completeRecord(&match.MatchRecord, &union)
+	if match.Epoch != previous.Epoch || match.IsFinished() && !previous.IsFinished() {
+		match.RevivedEpoch, match.RequestID, match.Ending, match.EndRequested = match.Epoch, "", false, false
 	}
-	if held.KeepVersion > match.KeepVersion {
-		match.KeepVersion, isChanged = held.KeepVersion, true
-	}
-	union := nodeapi.MergeSummaries(replicas)
-	if union.HasContinued(&match.MatchRecord) {
-		match.EndedAt, isChanged = time.Now().UTC(), true
-	}
-	// An End that no coordinator has timed is left to the origin of a live match, which is still delivering it.
-	// That of a match with Ending is left to the coordinators, which confirm it only once a quorum has it.
-	hasEnded := held.State == protocol.MatchEnded && !held.Abandoned && !match.Ending &&
-		(match.Abandoned || match.State == protocol.MatchLive && held.EndedAt.After(match.RevokedEnd))
-	if held.Abandoned && union.Manifest.LastFrame.Epoch == match.Epoch && lacksInterruption(match, held.EndedAt) {
-		match.State, match.Abandoned, match.EndedAt, isChanged = protocol.MatchEnded, true, held.EndedAt, true
-	}
-	if held.Epoch > match.Epoch || held.Epoch == match.Epoch && hasEnded {
-		held.Match, held.ReplicaSet, held.StartedAt, held.KeepVersion = match.Match, match.ReplicaSet, cmp.Or(match.StartedAt, held.StartedAt), match.KeepVersion
-		held.Title, held.StartsAt = match.Title, match.StartsAt
-		previous := *match
-		*match = newImportedMatch(held, replicas)
-		match.Revision, match.BackupKey, match.IsStartsAtUnknown, isChanged = previous.Revision, previous.BackupKey, previous.IsStartsAtUnknown, true
-	}
-	return isChanged
+	return !isEqual(&match.MatchRecord, &previous.MatchRecord) || hasDivergedCopy(&match.MatchRecord, replicas)
 }
 
-// lacksInterruption reports whether match predates an interruption of its epoch at endedAt. It is false if the
-// encoder may have returned since, and has only saved no frame yet.
-func lacksInterruption(match *store.Match, endedAt time.Time) bool {
-	mayHaveReturned := match.RevivedEpoch == match.Epoch && match.BackupKey == "" &&
-		(match.RevokedEnd.IsZero() || !endedAt.After(match.RevokedEnd))
-	return match.State == protocol.MatchLive && !match.Ending && !mayHaveReturned
+func isEqual(first, second *cluster.MatchRecord) bool {
+	firstJSON, _ := json.Marshal(first) // their times were decoded from JSON
+	secondJSON, _ := json.Marshal(second)
+	return bytes.Equal(firstJSON, secondJSON)
+}
+
+// hasDivergedCopy reports whether a write that etcd has lost had the version of match. Only a higher one replaces that copy.
+func hasDivergedCopy(match *cluster.MatchRecord, replicas []nodeapi.Replica) bool {
+	return slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool {
+		held := replica.Summary.Record
+		return held != nil && held.RecordVersion == match.RecordVersion && (held.State != match.State ||
+			held.Title != match.Title || !held.StartsAt.Equal(match.StartsAt) || !held.EndedAt.Equal(match.EndedAt))
+	})
+}
+
+// mergeEpochs adds the grants of which the nodes have learned only from an origin.
+func mergeEpochs(match *cluster.MatchRecord, union *record.Summary) {
+	if epoch := max(union.GetLastEpoch(), match.Ledgers.GetLast().Epoch, 1); epoch > match.Epoch {
+		match.Epoch, match.State, match.OriginInstances = epoch, protocol.MatchLive, nil
+		match.Abandoned, match.EndedAt, match.LastSequence, match.Duration = false, time.Time{}, 0, 0
+		for _, held := range union.Epochs {
+			if start := held.Descriptor; start != nil {
+				match.TimestampBase, match.Origins, match.Nonce = start.TimestampBase, start.Origins, start.Nonce
+			}
+		}
+	}
+	if set := union.GetReplicaSet(); len(set.Archives) > 0 && (len(match.Archives) == 0 || set.Version > match.Version) {
+		set.Ledgers = match.Ledgers
+		match.ReplicaSet = set
+	}
+}
+
+// addHolders adds the nodes that have frames of the recording that its holders lack, such as a lost disk under a new ID.
+func addHolders(match *cluster.MatchRecord, replicas []nodeapi.Replica) {
+	holders := match.ListHolders()
+	isHolder := func(replica nodeapi.Replica) bool { return slices.Contains(holders, replica.Node) }
+	others := slices.DeleteFunc(slices.Clone(replicas), isHolder)
+	if len(others) == 0 {
+		return
+	}
+	held := nodeapi.MergeSummaries(slices.DeleteFunc(slices.Clone(replicas), func(replica nodeapi.Replica) bool { return !isHolder(replica) }))
+	for _, replica := range others {
+		switch {
+		case len(match.Archives) < nodeapi.ReplicaCount && len(replica.Summary.Epochs) > 0: // segment format 1 names no nodes
+			match.Archives = append(slices.Clip(match.Archives), replica.Node)
+		case hasFurtherFrames(&match.Decision, &replica.Summary, &held):
+			match.RetiringArchives = append(slices.Clip(match.RetiringArchives), replica.Node)
+		default:
+			continue
+		}
+		match.Version++
+	}
+}
+
+func hasFurtherFrames(decision *cluster.Decision, summary, held *record.Summary) bool {
+	return slices.ContainsFunc(summary.Epochs, func(epoch record.EpochSummary) bool {
+		eligible := decision.GetEpoch(epoch.Epoch).ListEligible().Union(cluster.ListAboveFloor(epoch.Epoch, decision.Floor))
+		return len(epoch.Frames.Intersect(eligible).Subtract(held.GetEpoch(epoch.Epoch).Frames)) > 0
+	})
+}
+
+// completeRecord supplies what no copy knows. A missing end becomes now, which is never too early for retention.
+// The start plus the video's duration is, if the source was slow.
+func completeRecord(match *cluster.MatchRecord, union *record.Summary) {
+	now := time.Now().UTC()
+	if match.State == protocol.MatchLive && len(match.Origins) == 0 {
+		match.State, match.Abandoned = protocol.MatchEnded, true
+	}
+	if match.StartedAt.IsZero() {
+		match.StartedAt = cmp.Or(union.Manifest.StartedAt, match.Key().CreatedAt(), now.Add(-union.GetDuration().Duration()))
+	}
+	if match.State != protocol.MatchLive && match.EndedAt.IsZero() {
+		match.EndedAt = now
+	}
 }

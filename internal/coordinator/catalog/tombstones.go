@@ -12,37 +12,8 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/wait"
-	"tuvalo.example/spectator/protocol"
 )
-
-// formatRemovalKey returns the key whose tombstone says that an archive node was removed. No match has it.
-func formatRemovalKey(node string) cluster.MatchKey {
-	return cluster.MatchKey(cluster.FormatKeyPrefix(node) + "removed")
-}
-
-// formatReuseKey returns the key whose tombstone says that the ID of a removed node was accepted again, after
-// etcd lost the removal. It overrides the tombstone of formatRemovalKey, which cannot be deleted.
-func formatReuseKey(node string) cluster.MatchKey {
-	return cluster.MatchKey(cluster.FormatKeyPrefix(node) + "reused")
-}
-
-// listArchiveIDs returns the sorted IDs of the stored archive nodes that isSelected accepts.
-func (c *Catalog) listArchiveIDs(isSelected func(store.Node) bool) (ids []string) {
-	for id, stored := range c.Store.ListNodes() {
-		if stored.Role == cluster.RoleArchive && isSelected(stored) {
-			ids = append(ids, id)
-		}
-	}
-	slices.Sort(ids)
-	return ids
-}
-
-func isRemoved(node store.Node) bool { return node.Removed }
-
-// isUnheard reports whether only a backup or a manifest has named node.
-func isUnheard(node store.Node) bool { return !node.Removed && node.InternalURL == "" }
 
 // maintainTombstones runs after each change of the archive nodes, until ctx ends.
 func (c *Catalog) maintainTombstones(ctx context.Context) {
@@ -50,7 +21,7 @@ func (c *Catalog) maintainTombstones(ctx context.Context) {
 	var handledState string
 	for pause := pollInterval; wait.Sleep(ctx, pause) == nil; {
 		startedAt := time.Now()
-		state := fmt.Sprint(c.listComparisons(), len(c.ListArchives()), c.listArchiveIDs(isRemoved), c.listArchiveIDs(isUnheard))
+		state := fmt.Sprint(c.listComparisons(), len(c.ListArchives()), c.listArchiveIDs(isRemoved), c.listArchiveIDs(isPresent))
 		if pause = pollInterval; state == handledState || !c.Store.HasQuorum() {
 			continue
 		}
@@ -65,77 +36,6 @@ func (c *Catalog) maintainTombstones(ctx context.Context) {
 
 func (c *Catalog) syncTombstones(ctx context.Context) error {
 	return errors.Join(c.StoreRemovals(ctx), c.storeReusedIDs(ctx), c.importRemovals(ctx), c.replicateTombstones(ctx))
-}
-
-// StoreRemovals tells the live archive nodes which nodes were removed, so that this survives the loss of etcd.
-func (c *Catalog) StoreRemovals(ctx context.Context) error {
-	batch := importBatch{Catalog: c, nodes: c.listComparisons()}
-	batch.storeNodeTombstones(ctx, c.listArchiveIDs(isRemoved), formatRemovalKey)
-	return batch.nodeError
-}
-
-func (b *importBatch) storeNodeTombstones(ctx context.Context, ids []string, formatKey func(string) cluster.MatchKey) {
-	for page := range slices.Chunk(ids, nodeapi.MaxBatchSize) {
-		keys := formatKeys(page, formatKey)
-		callNodes(b, func(node string) (any, error) { return nil, b.Nodes.StoreTombstones(ctx, node, keys) })
-	}
-}
-
-// filterByTombstone returns those of ids whose key has a tombstone on any node of b.
-func (b *importBatch) filterByTombstone(ctx context.Context, ids []string, formatKey func(string) cluster.MatchKey) (found []string) {
-	for page := range slices.Chunk(ids, nodeapi.MaxBatchSize) {
-		for index, replicas := range b.listReplicas(ctx, formatKeys(page, formatKey)) {
-			if len(replicas) > 0 {
-				found = append(found, page[index])
-			}
-		}
-	}
-	return found
-}
-
-func formatKeys(ids []string, formatKey func(string) cluster.MatchKey) []cluster.MatchKey {
-	keys := make([]cluster.MatchKey, len(ids))
-	for index, id := range ids {
-		keys[index] = formatKey(id)
-	}
-	return keys
-}
-
-// storeReusedIDs overrides the removal tombstones of the live nodes that etcd does not list as removed.
-func (c *Catalog) storeReusedIDs(ctx context.Context) error {
-	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout}
-	ids := batch.filterByTombstone(ctx, batch.listAnsweredNodes(), formatRemovalKey)
-	batch.storeNodeTombstones(ctx, slices.DeleteFunc(ids, c.Store.IsRemovedArchive), formatReuseKey)
-	return batch.nodeError
-}
-
-// importRemovals applies the removal tombstones of unheard nodes, except those whose IDs were reused
-// or that hold a match. The second check covers a reuse that storeReusedIDs has missed.
-func (c *Catalog) importRemovals(ctx context.Context) error {
-	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout}
-	ids := batch.filterByTombstone(ctx, c.listArchiveIDs(isUnheard), formatRemovalKey)
-	reusedIDs := batch.filterByTombstone(ctx, ids, formatReuseKey)
-	ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(reusedIDs, id) })
-	if len(ids) == 0 || batch.nodeError != nil {
-		return batch.nodeError
-	}
-	if err := c.ImportMatches(ctx); err != nil {
-		return err
-	}
-	for after := ""; ; {
-		matches, next, err := c.Store.ScanMatches(ctx, after, scanPageSize)
-		if err != nil {
-			return err
-		}
-		for _, match := range matches {
-			if holders := match.ListHolders(); match.State != protocol.MatchDeleted {
-				ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(holders, id) })
-			}
-		}
-		if after = next; after == "" {
-			return c.applyRemovals(ctx, ids)
-		}
-	}
 }
 
 // replicateTombstones gives each tombstone nodeapi.ReplicaCount copies, also if etcd has forgotten its match.

@@ -21,6 +21,8 @@ type Event struct {
 	Type  protocol.EventType `json:"type"`
 	Key   cluster.MatchKey   `json:"key"`
 	Match protocol.MatchInfo `json:"match"`
+	// Version is the RecordVersion of the change.
+	Version uint64 `json:"version,omitempty"`
 	// IsRestored is protocol.EventData.Restored.
 	IsRestored bool `json:"restored,omitempty"`
 	// Revision is that of the change.
@@ -39,6 +41,7 @@ func (s *Store) prepareEvents(ctx context.Context, match *Match) (writes []clien
 	now := time.Now().UTC()
 	for index, event := range s.config.DeriveEvents(&previous, match) {
 		event.ID, event.Time = fmt.Sprintf("evt_%016x%d%.10s", now.UnixNano(), index, rand.Text()), now
+		event.Version = match.RecordVersion + 1
 		value, err := json.Marshal(event)
 		if err != nil {
 			return nil, err

@@ -94,7 +94,7 @@ func (s *Store) GetMatches(ctx context.Context, ids ...string) (matches []Match,
 }
 
 // InsertMatch stores match under its original ID, or under its alias if it has one or that ID
-// is taken. It replaces its own schedule from a backup. It returns ErrConflict if its key has a record,
+// is taken. It replaces its own schedule from a backup, or a cancelled one. It returns ErrConflict if its key has a record,
 // or if it is scheduled and its ID is taken.
 func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 	key := match.Key()
@@ -104,9 +104,12 @@ func (s *Store) InsertMatch(ctx context.Context, match Match) error {
 		return err
 	}
 	target, other := 0, 1
-	if stored[0].BackupKey.SharesStream(key) && stored[0].Epoch == 0 && match.Epoch > 0 {
-		match.Revision = stored[0].Revision
-		match.Title, match.StartsAt, match.IsStartsAtUnknown = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt, false
+	isOwnSchedule := stored[0].BackupKey.SharesStream(key) // earlier releases restored it under a new key
+	if stored[0].Epoch == 0 && match.Epoch > 0 && (isOwnSchedule || stored[0].State == protocol.MatchDeleted && !match.IsRenamed()) {
+		match.Revision, match.storedSchedule = stored[0].Revision, stored[0].storedSchedule
+		if isOwnSchedule {
+			match.Title, match.StartsAt, match.IsStartsAtUnknown = cmp.Or(match.Title, stored[0].Title), stored[0].StartsAt, false
+		}
 	} else if match.IsRenamed() || stored[0].Revision != 0 {
 		target, other = 1, 0
 	}

@@ -31,8 +31,9 @@ type Match struct {
 	// BackupKey is the key that a restored record had in its backup. It is cleared once an encoder or a request shows that
 	// the match has not ended since. Until then its changes may be repetitions.
 	BackupKey cluster.MatchKey `json:"backup_key,omitempty"`
-	// IsStartsAtUnknown marks a record that was rebuilt from the archive nodes, which do not store StartsAt.
-	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
+	// AnsweredNodes is not empty while a rebuilt record is unconfirmed: the holders that have not answered could
+	// have stored its deletion. Such a record only reserves its ID.
+	AnsweredNodes []string `json:"answered_nodes,omitempty"`
 	// Guard, if set, is a further condition of the next write.
 	Guard RefusalGuard `json:"-"`
 	// Revision is that of the last write, or 0 for a record that is not stored.
@@ -45,16 +46,19 @@ type Match struct {
 
 // isCached excludes the ended matches of earlier releases, of which there can be millions, until they get a closing ledger.
 func (m *Match) isCached() bool {
-	return m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested ||
-		m.NeedsDecision() && !m.hasOnlyLegacyLedger()
+	return m.IsConfirmed() && (m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested ||
+		m.NeedsDecision() && !m.HasOnlyLegacyLedger())
 }
+
+// IsConfirmed reports whether the record may be listed, served and changed. See AnsweredNodes.
+func (m *Match) IsConfirmed() bool { return len(m.AnsweredNodes) == 0 }
 
 // IsFinal reports whether the match has started and can get no further frame. No archive node can contradict that.
 func (m *Match) IsFinal() bool { return m.Epoch > 0 && m.State != protocol.MatchLive && !m.Abandoned }
 
 // MarkDeleted changes the state of m, which ends at now unless it has ended.
 func (m *Match) MarkDeleted(now time.Time) {
-	m.State, m.Abandoned, m.OriginInstances = protocol.MatchDeleted, false, nil
+	m.State, m.Abandoned, m.OriginInstances, m.AnsweredNodes = protocol.MatchDeleted, false, nil, nil
 	if m.EndedAt.IsZero() {
 		m.EndedAt = now
 	}
@@ -66,7 +70,7 @@ func (m *Match) prepareWrite() {
 		m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
 	}
 	// An import can leave a voting ledger last. The audit closes legacy ledgers, at its own rate.
-	if last := m.Ledgers.GetLast(); m.State == protocol.MatchEnded && !last.IsClosing() && !m.hasOnlyLegacyLedger() {
+	if last := m.Ledgers.GetLast(); m.State == protocol.MatchEnded && !last.IsClosing() && !m.HasOnlyLegacyLedger() {
 		members := make([]cluster.Member, len(m.Archives))
 		for index, node := range m.Archives {
 			members[index].Node = node
@@ -75,10 +79,6 @@ func (m *Match) prepareWrite() {
 	}
 	m.EndRequested = m.EndRequested && !m.IsFinal()
 	m.RecordVersion++
-}
-
-func (m *Match) hasOnlyLegacyLedger() bool {
-	return m.Ledgers.GetLast().LedgerID == cluster.LegacyLedgerID
 }
 
 // completeDecoding converts a record of a release without ledgers or an uptime.

@@ -13,15 +13,14 @@ const scheduleCounterKey = currentPrefix + "schedule-counter"
 
 // CreateSchedule is PutMatch for a new scheduled match, unless limit matches are scheduled. Concurrent
 // calls conflict only if the schedules that the cache has not seen yet could reach limit.
-func (s *Store) CreateSchedule(ctx context.Context, match Match, limit int) error {
+func (s *Store) CreateSchedule(ctx context.Context, match Match, limit int) (Match, error) {
 	createdCount := s.getCreatedScheduleCount() // first, so the list has all of these
 	freeCount := limit - len(s.ListMatches(protocol.MatchScheduled))
 	if freeCount <= 0 {
-		return protocol.Errorf(protocol.CodeBadRequest, "%d matches are already scheduled; publish or delete some first", limit)
+		return Match{}, protocol.Errorf(protocol.CodeBadRequest, "%d matches are already scheduled; publish or delete some first", limit)
 	}
 	hasRoom := clientv3.Compare(clientv3.Version(s.config.Prefix+scheduleCounterKey), "<", createdCount+int64(freeCount))
-	_, err := s.putMatch(ctx, match, nil, hasRoom)
-	return err
+	return s.putMatch(ctx, match, nil, hasRoom)
 }
 
 func (c *Cache) getCreatedScheduleCount() int64 {

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,6 +53,10 @@ type Node struct {
 	cluster.Node
 	// Removed is true once an operator has declared that the node will not return.
 	Removed bool `json:"removed,omitempty"`
+	// IsRemovalImported says that Removed comes from a tombstone or a backup. It then holds only for the node's disk.
+	IsRemovalImported bool `json:"removal_imported,omitempty"`
+	// BackupDisk is the disk that a backup names for the node.
+	BackupDisk string `json:"backup_disk,omitempty"`
 	// Decommissioning is true while the matches of an archive node move to other nodes.
 	Decommissioning bool `json:"decommissioning,omitempty"`
 	// LogEnd is a recent report of an archive node, by which its next process detects a rollback.
@@ -63,6 +68,9 @@ type Node struct {
 	// Revision is as in Match.
 	Revision int64 `json:"-"`
 }
+
+// GetDisk returns the last known disk of an archive node, or "".
+func (n *Node) GetDisk() string { return cmp.Or(n.LogEnd.Disk, n.BackupDisk) }
 
 // Config configures a Store.
 type Config struct {

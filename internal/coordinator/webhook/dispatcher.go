@@ -151,7 +151,7 @@ func (d *Dispatcher) startAttempts(ctx, cycle context.Context, listedAt time.Tim
 
 func (d *Dispatcher) deliverEvent(ctx context.Context, stored *store.Event) (err error) {
 	event := protocol.Event{Type: stored.Type, Timestamp: stored.Time, Data: protocol.EventData{
-		MatchInfo: stored.Match, Incarnation: string(stored.Key), Restored: stored.IsRestored,
+		MatchInfo: stored.Match, Incarnation: string(stored.Key), Version: stored.Version, Restored: stored.IsRestored,
 	}}
 	if event.Type == protocol.EventSaved {
 		event.Data.Duration, event.Data.MissingFrameCount, err = d.DescribeRecording(ctx, stored.Key)
