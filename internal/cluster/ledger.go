@@ -59,6 +59,11 @@ func (l Ledger) FindMember(node string) Member {
 	return Member{}
 }
 
+// HasNodes reports whether nodes are those of the members, in their order.
+func (l Ledger) HasNodes(nodes []string) bool {
+	return slices.EqualFunc(l.Members, nodes, func(member Member, node string) bool { return member.Node == node })
+}
+
 // IsVoter reports whether that process of node votes in l.
 func (l Ledger) IsVoter(node, process string) bool {
 	return process != "" && l.FindMember(node).Process == process

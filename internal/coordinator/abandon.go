@@ -9,7 +9,9 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -43,11 +45,7 @@ func (a *abandonSweeper) listSavingMatches(ctx context.Context, publishing map[c
 	for index, replicas := range a.server.archiveClient.QueryReplicas(ctx, unreported, map[string]bool{}) {
 		key := unreported[index].Key()
 		a.lastFrames[key] = previous[key]
-		if match := &unreported[index]; nodeapi.CanProveAbsence(match.ReplicaSet, replicas) {
-			held := nodeapi.RecoverRecord(key, replicas)
-			hasFrames := slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool { return replica.Summary.GetLastFrame().Epoch == match.Epoch })
-			a.unfinished[key] = hasFrames && held.State == protocol.MatchLive && held.Epoch == match.Epoch
-		}
+		a.unfinished[key] = isKnownUnfinished(&unreported[index], replicas)
 		for _, replica := range replicas {
 			if last := replica.Summary.GetLastFrame(); last.Compare(a.lastFrames[key]) > 0 {
 				a.lastFrames[key] = last
@@ -56,6 +54,17 @@ func (a *abandonSweeper) listSavingMatches(ctx context.Context, publishing map[c
 		}
 	}
 	return saving
+}
+
+// isKnownUnfinished reports whether replicas prove that the epoch of match has frames, and has neither ended nor been interrupted.
+func isKnownUnfinished(match *cluster.MatchRecord, replicas []nodeapi.Replica) bool {
+	merged, union := nodeapi.MergeRecord(*match, replicas), nodeapi.MergeSummaries(replicas)
+	_, err := nodeapi.ReadDecision(&merged, replicas)
+	isInterrupted := slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool {
+		stored := replica.Summary.Record
+		return stored != nil && stored.State != protocol.MatchLive && stored.RecordVersion >= match.RecordVersion
+	})
+	return err == nil && !isInterrupted && merged.State == protocol.MatchLive && !union.HasEnd() && union.GetLastFrame().Epoch == match.Epoch
 }
 
 // run uses a ticker, so that a slow archive node does not lengthen the abandon timeout.
@@ -104,7 +113,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 }
 
 func (t *nodeTable) listPublishingMatches() map[cluster.MatchKey]bool {
-	return t.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent })
+	return t.selectPublishingMatches(func(load cluster.MatchLoad) bool { return !load.Silent || load.AwaitsLedger })
 }
 
 // selectPublishingMatches returns the matches that have an encoder at an origin whose load satisfies isSelected.
@@ -129,6 +138,7 @@ func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
 
 func (s *server) abandonMatch(ctx context.Context, match store.Match) {
 	match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
+	match.CloseLedger()
 	if _, err := s.store.PutMatch(ctx, match); err == nil {
 		s.metrics.abandonedMatches.Inc()
 		s.logger.Info("ended a match that has no encoder", "match", match.Match, "abandon_timeout", s.config.AbandonTimeout)
@@ -150,6 +160,10 @@ func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 		match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)
 		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
 		match.Duration = 0
+		if !match.EndRequested && match.Ledgers.GetLast().IsClosing() {
+			match.ClosingEpoch = 0
+			replication.ListProcesses(clock.Now(), s.listArchiveReports()).OpenLedger(&match.MatchRecord)
+		}
 		return nil
 	})
 	if err != nil {

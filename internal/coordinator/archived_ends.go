@@ -28,7 +28,7 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 	}
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	lastFrames := s.sealer.FindEndedMatches(ctx, idle)
+	lastFrames := s.fencer.FindEndedMatches(ctx, idle)
 	for _, match := range idle {
 		if last, hasEnded := lastFrames[match.Match]; hasEnded {
 			group.Go(func() error { return s.endMatch(ctx, match.Match, match.Key(), last) })

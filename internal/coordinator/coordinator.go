@@ -26,7 +26,6 @@ import (
 	"tuvalo.example/spectator/internal/coordinator/consensus"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/coordinator/replication"
-	"tuvalo.example/spectator/internal/coordinator/seal"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/coordinator/webhook"
 	"tuvalo.example/spectator/internal/joins"
@@ -80,10 +79,9 @@ func (c *Config) applyDefaults() error {
 	return validateReplayURL(c.ReplayURL)
 }
 
-// epochSealer closes epochs on their archive nodes.
-type epochSealer interface {
-	SealGaps(context.Context, cluster.MatchRecord)
-	SealEpoch(context.Context, cluster.MatchRecord) (last protocol.Microseconds, err error)
+// epochFencer is the part of replication.Driver that requests use.
+type epochFencer interface {
+	FenceEpoch(context.Context, store.Match) (last protocol.Microseconds, err error)
 	FindEndedMatches(context.Context, []cluster.Assignment) map[string]protocol.FrameID
 }
 
@@ -106,7 +104,8 @@ type server struct {
 	webhooks        *webhook.Dispatcher // nil without --webhook-url
 	archiveClient   *nodeapi.Client
 	removals        singleflight.Group
-	sealer          epochSealer
+	driver          *replication.Driver
+	fencer          epochFencer
 	probeOrigin     probeFunc
 
 	nodes      atomic.Pointer[nodeTable] // replaced by refreshNodes
@@ -132,7 +131,6 @@ func Run(ctx context.Context, runtime *node.Runtime, config Config) error {
 		return err
 	}
 	tlsConfig := runtime.Security.InternalClientTLS(cluster.RoleOrigin)
-	s.sealer = &seal.Service{Nodes: s.archiveClient}
 	s.probeOrigin = func(ctx context.Context, target cluster.Node, match, route string) (protocol.EncoderStatus, error) {
 		return probeOrigin(ctx, tlsConfig, target, match, route)
 	}
@@ -171,10 +169,12 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.refusedInstallations.refusedAt = map[string]time.Duration{}
 	storeConfig.OnWrite = func(match store.Match, previousSchedule cluster.MatchKey) {
 		s.catalog.CopyRecord(match, previousSchedule)
+		s.driver.Wake()
 	}
 	s.store = store.New(storeConfig)
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
-	s.auditor = s.newAuditor()
+	s.driver = s.newDriver()
+	s.fencer, s.auditor = s.driver, s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
 		Nodes: catalog.RemoteNodes{Client: s.archiveClient},
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
@@ -242,7 +242,8 @@ func (s *server) run(ctx context.Context) error {
 	sweeper := &abandonSweeper{server: s}
 	tasks.Go(func() { s.catalog.Run(ctx) })
 	tasks.Go(func() { s.auditor.Run(ctx) })
-	tasks.Go(func() { s.auditor.ReplaceSlowVoters(ctx) })
+	tasks.Go(func() { s.auditor.MoveLiveMatches(ctx) })
+	tasks.Go(func() { s.driver.Run(ctx) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, func(context.Context) { s.refreshNodes() }) })
 	tasks.Go(func() { repeatTask(ctx, snapshot.PublishInterval, s.publishSnapshot) })
 	tasks.Go(func() { repeatTask(ctx, refreshInterval, s.storeNodeAddresses) })

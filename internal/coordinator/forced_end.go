@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
@@ -48,7 +47,7 @@ func (s *server) handleForcedEnd(request *http.Request, id string) (any, error) 
 	}
 }
 
-// commitEndRequest precedes the seal, which stops the encoder even if the request then fails.
+// commitEndRequest precedes the fence, which stops the encoder even if the request then fails.
 func (s *server) commitEndRequest(ctx context.Context, match store.Match, isAdmin bool) (store.Match, error) {
 	if !isAdmin {
 		evidence := s.gatherEvidence(ctx, match.MatchRecord)
@@ -62,38 +61,45 @@ func (s *server) commitEndRequest(ctx context.Context, match store.Match, isAdmi
 		}
 	}
 	match.EndRequested = true
+	match.CloseLedger()
 	return s.store.PutMatch(ctx, match)
 }
 
 func (s *server) completeForcedEnd(ctx context.Context, match store.Match) (err error) {
 	evidence := s.gatherEvidence(ctx, match.MatchRecord) // with Ending, this fences the encoder
+	if !match.Ending && match.CloseLedger() {            // the record is of an earlier release, or was imported
+		if match, err = s.store.PutMatch(ctx, match); err != nil {
+			return err
+		}
+	}
 	if !match.Ending {
 		match.Ending = true
 		match, err = s.replaceEncoder(ctx, match, "", evidence)
 	}
 	if err == nil {
-		return s.storeForcedEnd(ctx, &match.MatchRecord)
+		return s.storeForcedEnd(ctx, match)
 	} else if protocol.AsError(err).Code == protocol.CodeMatchEnded {
 		return nil
 	}
 	return err
 }
 
-func (s *server) storeForcedEnd(ctx context.Context, match *cluster.MatchRecord) error {
-	if len(match.Archives) > 0 {
-		end := record.Summary{SealedEpoch: match.Epoch - 1, Epochs: []record.EpochSummary{{Epoch: match.Epoch, Ended: true}}}
-		if _, err := s.storeMarkers(ctx, match, end); err != nil {
+// storeForcedEnd tells the archive nodes first, so that a loss of etcd cannot undo an end that was confirmed.
+func (s *server) storeForcedEnd(ctx context.Context, match store.Match) error {
+	last := protocol.FrameID{Epoch: match.Epoch}
+	if match.MarkEnded(last); len(match.Archives) > 0 {
+		if _, err := s.catalog.StoreRecord(ctx, match.MatchRecord); err != nil {
 			return err
 		}
 	}
-	return s.endMatch(ctx, match.Match, match.Key(), protocol.FrameID{Epoch: match.Epoch})
+	return s.endMatch(ctx, match.Match, match.Key(), last)
 }
 
 // completeForcedEnds continues the requests that a failure of their coordinator or of the archive interrupted.
 func (s *server) completeForcedEnds(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	for _, live := range slices.Concat(s.store.ListLiveMatches(), s.store.ListMatches(protocol.MatchEnded)) {
+	for _, live := range s.store.ListStartedMatches() {
 		if (live.Record.Ending || live.Record.EndRequested) && s.store.HasQuorum() {
 			group.Go(func() error { return s.completeForcedEnd(ctx, live.Record) })
 		}

@@ -3,9 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"time"
 
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -55,31 +53,16 @@ func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
-	var finished cluster.MatchRecord
-	err := s.updateIncarnation(ctx, id, key, func(match *store.Match) error {
+	return s.updateIncarnation(ctx, id, key, func(match *store.Match) error {
 		if err := checkEpoch(match, last.Epoch); err != nil {
 			return err
 		}
 		if !mayHaveEncoder(match) {
 			return errUnchanged
 		}
-		// The origin may not know the adopted nodes yet, and an ended match without a marker counts as data loss.
-		if match.AdoptedEpoch == last.Epoch {
-			end := record.Summary{Epochs: []record.EpochSummary{{Epoch: last.Epoch, Ended: true, EndSequence: last.Sequence}}}
-			if _, err := s.storeMarkers(ctx, &match.MatchRecord, end); err != nil {
-				return err
-			}
-		}
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
-		match.Epoch, match.LastSequence = last.Epoch, last.Sequence // a restored record can have an older epoch
-		match.OriginInstances, match.Ending = nil, false            // saves space
-		finished = match.MatchRecord
+		match.MarkEnded(last)
 		return nil
 	})
-	if err == nil && len(finished.Archives) > 0 {
-		s.sealer.SealGaps(context.WithoutCancel(ctx), finished)
-	}
-	return err
 }
 
 func checkEpoch(match *store.Match, epoch uint32) error {

@@ -123,10 +123,13 @@ func (t *nodeTable) buildIndexes() (readyCount int) {
 // hasHeardEveryNode reports whether the absence of a node is evidence that it is down.
 func (t *nodeTable) hasHeardEveryNode() bool { return t.complete || t.reachedExpectedNodes }
 
-func (s *server) listArchiveReports() (reports []membership.Report) {
-	table := s.nodes.Load()
-	for _, archive := range table.byRole[cluster.RoleArchive] {
-		reports = append(reports, table.reports[archive.ID])
+func (s *server) listArchiveReports() []membership.Report {
+	return s.nodes.Load().listReports(cluster.RoleArchive)
+}
+
+func (t *nodeTable) listReports(role cluster.Role) (reports []membership.Report) {
+	for _, status := range t.byRole[role] {
+		reports = append(reports, t.reports[status.ID])
 	}
 	return reports
 }

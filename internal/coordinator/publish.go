@@ -15,6 +15,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/catalog"
 	"tuvalo.example/spectator/internal/coordinator/grant"
+	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
@@ -27,6 +28,8 @@ const (
 	probeTimeout = 700 * time.Millisecond
 	// deadProbeTimeout applies to an origin that no coordinator hears.
 	deadProbeTimeout = 150 * time.Millisecond
+	// maxGrantLedgerCount keeps a grant within auth.MaxTokenSize. A takeover leaves this many open.
+	maxGrantLedgerCount = 3
 	// selectorLifetime is how long a selector misses other coordinators' grants and ended matches.
 	selectorLifetime = time.Second
 )
@@ -43,6 +46,9 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 	match, err := s.acquireEpoch(ctx, id, requestID, token.KeyID, condition)
 	if err != nil {
 		return protocol.Grant{}, err
+	}
+	if len(match.Ledgers.Open) > maxGrantLedgerCount {
+		match.Ledgers = cluster.LedgerSet{} // the origin looks them up
 	}
 	signed, err := s.security.SignAssignment(auth.PurposeGrant, match.Assignment)
 	if err != nil {
@@ -141,8 +147,9 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 		match.Origins = selector.ChooseOrigins(origins, kept)
 		match.Archives = selector.ChooseArchives(archives, match.Origins)
 	})
-	if err := s.addDisks(table, &match.ReplicaSet); err != nil {
-		return store.Match{}, err
+	// An old disk of this coordinator may list nodes that others have replaced.
+	if !table.hasHeardEveryNode() && slices.ContainsFunc(match.Archives, func(id string) bool { return !table.reports[id].Live }) {
+		return store.Match{}, errStarting
 	}
 	return s.commitEpoch(ctx, match)
 }
@@ -152,7 +159,11 @@ func (t *nodeTable) hasRoom(origin cluster.NodeStatus) bool {
 	return origin.IsAvailable() && (origin.Load.Utilization < 1 || clock.Now()-t.reports[origin.ID].ReceivedAt > membership.LivenessTimeout)
 }
 
+// commitEpoch leaves the epoch's first ledger to the driver if too few archive processes are heard.
 func (s *server) commitEpoch(ctx context.Context, match store.Match) (store.Match, error) {
+	if match.Ending || !replication.ListProcesses(clock.Now(), s.listArchiveReports()).OpenLedger(&match.MatchRecord) && match.Epoch > 1 {
+		match.CloseLedger()
+	}
 	match.OriginInstances, match.BackupKey = nil, ""
 	for _, id := range match.Origins {
 		match.OriginInstances = append(match.OriginInstances, s.nodes.Load().reports[id].Instance)
@@ -187,7 +198,7 @@ func (s *server) commitNextEpoch(ctx context.Context, match store.Match, keyID s
 		if err != nil {
 			return store.Match{}, err
 		}
-		next.Nonce = rand.Uint32()
+		next.Epoch, next.Nonce = max(next.Epoch, match.Ledgers.GetLast().Epoch+1), rand.Uint32()
 		next.Origins = slices.DeleteFunc(next.Origins, func(id string) bool { return table.lacksTokenKey(id, keyID) })
 		s.useSelector(func(selector *grant.Selector) { next.Origins = selector.ChooseOrigins(origins, next.Origins) })
 		match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)
@@ -195,7 +206,7 @@ func (s *server) commitNextEpoch(ctx context.Context, match store.Match, keyID s
 		if match, err = s.commitEpoch(ctx, match); err != nil {
 			return store.Match{}, err
 		}
-		// An origin that did not answer learns of the epoch from the archive nodes' seal.
+		// An origin that did not answer learns of the epoch from the archive nodes' ledgers.
 		var reachable []string
 		for _, origin := range evidence.Origins {
 			if origin.Status != nil {
@@ -210,7 +221,7 @@ func (s *server) commitNextEpoch(ctx context.Context, match store.Match, keyID s
 }
 
 // closeEpoch returns nil once no End of match's epoch has been confirmed and none can
-// be. The archive's seal proves that, or else a fence on every origin does. It adds the
+// be. The archive's fence proves that, or else a fence on every origin does. It adds the
 // last saved timestamp to evidence. The error is CodeMatchEnded if it finds an End.
 func (s *server) closeEpoch(ctx context.Context, match store.Match, evidence *grant.Evidence) error {
 	originError := grant.CheckEndAbsent(match.Assignment, match.OriginInstances, evidence.Origins)
@@ -220,11 +231,11 @@ func (s *server) closeEpoch(ctx context.Context, match store.Match, evidence *gr
 	if len(match.Archives) == 0 {
 		return nil // an origin then confirms only an End that etcd holds
 	}
-	sealing, cancel := context.WithTimeout(ctx, probeTimeout)
+	fencing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	last, err := s.sealer.SealEpoch(sealing, match.MatchRecord)
+	last, err := s.fencer.FenceEpoch(fencing, match)
 	evidence.ArchivedTimestamp, evidence.ArchivesAnswered = last.Duration(), err == nil
-	if err == nil || protocol.AsError(err).Code == protocol.CodeMatchEnded {
+	if err == nil || errors.Is(err, store.ErrConflict) || protocol.AsError(err).Code == protocol.CodeMatchEnded {
 		return err
 	}
 	if originError != nil {
@@ -249,7 +260,7 @@ func (s *server) recordFoundEnd(ctx context.Context, match cluster.Assignment, o
 	}
 	search, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	last, found := s.sealer.FindEndedMatches(search, []cluster.Assignment{match})[match.Match]
+	last, found := s.fencer.FindEndedMatches(search, []cluster.Assignment{match})[match.Match]
 	if !found {
 		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes that hold the End of match %q no longer answer", match.Match)
 	}

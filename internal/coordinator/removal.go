@@ -14,7 +14,6 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/coordinator/grant"
-	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
@@ -55,22 +54,6 @@ func (s *server) drainNode(id string, condition precondition) error {
 		return err
 	}
 	return s.registry.RequestDrain(clock.Now(), id, func(instance uint64) error { return condition.compareRevision("node", hashRevision(instance)) })
-}
-
-func (s *server) newAuditor() *replication.Auditor {
-	return &replication.Auditor{Config: replication.Config{
-		Store: s.store, Nodes: s.archiveClient, ListArchives: s.listArchiveReports, Logger: s.logger,
-		IsImporting: func() bool {
-			return !s.nodes.Load().hasHeardEveryNode() || len(s.catalog.ListPendingNodes()) > 0
-		},
-		ListOrigins:         func() []cluster.NodeStatus { return s.nodes.Load().listReportingOrigins() },
-		ExpireMatch:         s.expireMatch,
-		ListUncomparedNodes: func() []string { return s.catalog.ListUncomparedNodes() },
-		ChooseArchive: func(candidates []cluster.NodeStatus, match cluster.Assignment) (id string) {
-			s.useSelector(func(selector *grant.Selector) { id = selector.ChooseArchive(candidates, match) })
-			return id
-		},
-	}}
 }
 
 // countOtherArchives counts the archive nodes besides id that stay, by their records in storedNodes.

@@ -12,10 +12,10 @@ import (
 )
 
 // Requests with one request ID can run at several coordinators at once. They agree because each
-// commits a write before it seals an epoch or refuses an encoder.
+// commits a write before it fences an epoch or refuses an encoder.
 
 const (
-	// closingTimeout covers the seal, the fence and the commit that follow a write of store.Match.ClosingEpoch.
+	// closingTimeout covers the fences and the commit that follow a write of store.Match.ClosingEpoch.
 	closingTimeout      = 3 * probeTimeout
 	closingPollInterval = 20 * time.Millisecond
 )
@@ -34,7 +34,7 @@ func (s *server) takeOverMatch(ctx context.Context, match store.Match, requestID
 		err = cmp.Or(s.waitForClosing(ctx, match), store.ErrConflict)
 	case isEncoderActive(err) && requestID != "":
 		err = s.commitRefusal(ctx, match, err)
-	case err == nil && !isClosing:
+	case err == nil && (match.CloseLedger() || !isClosing):
 		match.ClosingEpoch = match.Epoch
 		match, err = s.store.PutMatch(ctx, match)
 	}

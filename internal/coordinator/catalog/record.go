@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"slices"
 	"time"
@@ -51,6 +52,18 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 	return !isEqual(&match.MatchRecord, &previous.MatchRecord) || hasDivergedCopy(&match.MatchRecord, replicas)
 }
 
+// ImportAnswers stores what replicas, the answers of the holders of match, know beyond its record.
+func (c *Catalog) ImportAnswers(ctx context.Context, match store.Match, replicas []nodeapi.Replica) error {
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica nodeapi.Replica) bool { return replica.Summary.IsEmpty() })
+	batch := importBatch{Catalog: c}
+	if !mergeCopies(&match, nil, batch.removeOtherGrants(match.Key(), &match, replicas)) {
+		return protocol.Errorf(protocol.CodeUnavailable, "the archive nodes of match %q hold another broadcast", match.Match)
+	} else if err := c.RegisterNodes(ctx, match.ListHolders(), nil); err != nil {
+		return err
+	}
+	return c.Store.CorrectMatch(ctx, match)
+}
+
 func isEqual(first, second *cluster.MatchRecord) bool {
 	firstJSON, _ := json.Marshal(first) // their times were decoded from JSON
 	secondJSON, _ := json.Marshal(second)
@@ -85,6 +98,12 @@ func mergeEpochs(match *cluster.MatchRecord, union *record.Summary) {
 
 // addHolders adds the nodes that have frames of the recording that its holders lack, such as a lost disk under a new ID.
 func addHolders(match *cluster.MatchRecord, replicas []nodeapi.Replica) {
+	for _, node := range match.Ledgers.ListNodes() { // it must stay a holder once its ledger is decided
+		if !slices.Contains(match.Archives, node) && !slices.Contains(match.RetiringArchives, node) &&
+			nodeapi.FindReplica(replicas, node).Node != "" {
+			match.RetiringArchives, match.Version = append(slices.Clip(match.RetiringArchives), node), match.Version+1
+		}
+	}
 	holders := match.ListHolders()
 	isHolder := func(replica nodeapi.Replica) bool { return slices.Contains(holders, replica.Node) }
 	others := slices.DeleteFunc(slices.Clone(replicas), isHolder)

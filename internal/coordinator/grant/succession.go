@@ -35,7 +35,7 @@ type Evidence struct {
 	Origins []OriginEvidence
 	// ArchivedTimestamp is the last saved timestamp, if ArchivesAnswered.
 	ArchivedTimestamp time.Duration
-	// ArchivesAnswered is true if archive nodes that can prove absence have sealed the epoch and hold no End.
+	// ArchivesAnswered is true if archive nodes that can prove absence have fenced the epoch and hold no End.
 	ArchivesAnswered bool
 	// RelayedTimestamp is the highest that relays have reported. It can raise the next base by at most
 	// MatchAge, the time since the match started, so that a relay's key cannot exhaust the timestamps.
@@ -82,7 +82,7 @@ func CheckEndAbsent(current cluster.Assignment, grantInstances []uint64, origins
 		}
 		if status == nil || status.ConnectedEpoch != current.Epoch && (status.Instance == 0 || !slices.Contains(grantInstances, status.Instance)) {
 			err = protocol.Errorf(protocol.CodeUnavailable,
-				"cannot tell whether match %q has ended: archive nodes %v have no reconciled quorum, and origin %s is unreachable or has restarted",
+				"cannot tell whether match %q has ended: archive nodes %v cannot prove it, and origin %s is unreachable or has restarted",
 				current.Match, current.Archives, origin.ID)
 		}
 	}

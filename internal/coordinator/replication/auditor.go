@@ -1,6 +1,6 @@
-// Package replication audits the archive from a coordinator. It compares the replicas of
-// every match, moves matches away from removed and decommissioned nodes, and applies
-// retention. Every write is a compare-and-swap, so all coordinators run it. See internal/archive/README.md.
+// Package replication is a coordinator's part of the archive. The Driver opens, fences and decides ledgers. The Auditor
+// compares the copies of every match, moves matches away from removed, decommissioned and slow nodes, and applies
+// retention. Every write is a compare-and-swap, so all coordinators run both. See internal/archive/README.md.
 package replication
 
 import (
@@ -42,8 +42,11 @@ const (
 
 // Config configures an Auditor. Every field is required.
 type Config struct {
-	Store *store.Store
-	Nodes *nodeapi.Client
+	Store  *store.Store
+	Nodes  *nodeapi.Client
+	Sender *Sender
+	// GetRank counts the working coordinators that precede this one.
+	GetRank func() int
 	// ListArchives returns the archive nodes that were not removed, in a stable order.
 	ListArchives func() []membership.Report
 	// ListOrigins returns the origins whose reports are recent.
@@ -66,6 +69,8 @@ type Auditor struct {
 	// expiryMutex is locked while the deletions of one audit run.
 	expiryMutex    sync.Mutex
 	expiryWarnedAt time.Time // guarded by expiryMutex
+	// closingMutex is locked while closeLegacyMatches runs.
+	closingMutex sync.Mutex
 }
 
 // audit is one scan of all matches. It is immutable once it is Auditor.latest.
@@ -104,15 +109,10 @@ func (a *Auditor) GetStatus() *cluster.ReplicationStatus {
 func (a *Auditor) Run(ctx context.Context) {
 	logLimiter := rate.Sometimes{Interval: time.Minute}
 	defer a.expiryMutex.Lock() // waits for the deletions
-	var sealing sync.WaitGroup
-	defer sealing.Wait()
-	sealing.Go(func() { a.sealLiveMatches(ctx) })
+	defer a.closingMutex.Lock()
 	var nodeStates string
 	var dueAt time.Duration
 	for wait.Sleep(ctx, pollInterval) == nil {
-		if err := a.adoptArchives(ctx); err != nil && ctx.Err() == nil {
-			logLimiter.Do(func() { a.Logger.Warn("cannot assign archive nodes to a live match", "error", err) })
-		}
 		if current := a.formatNodeStates(); current != nodeStates {
 			nodeStates, dueAt = current, 0
 		} else if clock.Now() >= dueAt && a.Store.HasQuorum() {
@@ -125,24 +125,20 @@ func (a *Auditor) Run(ctx context.Context) {
 }
 
 // visitMatches calls visit with each selected match that has archive nodes and is not deleted.
-// It asks no node of failedNodes, and adds those that fail.
+// It asks no node of failedNodes, and adds those that fail. The copies of the nodes in removed do not count.
 func (a *Auditor) visitMatches(
-	ctx context.Context, failedNodes map[string]bool, isSelected func(*store.Match) bool, visit func(store.Match, *matchCopies),
+	ctx context.Context, removed, failedNodes map[string]bool, isSelected func(*store.Match) bool, visit func(store.Match, *matchCopies),
 ) error {
 	for after := ""; ; {
 		matches, next, err := a.Store.ScanMatches(ctx, after, scanPageSize)
 		matches = slices.DeleteFunc(matches, func(match store.Match) bool {
-			return match.State == protocol.MatchDeleted || len(match.Archives) == 0 || !isSelected(&match)
+			return match.State == protocol.MatchDeleted || len(match.Archives) == 0 || !match.IsConfirmed() || !isSelected(&match)
 		})
-		records := make([]cluster.MatchRecord, len(matches))
-		for index := range matches {
-			records[index] = matches[index].MatchRecord
-		}
-		page := make([]*matchCopies, len(matches))
+		records, page := listRecords(matches), make([]*matchCopies, len(matches))
 		for index, replicas := range a.queryReplicas(ctx, records, failedNodes) {
-			page[index] = newMatchCopies(&records[index], replicas)
+			page[index] = newMatchCopies(&records[index], replicas, removed)
 		}
-		a.waitForLiveFrames(ctx, page, failedNodes)
+		a.waitForCopies(ctx, page, failedNodes)
 		for index, copies := range page {
 			if !copies.union.Deleted {
 				visit(matches[index], copies)
@@ -154,14 +150,23 @@ func (a *Auditor) visitMatches(
 	}
 }
 
+func (a *Auditor) listRemovedNodes() map[string]bool {
+	removed := map[string]bool{}
+	for id, stored := range a.Store.ListNodes() {
+		removed[id] = stored.Removed
+	}
+	return removed
+}
+
 func (a *Auditor) newAudit(nodeStates string) *audit {
 	current := &audit{nodeStates: nodeStates, startedAt: clock.Now()}
-	current.planner = planner{removed: map[string]bool{}, decommissioning: map[string]bool{}, chooseArchive: a.ChooseArchive}
-	current.status.Decommissions = map[string]*cluster.DecommissionProgress{}
-	for id, stored := range a.Store.ListNodes() {
-		current.removed[id] = stored.Removed
+	reports := a.ListArchives()
+	current.planner = planner{
+		processes: ListProcesses(current.startedAt, reports), removed: a.listRemovedNodes(), decommissioning: map[string]bool{},
+		chooseArchive: a.ChooseArchive,
 	}
-	for _, report := range a.ListArchives() {
+	current.status.Decommissions = map[string]*cluster.DecommissionProgress{}
+	for _, report := range reports {
 		if current.archives = append(current.archives, report.NodeStatus); report.Decommissioning {
 			current.decommissioning[report.ID], current.status.Decommissions[report.ID] = true, &cluster.DecommissionProgress{}
 		}
@@ -174,29 +179,23 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	usages := newRetention(current.archives)
 	var writes errgroup.Group
 	writes.SetLimit(writeConcurrency)
-	failedNodes := map[string]bool{}
-	err = a.visitMatches(ctx, failedNodes, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
+	failedNodes, hasLegacyMatches := map[string]bool{}, false
+	err = a.visitMatches(ctx, current.removed, failedNodes, func(*store.Match) bool { return true }, func(match store.Match, copies *matchCopies) {
 		matchCount++
 		next, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)
 		usages.addMatch(copies, match.Revision, match.EndMark)
-		if match.State != protocol.MatchLive {
-			a.startSealing(ctx, &writes, copies)
-		}
-		duration := match.Duration
-		if match.State == protocol.MatchEnded && copies.isFinal {
-			duration = copies.union.GetDuration()
-		}
-		if next.Version != match.Version || duration != match.Duration {
-			writes.Go(func() error {
-				match.ReplicaSet, match.Duration = next, duration
-				if _, err := a.Store.PutMatch(ctx, match); !errors.Is(err, store.ErrConflict) {
-					return err
-				}
-				return nil // the next audit decides again
-			})
-		}
+		hasLegacyMatches = hasLegacyMatches || needsClosingLedger(&match)
+		a.startMove(ctx, &writes, current, match, next)
 	})
+	if hasLegacyMatches && !a.IsImporting() && a.GetRank() == 0 && a.closingMutex.TryLock() {
+		go func() {
+			defer a.closingMutex.Unlock()
+			if err := a.closeLegacyMatches(ctx); err != nil && ctx.Err() == nil {
+				a.Logger.Warn("cannot decide all matches of an earlier release yet", "error", err)
+			}
+		}()
+	}
 	for _, node := range current.archives {
 		if err == nil && node.Decommissioning && node.IsAvailable() && current.status.Decommissions[node.ID].MatchCount == 0 {
 			err = a.copyTombstones(ctx, node.ID, current)
@@ -212,7 +211,7 @@ func (a *Auditor) auditMatches(ctx context.Context, nodeStates string) (matchCou
 	if err != nil {
 		return matchCount, errors.Join(err, writes.Wait())
 	}
-	// A deletion can wait seconds for evidence, which must delay neither audits nor adoptions.
+	// A deletion can wait seconds for evidence, which must not delay the next audit.
 	if a.expiryMutex.TryLock() {
 		go func() {
 			defer a.expiryMutex.Unlock()
@@ -243,10 +242,10 @@ func (a *Auditor) expireMatches(ctx context.Context, expired map[Expiry]string) 
 }
 
 func (a *audit) countMatch(m *matchCopies, planError error) {
-	if m.countComplete(m.ListHolders()) < nodeapi.ReplicaCount {
+	if m.countComplete() < nodeapi.ReplicaCount {
 		a.status.UnderReplicatedCount++
 	}
-	if m.isFinal && m.union.HasLostFrames() {
+	if m.doubt == nil && m.hasLostFrames() {
 		if a.status.LostCount++; a.status.LostCount <= maxNamedMatches {
 			a.status.LostMatches = append(a.status.LostMatches, m.Match)
 		}
@@ -255,8 +254,8 @@ func (a *audit) countMatch(m *matchCopies, planError error) {
 		if progress := a.status.Decommissions[node]; progress != nil {
 			progress.MatchCount++
 			progress.ByteCount += m.countUncopiedBytes(node)
-			if err := cmp.Or(a.checkVoterStorage(m), planError); err != nil && progress.Error == "" {
-				progress.Error = fmt.Sprintf("match %s: %v", m.Match, err)
+			if planError != nil && progress.Error == "" {
+				progress.Error = fmt.Sprintf("match %s: %v", m.Match, planError)
 			}
 		}
 	}

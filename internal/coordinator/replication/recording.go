@@ -13,6 +13,7 @@ import (
 )
 
 var (
+	errUndecided  = errors.New("the contents of the recording are not decided yet")
 	errIncomplete = errors.New("fewer than two archive nodes are known to hold the whole recording")
 	errLostFrames = errors.New("the recording has lost frames, which only an earlier disk can restore")
 )
@@ -24,37 +25,47 @@ func (a *Auditor) DescribeRecording(ctx context.Context, key cluster.MatchKey) (
 	if err != nil {
 		return 0, 0, err
 	}
-	records := []cluster.MatchRecord{match}
-	copies := newMatchCopies(&records[0], a.Nodes.QueryReplicas(ctx, records, map[string]bool{})[0])
+	if !match.Decision.IsFinal() {
+		return 0, 0, errUndecided
+	}
+	replicas := a.Nodes.QueryReplicas(ctx, []cluster.MatchRecord{match}, map[string]bool{})[0]
+	copies := newMatchCopies(&match, replicas, a.listRemovedNodes())
 	// A node that does not answer delays the query, and the match can be deleted meanwhile.
 	if _, err := a.findRecordedMatch(ctx, key); err != nil {
 		return 0, 0, err
 	}
-	if !copies.isFinal || copies.union.Deleted || copies.countComplete(copies.ListHolders()) < nodeapi.Quorum {
+	if copies.union.Deleted || copies.countComplete() < nodeapi.Quorum {
 		return 0, 0, errIncomplete
 	}
-	if copies.union.HasLostFrames() {
+	if copies.hasLostFrames() {
 		return 0, 0, errLostFrames
 	}
 	source := copies.ListHolders()[slices.IndexFunc(copies.ListHolders(), copies.isComplete)]
-	for _, epoch := range copies.union.Epochs {
-		count, err := a.countMissingFrames(ctx, source, match.Key(), epoch)
+	if len(match.Decision.GetEpoch(match.Epoch).Frames) == 0 {
+		missingFrameCount = int(match.LastSequence)
+	}
+	for _, epoch := range match.Decision.Epochs {
+		frames := epoch.Frames.Union(epoch.Lost) // all have returned
+		count, err := a.countMissingFrames(ctx, source, &match, epoch.Epoch, frames)
 		if err != nil {
 			return 0, 0, fmt.Errorf("%w (%v)", errIncomplete, err.Error())
 		}
 		missingFrameCount += count
 	}
-	return copies.union.GetDuration(), missingFrameCount, nil
+	return match.Duration, missingFrameCount, nil
 }
 
 // countMissingFrames includes the stored frames between a gap and the next keyframe, which no replay has.
-func (a *Auditor) countMissingFrames(ctx context.Context, node string, key cluster.MatchKey, epoch record.EpochSummary) (count int, err error) {
-	frames := epoch.RemoveUnacknowledged(epoch.Frames)
+func (a *Auditor) countMissingFrames(
+	ctx context.Context, node string, match *cluster.MatchRecord, epoch uint32, frames record.RangeSet,
+) (count int, err error) {
 	var keyframes []record.Keyframe
 	if len(frames) > 0 && frames[len(frames)-1].First > 1 {
-		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: key, Epoch: epoch.Epoch, RequiredFrames: frames})
+		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: match.Key(), Epoch: epoch, RequiredFrames: frames})
 	}
-	count = int(max(epoch.EndSequence, frames.GetLast()))
+	if count = int(frames.GetLast()); epoch == match.Epoch {
+		count = max(count, int(match.LastSequence))
+	}
 	for _, run := range frames {
 		if run.First == 1 {
 			count -= int(run.Last)

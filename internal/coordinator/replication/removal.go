@@ -24,8 +24,10 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[str
 	neededCount := 0
 	isHeld := func(match *store.Match) bool { return slices.Contains(match.ListHolders(), node) }
 	failedNodes := maps.Clone(removed)
-	err := a.visitMatches(ctx, failedNodes, isHeld, func(_ store.Match, copies *matchCopies) {
-		if copies.needsNode(node) {
+	absent := maps.Clone(removed)
+	absent[node] = true
+	err := a.visitMatches(ctx, absent, failedNodes, isHeld, func(_ store.Match, copies *matchCopies) {
+		if copies.countComplete() < nodeapi.Quorum || copies.hasLostFrames() {
 			if neededCount++; neededCount <= maxNamedMatches {
 				needed = append(needed, copies.Match)
 			}

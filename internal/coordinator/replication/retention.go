@@ -78,11 +78,14 @@ func (r retention) addMatch(m *matchCopies, revision int64, end store.EndMark) {
 	}
 }
 
-// isRecordCurrent reports whether a quorum of nodes that have kept their disks know nothing later than the
+// isRecordCurrent reports whether a quorum of nodes that store the match know nothing later than the
 // record. One of them has every acknowledged keep and epoch.
 func (m *matchCopies) isRecordCurrent() bool {
-	voters := slices.DeleteFunc(m.ListHolders(), m.cannotVote)
-	return len(voters) >= nodeapi.Quorum && !m.isOutdated && !m.union.HasContinued(m.MatchRecord) &&
+	informed := slices.DeleteFunc(m.ListHolders(), func(node string) bool {
+		replica := m.getReplica(node)
+		return replica.IsStarting || replica.Summary.Record == nil && !replica.HasLegacyVotes
+	})
+	return len(informed) >= nodeapi.Quorum && !m.isOutdated && !m.union.HasContinued(m.MatchRecord) &&
 		m.union.Manifest.KeepVersion <= m.KeepVersion && m.union.GetLastEpoch() <= m.Epoch
 }
 

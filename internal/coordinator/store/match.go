@@ -64,18 +64,36 @@ func (m *Match) MarkDeleted(now time.Time) {
 	}
 }
 
+// MarkEnded records the End of m, whose last frame is last. A restored record can have an older epoch.
+func (m *Match) MarkEnded(last protocol.FrameID) {
+	m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, false, time.Now().UTC()
+	m.Epoch, m.LastSequence = last.Epoch, last.Sequence
+	m.OriginInstances, m.Ending = nil, false // saves space
+	m.CloseLedger()
+}
+
+// CloseLedger makes a closing ledger of m.Archives the last one, unless it is already or the match needs none.
+func (m *Match) CloseLedger() (isChanged bool) {
+	last := m.Ledgers.GetLast()
+	if len(m.Archives) == 0 || m.Decision.IsFinal() || last.IsClosing() && last.HasNodes(m.Archives) {
+		return false
+	}
+	members := make([]cluster.Member, len(m.Archives))
+	for index, node := range m.Archives {
+		members[index].Node = node
+	}
+	m.Ledgers = m.Ledgers.Append(max(m.Epoch, last.Epoch), rand.Uint32(), members)
+	return true
+}
+
 // prepareWrite establishes what holds for every stored record.
 func (m *Match) prepareWrite() {
 	if m.State == protocol.MatchLive && m.IsRenamed() {
 		m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
 	}
 	// An import can leave a voting ledger last. The audit closes legacy ledgers, at its own rate.
-	if last := m.Ledgers.GetLast(); m.State == protocol.MatchEnded && !last.IsClosing() && !m.HasOnlyLegacyLedger() {
-		members := make([]cluster.Member, len(m.Archives))
-		for index, node := range m.Archives {
-			members[index].Node = node
-		}
-		m.Ledgers = m.Ledgers.Append(max(m.Epoch, last.Epoch), rand.Uint32(), members)
+	if m.State == protocol.MatchEnded && !m.Ledgers.GetLast().IsClosing() && !m.HasOnlyLegacyLedger() {
+		m.CloseLedger()
 	}
 	m.EndRequested = m.EndRequested && !m.IsFinal()
 	m.RecordVersion++

@@ -265,11 +265,11 @@ func (s *Store) PutMatch(ctx context.Context, match Match) (Match, error) {
 }
 
 // CorrectMatch is PutMatch for a change that only the archive nodes know. It repeats one that etcd has lost, and causes
-// no events, unless it is the End of an interrupted match, which no coordinator has had to record.
+// no events, unless it is the End of an interrupted or Ending match, which no coordinator has recorded yet.
 func (s *Store) CorrectMatch(ctx context.Context, match Match) error {
 	match.isImported = true
 	previous, err := s.GetMatch(ctx, match.Match)
-	if err == nil && previous.Abandoned && match.IsFinished() && previous.Epoch == match.Epoch {
+	if err == nil && (previous.Abandoned || previous.Ending) && match.IsFinished() && previous.Epoch == match.Epoch {
 		_, err = s.PutMatch(ctx, match)
 	} else if err == nil {
 		_, err = s.putMatch(ctx, match, nil)

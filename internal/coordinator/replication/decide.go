@@ -1,0 +1,86 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
+)
+
+const (
+	// copyTimeout is how long a proposal waits for repair. The only holder of one of its frames may have failed.
+	copyTimeout = 10 * time.Second
+	// The pause between two checks of the copies doubles between these bounds.
+	minCopyPause = 20 * time.Millisecond
+	maxCopyPause = time.Second
+)
+
+var errTooFewCopies = errors.New("repair has not made a second copy of each frame")
+
+// decideLedgers fences the ledgers of match, waits for two copies of their frames, and stores the decision.
+func (d *Driver) decideLedgers(ctx context.Context, match store.Match) error {
+	result, err := d.fenceForProposal(ctx, &match)
+	if err != nil || !match.NeedsDecision() {
+		return err
+	}
+	replicas := d.Nodes.ExcludeConflicts(ctx, &match.MatchRecord, result.replicas)
+	decision, err := proposeDecision(&match.MatchRecord, replicas)
+	if err == nil {
+		err = d.Nodes.SetDigests(ctx, match.Key(), &decision, replicas)
+	}
+	if err == nil {
+		err = d.waitForCopies(ctx, &match, &decision, replicas)
+	}
+	if err != nil {
+		return result.explainError(err)
+	}
+	union := nodeapi.MergeSummaries(replicas)
+	if decision.IsFinal() && !match.IsFinished() {
+		match.MarkEnded(protocol.FrameID{Epoch: match.Epoch, Sequence: union.GetEpoch(match.Epoch).EndSequence})
+	}
+	if match.ApplyDecision(decision); match.State == protocol.MatchEnded {
+		match.Duration = measureDuration(&decision, &union)
+	}
+	return d.putMatch(ctx, match)
+}
+
+// waitForCopies keeps decision unchanged, because a new proposal for a live match would have further frames in flight.
+// Each fence also asks the nodes to repair the match.
+func (d *Driver) waitForCopies(ctx context.Context, match *store.Match, decision *cluster.Decision, replicas []nodeapi.Replica) error {
+	hasCopies := func(replicas []nodeapi.Replica) bool {
+		return nodeapi.HasQuorumCopies(&match.Decision, decision, replicas)
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	for pause := minCopyPause; !hasCopies(replicas); pause = min(2*pause, maxCopyPause) {
+		if wait.Sleep(ctx, pause) != nil {
+			return errTooFewCopies
+		}
+		result, err := d.fenceLedgers(ctx, match, hasCopies)
+		if err != nil {
+			return err
+		}
+		proposed := match.MatchRecord
+		proposed.Decision = *decision // so that only copies with its digests count
+		replicas = d.Nodes.ExcludeConflicts(ctx, &proposed, result.replicas)
+	}
+	return nil
+}
+
+// measureDuration returns the length of the replay of decision, or 0 if union lacks the start of one of its epochs.
+func measureDuration(decision *cluster.Decision, union *record.Summary) protocol.Microseconds {
+	var decided record.Summary
+	for _, epoch := range decision.Epochs {
+		decided.Epochs = append(decided.Epochs, record.EpochSummary{
+			Epoch: epoch.Epoch, Descriptor: union.GetEpoch(epoch.Epoch).Descriptor, Frames: epoch.Frames,
+			LastTimestamp: epoch.LastTimestamp, TimestampLimit: epoch.TimestampLimit,
+		})
+	}
+	return decided.GetDuration()
+}
