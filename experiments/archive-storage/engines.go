@@ -13,6 +13,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/archive/store"
+	"tuvalo.example/spectator/internal/cluster"
 )
 
 // queueLength gives the other engines about the store's 48 MiB of queued frames.
@@ -29,15 +30,29 @@ func openEngine(name, directory string) (engine, error) {
 		if err != nil {
 			return nil, err
 		}
-		return struct {
-			*store.Store
-			*store.Source
-		}{opened, opened.NewSource()}, nil
+		return segmentEngine{opened, opened.NewSource()}, opened.FinishStart(nil)
 	case "file":
 		return openFile(directory)
 	default:
 		return openPebble(directory, name == "pebble-blob")
 	}
+}
+
+type segmentEngine struct {
+	*store.Store
+	source *store.Source
+}
+
+// Submit precedes the first frame of a match with a start that makes the store a voter.
+func (e segmentEngine) Submit(ctx context.Context, frame *record.Record, onResult func(error)) error {
+	if frame.Sequence == 1 {
+		var descriptor record.Descriptor
+		descriptor.Ledgers = descriptor.Ledgers.Append(frame.Epoch, 0, []cluster.Member{e.GetMember()})
+		if err := e.source.Submit(ctx, new(record.NewEpoch(frame.Match, frame.Epoch, &descriptor)), func(error) {}); err != nil {
+			return err
+		}
+	}
+	return e.source.Submit(ctx, frame, onResult)
 }
 
 func openFile(directory string) (engine, error) {

@@ -38,11 +38,10 @@ type appendSession struct {
 	server        *server
 	verdictsReady chan struct{}
 
-	mutex       sync.Mutex
-	verdicts    []nodeapi.Verdict                       // guarded by mutex
-	states      map[int]*nodeapi.EpochState             // guarded by mutex
-	replicaSets map[cluster.MatchKey]cluster.ReplicaSet // guarded by mutex
-	diskClaims  map[cluster.MatchKey]record.DiskClaims  // guarded by mutex
+	mutex    sync.Mutex
+	verdicts []nodeapi.Verdict                      // guarded by mutex
+	states   map[int]*nodeapi.EpochState            // guarded by mutex
+	ledgers  map[cluster.MatchKey]cluster.LedgerSet // guarded by mutex
 	// diskError ends the session, because verdicts are matched to records by position.
 	diskError error // guarded by mutex
 }
@@ -51,6 +50,10 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 	if offered := request.Header.Get("Upgrade"); offered != nodeapi.AppendProtocol {
 		httpapi.WriteError(w, protocol.Errorf(protocol.CodeUnsupportedVersion,
 			"Upgrade is %.80q; expected %s", offered, nodeapi.AppendProtocol))
+		return
+	}
+	if s.store.IsStarting() {
+		httpapi.WriteError(w, errStarting)
 		return
 	}
 	connection, _, err := http.NewResponseController(w).Hijack() // an origin sends nothing before the first receipt
@@ -75,35 +78,16 @@ func (s *server) serveAppend(ctx context.Context, w http.ResponseWriter, request
 
 func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader) error {
 	source, submitter := bufio.NewReaderSize(connection, appendBufferSize), a.server.store.NewSource()
-	submitter.OnDiskClaims, submitter.OnReplicaSet = a.addDiskClaims, a.addReplicaSet
-	addSynced := func(err error) { a.addVerdict(nodeapi.VerdictSynced, nil, err) }
-	addCatchingUp := func(err error) { a.addVerdict(nodeapi.VerdictCatchingUp, nil, err) }
+	submitter.OnLedgers = a.addLedgers
+	addVerdict := func(err error) { a.addVerdict(nil, err) }
 	for {
 		received, err := record.Read(source)
 		if err != nil {
 			return err
 		}
-		onResult := addSynced
-		if received.Type == record.TypeEpoch {
-			if trust, err := a.getTrust(&received); err != nil {
-				return err
-			} else if trust == record.TrustNone {
-				onResult = addCatchingUp
-			} else if received.Sequence > 0 {
-				state := a.server.readEpochState(ctx, &received, trust)
-				onResult = func(err error) { a.addVerdict(nodeapi.VerdictSynced, state, err) }
-			}
-			a.addLaterReplicaSet(&received)
-			received.Sequence = 0 // the request is not stored
-		}
+		onResult := addVerdict
 		if received.Type != record.TypeFrame {
-			// An origin repeats an epoch's start when it reconnects, so frames may be missing.
-			// The request follows the commit, because the repairer looks for an End in the store.
-			match, addVerdict := received.Match, onResult
-			onResult = func(err error) {
-				addVerdict(err)
-				a.server.repairer.Request(match)
-			}
+			onResult = a.prepareMarker(ctx, &received)
 		}
 		if err := submitter.Submit(ctx, &received, onResult); err != nil {
 			return err
@@ -111,63 +95,51 @@ func (a *appendSession) submitRecords(ctx context.Context, connection io.Reader)
 	}
 }
 
-func (a *appendSession) getTrust(start *record.Record) (record.Trust, error) {
-	descriptor, err := start.ParseDescriptor()
-	// Until the coordinators have listed its matches, the node cannot tell whether its disk lacks a seal.
-	if err != nil || !a.server.store.IsTrustInitialized() {
-		return record.TrustNone, err
+// prepareMarker returns the function that takes the store's result for a record other than a frame.
+func (a *appendSession) prepareMarker(ctx context.Context, received *record.Record) func(error) {
+	var state *nodeapi.EpochState
+	if received.Type == record.TypeEpoch && received.Sequence > 0 {
+		state = a.server.readEpochState(ctx, received)
+		received.Sequence = 0 // the request is not stored
 	}
-	held, err := a.server.store.GetSummary(start.Match)
-	if err != nil || !held.HasEnd() && a.server.store.NeedsDiskClaim(descriptor.ReplicaSet, &held) {
-		return record.TrustNone, err
+	match := received.Match
+	return func(err error) {
+		if a.addVerdict(state, err); err == nil { // an origin repeats a start when it reconnects, so frames may be missing
+			a.server.repairer.Request(match)
+		}
 	}
-	return a.server.store.GetTrust(start.Match, descriptor.ReplicaSet)
 }
 
-func (a *appendSession) addDiskClaims(match cluster.MatchKey, claims record.DiskClaims) {
+func (a *appendSession) addLedgers(match cluster.MatchKey, ledgers cluster.LedgerSet) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.diskClaims == nil {
-		a.diskClaims = map[cluster.MatchKey]record.DiskClaims{}
+	if a.ledgers == nil {
+		a.ledgers = map[cluster.MatchKey]cluster.LedgerSet{}
 	}
-	a.diskClaims[match] = claims
+	a.ledgers[match] = ledgers
 }
 
-// addLaterReplicaSet lets the origin that sent start follow a replacement without coordinators.
-func (a *appendSession) addLaterReplicaSet(start *record.Record) {
-	descriptor, err := start.ParseDescriptor()
-	summary, _ := a.server.store.GetSummary(start.Match) // the verdict reports a disk error
-	if err == nil && summary.Manifest.Version > descriptor.Version {
-		a.addReplicaSet(start.Match, summary.Manifest.ReplicaSet)
-	}
-}
-
-func (a *appendSession) addReplicaSet(match cluster.MatchKey, set cluster.ReplicaSet) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.replicaSets == nil {
-		a.replicaSets = map[cluster.MatchKey]cluster.ReplicaSet{}
-	}
-	if set.Version > a.replicaSets[match].Version {
-		a.replicaSets[match] = set
-	}
-}
-
-func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.EpochState, err error) {
+// findVerdict returns err if it is a disk error.
+func findVerdict(err error) (nodeapi.Verdict, error) {
 	switch {
 	case errors.Is(err, store.ErrFenced):
-		verdict, err = nodeapi.VerdictFenced, nil
-	case errors.Is(err, store.ErrMoved):
-		verdict, err = nodeapi.VerdictMoved, nil
+		return nodeapi.VerdictFenced, nil
+	case errors.Is(err, store.ErrNotVoter):
+		return nodeapi.VerdictNotVoter, nil
+	case errors.Is(err, store.ErrDecided):
+		return nodeapi.VerdictDecided, nil
 	case errors.Is(err, store.ErrFrameConflict):
-		verdict, err = nodeapi.VerdictFrameConflict, nil
+		return nodeapi.VerdictFrameConflict, nil
 	case errors.Is(err, store.ErrFinalGap):
-		verdict, err = nodeapi.VerdictFinalGap, nil
+		return nodeapi.VerdictFinalGap, nil
 	case errors.Is(err, store.ErrTooManyGaps):
-		verdict, err = nodeapi.VerdictTooManyGaps, nil
-	case errors.Is(err, store.ErrStartRequired):
-		verdict, err = nodeapi.VerdictCatchingUp, nil
+		return nodeapi.VerdictTooManyGaps, nil
 	}
+	return nodeapi.VerdictSynced, err
+}
+
+func (a *appendSession) addVerdict(state *nodeapi.EpochState, result error) {
+	verdict, err := findVerdict(result)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.diskError = cmp.Or(a.diskError, err)
@@ -182,8 +154,8 @@ func (a *appendSession) addVerdict(verdict nodeapi.Verdict, state *nodeapi.Epoch
 
 func (a *appendSession) takeReceipt() nodeapi.Receipt {
 	a.mutex.Lock()
-	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts, ReplicaSets: a.replicaSets, DiskClaims: a.diskClaims}, a.diskError
-	a.verdicts, a.replicaSets, a.diskClaims = nil, nil, nil
+	receipt, err := nodeapi.Receipt{Verdicts: a.verdicts, Ledgers: a.ledgers}, a.diskError
+	a.verdicts, a.ledgers = nil, nil
 	if len(a.states) > 0 {
 		receipt.States, a.states = a.states, map[int]*nodeapi.EpochState{}
 	}
@@ -204,8 +176,8 @@ func (a *appendSession) sendReceipts(ctx context.Context, connection net.Conn) {
 	_, err := io.WriteString(connection, upgradeResponse)
 	encoder, heartbeat := json.NewEncoder(connection), time.NewTicker(nodeapi.ReceiptInterval)
 	defer heartbeat.Stop()
-	receipt := a.takeReceipt()
-	receipt.Node, receipt.Incarnation = a.server.id, a.server.store.Incarnation()
+	receipt, member := a.takeReceipt(), a.server.store.GetMember()
+	receipt.Node, receipt.Process, receipt.Disk = member.Node, member.Process, member.Disk
 	for ; err == nil && ctx.Err() == nil; receipt = a.takeReceipt() {
 		err = errors.Join(connection.SetWriteDeadline(time.Now().Add(receiptTimeout)), encoder.Encode(receipt))
 		if receipt.Error != "" {

@@ -24,6 +24,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/protocol"
 )
 
 // Defaults of Config.
@@ -81,7 +82,8 @@ func Run(ctx context.Context, rt *node.Runtime, config Config) error {
 type environment struct {
 	id, directory string
 	fileSystem    vfs.FS // nil for the operating system's
-	segmentBytes  int64  // 0 for the default
+	identifyFile  func(path string) (string, error)
+	segmentBytes  int64 // 0 for the default
 	catalog       repair.Catalog
 	peers         *nodeapi.Client
 	logger        *slog.Logger
@@ -106,7 +108,7 @@ func openServer(config Config, env environment) (*server, error) {
 	}
 	s := &server{environment: env, config: config}
 	options := store.Options{
-		Node: env.id, Directory: env.directory, FileSystem: env.fileSystem, Logger: env.logger,
+		Node: env.id, Directory: env.directory, FileSystem: env.fileSystem, IdentifyFile: env.identifyFile, Logger: env.logger,
 		SegmentBytes: env.segmentBytes, ReserveBytes: uint64(config.ReserveMiB) << 20,
 	}
 	s.setStoreHooks(&options)
@@ -119,7 +121,7 @@ func openServer(config Config, env environment) (*server, error) {
 		SweepInterval: config.SweepInterval, BytesPerSecond: rate.Limit(int64(config.RepairMiBs) << 20),
 	})
 	s.registerGauges()
-	env.logger.Info("archive opened", "incarnation", s.store.Incarnation(), "stored_bytes", s.store.GetUsage().Stored)
+	env.logger.Info("archive opened", "stored_bytes", s.store.GetUsage().Stored)
 	return s, nil
 }
 
@@ -154,6 +156,8 @@ func (s *server) repeatTask(
 	}
 }
 
+var errStarting = protocol.Errorf(protocol.CodeUnavailable, "the coordinators have not listed this node's matches yet")
+
 // checkDisk fails while the disk is full, failing or hung.
 func (s *server) checkDisk() error { return cmp.Or(s.store.CheckWritable(), s.store.CheckProgress()) }
 
@@ -161,17 +165,17 @@ func (s *server) checkReadiness() error {
 	if err := s.checkDisk(); err != nil {
 		return err
 	}
-	if !s.store.IsTrustInitialized() {
-		return errors.New("the coordinators have not listed this node's matches yet")
+	if s.store.IsStarting() {
+		return errStarting
 	}
 	return nil
 }
 
 func (s *server) getLoad() cluster.Load {
-	usage := s.store.GetUsage()
+	usage, member := s.store.GetUsage(), s.store.GetMember()
 	health := &cluster.ArchiveHealth{
 		StoredBytes: uint64(usage.Stored), FreeBytes: usage.Free, RepairBacklog: s.repairer.Backlog(),
-		LogEnd:    s.store.GetLogEnd(),
+		LogEnd: s.store.GetLogEnd(), Process: member.Process, Disk: member.Disk,
 		Retention: cluster.Retention{MaxAge: s.config.RetentionAge, MaxBytes: int64(s.config.RetentionMiB) << 20},
 	}
 	if err := s.checkDisk(); err != nil {

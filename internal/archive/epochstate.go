@@ -4,36 +4,48 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
+	"slices"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
-// maxBoundaryRangeCount bounds the reads for one state. The last range is always among them.
-const maxBoundaryRangeCount = 8
+const (
+	// maxBoundaryRangeCount bounds the reads for one state. The last range is always among them.
+	maxBoundaryRangeCount = 8
+	// maxTrackDistance bounds the reads of findOtherTrack.
+	maxTrackDistance = 8
+	// maxSkewKeyframeCount exceeds the number of frames within protocol.MaxTrackSkew on both sides of a timestamp.
+	maxSkewKeyframeCount = 1024
+)
 
 // readEpochState returns the state that start asks for, or nil if a frame is unreadable.
-func (s *server) readEpochState(ctx context.Context, start *record.Record, trust record.Trust) *nodeapi.EpochState {
-	summary, err := s.store.GetSummary(start.Match)
-	epoch, savedThrough := summary.GetEpoch(start.Epoch), start.Sequence-1
-	hasLoss := len(epoch.Undeniable) > 0 || epoch.TailLossVersion > 0
-	state := &nodeapi.EpochState{
-		IsIntact: trust == record.TrustFull && !hasLoss && summary.GetReplicaSet().Version == 0,
-		Ended:    epoch.Ended, EndSequence: epoch.EndSequence, IsRecovered: summary.GetReplicaSet().RecoveredVersion != 0,
-	}
-	addBoundary := func(sequence uint32) {
+func (s *server) readEpochState(ctx context.Context, start *record.Record) *nodeapi.EpochState {
+	replica, err := s.store.GetReplica(start.Match)
+	epoch, savedThrough := replica.Summary.GetEpoch(start.Epoch), start.Sequence-1
+	state := &nodeapi.EpochState{IsIntact: isIntact(&replica, start), Ended: epoch.Ended, EndSequence: epoch.EndSequence}
+	addBoundary := func(sequence uint32) record.Outline {
 		outline, readError := s.readOutline(ctx, start, sequence)
 		state.Boundaries, err = append(state.Boundaries, outline), errors.Join(err, readError)
+		return outline
 	}
-	earlier := epoch.Frames.Subtract(record.RangeSet{{First: start.Sequence, Last: math.MaxUint32}})
-	if len(earlier) > 0 {
-		if addBoundary(earlier.GetLast()); err == nil {
-			state.Keyframe, err = s.store.FindKeyframe(start.Match, start.Epoch, state.Boundaries[0].Timestamp)
+	saved := cluster.NewRangeSet(1, savedThrough)
+	if earlier := epoch.Frames.Intersect(saved); len(earlier) > 0 {
+		last := addBoundary(earlier.GetLast())
+		if err == nil {
+			state.Keyframe, err = s.findLastKeyframe(start, last)
 		}
-		state.GOPFrames = earlier.Subtract(record.RangeSet{{First: 0, Last: max(state.Keyframe, 1) - 1}})
+		if epoch.Descriptor != nil && epoch.Descriptor.Config.HasAudio() {
+			state.Boundaries = append(state.Boundaries, s.findOtherTrack(ctx, start, last)...)
+		}
 	}
-	later := epoch.Frames.Subtract(record.RangeSet{{First: 0, Last: savedThrough}})
+	present := epoch.Frames.Union(replica.Summary.GetDecision().GetEpoch(start.Epoch).Frames)
+	state.GOPFrames = present.Intersect(cluster.NewRangeSet(state.Keyframe, savedThrough))
+	state.LastAbsent = saved.Subtract(present).GetLast()
+	// The frames that a decision has excluded may be from before a gap that the publisher has since skipped.
+	later := epoch.Frames.Subtract(saved).Intersect(nodeapi.ListRelevantFrames(replica.Summary.GetDecision(), start.Epoch))
 	for index, sequences := range later {
 		if index < maxBoundaryRangeCount-1 || index == len(later)-1 {
 			addBoundary(sequences.First)
@@ -45,6 +57,44 @@ func (s *server) readEpochState(ctx context.Context, start *record.Record, trust
 		return nil
 	}
 	return state
+}
+
+// isIntact reports whether the process of replica has been a voter throughout the epoch of start, and knows of no loss.
+func isIntact(replica *nodeapi.Replica, start *record.Record) bool {
+	known := replica.Summary.Clone()
+	known.Add(start)
+	epoch := known.GetEpoch(start.Epoch)
+	isForeign := func(ledger cluster.Ledger) bool {
+		return ledger.Epoch == start.Epoch && !ledger.IsVoter(replica.Node, replica.Process) || ledger.LedgerID == cluster.LegacyLedgerID
+	}
+	return len(epoch.Undeniable) == 0 && epoch.Descriptor != nil && epoch.Descriptor.HadLedgers &&
+		known.Ledgers.DecidedThrough.Epoch < start.Epoch && !slices.ContainsFunc(known.Ledgers.Open, isForeign)
+}
+
+// findLastKeyframe returns the last keyframe at or before last, or 0. Timestamps order the frames of only one track.
+func (s *server) findLastKeyframe(start *record.Record, last record.Outline) (uint32, error) {
+	if last.Kind.IsVideo() {
+		return s.store.FindKeyframe(start.Match, start.Epoch, last.Timestamp)
+	}
+	earlier := last.Timestamp - protocol.ToMicroseconds(protocol.MaxTrackSkew)
+	keyframes, err := s.store.ListKeyframes(start.Match, start.Epoch, max(earlier, 0), maxSkewKeyframeCount)
+	if keyframes = record.SelectKeyframes(keyframes, record.Range{First: 1, Last: last.Sequence}); err != nil || len(keyframes) == 0 {
+		sequence, findError := s.store.FindKeyframe(start.Match, start.Epoch, earlier-1)
+		return sequence, errors.Join(err, findError)
+	}
+	return keyframes[len(keyframes)-1].Sequence, nil
+}
+
+// findOtherTrack returns the nearest frame before last that is of the other track, or none.
+func (s *server) findOtherTrack(ctx context.Context, start *record.Record, last record.Outline) []record.Outline {
+	for distance := uint32(1); distance <= min(maxTrackDistance, last.Sequence-1); distance++ {
+		if outline, err := s.readOutline(ctx, start, last.Sequence-distance); err != nil {
+			break
+		} else if outline.Kind.IsVideo() != last.Kind.IsVideo() {
+			return []record.Outline{outline}
+		}
+	}
+	return nil
 }
 
 func (s *server) readOutline(ctx context.Context, start *record.Record, sequence uint32) (record.Outline, error) {

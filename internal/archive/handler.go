@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -19,8 +18,6 @@ import (
 )
 
 const (
-	// maxRequestSize exceeds a request for nodeapi.MaxBatchSize matches with the longest match and node IDs.
-	maxRequestSize     = 4 << 20
 	responseBufferSize = 32 << 10
 	// A summary above largeSummarySize may be omitted from a batch. An inventory page ends at maxPageSize.
 	largeSummarySize = 8 << 10
@@ -51,8 +48,12 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 	addRoute("POST "+nodeapi.ReplicasPath, newJSONHandler(s.listReplicas),
 		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
 	addRoute("POST "+nodeapi.FramesPath, s.serveFrames, cluster.RoleRelay, cluster.RoleArchive)
-	addRoute("POST "+nodeapi.SealPath, newJSONHandler(s.sealEpoch), cluster.RoleCoordinator)
-	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.DigestsPath, newJSONHandler(s.computeDigests),
+		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.ChecksumsPath, newJSONHandler(s.listChecksums),
+		cluster.RoleCoordinator, cluster.RoleRelay, cluster.RoleArchive)
+	addRoute("POST "+nodeapi.RecordsPath, newJSONHandler(s.mergeRecords), cluster.RoleCoordinator)
+	addRoute("POST "+nodeapi.MergePath, newJSONHandler(s.mergeMarkers), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.InventoryPath, newJSONHandler(s.listInventory), cluster.RoleCoordinator)
 	addRoute("POST "+nodeapi.KeyframePath, newJSONHandler(s.findKeyframe), cluster.RoleRelay)
 	addRoute("POST "+nodeapi.KeyframeListPath, newJSONHandler(s.listKeyframes), cluster.RoleRelay, cluster.RoleCoordinator)
@@ -64,7 +65,7 @@ func (s *server) newHandler(ctx context.Context) http.Handler {
 func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Output, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		var input Input
-		if err := httpapi.ReadJSON(request, maxRequestSize, &input); err != nil {
+		if err := httpapi.ReadJSON(request, nodeapi.MaxRequestSize, &input); err != nil {
 			httpapi.WriteError(w, err)
 		} else if output, err := handle(request.Context(), input); err != nil {
 			httpapi.WriteError(w, err)
@@ -72,23 +73,6 @@ func newJSONHandler[Input, Output any](handle func(context.Context, Input) (Outp
 			httpapi.WriteJSON(w, http.StatusOK, output)
 		}
 	}
-}
-
-// getReplica reads the trust on both sides of the summary, because repair raises it
-// after adding frames and corruption lowers it before removing one.
-func (s *server) getReplica(query nodeapi.ReplicaQuery) (nodeapi.Replica, error) {
-	replica := nodeapi.Replica{Node: s.id, Disk: s.store.Incarnation(), IsTrustPending: s.store.IsTrustPending()}
-	trustBefore, errBefore := s.store.GetTrust(query.Match, query.ReplicaSet)
-	summary, lastFrames, err := s.store.GetTimedSummary(query.Match)
-	trustAfter, errAfter := s.store.GetTrust(query.Match, query.ReplicaSet)
-	replica.Trust, replica.Summary, replica.LastFrames = min(trustBefore, trustAfter), summary, lastFrames
-	if replica.Trust == record.TrustNone {
-		replica.DiskTrust = s.store.GetDiskTrust(query.Match, query.ReplicaSet)
-	}
-	if replica.Trust == record.TrustVote && err == nil {
-		replica.TrustedEnd, err = s.store.GetTrustedEnd(query.Match)
-	}
-	return replica, errors.Join(errBefore, err, errAfter)
 }
 
 func (s *server) listReplicas(
@@ -100,23 +84,30 @@ func (s *server) listReplicas(
 		err = cmp.Or(ctx.Err(), checkMatchAccess(ctx, query.Match))
 		replicas[index].IsOmitted = query.OmitLarge && s.store.EstimateSummarySize(query.Match) > largeSummarySize
 		if err == nil && !replicas[index].IsOmitted {
-			replicas[index], err = s.getReplica(query)
+			replicas[index], err = s.store.GetReplica(query.Match)
 		}
 	}
 	return replicas, err
 }
 
-func (s *server) sealEpoch(ctx context.Context, request nodeapi.SealRequest) (nodeapi.Replica, error) {
-	if err := record.ValidateKey(request.Match); err != nil {
-		return nodeapi.Replica{}, err
+func (s *server) mergeRecords(ctx context.Context, matches []cluster.MatchRecord) ([]nodeapi.Replica, error) {
+	for index := range matches {
+		if err := record.ValidateKey(matches[index].Key()); err != nil {
+			return nil, err
+		}
 	}
-	seal := record.Summary{SealedEpoch: request.Epoch, Epochs: []record.EpochSummary{
-		{Epoch: request.Epoch, FencedFrames: request.FencedFrames, TimestampLimit: request.TimestampLimit},
-	}}
-	if err := s.store.Merge(ctx, seal.ListMarkers(request.Match)...); err != nil {
-		return nodeapi.Replica{}, err
+	diskError := s.store.MergeMatches(ctx, matches)
+	replicas := make([]nodeapi.Replica, len(matches))
+	for index := range matches {
+		replica, err := s.store.GetReplica(matches[index].Key())
+		if err != nil {
+			return nil, err
+		}
+		replica.IsUnsynced = diskError != nil && !replica.Summary.Contains(new(record.NewMatch(&matches[index])))
+		replicas[index] = replica
+		s.repairer.Request(matches[index].Key())
 	}
-	return s.getReplica(request.ReplicaQuery)
+	return replicas, nil
 }
 
 func (s *server) mergeMarkers(ctx context.Context, requests []nodeapi.MergeRequest) ([]nodeapi.Replica, error) {
@@ -128,9 +119,6 @@ func (s *server) mergeMarkers(ctx context.Context, requests []nodeapi.MergeReque
 		}
 		markers = append(markers, request.Markers.ListMarkers(request.Match)...)
 		queries = append(queries, request.ReplicaQuery)
-	}
-	if slices.ContainsFunc(markers, func(marker record.Record) bool { return marker.Type == record.TypeManifest }) {
-		s.store.MakeMarkerSpace() // a new disk or a replacement cannot vote until this node has stored its manifest
 	}
 	if err := s.store.Merge(ctx, markers...); err != nil {
 		return nil, err
@@ -151,7 +139,7 @@ func (s *server) listInventory(
 			break
 		}
 		entry := nodeapi.InventoryEntry{Match: keys[index]}
-		entry.Replica, err = s.getReplica(nodeapi.ReplicaQuery{Match: entry.Match})
+		entry.Replica, err = s.store.GetReplica(entry.Match)
 		if !query.OmitDeleted || !entry.Summary.Deleted {
 			page.Entries, size = append(page.Entries, entry), size+entry.Summary.EstimateSize()
 		}
@@ -198,7 +186,7 @@ func (s *server) checkRequiredFrames(query nodeapi.KeyframeQuery) error {
 
 func (s *server) serveFrames(w http.ResponseWriter, request *http.Request) {
 	var query nodeapi.FramesQuery
-	if err := httpapi.ReadJSON(request, maxRequestSize, &query); err != nil {
+	if err := httpapi.ReadJSON(request, nodeapi.MaxRequestSize, &query); err != nil {
 		httpapi.WriteError(w, err)
 		return
 	} else if err := checkMatchAccess(request.Context(), query.Match); err != nil {

@@ -10,10 +10,16 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// Manifest is the part of the coordinators' record that a match's frames do not imply.
-// Its slices are immutable.
+// Manifest is the part of the coordinators' record that releases without ledgers stored on the archive nodes.
+// Nodes only copy it. Its slices are immutable.
 type Manifest struct {
 	cluster.ReplicaSet
+	// AddedArchives have replaced other nodes. Each had the earlier votes once it had copied the match in its AddedVersions.
+	AddedArchives []string          `json:"added_archives,omitempty"`
+	AddedVersions map[string]uint32 `json:"added_versions,omitempty"`
+	// Disks is empty if the match began on release 3c65ee8 or earlier.
+	Disks []string `json:"archive_disks,omitempty"`
+
 	StartedAt time.Time `json:"started_at,omitzero"`
 	Title     string    `json:"title,omitempty"`
 	// EndedAt is when the match ended or was abandoned with LastFrame as its last stored
@@ -47,9 +53,7 @@ func (s *Summary) HasContinued(match *cluster.MatchRecord) bool {
 
 // NewManifest returns a record of TypeManifest.
 func NewManifest(match cluster.MatchKey, manifest Manifest) Record {
-	marker := Record{Type: TypeManifest, Match: match}
-	marker.Payload, _ = json.Marshal(manifest) // its times were decoded from JSON
-	return marker
+	return newJSONRecord(TypeManifest, match, manifest)
 }
 
 // ParseManifest returns the zero Manifest for an invalid payload.
@@ -63,12 +67,12 @@ func (r *Record) ParseManifest() (manifest Manifest) {
 // Merge keeps the later value of each part. Of two replica sets with one version it keeps
 // the first, so that at most one of them is stored by all nodes that they share.
 func (m *Manifest) Merge(other Manifest) (isChanged bool) {
-	m.DiskClaims, isChanged = m.DiskClaims.Merge(other.DiskClaims)
-	if len(other.Archives) == 0 { // other has at most claims
-		return isChanged
+	if len(other.Archives) == 0 {
+		return false
 	}
 	if len(m.Archives) == 0 || other.Version > m.Version {
 		m.ReplicaSet, isChanged = other.ReplicaSet, true
+		m.AddedArchives, m.AddedVersions, m.Disks = other.AddedArchives, other.AddedVersions, other.Disks
 	}
 	if m.StartedAt.IsZero() && !other.StartedAt.IsZero() {
 		m.StartedAt, isChanged = other.StartedAt, true
@@ -118,9 +122,34 @@ func (s *Summary) HasFrames(other *Summary) bool {
 	})
 }
 
-// HasManifestFrames reports whether s has the frames that its manifest describes.
+// HasManifestFrames reports whether the manifest describes an end, and s has the frames of that time and no later one.
 func (s *Summary) HasManifestFrames() bool {
-	return s.GetLastFrame().Compare(s.Manifest.LastFrame) >= 0 && s.countFrames() >= s.Manifest.FrameCount
+	return !s.Manifest.EndedAt.IsZero() && s.GetLastFrame() == s.Manifest.LastFrame && s.countFrames() >= s.Manifest.FrameCount
+}
+
+func (s *Summary) hasDescriptor(isMatching func(*Descriptor) bool) bool {
+	return slices.ContainsFunc(s.Epochs, func(epoch EpochSummary) bool { return epoch.Descriptor != nil && isMatching(epoch.Descriptor) })
+}
+
+// HasLegacyRecords reports whether a release without ledgers has written one of the records.
+func (s *Summary) HasLegacyRecords() bool {
+	return len(s.Manifest.Archives) > 0 || s.hasDescriptor(func(start *Descriptor) bool { return !start.HadLedgers })
+}
+
+// WasAddedByEarlierRelease reports whether a release without ledgers names node as a replacement.
+func (s *Summary) WasAddedByEarlierRelease(node string) bool {
+	return slices.Contains(s.Manifest.AddedArchives, node) ||
+		s.hasDescriptor(func(start *Descriptor) bool { return slices.Contains(start.AddedArchives, node) })
+}
+
+// BeganOnEarlierRelease reports whether the match began on release 3c65ee8 or earlier.
+func (s *Summary) BeganOnEarlierRelease() bool {
+	return s.HasLegacyRecords() && len(s.Manifest.Disks) == 0 && !s.hasDescriptor(func(start *Descriptor) bool { return len(start.Disks) > 0 })
+}
+
+// FinishedOnEarlierRelease reports, for a finished match, whether BeganOnEarlierRelease and no later release has left a trace of saving it.
+func (s *Summary) FinishedOnEarlierRelease() bool {
+	return s.BeganOnEarlierRelease() && len(s.Manifest.CaptureBounds) == 0 && !s.hasDescriptor(func(start *Descriptor) bool { return start.HadLedgers })
 }
 
 // HasUnprovenGap reports whether s lacks a frame before the manifest's LastFrame that no seal excludes.
@@ -140,9 +169,7 @@ func (s *Summary) HasUnprovenGap() bool {
 
 func (s *Summary) countFrames() (count uint64) {
 	for _, epoch := range s.Epochs {
-		for _, sequences := range epoch.Frames {
-			count += uint64(sequences.Last-sequences.First) + 1
-		}
+		count += CountFrames(epoch.Frames)
 	}
 	return count
 }

@@ -16,6 +16,14 @@ type (
 	RangeSet = cluster.RangeSet
 )
 
+// CountFrames returns the number of sequences in frames.
+func CountFrames(frames RangeSet) (count uint64) {
+	for _, sequences := range frames {
+		count += uint64(sequences.Last-sequences.First) + 1
+	}
+	return count
+}
+
 // Keyframe locates a keyframe within its epoch.
 type Keyframe struct {
 	Sequence  uint32                `json:"sequence"`

@@ -51,24 +51,28 @@ type Type uint8
 const (
 	// TypeFrame is one frame.
 	TypeFrame Type = iota + 1
-	// TypeEpoch starts Epoch and seals all lower epochs. Its payload is a Descriptor. From an origin,
-	// a Reference other than 0 is the sequence after the highest that the origin has received so far.
+	// TypeEpoch starts Epoch and seals all lower epochs. Its payload is a Descriptor, whose ledgers count as in TypeLedgers.
+	// From an origin, a Reference other than 0 is the sequence after the highest that the origin has received so far.
 	TypeEpoch
 	// TypeEnd says that Sequence is the last frame of Epoch and of the match.
 	TypeEnd
-	// TypeSeal seals Epoch and all lower epochs. A Timestamp other than 0 says that
+	// TypeSeal comes from releases without ledgers. It seals Epoch and all lower epochs. A Timestamp other than 0 says that
 	// all their acknowledged frames have lower timestamps. A Sequence other than 0 says
 	// that all acknowledged frames of Epoch have lower sequences. With a Reference other than 0,
 	// it instead says that no frame from Reference to Sequence was acknowledged.
 	TypeSeal
 	// TypeTombstone deletes the match permanently.
 	TypeTombstone
-	// TypeManifest repeats what the coordinators know of the match. Its payload is a Manifest.
+	// TypeManifest is what releases without ledgers stored instead of TypeMatch. Its payload is a Manifest.
 	TypeManifest
 	// TypeLoss says that the frames from Reference to Sequence may have been acknowledged,
 	// and that copies of them are gone. Those that no node holds are lost. Its Timestamp, in
 	// microseconds, is an EpochSummary.TailLossVersion.
 	TypeLoss
+	// TypeMatch is a version of the coordinators' record. Its payload is a cluster.MatchRecord.
+	TypeMatch
+	// TypeLedgers fences every ledger but the last of its payload, which is a cluster.LedgerSet.
+	TypeLedgers
 )
 
 // Record is an immutable fact about a match. Fields that its type does not use are zero.
@@ -89,6 +93,11 @@ type Descriptor struct {
 	cluster.ReplicaSet
 	Origins []string `json:"origins,omitempty"`
 	Nonce   uint32   `json:"nonce,omitempty"`
+	// HadLedgers stands for Ledgers in a Summary, which merges those apart. Releases without ledgers set neither.
+	HadLedgers bool `json:"had_ledgers,omitempty"`
+	// AddedArchives and Disks are as in a Manifest.
+	AddedArchives []string `json:"added_archives,omitempty"`
+	Disks         []string `json:"archive_disks,omitempty"`
 }
 
 // ValidateKey returns a CodeBadRequest error unless a record can carry key.
@@ -108,8 +117,8 @@ func NewMarker(recordType Type, match cluster.MatchKey, id protocol.FrameID) Rec
 
 // NewEpoch returns a record of TypeEpoch.
 func NewEpoch(match cluster.MatchKey, epoch uint32, descriptor *Descriptor) Record {
-	start := NewMarker(TypeEpoch, match, protocol.FrameID{Epoch: epoch})
-	start.Payload, _ = json.Marshal(descriptor) // strings and integers are always encodable
+	start := newJSONRecord(TypeEpoch, match, descriptor)
+	start.Epoch = epoch
 	return start
 }
 
@@ -216,7 +225,7 @@ func ParseSize(header []byte) (int, error) {
 
 // HasKnownType reports whether the first HeaderSize bytes of a record name a Type.
 func HasKnownType(header []byte) bool {
-	return Type(header[8]) >= TypeFrame && Type(header[8]) <= TypeLoss
+	return Type(header[8]) >= TypeFrame && Type(header[8]) <= TypeLedgers
 }
 
 // Parse decodes and verifies exactly one record. Its payload aliases data.

@@ -62,7 +62,8 @@ func (s *Summary) findEpoch(epoch uint32) (index int, found bool) {
 
 // IsEmpty reports whether s describes no record.
 func (s *Summary) IsEmpty() bool {
-	return !s.Deleted && s.SealedEpoch == 0 && len(s.Epochs) == 0 && len(s.Manifest.Archives) == 0
+	return !s.Deleted && s.SealedEpoch == 0 && len(s.Epochs) == 0 && len(s.Manifest.Archives) == 0 &&
+		s.Record == nil && s.Ledgers.IsEmpty()
 }
 
 // GetEpoch returns the summary of epoch, which is empty if s has no record of it.
@@ -92,7 +93,9 @@ func (s *Summary) Contains(candidate *Record) bool {
 	case TypeFrame:
 		return epoch.Frames.Contains(candidate.Sequence)
 	case TypeEpoch:
-		return epoch.Descriptor != nil
+		return epoch.Descriptor != nil && s.hasMatchState(candidate)
+	case TypeMatch, TypeLedgers:
+		return s.hasMatchState(candidate)
 	case TypeEnd:
 		return epoch.Ended && epoch.EndSequence >= candidate.Sequence
 	case TypeSeal:
@@ -125,27 +128,25 @@ func mergeLimits[T uint32 | protocol.Microseconds](first, second T) T {
 	return min(cmp.Or(first, second), cmp.Or(second, first))
 }
 
-// IsSealed reports whether no record of epoch may get a vote.
+// IsSealed reports whether no record of epoch may get a vote in any ledger.
 func (s *Summary) IsSealed(epoch uint32) bool {
-	return s.Deleted || epoch < s.SealedEpoch || epoch == s.SealedEpoch && len(s.GetEpoch(epoch).FencedFrames) == 0
+	return s.Deleted || epoch < s.Ledgers.GetLast().Epoch || s.Record != nil && epoch < s.Record.Epoch ||
+		epoch < s.SealedEpoch || epoch == s.SealedEpoch && len(s.GetEpoch(epoch).FencedFrames) == 0
 }
 
-// IsFenced reports whether candidate must get no vote. That includes the start of a
-// stored epoch under another grant, whose frames would pass for duplicates, and whatever contradicts an End.
-func (s *Summary) IsFenced(candidate *Record) bool {
-	if s.IsSealed(candidate.Epoch) {
-		return true
-	} else if candidate.Type != TypeEpoch {
-		epoch := s.GetEpoch(candidate.Epoch)
-		if candidate.Type == TypeFrame && epoch.FencedFrames.Contains(candidate.Sequence) {
-			return true
-		}
-		return epoch.Ended && (candidate.Type == TypeFrame && candidate.Sequence > epoch.EndSequence ||
-			candidate.Type == TypeEnd && candidate.Sequence != epoch.EndSequence)
+// HasOtherGrant reports whether epoch has begun with another nonce. The frames of the two grants would pass for duplicates.
+func (s *Summary) HasOtherGrant(epoch, nonce uint32) bool {
+	if stored := s.GetEpoch(epoch).Descriptor; stored != nil {
+		return stored.Nonce != nonce
 	}
-	stored := s.GetEpoch(candidate.Epoch).Descriptor
-	offered, err := candidate.ParseDescriptor()
-	return err != nil || stored != nil && stored.Nonce != offered.Nonce
+	return s.Record != nil && s.Record.Epoch == epoch && s.Record.Nonce != nonce
+}
+
+// ContradictsEnd reports whether candidate is a frame after the End of its epoch, or another End.
+func (s *Summary) ContradictsEnd(candidate *Record) bool {
+	epoch := s.GetEpoch(candidate.Epoch)
+	return epoch.Ended && (candidate.Type == TypeFrame && candidate.Sequence > epoch.EndSequence ||
+		candidate.Type == TypeEnd && candidate.Sequence != epoch.EndSequence)
 }
 
 // Add includes a record in the summary.
@@ -158,8 +159,15 @@ func (s *Summary) Add(added *Record) {
 	case TypeFrame:
 		s.EnsureEpoch(added.Epoch).addFrames(Range{First: added.Sequence, Last: added.Sequence}, timestamp)
 	case TypeEpoch:
-		s.EnsureEpoch(added.Epoch).Descriptor, _ = added.ParseDescriptor() // an invalid one counts as missing
+		epoch := s.EnsureEpoch(added.Epoch)
+		if descriptor, err := added.ParseDescriptor(); err == nil { // an invalid one counts as missing
+			s.mergeMatchState(nil, descriptor.Ledgers)
+			descriptor.HadLedgers, descriptor.Ledgers = descriptor.HadLedgers || !descriptor.Ledgers.IsEmpty(), cluster.LedgerSet{}
+			epoch.Descriptor = cmp.Or(epoch.Descriptor, descriptor)
+		}
 		s.SealedEpoch = max(s.SealedEpoch, max(added.Epoch, 1)-1)
+	case TypeMatch, TypeLedgers:
+		s.mergeMatchState(added.parseMatchState())
 	case TypeEnd:
 		epoch := s.EnsureEpoch(added.Epoch)
 		epoch.Ended, epoch.EndSequence = true, added.Sequence
@@ -195,11 +203,21 @@ func (e *EpochSummary) addFrames(sequences Range, lastTimestamp protocol.Microse
 }
 
 // ListMarkers returns records that reproduce everything in s except its frames.
-func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
+func (s *Summary) ListMarkers(match cluster.MatchKey) (markers []Record) {
+	if s.Record != nil {
+		markers = append(markers, newJSONRecord(TypeMatch, match, s.Record))
+	}
+	if !s.Ledgers.IsEmpty() {
+		markers = append(markers, NewLedgers(match, s.Ledgers))
+	}
+	return s.appendEpochMarkers(markers, match)
+}
+
+// appendEpochMarkers appends the markers other than those for Record and Ledgers.
+func (s *Summary) appendEpochMarkers(markers []Record, match cluster.MatchKey) []Record {
 	if s.Deleted {
 		return []Record{{Type: TypeTombstone, Match: match}}
 	}
-	var markers []Record
 	for _, epoch := range s.Epochs {
 		if epoch.Descriptor != nil {
 			markers = append(markers, NewEpoch(match, epoch.Epoch, epoch.Descriptor))
@@ -224,7 +242,7 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 			markers = append(markers, NewMarker(TypeEnd, match, end))
 		}
 	}
-	if len(s.Manifest.Archives) > 0 || len(s.Manifest.DiskClaims) > 0 {
+	if len(s.Manifest.Archives) > 0 {
 		markers = append(markers, NewManifest(match, s.Manifest))
 	}
 	if s.SealedEpoch != 0 {
@@ -235,12 +253,13 @@ func (s *Summary) ListMarkers(match cluster.MatchKey) []Record {
 
 // Merge makes s the summary of the union of both sets.
 func (s *Summary) Merge(other *Summary) {
-	for _, marker := range other.ListMarkers("") {
+	for _, marker := range other.appendEpochMarkers(nil, "") {
 		s.Add(&marker)
 	}
 	if s.Deleted {
 		return
 	}
+	s.mergeMatchState(other.Record, other.Ledgers)
 	for _, epoch := range other.Epochs {
 		for _, sequences := range epoch.Frames {
 			s.EnsureEpoch(epoch.Epoch).addFrames(sequences, epoch.LastTimestamp)
@@ -267,7 +286,13 @@ func (s *Summary) ExceedsRangeLimit(candidate *Record) bool {
 
 // EstimateSize approximates the length of the JSON encoding, which grows with every gap and epoch.
 func (s *Summary) EstimateSize() (byteCount int) {
-	const epochSize, rangeSize = 300, 30
+	const recordSize, epochSize, rangeSize = 1000, 300, 12
+	if s.Record != nil {
+		byteCount = recordSize
+	}
+	for _, epoch := range s.GetDecision().Epochs {
+		byteCount += epochSize/3 + rangeSize*(len(epoch.Frames)+len(epoch.Lost))
+	}
 	for _, epoch := range s.Epochs {
 		byteCount += epochSize + rangeSize*(len(epoch.Frames)+len(epoch.Undeniable)+len(epoch.Gaps)+len(epoch.FencedFrames))
 	}

@@ -1,11 +1,10 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -25,20 +24,17 @@ const (
 	// inFlightDelay lets a live match's frames that a peer has synced first arrive from
 	// the origin, so that they are not copied as well.
 	inFlightDelay = 100 * time.Millisecond
-	// After a copy of longCopyDuration, a replacement asks its peers again before it fences its predecessor.
-	longCopyDuration = 250 * time.Millisecond
 )
 
-var (
-	errInProgress = errors.New("another round is repairing the match")
-	errAbsentPeer = errors.New("a holder is absent")
-)
+var errInProgress = errors.New("another round is repairing the match")
 
 // round is one pass over some matches.
 type round struct {
 	*Repairer
 	// skipped holds this node, and the peers that have failed. The round does not ask them.
 	skipped map[string]bool
+	// isRequested is true if the matches come from Request, and their records from the node's own store.
+	isRequested bool
 
 	roundMutex   sync.Mutex // guards the fields below
 	pendingCount int
@@ -50,9 +46,12 @@ func (r *Repairer) newRound() *round {
 }
 
 func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
-	// A retiring node only serves its copy. It votes until its replacement stores the manifest on it.
+	if !r.isRequested {
+		r.firstError = cmp.Or(r.firstError, r.storeRecords(ctx, page))
+	}
 	page = slices.DeleteFunc(page, func(match cluster.MatchRecord) bool {
-		return match.State != protocol.MatchDeleted && !slices.Contains(match.Archives, r.Node)
+		return match.State == protocol.MatchDeleted || !slices.Contains(match.Archives, r.Node) &&
+			(!r.isRequested || !slices.Contains(match.Ledgers.ListNodes(), r.Node))
 	})
 	for matches := range slices.Chunk(page, nodeapi.MaxBatchSize) {
 		replicas := r.Peers.QueryReplicas(ctx, matches, r.skipped)
@@ -82,13 +81,23 @@ func (r *round) reconcilePage(ctx context.Context, page []cluster.MatchRecord) {
 	}
 }
 
-// mayLackFrames reports whether peers hold a frame of match that this node lacks, or a holder is not among peers.
-func (r *round) mayLackFrames(match *cluster.MatchRecord, peers []nodeapi.Replica) bool {
-	held, _ := r.Store.GetSummary(match.Key()) // reconcileMatch reports the error
-	if held.Deleted || match.State == protocol.MatchDeleted {
-		return false
+// storeRecords writes those of the coordinators' records that the node lacks.
+func (r *round) storeRecords(ctx context.Context, page []cluster.MatchRecord) error {
+	missing := slices.DeleteFunc(slices.Clone(page), func(match cluster.MatchRecord) bool {
+		held, err := r.Store.GetSummary(match.Key())
+		return err == nil && held.Contains(new(record.NewMatch(&match)))
+	})
+	if err := r.Store.MergeMatches(ctx, missing); err != nil && len(missing) > 0 {
+		return fmt.Errorf("store the records of %d matches: %w", len(missing), err)
 	}
-	return len(peers) < len(match.ListHolders())-1 || !held.HasFrames(new(nodeapi.MergeSummaries(peers)))
+	return nil
+}
+
+// mayLackFrames reports whether peers hold a frame of match that this node lacks, or an absent holder can.
+func (r *round) mayLackFrames(match *cluster.MatchRecord, peers []nodeapi.Replica) bool {
+	own, _ := r.Store.GetReplica(match.Key()) // reconcileMatch reports the error
+	plan := r.newPlan(match, own, peers)
+	return !own.Summary.Deleted && (len(plan.listMissing()) > 0 || plan.checkAbsentHolders() != nil)
 }
 
 func (r *round) recordResult(match cluster.MatchKey, err error) {
@@ -101,220 +110,66 @@ func (r *round) recordResult(match cluster.MatchKey, err error) {
 	if errors.Is(err, errInProgress) {
 		r.Request(match) // the other round may have read an older record of the match
 	} else if r.firstError == nil {
-		r.firstError = fmt.Errorf("match %s: %w", match, err)
+		r.firstError = fmt.Errorf("match %q: %w", match, err)
 	}
 }
 
-// reconcileMatch copies what peers hold and this node lacks. It returns nil only if
-// the match is then equal to the union of all its holders.
+// reconcileMatch copies what peers hold and this node lacks. It returns nil only if no holder can have more.
 func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, peers []nodeapi.Replica) error {
 	key := match.Key()
 	if _, isInProgress := r.inProgress.LoadOrStore(key, struct{}{}); isInProgress {
 		return errInProgress
 	}
 	defer r.inProgress.Delete(key)
-	if match.State == protocol.MatchDeleted {
-		return r.copyMissing(ctx, key, &record.Summary{Deleted: true}, nil)
-	}
-	if err := r.Store.DistrustUnknownMatch(key, match.ReplicaSet); err != nil {
+	own, err := r.Store.GetReplica(key)
+	if err != nil || own.Summary.Deleted {
 		return err
 	}
-	trust, err := r.Store.GetTrust(key, match.ReplicaSet)
-	if err != nil {
+	plan := r.newPlan(match, own, peers)
+	markers, ends := plan.listMissingMarkers()
+	if err := r.Store.Merge(ctx, markers...); err != nil || plan.union.Deleted {
 		return err
 	}
-	if trust == record.TrustVote {
-		if trust, err = r.checkTrustedEnd(key, peers); err != nil {
+	if !slices.Equal(plan.match.ListHolders(), match.ListHolders()) {
+		r.Request(key)
+	}
+	if len(plan.listMissing()) > 0 || plan.mayHoldLosingFrames(r.Store) {
+		if err := r.copyFrames(ctx, plan); err != nil {
 			return err
 		}
 	}
-	startedAt := time.Now()
-	union, err := r.mergePeers(ctx, match, trust, peers)
-	// Neither a replacement nor its predecessor votes during the copy after the fence, so that copy must be short.
-	if err == nil && trust == record.TrustNone && match.Predecessors[r.Node] != "" && time.Since(startedAt) > longCopyDuration {
-		peers = r.Peers.QueryReplicas(ctx, []cluster.MatchRecord{*match}, maps.Clone(r.skipped))[0]
-		union, err = r.mergePeers(ctx, match, trust, peers)
-	}
-	if errors.Is(err, errAbsentPeer) && trust == record.TrustVote && r.Store.HasResumed(match, &union) {
-		return errors.Join(err, r.Store.RestoreTrust(key, match.Version, &union))
-	} else if err != nil || union.Deleted || trust == record.TrustFull {
+	if err := r.Store.Merge(ctx, ends...); err != nil {
 		return err
 	}
-	manifest := record.Manifest{ReplicaSet: match.ReplicaSet, DiskClaims: union.Manifest.DiskClaims}
-	if slices.Contains(match.AddedArchives, r.Node) {
-		// The predecessor has voted during the copy. This node inherits those votes once it has stopped.
-		union, err = r.mergePeers(ctx, match, trust, r.fenceRetiringNodes(ctx, match, manifest, peers))
-	} else if trust == record.TrustNone && !match.IsFinished() {
-		// An earlier process with this ID may still run. Its votes count until the other holders have the claim.
-		// Retiring nodes get it without the replica set, which would end their votes.
-		retiring := r.storeManifestOnPeers(ctx, match, record.Manifest{DiskClaims: manifest.DiskClaims}, match.RetiringArchives)
-		union, err = r.mergePeers(ctx, match, trust, append(retiring, r.storeManifestOnPeers(ctx, match, manifest, r.listOtherVoters(match))...))
-	}
-	if err != nil {
+	return plan.checkAbsentHolders()
+}
+
+// copyFrames copies the missing frames of plan, and replaces those whose content has lost a conflict.
+func (r *round) copyFrames(ctx context.Context, unchecked *plan) error {
+	if err := r.Store.CheckWritable(); err != nil {
 		return err
 	}
-	err = r.Store.RestoreTrust(key, match.Version, &union)
-	if err == nil {
-		r.backlog.Add(-1)
+	replicas := r.Peers.ExcludeConflicts(ctx, &unchecked.match, unchecked.replicas)
+	if len(replicas) < len(unchecked.replicas) {
+		return errors.New("a holder did not answer for its checksums")
 	}
-	return err
-}
-
-// checkTrustedEnd returns the trust of a match with record.TrustVote, after it has applied nodeapi.Replica.TrustedEnd.
-func (r *round) checkTrustedEnd(match cluster.MatchKey, peers []nodeapi.Replica) (record.Trust, error) {
-	end, err := r.Store.GetTrustedEnd(match)
-	if err != nil || end == nil {
-		return record.TrustVote, err
-	}
-	held, err := r.Store.GetSummary(match)
-	if own := (nodeapi.Replica{Summary: held, TrustedEnd: end}); err != nil || !own.HasMissedContinuation(peers) {
-		return record.TrustVote, err
-	}
-	return record.TrustNone, r.Store.DistrustMatch(match)
-}
-
-// fenceRetiringNodes stores the replica set on the other holders, and returns their answers. That ends the votes
-// of the retiring nodes, so they come last, and are omitted if this node could not vote in their place.
-func (r *round) fenceRetiringNodes(
-	ctx context.Context, match *cluster.MatchRecord, manifest record.Manifest, peers []nodeapi.Replica,
-) []nodeapi.Replica {
-	voters := r.listOtherVoters(match)
-	answers := r.storeManifestOnPeers(ctx, match, manifest, voters)
-	if len(answers) < len(voters) && !r.canInheritVotes(match, peers) {
-		return answers
-	}
-	return append(answers, r.storeManifestOnPeers(ctx, match, manifest, match.RetiringArchives)...)
-}
-
-func (r *round) listOtherVoters(match *cluster.MatchRecord) []string {
-	return slices.DeleteFunc(slices.Clone(match.Archives), func(node string) bool { return node == r.Node })
-}
-
-// storeManifestOnPeers returns the replicas of those of nodes that have synced manifest.
-func (r *round) storeManifestOnPeers(
-	ctx context.Context, match *cluster.MatchRecord, manifest record.Manifest, nodes []string,
-) (peers []nodeapi.Replica) {
-	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
-	request.Markers.Manifest = manifest
-	requests := []nodeapi.MergeRequest{request}
-	responses := nodeapi.CallNodes[[]nodeapi.Replica](ctx, r.Peers, nodes, nodeapi.MergePath, requests)
-	for range nodes {
-		if response := <-responses; response.Err == nil {
-			peers = append(peers, response.Body...)
-		}
-	}
-	return peers
-}
-
-// canInheritVotes reports whether this node replaces one of peers, and neither has lost a record of
-// match. The copy of that predecessor then has every record that this node must answer for.
-func (r *round) canInheritVotes(match *cluster.MatchRecord, peers []nodeapi.Replica) bool {
-	predecessor := nodeapi.FindReplica(peers, match.Predecessors[r.Node])
-	return predecessor.Trust == record.TrustFull &&
-		r.Store.GetDiskTrust(match.Key(), match.ReplicaSet) == record.TrustFull
-}
-
-// mergePeers stores the union of peers and the match's manifest. Unless this node can inherit votes, it fails if
-// that union lacks a holder, because a record that this node lost may have only one other copy.
-func (r *round) mergePeers(
-	ctx context.Context, match *cluster.MatchRecord, trust record.Trust, peers []nodeapi.Replica,
-) (record.Summary, error) {
-	held, err := r.Store.GetSummary(match.Key())
-	if err != nil {
-		return held, err
-	}
-	replicas := append(slices.Clip(peers), nodeapi.Replica{
-		Node: r.Node, Disk: r.Store.Incarnation(), Summary: held,
-		Trust: trust, DiskTrust: r.Store.GetDiskTrust(match.Key(), match.ReplicaSet),
-	})
-	if nodeapi.IsOutdated(match.ReplicaSet, replicas) {
-		return held, fmt.Errorf("version %d of its replica set is outdated", match.Version)
-	}
-	var union record.Summary
-	if trust == record.TrustNone || nodeapi.CanProveAbsence(match.ReplicaSet, replicas) {
-		union, _ = nodeapi.MergeReplicas(match, replicas)
-	} else { // the nodes that lost records mark the loss, and may have done so since they answered
-		union = nodeapi.MergeSummaries(replicas)
-	}
-	union.Manifest.Merge(record.DescribeMatch(match, &union))
-	if !match.IsFinished() {
-		union.Manifest.AddCaptureBound(union.GetLastFrame(), time.Now())
-		if trust == record.TrustNone || r.Store.NeedsDiskClaim(match.ReplicaSet, &union) {
-			union.Manifest.DiskClaims = union.Manifest.DiskClaims.WithDisk(r.Node, r.Store.Incarnation())
-		}
-	}
-	if err := r.copyMissing(ctx, match.Key(), &union, orderSources(match, peers)); err != nil || union.Deleted {
-		return union, err
-	}
-	if trust == record.TrustNone && r.canInheritVotes(match, peers) {
-		return union, nil
-	}
-	if err := nodeapi.CheckAllAnswered(match.ReplicaSet, replicas); err != nil {
-		return union, fmt.Errorf("%w: %w", errAbsentPeer, err)
-	}
-	return union, nil
-}
-
-// orderSources returns the voters among peers in random order, and then the retiring nodes, which may be slow.
-func orderSources(match *cluster.MatchRecord, peers []nodeapi.Replica) (sources []nodeapi.Replica) {
-	for _, peer := range peers {
-		if slices.Contains(match.Archives, peer.Node) {
-			sources = append(sources, peer)
-		}
-	}
-	rand.Shuffle(len(sources), func(first, second int) {
-		sources[first], sources[second] = sources[second], sources[first]
-	})
-	for _, node := range match.RetiringArchives {
-		sources = append(sources, nodeapi.FindReplica(peers, node))
-	}
-	return sources
-}
-
-func (r *round) copyMissing(
-	ctx context.Context, match cluster.MatchKey, union *record.Summary, peers []nodeapi.Replica,
-) error {
-	held, err := r.Store.GetSummary(match)
-	if err != nil || held.Deleted {
-		return err
-	}
-	var markers, ends []record.Record
-	for _, marker := range union.ListMarkers(match) {
-		switch {
-		case held.Contains(&marker):
-		case marker.Type == record.TypeEnd: // follows the frames, because it says that none of them is pending
-			ends = append(ends, marker)
-		default:
-			markers = append(markers, marker)
-		}
-	}
-	if err := r.Store.Merge(ctx, markers...); err != nil {
-		return err
-	}
-	copier := r.Store.NewCopier()
-	copyFrame := func(frame *record.Record) error {
-		if err := r.limiter.WaitN(ctx, frame.Size()); err != nil {
-			return err
-		}
-		r.copiedFrames.Add(1)
-		return copier.Add(ctx, frame)
-	}
-	for _, epoch := range union.Epochs {
-		missing := epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames)
-		if len(missing) == 0 {
-			continue
-		}
-		err = r.Store.CheckWritable()
-		if err == nil {
-			query := nodeapi.FramesQuery{Match: match, Epoch: epoch.Epoch, Range: missing[0], LaterRanges: missing[1:]}
-			err = r.Peers.ReadFrames(ctx, peers, query, copyFrame)
-		}
+	checked := r.newPlan(&unchecked.match, replicas[0], replicas[1:])
+	copier, sources := r.Store.NewCopier(), checked.orderSources()
+	for _, query := range checked.listMissing() {
+		held := unchecked.replicas[0].Summary.GetEpoch(query.Epoch).Frames
+		err := r.Peers.ReadFrames(ctx, sources, query, func(frame *record.Record) error {
+			if err := r.limiter.WaitN(ctx, frame.Size()); err != nil {
+				return err
+			}
+			if r.copiedFrames.Add(1); held.Contains(frame.Sequence) {
+				r.Logger.Warn("replacing an unsaved version of a frame", "match", frame.Match, "epoch", frame.Epoch, "sequence", frame.Sequence)
+				return r.Store.ReplaceFrames(ctx, *frame)
+			}
+			return copier.Add(ctx, frame)
+		})
 		if err != nil {
 			return errors.Join(err, copier.Flush(ctx))
 		}
 	}
-	if err := copier.Flush(ctx); err != nil {
-		return err
-	}
-	return r.Store.Merge(ctx, ends...)
+	return copier.Flush(ctx)
 }

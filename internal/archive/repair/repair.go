@@ -1,6 +1,5 @@
-// Package repair keeps one archive node's store equal to the union of its peers'
-// stores, for the matches that the coordinators assign to it. It also applies
-// deletions. Each node only pulls frames, so nodes need not coordinate.
+// Package repair gives one archive node the frames that its peers hold, as far as the decisions of its
+// matches allow. It also applies deletions. Each node only pulls frames, so nodes need not coordinate.
 package repair
 
 import (
@@ -25,8 +24,10 @@ import (
 )
 
 const (
-	// retryInterval separates two attempts at initializeTrust, and two rounds of requested repairs.
+	// retryInterval separates two attempts at finishStart.
 	retryInterval = 250 * time.Millisecond
+	// requestInterval separates two rounds of requested repairs. A decision may wait for one.
+	requestInterval = 50 * time.Millisecond
 	// sweepPausePerMatch lengthens the pause between sweeps on a large node, which so
 	// compares at most 1,000 matches per second on average.
 	sweepPausePerMatch = time.Millisecond
@@ -39,7 +40,7 @@ const (
 
 // Catalog is the coordinators' record of matches. *membership.Agent implements it.
 type Catalog interface {
-	LookupMatch(ctx context.Context, match string) (found cluster.MatchRecord, route string, err error)
+	ListCurrentMatches(ctx context.Context) (membership.MatchPage, error)
 	ListArchiveMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error)
 }
 
@@ -59,7 +60,7 @@ type Config struct {
 type Repairer struct {
 	Config
 	limiter       *rate.Limiter
-	backlog       atomic.Int64 // as of initializeTrust or the last sweep
+	backlog       atomic.Int64 // as of finishStart or the last sweep
 	copyingCount  atomic.Int64 // matches that running rounds have found incomplete
 	copiedFrames  atomic.Int64
 	inProgress    sync.Map // cluster.MatchKey -> struct{}
@@ -102,9 +103,9 @@ func (r *Repairer) Run(ctx context.Context) {
 		}
 	}
 	startedAt := time.Now()
-	for err := r.initializeTrust(ctx); err != nil; err = r.initializeTrust(ctx) {
+	for err := r.finishStart(ctx); err != nil; err = r.finishStart(ctx) {
 		if time.Since(startedAt) > coordinatorStartDuration {
-			logError("cannot initialize the trust of the assigned matches yet", err)
+			logError("cannot list the current matches yet", err)
 		}
 		if wait.Sleep(ctx, retryInterval) != nil {
 			return
@@ -135,37 +136,23 @@ func (r *Repairer) visitPages(ctx context.Context, visit func(page membership.Ma
 	}
 }
 
-// initializeTrust lowers the trust of every match that is older than this process,
-// because a recent snapshot, once restored, looks like a restart.
-func (r *Repairer) initializeTrust(ctx context.Context) error {
-	r.backlog.Store(0)
-	err := r.visitPages(ctx, func(page membership.MatchPage) error {
-		r.Store.CompareLogEnds(page.LogEnds)
-		r.backlog.Add(int64(len(page.Records)))
-		var fences []record.Record
-		for index := range page.Records {
-			if err := r.Store.InitializeTrust(&page.Records[index]); err != nil {
-				return err
-			}
-			fences = append(fences, r.listFences(&page.Records[index])...)
-		}
-		return r.Store.Merge(ctx, fences...)
-	})
+// finishStart stores the records of the matches that have open ledgers, whose fences a restored snapshot may lack.
+// Its work does not depend on the number of finished matches.
+func (r *Repairer) finishStart(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	page, err := r.Catalog.ListCurrentMatches(ctx)
 	if err != nil {
 		return err
 	}
-	return r.Store.MarkTrustInitialized()
-}
-
-// listFences returns the records that have ended votes of this node on match. A restored snapshot may lack them.
-func (r *Repairer) listFences(match *cluster.MatchRecord) (fences []record.Record) {
-	if match.Epoch > 1 {
-		fences = append(fences, record.NewSeal(match.Key(), match.Epoch-1, 0, 0))
+	if err := r.Store.MergeMatches(ctx, page.Records); err != nil {
+		return err
 	}
-	if !slices.Contains(match.Archives, r.Node) && len(match.AddedArchives) == 0 {
-		fences = append(fences, record.NewManifest(match.Key(), record.Manifest{ReplicaSet: match.ReplicaSet}))
+	r.backlog.Store(int64(len(page.Records)))
+	for index := range page.Records {
+		r.Request(page.Records[index].Key())
 	}
-	return fences
+	return r.Store.FinishStart(page.LogEnds)
 }
 
 // sweepMatches reconciles every assigned match.
@@ -179,11 +166,14 @@ func (r *Repairer) sweepMatches(ctx context.Context) (matchCount int, err error)
 	if err == nil {
 		r.backlog.Store(int64(current.pendingCount))
 	}
+	if err == nil && current.firstError == nil {
+		r.Store.MarkRecordsComplete()
+	}
 	return matchCount, errors.Join(err, current.firstError)
 }
 
 func (r *Repairer) serveRequests(ctx context.Context) {
-	for wait.Sleep(ctx, retryInterval) == nil {
+	for wait.Sleep(ctx, requestInterval) == nil {
 		select {
 		case <-r.requestsReady:
 		case <-ctx.Done():
@@ -193,23 +183,18 @@ func (r *Repairer) serveRequests(ctx context.Context) {
 		matches := slices.Collect(maps.Keys(r.requested))
 		r.requested = map[cluster.MatchKey]struct{}{}
 		r.mutex.Unlock()
-		r.newRound().reconcilePage(ctx, r.lookupMatches(ctx, matches))
+		current := r.newRound()
+		current.isRequested = true
+		current.reconcilePage(ctx, r.readMatches(matches))
 	}
 }
 
-// lookupMatches omits the matches that it cannot look up in time; the sweep covers them.
-func (r *Repairer) lookupMatches(ctx context.Context, matches []cluster.MatchKey) (page []cluster.MatchRecord) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	for _, match := range matches {
-		found, _, err := r.Catalog.LookupMatch(ctx, match.Name())
-		if err != nil || found.Key() != match || !slices.Contains(found.Archives, r.Node) {
-			continue
-		}
-		page = append(page, found)
-		// The End reaches this node first. Its time must reach the manifest, which a rebuild relies on.
-		if held, _ := r.Store.GetSummary(match); found.State == protocol.MatchLive && held.GetEpoch(found.Epoch).Ended {
-			r.Request(match)
+// readMatches returns the stored record of each match, with all its ledgers. Without one, the result has no epoch.
+func (r *Repairer) readMatches(keys []cluster.MatchKey) (page []cluster.MatchRecord) {
+	for _, key := range keys {
+		if own, err := r.Store.GetReplica(key); err == nil && !own.Summary.Ledgers.IsEmpty() { // or else the sweep covers it
+			unrecorded := cluster.MatchRecord{Assignment: cluster.Assignment{Match: key.Name(), Incarnation: key}, State: protocol.MatchLive}
+			page = append(page, nodeapi.MergeRecord(unrecorded, []nodeapi.Replica{own}))
 		}
 	}
 	return page

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,7 +38,8 @@ func (x *index) writeCheckpoint(frozen *table) error {
 		if state.summary.Deleted {
 			err = errors.Join(err, x.deleteLocations(batch, match, state, deletedBytes))
 		} else {
-			err = errors.Join(err, writeLocations(batch, match, state), writeSamples(batch, match, state))
+			err = errors.Join(err, x.deleteReplacedKeyframes(batch, match, state), writeLocations(batch, match, state),
+				writeSamples(batch, match, state), writeChecksums(batch, match, state))
 		}
 		if err != nil {
 			return err
@@ -79,7 +81,7 @@ func (x *index) commitBatch(batch *pebble.Batch, storedChange int64) error {
 	return runIndexWrite(func() error { return batch.Commit(pebble.Sync) })
 }
 
-// writeIdentity uses a counted batch, so that loadCheckpoint detects a loss of the trust that precedes it.
+// writeIdentity uses a counted batch, so that loadCheckpoint detects its loss.
 func (x *index) writeIdentity(current identity) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -89,6 +91,19 @@ func (x *index) writeIdentity(current identity) error {
 		return err
 	}
 	return x.commitBatch(batch, 0)
+}
+
+func (x *index) deleteReplacedKeyframes(batch *pebble.Batch, match cluster.MatchKey, state *matchState) (err error) {
+	for _, id := range state.replacedFrames {
+		startKey, endKey := newKeyframeKey(match, id.Epoch, 0), newKeyframeKey(match, id.Epoch, math.MaxInt64)
+		err = errors.Join(err, x.visitKeys(startKey, endKey, func(key, value []byte) error {
+			if binary.BigEndian.Uint32(value) != id.Sequence {
+				return nil
+			}
+			return batch.Delete(key, nil)
+		}))
+	}
+	return err
 }
 
 func writeLocations(batch *pebble.Batch, match cluster.MatchKey, state *matchState) (err error) {
@@ -127,7 +142,7 @@ func (x *index) deleteLocations(
 		isIndexed = true
 	})
 	if isIndexed {
-		for _, prefix := range []byte{prefixFrames, prefixKeyframe, prefixSamples} {
+		for _, prefix := range []byte{prefixFrames, prefixKeyframe, prefixSamples, prefixChecksums, prefixTrust} {
 			err = errors.Join(err, batch.DeleteRange(newMatchKey(prefix, match), newMatchEndKey(prefix, match), nil))
 		}
 	}

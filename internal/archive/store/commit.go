@@ -28,8 +28,9 @@ const (
 type operation uint8
 
 const (
-	operationVote       operation = iota // a record from an origin; refused if its epoch is sealed
+	operationVote       operation = iota // a record from an origin; see Source
 	operationMerge                       // a record from a peer or a coordinator
+	operationReplace                     // a frame that replaces the held one
 	operationRelocate                    // a record of a segment that will be removed; written although held
 	operationCheckpoint                  // no record: wait for a checkpoint
 	operationRotate                      // no record: close the segment, then as operationCheckpoint
@@ -41,11 +42,10 @@ type submission struct {
 	source      *Source // only for operationVote
 	onResult    func(error)
 	submittedAt time.Duration
-	// The committer sets these. offset is 0 if nothing was written.
+	// The committer sets these. offset is 0 if nothing was written, and start is nil unless the source has sent one.
 	offset int64
+	start  *epochStart
 	err    error
-	// voteError is the result if err is nil. It does not prevent the write.
-	voteError error
 }
 
 func (s *submission) getMemorySize() int64 { return int64(s.record.Size() + submissionOverhead) }
@@ -59,17 +59,10 @@ func (s *submission) propagateDiskError(err error) error {
 	return s.source.diskError
 }
 
-// Merge makes records durable regardless of seals. Frames yield to saving.
+// Merge makes records durable regardless of fences. Frames yield to saving.
 func (s *Store) Merge(ctx context.Context, records ...record.Record) error {
 	if slices.ContainsFunc(records, func(merged record.Record) bool { return merged.Type == record.TypeTombstone }) {
 		s.releaseBallast(s.getBallastSize())
-	}
-	for index := range records {
-		if merged := &records[index]; merged.Type == record.TypeManifest {
-			if err := s.DistrustUnknownMatch(merged.Match, merged.ParseManifest().ReplicaSet); err != nil {
-				return err
-			}
-		}
 	}
 	return s.execute(ctx, operationMerge, records)
 }
@@ -176,7 +169,7 @@ func (c *committer) commitBatch(batch []submission) {
 			finished.err = finished.propagateDiskError(diskError)
 		}
 		memorySize += finished.getMemorySize()
-		finished.onResult(cmp.Or(finished.err, finished.voteError))
+		finished.onResult(finished.err)
 	}
 	s.queueCapacity.Release(memorySize)
 	if c.segment != nil && c.segment.size >= s.options.SegmentBytes {
@@ -224,8 +217,7 @@ func (c *committer) writeBatch(batch []submission) (err error) {
 		if next.err != nil || next.operation >= operationCheckpoint {
 			continue
 		}
-		isNew := c.admitRecord(next)
-		if duplicates.checkSubmission(next, isNew); !isNew || next.err != nil {
+		if !duplicates.checkSubmission(next, c.admitRecord(next)) {
 			continue
 		}
 		if c.segment == nil {
@@ -247,8 +239,7 @@ func (c *committer) writeBatch(batch []submission) (err error) {
 }
 
 // admitRecord reports whether a record must be written. If not, it is either
-// refused with next.err or already durable. A seal takes effect after its batch,
-// which readers see as a whole.
+// refused with next.err or already durable.
 func (c *committer) admitRecord(next *submission) bool {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
@@ -258,11 +249,11 @@ func (c *committer) admitRecord(next *submission) bool {
 		return false
 	}
 	summary := &state.summary
-	if next.operation == operationRelocate {
+	if next.operation == operationRelocate || next.operation == operationReplace {
 		return !summary.Deleted || next.record.Type == record.TypeTombstone
 	}
 	if next.operation == operationVote {
-		next.err = c.checkVote(next, summary)
+		next.err = c.admitVote(next, summary)
 	}
 	return next.err == nil && !summary.Contains(&next.record)
 }
@@ -271,8 +262,12 @@ func (c *committer) indexBatch(batch []submission) {
 	c.store.mutex.Lock()
 	defer c.store.mutex.Unlock()
 	for index := range batch {
-		if written := &batch[index]; written.offset != 0 {
-			written.err = c.store.indexRecord(&written.record, c.segment.id, written.offset, time.Now())
+		next := &batch[index]
+		if next.offset != 0 {
+			next.err = c.store.indexRecord(&next.record, position{c.segment.id, next.offset}, time.Now(), next.operation == operationReplace)
+		}
+		if next.start != nil {
+			c.store.castVote(next)
 		}
 	}
 }

@@ -28,6 +28,14 @@ type Copier struct {
 // NewCopier returns a Copier with the semantics of Merge.
 func (s *Store) NewCopier() *Copier { return &Copier{store: s, operation: operationMerge} }
 
+// ReplaceFrames stores frames in place of the held ones with their IDs.
+func (s *Store) ReplaceFrames(ctx context.Context, frames ...record.Record) error {
+	if err := s.execute(ctx, operationReplace, frames); err != nil {
+		return err
+	}
+	return s.awaitCheckpoint(ctx) // which removes the earlier keyframes and samples
+}
+
 // Add takes ownership of the payload of added.
 func (c *Copier) Add(ctx context.Context, added *record.Record) error {
 	c.batch = append(c.batch, *added)

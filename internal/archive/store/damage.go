@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
@@ -105,25 +107,39 @@ func (s *Store) removeRepairedSegments(ctx context.Context) error {
 	return nil
 }
 
+// MarkRecordsComplete says that the store has had the coordinators' record of each of the node's matches since Open.
+func (s *Store) MarkRecordsComplete() { s.hasAllRecords.Store(true) }
+
 // mayLackFrames reports whether a match may need a frame that was never indexed, and so can be in any
 // damaged segment. It requires maintenanceMutex.
 func (s *Store) mayLackFrames() bool {
 	checkMatch := func(match cluster.MatchKey) error {
 		summary, err := s.GetSummary(match)
-		isUntrusted := !summary.Deleted && s.GetDiskTrust(match, cluster.ReplicaSet{}) == record.TrustNone
-		if summary.HasLostFrames() || isUntrusted {
-			s.incompleteMatch = match
-			return ErrNotHeld
+		if err == nil && s.isIncomplete(&summary) {
+			s.incompleteMatch, err = match, ErrNotHeld
 		}
 		return err
 	}
-	checkTrustKey := func(key, _ []byte) error { return checkMatch(cluster.MatchKey(key[1 : len(key)-1])) }
-	return checkMatch(s.incompleteMatch) != nil || s.visitMatches(checkMatch) != nil ||
-		s.index.visitKeys([]byte{prefixTrust}, []byte{prefixTrust + 1}, checkTrustKey) != nil
+	return !s.hasAllRecords.Load() || checkMatch(s.incompleteMatch) != nil || s.visitMatches(checkMatch) != nil
 }
 
-// isRepaired reports whether every frame of blocks is deleted or has a copy in another segment.
-// Its match must be reconciled too, because the index lacks what was damaged before it was indexed.
+// isIncomplete reports whether held lacks a decided frame, or has an open ledger whose votes the disk may have lost.
+func (s *Store) isIncomplete(held *record.Summary) bool {
+	self := s.GetMember()
+	if held.Record != nil && !slices.Contains(held.Record.ListHolders(), self.Node) {
+		return false
+	}
+	lacksFrames := func(epoch cluster.DecidedEpoch) bool {
+		return len(epoch.ListEligible().Subtract(held.GetEpoch(epoch.Epoch).Frames)) > 0
+	}
+	lacksVotes := func(ledger cluster.Ledger) bool {
+		return ledger.LedgerID == cluster.LegacyLedgerID || !ledger.FindMember(self.Node).HasVotesOn(self.Disk)
+	}
+	return held.Record == nil && len(held.Epochs) > 0 || held.HasLostFrames() && !held.GetDecision().IsFinal() ||
+		slices.ContainsFunc(held.GetDecision().Epochs, lacksFrames) || slices.ContainsFunc(held.Ledgers.Open, lacksVotes)
+}
+
+// isRepaired reports whether every frame of blocks has a copy in another segment, or is no longer needed.
 func (s *Store) isRepaired(blocks blockSet) (bool, error) {
 	getSummary := s.newSummaryCache()
 	for block := range blocks {
@@ -133,10 +149,9 @@ func (s *Store) isRepaired(blocks blockSet) (bool, error) {
 		} else if summary.Deleted {
 			continue
 		}
-		trust, trustError := s.GetTrust(block.match, cluster.ReplicaSet{})
+		relevant := nodeapi.ListRelevantFrames(summary.GetDecision(), block.epoch)
 		remaining, err := s.listRemainingFrames(block)
-		err = cmp.Or(trustError, err)
-		if err != nil || trust != record.TrustFull || len(remaining) > 0 {
+		if err != nil || slices.ContainsFunc(remaining, func(frame location) bool { return relevant.Contains(frame.Sequence) }) {
 			return false, err
 		}
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/protocol"
@@ -27,27 +29,28 @@ func newDuplicateChecker(store *Store) *duplicateChecker {
 	}
 }
 
-// checkSubmission sets next.err to ErrFrameConflict if next asks for a vote on a frame that differs from
-// the node's copy. isNew is the result of admitRecord.
-func (d *duplicateChecker) checkSubmission(next *submission, isNew bool) {
-	if next.err != nil || next.record.Type != record.TypeFrame || next.operation == operationRelocate {
-		return
+// checkSubmission sets next.err to ErrFrameConflict if next asks for a vote on a frame that differs from the
+// node's copy. isNew is the result of admitRecord. It returns whether the record must still be written.
+func (d *duplicateChecker) checkSubmission(next *submission, isNew bool) bool {
+	isRefused := next.err != nil && !errors.Is(next.err, ErrDecided)
+	if isRefused || next.record.Type != record.TypeFrame || next.operation > operationMerge {
+		return isNew
 	}
 	key := frameKey{next.record.Match, next.record.FrameID}
 	original := d.batchFrames[key]
 	switch {
 	case isNew && original == nil:
 		d.batchFrames[key] = &next.record
-		return
+		return true
 	case next.operation != operationVote:
-		return
+		return false
 	case original == nil:
 		original = d.readStoredFrame(key)
 	}
 	if original != nil && !original.HasEqualContent(&next.record) {
-		next.err = ErrFrameConflict
-		next.source.isFenced[epochKey{key.match, key.id.Epoch}] = true // its later frames may reference this one
+		next.err, next.start.isFenced = ErrFrameConflict, true // its later frames may reference this one
 	}
+	return false
 }
 
 // readStoredFrame returns nil if the frame is unreadable, which it leaves to the scrub. The result is valid until the next call.

@@ -25,12 +25,13 @@ const (
 	prefixBatch      = 'b' // number u64 -> nothing
 	prefixCheckpoint = 'c' // -> checkpoint
 	prefixFrames     = 'f' // match, epoch u32, block u32, segment u32, offset u32 -> (sequence, offset u32, optional size u8, size u24)...
+	prefixChecksums  = 'h' // match, epoch u32, block u32 -> (sequence, content checksum u32)...
 	prefixIdentity   = 'i' // -> identity
 	prefixKeyframe   = 'k' // match, epoch u32, timestamp u64 -> sequence u32, indexed_at i64 (optional)
 	prefixSummary    = 'm' // match -> record.Summary
 	prefixSamples    = 'p' // match, epoch u32, block u32 -> record.SampleList
 	prefixSegment    = 's' // segment u32 -> segmentUsage
-	prefixTrust      = 't' // match -> storedTrust
+	prefixTrust      = 't' // match -> legacyTrust
 )
 
 const (

@@ -195,31 +195,23 @@ func (r *frameReader) readLocation(source location) error {
 }
 
 // forgetFrame removes an unreadable frame from the summary, so that repair copies
-// it again. Until then the node proves no frame of the match absent, and never this one.
+// it again. The node's answers name it as Undeniable.
 func (s *Store) forgetFrame(match cluster.MatchKey, unreadable location, cause error) error {
 	id := unreadable.FrameID
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state, err := s.loadMatch(match)
-	if err != nil {
+	if err != nil || !state.summary.GetEpoch(id.Epoch).Frames.Contains(id.Sequence) {
 		return err
 	}
-	for index, epoch := range state.summary.Epochs {
-		if epoch.Epoch != id.Epoch || !epoch.Frames.Contains(id.Sequence) {
-			continue
-		}
-		if err := s.LowerTrust(match); err != nil {
-			return err
-		}
-		sequences := record.Range{First: id.Sequence, Last: id.Sequence}
-		state.summary.Epochs[index].Frames = epoch.Frames.Subtract(record.RangeSet{sequences})
-		state.summary.Add(new(record.NewLoss(match, id.Epoch, sequences)))
-		state.summary.FrameBytes -= separatorSize + int64(unreadable.size)
-		s.options.Logger.Error("stored frame is unreadable",
-			"match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
-		if s.options.OnCorruption != nil {
-			s.options.OnCorruption(match)
-		}
+	if err := s.removeFrame(match, state, id); err != nil {
+		return err
+	}
+	state.summary.Add(new(record.NewLoss(match, id.Epoch, record.Range{First: id.Sequence, Last: id.Sequence})))
+	state.summary.FrameBytes -= separatorSize + int64(unreadable.size)
+	s.options.Logger.Error("stored frame is unreadable", "match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
+	if s.options.OnCorruption != nil {
+		s.options.OnCorruption(match)
 	}
 	return nil
 }

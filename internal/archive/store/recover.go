@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -30,10 +29,9 @@ func (s *Store) recoverState() (err error) {
 	if err != nil {
 		return err
 	}
-	s.identity.Incarnation = rand.Text() // kept if none is stored
 	segments, err := s.listSegments(func(segmentUsage) bool { return true })
 	if err == nil {
-		err = errors.Join(s.index.loadCheckpoint(segments), s.index.readJSON([]byte{prefixIdentity}, &s.identity))
+		err = errors.Join(s.index.loadCheckpoint(segments), s.loadIdentity())
 	}
 	if err != nil {
 		return err
@@ -109,11 +107,11 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	}
 	modifiedAt := s.segments.getModificationTime(id)
 	result, err := s.segments.scanSegment(id, start, func(found *record.Record, offset int64) error {
-		return s.indexRecord(found, id, offset, modifiedAt)
+		return s.indexRecord(found, position{id, offset}, modifiedAt, true)
 	})
-	if isMediumError(err) || result.hasReadError { // InitializeTrust lowers the trust, so peers supply its records
+	if isMediumError(err) || result.hasReadError {
 		s.options.Logger.Error("segment is unreadable", "path", s.segments.getPath(id), "error", err)
-		s.identity.HasLostRecords = true
+		s.renewDisk("a segment is unreadable")
 		s.addSuspectSegment(id)
 	}
 	if err != nil && !isMediumError(err) {
@@ -121,16 +119,18 @@ func (s *Store) recoverSegment(id uint32, start int64) error {
 	}
 	for _, damage := range result.syncedDamage {
 		if !s.markFrameAsLost(id, damage) {
-			s.identity.HasLostRecords = true
+			s.renewDisk("synced records are damaged")
 		}
 	}
 	for _, damage := range append(result.laterDamage, byteRange{result.end, math.MaxInt64}) {
 		if entry, isFound := s.segments.findCorruptEntry(id, damage); isFound && !s.markFrameAsLost(id, entry) {
-			s.identity.HasLostRecords = true
+			s.renewDisk("a record is corrupt")
 		}
 	}
-	if err := s.distrustActiveMatches(); err != nil {
-		return err
+	if s.hasNewDisk { // the next start does not scan what the checkpoint covers
+		if err := s.index.writeIdentity(s.identity); err != nil {
+			return err
+		}
 	}
 	s.committer.startCheckpoint()
 	return nil

@@ -14,7 +14,7 @@ import (
 )
 
 // The reserve keeps the store's own frames from filling the disk, but not other programs' files.
-// So the store also allocates a ballast file, and removes it when a deletion, a start, a peer's manifest or the index needs the space.
+// So the store also allocates a ballast file, and removes it when a deletion, a start or the index needs the space.
 const (
 	ballastName = "ballast"
 	// indexSpaceBytes stays free for the index, whose writes cannot be refused once they have begun.
@@ -78,9 +78,6 @@ func (s *Store) makeRelocationSpace(byteCount int64) error {
 	}
 	return s.checkRelocationSpace(byteCount)
 }
-
-// MakeMarkerSpace gives up the ballast if the disk is too full for records other than frames.
-func (s *Store) MakeMarkerSpace() { s.releaseBallast(int64(s.getIndexSpace())) }
 
 // waitForSpace delays a write of the index that found the disk full, and returns whether to repeat it.
 func (s *Store) waitForSpace() bool {

@@ -20,9 +20,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/node/clock"
-	"tuvalo.example/spectator/protocol"
 )
 
 const (
@@ -42,19 +42,21 @@ const (
 	stalledCommitDuration = 2 * time.Second
 )
 
-// Errors that callers distinguish.
+// The refusals that Source.Submit reports instead of a vote. Each is described by the nodeapi.Verdict of its name.
 var (
-	ErrFenced   = errors.New("the epoch is sealed or the match is deleted")
-	ErrMoved    = errors.New("the node has left the replica set of the match")
+	ErrFenced        = errors.New("the epoch is replaced or the match is deleted")
+	ErrNotVoter      = errors.New("the process does not vote on the record in that ledger")
+	ErrDecided       = errors.New("the decision already has the record")
+	ErrFrameConflict = errors.New("the node holds a different frame with that ID")
+	ErrFinalGap      = errors.New("the frame is in a decided gap")
+	ErrTooManyGaps   = errors.New("the match has reached the limit of gaps")
+)
+
+// Other errors that callers distinguish.
+var (
 	ErrDiskFull = errors.New("the archive disk is full")
 	ErrClosed   = errors.New("the archive store is closed")
-	// ErrFrameConflict, ErrFinalGap and ErrTooManyGaps refuse one frame, and leave its epoch open.
-	ErrFrameConflict = errors.New("the node holds a different frame with that ID")
-	ErrFinalGap      = errors.New("the frame is in a gap of a match that has ended")
-	ErrTooManyGaps   = errors.New("the match has reached the limit of gaps")
-	// ErrStartRequired is no vote, but the record is durable.
-	ErrStartRequired = errors.New("the origin must repeat the start of the epoch")
-	ErrNotHeld       = errors.New("the frame is not on this node")
+	ErrNotHeld  = errors.New("the frame is not on this node")
 )
 
 // Options configures a Store. Only Directory is required.
@@ -63,11 +65,13 @@ type Options struct {
 	Node       string
 	Directory  string
 	FileSystem vfs.FS
-	Logger     *slog.Logger
+	// IdentifyFile returns a string that differs for a copy of the file. It is required with a FileSystem.
+	IdentifyFile func(path string) (string, error)
+	Logger       *slog.Logger
 	// SegmentBytes is the size after which a segment is closed.
 	SegmentBytes int64
 	// ReserveBytes is the free space that frames may not use. It is left for the
-	// index, seals, deletion and compaction.
+	// index, markers, deletion and compaction.
 	ReserveBytes uint64
 	// OnCorruption is called when a frame of match was found unreadable and forgotten.
 	// It must not block or call the store.
@@ -97,20 +101,20 @@ type Store struct {
 	// active indexes the records after the latest checkpoint. frozen is that
 	// checkpoint's table, which may not have reached the index yet.
 	active, frozen *table
-	// logEnd follows the last durable record. openedEnd is identity.UncomparedEnd as of Open, and needs no lock.
-	logEnd, openedEnd position
+	// logEnd follows the last durable record.
+	logEnd position
+	// unsyncedLedgers holds those that the disk could not store.
+	unsyncedLedgers map[cluster.MatchKey]cluster.LedgerSet
+	resumptions     map[cluster.MatchKey]nodeapi.Resumption
 
 	// hasSegmentIDGap is true if a segment was compacted or lost before Open.
 	hasSegmentIDGap bool
-
-	trustMutex         sync.Mutex
-	identity           identity // all but Incarnation is guarded by trustMutex
-	isTrustInitialized atomic.Bool
-	hasComparedLogEnds bool // guarded by trustMutex
-	// listedMatches holds the arguments of InitializeTrust if hasUnknownHistory.
-	listedMatches map[cluster.MatchKey]bool // guarded by trustMutex
-	// freshFrames has an entry for each match that was unfinished at the start, until its trust is restored.
-	freshFrames map[cluster.MatchKey]protocol.FrameID // guarded by trustMutex
+	// identity and hasNewDisk change only until FinishStart, which then sets member.
+	identity   identity
+	hasNewDisk bool
+	member     atomic.Pointer[cluster.Member]
+	// hasAllRecords is true after MarkRecordsComplete.
+	hasAllRecords atomic.Bool
 
 	failure        atomic.Pointer[failure]
 	commitDeadline atomic.Int64 // when the current commit counts as stalled, or 0
@@ -141,7 +145,9 @@ type failure struct {
 // Open opens or creates the store in options.Directory. It rebuilds a missing or
 // corrupt index from the segments.
 func Open(options Options) (*Store, error) {
-	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
+	if options.FileSystem == nil {
+		options.FileSystem, options.IdentifyFile = vfs.Default, identifyFile
+	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	s, err := openOnce(options)
@@ -157,9 +163,9 @@ func openOnce(options Options) (*Store, error) {
 		options: options, active: newTable(), frozen: newTable(), damaged: map[uint32]blockSet{},
 		segments:      segmentDirectory{options.FileSystem, options.FileSystem.PathJoin(options.Directory, "segments")},
 		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
-		throttle:      rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
-		freshFrames:   map[cluster.MatchKey]protocol.FrameID{},
-		listedMatches: map[cluster.MatchKey]bool{}, fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
+		throttle:        rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
+		unsyncedLedgers: map[cluster.MatchKey]cluster.LedgerSet{}, resumptions: map[cluster.MatchKey]nodeapi.Resumption{},
+		fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
 	}
 	s.committer.store = s
 	if err := s.recoverState(); err != nil {
@@ -198,9 +204,6 @@ func (s *Store) closeFiles() (err error) {
 	}
 	return err
 }
-
-// Incarnation identifies the disk. It changes when the disk is emptied or its index rebuilt.
-func (s *Store) Incarnation() string { return s.identity.Incarnation }
 
 // Usage is the use of the disk in bytes.
 type Usage struct {

@@ -50,7 +50,7 @@ func (c *committer) closeSuspectSegment() {
 	}
 	if c.store.checkSegmentFiles([]indexedSegment{{c.segment.id, segmentUsage{Size: c.segment.syncedSize}}}) > 0 {
 		c.closeSegmentFile()
-		// A later segment would hide the short log from CompareLogEnds, so the index must name this one first.
+		// A later segment would hide the short log from FinishStart, so the index must name this one first.
 		if c.store.checkDirectories() == nil && c.store.checkIndexSpace() == nil {
 			c.startCheckpoint()
 			c.checkpointer.Wait()

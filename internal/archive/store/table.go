@@ -40,6 +40,9 @@ type matchState struct {
 	locations []location
 	keyframes []keyframe
 	samples   map[sampleBlock]record.SampleList
+	checksums map[sampleBlock][]byte
+	// replacedFrames may have obsolete keyframes in the index.
+	replacedFrames []protocol.FrameID
 }
 
 // table is the in-memory index of the records between two checkpoints.
@@ -72,17 +75,22 @@ func (s *Store) loadMatch(match cluster.MatchKey) (*matchState, error) {
 	return state, nil
 }
 
-// indexRecord makes a durable record visible. It was written no later than writtenAt. It requires the write lock.
-func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64, writtenAt time.Time) error {
+// indexRecord makes a durable record visible. It was written no later than writtenAt. If mayReplace,
+// a frame's content can differ from the held one's, and then replaces it. It requires the write lock.
+func (s *Store) indexRecord(durable *record.Record, start position, writtenAt time.Time, mayReplace bool) error {
 	state, err := s.loadMatch(durable.Match)
+	if err == nil && mayReplace && durable.Type == record.TypeFrame && !state.summary.Deleted && state.summary.Contains(durable) {
+		err = s.removeReplacedFrame(state, durable)
+	}
 	if err != nil {
 		return err
 	}
-	active, size := s.active, int64(durable.Size())
+	active, size, segment, offset := s.active, int64(durable.Size()), start.Segment, start.Offset
 	if durable.Type == record.TypeFrame {
 		if !state.summary.Contains(durable) {
 			state.summary.FrameBytes += separatorSize + size
 			state.addSample(&durable.Frame)
+			state.addChecksum(durable.FrameID, durable.ComputeContentChecksum())
 			if durable.ReceivedAt != 0 {
 				writtenAt = time.UnixMicro(durable.ReceivedAt)
 			}
@@ -98,7 +106,9 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 		})
 		active.frameBytes += separatorSize + size
 	}
-	state.summary.Add(durable)
+	if state.summary.Add(durable); durable.Type != record.TypeFrame {
+		s.releaseLedgerMemory(durable.Match, &state.summary)
+	}
 	active.segmentSizes[segment], active.end = offset+size, position{segment, offset + size}
 	s.logEnd = active.end
 	active.recordCount++
@@ -108,17 +118,11 @@ func (s *Store) indexRecord(durable *record.Record, segment uint32, offset int64
 
 // GetSummary returns the summary of the durable records of match.
 func (s *Store) GetSummary(match cluster.MatchKey) (record.Summary, error) {
-	summary, _, err := s.GetTimedSummary(match)
-	return summary, err
-}
-
-// GetTimedSummary is GetSummary, and also returns when this node indexed the last frame of each epoch.
-func (s *Store) GetTimedSummary(match cluster.MatchKey) (record.Summary, []record.CaptureBound, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	summary, err := s.readSummary(match)
-	lastFrames := summary.TakeIndexTimes()
-	return summary, lastFrames, err
+	summary.TakeIndexTimes()
+	return summary, err
 }
 
 // EstimateSummarySize is record.Summary.EstimateSize without the cost of GetSummary. It returns 0 after an error.

@@ -3,143 +3,171 @@ package store
 import (
 	"context"
 	"maps"
-	"slices"
+	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 )
+
+// startLifetime is how long a connection remembers a start without a further record. The origin then repeats it.
+const startLifetime = 5 * time.Minute
 
 type epochKey struct {
 	match cluster.MatchKey
 	epoch uint32
 }
 
-// Source submits the records of one connection of an origin. Frames do not name their grant,
-// so the store judges them by the preceding start of their epoch.
+// Source submits the records of one connection of an origin. Frames name neither their grant
+// nor their ledger, so the store judges them by the preceding start of their epoch.
 type Source struct {
-	// OnDiskClaims, unless nil, gets the claims of a match before the result of each start, and of
-	// the first record after a change. It must not block or call the store.
-	OnDiskClaims func(cluster.MatchKey, record.DiskClaims)
-	// OnReplicaSet, unless nil, gets a match's replica set before the result of the first record
-	// after a change. It must not block or call the store.
-	OnReplicaSet func(cluster.MatchKey, cluster.ReplicaSet)
+	// OnLedgers, unless nil, gets the node's ledgers of a match before the result of the first record
+	// for which they differ from those of its start. It must not block or call the store.
+	OnLedgers func(cluster.MatchKey, cluster.LedgerSet)
 
 	store *Store
-	// diskError refuses all later records, so that no End is stored before an earlier frame. Only the committer uses it.
+	// Only the committer uses the fields below.
+	// diskError refuses all later records, so that no End is stored before an earlier frame.
 	diskError error
-	// Only the committer uses these. They have no entry for an ordinary epoch.
-	isFenced         map[epochKey]bool
-	tailLossVersions map[epochKey]uint32 // as of the latest start
-	reportedClaims   map[cluster.MatchKey]record.DiskClaims
-	reportedVersions map[cluster.MatchKey]uint32 // of the replica sets
-	// freshSequences holds the Reference of the latest start, until a frame has reached it.
-	freshSequences map[epochKey]uint32
+	starts    map[epochKey]*epochStart
+	prunedAt  time.Duration
+}
+
+// epochStart is a source's latest start of an epoch.
+type epochStart struct {
+	ledgers cluster.LedgerSet
+	// isVoter is true if the last of ledgers is of this epoch, and names this process.
+	isVoter bool
+	// isFenced is true if the start is of another grant, or one of its frames has conflicted.
+	isFenced bool
+	// reported holds the ledgers that the origin knows.
+	reported cluster.LedgerSet
+	// freshSequence is the first that the origin had not received at the start, or 0 once a frame has reached it.
+	// The encoder may have left that origin after sending the earlier ones.
+	freshSequence uint32
+	usedAt        time.Duration
 }
 
 // NewSource returns the Source for a new connection.
-func (s *Store) NewSource() *Source {
-	return &Source{
-		store: s, isFenced: map[epochKey]bool{}, tailLossVersions: map[epochKey]uint32{},
-		reportedClaims: map[cluster.MatchKey]record.DiskClaims{}, freshSequences: map[epochKey]uint32{},
-		reportedVersions: map[cluster.MatchKey]uint32{},
-	}
-}
+func (s *Store) NewSource() *Source { return &Source{store: s, starts: map[epochKey]*epochStart{}} }
 
-// Submit queues a record, and blocks while the queue is full. Unless it fails, onResult is called
-// once, in the order of submission: with nil when the record is durable, ErrFenced, ErrMoved,
-// ErrFrameConflict, ErrFinalGap, ErrTooManyGaps, ErrStartRequired, or a disk error. onResult must not block.
+// Submit queues a record, and blocks while the queue is full. Unless it fails, onResult is called once, in the
+// order of submission: with nil for a vote, with one of the refusals, or with a disk error. onResult must not block.
 func (s *Source) Submit(ctx context.Context, submitted *record.Record, onResult func(error)) error {
 	return s.store.enqueue(ctx, submission{record: *submitted, operation: operationVote, source: s, onResult: onResult})
 }
 
-// checkVote returns why the record of next must not be stored, or nil.
-func (c *committer) checkVote(next *submission, summary *record.Summary) error {
-	key, isStart := epochKey{next.record.Match, next.record.Epoch}, next.record.Type == record.TypeEpoch
-	if isStart {
-		delete(next.source.isFenced, key)
+// admitVote returns why the record of next must not be stored, or nil. It requires the write lock.
+func (c *committer) admitVote(next *submission, summary *record.Summary) error {
+	received, key := &next.record, epochKey{next.record.Match, next.record.Epoch}
+	if received.Type == record.TypeEpoch {
+		c.addStart(next, summary)
 	}
-	if next.record.Type == record.TypeFrame && !next.source.isFenced[key] && !summary.IsSealed(key.epoch) &&
-		summary.GetEpoch(key.epoch).FencedFrames.Contains(next.record.Sequence) {
-		return ErrFinalGap
+	if next.start = next.source.starts[key]; next.start != nil {
+		next.start.usedAt = next.submittedAt
 	}
-	if next.source.isFenced[key] || summary.IsFenced(&next.record) || isStart && !c.claimEpoch(key, &next.record) {
-		if isStart && !summary.IsSealed(key.epoch) {
-			next.source.isFenced[key] = true
-		}
+	switch {
+	case summary.IsSealed(key.epoch) || next.start != nil && next.start.isFenced:
 		return ErrFenced
+	case next.start == nil:
+		return ErrNotVoter
+	case received.Type == record.TypeEpoch || received.Type == record.TypeLoss:
+		return nil
 	}
-	if archives := summary.Manifest.Archives; len(archives) > 0 && !slices.Contains(archives, c.store.options.Node) {
-		return ErrMoved
-	}
-	if summary.ExceedsRangeLimit(&next.record) {
+	if err := checkDecision(received, summary); err != nil {
+		return err
+	} else if summary.ContradictsEnd(received) {
+		return ErrFenced
+	} else if summary.ExceedsRangeLimit(received) {
 		return ErrTooManyGaps
 	}
-	next.source.reportClaims(key.match, summary.Manifest.DiskClaims, isStart)
-	next.source.reportReplicaSet(key.match, &summary.Manifest.ReplicaSet)
-	isBacklog := next.source.trackFreshFrames(key, &next.record)
-	if epoch := summary.GetEpoch(key.epoch); epoch.HasUnboundedLoss() {
-		next.voteError = next.source.boundLoss(key, epoch.TailLossVersion, &next.record, isBacklog)
-	}
-	return nil
+	return c.store.checkLedger(next, summary)
 }
 
-func (s *Source) reportClaims(match cluster.MatchKey, claims record.DiskClaims, isStart bool) {
-	if s.OnDiskClaims != nil && len(claims) > 0 && (isStart || !maps.Equal(claims, s.reportedClaims[match])) {
-		s.reportedClaims[match] = claims
-		s.OnDiskClaims(match, claims)
+func (c *committer) addStart(next *submission, summary *record.Summary) {
+	source, received, key := next.source, &next.record, epochKey{next.record.Match, next.record.Epoch}
+	if next.submittedAt-source.prunedAt > startLifetime {
+		maps.DeleteFunc(source.starts, func(_ epochKey, start *epochStart) bool { return next.submittedAt-start.usedAt > startLifetime })
+		source.prunedAt = next.submittedAt
 	}
-}
-
-func (s *Source) reportReplicaSet(match cluster.MatchKey, set *cluster.ReplicaSet) {
-	if s.OnReplicaSet != nil && set.Version > s.reportedVersions[match] {
-		s.reportedVersions[match] = set.Version
-		s.OnReplicaSet(match, *set)
+	start := &epochStart{isFenced: true, freshSequence: received.Reference}
+	source.starts[key], received.Reference = start, 0 // which is not stored
+	descriptor, err := received.ParseDescriptor()
+	if err != nil || summary.HasOtherGrant(key.epoch, descriptor.Nonce) {
+		return
 	}
-}
-
-// trackFreshFrames reports whether received is a frame that the origin had before its start. The encoder may have left
-// that origin since. Any other frame is fresh: it follows all those that the encoder knows to be saved.
-// Origins of earlier releases do not tell the two apart.
-func (s *Source) trackFreshFrames(key epochKey, received *record.Record) (isBacklog bool) {
-	first, isAwaited := s.freshSequences[key]
-	switch {
-	case received.Type == record.TypeEpoch && received.Reference != 0:
-		s.freshSequences[key], received.Reference = received.Reference, 0 // which is not stored
-	case received.Type == record.TypeEnd:
-		delete(s.freshSequences, key)
-	case received.Type != record.TypeFrame || !isAwaited:
-	case received.Sequence < first:
-		return true
-	default:
-		delete(s.freshSequences, key)
-		s.store.addFreshFrame(key.match, received.FrameID)
-	}
-	return false
-}
-
-// claimEpoch returns false if start, which is valid, follows that of another grant in the current batch.
-func (c *committer) claimEpoch(key epochKey, start *record.Record) bool {
-	descriptor, _ := start.ParseDescriptor()
 	if _, isClaimed := c.batchNonces[key]; !isClaimed {
 		c.batchNonces[key] = descriptor.Nonce
 	}
-	return c.batchNonces[key] == descriptor.Nonce
+	member, last := c.store.GetMember(), descriptor.Ledgers.GetLast()
+	start.ledgers, start.reported = descriptor.Ledgers, descriptor.Ledgers
+	start.isVoter = last.Epoch == key.epoch && last.IsVoter(member.Node, member.Process)
+	start.isFenced = c.batchNonces[key] != descriptor.Nonce
 }
 
-// boundLoss ends a loss of unknown length when the encoder continues the epoch. Only
-// a fresh frame after a start that has followed the loss shows that.
-func (s *Source) boundLoss(key epochKey, version uint32, received *record.Record, isBacklog bool) error {
-	switch {
-	case received.Type == record.TypeEpoch:
-		s.tailLossVersions[key] = version
-	case received.Type != record.TypeFrame:
-	case s.tailLossVersions[key] < version:
-		return ErrStartRequired
-	case s.tailLossVersions[key] == version && !isBacklog:
-		s.tailLossVersions[key]++
-		bound := record.NewTailLoss(key.match, key.epoch, version+1, max(received.Sequence, 1)-1)
-		// A failed commit ends the connection, and the next one repeats this.
-		s.store.goroutines.Go(func() { _ = s.store.Merge(context.Background(), bound) })
+// checkDecision returns nil if the decision in summary leaves the frame or End open.
+func checkDecision(received *record.Record, summary *record.Summary) error {
+	decision := summary.GetDecision()
+	switch isEnd := received.Type == record.TypeEnd; {
+	case isEnd && !decision.IsFinal():
+		return nil
+	case isEnd && summary.Record.Epoch == received.Epoch && summary.Record.LastSequence == received.Sequence:
+		return ErrDecided
+	case isEnd:
+		return ErrFenced
+	case decision.GetEpoch(received.Epoch).Frames.Contains(received.Sequence):
+		return ErrDecided
+	case received.Compare(decision.Floor) <= 0:
+		return ErrFinalGap
 	}
 	return nil
+}
+
+// checkLedger returns nil if the process may vote on the record of next. It requires the read lock.
+func (s *Store) checkLedger(next *submission, summary *record.Summary) error {
+	known, started := s.getLedgers(next.record.Match, summary), next.start.ledgers
+	last, isFrame := started.GetLast().LedgerID, next.record.Type == record.TypeFrame
+	switch {
+	case summary.IsSealed(next.record.Epoch) || known.GetLast().Epoch > next.record.Epoch:
+		return ErrFenced
+	case !next.start.isVoter || known.GetLast().Compare(last) > 0 || known.DecidedThrough.Compare(last) >= 0,
+		isFrame && (next.record.Compare(known.Floor) <= 0 || next.record.Compare(started.Floor) <= 0):
+		return ErrNotVoter
+	}
+	return nil
+}
+
+// castVote sets the result of a record that is durable or refused. It runs under the write lock that makes the
+// record visible, so an answer that shows a fence has every record that got a vote before it.
+func (s *Store) castVote(next *submission) {
+	received, start := &next.record, next.start
+	state, err := s.loadMatch(received.Match)
+	if err != nil {
+		next.err = err
+		return
+	}
+	if next.err == nil {
+		next.err = s.checkLedger(next, &state.summary)
+	}
+	known := s.getLedgers(received.Match, &state.summary)
+	if next.source.OnLedgers != nil && !known.IsEmpty() && !hasEqualLedgers(known, start.reported) {
+		start.reported = known
+		next.source.OnLedgers(received.Match, known)
+	}
+	switch key := (epochKey{received.Match, received.Epoch}); {
+	case next.err != nil:
+	case received.Type == record.TypeEnd && next.source.starts[key] == start:
+		delete(next.source.starts, key)
+	case received.Type == record.TypeFrame && start.freshSequence != 0 && received.Sequence >= start.freshSequence:
+		start.freshSequence = 0
+		if ledger := known.GetLast().LedgerID; ledger.Number > 1 && s.resumptions[key.match].Ledger != ledger {
+			s.resumptions[key.match] = nodeapi.Resumption{Ledger: ledger, Sequence: received.Sequence}
+		}
+	}
+}
+
+// hasEqualLedgers is exact if known includes reported, which it does once the start is stored.
+func hasEqualLedgers(known, reported cluster.LedgerSet) bool {
+	return known.GetLast().LedgerID == reported.GetLast().LedgerID && len(known.Open) == len(reported.Open) &&
+		known.DecidedThrough == reported.DecidedThrough && known.Floor == reported.Floor
 }

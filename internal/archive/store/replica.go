@@ -1,0 +1,21 @@
+package store
+
+import (
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/cluster"
+)
+
+// GetReplica returns the node's answer about match. It has every frame that has got a vote in a ledger that it shows as fenced.
+func (s *Store) GetReplica(match cluster.MatchKey) (replica nodeapi.Replica, err error) {
+	member := s.GetMember() // first, because the records of the start precede it
+	replica = nodeapi.Replica{Node: member.Node, Process: member.Process, Disk: member.Disk, IsStarting: member.Process == ""}
+	s.mutex.RLock()
+	replica.Summary, err = s.readSummary(match)
+	replica.Summary.Ledgers, replica.Resumed = s.getLedgers(match, &replica.Summary), s.resumptions[match]
+	s.mutex.RUnlock()
+	replica.LastFrames = replica.Summary.TakeIndexTimes()
+	if err == nil && !replica.IsStarting {
+		replica.HasLegacyVotes, err = s.hasLegacyVotes(match, &replica.Summary)
+	}
+	return replica, err
+}
