@@ -67,15 +67,3 @@ func TestBackupOfCoordinatorsWithoutTheirDataReplacesNoFile(t *testing.T) {
 		})
 	}
 }
-
-func TestRestorePrintsOnlyTheCountsThatItReceived(t *testing.T) {
-	for result, expected := range map[cluster.RestoreResult]string{
-		{RestoredCount: 1, ExistingCount: 2, DeletedCount: 3}: "Restored: 1. Already present: 2. Deleted since: 3.",
-		{RestoredCount: 1}:                   "Restored: 1. The others exist already or were deleted.", // from release 3c65ee8
-		{RestoredCount: 1, ExistingCount: 2}: "Restored: 1. The others exist already or were deleted.", // from both releases
-	} {
-		if actual := formatRestoreResult(6, result); actual != "Match records in the backup: 6. "+expected {
-			t.Errorf("output for %+v = %q, expected it to end with %q", result, actual, expected)
-		}
-	}
-}

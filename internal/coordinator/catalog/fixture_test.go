@@ -42,9 +42,33 @@ type fixture struct {
 func newFixture(t testing.TB, quotaBytes int64) *fixture {
 	f := &fixture{t: t, summaries: map[string]map[cluster.MatchKey]record.Summary{"a0": {}, "a1": {}, "a2": {}, "a3": {}}}
 	f.sortedKeys = map[string][]cluster.MatchKey{}
-	matchStore, _ := storetest.Start(t, quotaBytes)
-	f.Catalog = New(Config{Store: matchStore, Nodes: f, ListArchives: f.listReports, DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler)})
+	f.startEtcd(quotaBytes)
 	return f
+}
+
+// startEtcd gives the fixture an empty etcd and a new catalog.
+func (f *fixture) startEtcd(quotaBytes int64) {
+	matchStore, _ := storetest.Start(f.t, quotaBytes, func(config *store.Config) {
+		config.OnWrite = func(match store.Match, previousSchedule cluster.MatchKey) { f.CopyRecord(match, previousSchedule) }
+	})
+	f.Catalog = New(Config{Store: matchStore, Nodes: f, ListArchives: f.listReports, DeletedRecordLimit: 1, Logger: slog.New(slog.DiscardHandler)})
+}
+
+// flushCopies sends the queued records to the nodes that are up.
+func (f *fixture) flushCopies() {
+	var requests sync.WaitGroup
+	f.startCopies(f.t.Context(), &requests)
+	requests.Wait()
+}
+
+// putMatch writes match as a coordinator does, and copies it to its nodes.
+func (f *fixture) putMatch(match store.Match) store.Match {
+	defer f.flushCopies()
+	return testenv.Must(f.Store.PutMatch(f.t.Context(), match))(f.t)
+}
+
+func (f *fixture) restoreMatches(records ...cluster.MatchRecord) cluster.RestoreResult {
+	return testenv.Must(f.RestoreMatches(f.t.Context(), records))(f.t)
 }
 
 func (f *fixture) listReports() (reports []membership.Report) {
@@ -102,6 +126,23 @@ func (f *fixture) ListReplicas(_ context.Context, node string, keys []cluster.Ma
 	return replicas, err
 }
 
+func (f *fixture) StoreRecords(_ context.Context, node string, records []cluster.MatchRecord) (replicas []nodeapi.Replica, err error) {
+	err = f.withNode(node, func(held map[cluster.MatchKey]record.Summary) {
+		for _, match := range records {
+			summary := held[match.Key()]
+			if summary.Record != nil {
+				match = cluster.MergeRecords(*summary.Record, match)
+			}
+			if !summary.Deleted {
+				summary.Record = &match
+				summary.Ledgers, _ = summary.Ledgers.Merge(match.Ledgers)
+			}
+			held[match.Key()], replicas = summary, append(replicas, nodeapi.Replica{Node: node, Summary: summary})
+		}
+	})
+	return replicas, err
+}
+
 func (f *fixture) StoreTombstones(_ context.Context, node string, keys []cluster.MatchKey) error {
 	return f.withNode(node, func(held map[cluster.MatchKey]record.Summary) {
 		for _, key := range keys {
@@ -122,7 +163,7 @@ func (f *fixture) addRecords(nodes []string, records ...record.Record) {
 	}
 }
 
-// saveMatch stores a live match on holderIDs only. Each match is an hour newer than the previous one.
+// saveMatch stores a live match on holderIDs only, as a release without ledgers did. Each match is an hour newer than the previous one.
 func (f *fixture) saveMatch(id string) cluster.MatchKey {
 	key := cluster.NewMatchKey(id, firstTime.Add(time.Duration(f.matchCount)*time.Hour))
 	f.matchCount++
@@ -147,12 +188,16 @@ func (f *fixture) requireImport(expected ...string) {
 	testenv.RequireNoError(f.t, err)
 	var actual []string
 	for _, match := range matches {
+		if !match.IsConfirmed() {
+			match.State = "unconfirmed"
+		}
 		actual = append(actual, fmt.Sprint(match.Match, " ", match.State))
 	}
 	if !slices.Equal(actual, expected) {
 		f.t.Fatalf("records = %q, expected %q", actual, expected)
 	}
 	count := f.ImportedCount()
+	f.flushCopies()
 	if testenv.RequireNoError(f.t, f.ImportMatches(f.t.Context())); f.ImportedCount() != count {
 		f.t.Fatalf("a second reconciliation wrote %d records", f.ImportedCount()-count)
 	}

@@ -45,6 +45,9 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 	}
 	addHolders(&match.MatchRecord, replicas)
 	mergeLegacyRecords(match, &union, match.Epoch > recordedEpoch)
+	if match.Epoch > previous.Epoch && match.State == protocol.MatchLive && len(match.Origins) == 0 { // segment format 1 names none
+		match.State, match.Abandoned = protocol.MatchEnded, true
+	}
 	completeRecord(&match.MatchRecord, &union)
 	if match.Epoch != previous.Epoch || match.IsFinished() && !previous.IsFinished() {
 		match.RevivedEpoch, match.RequestID, match.Ending, match.EndRequested = match.Epoch, "", false, false
@@ -135,9 +138,6 @@ func hasFurtherFrames(decision *cluster.Decision, summary, held *record.Summary)
 // The start plus the video's duration is, if the source was slow.
 func completeRecord(match *cluster.MatchRecord, union *record.Summary) {
 	now := time.Now().UTC()
-	if match.State == protocol.MatchLive && len(match.Origins) == 0 {
-		match.State, match.Abandoned = protocol.MatchEnded, true
-	}
 	if match.StartedAt.IsZero() {
 		match.StartedAt = cmp.Or(union.Manifest.StartedAt, match.Key().CreatedAt(), now.Add(-union.GetDuration().Duration()))
 	}

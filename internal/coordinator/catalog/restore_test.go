@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -20,7 +19,7 @@ func newSchedule(id string) cluster.MatchRecord {
 	return schedule
 }
 
-func TestRestoredScheduleHasANewKeyAndYieldsToItsRecording(t *testing.T) {
+func TestRestoredScheduleKeepsItsKeyAndYieldsToItsRecording(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	schedule := newSchedule("final")
@@ -31,8 +30,8 @@ func TestRestoredScheduleHasANewKeyAndYieldsToItsRecording(t *testing.T) {
 			t.Errorf("result = %+v, expected %+v", result, expected)
 		}
 	}
-	if f.requireImport("final scheduled"); f.findMatch(schedule.Key()).Revision != 0 {
-		t.Error("the restored schedule has the key of the recording")
+	if f.requireImport("final scheduled"); f.findMatch(schedule.Key()).Revision == 0 {
+		t.Error("the restored schedule has another key")
 	}
 	f.setDownNodes()
 	f.requireImport("final live")
@@ -109,7 +108,7 @@ func TestRestoreAddsTheScheduledStartToARebuiltRecord(t *testing.T) {
 	backupAfterRebuild := []cluster.MatchRecord{f.findMatch(broadcast).MatchRecord, f.findMatch(started).MatchRecord}
 	testenv.Must(f.RestoreMatches(t.Context(), backupAfterRebuild))(t)
 	backup := []cluster.MatchRecord{schedule, f.findMatch(started).MatchRecord}
-	backup[0].StartsAt, backup[1].StartsAt = startsAt, startsAt
+	backup[0].StartsAt, backup[1].StartsAt, backup[1].IsStartsAtUnknown = startsAt, startsAt, false
 	if result := testenv.Must(f.RestoreMatches(t.Context(), backup))(t); result != (cluster.RestoreResult{ExistingCount: 2}) {
 		t.Errorf("result = %+v, expected two existing records", result)
 	}
@@ -136,7 +135,7 @@ func TestRestoreKeepsAScheduledStartThatWasCleared(t *testing.T) {
 	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{rebuilt}))(t) // a backup from after the clearing
 
 	schedule.StartsAt, rebuilt.StartsAt = firstTime, firstTime
-	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{schedule, rebuilt}))(t)
+	f.restoreMatches(schedule, rebuilt)
 	for _, key := range keys {
 		if actual := f.findMatch(key).StartsAt; !actual.IsZero() {
 			t.Errorf("StartsAt of %s = %v, expected none", key, actual)
@@ -193,12 +192,12 @@ func TestStoredNodesCountAsUncomparedAtOnce(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	f.requireImport()
-	testenv.RequireNoError(t, f.RegisterNodes(t.Context(), []string{"a4", "a5"}))
+	testenv.RequireNoError(t, f.RegisterNodes(t.Context(), []string{"a4", "a5"}, nil))
 	testenv.RequireCode(t, testenv.Must(f.LookUpMatch(t.Context(), "final"))(t).Doubt, protocol.CodeUnavailable)
 }
 
-// Without RecoveredVersion, a disk that was emptied while etcd lacked the record would prove the absence of frames.
-func TestRestoredReplicaSetCountsAsRecovered(t *testing.T) {
+// Without its ledger, a disk that was emptied while etcd lacked the record would prove the absence of frames.
+func TestRestoredRecordOfAnEarlierReleaseGetsTheLegacyLedger(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	for id, downIDs := range map[string][]string{"with-replica": {"a0", "a1"}, "without-replica": holderIDs} {
@@ -207,9 +206,9 @@ func TestRestoredReplicaSetCountsAsRecovered(t *testing.T) {
 		match.Match, match.Incarnation, match.Epoch, match.Archives = id, f.saveMatch(id), 1, holderIDs
 		f.setDownNodes(downIDs...)
 		for range 2 {
-			testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{match}))(t)
-			if set := f.findMatch(match.Key()).ReplicaSet; set.Version != 1 || set.RecoveredVersion != 1 {
-				t.Errorf("replica set of %s = %+v, expected Version and RecoveredVersion 1", id, set)
+			f.restoreMatches(match)
+			if stored := f.findMatch(match.Key()); !stored.HasOnlyLegacyLedger() || !slices.Equal(stored.Ledgers.ListNodes(), holderIDs) {
+				t.Errorf("ledgers of %s = %+v, expected the legacy ledger of %v", id, stored.Ledgers, holderIDs)
 			}
 		}
 	}
@@ -258,25 +257,20 @@ func TestRestoredScheduleOfADeletedRecordingIsListedAsDeleted(t *testing.T) {
 	}
 }
 
-// A replacement after the backup has taken the version that the restore gives the record.
-func TestRestoredVersionThatANodeHoldsWithOtherNodesLosesNoHolder(t *testing.T) {
+func TestRestoredRecordLearnsOfAReplacementAfterItsBackup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	match := cluster.MatchRecord{State: protocol.MatchLive}
 	match.Match, match.Incarnation, match.Epoch, match.Archives = "final", f.saveMatch("final"), 1, holderIDs
 	match.Origins = []string{"o0"}
-	replaced := cluster.ReplicaSet{Archives: []string{"a0", "a1", "a3"}, AddedArchives: []string{"a3"}, RetiringArchives: []string{"a2"}, Version: 1}
+	replaced := cluster.ReplicaSet{Archives: []string{"a0", "a1", "a3"}, RetiringArchives: []string{"a2"}, Version: 1}
 	f.addRecords([]string{"a0"}, record.NewManifest(match.Key(), record.Manifest{ReplicaSet: replaced}))
 	f.setDownNodes("a0", "a3")
-	testenv.Must(f.RestoreMatches(t.Context(), []cluster.MatchRecord{match}))(t)
+	f.restoreMatches(match)
 	f.setDownNodes("a3")
-	replicas := testenv.Must(f.ListReplicas(t.Context(), "a0", []cluster.MatchKey{match.Key()}))(t)
-	if set := f.findMatch(match.Key()).ReplicaSet; set.Version != replaced.Version || !nodeapi.IsOutdated(set, replicas) {
-		t.Errorf("replica set = %+v, expected an outdated one with version %d", set, replaced.Version)
-	}
 	f.requireImport("final live")
-	if set := f.findMatch(match.Key()).ReplicaSet; set.RecoveredVersion != 2 || !slices.Contains(set.ListHolders(), "a3") {
-		t.Errorf("replica set = %+v, expected RecoveredVersion 2 and the holder a3", set)
+	if set := f.findMatch(match.Key()).ReplicaSet; !slices.Equal(set.Archives, replaced.Archives) || len(set.Ledgers.ListNodes()) != 4 {
+		t.Errorf("replica set = %+v, expected the archives %v and a ledger of all four nodes", set, replaced.Archives)
 	}
 }
 

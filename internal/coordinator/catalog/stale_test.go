@@ -6,6 +6,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -49,7 +50,10 @@ func TestScheduleThatIsRestoredUnderAnAliasDeletesNoRecording(t *testing.T) {
 func TestRecordIsDoubtedWhileTwoNodesCouldContradictIt(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
-	f.saveMatch("live")
+	match := store.Match{MatchRecord: newSchedule("live")}
+	match.Incarnation, match.State, match.Epoch, match.Origins = f.saveMatch("live"), protocol.MatchLive, 1, []string{"o0"}
+	match.Archives = holderIDs
+	f.putMatch(match)
 	for _, step := range []struct {
 		downIDs                       []string
 		isLiveDoubted, isOtherDoubted bool

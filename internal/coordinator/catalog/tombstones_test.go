@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // storeOldRemovals gives node a3 the tombstones of removals that etcd has lost.
@@ -21,7 +23,7 @@ func (f *fixture) requireImportedRemovals(expected ...string) {
 	for _, id := range holderIDs {
 		delete(f.summaries, id)
 	}
-	testenv.RequireNoError(f.t, f.RegisterNodes(f.t.Context(), append([]string{"a4"}, holderIDs...)))
+	testenv.RequireNoError(f.t, f.RegisterNodes(f.t.Context(), append([]string{"a4"}, holderIDs...), nil))
 	testenv.RequireNoError(f.t, f.syncTombstones(f.t.Context()))
 	if actual := f.listArchiveIDs(isRemoved); !slices.Equal(actual, expected) {
 		f.t.Errorf("removed nodes = %v, expected %v", actual, expected)
@@ -51,8 +53,61 @@ func TestRemovalInABackupDoesNotApplyToAReusedID(t *testing.T) {
 	f.storeOldRemovals("a0", "a4")
 	testenv.RequireNoError(t, f.syncTombstones(t.Context()))
 	delete(f.summaries, "a0")
-	testenv.RequireNoError(t, f.RestoreRemovals(t.Context(), []string{"a0", "a4"}))
-	if removed, down := f.listArchiveIDs(isRemoved), f.listArchiveIDs(isUnheard); !slices.Equal(removed, []string{"a4"}) || !slices.Equal(down, []string{"a0"}) {
+	testenv.RequireNoError(t, f.RestoreRemovals(t.Context(), []string{"a0", "a4"}, nil))
+	if removed, down := f.listArchiveIDs(isRemoved), f.listArchiveIDs(isPresent); !slices.Equal(removed, []string{"a4"}) || !slices.Equal(down, []string{"a0"}) {
 		t.Errorf("removed nodes = %v and unheard nodes = %v, expected [a4] and [a0]", removed, down)
 	}
+}
+
+// removeNode stores the removal of id, whose disk is "old", on the nodes that are up, and then loses etcd.
+func (f *fixture) removeNode(id string) {
+	removed := store.Node{Node: cluster.Node{ID: id, Role: cluster.RoleArchive}, Removed: true, LogEnd: cluster.LogEnd{Disk: "old"}}
+	testenv.RequireNoError(f.t, f.Store.PutNode(f.t.Context(), removed))
+	testenv.RequireNoError(f.t, f.StoreRemovals(f.t.Context()))
+	f.startEtcd(largeQuota)
+}
+
+func TestRemovalAppliesOnlyToItsDisk(t *testing.T) {
+	t.Parallel()
+	for disk, expected := range map[string]bool{"old": true, "new": false} {
+		for source, addNode := range map[string]func(*fixture) error{
+			"backup": func(f *fixture) error {
+				return f.RegisterNodes(t.Context(), []string{"a4"}, map[string]string{"a4": disk})
+			},
+			"snapshot of etcd": func(f *fixture) error {
+				node := cluster.Node{ID: "a4", Role: cluster.RoleArchive, InternalURL: "http://a4.invalid"}
+				return f.Store.PutNode(t.Context(), store.Node{Node: node, LogEnd: cluster.LogEnd{Disk: disk}})
+			},
+		} {
+			f := newFixture(t, largeQuota)
+			f.removeNode("a4")
+			testenv.RequireNoError(t, addNode(f))
+			testenv.RequireNoError(t, f.syncTombstones(t.Context()))
+			if actual := f.Store.IsRemovedArchive("a4"); actual != expected {
+				t.Errorf("with the %s disk in a %s, a4 is removed: %t; expected %t", disk, source, actual, expected)
+			}
+		}
+	}
+}
+
+// The backup predates the reuse of the ID, and no running node knows of that.
+func TestImportedRemovalIsRevokedByAHeartbeatFromAnotherDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	testenv.RequireNoError(t, f.RestoreRemovals(t.Context(), []string{"a4"}, map[string]string{"a4": "old"}))
+	sendHeartbeat := func(disk string) error {
+		status := cluster.NodeStatus{Node: cluster.Node{ID: "a4"}}
+		status.Load.Archive = &cluster.ArchiveHealth{LogEnd: cluster.LogEnd{Disk: disk}}
+		return f.CheckNodeAdmitted(t.Context(), &status)
+	}
+	testenv.RequireCode(t, sendHeartbeat(""), protocol.CodeForbidden)
+	testenv.RequireCode(t, sendHeartbeat("old"), protocol.CodeForbidden)
+	testenv.RequireNoError(t, sendHeartbeat("new"))
+	stored := f.Store.ListNodes()["a4"]
+	if stored.Removed {
+		t.Error("a4 is still removed")
+	}
+	stored.Removed = true // by an operator
+	testenv.RequireNoError(t, f.Store.PutNode(t.Context(), stored))
+	testenv.RequireCode(t, sendHeartbeat("third"), protocol.CodeForbidden)
 }

@@ -20,7 +20,7 @@ func TestConcurrentSchedulesDoNotExceedTheLimit(t *testing.T) {
 			var match store.Match
 			match.Match, match.State = fmt.Sprint("match-", index), protocol.MatchScheduled
 			for err := store.ErrConflict; errors.Is(err, store.ErrConflict); {
-				err = s.CreateSchedule(t.Context(), match, limit)
+				_, err = s.CreateSchedule(t.Context(), match, limit)
 			}
 		})
 	}
