@@ -1,13 +1,14 @@
-# BP46 (open): A snapshot of etcd brings removed archive nodes back
+# BP46: A snapshot of etcd brings removed archive nodes back
 
 **Found by** an independent model tester, on the coordinators' records. After the restore of an external etcd's snapshot, two decommissioned
 nodes were listed as down. `tuvalo backup` failed, and `remove-node` needed `--accept-data-loss`.
 
 **Cause.** [The tombstone of a removal](bp35-nodes-removed-after-backup.md) applies only to a node without a stored address, and a snapshot has the addresses.
 
-**Why it is not fixed.** The two nodes may have rejoined after an earlier restore of that snapshot, and saved a match while the others were down.
-Neither etcd nor a running node would show that, so applying the tombstones could remove that match's only copies.
+**Why it stayed open.** The two nodes may have rejoined after an earlier restore of that snapshot, and saved a match while the others were down.
+Neither etcd nor a running node would show that.
 
-**Way out.** Start an empty etcd and run `tuvalo restore`, which passed as the tester's control.
+**Fix.** A removal names the node's disk, and applies to a node that is down and has that disk in etcd, with or without an address. A node that rejoined with another
+disk revokes it. One that rejoined with the removed disk is refused, as its operator had asked, and its frames return under a new `--id`.
 
-**Test.** `TestKnownBugBP46EtcdSnapshotForgetsARemoval` is expected to fail.
+**Test.** `TestRemovalAppliesOnlyToItsDisk`.

@@ -35,4 +35,8 @@ wrong in the second, and dropping it is [BP35](bp35-nodes-removed-after-backup.m
 
 With one reused ID, the import could wait until every other node has answered. That was rejected, because one node that is down during a restore would then make unknown IDs `unavailable`.
 
-`TestKnownBugHG50OldRemovalAppliesWhileOnlyDownNodesKnowTheReuse` shows what remains, and is expected to fail.
+## Outcome
+
+The two histories differ in the node's disk, which removals and backups now name. A removal applies only to that disk. If the backup predates the reuse too, the
+removal is imported, and the node's first heartbeat from another disk revokes it. `TestRemovalAppliesOnlyToItsDisk` and
+`TestImportedRemovalIsRevokedByAHeartbeatFromAnotherDisk` fail without that.

@@ -18,3 +18,6 @@ Recordings are rebuilt from the archive nodes afterwards, so the loss is limited
 
 **Cost.** After a directory was copied or given another owner, two coordinators without a leader wait for the third, which may be empty.
 Each coordinator asks its peers once a second, and syncs a small file if their logs have grown.
+
+**Safe default.** Archive nodes now hold [whole records, schedules included](match-record.md), so the changes that such a rollback loses return with the next comparison.
+`TestChangesOfSchedulesSurviveARollbackOfEtcd` covers it. Undelivered webhooks, and the records of a cluster without archive nodes, are still only in etcd.

@@ -14,7 +14,8 @@ keeps its turn in retention, so no later one is deleted for it.
 **Tests.** `TestRestoredCoordinatorDeletesAnInterruptedMatchInItsTurn` was the expected failure. `TestInterruptionIsImportedUnlessTheEncoderHasReturned`
 and `TestStaleLiveRecordKeepsItsTurnInRetention` cover the two parts.
 
-**What remains.** If the match's nodes stay down for the abandon timeout, the coordinators interrupt it again before they can learn the first time.
-They cannot tell it from a match that has just lost its encoder, which they must interrupt. `TestKnownBugLD28RestoreDuringAnArchiveOutageReordersRetention` is expected to fail.
+**The rest.** If the match's nodes stay down for the abandon timeout, the coordinators must interrupt it again before they can learn the first time. The nodes now hold the
+[whole record](match-record.md) with the decision of the first interruption. A merge that takes that decision also takes its time, unless a voting ledger has followed.
+`TestSecondInterruptionDuringAnArchiveOutageKeepsTheOrderOfRetention` and `TestRepeatedInterruptionKeepsTheTimeOfTheDecidedOne` cover that.
 
-**Cost.** Records have the field `revoked_end`. A resumed match delays size retention by its own bytes until it saves a frame.
+**Cost.** The field `revoked_end` stays for the data of earlier releases.

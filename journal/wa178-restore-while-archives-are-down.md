@@ -1,4 +1,4 @@
-# WA178 (open): A restore schedules a deleted match again while archive nodes are down
+# WA178: A restore schedules a deleted match again while archive nodes are down
 
 **Found by** an independent model tester, as the remainder of [WA175](wa175-restore-without-answers.md).
 
@@ -6,6 +6,7 @@
 
 **Cause.** Nodes that are listed as down are not asked. The restored schedule gets a new key, which their tombstones do not cover.
 
-**Why it is open.** No fix was attempted. Refusing the restore would keep upcoming matches from being scheduled during an archive outage, which `TestRestoredScheduleHasANewKeyAndYieldsToItsRecording` requires. A fix must apply a late tombstone to the schedule by its `BackupKey`, unless it has been used since.
+**Fix.** Refusing the restore would keep upcoming matches from being scheduled during an archive outage. A restored schedule now keeps its key, which is safe because every
+broadcast gets a new one. When a node returns, the comparison asks it for the broadcasts of every schedule, deleted ones included. See [the match record](match-record.md).
 
-**Test.** `TestKnownBugWA178RestoreSchedulesADeletedMatchWhileItsTombstonesAreDown` is an expected failure.
+**Test.** `TestLateTombstoneOfABroadcastDeletesItsRestoredSchedule`.

@@ -1,4 +1,4 @@
-# WA204 (open): After a second loss of etcd, an older backup cannot add `starts_at`
+# WA204: After a second loss of etcd, an older backup cannot add `starts_at`
 
 **Found by** a model, by reading the fix of [WA179](wa179-newer-backup-blocks-starts-at.md). It has not been shown on separate processes.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A backup does not store `IsStartsAtUnknown`, so a record that is inserted from it lacks the flag.
 
-**Why it is open.** No fix has been tried. Setting the flag on every restored record without `starts_at` would let an older backup return a cleared value, as in [WA176](wa176-restore-of-a-cleared-start.md).
+**Fix.** Archive nodes store the [whole record](match-record.md), so a rebuild has `starts_at`. For older data, `starts_at_unknown` is part of the record, and so of backups.
+A backup of an earlier release cannot say whether an empty value was cleared. It counts as cleared, or an older backup would return it, as in [WA176](wa176-restore-of-a-cleared-start.md).
 
-**Test.** `TestKnownBugWA204RestoredCopyOfARebuiltRecordIgnoresStartsAt` is an expected failure.
+**Tests.** `TestRebuildRecoversWholeRecordsAndSchedules` and `TestBackupOfARebuiltRecordStillLacksItsScheduledStart`.

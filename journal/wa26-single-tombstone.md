@@ -27,3 +27,9 @@ has missed it still lists the match until one returns.
 
 That third node has the same bytes whether the match was deleted on the other two or not, and the empty etcd knows nothing. If it was not deleted, one complete copy must
 replay it. Refusing in both cases would hide every recording whose other two nodes are lost. Confirming a deletion only with three tombstones would stop deletions and retention during any single crash.
+
+## Safe default
+
+Both histories now answer `unavailable`, until a second holder answers, an operator removes the silent ones, or a backup restores the match. That gives up the
+replay from one node after a loss of etcd, and no recording. `TestRebuiltRecordIsUnavailableUntilTwoHoldersHaveAnswered` and
+`TestRemovalOfAHolderConfirmsARebuiltRecord` cover it, and [the match record](match-record.md) has the alternatives.

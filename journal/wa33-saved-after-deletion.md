@@ -22,9 +22,12 @@ of 3 matches, and its control passes.
 
 Each attempt takes one more read. An event that is already being sent can still overlap a deletion.
 
-`TestKnownBugWA33SavedEventInTransitFollowsADeletion` shows what remains, and is expected to fail.
-
 ## Why the rest has no fix
 
 A request that has left the coordinator cannot be recalled. The network or the receiver can delay it for any time, also beyond the sender's timeout. A deletion
 could only come after it by waiting for the receiver's answer, and a receiver that is down would then stop all deletions. The event's `timestamp` precedes the deletion.
+
+## Safe default
+
+Each event has the record's `version`, and the deletion's answer has its own in a header, so a receiver can order them without a clock.
+`TestEventInTransitHasALowerVersionThanTheDeletion` covers it.

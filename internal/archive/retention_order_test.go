@@ -10,6 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // startDeploymentWithOldMatch saves the live match "old" on all nodes. The size limit holds two matches.
@@ -50,7 +51,9 @@ func (d *deployment) waitForFirstRecord(state string) (records []cluster.MatchRe
 
 func (d *deployment) publishMiddleMatch() {
 	testenv.RequireNoError(d.t, d.publishMatch("middle").Finish(d.t.Context()))
-	d.waitForSummaries(func(held *record.Summary) bool { return !held.Manifest.EndedAt.IsZero() })
+	d.waitForSummaries(func(held *record.Summary) bool {
+		return held.Record != nil && held.Record.State == protocol.MatchEnded && !held.Record.NeedsDecision()
+	})
 }
 
 // requireDeletionOfOldMatch exceeds the size limit with a third match. Retention must then delete only "old".
@@ -95,5 +98,24 @@ func TestMatchThatAWrongClockHasDatedIsDeletedInItsTurn(t *testing.T) {
 	d.startArchive(d.archives[2])
 	d.waitForFullReplication()
 	d.publishMiddleMatch()
+	d.requireDeletionOfOldMatch()
+}
+
+func TestSecondInterruptionDuringAnArchiveOutageKeepsTheOrderOfRetention(t *testing.T) {
+	t.Parallel()
+	d, encoder := startDeploymentWithOldMatch(t)
+	backup := d.copyCoordinatorDisk()
+	encoder.Close()
+	d.waitForFirstRecord("ended")
+	d.publishMiddleMatch()
+	for _, a := range d.archives {
+		d.cutPower(a)
+	}
+	d.restoreCoordinatorDisk(backup)
+	d.waitForFirstRecord("ended")
+	for _, a := range d.archives {
+		d.startArchive(a)
+	}
+	d.waitForFullReplication()
 	d.requireDeletionOfOldMatch()
 }

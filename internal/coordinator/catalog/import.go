@@ -143,6 +143,9 @@ func (b *importBatch) resolveRecord(key cluster.MatchKey, match *store.Match, re
 	}
 	match.AnsweredNodes = nil // the operator has asked for the record
 	isChanged = mergeCopies(match, &saved, replicas) || !wasConfirmed
+	if isMissing && saved.RecordVersion == 0 { // or an older backup could return a StartsAt that was cleared
+		match.IsStartsAtUnknown = false
+	}
 	b.countRestoredRecord(key, isMissing, match.State == protocol.MatchDeleted)
 	return isChanged, nil
 }

@@ -1,0 +1,37 @@
+# One match record
+
+## Problem
+
+A match's state had four sources: etcd, manifests, epoch descriptors and backups. The import inferred each field from a different one, and the restore had rules of its own.
+Every field that a source lacked became a bug: [WA204](wa204-restored-rebuilt-record.md), [LD28](ld28-restored-end-reorders-retention.md),
+[WA178](wa178-restore-while-archives-are-down.md) and [LD13](ld13-restored-coordinator-votes.md).
+
+## Decision
+
+Each write increments the record's version, and the record is copied whole to its archive nodes. `mergeCopies` combines etcd's record, a backup's and the nodes' with
+`cluster.MergeRecords`. Two inferences remain. Nodes can learn of an epoch from its origin before any coordinator reaches them, and old data has only manifests.
+
+The options below were compared by reasoning, not by measurement.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a change reach the nodes? | A queue in the writing coordinator, which retries while the node is live. The comparison finds what a crash drops | An outbox in etcd, which costs two more writes for each change |
+| Where is a schedule stored? | On any three nodes, under a key that never has frames | In `Archives`, which would make audits, routes and the doubts of lookups treat it as a recording. Under its own key, whose tombstone would delete a broadcast of `3c65ee8` |
+| What is a match that one node shows? | A hidden record in etcd, with the nodes that have answered | No record. Another coordinator, or a later comparison without the first node, would then answer `unknown_match` for good |
+| How is a schedule's deleted broadcast found? | One prefix query for each schedule, when a node or etcd has restarted | Listing tombstones, whose number grows with all deleted matches |
+| Which ended matches are cached? | Those with an undecided ledger, except the legacy one | All that need a decision. A rebuild of old data would put every match in the cache |
+
+## What the version does not order
+
+After a rollback, etcd repeats versions, and can overtake the nodes' before it hears them. The version therefore decides only what nothing else does. Epochs, Ends, deletions, ledgers,
+decisions, replica sets and `keep` each have their own order. A copy with the same version and other contents makes the import write a higher one.
+
+## Wrong guesses
+
+- The first merge interrupted every live record without origins, as the rebuild of segment format 1 must. That also hit records that etcd already had.
+- Marking every empty `starts_at` of an old backup as unknown would have reopened [WA176](wa176-restore-of-a-cleared-start.md).
+
+## Cost
+
+Each write of a record is one more synced record on three nodes, batched for 100 ms. A schedule waits for two nodes. A rebuild rewrites each record on its nodes once.
+After a loss of etcd, a match of which only one node runs is `unavailable`.
