@@ -54,9 +54,11 @@ func (w *Writer) mergeReplicaSet(learned cluster.ReplicaSet) {
 		w.closeAsFenced()
 		return
 	}
-	// Votes count in one ledger. A decision on earlier ones leaves them valid.
-	keepsVotes := merged.Ledgers.GetLast().LedgerID == previous.Ledgers.GetLast().LedgerID &&
-		slices.Equal(ListCurrentNodes(merged), ListCurrentNodes(previous))
+	// Only a decision leaves the pending votes valid. After a rollback of etcd, a new ledger can precede the last.
+	keepsVotes := merged.Ledgers.Floor == previous.Ledgers.Floor && slices.Equal(ListCurrentNodes(merged), ListCurrentNodes(previous)) &&
+		!slices.ContainsFunc(merged.Ledgers.Open, func(ledger cluster.Ledger) bool {
+			return !slices.ContainsFunc(previous.Ledgers.Open, func(known cluster.Ledger) bool { return known.LedgerID == ledger.LedgerID })
+		})
 	if !keepsVotes {
 		clear(w.informedDisks)
 		clear(w.states)

@@ -179,6 +179,23 @@ func TestDecisionOnAnEarlierLedgerResendsNoFrame(t *testing.T) {
 	w.requireState("[{1 3}]")
 }
 
+func TestLedgerOrFloorThatEtcdHadLostVoidsThePendingVotes(t *testing.T) {
+	for name, learned := range map[string]cluster.LedgerSet{
+		"earlier ledger": {Open: []cluster.Ledger{{LedgerID: cluster.LedgerID{Epoch: 1, Number: 1, Nonce: 7}, Members: parseMembers("a1 b1 c1")}}},
+		"floor":          {Floor: protocol.FrameID{Epoch: 1, Sequence: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startScriptedWriter(t, 0)
+			w.openLedger(1, "a1 b1 c1")
+			w.appendFrames(1, 3)
+			w.castVotes("a")
+			w.ledgers, _ = w.ledgers.Merge(learned)
+			w.castVotes("b", "d")
+			w.requireState("[]")
+		})
+	}
+}
+
 func TestFrameBelowTheFloorWaitsForTheDecisionAndEndsItsGOPIfExcluded(t *testing.T) {
 	w := startScriptedWriter(t, 0)
 	w.ledgers.Floor = protocol.FrameID{Epoch: 1, Sequence: 3}
