@@ -36,7 +36,7 @@ func TestArchivedEndIsLeftToAnOriginThatIsStillSaving(t *testing.T) {
 		origin.Load.Matches = append(origin.Load.Matches, load)
 	}
 	recorder := endQueryRecorder{f, map[string]bool{}}
-	s := &server{store: f.lastStore, sealer: recorder}
+	s := &server{store: f.lastStore, fencer: recorder}
 	report := membership.Report{ReceivedAt: clock.Now() + time.Hour} // current for the whole test
 	report.Live = true
 	s.nodes.Store(&nodeTable{

@@ -30,7 +30,7 @@ import (
 const testTimeout = 45 * time.Second
 
 // fixture runs real coordinators in-process. Every other node is only a
-// membership agent, and the fixture answers probes and seals in its place.
+// membership agent, and the fixture answers probes and fences in its place.
 type fixture struct {
 	t            testing.TB
 	layout       *localcluster.Cluster // reserves the ports and holds the credentials
@@ -47,9 +47,9 @@ type fixture struct {
 	encoderStatus     map[string]protocol.EncoderStatus // by origin
 	partitionedOrigin string
 	savedTimestamp    protocol.Microseconds
-	sealError         error
-	sealedEpoch       uint32
-	beforeSeal        func()   // runs without mutex
+	fenceError        error
+	fencedEpoch       uint32
+	beforeFence       func()   // runs without mutex
 	archivedEnds      []string // match IDs
 	onFence           func(*protocol.EncoderStatus)
 }
@@ -135,7 +135,7 @@ func (f *fixture) prepareCoordinator(member *localcluster.Node) func(context.Con
 	}
 	runtime := testenv.Must(node.New(member.Role, config, logger))(f.t)
 	s := testenv.Must(newServer(runtime, f.config))(f.t)
-	s.sealer, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
+	s.fencer, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
 	s.catalog.Nodes = emptyArchives{}
 	return func(ctx context.Context) {
 		if err := runtime.Run(ctx, s.run); err != nil {
@@ -171,18 +171,16 @@ func (f *fixture) withState(action func()) {
 	action()
 }
 
-func (f *fixture) SealEpoch(_ context.Context, record cluster.MatchRecord) (last protocol.Microseconds, err error) {
-	var beforeSeal func()
-	if f.withState(func() { beforeSeal = f.beforeSeal }); beforeSeal != nil {
-		beforeSeal()
+func (f *fixture) FenceEpoch(_ context.Context, record store.Match) (last protocol.Microseconds, err error) {
+	var beforeFence func()
+	if f.withState(func() { beforeFence = f.beforeFence }); beforeFence != nil {
+		beforeFence()
 	}
-	f.withState(func() { f.sealedEpoch, last, err = record.Epoch, f.savedTimestamp, f.sealError })
+	f.withState(func() { f.fencedEpoch, last, err = record.Epoch, f.savedTimestamp, f.fenceError })
 	return last, err
 }
 
 var lastFrame = protocol.FrameID{Epoch: 1, Sequence: 27}
-
-func (*fixture) SealGaps(context.Context, cluster.MatchRecord) {}
 
 func (f *fixture) FindEndedMatches(_ context.Context, matches []cluster.Assignment) map[string]protocol.FrameID {
 	ended := map[string]protocol.FrameID{}

@@ -41,7 +41,7 @@ func TestRestartedEncoderGetsFencedEpochDespitePartitionedOrigin(t *testing.T) {
 	_, err := f.requestGrant("a")
 	testenv.RequireCode(t, err, protocol.CodeEncoderActive)
 	testenv.RequireCode(t, f.callAPI(0, http.MethodDelete, "/v1/matches/a", nil), protocol.CodeEncoderActive)
-	f.withState(func() { requireEqual(t, "sealed epoch after a refusal", f.sealedEpoch, 0) })
+	f.withState(func() { requireEqual(t, "fenced epoch after a refusal", f.fencedEpoch, 0) })
 
 	f.setEncoderStatus(standby, protocol.EncoderStatus{Epoch: 1, LastTimestamp: 5e6})
 	f.withState(func() { f.partitionedOrigin, f.savedTimestamp = active, 90e6 })
@@ -50,7 +50,7 @@ func TestRestartedEncoderGetsFencedEpochDespitePartitionedOrigin(t *testing.T) {
 	requireEqual(t, "origins", second.Origins, []protocol.Endpoint{first.Origins[1], first.Origins[0]})
 	requireEqual(t, "timestamp base", second.TimestampBase.Duration().Truncate(time.Second), 91*time.Second)
 	f.withState(func() {
-		requireEqual(t, "sealed epoch", f.sealedEpoch, 1)
+		requireEqual(t, "fenced epoch", f.fencedEpoch, 1)
 		requireEqual(t, "epoch at the reachable origin", f.encoderStatus[standby].Epoch, 2)
 	})
 	testenv.RequireCode(t, f.agents[active].EndMatch(t.Context(), f.getRecord(0, "a").Key(), lastFrame), protocol.CodeEncoderReplaced)
@@ -60,8 +60,8 @@ func TestEndThatOnlyTheArchiveHoldsPreventsANewEpoch(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, singleSpec, Config{})
 	f.setEncoderStatus(f.startMatch(0, "a").Origins[0].Node, protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
-	for _, sealError := range []error{protocol.Errorf(protocol.CodeMatchEnded, "ended"), nil} {
-		f.withState(func() { f.sealError, f.archivedEnds = sealError, []string{"a"} })
+	for _, fenceError := range []error{protocol.Errorf(protocol.CodeMatchEnded, "ended"), nil} {
+		f.withState(func() { f.fenceError, f.archivedEnds = fenceError, []string{"a"} })
 		_, err := f.requestGrant("a")
 		testenv.RequireCode(t, err, protocol.CodeMatchEnded)
 		requireEqual(t, "last sequence", f.getRecord(0, "a").LastSequence, lastFrame.Sequence)
@@ -98,7 +98,7 @@ func TestNewEpochDuringAnArchiveOutageNeedsEveryOriginToRuleOutAnEnd(t *testing.
 		f.setEncoderStatus("origin-0", test.status)
 		f.setEncoderStatus("origin-1", protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, LastTimestamp: 1})
 		f.withState(func() {
-			f.sealError, f.partitionedOrigin, f.onFence = errors.New("no quorum"), test.partitionedID, test.onFence
+			f.fenceError, f.partitionedOrigin, f.onFence = errors.New("no quorum"), test.partitionedID, test.onFence
 		})
 		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/"+match+"/publish", nil), test.expectedCode)
 		requireEqual(t, "match has ended", f.getRecord(0, match).State == protocol.MatchEnded, test.expectedCode == protocol.CodeMatchEnded)
@@ -196,9 +196,8 @@ func TestRemovedArchiveIsReplacedInEveryMatch(t *testing.T) {
 		f.waitForCondition(old.Match+" is reassigned", func() bool { return !slices.Contains(f.getRecord(0, old.Match).Archives, "archive-0") })
 		record := f.getRecord(0, old.Match)
 		requireEqual(t, "archives", slices.Sorted(slices.Values(record.Archives)), []string{"archive-1", "archive-2", "archive-3"})
-		for _, id := range record.Archives {
-			requireEqual(t, id+" is marked as added", slices.Contains(record.AddedArchives, id), !slices.Contains(old.Archives, id))
-		}
+		isMoved := slices.Contains(old.Archives, "archive-0")
+		requireEqual(t, "has a later version", record.Version > old.Version, isMoved)
 	}
 	f.waitForCondition("the node has left the views", func() bool { return f.agents["relay-0"].View().Nodes["archive-0"].ID == "" })
 	heartbeat := membership.Heartbeat{NodeStatus: cluster.NodeStatus{Node: cluster.Node{ID: "archive-0"}}}
@@ -222,7 +221,7 @@ func TestVerifiedEpochInvalidatesAnEarlierFence(t *testing.T) {
 	var verifyErrors []error
 	fenceCount := 0
 	f.withState(func() {
-		f.sealError, f.onFence = errors.New("no quorum"), func(*protocol.EncoderStatus) {
+		f.fenceError, f.onFence = errors.New("no quorum"), func(*protocol.EncoderStatus) {
 			if fenceCount++; fenceCount == 1 {
 				verifyErrors = append(verifyErrors, f.agents["origin-0"].VerifyEpoch(t.Context(), key, 1))
 			}

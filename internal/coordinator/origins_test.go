@@ -29,7 +29,7 @@ func TestTakeoverAsksBothAReplacedOriginAndItsReplacement(t *testing.T) {
 	testenv.RequireErrorContains(t, err, "another encoder is publishing")
 
 	f.withState(func() {
-		f.encoderStatus[added], f.sealError = protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, LastTimestamp: 1}, errors.New("no quorum")
+		f.encoderStatus[added], f.fenceError = protocol.EncoderStatus{Epoch: 1, ConnectedEpoch: 1, LastTimestamp: 1}, errors.New("no quorum")
 		f.encoderStatus[first.Origins[1].Node] = f.encoderStatus[added]
 	})
 	testenv.RequireErrorContains(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/publish", nil), first.Origins[0].Node+" is unreachable")

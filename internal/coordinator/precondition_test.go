@@ -114,7 +114,7 @@ func TestPublishTokenEndsNoMatchOfWhichNoNodeAnswers(t *testing.T) {
 	f.waitForCondition("the grant no longer excludes others", func() bool {
 		return !isEncoderActive(f.callWithToken(0, token, http.MethodPost, "/v1/matches/final/end", nil))
 	})
-	f.withState(func() { requireEqual(t, "sealed epoch", f.sealedEpoch, 0) })
+	f.withState(func() { requireEqual(t, "fenced epoch", f.fencedEpoch, 0) })
 }
 
 func TestRefusalsOfOtherRequestsLeaveARevisionCurrent(t *testing.T) {

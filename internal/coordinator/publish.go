@@ -147,11 +147,18 @@ func (s *server) startMatch(ctx context.Context, match store.Match, keyID string
 		match.Origins = selector.ChooseOrigins(origins, kept)
 		match.Archives = selector.ChooseArchives(archives, match.Origins)
 	})
-	// An old disk of this coordinator may list nodes that others have replaced.
-	if !table.hasHeardEveryNode() && slices.ContainsFunc(match.Archives, func(id string) bool { return !table.reports[id].Live }) {
-		return store.Match{}, errStarting
+	if err := table.checkChosenArchives(match.Archives); err != nil {
+		return store.Match{}, err
 	}
 	return s.commitEpoch(ctx, match)
+}
+
+// checkChosenArchives admits a silent node only after startup. An old disk of this coordinator may list nodes that others have replaced.
+func (t *nodeTable) checkChosenArchives(ids []string) error {
+	if !t.hasHeardEveryNode() && slices.ContainsFunc(ids, func(id string) bool { return !t.reports[id].Live }) {
+		return errStarting
+	}
+	return nil
 }
 
 // hasRoom leaves the decision to the origin if its last report here is old.

@@ -27,7 +27,7 @@ func TestOverlappingRetryGetsTheSameAnswerIfTheEncoderResumes(t *testing.T) {
 	f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, LastTimestamp: 1})
 	retryErrors := make(chan error, 1)
 	f.withState(func() {
-		f.beforeSeal = sync.OnceFunc(func() {
+		f.beforeFence = sync.OnceFunc(func() {
 			f.setEncoderStatus("origin-0", protocol.EncoderStatus{Epoch: 1, Publishing: true, LastTimestamp: 2})
 			retryErrors <- f.callAPI(0, http.MethodPost, retriedPath, nil)
 		})
@@ -59,13 +59,13 @@ func TestFailedEndRequestIsCompletedOnceTheArchiveReturns(t *testing.T) {
 	f.reportPublishing("origin-0", f.startMatch(0, "live").Match)
 	f.startMatch(0, "interrupted")
 	f.waitForCondition("the match is interrupted", func() bool { return f.getRecord(0, "interrupted").Abandoned })
-	f.withState(func() { f.sealError, f.partitionedOrigin = errors.New("one node has sealed the epoch"), "origin-1" })
+	f.withState(func() { f.fenceError, f.partitionedOrigin = errors.New("one node has fenced the epoch"), "origin-1" })
 	matches := []string{"live", "interrupted"}
 	for _, match := range matches {
 		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/"+match+"/end", nil), protocol.CodeUnavailable)
 		testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/"+match+"/publish", nil), protocol.CodeMatchEnded)
 	}
-	f.withState(func() { f.sealError, f.partitionedOrigin = nil, "" })
+	f.withState(func() { f.fenceError, f.partitionedOrigin = nil, "" })
 	f.serveGrowingReplicas()
 	for _, match := range matches {
 		f.waitForCondition(match+" has ended", func() bool { return new(f.getRecord(0, match)).IsFinished() })

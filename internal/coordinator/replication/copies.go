@@ -86,6 +86,11 @@ func (m *matchCopies) hasLostFrames() bool {
 	})
 }
 
+// lacksQuorumCopies reports whether a saved frame may be on fewer than two nodes.
+func (m *matchCopies) lacksQuorumCopies() bool {
+	return m.countComplete() < nodeapi.Quorum || m.hasLostFrames()
+}
+
 // countUncopiedBytes returns what the replacement of node has yet to copy.
 func (m *matchCopies) countUncopiedBytes(node string) (byteCount int64) {
 	for _, replica := range m.replicas {

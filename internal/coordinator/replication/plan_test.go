@@ -15,51 +15,108 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// newTestCopies returns an abandoned match. Each answer has the form NODE:TRUST:FRAME_COUNT.
-func newTestCopies(id string, set cluster.ReplicaSet, answers string) *matchCopies {
+// newTestMembers returns the members of a ledger on the first process and disk of each of nodes.
+func newTestMembers(nodes []string) (members []cluster.Member) {
+	for _, node := range nodes {
+		members = append(members, cluster.Member{Node: node, Process: "1", Disk: "1"})
+	}
+	return members
+}
+
+// newTestCopies returns an interrupted match with one open ledger on set.Archives. If set has a Version, an earlier ledger has
+// decided nine frames. Each answer is NODE:STATE:FRAME_COUNT, where the state is "voter", "restarted" or "emptied".
+func newTestCopies(id string, set cluster.ReplicaSet, answers string, removed ...string) *matchCopies {
 	match := cluster.MatchRecord{Assignment: cluster.Assignment{Match: id, Epoch: 1, ReplicaSet: set}, State: protocol.MatchEnded, Abandoned: true}
+	if match.Ledgers = (cluster.LedgerSet{}); set.Version > 0 {
+		match.ApplyDecision(cluster.Decision{
+			Through: cluster.LedgerID{Epoch: 1, Number: 1}, Epochs: []cluster.DecidedEpoch{{Epoch: 1, Frames: cluster.NewRangeSet(1, 9)}},
+		})
+	}
+	match.Ledgers = match.Ledgers.Append(1, 0, newTestMembers(set.Archives))
 	var replicas []nodeapi.Replica
 	for answer := range strings.FieldsSeq(answers) {
 		fields := strings.Split(answer, ":")
-		frameCount := fields[2][0] - '0'
+		frameCount := uint32(fields[2][0] - '0')
+		identity := map[string]string{"voter": "11", "restarted": "21", "emptied": "22"}[fields[1]]
 		replicas = append(replicas, nodeapi.Replica{
-			Node: fields[0], Trust: record.Trust(slices.Index([]string{"none", "vote", "full"}, fields[1])),
+			Node: fields[0], Process: identity[:1], Disk: identity[1:],
 			Summary: record.Summary{
-				FrameBytes: int64(frameCount), Epochs: []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: uint32(frameCount)}}}},
+				Record: new(match), Ledgers: match.Ledgers, FrameBytes: int64(frameCount),
+				Epochs: []record.EpochSummary{{Epoch: 1, Frames: cluster.NewRangeSet(1, frameCount)}},
 			},
 		})
 	}
-	return newMatchCopies(&match, replicas)
+	isRemoved := map[string]bool{}
+	for _, node := range removed {
+		isRemoved[node] = true
+	}
+	return newMatchCopies(&match, replicas, isRemoved)
 }
 
-func TestPlanReplicaSet(t *testing.T) {
-	initial := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
-	moving := cluster.ReplicaSet{
-		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 1},
+// newTestPlanner returns a planner that prefers the nodes in the order of ids. Each letter of fullNodes is a node with a storage error.
+func newTestPlanner(ids, fullNodes string) planner {
+	p := planner{chooseArchive: func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }}
+	for id := range strings.SplitSeq(ids, "") {
+		node := cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: !strings.Contains(fullNodes, id)}
+		if !node.Ready {
+			node.Load.Archive = &cluster.ArchiveHealth{Error: "disk is full"}
+		}
+		p.archives = append(p.archives, node)
 	}
+	return p
+}
+
+var (
+	initialSet = cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
+	// movingSet says that d replaces a.
+	movingSet = cluster.ReplicaSet{Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1}
+)
+
+func TestPlanReplicaSet(t *testing.T) {
 	for _, test := range []struct {
-		name                                        string
-		set                                         cluster.ReplicaSet
-		decommissioning, removed, answers, expected string
+		name                                              string
+		set                                               cluster.ReplicaSet
+		decommissioning, removed, full, answers, expected string
 	}{
-		{"a node that is only down stays", initial, "", "", "b:full:9 c:full:9", "0 [a b c] [] map[]"},
-		{"a move starts", initial, "a", "", "a:full:9 b:full:9 c:vote:9", "1 [d b c] [a] map[d:1]"},
-		{"a move waits for the other voters", initial, "a", "", "a:full:9 b:full:9", "0 [a b c] [] map[]"},
-		{"a move waits for the previous one", moving, "b", "", "a:full:9 b:full:9 c:full:9 d:none:9", "1 [d b c] [a] map[d:1]"},
-		{"the old copy stays while a voter lags", moving, "a", "", "a:full:9 b:full:9 c:full:5 d:full:9", "2 [d b c] [a] map[]"},
-		{"a move ends", moving, "a", "", "a:full:9 b:full:9 c:full:9 d:full:9", "2 [d b c] [] map[]"},
-		{"a removal does not revoke an earlier replacement's trust", moving, "a", "b", "a:full:9 c:full:9 d:vote:9", "2 [d e c] [a] map[d:1 e:2]"},
-		{"a removed node stops retiring", moving, "", "a", "b:full:9 c:full:9 d:none:1", "2 [d b c] [] map[d:1]"},
+		{"a node that is only down stays", initialSet, "", "", "", "b:voter:9 c:voter:9", "0 [a b c] []"},
+		{"a move starts", initialSet, "a", "", "", "a:voter:9 b:voter:9 c:restarted:9", "1 [d b c] [a]"},
+		{"a move waits until it can be decided", initialSet, "a", "", "", "a:voter:9 b:restarted:9", "0 [a b c] []"},
+		{"a move waits for the previous one", movingSet, "b", "", "", "a:voter:9 b:voter:9 c:voter:9 d:voter:8", "1 [d b c] [a]"},
+		{"the old copy stays while a voter lags", movingSet, "a", "", "", "a:voter:9 b:voter:9 c:voter:5 d:voter:9", "1 [d b c] [a]"},
+		{"the old copy stays while a voter is down", movingSet, "a", "", "", "a:voter:9 b:voter:9 d:voter:9", "1 [d b c] [a]"},
+		{"a move ends", movingSet, "a", "", "", "a:voter:9 b:voter:9 c:voter:9 d:voter:9", "2 [d b c] []"},
+		{"a removal does not wait for a move", movingSet, "a", "b", "", "a:voter:9 c:voter:9 d:voter:1", "2 [d e c] [a]"},
+		{"a removed node stops retiring", movingSet, "", "a", "", "b:voter:9 c:voter:9 d:voter:1", "2 [d b c] []"},
+		{"a removed replacement is replaced", movingSet, "a", "d", "", "a:voter:9 b:voter:9 c:voter:9", "2 [e b c] [a]"},
+		{"a full replacement is replaced", movingSet, "a", "", "d", "a:voter:9 b:voter:9 c:voter:9 d:voter:1", "2 [e b c] [a d]"},
+		{"a full replacement has no alternative", movingSet, "a", "", "de", "a:voter:9 b:voter:9 c:voter:9 d:voter:1", "1 [d b c] [a]"},
+		{"a full node stays without a move", initialSet, "", "", "b", "a:voter:9 b:voter:1 c:voter:9", "0 [a b c] []"},
+		{"a retiring node fills a vacancy", movingSet, "e", "b", "", "a:voter:9 c:voter:9 d:voter:1", "2 [d a c] []"},
 	} {
-		p := planner{removed: map[string]bool{test.removed: true}, decommissioning: map[string]bool{test.decommissioning: true}}
-		p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
-		for _, id := range []string{"b", "c", "d", "e", "a"} {
-			p.archives = append(p.archives, cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: true})
+		p := newTestPlanner(strings.ReplaceAll("bcdea", test.decommissioning, "")+test.decommissioning, test.full)
+		p.removed, p.decommissioning = map[string]bool{test.removed: true}, map[string]bool{test.decommissioning: true}
+		next, _ := p.planReplicaSet(newTestCopies("m", test.set, test.answers, test.removed), "")
+		if actual := fmt.Sprint(next.Version, next.Archives, next.RetiringArchives); actual != test.expected {
+			t.Errorf("%s: the version, nodes and retiring nodes are %s; expected %s", test.name, actual, test.expected)
 		}
-		next, _ := p.planReplicaSet(newTestCopies("m", test.set, test.answers), "")
-		if actual := fmt.Sprint(next.Version, next.Archives, next.RetiringArchives, next.AddedVersions); actual != test.expected {
-			t.Errorf("%s: version, voters, retiring and added nodes are %s; expected %s", test.name, actual, test.expected)
-		}
+	}
+}
+
+func TestNodeRetiresOnlyOnceItsLedgerIsDecided(t *testing.T) {
+	copies := newTestCopies("m", movingSet, "a:voter:9 b:voter:9 c:voter:9 d:voter:9")
+	copies.Ledgers = copies.Ledgers.Append(1, 0, newTestMembers(initialSet.Archives))
+	if next := new(newTestPlanner("abcd", "")).retireNodes(copies); len(next.RetiredArchives) > 0 {
+		t.Errorf("%v have retired, although an open ledger names them", next.RetiredArchives)
+	}
+}
+
+func TestMatchWithoutALedgerMovesToTheNodesThatAreHeard(t *testing.T) {
+	p := newTestPlanner("abcde", "")
+	p.processes = Processes{"c": {}, "e": {}}
+	match := cluster.MatchRecord{Assignment: cluster.Assignment{ReplicaSet: initialSet}, State: protocol.MatchLive}
+	next, _ := p.planReplicaSet(newMatchCopies(&match, nil, nil), "")
+	if actual := fmt.Sprint(next.Archives); actual != "[e b c]" {
+		t.Errorf("the nodes are %s; expected [e b c]", actual)
 	}
 }
 
@@ -71,7 +128,7 @@ func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 	})
 	for age, expected := range []string{"[]", "[]", "[{m2 7}]"} {
 		set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
-		copies := newTestCopies(fmt.Sprint("m", age), set, "a:full:9 b:full:9")
+		copies := newTestCopies(fmt.Sprint("m", age), set, "a:voter:9 b:voter:9")
 		copies.EndedAt = time.Unix(1000-int64(age), 0)
 		usages.addMatch(copies, 7, store.EndMark{EndedAt: copies.EndedAt})
 		if actual := fmt.Sprint(slices.Collect(maps.Keys(usages.listExpired(time.Time{}, 0)))); actual != expected {
@@ -80,66 +137,30 @@ func TestRetentionIgnoresBytesWithoutARecordAndAnUnknownTime(t *testing.T) {
 	}
 }
 
-func TestPredecessorThatFillsAVacancyRemainsAPredecessor(t *testing.T) {
-	set := cluster.ReplicaSet{
-		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1, AddedArchives: []string{"d"},
-		AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
-	}
-	p := planner{removed: map[string]bool{"b": true}, archives: []cluster.NodeStatus{{Node: cluster.Node{ID: "a"}}}}
-	p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
-	next, _ := p.planReplicaSet(newTestCopies("m", set, "a:full:9 c:full:9 d:none:1"), "")
-	if actual, expected := fmt.Sprint(next.Archives, next.Predecessors), "[d a c] map[d:a]"; actual != expected {
-		t.Errorf("the voters and predecessors are %s; expected %s", actual, expected)
-	}
-}
-
 func TestRemovalNeedsTwoCopiesWithoutAKnownLoss(t *testing.T) {
 	for answers, expected := range map[string]bool{
-		"a:full:9 c:full:9": false, "a:vote:9 c:full:9": false,
-		"a:vote:8 c:full:9": true, "a:none:9 c:full:9": true, "c:full:9": true,
+		"a:voter:9 c:voter:9": false, "a:restarted:9 c:voter:9": false,
+		"a:restarted:8 c:voter:9": true, "a:emptied:9 c:voter:9": true, "c:voter:9": true,
 	} {
-		copies := newTestCopies("m", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, answers)
-		if actual := copies.needsNode("b"); actual != expected {
-			t.Errorf("with the answers %s, needsNode returned %v; expected %v", answers, actual, expected)
+		if actual := newTestCopies("m", initialSet, answers, "b").lacksQuorumCopies(); actual != expected {
+			t.Errorf("with the answers %s, lacksQuorumCopies returned %v; expected %v", answers, actual, expected)
 		}
 	}
-}
-
-// newReplacementPlanner returns a planner that decommissions "a" and prefers "e". Each letter of fullNodes is a node with a storage error.
-func newReplacementPlanner(fullNodes string) planner {
-	p := planner{decommissioning: map[string]bool{"a": true}}
-	p.chooseArchive = func(candidates []cluster.NodeStatus, _ cluster.Assignment) string { return candidates[0].ID }
-	for _, id := range []string{"e", "a", "b", "c", "d"} {
-		node := cluster.NodeStatus{Node: cluster.Node{ID: id, Live: true}, Ready: !strings.Contains(fullNodes, id)}
-		if !node.Ready {
-			node.Load.Archive = &cluster.ArchiveHealth{Error: "disk is full"}
-		}
-		p.archives = append(p.archives, node)
-	}
-	return p
-}
-
-// newReplacementCopies returns a match in which "d" replaces "a".
-func newReplacementCopies(answers string) *matchCopies {
-	return newTestCopies("m", cluster.ReplicaSet{
-		Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1,
-		AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 1}, Predecessors: map[string]string{"d": "a"},
-	}, answers)
 }
 
 func TestDecommissionNamesTheVoterWithAStorageError(t *testing.T) {
 	for name, test := range map[string]struct{ fullNodes, answers, expectedNode string }{
-		"full replacement":            {"d", "a:full:9 b:full:9 c:full:9 d:none:1", "d"},
-		"replacement does not answer": {"d", "a:full:9 b:full:9 c:full:9", "d"},
-		"full voter lacks frames":     {"b", "a:full:9 b:full:5 c:full:9 d:full:9", "b"},
-		"full voter is complete":      {"b", "a:full:9 b:full:9 c:full:9 d:none:1", ""},
-		"full nodes are not voters":   {"ae", "a:full:5 b:full:9 c:full:9 d:none:1", ""},
+		"full replacement":            {"d", "a:voter:9 b:voter:9 c:voter:9 d:voter:1", "d"},
+		"replacement does not answer": {"d", "a:voter:9 b:voter:9 c:voter:9", "d"},
+		"full voter lacks frames":     {"b", "a:voter:9 b:voter:5 c:voter:9 d:voter:9", "b"},
+		"full voter is complete":      {"b", "a:voter:9 b:voter:9 c:voter:9 d:voter:1", ""},
+		"full node is no voter":       {"a", "a:voter:5 b:voter:9 c:voter:9 d:voter:1", ""},
 	} {
 		progress := &cluster.DecommissionProgress{}
-		current := audit{planner: newReplacementPlanner(test.fullNodes)}
-		current.status.Decommissions = map[string]*cluster.DecommissionProgress{"a": progress}
-		copies := newReplacementCopies(test.answers)
-		next, planError := current.planReplicaSet(copies, "")
+		current := audit{planner: newTestPlanner("abcd", test.fullNodes)}
+		current.decommissioning, current.status.Decommissions = map[string]bool{"a": true}, map[string]*cluster.DecommissionProgress{"a": progress}
+		copies := newTestCopies("m", movingSet, test.answers)
+		_, planError := current.planReplicaSet(copies, "")
 		current.countMatch(copies, planError)
 		actual, _, _ := strings.Cut(progress.Error, "; no other node")
 		expected := ""
@@ -148,9 +169,6 @@ func TestDecommissionNamesTheVoterWithAStorageError(t *testing.T) {
 		}
 		if actual != expected {
 			t.Errorf("%s: the error is %q; expected %q", name, progress.Error, expected)
-		}
-		if len(next.AddedArchives) > 0 && next.Predecessors[next.AddedArchives[0]] != "a" {
-			t.Errorf("%s: the predecessors of %v are %v; expected a", name, next.AddedArchives, next.Predecessors)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 func TestUnansweredCopyIsUnknown(t *testing.T) {
 	var failureCount atomic.Int32
-	auditor, _ := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(replica *nodeapi.Replica) {
+	auditor, _ := newAuditorOfEndedMatch(t, cluster.DecidedEpoch{Frames: record.RangeSet{{First: 1, Last: 9}}}, func(replica *nodeapi.Replica) {
 		if replica.Node == "c" && failureCount.Add(-1) >= 0 {
 			replica.Node = ""
 		}

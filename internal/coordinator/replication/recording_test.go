@@ -18,18 +18,24 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func newAuditorOfEndedMatch(t *testing.T, frames record.RangeSet, onQuery func(*nodeapi.Replica)) (*Auditor, store.Match) {
+// newAuditorOfEndedMatch returns a match whose End follows frame 9. Its nodes hold the frames of decided.
+func newAuditorOfEndedMatch(t *testing.T, decided cluster.DecidedEpoch, onQuery func(*nodeapi.Replica)) (*Auditor, store.Match) {
 	matchStore, _ := storetest.Start(t, 1<<30)
 	var match store.Match
 	match.Match, match.Epoch, match.State, match.Archives = "final", 1, protocol.MatchEnded, []string{"a", "b", "c"}
+	decided.Epoch, match.LastSequence = 1, 9
+	match.ApplyDecision(cluster.Decision{
+		Through: cluster.LedgerID{Epoch: 1, Number: 2}, Floor: cluster.FinalFloor, Epochs: []cluster.DecidedEpoch{decided},
+	})
 	match = testenv.Must(matchStore.PutMatch(t.Context(), match))(t)
 	nodes := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == nodeapi.KeyframeListPath {
 			httpapi.WriteJSON(w, http.StatusOK, []record.Keyframe{{Sequence: 1}, {Sequence: 8, Timestamp: 1}})
 			return
 		}
-		replica := nodeapi.Replica{Node: request.URL.Query().Get(nodeapi.NodeParameter), Trust: record.TrustFull}
-		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: frames, Ended: true, EndSequence: 9}}
+		replica := nodeapi.Replica{Node: request.URL.Query().Get(nodeapi.NodeParameter)}
+		replica.Summary.Record = &match.MatchRecord
+		replica.Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: decided.Frames, Ended: true, EndSequence: 9}}
 		if onQuery(&replica); replica.Node == "" {
 			http.Error(w, "no answer", http.StatusServiceUnavailable)
 			return
@@ -50,7 +56,7 @@ func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing
 	var isDeleting atomic.Bool
 	var auditor *Auditor
 	var match store.Match
-	auditor, match = newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(replica *nodeapi.Replica) {
+	auditor, match = newAuditorOfEndedMatch(t, cluster.DecidedEpoch{Frames: record.RangeSet{{First: 1, Last: 9}}}, func(replica *nodeapi.Replica) {
 		if replica.Node == "c" && isDeleting.Load() {
 			deleted := match
 			deleted.MarkDeleted(time.Now())
@@ -67,20 +73,18 @@ func TestRecordingThatIsDeletedDuringTheQueryOfItsNodesIsNotDescribed(t *testing
 }
 
 func TestFramesBetweenAGapAndTheNextKeyframeCountAsMissing(t *testing.T) {
-	auditor, match := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 2}, {First: 4, Last: 4}, {First: 6, Last: 9}}, func(*nodeapi.Replica) {})
+	auditor, match := newAuditorOfEndedMatch(t, cluster.DecidedEpoch{Frames: record.RangeSet{{First: 1, Last: 2}, {First: 4, Last: 4}, {First: 6, Last: 9}}}, func(*nodeapi.Replica) {})
 	if _, count, err := auditor.DescribeRecording(t.Context(), match.Key()); count != 5 || err != nil {
 		t.Errorf("DescribeRecording returned %d missing frames and error %v; expected frames 3 to 7", count, err)
 	}
 }
 
 func TestRecordingWithLostFramesIsNotDescribedAsSaved(t *testing.T) {
-	for name, lost := range map[string]record.EpochSummary{
-		"tail":  {Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 9}}, TailLossVersion: 1},
-		"range": {Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 7}}, Undeniable: record.RangeSet{{First: 8, Last: 9}}, SequenceLimit: 10},
+	for name, lost := range map[string]cluster.DecidedEpoch{
+		"tail":  {Frames: cluster.NewRangeSet(1, 9), HasLostTail: true},
+		"range": {Frames: cluster.NewRangeSet(1, 7), Lost: cluster.NewRangeSet(8, 9)},
 	} {
-		auditor, match := newAuditorOfEndedMatch(t, nil, func(replica *nodeapi.Replica) {
-			replica.Summary.Epochs = []record.EpochSummary{lost, {Epoch: 2, Ended: true}}
-		})
+		auditor, match := newAuditorOfEndedMatch(t, lost, func(*nodeapi.Replica) {})
 		if _, count, err := auditor.DescribeRecording(t.Context(), match.Key()); !errors.Is(err, errLostFrames) {
 			t.Errorf("%s: DescribeRecording returned %d missing frames and error %v; expected errLostFrames", name, count, err)
 		}

@@ -33,7 +33,7 @@ func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
 			archives[index].Node = cluster.Node{ID: id, Live: true}
 			archives[index].Load.Archive = &cluster.ArchiveHealth{Retention: test.limits[index]}
 		}
-		usages, copies := newRetention(archives), newTestCopies("final", set, "a:full:9 b:full:9 c:full:9")
+		usages, copies := newRetention(archives), newTestCopies("final", set, "a:voter:9 b:voter:9 c:voter:9")
 		copies.EndedAt = time.Unix(1000, 0)
 		usages.addMatch(copies, 7, store.EndMark{EndedAt: copies.EndedAt})
 		if count := len(usages.listExpired(copies.EndedAt.Add(time.Minute), time.Minute)); count != test.expectedCount {
@@ -43,7 +43,7 @@ func TestRetentionNeedsTheLimitsOfTwoNodes(t *testing.T) {
 }
 
 func TestAuditDoesNotWaitForRetention(t *testing.T) {
-	auditor, _ := newAuditorOfEndedMatch(t, record.RangeSet{{First: 1, Last: 9}}, func(replica *nodeapi.Replica) { replica.Summary.FrameBytes = 2 })
+	auditor, _ := newAuditorOfEndedMatch(t, cluster.DecidedEpoch{Frames: record.RangeSet{{First: 1, Last: 9}}}, func(replica *nodeapi.Replica) { replica.Summary.FrameBytes = 2 })
 	auditor.ListArchives = func() (reports []membership.Report) {
 		for _, id := range []string{"a", "b", "c"} {
 			var report membership.Report
@@ -73,7 +73,7 @@ func TestAuditDoesNotWaitForRetention(t *testing.T) {
 func listExpiredKeys(limit cluster.Retention, ends map[string]store.EndMark, now time.Time, uptime time.Duration) string {
 	usages := retention{"a": {limit: limit}, "b": {limit: limit}}
 	for id, end := range ends {
-		copies := newTestCopies(id, cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9 b:full:9 c:full:9")
+		copies := newTestCopies(id, cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:voter:9 b:voter:9 c:voter:9")
 		for index := range copies.replicas {
 			copies.replicas[index].Summary.FrameBytes = 10
 		}
@@ -130,7 +130,7 @@ func TestStaleLiveRecordKeepsItsTurnInRetention(t *testing.T) {
 	limit := cluster.Retention{MaxBytes: 10}
 	usages := retention{"a": {limit: limit}, "b": {limit: limit}}
 	for index, id := range []string{"old", "middle"} {
-		copies := newTestCopies(id, cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:full:9 b:full:9 c:full:9")
+		copies := newTestCopies(id, cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:voter:9 b:voter:9 c:voter:9")
 		copies.union.Manifest.EndedAt, copies.union.Manifest.LastFrame = time.Unix(int64(1000+index), 0), copies.union.GetLastFrame()
 		if id == "old" {
 			copies.State = protocol.MatchLive

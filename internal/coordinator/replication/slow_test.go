@@ -47,7 +47,8 @@ func TestSelectSlowVoters(t *testing.T) {
 			voters, predecessor, isReplacing := strings.Cut(text, "<")
 			var match cluster.MatchRecord
 			if match.Match, match.Archives = fmt.Sprint("m", index), strings.Split(voters, ""); isReplacing {
-				match.AddedArchives, match.Predecessors = match.Archives[:1], map[string]string{voters[:1]: predecessor}
+				match.RetiringArchives = []string{predecessor}
+				match.Ledgers = match.Ledgers.Append(1, 0, nil).Append(1, 0, nil)
 			}
 			matches = append(matches, match)
 			origin.Load.Matches = append(origin.Load.Matches, cluster.MatchLoad{Key: match.Key(), Publishing: true})
@@ -63,24 +64,24 @@ func TestSlowReplacementsNeverReturnToANode(t *testing.T) {
 	set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}
 	var history []string
 	for range 20 {
-		answers := strings.Join(set.ListHolders(), ":full:9 ") + ":full:9"
+		answers := strings.Join(set.ListHolders(), ":voter:9 ") + ":voter:9"
 		next, _ := p.planReplicaSet(newTestCopies("m", set, answers), set.Archives[0])
 		if next.Version != set.Version {
-			history = append(history, fmt.Sprint(next.Archives, next.Predecessors, next.RetiredArchives))
+			history = append(history, fmt.Sprint(next.Archives, next.RetiringArchives, next.RetiredArchives))
 		}
 		set = next
 	}
-	const expected = "[d b c] map[d:a] [], [e b c] map[e:d] [a], [f b c] map[f:e] [a d], [f b c] map[] [a d e]"
+	const expected = "[d b c] [a] [], [e b c] [d] [a], [f b c] [e] [a d], [f b c] [] [a d e]"
 	if actual := strings.Join(history, ", "); actual != expected {
-		t.Errorf("the voters, predecessors and retired nodes were %s; expected %s", actual, expected)
+		t.Errorf("the voters, retiring and retired nodes were %s; expected %s", actual, expected)
 	}
 }
 
-func TestSlowNodeIsReplacedOnlyIfItsReplacementCanReconcile(t *testing.T) {
+func TestSlowNodeIsReplacedOnlyIfItsLedgerCanBeDecided(t *testing.T) {
 	for answers, expected := range map[string]string{
-		"a:full:9 c:full:9":          "[e b c]",
-		"a:vote:9 b:full:9 c:vote:9": "[e b c]",
-		"a:vote:9 c:full:9":          "[a b c]",
+		"a:voter:9 c:voter:9":                   "[e b c]",
+		"a:restarted:9 b:voter:9 c:restarted:9": "[e b c]",
+		"a:restarted:9 c:voter:9":               "[a b c]",
 	} {
 		p, _ := newSlowPlanner("ad", "")
 		next, _ := p.planReplicaSet(newTestCopies("m", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, answers), "a")
