@@ -192,7 +192,7 @@ func (e *exchange) serveMovie() error {
 
 // chooseMovieFormat keeps the layout of release 3c65ee8 for its URLs, and for the matches that had finished on it.
 func (e *exchange) chooseMovieFormat(l *listing, isWhole bool) movieFormat {
-	hadFinishedEarlier := l.index.Complete && len(l.plan.match.Disks) == 0 && l.plan.union.Manifest.IsOfEarlierRelease()
+	hadFinishedEarlier := l.index.Complete && l.plan.union.FinishedOnEarlierRelease()
 	switch {
 	case e.hasEarlierToken || hadFinishedEarlier:
 		return formatLeadingIndex
