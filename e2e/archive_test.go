@@ -11,12 +11,9 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/archive/nodeapi"
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/localcluster"
-	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/testing/mediatest"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -86,11 +83,10 @@ func TestLiveMatchSavesOnTheReplacementOfARemovedArchive(t *testing.T) {
 	publisher := publishOneFrame(t, c, "final")
 	match, spare := removeFirstArchive(t, c)
 	testenv.WaitUntil(t, testcluster.Timeout, func() error {
-		var replicas [1]nodeapi.Replica
-		queries := []nodeapi.ReplicaQuery{{Match: match.Key(), ReplicaSet: cluster.ReplicaSet{AddedArchives: []string{spare.ID}}}}
-		err := httpapi.CallJSON(t.Context(), http.DefaultClient, http.MethodPost, cluster.Identity("").AddToURL(spare.InternalURL+nodeapi.ReplicasPath), queries, &replicas)
-		if err == nil && replicas[0].Trust != record.TrustFull {
-			return fmt.Errorf("%s has not reconciled the match", spare.ID)
+		var moved cluster.MatchRecord
+		err := c.Client.Call(t.Context(), http.MethodGet, "/v1/matches/final/assignment", auth.AnyMatch, &moved)
+		if err == nil && (moved.NeedsDecision() || moved.Ledgers.GetLast().FindMember(spare.ID).Process == "") {
+			return fmt.Errorf("%s is not a voter of the only open ledger: %+v", spare.ID, moved.Ledgers)
 		}
 		return err
 	})

@@ -19,3 +19,8 @@ A grant alone would need only a witness of each End. But an End could then not b
 **Way out.** Start the third node, with an empty disk if necessary. `remove-node` [now accepts](bp36-removal-after-restart.md) this case too.
 
 **Test.** `TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart` is expected to fail. `TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent` has the second history.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) keep this limit, because the two histories remain equal. The replay is `unavailable`, and no decision is made, until the third node answers.
+An encoder that resumes bounds the old ledger, which is then decided without that node. `TestUnfinishedMatchNeedsItsThirdNodeAfterARestartOfTheOthers` tests this default.

@@ -28,3 +28,8 @@ That copy had every frame that the replacement had missed during the first.
 
 **What remains.** Neither node votes while the frames in flight are copied. Voting right after the fence was not attempted, because the coordinators'
 plans take a node that has not reconciled for one that cannot vote.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) fixed what remained. A replacement votes in its own ledger at once, and copies the earlier frames meanwhile.
+`TestReplacementVotesBeforeItHasCopiedAnything` replaces the tests above.

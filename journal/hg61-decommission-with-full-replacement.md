@@ -1,4 +1,4 @@
-# HG61 (open): A decommission waits while its replacement's disk is full
+# HG61: A decommission waits while its replacement's disk is full
 
 **Found by** an independent model tester, on the archive. The replacement fell below `--reserve-mib` during the copy. A further node was not used, and
 the full one could not be decommissioned either. The command printed no error. Nothing was lost.
@@ -24,3 +24,8 @@ second replacement that inherits from it, would then deny frames that it never s
 `TestKnownBugHG61FullReplacementStaysInAnUnfinishedMatch` shows what remains. `TestDecommissionNamesTheVoterWithAStorageError` checks the message.
 
 **Cost.** The full node keeps its partial copy until the match is deleted.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) fixed it. A full replacement is replaced by another ledger, in a live match too. No vote is inherited, so neither bug of the failed attempt can occur.
+The case "a full replacement is replaced" of `TestPlanReplicaSet` replaces the expected failure and the tests of the cancellation.

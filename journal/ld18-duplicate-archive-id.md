@@ -31,3 +31,8 @@ A node also casts no vote if the grant names another disk for it, until it has c
 **What remains.** A clone of a running node's disk has the same identity. If it is too recent for the log ends to reveal it, it looks like a restart, and claims nothing.
 A claim at every restart would cover it, but would cost a restarted node its vote while a peer is down.
 `TestKnownBugLD18IsolatedOriginCountsAProcessWhoseDiskWasCloned` is expected to fail.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) name processes, so the clone is no voter of the old ledger, and no decision omits the isolated origin's frames. Claims are deleted.
+`TestCloneOfAVoterProvesNoAbsence` replaces the expected failure. One stale read remains: a relay that reaches only the old process and one unfenced node serves a prefix with the state `live`.

@@ -1,4 +1,4 @@
-# WA121 (open): A delayed seal can withdraw replayed frames
+# WA121: A delayed seal can withdraw replayed frames
 
 **Found by** a model that read the code, and shown with real archive nodes in one process. Only one node has an epoch's last frames. One coordinator seals the epoch
 without that node, and another with it. If the limits of the first arrive last, a replay that had 45 frames has 25. The withdrawn frames were never confirmed.
@@ -16,3 +16,8 @@ A whole fix must also order the limits with repair and with every listing. A nod
 would omit the frames that a pending proposal excludes. Nodes and relays of `3c65ee8` do neither. That was not attempted.
 
 **Tests.** `TestKnownBugWA121DelayedSealWithdrawsReplayedFrames` and `TestKnownBugWA121DelayedSealWithdrawsRepairedFrames` are expected to fail.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) fixed it. A ledger gets one decision, by compare-and-swap, and fenced nodes do not count when a relay lists frames.
+`TestDelayedDecisionWithdrawsNoFrame` runs both schedules.

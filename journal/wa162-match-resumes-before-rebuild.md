@@ -1,4 +1,4 @@
-# WA162 (open): A match that resumes before two indexes are rebuilt gets a false `data_loss`
+# WA162: A match that resumes before two indexes are rebuilt gets a false `data_loss`
 
 **Found by** an independent model tester, on the fix of [WA117](wa117-staggered-restore-denies-frames.md). All archive nodes rebuilt their indexes while an encoder
 resumed an interrupted match. The replay had every saved frame, but ended with `data_loss`.
@@ -15,3 +15,8 @@ The report was stale because the nodes had been cut from the coordinator (`unrep
 Both replays succeeded without 60 saved frames, where they had ended with `data_loss` before. The change was reverted. Binding the file to its inode would detect a copy of the files, but not a block-level snapshot.
 
 **Test.** `TestKnownBugWA162MatchThatResumesBeforeTwoIndexesAreRebuiltReportsALoss` is expected to fail.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) fixed it. The interruption has decided the old ledger, and the new one names the rebuilt disks.
+`TestMatchThatResumesBeforeTwoIndexesAreRebuiltLosesNothing` replaces the expected failure.

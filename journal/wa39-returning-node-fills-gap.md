@@ -21,3 +21,8 @@ The audit [now seals](wa82-epoch-never-sealed.md) the gaps of matches that an ea
 is enough for a replay: that node has the same records as in an execution in which those frames were saved. A node that returns before the audit's seal can also
 still fill the gap. Refusing replays until then would make a finished match depend on the coordinators.
 `TestKnownBugWA39ReturningNodeFillsAnUnsealedGap` is expected to fail.
+
+## Outcome
+
+[Ledgers](ledger-procedure.md) fixed what remained. A playlist or file with a gap is complete only after the decision, and a replay from one node needs the coordinators' record.
+`TestReturningNodeFillsNoDecidedGap` replaces the expected failure.

@@ -15,3 +15,8 @@ than two archive nodes run. A coordinator then cannot tell a removed node from o
 
 **Why the rest has no fix.** The old disk lists the node, and only the archive nodes that are down know of its removal. The coordinator has the same disk and hears the same nodes
 as after a plain restart during an archive outage. A match must start then, because live video does not wait for the archive, and any node that it gets may be the removed one.
+
+## Outcome
+
+The last paragraph was wrong: the match must start, but needs no voters yet. With [ledgers](ledger-procedure.md) it gets its first one only when two archive processes
+are heard, and moves to those if they are other nodes. `TestMatchThatStartsInAnArchiveOutageGetsOnlyHeardVoters` replaces the expected failure.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -55,6 +56,7 @@ func TestForcedEndOnOneArchiveNodeIsNotRecorded(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
 	f.startMatch(0, "forced")
+	f.withState(func() { f.recordError = errors.New("the node does not answer") })
 	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/forced/end", nil), protocol.CodeUnavailable)
 	f.withState(func() { f.archivedEnds = []string{"forced", "first", "second"} })
 	for _, id := range []string{"first", "second"} { // the sweep that ends the first may have begun too early

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -47,6 +48,7 @@ type fixture struct {
 	encoderStatus     map[string]protocol.EncoderStatus // by origin
 	partitionedOrigin string
 	savedTimestamp    protocol.Microseconds
+	recordError       error // of each request to store a record on an archive node
 	fenceError        error
 	fencedEpoch       uint32
 	beforeFence       func()   // runs without mutex
@@ -136,7 +138,7 @@ func (f *fixture) prepareCoordinator(member *localcluster.Node) func(context.Con
 	runtime := testenv.Must(node.New(member.Role, config, logger))(f.t)
 	s := testenv.Must(newServer(runtime, f.config))(f.t)
 	s.fencer, s.probeOrigin, f.lastStore = f, f.answerProbe, s.store
-	s.catalog.Nodes = emptyArchives{}
+	s.catalog.Nodes = fixtureArchives{fixture: f}
 	return func(ctx context.Context) {
 		if err := runtime.Run(ctx, s.run); err != nil {
 			f.t.Errorf("%s failed: %v", member.ID, err)
@@ -178,6 +180,16 @@ func (f *fixture) FenceEpoch(_ context.Context, record store.Match) (last protoc
 	}
 	f.withState(func() { f.fencedEpoch, last, err = record.Epoch, f.savedTimestamp, f.fenceError })
 	return last, err
+}
+
+type fixtureArchives struct {
+	emptyArchives
+	fixture *fixture
+}
+
+func (a fixtureArchives) StoreRecords(_ context.Context, _ string, records []cluster.MatchRecord) (_ []nodeapi.Replica, err error) {
+	a.fixture.withState(func() { err = a.fixture.recordError })
+	return make([]nodeapi.Replica, len(records)), err
 }
 
 var lastFrame = protocol.FrameID{Epoch: 1, Sequence: 27}
