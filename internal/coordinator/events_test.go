@@ -69,6 +69,10 @@ func TestRestoredRecordCausesOnlyAMarkedInterruptionUntilItHasAnEncoder(t *testi
 // endedArchives stands for archive nodes that hold the End of every match.
 type endedArchives struct{ emptyArchives }
 
+func (endedArchives) ListInventory(_ context.Context, _ string, query nodeapi.InventoryQuery) (nodeapi.InventoryPage, error) {
+	return nodeapi.InventoryPage{Entries: []nodeapi.InventoryEntry{{Match: cluster.MatchKey(query.Prefix)}}}, nil
+}
+
 func (endedArchives) ListReplicas(_ context.Context, node string, keys []cluster.MatchKey) ([]nodeapi.Replica, error) {
 	replica := nodeapi.Replica{Node: node, Summary: record.Summary{Epochs: []record.EpochSummary{{Epoch: 1, Ended: true}}}}
 	return slices.Repeat([]nodeapi.Replica{replica}, len(keys)), nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/auth"
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -32,14 +31,10 @@ func TestScheduledMatchAndForcedEnd(t *testing.T) {
 	testenv.RequireNoError(t, admin.EndMatch(t.Context(), "cancelled"))
 
 	scheduled := f.getRecord(0, "final")
-	// The origin holds the match for a waiting viewer, so the restore keeps its key.
-	f.agents[scheduled.Origins[0]].SetLoadSource(func() cluster.Load {
-		return cluster.Load{Matches: []cluster.MatchLoad{{Match: "final", Key: scheduled.Key()}}}
-	})
-	f.waitForCondition("the origin reports the match", func() bool { return len(f.findNodeStatus(scheduled.Origins[0]).Load.Matches) == 1 })
 	backup := testenv.Must(fetchReply[membership.MatchPage](f, 0, http.MethodGet, "/v1/backup"))(t)
 	testenv.RequireNoError(t, f.lastStore.DeleteMatch(t.Context(), testenv.Must(f.lastStore.GetMatch(t.Context(), "final"))(t)))
 	testenv.RequireNoError(t, admin.Post(t.Context(), "/v1/restore", "*", backup, nil))
+	scheduled.RecordVersion++
 	requireEqual(t, "restored record", f.getRecord(0, "final"), scheduled)
 	requireEqual(t, "scheduled matches", f.listMatchIDs(0, "state=scheduled"), []string{"final"})
 
