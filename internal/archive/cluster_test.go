@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,8 @@ import (
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/cluster/membership"
-	"tuvalo.example/spectator/internal/coordinator/seal"
+	"tuvalo.example/spectator/internal/coordinator/replication"
+	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/relay/replay"
@@ -38,23 +37,30 @@ var (
 	discardLogger = slog.New(slog.DiscardHandler)
 )
 
-// testCluster runs real nodes, a replicator and a replay service over loopback. It
-// stands in for the coordinators' catalog and membership.
+// testCluster runs real nodes, a replicator, a replay service and a ledger driver over loopback.
 type testCluster struct {
 	t          testing.TB
 	config     Config
 	nodes      map[string]*testNode
 	replicator *replicator.Replicator
-	service    *seal.Service
-	client     *client.Client
-	// isCatalogDown makes ListArchiveMatches fail, so a node that starts does not become ready.
+	driver     *replication.Driver
+	// coordinatorNodes reaches every node that is not hidden.
+	coordinatorNodes *nodeapi.Client
+	client           *client.Client
+	// isCatalogDown makes the nodes' requests for their matches fail, so a node that starts does not become ready.
 	isCatalogDown atomic.Bool
+	// isDriverPaused stops new ledgers and decisions, and the sending of records. Nodes still list the records.
+	isDriverPaused atomic.Bool
+	// isOriginIsolated keeps later writers from reporting to the coordinators and from asking them.
+	isOriginIsolated bool
+	// runningNodes maps an ID to its *testNode. The keys of the other two are IDs and *testWriter.
+	runningNodes, removedNodes, reportingWriters sync.Map
 	// isLookupDown cuts the relay from the coordinators, and arePeersCut the nodes from each other.
 	isLookupDown, arePeersCut atomic.Bool
 
 	mutex   sync.Mutex
 	members map[string]cluster.Node
-	matches map[string]cluster.MatchRecord
+	matches map[string]store.Match
 }
 
 type testNode struct {
@@ -66,42 +72,19 @@ type testNode struct {
 	isCutFromCatalog *atomic.Bool
 }
 
-// nodeCatalog is the catalog as one process reaches it.
-type nodeCatalog struct {
-	*testCluster
-	isCut atomic.Bool
-}
-
-var errCutFromCatalog = errors.New("the process is cut from the coordinators")
-
-func (c *nodeCatalog) LookupMatch(ctx context.Context, id string) (cluster.MatchRecord, string, error) {
-	if c.isCut.Load() {
-		return cluster.MatchRecord{}, "", errCutFromCatalog
-	}
-	return c.testCluster.LookupMatch(ctx, id)
-}
-
-func (c *nodeCatalog) ListArchiveMatches(ctx context.Context, node, after string) (membership.MatchPage, error) {
-	if c.isCut.Load() {
-		return membership.MatchPage{}, errCutFromCatalog
-	}
-	return c.testCluster.ListArchiveMatches(ctx, node, after)
-}
-
 func startCluster(t testing.TB, config Config) *testCluster {
 	if test, isTest := t.(*testing.T); isTest {
 		test.Parallel()
 	}
 	config.SweepInterval = cmp.Or(config.SweepInterval, 100*time.Millisecond)
 	c := &testCluster{
-		t: t, config: config, nodes: map[string]*testNode{}, members: map[string]cluster.Node{}, matches: map[string]cluster.MatchRecord{},
+		t: t, config: config, nodes: map[string]*testNode{}, members: map[string]cluster.Node{}, matches: map[string]store.Match{},
 	}
 	for _, id := range nodeIDs {
 		c.startNode(id, archivetest.NewDisk())
 	}
 	c.startReplicator(0)
-	c.service = &seal.Service{Nodes: nodeapi.NewClient(c.getView, nil)}
-	t.Cleanup(c.service.Nodes.Close)
+	c.startDriver()
 	c.startRelay(64<<20, unlimitedCapacity{})
 	return c
 }
@@ -153,11 +136,13 @@ func (c *testCluster) startReplicator(budgetBytes int64) {
 }
 
 func (c *testCluster) startNode(id string, disk *archivetest.Disk) {
-	c.startServer(environment{id: id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 64 << 10}).disk = disk
+	c.startServer(environment{id: id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 64 << 10}, disk)
 }
 
-func (c *testCluster) startServer(env environment) *testNode {
-	catalog := &nodeCatalog{testCluster: c}
+// startServer takes a nil disk if env has no fileSystem.
+func (c *testCluster) startServer(env environment, disk *archivetest.Disk) {
+	catalog := &nodeCatalog{testCluster: c, node: env.id}
+	env.identifyFile = disk.IdentifyFile
 	env.catalog, env.peers, env.logger = catalog, nodeapi.NewClient(c.getPeerView, nil), discardLogger
 	s := testenv.Must(openServer(c.config, env))(c.t)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -173,19 +158,21 @@ func (c *testCluster) startServer(env environment) *testNode {
 			return listener.Config.Close()
 		})
 	}()
-	node := &testNode{server: s, delay: delay, isCutFromCatalog: &catalog.isCut, stop: sync.OnceFunc(func() {
+	node := &testNode{server: s, disk: disk, delay: delay, isCutFromCatalog: &catalog.isCut}
+	node.stop = sync.OnceFunc(func() {
+		c.runningNodes.CompareAndDelete(env.id, node)
 		c.setAddress(env.id, "") // or a parallel test's node could be reached at the old port
 		cancel()
 		testenv.RequireNoError(c.t, <-result)
 		env.peers.Close()
-	})}
+	})
 	c.t.Cleanup(node.stop)
 	c.setAddress(env.id, listener.URL)
 	c.nodes[env.id] = node
+	c.runningNodes.Store(env.id, node)
 	if !c.isCatalogDown.Load() {
 		testenv.WaitUntil(c.t, testTimeout, s.checkReadiness)
 	}
-	return node
 }
 
 func (c *testCluster) setAddress(id, url string) {
@@ -210,14 +197,14 @@ func (c *testCluster) restorePower(ids ...string) {
 	}
 }
 
-// waitForRepair waits until nodes can prove absence in match, and hold its first epoch through last.
+// waitForRepair waits until nodes hold the first epoch of match through last.
 func (c *testCluster) waitForRepair(match string, last uint32, ids ...string) {
 	c.t.Helper()
 	for _, id := range ids {
 		testenv.WaitUntil(c.t, testTimeout, func() error {
-			replica, err := c.nodes[id].getReplica(nodeapi.NewReplicaQuery(new(c.getMatch(match).Assignment)))
-			if frames := replica.Summary.GetEpoch(1).Frames; replica.Trust != record.TrustFull || len(frames) == 0 || frames[0].First > 1 || frames[0].Last < last {
-				return fmt.Errorf("replica is %+v", replica)
+			held, err := c.nodes[id].store.GetSummary(c.getMatch(match).Key())
+			if len(cluster.NewRangeSet(1, last).Subtract(held.GetEpoch(1).Frames)) > 0 {
+				return fmt.Errorf("%s holds %+v", id, held.Epochs)
 			}
 			return err
 		})
@@ -247,37 +234,66 @@ func (c *testCluster) getPeerView() *cluster.View {
 	return c.getView()
 }
 
-func (c *testCluster) updateMatch(id string, update func(*cluster.MatchRecord)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	match := c.matches[id]
-	update(&match)
-	c.matches[id] = match
+// hideNode makes a running node unreachable until reveal. The coordinators still hear it.
+func (c *testCluster) hideNode(id string) (reveal func()) {
+	url := c.getView().Nodes[id].InternalURL
+	c.setAddress(id, "")
+	return func() { c.setAddress(id, url) }
 }
 
-func (c *testCluster) getMatch(id string) cluster.MatchRecord {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.matches[id]
-}
-
-func (c *testCluster) LookupMatch(_ context.Context, id string) (cluster.MatchRecord, string, error) {
-	return c.getMatch(id), "", nil
-}
-
-// ListArchiveMatches returns an empty page first, as a coordinator may.
-func (c *testCluster) ListArchiveMatches(_ context.Context, node, after string) (page membership.MatchPage, err error) {
-	if c.isCatalogDown.Load() {
-		return page, errors.New("the catalog is down")
-	} else if after == "" {
-		return membership.MatchPage{Next: "-"}, nil
+// storeFrames gives frames of the first epoch of match m to ids.
+func (c *testCluster) storeFrames(first, last uint32, ids ...string) {
+	var frames []record.Record
+	for sequence := first; sequence <= last; sequence++ {
+		frames = append(frames, record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, sequence)})
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, match := range c.matches {
-		if slices.Contains(match.ListStoringNodes(), node) {
-			page.Records = append(page.Records, match)
-		}
+	for _, id := range ids {
+		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), frames...))
 	}
-	return page, nil
+}
+
+// storeEnd finishes match m on every node and in the catalog.
+func (c *testCluster) storeEnd(last protocol.FrameID) {
+	for _, node := range c.nodes {
+		testenv.RequireNoError(c.t, node.store.Merge(c.t.Context(), record.NewMarker(record.TypeEnd, "m", last)))
+	}
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.EndedAt, match.Epoch, match.LastSequence = protocol.MatchEnded, time.Now(), last.Epoch, last.Sequence
+	})
+}
+
+// startWithoutRepair returns a cluster whose nodes hold the first frames of the live match m, and copy no others.
+func startWithoutRepair(t *testing.T, savedCount uint32) *testCluster {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	w := c.startEpoch("m", 0).appendFrames(1, savedCount).waitForState(fmt.Sprintf("[{1 %d}]", savedCount))
+	c.waitForRepair("m", savedCount, nodeIDs...)
+	w.Close()
+	c.arePeersCut.Store(true)
+	return c
+}
+
+// waitForSummary waits until the summary of match m on each of ids satisfies isExpected.
+func (c *testCluster) waitForSummary(isExpected func(*record.Summary) bool, ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		testenv.WaitUntil(c.t, testTimeout, func() error {
+			held, err := c.nodes[id].store.GetSummary("m")
+			if !isExpected(&held) {
+				return fmt.Errorf("node %s holds %+v", id, held)
+			}
+			return err
+		})
+	}
+}
+
+func (c *testCluster) waitForEmptyBacklog(ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		testenv.WaitUntil(c.t, testTimeout, func() error {
+			if c.nodes[id].repairer.Backlog() > 0 {
+				return errors.New(id + " has a repair backlog")
+			}
+			return nil
+		})
+	}
 }

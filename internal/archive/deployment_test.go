@@ -61,6 +61,13 @@ type failingCatalog struct {
 	isDown *atomic.Bool
 }
 
+func (c failingCatalog) ListCurrentMatches(ctx context.Context) (membership.MatchPage, error) {
+	if c.isDown.Load() {
+		return membership.MatchPage{}, errors.New("the listing is down")
+	}
+	return c.Agent.ListCurrentMatches(ctx)
+}
+
 func (c failingCatalog) ListArchiveMatches(ctx context.Context, id, after string) (membership.MatchPage, error) {
 	if c.isDown.Load() {
 		return membership.MatchPage{}, errors.New("the listing is down")
@@ -182,7 +189,7 @@ func (d *deployment) startArchive(a *deployedArchive) {
 		peers := nodeapi.NewClient(runtime.Membership.View, nil)
 		defer peers.Close()
 		s, err := openServer(d.config, environment{
-			id: a.id, directory: archivetest.Directory, fileSystem: disk, segmentBytes: 256 << 10,
+			id: a.id, directory: archivetest.Directory, fileSystem: disk, identifyFile: disk.IdentifyFile, segmentBytes: 256 << 10,
 			catalog: failingCatalog{runtime.Membership, &d.isListingDown}, peers: peers, logger: runtime.Logger,
 		})
 		a.server = s

@@ -78,12 +78,6 @@ func TestLossOfTheOnlyEndAfterAnotherRestartIsNoDataLoss(t *testing.T) {
 	}
 }
 
-func (c *testCluster) recordEnd(last uint32) {
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.State, match.EndedAt, match.LastSequence = protocol.MatchEnded, time.Now(), last
-	})
-}
-
 func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 10).appendFrames(21, 30).finishMatch(35)

@@ -15,30 +15,6 @@ import (
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func (c *testCluster) waitForReplay(match, expected string) {
-	c.t.Helper()
-	testenv.WaitUntil(c.t, testTimeout, func() error {
-		if actual := c.formatReplay(match, client.ReplayOptions{}); actual != expected {
-			return fmt.Errorf("replay of %s is %q; expected %q", match, actual, expected)
-		}
-		return nil
-	})
-}
-
-// waitForSummary waits until the summary of match m on each of ids satisfies isExpected.
-func (c *testCluster) waitForSummary(isExpected func(*record.Summary) bool, ids ...string) {
-	c.t.Helper()
-	for _, id := range ids {
-		testenv.WaitUntil(c.t, testTimeout, func() error {
-			held, err := c.nodes[id].store.GetSummary("m")
-			if !isExpected(&held) {
-				return fmt.Errorf("node %s holds %+v", id, held)
-			}
-			return err
-		})
-	}
-}
-
 // saveOnTwoNodes stops all nodes. Node c has frames 1 to 10 of the live match m, and the others have 1 to 30.
 // The result is a snapshot of a with frames 1 to 20.
 func (c *testCluster) saveOnTwoNodes() (snapshot *archivetest.Disk) {

@@ -31,44 +31,6 @@ var (
 	vp9Keyframe = []byte("\x82\x49\x83\x42\x00\x13\xf0\x0b\x36\x00\x00\x00")
 )
 
-// startWithoutRepair returns a cluster whose nodes all hold the first savedCount frames of match m.
-func startWithoutRepair(t *testing.T, savedCount uint32) *testCluster {
-	c := startCluster(t, Config{SweepInterval: time.Hour})
-	w := c.startEpoch("m", 0).appendFrames(1, savedCount).waitForState(fmt.Sprintf("[{1 %d}]", savedCount))
-	c.waitForRepair("m", savedCount, nodeIDs...)
-	w.Close()
-	c.arePeersCut.Store(true)
-	return c
-}
-
-// storeFrames gives frames of the first epoch of match m to ids.
-func (c *testCluster) storeFrames(first, last uint32, ids ...string) {
-	var frames []record.Record
-	for sequence := first; sequence <= last; sequence++ {
-		frames = append(frames, record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, sequence)})
-	}
-	for _, id := range ids {
-		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), frames...))
-	}
-}
-
-// storeEnd finishes match m on every node and in the catalog.
-func (c *testCluster) storeEnd(last protocol.FrameID) {
-	for _, node := range c.nodes {
-		testenv.RequireNoError(c.t, node.store.Merge(c.t.Context(), record.NewMarker(record.TypeEnd, "m", last)))
-	}
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.State, match.EndedAt, match.Epoch, match.LastSequence = protocol.MatchEnded, time.Now(), last.Epoch, last.Sequence
-	})
-}
-
-// hideNode makes a running node unreachable until reveal.
-func (c *testCluster) hideNode(id string) (reveal func()) {
-	url := c.getView().Nodes[id].InternalURL
-	c.setAddress(id, "")
-	return func() { c.setAddress(id, url) }
-}
-
 func (c *testCluster) fetchResource(resource string) (*http.Response, error) {
 	return testenv.Must(c.client.OpenRecording(c.t.Context(), "m"))(c.t).Get(c.t.Context(), resource)
 }

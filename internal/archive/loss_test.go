@@ -13,18 +13,6 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func (c *testCluster) waitForEmptyBacklog(ids ...string) {
-	c.t.Helper()
-	for _, id := range ids {
-		testenv.WaitUntil(c.t, testTimeout, func() error {
-			if c.nodes[id].repairer.Backlog() > 0 {
-				return errors.New(id + " has a repair backlog")
-			}
-			return nil
-		})
-	}
-}
-
 func TestFramesOfTwoLostDisksAreReportedAsLost(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("intact", 0).appendFrames(1, 10).waitForState("[{1 10}]")

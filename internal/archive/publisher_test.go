@@ -8,7 +8,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tuvalo.example/spectator/client"
@@ -35,18 +34,11 @@ type testWriter struct {
 	saved    record.RangeSet
 	isFenced bool
 	refusal  error
-	hasMoved atomic.Bool
 }
 
 // startEpoch creates match or replaces its epoch.
 func (c *testCluster) startEpoch(match string, timestampBase time.Duration) *testWriter {
-	c.updateMatch(match, func(updated *cluster.MatchRecord) {
-		updated.Match, updated.State, updated.TimestampBase = match, protocol.MatchLive, protocol.ToMicroseconds(timestampBase)
-		if updated.Epoch++; updated.Epoch == 1 {
-			updated.Archives = nodeIDs
-		}
-	})
-	return c.openWriter(c.getMatch(match).Assignment, 0)
+	return c.openWriter(c.grantEpoch(match, timestampBase), 0)
 }
 
 func (c *testCluster) openWriter(assignment cluster.Assignment, savedThrough uint32) *testWriter {
@@ -65,14 +57,21 @@ func (c *testCluster) openWriter(assignment cluster.Assignment, savedThrough uin
 			defer w.mutex.Unlock()
 			w.refusal = err
 		},
-		OnMoved: func() { w.hasMoved.Store(true) },
 		OnFenced: func() {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
 			w.isFenced = true
 		},
 	})
+	if !c.isOriginIsolated {
+		c.reportingWriters.Store(w, nil)
+	}
 	return w
+}
+
+func (w *testWriter) Close() {
+	w.cluster.reportingWriters.Delete(w)
+	w.Writer.Close()
 }
 
 func (w *testWriter) appendFrames(first, last uint32) *testWriter {
@@ -93,8 +92,6 @@ func (w *testWriter) formatState() string {
 		return fmt.Sprint(w.saved, " fenced")
 	case w.refusal != nil:
 		return fmt.Sprint(w.saved, " ", protocol.AsError(w.refusal).Code)
-	case w.hasMoved.Load():
-		return fmt.Sprint(w.saved, " moved")
 	}
 	return fmt.Sprint(w.saved)
 }
@@ -123,9 +120,8 @@ func (w *testWriter) finishMatch(last uint32) {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	defer cancel()
 	testenv.RequireNoError(w.cluster.t, w.Finish(ctx, protocol.FrameID{Epoch: w.assignment.Epoch, Sequence: last}))
-	w.cluster.updateMatch(w.assignment.Match, func(match *cluster.MatchRecord) {
-		match.State, match.EndedAt, match.LastSequence = protocol.MatchEnded, time.Now(), last
-	})
+	w.Close()
+	w.cluster.recordEndOf(w.assignment.Match, last)
 }
 
 // formatReplay verifies the content and order of a replay, and returns its frames
@@ -168,4 +164,14 @@ func (c *testCluster) requireRange(match string, from, to time.Duration, expecte
 func (c *testCluster) requireReplay(match, expected string) {
 	c.t.Helper()
 	c.requireRange(match, 0, 0, expected)
+}
+
+func (c *testCluster) waitForReplay(match, expected string) {
+	c.t.Helper()
+	testenv.WaitUntil(c.t, testTimeout, func() error {
+		if actual := c.formatReplay(match, client.ReplayOptions{}); actual != expected {
+			return fmt.Errorf("replay of %s is %q; expected %q", match, actual, expected)
+		}
+		return nil
+	})
 }

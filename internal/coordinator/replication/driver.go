@@ -36,9 +36,17 @@ const (
 	slowStepDuration = 30 * time.Second
 )
 
+// MatchStore is the part of *store.Store that a Driver uses.
+type MatchStore interface {
+	CheckWritable() error
+	ListStartedMatches() []*store.LiveMatch
+	PutMatch(ctx context.Context, match store.Match) (store.Match, error)
+	IsRemovedArchive(id string) bool
+}
+
 // DriverConfig configures a Driver. Every field is required.
 type DriverConfig struct {
-	Store  *store.Store
+	Store  MatchStore
 	Nodes  *nodeapi.Client
 	Sender *Sender
 	// ListArchives and ListOrigins return the nodes that were not removed.

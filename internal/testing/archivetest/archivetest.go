@@ -67,14 +67,15 @@ type Disk struct {
 	// SyncMutex stalls all syncs while it is locked.
 	SyncMutex sync.RWMutex
 
+	fileID           string
 	unreadableBlocks sync.Map // path -> []int64
 }
 
 // NewDisk returns an empty disk.
-func NewDisk() *Disk { return wrapFileSystem(vfs.NewCrashableMem()) }
+func NewDisk() *Disk { return wrapFileSystem(vfs.NewCrashableMem(), "original") }
 
-func wrapFileSystem(fileSystem *vfs.MemFS) *Disk {
-	disk := &Disk{MemFS: fileSystem}
+func wrapFileSystem(fileSystem *vfs.MemFS, fileID string) *Disk {
+	disk := &Disk{MemFS: fileSystem, fileID: fileID}
 	disk.FreeBytes.Store(1 << 40)
 	return disk
 }
@@ -86,8 +87,16 @@ func (d *Disk) CloneAfterPowerLoss(random *rand.Rand) *Disk {
 	if random != nil {
 		config.UnsyncedDataPercent = 50
 	}
-	return wrapFileSystem(d.CrashClone(config))
+	return wrapFileSystem(d.CrashClone(config), d.fileID)
 }
+
+// CopyFiles is CloneAfterPowerLoss for a backup of files, which unlike a snapshot of blocks changes their identities.
+func (d *Disk) CopyFiles() *Disk {
+	return wrapFileSystem(d.CrashClone(vfs.CrashCloneCfg{}), "copy of "+d.fileID)
+}
+
+// IdentifyFile implements store.Options.IdentifyFile.
+func (d *Disk) IdentifyFile(string) (string, error) { return d.fileID, nil }
 
 // CutPower is CloneAfterPowerLoss, after which no commit on d succeeds.
 func (d *Disk) CutPower() *Disk {
