@@ -28,9 +28,10 @@ func measureSaving(b *testing.B, frameRate, frameSize int) {
 	const matchCount = 2000
 	c, discardingDisk := startCluster(b, Config{}), archivetest.NewDisk()
 	discardingDisk.DiscardWrites.Store(true)
-	c.startServer(environment{id: "disk", directory: b.TempDir()})
-	c.startServer(environment{id: "discard", directory: archivetest.Directory, fileSystem: discardingDisk})
+	c.startServer(environment{id: "disk", directory: b.TempDir()}, nil)
+	c.startServer(environment{id: "discard", directory: archivetest.Directory, fileSystem: discardingDisk}, discardingDisk)
 	archives := []string{"disk", "discard", "absent"}
+	members := []cluster.Member{c.nodes["disk"].store.GetMember(), c.nodes["discard"].store.GetMember(), {Node: "absent"}}
 	testenv.WaitUntil(b, testTimeout, func() error { return c.replicator.CheckQuorum(archives) })
 
 	start, startCPU := time.Now(), readCPUTime(b)
@@ -41,6 +42,7 @@ func measureSaving(b *testing.B, frameRate, frameSize int) {
 	writers := make([]*replicator.Writer, matchCount)
 	for match := range writers {
 		assignment := cluster.Assignment{Match: fmt.Sprint("match-", match), Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: archives}}
+		assignment.Ledgers = assignment.Ledgers.Append(1, 0, members)
 		writers[match] = c.replicator.Open(assignment, testConfig, 0, replicator.Hooks{OnSaved: func(saved protocol.Saved) {
 			for sequence := saved.First; sequence <= saved.Last; sequence++ {
 				latencies = append(latencies, time.Since(getDueTime(int(sequence-1)*matchCount+match)))

@@ -200,6 +200,22 @@ func (c *testCluster) replaceNode(id, retiring, added string) {
 	})
 }
 
+// removeNode removes a node from the cluster, and gives its place in a match to added.
+func (c *testCluster) removeNode(id, removed, added string) {
+	c.removedNodes.Store(removed, nil)
+	c.updateMatch(id, func(match *cluster.MatchRecord) {
+		match.Archives, match.Version = slices.Clone(match.Archives), match.Version+1
+		match.Archives[slices.Index(match.Archives, removed)] = added
+	})
+}
+
+// restoreRecord puts an earlier record back, as a restore of the coordinators does. It tells no node.
+func (c *testCluster) restoreRecord(earlier cluster.MatchRecord) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.matches[earlier.Match] = store.Match{MatchRecord: earlier, Revision: c.matches[earlier.Match].Revision + 1}
+}
+
 // addHolder does what an import does that finds further frames of a match on node.
 func (c *testCluster) addHolder(id, node string) {
 	c.updateMatch(id, func(match *cluster.MatchRecord) {
@@ -240,25 +256,33 @@ type nodeCatalog struct {
 	isCut atomic.Bool
 }
 
-func (c *nodeCatalog) ListCurrentMatches(ctx context.Context) (membership.MatchPage, error) {
-	page, err := c.ListArchiveMatches(ctx, c.node, "-")
+func (c *nodeCatalog) ListCurrentMatches(context.Context) (membership.MatchPage, error) {
+	page, err := c.listMatches()
 	page.Records = slices.DeleteFunc(page.Records, func(match cluster.MatchRecord) bool {
 		return match.State != protocol.MatchLive && !match.NeedsDecision()
 	})
 	return page, err
 }
 
-// ListArchiveMatches returns an empty page first, as a coordinator may. It knows no end of a log, so no rollback is detected.
-func (c *nodeCatalog) ListArchiveMatches(_ context.Context, node, after string) (page membership.MatchPage, err error) {
-	if c.isCatalogDown.Load() || c.isCut.Load() {
-		return page, errors.New("no coordinator answers")
+// ListArchiveMatches returns an empty page first, as a coordinator may.
+func (c *nodeCatalog) ListArchiveMatches(_ context.Context, _, after string) (membership.MatchPage, error) {
+	if c.isSweepDown.Load() {
+		return membership.MatchPage{}, errors.New("the list of all matches is unavailable")
 	} else if after == "" {
 		return membership.MatchPage{Next: "-"}, nil
+	}
+	return c.listMatches()
+}
+
+// listMatches knows no end of a log, so no rollback is detected.
+func (c *nodeCatalog) listMatches() (page membership.MatchPage, err error) {
+	if c.isCatalogDown.Load() || c.isCut.Load() {
+		return page, errors.New("no coordinator answers")
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, match := range c.matches {
-		if slices.Contains(match.ListStoringNodes(), node) {
+		if slices.Contains(match.ListStoringNodes(), c.node) {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}

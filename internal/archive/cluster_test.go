@@ -49,6 +49,8 @@ type testCluster struct {
 	client           *client.Client
 	// isCatalogDown makes the nodes' requests for their matches fail, so a node that starts does not become ready.
 	isCatalogDown atomic.Bool
+	// isSweepDown does that only for the requests that include finished matches.
+	isSweepDown atomic.Bool
 	// isDriverPaused stops new ledgers and decisions, and the sending of records. Nodes still list the records.
 	isDriverPaused atomic.Bool
 	// isOriginIsolated keeps later writers from reporting to the coordinators and from asking them.

@@ -17,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // Each of diskFaults begins and ends with three healthy archive nodes, which it gets in random order.
@@ -27,7 +28,7 @@ var diskFaults = []struct {
 }{
 	{"damage one disk", (*sequence).damageOneDisk},
 	{"fail the first sync of two nodes", (*sequence).failFirstSyncs},
-	{"return a lost disk after a seal", (*sequence).returnDiskAfterSeal},
+	{"return a lost disk after a decision", (*sequence).returnDiskAfterDecision},
 	{"return a snapshot of a lost disk", (*sequence).returnSnapshot},
 	{"lose two disks and the coordinator's", (*sequence).loseDisksAndCoordinator},
 	{"replay one copy with an empty epoch", (*sequence).replayEmptyEpoch},
@@ -146,7 +147,7 @@ func (s *sequence) failFirstSyncs(id string, nodes []*deployedArchive) {
 	nodes[1].disk.FailReopenedSyncs.Store(true)
 }
 
-func (s *sequence) returnDiskAfterSeal(id string, nodes []*deployedArchive) {
+func (s *sequence) returnDiskAfterDecision(id string, nodes []*deployedArchive) {
 	encoder, _ := s.saveOnTwoNodes(id, nodes)
 	oldDisk := nodes[0].disk
 	s.emptyTwoDisks(nodes)
@@ -214,7 +215,7 @@ func (s *sequence) loseNodeDuringDecommission(id string, nodes []*deployedArchiv
 	s.waitForCall(http.MethodDelete, "/v1/nodes/"+nodes[0].id+"/decommission", nil)
 }
 
-// waitForEqualCopies waits until the three running nodes have reconciled and have the same
+// waitForEqualCopies waits until the three running nodes have the decided record and the same
 // records. The status can be a second old, and ignores all records but frames.
 func (s *sequence) waitForEqualCopies() {
 	s.t.Helper()
@@ -222,24 +223,28 @@ func (s *sequence) waitForEqualCopies() {
 		var replicas []nodeapi.Replica
 		for _, a := range s.archives {
 			if a.disk != nil {
-				replicas = append(replicas, testenv.Must(a.server.getReplica(nodeapi.NewReplicaQuery(&match.Assignment)))(s.t))
+				replicas = append(replicas, testenv.Must(a.server.store.GetReplica(match.Key()))(s.t))
 			}
 		}
-		return len(match.AddedArchives) == 0 && !slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool {
+		return len(match.RetiringArchives) == 0 && !match.NeedsDecision() && !slices.ContainsFunc(replicas, func(replica nodeapi.Replica) bool {
 			held := &replica.Summary
-			return replica.Trust != record.TrustFull || len(held.Manifest.Archives) == 0 ||
-				held.Manifest.Version != match.Version || !reflect.DeepEqual(omitDescriptors(held), omitDescriptors(&replicas[0].Summary))
+			isVoter := match.Ledgers.GetLast().IsVoter(replica.Node, replica.Process)
+			return held.Record == nil || held.Record.RecordVersion < match.RecordVersion || match.State == protocol.MatchLive && !isVoter ||
+				!reflect.DeepEqual(listRelevantRecords(match, held), listRelevantRecords(match, &replicas[0].Summary))
 		})
 	})
 }
 
-// omitDescriptors returns the epochs of held without their descriptors, which can name different replica sets.
-func omitDescriptors(held *record.Summary) []record.EpochSummary {
+// listRelevantRecords returns the epochs of held without their descriptors, which can name
+// different replica sets, and without the frames that the decision of match excludes.
+func listRelevantRecords(match *cluster.MatchRecord, held *record.Summary) []record.EpochSummary {
 	var merged record.Summary
 	merged.Merge(held) // omits the fields that only one node knows
 	epochs := merged.Epochs
 	for index := range epochs {
-		epochs[index].Descriptor = nil
+		epoch := &epochs[index]
+		epoch.Descriptor, epoch.LastTimestamp = nil, 0
+		epoch.Frames = epoch.Frames.Intersect(nodeapi.ListRelevantFrames(&match.Decision, epoch.Epoch))
 	}
 	return epochs
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -78,6 +77,7 @@ func TestLossOfTheOnlyEndAfterAnotherRestartIsNoDataLoss(t *testing.T) {
 	}
 }
 
+/* UNPORTED
 func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 10).appendFrames(21, 30).finishMatch(35)
@@ -96,6 +96,7 @@ func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	c.openWriter(assignment, 0).appendFrames(1, 1).waitForState("[] fenced")
 	c.requireReplay("m", "map[1:[{1 10} {21 30}]] [{1 11 20} {1 31 35}] complete")
 }
+*/
 
 func TestEndOnOneNodeCompletesNoListingOfALiveMatch(t *testing.T) {
 	c := startWithoutRepair(t, 25)

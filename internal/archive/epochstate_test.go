@@ -22,7 +22,7 @@ func TestEndFencesTheLaterFramesOfAnOpenWriter(t *testing.T) {
 	w.appendFrames(3, 3).waitForState("[{1 2}] fenced")
 }
 
-// The nodes were restored to frame 5, and have reconciled. The encoder has got Saved through frame 25 since the backup.
+// The nodes were restored to frame 5. The encoder has got Saved through frame 25 since the backup.
 func TestEncoderThatOutlivesARestoreRevealsItsLostFrames(t *testing.T) {
 	t.Parallel()
 	for epoch, expected := range map[uint32]string{
@@ -34,9 +34,14 @@ func TestEncoderThatOutlivesARestoreRevealsItsLostFrames(t *testing.T) {
 			w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
 			w.Close()
 			c.waitForRepair("m", 5, nodeIDs...)
-			c.importMatch()
-			c.waitForRepair("m", 5, nodeIDs...)
-			w.assignment.Epoch = epoch
+			if epoch == 2 {
+				c.isDriverPaused.Store(true) // the backup of the nodes lacks that grant
+				w.assignment = c.grantEpoch("m", 0)
+				c.isDriverPaused.Store(false)
+			}
+			c.cutPower(nodeIDs...)
+			c.restorePower(nodeIDs...)
+			c.waitForDecision("m", nodeIDs...)
 			c.openWriter(w.assignment, 25).appendFrames(31, 35).waitForState("[{31 35}]")
 			c.requireReplay("m", expected)
 		})

@@ -15,7 +15,7 @@ import (
 )
 
 func TestMatchWithManyGapsDoesNotStopRepair(t *testing.T) {
-	const rangeCount = 1000
+	const rangeCount = 3000
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 10).finishMatch(10)
 	c.cutPower("a")
@@ -35,7 +35,7 @@ func TestMatchWithManyGapsDoesNotStopRepair(t *testing.T) {
 			handler.ServeHTTP(response, request)
 			if request.URL.Path == nodeapi.FramesPath {
 				frameRequestCount.Add(1)
-			} else if response.Body.Len() > 10*rangeCount && !allowsLargeResponses.Load() {
+			} else if response.Body.Len() > 4*rangeCount && !allowsLargeResponses.Load() {
 				response.Code = http.StatusServiceUnavailable
 			}
 			w.WriteHeader(response.Code)

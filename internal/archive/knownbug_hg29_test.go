@@ -14,7 +14,7 @@ func TestKnownBugHG29UnfinishedMatchNeedsItsThirdNodeAfterARestart(t *testing.T)
 	c.cutPower(nodeIDs...)
 	c.restorePower("a", "b")
 	failures := c.listReplayFailures("map[1:[{1 10}]] [] complete")
-	if _, err := c.service.SealEpoch(t.Context(), c.getMatch("m")); err != nil {
+	if _, err := c.fenceEpoch("m"); err != nil {
 		failures = append(failures, err.Error())
 	}
 	bug := knownbug.Bug{ID: "HG29", Symptom: `^map\[1:\[\{1 10\}\]\] \[\] unavailable$|^too few reconciled archive nodes`}

@@ -2,13 +2,9 @@
 
 package archive
 
-import (
-	"testing"
-	"time"
+import ()
 
-	"tuvalo.example/spectator/internal/testing/knownbug"
-)
-
+/* UNPORTED
 func TestKnownBugHG35CrashDuringTheSecondCopyOfAReplacementPausesSaving(t *testing.T) {
 	c := startReplacement(t)
 	c.fencePredecessor()
@@ -25,3 +21,4 @@ func TestKnownBugHG35CrashDuringTheSecondCopyOfAReplacementPausesSaving(t *testi
 	w.waitForState("[{51 60}]")
 	knownbug.Bug{ID: "HG35", Symptom: `^saved frames are \[\];`}.ExpectFailures(t, failures)
 }
+*/

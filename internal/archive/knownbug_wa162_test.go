@@ -15,7 +15,7 @@ import (
 
 func TestKnownBugWA162MatchThatResumesBeforeTwoIndexesAreRebuiltReportsALoss(t *testing.T) {
 	c := startCluster(t, Config{})
-	c.interruptMatch()
+	c.interruptMatch("m")
 	for _, id := range []string{"a", "b"} {
 		c.nodes[id].stop()
 		testenv.RequireNoError(t, c.nodes[id].disk.RemoveAll(archivetest.Directory+"/index"))

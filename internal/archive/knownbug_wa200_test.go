@@ -28,7 +28,7 @@ func TestKnownBugWA200SealWithdrawsFramesThatOnlyAReplacementAndItsPredecessorHo
 		return err
 	})
 	revealPredecessor, revealReplacement := c.hideNode("a"), c.hideNode("d")
-	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	testenv.Must(c.fenceEpoch("m"))(t)
 	revealPredecessor()
 	revealReplacement()
 	knownbug.Bug{ID: "WA200", Symptom: `^\Qmap[1:[{1 25}]] [] complete\E$`}.ExpectFailures(t, c.listReplayFailures("map[1:[{1 45}]] [] complete"))

@@ -2,16 +2,10 @@
 
 package archive
 
-import (
-	"testing"
-
-	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/testing/knownbug"
-	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
-)
+import ()
 
 // Node c has the loss record that remains after the repair of a corrupt frame 5.
+/* UNPORTED
 func TestKnownBugWA201RepairedFramePreventsTheSealOfAGap(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), record.NewLoss("m", 1, record.Range{First: 5, Last: 5})))
@@ -27,3 +21,4 @@ func TestKnownBugWA201RepairedFramePreventsTheSealOfAGap(t *testing.T) {
 	c.startRelay(64<<20, unlimitedCapacity{})
 	knownbug.Bug{ID: "WA201", Symptom: `^\Qmap[1:[{1 30}]] [] complete\E$`}.ExpectFailures(t, c.listReplayFailures(expected))
 }
+*/

@@ -11,7 +11,7 @@ import (
 func TestKnownBugWA7DamageToEveryLastCommitLooksLikeATornWrite(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 4)
-	c.waitForManifest("m")
+	c.waitForDecision("m", nodeIDs...)
 	c.waitForRepair("m", 4, nodeIDs...)
 	w.appendFrames(5, 5).waitForState("[{1 5}]")
 	c.waitForRepair("m", 5, nodeIDs...)

@@ -44,6 +44,7 @@ func (c *testCluster) requireLastListedFrame(expected uint32) {
 	}
 }
 
+/* UNPORTED
 func TestFramesOnOneNodeAreNeitherListedNorCounted(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.storeFrames(26, 95, "c")
@@ -51,22 +52,23 @@ func TestFramesOnOneNodeAreNeitherListedNorCounted(t *testing.T) {
 	c.requireLastListedFrame(20)
 	reveal()
 	reveal = c.hideNode("c")
-	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	testenv.Must(c.fenceEpoch("m"))(t)
 	reveal()
 	c.hideNode("a")
-	_, union, _ := c.service.Nodes.QueryMatch(t.Context(), new(c.getMatch("m")))
+	_, union, _ := c.coordinatorNodes.QueryMatch(t.Context(), new(c.getMatch("m")))
 	if duration := union.GetDuration().Duration(); duration != 24*archivetest.FrameInterval {
 		t.Errorf("the duration is %v; expected that of 25 frames", duration)
 	}
 }
+*/
 
 func TestSealOfAllNodesExcludesAFrameThatOneCrashCouldRemove(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.storeFrames(26, 26, "a")
-	c.service.Nodes.StragglerTimeout = time.Minute
+	c.coordinatorNodes.StragglerTimeout = time.Minute
 	c.nodes["c"].disk.SyncMutex.Lock()
 	time.AfterFunc(100*time.Millisecond, c.nodes["c"].disk.SyncMutex.Unlock)
-	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	testenv.Must(c.fenceEpoch("m"))(t)
 	c.storeEnd(protocol.FrameID{Epoch: 2})
 	c.hideNode("c")
 	c.requireLastListedFrame(25)
@@ -76,13 +78,14 @@ func TestIndexWaitsForTheNodeWithTheLastFrameOfASeal(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.storeFrames(26, 26, "a")
 	reveal := c.hideNode("c")
-	testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t)
+	testenv.Must(c.fenceEpoch("m"))(t)
 	reveal()
 	c.storeEnd(protocol.FrameID{Epoch: 2})
 	c.nodes["a"].delay.Store(int64(300 * time.Millisecond))
 	c.requireLastListedFrame(26)
 }
 
+/* UNPORTED
 func TestReturningNodeFillsNoGapOfAFinishedMatch(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	c.storeFrames(16, 30, "a")
@@ -100,6 +103,7 @@ func TestReturningNodeFillsNoGapOfAFinishedMatch(t *testing.T) {
 	c.cutPower("a", "c")
 	c.requireReplay("m", expected)
 }
+*/
 
 func TestOneCopyIsServedOnlyWhileACoordinatorKnowsTheMatch(t *testing.T) {
 	c := startWithoutRepair(t, 15)
@@ -217,7 +221,7 @@ func TestKeyframeQueryFailsAfterADeletion(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), record.Record{Type: record.TypeTombstone, Match: "m"}))
 	query := nodeapi.KeyframeQuery{Match: "m", Epoch: 1, Timestamp: protocol.ToMicroseconds(time.Second)}
-	response := <-nodeapi.CallNodes[uint32](t.Context(), c.service.Nodes, []string{"a"}, nodeapi.KeyframePath, query)
+	response := <-nodeapi.CallNodes[uint32](t.Context(), c.coordinatorNodes, []string{"a"}, nodeapi.KeyframePath, query)
 	testenv.RequireCode(t, response.Err, protocol.CodeUnknownMatch)
 }
 

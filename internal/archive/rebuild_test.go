@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -21,7 +20,7 @@ func TestAbsentSegmentOfTwoRebuiltIndexesIsALoss(t *testing.T) {
 		w.appendFrames(last-9, last).waitForState(fmt.Sprintf("[{1 %d}]", last))
 	}
 	w.finishMatch(1000)
-	c.waitForSummary(func(held *record.Summary) bool { return !held.Manifest.EndedAt.IsZero() }, "a", "b")
+	c.waitForDecision("m", "a", "b")
 	c.nodes["a"].stop()
 	c.nodes["b"].stop()
 	for _, disk := range []*archivetest.Disk{c.nodes["a"].disk, c.nodes["b"].disk} {

@@ -32,7 +32,7 @@ func TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent(t *testing.T) {
 	c.cutPower("a", "b")
 	c.startNode("a", snapshot)
 	c.restorePower("c")
-	time.Sleep(observationPeriod) // reconciling with each other must not restore their trust
+	time.Sleep(observationPeriod) // copying from each other must not make them prove an absence
 	c.requireReplay("m", "map[1:[{1 10}]] [] unavailable")
 	c.requireRange("m", 0, 450*time.Millisecond, "map[1:[{1 5}]] [] complete")
 	c.restorePower("b")
@@ -48,12 +48,11 @@ func TestReplacementNodeCopiesAMatchBeforeItProvesAbsence(t *testing.T) {
 	c.startEpoch("m", 0).appendFrames(1, 30)
 	c.waitForRepair("m", 30, nodeIDs...)
 	c.cutPower("b", "c")
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Archives, match.AddedArchives, match.Version = []string{"a", "b", "d"}, []string{"d"}, 1
-	})
+	c.removeNode("m", "c", "d")
 	c.requireReplay("m", "map[1:[{1 30}]] [] unavailable")
 	c.restorePower("b")
 	c.waitForRepair("m", 30, "d")
+	c.waitForDecision("m", "a", "d")
 	c.cutPower("b")
 	c.startEpoch("m", time.Minute).appendFrames(1, 5).waitForState("[{1 5}]")
 	c.requireReplay("m", "map[1:[{1 30}] 2:[{1 5}]] [] complete")
@@ -109,13 +108,12 @@ func checkBacklogDuringStalledSync(t *testing.T, stoppedNodes ...string) {
 	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
 	c.startEpoch("m", 0).appendFrames(1, 30).finishMatch(30)
+	c.waitForDecision("m")
 	c.cutPower(stoppedNodes...)
 	c.nodes["d"].disk.SyncMutex.Lock()
 	resumeSyncs := sync.OnceFunc(c.nodes["d"].disk.SyncMutex.Unlock)
 	defer resumeSyncs()
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.ReplicaSet = cluster.ReplicaSet{Archives: []string{"a", "b", "d"}, AddedArchives: []string{"d"}, Version: 1}
-	})
+	c.removeNode("m", "c", "d")
 	testenv.WaitUntil(t, testTimeout, func() error {
 		if backlog := c.nodes["d"].repairer.Backlog(); backlog != 1 {
 			return fmt.Errorf("the repair backlog is %d; expected 1", backlog)
@@ -127,36 +125,53 @@ func checkBacklogDuringStalledSync(t *testing.T, stoppedNodes ...string) {
 	c.waitForEmptyBacklog("d")
 }
 
-func TestEndTimeIsStoredWithoutASweep(t *testing.T) {
-	t.Run("fast sync", func(t *testing.T) { checkStoredEndTime(t, false) })
-	t.Run("slow sync", func(t *testing.T) { checkStoredEndTime(t, true) })
-}
-
-func checkStoredEndTime(t *testing.T, hasSlowSync bool) {
-	c := startCluster(t, Config{SweepInterval: time.Hour})
-	waitForStoredTimes := func() {
-		t.Helper()
-		testenv.WaitUntil(t, testTimeout, func() error {
-			actual, expected := testenv.Must(c.nodes["a"].store.GetSummary("m"))(t).Manifest, c.getMatch("m")
-			if !actual.StartedAt.Equal(expected.StartedAt) || !actual.EndedAt.Equal(expected.EndedAt) {
-				return fmt.Errorf("the stored times are %v to %v; expected %v to %v", actual.StartedAt, actual.EndedAt, expected.StartedAt, expected.EndedAt)
+func TestNodeThatMissedARecordGetsItFromAPeerOrFromItsSweep(t *testing.T) {
+	t.Parallel()
+	for name, sweepInterval := range map[string]time.Duration{"peer": time.Hour, "sweep": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{SweepInterval: sweepInterval})
+			w := c.startEpoch("m", 0).appendFrames(1, 5)
+			c.waitForRepair("m", 5, nodeIDs...)
+			c.arePeersCut.Store(true)
+			c.hideNode("a")
+			w.finishMatch(5)
+			c.waitForDecision("m", "b", "c")
+			if name == "peer" {
+				c.arePeersCut.Store(false)
+				c.nodes["a"].repairer.Request("m")
 			}
-			return nil
+			c.waitForDecision("m", "a")
 		})
 	}
-	// Nodes b and c can save the whole match before the origin has connected to node a.
-	testenv.WaitUntil(t, testTimeout, func() error { return c.replicator.CheckQuorum([]string{"a", "b"}) })
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now() })
-	w := c.startEpoch("m", 0).appendFrames(1, 5)
-	waitForStoredTimes()
-	if syncMutex := &c.nodes["a"].disk.SyncMutex; hasSlowSync {
-		syncMutex.Lock()
-		time.AfterFunc(observationPeriod, syncMutex.Unlock)
-	}
-	testenv.RequireNoError(t, w.Finish(t.Context(), protocol.FrameID{Epoch: 1, Sequence: 5}))
-	time.Sleep(observationPeriod) // the nodes look the match up before the catalog has its end
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.EndedAt = protocol.MatchEnded, time.Now() })
-	waitForStoredTimes()
+}
+
+func TestRepairCopiesNoFrameThatADecisionExcludes(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	reveal := c.hideNode("c")
+	c.storeFrames(11, 15, "c")
+	c.storeFrames(21, 30, "a")
+	c.storeFrames(21, 30, "b")
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
+	c.waitForDecision("m", "a", "b")
+	reveal()
+	c.arePeersCut.Store(false)
+	c.config.SweepInterval = 100 * time.Millisecond
+	c.cutPower(nodeIDs...)
+	c.restorePower(nodeIDs...)
+	c.waitForFrameOnDisk("c", "m", 30, true)
+	time.Sleep(observationPeriod)
+	c.waitForFrameOnDisk("a", "m", 11, false)
+	c.requireReplay("m", "map[1:[{1 10} {21 30}]] [{1 11 20}] complete")
+}
+
+// The sweeps, which list the finished matches, never get an answer.
+func TestRestartedNodeVotesWithoutListingFinishedMatches(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.isSweepDown.Store(true)
+	c.cutPower(nodeIDs...)
+	c.restorePower("a", "b")
+	w.appendFrames(6, 10).waitForState("[{1 10}]")
 }
 
 func TestNodeStartsWithoutASegmentAndCopiesItsFrames(t *testing.T) {

@@ -35,7 +35,7 @@ func TestSeekStartsAtThePrecedingKeyframe(t *testing.T) {
 func TestSealReportsAnEndedEpoch(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 15).finishMatch(15)
-	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
+	_, err := c.fenceEpoch("m")
 	testenv.RequireErrorContains(t, err, "match_ended")
 }
 
@@ -48,7 +48,7 @@ func TestRestoredDiskCannotRuleOutAnEnd(t *testing.T) {
 	c.cutPower("a", "b")
 	c.startNode("a", snapshot)
 	c.restorePower("c")
-	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
+	_, err := c.fenceEpoch("m")
 	testenv.RequireErrorContains(t, err, "not reconciled")
 }
 
@@ -64,7 +64,7 @@ func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
 	var found map[string]protocol.FrameID
 	testenv.WaitUntil(t, testTimeout, func() error { // as coordinators do, because a node that exceeds ResponseTimeout is skipped
 		startedAt := time.Now()
-		if found = c.service.FindEndedMatches(t.Context(), matches); len(found) == 0 && time.Since(startedAt) >= nodeapi.ResponseTimeout {
+		if found = c.driver.FindEndedMatches(t.Context(), matches); len(found) == 0 && time.Since(startedAt) >= nodeapi.ResponseTimeout {
 			return errors.New("the query timed out")
 		}
 		return nil
@@ -79,7 +79,7 @@ func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
 func TestSealedEpochIsFencedAndItsUnacknowledgedFramesAreOmitted(t *testing.T) {
 	c := startCluster(t, Config{})
 	old := c.startEpoch("m", 0).appendFrames(1, 15).waitForState("[{1 15}]")
-	last := testenv.Must(c.service.SealEpoch(t.Context(), c.getMatch("m")))(t).Duration()
+	last := testenv.Must(c.fenceEpoch("m"))(t).Duration()
 	if last != 14*archivetest.FrameInterval {
 		t.Fatalf("SealEpoch returned %v; expected the timestamp of frame 15", last)
 	}
@@ -95,7 +95,7 @@ func TestEpochGrantedWithoutQuorumKeepsOverlappingSavedFrames(t *testing.T) {
 	c := startCluster(t, Config{})
 	old := c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]")
 	c.cutPower(nodeIDs...)
-	_, err := c.service.SealEpoch(t.Context(), c.getMatch("m"))
+	_, err := c.fenceEpoch("m")
 	testenv.RequireErrorContains(t, err, "too few reconciled archive nodes")
 	c.requireReplay("m", "unavailable")
 	c.restorePower(nodeIDs...)

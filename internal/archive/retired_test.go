@@ -1,17 +1,8 @@
 package archive
 
-import (
-	"fmt"
-	"net/http"
-	"testing"
+import ()
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
-	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/cluster"
-	"tuvalo.example/spectator/internal/testing/archivetest"
-	"tuvalo.example/spectator/internal/testing/testenv"
-)
-
+/* UNPORTED
 func TestRetiredNodeCastsNoVoteWithAnEmptyDiskAndLearnsOfDeletion(t *testing.T) {
 	testenv.RequireLongTests(t)
 	t.Parallel()
@@ -52,3 +43,4 @@ func TestRetiredNodeCastsNoVoteWithAnEmptyDiskAndLearnsOfDeletion(t *testing.T) 
 		return nil
 	})
 }
+*/

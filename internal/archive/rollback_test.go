@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -49,7 +46,7 @@ func TestDamageToTheLastCommitOfEveryCopyIsALoss(t *testing.T) {
 			c := startCluster(t, Config{})
 			w := c.startEpoch("m", 0).appendFrames(1, 9)
 			c.waitForRepair("m", 9, nodeIDs...)
-			c.waitForManifest("m")
+			c.waitForDecision("m", nodeIDs...)
 			w.appendFrames(10, 10).waitForState("[{1 10}]")
 			c.waitForRepair("m", 10, nodeIDs...)
 			w.Close()
@@ -63,28 +60,10 @@ func TestDamageToTheLastCommitOfEveryCopyIsALoss(t *testing.T) {
 	}
 }
 
-// waitForManifest waits until every node has stored the end time that the record of match has now.
-func (c *testCluster) waitForManifest(match string) {
-	for _, node := range c.nodes {
-		testenv.WaitUntil(c.t, testTimeout, func() error {
-			held, err := node.store.GetSummary(cluster.MatchKey(match))
-			if len(held.Manifest.Archives) == 0 || !held.Manifest.EndedAt.Equal(c.getMatch(match).EndedAt) {
-				return errors.New(node.id + " lacks the manifest")
-			}
-			return err
-		})
-	}
-}
-
 // The damaged frame has no neighbor after it, and its match has no record after the damage.
 func TestDamageBeforeIndexingIsALossOnlyForMatchesThatItCanHaveHit(t *testing.T) {
 	c := startCluster(t, Config{})
-	c.startEpoch("earlier", 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
-	c.waitForRepair("earlier", 5, nodeIDs...)
-	c.updateMatch("earlier", func(match *cluster.MatchRecord) {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
-	})
-	c.waitForManifest("earlier")
+	c.interruptMatch("earlier")
 	for _, id := range nodeIDs {
 		c.nodes[id].stop()
 	}
@@ -149,93 +128,87 @@ func (e *recordedEncoder) waitUntilSaved(t *testing.T) {
 	})
 }
 
+// interruptMatch saves frames 1 to 5 of a new match on every node, and returns its record once they have the decision.
+func (c *testCluster) interruptMatch(id string) cluster.MatchRecord {
+	w := c.startEpoch(id, 0).appendFrames(1, 5).waitForState("[{1 5}]")
+	c.waitForRepair(id, 5, nodeIDs...)
+	w.Close()
+	c.recordInterruption(id)
+	return c.waitForDecision(id, nodeIDs...)
+}
+
+// resumeMatch saves the frames from 6 to last of the interrupted match m on every node.
+func (c *testCluster) resumeMatch(last uint32) {
+	w := c.openWriter(c.recordResumption("m"), 5).appendFrames(6, last).waitForState(fmt.Sprintf("[{6 %d}]", last))
+	c.waitForRepair("m", last, nodeIDs...)
+	w.Close()
+}
+
+// copySegments returns a backup of a node without its index.
+func (c *testCluster) copySegments(id string) *archivetest.Disk {
+	disk := c.nodes[id].disk.CloneAfterPowerLoss(nil)
+	testenv.RequireNoError(c.t, disk.RemoveAll(archivetest.Directory+"/index"))
+	return disk
+}
+
+func (c *testCluster) copyFiles(id string) *archivetest.Disk { return c.nodes[id].disk.CopyFiles() }
+
 func TestSegmentsAloneProveTheEndOfAMatchThatHasNotContinued(t *testing.T) {
 	c := startCluster(t, Config{})
-	abandon := func(match *cluster.MatchRecord) {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
-	}
-	for _, match := range []string{"interrupted", "continued"} {
-		c.startEpoch(match, 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
-		c.waitForRepair(match, 5, nodeIDs...)
-		c.updateMatch(match, abandon)
-		c.waitForManifest(match)
-	}
+	c.interruptMatch("interrupted")
+	c.interruptMatch("continued")
+	c.recordResumption("continued")
 	for _, node := range c.nodes {
 		node.stop()
-		testenv.RequireNoError(t, node.disk.RemoveAll(archivetest.Directory+"/index"))
+		node.disk = c.copySegments(node.id)
 	}
-	c.updateMatch("continued", abandon)
+	c.recordInterruption("continued")
 	c.restorePower(nodeIDs...)
 	c.requireReplay("interrupted", "map[1:[{1 5}]] [] complete")
 	c.requireReplay("continued", "map[1:[{1 5}]] [{1 6 6 lost}] data_loss")
 }
 
-// The backup of c is later than those of a and b, and has frames from after the interruption.
+// The backups of the coordinators and of some nodes are from the interruption. The others have frames 6 to 10,
+// and none has frames 11 to 15. The coordinators know no later end of a log.
 func TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue(t *testing.T) {
-	c := startCluster(t, Config{})
-	c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
-	c.waitForRepair("m", 5, nodeIDs...)
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
-	})
-	c.waitForManifest("m")
-	c.nodes["a"].stop()
-	c.nodes["b"].stop()
-	c.storeFrames(6, 10, "c")
-	c.nodes["c"].stop()
-	for _, node := range c.nodes {
-		testenv.RequireNoError(t, node.disk.RemoveAll(archivetest.Directory+"/index"))
-	}
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Archives, match.State, match.Abandoned, match.EndedAt = nil, protocol.MatchLive, false, time.Time{}
-	})
-	c.restorePower(nodeIDs...)
-	c.importMatch()
-	const expected = "map[1:[{1 10}]] [{1 11 11 lost}] data_loss"
-	c.waitForRepair("m", 10, nodeIDs...)
-	c.requireReplay("m", expected)
-}
-
-// The coordinators know the interruption, from the earliest backup, before the nodes start.
-func TestRestoredNodesDenyNoFrameOfAMatchThatIsListedAsInterrupted(t *testing.T) {
 	t.Parallel()
-	for name, continuedIDs := range map[string][]string{"one_later_backup": {"c"}, "two_later_backups": {"b", "c"}} {
+	for name, test := range map[string]struct {
+		backUp       func(*testCluster, string) *archivetest.Disk
+		continuedIDs []string
+		isLive       bool
+	}{
+		"imported_as_live":  {(*testCluster).copySegments, []string{"c"}, true},
+		"one_later_backup":  {(*testCluster).copySegments, []string{"c"}, false},
+		"two_later_backups": {(*testCluster).copySegments, []string{"b", "c"}, false},
+		"with_indexes":      {(*testCluster).copyFiles, []string{"c"}, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, Config{})
-			c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]").Close()
-			c.waitForRepair("m", 5, nodeIDs...)
-			c.updateMatch("m", func(match *cluster.MatchRecord) {
-				match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
-			})
-			c.waitForManifest("m")
+			restored, backups := c.interruptMatch("m"), map[string]*archivetest.Disk{}
 			for _, id := range nodeIDs {
-				if slices.Contains(continuedIDs, id) {
-					c.storeFrames(6, 10, id)
-				}
-				c.nodes[id].stop()
-				testenv.RequireNoError(t, c.nodes[id].disk.RemoveAll(archivetest.Directory+"/index"))
+				backups[id] = test.backUp(c, id)
 			}
-			c.importMatch()
-			c.restorePower(nodeIDs...)
+			c.resumeMatch(10)
+			for _, id := range test.continuedIDs {
+				backups[id] = test.backUp(c, id)
+			}
+			c.storeFrames(11, 15, nodeIDs...)
+			c.cutPower(nodeIDs...)
+			if test.isLive {
+				restored.State, restored.Abandoned, restored.EndedAt = protocol.MatchLive, false, time.Time{}
+			}
+			c.restoreRecord(restored)
+			for _, id := range nodeIDs {
+				c.startNode(id, backups[id])
+			}
 			c.waitForRepair("m", 10, nodeIDs...)
 			c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
 		})
 	}
 }
 
-// interruptMatch saves frames 1 to 5 of match m on every node, and waits until their manifests have its interruption.
-func (c *testCluster) interruptMatch() {
-	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
-	c.waitForRepair("m", 5, nodeIDs...)
-	w.Close()
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
-	})
-	c.waitForManifest("m")
-}
-
-// Nodes a and b rebuild their indexes, and save further frames while c is down. No node repairs until c has returned.
-func TestRebuiltIndexesKeepTheirTrustInAMatchThatTheySawResume(t *testing.T) {
+// Nodes a and b return with rebuilt indexes, and save further frames while c is down. No node repairs until c has returned.
+func TestRebuiltIndexesLoseNothingOfAMatchThatTheySawResume(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		epoch, first, lastOnC uint32
@@ -243,54 +216,32 @@ func TestRebuiltIndexesKeepTheirTrustInAMatchThatTheySawResume(t *testing.T) {
 	}{
 		"same_epoch":        {1, 6, 5, "map[1:[{1 10}]] [] complete"},
 		"next_epoch":        {2, 1, 5, "map[1:[{1 5}] 2:[{1 10}]] [] complete"},
-		"later_backup_of_c": {2, 1, 7, "map[1:[{1 7}] 2:[{1 10}]] [{1 8 8 lost} {2 11 11 lost}] data_loss"},
+		"later_backup_of_c": {2, 1, 7, "map[1:[{1 7}] 2:[{1 10}]] [{1 8 8 lost}] data_loss"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, Config{})
-			c.interruptMatch()
-			for _, id := range []string{"a", "b"} {
-				c.nodes[id].stop()
-				testenv.RequireNoError(t, c.nodes[id].disk.RemoveAll(archivetest.Directory+"/index"))
+			restored, backupOfA, backupOfB := c.interruptMatch("m"), c.copySegments("a"), c.copySegments("b")
+			if test.lastOnC > 5 {
+				c.resumeMatch(test.lastOnC)
 			}
-			c.storeFrames(6, test.lastOnC, "c")
-			c.nodes["c"].stop()
+			c.cutPower(nodeIDs...)
+			c.restoreRecord(restored)
 			c.arePeersCut.Store(true)
-			c.restorePower("a", "b")
-			c.updateMatch("m", func(match *cluster.MatchRecord) {
-				match.State, match.Abandoned, match.EndedAt, match.Epoch = protocol.MatchLive, false, time.Time{}, test.epoch
-				match.TimestampBase = protocol.ToMicroseconds(time.Duration(test.epoch-1) * time.Second)
-			})
-			w := c.openWriter(c.getMatch("m").Assignment, test.first-1).appendFrames(test.first, 10)
-			w.waitForState(fmt.Sprintf("[{%d 10}]", test.first)).Close()
+			c.startNode("a", backupOfA)
+			c.startNode("b", backupOfB)
+			var grant cluster.Assignment
+			if test.epoch == 1 {
+				grant = c.recordResumption("m")
+			} else {
+				grant = c.grantEpoch("m", time.Second)
+			}
+			c.openWriter(grant, test.first-1).appendFrames(test.first, 10).waitForState(fmt.Sprintf("[{%d 10}]", test.first)).Close()
+			c.waitForDecision("m", "a", "b")
 			c.restorePower("c")
 			c.arePeersCut.Store(false)
+			c.waitForDecision("m", nodeIDs...)
 			c.waitForRepair("m", test.lastOnC, nodeIDs...)
 			c.requireReplay("m", test.expected)
 		})
-	}
-}
-
-// The manifest of the node ends at frame 5 of epoch 1.
-func TestOnlyFramesThatANodeHasMissedVoidItsTrustedEnd(t *testing.T) {
-	newEpoch := func(number, nonce, first, last uint32) record.EpochSummary {
-		return record.EpochSummary{Epoch: number, Descriptor: &record.Descriptor{Nonce: nonce}, Frames: record.RangeSet{{First: first, Last: last}}}
-	}
-	for name, test := range map[string]struct {
-		held, offered record.EpochSummary
-		expected      bool
-	}{
-		"no_later_frame":        {newEpoch(1, 1, 3, 5), newEpoch(1, 1, 1, 5), false},
-		"missed_frame":          {newEpoch(1, 1, 1, 5), newEpoch(1, 1, 1, 6), true},
-		"missed_epoch":          {newEpoch(1, 1, 1, 6), newEpoch(2, 2, 1, 1), true},
-		"frames_in_flight":      {newEpoch(2, 2, 1, 3), newEpoch(2, 2, 1, 9), false},
-		"peer_joined_later":     {newEpoch(2, 2, 1, 3), newEpoch(2, 2, 4, 9), false},
-		"missed_start_of_epoch": {newEpoch(2, 2, 7, 9), newEpoch(2, 2, 1, 9), true},
-		"epoch_granted_twice":   {newEpoch(2, 2, 1, 9), newEpoch(2, 3, 1, 9), true},
-	} {
-		node, peer := nodeapi.Replica{TrustedEnd: &protocol.FrameID{Epoch: 1, Sequence: 5}}, nodeapi.Replica{}
-		node.Summary.Epochs, peer.Summary.Epochs = []record.EpochSummary{test.held}, []record.EpochSummary{test.offered}
-		if actual := node.HasMissedContinuation([]nodeapi.Replica{node, peer}); actual != test.expected {
-			t.Errorf("%s: HasMissedContinuation = %t", name, actual)
-		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
@@ -152,11 +151,10 @@ func TestKeepOverridesChangesThatItsRecordLacks(t *testing.T) {
 	// The nodes have stored a keep and its removal, which the coordinator has lost.
 	nodes := nodeapi.NewClient(d.originRuntime.Membership.View, nil)
 	defer nodes.Close()
-	request := nodeapi.MergeRequest{ReplicaQuery: nodeapi.NewReplicaQuery(&match.Assignment)}
-	request.Markers.Manifest = record.Manifest{ReplicaSet: match.ReplicaSet, KeepVersion: 2}
+	match.KeepVersion = 2
 	for _, id := range match.Archives {
 		testenv.WaitUntil(t, testTimeout, func() error {
-			return (<-nodeapi.CallNodes[any](t.Context(), nodes, []string{id}, nodeapi.MergePath, []any{request})).Err
+			return (<-nodeapi.CallNodes[any](t.Context(), nodes, []string{id}, nodeapi.RecordsPath, []any{match})).Err
 		})
 	}
 	d.waitForCall(http.MethodPost, "/v1/matches/final/keep", nil)

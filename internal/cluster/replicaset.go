@@ -8,47 +8,16 @@ import (
 // ReplicaSet names the archive nodes of a match. The nodes store it with the match, so
 // a coordinator with an older version learns the current one from them.
 type ReplicaSet struct {
-	// Archives are the nodes that vote.
+	// Archives are the nodes that must hold every decided frame. The last ledger names them.
 	Archives []string `json:"archives,omitempty"`
 	// Ledgers merges by itself, so a change of it alone does not increase Version.
 	Ledgers LedgerSet `json:"ledgers,omitzero"`
-	// AddedArchives are the members of Archives that replaced another node. They neither
-	// vote nor prove absence until they have reconciled the match in their entry of AddedVersions, or later.
-	AddedArchives []string          `json:"added_archives,omitempty"`
-	AddedVersions map[string]uint32 `json:"added_versions,omitempty"`
-	// Predecessors names, for each of AddedArchives that filled no vacancy, the node whose votes it inherits.
-	Predecessors map[string]string `json:"predecessors,omitempty"`
 	// RetiringArchives are former members. They serve their copies until Archives hold them.
 	RetiringArchives []string `json:"retiring_archives,omitempty"`
 	// RetiredArchives have finished retiring. Nothing reads their copies, which stay until the match is deleted.
 	RetiredArchives []string `json:"retired_archives,omitempty"`
 	// Version increases with each change.
 	Version uint32 `json:"archives_version,omitempty"`
-	// RecoveredVersion is the last version that coordinators derived from the nodes' copies.
-	// They may have omitted the match from a node's list before, so no node proves the absence of
-	// a frame until it has reconciled the match in that version.
-	RecoveredVersion uint32 `json:"archives_recovered_version,omitempty"`
-	// AdoptedEpoch is the epoch during which a match that began without archive nodes got them, or 0.
-	// The grant of that epoch names none.
-	AdoptedEpoch uint32 `json:"archives_adopted_epoch,omitempty"`
-	// Disks holds prefixes of the LogEnd.Disk that the first Archives were known to have when they were chosen.
-	// Such a disk is older than every saved frame, so its lack of records is no sign of a loss.
-	Disks []string `json:"archive_disks,omitempty"`
-}
-
-// diskPrefixLength keeps 40 random bits of a LogEnd.Disk, because tickets carry the replica set.
-const diskPrefixLength = 8
-
-// AddDisk adds a LogEnd.Disk, unless it is empty.
-func (r *ReplicaSet) AddDisk(disk string) {
-	if len(disk) >= diskPrefixLength {
-		r.Disks = append(r.Disks, disk[:diskPrefixLength])
-	}
-}
-
-// HasDisk reports whether disk was added.
-func (r ReplicaSet) HasDisk(disk string) bool {
-	return slices.Contains(r.Disks, disk[:min(len(disk), diskPrefixLength)])
 }
 
 // ListHolders returns every node that may hold a saved frame of the match.

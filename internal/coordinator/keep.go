@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
@@ -44,15 +45,17 @@ func (s *server) setKept(ctx context.Context, id string, isKept bool, condition 
 func (s *server) storeMarkers(
 	ctx context.Context, stored *cluster.MatchRecord, markers record.Summary,
 ) (record.Summary, error) {
-	request := []nodeapi.MergeRequest{{ReplicaQuery: nodeapi.NewReplicaQuery(&stored.Assignment), Markers: markers}}
+	request := []nodeapi.MergeRequest{{ReplicaQuery: nodeapi.ReplicaQuery{Match: stored.Key()}, Markers: markers}}
 	responses := nodeapi.CallNodes[[1]nodeapi.Replica](context.WithoutCancel(ctx), s.archiveClient, stored.Archives, nodeapi.MergePath, request)
-	answers := nodeapi.Answers{Set: stored.ReplicaSet}
+	var replicas []nodeapi.Replica
+	var reasons []string
 	for range stored.Archives {
-		response := <-responses
-		if answers.Add(response.Body[0], response.Err); len(answers.Replicas) == nodeapi.Quorum {
-			return nodeapi.MergeSummaries(answers.Replicas), nil
+		if response := <-responses; response.Err != nil {
+			reasons = append(reasons, response.Err.Error())
+		} else if replicas = append(replicas, response.Body[0]); len(replicas) == nodeapi.Quorum {
+			return nodeapi.MergeSummaries(replicas), nil
 		}
 	}
 	return record.Summary{}, protocol.Errorf(protocol.CodeUnavailable,
-		"the change is in force, but too few archive nodes have stored it yet (%s)", answers.FormatReasons())
+		"the change is in force, but too few archive nodes have stored it yet (%s)", strings.Join(reasons, "; "))
 }

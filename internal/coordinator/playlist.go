@@ -58,7 +58,8 @@ func (s *server) newPlaylistResponder() replayResponder {
 
 // describeVariant returns the attributes of EXT-X-STREAM-INF.
 func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord) (string, error) {
-	answers, union, _ := s.archiveClient.QueryMatch(ctx, match)
+	answers := s.archiveClient.QueryRecording(ctx, match)
+	union := nodeapi.MergeSummaries(answers.Replicas)
 	replicas := slices.DeleteFunc(answers.Replicas, func(replica nodeapi.Replica) bool {
 		return replica.Summary.FrameBytes == 0
 	})

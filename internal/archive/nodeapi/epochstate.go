@@ -12,10 +12,8 @@ type EpochState struct {
 	GOPFrames record.RangeSet `json:"gop_frames,omitempty"`
 	// LastAbsent is the highest sequence up to saved_through that the node neither holds nor has in its decision, or 0.
 	LastAbsent uint32 `json:"last_absent,omitempty"`
-	// IsIntact is true if the match has its first replica set, and the node knows of no loss.
+	// IsIntact is true if the process has voted in every ledger of the epoch, and knows of no loss.
 	IsIntact    bool   `json:"intact,omitempty"`
 	Ended       bool   `json:"ended,omitempty"`
 	EndSequence uint32 `json:"end_sequence,omitempty"`
-	// IsRecovered is true if the coordinators have rebuilt the match's record. All nodes may then be from a backup.
-	IsRecovered bool `json:"recovered,omitempty"`
 }

@@ -35,9 +35,7 @@ const (
 	AppendProtocol = "tuvalo-archive.v1"
 	// ReplicasPath maps a list of ReplicaQuery to a list of Replica.
 	ReplicasPath = "/v2/archive/replicas"
-	// SealPath maps a SealRequest to the Replica as it is once the seal is durable.
-	SealPath = "/v2/archive/seal"
-	// MergePath maps a list of MergeRequest to each Replica as it is once the markers are durable.
+	// MergePath maps a list of MergeRequest to each Replica as it is once the markers are durable. Deletions use it.
 	MergePath = "/v2/archive/merge"
 	// RecordsPath maps a list of cluster.MatchRecord to each Replica as it is once the node has merged the record.
 	// That fences every ledger but the last.
@@ -62,11 +60,8 @@ const (
 
 // Receipt reports a node's progress on one connection.
 type Receipt struct {
-	// Node and Incarnation identify the voter and its disk in the first receipt.
-	Node        string `json:"node,omitempty"`
-	Incarnation string `json:"incarnation,omitempty"`
-	// Process and Disk are in the first receipt. A node accepts no connection before it knows them,
-	// and closes its connections when they change.
+	// Node, Process and Disk are those of a cluster.Member, in the first receipt. A node that is starting accepts no connection.
+	Node    string `json:"node,omitempty"`
 	Process string `json:"process,omitempty"`
 	Disk    string `json:"disk,omitempty"`
 	// Ledgers holds the node's set for each match for which it differs from the one in the connection's last start.
@@ -74,14 +69,8 @@ type Receipt struct {
 	Ledgers map[cluster.MatchKey]cluster.LedgerSet `json:"ledgers,omitempty"`
 	// Verdicts has one entry for each further record, in the order of arrival.
 	Verdicts []Verdict `json:"verdicts,omitempty"`
-	// States maps the index of a verdict to the state that its record asked for. It lacks one that
-	// the node could not read, and nodes of release 3c65ee8 send none.
+	// States maps the index of a verdict to the state that its record asked for. It lacks one that the node could not read.
 	States map[int]*EpochState `json:"states,omitempty"`
-	// ReplicaSets holds the stored sets that are later than those in the starts of epochs, or have changed since.
-	// They precede the verdicts that they affect.
-	ReplicaSets map[cluster.MatchKey]cluster.ReplicaSet `json:"replica_sets,omitempty"`
-	// DiskClaims holds those that have changed since the start of an epoch. They precede the verdicts that they affect.
-	DiskClaims map[cluster.MatchKey]record.DiskClaims `json:"disk_claims,omitempty"`
 	// Error says why the node cannot vote. The node then closes the connection.
 	Error string `json:"error,omitempty"`
 	// Stall says why verdicts are delayed. The connection and its pending votes stay valid.
@@ -93,19 +82,13 @@ type Verdict uint8
 
 // Verdicts.
 const (
-	// VerdictSynced says that the record is durable. It is a vote if the record of
-	// the same epoch's start got this verdict earlier on the connection.
+	// VerdictSynced is a vote in the last ledger of the connection's latest start of the epoch. The record is durable.
 	VerdictSynced Verdict = iota + 1
-	// VerdictCatchingUp answers the start of an epoch of a match with record.TrustNone, or a frame
-	// after a loss of unknown length. The origin then repeats the start.
-	VerdictCatchingUp
-	// VerdictFenced says that the epoch is sealed or the match is deleted.
+	// VerdictFenced says that the match is deleted, has a later epoch or another grant of this one, or has another End.
 	VerdictFenced
-	// VerdictMoved says that the node has left the match's replica set. The origin looks up the new one.
-	VerdictMoved
 	// VerdictFrameConflict says that the node holds a different frame with the same ID.
 	VerdictFrameConflict
-	// VerdictFinalGap says that the frame is among record.EpochSummary.FencedFrames.
+	// VerdictFinalGap says that the frame is at or below the floor of the decision, which omits it.
 	VerdictFinalGap
 	// VerdictTooManyGaps says that the frame would exceed record.MaxRangeCount.
 	VerdictTooManyGaps
@@ -119,15 +102,8 @@ const (
 // ReplicaQuery asks what a node holds of a match.
 type ReplicaQuery struct {
 	Match cluster.MatchKey `json:"match"`
-	// ReplicaSet determines the trust of the answer.
-	cluster.ReplicaSet
 	// OmitLarge lets the node answer with Replica.IsOmitted, so that one match does not delay a batch.
 	OmitLarge bool `json:"omit_large,omitempty"`
-}
-
-// NewReplicaQuery returns the query for match.
-func NewReplicaQuery(match *cluster.Assignment) ReplicaQuery {
-	return ReplicaQuery{Match: match.Key(), ReplicaSet: match.ReplicaSet}
 }
 
 // MergeRequest asks a node to store everything in Markers except its frames.
@@ -139,12 +115,10 @@ type MergeRequest struct {
 // Replica describes one node's copy of a match.
 type Replica struct {
 	Node    string         `json:"node"`
-	Trust   record.Trust   `json:"trust"`
 	Summary record.Summary `json:"summary"`
-	// Disk identifies the node's disk, as in a record.DiskClaim. Release 3c65ee8 omits it.
-	Disk string `json:"disk,omitempty"`
-	// Process is that of a cluster.Member.
+	// Process and Disk are those of a cluster.Member.
 	Process string `json:"process,omitempty"`
+	Disk    string `json:"disk,omitempty"`
 	// IsStarting is true, and Process and Disk are empty, until the node knows whether its disk has lost records.
 	IsStarting bool `json:"starting,omitempty"`
 	// HasLegacyVotes says that the disk holds every vote that the node cast on the match in segment formats 1 and 2.
@@ -155,26 +129,10 @@ type Replica struct {
 	IsUnsynced bool `json:"unsynced,omitempty"`
 	// IsRemoved marks the empty answer that a coordinator supplies for a node that an operator has removed.
 	IsRemoved bool `json:"-"`
-	// LastFrames says when the node stored the last frame of each epoch.
+	// LastFrames says when the origin received the last frame of each epoch.
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
-	// IsTrustPending is true until a node that has started knows which records its disk may have lost.
-	IsTrustPending bool `json:"trust_pending,omitempty"`
-	// DiskTrust is set by a replacement that has not reconciled yet. It covers only the node's own votes.
-	DiskTrust record.Trust `json:"disk_trust,omitempty"`
-	// TrustedEnd, unless nil, voids the trust if HasMissedContinuation: the disk is then from before the later frames.
-	TrustedEnd *protocol.FrameID `json:"trusted_end,omitempty"`
 	// IsOmitted is the only field of the answer to a query with OmitLarge if the summary is large.
 	IsOmitted bool `json:"omitted,omitempty"`
-}
-
-// SealRequest asks a node to store a record of record.TypeSeal.
-type SealRequest struct {
-	ReplicaQuery
-	Epoch uint32 `json:"epoch"`
-	// FencedFrames restricts the seal; see record.EpochSummary. Earlier releases seal the whole epoch.
-	FencedFrames record.RangeSet `json:"fenced_frames,omitempty"`
-	// TimestampLimit is sent by coordinators of earlier releases. Later ones send their limits to MergePath.
-	TimestampLimit protocol.Microseconds `json:"timestamp_limit_us,omitempty"`
 }
 
 // KeyframeQuery names a moment of an epoch.
@@ -183,7 +141,7 @@ type KeyframeQuery struct {
 	Epoch     uint32                `json:"epoch"`
 	Timestamp protocol.Microseconds `json:"timestamp_us"`
 	// RequiredFrames makes the query fail unless the node holds them. It may have lost its disk since
-	// it reported them, and its answer would then deny their keyframes. Earlier releases ignore it.
+	// it reported them, and its answer would then deny their keyframes.
 	RequiredFrames record.RangeSet `json:"required_frames,omitempty"`
 }
 
@@ -199,7 +157,7 @@ type FramesQuery struct {
 	Match cluster.MatchKey `json:"match"`
 	Epoch uint32           `json:"epoch"`
 	record.Range
-	// LaterRanges follow Range in a response on FramesPath. Earlier releases ignore them.
+	// LaterRanges follow Range in a response on FramesPath.
 	LaterRanges record.RangeSet `json:"later_ranges,omitempty"`
 	// MaxBytes, unless 0, ends a response on FramesPath with the record that reaches this size.
 	MaxBytes int `json:"max_bytes,omitempty"`

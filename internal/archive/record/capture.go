@@ -8,10 +8,6 @@ type CaptureBound struct {
 	UnixTime int64            `json:"unix_time"`
 }
 
-// IsOfEarlierRelease reports whether the match neither began nor was seen unfinished after release 3c65ee8.
-// The first sweep that finds it unfinished makes this false for good, by adding a capture bound.
-func (m *Manifest) IsOfEarlierRelease() bool { return len(m.Disks) == 0 && len(m.CaptureBounds) == 0 }
-
 func (m *Manifest) getLatestCaptureBound() CaptureBound {
 	if len(m.CaptureBounds) == 0 {
 		return CaptureBound{}

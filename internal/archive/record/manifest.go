@@ -31,18 +31,6 @@ type Manifest struct {
 	FrameCount uint64 `json:"frame_count,omitempty"`
 	// CaptureBounds is in increasing order.
 	CaptureBounds []CaptureBound `json:"capture_bounds,omitempty"`
-	DiskClaims    DiskClaims     `json:"disk_claims,omitempty"`
-}
-
-// DescribeMatch returns the manifest of match, whose records have the summary stored.
-func DescribeMatch(match *cluster.MatchRecord, stored *Summary) Manifest {
-	manifest := Manifest{
-		ReplicaSet: match.ReplicaSet, StartedAt: match.StartedAt, Title: match.Title, KeepVersion: match.KeepVersion,
-	}
-	if match.State == protocol.MatchEnded && !stored.HasContinued(match) {
-		manifest.EndedAt, manifest.LastFrame, manifest.FrameCount = match.EndedAt, stored.GetLastFrame(), stored.countFrames()
-	}
-	return manifest
 }
 
 // HasContinued reports whether s has a frame after the interruption that match records.

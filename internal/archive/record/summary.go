@@ -311,19 +311,3 @@ func (s *Summary) Clone() Summary {
 	}
 	return clone
 }
-
-// Trust says how far a node's copy of a match can be relied on. At any level the
-// node serves the frames that it holds.
-type Trust uint8
-
-// Trust levels, in increasing order.
-const (
-	// TrustNone means that the match is older than the node's disk or assignment.
-	// The node neither votes nor proves that a frame is absent.
-	TrustNone Trust = iota
-	// TrustVote means that the node has restarted or found corruption since it last
-	// reconciled the match. It votes, but does not prove absence.
-	TrustVote
-	// TrustFull means that the node holds every record for which it ever voted.
-	TrustFull
-)

@@ -22,8 +22,8 @@ func TestInterruptedRecordEndsAgainIfItsEpochHasContinued(t *testing.T) {
 	}))
 	f.requireImport("a ended")
 	f.addRecords(holderIDs, record.NewMarker(record.TypeFrame, key, protocol.FrameID{Epoch: 1, Sequence: 2}))
-	stale, held := f.findMatch(key), f.summaries["a0"][key]
-	f.addRecords(holderIDs, record.NewManifest(key, record.DescribeMatch(&stale.MatchRecord, &held))) // as repair does
+	stale := f.findMatch(key)
+	f.addRecords(holderIDs, record.NewMatch(&stale.MatchRecord)) // as repair does
 
 	importedAfter := time.Now()
 	f.requireImport("a ended")

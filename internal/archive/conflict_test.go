@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// storeOtherVersion gives ids a keyframe in place of a frame of match m.
+func (c *testCluster) storeOtherVersion(sequence uint32, ids ...string) {
+	other := record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, sequence)}
+	other.Kind, other.Reference = protocol.Keyframe, 0
+	other.Payload[0]++
+	for _, id := range ids {
+		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), other))
+	}
+}
+
+// startWithConflict returns a cluster whose node a has another version of frame 2 than the two that have confirmed it.
+// formatReplay fails the test at that version.
+func startWithConflict(t *testing.T) *testCluster {
+	c := startWithoutRepair(t, 1)
+	c.storeOtherVersion(2, "a")
+	c.storeFrames(2, 2, "b", "c")
+	c.storeFrames(3, 5, nodeIDs...)
+	return c
+}
+
+func TestOneNodeReplaysNoUnconfirmedVersionOfAFrame(t *testing.T) {
+	c := startWithConflict(t)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 5})
+	c.waitForDecision("m", nodeIDs...)
+	c.hideNode("b")
+	reveal := c.hideNode("c")
+	c.requireReplay("m", "map[] [] unavailable")
+	reveal()
+	c.requireReplay("m", "map[1:[{1 5}]] [] complete")
+}
+
+func TestUndecidedConflictNeedsTwoVotersThatAgree(t *testing.T) {
+	c := startWithConflict(t)
+	c.storeFrames(6, 6, "a") // so that no two summaries have the same frames
+	c.storeFrames(6, 7, "b")
+	reveal := c.hideNode("c")
+	c.requireReplay("m", "map[1:[{1 1}]] [] unavailable")
+	reveal()
+	c.waitForReplay("m", "map[1:[{1 7}]] [] complete")
+}
+
+func TestRepairReplacesAnUnconfirmedVersionOfAFrame(t *testing.T) {
+	t.Parallel()
+	for name, hasEnded := range map[string]bool{"live": false, "ended": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithConflict(t)
+			if hasEnded {
+				c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 5})
+				c.waitForDecision("m", nodeIDs...)
+				c.cutPower("c") // the decision's digest suffices
+			}
+			c.arePeersCut.Store(false)
+			getDigest := func(id string) uint64 {
+				return new(testenv.Must(c.nodes[id].store.GetSummary("m"))(t)).GetEpoch(1).Digest
+			}
+			testenv.WaitUntil(t, testTimeout, func() error {
+				c.nodes["a"].repairer.Request("m")
+				keyframes, err := c.nodes["a"].store.ListKeyframes("m", 1, 0, 9)
+				if getDigest("a") != getDigest("b") || len(keyframes) != 1 {
+					return fmt.Errorf("a has the digest %d and the keyframes %v; b has %d", getDigest("a"), keyframes, getDigest("b"))
+				}
+				return err
+			})
+			c.cutPower("a")
+			testenv.RequireNoError(t, c.nodes["a"].disk.RemoveAll(archivetest.Directory+"/index"))
+			c.arePeersCut.Store(true)
+			if c.restorePower("a"); getDigest("a") != getDigest("b") {
+				t.Errorf("the rebuilt index has the digest %d; expected %d", getDigest("a"), getDigest("b"))
+			}
+		})
+	}
+}
+
+// Node d has copied the unconfirmed version, so the two versions have equally many copies.
+func TestCopyOfAnUnconfirmedVersionIsNoVote(t *testing.T) {
+	c := startWithConflict(t)
+	c.startNode("d", archivetest.NewDisk())
+	c.storeOtherVersion(2, "d")
+	c.addHolder("m", "d")
+	reveal := c.hideNode("c")
+	c.requireReplay("m", "map[1:[{1 1}]] [] unavailable")
+	reveal()
+	c.waitForReplay("m", "map[1:[{1 5}]] [] complete")
+}
