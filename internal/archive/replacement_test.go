@@ -1,13 +1,15 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/replication"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -16,154 +18,146 @@ import (
 const sparseReplay = "map[1:[{1 15} {21 30} {41 50}]] [{1 16 20} {1 31 40}] complete"
 
 // replacementSet says that d replaces a.
-var replacementSet = cluster.ReplicaSet{
-	Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1,
-}
+var replacementSet = cluster.ReplicaSet{Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 1}
 
-// startReplacement returns a cluster that repairs only on request. Each pair of a, b and c has saved frames
+// startReplacement returns a cluster without repair and with a paused driver. Each pair of a, b and c has saved frames
 // of the live match m that the third lacks, and the record says that d replaces a.
 func startReplacement(t *testing.T) *testCluster {
-	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c := startWithoutRepair(t, 10)
 	c.startNode("d", archivetest.NewDisk())
-	for _, pair := range [][]string{{"a", "b"}, {"b", "c"}} { // a node that connects late gets no saved frame
-		testenv.WaitUntil(t, testTimeout, func() error { return c.replicator.CheckQuorum(pair) })
-	}
-	assignment := cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: nodeIDs}}
-	writer := c.openWriter(assignment, 0).appendFrames(1, 10).waitForState("[{1 10}]")
-	for _, id := range nodeIDs {
-		testenv.WaitUntil(t, testTimeout, func() error {
-			if held, _ := c.nodes[id].store.GetSummary("m"); held.GetLastFrame().Sequence < 10 {
-				return fmt.Errorf("%s holds %+v", id, held)
-			}
-			return nil
-		})
-	}
-	for _, step := range []struct {
-		pair        []string
-		first, last uint32
-		expected    string
-	}{
-		{[]string{"a", "b"}, 11, 15, "[{1 15}]"},
-		{[]string{"b", "c"}, 21, 30, "[{1 15} {21 30}]"},
-		{[]string{"a", "c"}, 41, 50, "[{1 15} {21 30} {41 50}]"},
-	} {
-		writer.MergeReplicaSet(cluster.ReplicaSet{Archives: step.pair})
-		writer.appendFrames(step.first, step.last).waitForState(step.expected)
-	}
-	writer.Close()
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Assignment, match.State = assignment, "live"
-		match.ReplicaSet = replacementSet
-	})
+	c.storeFrames(11, 15, "a", "b")
+	c.storeFrames(21, 30, "b", "c")
+	c.storeFrames(41, 50, "a", "c")
+	c.isDriverPaused.Store(true)
+	c.replaceNode("m", "a", "d")
 	return c
 }
 
-/* UNPORTED
-func (c *testCluster) getTrust(id string) record.Trust {
-	return testenv.Must(c.nodes[id].store.GetTrust("m", c.getMatch("m").ReplicaSet))(c.t)
+// openAndFence takes the driver's first two steps while it is paused.
+func (c *testCluster) openAndFence() {
+	processes := replication.ListProcesses(clock.Now(), c.listArchiveReports())
+	c.updateMatch("m", func(match *cluster.MatchRecord) { processes.OpenLedger(match) })
+	match := c.getMatch("m")
+	responses := c.driver.Sender.StoreRecord(match.ListHolders(), &match)
+	for range match.ListHolders() {
+		testenv.RequireNoError(c.t, (<-responses).Err)
+	}
 }
-*/
 
-/* UNPORTED
-func (c *testCluster) reconcileReplacement() {
-	c.t.Helper()
-	testenv.WaitUntil(c.t, testTimeout, func() error {
-		c.nodes["d"].repairer.Request("m")
-		if trust := c.getTrust("d"); trust != record.TrustFull {
-			return fmt.Errorf("d has trust %d", trust)
+func (c *testCluster) decideReplacement() {
+	c.isDriverPaused.Store(false)
+	c.waitForDecision("m", "a", "b", "c", "d")
+}
+
+// copySparseFrames waits until ids hold every frame of startReplacement.
+func (c *testCluster) copySparseFrames(ids ...string) {
+	c.arePeersCut.Store(false)
+	c.waitForSummary(func(held *record.Summary) bool {
+		for _, id := range ids {
+			c.nodes[id].repairer.Request("m")
 		}
-		return nil
-	})
-}
-*/
-
-// fencePredecessor does what d does between its two copies.
-func (c *testCluster) fencePredecessor() {
-	manifest := record.NewManifest("m", record.Manifest{ReplicaSet: c.getMatch("m").ReplicaSet})
-	testenv.RequireNoError(c.t, c.nodes["a"].store.Merge(c.t.Context(), manifest))
+		return fmt.Sprint(held.GetEpoch(1).Frames) == "[{1 15} {21 30} {41 50}]"
+	}, ids...)
 }
 
-/* UNPORTED
 func TestSavedFramesSurviveAnyCrashDuringAReplacement(t *testing.T) {
 	t.Parallel()
-	for moment, advance := range map[string]func(*testCluster){
-		"before_the_copy": func(*testCluster) {},
-		"after_the_fence": (*testCluster).fencePredecessor,
-		"after_the_copy":  (*testCluster).reconcileReplacement,
-		"after_retirement": func(c *testCluster) {
-			c.reconcileReplacement()
+	steps := []struct {
+		name string
+		run  func(*testCluster)
+	}{
+		{"before_the_ledger", func(*testCluster) {}},
+		{"after_the_fence", (*testCluster).openAndFence},
+		{"after_the_decision", (*testCluster).decideReplacement},
+		{"after_the_copy", func(c *testCluster) { c.copySparseFrames("b", "c", "d") }},
+		{"after_retirement", func(c *testCluster) {
 			c.updateMatch("m", func(match *cluster.MatchRecord) {
-				match.ReplicaSet = cluster.ReplicaSet{Archives: match.Archives, RetiredArchives: []string{"a"}, Version: 2}
+				match.RetiringArchives, match.RetiredArchives, match.Version = nil, []string{"a"}, match.Version+1
 			})
-		},
-	} {
+		}},
+	}
+	for index, last := range steps {
 		for _, crashed := range []string{"a", "b", "c", "d"} {
-			t.Run(moment+"/"+crashed, func(t *testing.T) {
+			t.Run(last.name+"/"+crashed, func(t *testing.T) {
 				c := startReplacement(t)
-				advance(c)
+				for _, step := range steps[:index+1] {
+					step.run(c)
+				}
 				c.cutPower(crashed)
 				c.requireReplay("m", sparseReplay)
-				if crashed == "b" || crashed == "c" {
-					c.reconcileReplacement()
-				}
-				c.openWriter(c.getMatch("m").Assignment, 50).appendFrames(51, 60).waitForState("[{51 60}]")
+				c.isDriverPaused.Store(false)
+				c.arePeersCut.Store(false)
+				c.openWriter(c.waitForDecision("m").Assignment, 50).appendFrames(51, 60).waitForState("[{51 60}]")
 				c.requireReplay("m", "map[1:[{1 15} {21 30} {41 60}]] [{1 16 20} {1 31 40}] complete")
 			})
 		}
 	}
 }
-*/
 
-/* UNPORTED
+// Node b may hold the only copy of a frame that the other disk has lost.
 func TestReplacementNeedsEveryHolderAfterALostDisk(t *testing.T) {
 	t.Parallel()
-	for _, wiped := range []string{"a", "d"} {
-		t.Run(wiped, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		node         string
+		isRolledBack bool
+	}{"emptied_predecessor": {"a", false}, "restored_predecessor": {"a", true}, "emptied_replacement": {"d", false}} {
+		t.Run(name, func(t *testing.T) {
 			c := startReplacement(t)
-			c.fencePredecessor()
-			c.cutPower("b", wiped)
-			c.startNode(wiped, archivetest.NewDisk())
-			c.nodes["d"].repairer.Request("m")
+			disk := archivetest.NewDisk()
+			if test.isRolledBack {
+				disk = c.nodes[test.node].disk.CloneAfterPowerLoss(nil)
+			}
+			c.storeFrames(51, 55, test.node, "b")
+			c.openAndFence()
+			c.cutPower("b", test.node)
+			c.startNode(test.node, disk)
+			c.isDriverPaused.Store(false)
 			time.Sleep(observationPeriod)
-			if trust := c.getTrust("d"); trust != record.TrustNone {
-				t.Errorf("d has trust %d, although b may hold the only copy of a frame that %s lost", trust, wiped)
+			if match := c.getMatch("m"); !match.NeedsDecision() || c.coordinatorNodes.QueryRecording(t.Context(), &match).Err == nil {
+				t.Errorf("a, c and d prove that frames are absent; the ledgers are %+v", match.Ledgers)
 			}
-			if _, _, isFinal := c.coordinatorNodes.QueryMatch(t.Context(), new(c.getMatch("m"))); isFinal {
-				t.Error("a, c and d prove that frames are absent")
-			}
+			c.arePeersCut.Store(false)
+			c.restorePower("b")
+			c.waitForDecision("m")
+			c.requireReplay("m", "map[1:[{1 15} {21 30} {41 55}]] [{1 16 20} {1 31 40}] complete")
 		})
 	}
 }
-*/
 
-/* UNPORTED
-func TestPredecessorAndReplacementAreOneVoter(t *testing.T) {
-	set := replacementSet
-	// a has answered before the fence, and d after it.
-	replicas := []nodeapi.Replica{{Node: "a", Trust: record.TrustFull}, {Node: "d", Trust: record.TrustFull}}
-	if nodeapi.CanProveAbsence(set, replicas) {
-		t.Error("a and d prove the absence of a frame that b and c may have saved")
-	}
+// Only a and its replacement d have frames 26 to 45, and the fence reaches only b and c.
+func TestReplacementAndItsPredecessorAreNoQuorum(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.startNode("d", archivetest.NewDisk())
+	c.replaceNode("m", "a", "d")
+	c.waitForDecision("m", "a", "b", "c", "d")
+	c.storeFrames(26, 45, "a")
+	c.storeFrames(1, 45, "d")
+	c.requireLastListedFrame(20)
+	revealPredecessor, revealReplacement := c.hideNode("a"), c.hideNode("d")
+	testenv.Must(c.fenceEpoch("m"))(t)
+	c.grantEpoch("m", time.Minute)
+	c.waitForDecision("m", "b", "c")
+	revealPredecessor()
+	revealReplacement()
+	c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
 }
-*/
 
-/* UNPORTED
-func TestPredecessorThatFillsAVacancyStillAnswersForItsReplacement(t *testing.T) {
+func TestPredecessorFillsTheVacancyOfARemovedNode(t *testing.T) {
 	c := startReplacement(t)
+	c.openAndFence()
 	c.cutPower("b")
+	c.removedNodes.Store("b", nil)
 	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.ReplicaSet = cluster.ReplicaSet{
-			Archives: []string{"d", "a", "c"}, Version: 2, AddedArchives: []string{"d", "a"},
-			AddedVersions: map[string]uint32{"d": 1, "a": 2}, Predecessors: map[string]string{"d": "a"},
-		}
+		match.Archives, match.RetiringArchives, match.Version = []string{"d", "a", "c"}, nil, match.Version+1
 	})
 	c.requireReplay("m", sparseReplay)
-	c.reconcileReplacement()
+	c.isDriverPaused.Store(false)
+	c.copySparseFrames("a", "c", "d")
+	c.waitForDecision("m", "a", "c", "d")
 	c.requireReplay("m", sparseReplay)
 }
-*/
 
-func TestRestartedPredecessorKeepsVotingWhileAnotherDiskHangs(t *testing.T) {
+func TestSavingContinuesThroughARestartAndAReplacementWhileAnotherDiskHangs(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
 	w := c.startEpoch("m", 0).appendFrames(1, 10)
@@ -171,146 +165,74 @@ func TestRestartedPredecessorKeepsVotingWhileAnotherDiskHangs(t *testing.T) {
 	c.cutPower("a")
 	c.nodes["b"].disk.SyncMutex.Lock()
 	defer c.nodes["b"].disk.SyncMutex.Unlock()
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReplicaSet = replacementSet })
+	c.replaceNode("m", "a", "d")
 	c.restorePower("a")
-	time.Sleep(nodeapi.ResponseTimeout + observationPeriod) // an attempt of d must not end the votes of a
 	w.appendFrames(11, 20).waitForState("[{1 20}]")
 }
 
-/* UNPORTED
-func TestReturnedDiskDoesNotAnswerForAReplacement(t *testing.T) {
-	set := cluster.ReplicaSet{
-		Archives: []string{"d", "e", "c"}, AddedArchives: []string{"d", "e"}, RetiringArchives: []string{"snapshot"},
-		AddedVersions: map[string]uint32{"d": 1, "e": 1}, Version: 2, RecoveredVersion: 2,
+// A snapshot of unknown age cannot deny the frames that two removed nodes may have saved.
+func TestReturnedDiskProvesNoAbsence(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	c.startNode("snapshot", c.nodes["a"].disk.CloneAfterPowerLoss(nil))
+	c.isDriverPaused.Store(true)
+	c.addHolder("m", "snapshot")
+	for removed, added := range map[string]string{"a": "d", "b": "e"} {
+		c.cutPower(removed)
+		c.startNode(added, archivetest.NewDisk())
+		c.removeNode("m", removed, added)
 	}
-	replicas := []nodeapi.Replica{
-		{Node: "d", DiskTrust: record.TrustVote}, {Node: "e", DiskTrust: record.TrustVote},
-		{Node: "c", Trust: record.TrustVote}, {Node: "snapshot", Trust: record.TrustVote},
-	}
-	if nodeapi.CanProveAbsence(set, replicas) {
-		t.Error("a snapshot of unknown age proves the absence of a frame that two removed nodes may have saved")
+	c.isDriverPaused.Store(false)
+	if epoch := new(c.waitForDecision("m").Decision).GetEpoch(1); !epoch.HasLostTail {
+		t.Errorf("the decision is %+v; expected a lost tail", epoch)
 	}
 }
-*/
 
-/* UNPORTED
-func TestPredecessorVotesInTheNewSetUntilItsReplacementDoes(t *testing.T) {
+func TestReplacementVotesBeforeItHasCopiedAnything(t *testing.T) {
+	c := startReplacement(t)
+	c.openAndFence()
+	c.cutPower("b")
+	c.openWriter(c.getMatch("m").Assignment, 50).appendFrames(51, 60).waitForState("[{51 60}]")
+	c.waitForSummary(func(held *record.Summary) bool { return fmt.Sprint(held.GetEpoch(1).Frames) == "[{51 60}]" }, "d")
+}
+
+func TestNodesTellAnOriginTheirLaterLedger(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
-	w := c.startEpoch("m", 0).appendFrames(1, 10)
-	c.waitForRepair("m", 10, "a", "c")
-	c.cutPower("b")
-	w.MergeReplicaSet(replacementSet) // d copies nothing while the record does not name it
+	c.isOriginIsolated = true
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.replaceNode("m", "a", "d")
+	c.waitForDecision("m", "a", "b", "c", "d")
+	c.cutPower("a", "b")
 	w.appendFrames(11, 20).waitForState("[{1 20}]")
-	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReplicaSet = replacementSet })
-	c.reconcileReplacement()
-	w.appendFrames(21, 30).waitForState("[{1 30}]")
-	c.cutPower("a")
-	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
-}
-*/
-
-/* UNPORTED
-func TestNodesTellAnOriginTheirLaterReplicaSet(t *testing.T) {
-	c := startReplacement(t)
-	c.reconcileReplacement()
-	var version atomic.Uint32
-	grant := cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: nodeIDs}}
-	hooks := replicator.Hooks{OnReplicaSet: func(set cluster.ReplicaSet) { version.Store(set.Version) }}
-	c.replicator.Open(grant, testConfig, 50, hooks)
-	testenv.WaitUntil(t, testTimeout, func() error {
-		if version.Load() != replacementSet.Version {
-			return fmt.Errorf("the origin knows version %d", version.Load())
-		}
-		return nil
-	})
-}
-*/
-
-// Neither node votes between the fence and the end of the second copy.
-func TestReplacementCatchesUpBeforeItFencesItsPredecessor(t *testing.T) {
-	c := startCluster(t, Config{SweepInterval: time.Hour})
-	c.startNode("d", archivetest.NewDisk())
-	c.storeKeyframes(1, 3, nodeIDs...)
-	for _, id := range nodeIDs {
-		c.nodes[id].delay.Store(int64(400 * time.Millisecond)) // stands for a long copy
-	}
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.ReplicaSet = replacementSet })
-	c.nodes["d"].repairer.Request("m")
-	c.waitForSummary(func(held *record.Summary) bool { return !held.IsEmpty() }, "d")
-	c.storeKeyframes(4, 9, nodeIDs...)
-	c.waitForSummary(func(held *record.Summary) bool { return held.Manifest.Version == 1 }, "a")
-	if held := testenv.Must(c.nodes["d"].store.GetSummary("m"))(t); held.GetLastFrame().Sequence != 9 {
-		t.Errorf("d has frames up to %d at the fence; expected 9", held.GetLastFrame().Sequence)
-	}
 }
 
 // The origin and a are cut from the coordinators, which have removed a. The origin reaches only a and c.
-/* UNPORTED
 func TestIsolatedOriginCountsNoVoteOfARemovedNode(t *testing.T) {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
+	assignment := c.grantEpoch("m", 0)
 	c.startIsolatedOrigin()
 	c.startNode("d", archivetest.NewDisk())
-	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.ReplicaSet = cluster.ReplicaSet{
-			Archives: []string{"d", "b", "c"}, Version: 1, AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 1},
-		}
-	})
-	c.reconcileReplacement()
+	w := c.openWriter(assignment, 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	c.removeNode("m", "a", "d")
+	c.waitForDecision("m", "b", "c", "d")
 	w.appendFrames(11, 20).requireUnchangedState("[{1 10}]")
 }
-*/
 
-// The replacement d has never run.
-/* UNPORTED
-func TestPredecessorCountsAsAvailableInPlaceOfItsReplacement(t *testing.T) {
+// The replacement d has never run, so no ledger can have two of the new nodes.
+func TestPredecessorVotesUntilTheNextLedgerHasAQuorum(t *testing.T) {
 	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	c.cutPower("b")
-	testenv.WaitUntil(t, testTimeout, func() error { return c.replicator.CheckSetQuorum(replacementSet) })
+	c.replaceNode("m", "a", "d")
+	w.MergeReplicaSet(replacementSet)
+	time.Sleep(observationPeriod)
+	w.appendFrames(11, 20).waitForState("[{1 20}]")
+	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
 	c.cutPower("a")
 	testenv.WaitUntil(t, testTimeout, func() error {
-		if c.replicator.CheckSetQuorum(replacementSet) == nil {
+		if w.CheckQuorum() == nil {
 			return errors.New("c alone is a quorum")
 		}
 		return nil
 	})
 }
-*/
-
-// The replacement d has never run.
-/* UNPORTED
-func TestSavingIsNotSlowWhileAPredecessorCompletesTheQuorum(t *testing.T) {
-	c := startCluster(t, Config{})
-	for _, step := range []struct {
-		stoppedNode string
-		expected    bool
-	}{{"b", false}, {"a", true}} {
-		c.cutPower(step.stoppedNode)
-		testenv.WaitUntil(t, testTimeout, func() error {
-			if actual := c.replicator.IsSetSlow(replacementSet, false); actual != step.expected {
-				return fmt.Errorf("after %s has stopped, IsSetSlow = %t", step.stoppedNode, actual)
-			}
-			return nil
-		})
-	}
-}
-*/
-
-// The backup of a ends at frame 5. Nodes c and d have no trust.
-/* UNPORTED
-func TestRestoredPredecessorProvesNoAbsenceAfterItsTrustedEnd(t *testing.T) {
-	end := &protocol.FrameID{Epoch: 1, Sequence: 5}
-	replicas := []nodeapi.Replica{
-		{Node: "a", Trust: record.TrustVote, TrustedEnd: end}, {Node: "b", Trust: record.TrustVote},
-		{Node: "c"}, {Node: "d"},
-	}
-	for last, expected := range map[uint32]bool{5: true, 10: false} {
-		replicas[2].Summary.Epochs = []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: last}}}}
-		if actual := nodeapi.CanProveAbsence(replacementSet, replicas); actual != expected {
-			t.Errorf("with frames through %d on c, CanProveAbsence = %t", last, actual)
-		}
-	}
-}
-*/

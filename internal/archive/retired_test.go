@@ -1,14 +1,24 @@
 package archive
 
-import ()
+import (
+	"fmt"
+	"net/http"
+	"testing"
 
-/* UNPORTED
+	"tuvalo.example/spectator/internal/archive/nodeapi"
+	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+)
+
 func TestRetiredNodeCastsNoVoteWithAnEmptyDiskAndLearnsOfDeletion(t *testing.T) {
 	testenv.RequireLongTests(t)
 	t.Parallel()
 	d := startDeployment(t, Config{})
-	testenv.RequireNoError(t, d.publishMatch("m").Finish(t.Context()))
-	granted := testenv.Must(d.listRecords("all"))(t)[0]
+	encoder := d.publishMatch("m")
+	granted := cluster.MatchRecord{Assignment: testenv.Must(auth.NewInsecure().VerifyAssignment(auth.PurposeGrant, encoder.Grant().Signed))(t)}
+	testenv.RequireNoError(t, encoder.Finish(t.Context()))
 	d.addArchive()
 	d.waitForFullReplication()
 	retired := d.archives[0]
@@ -32,8 +42,9 @@ func TestRetiredNodeCastsNoVoteWithAnEmptyDiskAndLearnsOfDeletion(t *testing.T) 
 	retired.disk = archivetest.NewDisk()
 	d.startArchive(retired)
 	d.waitForFullReplication()
-	if replica := queryReplica(); replica.Node != retired.id || replica.Trust != record.TrustNone {
-		t.Errorf("the replica on the empty disk is %+v; expected no trust", replica)
+	if replica := queryReplica(); replica.Node != retired.id || granted.Ledgers.GetLast().IsVoter(replica.Node, replica.Process) ||
+		granted.Ledgers.GetLast().FindMember(retired.id).HasVotesOn(replica.Disk) {
+		t.Errorf("the replica on the empty disk is %+v; expected no voter of the grant", replica)
 	}
 	testenv.RequireNoError(t, d.callAPI(http.MethodDelete, "/v1/matches/m", nil))
 	testenv.WaitUntil(t, testTimeout, func() error {
@@ -43,4 +54,3 @@ func TestRetiredNodeCastsNoVoteWithAnEmptyDiskAndLearnsOfDeletion(t *testing.T) 
 		return nil
 	})
 }
-*/

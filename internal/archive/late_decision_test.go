@@ -14,13 +14,18 @@ import (
 func TestLaterEpochIsNotListedWhileAnAbsentNodeCanExtendAnEarlierOne(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.storeFrames(26, 45, "c")
-	c.hideNode("c")
+	c.isDriverPaused.Store(true)
+	reveal := c.hideNode("c")
 	c.startEpoch("m", time.Minute).appendFrames(1, 15).waitForState("[{1 15}]")
 	c.requireLastListedFrame(20)
 	c.requireMovieError("", "unavailable")
+	c.isDriverPaused.Store(false)
+	c.waitForDecision("m", "a", "b")
+	reveal()
+	c.waitForReplay("m", "map[1:[{1 25}] 2:[{1 15}]] [] complete")
 }
 
-func TestCoordinatorSealsAnEpochThatWasClosedWithoutAnArchiveQuorum(t *testing.T) {
+func TestCoordinatorDecidesAnEpochThatWasClosedWithoutAnArchiveQuorum(t *testing.T) {
 	testenv.RequireLongTests(t)
 	t.Parallel()
 	d := startDeploymentWithoutArchives(t, Config{}, time.Hour)
@@ -51,8 +56,9 @@ func TestCoordinatorSealsAnEpochThatWasClosedWithoutAnArchiveQuorum(t *testing.T
 	for key := range matches {
 		testenv.WaitUntil(t, testTimeout, func() error {
 			held, err := d.archives[0].server.store.GetSummary(key)
-			if epoch := held.GetEpoch(1); epoch.SequenceLimit != 11 || len(epoch.ListUnproven()) > 0 {
-				return fmt.Errorf("epoch 1 of %s is %+v", key, epoch)
+			if held.Record == nil || held.Record.NeedsDecision() || held.Record.Decision.Floor.Epoch < 2 ||
+				fmt.Sprint(held.Record.Decision.GetEpoch(1).Frames) != "[{1 10}]" {
+				return fmt.Errorf("the record of %s is %+v; expected frames 1 to 10 below the floor", key, held.Record)
 			}
 			return err
 		})

@@ -1,0 +1,183 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/coordinator/replication"
+	"tuvalo.example/spectator/internal/coordinator/store"
+	"tuvalo.example/spectator/internal/testing/archivetest"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// delayedStore holds back the writes of a second coordinator.
+type delayedStore struct {
+	*testCluster
+	writes chan store.Match
+}
+
+func (delayedStore) CheckWritable() error { return nil }
+
+func (s delayedStore) PutMatch(_ context.Context, match store.Match) (store.Match, error) {
+	select {
+	case s.writes <- match:
+	default:
+	}
+	return match, errors.New("the write is delayed")
+}
+
+// planDelayedDecision interrupts match m, and returns the decision of a coordinator that does not reach c. It pauses the driver.
+func (c *testCluster) planDelayedDecision() store.Match {
+	c.isDriverPaused.Store(true)
+	defer c.hideNode("c")()
+	c.recordInterruption("m")
+	config, delayed := c.driver.DriverConfig, delayedStore{c, make(chan store.Match, 1)}
+	config.Store = delayed
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { replication.NewDriver(config).Run(ctx) })
+	select {
+	case match := <-delayed.writes:
+		return match
+	case <-ctx.Done():
+		c.t.Fatal("the second coordinator made no decision")
+		return store.Match{}
+	}
+}
+
+// Only c has frames 26 to 45.
+func TestDelayedDecisionWithdrawsNoFrame(t *testing.T) {
+	t.Parallel()
+	t.Run("another_coordinator_decides_first", func(t *testing.T) {
+		c := startWithoutRepair(t, 25)
+		c.storeFrames(26, 45, "c")
+		delayed := c.planDelayedDecision()
+		c.hideNode("b")
+		c.arePeersCut.Store(false)
+		c.isDriverPaused.Store(false)
+		c.waitForDecision("m", "a", "c")
+		const expected = "map[1:[{1 45}]] [] complete"
+		c.requireReplay("m", expected)
+		if _, err := c.PutMatch(t.Context(), delayed); !errors.Is(err, store.ErrConflict) {
+			t.Errorf("the delayed write returned %v; expected a conflict", err)
+		}
+		c.requireReplay("m", expected)
+	})
+	t.Run("repair_copies_the_frames_first", func(t *testing.T) {
+		c := startWithoutRepair(t, 25)
+		c.storeFrames(26, 45, "c")
+		delayed := c.planDelayedDecision()
+		c.storeFrames(26, 45, "a", "b")
+		if index, err := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t).GetIndex(t.Context(), ""); err == nil && len(index.Segments) > 2 {
+			t.Errorf("the fenced nodes list the segments %+v; expected none beyond frame 25", index.Segments)
+		}
+		c.updateStoredMatch("m", func(match *store.Match) { *match = delayed })
+		c.isDriverPaused.Store(false)
+		c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
+	})
+}
+
+func TestReturningNodeFillsNoDecidedGap(t *testing.T) {
+	t.Parallel()
+	for _, hasRepairedFrame := range []bool{false, true} {
+		t.Run(fmt.Sprint("repaired_frame=", hasRepairedFrame), func(t *testing.T) {
+			c := startWithoutRepair(t, 15)
+			if hasRepairedFrame {
+				testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), record.NewLoss("m", 1, record.Range{First: 5, Last: 5})))
+			}
+			reveal := c.hideNode("a")
+			c.storeFrames(16, 20, "a")
+			c.storeFrames(21, 30, nodeIDs...)
+			c.isDriverPaused.Store(true)
+			c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
+			if index, err := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t).GetIndex(t.Context(), ""); err == nil && len(index.Segments) > 2 {
+				t.Errorf("before the decision, the segments are %+v; expected none after the gap", index.Segments)
+			}
+			c.isDriverPaused.Store(false)
+			c.waitForDecision("m", "b", "c")
+			const expected = "map[1:[{1 15} {21 30}]] [{1 16 20}] complete"
+			c.waitForReplay("m", expected)
+			reveal()
+			for _, id := range []string{"b", "c"} { // the returning node, which has missed the decision, is the only one in the end
+				c.hideNode(id)
+				c.startRelay(64<<20, unlimitedCapacity{})
+				c.requireReplay("m", expected)
+			}
+		})
+	}
+}
+
+// The origin, node c and the earlier process of node a are cut from all other nodes.
+func TestCloneOfAVoterProvesNoAbsence(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	assignment := c.getMatch("m").Assignment
+	c.startIsolatedOrigin()
+	reveal := c.hideNode("c")
+	c.startNode("a", c.nodes["a"].disk.CloneAfterPowerLoss(nil))
+	c.openWriter(assignment, 10).appendFrames(11, 20).waitForState("[{11 20}]")
+	time.Sleep(observationPeriod)
+	c.requireReplay("m", "map[1:[{1 10}]] [] unavailable")
+	reveal()
+	c.arePeersCut.Store(false)
+	c.waitForDecision("m")
+	c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
+}
+
+// Node a may be a snapshot that has saved further frames with c. See journal/hg29-restart-without-third-node.md.
+func TestUnfinishedMatchNeedsItsThirdNodeAfterARestartOfTheOthers(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	c.cutPower(nodeIDs...)
+	c.restorePower("a", "b")
+	c.requireReplay("m", "map[1:[{1 10}]] [] unavailable")
+	_, err := c.fenceEpoch("m")
+	testenv.RequireErrorContains(t, err, "the answer of c is needed")
+	c.restorePower("c")
+	testenv.Must(c.fenceEpoch("m"))(t)
+	c.requireReplay("m", "map[1:[{1 10}]] [] complete")
+}
+
+func TestMatchThatResumesBeforeTwoIndexesAreRebuiltLosesNothing(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.interruptMatch("m")
+	for _, id := range []string{"a", "b"} {
+		c.nodes[id].stop()
+		testenv.RequireNoError(t, c.nodes[id].disk.RemoveAll(archivetest.Directory+"/index"))
+	}
+	c.recordResumption("m")
+	c.restorePower("a", "b")
+	c.waitForDecision("m", nodeIDs...)
+	c.requireReplay("m", "map[1:[{1 5}]] [] complete")
+}
+
+func TestEncoderThatReturnsAfterAFailedTakeoverSavesAgain(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
+	testenv.Must(c.fenceEpoch("m"))(t)
+	w.appendFrames(11, 20).requireUnchangedState("[{1 10}]")
+	config := c.driver.DriverConfig
+	config.RequestTimeout = 0
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { replication.NewDriver(config).Run(t.Context()) })
+	w.waitForState("[{1 20}]")
+}
+
+// The End has reached one node, and its origin has crashed before a coordinator heard of it.
+func TestDecisionRecordsAnEndThatTheFenceFinds(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})
+	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end))
+	c.hideNode("c")
+	c.recordInterruption("m")
+	if match := c.waitForDecision("m"); !match.IsFinished() || !match.Decision.IsFinal() || match.LastSequence != 10 || match.Duration == 0 {
+		t.Errorf("the record is %+v; expected a final one with the End after frame 10 and a duration", match)
+	}
+}
