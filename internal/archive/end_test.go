@@ -77,15 +77,13 @@ func TestLossOfTheOnlyEndAfterAnotherRestartIsNoDataLoss(t *testing.T) {
 	}
 }
 
-/* UNPORTED
-func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
+func TestFinalDecisionConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	c := startCluster(t, Config{})
-	c.startEpoch("m", 0).appendFrames(1, 10).appendFrames(21, 30).finishMatch(35)
-	c.waitForSummary((*record.Summary).HasEnd, nodeIDs...)
-	c.service.SealGaps(t.Context(), c.getMatch("m"))
-	c.waitForSummary(func(held *record.Summary) bool { return held.IsSelfContained(1) }, nodeIDs...)
+	w := c.startEpoch("m", 0).appendFrames(1, 10).appendFrames(21, 30)
+	w.finishMatch(35)
+	c.waitForDecision("m", nodeIDs...)
 
-	assignment := c.getMatch("m").Assignment
+	assignment := w.assignment
 	repeated := c.openWriter(assignment, 5).appendFrames(6, 10).appendFrames(21, 30)
 	repeated.finishMatch(35)
 	repeated.waitForState("[{6 10} {21 30}]")
@@ -96,7 +94,6 @@ func TestGapSealConfirmsOnlyARepetitionOfTheLastFramesAndTheEnd(t *testing.T) {
 	c.openWriter(assignment, 0).appendFrames(1, 1).waitForState("[] fenced")
 	c.requireReplay("m", "map[1:[{1 10} {21 30}]] [{1 11 20} {1 31 35}] complete")
 }
-*/
 
 func TestEndOnOneNodeCompletesNoListingOfALiveMatch(t *testing.T) {
 	c := startWithoutRepair(t, 25)

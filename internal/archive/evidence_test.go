@@ -3,10 +3,12 @@ package archive
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/origin/replicator"
@@ -34,14 +36,15 @@ func (c *testCluster) loseTail() (snapshot, oldDisk *archivetest.Disk) {
 	c.startNode("a", archivetest.NewDisk())
 	c.startNode("b", archivetest.NewDisk())
 	c.restorePower("c")
+	c.waitForDecision("m", nodeIDs...)
 	c.waitForRepair("m", 10, nodeIDs...)
 	return snapshot, oldDisk
 }
 
-func TestSealAfterALossHidesNoFrameOfAReturnedDisk(t *testing.T) {
+func TestDecisionAfterALossHidesNoFrameOfAReturnedDisk(t *testing.T) {
 	c := startCluster(t, Config{})
 	_, oldDisk := c.loseTail()
-	for range 2 { // the second seal's timestamp is below those of the lost frames too
+	for range 2 { // the second epoch's last timestamp is below those of the lost frames too
 		last := testenv.Must(c.fenceEpoch("m"))(t).Duration()
 		c.startEpoch("m", last+archivetest.FrameInterval).appendFrames(1, 2).waitForState("[{1 2}]")
 	}
@@ -49,6 +52,18 @@ func TestSealAfterALossHidesNoFrameOfAReturnedDisk(t *testing.T) {
 	c.addHolder("m", "d")
 	c.waitForRepair("m", 30, nodeIDs...)
 	c.requireReplay("m", "map[1:[{1 30}] 2:[{1 2}] 3:[{1 2}]] [{1 31 31 lost}] data_loss")
+}
+
+// The returned disk may be a snapshot, after which the two lost disks confirmed more.
+func TestReturnedDiskWithEveryFrameLeavesTheEndUnproven(t *testing.T) {
+	c := startCluster(t, Config{})
+	_, oldDisk := c.loseTail()
+	c.startNode("d", oldDisk)
+	c.addHolder("m", "d")
+	c.waitForRepair("m", 30, nodeIDs...)
+	c.requireReplay("m", "map[1:[{1 30}]] [{1 31 31 lost}] data_loss")
+	_, err := c.fetchResource("recording") //nolint:bodyclose // an error has no body
+	testenv.RequireErrorContains(t, err, "the end of epoch 1 is unproven: frames after frame 30 may have been saved")
 }
 
 func TestOldDiskWithSomeLostFramesLeavesTheOthersLost(t *testing.T) {
@@ -71,12 +86,14 @@ func TestEncoderThatContinuesBoundsALoss(t *testing.T) {
 	c.waitForReplay("m", "map[1:[{1 40}]] [] complete")
 }
 
-func TestLossThatIsRecordedDuringAConnectionIsBounded(t *testing.T) {
+func TestLossDuringAConnectionIsBoundedByTheNextFrame(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
-	for _, node := range c.nodes {
-		testenv.RequireNoError(t, node.store.Merge(t.Context(), record.NewTailLoss("m", 1, 1, 0)))
-	}
+	c.waitForRepair("m", 10, nodeIDs...)
+	c.cutPower("a", "b")
+	c.startNode("a", archivetest.NewDisk())
+	c.startNode("b", archivetest.NewDisk())
+	c.waitForDecision("m", nodeIDs...)
 	c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
 	w.appendFrames(11, 19).waitForState("[{1 19}]").appendFrames(20, 20).waitForState("[{1 20}]")
 	c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
@@ -106,7 +123,7 @@ func TestBacklogOfAStaleOriginBoundsNoLoss(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 15}]] [{1 16 16 lost}] data_loss")
 }
 
-func TestEncoderThatContinuesRestoresTrustWithoutTheThirdNode(t *testing.T) {
+func TestEncoderThatContinuesClosesALedgerWithoutTheThirdNode(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	c.cutPower(nodeIDs...)
@@ -117,7 +134,7 @@ func TestEncoderThatContinuesRestoresTrustWithoutTheThirdNode(t *testing.T) {
 }
 
 // Node b, which stays down, has frames 1 to 30. Node a starts on a snapshot with 1 to 20.
-func TestRolledBackNodeRegainsNoTrustFromAStaleOriginOrAcrossAGap(t *testing.T) {
+func TestRolledBackNodeProvesNoAbsenceWithAStaleOriginOrAcrossAGap(t *testing.T) {
 	c := startCluster(t, Config{})
 	snapshot := c.saveOnTwoNodes()
 	stale, reconnect := c.startStaleOrigin()
@@ -137,17 +154,16 @@ func TestRolledBackNodeRegainsNoTrustFromAStaleOriginOrAcrossAGap(t *testing.T) 
 func TestOneCopyReplaysAFinishedMatchWithEmptyEpochs(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).Close()
-	c.startEpoch("m", time.Second).Close() // without a seal, as during an outage
+	c.startEpoch("m", time.Second).Close() // without a fence, as during an outage
 	testenv.Must(c.fenceEpoch("m"))(t)
 	c.startEpoch("m", 2*time.Second).appendFrames(1, 10).finishMatch(10)
-	c.waitForSummary(func(held *record.Summary) bool {
-		return held.GetEpoch(2).TimestampLimit != 0 && held.HasEnd() && len(held.GetEpoch(3).ListUnproven()) == 0
-	}, "c")
+	c.waitForDecision("m", "c")
+	c.waitForSummary(func(held *record.Summary) bool { return slices.Equal(held.GetEpoch(3).Frames, cluster.NewRangeSet(1, 10)) }, "c")
 	c.cutPower("a", "b")
 	c.requireReplay("m", "map[3:[{1 10}]] [] complete")
 }
 
-func TestRestoredSnapshotCastsNoVoteOnASealedEpoch(t *testing.T) {
+func TestRestoredSnapshotCastsNoVoteOnAFencedEpoch(t *testing.T) {
 	t.Parallel()
 	for _, hasCatalog := range []bool{true, false} {
 		t.Run(fmt.Sprint("catalog_", hasCatalog), func(t *testing.T) {
@@ -174,39 +190,44 @@ func TestRestoredSnapshotCastsNoVoteOnASealedEpoch(t *testing.T) {
 	}
 }
 
-/* UNPORTED
 func TestEmptiedNodesDenyNoFrameOfAMatchThatTheCatalogHadLost(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.saveOnTwoNodes()
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.Archives = nil })
+	c.loseRecord()
 	c.startNode("a", archivetest.NewDisk())
 	c.startNode("b", archivetest.NewDisk())
 	c.restorePower("c")
-	c.importMatch()
-	c.waitForRepair("m", 10, nodeIDs...)
+	c.rebuildRecord("c")
+	c.waitForDecision("m", nodeIDs...)
 	c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
 }
-*/
 
-/* UNPORTED
+// loseRecord makes the coordinators forget match m.
+func (c *testCluster) loseRecord() {
+	c.restoreRecord(cluster.MatchRecord{Assignment: cluster.Assignment{Match: "m"}})
+}
+
+// rebuildRecord imports the record of match m from one node.
+func (c *testCluster) rebuildRecord(id string) {
+	replica := testenv.Must(c.nodes[id].store.GetReplica("m"))(c.t)
+	c.restoreRecord(nodeapi.MergeRecord(*replica.Summary.Record, []nodeapi.Replica{replica}))
+}
+
 func TestDisksThatAreOlderThanARecoveredMatchDenyItsFrames(t *testing.T) {
 	c := startCluster(t, Config{})
-	assignment := cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: nodeIDs}}
-	for _, node := range c.nodes {
-		assignment.AddDisk(node.store.Incarnation())
-	}
+	c.isDriverPaused.Store(true) // so that a and b never hear of the match
+	assignment := c.grantEpoch("m", 0)
 	c.cutPower("a", "b")
 	w := c.openWriter(assignment, 0).appendFrames(1, 10)
-	c.waitForSummary(func(held *record.Summary) bool { return held.GetLastFrame().Sequence == 10 }, "c")
+	c.waitForSummary(func(held *record.Summary) bool { return held.GetLastFrame().Sequence == 10 && held.Record != nil }, "c")
 	w.Close()
+	c.loseRecord()
 	c.restorePower("a", "b")
-	assignment.Archives = nil
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.Assignment, match.State = assignment, "live" })
-	c.importMatch()
-	c.waitForRepair("m", 10, nodeIDs...)
+	c.rebuildRecord("c")
+	c.isDriverPaused.Store(false)
+	c.waitForDecision("m", nodeIDs...)
 	c.requireReplay("m", "map[1:[{1 10}]] [] complete")
 }
-*/
 
 func TestFirstGrantWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T) {
 	testenv.RequireLongTests(t)

@@ -44,7 +44,6 @@ func (c *testCluster) requireLastListedFrame(expected uint32) {
 	}
 }
 
-/* UNPORTED
 func TestFramesOnOneNodeAreNeitherListedNorCounted(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.storeFrames(26, 95, "c")
@@ -52,47 +51,50 @@ func TestFramesOnOneNodeAreNeitherListedNorCounted(t *testing.T) {
 	c.requireLastListedFrame(20)
 	reveal()
 	reveal = c.hideNode("c")
-	testenv.Must(c.fenceEpoch("m"))(t)
-	reveal()
-	c.hideNode("a")
-	_, union, _ := c.coordinatorNodes.QueryMatch(t.Context(), new(c.getMatch("m")))
-	if duration := union.GetDuration().Duration(); duration != 24*archivetest.FrameInterval {
+	c.recordInterruption("m")
+	if duration := c.waitForDecision("m", "a", "b").Duration.Duration(); duration != 24*archivetest.FrameInterval {
 		t.Errorf("the duration is %v; expected that of 25 frames", duration)
 	}
-}
-*/
-
-func TestSealOfAllNodesExcludesAFrameThatOneCrashCouldRemove(t *testing.T) {
-	c := startWithoutRepair(t, 25)
-	c.storeFrames(26, 26, "a")
-	c.coordinatorNodes.StragglerTimeout = time.Minute
-	c.nodes["c"].disk.SyncMutex.Lock()
-	time.AfterFunc(100*time.Millisecond, c.nodes["c"].disk.SyncMutex.Unlock)
-	testenv.Must(c.fenceEpoch("m"))(t)
-	c.storeEnd(protocol.FrameID{Epoch: 2})
-	c.hideNode("c")
+	reveal()
+	c.hideNode("a")
+	c.startRelay(64<<20, unlimitedCapacity{})
 	c.requireLastListedFrame(25)
 }
 
-func TestIndexWaitsForTheNodeWithTheLastFrameOfASeal(t *testing.T) {
+func TestFinishedListingHasNoFrameThatOneCrashCouldRemove(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.storeFrames(26, 26, "a")
-	reveal := c.hideNode("c")
-	testenv.Must(c.fenceEpoch("m"))(t)
-	reveal()
+	c.hideNode("c") // so that the coordinators need the answer of a
 	c.storeEnd(protocol.FrameID{Epoch: 2})
+	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+	if index := testenv.Must(recording.GetIndex(t.Context(), ""))(t); index.Complete || len(index.Segments) > 2 {
+		t.Errorf("the index is %+v while only one node has frame 26", index)
+	}
+	c.arePeersCut.Store(false)
+	c.waitForDecision("m", "a", "b")
+	c.hideNode("a")
+	c.startRelay(64<<20, unlimitedCapacity{})
+	c.requireLastListedFrame(26)
+}
+
+func TestIndexWaitsForTheNodeWithTheLastDecidedFrame(t *testing.T) {
+	c := startWithoutRepair(t, 25)
+	c.storeFrames(26, 26, "a", "b")
+	c.storeEnd(protocol.FrameID{Epoch: 2})
+	c.waitForDecision("m", nodeIDs...)
+	c.cutPower("b")
+	c.startNode("b", archivetest.NewDisk())
 	c.nodes["a"].delay.Store(int64(300 * time.Millisecond))
 	c.requireLastListedFrame(26)
 }
 
-/* UNPORTED
 func TestReturningNodeFillsNoGapOfAFinishedMatch(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	c.storeFrames(16, 30, "a")
 	c.storeFrames(31, 40, nodeIDs...)
-	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 40})
 	reveal := c.hideNode("a")
-	c.service.SealGaps(t.Context(), c.getMatch("m"))
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 40})
+	c.waitForDecision("m", "b", "c")
 	const expected = "map[1:[{1 15} {31 40}]] [{1 16 30}] complete"
 	c.requireReplay("m", expected)
 	reveal()
@@ -103,7 +105,37 @@ func TestReturningNodeFillsNoGapOfAFinishedMatch(t *testing.T) {
 	c.cutPower("a", "c")
 	c.requireReplay("m", expected)
 }
-*/
+
+// Node a has unconfirmed frames of the gap, and is away until the gap is decided.
+func TestReturningNodeFillsNoListedGapOfALiveEpoch(t *testing.T) {
+	c := startWithoutRepair(t, 20)
+	reveal := c.hideNode("a")
+	c.storeFrames(21, 40, "a")
+	c.isDriverPaused.Store(true)
+	w := c.openWriter(c.getMatch("m").Assignment, 20).appendFrames(61, 95).waitForState("[{61 95}]")
+	c.requireLastListedFrame(10)
+	c.requireMovieError("", "unavailable")
+	c.isDriverPaused.Store(false)
+	c.waitForSummary(func(held *record.Summary) bool { return held.GetDecision().Floor.Sequence == 60 }, "b", "c")
+	requireThirdSegment := func() {
+		t.Helper()
+		c.startRelay(64<<20, unlimitedCapacity{})
+		recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+		if segments := testenv.Must(recording.GetIndex(t.Context(), ""))(t).Segments; len(segments) < 3 || segments[2].First != 61 {
+			t.Fatalf("the segments are %+v; expected the third to start at frame 61", segments)
+		}
+	}
+	requireThirdSegment()
+	reveal()
+	c.hideNode("b")
+	w.appendFrames(96, 100).waitForState("[{61 100}]")
+	requireThirdSegment()
+	c.requireReplay("m", "map[1:[{1 20} {61 100}]] [{1 21 60}] complete")
+
+	c.startReplicator(0) // an origin that the encoder has left still has the gap's frames
+	c.openWriter(w.assignment, 20).appendFrames(21, 70).waitForState("[{61 70}]")
+	requireThirdSegment()
+}
 
 func TestOneCopyIsServedOnlyWhileACoordinatorKnowsTheMatch(t *testing.T) {
 	c := startWithoutRepair(t, 15)
@@ -122,9 +154,10 @@ func TestOneCopyIsServedOnlyWhileACoordinatorKnowsTheMatch(t *testing.T) {
 func TestNodeThatHasLeftAMatchDoesNotConfirmItsExistence(t *testing.T) {
 	c := startWithoutRepair(t, 15)
 	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 15})
-	for _, node := range c.nodes {
-		testenv.RequireNoError(t, node.store.Merge(t.Context(), record.NewManifest("m", record.Manifest{ReplicaSet: replacementSet})))
-	}
+	outdated := c.waitForDecision("m", nodeIDs...)
+	c.replaceNode("m", "a", "d")
+	c.waitForDecision("m", nodeIDs...)
+	c.restoreRecord(outdated)
 	c.isLookupDown.Store(true)
 	c.nodes["c"].delay.Store(int64(50 * time.Millisecond))
 	c.requireReplay("m", "map[1:[{1 15}]] [] complete")
@@ -239,7 +272,7 @@ func (c *countingCapacity) WaitForCPU(_ context.Context, byteCount int) error {
 // saveGOP adds a second epoch to match m, ends it, and returns the name of that epoch's segment.
 func (c *testCluster) saveGOP(config protocol.StreamConfig, payloads ...[]byte) string {
 	config.Epoch = 2
-	descriptor := &record.Descriptor{Config: config, TimestampBase: 1e7}
+	descriptor := &record.Descriptor{Config: config, TimestampBase: 1e7, ReplicaSet: c.grantEpoch("m", 10*time.Second).ReplicaSet}
 	records := []record.Record{record.NewEpoch("m", 2, descriptor)}
 	for index, payload := range payloads {
 		frame := protocol.Frame{Payload: payload}
@@ -254,6 +287,7 @@ func (c *testCluster) saveGOP(config protocol.StreamConfig, payloads ...[]byte) 
 		testenv.RequireNoError(c.t, node.store.Merge(c.t.Context(), records...))
 	}
 	c.storeEnd(records[len(records)-1].FrameID)
+	c.waitForDecision("m")
 	recording := testenv.Must(c.client.OpenRecording(c.t.Context(), "m"))(c.t)
 	return testenv.Must(recording.GetIndex(c.t.Context(), "2-0-"))(c.t).Segments[0].Name
 }
@@ -291,9 +325,8 @@ func TestH264FrameWithoutAStartCodeIsNotPackaged(t *testing.T) {
 
 func TestMatchWithoutRecordsHasNoCompleteIndex(t *testing.T) {
 	c := startCluster(t, Config{})
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Match, match.State, match.Epoch, match.Archives = "m", protocol.MatchLive, 1, nodeIDs
-	})
+	c.grantEpoch("m", 0)
+	c.waitForDecision("m", nodeIDs...)
 	c.isLookupDown.Store(true)
 	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
 	if index := testenv.Must(recording.GetIndex(t.Context(), ""))(t); index.Complete {
@@ -323,7 +356,8 @@ func TestMovieHasTheLastGOPWithoutACoordinator(t *testing.T) {
 func TestLastSegmentIsServedRightAfterAnInterruption(t *testing.T) {
 	c := startWithoutRepair(t, 25)
 	c.requireLastListedFrame(20)
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Abandoned = protocol.MatchEnded, true })
+	c.recordInterruption("m")
+	c.waitForDecision("m")
 	time.Sleep(101 * time.Millisecond) // the relay limits the rate of such refreshes
 	testenv.RequireNoError(t, testenv.Must(c.fetchResource("1-21-25-2500000.m4s"))(t).Body.Close())
 }

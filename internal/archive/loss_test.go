@@ -73,51 +73,68 @@ func checkCorruptionOfEveryCopy(t *testing.T, stopNode func(c *testCluster, id s
 	})
 }
 
-/* UNPORTED
 func TestNodeThatReadAnEmptyCatalogProvesNoAbsenceInARecoveredMatch(t *testing.T) {
 	c := startCluster(t, Config{})
-	w := c.startEpoch("m", 0).appendFrames(1, 10)
-	c.waitForRepair("m", 10, nodeIDs...)
-	c.cutPower("c")
-	w.appendFrames(11, 30).waitForState("[{1 30}]").Close()
-	c.cutPower("a", "b")
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.Archives = nil })
+	c.saveOnTwoNodes()
+	c.loseRecord()
 	c.startNode("a", archivetest.NewDisk())
 	c.restorePower("c")
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.ReplicaSet = cluster.ReplicaSet{Archives: nodeIDs, Version: 1, RecoveredVersion: 1}
-	})
+	c.rebuildRecord("c")
 	c.requireReplay("m", "map[1:[{1 10}]] [] unavailable")
 	c.restorePower("b")
 	c.waitForRepair("m", 30, "a", "c")
+	c.waitForReplay("m", "map[1:[{1 30}]] [] complete")
 }
-*/
 
-/* UNPORTED
-func TestRetiringNodeVotesUntilItsReplacementHasInheritedItsFrames(t *testing.T) {
+func TestReaderWithAnOutdatedRecordFollowsAReplacement(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
 	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	outdated := c.getMatch("m")
 	c.cutPower("c")
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.ReplicaSet = cluster.ReplicaSet{Archives: []string{"d", "b", "c"}, AddedArchives: []string{"d"}, RetiringArchives: []string{"a"}, Version: 1}
-	})
-	c.waitForFrameOnDisk("d", "m", 10, true)
+	c.replaceNode("m", "a", "d")
 	w.appendFrames(11, 20).waitForState("[{1 20}]")
 	c.restorePower("c")
+	c.waitForDecision("m", "a", "b", "c", "d")
 	c.waitForRepair("m", 20, "c", "d")
 	c.cutPower("c")
-	// Nodes c and d could report as never saved a frame that was saved on a and b.
-	w.appendFrames(21, 30).waitForState("[{1 20}] moved").requireUnchangedState("[{1 20}] moved")
-	w.MergeReplicaSet(c.getMatch("m").ReplicaSet)
-	w.waitForState("[{1 30}] moved")
-
+	w.appendFrames(21, 30).waitForState("[{1 30}]").Close()
+	c.isDriverPaused.Store(true)
+	for _, node := range c.nodes {
+		node.isCutFromCatalog.Store(true)
+	}
+	c.restoreRecord(outdated)
+	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
 	c.cutPower("d")
-	c.updateMatch("m", func(match *cluster.MatchRecord) { *match = outdated })
 	c.requireReplay("m", "map[1:[{1 30}]] [] unavailable") // a and b are no quorum any more
 }
-*/
+
+// The last commit may have reached no disk, or it was confirmed and every copy was erased.
+func TestErasedLastCommitIsARecoveredReplayUntilTheEncoderShowsTheLoss(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 4)
+	c.waitForRepair("m", 4, nodeIDs...)
+	c.waitForDecision("m", nodeIDs...)
+	snapshots := map[string]*archivetest.Disk{}
+	for id, node := range c.nodes {
+		snapshots[id] = node.disk.CloneAfterPowerLoss(nil)
+	}
+	w.appendFrames(5, 5).waitForState("[{1 5}]").Close()
+	c.cutPower(nodeIDs...)
+	for id, snapshot := range snapshots {
+		c.startNode(id, snapshot)
+	}
+	c.waitForDecision("m", nodeIDs...)
+	c.requireReplay("m", "map[1:[{1 4}]] [] complete")
+	reader := testenv.Must(c.client.Replay(t.Context(), "m", client.ReplayOptions{}))(t)
+	defer reader.Close()
+	if !reader.Info().Recovered {
+		t.Errorf("the replay has %+v; expected it to be recovered", reader.Info())
+	}
+	c.openWriter(w.assignment, 5).appendFrames(6, 20).waitForState("[{11 20}]").finishMatch(20)
+	c.waitForDecision("m", nodeIDs...)
+	c.requireReplay("m", "map[1:[{1 4} {11 20}]] [{1 5 10 lost}] data_loss")
+}
 
 func TestFirstReplayContinuesAfterFramesThatAreDamagedOnEveryNode(t *testing.T) {
 	c := startCluster(t, Config{})

@@ -27,16 +27,16 @@ func (c *testCluster) storeRecords(records ...record.Record) {
 
 // storeSecondEpoch continues match m with one frame at 10 s.
 func (c *testCluster) storeSecondEpoch() {
-	descriptor := &record.Descriptor{Config: vp9Config, TimestampBase: 1e7}
+	descriptor := &record.Descriptor{Config: vp9Config, TimestampBase: 1e7, ReplicaSet: c.grantEpoch("m", 10*time.Second).ReplicaSet}
 	descriptor.Config.Epoch = 2
 	frame := record.Record{Type: record.TypeFrame, Match: "m", Frame: protocol.Frame{Payload: vp9Keyframe}}
 	frame.Epoch, frame.Sequence, frame.Timestamp = 2, 1, descriptor.TimestampBase.Duration()
 	c.storeRecords(record.NewEpoch("m", 2, descriptor), frame)
+	c.waitForDecision("m")
 }
 
 func TestMovieHasTheFramesThatAnEstimatedEndOverlaps(t *testing.T) {
 	c := startWithStillPicture(t)
-	c.storeRecords(record.NewSeal("m", 1, 5, 0))
 	c.storeSecondEpoch()
 	for end, expectedCount := range map[string]int{"8s": 3, "9s": 4, "9500ms": 4, "10s": 5, "13s": 5} {
 		c.requireMovieFrames(c.getMatch("m"), "recording.mp4?to="+end, expectedCount)
@@ -45,9 +45,10 @@ func TestMovieHasTheFramesThatAnEstimatedEndOverlaps(t *testing.T) {
 
 func TestMovieReportsTheLossThatAnEstimatedEndOverlaps(t *testing.T) {
 	c := startWithStillPicture(t)
-	c.storeRecords(record.NewLoss("m", 1, record.Range{First: 5, Last: 5}), record.NewSeal("m", 1, 6, 0))
+	c.storeRecords(record.NewLoss("m", 1, record.Range{First: 5, Last: 5}))
 	c.storeSecondEpoch()
 	c.storeEnd(protocol.FrameID{Epoch: 2, Sequence: 1})
+	c.waitForDecision("m")
 	c.requireMovieFrames(c.getMatch("m"), "recording.mp4?to=9s", 4)
 	response := c.startLimitedRelay(c.getMatch("m"), time.Now().Add(time.Hour))("recording.mp4?to=10s")
 	if expected := protocol.AsError(protocol.NewLossError("m", protocol.FrameID{})).HTTPStatus(); response.Code != expected {
@@ -57,7 +58,6 @@ func TestMovieReportsTheLossThatAnEstimatedEndOverlaps(t *testing.T) {
 
 func TestURLTokenReachesNoLaterFrameThatAnEstimatedEndOverlaps(t *testing.T) {
 	c := startWithStillPicture(t)
-	c.storeRecords(record.NewSeal("m", 1, 5, 0))
 	limit := time.Now().Truncate(time.Second).Add(time.Second)
 	time.Sleep(time.Until(limit) + time.Millisecond)
 	c.storeSecondEpoch()

@@ -19,15 +19,12 @@ import (
 func (c *testCluster) storeKeyframes(first, last uint32, ids ...string) {
 	config := vp9Config
 	config.Epoch = 1
-	records := []record.Record{record.NewEpoch("m", 1, &record.Descriptor{Config: config})}
+	records := []record.Record{record.NewEpoch("m", 1, &record.Descriptor{Config: config, ReplicaSet: c.getMatch("m").ReplicaSet})}
 	for sequence := first; sequence <= last; sequence++ {
 		frame := protocol.Frame{Payload: vp9Keyframe}
 		frame.Epoch, frame.Sequence, frame.Timestamp = 1, sequence, time.Duration(sequence-1)*2*time.Second
 		records = append(records, record.Record{Type: record.TypeFrame, Match: "m", Frame: frame})
 	}
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Match, match.State, match.Epoch, match.Archives = "m", protocol.MatchLive, 1, nodeIDs
-	})
 	for _, id := range ids {
 		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), records...))
 	}
@@ -46,6 +43,7 @@ func (c *testCluster) storeKeyframeAt(sequence uint32, timestamp time.Duration, 
 func startWithKeyframes(t *testing.T) *testCluster {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
 	c.arePeersCut.Store(true)
+	c.grantEpoch("m", 0)
 	c.storeKeyframes(1, 3, nodeIDs...)
 	return c
 }
@@ -83,13 +81,17 @@ func TestMovieOfALiveMatchHasItsLastGOPWhetherOrNotItIsStalled(t *testing.T) {
 	}
 }
 
-func TestMovieOfAnInterruptedMatchOmitsFramesThatASealCanExclude(t *testing.T) {
+func TestMovieOfAnInterruptedMatchHasOnlyDecidedFrames(t *testing.T) {
 	c := startWithKeyframes(t)
 	c.storeKeyframes(4, 4, "c")
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Abandoned = protocol.MatchEnded, true })
+	revealA := c.hideNode("a")
+	c.recordInterruption("m")
+	c.requireMovieError("", "unavailable") // node a may have frame 4 too
+	revealC := c.hideNode("c")
+	revealA()
+	c.waitForDecision("m")
+	revealC()
 	c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
-	c.hideNode("a") // which may have frame 4 too
-	c.requireMovieError("", "unavailable")
 }
 
 // Node a has a full disk, and node c is far away.

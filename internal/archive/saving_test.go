@@ -52,11 +52,11 @@ func TestPendingVoteIsVoidAfterADisconnect(t *testing.T) {
 	c.restorePower("b")
 	c.waitForQuorumError("1 of 3")
 	w.requireUnchangedState("[{1 5}]")
-	c.restorePower("c") // restarted nodes vote without reconciling
+	c.restorePower("c") // restarted nodes vote in the next ledger
 	w.waitForState("[{1 9}]")
 }
 
-func TestEmptyDiskCatchesUpBeforeItVotesOrProvesAbsence(t *testing.T) {
+func TestEmptyDiskNeitherFencesALedgerNorProvesAbsence(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 15)
 	c.waitForRepair("m", 15, nodeIDs...)
@@ -66,7 +66,7 @@ func TestEmptyDiskCatchesUpBeforeItVotesOrProvesAbsence(t *testing.T) {
 	c.startEpoch("newer-than-the-disk", 0).appendFrames(1, 3).waitForState("[{1 3}]")
 	w.appendFrames(16, 20).requireUnchangedState("[{1 15}]")
 	testenv.WaitUntil(t, testTimeout, func() error {
-		if actual := fmt.Sprint(w.CheckQuorum()); !strings.Contains(actual, "a: has not copied the match") {
+		if actual := fmt.Sprint(w.CheckQuorum()); !strings.Contains(actual, "the nodes of an earlier ledger") {
 			return errors.New("CheckQuorum returned " + actual)
 		}
 		return nil
@@ -75,33 +75,31 @@ func TestEmptyDiskCatchesUpBeforeItVotesOrProvesAbsence(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 20}]] [] unavailable")
 	c.restorePower("b")
 	c.waitForRepair("m", 20, "a", "b")
+	c.waitForDecision("m", nodeIDs...)
 	c.cutPower("c")
 	w.appendFrames(21, 25).waitForState("[{1 25}]")
 	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
 	c.requireReplay("m", "map[1:[{1 25}]] [] complete")
 }
 
-/* UNPORTED
-func TestReplacementVotesInALiveEpochOnlyOnceReconciled(t *testing.T) {
+func TestReplacementInheritsNoPendingVote(t *testing.T) {
 	c := startCluster(t, Config{})
 	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
 	c.waitForRepair("m", 5, nodeIDs...)
 	c.startNode("d", archivetest.NewDisk())
 	c.cutPower("b", "c")
 	w.appendFrames(6, 9)
-	c.waitForRepair("m", 9, "a") // its pending votes must not count for the replacement
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.Archives, match.AddedArchives, match.Version = []string{"d", "b", "c"}, []string{"d"}, 1
-	})
+	c.waitForRepair("m", 9, "a")
+	c.replaceNode("m", "a", "d")
 	w.MergeReplicaSet(c.getMatch("m").ReplicaSet)
-	c.restorePower("c")
 	w.requireUnchangedState("[{1 5}]")
-	c.restorePower("b")
-	c.waitForRepair("m", 9, "d")
-	c.cutPower("b")
+	c.restorePower("c")
 	w.appendFrames(10, 15).waitForState("[{1 15}]")
+	c.restorePower("b")
+	c.waitForDecision("m", "b", "c", "d")
+	c.cutPower("a", "b")
+	c.waitForReplay("m", "map[1:[{1 15}]] [] complete")
 }
-*/
 
 func TestSecondOriginContinuesFromTheMiddleOfAGOP(t *testing.T) {
 	c := startCluster(t, Config{})
