@@ -1,7 +1,7 @@
 // Publishes a canvas as a match. docs/browser.md lists the options and events.
 
 import { CoordinatorClient, TokenRefresher, getMatchPath, resolveToken } from './lib/api.js';
-import { CanvasEncoder, chooseEncoderConfig } from './lib/canvas-encoder.js';
+import { openCanvasEncoder } from './lib/canvas-encoder.js';
 import { readClock } from './lib/clock.js';
 import { Driver, sleep } from './lib/driver.js';
 import { DEFAULT_COORDINATORS } from './lib/hosting.js';
@@ -12,7 +12,7 @@ export { startFrameTimer } from './lib/frame-timer.js';
 
 /**
  * @import {TokenSource} from './lib/api.js'
- * @import {EncoderHandler, EncoderSettings} from './lib/canvas-encoder.js'
+ * @import {CanvasEncoder, EncoderHandler, EncoderSettings} from './lib/canvas-encoder.js'
  * @import {Grant, StreamConfig} from './lib/protocol.js'
  *
  * @typedef {{match: string, token?: TokenSource, coordinators?: string[]} & Partial<EncoderSettings>} PublisherOptions
@@ -70,16 +70,12 @@ export class CanvasPublisher extends BaseTarget {
     } = this.#options;
     const settings = { codec, width, height, bitrateKbps, frameRate, keyframeIntervalMs };
     try {
-      const config = await chooseEncoderConfig(settings);
-      this.#lifetime.signal.throwIfAborted();
-      this.#encoder = new CanvasEncoder(config, settings, {
+      const { encoder, format } = await openCanvasEncoder(settings, {
         handleFrame: (frame) => this.#writeFrame(frame),
         handleFailure: (error) => this.#stop(error),
-      });
-      const streamConfig = {
-        codec: config.codec, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs,
-        color_space: await this.#encoder.probeColorSpace(),
-      };
+      }, this.#lifetime.signal);
+      this.#encoder = encoder;
+      const streamConfig = { ...format, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs };
       const grant = await this.#requestGrant();
       if (this.#state === 'starting') this.#startPublication(grant, streamConfig);
     } catch (error) {

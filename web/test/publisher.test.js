@@ -1,12 +1,15 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { CanvasEncoder } from '../static/lib/canvas-encoder.js';
+import { CanvasEncoder, openCanvasEncoder } from '../static/lib/canvas-encoder.js';
 import { FrameKind, MILLISECOND } from '../static/lib/protocol.js';
 import { CanvasPublisher } from '../static/publisher.js';
 import { installFakeClock } from './fake-clock.js';
 
+const LEVEL_32_SPS = [0, 0, 0, 1, 0x09, 0x10, 0, 0, 1, 0x67, 0x42, 0xc0, 0x20];
+const SETTINGS = { width: 2, height: 2, bitrateKbps: 100, frameRate: 10, keyframeIntervalMs: 60_000 };
+
 globalThis.OffscreenCanvas = class {
-  getContext = () => ({ fillRect() {}, drawImage() {} });
+  getContext = () => ({ fillRect() {}, drawImage() {}, getImageData: () => ({ data: [0, 0, 0, 0] }) });
 };
 globalThis.VideoFrame = class {
   constructor(_canvas, { timestamp }) { this.timestamp = timestamp; }
@@ -14,28 +17,31 @@ globalThis.VideoFrame = class {
 };
 
 /** Returns the encoders that are created from now on. Firefox's emits a keyframe after each `configure`. */
-function installVideoEncoder({ restartsAtConfigure = false } = {}) {
+function installVideoEncoder({ restartsAtConfigure = false, isBroken = () => false } = {}) {
   const encoders = [];
-  globalThis.VideoEncoder = class {
+  globalThis.VideoEncoder = class extends EventTarget {
     static isConfigSupported = async () => ({ supported: true });
     needsKeyframe = true;
     constructor({ output }) {
+      super();
       this.output = output;
       encoders.push(this);
     }
 
-    configure({ bitrate }) {
-      Object.assign(this, { state: 'configured', bitrate });
+    configure(config) {
+      Object.assign(this, { state: 'configured', ...config });
       this.needsKeyframe ||= restartsAtConfigure;
     }
 
     encode({ timestamp }, { keyFrame }) {
+      if (isBroken(this)) throw new Error('the hardware encoder is in use');
+      if (this.encodeQueueSize) return;
       const type = keyFrame || this.needsKeyframe ? 'key' : 'delta';
       this.needsKeyframe = false;
-      queueMicrotask(() => this.output({ type, timestamp, byteLength: 1, copyTo() {} }));
+      queueMicrotask(() => this.output({ type, timestamp, byteLength: LEVEL_32_SPS.length, copyTo: (target) => target.set(LEVEL_32_SPS) }));
     }
 
-    async flush() {}
+    flush() { return this.encodeQueueSize ? new Promise(() => {}) : Promise.resolve(); }
     close() { this.state = 'closed'; }
   };
   return encoders;
@@ -77,3 +83,34 @@ for (const [restartsAtConfigure, expectedMs] of [[true, [0, 1000, 1500, 3000, 35
     assert.deepEqual([keyframeTimesMs, encoders[0].bitrate], [expectedMs, 3_000_000]);
   });
 }
+
+for (const [name, isBroken, expected] of [
+  ['no encoder', () => false, ['avc1.42c020', undefined]],
+  ['the hardware encoder', (config) => !config.hardwareAcceleration, ['avc1.42c020', 'prefer-software']],
+  ['every H.264 encoder', (config) => config.codec !== 'vp8', ['vp8', undefined]],
+]) {
+  test(`the published codec is that of the output when ${name} is broken`, async () => {
+    const encoders = installVideoEncoder({ isBroken });
+    const { encoder, format } = await openCanvasEncoder(SETTINGS, { handleFrame() {} }, new AbortController().signal);
+    assert.ok(encoder.captureFrame(0, {}));
+    assert.deepEqual([format.codec, encoders.at(-1).hardwareAcceleration], expected);
+  });
+}
+
+test('a stalled encoder is replaced at a keyframe, and its flush ends', async (t) => {
+  const { advanceTime, waitUntil } = installFakeClock(t);
+  const encoders = installVideoEncoder();
+  const kinds = [];
+  const encoder = new CanvasEncoder({}, SETTINGS, { handleFrame: ({ kind }) => kinds.push(kind) });
+  const captureFrames = async (count) => {
+    for (let index = 0; index < count; index++) await advanceTime(100).then(() => encoder.captureFrame(Date.now() * MILLISECOND, {}));
+  };
+  await captureFrames(2);
+  encoders[0].encodeQueueSize = 2;
+  await captureFrames(30);
+  assert.deepEqual(kinds.slice(0, 4), [FrameKind.KEYFRAME, FrameKind.T0, FrameKind.KEYFRAME, FrameKind.T0]);
+  encoders[1].encodeQueueSize = 2;
+  let isFlushed = false;
+  encoder.flush().then(() => { isFlushed = true; });
+  await waitUntil(() => isFlushed, 3000);
+});

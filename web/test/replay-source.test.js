@@ -215,9 +215,8 @@ test('a CDN that answers with other JSON is left', async (t) => {
   assert.deepEqual(replay.seconds, [0, 1, 2]);
 });
 
-// An error at second 0 precedes every picture of its decoder, and one at second 2 follows some.
-for (const [failingSeconds, expectedCode] of [[[0], 'decode_failed'], [[2, 3], 'decode_failed'], [[2], undefined]]) {
-  test(`a replay whose decoder fails at seconds ${failingSeconds} ends with ${expectedCode}`, async (t) => {
+for (const failingSeconds of [[0], [2, 3], [2]]) {
+  test(`a replay whose decoder always fails at seconds ${failingSeconds} skips them, and ends with decode_failed`, async (t) => {
     t.mock.method(globalThis, 'EncodedVideoChunk', class {
       constructor({ timestamp }) {
         if (failingSeconds.includes(timestamp / SECOND)) throw new Error('unsupported bit depth');
@@ -226,6 +225,28 @@ for (const [failingSeconds, expectedCode] of [[[0], 'decode_failed'], [[2, 3], '
     });
     const replay = startReplay(t, { relay: createIndex(5, { complete: true }) });
     await replay.waitForEnd();
-    assert.deepEqual([replay.error?.code, replay.seconds.length], [expectedCode, 5 - failingSeconds.length]);
+    assert.deepEqual([replay.error?.code, replay.seconds.length], ['decode_failed', 5 - failingSeconds.length]);
+  });
+}
+
+for (const [fault, faultCount] of [['stall', 1], ['EncodingError', 2], ['QuotaExceededError', 4]]) {
+  test(`a replay shows every picture once after ${faultCount} decoder faults of type ${fault}`, async (t) => {
+    let remainingCount = faultCount;
+    t.mock.method(globalThis, 'VideoDecoder', class extends VideoDecoder {
+      decodeQueueSize = 0;
+      flush = () => new Promise((resolve) => { setTimeout(() => this.decodeQueueSize || resolve()); });
+      constructor({ output, error }) {
+        super({ output: (picture) => {
+          if (this.decodeQueueSize === 0 && (picture.timestamp !== 3 * SECOND || remainingCount-- <= 0)) output(picture);
+          else if (fault === 'stall') this.decodeQueueSize++;
+          else error({ name: fault });
+        } });
+      }
+    });
+    const index = createIndex(5, { complete: true });
+    index.segments[3].dependent = true;
+    const replay = startReplay(t, { relay: index });
+    await replay.waitForEnd();
+    assert.deepEqual([replay.error, replay.seconds, replay.source.getStatus().decoderErrorCount], [undefined, [0, 1, 2, 3, 4], faultCount]);
   });
 }

@@ -1,11 +1,14 @@
 import { BT601_COLOR_SPACE, convertToBT601 } from './bt601.js';
+import { readClock } from './clock.js';
+import { CodecSupervisor } from './codec-supervisor.js';
 import { PROBE_COLOR, canReadImageData, measureMatrix } from './color-matrix.js';
+import { readCodecString } from './h264.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
 
 /**
- * @import {ColorSpace, Frame} from './protocol.js'
+ * @import {Frame} from './protocol.js'
  *
  * @typedef {object} EncoderSettings
  * @property {string} [codec] A WebCodecs codec string. The default is H.264, or VP8 if that is unsupported.
@@ -28,10 +31,11 @@ const SETTING_RANGES = {
 };
 /** A longer queue only adds delay, so pictures are skipped before they are encoded. */
 const MAX_QUEUE_SIZE = 2;
-const MAX_CONSECUTIVE_ERROR_COUNT = 3;
+/** Each fault in a row delays the next encoder by this much more, so that the attempts outlast a restart of the GPU process. */
+const RESTART_DELAY_STEP = 250 * MILLISECOND;
 
-/** Validates `settings` and returns a configuration that this browser supports. @param {EncoderSettings} settings */
-export async function chooseEncoderConfig(settings) {
+/** Validates `settings` and returns the configurations that this browser supports, best first. @param {EncoderSettings} settings */
+async function listEncoderConfigs(settings) {
   requireWebCodecs('VideoEncoder');
   for (const [name, [minimum, maximum]] of Object.entries(SETTING_RANGES)) {
     const value = Reflect.get(settings, name);
@@ -41,15 +45,42 @@ export async function chooseEncoderConfig(settings) {
   }
   const { width, height } = settings;
   const codecs = settings.codec ? [settings.codec] : DEFAULT_CODECS;
+  const configs = [];
   for (const codec of codecs) {
     /** @type {VideoEncoderConfig} */
     const config = {
       codec, width, height, bitrate: settings.bitrateKbps * 1000, framerate: settings.frameRate,
       latencyMode: 'realtime', scalabilityMode: 'L1T2', avc: codec.startsWith('avc') ? { format: 'annexb' } : undefined,
     };
-    if ((await VideoEncoder.isConfigSupported(config)).supported) return config;
+    if ((await VideoEncoder.isConfigSupported(config)).supported) configs.push(config);
   }
+  if (configs.length > 0) return configs;
   throw new TuvaloError('unsupported_codec', `this browser cannot encode ${codecs.join(' or ')} with L1T2 at ${width}x${height}`);
+}
+
+/**
+ * Returns the first encoder that produces a frame, and the format of its output.
+ * @param {EncoderSettings} settings @param {EncoderHandler} handler @param {AbortSignal} signal
+ */
+export async function openCanvasEncoder(settings, handler, signal) {
+  let lastError;
+  for (const config of await listEncoderConfigs(settings)) {
+    signal.throwIfAborted();
+    const encoder = new CanvasEncoder(config, settings, handler);
+    try {
+      return { encoder, format: await encoder.probeFormat() };
+    } catch (error) {
+      lastError = error;
+    }
+  }
+  throw lastError;
+}
+
+/** @param {EncodedVideoChunk | EncodedAudioChunk} chunk */
+export function copyPayload(chunk) {
+  const payload = new Uint8Array(chunk.byteLength);
+  chunk.copyTo(payload);
+  return payload;
 }
 
 /** Encodes a canvas into two temporal layers, at no more than the configured frame rate. */
@@ -62,9 +93,11 @@ export class CanvasEncoder {
   #needsBT601;
   #frameInterval;
   #keyframeInterval;
-  /** Undefined until a capture starts it. @type {VideoEncoder | undefined} */
+  /** @type {CodecSupervisor<VideoEncoder>} */
   #encoder;
-  #consecutiveErrorCount = 0;
+  /** Receives the encoder's results in place of the handler during `probeFormat`.
+   * @type {{keyframe?: EncodedVideoChunk, decoderConfig?: VideoDecoderConfig, error?: TuvaloError} | undefined} */
+  #probe;
   /** @type {number | undefined} */
   #startedAt;
   #nextFrameAt = 0;
@@ -82,47 +115,63 @@ export class CanvasEncoder {
     this.#config = config;
     this.#handler = handler;
     this.#needsBT601 = config.codec === 'vp8' && canReadImageData();
-    const canvas = new OffscreenCanvas(config.width, config.height);
-    this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: this.#needsBT601 }));
-    Object.assign(this.#context, { globalCompositeOperation: 'copy', imageSmoothingQuality: 'medium' });
+    this.#context = this.#createContext();
+    this.#encoder = new CodecSupervisor('VideoEncoder', {
+      handleOutput: (chunk, metadata) => {
+        if (this.#probe) Object.assign(this.#probe, { keyframe: chunk, decoderConfig: metadata?.decoderConfig });
+        else this.#handleOutput(chunk, metadata);
+      },
+      // The next capture starts another encoder, with a keyframe. The context may have been lost with the GPU process.
+      handleFault: () => {
+        this.#context = this.#createContext();
+        if (!this.#probe) this.#nextFrameAt = readClock() + RESTART_DELAY_STEP * (this.#encoder.consecutiveFaultCount - 1);
+      },
+      handleFailure: (error) => {
+        if (this.#probe) this.#probe.error = error;
+        else handler.handleFailure(error);
+      },
+    });
     this.#frameInterval = SECOND / settings.frameRate;
     this.#keyframeInterval = settings.keyframeIntervalMs * MILLISECOND;
   }
 
-  /** An encoder reports its color space only with a frame, so this encodes one and discards it. */
-  async probeColorSpace() {
-    /** @type {ColorSpace | undefined} */
-    let colorSpace;
-    /** @type {EncodedVideoChunk | undefined} */
-    let keyframe;
-    const encoder = new VideoEncoder({
-      output: (chunk, metadata) => {
-        keyframe = chunk;
-        const { primaries, transfer, matrix, fullRange } = metadata?.decoderConfig?.colorSpace ?? {};
-        if (matrix) colorSpace = { primaries, transfer, matrix, full_range: fullRange };
-      },
-      error: () => {}, // flush rejects with the same error
-    });
-    encoder.configure(this.#config);
-    this.#context.fillStyle = `rgb(${PROBE_COLOR})`;
-    this.#context.fillRect(0, 0, this.#config.width, this.#config.height);
-    this.#encodePicture(encoder, 0, { keyFrame: true });
-    await encoder.flush().catch(({ message }) => { throw new TuvaloError('encode_failed', `the encoder failed at its first frame: ${message}`); });
-    encoder.close();
-    if (this.#needsBT601) return BT601_COLOR_SPACE;
-    return colorSpace && keyframe && { ...colorSpace, matrix: await measureMatrix(this.#config, colorSpace, keyframe) };
+  /** An encoder reports its codec string and color space only with a frame, so this encodes one and discards it. */
+  async probeFormat() {
+    this.#probe = {};
+    const probe = this.#probe;
+    while (!probe.error) {
+      this.#context.fillStyle = `rgb(${PROBE_COLOR})`;
+      this.#context.fillRect(0, 0, this.#config.width, this.#config.height);
+      this.#encoder.configure(this.#config);
+      this.#encodePicture(0, { keyFrame: true });
+      if (await this.#encoder.flush()) break;
+    }
+    this.#encoder.close();
+    this.#probe = undefined;
+    const { error, keyframe, decoderConfig } = probe;
+    if (error || !keyframe) throw error ?? new TuvaloError('encode_failed', `the ${this.#config.codec} encoder dropped its first frame`);
+    // Browsers report the requested H.264 level, also when the SPS has a higher one.
+    const reportedCodec = decoderConfig?.codec ?? this.#config.codec;
+    const codec = (reportedCodec.startsWith('avc') && readCodecString(copyPayload(keyframe))) || reportedCodec;
+    if (this.#needsBT601) return { codec, color_space: BT601_COLOR_SPACE };
+    const { primaries, transfer, matrix, fullRange } = decoderConfig?.colorSpace ?? {};
+    if (!matrix) return { codec };
+    const colorSpace = { primaries, transfer, matrix, full_range: fullRange };
+    const config = this.#encoder.applyAcceleration(this.#config);
+    return { codec, color_space: { ...colorSpace, matrix: await measureMatrix(config, colorSpace, keyframe) } };
   }
 
   /** Returns false if no frame is due or the encoder is busy. @param {number} now @param {HTMLCanvasElement | OffscreenCanvas} canvas */
   captureFrame(now, canvas) {
+    this.#encoder.checkProgress();
     // The tolerance keeps a 60 Hz caller's jitter from turning every second call into every third.
     if (now < this.#nextFrameAt - this.#frameInterval / 4) return false;
-    const encoder = this.#encoder ??= this.#createEncoder();
-    if (encoder.state === 'closed' || encoder.encodeQueueSize >= MAX_QUEUE_SIZE) return false;
+    if (!this.#encoder.isRunning) this.#encoder.configure(this.#config);
+    if (!this.#encoder.isRunning || this.#encoder.queueSize >= MAX_QUEUE_SIZE) return false;
     this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
     const timestamp = now - (this.#startedAt ??= now);
     this.#context.drawImage(canvas, 0, 0, this.#config.width, this.#config.height);
-    this.#encodePicture(encoder, timestamp, this.#applyCommands(encoder, timestamp));
+    if (!this.#encodePicture(timestamp, this.#applyCommands(timestamp))) return false;
     this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
     return true;
   }
@@ -139,58 +188,52 @@ export class CanvasEncoder {
 
   /** Resolves when every picture has been output, or the encoder has failed. */
   async flush() {
-    await this.#encoder?.flush().catch(() => {});
+    await this.#encoder.flush();
   }
 
   close() {
-    if (this.#encoder?.state === 'configured') this.#encoder.close();
+    this.#encoder.close();
   }
 
-  /** Applies the commands that are due, and returns the options of the next frame. @param {VideoEncoder} encoder @param {number} timestamp */
-  #applyCommands(encoder, timestamp) {
+  /** Applies the commands that are due, and returns the options of the next frame. @param {number} timestamp */
+  #applyCommands(timestamp) {
     const isPeriodic = timestamp >= this.#nextKeyframeTimestamp;
     if (!isPeriodic && timestamp < this.#extraKeyframeTimestamp + MIN_KEYFRAME_SPACING) return { keyFrame: false };
     const keyFrame = isPeriodic || this.#isKeyframeRequested;
-    if (this.#hasNewBitrate) encoder.configure(this.#config);
+    if (this.#hasNewBitrate) this.#encoder.configure(this.#config);
     if (!isPeriodic && (keyFrame || this.#hasNewBitrate)) this.#extraKeyframeTimestamp = timestamp;
     this.#isKeyframeRequested = this.#hasNewBitrate = false;
     return { keyFrame };
   }
 
-  /** @param {VideoEncoder} encoder @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
-  #encodePicture(encoder, timestamp, options) {
-    const picture = this.#needsBT601
-      ? convertToBT601(this.#context.getImageData(0, 0, this.#config.width, this.#config.height), timestamp)
-      : new VideoFrame(this.#context.canvas, { timestamp, alpha: 'discard' });
-    encoder.encode(picture, options);
-    picture.close();
+  /** @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
+  #encodePicture(timestamp, options) {
+    return this.#encoder.submitInput((encoder) => {
+      const picture = this.#needsBT601
+        ? convertToBT601(this.#context.getImageData(0, 0, this.#config.width, this.#config.height), timestamp)
+        : new VideoFrame(this.#context.canvas, { timestamp, alpha: 'discard' });
+      try {
+        encoder.encode(picture, options);
+      } finally {
+        picture.close();
+      }
+    });
   }
 
-  #createEncoder() {
-    const encoder = new VideoEncoder({
-      output: (chunk, metadata) => this.#handleOutput(chunk, metadata),
-      // A browser may reclaim the encoder of a hidden tab. The next capture starts another, with a keyframe.
-      error: ({ message }) => {
-        this.#encoder = undefined;
-        if (++this.#consecutiveErrorCount < MAX_CONSECUTIVE_ERROR_COUNT) return;
-        this.#handler.handleFailure(new TuvaloError('encode_failed', `${MAX_CONSECUTIVE_ERROR_COUNT} encoder errors in a row: ${message}`));
-      },
-    });
-    encoder.configure(this.#config);
-    return encoder;
+  #createContext() {
+    const canvas = new OffscreenCanvas(this.#config.width, this.#config.height);
+    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: this.#needsBT601 }));
+    return Object.assign(context, { globalCompositeOperation: 'copy', imageSmoothingQuality: 'medium' });
   }
 
   /** @param {EncodedVideoChunk} chunk @param {EncodedVideoChunkMetadata & {svc?: {temporalLayerId?: number}}} [metadata] */
   #handleOutput(chunk, metadata) {
-    this.#consecutiveErrorCount = 0;
     if (chunk.type !== 'key' && chunk.timestamp === this.#extraKeyframeTimestamp) this.#extraKeyframeTimestamp = -Infinity;
-    const payload = new Uint8Array(chunk.byteLength);
-    chunk.copyTo(payload);
     // A frame without a layer ID may be a reference, so it is T0.
     const deltaKind = metadata?.svc?.temporalLayerId === 1 ? FrameKind.T1 : FrameKind.T0;
     this.#handler.handleFrame({
       kind: chunk.type === 'key' ? FrameKind.KEYFRAME : deltaKind,
-      timestamp: chunk.timestamp, capture_time: (this.#startedAt ?? 0) + chunk.timestamp, payload,
+      timestamp: chunk.timestamp, capture_time: (this.#startedAt ?? 0) + chunk.timestamp, payload: copyPayload(chunk),
     });
   }
 }

@@ -1,3 +1,4 @@
+import { CodecSupervisor } from './codec-supervisor.js';
 import { declareNoReordering } from './h264.js';
 import { FrameKind, TuvaloError } from './protocol.js';
 
@@ -6,14 +7,12 @@ import { FrameKind, TuvaloError } from './protocol.js';
  *
  * @typedef {object} DecoderHandler
  * @property {(picture: VideoFrame, header: FrameHeader) => void} handlePicture Takes ownership of `picture`.
+ * @property {(isReclaimed: boolean) => void} [handleFault] The frames inside the decoder are lost, and it needs a keyframe.
  * @property {(error: TuvaloError) => void} handleFailure Reports that this browser cannot decode the stream.
  */
 
 /** Keeps the decoder busy, yet hides little backlog from the relay. */
 const MAX_QUEUE_SIZE = 2;
-/** Errors without a picture between them, after which a software decoder is tried. */
-const SOFTWARE_FALLBACK_ERROR_COUNT = 2;
-const MAX_CONSECUTIVE_ERROR_COUNT = 5;
 /** Exceeds the interval of base frames, so that a steady stream is never flushed. */
 const IDLE_TIMEOUT_MS = 100;
 /** A flush costs a second decode of the GOP's base frames, so each of them extends the idle timeout by this. */
@@ -22,20 +21,14 @@ const REDECODE_COST_MS = 10;
 const MAX_REFERENCE_COUNT = 200;
 
 /**
- * A VideoDecoder that follows configuration changes and restarts at the next keyframe after an error.
+ * A VideoDecoder that follows configuration changes and restarts at the next keyframe after a fault.
  * A picture may leave a VideoDecoder several frames after its own, and a hidden frame has none.
  */
 export class FrameDecoder {
-  errorCount = 0;
-  /** Counts the errors before the first picture of a configuration. Each has cost a whole GOP. */
-  failedStartCount = 0;
-
   #handler;
-  /** Undefined until a keyframe starts it. @type {VideoDecoder | undefined} */
+  /** @type {CodecSupervisor<VideoDecoder>} */
   #decoder;
   #epoch = 0;
-  #hasPicture = false;
-  #consecutiveErrorCount = 0;
   /** The frames inside the decoder, oldest first. @type {FrameHeader[]} */
   #headers = [];
   /** The GOP's base frames. After a flush, a VideoDecoder must start at a keyframe again. @type {EncodedVideoChunk[]} */
@@ -53,11 +46,32 @@ export class FrameDecoder {
   constructor(handler, { flushesWhenIdle = false } = {}) {
     this.#handler = handler;
     this.#flushesWhenIdle = flushesWhenIdle;
+    this.#decoder = new CodecSupervisor('VideoDecoder', {
+      handleOutput: (picture) => this.#handleOutput(picture),
+      handleDequeue: () => {
+        this.#restartIdleTimer();
+        this.#notifyCapacity();
+      },
+      handleFault: (isReclaimed) => {
+        this.reset();
+        handler.handleFault?.(isReclaimed);
+      },
+      handleFailure: (error) => handler.handleFailure(error),
+    });
+  }
+
+  get errorCount() {
+    return this.#decoder.faultCount;
+  }
+
+  /** A hardware decoder stops while its pictures stay open, which is no fault. @param {boolean} isPaused */
+  setPaused(isPaused) {
+    this.#decoder.isSuspended = isPaused;
   }
 
   /** Resolves when the decoder can take a frame. */
   async waitForCapacity() {
-    while (this.#decoder && this.#decoder.decodeQueueSize >= MAX_QUEUE_SIZE) {
+    while (this.#decoder.queueSize >= MAX_QUEUE_SIZE) {
       await new Promise((resolve) => { this.#capacityWaiters.push(resolve); });
     }
   }
@@ -68,10 +82,9 @@ export class FrameDecoder {
    */
   decodeFrame({ payload, ...header }, config) {
     const isKeyframe = header.kind === FrameKind.KEYFRAME;
-    if (!this.#decoder && !isKeyframe) return false;
-    const decoder = this.#decoder ??= this.#createDecoder();
-    try {
-      if (this.#epoch !== config.epoch) this.#configureDecoder(decoder, config);
+    if (!this.#decoder.isRunning && !isKeyframe) return false;
+    if (this.#epoch !== config.epoch) this.#configureDecoder(config);
+    return this.#decoder.submitInput((decoder) => {
       const data = isKeyframe && config.codec.startsWith('avc') ? declareNoReordering(payload) : payload;
       const chunk = new EncodedVideoChunk({ type: isKeyframe ? 'key' : 'delta', timestamp: header.timestamp, data });
       if (isKeyframe) this.#references = [];
@@ -81,22 +94,17 @@ export class FrameDecoder {
       if (header.kind !== FrameKind.T1 && this.#references.length < MAX_REFERENCE_COUNT) this.#references.push(chunk);
       this.#headers.push({ ...header, display: config.display });
       this.#restartIdleTimer();
-      return true;
-    } catch (error) {
-      this.#handleError(/** @type {Error} */ (error));
-      return false;
-    }
+    });
   }
 
   /** Resolves when every frame has been output, or the decoder has failed. The next frame must be a keyframe. */
   async flush() {
-    await this.#decoder?.flush().catch(() => {});
+    await this.#decoder.flush();
   }
 
   /** Discards the decoder's state. The next keyframe starts a new one. */
   reset() {
-    if (this.#decoder?.state !== 'closed') this.#decoder?.close();
-    this.#decoder = undefined;
+    this.#decoder.close();
     this.#epoch = 0;
     this.#headers = [];
     this.#notifyCapacity();
@@ -110,33 +118,17 @@ export class FrameDecoder {
     clearTimeout(this.#idleTimer);
     if (!this.#flushesWhenIdle || this.#isFlushed || this.#headers.length === 0 || this.#references.length === MAX_REFERENCE_COUNT) return;
     this.#idleTimer = setTimeout(() => {
-      this.#isFlushed = this.#decoder?.decodeQueueSize === 0; // with a queue, the decoder is slow rather than idle
+      this.#isFlushed = this.#decoder.isRunning && this.#decoder.queueSize === 0; // with a queue, the decoder is slow rather than idle
       if (this.#isFlushed) this.flush();
     }, IDLE_TIMEOUT_MS + REDECODE_COST_MS * this.#references.length);
   }
 
-  #createDecoder() {
-    const decoder = new VideoDecoder({
-      output: (picture) => this.#handleOutput(picture),
-      error: (error) => {
-        if (decoder === this.#decoder) this.#handleError(error);
-      },
-    });
-    decoder.addEventListener('dequeue', () => {
-      this.#restartIdleTimer();
-      this.#notifyCapacity();
-    });
-    return decoder;
-  }
-
-  /** @param {VideoDecoder} decoder @param {StreamConfig} config */
-  #configureDecoder(decoder, { epoch, codec, width, height, color_space: colorSpace }) {
+  /** @param {StreamConfig} config */
+  #configureDecoder({ epoch, codec, width, height, color_space: colorSpace }) {
     // Without optimizeForLatency, Chromium holds back one H.264 picture.
     const config = { codec, codedWidth: width, codedHeight: height, colorSpace: convertColorSpace(colorSpace), optimizeForLatency: true };
-    this.#hasPicture = false;
-    const prefersSoftware = this.#consecutiveErrorCount === SOFTWARE_FALLBACK_ERROR_COUNT;
-    decoder.configure({ ...config, hardwareAcceleration: prefersSoftware ? 'prefer-software' : 'no-preference' });
     this.#epoch = epoch;
+    this.#decoder.configure(config);
     VideoDecoder.isConfigSupported(config).then(({ supported }) => {
       if (supported) return;
       this.#handler.handleFailure(new TuvaloError('unsupported_codec', `this browser has no decoder for ${codec} at ${width}x${height}`));
@@ -145,23 +137,12 @@ export class FrameDecoder {
 
   /** @param {VideoFrame} picture */
   #handleOutput(picture) {
-    this.#consecutiveErrorCount = 0;
     // A frame may produce no picture, so earlier headers are discarded. A reference that was decoded again has no header.
     const index = this.#headers.findIndex(({ timestamp }) => timestamp === picture.timestamp);
     const header = this.#headers.splice(0, index + 1).pop();
-    this.#hasPicture ||= header?.epoch === this.#epoch;
     this.#restartIdleTimer();
     if (header) this.#handler.handlePicture(picture, header);
     else picture.close();
-  }
-
-  /** @param {Error} error */
-  #handleError(error) {
-    this.reset();
-    this.errorCount++;
-    if (!this.#hasPicture) this.failedStartCount++;
-    if (++this.#consecutiveErrorCount < MAX_CONSECUTIVE_ERROR_COUNT) return;
-    this.#handler.handleFailure(new TuvaloError('decode_failed', `${MAX_CONSECUTIVE_ERROR_COUNT} decoder errors in a row: ${error.message}`));
   }
 }
 

@@ -39,6 +39,15 @@ export function declareNoReordering(keyframe) {
   return result;
 }
 
+/** Returns the codec string that the SPS of an Annex B keyframe declares, if it has one. @param {Bytes} keyframe */
+export function readCodecString(keyframe) {
+  for (let start = findStartCode(keyframe, 0) + 3; start + 4 <= keyframe.length; start = findStartCode(keyframe, start) + 3) {
+    if ((keyframe[start] & 0x1f) !== TYPE_SPS) continue;
+    return `avc1.${Array.from(keyframe.subarray(start + 1, start + 4), (byte) => byte.toString(16).padStart(2, '0')).join('')}`;
+  }
+  return undefined;
+}
+
 /** Returns the offset of the next 00 00 01, or the length. @param {Bytes} bytes @param {number} offset */
 function findStartCode(bytes, offset) {
   for (let index = bytes.indexOf(1, offset + 2); index >= 0; index = bytes.indexOf(1, index + 1)) {

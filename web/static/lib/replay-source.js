@@ -22,6 +22,8 @@ const MAX_LATENESS = SECOND / 10;
 const LIVE_POLL_INTERVAL = SECOND;
 /** How far ahead segments are fetched. It outlasts the move to another relay. */
 const PREFETCH_DURATION = 4 * SECOND;
+/** How often a GOP is decoded again after a decoder's fault, before its rest is skipped. The second retry is in software. */
+const MAX_DECODE_RETRY_COUNT = 2;
 
 /** Plays a match from the archive at the pace of its timestamps. It implements Source. */
 export class ReplaySource {
@@ -54,6 +56,10 @@ export class ReplaySource {
   #presentation = Promise.resolve();
   /** The latest picture that was presented since the seek. @type {{timestamp: number, dueAt: number} | undefined} */
   #previous;
+  /** The decoder's faults at one position. */
+  #faults = { position: -1, count: 0 };
+  /** Since the latest seek. */
+  #skippedGOPCount = 0;
 
   /** @param {SourceOptions} options @param {SourceOutput} output */
   constructor(options, output) {
@@ -66,6 +72,7 @@ export class ReplaySource {
         const { signal } = this.#playback;
         this.#presentation = this.#presentation.then(() => this.#presentWhenDue(picture, header, signal));
       },
+      handleFault: (isReclaimed) => this.#handleDecoderFault(isReclaimed),
       handleFailure: output.finish,
     });
     this.seek(0);
@@ -75,6 +82,7 @@ export class ReplaySource {
   setControls({ paused }) {
     if (this.#paused && !paused) this.#activeAt = readClock();
     this.#paused = paused;
+    this.#decoder.setPaused(paused && Boolean(this.#previous));
     this.#notifyControls();
   }
 
@@ -101,17 +109,31 @@ export class ReplaySource {
    */
   seek(timestamp, hasPassedLoss = false) {
     this.hasPassedLoss = hasPassedLoss;
+    this.#position = timestamp > this.#timeline.end ? timestamp : this.#timeline.resolveSeek(this.#position, timestamp);
+    this.#previous = undefined;
+    this.#skippedGOPCount = this.#faults.count = 0;
+    this.#state = 'connecting';
+    this.#decoder.setPaused(false);
+    this.#restartPlayback();
+  }
+
+  /** Discards the pictures that wait, and decodes again from the keyframe before the current position. */
+  #restartPlayback() {
     this.#playback.abort();
     this.#playback = new AbortController();
     this.#decoder.reset();
-    this.#decoder.failedStartCount = 0;
     this.#notifyControls();
-    this.#position = timestamp > this.#timeline.end ? timestamp : this.#timeline.resolveSeek(this.#position, timestamp);
-    this.#previous = undefined;
     this.#presentation = Promise.resolve();
-    this.#state = 'connecting';
     const { signal } = this.#playback;
     this.#repeatUntilDone(() => this.#playToEnd(signal), signal);
+  }
+
+  /** @param {boolean} isReclaimed */
+  #handleDecoderFault(isReclaimed) {
+    if (this.#state === 'ended') return;
+    if (this.#faults.position !== this.#position) this.#faults = { position: this.#position, count: 0 };
+    if (isReclaimed || ++this.#faults.count <= MAX_DECODE_RETRY_COUNT) this.#restartPlayback();
+    else this.#skippedGOPCount++;
   }
 
   /** Repeats `task` after temporary errors, and returns whether it succeeded. @param {() => Promise<void>} task @param {AbortSignal} signal */
@@ -200,11 +222,11 @@ export class ReplaySource {
         await this.#playSegments(signal);
         await this.#decoder.flush();
         await this.#presentation;
+        signal.throwIfAborted();
       } while (await this.#fetchContinuation(signal));
       signal.throwIfAborted();
       if (this.hasPassedLoss) throw new TuvaloError('data_loss', 'the archive has lost saved frames of this match');
-      const { failedStartCount } = this.#decoder;
-      if (failedStartCount > 0) throw new TuvaloError('decode_failed', `this browser could not decode ${failedStartCount} GOPs of the recording`);
+      if (this.#skippedGOPCount > 0) throw new TuvaloError('decode_failed', `this browser could not decode ${this.#skippedGOPCount} GOPs of the recording`);
       this.#state = 'ended';
     } catch (error) {
       await this.#presentation;
@@ -284,6 +306,7 @@ export class ReplaySource {
     this.#position = header.timestamp + 1;
     this.#state = 'playing';
     this.#activeAt = readClock();
+    this.#decoder.setPaused(this.#paused);
     this.#output.presentPicture(picture, header);
   }
 
