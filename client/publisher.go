@@ -53,12 +53,14 @@ type PublishOptions struct {
 	OnOrigin func(node string)
 }
 
-// EncodedFrame is an encoder's output for one picture.
+// EncodedFrame is an encoder's output for one picture, or for one packet of kind protocol.Audio.
 type EncodedFrame struct {
 	Kind protocol.FrameKind
-	// Timestamp is the presentation time since this publisher's first frame. It
-	// must increase by at least a microsecond.
+	// Timestamp is the decode time since this publisher's first frame. It must increase by at least
+	// a microsecond within its track, and be at most protocol.MaxTrackSkew behind the other track.
 	Timestamp time.Duration
+	// PresentationOffset is the presentation time minus Timestamp. It requires Config.ReorderDepth.
+	PresentationOffset time.Duration
 	// CapturedAt starts the frame's age. The zero value means now.
 	CapturedAt time.Time
 	Payload    []byte
@@ -158,7 +160,7 @@ func (p *Publisher) Err() error { return context.Cause(p.lifetime) }
 // changes nothing; any other error is final.
 func (p *Publisher) WriteFrame(frame EncodedFrame) (header protocol.FrameHeader, err error) {
 	numbered := protocol.Frame{Payload: bytes.Clone(frame.Payload)}
-	numbered.Kind, numbered.Timestamp = frame.Kind, frame.Timestamp
+	numbered.Kind, numbered.Timestamp, numbered.PresentationOffset = frame.Kind, frame.Timestamp, frame.PresentationOffset
 	numbered.CaptureTime = clock.FromTime(cmp.Or(frame.CapturedAt, time.Now()))
 	p.driver.Do(func(now time.Duration) { header, err = p.session.WriteFrame(now, numbered) })
 	return header, cmp.Or(context.Cause(p.lifetime), err)

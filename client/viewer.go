@@ -33,6 +33,11 @@ var ErrClosed = errors.New("closed by the caller")
 type WatchOptions struct {
 	// BaseLayerOnly excludes T1 frames, which halves the frame rate.
 	BaseLayerOnly bool
+	// Audio adds the frames of kind protocol.Audio, if the match has any.
+	Audio bool
+	// AcceptsReordering says that the caller applies Frame.PresentationOffset. Without it, a match
+	// with B-frames fails with protocol.CodeUnsupportedVersion.
+	AcceptsReordering bool
 	// Wait makes Watch block until the match exists, and ReadFrame block while it is
 	// scheduled or interrupted.
 	Wait bool
@@ -125,7 +130,10 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 
 	handler := &viewerHandler{Viewer: v, refresher: newRefresher(), ticketAction: action}
 	v.status.WaitState = ticket.State
-	config := subscription.Config{Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64()}
+	config := subscription.Config{
+		Timing: subscription.ViewerTiming, BaseLayerOnly: options.BaseLayerOnly, Audio: options.Audio,
+		AcceptsReordering: options.AcceptsReordering, Waits: options.Wait, DefersAcks: true, Seed: rand.Uint64(),
+	}
 	handler.session = subscription.New(config, v.driver, handler)
 	handler.session.SetToken(token)
 	handler.token.Store(&token)
@@ -135,7 +143,7 @@ func (c *Client) Watch(ctx context.Context, match string, options WatchOptions) 
 	return v, nil
 }
 
-// ReadFrame returns the next frame, whose timestamp exceeds the previous one's and
+// ReadFrame returns the next frame, whose timestamp exceeds the previous one's of its track and
 // whose reference was returned earlier. It returns io.EOF at the end of the match.
 func (v *Viewer) ReadFrame(ctx context.Context) (Frame, error) {
 	for {
@@ -276,7 +284,7 @@ func (h *viewerHandler) HandleConnect(_ time.Duration, endpoint protocol.Endpoin
 func (h *viewerHandler) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.receivedBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
+	h.receivedBytes += uint64(chunk.GetMessageSize())
 	if len(h.queue) == 0 {
 		h.session.MarkConsumed(now, 0)
 	} else if now > h.queue[0].arrivedAt+maxUnreadAge {

@@ -51,6 +51,9 @@ func (h *FrameHeader) GetChunkDataSize(preferredSize int) int {
 	return min(preferredSize, MaxMessageSize-h.GetChunkHeaderSize())
 }
 
+// GetMessageSize returns the length of the chunk's message, which Ack and Receipt count.
+func (c *Chunk) GetMessageSize() int { return c.GetChunkHeaderSize() + len(c.Data) }
+
 // SplitFrame yields the chunks of frame, split at GetChunkDataSize(preferredSize).
 func SplitFrame(frame *Frame, preferredSize int) iter.Seq[Chunk] {
 	return func(yield func(Chunk) bool) {

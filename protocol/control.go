@@ -95,6 +95,28 @@ type StreamConfig struct {
 // HasAudio reports whether the epoch has an audio track.
 func (c *StreamConfig) HasAudio() bool { return c.Audio != AudioConfig{} }
 
+// GetTotalBitrateKbps returns the configured bitrate of all tracks, or 0 if the video has none.
+func (c *StreamConfig) GetTotalBitrateKbps() int {
+	if c.BitrateKbps == 0 {
+		return 0
+	}
+	return c.BitrateKbps + c.Audio.BitrateKbps
+}
+
+// CheckFrame returns a CodeBadFrame error if an epoch with this configuration cannot have the frame.
+func (c *StreamConfig) CheckFrame(header *FrameHeader) error {
+	switch {
+	case header.Sequence == 1 && header.Kind != Keyframe:
+		return Errorf(CodeBadFrame, "frame 1 is %v; the first frame must be a keyframe", header.Kind)
+	case header.Kind == Audio && !c.HasAudio():
+		return Errorf(CodeBadFrame, "frame %d is audio, but the config has no audio track", header.Sequence)
+	case header.PresentationOffset != 0 && c.ReorderDepth == 0:
+		return Errorf(CodeBadFrame, "frame %d has presentation offset %v, but the config has no reorder_depth",
+			header.Sequence, header.PresentationOffset)
+	}
+	return nil
+}
+
 // ColorSpace says how a picture's samples map to colors. Its strings are those of a
 // WebCodecs VideoColorSpace, such as "bt709".
 type ColorSpace struct {

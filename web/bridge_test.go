@@ -68,7 +68,9 @@ type pair struct {
 	publisher *publication.Session
 	cursor    protocol.Cursor // after the last frame received or written
 	effects   []string
-	// encodeDelay is the age of a frame when it is written.
+	// hasAudio gives the sessions that start later an audio track.
+	hasAudio bool
+	// encodeDelay is the age of a video frame when it is written.
 	encodeDelay time.Duration
 }
 
@@ -125,10 +127,12 @@ func (p *pair) describeOutput(id transport.ConnectionID, data []byte) string {
 }
 
 func (p *pair) startViewer(relays []protocol.Endpoint) {
-	p.viewer = subscription.New(subscription.Config{Timing: subscription.ViewerTiming, Seed: p.seed}, p, p)
+	p.viewer = subscription.New(subscription.Config{
+		Timing: subscription.ViewerTiming, Audio: p.hasAudio, AcceptsReordering: p.hasAudio, Seed: p.seed,
+	}, p, p)
 	p.viewer.SetToken("token")
 	p.session = p.viewer
-	p.callJavaScript("startViewer", 0, nil)
+	p.callJavaScript("startViewer", 0, map[string]bool{"audio": p.hasAudio, "acceptsReordering": p.hasAudio})
 	p.setTicket(protocol.Ticket{Relays: relays, Incarnation: "first"})
 }
 
@@ -143,14 +147,26 @@ func (p *pair) startPublisher(origins []protocol.Endpoint) {
 		Stream: protocol.StreamConfig{Codec: "vp8", Width: 640, Height: 360, BitrateKbps: 2500, KeyframeIntervalMillis: 4000},
 		Token:  "token", Seed: p.seed,
 	}
+	config.Stream.Audio = p.getAudioConfig()
 	p.publisher = publication.New(config, p, p)
 	p.session = p.publisher
 	p.callBoth("startPublisher", 0, config, func() { p.publisher.Tick(p.Now) })
 }
 
+func (p *pair) getAudioConfig() (config protocol.AudioConfig) {
+	if p.hasAudio {
+		config = protocol.AudioConfig{Codec: "opus", SampleRate: 48_000, ChannelCount: 1, BitrateKbps: 6}
+	}
+	return config
+}
+
 func (p *pair) writeFrame(kind protocol.FrameKind, size int) {
 	frame := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: kind, Timestamp: p.Now, CaptureTime: p.Now - p.encodeDelay}, Payload: make([]byte, size)}
-	p.callBoth("writeFrame", 0, map[string]any{"kind": kind, "size": size, "age": protocol.ToMicroseconds(p.encodeDelay)}, func() {
+	age := p.encodeDelay
+	if kind == protocol.Audio {
+		frame.CaptureTime, age = p.Now, 0
+	}
+	p.callBoth("writeFrame", 0, map[string]any{"kind": kind, "size": size, "age": protocol.ToMicroseconds(age)}, func() {
 		header := testenv.Must(p.publisher.WriteFrame(p.Now, frame))(p.T)
 		p.cursor.Advance(&header)
 	})
@@ -159,9 +175,11 @@ func (p *pair) writeFrame(kind protocol.FrameKind, size int) {
 // newChunk returns a whole frame that follows the viewer's cursor.
 func (p *pair) newChunk(kind protocol.FrameKind, age time.Duration) *protocol.Chunk {
 	header := protocol.FrameHeader{Kind: protocol.Keyframe, CaptureTime: p.Now - age}
-	header.FrameID = protocol.FrameID{Epoch: 1, Sequence: p.cursor.Sequence + 1}
+	header.FrameID = protocol.FrameID{Epoch: 1, Sequence: p.cursor.GetNewest().Sequence + 1}
 	header.Timestamp = time.Duration(header.Sequence) * frameInterval
-	if kind != protocol.Keyframe && p.cursor.BaseSequence != 0 {
+	if kind == protocol.Audio {
+		header.Kind = kind
+	} else if kind != protocol.Keyframe && p.cursor.BaseSequence != 0 {
 		header.Kind, header.Reference = kind, p.cursor.BaseSequence
 	}
 	const payloadSize = 100 - protocol.ChunkHeaderSize

@@ -26,6 +26,16 @@ var binaryVectors = map[string]protocol.Message{
 		},
 		FrameSize: 9, Offset: 7, Data: []byte{1, 255},
 	},
+	"reordered Chunk": &protocol.Chunk{
+		FrameHeader: protocol.FrameHeader{
+			FrameID: protocol.FrameID{Epoch: 1, Sequence: 3}, Kind: protocol.T1, Reference: 1,
+			Timestamp: 9 * time.Microsecond, PresentationOffset: -2 * time.Microsecond,
+		},
+		FrameSize: 1, Data: []byte{7},
+	},
+	"audio Chunk": &protocol.Chunk{
+		FrameHeader: protocol.FrameHeader{FrameID: vectorFrameID, Kind: protocol.Audio}, FrameSize: 1, Data: []byte{7},
+	},
 	"Ack":             &protocol.Ack{ByteCount: 5_000_000_000, ReceiveTime: 2 * time.Microsecond, Delay: 3 * time.Microsecond},
 	"Heartbeat":       &protocol.Heartbeat{State: protocol.StateDraining, Newest: vectorFrameID},
 	"Deadline":        &protocol.Deadline{Time: 5 * time.Microsecond},

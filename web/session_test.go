@@ -23,7 +23,9 @@ var (
 		"healthy": protocol.StateHealthy, "connecting": protocol.StateConnecting,
 		"starved": protocol.StateStarved, "draining": protocol.StateDraining,
 	}
-	kindsByName = map[string]protocol.FrameKind{"keyframe": protocol.Keyframe, "T0": protocol.T0, "T1": protocol.T1}
+	kindsByName = map[string]protocol.FrameKind{
+		"keyframe": protocol.Keyframe, "T0": protocol.T0, "T1": protocol.T1, "audio": protocol.Audio,
+	}
 	// Scripts omit periodic messages. The pair still compares them.
 	periodicEffectPattern = regexp.MustCompile(`^\S+ (Ping|Heartbeat) `)
 	frameEffectPattern    = regexp.MustCompile(`^(\S+ Ack|chunk) `)
@@ -70,6 +72,8 @@ func (p *pair) runScript(script string) {
 
 func (p *pair) runCommand(command string, arguments []string) {
 	switch command {
+	case "use-audio":
+		p.hasAudio = true
 	case "watch": // NODE...
 		p.startViewer(listEndpoints(arguments...))
 	case "watch-with-standby": // ROUND_TRIP
@@ -111,6 +115,13 @@ func (p *pair) runCommand(command string, arguments []string) {
 			chunk.FrameSize, chunk.Offset = uint32(count*len(chunk.Data)), uint32(index*len(chunk.Data))
 			return chunk
 		})
+	case "deliver-interleaved": // NODE, as the two chunks of a keyframe with a later audio frame between them
+		connection, chunk, audio := p.FindOpen(arguments[0]), p.newChunk(protocol.Keyframe, time.Second), p.newChunk(protocol.Audio, 0)
+		chunk.FrameSize, audio.Sequence = 2*chunk.FrameSize, audio.Sequence+1
+		connection.Send(chunk)
+		connection.Send(audio)
+		chunk.Offset = chunk.FrameSize / 2
+		connection.Send(chunk)
 	case "ticket", "full-ticket": // NODE...
 		p.setTicket(protocol.Ticket{Relays: listEndpoints(arguments...), Full: command == "full-ticket"})
 	case "ticket-error": // CODE
@@ -249,12 +260,13 @@ func TestGoAndJavaScriptCommandKeyframesForAStillPicture(t *testing.T) {
 }
 
 func TestGoAndJavaScriptAgreeOnRandomSessions(t *testing.T) {
-	const seedCount, stepCount = 16, 400
+	const seedCount, stepCount = 24, 400
 	b := startBridge(t)
 	for seed := range uint64(seedCount) {
 		command := []string{"watch", "publish"}[seed%2]
 		t.Run(fmt.Sprint(command, " seed ", seed), func(t *testing.T) {
 			p, random := newPair(t, b, seed), rand.New(rand.NewPCG(seed, 1))
+			p.hasAudio = seed >= 16
 			p.runCommand(command, []string{"a", "b", "c"}[:1+seed%3])
 			for range stepCount {
 				p.runRandomStep(random)
@@ -284,6 +296,10 @@ func (p *pair) runRandomStep(random *rand.Rand) {
 			kind, size = protocol.Keyframe, protocol.MaxChunkDataSize+1
 		}
 		p.writeFrame(kind, size)
+	}
+	if p.publisher != nil && p.hasAudio && p.cursor.Sequence > 0 && random.IntN(2) == 0 {
+		p.encodeDelay = drawDuration(random, 1000)
+		p.writeFrame(protocol.Audio, 1)
 	}
 	open := slices.DeleteFunc(slices.Clone(p.Connections), func(c *transporttest.Connection) bool { return c.Closed })
 	if len(open) == 0 {
@@ -316,9 +332,12 @@ func (p *pair) drawMessage(random *rand.Rand) protocol.Message {
 	if p.viewer != nil {
 		abandoned := p.newChunk(protocol.Keyframe, 0)
 		abandoned.FrameSize++
+		if p.hasAudio {
+			messages = append(messages, p.newChunk(protocol.Audio, drawDuration(random, 3000)))
+		}
 		messages = append(messages, &protocol.Deadline{Time: p.Now + drawDuration(random, 2000)})
 		messages = append(messages, abandoned, p.newChunk(protocol.FrameKind(random.IntN(3)), drawDuration(random, 3000)),
-			&protocol.StreamConfig{Epoch: 1, BitrateKbps: random.IntN(10)}, &protocol.Heartbeat{Newest: recent}, &protocol.Delivery{
+			&protocol.StreamConfig{Epoch: 1, BitrateKbps: random.IntN(10), Audio: p.getAudioConfig()}, &protocol.Heartbeat{Newest: recent}, &protocol.Delivery{
 				Level:             []protocol.DeliveryLevel{protocol.LevelFull, protocol.LevelFull, protocol.LevelKeyframes, protocol.LevelTooSlow}[random.IntN(4)],
 				AckIntervalMillis: random.IntN(300), LinkKbps: random.IntN(50),
 			})

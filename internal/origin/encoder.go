@@ -90,7 +90,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 			return err
 		}
 		if chunk, ok := unwrapBackfill(message).(*protocol.Chunk); ok {
-			o.IngressBytes.Add(uint64(protocol.ChunkHeaderSize + len(chunk.Data)))
+			o.IngressBytes.Add(uint64(chunk.GetMessageSize()))
 		}
 		m.withState(func(now time.Duration, state *ingest.Match) {
 			if !state.IsActive() {
@@ -171,8 +171,8 @@ func unwrapBackfill(message protocol.Message) protocol.Message {
 
 // encoderLimiter limits either the backfill of a connection or all its other messages.
 type encoderLimiter struct {
-	bytes, messages *rate.Limiter
-	highestSequence uint32
+	bytes, messages, audioFrames *rate.Limiter
+	highestSequence              uint32
 	// hasResentFrame is true if the current burst was charged for a frame that the origin needed again.
 	hasResentFrame bool
 	renewalCount   int
@@ -187,6 +187,7 @@ func newEncoderLimiter() *encoderLimiter {
 func (l *encoderLimiter) resetBurst() {
 	l.bytes = rate.NewLimiter(maxBytesPerSecond, maxByteBurst)
 	l.messages = rate.NewLimiter(maxMessagesPerSecond, maxMessageBurst)
+	l.audioFrames = rate.NewLimiter(protocol.MaxAudioFrameRate, maxMessageBurst)
 	l.hasResentFrame = false
 }
 
@@ -210,7 +211,11 @@ func (l *encoderLimiter) consumeTokens(message protocol.Message) error {
 	if isChunk && !l.bytes.AllowN(now, max(len(chunk.Data), minChunkCost)) {
 		return protocol.Errorf(protocol.CodeRateLimited, "the stream exceeds %d kbit/s", protocol.MaxBitrateKbps)
 	}
-	if (!isChunk || chunk.Offset == 0) && !l.messages.AllowN(now, 1) {
+	if isChunk && chunk.Kind == protocol.Audio {
+		if !l.audioFrames.AllowN(now, 1) {
+			return protocol.Errorf(protocol.CodeRateLimited, "the encoder exceeds %d audio frames per second", protocol.MaxAudioFrameRate)
+		}
+	} else if (!isChunk || chunk.Offset == 0) && !l.messages.AllowN(now, 1) {
 		return protocol.Errorf(protocol.CodeRateLimited, "the encoder exceeds %d frames and %d other messages per second",
 			protocol.MaxFrameRate, maxControlRate)
 	}

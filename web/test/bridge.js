@@ -39,8 +39,8 @@ const handler = {
 };
 
 const methods = {
-  startViewer() {
-    machine = new Subscription(transport, handler);
+  startViewer({ value: options }) {
+    machine = new Subscription(transport, handler, options);
   },
   setTicket: ({ value: ticket }) => machine.setTicket(now, ticket),
   setTicketError: ({ value: code }) => machine.setTicketError(now, code),

@@ -3,7 +3,6 @@ package frameorder
 import (
 	"hash/maphash"
 
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -22,7 +21,9 @@ func (c *Checksums) AddFrame(frame *protocol.Frame) error {
 	if index >= len(c.entries) {
 		c.entries = append(c.entries, make([]frameChecksum, index+1-len(c.entries))...)
 	}
-	checksum := uint32(maphash.Comparable(checksumSeed, record.NewOutline(frame)) ^ maphash.Bytes(checksumSeed, frame.Payload))
+	header := frame.FrameHeader
+	header.CaptureTime = 0 // each connection translates it
+	checksum := uint32(maphash.Comparable(checksumSeed, header) ^ maphash.Bytes(checksumSeed, frame.Payload))
 	if entry := &c.entries[index]; entry.sequence < frame.Sequence {
 		*entry = frameChecksum{frame.Sequence, checksum}
 	} else if entry.sequence == frame.Sequence && entry.checksum != checksum {

@@ -5,6 +5,7 @@ package frameorder
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/protocol"
@@ -13,14 +14,51 @@ import (
 // maxRunCount exceeds the frames that may follow one that can still be backfilled.
 const maxRunCount = 2*protocol.MaxResendFrameCount + 2
 
+// Indexes of run.tracks.
+const (
+	videoTrack = iota
+	audioTrack
+	trackCount
+)
+
+func getTrack(frame *record.Outline) int {
+	if frame.Kind.IsVideo() {
+		return videoTrack
+	}
+	return audioTrack
+}
+
+// span is the first and the last frame of one track in a run, or zero if the run has none.
+type span struct{ first, last record.Outline }
+
 // run is a range of consecutive frames that were checked.
-type run struct{ first, last record.Outline }
+type run struct {
+	record.Range
+	tracks [trackCount]span
+}
+
+// join returns the run from the start of r to the end of later.
+func (r *run) join(later *run) run {
+	joined := run{Range: record.Range{First: r.First, Last: later.Last}}
+	for track, early := range r.tracks {
+		late := later.tracks[track]
+		joined.tracks[track] = span{first: cmp.Or(early.first, late.first), last: cmp.Or(late.last, early.last)}
+	}
+	return joined
+}
 
 // History holds what is known of one epoch. The zero value is empty.
 type History struct {
 	runs        []run // in order
+	hasTrack    [trackCount]bool
 	hasEnd      bool
 	endSequence uint32
+}
+
+// findRun returns the index of the first run that does not end before sequence, and whether that run contains it.
+func (h *History) findRun(sequence uint32) (index int, isKnown bool) {
+	index = sort.Search(len(h.runs), func(index int) bool { return h.runs[index].Last >= sequence })
+	return index, index < len(h.runs) && h.runs[index].First <= sequence
 }
 
 // AddFrame records frame, or returns why it contradicts the history.
@@ -28,30 +66,51 @@ func (h *History) AddFrame(frame record.Outline) error {
 	if h.hasEnd && frame.Sequence > h.endSequence {
 		return NewEndedError(h.endSequence, frame.Sequence)
 	}
-	index, _ := slices.BinarySearchFunc(h.runs, frame.Sequence, func(known run, sequence uint32) int {
-		return cmp.Compare(known.last.Sequence, sequence)
-	})
-	if index < len(h.runs) && h.runs[index].first.Sequence <= frame.Sequence {
-		return cmp.Or(checkOrder(h.runs[index].first, frame), checkOrder(frame, h.runs[index].last))
-	}
-	merged, start, end := run{frame, frame}, index, index
-	if index > 0 {
-		if err := checkOrder(h.runs[index-1].last, frame); err != nil {
-			return err
-		} else if h.runs[index-1].last.Sequence == frame.Sequence-1 {
-			merged.first, start = h.runs[index-1].first, index-1
+	track := getTrack(&frame)
+	index, isKnown := h.findRun(frame.Sequence)
+	if isKnown {
+		known := &h.runs[index].tracks[track]
+		if frame.Sequence < known.first.Sequence || frame.Sequence > known.last.Sequence {
+			return NewConflictError(frame.Sequence)
 		}
+		return cmp.Or(checkOrder(known.first, frame), checkOrder(frame, known.last))
 	}
-	if index < len(h.runs) {
-		if err := checkOrder(frame, h.runs[index].first); err != nil {
-			return err
-		} else if h.runs[index].first.Sequence == frame.Sequence+1 {
-			merged.last, end = h.runs[index].last, index+1
-		}
+	if err := h.checkNeighbors(index, frame); err != nil {
+		return err
+	}
+	merged, start, end := run{Range: record.Range{First: frame.Sequence, Last: frame.Sequence}}, index, index
+	merged.tracks[track], h.hasTrack[track] = span{frame, frame}, true
+	if index > 0 && h.runs[index-1].Last == frame.Sequence-1 {
+		merged, start = h.runs[index-1].join(&merged), index-1
+	}
+	if index < len(h.runs) && h.runs[index].First == frame.Sequence+1 {
+		merged, end = merged.join(&h.runs[index]), index+1
 	}
 	if h.runs = slices.Replace(h.runs, start, end, merged); len(h.runs) > maxRunCount {
-		h.runs[1].first = h.runs[0].first
+		h.runs[1] = h.runs[0].join(&h.runs[1])
 		h.runs = h.runs[1:]
+	}
+	return nil
+}
+
+// checkNeighbors compares a new frame, which belongs before the run at index, with each track's nearest frames.
+func (h *History) checkNeighbors(index int, frame record.Outline) error {
+	for track, hasTrack := range h.hasTrack {
+		var earlier, later record.Outline
+		for other := index - 1; hasTrack && other >= 0 && earlier.Sequence == 0; other-- {
+			earlier = h.runs[other].tracks[track].last
+		}
+		for other := index; hasTrack && other < len(h.runs) && later.Sequence == 0; other++ {
+			later = h.runs[other].tracks[track].first
+		}
+		if err := cmp.Or(checkOrder(earlier, frame), checkOrder(frame, later)); err != nil {
+			return err
+		}
+		if track == videoTrack && frame.Reference > earlier.Sequence {
+			if _, isAudio := h.findRun(frame.Reference); isAudio {
+				return newAudioReferenceError(frame)
+			}
+		}
 	}
 	return nil
 }
@@ -87,7 +146,7 @@ func (h *History) getLastSequence() uint32 {
 	if len(h.runs) == 0 {
 		return 0
 	}
-	return h.runs[len(h.runs)-1].last.Sequence
+	return h.runs[len(h.runs)-1].Last
 }
 
 // NewEndedError refuses a frame or an End with sequence, in an epoch that has ended with endSequence.
@@ -106,20 +165,31 @@ func newEarlyEndError(endSequence, sequence uint32) error {
 	return protocol.Errorf(protocol.CodeBadRequest, "End names frame %d, but the epoch already has frame %d", endSequence, sequence)
 }
 
-// checkOrder takes two frames of which earlier does not have the higher sequence.
+func newAudioReferenceError(frame record.Outline) error {
+	return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d, which is audio", frame.Sequence, frame.Reference)
+}
+
+// checkOrder takes two frames of which earlier does not have the higher sequence. Either may be zero.
 func checkOrder(earlier, later record.Outline) error {
 	baseSequence := earlier.Reference
 	if earlier.Kind.IsBase() {
 		baseSequence = earlier.Sequence
 	}
 	switch {
-	case earlier == later:
+	case earlier == later || earlier.Sequence == 0 || later.Sequence == 0:
 	case earlier.Sequence == later.Sequence:
 		return NewConflictError(later.Sequence)
+	case earlier.Kind == protocol.Audio && later.Reference == earlier.Sequence:
+		return newAudioReferenceError(later)
+	case later.Timestamp.Duration() < earlier.Timestamp.Duration()-protocol.MaxTrackSkew && getTrack(&earlier) != getTrack(&later):
+		return protocol.Errorf(protocol.CodeBadFrame,
+			"frame %d has timestamp %v, which is over %v before the other track's %v in frame %d",
+			later.Sequence, later.Timestamp.Duration(), protocol.MaxTrackSkew, earlier.Timestamp.Duration(), earlier.Sequence)
+	case getTrack(&earlier) != getTrack(&later):
 	case later.Timestamp <= earlier.Timestamp:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, which is not after the previous %v of frame %d",
 			later.Sequence, later.Timestamp.Duration(), earlier.Timestamp.Duration(), earlier.Sequence)
-	case later.Kind != protocol.Keyframe && later.Reference <= earlier.Sequence && later.Reference != baseSequence:
+	case later.Kind.HasReference() && later.Reference <= earlier.Sequence && later.Reference != baseSequence:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d references frame %d; at frame %d, the latest base frame is %d",
 			later.Sequence, later.Reference, earlier.Sequence, baseSequence)
 	}

@@ -80,7 +80,7 @@ func (e *Encoder) end(message *protocol.End) error {
 
 // assembleFrame adds chunk to reader, and returns its frame if that is complete and valid.
 func (e *Encoder) assembleFrame(reader *frameReader, chunk *protocol.Chunk) (frame protocol.Frame, complete bool, err error) {
-	e.byteCount += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
+	e.byteCount += uint64(chunk.GetMessageSize())
 	if frame, complete, err = reader.assembler.Add(chunk); !complete {
 		return frame, false, err
 	}

@@ -68,6 +68,7 @@ func (m *Match) RequestKeyframe(now time.Duration, after protocol.FrameID, urgen
 // viewers cannot get, as after a stall of the encoder or of its link.
 func (m *Match) checkReferenceAge(now time.Duration, header *protocol.FrameHeader) {
 	switch age := now - header.CaptureTime; {
+	case !header.Kind.IsVideo():
 	case age >= maxReferenceAge:
 		// A frame from before the activation may have reached the roots through the other origin.
 		isResent := header.CaptureTime < m.encoder.activatedAt

@@ -104,11 +104,13 @@ func (m *Match) Connect(now time.Duration, peer Peer, assignment cluster.Assignm
 	if assignment.Epoch < m.epoch {
 		return nil, m.newReplacedError()
 	}
+	if m.checks == nil || assignment.Epoch != m.connectedEpoch {
+		m.checks, m.stallsAt = &epochChecks{config: publish.Config}, now+protocol.StallTimeout
+	} else if err := m.checks.checkConfig(&publish.Config); err != nil {
+		return nil, err
+	}
 	m.refuseEncoder(protocol.Errorf(protocol.CodeUnavailable, "a newer connection presented the same grant"))
 	encoder := &Encoder{peer: peer, assignment: assignment, config: publish.Config, usesBackfill: publish.Backfill, connectedAt: now, heardAt: now}
-	if m.checks == nil || assignment.Epoch != m.connectedEpoch {
-		m.checks, m.stallsAt = new(epochChecks), now+protocol.StallTimeout
-	}
 	encoder.checks, encoder.sentState = m.checks, m.getOriginState(peer.CheckArchive())
 	m.encoder, m.connectedEpoch = encoder, assignment.Epoch
 	liveConfig := publish.Config
@@ -219,7 +221,7 @@ func (m *Match) receiveChunk(now time.Duration, encoder *Encoder, chunk *protoco
 }
 
 func (m *Match) saveFrame(encoder *Encoder, frame *protocol.Frame) {
-	m.lastTimestamp = max(m.lastTimestamp, frame.Timestamp)
+	m.lastTimestamp = max(m.lastTimestamp, frame.Timestamp, frame.GetPresentationTime())
 	if frame.Sequence > encoder.savedThrough {
 		encoder.peer.SaveFrame(&protocol.Frame{FrameHeader: frame.FrameHeader, Payload: bytes.Clone(frame.Payload)})
 	}

@@ -22,22 +22,36 @@ const (
 
 // epochChecks outlives the connections of its epoch.
 type epochChecks struct {
+	config    protocol.StreamConfig // of the first connection
 	history   frameorder.History
 	checksums frameorder.Checksums
-	// paceStart is the first live frame of the current window, or zero.
+	// paceStart is the first live video frame of the current window, or zero.
 	paceStart protocol.FrameHeader
+}
+
+// checkConfig refuses a later connection whose frames the epoch's subscribers could not decode.
+func (c *epochChecks) checkConfig(config *protocol.StreamConfig) error {
+	if config.Audio != c.config.Audio || config.ReorderDepth != c.config.ReorderDepth {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"the config's audio or reorder_depth differs from an earlier Publish with this grant; a change needs a new grant")
+	}
+	return nil
 }
 
 // validateFrame checks frame against the grant and the epoch's other frames.
 func (e *Encoder) validateFrame(frame *protocol.Frame, isLive bool) error {
+	if err := e.config.CheckFrame(&frame.FrameHeader); err != nil {
+		return err
+	}
 	base := e.assignment.TimestampBase.Duration()
 	maxTimestamp := protocol.MaxTime - min(timestampReserve, (protocol.MaxTime-base)/2)
 	switch previous := e.live.sequence; {
 	case frame.Epoch != e.assignment.Epoch:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has epoch %d; the grant is for epoch %d",
 			frame.Sequence, frame.Epoch, e.assignment.Epoch)
-	case frame.Timestamp < base:
-		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, below the grant's base %v", frame.Sequence, frame.Timestamp, base)
+	case min(frame.Timestamp, frame.GetPresentationTime()) < base:
+		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v, below the grant's base %v",
+			frame.Sequence, min(frame.Timestamp, frame.GetPresentationTime()), base)
 	case frame.Timestamp > maxTimestamp || frame.Sequence > protocol.MaxSequence:
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d has timestamp %v; the limits are sequence %d and timestamp %v",
 			frame.Sequence, frame.Timestamp, protocol.MaxSequence, maxTimestamp)
@@ -45,7 +59,7 @@ func (e *Encoder) validateFrame(frame *protocol.Frame, isLive bool) error {
 	case previous > 0 && (frame.Sequence <= previous || frame.Sequence > previous+1 && !e.usesBackfill):
 		return protocol.Errorf(protocol.CodeBadFrame, "frame %d follows frame %d; sequences must be consecutive, or with backfill increasing",
 			frame.Sequence, previous)
-	default:
+	case frame.Kind.IsVideo():
 		if err := e.checks.checkPace(&frame.FrameHeader); err != nil {
 			return err
 		}
@@ -60,6 +74,9 @@ func (c *epochChecks) checkPace(header *protocol.FrameHeader) error {
 	if start := &c.paceStart; start.Sequence > 0 {
 		frameCount := int64(header.Sequence) - int64(start.Sequence)
 		captureSpan, timestampSpan := header.CaptureTime-start.CaptureTime, header.Timestamp-start.Timestamp
+		if c.config.HasAudio() { // some of the sequences are audio frames
+			frameCount -= int64(timestampSpan.Seconds() * protocol.MaxAudioFrameRate)
+		}
 		if frameCount < paceFrameCount || captureSpan < paceDuration || timestampSpan <= 0 {
 			return nil
 		} else if timestampSpan < time.Duration(frameCount)*minFrameInterval && timestampSpan < captureSpan/maxPaceRatio {

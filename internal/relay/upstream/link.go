@@ -37,7 +37,7 @@ func (l *link) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
 		u.syncedAt, u.caughtUpAt = now, now
 	}
 	l.chunkAt, u.chunkAt, u.isIdle = now, now, false
-	u.status.IngressBytes += uint64(protocol.ChunkHeaderSize + len(chunk.Data))
+	u.status.IngressBytes += uint64(chunk.GetMessageSize())
 	frame, complete, err := l.assembler.Add(chunk)
 	if complete {
 		u.appendFrame(now, l, &frame)

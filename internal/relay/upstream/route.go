@@ -77,7 +77,7 @@ func (u *Upstream) Maintain(now time.Duration, view *cluster.View) (needsLookup 
 	silence := now - u.status.LastFrameAt
 	isDue := now >= u.lookupAt || u.usesOrigins && now >= u.lookedUpAt+rootLookupInterval
 	// A route from before the current epoch may name other origins than a failover needs.
-	isRouteOutdated := u.cursor.Epoch > u.assignment.Epoch && now >= u.lookedUpAt+lookupInterval || u.expectsAddedOrigin(now)
+	isRouteOutdated := u.status.Newest.Epoch > u.assignment.Epoch && now >= u.lookedUpAt+lookupInterval || u.expectsAddedOrigin(now)
 	isUrgent := (u.isRecordInDoubt || u.usesOrigins && u.awaitsEncoder()) && now >= u.lookedUpAt+minLookupInterval
 	if needsLookup = (silence >= lookupInterval && isDue || isRouteOutdated || isUrgent) && !u.status.Ended; needsLookup {
 		u.lookedUpAt, u.lookupAt, u.isRecordInDoubt = now, now+lookupInterval+silence/lookupBackoffDivisor, false
@@ -121,7 +121,7 @@ func (u *Upstream) getPosition() topology.Position {
 
 // awaitsEncoder reports whether the match was scheduled or interrupted when the relay last learned of it.
 func (u *Upstream) awaitsEncoder() bool {
-	return u.assignment.Epoch == 0 && u.cursor.Epoch == 0 || u.isInterrupted
+	return u.assignment.Epoch == 0 && u.status.Newest.Epoch == 0 || u.isInterrupted
 }
 
 // mayHaveEncoder is false for an origin that does not answer, if the coordinators know that it receives no frames.

@@ -119,7 +119,10 @@ func (u *Upstream) ensureLink(now time.Duration, origin string, candidates []pro
 	if l == nil || l.finished {
 		u.seed++
 		l = &link{upstream: u, origin: origin}
-		l.session = subscription.New(subscription.Config{Timing: subscription.RelayTiming, SourceIsOrigin: origin != "", Waits: true, Seed: u.seed}, u.transport, l)
+		l.session = subscription.New(subscription.Config{
+			Timing: subscription.RelayTiming, Audio: true, AcceptsReordering: true,
+			SourceIsOrigin: origin != "", Waits: true, Seed: u.seed,
+		}, u.transport, l)
 	}
 	l.session.SetCursor(u.cursor)
 	l.session.SetFeedLimit(u.sources.FeedLimit)

@@ -164,7 +164,7 @@ func (u *Upstream) HandleReport(now time.Duration, report *protocol.Report) {
 // End ends the stream and closes every link, unless end belongs to a replaced epoch.
 // An interruption is only passed on, so the tree stays in place for the encoder's return.
 func (u *Upstream) End(end protocol.End) {
-	if u.status.Ended || end.Last.Epoch < u.cursor.Epoch {
+	if u.status.Ended || end.Last.Epoch < u.status.Newest.Epoch {
 		return
 	}
 	if end.Interrupted {
@@ -229,7 +229,7 @@ func (u *Upstream) dispatch(now time.Duration, deliver func(*subscription.Sessio
 }
 
 func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.Frame) {
-	if frame.Compare(u.cursor.FrameID) <= 0 {
+	if frame.Compare(u.status.Newest) <= 0 {
 		return
 	}
 	u.clearInterruption()
@@ -237,7 +237,7 @@ func (u *Upstream) appendFrame(now time.Duration, source *link, frame *protocol.
 	u.cursor.Advance(&frame.FrameHeader)
 	u.keyframes.ObserveFrame(now, &frame.FrameHeader, len(frame.Payload))
 	u.status.Newest, u.status.LastFrameAt = frame.FrameID, now
-	u.status.LastTimestamp = max(u.status.LastTimestamp, u.cursor.Timestamp)
+	u.status.LastTimestamp = max(u.status.LastTimestamp, protocol.ToMicroseconds(frame.Timestamp))
 	if u.supplier == nil || u.supplier == source || now >= u.supplier.chunkAt+subscription.IdleTimeout {
 		u.supplier, u.status.Parent = source, source.session.Status().Endpoint.Node
 		u.minRTT = u.getMinRTT()
@@ -331,7 +331,7 @@ func (u *Upstream) sendReport(now time.Duration) {
 	}
 	for entries := range slices.Chunk(audience, maxReportEntries) {
 		u.broadcast(&protocol.Report{
-			Audience: entries, Newest: u.cursor.FrameID, Idle: u.isIdle, BaseLayerOnly: u.baseLayerOnly,
+			Audience: entries, Newest: u.status.Newest, Idle: u.isIdle, BaseLayerOnly: u.baseLayerOnly,
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package publication
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 
 // journal/encoder-uplinks.md has the measurements behind these constants.
 const (
-	// chunkDataSize leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame.
-	chunkDataSize = protocol.MaxChunkDataSize - 4
+	// maxMessageSize leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame.
+	maxMessageSize = protocol.MaxMessageSize - 4
 	// maxLiveAge is the age on arrival at the origin beyond which a frame is too late for viewers.
 	maxLiveAge = protocol.MaxFrameAge - 200*time.Millisecond
 	// liveWindow, plus a round trip, is the duration of the video that may be unacknowledged, and so the
@@ -25,6 +26,9 @@ type sentFrame struct {
 	sequence                uint32
 	endOffset               uint64
 	captureTime, receivedAt time.Duration
+	// windowStart is the latest capture time of this frame and those sent before. The encoders
+	// of two tracks differ in their delay, which must not count as a queue.
+	windowStart time.Duration
 }
 
 // keyframeTarget is a keyframe to which late live frames may skip.
@@ -55,6 +59,7 @@ type sender struct {
 	inFlight                          []sentFrame
 	// timelyFrames holds the recent frames that arrived in time for viewers.
 	timelyFrames []sentFrame
+	windowStart  time.Duration // of the last frame sent
 	// isLate is true while live frames wait for a keyframe to skip to.
 	isLate        bool
 	needsKeyframe bool
@@ -67,7 +72,7 @@ type sender struct {
 }
 
 func newSender(now time.Duration, link *originLink, buffer *resendBuffer, receivedThrough uint32) *sender {
-	s := &sender{link: link, buffer: buffer, activatedAt: now}
+	s := &sender{link: link, buffer: buffer, activatedAt: now, windowStart: math.MinInt64}
 	s.liveThrough = min(link.receipt.DeliveredThrough, buffer.droppedThrough+uint32(len(buffer.frames)))
 	s.receivedThrough = max(receivedThrough, s.liveThrough)
 	s.inheritedThrough = s.receivedThrough
@@ -117,7 +122,7 @@ func (s *sender) sendFrames(now time.Duration, newestKeyframe keyframeTarget) (r
 	}
 	s.skipLateFrames(now, newestKeyframe)
 	for _, frame := range s.buffer.listFramesAfter(s.liveThrough) {
-		if s.isLate || len(s.inFlight) > 0 && frame.CaptureTime-s.inFlight[0].captureTime >= liveWindow+s.link.clock.MinRTT() {
+		if s.isLate || len(s.inFlight) > 0 && frame.CaptureTime-s.inFlight[0].windowStart >= liveWindow+s.link.clock.MinRTT() {
 			break
 		}
 		s.sendLiveFrame(now, &frame)
@@ -153,12 +158,14 @@ func (s *sender) hasWaitingFrames() bool {
 
 func (s *sender) sendLiveFrame(now time.Duration, frame *protocol.Frame) {
 	captureTime := s.link.clock.ToServer(now, frame.CaptureTime)
-	for chunk := range protocol.SplitFrame(frame, chunkDataSize) {
+	for chunk := range protocol.SplitFrame(frame, maxMessageSize-frame.GetChunkHeaderSize()) {
 		chunk.CaptureTime = captureTime
 		s.link.sendVideo(now, &chunk)
 	}
-	s.liveThrough = frame.Sequence
-	s.inFlight = append(s.inFlight, sentFrame{sequence: frame.Sequence, endOffset: s.link.sentBytes, captureTime: frame.CaptureTime})
+	s.liveThrough, s.windowStart = frame.Sequence, max(s.windowStart, frame.CaptureTime)
+	s.inFlight = append(s.inFlight, sentFrame{
+		sequence: frame.Sequence, endOffset: s.link.sentBytes, captureTime: frame.CaptureTime, windowStart: s.windowStart,
+	})
 }
 
 // sendBackfill keeps as many bytes in flight as the link delivered in the last round trip
@@ -194,7 +201,7 @@ func (s *sender) sendBackfill(now time.Duration) {
 			next.FrameHeader, next.FrameSize = frame.FrameHeader, uint32(len(frame.Payload))
 			next.CaptureTime = link.clock.ToServer(now, frame.CaptureTime)
 		}
-		chunk := *next
+		chunk, chunkDataSize := *next, uint32(maxMessageSize-frame.GetChunkHeaderSize())
 		chunk.Data = frame.Payload[next.Offset:min(next.Offset+chunkDataSize, next.FrameSize)]
 		link.sendVideo(now, &chunk)
 		if s.backfillEndOffset, next.Offset = link.sentBytes, next.Offset+chunkDataSize; chunk.IsLast() {

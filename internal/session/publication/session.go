@@ -55,7 +55,8 @@ type Session struct {
 	handler   Handler
 	random    *rand.Rand
 
-	newest         protocol.Cursor // position after the last frame written
+	newest         protocol.FrameID // the last frame written
+	cursor         protocol.Cursor  // the position after it in each track
 	newestKeyframe keyframeTarget
 	buffer         resendBuffer
 	savedThrough   uint32
@@ -99,21 +100,22 @@ func New(config Config, connector transport.Transport, handler Handler) *Session
 func (s *Session) SetToken(token string) { s.config.Token = token }
 
 // WriteFrame numbers and sends frame, and keeps its Payload. The caller sets
-// Kind, Payload, CaptureTime on the local clock, and Timestamp since the start of
-// the epoch. The result is the header that viewers get. A refused frame changes nothing.
+// Kind, Payload, PresentationOffset, CaptureTime on the local clock, and Timestamp since
+// the start of the epoch. The result is the header that viewers get. A refused frame changes nothing.
 func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.FrameHeader, error) {
 	frame.FrameID = protocol.FrameID{Epoch: s.newest.Epoch, Sequence: s.newest.Sequence + 1}
 	frame.Timestamp = frame.Timestamp.Truncate(time.Microsecond) + s.config.Grant.TimestampBase.Duration()
 	frame.CaptureTime = min(frame.CaptureTime, now)
-	frame.Reference = s.newest.BaseSequence
-	if frame.Kind == protocol.Keyframe {
-		frame.Reference = 0
+	frame.PresentationOffset, frame.Reference = frame.PresentationOffset.Truncate(time.Microsecond), 0
+	if frame.Kind.HasReference() {
+		frame.Reference = s.cursor.BaseSequence
 	}
 	if err := s.validateFrame(&frame); err != nil {
 		return protocol.FrameHeader{}, err
 	}
 	s.updateReachedTime(now)
-	s.newest.Advance(&frame.FrameHeader)
+	s.newest = frame.FrameID
+	s.cursor.Advance(&frame.FrameHeader)
 	if frame.Kind == protocol.Keyframe {
 		s.newestKeyframe = keyframeTarget{sequence: frame.Sequence, captureTime: frame.CaptureTime, writtenAt: now}
 	}
@@ -130,21 +132,30 @@ func (s *Session) WriteFrame(now time.Duration, frame protocol.Frame) (protocol.
 
 func (s *Session) validateFrame(frame *protocol.Frame) error {
 	var problem string
+	base, maxSize, previous := s.config.Grant.TimestampBase.Duration(), protocol.MaxFrameSize, s.cursor.Timestamp
+	if frame.Kind == protocol.Audio {
+		maxSize, previous = protocol.MaxAudioFrameSize, s.cursor.Audio.Timestamp
+	}
+	highest := max(s.cursor.Timestamp, s.cursor.Audio.Timestamp).Duration()
 	switch {
 	case s.ending || s.finished:
 		return protocol.Errorf(protocol.CodeMatchEnded, "frame %d was written after the end of the match", frame.Sequence)
-	case len(frame.Payload) == 0 || len(frame.Payload) > protocol.MaxFrameSize:
-		problem = fmt.Sprintf("has %d bytes; expected 1 to %d", len(frame.Payload), protocol.MaxFrameSize)
-	case frame.Kind > protocol.T1:
+	case len(frame.Payload) == 0 || len(frame.Payload) > maxSize:
+		problem = fmt.Sprintf("has %d bytes; expected 1 to %d", len(frame.Payload), maxSize)
+	case !frame.Kind.IsValid():
 		problem = fmt.Sprintf("has unknown kind %d", uint8(frame.Kind))
-	case frame.Sequence == 1 && frame.Kind != protocol.Keyframe:
-		problem = fmt.Sprintf("is %v; the first frame must be a keyframe", frame.Kind)
-	case frame.Timestamp < s.config.Grant.TimestampBase.Duration() || frame.Timestamp > protocol.MaxTime:
+	case frame.PresentationOffset.Abs() > protocol.MaxPresentationOffset,
+		frame.Kind == protocol.Audio && frame.PresentationOffset != 0:
+		problem = fmt.Sprintf("of kind %v cannot have presentation offset %v", frame.Kind, frame.PresentationOffset)
+	case min(frame.Timestamp, frame.GetPresentationTime()) < base || frame.Timestamp > protocol.MaxTime:
 		problem = fmt.Sprintf("has a timestamp that is negative or above %v", protocol.MaxTime)
-	case frame.Sequence > 1 && !s.newest.Precedes(&frame.FrameHeader):
-		problem = fmt.Sprintf("has timestamp %v, which is not after the previous %v", frame.Timestamp, s.newest.Timestamp.Duration())
+	case !s.cursor.Precedes(&frame.FrameHeader):
+		problem = fmt.Sprintf("has timestamp %v, which is not after the previous %v", frame.Timestamp, previous.Duration())
+	case frame.Timestamp < highest-protocol.MaxTrackSkew:
+		problem = fmt.Sprintf("has timestamp %v, which is over %v before the other track's %v",
+			frame.Timestamp, protocol.MaxTrackSkew, highest)
 	default:
-		return nil
+		return s.config.Stream.CheckFrame(&frame.FrameHeader)
 	}
 	return protocol.Errorf(protocol.CodeBadFrame, "frame %d %s", frame.Sequence, problem)
 }
@@ -160,7 +171,7 @@ func (s *Session) End() {
 func (s *Session) sendEnd() {
 	if s.ending && !s.hasSentEnd && s.active != nil && !s.sender.hasWaitingFrames() {
 		s.hasSentEnd = true
-		s.active.send(&protocol.End{Last: s.newest.FrameID})
+		s.active.send(&protocol.End{Last: s.newest})
 	}
 }
 
@@ -185,12 +196,15 @@ func (s *Session) Tick(now time.Duration) {
 	if s.active != nil {
 		s.replaceLossyStandbys(now)
 		if s.sender.sendFrames(now, s.newestKeyframe) {
-			s.keyframes.Request(now, s.newest.FrameID)
+			s.keyframes.Request(now, s.newest)
 		}
 		s.sendEnd()
 		s.reportSaveError()
 	}
 	s.reportConnectionError(now)
+	if !s.ending {
+		s.keyframes.DetectPause(now)
+	}
 	if s.keyframes.Poll(now) {
 		s.handler.HandleKeyframeRequest()
 	}

@@ -54,7 +54,7 @@ type connection struct {
 	// frameDeadline is transport.Never, except from a Deadline message until the chunk that follows it.
 	frameDeadline time.Duration
 
-	captureTime                              time.Duration // of the frame in progress, so that all its chunks agree
+	captureTime                              time.Duration // of the video frame in progress, so that all its chunks agree
 	receivedBytes, consumedBytes, ackedBytes uint64
 	consumedAt, ackedAt, ackInterval         time.Duration
 }
@@ -125,20 +125,24 @@ func (s *Session) receiveChunk(now time.Duration, c *connection, message []byte)
 	if *chunk, err = protocol.ParseChunk(message); err != nil {
 		return err
 	}
-	if chunk.Offset == 0 {
-		c.captureTime = c.clock.ToLocal(now, chunk.CaptureTime)
+	if c.frameDeadline = transport.Never; chunk.Offset > 0 {
+		chunk.CaptureTime = c.captureTime
+	} else if chunk.CaptureTime = c.clock.ToLocal(now, chunk.CaptureTime); chunk.Kind.IsVideo() {
+		c.captureTime = chunk.CaptureTime
 	}
-	chunk.CaptureTime, c.frameDeadline = c.captureTime, transport.Never
 	if c.receivedBytes += uint64(len(message)); !s.config.DefersAcks {
 		s.MarkConsumed(now, 0)
 	}
 	if err := s.handler.HandleChunk(now, chunk); err != nil {
 		return err
 	}
-	if s.config.Timing.IsViewer {
-		s.playback.recordChunk(now, chunk)
-	} else {
+	switch {
+	case !s.config.Timing.IsViewer:
 		c.lag.recordChunk(now, chunk, s.bitrateKbps)
+	case chunk.Kind.IsVideo():
+		s.playback.recordChunk(now, chunk)
+	default:
+		s.playback.recordHeartbeat(now, chunk.FrameID, c.level) // audio replaces the heartbeats
 	}
 	if chunk.IsLast() && s.cursor.Precedes(&chunk.FrameHeader) {
 		s.cursor.Advance(&chunk.FrameHeader)
@@ -191,12 +195,12 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	case *protocol.PeerAvailable:
 		s.recordAvailablePeer(now)
 	case *protocol.StreamConfig:
-		c.config, s.bitrateKbps = message, message.BitrateKbps
+		c.config, s.bitrateKbps = message, message.GetTotalBitrateKbps()
 		if s.config.Timing.IsViewer {
 			s.checkIdentity(&s.broadcast, message.Broadcast)
 		}
 	case *protocol.End:
-		if message.Last.Epoch < s.cursor.Epoch {
+		if message.Last.Epoch < s.cursor.GetNewest().Epoch {
 			return protocol.Errorf(protocol.CodeUnavailable, "end of replaced epoch %d", message.Last.Epoch)
 		}
 	case *protocol.Error:

@@ -95,7 +95,7 @@ func (s *Session) updateFault(now time.Duration) {
 	if c != nil && !c.silent {
 		s.stall.Observe(now, c.silenceDeadline)
 		c.silent = now >= s.stall.ExtendDeadline(c.silenceDeadline)
-		c.lag.resolvePong(s.cursor.FrameID)
+		c.lag.resolvePong(s.cursor.GetNewest())
 	}
 	switch {
 	case c == nil:

@@ -37,7 +37,7 @@ type lagMeter struct {
 	peakSize int
 
 	chunkAt time.Duration
-	// last and lastTimestamp belong to the connection's last complete frame.
+	// last is the connection's last complete frame, and lastTimestamp the highest of its epoch.
 	last          protocol.FrameID
 	lastTimestamp time.Duration
 	// Since skippedAt, and until skipExpiry, some frame that was skipped could still be presented.
@@ -60,8 +60,10 @@ func (m *lagMeter) recordChunk(now time.Duration, chunk *protocol.Chunk, streamK
 	if !chunk.IsLast() {
 		return
 	}
+	timestamp := chunk.Timestamp
 	if chunk.Epoch == m.last.Epoch {
-		m.syncedAt = min(m.syncedAt+chunk.Timestamp-m.lastTimestamp, now)
+		timestamp = max(timestamp, m.lastTimestamp)
+		m.syncedAt = min(m.syncedAt+timestamp-m.lastTimestamp, now)
 		if chunk.Sequence > m.last.Sequence+1 {
 			if now >= m.skipExpiry {
 				m.skippedAt = now
@@ -69,7 +71,7 @@ func (m *lagMeter) recordChunk(now time.Duration, chunk *protocol.Chunk, streamK
 			m.skipExpiry = chunk.CaptureTime + protocol.MaxFrameAge
 		}
 	}
-	m.last, m.lastTimestamp = chunk.FrameID, chunk.Timestamp
+	m.last, m.lastTimestamp = chunk.FrameID, timestamp
 }
 
 func (m *lagMeter) recordPong(pong protocol.Pong, sourceIsOrigin bool) {

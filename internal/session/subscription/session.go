@@ -42,6 +42,10 @@ type Config struct {
 	// Timing is ViewerTiming or RelayTiming.
 	Timing        *Timing
 	BaseLayerOnly bool
+	// Audio subscribes to the audio track too.
+	Audio bool
+	// AcceptsReordering is that of protocol.Subscribe.
+	AcceptsReordering bool
 	// ResetDecoderOnReconnect models a decoder that does not survive a
 	// reconnection, so that delivery continues at a keyframe.
 	ResetDecoderOnReconnect bool
@@ -191,7 +195,10 @@ func (s *Session) HandleOpen(now time.Duration, id transport.ConnectionID) {
 	}
 	subscribe := protocol.Subscribe{
 		Match: s.match, Token: s.token, Route: s.route, BaseLayerOnly: s.config.BaseLayerOnly,
-		FeedLimit: s.feedLimit, ClientTime: protocol.ToMicroseconds(now),
+		AcceptsReordering: s.config.AcceptsReordering, FeedLimit: s.feedLimit, ClientTime: protocol.ToMicroseconds(now),
+	}
+	if s.config.Audio {
+		subscribe.Tracks = []protocol.Track{protocol.TrackVideo, protocol.TrackAudio}
 	}
 	switch {
 	case s.current == nil:

@@ -41,7 +41,7 @@ func (s *session) reserveRoom(request *protocol.Subscribe) error {
 	class, stream := overload.NewViewer, s.engine.findStream(request.Match)
 	if s.kind == Relays {
 		class = overload.ChildRelay
-	} else if request.Paused || request.Cursor.Epoch != 0 {
+	} else if request.Paused || request.Cursor.GetNewest().Epoch != 0 {
 		class = overload.ResumingViewer
 	}
 	// A viewer without another source may add a match for as long as another can give up T1.

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"net"
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -44,8 +45,10 @@ type session struct {
 	caughtUp bool
 	// outputTruncated is true if the last run stopped at maxWriteSize.
 	outputTruncated bool
-	class           deliveryClass
-	viewing         viewingMeter
+	// takesAudio and acceptsReordering are what Subscribe has declared.
+	takesAudio, acceptsReordering bool
+	class                         deliveryClass
+	viewing                       viewingMeter
 
 	lastOutputTime time.Duration
 	nextStatusTime time.Duration
@@ -106,11 +109,12 @@ func (s *session) subscribe(now time.Duration, listener *ListenerConfig, request
 	s.engine.tasks.Add(1)
 	stream.subscriberCount.Add(1)
 	s.stream, s.id = stream, s.engine.lastSessionID.Add(1)
+	s.takesAudio, s.acceptsReordering = slices.Contains(request.Tracks, protocol.TrackAudio), request.AcceptsReordering
 	s.updateReservation(0)
 	s.lastFrameAge, s.subscriber = protocol.MaxFrameAge, new(scheduler.Subscriber)
 	s.subscriber.Init(now, scheduler.Options{
 		Cursor: request.Cursor, Relay: s.kind == Relays, BaseLayerOnly: request.BaseLayerOnly, Drops: &s.drops,
-		HandshakeRoundTrip: roundTrip,
+		Audio: s.takesAudio, HandshakeRoundTrip: roundTrip,
 	})
 	s.subscriber.SetPreviousRate(request.LinkKbps)
 	if request.Paused {

@@ -18,6 +18,9 @@ const (
 	// maxBacklogSize leaves room for answers to a peer that sends but does not read.
 	maxBacklogSize = maxWriteSize + 32<<10
 
+	// maxAudioRecordSize keeps a record of several audio frames near the size of a packet.
+	maxAudioRecordSize = 1400
+
 	// timerResolution is how late an idle loop may run a session.
 	timerResolution         = 10 * time.Millisecond
 	pausedHeartbeatInterval = time.Second
@@ -40,7 +43,10 @@ func (s *session) produceOutput(now time.Duration) {
 		return
 	}
 	if s.phase == phasePlaying && !s.socket.isBlocked() {
-		s.writeFrames(now, snapshot)
+		if err := s.writeFrames(now, snapshot); err != nil {
+			s.closeWithError(now, closedBadInput, err)
+			return
+		}
 		if (status.ended || status.end.Interrupted) && s.caughtUp && s.sentEndCount != status.endCount {
 			s.sentEndCount = status.endCount
 			s.writeMessage(&status.end)
@@ -63,7 +69,7 @@ func (s *session) writeHeartbeat(state protocol.SourceState) {
 	s.writeMessage(&w.heartbeat)
 }
 
-func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
+func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) error {
 	w := s.socket.workspace
 	s.reportTransportState(now)
 	for !s.outputTruncated {
@@ -72,8 +78,19 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 			s.nextSendTime = s.subscriber.WakeTime()
 			break
 		}
+		isAudio := !send.Frame.Kind.IsVideo()
+		if !isAudio || send.Config != nil || len(w.audio)+len(send.Data) > maxAudioRecordSize {
+			s.writeAudioRecord(now)
+		}
 		if send.Config != nil {
-			s.writeMessage(send.Config)
+			if err := s.writeConfig(*send.Config); err != nil {
+				return err
+			}
+		}
+		if isAudio {
+			s.addAudioFrame(&send)
+			s.outputTruncated = len(w.output) >= maxWriteSize
+			continue
 		}
 		if send.NeedsDeadline {
 			w.deadline.Time = send.Frame.Deadline()
@@ -92,7 +109,42 @@ func (s *session) writeFrames(now time.Duration, snapshot *ring.Snapshot) {
 		}
 		s.outputTruncated = s.outputTruncated || len(w.output) >= maxWriteSize
 	}
+	s.writeAudioRecord(now)
 	s.caughtUp = s.subscriber.IsCaughtUp(snapshot)
+	return nil
+}
+
+// writeConfig describes the tracks that the subscriber gets, or returns why it cannot play the epoch.
+func (s *session) writeConfig(config protocol.StreamConfig) error {
+	if config.ReorderDepth > 0 && !s.acceptsReordering {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion,
+			"match %s has B-frames, which require accepts_reordering in Subscribe; update the client", s.stream.match)
+	}
+	if !s.takesAudio {
+		config.Audio = protocol.AudioConfig{}
+	}
+	s.writeMessage(new(config))
+	return nil
+}
+
+// addAudioFrame collects consecutive audio frames for one TLS record. They arrive together,
+// so the deadline of the first covers them all.
+func (s *session) addAudioFrame(send *scheduler.Send) {
+	w := s.socket.workspace
+	if len(w.audio) == 0 {
+		if w.audioDeadline.Time = send.Frame.Deadline(); send.NeedsDeadline {
+			w.audio = wsframe.AppendMessage(w.audio, &w.audioDeadline)
+		}
+	}
+	w.audio = append(w.audio, send.Data...)
+}
+
+func (s *session) writeAudioRecord(now time.Duration) {
+	if w := s.socket.workspace; len(w.audio) > 0 {
+		s.socket.writePlaintext(w.audio)
+		s.recordFrameEnd(now, w.audioDeadline.Time)
+		w.audio = w.audio[:0]
+	}
 }
 
 func (s *session) reportTransportState(now time.Duration) {

@@ -85,6 +85,15 @@ func (t *sessionTable) runTasks(now time.Duration) {
 // With Config.CoalesceDelay, an idle loop follows the plan too.
 func (g *streamGroup) handleChanges(now time.Duration) {
 	t, changes, fixedHold := g.table, streamChange(g.changes.Swap(0)), g.stream.engine.config.CoalesceDelay
+	if changes == audioAppended {
+		for _, index := range g.members {
+			if t.slots[index].priority == priorityRelay {
+				t.addEvents(now, index, 0)
+			}
+		}
+		return
+	}
+	changes &^= audioAppended
 	g.plan.advance(g.stream.ring.Snapshot(), cmp.Or(fixedHold, maxPlannedHold))
 	for _, index := range g.members {
 		switch slot := &t.slots[index]; {

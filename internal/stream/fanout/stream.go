@@ -30,6 +30,8 @@ type streamChange uint32
 const (
 	frameAppended streamChange = 1 << iota
 	statusChanged
+	// audioAppended runs only child relays. A viewer's audio leaves with its next frame or instead of a heartbeat.
+	audioAppended
 )
 
 // streamStatus is immutable once it is published.
@@ -55,6 +57,7 @@ type Stream struct {
 	announced  atomic.Pointer[protocol.FrameID]
 
 	nextJoinRequestTime atomic.Int64
+	videoTime           atomic.Int64 // of the latest video frame's Append
 	subscriberCount     atomic.Int64
 	// configuredRate is the latest epoch's bitrate in bytes per second, or 0.
 	configuredRate atomic.Int64
@@ -92,7 +95,7 @@ func (e *Engine) NewStream(match string, hooks StreamHooks) *Stream {
 // SetConfig announces an epoch. It must precede the epoch's first Append.
 func (s *Stream) SetConfig(config protocol.StreamConfig) {
 	s.ring.SetConfig(config)
-	s.configuredRate.Store(int64(config.BitrateKbps) * ring.BytesPerKilobit)
+	s.configuredRate.Store(int64(config.GetTotalBitrateKbps()) * ring.BytesPerKilobit)
 }
 
 // ExpectBitrate sets the rate that subscribers reserve while the stream has not started.
@@ -106,18 +109,25 @@ func (s *Stream) getByteRate() int64 {
 	if s == nil {
 		return 0
 	}
-	return cmp.Or(max(int64(s.ring.Snapshot().ByteRate), s.configuredRate.Load()), s.expectedRate.Load())
+	snapshot := s.ring.Snapshot()
+	return cmp.Or(max(int64(snapshot.ByteRate+snapshot.AudioByteRate), s.configuredRate.Load()), s.expectedRate.Load())
 }
 
 // Append copies frame, whose CaptureTime is on the local clock, into the ring. It
 // never waits for a subscriber. It returns false if frame is not the newest or its
 // epoch has no configuration.
 func (s *Stream) Append(frame *protocol.Frame) bool {
-	appended := s.ring.Append(s.engine.readClock(), frame)
-	if appended {
+	now := s.engine.readClock()
+	switch {
+	case !s.ring.Append(now, frame):
+		return false
+	case frame.Kind.IsVideo():
+		s.videoTime.Store(int64(now))
 		s.notifyWatchers(frameAppended)
+	case now-time.Duration(s.videoTime.Load()) > maxPlannedHold:
+		s.notifyWatchers(audioAppended) // or each hop would add a heartbeat interval while the video pauses
 	}
-	return appended
+	return true
 }
 
 // SetState sets the state that subscribers are told. A drain overrides it, and an

@@ -21,6 +21,9 @@ type workspace struct {
 	heartbeat protocol.Heartbeat
 	pong      protocol.Pong
 	deadline  protocol.Deadline
+	// audio holds the messages of the next TLS record, whose first frame has audioDeadline.
+	audio         []byte
+	audioDeadline protocol.Deadline
 
 	readCount, writeCount, byteCount atomic.Uint64
 	// uplinkBytes is the part of byteCount that has left the sockets.

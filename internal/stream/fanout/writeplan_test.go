@@ -14,7 +14,7 @@ func TestPlanHoldsNoFrameTooLongAndSpreadsTheAudience(t *testing.T) {
 		var lastDueIndexes [viewerCount]int64
 		interval := time.Second / frameRate
 		for endIndex := int64(1); endIndex < 100; endIndex++ {
-			plan.advance(&ring.Snapshot{FirstIndex: endIndex, FrameInterval: interval}, maxPlannedHold)
+			plan.advance(&ring.Snapshot{Track: ring.Track{FirstIndex: endIndex}, FrameInterval: interval}, maxPlannedHold)
 			dueCount := 0
 			for index := range slotIndex(viewerCount) {
 				if hold := time.Duration(endIndex-lastDueIndexes[index]-1) * interval; hold > maxPlannedHold {
@@ -32,7 +32,7 @@ func TestPlanHoldsNoFrameTooLongAndSpreadsTheAudience(t *testing.T) {
 func TestPlanMissesNoWriteWhenFramesArriveTogether(t *testing.T) {
 	for newFrameCount, expected := range []int{0, 1, 2, 3, 3} {
 		plan := writePlan{endIndex: 7}
-		plan.advance(&ring.Snapshot{FirstIndex: 7 + int64(newFrameCount), FrameInterval: time.Second / 30}, maxPlannedHold)
+		plan.advance(&ring.Snapshot{Track: ring.Track{FirstIndex: 7 + int64(newFrameCount)}, FrameInterval: time.Second / 30}, maxPlannedHold)
 		dueCount := 0
 		for index := range slotIndex(3) {
 			if plan.isDue(index) {

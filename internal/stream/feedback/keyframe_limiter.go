@@ -11,6 +11,10 @@ import (
 // a paused encoder could yield two adjacent keyframes.
 const commandFrameCount = 10
 
+// maxPause is the time without video after which the next frame should be a keyframe,
+// so that a recording can start a segment there.
+const maxPause = 5 * time.Second
+
 // KeyframeLimiter decides when a publisher commands its encoder to emit an extra
 // keyframe. It outlives origin connections, so the spacing and the byte budget
 // hold across failover. The zero value is ready to use.
@@ -21,6 +25,9 @@ type KeyframeLimiter struct {
 	commandedAt     time.Duration
 	nextCommandTime time.Duration
 	budget          budget
+	// observedAt and timestamp are those of the latest video frame, if hasFrame.
+	observedAt, timestamp time.Duration
+	hasFrame              bool
 }
 
 // SetConfig gives the budget the stream's bitrate and keyframe interval.
@@ -34,6 +41,11 @@ func (l *KeyframeLimiter) Request(now time.Duration, after protocol.FrameID) {
 
 // ObserveFrame records a frame of size payload bytes that the encoder emitted at now.
 func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
+	if !header.Kind.IsVideo() {
+		return
+	}
+	l.pending = l.pending || l.hasFrame && header.Timestamp-l.timestamp >= maxPause
+	l.hasFrame, l.observedAt, l.timestamp = true, now, header.Timestamp
 	if header.Kind == protocol.Keyframe {
 		l.budget.addKeyframe(now, header.FrameID, size, l.commanded)
 		// A periodic keyframe may precede the commanded one, so every keyframe
@@ -48,6 +60,13 @@ func (l *KeyframeLimiter) ObserveFrame(now time.Duration, header *protocol.Frame
 	// A frame that was already in the encoder cannot result from the command.
 	if header.CaptureTime >= l.commandedAt || now >= l.commandedAt+protocol.MaxFrameAge {
 		l.remainingFrames = max(0, l.remainingFrames-1)
+	}
+}
+
+// DetectPause requests a keyframe once the encoder has emitted no video for maxPause.
+func (l *KeyframeLimiter) DetectPause(now time.Duration) {
+	if l.hasFrame && !l.commanded && now >= l.observedAt+maxPause {
+		l.pending, l.remainingFrames = true, 0
 	}
 }
 

@@ -53,7 +53,7 @@ func (m *KeyframeMerger) Request(now time.Duration, after protocol.FrameID, urge
 // ObserveFrame records a new frame of size payload bytes, whose CaptureTime is on
 // the clock of now. A keyframe closes the open request.
 func (m *KeyframeMerger) ObserveFrame(now time.Duration, header *protocol.FrameHeader, size int) {
-	if header.Compare(m.budget.keyframe) <= 0 {
+	if !header.Kind.IsVideo() || header.Compare(m.budget.keyframe) <= 0 {
 		return
 	}
 	if header.Kind != protocol.Keyframe {

@@ -43,33 +43,35 @@ type Frame struct {
 	ChunkSize int
 	// T0Offset is the sum of MessageBytes over the T0 frames appended before this one.
 	T0Offset int64
+	// HoleCount is Snapshot.HoleCount once the frame is appended.
+	HoleCount int64
 }
 
 func newFrame(now time.Duration, source *protocol.Frame, config *protocol.StreamConfig, baseSize float64) *Frame {
 	size := len(source.Payload)
-	dataSize := chooseChunkDataSize(source.Kind, size, baseSize)
+	dataSize, headerSize := chooseChunkDataSize(&source.FrameHeader, size, baseSize), source.GetChunkHeaderSize()
 	chunkCount := divideRoundingUp(size, dataSize)
-	messageBytes := size + chunkCount*protocol.ChunkHeaderSize
+	messageBytes := size + chunkCount*headerSize
 	wire := make([]byte, 0, messageBytes+chunkCount*wsframe.ExtendedHeaderSize)
 	for chunk := range protocol.SplitFrame(source, dataSize) {
-		wire = wsframe.AppendHeader(wire, ws.OpBinary, protocol.ChunkHeaderSize+len(chunk.Data))
+		wire = wsframe.AppendHeader(wire, ws.OpBinary, chunk.GetMessageSize())
 		wire = protocol.AppendChunk(wire, &chunk)
 	}
 	return &Frame{
 		FrameHeader: source.FrameHeader, Config: config, AppendTime: now, Wire: wire,
-		MessageBytes: messageBytes, ChunkCount: chunkCount, ChunkSize: dataSize + protocol.ChunkHeaderSize,
+		MessageBytes: messageBytes, ChunkCount: chunkCount, ChunkSize: dataSize + headerSize,
 	}
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // chooseChunkDataSize splits a payload of size bytes into nearly equal chunks.
-func chooseChunkDataSize(kind protocol.FrameKind, size int, baseSize float64) int {
-	chunkCount := divideRoundingUp(size, protocol.MaxChunkDataSize)
-	if kind == protocol.Keyframe || float64(size) > maxSizeRatio*baseSize {
+func chooseChunkDataSize(header *protocol.FrameHeader, size int, baseSize float64) int {
+	chunkCount := divideRoundingUp(size, header.GetChunkDataSize(protocol.MaxChunkDataSize))
+	if header.Kind == protocol.Keyframe || float64(size) > maxSizeRatio*baseSize {
 		chunkCount = max(divideRoundingUp(size, maxKeyframeChunkDataSize), minKeyframeChunkCount)
 	}
-	return max(divideRoundingUp(size, chunkCount), minChunkDataSize)
+	return header.GetChunkDataSize(max(divideRoundingUp(size, chunkCount), minChunkDataSize))
 }
 
 // GetChunk returns the part of Wire that holds the chunk at index, and the length

@@ -23,15 +23,26 @@ const (
 	maxFrameCount = 1024
 )
 
-// Snapshot is an immutable view of a ring. Do not keep one across a wait: it
-// pins its frames.
-type Snapshot struct {
+// Track is the frames of one media track in a Snapshot.
+type Track struct {
 	// Frames is in FrameID order. It may have holes and start in mid-GOP.
 	Frames []*Frame
 	// FirstIndex is the index of Frames[0]. Indexes count appended frames from 0.
 	FirstIndex int64
-	// Newest is the last frame appended, even if it was evicted.
+}
+
+// Snapshot is an immutable view of a ring. Do not keep one across a wait: it
+// pins its frames.
+type Snapshot struct {
+	// Track is the video. The statistics describe it alone, except for AudioByteRate.
+	Track
+	Audio Track
+	// AudioByteRate is the audio's recent mean in message bytes per second.
+	AudioByteRate float64
+	// Newest is the last frame appended to any track, even if it was evicted.
 	Newest protocol.FrameID
+	// HoleCount is how often the sequences of an epoch have skipped.
+	HoleCount int64
 	// Keyframe is the newest keyframe appended, even if it was evicted, and
 	// KeyframeIndex is its index, or -1 if there was none.
 	Keyframe      protocol.FrameHeader
@@ -52,12 +63,12 @@ type Snapshot struct {
 }
 
 // EndIndex returns the index that the next appended frame gets.
-func (s *Snapshot) EndIndex() int64 { return s.FirstIndex + int64(len(s.Frames)) }
+func (t *Track) EndIndex() int64 { return t.FirstIndex + int64(len(t.Frames)) }
 
-// GetFrame returns the frame at index, or nil if the snapshot does not hold it.
-func (s *Snapshot) GetFrame(index int64) *Frame {
-	if offset := uint64(index - s.FirstIndex); offset < uint64(len(s.Frames)) {
-		return s.Frames[offset]
+// GetFrame returns the frame at index, or nil if the track does not hold it.
+func (t *Track) GetFrame(index int64) *Frame {
+	if offset := uint64(index - t.FirstIndex); offset < uint64(len(t.Frames)) {
+		return t.Frames[offset]
 	}
 	return nil
 }
@@ -77,6 +88,7 @@ type Ring struct {
 	// epoch announced.
 	config, nextConfig *protocol.StreamConfig
 	statistics         statistics
+	audioStatistics    audioStatistics
 }
 
 // New returns an empty ring that shares budget with other rings. Its newest frame is exempt from budget and maxBytes.
@@ -116,23 +128,38 @@ func (r *Ring) Append(now time.Duration, source *protocol.Frame) bool {
 		return false
 	}
 	frame := newFrame(now, source, r.config, r.baseSize)
+	if source.Epoch != next.Newest.Epoch {
+		r.statistics.startEpoch(&next, frame)
+		next.AudioByteRate = r.audioStatistics.startEpoch(r.config)
+	} else if source.Sequence != next.Newest.Sequence+1 {
+		next.HoleCount++
+	}
+	next.Newest, frame.HoleCount = source.FrameID, next.HoleCount
+	track := &next.Track
+	if frame.Kind.IsVideo() {
+		r.recordVideoFrame(&next, frame, len(source.Payload))
+	} else {
+		track, next.AudioByteRate = &next.Audio, r.audioStatistics.addFrame(frame)
+	}
+	r.resize(len(frame.Wire))
+	r.evictFrames(now, &next, track, 0)
+	// A new array: a shared one would keep evicted frames reachable.
+	track.Frames = slices.Concat(track.Frames, []*Frame{frame})
+	r.snapshot.Store(&next)
+	return true
+}
+
+func (r *Ring) recordVideoFrame(next *Snapshot, frame *Frame, payloadSize int) {
 	if frame.Kind.IsBase() {
-		r.baseSize = min(float64(len(source.Payload)), baseSizeGrowth*r.baseSize)
+		r.baseSize = min(float64(payloadSize), baseSizeGrowth*r.baseSize)
 	}
 	if frame.T0Offset = r.t0Offset; frame.Kind == protocol.T0 {
 		r.t0Offset += int64(frame.MessageBytes)
 	}
-	r.statistics.updateSnapshot(&next, frame)
-	next.Newest = source.FrameID
-	if source.Kind == protocol.Keyframe {
-		next.Keyframe, next.KeyframeIndex = source.FrameHeader, next.EndIndex()
+	r.statistics.updateSnapshot(next, frame)
+	if frame.Kind == protocol.Keyframe {
+		next.Keyframe, next.KeyframeIndex = frame.FrameHeader, next.EndIndex()
 	}
-	r.resize(len(frame.Wire))
-	r.evictFrames(now, &next, 0)
-	// A new array: a shared one would keep evicted frames reachable.
-	next.Frames = slices.Concat(next.Frames, []*Frame{frame})
-	r.snapshot.Store(&next)
-	return true
 }
 
 // Expire evicts frames beyond the bounds. Call it about once a second, so that a
@@ -141,9 +168,10 @@ func (r *Ring) Expire(now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	next := *r.Snapshot()
-	r.evictFrames(now, &next, 1)
-	if next.FirstIndex != r.Snapshot().FirstIndex {
-		next.Frames = slices.Concat(next.Frames)
+	r.evictFrames(now, &next, &next.Track, 1)
+	r.evictFrames(now, &next, &next.Audio, 1)
+	if next.FirstIndex != r.Snapshot().FirstIndex || next.Audio.FirstIndex != r.Snapshot().Audio.FirstIndex {
+		next.Frames, next.Audio.Frames = slices.Concat(next.Frames), slices.Concat(next.Audio.Frames)
 		r.snapshot.Store(new(next))
 	}
 }
@@ -154,21 +182,22 @@ func (r *Ring) Close() {
 	r.Expire(0)
 }
 
-// evictFrames removes the oldest frames of next until the bounds hold.
-// The byte bounds spare the last exemptCount.
-func (r *Ring) evictFrames(now time.Duration, next *Snapshot, exemptCount int) {
-	for len(next.Frames) > 0 {
-		oldest := next.Frames[0]
+// evictFrames removes the oldest frames of a track of next until the bounds hold. The byte
+// bounds spare the last exemptCount, and the audio that is not older than the oldest video frame.
+func (r *Ring) evictFrames(now time.Duration, next *Snapshot, track *Track, exemptCount int) {
+	for len(track.Frames) > 0 {
+		oldest := track.Frames[0]
 		// AppendTime bounds the life of a frame with a capture time in the future.
 		expired := r.closed.Load() || now-min(oldest.CaptureTime, oldest.AppendTime) > Retention
-		full := r.byteCount > maxBytes || len(next.Frames)-exemptCount >= maxFrameCount ||
-			r.budget.requiresEviction(r.byteCount)
-		if !expired && (!full || len(next.Frames) <= exemptCount) {
+		isOldest := len(next.Frames) == 0 || oldest.Compare(next.Frames[0].FrameID) <= 0
+		full := len(track.Frames)-exemptCount >= maxFrameCount ||
+			isOldest && (r.byteCount > maxBytes || r.budget.requiresEviction(r.byteCount))
+		if !expired && (!full || len(track.Frames) <= exemptCount) {
 			break
 		}
 		r.resize(-len(oldest.Wire))
-		next.Frames = next.Frames[1:]
-		next.FirstIndex++
+		track.Frames = track.Frames[1:]
+		track.FirstIndex++
 	}
 }
 

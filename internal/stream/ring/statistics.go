@@ -31,6 +31,7 @@ const (
 // statistics holds exponentially decayed sums over one epoch. Its time is the
 // frames' timestamps, not their arrival, so a backfill does not look like a burst.
 type statistics struct {
+	hasFrame            bool
 	lastTimestamp       time.Duration
 	seconds, totalBytes float64
 	// arrivalSeconds is seconds by the frames' AppendTime.
@@ -42,15 +43,14 @@ type statistics struct {
 	isDelayed    bool
 }
 
-// updateSnapshot sets the statistics of next, to which frame is about to be appended.
+// updateSnapshot sets the statistics of next, to which a video frame is about to be appended.
 func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
-	if frame.Epoch == next.Newest.Epoch {
+	if s.hasFrame {
 		interval := s.addFrame(frame)
 		next.FrameInterval = cmp.Or(next.FrameInterval, interval)
 		next.FrameInterval += (interval - next.FrameInterval) / frameIntervalMemory
 	} else {
-		s.startEpoch(frame)
-		next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
+		s.hasFrame, s.lastTimestamp, s.lastAppendTime = true, frame.Timestamp, frame.AppendTime
 	}
 	next.ByteRate = s.totalBytes / max(s.seconds, s.arrivalSeconds/maxArrivalRateRatio)
 	if !s.isDelayed {
@@ -71,14 +71,16 @@ func (s *statistics) updateSnapshot(next *Snapshot, frame *Frame) {
 	}
 }
 
-func (s *statistics) startEpoch(frame *Frame) {
+// startEpoch takes the first frame of an epoch in any track.
+func (s *statistics) startEpoch(next *Snapshot, frame *Frame) {
 	kbps, weight := frame.Config.BitrateKbps, rateWindow
 	if kbps == 0 {
 		kbps, weight = defaultBitrateKbps, time.Millisecond
 	}
 	totalBytes := float64(kbps) * BytesPerKilobit * weight.Seconds()
-	*s = statistics{lastTimestamp: frame.Timestamp, seconds: weight.Seconds(), totalBytes: totalBytes}
-	s.lastAppendTime, s.arrivalSeconds = frame.AppendTime, s.seconds
+	*s = statistics{seconds: weight.Seconds(), arrivalSeconds: weight.Seconds(), totalBytes: totalBytes}
+	next.ByteRate = totalBytes / s.seconds
+	next.KeyframeInterval = time.Duration(frame.Config.KeyframeIntervalMillis) * time.Millisecond
 }
 
 // addFrame returns the time since the previous frame.
@@ -93,4 +95,24 @@ func (s *statistics) addFrame(frame *Frame) (interval time.Duration) {
 	s.arrivalSeconds += min(frame.AppendTime-s.lastAppendTime, maxFrameInterval).Seconds()
 	s.lastAppendTime = frame.AppendTime
 	return interval
+}
+
+// audioStatistics holds exponentially decayed sums over the audio of one epoch.
+type audioStatistics struct {
+	lastTimestamp       time.Duration
+	seconds, totalBytes float64
+}
+
+// startEpoch returns the configured byte rate, which has the weight of one second.
+func (s *audioStatistics) startEpoch(config *protocol.StreamConfig) (byteRate float64) {
+	*s = audioStatistics{seconds: 1, totalBytes: float64(config.Audio.BitrateKbps) * BytesPerKilobit}
+	return s.totalBytes
+}
+
+func (s *audioStatistics) addFrame(frame *Frame) (byteRate float64) {
+	interval := min(max(frame.Timestamp-s.lastTimestamp, time.Second/protocol.MaxAudioFrameRate), maxFrameInterval)
+	decay := 1 - float64(interval)/float64(rateWindow)
+	s.seconds, s.totalBytes = decay*s.seconds+interval.Seconds(), decay*s.totalBytes+float64(frame.MessageBytes)
+	s.lastTimestamp = frame.Timestamp
+	return s.totalBytes / s.seconds
 }

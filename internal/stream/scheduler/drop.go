@@ -11,13 +11,14 @@ const (
 	DropKeyframeSkip                       // passed over to reach a newer keyframe
 	DropMissingReference                   // its reference was dropped, or is a hole in the ring
 	DropEvicted                            // left the ring before its turn
+	DropAudio                              // audio frame that could not arrive within protocol.MaxFrameAge
 	DropReasonCount                        // the number of reasons
 )
 
 // String returns the reason as a metric label.
 func (r DropReason) String() string {
 	return [DropReasonCount]string{
-		"layer_limit", "congestion", "deadline", "keyframe_skip", "missing_reference", "evicted",
+		"layer_limit", "congestion", "deadline", "keyframe_skip", "missing_reference", "evicted", "audio",
 	}[r]
 }
 

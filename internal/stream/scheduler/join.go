@@ -43,6 +43,5 @@ func (s *Subscriber) isNextToHole(snapshot *ring.Snapshot, keyframe *ring.Frame)
 	}
 	start := max(s.index-holeLookback, snapshot.FirstIndex)
 	first := snapshot.GetFrame(start)
-	return first.Epoch == snapshot.Newest.Epoch &&
-		int64(snapshot.Newest.Sequence-first.Sequence) >= snapshot.EndIndex()-start
+	return first.Epoch == snapshot.Newest.Epoch && first.HoleCount != snapshot.HoleCount
 }

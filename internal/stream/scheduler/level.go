@@ -27,22 +27,22 @@ type deliveryHistory struct {
 
 func (h *deliveryHistory) recordShed(now time.Duration, frame *ring.Frame) {
 	h.shed[frame.Kind]++
-	h.shedTime, h.bitrateKbps = now, frame.Config.BitrateKbps
+	h.shedTime, h.bitrateKbps = now, frame.Config.GetTotalBitrateKbps()
 	if frame.Kind == protocol.Keyframe {
 		h.keyframeBytes = frame.MessageBytes
 	}
 }
 
 // updateLevel returns the level that follows current. It leaves LevelFull without waiting for the window's end.
-func (h *deliveryHistory) updateLevel(now time.Duration, current protocol.DeliveryLevel, link *estimator) protocol.DeliveryLevel {
+func (h *deliveryHistory) updateLevel(now time.Duration, current protocol.DeliveryLevel, link *estimator, audioRate float64) protocol.DeliveryLevel {
 	if now-h.windowStart >= levelWindow || current == protocol.LevelFull && h.shed != (frameCounts{}) {
-		current = h.computeLevel(current, link)
+		current = h.computeLevel(current, link.roundTrip, max(link.rate-audioRate, minByteRate))
 		h.sent, h.shed, h.windowStart = frameCounts{}, frameCounts{}, now
 	}
 	return current
 }
 
-func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, link *estimator) protocol.DeliveryLevel {
+func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, roundTrip time.Duration, videoRate float64) protocol.DeliveryLevel {
 	shedKeyframe, sentNothing := h.shed[protocol.Keyframe] > 0, h.sent == frameCounts{}
 	keptBaseLayer := !shedKeyframe && h.shed[protocol.T0] == 0
 	switch {
@@ -58,7 +58,7 @@ func (h *deliveryHistory) computeLevel(current protocol.DeliveryLevel, link *est
 		return current // the window lies in the tail of a long GOP
 	case !shedKeyframe:
 		return protocol.LevelKeyframes
-	case sentNothing && link.roundTrip+divideByRate(h.keyframeBytes, link.rate)+maxSlack > protocol.MaxFrameAge:
+	case sentNothing && roundTrip+divideByRate(h.keyframeBytes, videoRate)+maxSlack > protocol.MaxFrameAge:
 		return protocol.LevelTooSlow
 	}
 	return protocol.LevelSomeKeyframes

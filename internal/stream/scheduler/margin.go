@@ -63,6 +63,8 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 	isNeeded := s.state == stateReduced &&
 		(frame.Kind == protocol.Keyframe || frame.Kind == protocol.T0 && !s.hasNewerKeyframe)
 	switch responseTime := link.getResponseTime(); {
+	case !frame.Kind.IsVideo():
+		slack = maxSlack // an audio frame is not worth a connection
 	case s.isJoining() && s.precedesWarmUp(frame):
 		slack = max(slack+joinRoundTrips*responseTime, burstRoundTrips*(responseTime+catchUpQueueTime), minCachedSlack)
 	case s.state == stateFull && now-link.remeasureTime > remeasureMarginTime:
@@ -81,6 +83,9 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 }
 
 func (s *Subscriber) countRemainingBytes(frame *ring.Frame) int {
+	if !frame.Kind.IsVideo() {
+		return frame.MessageBytes
+	}
 	return frame.MessageBytes - s.chunkIndex*frame.ChunkSize
 }
 

@@ -27,6 +27,8 @@ type Options struct {
 	Relay bool
 	// BaseLayerOnly excludes T1 frames.
 	BaseLayerOnly bool
+	// Audio adds the audio track.
+	Audio bool
 	// WriteInterval is how long the driver may hold frames to save packets, at most
 	// 200 ms. Acknowledgements are spaced to match.
 	WriteInterval time.Duration
@@ -56,9 +58,9 @@ type Send struct {
 // Subscriber is the scheduling state of one connection. One goroutine owns it.
 // It refers to no frame. Call Init before any other method.
 type Subscriber struct {
-	// cursor is the last frame sent whole.
+	// cursor is the last frame sent whole in each track.
 	cursor protocol.Cursor
-	// index is the ring index of the next frame to consider, and chunkIndex the
+	// index is the ring index of the next video frame to consider, and chunkIndex the
 	// number of its chunks already sent.
 	index       int64
 	chunkIndex  int
@@ -79,13 +81,16 @@ type Subscriber struct {
 	slowTime time.Duration
 	// lag is that of the latest frame considered.
 	lag time.Duration
-	// streamRate is the latest Snapshot.ByteRate.
+	// streamRate is the latest byte rate of the subscribed tracks.
 	streamRate float64
 	// startTime is that of Init or the latest Resume.
 	startTime     time.Duration
 	writeInterval time.Duration
-	link          estimator
-	transport     transportEstimate
+	// videoEndOffset is link.sentBytes after the latest video chunk.
+	videoEndOffset uint64
+	audio          audioSelector
+	link           estimator
+	transport      transportEstimate
 
 	// delivery is what the subscriber was last told.
 	delivery protocol.Delivery
@@ -102,6 +107,7 @@ func (s *Subscriber) Init(now time.Duration, options Options) {
 		delivery:  protocol.Delivery{Level: protocol.LevelFull, AckIntervalMillis: int(InitialAckInterval.Milliseconds())},
 		history:   deliveryHistory{windowStart: now, shedTime: distantPast},
 		transport: transportEstimate{overflowTime: distantPast, restartTime: distantPast},
+		audio:     audioSelector{isEnabled: options.Audio},
 		link:      newEstimator(options.HandshakeRoundTrip),
 	}
 	s.Resume(now, options.Cursor)
@@ -113,6 +119,10 @@ func (s *Subscriber) SetBaseLayerOnly(baseOnly bool) { s.baseOnly = baseOnly }
 // Resume restarts delivery after cursor and keeps the link's estimates. To pause
 // a subscriber, stop calling Next but keep calling HandleAck.
 func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
+	if cursor.Audio.Compare(s.cursor.Audio.FrameID) < 0 && s.link.sentBytes > 0 {
+		cursor.Audio = s.cursor.Audio // the later frames were already sent
+	}
+	s.cursor.Audio, s.audio.index, s.audio.wakeTime = cursor.Audio, 0, Never
 	if cursor.Compare(s.cursor.FrameID) >= 0 || s.link.sentBytes == 0 {
 		s.cursor = cursor
 	} else if cursor.Epoch != s.cursor.Epoch || cursor.BaseSequence != s.cursor.BaseSequence {
@@ -143,22 +153,17 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 // frame is appended, an acknowledgement arrives or WakeTime passes.
 func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send, ok bool) {
 	frame := s.selectFrame(now, snapshot)
-	if frame == nil {
-		s.wakeTime = Never
+	if s.wakeTime = Never; frame != nil {
+		s.wakeTime = s.getExpiryTime(frame)
+		ok = !s.isKeyframeDue(now, snapshot) && s.canSendChunk(now, frame)
+	}
+	if audio := s.selectAudioFrame(now, snapshot, frame); audio != nil {
+		return s.sendAudioFrame(now, audio, ok)
+	} else if !ok {
 		return Send{}, false
 	}
-	if s.wakeTime = s.getExpiryTime(frame); s.isKeyframeDue(now, snapshot) || !s.canSendChunk(now, frame) {
-		return Send{}, false
-	}
-	data, messageBytes := frame.GetChunk(s.chunkIndex)
-	send = Send{Data: data, Frame: frame, Complete: s.chunkIndex == frame.ChunkCount-1}
-	send.NeedsDeadline = send.Complete && s.needsDeadline(now, frame)
-	s.link.recordSend(now, messageBytes)
-	if frame.Epoch != s.configEpoch {
-		send.Config, s.configEpoch = frame.Config, frame.Epoch
-	}
-	if s.chunkIndex++; send.Complete {
-		s.cursor.Advance(&frame.FrameHeader)
+	send = s.sendChunk(now, frame, s.chunkIndex)
+	if s.chunkIndex, s.videoEndOffset = s.chunkIndex+1, s.link.sentBytes; send.Complete {
 		s.index, s.chunkIndex = s.index+1, 0
 		s.started, s.referenceLost, s.sheddingGOP, s.keyframeLost = true, false, false, false
 		s.history.sent[frame.Kind]++
@@ -166,14 +171,37 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 	return send, true
 }
 
+// sendChunk records a chunk of any track as sent.
+func (s *Subscriber) sendChunk(now time.Duration, frame *ring.Frame, chunkIndex int) Send {
+	data, messageBytes := frame.GetChunk(chunkIndex)
+	send := Send{Data: data, Frame: frame, Complete: chunkIndex == frame.ChunkCount-1}
+	if send.Complete {
+		send.NeedsDeadline = s.needsDeadline(now, frame)
+		s.cursor.Advance(&frame.FrameHeader)
+	}
+	s.link.recordSend(now, messageBytes)
+	if frame.Epoch != s.configEpoch {
+		send.Config, s.configEpoch = frame.Config, frame.Epoch
+	}
+	return send
+}
+
 // WakeTime returns when to call Next again after it returned false, or Never.
-func (s *Subscriber) WakeTime() time.Duration { return s.wakeTime }
+func (s *Subscriber) WakeTime() time.Duration { return min(s.wakeTime, s.audio.wakeTime) }
 
 // IsCaughtUp reports whether every frame of snapshot was sent or dropped. While
 // it is false after Next, the subscriber waits for its link: read its
 // acknowledgements promptly.
 func (s *Subscriber) IsCaughtUp(snapshot *ring.Snapshot) bool {
-	return max(s.index, snapshot.FirstIndex) >= snapshot.EndIndex()
+	return s.hasPassedVideo(snapshot) && (!s.audio.isEnabled || hasPassed(s.audio.index, &snapshot.Audio))
+}
+
+func (s *Subscriber) hasPassedVideo(snapshot *ring.Snapshot) bool {
+	return hasPassed(s.index, &snapshot.Track)
+}
+
+func hasPassed(index int64, track *ring.Track) bool {
+	return max(index, track.FirstIndex) >= track.EndIndex()
 }
 
 // WaitsForAck reports whether a new frame needs no call of Next, because an acknowledgement is

@@ -24,7 +24,24 @@ const (
 
 func (s *Subscriber) isJoining() bool { return !s.relay && s.cursor.BaseSequence == 0 }
 
-// selectFrame advances to the next frame that is not dropped, and returns it or nil.
+// isNew reports whether frame follows the cursor. A child relay has one position for all tracks.
+func (s *Subscriber) isNew(frame *ring.Frame) bool {
+	if s.relay {
+		return frame.Compare(s.cursor.GetNewest()) > 0
+	}
+	return s.cursor.Precedes(&frame.FrameHeader)
+}
+
+func (s *Subscriber) updateStreamRate(snapshot *ring.Snapshot) {
+	if s.audio.isEnabled {
+		s.audio.byteRate = snapshot.AudioByteRate
+	}
+	if s.streamRate = snapshot.ByteRate + s.audio.byteRate; s.link.sentBytes == 0 {
+		s.assumeInitialState()
+	}
+}
+
+// selectFrame advances to the next video frame that is not dropped, and returns it or nil.
 func (s *Subscriber) selectFrame(now time.Duration, snapshot *ring.Snapshot) *ring.Frame {
 	if s.index < snapshot.FirstIndex {
 		if s.started && s.drops != nil {
@@ -34,12 +51,10 @@ func (s *Subscriber) selectFrame(now time.Duration, snapshot *ring.Snapshot) *ri
 	}
 	for ; s.index < snapshot.EndIndex(); s.index, s.chunkIndex = s.index+1, 0 {
 		frame := snapshot.GetFrame(s.index)
-		if frame.Compare(s.cursor.FrameID) <= 0 || !s.relay && !s.cursor.Precedes(&frame.FrameHeader) {
+		if !s.isNew(frame) {
 			continue
 		}
-		if s.streamRate = snapshot.ByteRate; s.link.sentBytes == 0 {
-			s.assumeInitialState()
-		}
+		s.updateStreamRate(snapshot)
 		s.hasNewerKeyframe = s.index < snapshot.KeyframeIndex
 		reason, drop := s.findDropReason(now, snapshot, frame)
 		if !drop {

@@ -71,8 +71,8 @@ func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Stat
 		s.meanRate = byteRate + meanRateRetention*(cmp.Or(s.meanRate, byteRate)-byteRate)
 	}
 	s.delivery = protocol.Delivery{
-		Level:             s.history.updateLevel(now, previous.Level, link),
-		AckIntervalMillis: int(s.selectAckInterval(s.IsCaughtUp(snapshot)).Milliseconds()),
+		Level:             s.history.updateLevel(now, previous.Level, link, s.audio.byteRate),
+		AckIntervalMillis: int(s.selectAckInterval(s.hasPassedVideo(snapshot)).Milliseconds()),
 		LinkKbps:          s.selectReportedRate(),
 	}
 	overdue, rateKbps := link.getSilence(now)-s.getAckInterval(), int(s.meanRate/ring.BytesPerKilobit)
@@ -134,11 +134,11 @@ func (s *Subscriber) selectReportedRate() (rateKbps int) {
 // returned false. It stays true until a keyframe arrives or is due soon. A link
 // that is known to be slow needs one only if periodic keyframes do not come.
 func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) bool {
-	if s.relay || !s.referenceLost && !s.isJoining() || len(snapshot.Frames) == 0 || !s.IsCaughtUp(snapshot) {
+	if s.relay || !s.referenceLost && !s.isJoining() || len(snapshot.Frames) == 0 || !s.hasPassedVideo(snapshot) {
 		return false
 	}
 	newest := snapshot.Frames[len(snapshot.Frames)-1]
-	if s.link.countBytesInFlight() > 0 || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
+	if s.link.ackedBytes < s.videoEndOffset || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
 		return false
 	}
 	interval, gopDuration := snapshot.KeyframeInterval, newest.CaptureTime-snapshot.GOPStart

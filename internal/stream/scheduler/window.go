@@ -81,12 +81,15 @@ func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 	switch {
 	case link.countBytesInFlight() == 0:
 		return true
-	case link.getSilence(now) > fullQueueTime:
-		return false
-	case s.needsRoundTripSample(now) && link.getOldestSendTime(now) < now:
+	case s.mustDrain(now):
 		return false
 	}
 	return float64(s.countQueuedBytes()) < s.getWindow(isProbe)
+}
+
+// mustDrain reports whether no track may add to the bytes in flight.
+func (s *Subscriber) mustDrain(now time.Duration) bool {
+	return s.link.getSilence(now) > fullQueueTime || s.needsRoundTripSample(now) && s.link.getOldestSendTime(now) < now
 }
 
 // needsRoundTripSample reports whether the link should drain, because a longer route would appear as a lower rate.

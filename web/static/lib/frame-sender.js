@@ -1,4 +1,4 @@
-import { CHUNK_DATA_SIZE, FrameKind, MAX_FRAME_AGE, MILLISECOND, splitFrame } from './protocol.js';
+import { FrameKind, MAX_FRAME_AGE, MILLISECOND, getChunkDataSize, splitFrame } from './protocol.js';
 
 /**
  * @import {OriginLink} from './origin-link.js'
@@ -25,8 +25,10 @@ export class FrameSender {
   /** The last sequence that was sent live or skipped. */
   #liveThrough;
   #skippedThrough = 0;
-  /** @type {{sequence: number, endOffset: number, captureTime: number}[]} */
+  /** @type {{sequence: number, endOffset: number, captureTime: number, windowStart: number}[]} */
   #inFlight = [];
+  /** The latest capture time of any frame sent. The difference of two encoders' delays must not count as a queue. */
+  #windowStart = -Infinity;
   #isLate = false;
   #needsKeyframe = false;
   /** The next chunk to backfill. */
@@ -81,7 +83,7 @@ export class FrameSender {
     }
     this.#skipLateFrames(now, newestKeyframe);
     for (const frame of this.#buffer.listFramesAfter(this.#liveThrough)) {
-      if (this.#isLate || frame.capture_time - this.#inFlight[0]?.captureTime >= LIVE_WINDOW + this.#link.clock.minRTT) break;
+      if (this.#isLate || frame.capture_time - this.#inFlight[0]?.windowStart >= LIVE_WINDOW + this.#link.clock.minRTT) break;
       this.#sendLiveFrame(now, frame);
     }
     this.#sendBackfill(now);
@@ -128,7 +130,10 @@ export class FrameSender {
     const link = this.#link;
     for (const chunk of splitFrame({ ...frame, capture_time: link.clock.toServer(now, frame.capture_time) })) link.sendVideo(now, chunk);
     this.#liveThrough = frame.sequence;
-    this.#inFlight.push({ sequence: frame.sequence, endOffset: link.sentBytes, captureTime: frame.capture_time });
+    this.#windowStart = Math.max(this.#windowStart, frame.capture_time);
+    this.#inFlight.push({
+      sequence: frame.sequence, endOffset: link.sentBytes, captureTime: frame.capture_time, windowStart: this.#windowStart,
+    });
   }
 
   /** Keeps as many bytes in flight as the link delivered in the last round trip plus BACKFILL_DELAY. @param {number} now */
@@ -154,7 +159,7 @@ export class FrameSender {
     while (next.sequence <= last && !this.hasWaitingFrames && hasRoom()) {
       const { payload, ...header } = this.#buffer.frames[next.sequence - 1 - this.#buffer.droppedThrough];
       if (next.offset === 0) next.captureTime = link.clock.toServer(now, header.capture_time);
-      const data = payload.subarray(next.offset, next.offset + CHUNK_DATA_SIZE);
+      const data = payload.subarray(next.offset, next.offset + getChunkDataSize(header));
       link.sendVideo(now, { ...header, type: 'Backfill', capture_time: next.captureTime, frame_size: payload.length, offset: next.offset, data });
       this.#backfillEndOffset = link.sentBytes;
       next.offset += data.length;

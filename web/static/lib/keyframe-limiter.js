@@ -8,11 +8,15 @@ export const MIN_KEYFRAME_SPACING = 500 * MILLISECOND;
 const MAX_JOIN_AGE = MAX_FRAME_AGE - 500 * MILLISECOND;
 /** The number of frames within which an encoder is assumed to obey a command. */
 const COMMAND_FRAME_COUNT = 10;
+/** After this time without video, the next frame should be a keyframe, so that a recording can start a segment there. */
+const MAX_PAUSE = 5000 * MILLISECOND;
 
 /** Decides when the encoder emits an extra keyframe, like feedback.KeyframeLimiter in Go. */
 export class KeyframeLimiter {
   #newest = { epoch: 0, sequence: 0, observedAt: 0 };
   #budget;
+  /** Of the latest video frame. */
+  #latest = { timestamp: Infinity, observedAt: Infinity };
   #pending = false;
   #commanded = false;
   #remainingFrames = 0;
@@ -30,7 +34,10 @@ export class KeyframeLimiter {
   }
 
   /** @param {number} now @param {Frame} frame */
-  observeFrame(now, { kind, epoch, sequence, payload, capture_time: captureTime }) {
+  observeFrame(now, { kind, epoch, sequence, payload, timestamp, capture_time: captureTime }) {
+    if (kind === FrameKind.AUDIO) return;
+    this.#pending ||= timestamp - this.#latest.timestamp >= MAX_PAUSE;
+    this.#latest = { timestamp, observedAt: now };
     if (kind === FrameKind.KEYFRAME) {
       // A periodic keyframe may precede the commanded one, so every keyframe soon after a command counts as extra.
       if (this.#commanded || this.#remainingFrames > 0) this.#nextCommandAt = now + MIN_KEYFRAME_SPACING;
@@ -42,6 +49,13 @@ export class KeyframeLimiter {
     }
     if (captureTime < this.#commandedAt && now < this.#commandedAt + MAX_FRAME_AGE) return; // it was already in the encoder
     this.#remainingFrames = Math.max(this.#remainingFrames - 1, 0);
+  }
+
+  /** Requests a keyframe once the encoder has emitted no video for MAX_PAUSE. @param {number} now */
+  detectPause(now) {
+    if (this.#commanded || now < this.#latest.observedAt + MAX_PAUSE) return;
+    this.#pending = true;
+    this.#remainingFrames = 0;
   }
 
   /** Returns whether to command a keyframe now. @param {number} now */

@@ -1,5 +1,5 @@
 import { ClockEstimator } from './clock.js';
-import { CHUNK_HEADER_SIZE, MILLISECOND, SECOND, SourceState } from './protocol.js';
+import { MILLISECOND, SECOND, SourceState, getChunkHeaderSize } from './protocol.js';
 
 /**
  * @import {Transport} from './driver.js'
@@ -83,7 +83,7 @@ export class OriginLink extends OriginConnection {
   sendVideo(now, chunk) {
     if (!this.awaitsReceipt) this.progressAt = now;
     this.send(chunk);
-    this.sentBytes += CHUNK_HEADER_SIZE + chunk.data.length;
+    this.sentBytes += getChunkHeaderSize(chunk) + chunk.data.length;
     this.heartbeatAt = now + PUBLISHER_HEARTBEAT_INTERVAL;
   }
 }

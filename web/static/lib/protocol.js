@@ -8,12 +8,16 @@ export const MAX_FRAME_AGE = 2 * SECOND;
 export const HEARTBEAT_INTERVAL = 100 * MILLISECOND;
 export const MAX_FRAME_SIZE = 2 << 20;
 export const MAX_MESSAGE_SIZE = 16380;
-export const CHUNK_HEADER_SIZE = 38;
+export const MAX_AUDIO_FRAME_SIZE = 8192;
+/** The most by which a frame's timestamp may be below that of an earlier frame of the other track. */
+export const MAX_TRACK_SKEW = 2 * SECOND;
 /** Leaves room in one TLS record for the 4-byte mask of a client's WebSocket frame. */
-export const CHUNK_DATA_SIZE = MAX_MESSAGE_SIZE - CHUNK_HEADER_SIZE - 4;
+const MAX_SENT_MESSAGE_SIZE = MAX_MESSAGE_SIZE - 4;
+/** In a chunk's kind byte, it says that the header ends with `presentation_offset`. */
+const PRESENTATION_OFFSET_FLAG = 0x80;
 const MAX_TIME = 2 ** 51;
 
-export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2 });
+export const FrameKind = Object.freeze({ KEYFRAME: 0, T0: 1, T1: 2, AUDIO: 4 });
 export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2, DRAINING: 3 });
 
 /**
@@ -21,12 +25,16 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  * @typedef {{type: string} & Record<string, any>} Message `type` is the message's name, or "Unknown".
  * @typedef {{epoch: number, sequence: number}} FrameID
  * @typedef {FrameID & {kind: number, reference: number, timestamp: number, capture_time: number,
- *   display?: Display}} FrameHeader FrameDecoder adds the `display` of the frame's epoch.
+ *   presentation_offset?: number, display?: Display}} FrameHeader `timestamp` is the decode time, and an offset of 0
+ *   is absent. FrameDecoder adds the `display` of the frame's epoch.
  * @typedef {FrameHeader & {payload: Bytes}} Frame
  * @typedef {FrameHeader & {type: string, frame_size: number, offset: number, data: Bytes}} Chunk
- * @typedef {FrameID & {base_sequence: number, timestamp_us: number}} Cursor
+ * @typedef {FrameID & {base_sequence: number, timestamp_us: number, audio?: FrameID & {timestamp_us: number}}} Cursor
  * @typedef {{epoch: number, codec: string, width: number, height: number,
- *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display}} StreamConfig
+ *   bitrate_kbps?: number, keyframe_interval_ms?: number, color_space?: ColorSpace, display?: Display,
+ *   reorder_depth?: number, audio?: AudioConfig}} StreamConfig
+ * @typedef {{codec: string, sample_rate: number, channel_count: number, description?: string,
+ *   bitrate_kbps?: number}} AudioConfig `description` is base64.
  * @typedef {{pixel_aspect?: [number, number], rotation?: number, mirrored?: boolean}} Display
  * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
  * @typedef {{node: string, url: string, other_site?: boolean}} Endpoint
@@ -66,6 +74,8 @@ export const TYPE_NUMBERS = {
 const TYPE_NAMES = new Map(Object.entries(TYPE_NUMBERS).map(([name, number]) => [number, name]));
 
 const CHUNK_LAYOUT = { kind: 1, epoch: 4, sequence: 4, reference: 4, timestamp: 8, capture_time: 8, frame_size: 4, offset: 4 };
+/** A negative size marks a signed field. */
+const REORDERED_CHUNK_LAYOUT = { ...CHUNK_LAYOUT, presentation_offset: -4 };
 /** Field sizes in bytes of the binary messages, in wire order. @type {Record<string, Record<string, number>>} */
 const LAYOUTS = {
   Chunk: CHUNK_LAYOUT,
@@ -82,12 +92,33 @@ const LAYOUTS = {
 
 /** @param {Record<string, number>} layout */
 function getLayoutSize(layout) {
-  return Object.values(layout).reduce((total, size) => total + size, 1);
+  return Object.values(layout).reduce((total, size) => total + Math.abs(size), 1);
+}
+
+/** Returns the size of a chunk message without its data. @param {FrameHeader} header */
+export function getChunkHeaderSize(header) {
+  return getLayoutSize(header.presentation_offset ? REORDERED_CHUNK_LAYOUT : CHUNK_LAYOUT);
+}
+
+/** Returns the most payload that a publisher puts in one chunk. @param {FrameHeader} header */
+export function getChunkDataSize(header) {
+  return MAX_SENT_MESSAGE_SIZE - getChunkHeaderSize(header);
+}
+
+/** @param {Pick<FrameHeader, 'timestamp' | 'presentation_offset'>} header */
+export function getPresentationTime(header) {
+  return header.timestamp + (header.presentation_offset ?? 0);
+}
+
+/** Whether a frame of `kind` depends on an earlier one. @param {number} kind */
+export function hasReference(kind) {
+  return kind === FrameKind.T0 || kind === FrameKind.T1;
 }
 
 /** @param {Message} message @returns {Bytes} */
 export function encodeMessage({ type, ...fields }) {
-  const layout = LAYOUTS[type] ?? {};
+  const layout = fields.presentation_offset ? REORDERED_CHUNK_LAYOUT : LAYOUTS[type] ?? {};
+  if (fields.presentation_offset) fields.kind |= PRESENTATION_OFFSET_FLAG;
   const body = type in LAYOUTS ? (fields.data ?? []) : new TextEncoder().encode(JSON.stringify(fields));
   const bytes = new Uint8Array(getLayoutSize(layout) + body.length);
   const view = new DataView(bytes.buffer);
@@ -95,9 +126,9 @@ export function encodeMessage({ type, ...fields }) {
   let offset = 1;
   for (const [name, size] of Object.entries(layout)) {
     if (size === 8) view.setBigInt64(offset, BigInt(fields[name]));
-    else if (size === 4) view.setUint32(offset, fields[name]);
-    else bytes[offset] = fields[name];
-    offset += size;
+    else if (size === 1) bytes[offset] = fields[name];
+    else view.setUint32(offset, fields[name]);
+    offset += Math.abs(size);
   }
   bytes.set(body, offset);
   return bytes;
@@ -120,7 +151,8 @@ export function parseMessage(bytes) {
 function parseBinaryMessage(type, bytes) {
   const isChunk = LAYOUTS[type] === CHUNK_LAYOUT;
   const code = isChunk ? 'bad_frame' : 'bad_request';
-  const dataSize = bytes.length - getLayoutSize(LAYOUTS[type]);
+  const layout = isChunk && bytes[1] & PRESENTATION_OFFSET_FLAG ? REORDERED_CHUNK_LAYOUT : LAYOUTS[type];
+  const dataSize = bytes.length - getLayoutSize(layout);
   if (isChunk ? dataSize < 1 || bytes.length > MAX_MESSAGE_SIZE : dataSize !== 0) {
     throw new TuvaloError(code, `${type} message has the wrong length, ${bytes.length} bytes`);
   }
@@ -128,13 +160,15 @@ function parseBinaryMessage(type, bytes) {
   /** @type {Message} */
   const message = { type };
   let offset = 1;
-  for (const [name, size] of Object.entries(LAYOUTS[type])) {
+  for (const [name, size] of Object.entries(layout)) {
     if (size === 8) message[name] = Number(view.getBigInt64(offset));
+    else if (size === -4) message[name] = view.getInt32(offset);
     else message[name] = size === 4 ? view.getUint32(offset) : bytes[offset];
     if (Math.abs(message[name]) > MAX_TIME) throw new TuvaloError(code, `${type} message has ${name} beyond 2^51`);
-    offset += size;
+    offset += Math.abs(size);
   }
   if (isChunk) {
+    message.kind &= ~PRESENTATION_OFFSET_FLAG;
     message.data = bytes.subarray(offset);
     validateChunk(/** @type {Chunk} */ (message));
   }
@@ -144,18 +178,22 @@ function parseBinaryMessage(type, bytes) {
 /** @param {Chunk} chunk */
 function validateChunk({ data, ...header }) {
   const { kind, epoch, sequence, reference, timestamp, frame_size: frameSize, offset } = header;
-  const hasValidIdentity = kind <= FrameKind.T1 && epoch > 0 && timestamp >= 0;
-  const hasValidReference = (kind === FrameKind.KEYFRAME) === (reference === 0) && reference < sequence;
+  const hasValidIdentity = epoch > 0 && Math.min(timestamp, getPresentationTime(header)) >= 0;
+  const hasValidReference = hasReference(kind) === (reference !== 0) && reference < sequence;
   const hasValidSize = frameSize <= MAX_FRAME_SIZE && offset + data.length <= frameSize;
-  if (!hasValidIdentity || !hasValidReference || !hasValidSize) {
+  const fitsKind = kind === FrameKind.AUDIO
+    ? data.length === frameSize && frameSize <= MAX_AUDIO_FRAME_SIZE && header.presentation_offset === undefined
+    : kind <= FrameKind.T1 && header.presentation_offset !== 0;
+  if (!hasValidIdentity || !hasValidReference || !hasValidSize || !fitsKind) {
     throw new TuvaloError('bad_frame', `chunk of ${data.length} bytes has the invalid header ${JSON.stringify(header)}`);
   }
 }
 
 /** Yields the chunk messages of a frame. @param {Frame} frame @returns {Generator<Chunk>} */
 export function* splitFrame({ payload, ...header }) {
-  for (let offset = 0; offset < payload.length; offset += CHUNK_DATA_SIZE) {
-    yield { ...header, type: 'Chunk', frame_size: payload.length, offset, data: payload.subarray(offset, offset + CHUNK_DATA_SIZE) };
+  const dataSize = getChunkDataSize(header);
+  for (let offset = 0; offset < payload.length; offset += dataSize) {
+    yield { ...header, type: 'Chunk', frame_size: payload.length, offset, data: payload.subarray(offset, offset + dataSize) };
   }
 }
 
@@ -172,6 +210,7 @@ export class FrameAssembler {
 
   /** Returns the frame if `chunk` completes it. @param {Chunk} chunk @returns {Frame | undefined} */
   addChunk(chunk) {
+    if (chunk.kind === FrameKind.AUDIO) return { ...chunk, payload: new Uint8Array(chunk.data) };
     if (chunk.offset === 0) {
       this.#frame = { ...chunk, payload: new Uint8Array(chunk.frame_size) };
       this.#size = 0;
@@ -194,14 +233,25 @@ export function compareFrameIDs(first, second) {
 /** @type {Cursor} */
 export const EMPTY_CURSOR = Object.freeze({ epoch: 0, sequence: 0, base_sequence: 0, timestamp_us: 0 });
 
-/** Whether `header` is later than `cursor` and a decoder there holds its reference. @param {Cursor} cursor @param {FrameHeader} header */
-export function canFollowCursor(cursor, header) {
-  const isLater = cursor.epoch === 0 || (compareFrameIDs(header, cursor) > 0 && header.timestamp > cursor.timestamp_us);
-  const hasReference = header.epoch === cursor.epoch && header.reference === cursor.base_sequence;
-  return isLater && (header.kind === FrameKind.KEYFRAME || hasReference);
+/** Returns the latest epoch of any track, or 0 if there was no frame. @param {Cursor} cursor */
+export function getCursorEpoch(cursor) {
+  return Math.max(cursor.epoch, cursor.audio?.epoch ?? 0);
 }
 
-/** @param {FrameHeader} header @returns {Cursor} */
-export function getCursorAfter({ epoch, sequence, kind, reference, timestamp }) {
-  return { epoch, sequence, base_sequence: kind === FrameKind.T1 ? reference : sequence, timestamp_us: timestamp };
+/**
+ * Whether `header` is later than `cursor` in its track, and a decoder there holds its reference.
+ * @param {Cursor} cursor @param {FrameHeader} header
+ */
+export function canFollowCursor(cursor, header) {
+  const position = header.kind === FrameKind.AUDIO ? cursor.audio : cursor;
+  const isLater = !position?.epoch || (compareFrameIDs(header, position) > 0 && header.timestamp > position.timestamp_us);
+  const isDecodable = !hasReference(header.kind) || (header.epoch === cursor.epoch && header.reference === cursor.base_sequence);
+  return isLater && isDecodable && header.epoch >= getCursorEpoch(cursor);
+}
+
+/** @param {FrameHeader} header @param {Cursor} previous Its position in the other track stays. @returns {Cursor} */
+export function getCursorAfter({ epoch, sequence, kind, reference, timestamp }, previous = EMPTY_CURSOR) {
+  const position = { epoch, sequence, timestamp_us: timestamp };
+  if (kind === FrameKind.AUDIO) return { ...previous, audio: position };
+  return { ...previous, ...position, base_sequence: kind === FrameKind.T1 ? reference : sequence };
 }

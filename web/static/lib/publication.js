@@ -3,12 +3,13 @@
 
 import { getBackoff } from './driver.js';
 import { FrameSender } from './frame-sender.js';
+import { validateFrame } from './frame-validation.js';
 import { KeyframeLimiter } from './keyframe-limiter.js';
 import { ACTIVE_SILENCE_TIMEOUT, chooseOrigin, replaceLossyStandbys, updateSlowOrigins } from './origin-choice.js';
 import { CONNECTION_TIMEOUT, OriginLink, PUBLISHER_HEARTBEAT_INTERVAL, updateOriginLinks } from './origin-link.js';
 import {
-  EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MAX_FRAME_SIZE, MILLISECOND, SECOND, SourceState, TuvaloError,
-  canFollowCursor, getCursorAfter, parseMessage, toTuvaloError,
+  EMPTY_CURSOR, FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, SourceState, TuvaloError,
+  getCursorAfter, hasReference, parseMessage, toTuvaloError,
 } from './protocol.js';
 import { ResendBuffer } from './resend-buffer.js';
 import { SaveStatus } from './save-status.js';
@@ -54,7 +55,9 @@ export class Publication {
   #links;
   /** @type {OriginLink | undefined} */
   #active;
+  /** The last frame written, and the position after it in each track. */
   #newest;
+  #cursor = EMPTY_CURSOR;
   #newestKeyframe = { sequence: 0, captureTime: 0, writtenAt: 0 };
   /** Of the latest activation. @type {FrameSender | undefined} */
   #sender;
@@ -83,7 +86,7 @@ export class Publication {
     this.#handler = handler;
     this.#keyframes = new KeyframeLimiter(config);
     this.#links = grant.origins.map((endpoint) => new OriginLink(endpoint, transport));
-    this.#newest = { ...EMPTY_CURSOR, epoch: grant.epoch };
+    this.#newest = { epoch: grant.epoch, sequence: 0 };
   }
 
   /** The bytes of video that wait for an uplink that is too slow. */
@@ -103,18 +106,14 @@ export class Publication {
   writeFrame(now, input) {
     const frame = {
       ...input, epoch: this.#newest.epoch, sequence: this.#newest.sequence + 1,
-      reference: input.kind === FrameKind.KEYFRAME ? 0 : this.#newest.base_sequence,
+      reference: hasReference(input.kind) ? this.#cursor.base_sequence : 0,
       timestamp: input.timestamp + this.#grant.timestamp_base_us,
     };
     if (this.#ending || this.#finished) throw new TuvaloError('match_ended', `frame ${frame.sequence} was written after the end of the match`);
-    if (frame.payload.length === 0 || frame.payload.length > MAX_FRAME_SIZE) {
-      throw new TuvaloError('bad_frame', `frame ${frame.sequence} has ${frame.payload.length} bytes; expected 1 to ${MAX_FRAME_SIZE}`);
-    }
-    if (!canFollowCursor(frame.sequence === 1 ? EMPTY_CURSOR : this.#newest, frame)) {
-      throw new TuvaloError('bad_frame', `frame ${frame.sequence} has no reference, or its timestamp ${frame.timestamp} does not increase`);
-    }
+    validateFrame(frame, this.#cursor, this.#config, this.#grant);
     this.#updateReachedTime(now);
-    this.#newest = getCursorAfter(frame);
+    this.#newest = { epoch: frame.epoch, sequence: frame.sequence };
+    this.#cursor = getCursorAfter(frame, this.#cursor);
     if (frame.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { sequence: frame.sequence, captureTime: frame.capture_time, writtenAt: now };
     this.#keyframes.observeFrame(now, frame);
     this.#buffer.append(frame);
@@ -185,6 +184,7 @@ export class Publication {
       this.#handler.handleEvent('saveerror', { reason: this.saveError });
     }
     this.#reportConnectionError(now);
+    if (!this.#ending) this.#keyframes.detectPause(now);
     if (this.#keyframes.pollCommand(now)) this.#handler.handleEvent('keyframerequest', {});
     this.#deadline = Math.min(...this.#links.map((link) => this.#findDeadline(link)));
   }

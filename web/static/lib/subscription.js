@@ -5,7 +5,7 @@ import { Failover } from './failover.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
-  canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
+  canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, parseMessage,
 } from './protocol.js';
 import { OUTAGE_GAP } from './relay-connection.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
@@ -42,7 +42,8 @@ export class Subscription {
 
   #transport;
   #handler;
-  #baseLayerOnly;
+  /** The fields of Subscribe that say what the viewer takes. */
+  #capabilities;
   #waits;
   /** @type {Failover} */
   #failover;
@@ -61,10 +62,12 @@ export class Subscription {
   #finished = false;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
-  constructor(transport, handler, { baseLayerOnly = false, waits = false } = {}) {
+  constructor(transport, handler, { baseLayerOnly = false, waits = false, audio = false, acceptsReordering = false } = {}) {
     this.#transport = transport;
     this.#handler = handler;
-    this.#baseLayerOnly = baseLayerOnly;
+    this.#capabilities = {
+      base_layer_only: baseLayerOnly, ...(audio && { tracks: ['video', 'audio'] }), ...(acceptsReordering && { accepts_reordering: true }),
+    };
     this.#waits = waits;
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
@@ -147,7 +150,7 @@ export class Subscription {
       type: 'Subscribe', match: this.#ticket.match, token: this.#handler.getToken(), route: this.#ticket.route,
       ...(connection.paused ? { paused: true, standby: connection.isStandby } : this.#getResumeFields()),
       ...(connection.isStandby && { relay: this.#failover.current?.endpoint.node }),
-      base_layer_only: this.#baseLayerOnly, client_time_us: now,
+      ...this.#capabilities, client_time_us: now,
     });
   }
 
@@ -204,16 +207,18 @@ export class Subscription {
     if (isLastChunk(chunk) && !canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
-    if (chunk.offset === 0) connection.captureTime = connection.clock.toLocal(now, chunk.capture_time);
-    chunk.capture_time = connection.captureTime;
+    chunk.capture_time = chunk.offset === 0 ? connection.clock.toLocal(now, chunk.capture_time) : connection.captureTime;
+    if (chunk.kind !== FrameKind.AUDIO) connection.captureTime = chunk.capture_time;
     connection.frameDeadline = Infinity;
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
     });
-    this.#playback.recordChunk(now, chunk);
+    // Audio replaces the heartbeats.
+    if (chunk.kind === FrameKind.AUDIO) this.#playback.recordHeartbeat(now, chunk, connection.level);
+    else this.#playback.recordChunk(now, chunk);
     if (!isLastChunk(chunk)) return;
-    this.#cursor = getCursorAfter(chunk);
+    this.#cursor = getCursorAfter(chunk, this.#cursor);
     if (chunk.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { epoch: chunk.epoch, sequence: chunk.sequence };
   }
 
@@ -242,12 +247,12 @@ export class Subscription {
         break;
       case 'StreamConfig':
         connection.config = message;
-        this.#bitrateKbps = message.bitrate_kbps ?? 0;
+        this.#bitrateKbps = message.bitrate_kbps ? message.bitrate_kbps + (message.audio?.bitrate_kbps ?? 0) : 0;
         this.#checkIdentity('broadcast', message.broadcast);
         if (this.#finished) return;
         break;
       case 'End':
-        if (message.last.epoch < this.#cursor.epoch) throw new Error(`end of replaced epoch ${message.last.epoch}`);
+        if (message.last.epoch < getCursorEpoch(this.#cursor)) throw new Error(`end of replaced epoch ${message.last.epoch}`);
         break;
       case 'Error':
         this.#receiveError(connection, new TuvaloError(message.code, message.message));
