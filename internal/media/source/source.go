@@ -69,10 +69,9 @@ func CopyFrames(
 }
 
 type syntheticSource struct {
-	encoder    *synthetic.Encoder
-	frameCount int
-	startTime  time.Time
-	previous   client.EncodedFrame
+	encoder   *synthetic.Encoder
+	startTime time.Time
+	previous  client.EncodedFrame
 }
 
 // NewSynthetic returns an endless Source that obeys keyframe and bitrate commands.
@@ -101,7 +100,7 @@ func (s *syntheticSource) startEpoch(grant protocol.Grant) {
 }
 
 func (s *syntheticSource) waitForFrame(ctx context.Context, endTimestamp time.Duration) (client.EncodedFrame, error) {
-	timestamp := synthetic.GetFrameTime(s.frameCount)
+	timestamp := s.encoder.GetNextFrameTime()
 	if timestamp >= endTimestamp {
 		return client.EncodedFrame{}, io.EOF
 	}
@@ -111,7 +110,6 @@ func (s *syntheticSource) waitForFrame(ctx context.Context, endTimestamp time.Du
 		return client.EncodedFrame{}, ctx.Err()
 	case <-time.After(max(time.Until(s.startTime.Add(timestamp)), time.Until(earliestTime))):
 	}
-	s.frameCount++
 	now := time.Now()
 	frame := s.encoder.Encode(time.Duration(now.UnixNano()))
 	s.previous = client.EncodedFrame{Kind: frame.Kind, Timestamp: timestamp, CapturedAt: now, Payload: frame.Payload}

@@ -1,6 +1,6 @@
 // Package synthetic stands in for a game's encoder. It emits valid Constrained
 // Baseline H.264 (Annex B) with two temporal layers: racers circling an arena,
-// tagged in an SEI message and padded to realistic sizes.
+// tagged in an SEI message and padded to realistic sizes. It can add an Opus track.
 // journal/synthetic-encoder.md explains the design.
 package synthetic
 
@@ -41,6 +41,8 @@ type Config struct {
 	KeyframeSizeRatio float64
 	// FrameSizeCV is the coefficient of variation of the sizes of each frame kind.
 	FrameSizeCV float64
+	// AudioKbps is the bitrate of an audio track, or 0 for none.
+	AudioKbps int
 }
 
 // DefaultConfig returns the configuration of a typical match.
@@ -62,11 +64,13 @@ func (c *Config) validate() error {
 		return fmt.Errorf("keyframe size ratio %v must be between 1 and %d", c.KeyframeSizeRatio, maxKeyframeSizeRatio)
 	case !isBetween(c.FrameSizeCV, 0, maxFrameSizeCV):
 		return fmt.Errorf("frame size CV %v must be between 0 and %d", c.FrameSizeCV, maxFrameSizeCV)
+	case c.AudioKbps != 0 && (c.AudioKbps < MinAudioKbps || c.AudioKbps > MaxAudioKbps):
+		return fmt.Errorf("audio bitrate %d kbit/s must be 0 or between %d and %d", c.AudioKbps, MinAudioKbps, MaxAudioKbps)
 	}
 	return nil
 }
 
-// GetFrameTime returns the time from an epoch's first frame to the frame with the
+// GetFrameTime returns the time from an epoch's first frame to the picture with the
 // zero-based index, in whole microseconds.
 func GetFrameTime(index int) time.Duration {
 	return (time.Duration(index) * time.Second / FrameRate).Truncate(time.Microsecond)
@@ -79,12 +83,12 @@ type Frame struct {
 	Elapsed time.Duration
 	// ExtraKeyframe is true for a keyframe that only RequestKeyframe caused.
 	ExtraKeyframe bool
-	// Payload is one access unit. The next Encode overwrites it.
+	// Payload is one access unit or Opus packet. The next Encode overwrites it.
 	Payload []byte
 }
 
-// Encoder produces one stream. Encode and StartEpoch belong to one goroutine; the
-// other methods are safe for concurrent use.
+// Encoder produces one stream. Encode, GetNextFrameTime and StartEpoch belong to one
+// goroutine; the other methods are safe for concurrent use.
 type Encoder struct {
 	config    Config
 	gopLength int
@@ -98,9 +102,14 @@ type Encoder struct {
 	sizes         sizeModel
 	slices        sliceEncoder
 	timestampBase time.Duration
-	previous      Tag
+	matchHash     uint64
+	previousID    protocol.FrameID
+	previousKind  protocol.FrameKind // of the latest picture
 	baseSequence  uint32
 	deltaBuffers  frameBuffers
+	audioPayload  []byte
+	// These count from the start of the epoch.
+	pictureCount, audioFrameCount int
 }
 
 // frameBuffers is the memory in which one frame is built.
@@ -134,7 +143,7 @@ func NewEncoder(config Config) (*Encoder, error) {
 		config:    config,
 		gopLength: int((config.KeyframeInterval*FrameRate + time.Second/2) / time.Second),
 		random:    rand.New(rand.NewPCG(config.Seed, matchHash)),
-		previous:  Tag{MatchHash: matchHash},
+		matchHash: matchHash,
 	}
 	e.sizes = newSizeModel(e.gopLength, config.KeyframeSizeRatio, config.FrameSizeCV)
 	e.scene = newScene(selectArena(e.sizes.getPictureBudget(config.BitrateKbps)), e.random)
@@ -152,12 +161,14 @@ func (e *Encoder) StreamConfig() protocol.StreamConfig {
 		Height:                 size.Y,
 		BitrateKbps:            e.config.BitrateKbps,
 		KeyframeIntervalMillis: int(GetFrameTime(e.gopLength).Milliseconds()),
+		Audio:                  e.getAudioConfig(),
 	}
 }
 
 // StartEpoch makes the next frame a keyframe with sequence 1 and timestamp timestampBase.
 func (e *Encoder) StartEpoch(epoch uint32, timestampBase time.Duration) {
-	e.previous.FrameID, e.timestampBase = protocol.FrameID{Epoch: epoch}, timestampBase
+	e.previousID, e.timestampBase = protocol.FrameID{Epoch: epoch}, timestampBase
+	e.pictureCount, e.audioFrameCount = 0, 0
 }
 
 // SetBitrate sets the bitrate of later frames, clamped to the legal range.
@@ -175,22 +186,40 @@ func (e *Encoder) getOutputKbps() int {
 	return int(e.bitrateKbps.Load())
 }
 
-// RequestKeyframe makes the next frame a keyframe. The encoder applies no rate
+// RequestKeyframe makes the next picture a keyframe. The encoder applies no rate
 // limit, and later frames do not compensate for the added bytes.
 func (e *Encoder) RequestKeyframe() { e.keyframeRequested.Store(true) }
 
-// Encode returns the next frame. captureTime, on any clock, is stored in the tag.
-func (e *Encoder) Encode(captureTime time.Duration) Frame {
-	index := int(e.previous.Sequence)
-	frame := Frame{Tag: e.previous, Elapsed: GetFrameTime(index)}
-	frame.Sequence++
-	frame.Reference, frame.Timestamp, frame.CaptureTime = e.baseSequence, e.timestampBase+frame.Elapsed, captureTime
-	periodic := index%e.gopLength == 0
+// GetNextFrameTime returns the Elapsed of the frame that Encode returns next.
+func (e *Encoder) GetNextFrameTime() time.Duration {
+	if e.isAudioNext() {
+		return e.getNextAudioTime()
+	}
+	return GetFrameTime(e.pictureCount)
+}
 
+// Encode returns the next frame of either track, in the order of their timestamps. captureTime, on
+// any clock, is stored in the tag.
+func (e *Encoder) Encode(captureTime time.Duration) Frame {
+	e.previousID.Sequence++
+	frame := Frame{Tag: Tag{MatchHash: e.matchHash}, Elapsed: e.GetNextFrameTime()}
+	frame.FrameID, frame.Timestamp, frame.CaptureTime = e.previousID, e.timestampBase+frame.Elapsed, captureTime
+	if e.isAudioNext() {
+		e.encodeAudio(&frame)
+	} else {
+		e.encodePicture(&frame)
+	}
+	return frame
+}
+
+func (e *Encoder) encodePicture(frame *Frame) {
+	index := e.pictureCount
+	periodic := index%e.gopLength == 0
+	frame.Reference = e.baseSequence
 	switch {
 	case e.keyframeRequested.Swap(false) || periodic:
 		frame.Kind, frame.Reference, frame.ExtraKeyframe = protocol.Keyframe, 0, !periodic
-	case e.previous.Kind.IsBase():
+	case e.previousKind.IsBase():
 		frame.Kind = protocol.T1
 	default:
 		frame.Kind = protocol.T0
@@ -207,9 +236,8 @@ func (e *Encoder) Encode(captureTime time.Duration) Frame {
 	payload = append(payload, slice...)
 	e.sizes.recordSize(len(payload))
 
-	e.previous, e.slices.payload, frame.Payload = frame.Tag, payload, payload
+	e.pictureCount, e.previousKind, e.slices.payload, frame.Payload = index+1, frame.Kind, payload, payload
 	if frame.Kind.IsBase() {
 		e.baseSequence = frame.Sequence
 	}
-	return frame
 }

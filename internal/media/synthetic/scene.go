@@ -114,8 +114,8 @@ func copyRows(destination, source []byte, destinationStride, sourceStride int, s
 	}
 }
 
-// RenderPicture returns exactly what a decoder outputs for the frame with the
-// given sequence, in I420 layout (the Y plane, then Cb, then Cr).
+// RenderPicture returns exactly what a decoder outputs for the frame with the given sequence, in I420
+// layout (the Y plane, then Cb, then Cr). With audio, sequence counts only the pictures.
 func (e *Encoder) RenderPicture(sequence uint32) []byte {
 	state := e.scene.computeState(max(0, int(sequence)-1))
 	picture := image.NewYCbCr(e.scene.getBounds(), image.YCbCrSubsampleRatio420)

@@ -44,22 +44,30 @@ type Tag struct {
 func HashMatch(match string) uint64 { return xxhash.Sum64String(match) }
 
 func appendTag(payload []byte, tag *Tag) []byte {
-	fields := binary.BigEndian.AppendUint64(make([]byte, 0, tagSize), tag.MatchHash)
+	fields := appendTagFields(make([]byte, 0, tagSize), tag)
+	return append(nal.AppendEscaped(append(payload, tagMarker...), fields), trailingBits)
+}
+
+func appendTagFields(fields []byte, tag *Tag) []byte {
+	fields = binary.BigEndian.AppendUint64(fields, tag.MatchHash)
 	fields = binary.BigEndian.AppendUint32(fields, tag.Epoch)
 	fields = binary.BigEndian.AppendUint32(fields, tag.Sequence)
 	fields = binary.BigEndian.AppendUint32(fields, tag.Reference)
 	fields = append(fields, byte(tag.Kind))
 	fields = binary.BigEndian.AppendUint64(fields, uint64(tag.Timestamp))
-	fields = binary.BigEndian.AppendUint64(fields, uint64(tag.CaptureTime))
-	return append(nal.AppendEscaped(append(payload, tagMarker...), fields), trailingBits)
+	return binary.BigEndian.AppendUint64(fields, uint64(tag.CaptureTime))
 }
 
 // ParseTag reads the tag from a payload, or from its first TagPrefixSize bytes.
 // It does not allocate.
 func ParseTag(payload []byte) (Tag, error) {
-	_, escaped, _ := bytes.Cut(payload[:min(len(payload), TagPrefixSize)], []byte(tagMarker))
+	prefix := payload[:min(len(payload), TagPrefixSize)]
+	_, escaped, _ := bytes.Cut(prefix, []byte(tagMarker))
 	const maxEscapedSize = tagSize*3/2 + 1
 	fields := nal.AppendUnescaped(make([]byte, 0, maxEscapedSize), escaped[:min(len(escaped), maxEscapedSize)])
+	if bytes.HasPrefix(prefix, []byte(audioPacketHeader)) {
+		_, fields, _ = bytes.Cut(prefix, []byte(audioTagMarker))
+	}
 	if len(fields) < tagSize {
 		return Tag{}, errNoTag
 	}
