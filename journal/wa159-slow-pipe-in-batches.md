@@ -12,3 +12,7 @@
 
 **What remains.** If the stop begins within a batch, the recording is short by up to that batch. ffmpeg's Matroska always has batches of seconds, and gives 15.5 s at 2 frames/s, as before
 the fix of WA96. Counting all real time instead of only the waits for the input changed neither result. `TestKnownBugWA159LargeBatchShortensASlowLiveInput` is expected to fail.
+
+## Outcome
+
+With the [timeline rule](timeline-rule.md), repeats in batches get the median interval of their neighbors. The test above now has the input of the expected failure.

@@ -1,4 +1,4 @@
-# WA188 (open): An input that ends within a frame can publish a broken last picture
+# WA188: An input that ends within a frame can publish a broken last picture
 
 **Found by** an independent model tester, on the inputs. An MPEG-TS pipe closed after a whole packet within a keyframe. That part was published and saved without a warning, and the exit status was 0.
 Annex B does the same at almost any byte.
@@ -9,3 +9,9 @@ Annex B does the same at almost any byte.
 Such a rule would therefore discard the valid last frame of about one input in 200, and report damage. It was measured, and not implemented. Annex B has no sign at all.
 
 **Test.** `TestKnownBugWA188InputThatEndsWithinAFramePublishesItsStart` is expected to fail.
+
+## Outcome
+
+The two histories remain: the last frame is whole, or it was cut. If a pipe closes without `--end-at-eof`, its writer may have crashed, so that frame is skipped with a warning
+unless stuffing or a PES length proves its end. In a file, and with `--end-at-eof`, it is published with a warning, which every Annex B file therefore gets.
+`TestLastFrameWhoseEndIsUnprovenIsSkippedOrReported` replaces the expected failure.

@@ -12,3 +12,11 @@
 
 **Remainder.** A later file is still ignored if it does not start with an `ftyp` box, if bytes that are no box precede it, or if the previous file
 has an `mdat` box of size 0. In a pipe, it is also ignored if the frames of the previous file span several `mdat` boxes.
+
+## Outcome
+
+Only the boxes that can end a file are now skipped by their size, because stray text also parses as a box header. Other bytes are searched for the next `ftyp` or `moov` box,
+and a warning counts them. The test above now has stray bytes, an unsized `mdat` box, and files without an `ftyp` box.
+
+A pipe that closed 8 to 36 bytes into the second file was reported as a file without an index, so `--end-at-eof` left the match live. It is now a truncation
+(`TestCutNearTheStartOfALaterMP4IsATruncation`).

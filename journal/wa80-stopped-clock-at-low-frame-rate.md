@@ -19,3 +19,8 @@ with one burst of 25 frames, which must not be stretched (`TestOneBurstAfterASti
 `TestKnownBugWA80StoppedClockShortensALowFrameRate` shows it.
 
 **Cost.** A discontinuity right after a still picture can add up to 1 s.
+
+## Outcome
+
+The [timeline rule](timeline-rule.md) takes such repeats in a file for a stopped clock, and warns. The other history with the same timestamps, one burst after a still picture,
+is then stretched. A live input tells the two apart by their arrival. `TestStoppedClockKeepsTheDurationOfAFileWithALowFrameRate` replaces the expected failure.

@@ -38,3 +38,8 @@ Of 16,000 random inputs with restarts and pauses, that shortened one by 38 s, an
 
 **What remains.** Three or more late timestamps in a row count as a pause and a restart. So do two in a live input that has been silent for half as long as their error, or in one without a constant rate.
 Each further frame of lookahead would delay live video after a real jump, by a second at 1 frame/s. `TestKnownBugWA93ThreeLateTimestampsLengthenARecording` is expected to fail.
+
+## Outcome
+
+The [timeline rule](timeline-rule.md) corrects up to nine wrong timestamps in a row in a file, and any number in a live input, which it no longer delays.
+`TestRunOfLateTimestampsKeepsTheDuration` replaces the expected failure.

@@ -29,3 +29,7 @@ of the last five intervals. Without that, bursts of 30 frames still gained 10 s.
 
 **Still open.** The first burst of a file is stretched, and so is that of a pipe whose rate is still unknown. A shorter spacing would make
 [WA80](wa80-stopped-clock-at-low-frame-rate.md) worse, which has the same frames up to that point. `TestKnownBugWA96FirstBurstOfAFileIsStretched` is expected to fail.
+
+## Outcome
+
+The [timeline rule](timeline-rule.md) spreads the first burst of a file until the next timestamp too. `TestBurstsOfAFileAreNotStretched` replaces the expected failure.

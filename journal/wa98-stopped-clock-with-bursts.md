@@ -1,4 +1,4 @@
-# WA98 (open): A stopped clock changes the duration of an irregular input
+# WA98: A stopped clock changes the duration of an irregular input
 
 **Found by** an independent model tester, on the inputs. With timestamps that stop for seconds, 24 s were recorded as 18.9 s if the
 frames were stamped in bursts of three. They were recorded as 39.7 s if the rate had just risen from 10 to 60 frames/s.
@@ -23,3 +23,8 @@ The duration's error fell by over 0.5 s in 6,312 of them. It rose by that much, 
 
 With one burst a second, a stop of 5 s at 30 frames/s has the same timestamps as one second at 180 frames/s, so no rule gets both files right.
 `TestKnownBugWA98StoppedClockShortensAnInputWithLongBursts` is expected to fail.
+
+## Outcome
+
+The [timeline rule](timeline-rule.md) takes the repeats for a stopped clock, and warns. The other history with the same timestamps, a moment at over twice the frame rate, is then stretched.
+`TestStoppedClockKeepsTheDurationOfAnInputWithBursts` now has bursts of 30 frames, and replaces the expected failure.

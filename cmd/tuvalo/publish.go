@@ -72,7 +72,9 @@ func (c *publishCommand) checkFlags() error {
 
 func (c *publishCommand) openSource(ctx context.Context) (source.Source, error) {
 	if c.Input != "" {
-		return source.OpenFile(ctx, c.Input, c.FrameRate, printWarning)
+		return source.OpenFile(ctx, c.Input, source.InputOptions{
+			FrameRate: c.FrameRate, EndsAtEOF: c.EndAtEOF, OnWarning: printWarning,
+		})
 	}
 	config := synthetic.DefaultConfig(c.Match)
 	config.Seed = c.Seed

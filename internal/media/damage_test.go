@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/testing/mediatest"
@@ -22,7 +23,7 @@ func readUntilBlocked(t *testing.T, content []byte) []Frame {
 	t.Helper()
 	input := &blockingReader{Reader: bytes.NewReader(content)}
 	var frames []Frame
-	err := ReadFrames(input, ReadOptions{OnFrame: func(frame Frame) error {
+	err := ReadFrames(input, ReadOptions{OnWarning: func(string) {}, OnFrame: func(frame Frame) error {
 		if !input.hasBlocked {
 			frames = append(frames, frame)
 		}
@@ -165,6 +166,29 @@ func TestEveryLostH264ReferenceFrameIsNoticed(t *testing.T) {
 				t.Errorf("without frame %d of kind %v, the warnings are %q", index, whole[index].Kind, warnings)
 			}
 		}
+	}
+}
+
+func TestLastFrameWhoseEndIsUnprovenIsSkippedOrReported(t *testing.T) {
+	const removedSize = 3 * 188 // whole MPEG-TS packets
+	for _, format := range []string{"mpegts", "h264"} {
+		content := mediatest.EncodePattern(t, 3, "-c:v libx264 -preset ultrafast -g 1 -f "+format)
+		cut := content[:len(content)-removedSize]
+		frames, warnings, err := readWithOptions(bytes.NewBuffer(cut), ReadOptions{MayBeCut: true})
+		if err != nil || len(frames) != 2 || !strings.Contains(warnings, "skipped frames 3 to 3") {
+			t.Errorf("%s, which may be cut: read %d frames, warnings %q, error %v", format, len(frames), warnings, err)
+		}
+		frames, warnings, err = readWithOptions(bytes.NewReader(cut), ReadOptions{})
+		if err != nil || len(frames) != 3 || warnings != unprovenEndWarning+"\n" {
+			t.Errorf("%s: read %d frames, warnings %q, error %v", format, len(frames), warnings, err)
+		}
+	}
+	stuffed := transportWriter{maxPayloadSize: 100}
+	for index, payload := range encodeSynthetic(t, 3) {
+		stuffed.writePES(payload, time.Duration(index)*time.Second/30, 0)
+	}
+	if frames, warnings, err := readWithOptions(&stuffed, ReadOptions{MayBeCut: true}); err != nil || len(frames) != 3 || warnings != "" {
+		t.Errorf("with stuffing: read %d frames, warnings %q, error %v", len(frames), warnings, err)
 	}
 }
 

@@ -50,7 +50,7 @@ func TestContainersKeepPicturesAndTimestamps(t *testing.T) {
 		{"MP4 with a fragment per frame", h264, "-f mp4 -movflags frag_every_frame+empty_moov+default_base_moof"},
 		{"MPEG-TS with padding and a wrapping clock", h264, "-f mpegts -muxrate 2M -output_ts_offset 95441.8"},
 		{"MPEG-TS with two programs", h264, "-f mpegts -program st=0 -program st=1 -omit_video_pes_length 0"},
-		{"M2TS", h264, "-f mpegts -mpegts_m2ts_mode 1"},
+		{"M2TS", h264, "-f mpegts -mpegts_m2ts_mode 1 -c:a ac3"},
 		{"Matroska", h264, "-f matroska"},
 		{"FLV", h264, "-f flv"},
 		{"VP9 in MP4", vp9, "-f mp4 -movflags faststart"},
@@ -62,6 +62,9 @@ func TestContainersKeepPicturesAndTimestamps(t *testing.T) {
 			t.Parallel()
 			content := remuxWithAudio(t, test.content, test.options)
 			frames, warnings, err := readAllFrames(bytes.NewReader(content))
+			if strings.Contains(test.options, "frag_every_frame") { // ffmpeg repeats one timestamp there
+				warnings = strings.TrimPrefix(warnings, repeatWarning+"\n")
+			}
 			if err != nil || warnings != "" || len(frames) != 60 {
 				t.Fatalf("read %d frames, warnings %q, error %v", len(frames), warnings, err)
 			}
@@ -181,7 +184,7 @@ func TestIrregularTimestamps(t *testing.T) {
 		"wrapped":   {[]time.Duration{40, 80 - 1<<32, 120 - 1<<32}, []time.Duration{40, 80, 120}},
 		"restarted": {[]time.Duration{40, 80, 120, 0, 40}, []time.Duration{40, 80, 120, 160, 200}},
 		"outlier":   {[]time.Duration{40, 1 << 32, 120, 160}, []time.Duration{40, 80, 120, 160}},
-		"stopped":   {[]time.Duration{40, 40, 40, 40}, []time.Duration{40, 60, 100, 140}},
+		"stopped":   {[]time.Duration{40, 40, 40, 40}, []time.Duration{40, 80, 120, 160}},
 		"paused":    {[]time.Duration{40, 20040, 20080}, []time.Duration{40, 20040, 20080}},
 	} {
 		var input, actual []time.Duration

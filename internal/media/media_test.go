@@ -28,12 +28,20 @@ var twoLayerVP9 = strings.Replace(mediatest.TwoLayerVP8, "libvpx", "libvpx-vp9",
 
 var vp8Config = protocol.StreamConfig{Codec: "vp8", Width: 16, Height: 16}
 
-// readAllFrames returns the frames and warnings before the first error.
+// readAllFrames returns the frames and warnings before the first error. It omits the
+// warnings that intact input gets too: those of an audio track and of an unproven end.
 func readAllFrames(input io.Reader) (frames []Frame, warnings string, err error) {
-	err = ReadFrames(input, ReadOptions{OnWarning: func(message string) { warnings += message + "\n" }, OnFrame: func(frame Frame) error {
+	frames, warnings, err = readWithOptions(input, ReadOptions{})
+	return frames, strings.NewReplacer(unprovenEndWarning+"\n", "", "the input's audio track is not published\n", "").Replace(warnings), err
+}
+
+func readWithOptions(input io.Reader, options ReadOptions) (frames []Frame, warnings string, err error) {
+	options.OnWarning = func(message string) { warnings += message + "\n" }
+	options.OnFrame = func(frame Frame) error {
 		frames = append(frames, frame)
 		return nil
-	}})
+	}
+	err = ReadFrames(input, options)
 	return frames, warnings, err
 }
 
@@ -153,10 +161,10 @@ func TestH264FrameRate(t *testing.T) {
 	content := mediatest.EncodePattern(t, 2, x264Options+"-r 25")
 	for frameRate, interval := range map[float64]time.Duration{0: 40 * time.Millisecond, 50: 20 * time.Millisecond} {
 		var timestamps []time.Duration
-		err := ReadFrames(bytes.NewReader(content), ReadOptions{FrameRate: frameRate, OnFrame: func(frame Frame) error {
+		frames, _, err := readWithOptions(bytes.NewReader(content), ReadOptions{FrameRate: frameRate})
+		for _, frame := range frames {
 			timestamps = append(timestamps, frame.Timestamp)
-			return nil
-		}})
+		}
 		if err != nil || !slices.Equal(timestamps, []time.Duration{0, interval}) {
 			t.Errorf("frameRate %v: timestamps %v, error %v, expected an interval of %v", frameRate, timestamps, err, interval)
 		}

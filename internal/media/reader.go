@@ -11,24 +11,19 @@ import (
 
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/container"
+	"tuvalo.example/spectator/internal/media/timeline"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	// slowJoinInterval is the keyframe interval above which joins wait noticeably. The
-	// margin admits 60 frames at 29.97 frames per second.
-	slowJoinInterval = protocol.MaxFrameAge + 100*time.Millisecond
-	// maxSkippedDuration is how much video may be skipped in search of a keyframe.
-	maxSkippedDuration = time.Minute
+	defaultFrameRate = 30
+	startSkipReason  = "input does not start with a keyframe"
 
-	startSkipReason = "input does not start with a keyframe"
-
-	keyframeAdvice = "encode a keyframe at least every 2s (ffmpeg -g 60 at 30 fps; in OBS, Keyframe Interval 2 s)"
-	recoveryAdvice = "turn off intra refresh and open GOPs (ffmpeg -x264-params intra-refresh=0:open-gop=0)"
+	unprovenEndWarning = "the format does not show whether the last frame is complete; " +
+		"if the input was cut, viewers see a damaged picture"
 )
 
-var errNotJoinable = fmt.Errorf("%w: the H.264 stream has recovery points in place of keyframes (IDR), "+
-	"and browsers cannot join at those; %s", codec.ErrUnsupported, recoveryAdvice)
+var errUnprovenEnd = errors.New("the pipe was closed, and the format does not show whether the last frame is complete")
 
 // Frame is one encoded picture.
 type Frame struct {
@@ -37,7 +32,7 @@ type Frame struct {
 	// Timestamp starts at 0 and strictly increases, in whole microseconds.
 	Timestamp time.Duration
 	// IsDiscontinuous is true if the input's timestamps have restarted or jumped since the previous
-	// frame, so that Timestamp omits the time between the two.
+	// frame, so that Timestamp may omit the time between the two.
 	IsDiscontinuous bool
 	// Payload belongs to the receiver.
 	Payload []byte
@@ -49,6 +44,9 @@ type Frame struct {
 type ReadOptions struct {
 	// FrameRate replaces the input's timestamps unless it is 0.
 	FrameRate float64
+	// MayBeCut is true if the end of the input may be a crash of its writer. A last frame
+	// whose end the format does not prove is then skipped.
+	MayBeCut bool
 	// OnFrame stops the reading by returning an error.
 	OnFrame   func(frame Frame) error
 	OnWarning func(message string)
@@ -61,20 +59,20 @@ func ReadFrames(input io.Reader, options ReadOptions) error {
 		return fmt.Errorf("frame rate %v must be between 1 and %d", options.FrameRate, protocol.MaxFrameRate)
 	}
 	r := &reader{
-		ReadOptions: options, timeline: timeline{interval: 1.0 / defaultFrameRate}, nominalFrameRate: defaultFrameRate,
-		skipReason: startSkipReason, warnings: map[string]bool{},
+		ReadOptions: options, nominalFrameRate: defaultFrameRate, skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	r.filter = spikeFilter{handlePacket: r.handlePacket, readStart: time.Now()}
-	err := container.ReadPackets(input, r.filter.addPacket, r.warnOnce)
-	err = cmp.Or(r.filter.forwardPending(true), err)
+	err := container.ReadPackets(input, r.receivePacket, r.warnOnce)
+	if !r.hasFailed {
+		err = cmp.Or(r.emitPictures(true), err)
+	}
 	switch {
-	case err != nil && r.frameCount > 0:
-		return fmt.Errorf("frame %d: %w", r.frameCount+1, err)
+	case err != nil && r.emittedCount > 0:
+		return fmt.Errorf("frame %d: %w", r.emittedCount+1, err)
 	case err != nil || r.keyframeCount > 0:
 		r.reportSkippedFrames()
 		return err
 	case r.skippedCount > 0:
-		return r.newNoKeyframeError()
+		return newNoKeyframeError(r.skipReason, r.skippedCount)
 	}
 	return errors.New("input contains no frames of video")
 }
@@ -85,23 +83,43 @@ func isValidFrameRate(frameRate float64) bool {
 
 type reader struct {
 	ReadOptions
-	codec            codec.Name
-	parser           codec.Parser
-	config           protocol.StreamConfig
-	filter           spikeFilter
-	timeline         timeline
-	limiter          RateLimiter
-	nominalFrameRate float64 // for frames without a timestamp
-	warnings         map[string]bool
+	warnings map[string]bool
+	// totalWait is the time spent waiting for the input since its first packet, and readStart the start of
+	// the current wait. The time in OnFrame is omitted, so that a file that is sent in real time is not live.
+	totalWait time.Duration
+	readStart time.Time
 
-	frameCount, keyframeCount, recoveryPointCount int // the last since the latest keyframe
-	firstTimestamp, keyframeTimestamp             time.Duration
-
+	// These fields describe the pictures that were parsed.
+	codec                     codec.Name
+	parser                    codec.Parser
+	config                    protocol.StreamConfig
+	nominalFrameRate          float64 // for frames without a timestamp
+	frameCount, keyframeCount int
 	// skipReason says why frames are skipped until the next keyframe, or is empty.
 	skipReason          string
 	skippedCount        int
 	followsOmittedFrame bool
-	isDiscontinuous     bool // for the next Frame
+
+	// pending has the pictures that wait for the timeline.
+	pending      []*picture
+	pendingBytes int
+	timeline     timeline.Timeline
+
+	// These fields describe the pictures that have their timestamps.
+	emittedCount    int
+	latestTimestamp time.Duration
+	limiter         RateLimiter
+	gops            gopMonitor
+	isDiscontinuous bool // for the next Frame
+	hasFailed       bool // no later picture may be passed on
+}
+
+func (r *reader) receivePacket(packet container.Packet) error {
+	if !r.readStart.IsZero() {
+		r.totalWait += time.Since(r.readStart)
+	}
+	defer func() { r.readStart = time.Now() }()
+	return r.handlePacket(packet)
 }
 
 func (r *reader) handlePacket(packet container.Packet) error {
@@ -111,6 +129,9 @@ func (r *reader) handlePacket(packet container.Packet) error {
 	}
 	var frame codec.Frame
 	err := packet.Damage
+	if packet.IsEndUnproven && r.MayBeCut {
+		err = errUnprovenEnd
+	}
 	if err == nil && len(packet.Data) > 0 {
 		frame, err = r.parser.ParseFrame(packet.Data)
 	}
@@ -137,78 +158,23 @@ func (r *reader) handlePacket(packet container.Packet) error {
 		r.skipReason = container.ErrEditStart.Error()
 	}
 	r.followsOmittedFrame = false
-	timestamp := r.assignTimestamp(&packet, &frame)
-	r.isDiscontinuous = r.isDiscontinuous || r.timeline.isDiscontinuous
-	if err := cmp.Or(r.checkRates(timestamp, &frame), r.checkJoinability(timestamp, &frame)); err != nil {
-		return err
-	}
 	if frame.Kind == protocol.Keyframe {
-		if err := r.startGOP(timestamp, frame.Sequence, packet.Track); err != nil {
+		if err := r.startGOP(frame.Sequence, packet.Track); err != nil {
 			return err
 		}
 	}
 	r.frameCount++
 	if r.skipReason != "" {
 		r.skippedCount++
-		return nil
+	} else if packet.IsEndUnproven {
+		r.warnOnce(unprovenEndWarning)
 	}
-	isDiscontinuous := r.isDiscontinuous
-	r.isDiscontinuous = false
-	return r.OnFrame(Frame{
-		Kind: frame.Kind, Timestamp: timestamp - r.firstTimestamp, Payload: frame.Payload, Config: r.config,
-		IsDiscontinuous: isDiscontinuous,
-	})
+	return r.addPicture(&picture{Frame: frame, config: r.config, skipReason: r.skipReason}, &packet)
 }
 
-func (r *reader) assignTimestamp(packet *container.Packet, frame *codec.Frame) time.Duration {
-	switch {
-	case frame.IsHidden: // encoders give it the timestamp of a neighbor
-		return r.timeline.advance(0)
-	case r.FrameRate == 0 && packet.HasTimestamp:
-		return r.timeline.mapTimestamp(packet.Seconds, packet.TimeBase, r.filter.isReturn, r.filter.arrivalInterval.Seconds(), r.filter.totalWait.Seconds())
-	}
-	return r.timeline.advance(1 / cmp.Or(r.FrameRate, r.nominalFrameRate))
-}
-
-func (r *reader) checkRates(timestamp time.Duration, frame *codec.Frame) error {
-	if r.limiter.ReserveFrame(timestamp, len(frame.Payload)) > 0 {
-		return fmt.Errorf("%w: the video exceeds %d frames per second or %d kbit/s; "+
-			"lower them (ffmpeg -r 60 -maxrate 16M -bufsize 16M), "+
-			"or correct its timestamps with --frame-rate",
-			codec.ErrUnsupported, protocol.MaxFrameRate, protocol.MaxBitrateKbps)
-	}
-	return nil
-}
-
-// checkJoinability refuses a stream that offers no keyframe after its first, and warns of rare ones.
-func (r *reader) checkJoinability(timestamp time.Duration, frame *codec.Frame) error {
-	isDelta, interval := frame.Kind != protocol.Keyframe, timestamp-r.keyframeTimestamp
-	if isDelta && frame.IsRecoveryPoint {
-		r.recoveryPointCount++
-	}
-	switch {
-	case interval <= slowJoinInterval:
-	case isDelta && r.recoveryPointCount >= 2 && r.keyframeCount < 2:
-		return errNotJoinable
-	case isDelta && r.skipReason != "" && interval > maxSkippedDuration:
-		return r.newNoKeyframeError()
-	case r.recoveryPointCount > 0:
-		r.warnOnce("joins are slow, because a new viewer waits for a keyframe (IDR) " +
-			"and cannot use a recovery point; " + recoveryAdvice)
-	case r.skipReason == "" || r.keyframeCount == 0:
-		r.warnOnce("joins are slow, because the keyframe interval (GOP) exceeds 2s " +
-			"and a new viewer waits for the next keyframe; " + keyframeAdvice)
-	}
-	return nil
-}
-
-func (r *reader) startGOP(timestamp time.Duration, sequence codec.Sequence, track container.Track) error {
+func (r *reader) startGOP(sequence codec.Sequence, track container.Track) error {
 	r.reportSkippedFrames()
-	r.keyframeCount++
-	if r.keyframeCount == 1 {
-		r.firstTimestamp = timestamp
-	}
-	r.keyframeTimestamp, r.recoveryPointCount, r.skipReason, r.skippedCount = timestamp, 0, "", 0
+	r.keyframeCount, r.skipReason, r.skippedCount = r.keyframeCount+1, "", 0
 	if isValidFrameRate(sequence.FrameRate) {
 		r.nominalFrameRate = sequence.FrameRate
 	}
@@ -220,11 +186,6 @@ func (r *reader) startGOP(timestamp time.Duration, sequence codec.Sequence, trac
 		r.config.Display.PixelAspect = [2]uint16{} // it would change nothing
 	}
 	return r.config.Validate()
-}
-
-func (r *reader) newNoKeyframeError() error {
-	return fmt.Errorf("%s, and none of %d frames is a usable keyframe; %s",
-		r.skipReason, r.skippedCount, keyframeAdvice)
 }
 
 func (r *reader) reportSkippedFrames() {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,7 +103,15 @@ func TestTimestampFaultsKeepTheDurationAtAnyFrameRate(t *testing.T) {
 		}
 		frames, _ := requireFrames(t, buildIVF(t, p.input...))
 		if frameRate < 10 || seed%10 == 0 { // only their arrival tells slow repeats from a burst
-			frames = readLiveFrames(t, p.input, func(index int) time.Duration { return time.Duration(index) * p.interval })
+			frames = readLiveFrames(t, p.input, func(index int) time.Duration {
+				arrivalTime := time.Duration(index) * p.interval
+				for _, part := range parts {
+					if index >= part.firstIndex {
+						arrivalTime += part.pause
+					}
+				}
+				return arrivalTime
+			})
 		}
 		for _, part := range parts {
 			captureDuration := time.Duration(part.lastIndex-part.firstIndex) * p.interval
@@ -166,7 +175,7 @@ func TestBurstsAfterAStillPictureAreNotStretched(t *testing.T) {
 	}
 }
 
-func TestLiveInputDelaysASpikeByOneFrameAndAPauseNotAtAll(t *testing.T) {
+func TestLiveInputDelaysNeitherASpikeNorAPause(t *testing.T) {
 	const interval, spikeIndex, pauseIndex = 40 * time.Millisecond, 10, 20
 	getCaptureTime := func(index int) time.Duration {
 		return time.Duration(index)*interval + time.Duration(index/pauseIndex)*5*time.Second
@@ -188,11 +197,7 @@ func TestLiveInputDelaysASpikeByOneFrameAndAPauseNotAtAll(t *testing.T) {
 		}()
 		var frameCount int
 		testenv.RequireNoError(t, ReadFrames(input, ReadOptions{OnWarning: func(string) {}, OnFrame: func(frame Frame) error {
-			expectedDelay := time.Duration(0)
-			if frameCount == spikeIndex {
-				expectedDelay = interval
-			}
-			if delay := time.Since(startTime) - frame.Timestamp; frame.Timestamp != getCaptureTime(frameCount) || delay != expectedDelay {
+			if delay := time.Since(startTime) - frame.Timestamp; frame.Timestamp != getCaptureTime(frameCount) || delay != 0 {
 				t.Errorf("frame %d has timestamp %v and a delay of %v", frameCount, frame.Timestamp, delay)
 			}
 			frameCount++
@@ -204,16 +209,62 @@ func TestLiveInputDelaysASpikeByOneFrameAndAPauseNotAtAll(t *testing.T) {
 	})
 }
 
-// A screen capture has few frames while its picture is still. That is not its frame rate.
+// A screen capture has few frames while its picture is still. That is not its frame rate. In a file, these
+// timestamps equal those of a stopped clock.
 func TestOneBurstAfterAStillPictureIsNotStretched(t *testing.T) {
 	p := timestampPattern{random: rand.New(rand.NewPCG(0, 0)), interval: 40 * time.Millisecond}
 	p.addRegularFrames(100)
 	p.interval = time.Second
 	p.addRegularFrames(60)
 	p.input = append(p.input, slices.Repeat([]time.Duration{p.clock}, 10)...)
-	frames, _ := requireFrames(t, buildIVF(t, p.input...))
+	frames := readLiveFrames(t, p.input, func(index int) time.Duration { return p.input[index] })
 	if lead := frames[len(p.input)].Timestamp - p.clock; lead > 1100*time.Millisecond {
 		t.Errorf("10 repeats lead the input by %v", lead)
+	}
+	if _, warnings := requireFrames(t, buildIVF(t, p.input...)); !strings.Contains(warnings, "share a timestamp") {
+		t.Errorf("the warnings for a file are %q", warnings)
+	}
+}
+
+func TestStoppedClockKeepsTheDurationOfAFileWithALowFrameRate(t *testing.T) {
+	const interval, frameCount = 200 * time.Millisecond, 90
+	var input []time.Duration
+	for index := 1; index <= frameCount; index++ {
+		input = append(input, time.Duration(max(min(index, 30), index-25))*interval)
+	}
+	frames, warnings := requireFrames(t, buildIVF(t, input...))
+	if duration := frames[frameCount].Timestamp; duration != frameCount*interval ||
+		!strings.Contains(warnings, "frame 57: replaced a timestamp step of 0.200s with 5.200s") {
+		t.Errorf("18s were recorded as %v, with warnings %q", duration, warnings)
+	}
+}
+
+func TestForwardJumpOfALiveInputIsReplaced(t *testing.T) {
+	const interval = 40 * time.Millisecond
+	input := listRegularTimestamps(100, interval)
+	for index := 50; index < len(input); index++ {
+		input[index] += 30 * time.Second
+	}
+	frames := readLiveFrames(t, input, func(index int) time.Duration { return time.Duration(index) * interval })
+	if duration := frames[len(input)].Timestamp - frames[1].Timestamp; duration != 99*interval {
+		t.Errorf("%v were recorded as %v", 99*interval, duration)
+	}
+}
+
+func TestLiveInputWhoseClockNeverAdvancesFollowsItsArrival(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second / 5, time.Second / 60} {
+		input := make([]time.Duration, 20*time.Second/interval)
+		frames := readLiveFrames(t, input, func(index int) time.Duration { return time.Duration(index) * interval })
+		if duration := frames[len(input)].Timestamp; (duration - 20*time.Second).Abs() > time.Second/2 {
+			t.Errorf("20s at an interval of %v were recorded as %v", interval, duration)
+		}
+	}
+}
+
+func TestFileWhoseClockNeverAdvancesIsReadInBoundedMemory(t *testing.T) {
+	content := buildIVF(t, make([]time.Duration, 3*maxPendingCount)...)
+	if frames := readUntilBlocked(t, content); len(frames) <= 2*maxPendingCount {
+		t.Errorf("%d of %d frames were passed on before the end", len(frames), 3*maxPendingCount)
 	}
 }
 
@@ -243,13 +294,15 @@ func TestLongBurstsOfALiveInputAreNotStretched(t *testing.T) {
 	}
 }
 
-// Only the first burst has an unknown rate.
-func TestLaterBurstsOfAFileAreNotStretched(t *testing.T) {
+func TestBurstsOfAFileAreNotStretched(t *testing.T) {
 	const frameRate, stillCount = 60, 7
 	input := listBurstsAfterAStillPicture(frameRate)
 	frames, _ := requireFrames(t, buildIVF(t, input...))
 	if duration := frames[len(input)].Timestamp - frames[stillCount+frameRate].Timestamp; duration > 12*time.Second {
 		t.Errorf("the last 12s last %v", duration)
+	}
+	if lead := frames[len(input)].Timestamp - input[len(input)-1]; lead > time.Second {
+		t.Errorf("the last frame leads the input by %v", lead)
 	}
 }
 
@@ -264,10 +317,11 @@ func listBurstsWithAStop(frameRate, burstSize int) (input []time.Duration) {
 
 func TestStoppedClockKeepsTheDurationOfAnInputWithBursts(t *testing.T) {
 	for _, frameRate := range []int{25, 30, 60, 120} {
-		for _, burstSize := range []int{2, 3, 5} {
+		for _, burstSize := range []int{2, 3, 5, 30} {
 			input := listBurstsWithAStop(frameRate, burstSize)
 			frames, _ := requireFrames(t, buildIVF(t, input...))
-			if duration := frames[len(input)].Timestamp; (duration - 24*time.Second).Abs() > time.Second/2 {
+			maxError := max(time.Second/2, time.Duration(burstSize)*time.Second/time.Duration(frameRate))
+			if duration := frames[len(input)].Timestamp; (duration - 24*time.Second).Abs() > maxError {
 				t.Errorf("%d fps in bursts of %d: 24s were recorded as %v", frameRate, burstSize, duration)
 			}
 		}
@@ -291,6 +345,9 @@ func recordBatchesWithAStop(t *testing.T, frameRate, batchSize int, batchStart t
 }
 
 func TestStoppedClockKeepsTheDurationOfASlowLiveInputThatArrivesInBatches(t *testing.T) {
+	if duration := recordBatchesWithAStop(t, 2, 8, 0); (duration - 24*time.Second).Abs() > 2*time.Second {
+		t.Errorf("2 fps in batches of 8 from the start: 24s were recorded as %v", duration)
+	}
 	for _, frameRate := range []int{2, 5, 8} {
 		for _, batchSize := range []int{2, 3} {
 			if duration := recordBatchesWithAStop(t, frameRate, batchSize, 8*time.Second); (duration - 24*time.Second).Abs() > 2*time.Second {

@@ -27,13 +27,13 @@ func readAnnexB(input stream, handle packetHandler) error {
 	prefix, _ := input.Peek(signatureSize)
 	unknownErr := fmt.Errorf("%w: unknown format that starts with %q; "+
 		"expected MP4, Matroska, WebM, MPEG-TS, FLV, IVF, or H.264 Annex B with an SPS", codec.ErrUnsupported, prefix)
-	var hasSPS bool
+	var hasSPS, isAtEnd bool
 	handleUnit := func(data []byte, _ int) error {
 		if data == nil {
 			return nil
 		}
 		hasSPS = hasSPS || len(avc.ExtractNalusOfTypeFromByteStream(avc.NALU_SPS, data, false)) > 0
-		return handle(Packet{Track: Track{Codec: codec.H264}, Data: data})
+		return handle(Packet{Track: Track{Codec: codec.H264}, Data: data, IsEndUnproven: isAtEnd})
 	}
 	var splitter accessUnitSplitter
 	var err error
@@ -43,8 +43,10 @@ func readAnnexB(input stream, handle packetHandler) error {
 	}
 	if errors.Is(err, io.EOF) {
 		last := splitter.flush()
+		hasSlice := slices.ContainsFunc(avc.ExtractNalusFromByteStream(last), nal.IsSlice)
+		isAtEnd = hasSlice
 		err = handleUnit(last, 0)
-		if err == nil && hasSPS && !slices.ContainsFunc(avc.ExtractNalusFromByteStream(last), nal.IsSlice) {
+		if err == nil && hasSPS && !hasSlice {
 			return io.ErrUnexpectedEOF
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/timeline"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -37,16 +38,19 @@ type Packet struct {
 	Track
 	// Data belongs to the receiver, and may be empty.
 	Data []byte
-	// Seconds is the container's presentation time, if HasTimestamp is true. It may repeat or jump.
-	Seconds      float64
-	HasTimestamp bool
-	// TimeBase changes at a discontinuity, across which the step of Seconds has no meaning.
-	TimeBase int
+	// Input has the frame's presentation time, which may repeat or jump.
+	timeline.Input
 	// IsOmitted is true for a frame that an edit list removes from the presentation.
 	IsOmitted bool
+	// IsEndUnproven is true for a last frame that only the end of the input has completed.
+	IsEndUnproven bool
 	// Damage is set if part of the track is missing or unreadable here. The packet
 	// then has no Track, unless it stands for one frame or header.
 	Damage error
+}
+
+func newTimestamp(seconds float64, timeBase int) timeline.Input {
+	return timeline.Input{Seconds: seconds, HasTimestamp: true, TimeBase: timeBase}
 }
 
 // packetHandler stops a demuxer by returning an error.

@@ -97,6 +97,8 @@ func (d *flvDemuxer) readTag() error {
 	case err != nil:
 	case tag[0] == flvTagVideo|flvEncryptionFlag:
 		err = errEncrypted
+	case tag[0] == flvTagAudio:
+		d.input.warnOfIgnoredTrack("audio")
 	case tag[0] == flvTagVideo:
 		milliseconds := int32(readUint(tag[4:7]) | int(tag[7])<<24)
 		err = d.handleVideoTag(tag[flvTagHeaderSize:size], int(milliseconds))
@@ -235,7 +237,5 @@ func (d *flvDemuxer) handleVideo(part flvVideo, milliseconds int) error {
 		milliseconds += int(int32(readUint(part.data[:offsetSize])<<8) >> 8)
 		part.data = part.data[offsetSize:]
 	}
-	packet := convertSample(track, bytes.Clone(part.data), float64(milliseconds)/1000)
-	packet.TimeBase = d.timeBase
-	return d.handle(packet)
+	return d.handle(convertSample(track, bytes.Clone(part.data), newTimestamp(float64(milliseconds)/1000, d.timeBase)))
 }

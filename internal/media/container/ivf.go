@@ -48,8 +48,9 @@ func readIVFFrame(reader *ivf.Reader, timeBase int, handle packetHandler) error 
 		return err
 	}
 	header := &reader.Header
-	return handle(Packet{
-		Track: Track{Codec: ivfCodecs[header.FourCC]}, Data: frame.Data, HasTimestamp: header.Rate != 0,
-		Seconds: float64(int64(frame.Timestamp)) * float64(header.Scale) / float64(header.Rate), TimeBase: timeBase,
-	})
+	packet := Packet{Track: Track{Codec: ivfCodecs[header.FourCC]}, Data: frame.Data}
+	if header.Rate != 0 {
+		packet.Input = newTimestamp(float64(int64(frame.Timestamp))*float64(header.Scale)/float64(header.Rate), timeBase)
+	}
+	return handle(packet)
 }

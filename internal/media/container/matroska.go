@@ -271,8 +271,8 @@ func (d *matroskaDemuxer) handleBlock(block ebml.Block) error {
 	ticks := float64(d.clusterTimestamp) + float64(block.Timecode)
 	seconds := ticks * float64(d.timestampScale) / float64(time.Second)
 	for index, sample := range block.Data {
-		packet := d.video.convertSample(sample, seconds)
-		packet.TimeBase, packet.HasTimestamp = d.timeBase, index == 0 // laced frames share one timestamp
+		packet := d.video.convertSample(sample, newTimestamp(seconds, d.timeBase))
+		packet.HasTimestamp = index == 0 // laced frames share one timestamp
 		if err := d.handle(packet); err != nil {
 			return err
 		}

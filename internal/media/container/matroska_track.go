@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/timeline"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -65,6 +66,11 @@ type matroskaVideoTrack struct {
 
 func chooseMatroskaTrack(input stream, entries []matroskaTrack) (*matroskaVideoTrack, error) {
 	const videoTrackType, fullRange, compressionType, headerStripping = 1, 2, 0, 3
+	for _, entry := range entries {
+		if entry.TrackType != videoTrackType {
+			input.warnOfIgnoredTrack(map[uint64]string{2: "audio", 17: "subtitle"}[entry.TrackType])
+		}
+	}
 	entries = slices.DeleteFunc(entries, func(entry matroskaTrack) bool { return entry.TrackType != videoTrackType })
 	var candidates []videoTrack
 	for _, entry := range entries {
@@ -119,10 +125,10 @@ func (v *matroskaVideo) getDisplay(input stream) (display protocol.Display) {
 	return display
 }
 
-func (v *matroskaVideoTrack) convertSample(sample []byte, seconds float64) Packet {
+func (v *matroskaVideoTrack) convertSample(sample []byte, timestamp timeline.Input) Packet {
 	sample = slices.Concat(v.strippedPrefix, sample)
 	if v.isAnnexB {
-		return Packet{Track: v.headers.Track, Data: sample, Seconds: seconds, HasTimestamp: true}
+		return Packet{Track: v.headers.Track, Data: sample, Input: timestamp}
 	}
-	return convertSample(v.headers.Track, sample, seconds)
+	return convertSample(v.headers.Track, sample, timestamp)
 }

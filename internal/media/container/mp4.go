@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 
 	"github.com/Eyevinn/mp4ff/avc"
@@ -37,7 +36,7 @@ type mp4Demuxer struct {
 	movie    *mp4.MoovBox
 	video    *mp4.TrakBox
 	track    Track
-	timeBase int
+	timeBase int         // counts the moov boxes
 	edits    []mp4Edit   // from the current one
 	runs     []sampleRun // indexed and not yet read
 	ticks    uint64      // the decoding time after the last indexed sample
@@ -58,7 +57,7 @@ func readMP4(input stream, handle packetHandler) error {
 		}
 		start := d.offset
 		header, err := mp4.DecodeHeader(d)
-		if err != nil && d.movie == nil {
+		if err != nil && d.timeBase == 0 {
 			return errNoIndex
 		}
 		if err == nil {
@@ -67,7 +66,7 @@ func readMP4(input stream, handle packetHandler) error {
 		if err == nil && (d.movie == nil || d.movie.Mvex != nil) {
 			err = d.seek(start + header.Size)
 		}
-		if errors.Is(err, io.EOF) && d.movie == nil {
+		if errors.Is(err, io.EOF) && d.timeBase == 0 {
 			return errNoIndex
 		}
 		if err != nil {
@@ -77,46 +76,10 @@ func readMP4(input stream, handle packetHandler) error {
 			if hasNextFile, err := d.readPlainFile(start + header.Size); !hasNextFile {
 				return err
 			}
-			d.movie, d.fileStart = nil, d.offset
+			d.movie = nil
 		}
 	}
 	return d.readSamples()
-}
-
-// readPlainFile reads the samples of an unfragmented file whose moov box ends at boxOffset.
-// If hasNextFile is true, the input is at the start of a concatenated file.
-func (d *mp4Demuxer) readPlainFile(boxOffset uint64) (hasNextFile bool, err error) {
-	if len(d.runs) > 0 { // a pipe cannot return to the header of the mdat box
-		boxOffset, _ = d.findFileTypeBox(boxOffset, d.runs[0].offset)
-	}
-	if err := d.readSamples(); err != nil {
-		return false, err
-	}
-	_, hasNextFile = d.findFileTypeBox(boxOffset, math.MaxInt64)
-	return hasNextFile, nil
-}
-
-// findFileTypeBox skips boxes from offset, and returns the offset of the first that is an ftyp box, is unreadable
-// or does not start before limit. It reports no error, because a plain file may end with arbitrary bytes.
-func (d *mp4Demuxer) findFileTypeBox(offset, limit uint64) (boxOffset uint64, isFound bool) {
-	const sizeLength, headerLength, largeHeaderLength = 4, 8, 16
-	for offset < limit && d.seek(offset) == nil {
-		header, err := d.input.Peek(headerLength)
-		if err != nil || string(header[sizeLength:]) == "ftyp" {
-			return offset, err == nil
-		}
-		size := readUint(header[:sizeLength])
-		if size == 1 {
-			if header, err = d.input.Peek(largeHeaderLength); err == nil {
-				size = readUint(header[headerLength:])
-			}
-		}
-		if size < headerLength {
-			break
-		}
-		offset += uint64(size)
-	}
-	return offset, false
 }
 
 // readLastBox follows a size of 0. That begins a box that extends to the end of the input, or
@@ -322,7 +285,7 @@ func (d *mp4Demuxer) applyEdits(data []byte, ticks int64) Packet {
 		d.edits = d.edits[1:]
 	}
 	edit, timescale := d.edits[0], float64(d.video.Mdia.Mdhd.Timescale)
-	packet := convertSample(d.track, data, edit.seconds+float64(ticks-edit.startTicks)/timescale)
-	packet.TimeBase, packet.IsOmitted = d.timeBase, ticks < edit.startTicks || ticks >= edit.endTicks
+	packet := convertSample(d.track, data, newTimestamp(edit.seconds+float64(ticks-edit.startTicks)/timescale, d.timeBase))
+	packet.IsOmitted = ticks < edit.startTicks || ticks >= edit.endTicks
 	return packet
 }

@@ -15,6 +15,8 @@ var mp4Codecs = map[string]codec.Name{
 	"avc1": codec.H264, "avc3": codec.H264, "vp08": codec.VP8, "vp09": codec.VP9, "av01": codec.AV1,
 }
 
+var mp4TrackKinds = map[string]string{"soun": "audio", "sbtl": "subtitle", "subt": "subtitle", "text": "subtitle"}
+
 func isVideoTrack(track *mp4.TrakBox) bool {
 	media := track.Mdia
 	return track.Tkhd != nil && media != nil && media.Hdlr != nil && media.Hdlr.HandlerType == "vide" &&
@@ -28,6 +30,9 @@ func chooseMP4Track(input stream, movie *mp4.MoovBox) (*mp4.TrakBox, error) {
 	var candidates []videoTrack
 	for _, track := range movie.Traks {
 		if !isVideoTrack(track) {
+			if track.Mdia != nil && track.Mdia.Hdlr != nil && track.Mdia.Hdlr.HandlerType != "tmcd" { // a start time
+				input.warnOfIgnoredTrack(mp4TrackKinds[track.Mdia.Hdlr.HandlerType])
+			}
 			continue
 		}
 		tracks = append(tracks, track)

@@ -102,6 +102,7 @@ func parseTransportPacket(data []byte) (packet transportPacket, isValid bool) {
 type transportDemuxer struct {
 	input         stream
 	tables        programTables
+	clock         transportClock
 	video         pesAssembler
 	syncLossCount int
 
@@ -121,7 +122,8 @@ type transportProbe struct {
 }
 
 func readTransportStream(input stream, handle packetHandler) error {
-	d := &transportDemuxer{input: input, video: pesAssembler{handle: handle}, probe: &transportProbe{}}
+	d := &transportDemuxer{input: input, probe: &transportProbe{}}
+	d.video = pesAssembler{handle: handle, clock: &d.clock}
 	stride, isAligned := findTransportStride(input), false
 	for {
 		packet, err := input.Peek(transportPacketSize)
@@ -163,6 +165,7 @@ func (d *transportDemuxer) finish(isTruncated bool) error {
 	if isTruncated || d.syncLossCount != d.video.previous.syncLossCount {
 		return d.video.interrupt(d.syncLossCount)
 	}
+	d.video.pending.IsEndUnproven = !d.video.isAtFrameEnd()
 	return d.video.finishStream()
 }
 
@@ -189,6 +192,7 @@ func (d *transportDemuxer) addPacket(data []byte) error {
 
 // handleTable searches for the video again if the tables no longer list it.
 func (d *transportDemuxer) handleTable() error {
+	d.tables.warnOfOtherStreams(d.input)
 	wasListed := d.isListed
 	d.clockPID, d.isListed = d.tables.findClockPID(d.videoPID)
 	if d.probe != nil || d.isListed || !wasListed {
@@ -200,7 +204,7 @@ func (d *transportDemuxer) handleTable() error {
 
 func (d *transportDemuxer) routePacket(packet transportPacket) error {
 	if packet.isDiscontinuous && (packet.pid == d.videoPID || d.isListed && packet.pid == d.clockPID) {
-		d.video.timeBase++
+		d.clock.timeBase++
 	}
 	if packet.pid != d.videoPID {
 		return nil

@@ -3,9 +3,9 @@ package container
 import (
 	"bytes"
 	"errors"
-	"math"
 
 	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/internal/media/timeline"
 )
 
 const (
@@ -23,7 +23,7 @@ type pesHeader struct {
 	size                  int
 	// dataSize is negative if the packet is unbounded.
 	dataSize int
-	seconds  float64
+	ticks    int
 }
 
 // parsePESHeader returns isComplete false if data ends within the header.
@@ -41,17 +41,33 @@ func parsePESHeader(data []byte) (header pesHeader, isComplete bool) {
 	header.hasTimestamp = data[7]&timestampFlag != 0 && header.size >= fixedSize+timestampSize
 	if header.hasTimestamp {
 		field := data[fixedSize:]
-		ticks := int(field[0]>>1&7)<<30 | readUint(field[1:3])>>1<<15 | readUint(field[3:5])>>1
-		header.seconds = float64(ticks) / transportClockRate
+		header.ticks = int(field[0]>>1&7)<<30 | readUint(field[1:3])>>1<<15 | readUint(field[3:5])>>1
 	}
 	return header, true
+}
+
+// transportClock is shared by the streams of a program.
+type transportClock struct {
+	timeBase int
+	ticks    int // the latest timestamp, which does not wrap
+}
+
+func (c *transportClock) convertTimestamp(header pesHeader) timeline.Input {
+	const unusedBitCount = 64 - 33
+	if !header.hasTimestamp {
+		return timeline.Input{}
+	}
+	c.ticks += (header.ticks - c.ticks) << unusedBitCount >> unusedBitCount
+	timestamp := newTimestamp(float64(c.ticks)/transportClockRate, c.timeBase)
+	timestamp.MaxPause = maxTransportStepSeconds
+	return timestamp
 }
 
 // pesAssembler turns the packets of one PID into access units. PES packets only carry the
 // byte stream and its timestamps: one may hold several frames, or a part of one.
 type pesAssembler struct {
-	handle   packetHandler
-	timeBase int
+	handle packetHandler
+	clock  *transportClock
 
 	previous      transportPacket // its payload is nil before the first, and after an interruption
 	isCounterFree bool            // a discontinuity allows the next packet any counter
@@ -65,8 +81,7 @@ type pesAssembler struct {
 
 	splitter accessUnitSplitter
 	// starts has the latest PES packets whose timestamps no access unit has taken.
-	starts        []pesStart
-	latestSeconds float64
+	starts []pesStart
 	// pending describes the access unit that splitter holds.
 	pending Packet
 }
@@ -74,7 +89,7 @@ type pesAssembler struct {
 // pesStart gives the timestamp of the first access unit that starts at or after a position of the splitter.
 type pesStart struct {
 	position int
-	Packet
+	timeline.Input
 }
 
 func (a *pesAssembler) addPacket(packet transportPacket) error {
@@ -122,18 +137,12 @@ func (a *pesAssembler) addHeaderPart(part []byte) error {
 	}
 	data := a.header[header.size:]
 	a.header, a.isInData, a.remainingSize = nil, true, header.dataSize
-	if header.hasTimestamp {
-		if math.Abs(header.seconds-a.latestSeconds) > maxTransportStepSeconds {
-			a.timeBase++
-		}
-		a.latestSeconds = header.seconds
-	}
 	unit := findFirstUnit(data)
 	a.splitsFrames = a.splitsFrames || len(unit) < 2 || !startsAccessUnit(unit)
 	// The splitter recognizes an access unit within boundarySize bytes, so older starts cannot apply.
 	a.starts = append(a.starts[max(0, len(a.starts)-boundarySize):], pesStart{
 		a.splitter.getEndPosition(),
-		Packet{Seconds: header.seconds, HasTimestamp: header.hasTimestamp, TimeBase: a.timeBase},
+		a.clock.convertTimestamp(header),
 	})
 	return a.addData(data)
 }
@@ -147,7 +156,7 @@ func (a *pesAssembler) addData(data []byte) error {
 	return a.splitter.write(data, func(unit []byte, nextPosition int) error {
 		err := a.emitFrame(unit)
 		for len(a.starts) > 0 && a.starts[0].position <= nextPosition {
-			a.pending, a.starts = a.starts[0].Packet, a.starts[1:]
+			a.pending.Input, a.starts = a.starts[0].Input, a.starts[1:]
 		}
 		return err
 	})
@@ -166,13 +175,17 @@ func (a *pesAssembler) emitFrame(data []byte) error {
 // interrupt ends the stream where packets may be missing, and keeps the pending frame only if it is
 // known to be whole. After a loss of alignment, the end of the previous packet may be garbage.
 func (a *pesAssembler) interrupt(syncLossCount int) error {
-	isWhole := syncLossCount == a.previous.syncLossCount && !a.splitsFrames &&
-		(a.previous.isStuffed || a.remainingSize == 0)
+	isWhole := syncLossCount == a.previous.syncLossCount && a.isAtFrameEnd()
 	a.previous.payload = nil
 	if !isWhole {
 		return a.discardFrame()
 	}
 	return a.finishStream()
+}
+
+// isAtFrameEnd reports whether the latest transport packet is known to complete a frame.
+func (a *pesAssembler) isAtFrameEnd() bool {
+	return !a.splitsFrames && (a.previous.isStuffed || a.remainingSize == 0)
 }
 
 // finishStream emits the pending frame, unless its PES packet is shorter than declared.

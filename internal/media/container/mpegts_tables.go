@@ -101,6 +101,22 @@ func (t *programTables) listVideoTracks() (pids []uint16, tracks []videoTrack, i
 	return pids, tracks, isComplete
 }
 
+// warnOfOtherStreams warns of each stream that is not video.
+func (t *programTables) warnOfOtherStreams(input stream) {
+	for _, program := range t.programs {
+		if program.table == nil {
+			continue
+		}
+		for _, entry := range program.table.ElementaryStreams {
+			if entry.StreamType.IsAudio() {
+				input.warnOfIgnoredTrack("audio")
+			} else if !entry.StreamType.IsVideo() {
+				input.warnOfIgnoredTrack("")
+			}
+		}
+	}
+}
+
 // findClockPID returns the PCR_PID of the program that lists videoPID as H.264.
 func (t *programTables) findClockPID(videoPID uint16) (pid uint16, isListed bool) {
 	isVideo := func(entry *astits.PMTElementaryStream) bool {

@@ -10,6 +10,7 @@ import (
 
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/media/nal"
+	"tuvalo.example/spectator/internal/media/timeline"
 )
 
 // MP4, Matroska and FLV store configuration records and samples alike.
@@ -46,8 +47,8 @@ func convertConfiguration(track Track, data []byte) Packet {
 }
 
 // convertSample returns the packet for a sample, whose H.264 units have length prefixes.
-func convertSample(track Track, sample []byte, seconds float64) Packet {
-	packet := Packet{Track: track, Data: sample, Seconds: seconds, HasTimestamp: true}
+func convertSample(track Track, sample []byte, timestamp timeline.Input) Packet {
+	packet := Packet{Track: track, Data: sample, Input: timestamp}
 	if track.Codec == codec.H264 && len(sample) > 0 {
 		units, err := avc.GetNalusFromSample(sample)
 		packet.Data = joinUnits(units)

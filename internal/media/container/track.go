@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -55,6 +56,11 @@ func (s stream) chooseTrack(tracks []videoTrack) (int, error) {
 func (s stream) warnOfOtherTracks(publishedIndex int) {
 	s.warn(fmt.Sprintf("the input has several video tracks, and only track %d, counted from 0, is published; "+
 		"to publish track N, extract it (ffmpeg -i FILE -map 0:v:N -c copy -f matroska -)", publishedIndex))
+}
+
+// warnOfIgnoredTrack takes "audio", "subtitle", or "" for any other kind of track.
+func (s stream) warnOfIgnoredTrack(kind string) {
+	s.warn(fmt.Sprintf("the input's %s track is not published", cmp.Or(kind, "data")))
 }
 
 // newPixelAspect returns width:height in lowest terms, approximated if those exceed

@@ -60,8 +60,8 @@ type inputSource struct {
 	limiter     media.RateLimiter // keeps a backlog within the origin's limits
 	stopReading context.CancelFunc
 	// arrived and taken signal changes by the reading and by the sending goroutine.
-	arrived, taken chan struct{}
-	burstWarning   sync.Once
+	arrived, taken           chan struct{}
+	burstWarning, lagWarning sync.Once
 	// The sending goroutine owns these.
 	epochStart, previousEpochStart media.Frame
 	isChangePostponed              bool
@@ -73,12 +73,20 @@ type inputSource struct {
 	readErr     error // follows the queue; its cause is io.EOF or ErrPipeClosed at the end of the input
 }
 
+// InputOptions configures OpenFile.
+type InputOptions struct {
+	// FrameRate replaces the input's timestamps unless it is 0.
+	FrameRate float64
+	// EndsAtEOF is true if the end of a pipe is the intended end of the input.
+	EndsAtEOF bool
+	OnWarning func(message string)
+}
+
 // OpenFile returns a Source that reads path, or standard input if path is "-". It reads far enough to
-// tell a live source from a recording, and fails if that part cannot be published. frameRate is that of
-// media.ReadOptions. ctx bounds only this call.
-func OpenFile(ctx context.Context, path string, frameRate float64, onWarning func(message string)) (Source, error) {
+// tell a live source from a recording, and fails if that part cannot be published. ctx bounds only this call.
+func OpenFile(ctx context.Context, path string, options InputOptions) (Source, error) {
 	if path == "-" {
-		return openInput(ctx, "standard input", os.Stdin, frameRate, onWarning)
+		return openInput(ctx, "standard input", os.Stdin, options)
 	}
 	var file *os.File
 	openFile := func() (err error) { // a named pipe blocks it until there is a writer
@@ -93,7 +101,7 @@ func OpenFile(ctx context.Context, path string, frameRate float64, onWarning fun
 			return nil, err
 		}
 	}
-	return openInput(ctx, path, file, frameRate, onWarning)
+	return openInput(ctx, path, file, options)
 }
 
 // getEndError returns the cause of the InputError at the end of input.
@@ -107,21 +115,20 @@ func getEndError(input io.Reader) error {
 	return io.EOF
 }
 
-func openInput(
-	ctx context.Context, name string, input io.ReadCloser, frameRate float64, onWarning func(string),
-) (Source, error) {
+func openInput(ctx context.Context, name string, input io.ReadCloser, options InputOptions) (Source, error) {
 	readCtx, stopReading := context.WithCancel(context.WithoutCancel(ctx))
 	s := &inputSource{
 		name: name, input: input, openedAt: time.Now(),
-		onWarning:   func(message string) { onWarning(name + ": " + message) },
+		onWarning:   func(message string) { options.OnWarning(name + ": " + message) },
 		stopReading: stopReading, arrived: make(chan struct{}, 1), taken: make(chan struct{}, 1),
 	}
 	go func() {
-		err := media.ReadFrames(input, media.ReadOptions{
-			FrameRate: frameRate, OnWarning: s.onWarning,
-			OnFrame: func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
-		})
 		endErr := getEndError(input)
+		err := media.ReadFrames(input, media.ReadOptions{
+			FrameRate: options.FrameRate, OnWarning: s.onWarning,
+			MayBeCut: errors.Is(endErr, ErrPipeClosed) && !options.EndsAtEOF,
+			OnFrame:  func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
+		})
 		if errors.Is(err, container.ErrTruncated) && errors.Is(endErr, ErrPipeClosed) {
 			err = fmt.Errorf("%w, because %w", err, endErr)
 		}
@@ -294,6 +301,13 @@ func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFram
 				"although their frame age counts only %v; "+
 				"use a container without segments (ffmpeg -f flv or -f ivf)",
 				s.pacer.burstDuration.Round(100*time.Millisecond), maxCountedWait))
+		})
+	}
+	if s.pacer.measureLag() > protocol.MaxFrameAge {
+		s.lagWarning.Do(func() {
+			s.onWarning(fmt.Sprintf("the input has fallen over %v behind real time, so viewers see slow motion, "+
+				"and a live source may discard frames; give its encoder more CPU time, or a smaller picture",
+				protocol.MaxFrameAge))
 		})
 	}
 	return client.EncodedFrame{

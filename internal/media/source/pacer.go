@@ -41,6 +41,9 @@ type pacer struct {
 	isProvisional bool
 	// burstDuration is how much video a live source regularly delivers at once.
 	burstDuration time.Duration
+	// lowestOffset is the lowest sendOffset at which a frame of this epoch was due, if hasLowestOffset.
+	lowestOffset    time.Duration
+	hasLowestOffset bool
 }
 
 // arrivalWindow summarizes the arrivals within windowDuration of a first one.
@@ -80,7 +83,7 @@ func (p *pacer) observeArrival(now, timestamp time.Duration) {
 // It precedes that frame's observeArrival.
 func (p *pacer) observeDiscontinuity(now, timestamp time.Duration) {
 	if silence := now - timestamp - p.sendOffset; p.isLive && silence > 0 {
-		p.sendOffset += silence
+		p.sendOffset, p.lowestOffset = p.sendOffset+silence, p.lowestOffset+silence
 		for index := range p.windows {
 			window := &p.windows[index]
 			window.startTime, window.minOffset, window.maxOffset = window.startTime+silence, window.minOffset+silence, window.maxOffset+silence
@@ -110,8 +113,16 @@ func (p *pacer) observeFullQueue(now, oldestTimestamp time.Duration) {
 // startEpoch makes a recording start or continue now, at timestamp.
 func (p *pacer) startEpoch(now, timestamp time.Duration) {
 	if !p.isLive {
-		p.sendOffset = now - timestamp
+		p.sendOffset, p.hasLowestOffset = now-timestamp, false
 	}
+}
+
+// measureLag is called for each frame that is sent. It returns how far the input has fallen behind real time.
+func (p *pacer) measureLag() time.Duration {
+	if !p.hasLowestOffset || p.sendOffset < p.lowestOffset {
+		p.lowestOffset, p.hasLowestOffset = p.sendOffset, true
+	}
+	return p.sendOffset - p.lowestOffset - p.burstDuration
 }
 
 // scheduleFrame returns the times of the oldest frame that has arrived and was not sent.

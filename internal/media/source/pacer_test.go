@@ -35,7 +35,7 @@ func publishPipe(t *testing.T, getArrivalTime func(timestamp time.Duration) time
 			}
 			output.CloseWithError(err)
 		}()
-		source := testenv.Must(openInput(t.Context(), "pipe", input, 0, func(message string) { warnings += message }))(t)
+		source := testenv.Must(openInput(t.Context(), "pipe", input, InputOptions{OnWarning: func(message string) { warnings += message }}))(t)
 		defer source.Close()
 		time.Sleep(connectDuration)
 		var publisher recordingPublisher
@@ -130,6 +130,16 @@ func TestSegmentedLiveSourcePlaysEvenlyWithWarning(t *testing.T) {
 	}
 }
 
+// A transcoder that is too slow loses its backlog when its own source disconnects.
+func TestInputThatIsSlowerThanRealTimeGetsAWarning(t *testing.T) {
+	for _, percent := range []time.Duration{30, 63, 90} {
+		_, warnings := publishPipe(t, func(at time.Duration) time.Duration { return at * 100 / percent })
+		if strings.Count(warnings, "behind real time") != 1 {
+			t.Errorf("at %d%% of real time, the warnings are %q", percent, warnings)
+		}
+	}
+}
+
 func TestRestartedLiveSourceKeepsItsTrueAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		input, output := io.Pipe()
@@ -144,7 +154,7 @@ func TestRestartedLiveSourceKeepsItsTrueAge(t *testing.T) {
 				time.Sleep(3 * time.Second)
 			}
 		}()
-		source := testenv.Must(openInput(t.Context(), "pipe", input, 0, func(string) {}))(t)
+		source := testenv.Must(openInput(t.Context(), "pipe", input, InputOptions{OnWarning: func(string) {}}))(t)
 		defer source.Close()
 		var publisher recordingPublisher
 		testenv.RequireNoError(t, CopyFrames(t.Context(), &publisher, source, 0, func(*protocol.Frame) {

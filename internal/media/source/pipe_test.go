@@ -22,7 +22,7 @@ func TestSignalJustAfterTheEndOfAPipeCountsAsTheSignal(t *testing.T) {
 		testenv.RequireNoError(t, writer.WriteFrame(&protocol.Frame{Payload: []byte("\x30\x00\x00\x9d\x01\x2a\x10\x00\x10\x00\x00")}))
 		testenv.RequireNoError(t, output.Close())
 		synctest.Test(t, func(t *testing.T) {
-			source := testenv.Must(openInput(t.Context(), "pipe", input, 0, nil))(t)
+			source := testenv.Must(openInput(t.Context(), "pipe", input, InputOptions{}))(t)
 			defer source.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), delay)
 			defer cancel()

@@ -58,7 +58,7 @@ func openContent(ctx context.Context, t *testing.T, content []byte, onWarning fu
 	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return OpenFile(ctx, path, 0, onWarning)
+	return OpenFile(ctx, path, InputOptions{OnWarning: onWarning})
 }
 
 func TestTruncatedFileWithLongGOP(t *testing.T) {
@@ -100,7 +100,7 @@ func TestOpeningAPipeWithoutAWriterEndsWithTheContext(t *testing.T) {
 	timeout := time.AfterFunc(20*time.Second, openWriter)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if _, err := OpenFile(ctx, path, 0, nil); !timeout.Stop() || !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := OpenFile(ctx, path, InputOptions{}); !timeout.Stop() || !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("OpenFile returned %v, expected the context's error before a writer appeared", err)
 	}
 }

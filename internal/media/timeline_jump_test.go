@@ -46,6 +46,17 @@ func TestTwoWrongTimestampsKeepTheDuration(t *testing.T) {
 	}
 }
 
+func TestRunOfLateTimestampsKeepsTheDuration(t *testing.T) {
+	const interval = time.Second / 30
+	for count := 3; count <= 9; count++ {
+		errorsByIndex := map[int]time.Duration{}
+		for index := range count {
+			errorsByIndex[6+index] = 30 * time.Second
+		}
+		checkDuration(t, listRegularTimestamps(180, interval), interval, errorsByIndex)
+	}
+}
+
 func TestWrongTimestampBeforeTheFrameRateIsKnownKeepsTheDuration(t *testing.T) {
 	for _, interval := range []time.Duration{time.Second, time.Second / 3, time.Second / 30} {
 		for index := 1; index <= 4; index++ {
