@@ -1,4 +1,4 @@
-# WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended
+# WA163: After a rollback of etcd, a new waiting viewer was told that the match has ended
 
 **Found by** an independent model tester, in 2 of 2 runs. A scheduled match was live, every node but the relay crashed, and the coordinator started on a disk from before the match's start.
 A new `tuvalo watch --wait` then exited with "match final has ended before a frame arrived" when an encoder started the match again. A viewer that joined 3 s after that start played.
@@ -15,6 +15,9 @@ That match also subscribes to the restarted origins, which then report the first
    But when the archive nodes returned 7 s after the coordinator and an encoder resumed the first broadcast, its 3 viewers had been told that it had ended. Without the change, all 3 stayed.
    While the archive nodes are down, the coordinator cannot know which of the two audiences is right.
 
-It was not tried to let both clients follow the ID to another match while they have had no frame.
+**Fix.** Both attempts made a server guess which audience is right. The client need not guess: a waiting viewer that has had no frame holds no cursor, so it can follow its ID
+to another match. It treats an End or `match_ended` from a relay as a reason to request a new ticket, with the usual backoff, and stops only if that request is refused.
+The relay still gives such a viewer the first broadcast, which now costs it one ticket request.
 
-**Test.** `TestKnownBugWA163NewWaitingViewerGetsTheMatchOfAnEarlierBroadcast` is an expected failure. It shows the relay's choice of the match, and not the viewer's error.
+**Tests.** `viewer_waiting_end.txt` runs in Go and JavaScript. `TestViewerWithoutAFrameFollowsItsIDFromAnEarlierMatch` gives a viewer on real processes the ticket of an ended match whose ID
+is live again. They replace the expected failure, which showed the relay's choice and not the viewer's error. The rollback with 12 viewers was not run again.

@@ -22,3 +22,8 @@ Relays should reach each other's public ports. There are two new response header
 **Why the rest has no fix.** A relay that reaches no coordinator and no relay with a newer snapshot sees the same whether the coordinators have stopped, or run behind
 a partition and have deleted the match. In the first case it must issue the ticket, because joins are promised to work without coordinators. Asking the origins would
 only move the limit to a partition that includes them.
+
+**Safe default.** The two histories are: (1) every coordinator has stopped, and the match is live; (2) the coordinators run behind a partition, and the ID names a new match. The relay issues
+the ticket in both, and marks it as `stale`. A viewer renews a stale ticket after 3 s without a first frame, at intervals that double up to 32 s, and moves if the new ticket has another
+incarnation. It also renews the ticket once if it leads to an end. In history 1 that costs a few ticket requests while the encoder is silent. In history 2 the viewer reaches the new match once any issuer knows it.
+`TestTicketFromAStaleSnapshotIsMarked`, `viewer_stale_ticket.txt` and `TestViewerWithoutAFrameFollowsItsIDFromAnEarlierMatch` replace the expected failure.

@@ -25,6 +25,9 @@ type Ticket struct {
 	// Full is true if no relay has room for a new viewer. A viewer without a picture
 	// then dials none of them, and asks for another ticket after a backoff.
 	Full bool `json:"full,omitempty"`
+	// Stale is true if the issuer has not heard from a coordinator recently, so that the ID may now name
+	// another match. A viewer renews such a ticket while no frame arrives.
+	Stale bool `json:"stale,omitempty"`
 	// State is MatchScheduled or MatchInterrupted if the viewer has to wait, and otherwise empty.
 	State MatchState `json:"state,omitempty"`
 }

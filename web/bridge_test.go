@@ -70,6 +70,8 @@ type pair struct {
 	effects   []string
 	// hasAudio gives the sessions that start later an audio track.
 	hasAudio bool
+	// waits is subscription.Config.Waits for a viewer that starts later.
+	waits bool
 	// encodeDelay is the age of a video frame when it is written.
 	encodeDelay time.Duration
 }
@@ -128,11 +130,11 @@ func (p *pair) describeOutput(id transport.ConnectionID, data []byte) string {
 
 func (p *pair) startViewer(relays []protocol.Endpoint) {
 	p.viewer = subscription.New(subscription.Config{
-		Timing: subscription.ViewerTiming, Audio: p.hasAudio, AcceptsReordering: p.hasAudio, Seed: p.seed,
+		Timing: subscription.ViewerTiming, Audio: p.hasAudio, AcceptsReordering: p.hasAudio, Waits: p.waits, Seed: p.seed,
 	}, p, p)
 	p.viewer.SetToken("token")
 	p.session = p.viewer
-	p.callJavaScript("startViewer", 0, map[string]bool{"audio": p.hasAudio, "acceptsReordering": p.hasAudio})
+	p.callJavaScript("startViewer", 0, map[string]bool{"audio": p.hasAudio, "acceptsReordering": p.hasAudio, "waits": p.waits})
 	p.setTicket(protocol.Ticket{Relays: relays, Incarnation: "first"})
 }
 

@@ -74,6 +74,8 @@ func (p *pair) runCommand(command string, arguments []string) {
 	switch command {
 	case "use-audio":
 		p.hasAudio = true
+	case "use-waiting":
+		p.waits = true
 	case "watch": // NODE...
 		p.startViewer(listEndpoints(arguments...))
 	case "watch-with-standby": // ROUND_TRIP
@@ -127,8 +129,10 @@ func (p *pair) runCommand(command string, arguments []string) {
 	case "ticket-error": // CODE
 		err := &protocol.Error{Code: protocol.ErrorCode(arguments[0])}
 		p.callBoth("setTicketError", 0, err.Code, func() { p.viewer.SetTicketError(p.Now, err) })
-	case "ticket-of": // INCARNATION
-		p.setTicket(protocol.Ticket{Incarnation: arguments[0]})
+	case "ticket-of", "stale-ticket-of": // INCARNATION NODE...
+		p.setTicket(protocol.Ticket{
+			Incarnation: arguments[0], Relays: listEndpoints(arguments[1:]...), Stale: command == "stale-ticket-of",
+		})
 	case "show-status":
 		p.recordEffect("level", p.viewer.Status().Level, "full", p.viewer.Status().IsFull)
 	case "announce-peer": // NODE

@@ -91,7 +91,8 @@ func (g *Gateway) forwardRequest(w http.ResponseWriter, request *http.Request) {
 // only a coordinator can refuse a request because of a match's state.
 type snapshotHandler func(*receivedSnapshot, *http.Request, auth.VerifiedToken) (body any, isAnswered bool)
 
-// requireCurrentSnapshot is for answers that state facts. A ticket needs none, because the origin confirms its match.
+// requireCurrentSnapshot is for answers that state facts. A ticket needs none, because joins
+// must work without coordinators. It is marked as stale instead.
 func requireCurrentSnapshot(handler snapshotHandler) snapshotHandler {
 	return func(latest *receivedSnapshot, request *http.Request, token auth.VerifiedToken) (any, bool) {
 		if !latest.isNewerThan(maxSnapshotAge) {
@@ -142,6 +143,7 @@ func (g *Gateway) issueTicket(latest *receivedSnapshot, request *http.Request, t
 	}
 	// Ticket requests are spread over all relays, so this one's backlog stands for theirs, before any report shows it.
 	ticket.Full = ticket.Full || g.hasJoinBacklog()
+	ticket.Stale = !latest.isNewerThan(maxSnapshotAge)
 	g.ticketCount.Inc()
 	return ticket, true
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -44,6 +45,22 @@ func (f *fixture) waitForStatuses(expected endpointStatuses) {
 		}
 		return nil
 	})
+}
+
+// The coordinators may have deleted the match and reused its ID since the snapshot.
+func TestTicketFromAStaleSnapshotIsMarked(t *testing.T) {
+	for age, expected := range map[time.Duration]bool{-time.Minute: false, time.Minute: true} {
+		f := newFixture(t)
+		f.setSnapshot(age)
+		request, response := httptest.NewRequest(http.MethodPost, "/v1/matches/final/watch", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+f.mintToken(auth.ScopeWatch))
+		f.ServeHTTP(response, request)
+		var ticket protocol.Ticket
+		testenv.RequireNoError(t, json.Unmarshal(response.Body.Bytes(), &ticket))
+		if ticket.Route != "route" || ticket.Stale != expected {
+			t.Errorf("snapshot age %v gave ticket %+v; expected stale = %t", age, ticket, expected)
+		}
+	}
 }
 
 func TestStaleSnapshotGivesOnlyTicketsAndOnlyWithoutACurrentPeer(t *testing.T) {

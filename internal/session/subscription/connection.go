@@ -202,6 +202,8 @@ func (s *Session) receiveControl(now time.Duration, c *connection, data []byte) 
 	case *protocol.End:
 		if message.Last.Epoch < s.cursor.GetNewest().Epoch {
 			return protocol.Errorf(protocol.CodeUnavailable, "end of replaced epoch %d", message.Last.Epoch)
+		} else if c == s.current && !message.Interrupted && s.renewAfterEnd() {
+			return nil
 		}
 	case *protocol.Error:
 		return s.receiveError(c, message)
@@ -233,6 +235,8 @@ func (s *Session) receiveError(c *connection, refusal *protocol.Error) error {
 		}
 	case refusal.Code == protocol.CodeOverloaded:
 		s.isFull = true
+	case refusal.Code == protocol.CodeMatchEnded && s.renewAfterEnd():
+		return nil
 	case !refusal.IsRetryable():
 		s.finish(refusal)
 		return nil

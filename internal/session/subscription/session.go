@@ -11,7 +11,6 @@
 package subscription
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -67,14 +66,14 @@ type Session struct {
 	handler   Handler
 	random    *rand.Rand
 
-	match, incarnation, route, token string
-	broadcast                        string // see protocol.StreamConfig
-	cursor                           protocol.Cursor
-	newestKeyframe                   protocol.FrameID
-	linkKbps                         int // of the latest Delivery
-	bitrateKbps                      int // of the latest StreamConfig
-	feedLimit                        int
-	finished                         bool
+	match, route, token string
+	identity
+	cursor         protocol.Cursor
+	newestKeyframe protocol.FrameID
+	linkKbps       int // of the latest Delivery
+	bitrateKbps    int // of the latest StreamConfig
+	feedLimit      int
+	finished       bool
 
 	current *connection // nil while disconnected
 	// peakGap is the longest recent time between two messages of a current connection.
@@ -102,19 +101,12 @@ func (s *Session) SetToken(token string) { s.token = token }
 func (s *Session) SetFeedLimit(limit int) { s.feedLimit = limit }
 
 // SetTicket replaces the candidates. Open connections stay. A ticket for another
-// incarnation of the match ends the session.
+// incarnation of the match ends the session, unless it may still change its match.
 func (s *Session) SetTicket(now time.Duration, ticket protocol.Ticket) {
-	s.checkIdentity(&s.incarnation, ticket.Incarnation)
+	s.identifyTicket(now, &ticket)
 	s.match, s.route = ticket.Match, ticket.Route
 	s.setCandidates(now, &ticket)
 	s.Tick(now)
-}
-
-// checkIdentity keeps the first value that is not empty in known, and ends the session at any other.
-func (s *Session) checkIdentity(known *string, received string) {
-	if *known = cmp.Or(*known, received); !s.finished && cmp.Or(received, *known) != *known {
-		s.finish(protocol.Errorf(protocol.CodeMatchEnded, "the ID %s now names another match", s.match))
-	}
 }
 
 // SetTicketError reports a ticket request that failed with err and may be repeated. A session
@@ -176,6 +168,10 @@ func (s *Session) MarkConsumed(now time.Duration, unreadBytes uint64) {
 // Close closes every connection without calling the handler.
 func (s *Session) Close() {
 	s.finished = true
+	s.closeConnections()
+}
+
+func (s *Session) closeConnections() {
 	s.closeSpares()
 	if s.current != nil {
 		s.closeConnection(s.current)
@@ -232,6 +228,7 @@ func (s *Session) Tick(now time.Duration) {
 	if s.current != nil {
 		s.sendFeedback(now, s.current)
 	}
+	s.renewStaleTicket(now)
 	s.dialIfDue(now)
 }
 

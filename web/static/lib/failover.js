@@ -133,6 +133,11 @@ export class Failover {
     if (connection === this.current) this.current = undefined;
   }
 
+  closeConnections() {
+    this.closeSpares();
+    if (this.current) this.closeConnection(this.current);
+  }
+
   closeSpares() {
     for (const spare of this.spares) this.closeConnection(spare);
   }

@@ -38,7 +38,7 @@ export const SourceState = Object.freeze({ HEALTHY: 0, CONNECTING: 1, STARVED: 2
  * @typedef {{pixel_aspect?: [number, number], rotation?: number, mirrored?: boolean}} Display
  * @typedef {Omit<VideoColorSpaceInit, 'fullRange'> & {full_range?: boolean | null}} ColorSpace
  * @typedef {{node: string, url: string, other_site?: boolean}} Endpoint
- * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean, incarnation?: string}} Ticket
+ * @typedef {{match: string, route: string, relays: Endpoint[], full?: boolean, stale?: boolean, incarnation?: string}} Ticket
  * @typedef {{match: string, epoch: number, timestamp_base_us: number, origins: Endpoint[], signed: string, id?: string}} Grant
  */
 

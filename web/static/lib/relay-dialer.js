@@ -78,6 +78,10 @@ export class RelayDialer {
     this.tickets.recordSuccess();
   }
 
+  clearCandidates() {
+    this.#candidates = [];
+  }
+
   /** @param {number} now */
   waitForRoom(now) {
     this.#fullUntil = now + 2 * FULL_TICKET_INTERVAL;

@@ -2,6 +2,7 @@
 // internal/session/subscription, as web/testdata/sessions checks, and adds pausing.
 
 import { Failover } from './failover.js';
+import { MatchIdentity } from './match-identity.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
@@ -50,8 +51,7 @@ export class Subscription {
   #playback = new PlaybackMonitor();
   /** @type {Ticket} */
   #ticket = { match: '', route: '', relays: [] };
-  /** The first values of a ticket's `incarnation` and of a StreamConfig's `broadcast`. */
-  #identity = { incarnation: '', broadcast: '' };
+  #identity;
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
   /** Of the latest Delivery. */
@@ -69,6 +69,7 @@ export class Subscription {
       base_layer_only: baseLayerOnly, ...(audio && { tracks: ['video', 'audio'] }), ...(acceptsReordering && { accepts_reordering: true }),
     };
     this.#waits = waits;
+    this.#identity = new MatchIdentity(waits);
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
@@ -96,7 +97,9 @@ export class Subscription {
   /** Replaces the candidates. Open connections stay. @param {number} now @param {Ticket} ticket */
   setTicket(now, ticket) {
     this.#ticket = ticket;
+    if (this.#identity.shouldFollowTicket(ticket)) this.#leaveMatch();
     this.#checkIdentity('incarnation', ticket.incarnation);
+    this.#identity.recordTicket(now, ticket);
     this.#failover.dialer.setCandidates(ticket.relays ?? []);
     if (ticket.full && !this.#failover.current) {
       this.isFull = true;
@@ -191,6 +194,7 @@ export class Subscription {
     if (!this.#paused) failover.resolveSpares(now);
     if (failover.current) this.#sendFeedback(now, failover.current);
     if (this.#paused) return;
+    if (this.#identity.needsFreshTicket(now)) failover.dialer.tickets.requestIfDue(now);
     failover.dialIfDue(now);
     if (failover.dialer.tickets.takeRequest(now)) this.#handler.requestTicket();
   }
@@ -219,6 +223,7 @@ export class Subscription {
     else this.#playback.recordChunk(now, chunk);
     if (!isLastChunk(chunk)) return;
     this.#cursor = getCursorAfter(chunk, this.#cursor);
+    this.#identity.hasFrame = true;
     if (chunk.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { epoch: chunk.epoch, sequence: chunk.sequence };
   }
 
@@ -252,21 +257,18 @@ export class Subscription {
         if (this.#finished) return;
         break;
       case 'End':
-        if (message.last.epoch < getCursorEpoch(this.#cursor)) throw new Error(`end of replaced epoch ${message.last.epoch}`);
-        break;
+        this.#receiveEnd(connection, message);
+        return;
       case 'Error':
         this.#receiveError(connection, new TuvaloError(message.code, message.message));
         return;
     }
-    if (!isCurrent) return;
-    this.#handler.handleControl(message);
-    if (message.type === 'End') this.#receiveEnd(message);
+    if (isCurrent) this.#handler.handleControl(message);
   }
 
   /** Ends the session if `value` differs from an earlier one. @param {'incarnation' | 'broadcast'} field */
   #checkIdentity(field, value = '') {
-    this.#identity[field] ||= value;
-    if (!this.#finished && value && value !== this.#identity[field]) {
+    if (!this.#identity.addValue(field, value) && !this.#finished) {
       this.#finish(new TuvaloError('match_ended', `the ID ${this.#ticket?.match} now names another match`));
     }
   }
@@ -297,9 +299,27 @@ export class Subscription {
       && roundTrip > (current?.clock.minRTT ?? 0) + MAX_IDLE_DELAY;
   }
 
-  /** @param {Message} end */
-  #receiveEnd({ interrupted }) {
-    if (!interrupted || !this.#waits) this.#finish();
+  /** @param {RelayConnection} connection @param {Message} end */
+  #receiveEnd(connection, end) {
+    if (end.last.epoch < getCursorEpoch(this.#cursor)) throw new Error(`end of replaced epoch ${end.last.epoch}`);
+    if (connection !== this.#failover.current || (!end.interrupted && this.#renewAfterEnd())) return;
+    this.#handler.handleControl(end);
+    if (!end.interrupted || !this.#waits) this.#finish();
+  }
+
+  /** Takes an end from a relay, and returns whether it requests a new ticket instead of finishing. */
+  #renewAfterEnd() {
+    if (!this.#identity.shouldRenewAfterEnd) return false;
+    this.#leaveMatch();
+    this.#identity.hasRenewedAfterEnd = true;
+    this.#failover.dialer.tickets.isNeeded = true;
+    return true;
+  }
+
+  #leaveMatch() {
+    this.#failover.closeConnections();
+    this.#failover.dialer.clearCandidates();
+    this.#identity = new MatchIdentity(this.#waits);
   }
 
   /** @param {RelayConnection} connection @param {Message} delivery */
@@ -321,7 +341,7 @@ export class Subscription {
     this.isFull ||= refusal.code === 'overloaded' && !hasOtherConnection;
     if (refusal.code === 'overloaded' && hasOtherConnection) this.#failover.dialer.recordStandbyOverload();
     if (hasOtherConnection || refusal.code === 'unauthorized' || refusal.isRetryable) throw refusal;
-    this.#finish(refusal);
+    if (refusal.code !== 'match_ended' || !this.#renewAfterEnd()) this.#finish(refusal);
   }
 
   /** @param {number} now @param {RelayConnection} connection */
@@ -373,8 +393,7 @@ export class Subscription {
   /** @param {TuvaloError} [error] */
   #finish(error) {
     this.#finished = true;
-    this.#failover.closeSpares();
-    if (this.#failover.current) this.#failover.closeConnection(this.#failover.current);
+    this.#failover.closeConnections();
     this.#handler.handleFinish(error);
   }
 }
