@@ -11,6 +11,9 @@ import (
 // write of its own. It is shorter than the driver's heartbeat timer, so audio replaces the heartbeats.
 const maxAudioHold = protocol.HeartbeatInterval - 15*time.Millisecond
 
+// Audio that is older than maxLiveAudioAge is part of a backlog, as after a failover.
+const maxLiveAudioAge = 300 * time.Millisecond
+
 // audioSelector is a subscriber's position in the audio track. A viewer's audio precedes its video, also between the
 // chunks of a frame, and is exempt from the window, so video gets the rest of the link. A child relay gets both tracks
 // in the order of their sequences. journal/audio-delivery.md has the measurements.
@@ -34,7 +37,7 @@ func (s *Subscriber) selectAudioFrame(now time.Duration, snapshot *ring.Snapshot
 		frame := snapshot.Audio.GetFrame(a.index)
 		switch s.updateStreamRate(snapshot); {
 		case !s.isNew(frame):
-		case video != nil && s.followsVideo(frame, video):
+		case video != nil && s.followsVideo(now, frame, video):
 			return nil
 		case s.precedesJoin(frame):
 		case !s.isAudioLate(now, frame):
@@ -47,13 +50,16 @@ func (s *Subscriber) selectAudioFrame(now time.Duration, snapshot *ring.Snapshot
 }
 
 // followsVideo reports whether an audio frame must wait until video is sent or dropped.
-func (s *Subscriber) followsVideo(frame, video *ring.Frame) bool {
+func (s *Subscriber) followsVideo(now time.Duration, frame, video *ring.Frame) bool {
 	if s.relay {
 		return frame.Compare(video.FrameID) > 0
 	}
 	// A new viewer's audio starts at its cached keyframe only if that arrives.
 	isCached := s.cursor.GetNewest().Epoch == 0 && video.CaptureTime < s.startTime
-	return frame.Epoch > video.Epoch || isCached
+	// A fast viewer is owed every frame, so its backlog leaves in the order of the deadlines.
+	isBacklog := s.mayBeFast() && !s.isJoining() &&
+		now-frame.CaptureTime > maxLiveAudioAge && frame.CaptureTime > video.CaptureTime
+	return frame.Epoch > video.Epoch || isCached || isBacklog
 }
 
 // precedesJoin reports whether an audio frame is from before a viewer's first picture, or
@@ -69,17 +75,24 @@ func (s *Subscriber) precedesJoin(frame *ring.Frame) bool {
 }
 
 // isAudioLate drops a viewer's frame without waiting for its expiry, at which the next one would be late too.
-// The prediction is not reliable while the link must drain.
 func (s *Subscriber) isAudioLate(now time.Duration, frame *ring.Frame) bool {
 	return now+s.getBackfillTime(now, frame) >= s.getExpiryTime(frame) ||
-		!s.relay && !s.mustDrain(now) && !s.arrivesInTime(now, frame)
+		!s.relay && !s.awaitsAck(now, frame) && !s.arrivesInTime(now, frame)
+}
+
+// awaitsAck reports whether an audio frame can be neither sent nor dropped before the next acknowledgement.
+func (s *Subscriber) awaitsAck(now time.Duration, frame *ring.Frame) bool {
+	if s.relay {
+		return !s.hasWindow(now, false)
+	}
+	return s.mustDrain(now) || s.mayBeFast() && s.link.countBytesInFlight() > 0 && !s.arrivesInTime(now, frame)
 }
 
 // sendAudioFrame sends frame, unless it has to wait. hasVideo says whether a video chunk could follow it.
 func (s *Subscriber) sendAudioFrame(now time.Duration, frame *ring.Frame, hasVideo bool) (send Send, ok bool) {
 	previousTime := s.link.log.lastSendTime
 	switch {
-	case s.mustDrain(now) || s.relay && !s.hasWindow(now, false):
+	case s.awaitsAck(now, frame):
 		s.audio.wakeTime = s.getExpiryTime(frame)
 		return Send{}, false
 	case !hasVideo && !s.relay && s.link.sentBytes > 0 && previousTime != now && now < previousTime+maxAudioHold:

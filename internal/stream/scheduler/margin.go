@@ -63,9 +63,7 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 	isNeeded := s.state == stateReduced &&
 		(frame.Kind == protocol.Keyframe || frame.Kind == protocol.T0 && !s.hasNewerKeyframe)
 	switch responseTime := link.getResponseTime(); {
-	case !frame.Kind.IsVideo():
-		slack = maxSlack // an audio frame is not worth a connection
-	case s.isJoining() && s.precedesWarmUp(frame):
+	case s.isJoining() && frame.Kind.IsVideo() && s.precedesWarmUp(frame):
 		slack = max(slack+joinRoundTrips*responseTime, burstRoundTrips*(responseTime+catchUpQueueTime), minCachedSlack)
 	case s.state == stateFull && now-link.remeasureTime > remeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
