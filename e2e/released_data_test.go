@@ -117,13 +117,31 @@ func requireReleasedExports(t *testing.T, c *testcluster.Cluster, match, directo
 			testenv.RequireNoError(t, err)
 		}
 		actual := downloadResource(t, recording, name)
-		if name == "replay" {
+		switch name {
+		case "replay":
 			expected, actual = selectFramesAndGaps(t, expected), selectFramesAndGaps(t, actual)
+		case "recording.mp4":
+			expected, actual = maskCorrectedFields(expected), maskCorrectedFields(actual)
 		}
 		if !bytes.Equal(actual, expected) {
 			t.Errorf("%s of match %q has %d bytes, which differ from the released %d", name, match, len(actual), len(expected))
 		}
 	}
+}
+
+// maskCorrectedFields clears the fields of an MP4 file that release 6194cdb got wrong. No correction moves
+// another byte, so a download can be resumed across the upgrade.
+func maskCorrectedFields(file []byte) []byte {
+	for boxType, field := range map[string]struct{ offset, size int }{
+		"ftyp": {12, 16}, // the brands of a growing file
+		"mfhd": {8, 4},   // the sequence numbers of later epochs
+		"stsd": {16, 4},  // avc3 in place of avc1
+	} {
+		for _, box := range bytes.SplitAfter(file, []byte(boxType))[1:] {
+			clear(box[field.offset-len(boxType):][:field.size])
+		}
+	}
+	return file
 }
 
 // downloadResource returns nil after a final error.

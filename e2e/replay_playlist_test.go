@@ -77,7 +77,7 @@ func TestPlaylistsDeclareCodecsAndBitrateAndKeepTheirTargetDuration(t *testing.T
 	if math.Abs(declared/peak-1) > 0.01 {
 		t.Errorf("BANDWIDTH is %.0f; the peak segment bit rate is %.0f", declared, peak)
 	}
-	if !strings.Contains(variants, `CODECS="avc1.`) || !strings.Contains(variants, "RESOLUTION=320x180") {
+	if !strings.Contains(variants, `CODECS="avc3.`) || !strings.Contains(variants, "RESOLUTION=320x180") {
 		t.Errorf("the multivariant playlist is:\n%s", variants)
 	}
 	for _, name := range []string{"media.m3u8", "index.json", "recording.mp4"} {

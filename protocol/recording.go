@@ -6,6 +6,13 @@ import "time"
 // for one match follows, then a slash and the resource's name.
 const RecordingPath = "/v1/recordings/"
 
+// UnvalidatedRangeParameter is added by the redirect from an unsigned path, if the request has a
+// Range beyond the first byte and no If-Range. The earlier bytes may then be from any earlier URL.
+const UnvalidatedRangeParameter = "unvalidated_range"
+
+// WarningHeader tells, in one field for each, what a downloaded file cannot hold.
+const WarningHeader = "Tuvalo-Warning"
+
 // PlaylistContentType is the media type of an HLS playlist.
 const PlaylistContentType = "application/vnd.apple.mpegurl"
 

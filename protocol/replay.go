@@ -41,6 +41,9 @@ type ReplayInfo struct {
 	// Start and End bound the timestamps of the stored frames.
 	Start Microseconds `json:"start_us"`
 	End   Microseconds `json:"end_us"`
+	// Recovered is true if only restarted archive nodes have shown that no saved frame is
+	// missing at a gap, or at an end that the encoder did not announce.
+	Recovered bool `json:"recovered,omitempty"`
 }
 
 // ReplayGap says that the frames from First to Last inclusive are absent.

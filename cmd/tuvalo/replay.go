@@ -37,16 +37,22 @@ func (c *replayCommand) Run(ctx context.Context) error {
 		}
 		fmt.Fprintf(os.Stderr, "Gap: frames %d to %d of epoch %d %s.\n", gap.First, gap.Last, gap.Epoch, cause)
 	}
-	reader, err := replayClient.Replay(ctx, c.Match, client.ReplayOptions{From: c.From, To: c.To, OnGap: printGap})
+	reader, err := replayClient.Replay(ctx, c.Match, client.ReplayOptions{
+		From: c.From, To: c.To, Audio: true, AcceptsReordering: true, OnGap: printGap,
+	})
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	if reader.Info().Recovered {
+		printWarning("the recording was recovered from restarted archive nodes, " +
+			"so it lacks any frames that they lost by being restored from an older copy")
+	}
 	return c.exportFrames(ctx, reader)
 }
 
 func (c *replayCommand) exportFrames(ctx context.Context, reader *client.ReplayReader) error {
-	output := media.OutputFile{Path: c.Output, Interrupted: ctx.Done()}
+	output := media.OutputFile{Path: c.Output, Interrupted: ctx.Done(), OnWarning: printWarning}
 	frame, err := reader.ReadFrame()
 	frameCount, first, last := 0, frame.Timestamp, frame.Timestamp
 	for ; err == nil; frame, err = reader.ReadFrame() {
@@ -54,7 +60,9 @@ func (c *replayCommand) exportFrames(ctx context.Context, reader *client.ReplayR
 		if err != nil {
 			break
 		}
-		frameCount, last = frameCount+1, frame.Timestamp
+		if frame.Kind.IsVideo() {
+			frameCount, last = frameCount+1, frame.Timestamp
+		}
 	}
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -44,12 +44,14 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	if c.Wait {
 		fmt.Fprintln(os.Stderr, "waiting for the first frame of match", c.Match)
 	}
-	viewer, err := clusterClient.Watch(ctx, c.Match, client.WatchOptions{BaseLayerOnly: c.MaxLayer == 0, Wait: c.Wait})
+	viewer, err := clusterClient.Watch(ctx, c.Match, client.WatchOptions{
+		BaseLayerOnly: c.MaxLayer == 0, Audio: true, AcceptsReordering: true, Wait: c.Wait,
+	})
 	if err != nil {
 		return err
 	}
 	defer viewer.Close()
-	output := media.OutputFile{Path: c.Output, Interrupted: ctx.Done()}
+	output := media.OutputFile{Path: c.Output, Interrupted: ctx.Done(), OnWarning: printWarning}
 	if c.Wait {
 		frame, err := viewer.ReadFrame(ctx)
 		if errors.Is(err, io.EOF) {
@@ -125,14 +127,19 @@ type watchStatistics struct {
 	startTime                         time.Time
 	frameCount, staleCount, byteCount int
 	countByKind                       [protocol.T1 + 1]int
+	audioCount                        int // frameCount counts only pictures
 	ageSum, maxAge                    time.Duration
 }
 
 func (s *watchStatistics) addFrame(frame *client.Frame) {
+	s.byteCount += len(frame.Payload)
+	if frame.Kind == protocol.Audio {
+		s.audioCount++
+		return
+	}
 	age := time.Since(frame.CapturedAt)
 	s.frameCount++
 	s.countByKind[frame.Kind]++
-	s.byteCount += len(frame.Payload)
 	s.ageSum, s.maxAge = s.ageSum+age, max(s.maxAge, age)
 	if frame.Stale {
 		s.staleCount++
@@ -146,6 +153,9 @@ func (s *watchStatistics) formatLine(status client.ViewerStatus) string {
 		s.frameCount, s.countByKind[protocol.Keyframe], s.countByKind[protocol.T0], s.countByKind[protocol.T1],
 		s.staleCount, float64(s.frameCount)/seconds, float64(s.byteCount)*8/1000/seconds,
 		s.ageSum.Milliseconds()/int64(max(1, s.frameCount)), s.maxAge.Milliseconds(), status.Relay, status.Level)
+	if s.audioCount > 0 {
+		line += fmt.Sprintf(", %d audio packets", s.audioCount)
+	}
 	if status.ConnectionCount > 1 {
 		line += fmt.Sprintf(", failovers %d", status.ConnectionCount-1)
 	}

@@ -378,22 +378,6 @@ func TestMovieRefusesAChangeOfRotation(t *testing.T) {
 	c.requireMovieError("?from=10s", "VP8")
 }
 
-// A download that a relay of 3c65ee8 began can be resumed only in that release's layout.
-func TestURLTokenOfAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
-	c := startWithoutRepair(t, 1)
-	payloads := [][]byte{vp9Keyframe, []byte("delta frame")}
-	c.saveGOP(vp9Config, payloads...)
-	var claimed cluster.MatchRecord
-	claimed.Match = "m"
-	file := c.startRelayWithToken(c.getMatch("m"), claimed, time.Time{})("recording.mp4?from=10s").Body.Bytes()
-	data := slices.Concat(payloads...)
-	_, chunkTable, _ := bytes.Cut(file, []byte("co64\x00\x00\x00\x00\x00\x00\x00\x01"))
-	expectedOffset := binary.BigEndian.AppendUint64(nil, uint64(len(file)-len(data)))
-	if !bytes.HasSuffix(file, data) || !bytes.HasPrefix(chunkTable, expectedOffset) {
-		t.Errorf("the file does not have its index first, and then one chunk: %q", file)
-	}
-}
-
 // hookedWriter calls beforeWrite before each write of a body.
 type hookedWriter struct {
 	http.ResponseWriter
@@ -441,7 +425,7 @@ func TestMovieAcceptsARangeBetweenEpochs(t *testing.T) {
 	c.requireMovieError("?from=5s&to=6s", "VP8")
 }
 
-// The unsigned path redirects to a URL token of 3c65ee8 before the upgrade, and to a current one after it.
+// A download that a relay of 3c65ee8 began can be resumed only in that release's layout.
 func TestMatchThatFinishedOnAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
 	t.Parallel()
 	for name, wasSeenUnfinished := range map[string]bool{"finished_before": false, "finished_after": true} {
@@ -456,10 +440,13 @@ func TestMatchThatFinishedOnAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
 				c.waitForSummary(func(held *record.Summary) bool { return len(held.Manifest.CaptureBounds) > 0 }, nodeIDs...)
 			}
 			c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 3})
-			earlierClaim := cluster.MatchRecord{Assignment: cluster.Assignment{Match: "m"}}
-			before := c.startRelayWithToken(c.getMatch("m"), earlierClaim, time.Time{})("recording.mp4").Body.Bytes()
-			if isEqual := bytes.Equal(before, c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)); isEqual == wasSeenUnfinished {
-				t.Errorf("the file has the layout of 3c65ee8: %t", isEqual)
+			file := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
+			data := bytes.Repeat(vp9Keyframe, 3)
+			_, chunkTable, _ := bytes.Cut(file, []byte("co64\x00\x00\x00\x00\x00\x00\x00\x03"))
+			firstOffset := binary.BigEndian.AppendUint64(nil, uint64(len(file)-len(data)))
+			hasLeadingIndex := bytes.HasSuffix(file, data) && bytes.HasPrefix(chunkTable, firstOffset)
+			if hasLeadingIndex == wasSeenUnfinished {
+				t.Errorf("the file has the layout of 3c65ee8: %t", hasLeadingIndex)
 			}
 		})
 	}

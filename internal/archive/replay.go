@@ -10,6 +10,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/internal/media/isobmff"
+	"tuvalo.example/spectator/protocol"
 )
 
 // listSamples returns what it has found before the caller's timeout.
@@ -23,28 +24,80 @@ func (s *server) listSamples(ctx context.Context, query nodeapi.FramesQuery) (re
 	return s.store.ListSamples(ctx, query.Match, query.Epoch, query.Range)
 }
 
-// measureBitrates reads only the index.
-func (s *server) measureBitrates(_ context.Context, match cluster.MatchKey) (nodeapi.Bitrates, error) {
+// measureBitrates reads the index, and one keyframe of each format.
+func (s *server) measureBitrates(ctx context.Context, match cluster.MatchKey) (variant nodeapi.Variant, err error) {
 	summary, err := s.store.GetSummary(match)
 	if err != nil {
-		return nodeapi.Bitrates{}, err
+		return variant, err
 	}
 	var segments []hls.SegmentSize
 	for _, epoch := range summary.Epochs {
 		keyframes, err := s.store.ListKeyframes(match, epoch.Epoch, 0, int(epoch.Frames.GetLast()))
 		if err != nil {
-			return nodeapi.Bitrates{}, err
+			return variant, err
 		}
 		for _, run := range epoch.Frames {
 			sizes, err := s.store.ListPayloadSizes(match, epoch.Epoch, run)
 			if err != nil {
-				return nodeapi.Bitrates{}, err
+				return variant, err
 			}
 			segments = append(segments, measureSegments(&epoch, record.SelectKeyframes(keyframes, run), run, sizes)...)
 		}
 	}
-	peak, average := hls.MeasureBitrates(segments)
-	return nodeapi.Bitrates{Peak: peak, Average: average}, nil
+	variant.Peak, variant.Average = hls.MeasureBitrates(segments)
+	variant.Formats, err = s.listFormats(ctx, match, &summary)
+	return variant, err
+}
+
+// listFormats omits the formats of invalid keyframes.
+func (s *server) listFormats(
+	ctx context.Context, match cluster.MatchKey, summary *record.Summary,
+) (formats []isobmff.Format, err error) {
+	keyframesByHash, frameRate, err := s.scanFormats(ctx, match, summary)
+	for _, id := range keyframesByHash {
+		addFormat := func(encoded []byte) error {
+			keyframe, _ := record.Parse(encoded) // ReadFrames has verified it
+			format, err := isobmff.DescribeFormat(summary.GetEpoch(id.Epoch).Descriptor.Config, keyframe.Payload, frameRate)
+			if err == nil && !slices.Contains(formats, format) {
+				formats = append(formats, format)
+			}
+			return nil
+		}
+		sequences := record.RangeSet{{First: id.Sequence, Last: id.Sequence}}
+		if err := s.store.ReadFrames(ctx, match, id.Epoch, sequences, addFormat); err != nil {
+			return nil, err
+		}
+	}
+	return formats, err
+}
+
+// scanFormats returns a keyframe of each format, and the peak frame rate. It must read the keyframes that an
+// earlier release has indexed, so it can miss a format that begins late in such a recording.
+func (s *server) scanFormats(
+	ctx context.Context, match cluster.MatchKey, summary *record.Summary,
+) (keyframesByHash map[uint32]protocol.FrameID, frameRate float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeapi.ResponseTimeout/3)
+	defer cancel()
+	var meter isobmff.FrameRateMeter
+	keyframesByHash = map[uint32]protocol.FrameID{}
+	for _, epoch := range summary.Epochs {
+		for _, run := range epoch.Frames {
+			for first := uint64(run.First); first <= uint64(run.Last) && ctx.Err() == nil; first += nodeapi.MaxSampleCount {
+				page := record.Range{First: uint32(first), Last: uint32(min(uint64(run.Last), first+nodeapi.MaxSampleCount-1))}
+				samples, err := s.store.ListSamples(ctx, match, epoch.Epoch, page)
+				if err != nil {
+					return nil, 0, err
+				}
+				for sequence, sample := range samples.All() {
+					meter.AddSample(&sample)
+					if sample.Kind == protocol.Keyframe && len(keyframesByHash) < isobmff.MaxFormatCount {
+						keyframesByHash[sample.FormatHash] = protocol.FrameID{Epoch: epoch.Epoch, Sequence: sequence}
+					}
+				}
+			}
+		}
+	}
+	return keyframesByHash, meter.GetPeak(), nil
 }
 
 // measureSegments divides a run of frames as relays do. The index has the timestamps of keyframes and
@@ -52,6 +105,10 @@ func (s *server) measureBitrates(_ context.Context, match cluster.MatchKey) (nod
 func measureSegments(
 	epoch *record.EpochSummary, keyframes []record.Keyframe, run record.Range, sizes []int,
 ) (segments []hls.SegmentSize) {
+	maxFrameCount := hls.MaxSegmentFrameCount
+	if epoch.Descriptor != nil && epoch.Descriptor.Config.HasAudio() {
+		maxFrameCount = hls.MaxInterleavedFrameCount
+	}
 	var bounds []record.Keyframe
 	for index, keyframe := range keyframes {
 		if index == 0 || hls.StartsSegment(keyframes[index-1].Timestamp.Duration(), keyframe.Timestamp.Duration()) {
@@ -68,7 +125,7 @@ func measureSegments(
 			frameSizes = sizes[start.Sequence-run.First:]
 			end = isobmff.EstimateEnd(start.Timestamp.Duration(), epoch.LastTimestamp.Duration(), len(frameSizes))
 		}
-		for part := range slices.Chunk(frameSizes, hls.MaxSegmentFrameCount) {
+		for part := range slices.Chunk(frameSizes, maxFrameCount) {
 			meanFrameDuration := (end - start.Timestamp.Duration()) / time.Duration(len(frameSizes))
 			segment := hls.SegmentSize{
 				Duration:  meanFrameDuration * time.Duration(len(part)),

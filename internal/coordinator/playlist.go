@@ -14,6 +14,8 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/media/hls"
+	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -21,8 +23,6 @@ const (
 	// variantLifetime keeps the queries to archive nodes independent of the number of viewers.
 	variantLifetime = 10 * time.Second
 	maxVariantCount = 4096
-	// vp8SampleEntry is the name of VP8 in RFC 6381's syntax, which a WebCodecs string has for all other codecs.
-	vp8SampleEntry = "vp08.00.10.08"
 )
 
 // variantKey changes with each epoch, which can bring another codec, and when the bit rates become final.
@@ -35,29 +35,31 @@ type variantKey struct {
 // newPlaylistResponder lists each URL of a ticket as a variant stream of RFC 8216. Their
 // attributes are equal, which makes players treat them as backups of each other.
 func (s *server) newPlaylistResponder() replayResponder {
-	variants := otter.Must(&otter.Options[variantKey, string]{
-		MaximumSize: maxVariantCount, ExpiryCalculator: otter.ExpiryWriting[variantKey, string](variantLifetime),
+	variants := otter.Must(&otter.Options[variantKey, variant]{
+		MaximumSize: maxVariantCount, ExpiryCalculator: otter.ExpiryWriting[variantKey, variant](variantLifetime),
 	})
 	return func(w http.ResponseWriter, request *http.Request, issued issuedReplay) error {
 		match := &issued.match
-		load := otter.LoaderFunc[variantKey, string](func(ctx context.Context, _ variantKey) (string, error) {
+		load := otter.LoaderFunc[variantKey, variant](func(ctx context.Context, _ variantKey) (variant, error) {
 			return s.describeVariant(context.WithoutCancel(ctx), match) // other requests may share the result
 		})
-		attributes, err := variants.Get(request.Context(), variantKey{match.Key(), match.Epoch, match.IsFinished()}, load)
+		described, err := variants.Get(request.Context(), variantKey{match.Key(), match.Epoch, match.IsFinished()}, load)
 		if err != nil {
 			return err
 		}
 		w.Header().Set("Content-Type", protocol.PlaylistContentType)
 		fmt.Fprintln(w, "#EXTM3U")
 		for _, address := range issued.ticket.URLs {
-			fmt.Fprintf(w, "#EXT-X-STREAM-INF:%s\n%smedia.m3u8\n", attributes, address)
+			fmt.Fprintf(w, "#EXT-X-STREAM-INF:%s\n%s%s\n", described.attributes, address, described.name)
 		}
 		return nil
 	}
 }
 
-// describeVariant returns the attributes of EXT-X-STREAM-INF.
-func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord) (string, error) {
+// variant has the attributes of EXT-X-STREAM-INF, and the name of the media playlist below a signed URL.
+type variant struct{ attributes, name string }
+
+func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord) (variant, error) {
 	answers, union, _ := s.archiveClient.QueryMatch(ctx, match)
 	replicas := slices.DeleteFunc(answers.Replicas, func(replica nodeapi.Replica) bool {
 		return replica.Summary.FrameBytes == 0
@@ -67,43 +69,57 @@ func (s *server) describeVariant(ctx context.Context, match *cluster.MatchRecord
 	})
 	for _, replica := range replicas {
 		nodes := []string{replica.Node}
-		response := <-nodeapi.CallNodes[nodeapi.Bitrates](ctx, s.archiveClient, nodes, nodeapi.BitratePath, match.Key())
+		response := <-nodeapi.CallNodes[nodeapi.Variant](ctx, s.archiveClient, nodes, nodeapi.BitratePath, match.Key())
 		if response.Err == nil {
 			return formatVariant(&union, response.Body, match.IsFinished()), nil
 		}
 		s.logger.Debug("cannot measure the bit rates of a recording", "match", match.Match, "error", response.Err)
 	}
-	return "", protocol.Errorf(protocol.CodeUnavailable,
+	return variant{}, protocol.Errorf(protocol.CodeUnavailable,
 		"no archive node that answers has a frame of match %q yet", match.Match)
 }
 
 // formatVariant declares at least the encoder's bitrate until the match is finished,
 // because its start may be a still picture.
-func formatVariant(stored *record.Summary, rates nodeapi.Bitrates, isFinished bool) string {
-	var codecs []string
-	var largest protocol.StreamConfig
+func formatVariant(stored *record.Summary, measured nodeapi.Variant, isFinished bool) variant {
+	var configs []protocol.StreamConfig
 	for _, epoch := range stored.Epochs {
-		if epoch.Descriptor == nil || len(epoch.Frames) == 0 {
-			continue
+		if epoch.Descriptor != nil && len(epoch.Frames) > 0 {
+			configs = append(configs, epoch.Descriptor.Config)
 		}
-		config := epoch.Descriptor.Config
-		if config.Codec == "vp8" {
-			config.Codec = vp8SampleEntry
+	}
+	var videoCodecs, audioCodecs []string
+	formats := measured.Formats
+	for _, config := range configs {
+		if len(measured.Formats) == 0 { // no keyframe is valid, which the request for a segment reports
+			formats = append(formats, isobmff.Format{Codec: config.Codec, Width: config.Width, Height: config.Height})
 		}
-		if !slices.Contains(codecs, config.Codec) {
-			codecs = append(codecs, config.Codec)
-		}
-		if config.Width*config.Height > largest.Width*largest.Height {
-			largest = config
+		if config.HasAudio() {
+			audioCodecs = append(audioCodecs, config.Audio.Codec)
 		}
 		if !isFinished {
-			rates.Peak = max(rates.Peak, int64(config.BitrateKbps)*1000)
+			measured.Peak = max(measured.Peak, int64(config.BitrateKbps+config.Audio.BitrateKbps)*1000)
 		}
 	}
-	attributes := fmt.Sprintf("BANDWIDTH=%d", rates.Peak)
-	if isFinished {
-		attributes += fmt.Sprintf(",AVERAGE-BANDWIDTH=%d", rates.Average)
+	var width, height int
+	for _, format := range formats {
+		videoCodecs = append(videoCodecs, format.Codec)
+		width, height = max(width, format.Width), max(height, format.Height)
 	}
-	attributes += fmt.Sprintf(",CODECS=%q", strings.Join(codecs, ","))
-	return attributes + fmt.Sprintf(",RESOLUTION=%dx%d", largest.Width, largest.Height)
+	described := variant{attributes: fmt.Sprintf("BANDWIDTH=%d", measured.Peak), name: "media.m3u8"}
+	if isFinished {
+		described.attributes += fmt.Sprintf(",AVERAGE-BANDWIDTH=%d", measured.Average)
+	}
+	codecs := strings.Join(slices.Concat(sortCodecs(videoCodecs), sortCodecs(audioCodecs)), ",")
+	described.attributes += fmt.Sprintf(",CODECS=%q,RESOLUTION=%dx%d", codecs, width, height)
+	if len(audioCodecs) > 0 && !configs[0].HasAudio() {
+		described.name += "?" + hls.AudioParameter + "=true"
+	}
+	return described
+}
+
+// sortCodecs removes duplicates, and puts the highest profile and level first, because players use only the first.
+func sortCodecs(codecs []string) []string {
+	slices.SortFunc(codecs, func(a, b string) int { return strings.Compare(b, a) })
+	return slices.Compact(codecs)
 }

@@ -90,7 +90,18 @@ func redirectToRelay(w http.ResponseWriter, request *http.Request, issued issued
 	query := request.URL.Query()
 	query.Del(protocol.SiteParameter) // a cache would store the recording once for each site
 	query.Del(joins.RelaySiteParameter)
+	if isUnvalidatedRange(request.Header) {
+		query.Set(protocol.UnvalidatedRangeParameter, "true")
+	}
 	resource := url.URL{Path: path.Base(request.URL.Path), RawQuery: query.Encode()}
 	http.Redirect(w, request, issued.ticket.URLs[0]+resource.String(), http.StatusTemporaryRedirect)
 	return nil
+}
+
+// isUnvalidatedRange reports whether a request may resume a download without saying of which bytes.
+// A <video> instead seeks in a file that it has just opened.
+func isUnvalidatedRange(header http.Header) bool {
+	byteRange := header.Get("Range")
+	return byteRange != "" && !strings.HasPrefix(byteRange, "bytes=0-") &&
+		header.Get("If-Range") == "" && header.Get("Sec-Fetch-Dest") != "video"
 }

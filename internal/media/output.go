@@ -3,9 +3,9 @@ package media
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,21 +45,31 @@ func ChooseContainer(fileName, codecString string) (extension string, err error)
 	return requested, nil
 }
 
-// blockedPipeTimeout lets a slow reader take the rest of a frame after an interruption.
-const blockedPipeTimeout = 2 * time.Second
+const (
+	// blockedPipeTimeout lets a slow reader take the rest of a frame after an interruption.
+	blockedPipeTimeout = 2 * time.Second
+	// maxEarlyAudioCount covers the time by which audio can precede a picture.
+	maxEarlyAudioCount = 2 * protocol.MaxAudioFrameRate * int(protocol.MaxTrackSkew/time.Second)
+)
 
-// OutputFile is a command's video output. The file is created at the first frame,
+// OutputFile is a command's video output. The file is created at the first picture,
 // so a command that fails earlier leaves an existing file intact.
 type OutputFile struct {
 	// Path is a file name, which chooses the container, "-" for standard output, or "" to discard the frames.
 	Path string
 	// Interrupted, once closed, limits how long WriteFrame waits for the reader of a pipe. It may be nil.
 	Interrupted <-chan struct{}
+	// OnWarning, unless nil, is called once for each thing that the file cannot hold.
+	OnWarning func(string)
 
-	file        *os.File
-	writer      interface{ WriteFrame(*protocol.Frame) error }
-	codec       codec.Name
-	firstConfig protocol.StreamConfig
+	file *os.File
+	// One of the two writers is set from the first keyframe on.
+	movieWriter             *isobmff.Writer
+	writer                  *Writer
+	firstConfig, lastConfig protocol.StreamConfig
+	warnings                []string
+	// earlyAudio has the latest audio frames that precede the first keyframe, which live audio can overtake.
+	earlyAudio []protocol.Frame
 	// isAbandoned is true if a write is still blocked, and so owns the fields above.
 	isAbandoned bool
 }
@@ -89,20 +99,45 @@ func (o *OutputFile) WriteFrame(config protocol.StreamConfig, frame *protocol.Fr
 }
 
 func (o *OutputFile) appendFrame(config protocol.StreamConfig, frame *protocol.Frame) error {
-	if o.writer == nil {
-		if err := o.createWriter(config, frame); err != nil {
-			return err
+	if o.file != nil {
+		return o.continueFile(config, frame)
+	} else if frame.Kind == protocol.Audio {
+		kept := protocol.Frame{FrameHeader: frame.FrameHeader, Payload: slices.Clone(frame.Payload)}
+		o.earlyAudio = append(o.earlyAudio[max(len(o.earlyAudio)-maxEarlyAudioCount, 0):], kept)
+		return nil
+	}
+	err := o.createWriter(config, frame)
+	if err == nil {
+		err = o.continueFile(config, frame)
+	}
+	for _, audio := range o.earlyAudio {
+		if err == nil && audio.Epoch == frame.Epoch {
+			err = o.continueFile(config, &audio)
 		}
 	}
-	if codec.FindName(config.Codec) != o.codec {
+	return err
+}
+
+func (o *OutputFile) continueFile(config protocol.StreamConfig, frame *protocol.Frame) error {
+	if codec.FindName(config.Codec) != codec.FindName(o.firstConfig.Codec) {
 		return fmt.Errorf("epoch %d changes the codec to %q, and a file holds only one codec",
 			frame.Epoch, config.Codec)
 	}
-	if _, isMovie := o.writer.(*isobmff.Writer); isMovie {
+	if o.movieWriter != nil {
 		if err := CheckSameDisplay(o.firstConfig, config); err != nil {
 			return err
 		}
+		return o.movieWriter.WriteFrame(config, frame)
 	}
+	if config != o.lastConfig && o.OnWarning != nil {
+		for _, warning := range ListWriterWarnings(config) {
+			if !slices.Contains(o.warnings, warning) {
+				o.warnings = append(o.warnings, warning)
+				o.OnWarning(warning)
+			}
+		}
+	}
+	o.lastConfig = config
 	return o.writer.WriteFrame(frame)
 }
 
@@ -120,23 +155,23 @@ func CheckSameDisplay(first, config protocol.StreamConfig) error {
 }
 
 func (o *OutputFile) createWriter(config protocol.StreamConfig, keyframe *protocol.Frame) error {
-	var movie *isobmff.Movie
+	o.firstConfig = config
 	extension, err := ChooseContainer(o.Path, config.Codec)
 	if extension == MP4Extension {
-		movie, err = isobmff.NewMovie(config, keyframe.Payload)
-	}
-	o.codec, o.firstConfig, o.file = codec.FindName(config.Codec), config, os.Stdout
-	if err == nil && o.Path != "-" {
-		o.file, err = os.Create(o.Path)
-	}
-	switch {
-	case err != nil:
-	case movie != nil:
-		o.writer, err = isobmff.NewWriter(o.file, movie, o.codec)
-	default:
-		o.writer, err = NewWriter(o.file, config)
+		o.movieWriter, err = isobmff.NewWriter(config, keyframe, o.createFile)
+	} else if err == nil {
+		if _, err = o.createFile(); err == nil {
+			o.writer, err = NewWriter(o.file, config)
+		}
 	}
 	return err
+}
+
+func (o *OutputFile) createFile() (_ isobmff.File, err error) {
+	if o.file = os.Stdout; o.Path != "-" {
+		o.file, err = os.Create(o.Path)
+	}
+	return o.file, err
 }
 
 // Close completes and closes the file, if one was created.
@@ -144,8 +179,8 @@ func (o *OutputFile) Close() (err error) {
 	if o.isAbandoned {
 		return nil
 	}
-	if closer, hasIndex := o.writer.(io.Closer); hasIndex {
-		err = closer.Close()
+	if o.movieWriter != nil {
+		err = o.movieWriter.Close()
 	}
 	if o.file == nil || o.file == os.Stdout {
 		return err

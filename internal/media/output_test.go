@@ -15,40 +15,86 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// writeMP4Files returns the paths of the file that a command writes, and of those that a relay's responses give.
+// epochFrames is one epoch of a recording.
+type epochFrames struct {
+	config protocol.StreamConfig
+	frames []protocol.Frame
+}
+
+// writeMP4Files returns the paths of every kind of MP4 file for frames.
 func writeMP4Files(t *testing.T, frames []Frame) []string {
-	directory, config := t.TempDir(), frames[0].Config
-	output := OutputFile{Path: filepath.Join(directory, "last.MP4")}
-	movie := testenv.Must(isobmff.NewMovie(config, frames[0].Payload))(t)
-	dataOffset := movie.GetHeaderSize() + uint64(isobmff.GetFragmentHeaderSize(0, len(frames)))
-	var samples []isobmff.Sample
-	var data []byte
+	epoch := epochFrames{config: frames[0].Config}
 	for _, frame := range frames {
-		stored := protocol.Frame{FrameHeader: protocol.FrameHeader{Kind: frame.Kind, Timestamp: frame.Timestamp}, Payload: frame.Payload}
-		samples = append(samples, isobmff.DescribeSample(codec.FindName(config.Codec), &stored))
-		movie.AddSample(samples[len(samples)-1], dataOffset+uint64(len(data)))
-		data = isobmff.AppendSampleData(data, codec.FindName(config.Codec), frame.Payload)
-		stored.Timestamp += time.Hour
-		testenv.RequireNoError(t, output.WriteFrame(config, &stored))
+		header := protocol.FrameHeader{Kind: frame.Kind, Timestamp: frame.Timestamp}
+		epoch.frames = append(epoch.frames, protocol.Frame{FrameHeader: header, Payload: frame.Payload})
+	}
+	return append(writeMovieFiles(t, epoch), writeSegmentFile(t, epoch))
+}
+
+// writeOutputFile returns the path of the file that a command writes.
+func writeOutputFile(t *testing.T, epochs ...epochFrames) string {
+	output := OutputFile{Path: filepath.Join(t.TempDir(), "command.MP4")}
+	for index, epoch := range epochs {
+		epoch.config.Epoch = uint32(index + 1)
+		for _, frame := range epoch.frames {
+			frame.Epoch, frame.Timestamp = epoch.config.Epoch, frame.Timestamp+time.Hour
+			testenv.RequireNoError(t, output.appendFrame(epoch.config, &frame))
+		}
 	}
 	testenv.RequireNoError(t, output.Close())
-	end := frames[len(frames)-1].Timestamp + isobmff.DefaultFrameDuration
-	fragment := append(testenv.Must(isobmff.EncodeFragmentHeader(1, samples, end))(t), data...)
+	return output.Path
+}
+
+// writeMovieFiles returns the paths of the file that a command writes, and of a relay's whole, growing and resumed files.
+func writeMovieFiles(t *testing.T, epochs ...epochFrames) []string {
+	name := codec.FindName(epochs[0].config.Codec)
+	movie := testenv.Must(isobmff.NewMovie(epochs[0].config, &epochs[0].frames[0], isobmff.LayoutFragments))(t)
+	var body []byte
+	for _, epoch := range epochs {
+		testenv.RequireNoError(t, movie.StartEpoch(epoch.config))
+		for index, frame := range epoch.frames {
+			sample := isobmff.DescribeSample(name, &frame)
+			if movie.NeedsFormat(&sample) {
+				movie.AddFormat(epoch.config, &frame)
+			}
+			if slot := testenv.Must(movie.AddSample(&sample))(t); !slot.IsOmitted {
+				prefix := testenv.Must(movie.Framing.EncodePrefix(&slot, uint32(index+1), isobmff.DefaultFrameDuration))(t)
+				body = isobmff.AppendSampleData(append(body, prefix...), name, &frame)
+			}
+		}
+	}
 	growingHeader, _, err := movie.EncodeFraming(false)
 	testenv.RequireNoError(t, err)
 	wholeHeader, trailer, err := movie.EncodeFraming(true)
 	testenv.RequireNoError(t, err)
-	paths := []string{output.Path}
-	for name, content := range map[string][]byte{
-		"segments.mp4": slices.Concat(testenv.Must(isobmff.EncodeInitialization(config, frames[0].Payload))(t), fragment),
-		"growing.mp4":  slices.Concat(growingHeader, fragment),
-		"resumed.mp4":  slices.Concat(growingHeader, fragment, trailer),
-		"whole.mp4":    slices.Concat(wholeHeader, fragment, trailer),
-	} {
-		paths = append(paths, filepath.Join(directory, name))
-		testenv.RequireNoError(t, os.WriteFile(paths[len(paths)-1], content, 0o600))
+	return []string{
+		writeOutputFile(t, epochs...), writeTestFile(t, "whole.mp4", wholeHeader, body, trailer),
+		writeTestFile(t, "growing.mp4", growingHeader, body), writeTestFile(t, "resumed.mp4", growingHeader, body, trailer),
 	}
-	return paths
+}
+
+// writeSegmentFile returns the path of an initialization segment that is followed by one segment.
+func writeSegmentFile(t *testing.T, epoch epochFrames) string {
+	name := codec.FindName(epoch.config.Codec)
+	segment := isobmff.Segment{FirstSequence: 1, Audio: testenv.Must(isobmff.NewAudioFormat(epoch.config))(t)}
+	for _, frame := range epoch.frames {
+		segment.Samples = append(segment.Samples, isobmff.DescribeSample(name, &frame))
+		segment.End = frame.Timestamp + isobmff.DefaultFrameDuration
+	}
+	layout := testenv.Must(segment.LayOut())(t)
+	content := layout.NewBuffer()
+	for index, offset := range layout.DataOffsets {
+		isobmff.AppendSampleData(content[:offset], name, &epoch.frames[index])
+	}
+	initialization, err := isobmff.EncodeInitialization(epoch.config, epoch.frames[0].Payload, segment.Samples, segment.Audio)
+	testenv.RequireNoError(t, err)
+	return writeTestFile(t, "segments.mp4", initialization, content[:layout.Size])
+}
+
+func writeTestFile(t *testing.T, name string, parts ...[]byte) string {
+	path := filepath.Join(t.TempDir(), name)
+	testenv.RequireNoError(t, os.WriteFile(path, slices.Concat(parts...), 0o600))
+	return path
 }
 
 func TestMP4HasTheSourcePicturesAndTiming(t *testing.T) {
@@ -103,8 +149,10 @@ func FuzzPackageKeyframe(f *testing.F) {
 	f.Add([]byte("\x12\x00\x0a\x0b\x00\x00\x00\x04\x3c\xfe\xcc\xda\xf9\x00\x40"))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		for _, codecString := range []string{"avc1.42c01f", "vp8", "vp09.00.10.08", "av01.0.00M.08"} {
-			_, _ = isobmff.EncodeInitialization(protocol.StreamConfig{Codec: codecString, Width: 16, Height: 16}, payload)
-			if size := len(isobmff.AppendSampleData(nil, codec.FindName(codecString), payload)); size > 2*len(payload) {
+			config := protocol.StreamConfig{Codec: codecString, Width: 16, Height: 16}
+			_, _ = isobmff.EncodeInitialization(config, payload, nil, nil)
+			_, _ = isobmff.DescribeFormat(config, payload, 30)
+			if size := len(isobmff.AppendSampleData(nil, codec.FindName(codecString), &protocol.Frame{Payload: payload})); size > 2*len(payload) {
 				t.Errorf("%d bytes of %s became %d", len(payload), codecString, size)
 			}
 		}

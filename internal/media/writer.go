@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -42,7 +43,28 @@ func GetFileType(codecString string) (extension, contentType string, err error) 
 	return ".ivf", "video/x-ivf", nil
 }
 
-// Writer writes frames as an Annex B stream (H.264, which has no timestamps) or an
+// ffmpegMatrices maps the matrices of WebCodecs, other than BT.601, to their names in ffmpeg's scale filter.
+var ffmpegMatrices = map[string]string{"bt709": "bt709", "bt2020-ncl": "bt2020"}
+
+// ListWriterWarnings says what the file of a Writer loses of an epoch with config.
+func ListWriterWarnings(config protocol.StreamConfig) (warnings []string) {
+	extension, _, _ := GetFileType(config.Codec)
+	isVP8 := codec.FindName(config.Codec) == codec.VP8
+	if config.HasAudio() && isVP8 {
+		warnings = append(warnings, "the file has no sound, because VP8 can only be written as .ivf, which cannot hold any")
+	} else if config.HasAudio() {
+		warnings = append(warnings, fmt.Sprintf("the file has no sound, because %s cannot hold any; use %s", extension, MP4Extension))
+	}
+	if color := config.ColorSpace; isVP8 && (color.FullRange || ffmpegMatrices[color.Matrix] != "") {
+		colorRange := map[bool]string{true: "pc", false: "tv"}[color.FullRange]
+		warnings = append(warnings, fmt.Sprintf("players will show wrong colors, because VP8 in .ivf cannot declare its color space; "+
+			"convert it with ffmpeg -vf scale=in_color_matrix=%s:in_range=%s:out_color_matrix=bt601:out_range=tv",
+			cmp.Or(ffmpegMatrices[color.Matrix], "bt601"), colorRange))
+	}
+	return warnings
+}
+
+// Writer writes video frames as an Annex B stream (H.264, which has no timestamps) or an
 // IVF file (other codecs, with timestamps from 0). It neither seeks nor buffers,
 // so the output is complete after every frame.
 type Writer struct {
@@ -68,9 +90,11 @@ func NewWriter(output io.Writer, config protocol.StreamConfig) (*Writer, error) 
 	return writer, err
 }
 
-// WriteFrame appends frame, whose reference must have been written.
+// WriteFrame appends frame, whose reference must have been written. It omits an audio frame.
 func (w *Writer) WriteFrame(frame *protocol.Frame) (err error) {
-	if !w.started {
+	if frame.Kind == protocol.Audio {
+		return nil
+	} else if !w.started {
 		w.started, w.firstTimestamp = true, frame.Timestamp
 	}
 	if w.ivfWriter != nil {

@@ -21,7 +21,7 @@ const (
 	SamplesPath = "/v2/archive/samples"
 	// MaxSampleCount is the most samples in one response.
 	MaxSampleCount = 32768
-	// BitratePath maps a cluster.MatchKey to the Bitrates of the frames that the node holds.
+	// BitratePath maps a cluster.MatchKey to the Variant of the frames that the node holds.
 	BitratePath = "/v2/archive/bitrate"
 	// URLTokenHeader carries the signed part of a replay URL in each request of a relay.
 	URLTokenHeader = "Tuvalo-Url-Token"
@@ -34,10 +34,13 @@ const (
 
 var errSlowBatch = fmt.Errorf("the batch has taken over %v", slowBatchTimeout)
 
-// Bitrates holds the two segment bit rates of RFC 8216, section 4.1, in bit/s. They are 0 without a frame.
-type Bitrates struct {
+// Variant is what a multivariant playlist declares of a recording.
+type Variant struct {
+	// Peak and Average are the two segment bit rates of RFC 8216, section 4.1, in bit/s. They are 0 without a frame.
 	Peak    int64 `json:"peak"`
 	Average int64 `json:"average"`
+	// Formats has the distinct formats of the keyframes.
+	Formats []isobmff.Format `json:"formats"`
 }
 
 // LimitConnections makes requests wait while a node has count connections. It must precede the first request.

@@ -55,8 +55,8 @@ func (s *Store) loadSamples(match cluster.MatchKey, id sampleBlock, samples map[
 }
 
 // ListSamples returns the samples of consecutive frames from sequences.First on. It stops before
-// a frame that the node cannot describe, and when ctx ends. A frame that the index lacks, such
-// as one that an earlier release stored, is read from its segment.
+// a frame that the node cannot describe, and when ctx ends. A frame that the index lacks or describes
+// only in part, such as one that an earlier release stored, is read from its segment.
 func (s *Store) ListSamples(
 	ctx context.Context, match cluster.MatchKey, epoch uint32, sequences record.Range,
 ) (list record.SampleList, err error) {
@@ -76,7 +76,7 @@ func (s *Store) ListSamples(
 			}
 		}
 		sample, isIndexed := indexed[sequence]
-		if !isIndexed {
+		if !isIndexed || sample.Kind == protocol.Keyframe && sample.FormatHash == 0 {
 			if s.yieldToSaving(ctx, len(reader.buffer)) != nil {
 				break
 			}

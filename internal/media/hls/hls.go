@@ -6,16 +6,19 @@ import "time"
 // Each relay cuts segments by itself, and viewers move between relays, so a change of these
 // values breaks replays during an upgrade.
 const (
-	// TargetDuration is that of every playlist without a longer frame. It should never change, and a live
-	// match's longest GOP is unknown. It holds x264's default GOP of 250 frames down to 24 frames/s.
+	// TargetDuration is that of every playlist. It must not change, and a live match's longest
+	// GOP is unknown. It holds x264's default GOP of 250 frames down to 24 frames/s.
 	TargetDuration = 10 * time.Second
 	// MaxSegmentDuration rounds to TargetDuration, also with one more frame.
 	MaxSegmentDuration = TargetDuration + 450*time.Millisecond
-	// MaxFrameDuration is the longest pause within a GOP that a segment's last frame covers. It
-	// exceeds those that tuvalo publish keeps. Players stay three target durations behind a live match.
-	MaxFrameDuration = 2 * time.Minute
-	// MaxSegmentFrameCount bounds a segment's memory.
+	// MaxSegmentFrameCount bounds the memory of a segment of an epoch without audio.
 	MaxSegmentFrameCount = 256
+	// MaxInterleavedFrameCount bounds the frames of both tracks in a segment of an epoch with audio.
+	MaxInterleavedFrameCount = 2048
+
+	// AudioParameter, with the value "true", asks for the media playlist that has an audio track although the
+	// first epoch has none. Players cannot add a track within a playlist, and a live one cannot change its past.
+	AudioParameter = "audio"
 )
 
 // StartsSegment reports whether a keyframe is the first of its second, given the timestamp of the one before it.

@@ -3,6 +3,7 @@ package isobmff
 import (
 	"bytes"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/Eyevinn/mp4ff/mp4"
@@ -10,7 +11,16 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-const trackID = 1
+const (
+	videoTrackID = 1
+	audioTrackID = 2
+
+	boxHeaderSize = 8
+	// fragmentBaseSize is that of a fragment's moof, mfhd and mdat boxes without their runs.
+	fragmentBaseSize = 32
+	// maxSampleDuration is the longest that players do not read as negative, about 35 minutes.
+	maxSampleDuration = math.MaxInt32 * time.Microsecond
+)
 
 // flagsByKind lets a reader restore each frame's kind. In these fields 1 is yes and 2 is no.
 var flagsByKind = [...]uint32{
@@ -19,42 +29,74 @@ var flagsByKind = [...]uint32{
 	protocol.T1:       mp4.SampleFlags{SampleDependsOn: 1, SampleIsDependedOn: 2, SampleIsNonSync: true}.Encode(),
 }
 
-func createInitialization(config protocol.StreamConfig, keyframe []byte) (*mp4.InitSegment, error) {
+// createInitialization returns the tracks without samples. audio may be nil.
+func createInitialization(
+	config protocol.StreamConfig, keyframe []byte, frameRate float64, audio *AudioFormat,
+) (*mp4.InitSegment, error) {
 	initialization := mp4.CreateEmptyInit()
-	return initialization, describeTrack(initialization.AddEmptyTrack(ticksPerSecond, "video", "und"), config, keyframe)
-}
-
-// EncodeInitialization returns the initialization segment for the fragments from keyframe on.
-func EncodeInitialization(config protocol.StreamConfig, keyframe []byte) ([]byte, error) {
-	initialization, err := createInitialization(config, keyframe)
-	if err != nil {
-		return nil, err
+	err := describeTrack(initialization.AddEmptyTrack(ticksPerSecond, "video", "und"), config, keyframe, frameRate)
+	if audio != nil {
+		audio.describeTrack(initialization.AddEmptyTrack(uint32(audio.timescale), "audio", "und"))
 	}
-	var encoded bytes.Buffer
-	err = initialization.Encode(&encoded)
-	return encoded.Bytes(), err
+	return initialization, err
 }
 
-// GetFragmentHeaderSize returns the size of the result of EncodeFragmentHeader for samples that begin at start.
+// trackRun holds the consecutive samples of one track in a fragment.
+type trackRun struct {
+	trackID    uint32
+	startTicks int64
+	entries    []mp4.Sample
+}
+
+func (r *trackRun) addVideo(kind protocol.FrameKind, size uint32, duration, presentationOffset time.Duration) {
+	r.entries = append(r.entries, mp4.Sample{
+		Flags: flagsByKind[min(kind, protocol.T1)], Size: size, Dur: convertDuration(duration),
+		CompositionTimeOffset: int32(presentationOffset.Microseconds()),
+	})
+}
+
+// addAudio appends count packets of one size and duration.
+func (r *trackRun) addAudio(count int64, size int, ticks int64) {
+	for range count {
+		r.entries = append(r.entries, mp4.Sample{Flags: flagsByKind[protocol.Keyframe], Size: uint32(size), Dur: uint32(ticks)})
+	}
+}
+
+// convertDuration returns the ticks of a video sample.
+func convertDuration(duration time.Duration) uint32 {
+	return uint32(min(max(duration, 0), maxSampleDuration).Microseconds())
+}
+
+// getRunSize returns what a trackRun adds to a fragment's header.
+func getRunSize(startTicks, sampleCount int64) int64 {
+	const otherBoxesSize, sampleEntrySize = 44, 16
+	if sampleCount == 0 {
+		return 0
+	}
+	return otherBoxesSize + int64(mp4.CreateTfdt(uint64(startTicks)).Size()) + sampleCount*sampleEntrySize
+}
+
+// GetFragmentHeaderSize returns the size of the header of a fragment with one track, whose samples begin at start.
 func GetFragmentHeaderSize(start time.Duration, sampleCount int) int {
-	const otherBoxesSize, sampleEntrySize = 76, 16
-	return otherBoxesSize + int(mp4.CreateTfdt(uint64(start.Microseconds())).Size()) + sampleCount*sampleEntrySize
+	return fragmentBaseSize + int(getRunSize(start.Microseconds(), int64(sampleCount)))
 }
 
-// EncodeFragmentHeader returns what precedes the data of samples in a fragment that lasts until end.
-// Its decode times are the timestamps, and its sequence number is that of its first frame.
-func EncodeFragmentHeader(firstSequence uint32, samples []Sample, end time.Duration) ([]byte, error) {
-	fragment, err := mp4.CreateFragment(firstSequence, trackID)
+// encodeFragmentHeader returns what precedes the data of runs, which follows in their order. It omits empty runs.
+func encodeFragmentHeader(sequenceNumber uint32, runs ...trackRun) ([]byte, error) {
+	var trackIDs []uint32
+	for _, run := range runs {
+		if len(run.entries) > 0 {
+			trackIDs = append(trackIDs, run.trackID)
+		}
+	}
+	fragment, err := mp4.CreateMultiTrackFragment(sequenceNumber, trackIDs)
+	for _, run := range runs {
+		for index := 0; index < len(run.entries) && err == nil; index++ {
+			err = fragment.AddSampleToTrack(run.entries[index], run.trackID, uint64(run.startTicks))
+		}
+	}
 	if err != nil {
 		return nil, err
-	}
-	for index, sample := range samples {
-		entry := mp4.Sample{
-			Flags: flagsByKind[min(sample.Kind, protocol.T1)],
-			Dur:   getDurationTicks(samples, index, end),
-			Size:  sample.Size,
-		}
-		fragment.AddSample(entry, uint64(sample.Timestamp.Microseconds()))
 	}
 	fragment.SetTrunDataOffsets()
 	var encoded bytes.Buffer

@@ -15,16 +15,28 @@ const unitLengthSize = 4
 
 // Sample describes one frame of a file or fragment.
 type Sample struct {
-	Timestamp time.Duration
+	Timestamp, PresentationOffset time.Duration
 	// Size is the number of bytes that AppendSampleData appends.
 	Size uint32
-	Kind protocol.FrameKind
+	// FormatHash is not 0 in a keyframe, and differs between keyframes that configure a decoder differently.
+	FormatHash uint32
+	// PacketPrefix has the first two bytes of an audio packet, which give the duration of an Opus packet.
+	PacketPrefix [2]byte
+	Kind         protocol.FrameKind
 }
 
-// DescribeSample returns the sample of frame without converting its payload. Archive nodes store
-// the result in their index, so it must not change between releases.
+// DescribeSample returns the sample of frame without converting its payload. name is the video codec of its epoch.
+// Archive nodes store the result in their index, so it must not change between releases.
 func DescribeSample(name codec.Name, frame *protocol.Frame) Sample {
-	sample := Sample{Timestamp: frame.Timestamp, Kind: frame.Kind}
+	sample := Sample{Timestamp: frame.Timestamp, PresentationOffset: frame.PresentationOffset, Kind: frame.Kind}
+	switch frame.Kind {
+	case protocol.Audio:
+		sample.Size = uint32(len(frame.Payload))
+		copy(sample.PacketPrefix[:], frame.Payload)
+		return sample
+	case protocol.Keyframe:
+		sample.FormatHash = hashFormat(name, frame.Payload)
+	}
 	for unit := range splitUnits(name, frame.Payload) {
 		sample.Size += uint32(len(unit))
 		if name == codec.H264 {
@@ -38,12 +50,12 @@ func DescribeSample(name codec.Name, frame *protocol.Frame) Sample {
 var ErrNoStartCode = protocol.Errorf(protocol.CodeBadFrame,
 	"an H.264 frame does not begin with an Annex B start code, so MP4 cannot hold it; export the match as .h264")
 
-// CheckPayload returns an error if AppendSampleData cannot convert payload.
-func CheckPayload(name codec.Name, payload []byte) error {
-	if name != codec.H264 {
+// CheckPayload returns an error if AppendSampleData cannot convert the payload of frame.
+func CheckPayload(name codec.Name, frame *protocol.Frame) error {
+	if name != codec.H264 || frame.Kind == protocol.Audio {
 		return nil
 	}
-	prefix, _, hasStartCode := bytes.Cut(payload, []byte{0, 0, 1})
+	prefix, _, hasStartCode := bytes.Cut(frame.Payload, []byte{0, 0, 1})
 	if !hasStartCode || len(bytes.TrimLeft(prefix, "\x00")) > 0 {
 		return ErrNoStartCode
 	}
@@ -52,8 +64,11 @@ func CheckPayload(name codec.Name, payload []byte) error {
 
 // AppendSampleData appends a frame's payload as MP4 stores it: H.264 with lengths in place of start
 // codes, and AV1 without its temporal delimiter. Parameter sets stay, so they may change in a track.
-func AppendSampleData(buffer []byte, name codec.Name, payload []byte) []byte {
-	for unit := range splitUnits(name, payload) {
+func AppendSampleData(buffer []byte, name codec.Name, frame *protocol.Frame) []byte {
+	if frame.Kind == protocol.Audio {
+		return append(buffer, frame.Payload...)
+	}
+	for unit := range splitUnits(name, frame.Payload) {
 		if name == codec.H264 {
 			buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(unit)))
 		}

@@ -1,8 +1,9 @@
 // Package isobmff packages frames as MP4 files and fragmented MP4 segments. It
-// changes their framing, and never their pictures.
+// changes their framing, and never their pictures or sounds.
 package isobmff
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/Eyevinn/mp4ff/av1"
 	"github.com/Eyevinn/mp4ff/avc"
 	"github.com/Eyevinn/mp4ff/mp4"
+	"github.com/Eyevinn/mp4ff/vp8"
 	"github.com/Eyevinn/mp4ff/vp9"
 
 	"tuvalo.example/spectator/internal/media/codec"
@@ -33,9 +35,13 @@ func EstimateEnd(firstTimestamp, lastTimestamp time.Duration, frameCount int) ti
 	return lastTimestamp + ((lastTimestamp - firstTimestamp) / time.Duration(frameCount-1)).Round(time.Microsecond)
 }
 
-// describeTrack sets the sample entry of track from the payload of a keyframe.
-func describeTrack(track *mp4.TrakBox, config protocol.StreamConfig, keyframe []byte) (err error) {
-	width, height := uint16(config.Width), uint16(config.Height)
+func getVisualEntry(track *mp4.TrakBox) *mp4.VisualSampleEntryBox {
+	return track.Mdia.Minf.Stbl.Stsd.Children[0].(*mp4.VisualSampleEntryBox)
+}
+
+// describeTrack sets the sample entry of track from the payload of a keyframe. The entry permits
+// later keyframes to have other parameter sets. frameRate determines the level of VP9, whose bitstream has none.
+func describeTrack(track *mp4.TrakBox, config protocol.StreamConfig, keyframe []byte, frameRate float64) (err error) {
 	color := &mp4.ColrBox{ColorType: "nclx", FullRangeFlag: config.ColorSpace.FullRange}
 	primaries, transfer, matrix := codec.Color(config.ColorSpace).GetCodePoints()
 	color.ColorPrimaries, color.TransferCharacteristics, color.MatrixCoefficients = primaries, transfer, matrix
@@ -44,9 +50,13 @@ func describeTrack(track *mp4.TrakBox, config protocol.StreamConfig, keyframe []
 		if sequenceSets, pictureSets := avc.GetParameterSetsFromByteStream(keyframe); len(sequenceSets) == 0 {
 			err = errors.New("it has no SPS")
 		} else {
-			err = track.SetAVCDescriptor("avc1", sequenceSets, pictureSets, true)
+			err = track.SetAVCDescriptor("avc3", sequenceSets, pictureSets, true)
 		}
 	case codec.VP8:
+		width, height := uint16(config.Width), uint16(config.Height)
+		if header, err := vp8.ParseFrameHeader(keyframe); err == nil && header.KeyFrame {
+			width, height = header.Width, header.Height
+		}
 		err = track.SetVPxDescriptor("vp08", newVPxConfiguration(color), width, height)
 	case codec.VP9:
 		var header *vp9.Header
@@ -55,15 +65,11 @@ func describeTrack(track *mp4.TrakBox, config protocol.StreamConfig, keyframe []
 			configuration := newVPxConfiguration(color)
 			configuration.Profile, configuration.BitDepth = header.Profile, header.BitDepth
 			configuration.ChromaSubsampling = header.VpcCChromaSubsampling()
-			configuration.Level = vp9.Level(header.Width, header.Height, 1/DefaultFrameDuration.Seconds())
-			err = track.SetVPxDescriptor("vp09", configuration, width, height)
+			configuration.Level = vp9.Level(header.Width, header.Height, frameRate)
+			err = track.SetVPxDescriptor("vp09", configuration, uint16(header.Width), uint16(header.Height))
 		}
 	case codec.AV1:
-		var configuration *mp4.Av1CBox
-		configuration, err = newAV1Configuration(keyframe)
-		if err == nil {
-			err = track.SetAV1Descriptor("av01", configuration, width, height)
-		}
+		err = describeAV1Track(track, keyframe)
 	default:
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"codec %q has no MP4 format; H.264, VP9 and AV1 do", config.Codec)
@@ -73,16 +79,20 @@ func describeTrack(track *mp4.TrakBox, config protocol.StreamConfig, keyframe []
 			"a keyframe of epoch %d is not valid %s: %v", config.Epoch, config.Codec, err)
 	}
 	if config.ColorSpace != (protocol.ColorSpace{}) {
-		track.Mdia.Minf.Stbl.Stsd.Children[0].(*mp4.VisualSampleEntryBox).AddChild(color)
+		getVisualEntry(track).AddChild(color)
+	}
+	if aspect := config.Display.PixelAspect; aspect != [2]uint16{} {
+		getVisualEntry(track).AddChild(&mp4.PaspBox{HSpacing: uint32(aspect[0]), VSpacing: uint32(aspect[1])})
 	}
 	describeDisplay(track, config.Display)
 	return nil
 }
 
+// describeDisplay derives the track's header from the size in its sample entry.
 func describeDisplay(track *mp4.TrakBox, display protocol.Display) {
-	header, entry := track.Tkhd, track.Mdia.Minf.Stbl.Stsd.Children[0].(*mp4.VisualSampleEntryBox)
+	header, entry := track.Tkhd, getVisualEntry(track)
+	header.Width, header.Height = mp4.Fixed32(entry.Width)<<16, mp4.Fixed32(entry.Height)<<16
 	if aspect := display.PixelAspect; aspect != [2]uint16{} {
-		entry.AddChild(&mp4.PaspBox{HSpacing: uint32(aspect[0]), VSpacing: uint32(aspect[1])})
 		header.Width = mp4.Fixed32(min(uint64(header.Width)*uint64(aspect[0])/uint64(aspect[1]), math.MaxInt32))
 	}
 	// The translation moves the rotated picture back to the origin.
@@ -104,18 +114,24 @@ func newVPxConfiguration(color *mp4.ColrBox) *mp4.VppCBox {
 	return configuration
 }
 
-func newAV1Configuration(keyframe []byte) (*mp4.Av1CBox, error) {
+func findAV1SequenceHeader(keyframe []byte) (av1.OBU, error) {
 	units, err := av1.SplitOBUs(keyframe)
-	if err != nil {
-		return nil, err
-	}
 	index := slices.IndexFunc(units, func(unit av1.OBU) bool { return unit.Header.Type == av1.OBUSequenceHeader })
-	if index < 0 {
-		return nil, errors.New("it has no sequence header")
+	if err != nil || index < 0 {
+		return av1.OBU{}, cmp.Or(err, errors.New("it has no sequence header"))
 	}
-	header, err := av1.ParseSequenceHeader(units[index].Payload)
+	return units[index], nil
+}
+
+func describeAV1Track(track *mp4.TrakBox, keyframe []byte) error {
+	unit, err := findAV1SequenceHeader(keyframe)
 	if err != nil {
-		return nil, fmt.Errorf("sequence header: %w", err)
+		return err
 	}
-	return &mp4.Av1CBox{CodecConfRec: av1.CodecConfRecFromSequenceHeader(header, units[index].Encode())}, nil
+	header, err := av1.ParseSequenceHeader(unit.Payload)
+	if err != nil {
+		return fmt.Errorf("sequence header: %w", err)
+	}
+	configuration := &mp4.Av1CBox{CodecConfRec: av1.CodecConfRecFromSequenceHeader(header, unit.Encode())}
+	return track.SetAV1Descriptor("av01", configuration, uint16(header.Width()), uint16(header.Height()))
 }

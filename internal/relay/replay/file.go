@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -72,6 +73,17 @@ func (p *plan) checkFile() (codec string, err error) {
 	return codec, nil
 }
 
+// listFileWarnings says what the plan's file cannot hold.
+func (p *plan) listFileWarnings() (warnings []string) {
+	for _, epoch := range p.epochs[p.firstIndex:] {
+		if epoch.start <= p.requested.to {
+			warnings = append(warnings, media.ListWriterWarnings(epoch.Descriptor.Config)...)
+		}
+	}
+	slices.Sort(warnings)
+	return slices.Compact(warnings)
+}
+
 // writeFile aborts the response after a failure that it could not foresee.
 func (e *exchange) writeFile(ctx context.Context, w http.ResponseWriter, planned *plan) error {
 	codec, err := planned.checkFile()
@@ -91,6 +103,9 @@ func (e *exchange) writeFile(ctx context.Context, w http.ResponseWriter, planned
 		w.Header().Set("Content-Length", strconv.FormatInt(int64(size), 10))
 	}
 	w.Header().Set("Content-Type", contentType)
+	for _, warning := range planned.listFileWarnings() {
+		w.Header().Add(protocol.WarningHeader, warning)
+	}
 	setFileName(w, planned.info.Match+extension)
 	output := bufio.NewWriterSize(w, outputBufferSize)
 	if err := planned.streamEpochs(ctx, &fileWriter{output: output}); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/media/isobmff"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -28,10 +29,17 @@ type indexedEpoch struct {
 	keyframes []record.Keyframe
 	covered   record.RangeSet
 	measured  []measuredRange // see findBackfillFloor
+	// scans has the latest result of scanRange for each first sequence.
+	scans map[uint32]indexedScan
+}
+
+type indexedScan struct {
+	interleavedScan
+	last uint32
 }
 
 func (x *archiveIndex) ensureEpoch(epoch uint32) *indexedEpoch {
-	x.epochs[epoch] = cmp.Or(x.epochs[epoch], &indexedEpoch{})
+	x.epochs[epoch] = cmp.Or(x.epochs[epoch], &indexedEpoch{scans: map[uint32]indexedScan{}})
 	return x.epochs[epoch]
 }
 
@@ -55,6 +63,23 @@ func (x *archiveIndex) getTimestamp(id protocol.FrameID) time.Duration {
 		}
 	}
 	return x.timestamps[id]
+}
+
+func (x *archiveIndex) scanRange(epoch uint32, sequences record.Range, start time.Duration) interleavedScan {
+	scans := x.ensureEpoch(epoch).scans
+	known, isKnown := scans[sequences.First]
+	if isKnown && (known.last == sequences.Last || known.last < sequences.Last && known.splitCount > 0) {
+		return known.interleavedScan
+	}
+	var samples []isobmff.Sample
+	if x.err == nil {
+		samples, x.err = x.plan.service.fetchSamples(x.ctx, x.plan, epoch, sequences)
+	}
+	scan := scanSamples(samples, start)
+	if x.err == nil {
+		scans[sequences.First] = indexedScan{scan, sequences.Last}
+	}
+	return scan
 }
 
 func (x *archiveIndex) listKeyframes(epoch *record.EpochSummary) []record.Keyframe {

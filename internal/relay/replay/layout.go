@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -29,20 +30,24 @@ const (
 type movie struct {
 	header, trailer []byte
 	parts           []moviePart
+	framing         isobmff.Framing
 	size            int64
 }
 
-// moviePart holds the fragments of one segment.
+// moviePart holds the slots of one segment.
 type moviePart struct {
 	segment protocol.Segment
-	// The timestamps of samples, and those of the samples before and after them, count from the start of the file.
-	// nextTimestamp is 0 in the last part.
-	samples                          []isobmff.Sample
+	slots   []isobmff.Slot
+	// A fragment's sequence number is its frame's sequence plus sequenceBase, so that it rises across epochs.
+	sequenceBase uint32
+	// previousTimestamp and nextTimestamp are those of the video slots around the part, or 0 without a next one.
 	previousTimestamp, nextTimestamp time.Duration
-	// offsets has the offset in the file of each sample's fragment.
-	offsets []int64
-	// isUnfragmented is true if the file has each sample's data without a fragment header.
-	isUnfragmented bool
+}
+
+// sampledSegment is a segment with the samples of its frames, whose timestamps are shifted.
+type sampledSegment struct {
+	protocol.Segment
+	samples []isobmff.Sample
 }
 
 // movieFormat determines the framing of a file.
@@ -51,83 +56,106 @@ type movieFormat int
 const (
 	formatGrowing movieFormat = iota
 	formatWhole
-	// formatLeadingIndex is that of release 3c65ee8. Its URLs and finished matches keep it, so that their downloads can be resumed.
+	// formatLeadingIndex is that of release 3c65ee8. The matches that finished on it keep it, so that their downloads can be resumed.
 	formatLeadingIndex
 )
 
 func (m *movie) getMemorySize() int64 {
 	size := int64(cap(m.header) + cap(m.trailer))
 	for _, part := range m.parts {
-		size += int64(unsafe.Sizeof(part)) + int64(len(part.samples))*(sampleSize+int64(unsafe.Sizeof(size)))
+		size += int64(unsafe.Sizeof(part)) + int64(len(part.slots))*int64(unsafe.Sizeof(isobmff.Slot{}))
 	}
 	return size
 }
 
-// layOutMovie reads the archive's index and one frame.
+// layOutMovie reads the archive's index, and one keyframe of each format.
 func (s *Service) layOutMovie(
 	p *plan, segments []protocol.Segment, requested interval, format movieFormat,
 ) (*movie, error) {
-	parts, err := s.fetchParts(p, segments)
+	sampled, err := s.fetchSampledSegments(p, segments)
 	if err != nil {
 		return nil, err
 	}
-	parts[0].trimToInterval(requested)
-	parts[len(parts)-1].trimToInterval(interval{to: requested.to})
-	keyframe, err := p.readFrame(s.ctx, parts[0].segment.GetFirstFrame())
+	sampled = trimToInterval(sampled, requested)
+	keyframe, err := p.readFrame(s.ctx, sampled[0].GetFirstFrame())
 	if err != nil {
 		return nil, err
 	}
-	index, err := isobmff.NewMovie(p.getConfig(keyframe.Epoch), keyframe.Payload)
-	if err != nil {
-		return nil, err
-	}
-	start, size := parts[0].samples[0].Timestamp, int64(index.GetHeaderSize())
+	arrangement := isobmff.LayoutFragments
 	if format == formatLeadingIndex {
-		size = 0
+		arrangement = isobmff.LayoutLeadingIndex
 	}
-	previousTimestamp := -isobmff.DefaultFrameDuration
-	for partIndex := range parts {
-		part := &parts[partIndex]
-		part.isUnfragmented = format == formatLeadingIndex
-		for sampleIndex := range part.samples {
-			part.samples[sampleIndex].Timestamp -= start
-		}
-		part.previousTimestamp, previousTimestamp = previousTimestamp, part.samples[len(part.samples)-1].Timestamp
-		if partIndex > 0 {
-			parts[partIndex-1].nextTimestamp = part.samples[0].Timestamp
-		}
-		part.offsets = make([]int64, len(part.samples))
-		for sampleIndex, sample := range part.samples {
-			part.offsets[sampleIndex] = size
-			size = part.getDataOffset(sampleIndex)
-			index.AddSample(sample, uint64(size))
-			size += int64(sample.Size)
-		}
+	index, err := isobmff.NewMovie(p.getConfig(keyframe.Epoch), &keyframe.Frame, arrangement)
+	if err != nil {
+		return nil, err
 	}
-	layout := &movie{parts: parts}
-	if format == formatLeadingIndex {
-		return layout, layout.prependIndex(index, size)
+	layout := &movie{parts: make([]moviePart, len(sampled))}
+	var sequenceBase uint32
+	for partIndex, segment := range sampled {
+		if partIndex > 0 && sampled[partIndex-1].Epoch != segment.Epoch {
+			sequenceBase += sampled[partIndex-1].Last
+			if err := index.StartEpoch(p.getConfig(segment.Epoch)); err != nil {
+				return nil, err
+			}
+		}
+		slots, err := s.addSlots(p, index, &segment)
+		if err != nil {
+			return nil, err
+		}
+		layout.parts[partIndex] = moviePart{segment: segment.Segment, slots: slots, sequenceBase: sequenceBase}
 	}
-	layout.header, layout.trailer, err = index.EncodeFraming(format == formatWhole)
-	layout.size = size + int64(len(layout.trailer))
-	return layout, err
+	layout.linkParts()
+	return layout, layout.encodeFraming(index, format)
 }
 
-// prependIndex completes a file of formatLeadingIndex, whose offsets so far count from its data.
-func (m *movie) prependIndex(index *isobmff.Movie, dataSize int64) (err error) {
-	m.header, err = index.EncodeLeadingIndex()
-	m.size = int64(len(m.header)) + dataSize
-	for _, part := range m.parts {
-		for sampleIndex := range part.offsets {
-			part.offsets[sampleIndex] += int64(len(m.header))
+// addSlots adds the samples of segment, and their formats, to index.
+func (s *Service) addSlots(p *plan, index *isobmff.Movie, segment *sampledSegment) (slots []isobmff.Slot, err error) {
+	slots = make([]isobmff.Slot, len(segment.samples))
+	for sampleIndex := range segment.samples {
+		sample := &segment.samples[sampleIndex]
+		if index.NeedsFormat(sample) {
+			id := protocol.FrameID{Epoch: segment.Epoch, Sequence: segment.First + uint32(sampleIndex)}
+			keyframe, err := p.readFrame(s.ctx, id)
+			if err != nil {
+				return nil, err
+			}
+			index.AddFormat(p.getConfig(segment.Epoch), &keyframe.Frame)
+		}
+		if slots[sampleIndex], err = index.AddSample(sample); err != nil {
+			return nil, err
 		}
 	}
+	return slots, nil
+}
+
+// linkParts sets the previousTimestamp and nextTimestamp of each part.
+func (m *movie) linkParts() {
+	previous, next := -isobmff.DefaultFrameDuration, time.Duration(0)
+	for index := range m.parts {
+		early, late := &m.parts[index], &m.parts[len(m.parts)-1-index]
+		early.previousTimestamp, late.nextTimestamp = previous, next
+		previous, next = early.findPreviousTimestamp(len(early.slots)), late.findNextTimestamp(-1)
+	}
+}
+
+func (m *movie) encodeFraming(index *isobmff.Movie, format movieFormat) (err error) {
+	if format == formatLeadingIndex {
+		m.header, err = index.EncodeLeadingIndex()
+		for _, part := range m.parts {
+			for slotIndex := range part.slots {
+				part.slots[slotIndex].Offset += int64(len(m.header))
+			}
+		}
+	} else {
+		m.header, m.trailer, err = index.EncodeFraming(format == formatWhole)
+	}
+	lastSlots := m.parts[len(m.parts)-1].slots
+	m.framing, m.size = index.Framing, lastSlots[len(lastSlots)-1].GetEnd()+int64(len(m.trailer))
 	return err
 }
 
-// fetchParts returns the samples of segments, with shifted timestamps.
-func (s *Service) fetchParts(p *plan, segments []protocol.Segment) ([]moviePart, error) {
-	parts := make([]moviePart, len(segments))
+func (s *Service) fetchSampledSegments(p *plan, segments []protocol.Segment) ([]sampledSegment, error) {
+	sampled := make([]sampledSegment, len(segments))
 	queries, ctx := errgroup.WithContext(s.ctx)
 	queries.SetLimit(queryConcurrency)
 	for next := 0; next < len(segments); {
@@ -141,21 +169,18 @@ func (s *Service) fetchParts(p *plan, segments []protocol.Segment) ([]moviePart,
 			samples, err := s.fetchSamples(ctx, p, segments[first].Epoch, sequences)
 			for index := range samples {
 				samples[index].Timestamp += p.getEpoch(segments[first].Epoch).shift
-				if samples[index].Size == 0 && codec.FindName(p.getConfig(segments[first].Epoch).Codec) == codec.H264 {
+				if samples[index].Size == 0 && samples[index].Kind.IsVideo() && codec.FindName(p.getConfig(segments[first].Epoch).Codec) == codec.H264 {
 					err = isobmff.ErrNoStartCode
 				}
 			}
 			for index := first; index < end && err == nil; index++ {
 				segment := segments[index]
-				parts[index] = moviePart{
-					segment: segment,
-					samples: samples[segment.First-sequences.First : segment.Last+1-sequences.First],
-				}
+				sampled[index] = sampledSegment{segment, samples[segment.First-sequences.First : segment.Last+1-sequences.First]}
 			}
 			return err
 		})
 	}
-	return parts, queries.Wait()
+	return sampled, queries.Wait()
 }
 
 func (s *Service) fetchSamples(
@@ -177,63 +202,89 @@ func (s *Service) fetchSamples(
 	return samples, nil
 }
 
-// trimToInterval keeps the samples from the last keyframe at or before the interval to its end.
-func (p *moviePart) trimToInterval(requested interval) {
-	var first, end int
-	for ; end < len(p.samples) && p.samples[end].Timestamp <= requested.to; end++ {
-		if p.samples[end].Kind == protocol.Keyframe && p.samples[end].Timestamp <= requested.from {
-			first = end
+// trimToInterval keeps the samples from the last keyframe at or before the interval until one of any track
+// reaches its end. So no further frame changes the file once the recording has reached that end.
+func trimToInterval(segments []sampledSegment, requested interval) []sampledSegment {
+	for index := range segments {
+		segment := &segments[index]
+		end := slices.IndexFunc(segment.samples, func(sample isobmff.Sample) bool { return sample.Timestamp >= requested.to })
+		if end < 0 {
+			continue
+		} else if segment.samples[end].Timestamp == requested.to {
+			end++
+		}
+		if end < len(segment.samples) {
+			segment.End = protocol.ToMicroseconds(segment.samples[end].Timestamp)
+		}
+		segments = segments[:index+min(end, 1)]
+		segment.keepSamples(0, end)
+		break
+	}
+	for first, sample := range slices.Backward(segments[0].samples) {
+		if sample.Kind == protocol.Keyframe && sample.Timestamp <= requested.from {
+			segments[0].keepSamples(first, len(segments[0].samples))
+			break
 		}
 	}
-	if end < len(p.samples) {
-		p.segment.End = protocol.ToMicroseconds(p.samples[end].Timestamp)
-	}
-	p.segment = sliceSegment(p.segment, first, end)
-	p.samples = p.samples[first:end]
+	return segments
 }
 
-func (p *moviePart) getDataOffset(index int) int64 {
-	if p.isUnfragmented {
-		return p.offsets[index]
-	}
-	return p.offsets[index] + int64(isobmff.GetFragmentHeaderSize(p.samples[index].Timestamp, 1))
+func (s *sampledSegment) keepSamples(first, end int) {
+	s.Segment, s.samples = sliceSegment(s.Segment, first, end), s.samples[first:end]
 }
 
-// encodeFragmentHeader makes the sample at index last until the next one, because Firefox does not play across
-// a hole. The file's last sample has the duration of its predecessor. A longer file keeps that estimate
+// findPreviousTimestamp returns that of the last video slot before index.
+func (p *moviePart) findPreviousTimestamp(index int) time.Duration {
+	for _, slot := range slices.Backward(p.slots[:index]) {
+		if slot.Kind.IsVideo() {
+			return slot.Timestamp
+		}
+	}
+	return p.previousTimestamp
+}
+
+// findNextTimestamp returns that of the first video slot after index, or 0.
+func (p *moviePart) findNextTimestamp(index int) time.Duration {
+	for _, slot := range p.slots[index+1:] {
+		if slot.Kind.IsVideo() {
+			return slot.Timestamp
+		}
+	}
+	return p.nextTimestamp
+}
+
+// getVideoDuration makes the picture at index last until the next one, because Firefox does not play across
+// a hole. The file's last picture has the duration of its predecessor. A longer file keeps that estimate
 // unless its error exceeds maxRoundingError, and otherwise differs from the shorter one only in that field.
-func (p *moviePart) encodeFragmentHeader(index int) ([]byte, error) {
+func (p *moviePart) getVideoDuration(index int) time.Duration {
 	const (
 		maxFrameInterval = time.Second // a longer one is a pause
 		maxRoundingError = time.Millisecond
 	)
-	timestamp, previous, next := p.samples[index].Timestamp, p.previousTimestamp, p.nextTimestamp
-	if index > 0 {
-		previous = p.samples[index-1].Timestamp
+	if !p.slots[index].Kind.IsVideo() {
+		return 0
 	}
-	if index+1 < len(p.samples) {
-		next = p.samples[index+1].Timestamp
-	}
-	duration := timestamp - previous
+	timestamp, next := p.slots[index].Timestamp, p.findNextTimestamp(index)
+	duration := timestamp - p.findPreviousTimestamp(index)
 	if duration > maxFrameInterval {
 		duration = isobmff.DefaultFrameDuration
 	}
 	if next > timestamp && (next-timestamp-duration).Abs() > maxRoundingError {
-		duration = next - timestamp
+		return next - timestamp
 	}
-	return isobmff.EncodeFragmentHeader(p.segment.First+uint32(index), p.samples[index:index+1], timestamp+duration)
+	return duration
 }
 
 // selectBatch returns the samples to load for the one at index, from first until before end. They are
 // the whole part if it has at most batchSize bytes, which shares the cache with HLS viewers.
 func (p *moviePart) selectBatch(index, batchSize int) (first, end int) {
-	for size := 0; end < len(p.samples); end++ {
+	for size := 0; end < len(p.slots); end++ {
 		if size >= batchSize && end > index {
 			break
 		} else if size >= batchSize {
 			first, size = end, 0
 		}
-		size += int(p.samples[end].Size)
+		size += int(p.slots[end].Size)
 	}
 	return first, end
 }

@@ -24,8 +24,9 @@ type listing struct {
 	captureBounds []record.CaptureBound
 	// playlistError is set if too few archive nodes have ever answered. The playlist could then be
 	// shorter than one that another relay has given for the same URL.
-	playlistError         *protocol.Error
-	getPlaylist, getIndex func() *document
+	playlistError *protocol.Error
+	playlists
+	getIndex func() *document
 	// movieSegments continue those of index to the last saved frame. They are nil unless plan.needsMovieSegments
 	// and the index lacks no more than a live match's last GOP.
 	movieSegments []protocol.Segment
@@ -66,7 +67,7 @@ func newListing(p *plan, frames frameIndex) *listing {
 	if p.needsMovieSegments && l.lacksOnlyLastGOP() {
 		l.movieSegments = cutSegments(saved, frames, true, l.lastTimestamps).Segments
 	}
-	l.getPlaylist = sync.OnceValue(func() *document { return newDocument(formatPlaylist(l.settled, isComplete)) })
+	l.playlists = newPlaylists(l.index.Configs, l.settled, isComplete)
 	l.getIndex = sync.OnceValue(func() *document { return newIndexDocument(&l.index) })
 	return l
 }
@@ -164,8 +165,7 @@ func (e *exchange) servePlaylist() error {
 	if err := e.checkAccess(view, getLastFrame(view.settled)); err != nil {
 		return err
 	}
-	e.writeDocument(protocol.PlaylistContentType, view.getPlaylist(), view.index.Complete)
-	return nil
+	return e.writePlaylist(view)
 }
 
 func (e *exchange) serveIndex() error {

@@ -73,18 +73,6 @@ func splitPlaylist(t *testing.T, l *listing) (targetDuration time.Duration, entr
 	return testenv.Must(time.ParseDuration(seconds + "s"))(t), header + entries
 }
 
-// computeTargetDuration exceeds hls.TargetDuration only for a segment that ends with a long pause within a GOP.
-func (f irregularFrames) computeTargetDuration(segments []protocol.Segment) time.Duration {
-	targetDuration := hls.TargetDuration
-	for _, segment := range segments {
-		if next := int(segment.Last); next < len(f) && f[next].Kind != protocol.Keyframe &&
-			f[next].Timestamp-f[next-1].Timestamp > hls.MaxSegmentDuration {
-			targetDuration = max(targetDuration, (f[next].Timestamp - segment.Start.Duration()).Round(time.Second))
-		}
-	}
-	return targetDuration
-}
-
 func TestPlaylistOnlyGrowsAndKeepsItsTargetDurationWithAnyTiming(t *testing.T) {
 	const frameCount = 700
 	for seed := range uint64(200) {
@@ -92,13 +80,13 @@ func TestPlaylistOnlyGrowsAndKeepsItsTargetDurationWithAnyTiming(t *testing.T) {
 		frames := newIrregularFrames(random, frameCount)
 		final := frames.buildListing(frameCount, endMatch)
 		finalTarget, finalEntries := splitPlaylist(t, final)
-		if expected := frames.computeTargetDuration(final.settled); finalTarget != expected {
+		if expected := hls.TargetDuration; finalTarget != expected {
 			t.Fatalf("seed %d: the final target duration is %v; expected %v", seed, finalTarget, expected)
 		}
 		for count := 1; count <= frameCount; count += 1 + random.IntN(40) {
 			interrupted := frames.buildListing(count, interruptMatch)
 			target, playlist := splitPlaylist(t, interrupted)
-			if expected := frames.computeTargetDuration(interrupted.settled); target != expected {
+			if expected := hls.TargetDuration; target != expected {
 				t.Fatalf("seed %d: the target duration of %d frames is %v; expected %v", seed, count, target, expected)
 			}
 			if !strings.HasPrefix(finalEntries, playlist) {
@@ -115,7 +103,7 @@ func TestPlaylistOnlyGrowsAndKeepsItsTargetDurationWithAnyTiming(t *testing.T) {
 			isInOrder := segment.First == previous.Last+1 && segment.Start >= previous.End
 			holdsItsFrames := segment.Start.Duration() == frames[segment.First-1].Timestamp &&
 				segment.End.Duration() > frames[segment.Last-1].Timestamp
-			isInLimits := duration.Round(time.Second) <= frames.computeTargetDuration([]protocol.Segment{segment}) &&
+			isInLimits := duration.Round(time.Second) <= hls.TargetDuration &&
 				frames[segment.Last-1].Timestamp-segment.Start.Duration() <= hls.MaxSegmentDuration &&
 				segment.Last-segment.First < hls.MaxSegmentFrameCount
 			if !isInOrder || !holdsItsFrames || !isInLimits {
@@ -134,7 +122,7 @@ func hasDiscontinuityAtPause(t *testing.T, pause time.Duration, nextKind protoco
 }
 
 func TestLongPauseIsADiscontinuityOnlyBeforeAKeyframe(t *testing.T) {
-	for _, pause := range []time.Duration{11 * time.Second, time.Minute, hls.MaxFrameDuration} {
+	for _, pause := range []time.Duration{11 * time.Second, time.Minute, 3 * time.Minute, time.Hour} {
 		for _, kind := range []protocol.FrameKind{protocol.Keyframe, protocol.T0, protocol.T1} {
 			if actual := hasDiscontinuityAtPause(t, pause, kind); actual != (kind == protocol.Keyframe) {
 				t.Errorf("a pause of %v before a frame of kind %v is a discontinuity: %v", pause, kind, actual)

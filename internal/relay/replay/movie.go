@@ -106,8 +106,8 @@ func (e *exchange) getMovieSnapshot(requested interval) (*snapshot, error) {
 	if err != nil || !view.lacksOnlyLastGOP() || view.findSegmentAfter(view.settled, requested.to) >= 0 {
 		return view, err
 	}
-	// These clients read one file with several requests, and the last frame's duration can still change.
-	needsSettledFile := (e.hasEarlierToken || e.isMediaElement()) && requested.to > view.index.LastTimestamp.Duration()
+	// A <video> reads one file with several requests, and the last frame's duration can still change.
+	needsSettledFile := e.isMediaElement() && requested.to > view.index.LastTimestamp.Duration()
 	if needsSettledFile && !view.index.Stalled {
 		return view, nil
 	}
@@ -171,7 +171,10 @@ func (e *exchange) serveMovie() error {
 				"which would corrupt a resumed download; end the match, or request the frames so far with to=%dus",
 			e.match, view.getFinalTimestamp().Microseconds())
 	}
-	digest, format := xxhash.New(), e.chooseMovieFormat(view.listing, isWhole)
+	if err := view.checkGrowingTracks(segments); err != nil && !isWhole {
+		return err
+	}
+	digest, format := xxhash.New(), view.chooseMovieFormat(isWhole)
 	for _, segment := range segments {
 		_, _ = digest.WriteString(segment.Name) // a hash never fails
 	}
@@ -183,12 +186,12 @@ func (e *exchange) serveMovie() error {
 		return err
 	}
 	defer release()
-	e.setImmutableHeaders(name)
+	e.setImmutableHeaders(name + packagingVersion)
 	e.setCacheLifetime(view.index.Complete || view.findSegmentAfter(view.settled, requested.to) >= 0)
 	setFileName(e.writer, e.match+media.MP4Extension)
 	// For several ranges, http.ServeContent would read in a goroutine that outlives it.
 	// RFC 9110 lets a server ignore them.
-	if strings.Contains(e.request.Header.Get("Range"), ",") {
+	if strings.Contains(e.request.Header.Get("Range"), ",") || format != formatLeadingIndex && e.mayResumeLeadingIndex(view.plan) {
 		e.request.Header.Del("Range")
 	}
 	reader := &movieReader{movie: layout, ctx: ctx, source: e.recording, plan: view.plan}
@@ -200,11 +203,32 @@ func (e *exchange) serveMovie() error {
 	return nil
 }
 
-// chooseMovieFormat keeps the layout of release 3c65ee8 for its URLs, and for the matches that had finished on it.
-func (e *exchange) chooseMovieFormat(l *listing, isWhole bool) movieFormat {
-	hadFinishedEarlier := l.index.Complete && len(l.plan.match.Disks) == 0 && l.plan.union.Manifest.IsOfEarlierRelease()
+// checkGrowingTracks returns an error if a later epoch adds audio, which the header of a growing file cannot declare.
+func (l *listing) checkGrowingTracks(segments []protocol.Segment) error {
+	hasAudio := func(segment protocol.Segment) bool {
+		return l.plan.getEpoch(segment.Epoch).Descriptor.Config.HasAudio()
+	}
+	if index := slices.IndexFunc(segments, hasAudio); index > 0 {
+		return protocol.Errorf(protocol.CodeBadRequest,
+			"epoch %d adds sound, which a growing file cannot; request the frames so far with to=%dus, or that epoch with from=%dus",
+			segments[index].Epoch, l.getFinalTimestamp().Microseconds(), segments[index].Start)
+	}
+	return nil
+}
+
+// hasBegunOnLeadingIndexRelease reports whether relays of release 3c65ee8 may have served the match.
+func (p *plan) hasBegunOnLeadingIndexRelease() bool { return len(p.match.Disks) == 0 }
+
+// mayResumeLeadingIndex reports whether the request may continue a download in formatLeadingIndex. It has a new
+// URL and no validator, so only the whole file is a safe answer.
+func (e *exchange) mayResumeLeadingIndex(p *plan) bool {
+	return p.hasBegunOnLeadingIndexRelease() && e.request.URL.Query().Has(protocol.UnvalidatedRangeParameter)
+}
+
+// chooseMovieFormat keeps the layout of release 3c65ee8 for the matches that had finished on it.
+func (l *listing) chooseMovieFormat(isWhole bool) movieFormat {
 	switch {
-	case e.hasEarlierToken || hadFinishedEarlier:
+	case l.index.Complete && l.plan.hasBegunOnLeadingIndexRelease() && l.plan.union.Manifest.IsOfEarlierRelease():
 		return formatLeadingIndex
 	case isWhole:
 		return formatWhole
@@ -247,12 +271,12 @@ type movieReader struct {
 	err         error
 }
 
-// sampleBatch is the data of the samples of part from the index first until before end.
+// sampleBatch has the data of the slots of part from the index first until before end.
 type sampleBatch struct {
 	part       *moviePart
 	first, end int
-	data       []byte
-	release    func()
+	*fragment
+	release func()
 }
 
 func (r *movieReader) releaseBatch() {
@@ -284,24 +308,25 @@ func (r *movieReader) loadPiece(offset int64) (err error) {
 		r.piece, r.pieceOffset = r.trailer, trailerOffset
 		return nil
 	}
-	part := &r.parts[sort.Search(len(r.parts), func(index int) bool { return r.parts[index].offsets[0] > offset })-1]
-	index := sort.Search(len(part.offsets), func(index int) bool { return part.offsets[index] > offset }) - 1
-	if offset < part.getDataOffset(index) {
-		r.piece, err = part.encodeFragmentHeader(index)
-		r.pieceOffset = part.offsets[index]
+	part := &r.parts[sort.Search(len(r.parts), func(index int) bool { return r.parts[index].slots[0].Offset > offset })-1]
+	index := sort.Search(len(part.slots), func(index int) bool { return part.slots[index].Offset > offset }) - 1
+	slot, id := &part.slots[index], protocol.FrameID{Epoch: part.segment.Epoch, Sequence: part.segment.First + uint32(index)}
+	dataOffset := slot.Offset + int64(slot.PrefixSize)
+	if offset < dataOffset {
+		r.piece, err = r.framing.EncodePrefix(slot, part.sequenceBase+id.Sequence, part.getVideoDuration(index))
+		r.pieceOffset = slot.Offset
 		return err
 	}
 	if part != r.batch.part || index < r.batch.first || index >= r.batch.end {
-		err = r.loadBatch(part, index)
+		if err := r.loadBatch(part, index); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		r.piece = r.batch.data[sumSampleSizes(part.samples[r.batch.first:index]):][:part.samples[index].Size]
-		r.pieceOffset = part.getDataOffset(index)
-	}
-	return err
+	r.piece, r.pieceOffset = r.batch.getData(index-r.batch.first), dataOffset
+	return checkSampleSize(id, r.piece, slot.Size)
 }
 
-// loadBatch makes batch contain the sample of part at index.
+// loadBatch makes batch contain the slot of part at index.
 func (r *movieReader) loadBatch(part *moviePart, index int) error {
 	r.releaseBatch()
 	if _, err := r.source.getSnapshot(r.ctx, maxSnapshotAge); err != nil {
@@ -309,15 +334,9 @@ func (r *movieReader) loadBatch(part *moviePart, index int) error {
 	}
 	first, end := part.selectBatch(index, r.source.service.getBatchSize())
 	segment := sliceSegment(part.segment, first, end)
-	loaded, release, err := r.source.acquireFragment(r.ctx, r.plan, &segment)
-	if err != nil {
-		return err
+	loaded, release, err := r.source.acquireFragment(r.ctx, r.plan, &segment, packaging{})
+	if err == nil {
+		r.batch = sampleBatch{part: part, first: first, end: end, fragment: loaded, release: release}
 	}
-	r.batch = sampleBatch{part: part, first: first, end: end, data: loaded.getData(), release: release}
-	size := sumSampleSizes(part.samples[first:end])
-	if len(r.batch.data) != size {
-		return fmt.Errorf("the samples of %s have %d bytes; the archive's index says %d",
-			segment.Name, len(r.batch.data), size)
-	}
-	return nil
+	return err
 }

@@ -2,46 +2,149 @@ package replay
 
 import (
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"tuvalo.example/spectator/internal/media/hls"
 	"tuvalo.example/spectator/protocol"
 )
 
+// packaging says how a playlist's form of a segment differs from that of index.json, which is the zero value.
+type packaging struct {
+	// shift is subtracted from the timestamps. It removes the pauses within a GOP that no segment can hold.
+	// As discontinuities they would reset the players' decoders, which then wait for a keyframe.
+	shift time.Duration
+	// Players need the same tracks in all segments. isMuted omits the audio of an epoch that has some, and
+	// silenceEpoch gives one that has none a silent track in the format of that other epoch.
+	isMuted      bool
+	silenceEpoch uint32
+}
+
+// formatName returns the name of the resource that differs by p from the one with baseName.
+func (p packaging) formatName(baseName string) string {
+	if p == (packaging{}) {
+		return baseName
+	}
+	name, extension, _ := strings.Cut(baseName, ".")
+	if p.shift != 0 {
+		name += fmt.Sprintf("-shift%d", p.shift.Microseconds())
+	}
+	if p.isMuted {
+		name += "-muted"
+	} else if p.silenceEpoch != 0 {
+		name += fmt.Sprintf("-silent%d", p.silenceEpoch)
+	}
+	return name + "." + extension
+}
+
 // formatInitializationName names the initialization segment after the keyframe from which it is derived.
-func formatInitializationName(segment *protocol.Segment) string {
-	return fmt.Sprintf("%d-%d-init.mp4", segment.Epoch, segment.First)
+func (p packaging) formatInitializationName(segment *protocol.Segment) string {
+	p.shift = 0
+	return p.formatName(fmt.Sprintf("%d-%d-init.mp4", segment.Epoch, segment.First))
+}
+
+// playlistTracks describes the audio track of a playlist.
+type playlistTracks struct {
+	configs []protocol.StreamConfig
+	// audioEpoch is the first epoch with audio, or 0 if the playlist has no audio track.
+	audioEpoch uint32
+}
+
+// chooseTracks gives a playlist the tracks of its first epoch or, with addsAudio, of any.
+func chooseTracks(configs []protocol.StreamConfig, addsAudio bool) playlistTracks {
+	tracks := playlistTracks{configs: configs}
+	index := slices.IndexFunc(configs, func(config protocol.StreamConfig) bool { return config.HasAudio() })
+	if index == 0 || index > 0 && addsAudio {
+		tracks.audioEpoch = configs[index].Epoch
+	}
+	return tracks
+}
+
+func (t playlistTracks) choosePackaging(epoch uint32, shift time.Duration) packaging {
+	index, isFound := slices.BinarySearchFunc(t.configs, epoch, func(config protocol.StreamConfig, epoch uint32) int {
+		return int(config.Epoch) - int(epoch)
+	})
+	if isFound && t.configs[index].HasAudio() {
+		return packaging{shift: shift, isMuted: t.audioEpoch == 0}
+	}
+	return packaging{shift: shift, silenceEpoch: t.audioEpoch}
+}
+
+// isContinuous reports whether a playlist has no discontinuity between two segments.
+func isContinuous(previous, next *protocol.Segment) bool {
+	return isContiguous(previous, next) && !previous.Lost && !next.Lost && (next.Start == previous.End || next.Dependent)
+}
+
+// findShift returns the packaging.shift of the last of segments.
+func findShift(segments []protocol.Segment) (shift time.Duration) {
+	for index := len(segments) - 1; index > 0 && isContinuous(&segments[index-1], &segments[index]); index-- {
+		shift += (segments[index].Start - segments[index-1].End).Duration()
+	}
+	return shift
 }
 
 // formatPlaylist returns the media playlist of RFC 8216. Lost frames are a segment like any
 // other, without EXT-X-GAP, so that a player reports them instead of skipping them.
-func formatPlaylist(segments []protocol.Segment, isComplete bool) []byte {
-	targetDuration := hls.TargetDuration
-	for _, segment := range segments {
-		targetDuration = max(targetDuration, (segment.End - segment.Start).Duration().Round(time.Second))
-	}
+func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, isComplete bool) []byte {
 	playlist := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n#EXT-X-PLAYLIST-TYPE:EVENT\n",
-		targetDuration/time.Second)
+		hls.TargetDuration/time.Second)
 	var initializedEpoch uint32
 	var previous protocol.Segment
+	var shift time.Duration
 	for _, segment := range segments {
-		areBothPresent := !previous.Lost && !segment.Lost
-		isContinuous := isContiguous(&previous, &segment) && segment.Start == previous.End && areBothPresent
-		if previous.Epoch != 0 && !isContinuous {
+		if isContinuous(&previous, &segment) {
+			shift += (segment.Start - previous.End).Duration()
+		} else if shift = 0; previous.Epoch != 0 {
 			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
 		}
+		form := tracks.choosePackaging(segment.Epoch, shift)
 		if segment.Epoch != initializedEpoch && !segment.Lost {
-			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=%q\n", formatInitializationName(&segment))
+			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=%q\n", form.formatInitializationName(&segment))
 			initializedEpoch = segment.Epoch
 		}
 		duration := (segment.End - segment.Start).Duration()
 		if segment.Lost {
-			duration = time.Second // players request no empty segment
+			duration, form = time.Second, packaging{} // players request no empty segment
 		}
-		playlist, previous = fmt.Appendf(playlist, "#EXTINF:%.6f,\n%s\n", duration.Seconds(), segment.Name), segment
+		playlist = fmt.Appendf(playlist, "#EXTINF:%.6f,\n%s\n", duration.Seconds(), form.formatName(segment.Name))
+		previous = segment
 	}
 	if isComplete {
 		playlist = append(playlist, "#EXT-X-ENDLIST\n"...)
 	}
 	return playlist
+}
+
+// playlists holds the media playlists of a listing, and formats each at its first request.
+type playlists struct {
+	getPlaylist func() *document
+	// getAudioPlaylist is nil without an epoch that has audio.
+	getAudioPlaylist func() *document
+}
+
+func newPlaylists(configs []protocol.StreamConfig, segments []protocol.Segment, isComplete bool) (lists playlists) {
+	deferFormatting := func(tracks playlistTracks) func() *document {
+		return sync.OnceValue(func() *document { return newDocument(formatPlaylist(tracks, segments, isComplete)) })
+	}
+	lists.getPlaylist = deferFormatting(chooseTracks(configs, false))
+	if tracks := chooseTracks(configs, true); tracks.audioEpoch != 0 {
+		lists.getAudioPlaylist = deferFormatting(tracks)
+	}
+	return lists
+}
+
+// writePlaylist writes the playlist that the request selects.
+func (e *exchange) writePlaylist(view *snapshot) error {
+	getPlaylist := view.getPlaylist
+	if e.request.URL.Query().Get(hls.AudioParameter) == "true" {
+		if view.getAudioPlaylist != nil {
+			getPlaylist = view.getAudioPlaylist
+		} else if !view.index.Complete {
+			return newPublicError("match %s has no saved epoch with audio yet", e.match)
+		}
+	}
+	e.writeDocument(protocol.PlaylistContentType, getPlaylist(), view.index.Complete)
+	return nil
 }

@@ -16,6 +16,8 @@ type frameIndex interface {
 	// listKeyframes returns at least the keyframes among the frames of epoch, in order.
 	listKeyframes(epoch *record.EpochSummary) []record.Keyframe
 	getTimestamp(id protocol.FrameID) time.Duration
+	// scanRange returns scanSamples for frames of an epoch with audio.
+	scanRange(epoch uint32, sequences record.Range, start time.Duration) interleavedScan
 }
 
 // segmenter cuts the decodable frames of a plan into segments. It stops before the first one that
@@ -111,8 +113,8 @@ func (s *segmenter) cutRun(epoch *plannedEpoch, keyframes []record.Keyframe, las
 	}
 	run.splitThrough(last, epoch.LastTimestamp.Duration())
 	if isFinal {
-		lastTimestamp, count := s.getTimestamp(epoch, last), len(s.index.Segments)
-		end := isobmff.EstimateEnd(run.start, lastTimestamp, int(last-run.first)+1)
+		lastTimestamp, end := run.estimateEnd(last)
+		count := len(s.index.Segments)
 		run.cutBefore(last+1, min(end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), end)
 		if len(s.index.Segments) > count {
 			s.lastTimestamps[s.index.Segments[count].Name] = lastTimestamp + epoch.shift
@@ -133,9 +135,20 @@ func (r *runCutter) isKeyframe(sequence uint32) bool {
 	return len(record.SelectKeyframes(r.keyframes, record.Range{First: sequence, Last: sequence})) > 0
 }
 
+// estimateEnd returns the highest timestamp of the remaining frames through last, and when they end.
+func (r *runCutter) estimateEnd(last uint32) (lastTimestamp, end time.Duration) {
+	if r.epoch.Descriptor.Config.HasAudio() {
+		scan := r.frames.scanRange(r.epoch.Epoch, record.Range{First: r.first, Last: last}, r.start)
+		return scan.lastTimestamp, scan.end
+	}
+	lastTimestamp = r.getTimestamp(r.epoch, last)
+	return lastTimestamp, isobmff.EstimateEnd(r.start, lastTimestamp, int(last-r.first)+1)
+}
+
 // cutBefore adds a segment that lasts until end, unless it would be empty.
 func (r *runCutter) cutBefore(next uint32, end, nextStart time.Duration) {
 	if next > r.first {
+		end = max(end, r.start+time.Microsecond) // video can lag behind the audio frame that starts a segment
 		r.addSegment(protocol.Segment{
 			Epoch: r.epoch.Epoch, First: r.first, Last: next - 1,
 			Start: protocol.ToMicroseconds(r.start + r.epoch.shift), End: protocol.ToMicroseconds(end + r.epoch.shift),
@@ -148,6 +161,10 @@ func (r *runCutter) cutBefore(next uint32, end, nextStart time.Duration) {
 // splitThrough adds the segments that the limits of frames and duration force, as far as the frames through
 // last determine them. maxTimestamp is at least the timestamp of last, and saves reading any in the usual case.
 func (r *runCutter) splitThrough(last uint32, maxTimestamp time.Duration) {
+	if r.epoch.Descriptor.Config.HasAudio() {
+		r.splitInterleaved(last, maxTimestamp)
+		return
+	}
 	for last-r.first >= hls.MaxSegmentFrameCount || maxTimestamp-r.start > hls.MaxSegmentDuration {
 		isInRange := func(sequence uint32) bool {
 			return r.getTimestamp(r.epoch, sequence)-r.start <= hls.MaxSegmentDuration
@@ -164,12 +181,7 @@ func (r *runCutter) splitThrough(last uint32, maxTimestamp time.Duration) {
 		timestamp := r.getTimestamp(r.epoch, next)
 		if next-r.first < hls.MaxSegmentFrameCount &&
 			r.getTimestamp(r.epoch, next+1)-timestamp > hls.MaxSegmentDuration {
-			// Players skip a pause as a discontinuity, after which they can decode only from a keyframe.
-			end, nextStart := timestamp+isobmff.DefaultFrameDuration, r.getTimestamp(r.epoch, next+1)
-			if !r.isKeyframe(next+1) && nextStart-timestamp <= hls.MaxFrameDuration {
-				end = nextStart
-			}
-			r.cutBefore(next+1, end, nextStart)
+			r.cutBefore(next+1, timestamp+isobmff.DefaultFrameDuration, r.getTimestamp(r.epoch, next+1))
 		} else {
 			r.cutBefore(next, timestamp, timestamp)
 		}

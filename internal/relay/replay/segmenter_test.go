@@ -126,7 +126,7 @@ func TestPlaylistMarksGapsLossesAndEpochs(t *testing.T) {
 		#EXT-X-DISCONTINUITY #EXTINF:0.500000, 1-41-45-4500000.m4s
 		#EXT-X-DISCONTINUITY #EXTINF:1.000000, 1-46-46-4500000.m4s
 		#EXT-X-DISCONTINUITY #EXT-X-MAP:URI="2-1-init.mp4" #EXTINF:0.200000, 2-1-2-1000200000.m4s #EXT-X-ENDLIST`
-	actual := string(formatPlaylist(index.Segments, index.Complete))
+	actual := string(formatPlaylist(playlistTracks{}, index.Segments, index.Complete))
 	if actual != strings.Join(strings.Fields(expected), "\n")+"\n" {
 		t.Errorf("the playlist is:\n%s", actual)
 	}

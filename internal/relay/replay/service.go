@@ -107,8 +107,6 @@ type exchange struct {
 	writer                  http.ResponseWriter
 	request                 *http.Request
 	expiresAt, captureLimit time.Time // see auth.URLToken
-	// hasEarlierToken is true for a URL token of release 3c65ee8, which names no archive nodes.
-	hasEarlierToken bool
 }
 
 func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -134,7 +132,6 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	e := &exchange{
 		recording: s.getRecording(signed, urlToken.Match), writer: w, request: request,
 		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit,
-		hasEarlierToken: len(urlToken.Match.Archives) == 0,
 	}
 	switch name {
 	case "media.m3u8":

@@ -23,8 +23,10 @@ import (
 // The server answers two requests for a segment of match "m", and then hangs.
 func TestViewerReportsWrongContentAndAStallThatLastsToTheEnd(t *testing.T) {
 	frame := testenv.Must(synthetic.NewEncoder(synthetic.DefaultConfig("m")))(t).Encode(0)
-	data := isobmff.AppendSampleData(nil, codec.H264, frame.Payload)
-	content := append(testenv.Must(isobmff.EncodeFragmentHeader(1, []isobmff.Sample{{Size: uint32(len(data))}}, time.Millisecond))(t), data...)
+	picture := &protocol.Frame{Payload: frame.Payload}
+	described := isobmff.Segment{FirstSequence: 1, Samples: []isobmff.Sample{isobmff.DescribeSample(codec.H264, picture)}, End: time.Millisecond}
+	layout := testenv.Must(described.LayOut())(t)
+	content := isobmff.AppendSampleData(layout.NewBuffer()[:layout.DataOffsets[0]], codec.H264, picture)
 	for _, test := range []struct {
 		match      string
 		secondCopy []byte

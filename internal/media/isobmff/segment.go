@@ -1,0 +1,180 @@
+package isobmff
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/Eyevinn/mp4ff/mp4"
+
+	"tuvalo.example/spectator/internal/media/codec"
+	"tuvalo.example/spectator/protocol"
+)
+
+// EncodeInitialization returns the initialization segment for the segments from keyframe on.
+// samples are those of the first. audio is nil for segments without an audio track.
+func EncodeInitialization(config protocol.StreamConfig, keyframe []byte, samples []Sample, audio *AudioFormat) ([]byte, error) {
+	var meter FrameRateMeter
+	for index := range samples {
+		meter.AddSample(&samples[index])
+	}
+	initialization, err := createInitialization(config, keyframe, meter.GetPeak(), audio)
+	if err != nil {
+		return nil, err
+	}
+	brands := []string{mp4.BrandCmfc, mp4.BrandIso6}
+	if audio != nil {
+		brands = brands[1:] // CMAF permits one track
+	}
+	if codec.FindName(config.Codec) == codec.AV1 {
+		brands = append(brands, av1Brand)
+	}
+	var encoded bytes.Buffer
+	err = errors.Join(mp4.NewFtyp(brands[0], 0, brands).Encode(&encoded), initialization.Moov.Encode(&encoded))
+	return encoded.Bytes(), err
+}
+
+// Segment is a media segment: one fragment, whose decode times are the timestamps.
+type Segment struct {
+	// FirstSequence is the fragment's sequence number.
+	FirstSequence uint32
+	Samples       []Sample
+	// The last video sample lasts until End.
+	Start, End time.Duration
+	// Audio is the format of the audio track. With nil, the segment omits audio samples.
+	Audio *AudioFormat
+	// EarlierSamples precede Samples without a gap, and tell where the previous segment's audio ends.
+	// They should span twice protocol.MaxTrackSkew, as far as such frames exist.
+	EarlierSamples []Sample
+}
+
+// SegmentLayout says where the parts of a Segment go.
+type SegmentLayout struct {
+	// Size is that of the segment. The data of the samples that it omits follows, up to BufferSize.
+	Size, BufferSize int
+	// DataOffsets has the offset of each sample's data.
+	DataOffsets []uint32
+
+	header         []byte
+	silence        []byte
+	silenceOffsets []uint32
+}
+
+// LayOut puts the video data before the audio data.
+func (s *Segment) LayOut() (layout *SegmentLayout, err error) {
+	layout = &SegmentLayout{DataOffsets: make([]uint32, len(s.Samples))}
+	isPlaced := make([]bool, len(s.Samples))
+	placeSample := func(index int) {
+		layout.DataOffsets[index], isPlaced[index] = uint32(layout.BufferSize), true
+		layout.BufferSize += int(s.Samples[index].Size)
+	}
+	video, audio := s.listVideo(placeSample), trackRun{}
+	if s.Audio != nil {
+		layout.silence = s.Audio.silence
+		audio = s.listAudio(placeSample, func() {
+			layout.silenceOffsets = append(layout.silenceOffsets, uint32(layout.BufferSize))
+			layout.BufferSize += len(layout.silence)
+		})
+	}
+	layout.header, err = encodeFragmentHeader(s.FirstSequence, video, audio)
+	layout.Size = len(layout.header) + layout.BufferSize
+	for index := range s.Samples {
+		if !isPlaced[index] {
+			placeSample(index)
+		}
+		layout.DataOffsets[index] += uint32(len(layout.header))
+	}
+	layout.BufferSize += len(layout.header)
+	return layout, err
+}
+
+func (s *Segment) listVideo(placeSample func(index int)) trackRun {
+	run := trackRun{trackID: videoTrackID}
+	var previous *Sample
+	addPrevious := func(end time.Duration) {
+		if previous != nil {
+			run.addVideo(previous.Kind, previous.Size, end-previous.Timestamp, previous.PresentationOffset)
+		}
+	}
+	for index := range s.Samples {
+		if sample := &s.Samples[index]; sample.Kind.IsVideo() {
+			if previous == nil {
+				run.startTicks = max(sample.Timestamp.Microseconds(), 0)
+			}
+			addPrevious(sample.Timestamp)
+			placeSample(index)
+			previous = sample
+		}
+	}
+	addPrevious(s.End)
+	return run
+}
+
+// listAudio fills holes with silence. The previous segment, this one and the next need no common state: each takes
+// the track for interrupted at a boundary that follows the end of the last packet by over protocol.MaxTrackSkew.
+// The earlier segment then fills up to that boundary. Otherwise the next packet's segment fills the hole.
+func (s *Segment) listAudio(placeSample func(index int), placeSilence func()) trackRun {
+	timeline := audioTimeline{AudioFormat: s.Audio, endTicks: s.Audio.convertToTicks(s.Start)}
+	continuesAt := func(endTicks int64, boundary time.Duration) bool {
+		return endTicks >= s.Audio.convertToTicks(boundary-protocol.MaxTrackSkew)
+	}
+	endTicks, hasPacket := s.findAudioEnd(s.EarlierSamples)
+	if hasPacket = hasPacket && continuesAt(endTicks, s.Start); hasPacket {
+		timeline.endTicks = endTicks
+	}
+	run := trackRun{trackID: audioTrackID, startTicks: timeline.endTicks}
+	addSilence := func(count int64) {
+		run.addAudio(count, len(s.Audio.silence), s.Audio.silenceTicks)
+		for range count {
+			placeSilence()
+		}
+	}
+	for index := range s.Samples {
+		sample := &s.Samples[index]
+		if sample.Kind != protocol.Audio {
+			continue
+		}
+		if len(run.entries) == 0 { // the fragment can begin at any time, so its first packet is exact
+			startTicks := max(s.Audio.convertToTicks(sample.Timestamp), 0)
+			silenceCount := max(startTicks-timeline.endTicks+s.Audio.silenceTicks/2, 0) / s.Audio.silenceTicks
+			silenceCount = min(silenceCount, startTicks/s.Audio.silenceTicks)
+			addSilence(silenceCount)
+			timeline.endTicks, run.startTicks = startTicks, startTicks-silenceCount*s.Audio.silenceTicks
+		}
+		silenceCount, ticks := timeline.addPacket(sample)
+		if addSilence(silenceCount); ticks > 0 {
+			run.addAudio(1, int(sample.Size), ticks)
+			placeSample(index)
+		}
+		hasPacket = true
+	}
+	if !hasPacket || !continuesAt(timeline.endTicks, s.End) {
+		if !hasPacket { // on one grid, so that consecutive silent segments neither overlap nor leave a hole
+			timeline.endTicks -= timeline.endTicks % s.Audio.silenceTicks
+			run.startTicks = timeline.endTicks
+		}
+		addSilence(timeline.addSilence(s.End))
+	}
+	return run
+}
+
+// findAudioEnd returns when the last audio packet of samples ends.
+func (s *Segment) findAudioEnd(samples []Sample) (ticks int64, isFound bool) {
+	for _, sample := range slices.Backward(samples) {
+		if sample.Kind == protocol.Audio {
+			return max(s.Audio.convertToTicks(sample.Timestamp)+s.Audio.getPacketTicks(&sample), 0), true
+		}
+	}
+	return 0, false
+}
+
+// NewBuffer returns BufferSize bytes, which lack only the data of the samples.
+func (l *SegmentLayout) NewBuffer() []byte {
+	buffer := make([]byte, l.BufferSize)
+	copy(buffer, l.header)
+	for _, offset := range l.silenceOffsets {
+		copy(buffer[len(l.header)+int(offset):], l.silence)
+	}
+	return buffer
+}
