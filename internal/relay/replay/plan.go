@@ -63,7 +63,7 @@ func (s *Service) createPlan(
 		nodes:         nodes,
 		match:         match,
 		key:           match.Key(),
-		info:          protocol.ReplayInfo{Match: match.Match, State: match.State},
+		info:          protocol.ReplayInfo{Match: match.Match, State: match.State, Recovered: found.Decision.IsRecovered},
 		requested:     requested,
 		contents:      newContents(&found),
 		sources:       found.Replicas,

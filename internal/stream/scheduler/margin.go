@@ -63,7 +63,7 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 	isNeeded := s.state == stateReduced &&
 		(frame.Kind == protocol.Keyframe || frame.Kind == protocol.T0 && !s.hasNewerKeyframe)
 	switch responseTime := link.getResponseTime(); {
-	case s.isJoining() && s.precedesWarmUp(frame):
+	case s.isJoining() && frame.Kind.IsVideo() && s.precedesWarmUp(frame):
 		slack = max(slack+joinRoundTrips*responseTime, burstRoundTrips*(responseTime+catchUpQueueTime), minCachedSlack)
 	case s.state == stateFull && now-link.remeasureTime > remeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
@@ -81,6 +81,9 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 }
 
 func (s *Subscriber) countRemainingBytes(frame *ring.Frame) int {
+	if !frame.Kind.IsVideo() {
+		return frame.MessageBytes
+	}
 	return frame.MessageBytes - s.chunkIndex*frame.ChunkSize
 }
 

@@ -2,10 +2,11 @@
 // internal/session/subscription, as web/testdata/sessions checks, and adds pausing.
 
 import { Failover } from './failover.js';
+import { MatchIdentity } from './match-identity.js';
 import { PlaybackMonitor } from './playback-monitor.js';
 import {
   EMPTY_CURSOR, FrameKind, MILLISECOND, SourceState, TYPE_NUMBERS, TuvaloError,
-  canFollowCursor, getCursorAfter, isLastChunk, parseMessage,
+  canFollowCursor, getCursorAfter, getCursorEpoch, isLastChunk, parseMessage,
 } from './protocol.js';
 import { OUTAGE_GAP } from './relay-connection.js';
 import { HEDGE_DELAY } from './relay-dialer.js';
@@ -42,15 +43,15 @@ export class Subscription {
 
   #transport;
   #handler;
-  #baseLayerOnly;
+  /** The fields of Subscribe that say what the viewer takes. */
+  #capabilities;
   #waits;
   /** @type {Failover} */
   #failover;
   #playback = new PlaybackMonitor();
   /** @type {Ticket} */
   #ticket = { match: '', route: '', relays: [] };
-  /** The first values of a ticket's `incarnation` and of a StreamConfig's `broadcast`. */
-  #identity = { incarnation: '', broadcast: '' };
+  #identity;
   #cursor = EMPTY_CURSOR;
   #newestKeyframe = { epoch: 0, sequence: 0 };
   /** Of the latest Delivery. */
@@ -61,11 +62,14 @@ export class Subscription {
   #finished = false;
 
   /** @param {Transport} transport @param {SubscriptionHandler} handler */
-  constructor(transport, handler, { baseLayerOnly = false, waits = false } = {}) {
+  constructor(transport, handler, { baseLayerOnly = false, waits = false, audio = false, acceptsReordering = false } = {}) {
     this.#transport = transport;
     this.#handler = handler;
-    this.#baseLayerOnly = baseLayerOnly;
+    this.#capabilities = {
+      base_layer_only: baseLayerOnly, ...(audio && { tracks: ['video', 'audio'] }), ...(acceptsReordering && { accepts_reordering: true }),
+    };
     this.#waits = waits;
+    this.#identity = new MatchIdentity(waits);
     this.#failover = new Failover(transport, {
       sendResume: (connection) => this.#sendResume(connection),
       announceConnection: (now, connection) => this.#announceConnection(now, connection),
@@ -93,7 +97,9 @@ export class Subscription {
   /** Replaces the candidates. Open connections stay. @param {number} now @param {Ticket} ticket */
   setTicket(now, ticket) {
     this.#ticket = ticket;
+    if (this.#identity.shouldFollowTicket(ticket)) this.#leaveMatch();
     this.#checkIdentity('incarnation', ticket.incarnation);
+    this.#identity.recordTicket(now, ticket);
     this.#failover.dialer.setCandidates(ticket.relays ?? []);
     if (ticket.full && !this.#failover.current) {
       this.isFull = true;
@@ -147,7 +153,7 @@ export class Subscription {
       type: 'Subscribe', match: this.#ticket.match, token: this.#handler.getToken(), route: this.#ticket.route,
       ...(connection.paused ? { paused: true, standby: connection.isStandby } : this.#getResumeFields()),
       ...(connection.isStandby && { relay: this.#failover.current?.endpoint.node }),
-      base_layer_only: this.#baseLayerOnly, client_time_us: now,
+      ...this.#capabilities, client_time_us: now,
     });
   }
 
@@ -188,6 +194,7 @@ export class Subscription {
     if (!this.#paused) failover.resolveSpares(now);
     if (failover.current) this.#sendFeedback(now, failover.current);
     if (this.#paused) return;
+    if (this.#identity.needsFreshTicket(now)) failover.dialer.tickets.requestIfDue(now);
     failover.dialIfDue(now);
     if (failover.dialer.tickets.takeRequest(now)) this.#handler.requestTicket();
   }
@@ -204,16 +211,19 @@ export class Subscription {
     if (isLastChunk(chunk) && !canFollowCursor(this.#cursor, chunk)) {
       throw new Error(`frame ${chunk.sequence} is out of order or undecodable at cursor ${JSON.stringify(this.#cursor)}`);
     }
-    if (chunk.offset === 0) connection.captureTime = connection.clock.toLocal(now, chunk.capture_time);
-    chunk.capture_time = connection.captureTime;
+    chunk.capture_time = chunk.offset === 0 ? connection.clock.toLocal(now, chunk.capture_time) : connection.captureTime;
+    if (chunk.kind !== FrameKind.AUDIO) connection.captureTime = chunk.capture_time;
     connection.frameDeadline = Infinity;
     this.#handler.handleChunk(chunk, (consumedAt) => {
       connection.consumedBytes += messageSize;
       connection.consumedAt = consumedAt;
     });
-    this.#playback.recordChunk(now, chunk);
+    // Audio replaces the heartbeats.
+    if (chunk.kind === FrameKind.AUDIO) this.#playback.recordHeartbeat(now, chunk, connection.level);
+    else this.#playback.recordChunk(now, chunk);
     if (!isLastChunk(chunk)) return;
-    this.#cursor = getCursorAfter(chunk);
+    this.#cursor = getCursorAfter(chunk, this.#cursor);
+    this.#identity.hasFrame = true;
     if (chunk.kind === FrameKind.KEYFRAME) this.#newestKeyframe = { epoch: chunk.epoch, sequence: chunk.sequence };
   }
 
@@ -242,26 +252,23 @@ export class Subscription {
         break;
       case 'StreamConfig':
         connection.config = message;
-        this.#bitrateKbps = message.bitrate_kbps ?? 0;
+        this.#bitrateKbps = message.bitrate_kbps ? message.bitrate_kbps + (message.audio?.bitrate_kbps ?? 0) : 0;
         this.#checkIdentity('broadcast', message.broadcast);
         if (this.#finished) return;
         break;
       case 'End':
-        if (message.last.epoch < this.#cursor.epoch) throw new Error(`end of replaced epoch ${message.last.epoch}`);
-        break;
+        this.#receiveEnd(connection, message);
+        return;
       case 'Error':
         this.#receiveError(connection, new TuvaloError(message.code, message.message));
         return;
     }
-    if (!isCurrent) return;
-    this.#handler.handleControl(message);
-    if (message.type === 'End') this.#receiveEnd(message);
+    if (isCurrent) this.#handler.handleControl(message);
   }
 
   /** Ends the session if `value` differs from an earlier one. @param {'incarnation' | 'broadcast'} field */
   #checkIdentity(field, value = '') {
-    this.#identity[field] ||= value;
-    if (!this.#finished && value && value !== this.#identity[field]) {
+    if (!this.#identity.addValue(field, value) && !this.#finished) {
       this.#finish(new TuvaloError('match_ended', `the ID ${this.#ticket?.match} now names another match`));
     }
   }
@@ -292,9 +299,27 @@ export class Subscription {
       && roundTrip > (current?.clock.minRTT ?? 0) + MAX_IDLE_DELAY;
   }
 
-  /** @param {Message} end */
-  #receiveEnd({ interrupted }) {
-    if (!interrupted || !this.#waits) this.#finish();
+  /** @param {RelayConnection} connection @param {Message} end */
+  #receiveEnd(connection, end) {
+    if (end.last.epoch < getCursorEpoch(this.#cursor)) throw new Error(`end of replaced epoch ${end.last.epoch}`);
+    if (connection !== this.#failover.current || (!end.interrupted && this.#renewAfterEnd())) return;
+    this.#handler.handleControl(end);
+    if (!end.interrupted || !this.#waits) this.#finish();
+  }
+
+  /** Takes an end from a relay, and returns whether it requests a new ticket instead of finishing. */
+  #renewAfterEnd() {
+    if (!this.#identity.shouldRenewAfterEnd) return false;
+    this.#leaveMatch();
+    this.#identity.hasRenewedAfterEnd = true;
+    this.#failover.dialer.tickets.isNeeded = true;
+    return true;
+  }
+
+  #leaveMatch() {
+    this.#failover.closeConnections();
+    this.#failover.dialer.clearCandidates();
+    this.#identity = new MatchIdentity(this.#waits);
   }
 
   /** @param {RelayConnection} connection @param {Message} delivery */
@@ -316,7 +341,7 @@ export class Subscription {
     this.isFull ||= refusal.code === 'overloaded' && !hasOtherConnection;
     if (refusal.code === 'overloaded' && hasOtherConnection) this.#failover.dialer.recordStandbyOverload();
     if (hasOtherConnection || refusal.code === 'unauthorized' || refusal.isRetryable) throw refusal;
-    this.#finish(refusal);
+    if (refusal.code !== 'match_ended' || !this.#renewAfterEnd()) this.#finish(refusal);
   }
 
   /** @param {number} now @param {RelayConnection} connection */
@@ -368,8 +393,7 @@ export class Subscription {
   /** @param {TuvaloError} [error] */
   #finish(error) {
     this.#finished = true;
-    this.#failover.closeSpares();
-    if (this.#failover.current) this.#failover.closeConnection(this.#failover.current);
+    this.#failover.closeConnections();
     this.#handler.handleFinish(error);
   }
 }
