@@ -72,13 +72,13 @@ func TestEachNewDiskVotesInPlaceOfTheLast(t *testing.T) {
 	}
 }
 
-// Node d replaces c, and never gets a frame.
+// Node d replaces c, and the origin does not reach it.
 func TestRetiringNodeCompletesNoQuorumWithAReplacedProcess(t *testing.T) {
 	c := startCluster(t, Config{SweepInterval: time.Hour})
 	c.startNode("d", archivetest.NewDisk())
-	c.hideNode("d")
-	grant := c.grantEpoch("m", 0)
+	reveal, grant := c.hideNode("d"), c.grantEpoch("m", 0)
 	c.startIsolatedOrigin()
+	reveal()
 	w := c.openWriter(grant, 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	c.replaceNode("m", "c", "d")
 	c.startNode("a", archivetest.NewDisk())

@@ -113,7 +113,7 @@ func (c *Client) ReadFrames(
 			return &UnreadableError{Epoch: query.Epoch, Sequence: query.First, Cause: errors.Join(failures...)}
 		}
 		var visited record.RangeSet
-		err := c.readFromNode(ctx, replicas[source].Node, query, func(frame *record.Record) error {
+		err := c.readFromNode(ctx, replicas[source].Node, query.limitTo(&replicas[source]), func(frame *record.Record) error {
 			visited = visited.Add(record.Range{First: query.First, Last: frame.Sequence})
 			visitError = visit(frame)
 			return visitError

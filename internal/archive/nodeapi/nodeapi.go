@@ -167,3 +167,13 @@ type FramesQuery struct {
 func (q *FramesQuery) ListRanges() record.RangeSet {
 	return append(record.RangeSet{q.Range}, q.LaterRanges...)
 }
+
+// limitTo returns the query up to the first frame that replica lacks. Its node may hold a version that ExcludeConflicts has removed.
+func (q *FramesQuery) limitTo(replica *Replica) FramesQuery {
+	limited, ranges := *q, q.ListRanges()
+	if absent := ranges.Subtract(replica.Summary.GetEpoch(q.Epoch).Frames); len(absent) > 0 && absent[0].First > q.First {
+		ranges = ranges.Intersect(cluster.NewRangeSet(q.First, absent[0].First-1))
+		limited.Range, limited.LaterRanges = ranges[0], ranges[1:]
+	}
+	return limited
+}

@@ -67,7 +67,7 @@ func (t urlTokenTransport) RoundTrip(request *http.Request) (*http.Response, err
 // ReadBatch returns consecutive frames from query.First on: at least one, and no more once their
 // records have query.MaxBytes. No connection stays in use after it has returned.
 func (c *Client) ReadBatch(ctx context.Context, replicas []Replica, query FramesQuery) ([]record.Record, error) {
-	return readFromAny(ctx, c, replicas, query, func(node string) (frames []record.Record, err error) {
+	return readFromAny(ctx, c, replicas, query, func(node string, query FramesQuery) (frames []record.Record, err error) {
 		byteCount, deadline := 0, time.Now().Add(slowBatchTimeout)
 		err = c.readFromNode(ctx, node, query, func(frame *record.Record) error {
 			if byteCount >= query.MaxBytes {
@@ -85,7 +85,7 @@ func (c *Client) ReadBatch(ctx context.Context, replicas []Replica, query Frames
 
 // ReadSamples returns the samples of consecutive frames from query.First on, and at least one.
 func (c *Client) ReadSamples(ctx context.Context, replicas []Replica, query FramesQuery) ([]isobmff.Sample, error) {
-	return readFromAny(ctx, c, replicas, query, func(node string) (samples []isobmff.Sample, err error) {
+	return readFromAny(ctx, c, replicas, query, func(node string, query FramesQuery) (samples []isobmff.Sample, err error) {
 		response := <-CallNodes[record.SampleList](ctx, c, []string{node}, SamplesPath, query)
 		for sequence, sample := range response.Body.All() {
 			if expected := query.First + uint32(len(samples)); sequence != expected || sequence > query.Last {
@@ -118,7 +118,7 @@ type readFailure struct {
 // readFromAny returns the first result of read that is not empty, from the replicas that hold query.First.
 // Nodes that have failed recently come last, so that a paused one delays a series of reads only once.
 func readFromAny[T any](
-	ctx context.Context, c *Client, replicas []Replica, query FramesQuery, read func(node string) ([]T, error),
+	ctx context.Context, c *Client, replicas []Replica, query FramesQuery, read func(string, FramesQuery) ([]T, error),
 ) ([]T, error) {
 	var preferred, slow, penalized []string
 	for index := range replicas {
@@ -138,7 +138,7 @@ func readFromAny[T any](
 	}
 	var failures []error
 	for _, node := range slices.Concat(preferred, slow, penalized) {
-		result, err := read(node)
+		result, err := read(node, query.limitTo(new(FindReplica(replicas, node))))
 		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 			c.failureTimes.Store(node, readFailure{clock.Now(), len(result) > 0})
 		}

@@ -87,6 +87,8 @@ func (r *round) storeRecords(ctx context.Context, page []cluster.MatchRecord) er
 		held, err := r.Store.GetSummary(match.Key())
 		return err == nil && held.Contains(new(record.NewMatch(&match)))
 	})
+	r.copyingCount.Add(int64(len(missing)))
+	defer r.copyingCount.Add(-int64(len(missing)))
 	if err := r.Store.MergeMatches(ctx, missing); err != nil && len(missing) > 0 {
 		return fmt.Errorf("store the records of %d matches: %w", len(missing), err)
 	}

@@ -10,8 +10,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // openFullSegment returns a store whose first segment holds markers and then 1,000 frames of match "a".
@@ -19,7 +21,7 @@ func openFullSegment(t *testing.T, markers ...record.Record) *testStore {
 	options := newOptions(archivetest.NewDisk())
 	options.SegmentBytes = 0
 	s := openStoreWithOptions(t, options)
-	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.Merge(t.Context(), markers...)))
+	testenv.RequireNoError(t, s.Merge(t.Context(), markers...))
 	s.saveFrames(1, 1000, "a")
 	return s
 }
@@ -34,6 +36,17 @@ func (s *testStore) listFramesInBlock(block int64) (sequences []uint32) {
 	}
 	return sequences
 }
+
+// storeDecision does what a sweep does for the node's only match "a", whose final decision has that epoch.
+func (s *testStore) storeDecision(epoch cluster.DecidedEpoch) {
+	match := cluster.MatchRecord{State: protocol.MatchEnded}
+	match.Match, match.Epoch, match.Archives = "a", 1, []string{"self"}
+	match.ApplyDecision(cluster.Decision{Through: cluster.LedgerID{Epoch: 1, Number: 2}, Floor: cluster.FinalFloor, Epochs: []cluster.DecidedEpoch{epoch}})
+	s.mergeMatch(match)
+	s.MarkRecordsComplete()
+}
+
+var wholeEpoch = cluster.DecidedEpoch{Epoch: 1, Frames: cluster.NewRangeSet(1, 1000)}
 
 func (s *testStore) scrubAndReclaim() (hasFirstSegment bool) {
 	s.t.Helper()
@@ -64,11 +77,14 @@ func TestDamagedSegmentStaysUntilPeersHaveSuppliedItsFrames(t *testing.T) {
 	expected := testenv.Must(s.GetSummary("a"))(t)
 	s.disk.SetUnreadable(firstSegmentPath, 0)
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), true)
+	s.storeDecision(wholeEpoch)
+	decided := testenv.Must(s.GetSummary("a"))(t)
+	expected.Record, expected.Ledgers = decided.Record, decided.Ledgers
+	s = s.restart()
 	storedBytes := s.GetUsage().Stored
 
-	s = s.restart()
 	// No peer has frame 1.
-	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.RestoreTrust("a", 0, &record.Summary{})))
+	s.MarkRecordsComplete()
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), true)
 	requireEqual(t, "stored bytes after another scrub", s.GetUsage().Stored, storedBytes)
 
@@ -83,11 +99,13 @@ func TestDamagedSegmentStaysUntilPeersHaveSuppliedItsFrames(t *testing.T) {
 func TestSegmentThatWasDamagedBeforeIndexingStaysUntilReconciled(t *testing.T) {
 	t.Parallel()
 	s := openFullSegment(t)
+	unreadable := s.listFramesInBlock(40)
 	s.disk.SetUnreadable(firstSegmentPath, 40)
 	s = s.rebuildIndex()
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("a"), s.MarkTrustInitialized()))
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), true)
-	testenv.RequireNoError(t, s.RestoreTrust("a", 0, &record.Summary{}))
+	s.storeDecision(wholeEpoch)
+	requireEqual(t, "segment exists", s.scrubAndReclaim(), true)
+	s.mergeFrames("a", unreadable[0], unreadable[len(unreadable)-1])
 	requireEqual(t, "segment exists", s.scrubAndReclaim(), false)
 }
 

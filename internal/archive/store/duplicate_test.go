@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
 
-func newConflictingRecord(sequence uint32) record.Record {
-	conflicting := newFrameRecord("m", sequence)
+func newConflictingRecord(match cluster.MatchKey, sequence uint32) record.Record {
+	conflicting := newFrameRecord(match, sequence)
 	conflicting.Payload[0]++
 	return conflicting
 }
@@ -18,7 +19,7 @@ func TestFrameThatDiffersFromTheStoredOneGetsNoVote(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
 	s.saveFrames(1, 20, "m")
 	for range 2 {
-		requireErrorIs(t, s.submitRecords(newFrameRecord("m", 7), newConflictingRecord(8), newFrameRecord("m", 21)), ErrFrameConflict)
+		requireErrorIs(t, s.submitRecords(newFrameRecord("m", 7), newConflictingRecord("m", 8), newFrameRecord("m", 21)), ErrFrameConflict)
 		s.saveFrames(1, 20, "m")
 		s.requireFrames("m", 20)
 		s = s.restart()
@@ -39,8 +40,8 @@ func TestOnlyTheFirstOfTwoConcurrentFramesGetsAVote(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
 	results := make(chan error, 3*frameCount)
 	for sequence := uint32(1); sequence <= frameCount; sequence++ {
-		for _, submitted := range []record.Record{newFrameRecord("m", sequence), newConflictingRecord(sequence), newFrameRecord("m", sequence)} {
-			testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &submitted, func(err error) { results <- err }))
+		for _, submitted := range []record.Record{newFrameRecord("m", sequence), newConflictingRecord("m", sequence), newFrameRecord("m", sequence)} {
+			testenv.RequireNoError(t, s.newVotingSource(submitted).Submit(t.Context(), &submitted, func(err error) { results <- err }))
 		}
 	}
 	for range frameCount {

@@ -28,7 +28,7 @@ func TestPowerLossKeepsEveryAcknowledgedFrame(t *testing.T) {
 	var background sync.WaitGroup
 	for sequence := uint32(1); sequence <= frameCount; sequence++ {
 		frame := newFrameRecord("a", sequence)
-		testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &frame, func(err error) {
+		testenv.RequireNoError(t, s.newVotingSource(frame).Submit(t.Context(), &frame, func(err error) {
 			if err == nil && sequence%15 == 0 {
 				disks[sequence] = s.disk.CloneAfterPowerLoss([]*rand.Rand{nil, random}[sequence%2])
 			}
@@ -113,13 +113,14 @@ func TestFlippedBitCostsOneFrameUntilItIsMergedAgain(t *testing.T) {
 		for _, offset := range []int{7, sizeFieldOffset} {
 			t.Run(fmt.Sprint(name, offset), func(t *testing.T) {
 				s := openStore(t, archivetest.NewDisk())
-				testenv.RequireNoError(t, s.MarkTrustInitialized())
+				earlier := s
 				s.saveFrames(1, 300, "a", "b")
 				s.disk.FlipBit(t, damaged.Payload, offset)
 				s = findDamage(s)
 				s.requireFrames("a", 300, 33)
 				s.requireFrames("b", 300)
-				requireEqual(t, "has full trust", testenv.Must(s.GetTrust("a", cluster.ReplicaSet{}))(t) == record.TrustFull, false)
+				isNamed := new(testenv.Must(s.GetSummary("a"))(t)).GetEpoch(1).Undeniable.Contains(33)
+				requireEqual(t, "can deny the frame", !isNamed && s.GetMember().Disk == earlier.GetMember().Disk, false)
 				testenv.RequireNoError(t, s.Merge(t.Context(), damaged))
 				testenv.RequireNoError(t, s.Scrub(t.Context(), rate.Inf))
 				s.cutPower().requireFrames("a", 300)

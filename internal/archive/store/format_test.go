@@ -30,7 +30,9 @@ func TestOpensFormatVersion1(t *testing.T) {
 		return &record.Descriptor{Config: protocol.StreamConfig{Epoch: epoch, Codec: "vp8", Width: 64, Height: 48}, TimestampBase: base}
 	}
 	requireEqual(t, "summary", testenv.Must(s.GetSummary("final"))(t), record.Summary{SealedEpoch: 1, FrameBytes: 3*(8+31+5) + (31+32+20)*12, Epochs: []record.EpochSummary{
-		{Epoch: 1, Descriptor: newDescriptor(1, 0), Frames: record.RangeSet{{First: 11, Last: 13}}, LastTimestamp: 1_200_000, TimestampLimit: 1_200_001},
+		{Epoch: 1, Descriptor: newDescriptor(1, 0), Frames: record.RangeSet{{First: 11, Last: 13}}, LastTimestamp: 1_200_000, TimestampLimit: 1_200_001,
+			Digest: 2019501847482166583, // decisions store digests, so this one must never change
+		},
 		{Epoch: 2, Descriptor: newDescriptor(2, 2_000_000), Ended: true},
 	}})
 	requireEqual(t, "readable frames", s.countReadable("final", 11), 3)
@@ -45,10 +47,8 @@ func TestOpensFormatVersion2AfterVersion1(t *testing.T) {
 	s := openStore(t, disk)
 	summary := testenv.Must(s.GetSummary("final@1-A"))(t)
 	requireEqual(t, "manifest", summary.Manifest, record.Manifest{
-		ReplicaSet: cluster.ReplicaSet{
-			Archives: []string{"d", "b", "c"}, AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 2},
-			RetiringArchives: []string{"a"}, Version: 3, RecoveredVersion: 1,
-		},
+		ReplicaSet:    cluster.ReplicaSet{Archives: []string{"d", "b", "c"}, RetiringArchives: []string{"a"}, Version: 3},
+		AddedArchives: []string{"d"}, AddedVersions: map[string]uint32{"d": 2},
 		StartedAt: time.Unix(10, 0).UTC(), EndedAt: time.Unix(20, 0).UTC(), LastFrame: protocol.FrameID{Epoch: 1, Sequence: 12},
 	})
 	requireEqual(t, "lost frames", summary.GetEpoch(1).ListLost(), record.RangeSet{{First: 9, Last: 10}})
@@ -85,10 +85,9 @@ func TestOpensFormatVersion3(t *testing.T) {
 	}))
 	requireEqual(t, "keyframes", testenv.Must(s.ListKeyframes("a", 1, 0, 10))(t),
 		[]record.Keyframe{{Sequence: 11, Timestamp: 1_000_000, IndexedAt: 1_800_000_001}})
-	summary, lastFrames, err := s.GetTimedSummary("a")
-	testenv.RequireNoError(t, err)
-	requireEqual(t, "last timestamp", summary.GetEpoch(1).LastTimestamp, 1_200_000)
-	requireEqual(t, "last frames", lastFrames, []record.CaptureBound{{Frame: expected[3].FrameID, UnixTime: 1_800_000_003}})
+	replica := testenv.Must(s.GetReplica("a"))(t)
+	requireEqual(t, "last timestamp", replica.Summary.GetEpoch(1).LastTimestamp, 1_200_000)
+	requireEqual(t, "last frames", replica.LastFrames, []record.CaptureBound{{Frame: expected[3].FrameID, UnixTime: 1_800_000_003}})
 }
 
 func TestIndexOfFormatVersion1YieldsMatchSizes(t *testing.T) {

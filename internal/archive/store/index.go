@@ -250,15 +250,6 @@ func runIndexWrite(write func() error) error {
 	return <-result
 }
 
-// writeUnsynced stores value as JSON. It is durable after the next sync.
-func (x *index) writeUnsynced(key []byte, value any) error {
-	return runIndexWrite(func() error { return writeJSON(x.database, key, value, pebble.NoSync) })
-}
-
-func (x *index) syncLog() error {
-	return runIndexWrite(func() error { return x.database.LogData(nil, pebble.Sync) })
-}
-
 // visitKeys calls visit for the keys from lower until before upper.
 func (x *index) visitKeys(lower, upper []byte, visit func(key, value []byte) error) error {
 	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})

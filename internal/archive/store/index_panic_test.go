@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -51,7 +50,7 @@ func writeEmptyCheckpoint(s *Store) error { return s.index.writeCheckpoint(newTa
 func TestFailedIndexSyncEndsTheProcessAlthoughItsCallerRecovers(t *testing.T) {
 	for name, write := range map[string]func(*Store) error{
 		"checkpoint": writeEmptyCheckpoint,
-		"trust":      func(s *Store) error { return s.DistrustUnknownMatch("final", cluster.ReplicaSet{RecoveredVersion: 1}) },
+		"identity":   func(s *Store) error { return s.FinishStart(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			if output, err := runWithFailingIndexSync(t, syscall.EIO, write); err == nil || !strings.Contains(output, "panic: archive index") {

@@ -13,7 +13,6 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 func TestFailedSyncAtStartLosesNoFrame(t *testing.T) {
@@ -29,16 +28,13 @@ func TestFailedSyncAtStartLosesNoFrame(t *testing.T) {
 
 func TestSegmentThatWasUnreadableAtStartIsReadAgain(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
-	testenv.RequireNoError(t, s.MarkTrustInitialized())
 	s.saveFrames(1, 20, "a")
-	disk := s.disk.CloneAfterPowerLoss(nil)
+	earlier, disk := s, s.disk.CloneAfterPowerLoss(nil)
 	disk.SetUnreadable(firstSegmentPath, 0, 1, 2, 3, 4, 5, 6, 7)
 	s = openStore(t, disk)
-	s.requireTrust("a", false, record.TrustNone)
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("a"), s.MarkTrustInitialized()))
+	s.requireDisk(earlier, false)
 	requireEqual(t, "segment exists before repair", s.scrubAndReclaim(), true)
-	loss := record.NewTailLoss("a", 1, 1, 0) // no peer has a frame
-	testenv.RequireNoError(t, errors.Join(s.Merge(t.Context(), loss), s.RestoreTrust("a", 0, &record.Summary{})))
+	s.storeDecision(cluster.DecidedEpoch{Epoch: 1, HasLostTail: true}) // no peer has a frame
 	requireEqual(t, "segment exists after repair", s.scrubAndReclaim(), true)
 	disk.SetUnreadable(firstSegmentPath)
 	s = s.restart()
@@ -81,42 +77,6 @@ func TestRemovedOpenSegmentIsForgottenAndGetsNoFurtherFrame(t *testing.T) {
 		s.saveFrames(4, 9, "a")
 		testenv.RequireNoError(t, s.Reclaim(t.Context()))
 		s.requireFrames("a", 9, 1, 2, 3)
-	}
-}
-
-func TestRollbackIsDetectedAfterFurtherWritesAndRestarts(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	testenv.RequireNoError(t, s.MarkTrustInitialized())
-	s.saveFrames(1, 3, "a")
-	restored := s.cutPower()
-	s.saveFrames(4, 9, "a")
-	for started, expected := range map[*testStore]record.Trust{restored: record.TrustNone, s.cutPower(): record.TrustVote} {
-		started.saveFrames(1, 3, "b")
-		started = started.cutPower()
-		started.CompareLogEnds([]cluster.LogEnd{s.GetLogEnd()})
-		started.requireTrust("a", false, expected)
-
-		testenv.RequireNoError(t, started.MarkTrustInitialized())
-		restarted := started.cutPower()
-		restarted.CompareLogEnds([]cluster.LogEnd{started.GetLogEnd()})
-		restarted.requireTrust("c", false, record.TrustVote)
-	}
-}
-
-func TestRebuiltIndexDistrustsAnEndedMatchThatLacksASegment(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	s.saveFrames(1, 3, "a")
-	s = s.restart()
-	s.saveFrames(11, 15, "a")
-	match := cluster.MatchRecord{State: protocol.MatchEnded, EndedAt: time.Now()}
-	match.Match, match.Archives = "a", []string{"self"}
-	manifest := record.DescribeMatch(&match, new(testenv.Must(s.GetSummary("a"))(t)))
-	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest("a", manifest)))
-	for _, expected := range []record.Trust{record.TrustVote, record.TrustNone} {
-		s = s.rebuildIndex()
-		testenv.RequireNoError(t, errors.Join(s.InitializeTrust(&match), s.MarkTrustInitialized()))
-		s.requireTrust("a", false, expected)
-		testenv.RequireNoError(t, s.disk.RemoveAll(firstSegmentPath))
 	}
 }
 
@@ -211,24 +171,6 @@ func TestRemovedIndexDirectoryStopsTheStore(t *testing.T) {
 	s.restart().requireFrames("a", 3)
 }
 
-func TestRebuiltIndexDistrustsAGapUnderAManifestWithoutAFrameCount(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	s.saveFrames(1, 10, "a")
-	s = s.restart()
-	s.saveFrames(11, 15, "a")
-	match := cluster.MatchRecord{State: protocol.MatchEnded, EndedAt: time.Now()}
-	match.Match, match.Archives = "a", []string{"self"}
-	manifest := record.DescribeMatch(&match, new(testenv.Must(s.GetSummary("a"))(t)))
-	manifest.FrameCount = 0 // as in release 3c65ee8
-	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest("a", manifest)))
-	for _, expected := range []record.Trust{record.TrustVote, record.TrustNone} {
-		s = s.rebuildIndex()
-		testenv.RequireNoError(t, errors.Join(s.InitializeTrust(&match), s.MarkTrustInitialized()))
-		s.requireTrust("a", false, expected)
-		testenv.RequireNoError(t, s.disk.RemoveAll(firstSegmentPath))
-	}
-}
-
 // The power loss has removed the separator that follows the last sync.
 func TestOnlyDamageThatNoTornWriteExplainsIsALossInTheLastCommit(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
@@ -249,41 +191,4 @@ func TestOnlyDamageThatNoTornWriteExplainsIsALossInTheLastCommit(t *testing.T) {
 		recovered.requireFrames("a", 4)
 		requireEqual(t, "loss after "+name, new(testenv.Must(recovered.GetSummary("a"))(t)).HasLostFrames(), test.isLost)
 	}
-}
-
-// The coordinators list no match after a restore of the whole cluster.
-func TestRebuiltIndexDistrustsUnlistedMatchesThatHadNotEnded(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	s.saveFrames(1, 5, "ended", "continued", "live")
-	match := cluster.MatchRecord{State: protocol.MatchEnded, EndedAt: time.Now()}
-	match.Archives = []string{"self"}
-	for _, key := range []cluster.MatchKey{"ended", "continued"} {
-		manifest := record.DescribeMatch(&match, new(testenv.Must(s.GetSummary(key))(t)))
-		testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest(key, manifest)))
-	}
-	s.saveFrames(6, 6, "continued")
-	s = s.rebuildIndex()
-	testenv.RequireNoError(t, s.MarkTrustInitialized())
-	s.requireTrust("ended", false, record.TrustVote)
-	s.requireTrust("continued", false, record.TrustNone)
-	s.requireTrust("live", false, record.TrustNone)
-}
-
-func TestManifestDoesNotHideThatTheDiskLackedARecoveredMatch(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	set := cluster.ReplicaSet{Archives: []string{"self"}, Version: 1, RecoveredVersion: 1}
-	manifest := record.NewManifest("a", record.Manifest{ReplicaSet: set, KeepVersion: 1})
-	testenv.RequireNoError(t, errors.Join(s.MarkTrustInitialized(), s.Merge(t.Context(), manifest)))
-	requireEqual(t, "trust", testenv.Must(s.cutPower().GetTrust("a", set))(t), record.TrustNone)
-}
-
-func TestRebuiltIndexTrustsAGapUnderAnEarlierManifestIfNoSegmentIsAbsent(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	s.saveFrames(11, 15, "a")
-	manifest := record.Manifest{EndedAt: time.Now(), LastFrame: protocol.FrameID{Epoch: 1, Sequence: 15}}
-	manifest.Archives = []string{"self"}
-	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewManifest("a", manifest)))
-	s = s.rebuildIndex()
-	testenv.RequireNoError(t, s.MarkTrustInitialized())
-	s.requireTrust("a", false, record.TrustVote)
 }

@@ -18,7 +18,7 @@ func TestSamplesComeFromTheIndexOrElseFromTheFrames(t *testing.T) {
 	s := openStore(t, archivetest.NewDisk())
 	s.saveFrames(1, 20, "m") // before the descriptor, so the index lacks their samples
 	descriptor := &record.Descriptor{Config: protocol.StreamConfig{Codec: "vp8"}}
-	testenv.RequireNoError(t, s.submitRecords(record.NewEpoch("m", 1, descriptor)))
+	testenv.RequireNoError(t, s.Merge(t.Context(), record.NewEpoch("m", 1, descriptor)))
 	s.saveFrames(21, 300, "m")
 	s = s.restart()
 	s.saveFrames(301, 600, "m")

@@ -81,6 +81,9 @@ func openSharedDisk(t *testing.T, disk *sharedDisk) (*testStore, error) {
 	options := newOptions(disk.Disk)
 	options.FileSystem, options.ReserveBytes = disk, 1<<30
 	opened, err := Open(options)
+	if err == nil {
+		err = opened.FinishStart(nil)
+	}
 	return &testStore{Store: opened, t: t, disk: disk.Disk}, err
 }
 
@@ -121,7 +124,6 @@ func TestStoreRestartsOnADiskThatAnotherProgramHasFilled(t *testing.T) {
 	_ = s.Close() // Pebble may fail to end its log
 	disk.FreeBytes.Store(0)
 	s = testenv.Must(openSharedDisk(t, disk))(t)
-	testenv.RequireNoError(t, s.MarkTrustInitialized())
 	s.requireFrames("a", 210)
 	requireErrorIs(t, s.CheckWritable(), ErrDiskFull)
 	testenv.RequireNoError(t, s.Close())
@@ -173,7 +175,8 @@ func TestSourceStoresNoEndAfterAFailedFrame(t *testing.T) {
 	} {
 		s := openStore(t, archivetest.NewDisk())
 		setFault(s.disk)
-		frame, source, results := newFrameRecord("a", 1), s.NewSource(), make(chan error, 1)
+		frame := newFrameRecord("a", 1)
+		source, results := s.newVotingSource(frame), make(chan error, 1)
 		for _, submitted := range []record.Record{frame, record.NewMarker(record.TypeEnd, "a", frame.FrameID)} {
 			testenv.RequireNoError(t, source.Submit(t.Context(), &submitted, func(err error) { results <- err }))
 			if <-results == nil {

@@ -12,6 +12,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -22,6 +23,8 @@ const (
 	testReserveBytes = 8 << 20
 )
 
+var discardLogger = slog.New(slog.DiscardHandler)
+
 type testStore struct {
 	*Store
 	t         *testing.T
@@ -31,7 +34,7 @@ type testStore struct {
 
 func newOptions(disk *archivetest.Disk) Options {
 	return Options{
-		Node: "self", Directory: archivetest.Directory, FileSystem: disk, Logger: slog.New(slog.DiscardHandler),
+		Node: "self", Directory: archivetest.Directory, FileSystem: disk, IdentifyFile: disk.IdentifyFile, Logger: discardLogger,
 		SegmentBytes: testSegmentBytes, ReserveBytes: testReserveBytes,
 	}
 }
@@ -41,7 +44,14 @@ func openStore(t *testing.T, disk *archivetest.Disk) *testStore {
 	return openStoreWithOptions(t, newOptions(disk))
 }
 
-func openStoreWithOptions(t *testing.T, options Options) *testStore {
+func openStoreWithOptions(t *testing.T, options Options, reported ...cluster.LogEnd) *testStore {
+	t.Helper()
+	s := openStartingStore(t, options)
+	testenv.RequireNoError(t, s.FinishStart(reported))
+	return s
+}
+
+func openStartingStore(t *testing.T, options Options) *testStore {
 	t.Helper()
 	opened, disk := testenv.Must(Open(options))(t), options.FileSystem.(*archivetest.Disk)
 	s := &testStore{Store: opened, t: t, disk: disk, closeOnce: sync.OnceValue(opened.Close)}
@@ -54,14 +64,28 @@ func (s *testStore) restart() *testStore {
 	return openStore(s.t, s.disk)
 }
 
-func (s *testStore) cutPower() *testStore { return openStore(s.t, s.disk.CloneAfterPowerLoss(nil)) }
+// cutPower returns a further store. reported holds the ends of the log that the coordinators remember.
+func (s *testStore) cutPower(reported ...cluster.LogEnd) *testStore {
+	return openStoreWithOptions(s.t, newOptions(s.disk.CloneAfterPowerLoss(nil)), reported...)
+}
 
 func newFrameRecord(match cluster.MatchKey, sequence uint32) record.Record {
 	return record.Record{Type: record.TypeFrame, Match: match, Frame: archivetest.NewFrame(match, 1, sequence)}
 }
 
+// newVotingSource returns a source as it is after a start of the first epoch of each record's match, whose ledger
+// names this process. It stores no start, so that the segments hold only what a test submits.
+func (s *testStore) newVotingSource(records ...record.Record) *Source {
+	source, member := s.NewSource(), s.GetMember()
+	for _, submitted := range records {
+		ledgers := cluster.LedgerSet{}.Append(1, 0, []cluster.Member{member})
+		source.starts[epochKey{submitted.Match, 1}] = &epochStart{ledgers: ledgers, isVoter: !s.IsStarting(), usedAt: clock.Now()}
+	}
+	return source
+}
+
 func (s *testStore) submitRecords(records ...record.Record) (err error) {
-	source, results := s.NewSource(), make(chan error, len(records))
+	source, results := s.newVotingSource(records...), make(chan error, len(records))
 	for index := range records {
 		if err := source.Submit(s.t.Context(), &records[index], func(err error) { results <- err }); err != nil {
 			return err
@@ -123,15 +147,6 @@ func (s *testStore) requireFrames(match cluster.MatchKey, last uint32, missing .
 	}
 }
 
-func (s *testStore) requireTrust(match cluster.MatchKey, isAdded bool, expected record.Trust) {
-	s.t.Helper()
-	var set cluster.ReplicaSet
-	if isAdded {
-		set.AddedArchives = []string{"self"}
-	}
-	requireEqual(s.t, "trust of "+string(match), testenv.Must(s.GetTrust(match, set))(s.t), expected)
-}
-
 func requireEqual[T any](t *testing.T, name string, actual, expected T) {
 	t.Helper()
 	if !reflect.DeepEqual(actual, expected) {
@@ -163,7 +178,8 @@ func TestFramesAndKeyframesSurviveEveryKindOfRestart(t *testing.T) {
 	s.saveFrames(1, 320, "a", "ab") // out of order, with duplicates
 	requireEqual(t, "copies of a duplicate", s.disk.CountCopies(t, newFrameRecord("a", 310).Payload), 1)
 	keepRunning := func(s *testStore) *testStore { return s }
-	for _, reopen := range []func(*testStore) *testStore{keepRunning, (*testStore).cutPower, (*testStore).restart, (*testStore).rebuildIndex} {
+	cutPower := func(s *testStore) *testStore { return s.cutPower() }
+	for _, reopen := range []func(*testStore) *testStore{keepRunning, cutPower, (*testStore).restart, (*testStore).rebuildIndex} {
 		s = reopen(s)
 		s.requireFrames("a", 600)
 		s.requireFrames("ab", 600)
@@ -194,8 +210,12 @@ func TestMemoryAndRestartCoverOnlyTheLastSegments(t *testing.T) {
 	requireEqual(t, "frames", s.restart().listFrames("a"), record.RangeSet{{First: 1, Last: 3000}})
 }
 
-func TestSealRefusesVotesButNotRepair(t *testing.T) {
-	for _, seal := range []record.Record{record.NewSeal("a", 1, 0, 0), record.NewEpoch("a", 2, &record.Descriptor{})} {
+func TestSealOrLaterEpochRefusesVotesButNotRepair(t *testing.T) {
+	for _, seal := range []record.Record{
+		record.NewSeal("a", 1, 0, 0), record.NewEpoch("a", 2, &record.Descriptor{}),
+		record.NewLedgers("a", cluster.LedgerSet{}.Append(2, 0, nil)),
+		record.NewMatch(&cluster.MatchRecord{Assignment: cluster.Assignment{Match: "a", Epoch: 2}}),
+	} {
 		s := openStore(t, archivetest.NewDisk())
 		s.saveFrames(1, 5, "a")
 		testenv.RequireNoError(t, s.Merge(t.Context(), seal))
@@ -205,30 +225,6 @@ func TestSealRefusesVotesButNotRepair(t *testing.T) {
 		requireErrorIs(t, s.submitRecords(newFrameRecord("a", 6)), ErrFenced)
 		s.requireFrames("a", 6)
 	}
-}
-
-func TestTrustFollowsTheDiskAndTheProcess(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	incarnation := s.Incarnation()
-	s.requireTrust("new", false, record.TrustNone)
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("repaired"), s.MarkTrustInitialized()))
-	s.requireTrust("new", false, record.TrustFull)
-	s.requireTrust("new", true, record.TrustNone)
-	testenv.RequireNoError(t, s.RestoreTrust("repaired", 0, &record.Summary{}))
-	s.requireTrust("repaired", true, record.TrustFull)
-	unmerged := record.Summary{Epochs: []record.EpochSummary{{Epoch: 1, Frames: record.RangeSet{{First: 1, Last: 1}}}}}
-	testenv.RequireErrorContains(t, s.RestoreTrust("old", 0, &unmerged), "lost")
-
-	s = s.cutPower()
-	requireEqual(t, "incarnation", s.Incarnation(), incarnation)
-	s.requireTrust("repaired", true, record.TrustVote)
-	testenv.RequireNoError(t, errors.Join(s.LowerTrust("old"), s.LowerTrust("new"), s.MarkTrustInitialized()))
-	s.requireTrust("old", false, record.TrustNone)
-	s.requireTrust("new", false, record.TrustVote)
-
-	s = s.rebuildIndex()
-	requireEqual(t, "has a new incarnation", s.Incarnation() != incarnation, true)
-	s.requireTrust("repaired", false, record.TrustNone)
 }
 
 func TestDeletionFreesSegmentsAndIsPermanent(t *testing.T) {
@@ -289,18 +285,5 @@ func TestFramesBehindTheStartOfAnotherGrantAreNotStored(t *testing.T) {
 		testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &start, func(error) {}))
 		requireErrorIs(t, s.submitRecords(conflicting, newFrameRecord("a", 1)), ErrFenced)
 		requireEqual(t, "frames", s.listFrames("a"), nil)
-	}
-}
-
-func TestDiskIsDistrustedOnceAfterItsNodeHasUsedAnother(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	for _, step := range []struct {
-		offset   int64
-		expected record.Trust
-	}{{100, record.TrustNone}, {100, record.TrustVote}, {200, record.TrustNone}, {150, record.TrustVote}} {
-		s.CompareLogEnds([]cluster.LogEnd{{}, {Disk: "other", Segment: 1, Offset: step.offset}})
-		s.requireTrust("a", false, step.expected)
-		testenv.RequireNoError(t, s.MarkTrustInitialized())
-		s = s.restart()
 	}
 }

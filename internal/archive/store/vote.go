@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/clock"
 )
 
 // startLifetime is how long a connection remembers a start without a further record. The origin then repeats it.
@@ -49,7 +50,9 @@ type epochStart struct {
 }
 
 // NewSource returns the Source for a new connection.
-func (s *Store) NewSource() *Source { return &Source{store: s, starts: map[epochKey]*epochStart{}} }
+func (s *Store) NewSource() *Source {
+	return &Source{store: s, starts: map[epochKey]*epochStart{}, prunedAt: clock.Now()}
+}
 
 // Submit queues a record, and blocks while the queue is full. Unless it fails, onResult is called once, in the
 // order of submission: with nil for a vote, with one of the refusals, or with a disk error. onResult must not block.
@@ -74,10 +77,10 @@ func (c *committer) admitVote(next *submission, summary *record.Summary) error {
 	case received.Type == record.TypeEpoch || received.Type == record.TypeLoss:
 		return nil
 	}
-	if err := checkDecision(received, summary); err != nil {
-		return err
-	} else if summary.ContradictsEnd(received) {
+	if summary.ContradictsEnd(received) {
 		return ErrFenced
+	} else if err := checkDecision(received, summary); err != nil {
+		return err
 	} else if summary.ExceedsRangeLimit(received) {
 		return ErrTooManyGaps
 	}
