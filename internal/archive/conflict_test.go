@@ -3,6 +3,7 @@ package archive
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/testing/archivetest"
@@ -39,6 +40,7 @@ func TestOneNodeReplaysNoUnconfirmedVersionOfAFrame(t *testing.T) {
 	c.requireReplay("m", "map[] [] unavailable")
 	reveal()
 	c.requireReplay("m", "map[1:[{1 5}]] [] complete")
+	c.requireRange("m", 200*time.Millisecond, 0, "map[1:[{1 5}]] [] complete")
 }
 
 func TestUndecidedConflictNeedsTwoVotersThatAgree(t *testing.T) {

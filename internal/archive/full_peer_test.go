@@ -30,8 +30,9 @@ func startWithFullNode(t *testing.T) *testCluster {
 	c.nodes["a"].stop()
 	c.startServer(environment{id: "a", directory: archivetest.Directory, fileSystem: ballastDisk{disk}}, disk)
 	c.startNode("d", archivetest.NewDisk())
-	c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]").Close()
+	w := c.startEpoch("m", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	c.waitForRepair("m", 10, nodeIDs...)
+	w.Close()
 	disk.FreeBytes.Store(0)
 	return c
 }

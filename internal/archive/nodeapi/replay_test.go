@@ -62,7 +62,7 @@ func TestSlowNodePrecedesOneThatSentNothing(t *testing.T) {
 		client := NewClient(nil, nil)
 		var asked []string
 		for range 3 {
-			testenv.Must(readFromAny(t.Context(), client, replicas, query, func(node string) ([]int, error) {
+			testenv.Must(readFromAny(t.Context(), client, replicas, query, func(node string, _ FramesQuery) ([]int, error) {
 				if asked = append(asked, node); node == "paused" {
 					return nil, errStalled
 				}

@@ -80,6 +80,8 @@ func (x *archiveIndex) fetchKeyframes(indexed *indexedEpoch, node string, epoch 
 	if err != nil {
 		return err
 	}
+	// The node's version of any other frame may have lost a conflict.
+	keyframes = slices.DeleteFunc(keyframes, func(keyframe record.Keyframe) bool { return !unseen.Contains(keyframe.Sequence) })
 	indexed.keyframes = record.SortKeyframes(append(indexed.keyframes, keyframes...))
 	for _, sequences := range unseen {
 		indexed.covered = indexed.covered.Add(sequences)

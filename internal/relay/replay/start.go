@@ -77,8 +77,13 @@ func (p *plan) findKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp 
 			continue
 		}
 		source := nodeapi.FindReplica(p.sources, response.Node)
+		held := source.Summary.GetEpoch(epoch.Epoch).Frames
+		if epoch.Frames.Contains(response.Body) && response.Body < held.GetLast() && !held.Contains(response.Body) {
+			failures = append(failures, fmt.Errorf("%s: its version of frame %d may have lost a conflict", source.Node, response.Body))
+			continue
+		}
 		keyframe = max(keyframe, response.Body)
-		unsearched = unsearched.Subtract(source.Summary.GetEpoch(epoch.Epoch).Frames)
+		unsearched = unsearched.Subtract(held)
 	}
 	// A later keyframe may be among the frames that only the failed nodes hold.
 	if unsearched.GetLast() <= keyframe {
