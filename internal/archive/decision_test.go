@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/archivetest"
@@ -53,6 +55,15 @@ func (c *testCluster) planDelayedDecision() store.Match {
 	}
 }
 
+// requireNoSegmentAfter requires that the index of match m is not complete, and lists at most its first epoch through last.
+func (c *testCluster) requireNoSegmentAfter(last uint32) {
+	c.t.Helper()
+	index := testenv.Must(testenv.Must(c.client.OpenRecording(c.t.Context(), "m"))(c.t).GetIndex(c.t.Context(), ""))(c.t)
+	if index.Complete || slices.ContainsFunc(index.Segments, func(segment protocol.Segment) bool { return segment.Epoch > 1 || segment.Last > last }) {
+		c.t.Errorf("the index is %+v; expected nothing after frame %d", index, last)
+	}
+}
+
 // Only c has frames 26 to 45.
 func TestDelayedDecisionWithdrawsNoFrame(t *testing.T) {
 	t.Parallel()
@@ -76,9 +87,7 @@ func TestDelayedDecisionWithdrawsNoFrame(t *testing.T) {
 		c.storeFrames(26, 45, "c")
 		delayed := c.planDelayedDecision()
 		c.storeFrames(26, 45, "a", "b")
-		if index, err := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t).GetIndex(t.Context(), ""); err == nil && len(index.Segments) > 2 {
-			t.Errorf("the fenced nodes list the segments %+v; expected none beyond frame 25", index.Segments)
-		}
+		c.requireNoSegmentAfter(25)
 		c.updateStoredMatch("m", func(match *store.Match) { *match = delayed })
 		c.isDriverPaused.Store(false)
 		c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
@@ -98,9 +107,7 @@ func TestReturningNodeFillsNoDecidedGap(t *testing.T) {
 			c.storeFrames(21, 30, nodeIDs...)
 			c.isDriverPaused.Store(true)
 			c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
-			if index, err := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t).GetIndex(t.Context(), ""); err == nil && len(index.Segments) > 2 {
-				t.Errorf("before the decision, the segments are %+v; expected none after the gap", index.Segments)
-			}
+			c.requireNoSegmentAfter(15)
 			c.isDriverPaused.Store(false)
 			c.waitForDecision("m", "b", "c")
 			const expected = "map[1:[{1 15} {21 30}]] [{1 16 20}] complete"
@@ -168,6 +175,19 @@ func TestEncoderThatReturnsAfterAFailedTakeoverSavesAgain(t *testing.T) {
 	t.Cleanup(running.Wait)
 	running.Go(func() { replication.NewDriver(config).Run(t.Context()) })
 	w.waitForState("[{1 20}]")
+}
+
+// The origin reaches the nodes before the coordinators have heard them.
+func TestMatchThatStartsWithoutALedgerLosesNothing(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.isDriverPaused.Store(true)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Epoch, match.Archives = protocol.MatchLive, 1, nodeIDs })
+	w := c.openWriter(c.getMatch("m").Assignment, 0).appendFrames(1, 10)
+	w.requireUnchangedState("[]")
+	c.requireReplay("m", "unavailable")
+	c.isDriverPaused.Store(false)
+	w.waitForState("[{1 10}]")
+	c.waitForReplay("m", "map[1:[{1 10}]] [] complete")
 }
 
 // The End has reached one node, and its origin has crashed before a coordinator heard of it.

@@ -17,7 +17,7 @@ func TestLaterEpochIsNotListedWhileAnAbsentNodeCanExtendAnEarlierOne(t *testing.
 	c.isDriverPaused.Store(true)
 	reveal := c.hideNode("c")
 	c.startEpoch("m", time.Minute).appendFrames(1, 15).waitForState("[{1 15}]")
-	c.requireLastListedFrame(20)
+	c.requireNoSegmentAfter(25)
 	c.requireMovieError("", "unavailable")
 	c.isDriverPaused.Store(false)
 	c.waitForDecision("m", "a", "b")

@@ -74,6 +74,8 @@ func (c *committer) admitVote(next *submission, summary *record.Summary) error {
 		return ErrFenced
 	case next.start == nil:
 		return ErrNotVoter
+	case next.start.ledgers.IsEmpty() && summary.Ledgers.IsEmpty():
+		return ErrNotVoter // a record without a ledger would pass for one of segment format 2
 	case received.Type == record.TypeEpoch || received.Type == record.TypeLoss:
 		return nil
 	}
