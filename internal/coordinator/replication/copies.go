@@ -86,9 +86,21 @@ func (m *matchCopies) hasLostFrames() bool {
 	})
 }
 
-// lacksQuorumCopies reports whether a saved frame may be on fewer than two nodes.
-func (m *matchCopies) lacksQuorumCopies() bool {
-	return m.countComplete() < nodeapi.Quorum || m.hasLostFrames()
+// needsNode reports whether a saved frame may have fewer than two copies without node, which must count as removed.
+// A loss that is decided already matters only if node is retiring, as a disk that returns with lost frames is.
+func (m *matchCopies) needsNode(node string) bool {
+	if m.countComplete() < nodeapi.Quorum {
+		return true
+	} else if slices.Contains(m.RetiringArchives, node) {
+		return m.hasLostFrames()
+	}
+	match, withoutLosses := nodeapi.MergeRecord(*m.MatchRecord, m.replicas), *m
+	match.Decision.Epochs = slices.Clone(match.Decision.Epochs)
+	for index := range match.Decision.Epochs {
+		match.Decision.Epochs[index].Lost, match.Decision.Epochs[index].HasLostTail = nil, false
+	}
+	withoutLosses.contents, _ = nodeapi.ReadDecision(&match, m.replicas) // countComplete has checked the error
+	return withoutLosses.hasLostFrames()
 }
 
 // countUncopiedBytes returns what the replacement of node has yet to copy.

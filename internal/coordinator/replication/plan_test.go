@@ -142,8 +142,26 @@ func TestRemovalNeedsTwoCopiesWithoutAKnownLoss(t *testing.T) {
 		"a:voter:9 c:voter:9": false, "a:restarted:9 c:voter:9": false,
 		"a:restarted:8 c:voter:9": true, "a:emptied:9 c:voter:9": true, "c:voter:9": true,
 	} {
-		if actual := newTestCopies("m", initialSet, answers, "b").lacksQuorumCopies(); actual != expected {
-			t.Errorf("with the answers %s, lacksQuorumCopies returned %v; expected %v", answers, actual, expected)
+		if actual := newTestCopies("m", initialSet, answers, "b").needsNode("b"); actual != expected {
+			t.Errorf("with the answers %s, needsNode returned %v; expected %v", answers, actual, expected)
+		}
+	}
+}
+
+func TestDecidedLossPreventsOnlyTheRemovalOfANodeThatMayHoldMore(t *testing.T) {
+	for _, test := range []struct {
+		node, answers string
+		expected      bool
+	}{
+		{"d", "a:voter:9 b:voter:9 c:voter:9", false},
+		{"d", "a:voter:9 b:emptied:9 c:voter:9", true},
+		{"a", "b:voter:9 c:voter:9 d:voter:9", true},
+	} {
+		copies := newTestCopies("m", movingSet, test.answers, test.node)
+		copies.Decision.Epochs[0].HasLostTail = true
+		copies = newMatchCopies(copies.MatchRecord, copies.replicas, map[string]bool{test.node: true})
+		if actual := copies.needsNode(test.node); actual != test.expected {
+			t.Errorf("with the answers %s, needsNode(%s) = %v; expected %v", test.answers, test.node, actual, test.expected)
 		}
 	}
 }

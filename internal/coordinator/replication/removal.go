@@ -27,7 +27,7 @@ func (a *Auditor) CheckRemoval(ctx context.Context, node string, removed map[str
 	absent := maps.Clone(removed)
 	absent[node] = true
 	err := a.visitMatches(ctx, absent, failedNodes, isHeld, func(_ store.Match, copies *matchCopies) {
-		if copies.lacksQuorumCopies() {
+		if copies.needsNode(node) {
 			if neededCount++; neededCount <= maxNamedMatches {
 				needed = append(needed, copies.Match)
 			}
