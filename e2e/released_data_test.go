@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -83,6 +84,7 @@ func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
 		if !strings.HasPrefix(actual.Match, "lost-") { // whose frame streams have the others
 			requireRecording(t, c, actual.Match, string(readExpected(actual.Match)))
 		}
+		waitForFirstDecision(t, c, actual.Match)
 		requireReleasedExports(t, c, actual.Match, filepath.Join(directory, "exports", release))
 	}
 	_, err := c.RunCommand(t, "replay", "--match=deleted", "--output=-")
@@ -104,6 +106,19 @@ func checkReleasedData(t *testing.T, release string, hasCoordinatorData bool) {
 		}
 		recordMatch(t, c, "scheduled", 10)
 	}
+}
+
+// waitForFirstDecision waits until the coordinators have decided a released match. Until then its playlist stops at a gap.
+func waitForFirstDecision(t *testing.T, c *testcluster.Cluster, id string) {
+	t.Helper()
+	testenv.WaitUntil(t, testcluster.Timeout, func() error {
+		var match cluster.MatchRecord
+		err := c.Client.Call(t.Context(), http.MethodGet, "/v1/matches/"+id+"/assignment", id, &match)
+		if err == nil && (match.HasOnlyLegacyLedger() || match.NeedsDecision()) {
+			return fmt.Errorf("match %q has the undecided ledgers %+v", id, match.Ledgers.Open)
+		}
+		return err
+	})
 }
 
 // requireReleasedExports compares the resources of match with the answers of release 6194cdb in directory.

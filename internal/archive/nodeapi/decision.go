@@ -181,6 +181,9 @@ func (b *decisionBuilder) addEpoch(id cluster.LedgerID, epoch uint32, isLost boo
 		decided.TimestampLimit = b.findTimestampLimit(&held)
 	}
 	unreadable := held.RemoveUnacknowledged(held.Undeniable).Intersect(undecided).Subtract(decided.Frames).Subtract(decided.Lost)
+	if next := held.Frames.GetLast() + 1; held.HasUnboundedLoss() && unreadable.GetLast() == next { // it stands for the tail
+		unreadable = unreadable.Subtract(cluster.NewRangeSet(next, next))
+	}
 	if absentNodes := ListAbsentHolders(b.match, b.replicas); len(unreadable) > 0 && len(absentNodes) > 0 {
 		b.addAbsentNodes(absentNodes, fmt.Sprintf("frame %d of epoch %d", unreadable[0].First, epoch))
 	} else {

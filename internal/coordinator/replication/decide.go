@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
@@ -46,8 +47,21 @@ func (d *Driver) decideLedgers(ctx context.Context, match store.Match) error {
 	}
 	if match.ApplyDecision(decision); match.State == protocol.MatchEnded {
 		match.Duration = measureDuration(&decision, &union)
+		closeUnfillableGaps(&match.MatchRecord)
 	}
 	return d.putMatch(ctx, match)
+}
+
+// closeUnfillableGaps raises the floor of an interrupted match over the gaps that precede its encoder's resend buffer.
+// No origin reports them any more, and a playlist stops at the first gap above the floor.
+func closeUnfillableGaps(match *cluster.MatchRecord) {
+	frames, closing := match.Decision.GetEpoch(match.Epoch).Frames, match.Ledgers.GetLast()
+	unbuffered := cluster.NewRangeSet(1, frames.GetLast()-min(frames.GetLast(), protocol.MaxResendFrameCount))
+	gaps := unbuffered.Subtract(frames).Intersect(cluster.ListAboveFloor(match.Epoch, match.Ledgers.Floor))
+	if len(gaps) > 0 && closing.IsClosing() {
+		match.Ledgers.Floor = protocol.FrameID{Epoch: match.Epoch, Sequence: gaps.GetLast()}
+		match.Ledgers = match.Ledgers.Append(closing.Epoch, rand.Uint32(), closing.Members)
+	}
 }
 
 // waitForCopies keeps decision unchanged, because a new proposal for a live match would have further frames in flight.
