@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -181,7 +182,7 @@ func TestRestoredSnapshotCastsNoVoteOnAFencedEpoch(t *testing.T) {
 			c.restorePower("c")
 			w = c.openWriter(w.assignment, 10).appendFrames(11, 20)
 			if !hasCatalog {
-				c.waitForQuorumError("<nil>")
+				c.waitForQuorumError("a: upgrade to " + nodeapi.AppendProtocol + " returned HTTP status 503")
 				w.requireUnchangedState("[]")
 				c.isCatalogDown.Store(false)
 			}
@@ -229,7 +230,7 @@ func TestDisksThatAreOlderThanARecoveredMatchDenyItsFrames(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 10}]] [] complete")
 }
 
-func TestFirstGrantWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T) {
+func TestFirstLedgerWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T) {
 	testenv.RequireLongTests(t)
 	t.Parallel()
 	d := startDeploymentWithoutArchives(t, Config{}, time.Minute)
@@ -244,7 +245,15 @@ func TestFirstGrantWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T)
 		}
 		return nil
 	})
-	testenv.RequireErrorContains(t, d.callAPI(http.MethodPost, "/v1/matches/m/publish", nil), "are starting")
-	d.isListingDown.Store(false)
 	d.waitForCall(http.MethodPost, "/v1/matches/m/publish", nil)
+	checkLedger := func() error {
+		var match cluster.MatchRecord
+		if d.waitForCall(http.MethodGet, "/v1/matches/m/assignment", &match); match.Ledgers.IsEmpty() {
+			return errors.New("the match has no ledger")
+		}
+		return nil
+	}
+	testenv.RequireErrorContains(t, checkLedger(), "no ledger")
+	d.isListingDown.Store(false)
+	testenv.WaitUntil(t, testTimeout, checkLedger)
 }

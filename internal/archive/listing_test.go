@@ -20,7 +20,6 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
-	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -56,6 +55,8 @@ func TestFramesOnOneNodeAreNeitherListedNorCounted(t *testing.T) {
 		t.Errorf("the duration is %v; expected that of 25 frames", duration)
 	}
 	reveal()
+	c.recordInterruption("m") // sends the record to c too
+	c.waitForDecision("m", "c")
 	c.hideNode("a")
 	c.startRelay(64<<20, unlimitedCapacity{})
 	c.requireLastListedFrame(25)
@@ -430,15 +431,11 @@ func TestMatchThatFinishedOnAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
 	t.Parallel()
 	for name, wasSeenUnfinished := range map[string]bool{"finished_before": false, "finished_after": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, Config{})
-			for _, node := range c.nodes {
-				node.isCutFromCatalog.Store(!wasSeenUnfinished)
-			}
-			c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now() })
-			c.storeKeyframes(1, 3, nodeIDs...)
+			var manifest record.Manifest
 			if wasSeenUnfinished {
-				c.waitForSummary(func(held *record.Summary) bool { return len(held.Manifest.CaptureBounds) > 0 }, nodeIDs...)
+				manifest.CaptureBounds = []record.CaptureBound{{Frame: protocol.FrameID{Epoch: 1, Sequence: 1}, UnixTime: 1}}
 			}
+			c := startWithLegacyKeyframes(t, manifest)
 			c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 3})
 			file := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
 			data := bytes.Repeat(vp9Keyframe, 3)

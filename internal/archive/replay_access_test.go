@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/relay/replay"
@@ -94,8 +93,6 @@ func TestURLTokenReachesEarlierFramesAfterEveryNodeHasCrashed(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]").Close()
 	c.waitForRepair("m", 25, nodeIDs...)
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.StartedAt = time.Now().Add(-4 * time.Minute) })
-	c.waitForSummary(func(held *record.Summary) bool { return !held.Manifest.StartedAt.IsZero() }, nodeIDs...)
 	limit := time.Now().Truncate(time.Second).Add(time.Second)
 	time.Sleep(time.Until(limit) + time.Millisecond)
 	c.cutPower(nodeIDs...)

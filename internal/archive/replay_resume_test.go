@@ -6,9 +6,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
-	"time"
 
-	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -45,10 +44,7 @@ func TestDownloadThatEndedInAPauseResumesWithEveryFrameAndWithoutAHoleIfValidate
 
 // The match began on release 3c65ee8, whose file had another layout, and it was unfinished at that upgrade.
 func TestUnvalidatedRangeOfAMatchWithTwoLayoutsGetsTheWholeFile(t *testing.T) {
-	c := startWithKeyframes(t)
-	c.updateMatch("m", func(match *cluster.MatchRecord) {
-		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, time.Now()
-	})
+	c := startWithLegacyKeyframes(t, record.Manifest{})
 	whole := c.fetchMovie("").Body.Bytes()
 	redirected := c.fetchMovie("?"+protocol.UnvalidatedRangeParameter+"=true", "Range", "bytes=100-")
 	if redirected.Code != http.StatusOK || !bytes.Equal(redirected.Body.Bytes(), whole) {

@@ -48,6 +48,24 @@ func startWithKeyframes(t *testing.T) *testCluster {
 	return c
 }
 
+// startWithLegacyKeyframes is startWithKeyframes for an interrupted match of release 3c65ee8 that has no decision yet.
+func startWithLegacyKeyframes(t *testing.T, manifest record.Manifest) *testCluster {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	c.isDriverPaused.Store(true)
+	c.storeKeyframes(1, 3, nodeIDs...)
+	manifest.Archives, manifest.EndedAt, manifest.FrameCount = nodeIDs, time.Now(), 3
+	manifest.LastFrame = protocol.FrameID{Epoch: 1, Sequence: 3}
+	stored := record.Record{Type: record.TypeManifest, Match: "m"}
+	stored.Payload = testenv.Must(json.Marshal(manifest))(t)
+	c.storeRecords(stored)
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.Epoch, match.Archives = 1, nodeIDs
+		match.AddLegacyLedger()
+	})
+	c.recordInterruption("m")
+	return c
+}
+
 // requireMovieFrames returns the file that a new relay serves under name.
 func (c *testCluster) requireMovieFrames(match cluster.MatchRecord, name string, expectedCount int) []byte {
 	c.t.Helper()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
-	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/media"
 	"tuvalo.example/spectator/internal/testing/archivetest"
@@ -32,7 +31,7 @@ func TestSeekStartsAtThePrecedingKeyframe(t *testing.T) {
 	c.requireRange("m", 2*time.Second, time.Second, "bad_request")
 }
 
-func TestSealReportsAnEndedEpoch(t *testing.T) {
+func TestFenceReportsAnEndedEpoch(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.startEpoch("m", 0).appendFrames(1, 15).finishMatch(15)
 	_, err := c.fenceEpoch("m")
@@ -44,15 +43,15 @@ func TestRestoredDiskCannotRuleOutAnEnd(t *testing.T) {
 	c.cutPower("c")
 	w := c.startEpoch("m", 0).appendFrames(1, 5).waitForState("[{1 5}]")
 	snapshot := c.nodes["a"].disk.CloneAfterPowerLoss(nil)
-	w.finishMatch(5)
+	testenv.RequireNoError(t, w.Finish(t.Context(), protocol.FrameID{Epoch: 1, Sequence: 5}))
 	c.cutPower("a", "b")
 	c.startNode("a", snapshot)
 	c.restorePower("c")
 	_, err := c.fenceEpoch("m")
-	testenv.RequireErrorContains(t, err, "not reconciled")
+	testenv.RequireErrorContains(t, err, "the answer of b is needed")
 }
 
-func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
+func TestFindEndedMatchesNeedsOneNodeAndFencesNothing(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.cutPower("c")
 	ended, live := c.startEpoch("ended", 0).appendFrames(1, 5), c.startEpoch("live", 0).appendFrames(1, 5)
@@ -76,18 +75,19 @@ func TestFindEndedMatchesNeedsOneNodeAndSealsNothing(t *testing.T) {
 	live.appendFrames(6, 9).waitForState("[{1 9}]")
 }
 
-func TestSealedEpochIsFencedAndItsUnacknowledgedFramesAreOmitted(t *testing.T) {
+func TestFencedEpochSavesNothingAndItsUndecidedFramesAreOmitted(t *testing.T) {
 	c := startCluster(t, Config{})
 	old := c.startEpoch("m", 0).appendFrames(1, 15).waitForState("[{1 15}]")
 	last := testenv.Must(c.fenceEpoch("m"))(t).Duration()
 	if last != 14*archivetest.FrameInterval {
-		t.Fatalf("SealEpoch returned %v; expected the timestamp of frame 15", last)
+		t.Fatalf("fenceEpoch returned %v; expected the timestamp of frame 15", last)
 	}
-	// A node that missed the seal could have stored this frame.
-	testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, 16)}))
-	c.waitForRepair("m", 16, nodeIDs...)
-	old.appendFrames(16, 20).waitForState("[{1 15}] fenced")
-	c.startEpoch("m", last+time.Millisecond).appendFrames(1, 5).finishMatch(5)
+	old.appendFrames(16, 20).requireUnchangedState("[{1 15}]")
+	current := c.startEpoch("m", last+time.Millisecond)
+	c.waitForDecision("m", nodeIDs...)
+	c.storeFrames(16, 16, nodeIDs...) // a node that had missed the fence could have stored this frame
+	old.waitForState("[{1 15}] fenced")
+	current.appendFrames(1, 5).finishMatch(5)
 	c.requireReplay("m", "map[1:[{1 15}] 2:[{1 5}]] [] complete")
 }
 
@@ -96,7 +96,7 @@ func TestEpochGrantedWithoutQuorumKeepsOverlappingSavedFrames(t *testing.T) {
 	old := c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]")
 	c.cutPower(nodeIDs...)
 	_, err := c.fenceEpoch("m")
-	testenv.RequireErrorContains(t, err, "too few reconciled archive nodes")
+	testenv.RequireErrorContains(t, err, "0 of archive nodes [a b c] have answered")
 	c.requireReplay("m", "unavailable")
 	c.restorePower(nodeIDs...)
 	c.startEpoch("m", time.Second).appendFrames(1, 30).finishMatch(30)

@@ -62,9 +62,10 @@ func TestEmptyDiskNeitherFencesALedgerNorProvesAbsence(t *testing.T) {
 	c.waitForRepair("m", 15, nodeIDs...)
 	w.waitForState("[{1 15}]")
 	c.cutPower("a", "b")
+	w.appendFrames(16, 20)
 	c.startNode("a", archivetest.NewDisk())
 	c.startEpoch("newer-than-the-disk", 0).appendFrames(1, 3).waitForState("[{1 3}]")
-	w.appendFrames(16, 20).requireUnchangedState("[{1 15}]")
+	w.requireUnchangedState("[{1 15}]")
 	testenv.WaitUntil(t, testTimeout, func() error {
 		if actual := fmt.Sprint(w.CheckQuorum()); !strings.Contains(actual, "the nodes of an earlier ledger") {
 			return errors.New("CheckQuorum returned " + actual)

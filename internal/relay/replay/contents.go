@@ -47,6 +47,7 @@ func newContents(found *nodeapi.Recording) contents {
 		var unconfirmed record.RangeSet
 		if unheld := epoch.Frames.Subtract(held.Frames); len(absentHolders) == 0 {
 			epoch.Frames, epoch.Undeniable = epoch.Frames.Subtract(unheld), epoch.Undeniable.Union(unheld)
+			epoch.LastTimestamp = min(epoch.LastTimestamp, held.LastTimestamp)
 		} else if unconfirmed = unheld; len(unheld) > 0 && readError == nil {
 			readError = fmt.Errorf("only %v can have frame %d of epoch %d", absentHolders, unheld[0].First, epoch.Epoch)
 		}
