@@ -1,4 +1,4 @@
-# WA124 (open): A gap in a backup of `3c65ee8` can read as a loss
+# WA124: A gap in a backup of `3c65ee8` can read as a loss
 
 **Found by** an independent model tester, on the core. A backup of `3c65ee8` had a finished match with an unsaved gap, and another match had been deleted.
 After the restore, the replay had every saved frame but ended with `data_loss`.
@@ -8,4 +8,5 @@ After the restore, the replay had every saved frame but ended with `data_loss`.
 **Why it is not fixed.** That release records neither its compactions nor the gaps of a last epoch. The backup therefore equals one from which a segment with the gap's frames is absent.
 Trusting it would undo WA70, and call saved frames never saved.
 
-**Test.** `TestKnownBugWA124CompactionMakesAGapOfAnEarlierBackupALoss` is expected to fail.
+**Outcome.** The two backups remain equal, so the error stays. It now says that the gap is unproven, instead of naming a lost frame.
+`TestRebuiltIndexLacksTheLegacyVotesOfAMatchThatMayLackASegment` and `TestLossErrorSaysWhetherTheFramesWereSaved` check that default.

@@ -24,4 +24,6 @@ any other corrupt record for damage, also without the marker.
 **What remains, and why no fix is possible.** In one execution the power fails before a commit reaches any disk. In another the commit is synced and
 confirmed, the power fails before the next heartbeat, and every copy is zeroed or truncated. All disks then have the same bytes, but only the second is a
 loss. A second sync for the marker would not help against damage that covers the marker, which is in the same block.
-`TestKnownBugWA7DamageToEveryLastCommitLooksLikeATornWrite` has that case.
+
+**Outcome.** A decision that only restarted nodes have proven is marked `recovered`, which a replay reports and `tuvalo replay` prints as a warning. An encoder that
+returns with a higher `saved_through` turns the gap into `data_loss`. `TestErasedLastCommitIsARecoveredReplayUntilTheEncoderShowsTheLoss` checks both.

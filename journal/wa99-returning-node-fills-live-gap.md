@@ -1,4 +1,4 @@
-# WA99 (open): A returning node can fill a listed gap of a live epoch
+# WA99: A returning node can fill a listed gap of a live epoch
 
 **Found by** an independent model tester, on the core, by reading. One node has unconfirmed frames of a gap, and is away until the publisher's buffer has
 passed that gap. A relay then lists the later segments. When the node returns, its frames are inserted before them.
@@ -19,4 +19,5 @@ nodes answer would let any single crash stop the playlist of a match that has ev
 A node that starts restores the seals of earlier epochs from the coordinators' record, which is why a snapshot cannot undo those. A fence of an open epoch would have to be in that
 record too, or a restarted node would have to refuse backfill until all its peers answer. Relays would also have to wait for the fence, and nodes of `3c65ee8` store none. Neither was attempted.
 
-**Test.** `TestKnownBugWA99ReturningNodeFillsAListedGapOfALiveEpoch` is expected to fail.
+**Outcome.** [Ledgers](ledgers.md) fixed it. The origin reports the gap, and a coordinator opens a ledger whose floor excludes it. That floor is in the match's record, and a restarted process
+votes in no earlier ledger, so neither failed attempt recurs. A relay passes a gap only below the decided floor. `TestReturningNodeFillsNoListedGapOfALiveEpoch` runs the schedule, and also offers the gap's frames again.

@@ -437,6 +437,7 @@ func TestMatchThatFinishedOnAnEarlierReleaseKeepsItsMP4Layout(t *testing.T) {
 			}
 			c := startWithLegacyKeyframes(t, manifest)
 			c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 3})
+			c.recordEnd(3)
 			file := c.requireMovieFrames(c.getMatch("m"), "recording.mp4", 3)
 			data := bytes.Repeat(vp9Keyframe, 3)
 			_, chunkTable, _ := bytes.Cut(file, []byte("co64\x00\x00\x00\x00\x00\x00\x00\x03"))
