@@ -16,7 +16,7 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// maxRestoreSize holds a page of scanPageSize records with the longest match and node IDs.
+// maxRestoreSize holds a page of maxPageSize with the IDs and disks of all nodes.
 const maxRestoreSize = 8 << 20
 
 var diskPattern = regexp.MustCompile(`^[\w-]{1,64}$`)
@@ -47,7 +47,7 @@ func (s *server) handleBackup(request *http.Request, _ string) (any, error) {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
 	}
-	return page, err
+	return limitPageSize(page), err
 }
 
 // checkCatalogComplete returns an error while a saved match may lack a record.

@@ -35,10 +35,7 @@ func (s *server) newInternalHandler(member *consensus.Member, publicHandler http
 				return nil, err
 			}
 		}
-		if query.Has("current") {
-			return s.listCurrentArchiveMatches(request.Context(), query.Get("archive"))
-		}
-		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"))
+		return s.listArchiveMatches(request.Context(), query.Get("archive"), query.Get("after"), query.Has("current"))
 	})
 	mux.Handle("GET "+membership.MatchesPath, s.requireRole(cluster.RoleArchive, listMatches))
 	mux.Handle("POST "+matchPath+"/end", s.requireRole(cluster.RoleOrigin, jsonHandler(s.handleEndMatch)))

@@ -13,8 +13,12 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// scanPageSize is the most records that one request reads from etcd.
-const scanPageSize = 5000
+const (
+	// scanPageSize is the most records that one request reads from etcd.
+	scanPageSize = 5000
+	// maxPageSize bounds the bytes of a page of whole records, whose decisions can be large.
+	maxPageSize = 6 << 20
+)
 
 // signRoute signs once for each revision of a live match.
 func (s *server) signRoute(assignment cluster.Assignment) (string, error) {
@@ -128,25 +132,30 @@ func (s *server) listStoredMatches(ctx context.Context, after string, limit int,
 	}
 }
 
-func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string) (membership.MatchPage, error) {
-	matches, next, err := s.store.ScanMatches(ctx, after, scanPageSize)
-	page := s.selectArchiveMatches(matches, archiveID)
-	page.Next = next
-	return page, err
-}
-
-// listCurrentArchiveMatches omits the decided matches, so its cost does not grow with their number.
-func (s *server) listCurrentArchiveMatches(ctx context.Context, archiveID string) (membership.MatchPage, error) {
-	matches, err := s.store.ReadCachedMatches(ctx)
-	return s.selectArchiveMatches(matches, archiveID), err
-}
-
-func (s *server) selectArchiveMatches(matches []store.Match, archiveID string) (page membership.MatchPage) {
+// listArchiveMatches omits the decided matches if isCurrent, so that its cost does not grow with their number.
+func (s *server) listArchiveMatches(ctx context.Context, archiveID, after string, isCurrent bool) (membership.MatchPage, error) {
+	scanMatches := s.store.ScanMatches
+	if isCurrent {
+		scanMatches = s.store.ScanCachedMatches
+	}
+	matches, next, err := scanMatches(ctx, after, scanPageSize)
+	page := membership.MatchPage{Next: next}
 	page.LogEnds = []cluster.LogEnd{s.nodes.Load().reports[archiveID].LogEnd, s.store.ListNodes()[archiveID].LogEnd}
 	for _, match := range matches {
-		if slices.Contains(match.ListStoringNodes(), archiveID) {
+		if slices.Contains(match.ListStoringNodes(), archiveID) && match.IsConfirmed() {
 			page.Records = append(page.Records, match.MatchRecord)
 		}
+	}
+	return limitPageSize(page), err
+}
+
+// limitPageSize leaves the records beyond maxPageSize to the next page.
+func limitPageSize(page membership.MatchPage) membership.MatchPage {
+	for records := range cluster.SplitRecords(page.Records, scanPageSize, maxPageSize) {
+		if len(records) < len(page.Records) {
+			page.Records, page.Next = records, records[len(records)-1].Match
+		}
+		break
 	}
 	return page
 }

@@ -88,10 +88,16 @@ func (a *Agent) ListArchiveMatches(ctx context.Context, archiveID, after string)
 	return a.fetchMatchPage(ctx, url.Values{"archive": {archiveID}, "after": {after}})
 }
 
-// ListCurrentMatches returns, in one linearizable page with LogEnds, the matches of this archive node that are live
-// or have a fenced ledger without a decision.
-func (a *Agent) ListCurrentMatches(ctx context.Context) (MatchPage, error) {
-	return a.fetchMatchPage(ctx, url.Values{"archive": {a.self.ID}, "current": {"true"}})
+// ListCurrentMatches returns LogEnds, and the matches of this archive node that are live or have a fenced
+// ledger without a decision. Each record is at least as new as the call.
+func (a *Agent) ListCurrentMatches(ctx context.Context) (all MatchPage, err error) {
+	for {
+		page, err := a.fetchMatchPage(ctx, url.Values{"archive": {a.self.ID}, "after": {all.Next}, "current": {"true"}})
+		all.Records, all.LogEnds, all.Next = append(all.Records, page.Records...), page.LogEnds, page.Next
+		if err != nil || all.Next == "" {
+			return all, err
+		}
+	}
 }
 
 func (a *Agent) fetchMatchPage(ctx context.Context, query url.Values) (page MatchPage, err error) {

@@ -59,6 +59,7 @@ func (m *Match) IsFinal() bool { return m.Epoch > 0 && m.State != protocol.Match
 // MarkDeleted changes the state of m, which ends at now unless it has ended.
 func (m *Match) MarkDeleted(now time.Time) {
 	m.State, m.Abandoned, m.OriginInstances, m.AnsweredNodes = protocol.MatchDeleted, false, nil, nil
+	m.Decision.Epochs = nil // saves space
 	if m.EndedAt.IsZero() {
 		m.EndedAt = now
 	}

@@ -326,7 +326,15 @@ func (s *Store) DeleteMatch(ctx context.Context, match Match) (err error) {
 // ScanMatches returns up to limit records in any state whose IDs follow after.
 // next is the last ID returned, or empty if no record follows it.
 func (s *Store) ScanMatches(ctx context.Context, after string, limit int) (matches []Match, next string, err error) {
-	prefix := s.config.Prefix + historyPrefix
+	return s.scanPrefix(ctx, s.config.Prefix+historyPrefix, after, limit)
+}
+
+// ScanCachedMatches is ScanMatches for the current records of the matches that belong in the cache.
+func (s *Store) ScanCachedMatches(ctx context.Context, after string, limit int) (matches []Match, next string, err error) {
+	return s.scanPrefix(ctx, s.config.Prefix+livePrefix, after, limit)
+}
+
+func (s *Store) scanPrefix(ctx context.Context, prefix, after string, limit int) (matches []Match, next string, err error) {
 	response, err := s.executeOperation(ctx, clientv3.OpGet(prefix+after+"\x00",
 		clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(int64(limit))))
 	if err != nil {
@@ -339,15 +347,6 @@ func (s *Store) ScanMatches(ctx context.Context, after string, limit int) (match
 		next = matches[len(matches)-1].Match
 	}
 	return matches, next, nil
-}
-
-// ReadCachedMatches returns the current records of the matches that belong in the cache.
-func (s *Store) ReadCachedMatches(ctx context.Context) ([]Match, error) {
-	response, err := s.executeOperation(ctx, clientv3.OpGet(s.config.Prefix+livePrefix, clientv3.WithPrefix()))
-	if err != nil {
-		return nil, err
-	}
-	return decodeMatches(response.Get().Kvs)
 }
 
 // PutNode stores node, or returns ErrConflict if node.Revision is not current or a condition fails.
