@@ -109,6 +109,9 @@ func (s LedgerSet) Merge(other LedgerSet) (merged LedgerSet, isChanged bool) {
 		merged.DecidedThrough = other.DecidedThrough
 	}
 	all := slices.Concat(s.Open, other.Open)
+	if merged.Floor == FinalFloor { // an outdated coordinator may have opened a ledger, which would keep its nodes as holders
+		all = nil
+	}
 	slices.SortFunc(all, func(a, b Ledger) int { return a.Compare(b.LedgerID) })
 	for _, ledger := range all {
 		if last := merged.GetLast(); ledger.Compare(last.LedgerID) > 0 {

@@ -28,8 +28,6 @@ const (
 	probeTimeout = 700 * time.Millisecond
 	// deadProbeTimeout applies to an origin that no coordinator hears.
 	deadProbeTimeout = 150 * time.Millisecond
-	// maxGrantLedgerCount keeps a grant within auth.MaxTokenSize. A takeover leaves this many open.
-	maxGrantLedgerCount = 3
 	// selectorLifetime is how long a selector misses other coordinators' grants and ended matches.
 	selectorLifetime = time.Second
 )
@@ -47,10 +45,11 @@ func (s *server) issueGrant(ctx context.Context, id, requestID string, condition
 	if err != nil {
 		return protocol.Grant{}, err
 	}
-	if len(match.Ledgers.Open) > maxGrantLedgerCount {
-		match.Ledgers = cluster.LedgerSet{} // the origin looks them up
-	}
 	signed, err := s.security.SignAssignment(auth.PurposeGrant, match.Assignment)
+	if len(signed) > auth.MaxTokenSize {
+		match.Ledgers = cluster.LedgerSet{} // the origin learns them from the archive nodes or a coordinator
+		signed, err = s.security.SignAssignment(auth.PurposeGrant, match.Assignment)
+	}
 	if err != nil {
 		return protocol.Grant{}, err
 	}

@@ -95,3 +95,19 @@ func TestPlanLedger(t *testing.T) {
 		}
 	}
 }
+
+// A restored coordinator has opened two ledgers before it learned that the match is decided.
+func TestFinalDecisionLeavesNoOpenLedger(t *testing.T) {
+	var stale store.Match
+	stale.State, stale.Epoch, stale.Archives = protocol.MatchLive, 1, initialSet.Archives
+	processes := parseProcesses("a1 b1 c1", 0)
+	processes.OpenLedger(&stale.MatchRecord)
+	finished := stale
+	finished.MarkEnded(protocol.FrameID{Epoch: 1})
+	finished.ApplyDecision(cluster.Decision{Through: finished.Ledgers.GetLast().LedgerID, Floor: cluster.FinalFloor})
+	processes.OpenLedger(&stale.MatchRecord)
+	processes.OpenLedger(&stale.MatchRecord)
+	if open := cluster.MergeRecords(stale.MatchRecord, finished.MatchRecord).Ledgers.Open; len(open) > 0 {
+		t.Errorf("the open ledgers are %+v; expected none, so that their nodes can be decommissioned", open)
+	}
+}
