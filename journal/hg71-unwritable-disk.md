@@ -8,3 +8,7 @@
 which loses saved frames ([LD43](ld43-retiring-node-misses-claim.md)). A claim that is held only in memory would not survive its restart.
 
 **Test.** `TestKnownBugHG71FullNodeWithoutBallastBlocksANewDisk` is expected to fail.
+
+## Outcome
+
+A process whose disk is full or hung fences in memory. `TestNewDiskVotesAlthoughAPeerCanStoreNoFence` replaces the expected failure. See [ledger-storage.md](ledger-storage.md).

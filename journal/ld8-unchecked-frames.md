@@ -44,3 +44,7 @@ not know the verdict, and gets no vote from that node.
 **Still open.** If the first version reached only one node, the two others can confirm the second before that node refuses it.
 Waiting for the third node would stop saving after a single crash. A replay from that node alone cannot tell that its copy lost the
 vote, and must still succeed. `TestKnownBugLD8OneNodeReplaysAnUnconfirmedVersionOfAFrame` shows it.
+
+## Outcome
+
+Decisions store a digest of their frames, and readers and repair compare it. `TestOneNodeReplaysNoUnconfirmedVersionOfAFrame` replaces the expected failure. See [ledger-storage.md](ledger-storage.md).

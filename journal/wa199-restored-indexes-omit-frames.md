@@ -10,3 +10,7 @@ Without `index/` it ends with `data_loss`.
 false errors after ordinary outages. An inode number in the index would detect a copy of the files, but not a block-level snapshot. The manual now says that `index/` must not be restored.
 
 **Test.** `TestKnownBugWA199RestoredCopiesWithIndexesOmitSavedFramesWithoutAnError` is expected to fail.
+
+## Outcome
+
+Copied files get a new disk ID, so the replay reports the loss. `TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue/with_indexes` replaces the expected failure. Snapshots of blocks from one moment equal a power loss at that moment, and get only the `recovered` warning. See [ledger-storage.md](ledger-storage.md).

@@ -181,7 +181,9 @@ func TestEncoderThatReturnsAfterAFailedTakeoverSavesAgain(t *testing.T) {
 func TestMatchThatStartsWithoutALedgerLosesNothing(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.isDriverPaused.Store(true)
-	c.updateMatch("m", func(match *cluster.MatchRecord) { match.State, match.Epoch, match.Archives = protocol.MatchLive, 1, nodeIDs })
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.Epoch, match.Archives = protocol.MatchLive, 1, nodeIDs
+	})
 	w := c.openWriter(c.getMatch("m").Assignment, 0).appendFrames(1, 10)
 	w.requireUnchangedState("[]")
 	c.requireReplay("m", "unavailable")

@@ -159,7 +159,9 @@ func TestOneCopyReplaysAFinishedMatchWithEmptyEpochs(t *testing.T) {
 	testenv.Must(c.fenceEpoch("m"))(t)
 	c.startEpoch("m", 2*time.Second).appendFrames(1, 10).finishMatch(10)
 	c.waitForDecision("m", "c")
-	c.waitForSummary(func(held *record.Summary) bool { return slices.Equal(held.GetEpoch(3).Frames, cluster.NewRangeSet(1, 10)) }, "c")
+	c.waitForSummary(func(held *record.Summary) bool {
+		return slices.Equal(held.GetEpoch(3).Frames, cluster.NewRangeSet(1, 10))
+	}, "c")
 	c.cutPower("a", "b")
 	c.requireReplay("m", "map[3:[{1 10}]] [] complete")
 }

@@ -51,17 +51,6 @@ func (e EpochSummary) ListLost() RangeSet {
 	return e.RemoveUnacknowledged(e.Undeniable.Subtract(e.Frames))
 }
 
-// MarkUnprovenAsLost records that the copies that could prove the absence of frames of an epoch are gone.
-func (s *Summary) MarkUnprovenAsLost(number uint32) {
-	epoch := s.GetEpoch(number)
-	for _, sequences := range epoch.ListUnproven() {
-		s.Add(new(NewLoss("", number, sequences)))
-	}
-	if _, isKnown := epoch.FindLastSequence(); !isKnown {
-		s.Add(new(NewTailLoss("", number, epoch.TailLossVersion|1, 0)))
-	}
-}
-
 // HasLostFrames reports whether a frame is absent that may have been acknowledged.
 func (s *Summary) HasLostFrames() bool {
 	return slices.ContainsFunc(s.Epochs, func(epoch EpochSummary) bool { return len(epoch.ListLost()) > 0 })
@@ -105,16 +94,4 @@ func (e EpochSummary) ListUnproven() RangeSet {
 		unproven = unproven.Add(Range{First: 1, Last: last})
 	}
 	return e.RemoveUnacknowledged(unproven.Subtract(e.Frames))
-}
-
-// IsSelfContained reports whether s proves by itself that it has every saved frame of a
-// match that has reached at least minEpoch.
-func (s *Summary) IsSelfContained(minEpoch uint32) bool {
-	lastEpoch := max(minEpoch, s.GetLastEpoch())
-	for index := range lastEpoch {
-		if len(s.GetEpoch(index+1).ListUnproven()) > 0 {
-			return false
-		}
-	}
-	return s.GetEpoch(lastEpoch).Ended
 }

@@ -71,6 +71,8 @@ func FuzzRead(f *testing.F) {
 	reordered := sampleRecord
 	reordered.PresentationOffset, reordered.ReceivedAt = -time.Second, 1
 	f.Add(reordered.Append(nil))
+	f.Add(new(NewLedgers("final", cluster.LedgerSet{}.Append(1, 2, []cluster.Member{{Node: "a"}}))).Append(nil))
+	f.Add(new(NewMatch(&cluster.MatchRecord{RecordVersion: 1})).Append(nil))
 	f.Add(new(NewManifest("final", Manifest{ReplicaSet: cluster.ReplicaSet{Archives: []string{"a"}}})).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) >= checksumSize { // or no mutation would pass the checksum
@@ -113,9 +115,18 @@ func TestRangeSetMatchesABitmap(t *testing.T) {
 
 func drawRecord(t *rapid.T) Record {
 	id := protocol.FrameID{Epoch: rapid.Uint32Range(1, 3).Draw(t, "epoch"), Sequence: rapid.Uint32Range(0, 9).Draw(t, "sequence")}
-	drawn := NewMarker(rapid.SampledFrom([]Type{TypeFrame, TypeFrame, TypeEpoch, TypeEnd, TypeSeal, TypeManifest, TypeLoss}).Draw(t, "type"), "", id)
+	drawn := NewMarker(rapid.SampledFrom([]Type{TypeFrame, TypeFrame, TypeEpoch, TypeEnd, TypeSeal, TypeManifest, TypeLoss, TypeMatch, TypeLedgers}).Draw(t, "type"), "", id)
 	drawn.Timestamp, drawn.Payload = time.Duration(id.Sequence)*time.Second, []byte("{}")
 	drawn.Reference = rapid.Uint32Range(0, 9).Draw(t, "reference")
+	ledgers := cluster.LedgerSet{}.Append(id.Epoch, id.Sequence, []cluster.Member{{Node: "a"}})
+	switch drawn.Type {
+	case TypeLedgers:
+		return NewLedgers("", ledgers)
+	case TypeMatch:
+		match := cluster.MatchRecord{RecordVersion: uint64(id.Sequence), KeepVersion: drawn.Reference}
+		match.Epoch, match.Archives, match.Ledgers = id.Epoch, []string{"a"}, ledgers
+		return NewMatch(&match)
+	}
 	if drawn.Type == TypeManifest {
 		set := cluster.ReplicaSet{Archives: []string{fmt.Sprint(drawn.Reference)}, Version: drawn.Reference}
 		return NewManifest("", Manifest{ReplicaSet: set, LastFrame: id, EndedAt: time.Unix(rapid.Int64Range(1, 3).Draw(t, "ended_at"), 0).UTC()})

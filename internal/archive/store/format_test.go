@@ -70,6 +70,21 @@ func listVersion3Frames() []record.Record {
 	return frames
 }
 
+// newVersion3Match returns the record in version3FixturePath, and the later ledgers that follow it there.
+func newVersion3Match() (*cluster.MatchRecord, cluster.LedgerSet) {
+	match := &cluster.MatchRecord{State: protocol.MatchLive, RecordVersion: 7, StartedAt: time.Unix(10, 0).UTC()}
+	match.Match, match.Epoch, match.Archives = "a", 1, []string{"x", "y"}
+	members := []cluster.Member{{Node: "x", Process: "P", Disk: "D"}, {Node: "y"}}
+	match.Ledgers = match.Ledgers.Append(1, 5, members).Append(1, 6, members)
+	match.ApplyDecision(cluster.Decision{
+		Through: match.Ledgers.Open[0].LedgerID, Floor: protocol.FrameID{Epoch: 1, Sequence: 10}, IsRecovered: true,
+		Epochs: []cluster.DecidedEpoch{{
+			Epoch: 1, Frames: cluster.NewRangeSet(11, 12), Lost: cluster.NewRangeSet(1, 3), HasLostTail: true, LastTimestamp: 9, Digest: 1 << 63,
+		}},
+	})
+	return match, match.Ledgers.Append(1, 7, members)
+}
+
 func TestOpensFormatVersion3(t *testing.T) {
 	disk, expected := archivetest.NewDisk(), listVersion3Frames()
 	disk.WriteFile(t, firstSegmentPath, testenv.Must(os.ReadFile(version3FixturePath))(t))
@@ -86,6 +101,9 @@ func TestOpensFormatVersion3(t *testing.T) {
 	requireEqual(t, "keyframes", testenv.Must(s.ListKeyframes("a", 1, 0, 10))(t),
 		[]record.Keyframe{{Sequence: 11, Timestamp: 1_000_000, IndexedAt: 1_800_000_001}})
 	replica := testenv.Must(s.GetReplica("a"))(t)
+	match, ledgers := newVersion3Match()
+	requireEqual(t, "record", replica.Summary.Record, match)
+	requireEqual(t, "ledgers", replica.Summary.Ledgers, ledgers)
 	requireEqual(t, "last timestamp", replica.Summary.GetEpoch(1).LastTimestamp, 1_200_000)
 	requireEqual(t, "last frames", replica.LastFrames, []record.CaptureBound{{Frame: expected[3].FrameID, UnixTime: 1_800_000_003}})
 }

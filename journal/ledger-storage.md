@@ -1,0 +1,56 @@
+# The archive node's side of ledgers
+
+**Problem.** A vote belonged to a node ID. Three trust levels per match, disk claims and predecessors all tried to pass old votes to a new process,
+and a node that started had to list every match, finished ones too, to lower their trust. [ledgers.md](ledgers.md) has the design. This entry has the choices inside the node.
+
+## When a vote is cast
+
+A fence's answer must contain every frame that got a vote before it. The store used to judge a record before it wrote the batch, and applied a seal after the batch.
+That is right only while seals go through the same queue. A full or hung disk cannot store a fence (HG71), so fences must also work in memory, at any moment.
+
+The store therefore judges each record twice. The first check only avoids useless writes. The second runs after the sync, under the lock that makes the frame visible.
+A frame that a fence overtakes is stored without a vote, like a copy from repair. `TestAnswerThatShowsAFenceHasEveryFrameWithAVote` holds a sync while the fence arrives.
+
+| Option for the fence in memory | Result |
+|---|---|
+| Put it into the match's summary | Rejected. A later request would find it there, skip the write, and report it as durable |
+| A separate map, merged into answers and votes | Chosen. The answer says `unsynced`, so that it does not count as a stored copy of a decision or a `keep` |
+| Give up the ballast to store it, as before | Deleted. The ballast now remains for deletions |
+
+## Detecting copied files
+
+The coordinators compare the ctime of a lock file. That does not work here. Pebble truncates its lock file at each start, and Kubernetes changes the owner of
+a volume's files at each mount if `fsGroup` is set. Either would give every disk a new ID at a restart of the cluster, and so report the tails of all live matches as lost.
+
+The node compares the inode number and the creation time of `index/` instead. It misses a restore that overwrites files inside the existing directory,
+which the comparison of the log's end then has to find. WA199's schedule is the case `with_indexes` of `TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue`.
+
+A running process never needs a new ID. I expected that it would, but every frame that it loses is in its index, so its answers name that frame.
+
+## Conflicting versions of a frame (LD8)
+
+| Option | Cost for one hour at 30 frames per second, by arithmetic |
+|---|---|
+| Every answer lists every checksum | 432 kB per answer |
+| A digest per block of 256 frames | 3.4 kB per answer, and the last block of a live match always differs |
+| One additive digest per epoch | 8 bytes. Chosen |
+
+A sum lets a node subtract the few frames that a peer lacks, instead of reading all the others. Copies with equal frames need no request. Copies of a live match mostly differ
+by the frames in flight, which costs readers one more round trip. Saving never waits for it.
+
+**Wrong guesses.**
+
+- Removing the losing frame from a node's summary did not stop its replay. A read began at an earlier frame on that node and ran through the whole range.
+  Each request now ends before the first frame that the summary lacks. The node's list of keyframes needed the same filter.
+- A plain majority is wrong, because repair copies unsaved frames too. With a fourth holder, two copies of the unsaved version outvote the one saved copy that answers.
+  A majority counts only once all holders have answered (`TestCopyOfAnUnconfirmedVersionIsNoVote`).
+- Forgetting the loser and copying the winner leaves a stale digest after a crash, because recovery takes the winner for a duplicate. Recovery now compares the checksums of duplicates.
+
+**What remains.** A copy that lacks some decided frames cannot be checked against the decision's digest while no other node answers. If no copy matches the digest,
+the whole epoch is refused, because the digest does not say which frame differs.
+
+## Released data
+
+The fixture of `6194cdb` found two faults that no other test had. A lost tail was reported as two frames, because that release stores one placeholder frame beside the tail.
+And the playlist of an interrupted match stopped at its gap: only an origin raised the floor, and that match had none. The coordinator now raises it over the gaps that
+lie more than 7,200 frames before the last, which no encoder still buffers. That release also closed a gap after 64 MiB of later frames. Such a gap now stays open until the encoder returns or `tuvalo end`.
