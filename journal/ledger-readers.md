@@ -7,7 +7,8 @@ derived a recording from seals, trust levels and the nodes that happened to answ
 ## The origin
 
 A writer sends its start to every node of every open ledger, and frames only to the processes that the last ledger names. It knows each process from the first receipt, so a
-restarted node gets no frames until a ledger names it. Such a node gets the start every 100 ms instead, because its answer is how a writer without voters learns of a successor.
+restarted node gets no frames until a ledger names it. A writer without two voters repeats its start every 100 ms, because the answer is how it learns of a successor.
+The first version always did, which would have sent 20,000 starts per second to one restarted node of 2,000 matches for as long as the coordinators were down.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -3,6 +3,7 @@ package replicator
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
@@ -100,6 +101,15 @@ func (w *Writer) updateReplicas(keepsVotes bool) {
 
 // isFinal reports whether the recording is decided for good, so that the nodes can only confirm a repetition.
 func (w *Writer) isFinal() bool { return w.set.Ledgers.Floor == cluster.FinalFloor }
+
+func (w *Writer) countHealthyVoters(now time.Duration) (count int) {
+	for _, target := range w.replicas {
+		if target.isVoter() && target.link.checkHealth(now) == nil {
+			count++
+		}
+	}
+	return count
+}
 
 // CheckQuorum is Replicator.CheckQuorum for the voters of the writer's last ledger. It returns nil after Close.
 func (w *Writer) CheckQuorum() error {

@@ -126,10 +126,11 @@ func (l *link) maintain(now time.Duration, address string, isMember bool) {
 	default:
 		l.unansweredTime += maintenanceInterval
 	}
-	for _, target := range l.refused {
-		target.repeatRefused()
-	}
+	refused := l.refused
 	l.refused = nil
+	for _, target := range refused {
+		target.repeatRefused(now)
+	}
 	if now-l.trimmedAt > maxReleasedAge/2 {
 		l.backlogLimiter.SetLimit(rate.Limit(2*float64(l.addedBytes)/(now-l.trimmedAt).Seconds() +
 			float64(l.replicator.unsavedBytes)/backlogDrainTime.Seconds() + minBacklogBytesPerSecond))

@@ -56,15 +56,21 @@ func (r *replica) sendUnsaved() {
 	}
 }
 
-// repeatRefused sends the start and the refused entries again.
-func (r *replica) repeatRefused() {
-	if !r.isDetached {
+// repeatRefused sends the start and the refused entries again. While the writer can save, its voters
+// report any successor, so a node that is no voter gets nothing.
+func (r *replica) repeatRefused(now time.Duration) {
+	r.needsStart = false
+	switch {
+	case r.isDetached:
+	case len(r.refused) == 0 && r.writer.isActive && r.writer.countHealthyVoters(now) >= nodeapi.Quorum:
+		r.scheduleRepetition()
+	default:
 		r.sendStart()
 		for _, refused := range slices.DeleteFunc(r.refused, func(e *entry) bool { return e.isReleased }) {
 			r.link.enqueue(r, refused)
 		}
+		r.refused = nil
 	}
-	r.refused, r.needsStart = nil, false
 }
 
 func (r *replica) scheduleRepetition() {

@@ -146,6 +146,19 @@ func TestRestartedProcessGetsFramesOnlyOnceALedgerNamesIt(t *testing.T) {
 	testenv.RequireNoError(t, w.CheckQuorum())
 }
 
+func TestStartIsRepeatedOnlyWhileTheWriterLacksVoters(t *testing.T) {
+	w := startScriptedWriter(t, 0)
+	w.connectProcess("c", "2", "first")
+	w.castVotes("a", "b", "c")
+	restarted := w.replicator.links["c"]
+	for _, expectedCount := range []int{0, 1} {
+		if restarted.maintain(w.replicator.links["a"].heardAt, "", true); len(restarted.queue) != expectedCount {
+			t.Errorf("the restarted node's queue has %d entries; expected %d", len(restarted.queue), expectedCount)
+		}
+		w.replicator.links["b"].handleDisconnect(errSilent)
+	}
+}
+
 func TestSuccessorSavesOnlyAfterTwoOriginalDisksAreFencedOrADecision(t *testing.T) {
 	for name, activate := range map[string]func(*scriptedWriter){
 		"fence": func(w *scriptedWriter) { w.castVotes("c") },

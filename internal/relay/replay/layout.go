@@ -289,13 +289,6 @@ func (p *moviePart) selectBatch(index, batchSize int) (first, end int) {
 	return first, end
 }
 
-func sumSampleSizes(samples []isobmff.Sample) (size int) {
-	for _, sample := range samples {
-		size += int(sample.Size)
-	}
-	return size
-}
-
 // sliceSegment returns the frames of segment from the index first until before end.
 func sliceSegment(segment protocol.Segment, first, end int) protocol.Segment {
 	segment.First, segment.Last = segment.First+uint32(first), segment.First+uint32(end)-1

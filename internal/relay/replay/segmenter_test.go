@@ -61,11 +61,12 @@ func formatIndex(index protocol.RecordingIndex) string {
 		prefix := map[bool]string{true: "+"}[segment.Dependent] + map[bool]string{true: "lost"}[segment.Lost]
 		fields = append(fields, fmt.Sprintf("%s%d-%d", prefix, segment.First, segment.Last))
 	}
-	if index.Complete {
+	switch {
+	case index.Complete:
 		fields = append(fields, "complete")
-	} else if index.Error != nil {
+	case index.Error != nil:
 		fields = append(fields, string(index.Error.Code))
-	} else if index.Backfilling {
+	case index.Backfilling:
 		fields = append(fields, "backfilling")
 	}
 	return strings.Join(fields, " ")
