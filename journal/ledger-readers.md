@@ -28,7 +28,7 @@ and which frames a later decision could still omit.
 | How are unconfirmed frames kept out of a listing? | Cutting at the first one hides that saved frames follow it, so an MP4 file would silently be a prefix. | They become gaps above the floor. The segmenter stops there and sets `backfilling`. |
 | May a live playlist pass a loss above the floor? | A writer that continues through the loss of two disks has abandoned nothing, so no floor would ever pass it. | Yes. An encoder does not resend frames that were confirmed. |
 | Must an old match wait for its first decision? | The audit decides them at a bounded rate, so their playlists would be unavailable for hours after the upgrade. | No. Nothing can vote in the legacy ledger and its proof needs every node, so each successful read equals that decision. |
-| What does a request get just after an End with a gap? | `unavailable` for some milliseconds would fail a script that downloads right after it publishes. | A listing waits up to 2 s for the final decision. |
+| What does a request get between a fence and its decision? | A fenced ledger has no voters, so a new relay can list none of its frames. The first version waited only after an End, and `TestPlaylistOnlyGrowsThroughAnInterruptionAndArchiveFaults` then got `unavailable` just after an interruption, in one of two runs. | Requests wait up to 2 s for the decision, once per ledger. |
 
 **Deleted.** The relay no longer guesses from 7,200 later frames or 72 MiB that a publisher has given up a gap. That guess caused WA99, and kept a playlist waiting for four minutes at 30 frames per second.
 

@@ -171,6 +171,7 @@ func TestReplayAndIndexHaveTheSameFramesAfterAGapOfOneT1Frame(t *testing.T) {
 	c := startWithoutRepair(t, 11)
 	c.storeFrames(13, 30, nodeIDs...)
 	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
+	c.waitForDecision("m")
 	c.requireReplay("m", "map[1:[{1 11} {21 30}]] [{1 12 20}] complete")
 	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
 	var listed record.RangeSet

@@ -25,7 +25,7 @@ const (
 	maxRecordAge = 10 * time.Second
 	// confirmationTimeout lets confirmRecord pass over one paused coordinator.
 	confirmationTimeout = 5 * time.Second
-	// decisionTimeout is how long after the end of a match a listing waits for its final decision.
+	// decisionTimeout is how long requests wait for the decision on a fenced ledger.
 	decisionTimeout = 2 * time.Second
 
 	maxRecordingCount    = 2048
@@ -62,6 +62,9 @@ type recording struct {
 	mutex     sync.Mutex
 	latest    *snapshot
 	refreshed chan struct{} // closed at the end of the refresh in progress; nil without one
+	// See mayAwaitDecision.
+	awaitedLedger    cluster.LedgerID
+	decisionDeadline time.Duration
 }
 
 // getRecording returns the recording of the match that urlToken describes.
@@ -128,11 +131,8 @@ func (r *recording) refreshSnapshot() {
 		recordAge = maxRecordAge
 	}
 	ctx := r.service.ctx
-	next.newestPlan, next.err = r.createPlan(ctx, interval{to: unbounded}, recordAge)
-	for next.err == nil && next.newestPlan.expectsFinalDecision() && clock.Now()-next.takenAt < decisionTimeout &&
-		wait.Sleep(ctx, minSnapshotAge) == nil {
-		next.newestPlan, next.err = r.createPlan(ctx, interval{to: unbounded}, 0)
-	}
+	isUndecided := func(p *plan) bool { return p.floor != cluster.FinalFloor }
+	next.newestPlan, next.err = r.createDecidedPlan(ctx, interval{to: unbounded}, recordAge, isUndecided)
 	if next.err == nil {
 		next.newestPlan.needsMovieSegments = r.hasMovieRequest.Load()
 		next.listing, next.err = r.frames.buildListing(ctx, next.newestPlan)
@@ -147,9 +147,26 @@ func (r *recording) refreshSnapshot() {
 	r.latest, r.refreshed = next, nil
 }
 
-// expectsFinalDecision reports whether the match has just ended, so that coordinators are still deciding its gaps.
-func (p *plan) expectsFinalDecision() bool {
-	return p.floor != cluster.FinalFloor && p.quorumError == nil && time.Since(p.finishedAt).Abs() < decisionTimeout
+// createDecidedPlan is createPlan, but waits briefly for a pending decision if needsDecision is true of the plan.
+func (r *recording) createDecidedPlan(
+	ctx context.Context, requested interval, maxAge time.Duration, needsDecision func(*plan) bool,
+) (*plan, error) {
+	planned, err := r.createPlan(ctx, requested, maxAge)
+	for err == nil && planned.match.NeedsDecision() && needsDecision(planned) &&
+		r.mayAwaitDecision(planned.match.Ledgers.GetLast().LedgerID) && wait.Sleep(ctx, minSnapshotAge) == nil {
+		planned, err = r.createPlan(ctx, requested, 0)
+	}
+	return planned, err
+}
+
+// mayAwaitDecision is true for decisionTimeout after its first call with successor, so an outage delays requests only once.
+func (r *recording) mayAwaitDecision(successor cluster.LedgerID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if successor != r.awaitedLedger {
+		r.awaitedLedger, r.decisionDeadline = successor, clock.Now()+decisionTimeout
+	}
+	return clock.Now() < r.decisionDeadline
 }
 
 // createPlan repeats with the current record if an older one gives no quorum: the match may have moved.

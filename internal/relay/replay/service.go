@@ -155,7 +155,7 @@ func (e *exchange) serveStream(respond func(context.Context, http.ResponseWriter
 		return err
 	}
 	ctx := e.request.Context()
-	planned, err := e.createPlan(ctx, requested, 0)
+	planned, err := e.createDecidedPlan(ctx, requested, 0, func(p *plan) bool { return p.quorumError != nil })
 	if err == nil {
 		err = e.checkStreamAccess(planned)
 	}
