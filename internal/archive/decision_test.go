@@ -40,7 +40,7 @@ func (c *testCluster) planDelayedDecision() store.Match {
 	defer c.hideNode("c")()
 	c.recordInterruption("m")
 	config, delayed := c.driver.DriverConfig, delayedStore{c, make(chan store.Match, 1)}
-	config.Store = delayed
+	config.Store, config.GetRank = delayed, func() int { return 1 } // it acts because the first one does not
 	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -206,14 +206,15 @@ func (s *scan) scanMatches(ctx context.Context, now time.Duration) {
 				input.abandonedThrough = encoder.AbandonedThrough
 			}
 		}
-		isLeftToRequest := match.ClosingEpoch == match.Epoch || match.EndRequested
-		// A forced end stores its own End, and then needs the record unchanged.
-		if isOpening := planLedger(&match, input); match.Ending || !isOpening && !isRecordBehind && !match.NeedsDecision() {
-			p.neededAt = 0
-		} else if isLeftToRequest && !match.IsFinished() {
-			s.startStep(ctx, now, delay+s.RequestTimeout, p, match, isOpening)
+		stepDelay := delay
+		if (match.ClosingEpoch == match.Epoch || match.EndRequested) && !match.IsFinished() {
+			stepDelay += s.RequestTimeout
+		}
+		// An Ending match is left to the request that stores its End.
+		if isOpening := planLedger(&match, input); !match.Ending && (isOpening || isRecordBehind || match.NeedsDecision()) {
+			s.startStep(ctx, now, stepDelay, p, match, isOpening)
 		} else {
-			s.startStep(ctx, now, delay, p, match, isOpening)
+			p.neededAt = 0
 		}
 	}
 	for _, p := range previous {
@@ -231,11 +232,12 @@ func (s *scan) startStep(ctx context.Context, now, delay time.Duration, p *progr
 	if p.neededAt == 0 {
 		p.neededAt = now
 	}
-	if now < p.neededAt+delay {
+	switch {
+	case now < p.neededAt+delay:
 		return
-	} else if isOpening && (p.step == nil || !p.step.isOpening) { // saving must not wait for a decision
+	case isOpening && (p.step == nil || !p.step.isOpening): // saving must not wait for a decision
 		p.cancelStep()
-	} else if p.step != nil || now < p.retryAt {
+	case p.step != nil || now < p.retryAt:
 		return
 	}
 	if !isOpening {
