@@ -30,8 +30,16 @@ decisions, replica sets and `keep` each have their own order. A copy with the sa
 
 - The first merge interrupted every live record without origins, as the rebuild of segment format 1 must. That also hit records that etcd already had.
 - Marking every empty `starts_at` of an old backup as unknown would have reopened [WA176](wa176-restore-of-a-cleared-start.md).
+- Pages of records were bounded only by their count. With inline decisions, 5,000 records can exceed the 64 MiB of a response, so pages now end at 6 MiB.
 
 ## Cost
 
 Each write of a record is one more synced record on three nodes, batched for 100 ms. A schedule waits for two nodes. A rebuild rewrites each record on its nodes once.
 After a loss of etcd, a match of which only one node runs is `unavailable`.
+
+`BenchmarkImport` with 30,000 matches of old data, on four shared cores, in three alternating runs. Its archive nodes are maps in memory, and it sends them no copies.
+
+| | `6194cdb` | With one record |
+|---|---|---|
+| Rebuild | 6.5, 6.0 and 6.3 s | 6.5, 5.7 and 5.7 s |
+| Comparison without a difference | 4.8, 4.0 and 4.1 s | 5.3, 5.3 and 5.0 s |
