@@ -23,3 +23,21 @@ A decision always needs answers from two nodes of the last ledger, even if it ha
 could decide that the recording is empty.
 
 The driver leaves a match alone for 2.1 s after a takeover has closed its epoch. Its own decision would make that request's write conflict.
+
+## Runs
+
+Each ran once on four shared cores, unless it says otherwise.
+
+| Case | Result |
+|---|---|
+| One archive node restarts with 2,000 live matches without video, all nodes in one process | All have their new ledger 2.2 s after the node is ready, and their decision after 3.7 and 4.4 s (two runs). |
+| 10,000 finished matches of `6194cdb` | The cluster is healthy after 13 s, and decides them in the background. |
+| `scenarios/slow_archives.yaml` | All 70,826 frames are saved and replayed, with a p99 save latency of 2.2 s. |
+| Three seeds of 150 s of random operator procedures, each with a crash or a pause | No violation in 55,069 saved frames. |
+
+## Mistakes
+
+- **A start without a ledger passed for old data.** An origin whose match had no ledger yet still sent the start of its epoch. Readers found records
+  without a ledger, took them for segment format 2, and reported a lost tail. `TestOperatorSequences` found it on all four seeds. Nodes no longer store such a start.
+- **Any loss blocked the removal of a node.** A match whose loss was decided long ago made `remove-node` ask for consent to a loss. The check now counts only a loss that the removal adds.
+- **A final decision could leave a ledger open.** A restored coordinator can open one before it learns of the decision, and its nodes could then never retire. This was found by reading.

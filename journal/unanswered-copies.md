@@ -14,3 +14,5 @@ and the audit then skipped that node and counted its copies as absent. The same 
 | Repeat the query while the node is live, and otherwise report the whole result as unknown | Chosen. Three attempts outlast the 3.5 s after which a node is down. |
 
 The copies of a node that is down still count as missing, because no replay can read them. `TestUnansweredCopyIsUnknown` covers all three cases, and the removal.
+
+With 10,000 matches and real processes, two pauses of 2.3 s during an audit both left the count at 0.
