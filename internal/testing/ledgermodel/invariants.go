@@ -10,10 +10,11 @@ const (
 // findViolation returns the violated invariant, or "".
 func (c *Config) findViolation(s *state) string {
 	record := s.record
-	for ledger := range int(s.ledgerCount) {
-		for index, voters := range s.votes[ledger] {
+	for set := ledgerMask(1); set < 1<<s.ledgerCount; set += 2 {
+		ledger := s.findLast(set)
+		for index, voters := range s.votes[set] {
 			version := uint8(index + 1)
-			isActive := countBits(voters) >= 2 && c.isActive(s, ledger)
+			isActive := countBits(voters) >= 2 && c.isActive(s, set)
 			// A relay lists the frames of a ledger that is not active yet. That is safe unless etcd has lost the ledger.
 			if countBits(voters) < 2 || !isActive && s.lostRecord.known != 0 {
 				continue
@@ -33,29 +34,20 @@ func (c *Config) findViolation(s *state) string {
 	return ""
 }
 
-// isActive reports whether an origin with some set of ledgers may confirm frames in ledger.
-func (c *Config) isActive(s *state, ledger int) bool {
-	for set := ledgerMask(1); set < 1<<s.ledgerCount; set += 2 {
-		isPossible := set&(set+1) == 0 || s.lostRecord.known != 0
-		if !isPossible || s.findLast(set) != ledger {
-			continue
-		}
-		pending := set &^ (1 << ledger)
-		for _, record := range []matchRecord{s.record, s.lostRecord} {
-			if record.known&^set == 0 {
-				pending &^= record.decided
-			}
-		}
-		for earlier := range maxLedgerCount {
-			if countBits(s.informed[set][earlier]) >= 2 || c.Mutation == "no-activation" {
-				pending &^= 1 << earlier
-			}
-		}
-		if pending == 0 {
-			return true
+// isActive reports whether an origin that knows set may confirm frames in its last ledger.
+func (c *Config) isActive(s *state, set ledgerMask) bool {
+	pending := set &^ (1 << s.findLast(set))
+	for _, record := range []matchRecord{s.record, s.lostRecord} {
+		if record.known&^set == 0 {
+			pending &^= record.decided
 		}
 	}
-	return false
+	for earlier := range maxLedgerCount {
+		if countBits(s.informed[set][earlier]) >= 2 {
+			pending &^= 1 << earlier
+		}
+	}
+	return pending == 0 || c.Mutation == "no-activation"
 }
 
 // canReplayOmit reports whether some answers let a relay with any earlier record succeed without version.

@@ -56,8 +56,9 @@ type state struct {
 	earlier [maxLedgerCount]ledgerMask
 	// withFloor holds the ledgers whose own floor excludes the frame.
 	withFloor ledgerMask
-	// votes holds, by ledger and version, the voters that have held the frame while that ledger was their last.
-	votes [maxLedgerCount][2]nodeMask
+	// votes holds, by set of ledgers and by version, the voters of its last ledger that have held the frame while they knew
+	// exactly that set. An origin voids its votes when it learns a ledger.
+	votes [1 << maxLedgerCount][2]nodeMask
 	// informed holds, by set of ledgers and by ledger, the nodes that have known exactly that set on the ledger's disk.
 	informed [1 << maxLedgerCount][maxLedgerCount]nodeMask
 	record   matchRecord
@@ -103,10 +104,13 @@ func (s *state) hash() uint64 {
 	}
 	masks := append(make([]nodeMask, 0, 48), s.answers.nodes, s.answers.holders[0], s.answers.holders[1])
 	for ledger := range maxLedgerCount {
-		masks = append(masks, s.members[ledger], s.votes[ledger][0], s.votes[ledger][1], s.answers.voters[ledger], s.answers.originalDisks[ledger])
+		masks = append(masks, s.members[ledger], s.answers.voters[ledger], s.answers.originalDisks[ledger])
 		for set := 3; set < len(s.informed); set += 2 {
 			masks = append(masks, s.informed[set][ledger])
 		}
+	}
+	for set := 1; set < len(s.votes); set += 2 {
+		masks = append(masks, s.votes[set][0], s.votes[set][1])
 	}
 	sum := mixBits(uint64(s.ledgerCount) | uint64(s.withFloor)<<2 | uint64(s.earlier[1])<<5 | uint64(s.faultCount)<<8 |
 		uint64(s.answers.versions)<<12 | encodeRecord(s.record)<<16 | encodeRecord(s.lostRecord)<<26 | 1<<60)

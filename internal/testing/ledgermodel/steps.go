@@ -219,15 +219,15 @@ func (c *Config) recordVotes(s *state) {
 			isAboveFloor := s.withFloor&p.known == 0 || c.Mutation == "no-floor"
 			isCounted := hasBit(p.voterIn, ledger) || c.IsEnd && s.members[ledger]&nodeBit != 0
 			if p.version != 0 && isCounted && isUnfenced && isAboveFloor {
-				s.votes[ledger][p.version-1] |= nodeBit
+				s.votes[p.known&(s.earlier[ledger]|1<<ledger)][p.version-1] |= nodeBit
 			}
 		}
 	}
 	// The members of a quorum have no further effect, which merges equivalent states.
-	for ledger := range maxLedgerCount {
-		saturateQuorum(&s.votes[ledger][0])
-		saturateQuorum(&s.votes[ledger][1])
-		for set := range s.informed {
+	for set := range s.votes {
+		saturateQuorum(&s.votes[set][0])
+		saturateQuorum(&s.votes[set][1])
+		for ledger := range maxLedgerCount {
 			saturateQuorum(&s.informed[set][ledger])
 		}
 	}
