@@ -57,7 +57,7 @@ Without the flag, it runs the searches that take seconds. It checks that no deci
 | 3, 2 | A second process on an undetected copy (decisions only) | 507,475 |
 | 3, 3 | A wipe or a rollback | 3,434,863 |
 | 3, 3 | etcd returns to the first ledger | 6,960,170 |
-| 4, 2 | A wipe or a rollback, with fences in memory | REPLACEMENT_STATES |
+| 4, 2 | A wipe or a rollback, with fences in memory | 19,070,469 |
 | 4, 2 | A wipe or a rollback, for an End (decisions only) | 1,449,489 |
 | 4, 2 | A wipe or a rollback, with two payloads (decisions only) | 36,384,374 |
 | 4, 3 | etcd loses one given replacement, without restarts (decisions only) | 2,562,437 |
