@@ -101,6 +101,12 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Records that a disk has lost without a trace](lost-records.md)
 - [Slow origins and slow archive nodes](slow-saving.md)
 - [A disk that another program has filled](full-disk.md)
+- [One procedure for every change of a recording](ledger-procedure.md)
+- [Origins and relays under ledgers](ledger-readers.md)
+- [The archive node's side of ledgers](ledger-storage.md)
+- [Ledgers, and one decision on each recording](ledgers.md)
+- [One match record](match-record.md)
+- [An unanswered copy is unknown](unanswered-copies.md)
 
 ## Replay
 
@@ -109,6 +115,11 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Downloads that are slow, resumed or long](replay-downloads.md)
 - [Giving replays only the remainder](replay-capacity.md)
 
+## Tracks and media
+
+- [The first OBS recipe lost frames and reported success](obs-recipe-too-slow.md)
+- [One rule for an input's timestamps](timeline-rule.md)
+
 ## Browsers
 
 - [Browser player](browser-player.md)
@@ -116,6 +127,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Bundling the pages](page-bundles.md)
 - [Browsers' delays after failed WebSockets](websocket-delays.md)
 - [Ending a browser's broadcast during an outage](browser-publisher-end.md)
+- [Codecs that stall, fail or are reclaimed](codec-supervision.md)
 
 ## Operations and security
 
@@ -125,6 +137,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [The upgrade procedures](upgrade.md)
 - [Rewriting the manual, and the duration of the tests](manual.md)
 - [Shrinking the live path](live-path-size.md)
+- [One cluster version](cluster-version.md)
 
 ## Testing
 
@@ -270,14 +283,14 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA84: An unconfirmed End made a relay serve a live match as finished](wa84-unconfirmed-end-completes-listing.md)
 - [WA85: `match.saved` counted too few missing frames](wa85-missing-frame-count.md)
 - [WA86: A stale origin's backlog ended a loss](wa86-stale-origin-bounds-loss.md)
-- [WA99 (open): A returning node can fill a listed gap of a live epoch](wa99-returning-node-fills-live-gap.md)
+- [WA99: A returning node can fill a listed gap of a live epoch](wa99-returning-node-fills-live-gap.md)
 - [WA93: One wrong timestamp lengthened a recording](wa93-timestamp-spike.md)
 - [WA109: `drain` reported a node that had crashed and restarted as drained](wa109-drain-reports-a-crash.md)
 - [WA94: The browser's replay could poll its timeline twice](wa94-second-timeline-poller.md)
 - [WA95: Matches that Firefox published had wrong colors](wa95-firefox-publisher-colors.md)
 - [WA96: A still picture before bursts stretched a recording](wa96-still-start-stretches-bursts.md)
 - [WA97: Two names of one color space prevented an MP4 file](wa97-equivalent-color-spaces.md)
-- [WA98 (open): A stopped clock changes the duration of an irregular input](wa98-stopped-clock-with-bursts.md)
+- [WA98: A stopped clock changes the duration of an irregular input](wa98-stopped-clock-with-bursts.md)
 - [WA100: resources disagree after a gap of one T1 frame](wa100-t1-gap-differs-between-resources.md)
 - [WA101: a growing MP4 file has a hole at each pause in Firefox](wa101-growing-movie-has-holes.md)
 - [WA126: `--end-at-eof` left the match live after a cut within a `moof` box](wa126-cut-in-moof.md)
@@ -287,7 +300,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA185: A canvas that Firefox protects from fingerprinting was published as noise](wa185-protected-canvas.md)
 - [WA186: `too_slow` hid an interruption](wa186-too-slow-hides-interruption.md)
 - [WA187: The second of two fragmented MP4 files in one input was not read](wa187-concatenated-fragmented-mp4.md)
-- [WA188 (open): An input that ends within a frame can publish a broken last picture](wa188-input-ends-within-a-frame.md)
+- [WA188: An input that ends within a frame can publish a broken last picture](wa188-input-ends-within-a-frame.md)
 - [WA128: A replay in the browser skipped undecodable GOPs and reported its end](wa128-replay-ends-without-pictures.md)
 - [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
 - [BP83 (open): A live playlist's target duration rises after a long pause](bp83-target-duration-rises.md)
@@ -299,22 +312,22 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA118: After a restore, a running encoder's confirmed frames counted as never saved](wa118-encoder-outlives-restore.md)
 - [WA119: A live match's MP4 file came from an earlier listing](wa119-movie-of-earlier-listing.md)
 - [WA120: A node that had left a match confirmed that it still existed](wa120-retired-node-confirms-match.md)
-- [WA121 (open): A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
+- [WA121: A delayed seal can withdraw replayed frames](wa121-delayed-seal-lowers-limit.md)
 - [WA122: A relay cached an emptied node's list of keyframes](wa122-empty-keyframe-list-cached.md)
 - [WA123: `save_error` was set while a retiring node kept saving](wa123-false-save-error-during-replacement.md)
-- [WA124 (open): A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
+- [WA124: A gap in a backup of `3c65ee8` can read as a loss](wa124-earlier-backup-gap-reads-as-loss.md)
 - [WA160: A schedule that had just started answered 404 at a relay](wa160-started-schedule-is-unknown.md)
 - [WA161: Two rebuilt indexes gave a resumed match a false `data_loss`](wa161-rebuilt-indexes-false-loss.md)
-- [WA162 (open): A match that resumes before two indexes are rebuilt gets a false `data_loss`](wa162-match-resumes-before-rebuild.md)
+- [WA162: A match that resumes before two indexes are rebuilt gets a false `data_loss`](wa162-match-resumes-before-rebuild.md)
 - [WA170: An origin reported slow saving while a predecessor completed the quorum](wa170-false-slow-saving-during-replacement.md)
 - [WA171: A range of `recording.mp4` omitted the frames of a restarted encoder](wa171-estimated-end-overlaps-later-frames.md)
 - [WA172: A seek in the web player could end in the previous epoch](wa172-seek-uses-estimated-end.md)
 - [WA173: The manual was wrong about a video restore after a decommission](wa173-restore-after-decommission.md)
 - [WA199 (open): Restored copies with their indexes omit saved frames without an error](wa199-restored-indexes-omit-frames.md)
-- [WA200 (open): A replacement and its predecessor count as two copies of a listed frame](wa200-replacement-counts-twice.md)
-- [WA201 (open): The loss record of a repaired frame prevents the seal of a gap](wa201-repaired-frame-prevents-gap-seal.md)
-- [WA202 (open): A relay keeps its listing after the loss of all disks](wa202-listing-outlives-all-disks.md)
-- [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
+- [WA200: A replacement and its predecessor count as two copies of a listed frame](wa200-replacement-counts-twice.md)
+- [WA201: The loss record of a repaired frame prevents the seal of a gap](wa201-repaired-frame-prevents-gap-seal.md)
+- [WA202: A relay kept its listing after the loss of all disks](wa202-listing-outlives-all-disks.md)
+- [WA163: After a rollback of etcd, a new waiting viewer was told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages
 
@@ -368,15 +381,15 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [HG58: A paused member of an external etcd stopped writes](hg58-external-etcd-member-fault.md)
 - [HG59: A match with two full origins got no third](hg59-full-replacement-origin.md)
 - [HG60 (open): A coordinator that crashed during its rejoin cannot vote](hg60-crash-in-rejoin.md)
-- [HG61 (open): A decommission waits while its replacement's disk is full](hg61-decommission-with-full-replacement.md)
+- [HG61: A decommission waits while its replacement's disk is full](hg61-decommission-with-full-replacement.md)
 - [WA136: removing an unfinished replacement let one lost disk cause a false `data_loss`](wa136-removed-replacement.md)
 - [WA137: a restore did not return `starts_at` of a match that had started](wa137-restore-dropped-starts-at.md)
 - [WA175: A restore scheduled a deleted match again while archive nodes were slow](wa175-restore-without-answers.md)
 - [WA176: A restore returned a `starts_at` that had been cleared](wa176-restore-of-a-cleared-start.md)
-- [WA178 (open): A restore schedules a deleted match again while archive nodes are down](wa178-restore-while-archives-are-down.md)
+- [WA178: A restore schedules a deleted match again while archive nodes are down](wa178-restore-while-archives-are-down.md)
 - [WA179: A backup from after a rebuild made `starts_at` unrestorable](wa179-newer-backup-blocks-starts-at.md)
 - [WA203: Only the first of several unfragmented MP4 files was published](wa203-concatenated-plain-mp4.md)
-- [WA204 (open): After a second loss of etcd, an older backup cannot add `starts_at`](wa204-restored-rebuilt-record.md)
+- [WA204: After a second loss of etcd, an older backup cannot add `starts_at`](wa204-restored-rebuilt-record.md)
 - [WA177: `tuvalo restore` printed wrong counts for coordinators of `3c65ee8`](wa177-restore-counts-of-old-coordinators.md)
 - [WA138: matches with a confirmed End were reported as interrupted after a full etcd recovered](wa138-interrupted-after-full-etcd.md)
 - [WA147: A rebuild gave a schedule's ID to its older recording](wa147-rebuild-chooses-older-broadcast.md)
@@ -444,7 +457,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP43: Repeats that were 1 ms apart stopped `publish`](bp43-millisecond-ticks.md)
 - [BP44: A download on slow links kept returning to a paused archive node](bp44-slow-nodes-after-paused-node.md)
 - [BP45: Viewers that failed over counted twice for ten minutes](bp45-moved-viewers-counted-twice.md)
-- [BP46 (open): A snapshot of etcd brings removed archive nodes back](bp46-etcd-snapshot-forgets-removals.md)
+- [BP46: A snapshot of etcd brings removed archive nodes back](bp46-etcd-snapshot-forgets-removals.md)
 - [BP47: A relay that returned briefly let a minority lower the bitrate](bp47-brief-return-of-a-relay.md)
 - [BP48: Still pictures kept a viewer from recovering](bp48-still-pictures-prevent-recovery.md)
 - [BP2 (narrowed): frames arrive late on slow links](bp2-late-frames.md)
@@ -494,7 +507,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [T42: Scenarios under the race detector lost frames at their joins](t42-relays-without-cpu-at-joins.md)
 - [T43: The outage of `network_uplinks` could precede its viewers' first frame](t43-uplink-outage-precedes-first-frame.md)
 - [T35: a check of the tests that changed after `05e1b9a`](t35-changed-tests.md)
-- [HG69 (open): a viewer waits for a match that ended without coordinators](hg69-late-viewer-without-coordinators.md)
+- [HG69: a viewer waits for a match that ended without coordinators (open)](hg69-late-viewer-without-coordinators.md)
 - [HG105: A slow external etcd with several endpoints gave no quorum](hg105-slow-external-etcd.md)
 - [HG106: One paused relay failed requests to the relays' shared name](hg106-paused-relay-in-shared-name.md)
 - [HG122: Concurrent joins failed behind a paused relay of the shared name](hg122-concurrent-joins-behind-a-paused-relay.md)
@@ -517,7 +530,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [BP4 (open): An origin's failure costs frames on a lossy uplink](bp4-origin-failover-on-lossy-uplink.md)
 - [HG115: A relay refused a segment that another relay had just listed](hg115-segment-listed-by-another-relay.md)
 - [BP58: departed viewers kept the bitrate from falling](bp58-standby-keeps-departed-viewers.md)
-- [BP59 (open): a failover at the end of a still picture costs frames](bp59-failover-after-still-picture.md)
+- [BP59: a failover at the end of a still picture costs frames (open)](bp59-failover-after-still-picture.md)
 - [BP70: `too_slow` alternated with `reconnecting`](bp70-too-slow-flickers.md)
 - [BP84: With `simulate-kbps`, a closed connection blocked the link for half a minute](bp84-simulated-link-keeps-closed-backlog.md)
 - [BP85 (open): The rings briefly exceed `--ring-memory-mib`](bp85-rings-exceed-their-budget.md)
