@@ -89,7 +89,7 @@ func (b *browserTab) waitUntil(format string, arguments ...any) {
 		if isMet, err := evaluateScript[bool](b, "Boolean("+condition+")"); isMet || err != nil {
 			return err
 		}
-		state, _ := evaluateScript[string](b, "JSON.stringify([window.states, window.errorCode, window.player?.statistics, window.publisher, document.body.innerText])")
+		state, _ := evaluateScript[string](b, "JSON.stringify([window.states, window.errorCode, window.player?.statistics, window.publisher, window.getBeepDelaysMs?.(), document.body.innerText])")
 		return fmt.Errorf("%s is false; the page has %s", condition, state)
 	})
 }

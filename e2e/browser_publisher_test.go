@@ -50,7 +50,7 @@ func TestBrowserPublishesCanvasThatPlaysAndReplays(t *testing.T) {
 }
 
 func countReplayedFrames(t *testing.T, c *testcluster.Cluster, match string) map[protocol.FrameKind]int {
-	reader := testenv.Must(c.Client.Replay(testcluster.NewContext(t), match, client.ReplayOptions{}))(t)
+	reader := testenv.Must(c.Client.Replay(testcluster.NewContext(t), match, client.ReplayOptions{Audio: true}))(t)
 	defer reader.Close()
 	counts := map[protocol.FrameKind]int{}
 	for {

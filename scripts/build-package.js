@@ -10,24 +10,26 @@ import { argv } from 'node:process';
 import { build } from 'vite';
 
 const ENTRY_NAMES = ['player', 'publisher'];
-const WORKER_NAMES = ['player', 'timer'];
+const SCRIPT_NAMES = ['player-worker', 'timer-worker', 'capture-worklet'];
 
 const [version = '0.0.0', outputDirectory = 'dist'] = argv.slice(2);
 const sourceDirectory = resolve('web/static');
 const stagingDirectory = mkdtempSync(join(tmpdir(), 'tuvalo-package-'));
 
 /** @param {string} name */
-async function bundleWorker(name) {
-  const lib = { entry: join(sourceDirectory, `lib/${name}-worker.js`), formats: ['es'] };
+async function bundleScript(name) {
+  const lib = { entry: join(sourceDirectory, `lib/${name}.js`), formats: ['es'] };
   const [{ output }] = await build({ configFile: false, logLevel: 'warn', build: { lib, write: false, rolldownOptions: { output: { minify: true } } } });
   return [name, output[0].code];
 }
 
 /** Workers become strings, because each bundler finds and moves worker files in its own way. */
 async function bundleModules() {
-  const sourcesByName = Object.fromEntries(await Promise.all(WORKER_NAMES.map(bundleWorker)));
+  const sourcesByName = Object.fromEntries(await Promise.all(SCRIPT_NAMES.map(bundleScript)));
   const hostingModule = `export const DEFAULT_COORDINATORS = [];
-    export const getWorkerScript = (name) => (${JSON.stringify(sourcesByName)})[name];`;
+    const SOURCES_BY_NAME = ${JSON.stringify(sourcesByName)};
+    export const getWorkerScript = (name) => SOURCES_BY_NAME[name + '-worker'];
+    export const getWorkletScript = () => SOURCES_BY_NAME['capture-worklet'];`;
   await build({
     configFile: false,
     logLevel: 'warn',

@@ -12,6 +12,8 @@ const (
 	playerPath = "static/player.js"
 	// hostingPath is the module that knows where the code is served. Every bundle replaces it.
 	hostingPath = "static/lib/hosting.js"
+	// workletName is served as a file, because script-src governs worklets and rarely allows blobs.
+	workletName = "capture-worklet.js"
 )
 
 // bundle describes a module or style sheet that is minified together with everything that it imports.
@@ -73,5 +75,6 @@ func (b bundle) createHostingModule() (module []byte, err error) {
 	}
 	literal, _ := json.Marshal(string(source)) // every string has an encoding
 	return fmt.Appendf(nil, `export const DEFAULT_COORDINATORS = [new URL(%q, import.meta.url).href];
-		export const getWorkerScript = () => %s;`, b.rootURL, literal), err
+		export const getWorkerScript = () => %s;
+		export const getWorkletScript = () => new URL(%q, import.meta.url);`, b.rootURL, literal, b.rootURL+workletName), err
 }

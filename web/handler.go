@@ -60,14 +60,16 @@ func buildSite() (*http.ServeMux, error) {
 	player, playerErr := bundle{entryPath: playerPath, rootURL: "./", worker: "player"}.build()
 	pagePlayer, pagePlayerErr := bundle{entryPath: playerPath, rootURL: "../../", worker: "player"}.build()
 	publisher, publisherErr := bundle{entryPath: "static/publisher.js", rootURL: "./", worker: "timer"}.build()
+	worklet, workletErr := bundle{entryPath: "static/lib/" + workletName}.build()
 	style, styleErr := bundle{entryPath: "static/pages/style.css"}.build()
 	icon, iconErr := files.ReadFile("static/icon.svg")
-	if err := errors.Join(playerErr, pagePlayerErr, publisherErr, styleErr, iconErr); err != nil {
+	if err := errors.Join(playerErr, pagePlayerErr, publisherErr, workletErr, styleErr, iconErr); err != nil {
 		return nil, err
 	}
 	mux, playerResource := http.NewServeMux(), newResource(scriptType, pagePlayer)
 	mux.Handle("GET /player.js", newResource(scriptType, player))
 	mux.Handle("GET /publisher.js", newResource(scriptType, publisher))
+	mux.Handle("GET /"+workletName, newResource(scriptType, worklet))
 	mux.Handle("GET /assets/{hash}/player.js", playerResource)
 	layout := pageLayout{style: style, icon: icon, playerURL: "./assets/" + playerResource.hash + "/player.js"}
 	for _, current := range slices.Concat(navigationPages, matchPages) {

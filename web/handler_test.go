@@ -47,6 +47,7 @@ func TestStatusCodes(t *testing.T) {
 	playerTag := sendRequest(handler, http.MethodGet, "/player.js", "").Header().Get("ETag")
 	for request, expected := range map[string]int{
 		"GET /player.js":                    http.StatusNotModified,
+		"GET /capture-worklet.js":           http.StatusOK,
 		"GET /publisher.js":                 http.StatusOK,
 		"POST /":                            http.StatusMethodNotAllowed,
 		"GET /lib/":                         http.StatusNotFound,

@@ -14,6 +14,9 @@ export interface TuvaloPlayerProps extends DetailedHTMLProps<HTMLAttributes<Tuva
   'controls'?: boolean;
   'replay'?: boolean;
   'paused'?: boolean;
+  'muted'?: boolean;
+  'volume'?: number;
+  'playbackRate'?: number;
   'no-wait'?: boolean;
   'max-layer'?: 0 | 1 | '0' | '1';
   'simulate-kbps'?: number | `${number}`;

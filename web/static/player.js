@@ -2,8 +2,9 @@
 
 import { resolveToken } from './lib/api.js';
 import { readClock } from './lib/clock.js';
-import { DEFAULT_COORDINATORS } from './lib/hosting.js';
 import { isTokenError } from './lib/messages.js';
+import { PlayerAttributes } from './lib/player-attributes.js';
+import { PlayerAudio } from './lib/player-audio.js';
 import { StatisticsCollector } from './lib/player-statistics.js';
 import { PlayerView } from './lib/player-view.js';
 import { FrameKind, MAX_FRAME_AGE, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
@@ -24,12 +25,11 @@ const DISPLAY_LATENCY = 50 * MILLISECOND;
 const CONTROL_ATTRIBUTES = ['paused', 'simulate-kbps', 'controls'];
 /** In these states, the answer to the worker's token may be outstanding. */
 const UNVERIFIED_TOKEN_STATES = ['connecting', 'reconnecting', 'unreachable', 'paused'];
-const WRITABLE_PROPERTIES = ['match', 'coordinators', 'site', 'paused', 'token'];
+const WRITABLE_PROPERTIES = ['match', 'coordinators', 'site', 'paused', 'token', 'muted', 'volume', 'playbackRate'];
+const MIN_PLAYBACK_RATE = 0.25;
+const MAX_PLAYBACK_RATE = 2;
 
-/** A server can import this module, although it has no DOM. */
-const BaseElement = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PlayerEvents> & HTMLElement} */ (globalThis.HTMLElement ?? Object);
-
-export class TuvaloPlayer extends BaseElement {
+export class TuvaloPlayer extends PlayerAttributes {
   static observedAttributes = [
     'match', 'coordinators', 'site', 'replay', 'max-layer', 'no-wait', 'token', ...CONTROL_ATTRIBUTES,
   ];
@@ -59,6 +59,13 @@ export class TuvaloPlayer extends BaseElement {
   #error;
   #currentTime = 0;
   #isLoadScheduled = false;
+  #playbackRate = 1;
+  /** The latest that the worker was sent. @type {number | undefined} */
+  #audioLeadTime;
+  #audio = new PlayerAudio((isVolumeChange) => {
+    this.#sendControls();
+    if (isVolumeChange) this.#emitEvent('volumechange');
+  });
   #view = new PlayerView(this, (action) => this.#runAction(action));
 
   constructor() {
@@ -71,46 +78,6 @@ export class TuvaloPlayer extends BaseElement {
     }
   }
 
-  /** The `match` attribute. Null or undefined removes it. @returns {string | null} */
-  get match() {
-    return this.getAttribute('match');
-  }
-
-  /** @param {string | null | undefined} match */
-  set match(match) {
-    this.#reflectAttribute('match', match);
-  }
-
-  /** The URLs in the `coordinators` attribute, or else the default. @returns {string[]} */
-  get coordinators() {
-    return this.getAttribute('coordinators')?.match(/[^\s,]+/g) ?? [...DEFAULT_COORDINATORS];
-  }
-
-  /** @param {readonly string[] | string | null | undefined} urls */
-  set coordinators(urls) {
-    this.#reflectAttribute('coordinators', typeof urls === 'string' ? urls : urls?.join(' '));
-  }
-
-  /** The `site` attribute. Null or undefined removes it. @returns {string | null} */
-  get site() {
-    return this.getAttribute('site');
-  }
-
-  /** @param {string | null | undefined} site */
-  set site(site) {
-    this.#reflectAttribute('site', site);
-  }
-
-  /** Whether the `paused` attribute is present. @returns {boolean} */
-  get paused() {
-    return this.hasAttribute('paused');
-  }
-
-  /** React assigns `paused=""` to this property, so "" is true as it is in HTML. @param {boolean | ''} isPaused */
-  set paused(isPaused) {
-    this.toggleAttribute('paused', isPaused === '' || Boolean(isPaused));
-  }
-
   /** A token, or a function that returns a fresh one. It overrides the attribute. */
   get token() {
     return this.#token;
@@ -119,6 +86,42 @@ export class TuvaloPlayer extends BaseElement {
   set token(source) {
     this.#token = source;
     this.#retryWithNewToken(this.#error);
+  }
+
+  /** True at first, because a browser plays no sound before the first click or key. */
+  get muted() {
+    return this.#audio.muted;
+  }
+
+  set muted(isMuted) {
+    this.#audio.muted = Boolean(isMuted);
+  }
+
+  /** The gain, from 0 to 1. */
+  get volume() {
+    return this.#audio.volume;
+  }
+
+  set volume(volume) {
+    this.#audio.volume = volume;
+  }
+
+  /** Whether sound is heard, or why not. */
+  get audioState() {
+    return this.#audio.state;
+  }
+
+  /** The speed of a replay. Sound keeps its pitch. */
+  get playbackRate() {
+    return this.#playbackRate;
+  }
+
+  set playbackRate(rate) {
+    if (typeof rate !== 'number' || !(rate >= MIN_PLAYBACK_RATE && rate <= MAX_PLAYBACK_RATE)) {
+      throw new TuvaloError('bad_request', `playbackRate ${rate} must be between ${MIN_PLAYBACK_RATE} and ${MAX_PLAYBACK_RATE}`);
+    }
+    this.#playbackRate = rate;
+    this.#sendControls();
   }
 
   /** The cause of the state "error". */
@@ -133,14 +136,6 @@ export class TuvaloPlayer extends BaseElement {
   /** The timestamp of the picture on screen, in seconds since the start of the match. */
   get currentTime() {
     return this.#currentTime;
-  }
-
-  play() {
-    this.paused = false;
-  }
-
-  pause() {
-    this.paused = true;
   }
 
   /** Moves a replay to `seconds` since the start of the match. @param {number} seconds */
@@ -170,6 +165,7 @@ export class TuvaloPlayer extends BaseElement {
     queueMicrotask(() => {
       this.#isLoadScheduled = false;
       this.#stopWorker();
+      this.#audio.setTrack(undefined);
       this.#view.clearPicture();
       this.#collector = new StatisticsCollector();
       this.#currentTime = 0;
@@ -205,12 +201,6 @@ export class TuvaloPlayer extends BaseElement {
     if (CONTROL_ATTRIBUTES.includes(name)) this.#sendControls();
     else if (name === 'token') this.#retryWithNewToken(this.#error);
     else if (oldValue !== newValue) this.load();
-  }
-
-  /** @param {string} name @param {string | null | undefined} value */
-  #reflectAttribute(name, value) {
-    if (value === null || value === undefined) this.removeAttribute(name);
-    else this.setAttribute(name, value);
   }
 
   /** @param {import('./lib/messages.js').Action} action */
@@ -289,19 +279,22 @@ export class TuvaloPlayer extends BaseElement {
   };
 
   #sendControls = () => {
-    const paused = document.hidden || this.paused;
+    const audioLeadTime = this.#audioLeadTime = this.#audio.leadTime;
+    const paused = this.paused || (document.hidden && audioLeadTime === undefined);
     const linkKbps = Math.max(Number(this.getAttribute('simulate-kbps')) || 0, 0);
-    this.#worker?.postMessage({ type: 'controls', controls: { paused, linkKbps } });
+    this.#worker?.postMessage({ type: 'controls', controls: { paused, linkKbps, audioLeadTime, playbackRate: this.#playbackRate } });
     this.#updateView();
   };
 
   /** @param {MessageEvent} event */
   #handleWorkerMessage({ data, ports }) {
+    if (data.type === 'audio') this.#audio.playBlock(data.block, data.postedAt);
+    if (data.type === 'discardAudio') this.#audio.discardBlocks();
     if (data.type === 'finish') {
       this.#hasPassedLoss = Boolean(data.hasPassedLoss);
       this.#finish(data.code && new TuvaloError(data.code, data.message));
-      return;
     }
+    if (data.sentAt === undefined) return;
     this.#worker?.postMessage({ type: 'ack', messageType: data.type, sentAt: data.sentAt, pageTime: readClock() });
     if (data.type === 'picture') {
       this.#presentPicture(data);
@@ -310,6 +303,8 @@ export class TuvaloPlayer extends BaseElement {
       this.#sendToken(ports[0]);
     } else {
       this.statistics = this.#collector.takeSample(data.status, data.byteCount);
+      this.#audio.setTrack(data.status.audio);
+      if (this.#audio.leadTime !== this.#audioLeadTime) this.#sendControls();
       this.#setState(data.status.state);
       this.#emitEvent('statistics', this.statistics);
     }

@@ -1,11 +1,12 @@
 // Publishes a canvas as a match. docs/browser.md lists the options and events.
 
 import { CoordinatorClient, TokenRefresher, getMatchPath, resolveToken } from './lib/api.js';
+import { openAudioEncoder } from './lib/audio-encoder.js';
 import { openCanvasEncoder } from './lib/canvas-encoder.js';
 import { readClock } from './lib/clock.js';
 import { Driver, sleep } from './lib/driver.js';
 import { DEFAULT_COORDINATORS } from './lib/hosting.js';
-import { MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
+import { FrameKind, MAX_TRACK_SKEW, MILLISECOND, SECOND, TuvaloError, toTuvaloError } from './lib/protocol.js';
 import { Publication } from './lib/publication.js';
 
 export { startFrameTimer } from './lib/frame-timer.js';
@@ -15,9 +16,11 @@ export { startFrameTimer } from './lib/frame-timer.js';
  * @import {CanvasEncoder, EncoderHandler, EncoderSettings} from './lib/canvas-encoder.js'
  * @import {Grant, StreamConfig} from './lib/protocol.js'
  *
- * @typedef {{match: string, token?: TokenSource, coordinators?: string[]} & Partial<EncoderSettings>} PublisherOptions
+ * @typedef {{match: string, token?: TokenSource, coordinators?: string[], audio?: AudioNode | MediaStreamTrack,
+ *   audioBitrateKbps?: number} & Partial<EncoderSettings>} PublisherOptions
  * @typedef {{saved: {first: number, last: number}, gap: {first: number, last: number}, connectionerror: {reason: string},
- *   saveerror: {reason: string}, origin: {node: string}, bitrate: {targetKbps: number}, keyframerequest: {}, error: TuvaloError}} PublisherEvents
+ *   saveerror: {reason: string}, audioerror: {reason: string}, origin: {node: string},
+ *   bitrate: {targetKbps: number}, keyframerequest: {}, error: TuvaloError}} PublisherEvents
  */
 
 /** Outlasts a cluster's start or the election of a coordinator. */
@@ -31,8 +34,8 @@ const MAX_UNSENT_MS = 250;
 const BaseTarget = /** @type {new () => import('./lib/player-types.js').TypedEventTarget<PublisherEvents> & EventTarget} */ (EventTarget);
 
 export class CanvasPublisher extends BaseTarget {
-  /** Counters since `start`. */
-  statistics = { codec: '', origin: '', targetKbps: 0, frameCount: 0, savedCount: 0 };
+  /** Counters since `start`. A frame is a picture or an audio packet. */
+  statistics = { codec: '', origin: '', targetKbps: 0, pictureCount: 0, frameCount: 0, savedCount: 0 };
 
   #canvas;
   #options;
@@ -44,6 +47,10 @@ export class CanvasPublisher extends BaseTarget {
   #publication;
   /** @type {CanvasEncoder | undefined} */
   #encoder;
+  /** @type {import('./lib/audio-encoder.js').PacketEncoder | undefined} */
+  #audioEncoder;
+  /** The highest of either track. */
+  #newestTimestamp = -Infinity;
   /** @type {'new' | 'starting' | 'publishing' | 'finishing' | 'closed'} */
   #state = 'new';
   /** @type {(error?: TuvaloError) => void} */
@@ -64,7 +71,7 @@ export class CanvasPublisher extends BaseTarget {
     if (this.#state !== 'new') throw new TuvaloError('bad_request', `start was called on a publisher that is ${this.#state}`);
     this.#state = 'starting';
     const {
-      codec, bitrateKbps = 2500, frameRate = 30, keyframeIntervalMs = 2000,
+      codec, bitrateKbps = 2500, frameRate = 30, keyframeIntervalMs = 2000, audio, audioBitrateKbps = 48,
       // 4:2:0 video needs even dimensions.
       width = this.#canvas.width & ~1, height = this.#canvas.height & ~1,
     } = this.#options;
@@ -75,7 +82,15 @@ export class CanvasPublisher extends BaseTarget {
         handleFailure: (error) => this.#stop(error),
       }, this.#lifetime.signal);
       this.#encoder = encoder;
-      const streamConfig = { ...format, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs };
+      if (audio !== undefined) {
+        this.#audioEncoder = await openAudioEncoder(audio, audioBitrateKbps, {
+          handleFrame: (frame) => this.#writeFrame(frame),
+          handleProblem: (reason) => this.#emitEvent('audioerror', { reason }),
+        }, this.#lifetime.signal);
+      }
+      const streamConfig = {
+        ...format, width, height, bitrate_kbps: bitrateKbps, keyframe_interval_ms: keyframeIntervalMs, audio: this.#audioEncoder?.track,
+      };
       const grant = await this.#requestGrant();
       if (this.#state === 'starting') this.#startPublication(grant, streamConfig);
     } catch (error) {
@@ -101,7 +116,9 @@ export class CanvasPublisher extends BaseTarget {
     this.#driver.run((now, machine) => now >= machine.getDeadline() && machine.tick(now));
     if (this.#state !== 'publishing' || !this.#encoder || this.#canvas.width * this.#canvas.height === 0) return false;
     const unsentMs = (this.#publication?.backlogSize ?? 0) * 8 / this.statistics.targetKbps;
-    return unsentMs <= MAX_UNSENT_MS && this.#encoder.captureFrame(readClock(), this.#canvas);
+    const isCaptured = unsentMs <= MAX_UNSENT_MS && this.#encoder.captureFrame(readClock(), this.#canvas);
+    if (this.#encoder.startedAt !== undefined) this.#audioEncoder?.advanceTime(readClock(), this.#encoder.startedAt);
+    return isCaptured;
   }
 
   /**
@@ -113,7 +130,7 @@ export class CanvasPublisher extends BaseTarget {
     if (this.#state === 'new' || this.#state === 'starting') throw new TuvaloError('bad_request', 'finish was called before start resolved');
     if (this.#state === 'publishing') {
       this.#state = 'finishing';
-      await this.#encoder?.flush();
+      await Promise.all([this.#encoder?.flush(), this.#audioEncoder?.finish()]);
       this.#driver.run(() => this.#publication?.endMatch());
     }
     await this.#waitForResult(this.#closed, FINISH_TIMEOUT_MS, 'the end of the match was not confirmed');
@@ -164,9 +181,18 @@ export class CanvasPublisher extends BaseTarget {
 
   /** @type {EncoderHandler['handleFrame']} */
   #writeFrame(frame) {
+    const isAudio = frame.kind === FrameKind.AUDIO;
+    if (isAudio && this.statistics.pictureCount === 0) return; // an epoch starts with a keyframe
+    // An origin refuses a frame that is far behind the other track, as after a blocked page or a slow encoder.
+    if (frame.timestamp < this.#newestTimestamp - MAX_TRACK_SKEW) {
+      if (!isAudio) this.#encoder?.close();
+      return;
+    }
+    this.#newestTimestamp = Math.max(this.#newestTimestamp, frame.timestamp);
     try {
       this.#driver.run((now) => this.#publication?.writeFrame(now, frame));
       this.statistics.frameCount++;
+      if (!isAudio) this.statistics.pictureCount++;
     } catch (error) {
       this.#stop(toTuvaloError(error));
     }
@@ -214,6 +240,7 @@ export class CanvasPublisher extends BaseTarget {
     this.#driver.stop();
     this.#tokens.stop();
     this.#encoder?.close();
+    this.#audioEncoder?.close();
     this.#resolveClosed(error);
   }
 }

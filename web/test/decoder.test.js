@@ -1,13 +1,14 @@
 import assert from 'node:assert/strict';
+import { Buffer } from 'node:buffer';
 import { test } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
 import { FrameDecoder } from '../static/lib/decoder.js';
 import { FrameKind } from '../static/lib/protocol.js';
+import { createDecoderClass } from './codec-mocks.js';
 
 // After a seek, the replaced playback may wait for the decoder while the new one does.
 test('every caller of waitForCapacity resumes', async () => {
   let videoDecoder;
-  globalThis.EncodedVideoChunk = class {};
   globalThis.VideoDecoder = class extends EventTarget {
     static isConfigSupported = async () => ({ supported: true });
     decodeQueueSize = 2;
@@ -22,4 +23,36 @@ test('every caller of waitForCapacity resumes', async () => {
   videoDecoder.dispatchEvent(new Event('dequeue'));
   await setImmediate();
   assert.deepEqual(resumed, ['new', 'replaced']);
+});
+
+/** Presentation indexes in decode order: x264's pyramid. Those from 1 to 3 and from 5 to 7 are B-frames. */
+const PYRAMID = [0, 4, 2, 1, 3, 8, 6, 5, 7, 9];
+
+for (const [name, droppedIndexes, lostIndex] of [['every frame', []], ['only references', [1, 3, 5, 7]], ['a frame without a picture', [], 3]]) {
+  for (const shift of [2, 0]) {
+    test(`a decoder that outputs in decode order gives increasing timestamps with ${name} and shift ${shift}`, async () => {
+      globalThis.VideoDecoder = createDecoderClass(({ timestamp }) => ({ timestamp: timestamp === lostIndex + shift ? -1 : timestamp }));
+      const indexes = [];
+      const decoder = new FrameDecoder({ handlePicture: ({ timestamp }) => indexes.push(timestamp - shift) });
+      for (const [timestamp, index] of PYRAMID.entries()) {
+        if (droppedIndexes.includes(index)) continue;
+        const frame = { kind: index === 0 ? FrameKind.KEYFRAME : FrameKind.T0, timestamp, presentation_offset: index + shift - timestamp };
+        await decoder.decodeFrame(frame, { epoch: 1, codec: 'vp8', reorder_depth: 2 });
+        assert.ok(indexes.length >= timestamp - droppedIndexes.length - (lostIndex ? 3 : 2));
+      }
+      await decoder.flush();
+      assert.deepEqual(indexes, PYRAMID.filter((index) => !droppedIndexes.includes(index) && index !== lostIndex).sort());
+    });
+  }
+}
+
+test('the SPS of a reordered stream is not rewritten', () => {
+  const payload = Uint8Array.from(Buffer.from('000000016764000cacd941419f9f011000000300100000030320f14299600000000165888401', 'hex'));
+  const areUnchanged = [0, 2].map((depth) => {
+    let input;
+    globalThis.VideoDecoder = createDecoderClass(({ data }) => { input = data; });
+    new FrameDecoder({}).decodeFrame({ kind: FrameKind.KEYFRAME, timestamp: 0, payload }, { epoch: 1, codec: 'avc1.64000c', reorder_depth: depth });
+    return input === payload;
+  });
+  assert.deepEqual(areUnchanged, [false, true]);
 });

@@ -4,24 +4,12 @@ import { SECOND } from '../static/lib/protocol.js';
 import { RecordingClient } from '../static/lib/recording.js';
 import { ReplaySource } from '../static/lib/replay-source.js';
 import { encodeBox, encodeIntegers } from './boxes.js';
+import { createDecoderClass } from './codec-mocks.js';
 import { installFakeClock } from './fake-clock.js';
 
 const QUORUM_ERROR = { code: 'unavailable', message: 'too few archive nodes answered' };
 
-globalThis.EncodedVideoChunk = class {
-  constructor({ timestamp }) { this.timestamp = timestamp; }
-};
-globalThis.VideoDecoder = class extends EventTarget {
-  static isConfigSupported = async () => ({ supported: true });
-  constructor({ output }) {
-    super();
-    this.decode = ({ timestamp }) => queueMicrotask(() => output({ timestamp, close() {} }));
-  }
-
-  configure() {}
-  close() {}
-  async flush() {}
-};
+globalThis.VideoDecoder = createDecoderClass(({ timestamp }) => ({ timestamp }));
 
 /** Returns an index whose segments each have one frame, and last one second. */
 function createIndex(segmentCount, fields, lostSecond) {
@@ -34,7 +22,7 @@ function createIndex(segmentCount, fields, lostSecond) {
 
 function encodeSegment(second) {
   return encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, second + 1)), encodeBox('traf',
-    encodeBox('tfdt', encodeIntegers(0, second * SECOND)), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
+    encodeBox('tfhd', encodeIntegers(0, 1)), encodeBox('tfdt', encodeIntegers(0, second * SECOND)), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
 }
 
 /** Each key of `indexes` is the host of a relay. The test may set the result's `indexes`, `downHosts`, `truncatingHost` and `foreignHost`. */

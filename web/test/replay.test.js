@@ -7,17 +7,26 @@ import { ReplayTimeline } from '../static/lib/replay-timeline.js';
 import { parseTime } from '../static/lib/duration.js';
 import { encodeBox, encodeIntegers } from './boxes.js';
 
+const encodeTrack = (trackID, decodeTime, ...run) => encodeBox('traf',
+  encodeBox('tfhd', encodeIntegers(0, trackID)), encodeBox('tfdt', encodeIntegers(...decodeTime)), encodeBox('trun', encodeIntegers(0xf01, ...run)));
 const fragment = Uint8Array.from(Buffer.concat([
-  encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, 61)), encodeBox('traf',
-    encodeBox('tfdt', encodeIntegers(1 << 24, 1, 0)),
-    encodeBox('trun', encodeIntegers(0xf01, 2, 112, 40, 8, 0x2000000, 0, 50, 8, 0x1810000, 0)))),
-  encodeBox('mdat', encodeIntegers(4, 5, 4, 6)),
+  encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, 61)),
+    encodeTrack(1, [1 << 24, 1, 0], 2, 220, 40, 8, 0x2000000, 80, 50, 8, 0x1810000, 2 ** 32 - 40),
+    encodeTrack(2, [0, 44_100], 2, 236, 1024, 2, 0, 0, 1024, 2, 0, 0)),
+  encodeBox('mdat', encodeIntegers(4, 5, 4, 6, 0x01020304)),
 ]));
-const config = { epoch: 2, codec: 'avc1.42c01f' };
+const config = { epoch: 2, codec: 'avc1.42c01f', audio: { codec: 'mp4a.40.2', sample_rate: 44_100 } };
 
 test('a fragment gives its frames in Annex B form', () => {
-  const frames = parseFragment(fragment.buffer, config).map(({ sequence, kind, timestamp, payload }) => [sequence, kind, timestamp, payload.join('')]);
+  const { video } = parseFragment(fragment.buffer, config);
+  const frames = video.map(({ sequence, kind, timestamp, payload }) => [sequence, kind, timestamp, payload.join('')]);
   assert.deepEqual(frames, [[61, 0, 2 ** 32, '00010005'], [62, 2, 2 ** 32 + 40, '00010006']]);
+  assert.deepEqual(video.map((frame) => frame.presentation_offset), [80, -40]);
+});
+
+test('a fragment gives its sound in microseconds', () => {
+  const packets = parseFragment(fragment.buffer, config).audio.map(({ timestamp, payload }) => [timestamp, payload.join('')]);
+  assert.deepEqual(packets, [[SECOND, '12'], [1_023_220, '34']]);
 });
 
 test('any truncation or change of a byte gives frames or a temporary error', () => {
@@ -25,7 +34,7 @@ test('any truncation or change of a byte gives frames or a temporary error', () 
     assert.throws(() => parseFragment(fragment.slice(0, offset).buffer, config), { code: 'unavailable' });
     for (const value of [0, 1, 8, 128, 255]) {
       try {
-        assert.ok(parseFragment(fragment.with(offset, value).buffer, config).length > 0);
+        assert.ok(Object.values(parseFragment(fragment.with(offset, value).buffer, config)).flat().length > 0);
       } catch (error) {
         assert.equal(error.code, 'unavailable');
       }

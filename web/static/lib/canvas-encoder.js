@@ -85,6 +85,9 @@ export function copyPayload(chunk) {
 
 /** Encodes a canvas into two temporal layers, at no more than the configured frame rate. */
 export class CanvasEncoder {
+  /** The local time of timestamp 0. Undefined until the first capture. @type {number | undefined} */
+  startedAt;
+
   #config;
   #handler;
   /** Every picture is copied here, because an encoder's color space depends on the kind of canvas that it reads. */
@@ -98,8 +101,6 @@ export class CanvasEncoder {
   /** Receives the encoder's results in place of the handler during `probeFormat`.
    * @type {{keyframe?: EncodedVideoChunk, decoderConfig?: VideoDecoderConfig, error?: TuvaloError} | undefined} */
   #probe;
-  /** @type {number | undefined} */
-  #startedAt;
   #nextFrameAt = 0;
   #nextKeyframeTimestamp = 0;
   #isKeyframeRequested = false;
@@ -169,7 +170,7 @@ export class CanvasEncoder {
     if (!this.#encoder.isRunning) this.#encoder.configure(this.#config);
     if (!this.#encoder.isRunning || this.#encoder.queueSize >= MAX_QUEUE_SIZE) return false;
     this.#nextFrameAt = Math.max(this.#nextFrameAt, now - this.#frameInterval / 2) + this.#frameInterval;
-    const timestamp = now - (this.#startedAt ??= now);
+    const timestamp = now - (this.startedAt ??= now);
     this.#context.drawImage(canvas, 0, 0, this.#config.width, this.#config.height);
     if (!this.#encodePicture(timestamp, this.#applyCommands(timestamp))) return false;
     this.#nextKeyframeTimestamp = timestamp - timestamp % this.#keyframeInterval + this.#keyframeInterval;
@@ -191,6 +192,7 @@ export class CanvasEncoder {
     await this.#encoder.flush();
   }
 
+  /** Discards the pictures inside the encoder. A later capture starts another, with a keyframe. */
   close() {
     this.#encoder.close();
   }
@@ -233,7 +235,7 @@ export class CanvasEncoder {
     const deltaKind = metadata?.svc?.temporalLayerId === 1 ? FrameKind.T1 : FrameKind.T0;
     this.#handler.handleFrame({
       kind: chunk.type === 'key' ? FrameKind.KEYFRAME : deltaKind,
-      timestamp: chunk.timestamp, capture_time: (this.#startedAt ?? 0) + chunk.timestamp, payload: copyPayload(chunk),
+      timestamp: chunk.timestamp, capture_time: (this.startedAt ?? 0) + chunk.timestamp, payload: copyPayload(chunk),
     });
   }
 }

@@ -1,12 +1,16 @@
 import { CodecSupervisor } from './codec-supervisor.js';
 import { declareNoReordering } from './h264.js';
-import { FrameKind, TuvaloError } from './protocol.js';
+import { FrameKind, TuvaloError, getPresentationTime } from './protocol.js';
+import { ReorderBuffer } from './reorder-buffer.js';
 
 /**
- * @import {ColorSpace, Frame, FrameHeader, StreamConfig} from './protocol.js'
+ * @import {Bytes, ColorSpace, FrameHeader, StreamConfig} from './protocol.js'
+ *
+ * @typedef {FrameHeader & {playoutOffset?: number}} PictureHeader A picture's `timestamp` is its presentation time.
  *
  * @typedef {object} DecoderHandler
- * @property {(picture: VideoFrame, header: FrameHeader) => void} handlePicture Takes ownership of `picture`.
+ * @property {(picture: VideoFrame, header: PictureHeader) => void} handlePicture Takes ownership of `picture`.
+ *   Pictures arrive in presentation order.
  * @property {(isReclaimed: boolean) => void} [handleFault] The frames inside the decoder are lost, and it needs a keyframe.
  * @property {(error: TuvaloError) => void} handleFailure Reports that this browser cannot decode the stream.
  */
@@ -29,8 +33,10 @@ export class FrameDecoder {
   /** @type {CodecSupervisor<VideoDecoder>} */
   #decoder;
   #epoch = 0;
-  /** The frames inside the decoder, oldest first. @type {FrameHeader[]} */
+  /** The frames inside the decoder, oldest first. @type {PictureHeader[]} */
   #headers = [];
+  /** @type {ReorderBuffer<PictureHeader>} */
+  #pictures = new ReorderBuffer();
   /** The GOP's base frames. After a flush, a VideoDecoder must start at a keyframe again. @type {EncodedVideoChunk[]} */
   #references = [];
   #isFlushed = false;
@@ -78,28 +84,30 @@ export class FrameDecoder {
 
   /**
    * Returns false if the frame was skipped because the decoder needs a keyframe.
-   * @param {Frame} frame @param {StreamConfig} config
+   * @param {PictureHeader & {payload: Bytes}} frame @param {StreamConfig} config
    */
   decodeFrame({ payload, ...header }, config) {
     const isKeyframe = header.kind === FrameKind.KEYFRAME;
     if (!this.#decoder.isRunning && !isKeyframe) return false;
     if (this.#epoch !== config.epoch) this.#configureDecoder(config);
     return this.#decoder.submitInput((decoder) => {
-      const data = isKeyframe && config.codec.startsWith('avc') ? declareNoReordering(payload) : payload;
-      const chunk = new EncodedVideoChunk({ type: isKeyframe ? 'key' : 'delta', timestamp: header.timestamp, data });
+      const timestamp = getPresentationTime(header);
+      const data = isKeyframe && config.codec.startsWith('avc') && !config.reorder_depth ? declareNoReordering(payload) : payload;
+      const chunk = new EncodedVideoChunk({ type: isKeyframe ? 'key' : 'delta', timestamp, data });
       if (isKeyframe) this.#references = [];
       if (this.#isFlushed) for (const reference of this.#references) decoder.decode(reference);
       this.#isFlushed = false;
       decoder.decode(chunk);
       if (header.kind !== FrameKind.T1 && this.#references.length < MAX_REFERENCE_COUNT) this.#references.push(chunk);
-      this.#headers.push({ ...header, display: config.display });
+      this.#headers.push({ ...header, timestamp, display: config.display });
+      this.#pictures.observeFrame(header.timestamp, timestamp, config.reorder_depth ?? 0);
       this.#restartIdleTimer();
     });
   }
 
   /** Resolves when every frame has been output, or the decoder has failed. The next frame must be a keyframe. */
   async flush() {
-    await this.#decoder.flush();
+    if (await this.#decoder.flush()) this.#releasePictures(true);
   }
 
   /** Discards the decoder's state. The next keyframe starts a new one. */
@@ -107,6 +115,8 @@ export class FrameDecoder {
     this.#decoder.close();
     this.#epoch = 0;
     this.#headers = [];
+    this.#pictures.close();
+    this.#pictures = new ReorderBuffer();
     this.#notifyCapacity();
   }
 
@@ -116,7 +126,7 @@ export class FrameDecoder {
 
   #restartIdleTimer() {
     clearTimeout(this.#idleTimer);
-    if (!this.#flushesWhenIdle || this.#isFlushed || this.#headers.length === 0 || this.#references.length === MAX_REFERENCE_COUNT) return;
+    if (!this.#flushesWhenIdle || this.#isFlushed || this.#headers.length + this.#pictures.size === 0 || this.#references.length === MAX_REFERENCE_COUNT) return;
     this.#idleTimer = setTimeout(() => {
       this.#isFlushed = this.#decoder.isRunning && this.#decoder.queueSize === 0; // with a queue, the decoder is slow rather than idle
       if (this.#isFlushed) this.flush();
@@ -137,12 +147,22 @@ export class FrameDecoder {
 
   /** @param {VideoFrame} picture */
   #handleOutput(picture) {
-    // A frame may produce no picture, so earlier headers are discarded. A reference that was decoded again has no header.
+    // A reference that was decoded again has no header.
     const index = this.#headers.findIndex(({ timestamp }) => timestamp === picture.timestamp);
-    const header = this.#headers.splice(0, index + 1).pop();
+    if (index < 0) picture.close();
+    else this.#pictures.addPicture(picture, this.#headers.splice(index, 1)[0]);
+    this.#releasePictures(false);
     this.#restartIdleTimer();
-    if (header) this.#handler.handlePicture(picture, header);
-    else picture.close();
+  }
+
+  /** @param {boolean} isFlushed */
+  #releasePictures(isFlushed) {
+    for (let entry; (entry = this.#pictures.takePicture(this.#headers, isFlushed));) {
+      const { picture, header } = entry;
+      // A frame may produce no picture, so earlier headers are discarded.
+      this.#headers = this.#headers.filter(({ timestamp }) => timestamp > header.timestamp);
+      this.#handler.handlePicture(picture, header);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // Restores frames from the MP4 fragments that relays serve. protocol/README.md gives their layout.
 
-import { FrameKind, TuvaloError } from './protocol.js';
+import { OPUS_SAMPLE_RATE } from './opus.js';
+import { FrameKind, SECOND, TuvaloError } from './protocol.js';
 
 /** @import {Bytes, Frame, StreamConfig} from './protocol.js' */
 
@@ -10,16 +11,45 @@ const RUN_FLAGS = 0xf01;
 const SAMPLE_ENTRY_SIZE = 16;
 const NON_SYNC_FLAG = 1 << 16;
 const DISPOSABLE_FLAG = 2 << 22;
+const VIDEO_TRACK_ID = 1;
+const AUDIO_TRACK_ID = 2;
 const AV1_TEMPORAL_DELIMITER = [0x12, 0];
 
-/** Returns the content of the box at `path`. @param {DataView} parent @param {string[]} path @returns {DataView} */
-function findBox(parent, ...path) {
-  if (path.length === 0) return parent;
-  for (let offset = 0; ; offset += Math.max(parent.getUint32(offset), BOX_HEADER_SIZE)) {
-    if (String.fromCharCode(...[4, 5, 6, 7].map((index) => parent.getUint8(offset + index))) !== path[0]) continue;
-    const content = new DataView(parent.buffer, parent.byteOffset + offset + BOX_HEADER_SIZE, parent.getUint32(offset) - BOX_HEADER_SIZE);
-    return findBox(content, ...path.slice(1));
+/** Yields the content of each box of `type`. @param {DataView} parent @param {string} type */
+function* listBoxes(parent, type) {
+  for (let offset = 0; offset < parent.byteLength; offset += Math.max(parent.getUint32(offset), BOX_HEADER_SIZE)) {
+    if (String.fromCharCode(...[4, 5, 6, 7].map((index) => parent.getUint8(offset + index))) !== type) continue;
+    yield new DataView(parent.buffer, parent.byteOffset + offset + BOX_HEADER_SIZE, parent.getUint32(offset) - BOX_HEADER_SIZE);
   }
+}
+
+/** @param {DataView} parent @param {string} type */
+function findBox(parent, type) {
+  const [content] = listBoxes(parent, type);
+  if (!content) throw new RangeError(`no ${type} box`);
+  return content;
+}
+
+/**
+ * Returns the samples of a track, with times in its timescale, or none if the fragment lacks the track.
+ * @param {DataView} fragment @param {number} trackID
+ */
+function readSamples(fragment, trackID) {
+  const track = [...listBoxes(fragment, 'traf')].find((box) => findBox(box, 'tfhd').getUint32(4) === trackID);
+  if (!track) return [];
+  const [decodeTime, run] = ['tfdt', 'trun'].map((type) => findBox(track, type));
+  if ((run.getUint32(0) & 0xffffff) !== RUN_FLAGS) throw new RangeError('unexpected trun box');
+  let time = decodeTime.getUint8(0) === 0 ? decodeTime.getUint32(4) : Number(decodeTime.getBigUint64(4));
+  let dataOffset = run.getUint32(8);
+  const samples = [];
+  for (let entry = 12; samples.length < run.getUint32(4); entry += SAMPLE_ENTRY_SIZE) {
+    const [duration, size, flags] = [0, 4, 8].map((field) => run.getUint32(entry + field));
+    const data = new Uint8Array(/** @type {ArrayBuffer} */ (fragment.buffer), dataOffset, size);
+    samples.push({ time, flags, offset: run.getInt32(entry + 12), data });
+    time += duration;
+    dataOffset += size;
+  }
+  return samples;
 }
 
 /** Returns a sample in the framing of the live protocol. @param {Bytes} sample @param {string} codec */
@@ -37,27 +67,27 @@ function restorePayload(sample, codec) {
   return payload;
 }
 
-/** @param {ArrayBuffer} buffer @param {StreamConfig} config @returns {Frame[]} */
-export function parseFragment(buffer, { epoch, codec }) {
+/**
+ * With sound, the sequences of each track increase but are not the archive's.
+ * @param {ArrayBuffer} buffer @param {StreamConfig} config @returns {{video: Frame[], audio: Frame[]}}
+ */
+export function parseFragment(buffer, { epoch, codec, audio: track }) {
   try {
     const fragment = findBox(new DataView(buffer), 'moof');
     const firstSequence = findBox(fragment, 'mfhd').getUint32(4);
-    const [decodeTime, run] = ['tfdt', 'trun'].map((type) => findBox(fragment, 'traf', type));
-    if ((run.getUint32(0) & 0xffffff) !== RUN_FLAGS || run.getUint32(4) === 0) throw new RangeError('unexpected trun box');
-    let timestamp = decodeTime.getUint8(0) === 0 ? decodeTime.getUint32(4) : Number(decodeTime.getBigUint64(4));
-    let dataOffset = run.getUint32(8);
-    const frames = [];
-    for (let entry = 12; frames.length < run.getUint32(4); entry += SAMPLE_ENTRY_SIZE) {
-      const [duration, size, flags] = [0, 4, 8].map((field) => run.getUint32(entry + field));
+    const header = { epoch, reference: 0, capture_time: 0 };
+    const video = readSamples(fragment, VIDEO_TRACK_ID).map(({ time, flags, offset, data }, index) => {
       const deltaKind = flags & DISPOSABLE_FLAG ? FrameKind.T1 : FrameKind.T0;
-      frames.push({
-        epoch, sequence: firstSequence + frames.length, kind: flags & NON_SYNC_FLAG ? deltaKind : FrameKind.KEYFRAME,
-        reference: 0, timestamp, capture_time: 0, payload: restorePayload(new Uint8Array(buffer, dataOffset, size), codec),
-      });
-      timestamp += duration;
-      dataOffset += size;
-    }
-    return frames;
+      return {
+        ...header, sequence: firstSequence + index, kind: flags & NON_SYNC_FLAG ? deltaKind : FrameKind.KEYFRAME,
+        timestamp: time, ...offset && { presentation_offset: offset }, payload: restorePayload(data, codec),
+      };
+    });
+    const timescale = track && track.codec !== 'opus' ? track.sample_rate : OPUS_SAMPLE_RATE;
+    const audio = readSamples(fragment, AUDIO_TRACK_ID).map(({ time, data }, index) => (
+      { ...header, sequence: firstSequence + index, kind: FrameKind.AUDIO, timestamp: Math.round(time * SECOND / timescale), payload: data.slice() }));
+    if (video.length + audio.length === 0) throw new RangeError('no samples');
+    return { video, audio };
   } catch (cause) {
     throw new TuvaloError('unavailable', `a segment of ${buffer.byteLength} bytes is not a valid fragment: ${cause}`);
   }

@@ -9,3 +9,8 @@ export function getWorkerScript(name) {
   const url = new URL(`${name}-worker.js`, import.meta.url);
   return url.origin === location.origin ? url : `import ${JSON.stringify(url)};`;
 }
+
+/** Returns the worklet's URL, or in the npm package its source. A page's `script-src` must allow it. @returns {URL | string} */
+export function getWorkletScript() {
+  return new URL('capture-worklet.js', import.meta.url);
+}

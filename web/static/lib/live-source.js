@@ -1,15 +1,14 @@
 import { CoordinatorClient, TokenRefresher, getMatchPath } from './api.js';
 import { readClock } from './clock.js';
-import { FrameDecoder } from './decoder.js';
 import { Driver } from './driver.js';
 import { SimulatedLink } from './link.js';
-import { FramePacer } from './pacer.js';
+import { LivePlayout } from './live-playout.js';
 import { MAX_PICTURE_GAP } from './playback-monitor.js';
-import { FrameAssembler, MAX_FRAME_AGE, MILLISECOND, SECOND, toTuvaloError } from './protocol.js';
+import { FrameAssembler, FrameKind, MAX_FRAME_AGE, SECOND, toTuvaloError } from './protocol.js';
 import { Subscription } from './subscription.js';
 
 /**
- * @import {Chunk, Endpoint, Frame, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
+ * @import {Chunk, Endpoint, FrameHeader, Message, StreamConfig, TuvaloError} from './protocol.js'
  * @import {Controls, SourceOptions, SourceOutput, SourceStatus} from './player-types.js'
  */
 
@@ -26,16 +25,13 @@ export class LiveSource {
   #output;
   #coordinators;
   #tokens;
-  #decoder;
+  #playout;
   #subscription;
   #link = new SimulatedLink();
   #driver = new Driver((size, callback, isOpen) => this.#link.deliver(size, callback, isOpen));
   #assembler = new FrameAssembler();
   /** Chunks that wait for the decoder. The relay bounds them, because they are not acknowledged. */
   #decodeQueue = Promise.resolve();
-  /** @type {FramePacer<{frame: Frame, config: StreamConfig}>} */
-  #pacer = new FramePacer();
-  #pacerTimer = 0;
   /** @type {StreamConfig | undefined} */
   #config;
   #relay = '';
@@ -61,10 +57,10 @@ export class LiveSource {
     this.#output = output;
     this.#coordinators = new CoordinatorClient(options.coordinators);
     this.#tokens = new TokenRefresher(output.fetchToken);
-    this.#decoder = new FrameDecoder({
+    this.#playout = new LivePlayout(output, {
       handlePicture: (picture, header) => this.#handlePicture(picture, header),
-      handleFailure: output.finish,
-    }, { flushesWhenIdle: true });
+      requestKeyframe: () => this.#requestKeyframe(),
+    });
     this.#subscription = new Subscription(this.#driver, {
       getToken: () => this.#tokens.token,
       handleConnect: ({ node }) => {
@@ -76,13 +72,15 @@ export class LiveSource {
       handleControl: (message) => this.#handleControl(message),
       requestTicket: () => this.#fetchTicket(),
       handleFinish: (error) => this.#finish(error),
-    }, options);
+    }, { ...options, audio: true, acceptsReordering: true });
     this.#driver.start(this.#subscription);
     this.#fetchTicket();
   }
 
   /** @param {Controls} controls */
-  setControls({ paused, linkKbps }) {
+  setControls(controls) {
+    const { paused, linkKbps } = controls;
+    this.#playout.setControls(controls);
     if (this.#paused && !paused) this.#startedAt = readClock();
     this.#paused = paused;
     this.#link.rateKbps = linkKbps;
@@ -95,7 +93,8 @@ export class LiveSource {
       state: this.#getState(readClock()),
       detail: this.#subscription.isConnected ? '' : this.#ticketError || this.#subscription.lastError,
       relay: this.#relay, relayURLs: this.#relayURLs, level: this.#subscription.level, connectionCount: this.#connectionCount,
-      codec: this.#config?.codec ?? '', decoderErrorCount: this.#decoder.errorCount, matchState: this.#matchState,
+      codec: this.#config?.codec ?? '', decoderErrorCount: this.#playout.videoDecoder.errorCount, matchState: this.#matchState,
+      audio: this.#playout.audioDecoder.status,
     };
   }
 
@@ -159,28 +158,26 @@ export class LiveSource {
     const frame = this.#assembler.addChunk(chunk);
     this.#setWaitState(undefined);
     this.#output.countBytes(chunk.data.length);
+    if (frame?.kind === FrameKind.AUDIO) {
+      markConsumed(readClock());
+      this.#playout.addAudioFrame(readClock(), frame, config);
+      return;
+    }
+    const playFrame = frame && this.#playout.scheduleVideoFrame(readClock(), frame, config);
     this.#decodeQueue = this.#decodeQueue.then(async () => {
       await this.#output.waitForPage();
-      await this.#decoder.waitForCapacity();
+      await this.#playout.videoDecoder.waitForCapacity();
       const now = readClock();
       markConsumed(now);
       this.#driver.run((tickAt) => this.#subscription.tick(tickAt));
-      if (!frame) return;
-      this.#pacer.addFrame(now, frame.capture_time, { frame, config });
-      this.#decodeDueFrames(now);
+      playFrame?.(now);
     });
   }
 
-  /** @param {number} now */
-  #decodeDueFrames(now) {
-    for (const { frame, config } of this.#pacer.takeDueFrames(now)) {
-      if (this.#decoder.decodeFrame(frame, config) || now < this.#nextKeyframeRequestAt) continue;
-      this.#nextKeyframeRequestAt = now + KEYFRAME_REQUEST_INTERVAL;
-      this.#subscription.requestKeyframe();
-    }
-    clearTimeout(this.#pacerTimer);
-    const waitMs = Math.ceil((this.#pacer.getDeadline() - now) / MILLISECOND);
-    if (Number.isFinite(waitMs)) this.#pacerTimer = setTimeout(() => this.#decodeDueFrames(readClock()), waitMs);
+  #requestKeyframe() {
+    if (readClock() < this.#nextKeyframeRequestAt) return;
+    this.#nextKeyframeRequestAt = readClock() + KEYFRAME_REQUEST_INTERVAL;
+    this.#subscription.requestKeyframe();
   }
 
   /** @param {Message} message */
@@ -200,8 +197,7 @@ export class LiveSource {
   async #finish(error) {
     this.#driver.stop();
     await this.#decodeQueue;
-    this.#decodeDueFrames(Infinity);
-    await this.#decoder.flush();
+    await this.#playout.drain();
     const failure = error?.code === 'match_ended' ? undefined : error;
     // A match that ends while it plays cannot have been deleted, so its audience sends coordinators nothing.
     const wasPlaying = this.#config && !this.#waitState;

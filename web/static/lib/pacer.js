@@ -3,7 +3,9 @@ import { MILLISECOND } from './protocol.js';
 /** Covers frames that a busy relay coalesces into one write, and ordinary Wi-Fi jitter. */
 const MAX_WAIT = 100 * MILLISECOND;
 /** An older frame never waits, because it could become stale. */
-const MAX_TARGET_AGE = 1500 * MILLISECOND;
+export const MAX_TARGET_AGE = 1500 * MILLISECOND;
+/** A drawn picture reaches the screen at the next refresh at the earliest, so it is drawn this long before its sound. */
+export const DRAW_LEAD_TIME = 16 * MILLISECOND;
 /** Waiting frames are already acknowledged, so more of them would hide a slow decoder from the relay. */
 const MAX_WAITING_COUNT = 3;
 /** The target age shrinks by 50 ms in every second. */

@@ -1,34 +1,16 @@
 import { formatDuration } from './duration.js';
 import { ACTION_LABELS, describePlayer } from './messages.js';
-import { createPart } from './player-style.js';
+import { createPart, setIcon } from './player-style.js';
+import { VolumeControls } from './volume-controls.js';
 
 /**
  * @import {TuvaloPlayer} from '../player.js'
  * @import {Action} from './messages.js'
  */
 
-const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
-/** SVG paths by accessible name. */
-const ICONS = {
-  'Play': 'M7 4l13 8-13 8z',
-  'Pause': 'M6 4h4v16H6zM14 4h4v16h-4z',
-  'Full screen': 'M3 3h7v2H5v5H3zM21 3v7h-2V5h-5V3zM21 21h-7v-2h5v-5h2zM3 21v-7h2v5h5v2z',
-  'Exit full screen': 'M10 10H3V8h5V3h2zM14 10V3h2v5h5v2zM14 14h7v2h-5v5h-2zM10 14v7H8v-5H3v-2z',
-};
 /** @type {Record<string, number>} */
 const SEEK_SECONDS_BY_KEY = { arrowleft: -5, arrowright: 5, j: -10, l: 10, home: -Infinity, end: Infinity };
 const INACTIVITY_TIMEOUT_MS = 3000;
-
-/** @param {HTMLButtonElement} button @param {keyof typeof ICONS} name */
-function setIcon(button, name) {
-  if (button.title === name) return;
-  button.title = name;
-  button.setAttribute('aria-label', name);
-  const icon = document.createElementNS(SVG_NAMESPACE, 'svg');
-  icon.appendChild(document.createElementNS(SVG_NAMESPACE, 'path')).setAttribute('d', ICONS[name]);
-  icon.setAttribute('aria-hidden', 'true');
-  button.replaceChildren(icon);
-}
 
 /** The control bar, keys and pointer gestures of a player with the `controls` attribute. */
 export class PlayerControls {
@@ -37,6 +19,7 @@ export class PlayerControls {
   #runAction;
   #bar = createPart('div', 'controls');
   #playButton = createPart('button', 'play');
+  #volume;
   #time = createPart('span', 'time');
   #timeline = createPart('div', 'timeline');
   #slider = createPart('input', 'position', { 'type': 'range', 'step': 'any', 'aria-label': 'Position' });
@@ -52,9 +35,10 @@ export class PlayerControls {
     this.#player = player;
     this.#frame = frame;
     this.#runAction = runAction;
+    this.#volume = new VolumeControls(player, () => this.#markActive());
     this.#liveButton.textContent = ACTION_LABELS.live;
     this.#timeline.append(this.#slider, this.#gaps);
-    this.#bar.append(this.#playButton, this.#time, this.#timeline, this.#liveButton, this.#fullscreenButton);
+    this.#bar.append(this.#playButton, ...this.#volume.elements, this.#time, this.#timeline, this.#liveButton, this.#fullscreenButton);
     frame.append(this.#bar);
 
     this.#playButton.onclick = () => this.#togglePlayback();
@@ -91,6 +75,7 @@ export class PlayerControls {
     if (!isPlaying || this.#isDragging) this.#activeAtMs = performance.now();
     this.#bar.classList.toggle('inactive', performance.now() > this.#activeAtMs + INACTIVITY_TIMEOUT_MS);
     setIcon(this.#playButton, player.paused || ['ended', 'error'].includes(player.state) ? 'Play' : 'Pause');
+    this.#volume.update();
     this.#fullscreenButton.hidden = !document.fullscreenEnabled;
     setIcon(this.#fullscreenButton, this.#isFullscreen() ? 'Exit full screen' : 'Full screen');
     const isReplay = player.hasAttribute('replay');
@@ -134,7 +119,8 @@ export class PlayerControls {
       // A tap on hidden controls only shows them. A mouse has already done that by moving.
       const isRevealing = this.#bar.classList.contains('inactive') && event.pointerType !== 'mouse';
       // Without video there is nothing to pause, and a click must not cancel the automatic start.
-      if (isOnPicture(event) && !isRevealing) player.paused = !player.paused && !describePlayer(player);
+      const startsSound = isOnPicture(event) && this.#volume.unmuteAtFirstClick();
+      if (isOnPicture(event) && !isRevealing && !startsSound) player.paused = !player.paused && !describePlayer(player);
       this.#markActive();
     };
     this.#frame.ondblclick = (event) => {
@@ -151,6 +137,7 @@ export class PlayerControls {
   /** @param {KeyboardEvent} event */
   #handleKey(event) {
     if (this.#bar.hidden || event.ctrlKey || event.metaKey || event.altKey) return;
+    if (this.#volume.handleKey(event)) return;
     const key = event.key.toLowerCase();
     const isPlaybackKey = key === 'k' || (key === ' ' && !(event.target instanceof HTMLButtonElement));
     const targetSeconds = this.#getSeekTarget(key);

@@ -7,7 +7,11 @@
  *   'reconnecting' | 'unreachable' | 'full' | 'too_slow' | 'paused' | 'ended' | 'error'} PlayerState
  * @typedef {{match: string, coordinators: string[], site: string, replay: boolean,
  *   baseLayerOnly: boolean, waits: boolean}} SourceOptions
- * @typedef {{paused: boolean, linkKbps: number}} Controls
+ * @typedef {{paused: boolean, linkKbps: number, playbackRate: number, audioLeadTime?: number}} Controls
+ *   `audioLeadTime` is how long before its time sound must be decoded. It is absent while no sound can be heard.
+ * @typedef {'none' | 'muted' | 'blocked' | 'on' | 'unavailable'} AudioState
+ * @typedef {{channels: import('./audio-clock.js').Channels, sampleRate: number, playAt: number}} AudioBlock
+ *   `playAt` is when its first sample is to be heard.
  * @typedef {{startSeconds: number, endSeconds: number, lost: boolean}} ReplayGap
  *
  * @typedef {object} SourceStatus
@@ -15,6 +19,7 @@
  * @property {string} detail The technical cause of a state other than "playing", if one is known.
  * @property {string} codec
  * @property {number} decoderErrorCount
+ * @property {{codec: string, sampleRate: number, hasFailed: boolean}} [audio] The match's sound, if it has any.
  * @property {string} [matchState] The match's state in the HTTP API, if the player has asked why it has no video.
  * @property {string} [relay] Live only: the node of the latest connection.
  * @property {string} [level] Live only: the delivery level of docs/fanout.md.
@@ -35,6 +40,8 @@
  * @property {() => Promise<string>} fetchToken
  * @property {(size: number) => void} countBytes
  * @property {(picture: VideoFrame, header: FrameHeader) => void} presentPicture Takes ownership of `picture`.
+ * @property {(block: AudioBlock) => void} playAudio
+ * @property {() => void} discardAudio Silences the blocks that have yet to be heard.
  * @property {() => Promise<void>} waitForPage Resolves once the page can take another picture, or is blocked.
  * @property {(error?: TuvaloError) => void} finish Ends the worker.
  *
@@ -49,7 +56,7 @@
  * @property {number | undefined} delayMs Live only: an upper bound of the time since capture.
  *
  * @typedef {{statechange: {state: PlayerState}, statistics: PlayerStatistics, frame: PresentedFrame, seek: {seconds: number},
- *   action: {action: import('./messages.js').Action, seconds: number}, ended: null, error: TuvaloError}} PlayerEvents
+ *   action: {action: import('./messages.js').Action, seconds: number}, volumechange: null, ended: null, error: TuvaloError}} PlayerEvents
  */
 
 /**

@@ -72,6 +72,13 @@ function presentPicture(picture, header) {
   if (source?.getStatus().state !== reportedState) sendStatus();
 }
 
+/** @param {import('./player-types.js').AudioBlock} block */
+function playAudio(block) {
+  const now = readClock();
+  const message = { type: 'audio', block: { ...block, playAt: pageClock.toServer(now, block.playAt) }, postedAt: pageClock.toServer(now, now) };
+  postMessage(message, { transfer: block.channels.map(({ buffer }) => buffer) });
+}
+
 /** @returns {Promise<string>} */
 function fetchToken() {
   const { port1, port2 } = new MessageChannel();
@@ -97,7 +104,11 @@ addEventListener('message', ({ data }) => {
     case 'start':
       try {
         const SourceClass = data.options.replay ? ReplaySource : LiveSource;
-        source = new SourceClass(data.options, { fetchToken, presentPicture, waitForPage, finish, countBytes: (size) => { byteCount += size; } });
+        source = new SourceClass(data.options, {
+          fetchToken, presentPicture, playAudio, waitForPage, finish,
+          discardAudio: () => postMessage({ type: 'discardAudio' }),
+          countBytes: (size) => { byteCount += size; },
+        });
         setInterval(sendStatus, STATUS_INTERVAL_MS);
       } catch (error) {
         finish(toTuvaloError(error));

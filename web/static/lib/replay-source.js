@@ -3,8 +3,9 @@ import { FrameDecoder } from './decoder.js';
 import { getBackoff, sleep } from './driver.js';
 import { parseFragment } from './fragment.js';
 import { MAX_PICTURE_GAP } from './playback-monitor.js';
-import { SECOND, TuvaloError, toTuvaloError } from './protocol.js';
+import { SECOND, TuvaloError, getPresentationTime, toTuvaloError } from './protocol.js';
 import { RecordingClient } from './recording.js';
+import { ReplayPlayout } from './replay-playout.js';
 import { ReplayTimeline } from './replay-timeline.js';
 
 /**
@@ -14,10 +15,6 @@ import { ReplayTimeline } from './replay-timeline.js';
 
 const INITIAL_BACKOFF = SECOND / 4;
 const MAX_BACKOFF = 8 * SECOND;
-/** A longer gap in the recording is shortened to this. */
-const MAX_FRAME_INTERVAL = SECOND;
-/** After a longer stall, playback continues at normal speed instead of catching up. */
-const MAX_LATENESS = SECOND / 10;
 /** How often the timeline of a match that is still live is extended. */
 const LIVE_POLL_INTERVAL = SECOND;
 /** How far ahead segments are fetched. It outlasts the move to another relay. */
@@ -46,16 +43,11 @@ export class ReplaySource {
   #state = 'connecting';
   #detail = '';
   #codec = '';
-  #paused = false;
-  /** When the latest picture was presented, or a pause ended. */
-  #activeAt = 0;
-  #notifyControls = () => {};
+  #playout;
   /** Earlier frames are decoded as references, and not presented. */
   #position = 0;
   /** Resolves when every decoded picture has been presented or discarded. */
   #presentation = Promise.resolve();
-  /** The latest picture that was presented since the seek. @type {{timestamp: number, dueAt: number} | undefined} */
-  #previous;
   /** The decoder's faults at one position. */
   #faults = { position: -1, count: 0 };
   /** Since the latest seek. */
@@ -65,6 +57,7 @@ export class ReplaySource {
   constructor(options, output) {
     this.#output = output;
     this.#waits = options.waits;
+    this.#playout = new ReplayPlayout(output);
     this.#recording = new RecordingClient(options.coordinators, options.match, output.fetchToken, options.site);
     this.#timelineUpdate = this.#updateTimeline();
     this.#decoder = new FrameDecoder({
@@ -79,11 +72,9 @@ export class ReplaySource {
   }
 
   /** @param {Controls} controls */
-  setControls({ paused }) {
-    if (this.#paused && !paused) this.#activeAt = readClock();
-    this.#paused = paused;
-    this.#decoder.setPaused(paused && Boolean(this.#previous));
-    this.#notifyControls();
+  setControls(controls) {
+    this.#playout.setControls(controls);
+    this.#decoder.setPaused(controls.paused && this.#playout.hasStarted);
   }
 
   /** @returns {SourceStatus} */
@@ -92,15 +83,15 @@ export class ReplaySource {
       state: this.#getState(), detail: this.#detail,
       codec: this.#codec, decoderErrorCount: this.#decoder.errorCount, matchState: this.#recording.matchState,
       startSeconds: this.#timeline.start / SECOND, endSeconds: this.#timeline.end / SECOND,
-      gaps: this.#timeline.gaps, isLive: this.#hasTimeline && !this.#timeline.isComplete,
+      gaps: this.#timeline.gaps, isLive: this.#hasTimeline && !this.#timeline.isComplete, audio: this.#playout.audioDecoder.status,
     };
   }
 
   /** @returns {PlayerState} */
   #getState() {
     if (this.#state !== 'playing') return this.#state;
-    if (this.#paused) return 'paused';
-    return readClock() - this.#activeAt < MAX_PICTURE_GAP ? 'playing' : 'waiting';
+    if (this.#playout.paused) return 'paused';
+    return readClock() - this.#playout.activeAt < MAX_PICTURE_GAP ? 'playing' : 'waiting';
   }
 
   /**
@@ -110,7 +101,7 @@ export class ReplaySource {
   seek(timestamp, hasPassedLoss = false) {
     this.hasPassedLoss = hasPassedLoss;
     this.#position = timestamp > this.#timeline.end ? timestamp : this.#timeline.resolveSeek(this.#position, timestamp);
-    this.#previous = undefined;
+    this.#playout.reset();
     this.#skippedGOPCount = this.#faults.count = 0;
     this.#state = 'connecting';
     this.#decoder.setPaused(false);
@@ -122,7 +113,6 @@ export class ReplaySource {
     this.#playback.abort();
     this.#playback = new AbortController();
     this.#decoder.reset();
-    this.#notifyControls();
     this.#presentation = Promise.resolve();
     const { signal } = this.#playback;
     this.#repeatUntilDone(() => this.#playToEnd(signal), signal);
@@ -209,7 +199,7 @@ export class ReplaySource {
 
   /** @param {AbortSignal} signal */
   async #playToEnd(signal) {
-    const isSeekBeyondEnd = () => !this.#previous && this.#position > this.#timeline.end;
+    const isSeekBeyondEnd = () => !this.#playout.hasStarted && this.#position > this.#timeline.end;
     if (!this.#hasTimeline) await this.#timelineUpdate;
     else if (this.#state === 'reconnecting' || (isSeekBeyondEnd() && !this.#timeline.isFinal)) await this.#reloadTimeline(signal);
     signal.throwIfAborted();
@@ -222,6 +212,7 @@ export class ReplaySource {
         await this.#playSegments(signal);
         await this.#decoder.flush();
         await this.#presentation;
+        await this.#playout.drain(signal);
         signal.throwIfAborted();
       } while (await this.#fetchContinuation(signal));
       signal.throwIfAborted();
@@ -260,16 +251,24 @@ export class ReplaySource {
         downloads.at(-1)?.catch(() => {}); // it fails again in its turn
       }
       // A seek shows the last frame before a gap or the end, rather than nothing.
-      if (!this.#previous && frames.length > 0 && timeline.endsRun(index)) {
-        this.#position = Math.min(this.#position, frames[frames.length - 1].timestamp);
+      if (!this.#playout.hasStarted && frames.length > 0 && timeline.endsRun(index)) {
+        this.#position = Math.min(this.#position, Math.max(...frames.map(getPresentationTime)));
       }
       await this.#decodeFrames(frames, signal);
     }
   }
 
-  /** @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal */
+  /**
+   * Returns a segment's video, and passes its sound on at once, because that is played ahead.
+   * @param {import('./replay-timeline.js').Segment} segment @param {AbortSignal} signal
+   */
   async #fetchFrames({ name, epoch, lost }, signal) {
-    return lost ? [] : this.#recording.fetchResource(name, (body) => parseFragment(body, this.#getConfig(epoch)), signal);
+    if (lost) return [];
+    const config = this.#getConfig(epoch);
+    const { video, audio } = await this.#recording.fetchResource(name, (body) => parseFragment(body, config), signal);
+    signal.throwIfAborted();
+    this.#playout.addAudioFrames(audio, config);
+    return video;
   }
 
   /** @param {number} epoch */
@@ -298,30 +297,14 @@ export class ReplaySource {
    */
   async #presentWhenDue(picture, header, signal) {
     const isReferenceOnly = header.timestamp < this.#position;
-    if (!isReferenceOnly && !signal.aborted) await this.#waitUntilDue(header.timestamp, signal);
+    if (!isReferenceOnly && !signal.aborted) await this.#playout.waitUntilDue(header.timestamp, signal);
     if (isReferenceOnly || signal.aborted) {
       picture.close();
       return;
     }
     this.#position = header.timestamp + 1;
     this.#state = 'playing';
-    this.#activeAt = readClock();
-    this.#decoder.setPaused(this.#paused);
+    this.#decoder.setPaused(this.#playout.paused);
     this.#output.presentPicture(picture, header);
-  }
-
-  /** @param {number} timestamp @param {AbortSignal} signal */
-  async #waitUntilDue(timestamp, signal) {
-    let dueAt = readClock();
-    if (this.#previous) {
-      const interval = Math.min(timestamp - this.#previous.timestamp, MAX_FRAME_INTERVAL);
-      dueAt = Math.max(this.#previous.dueAt + interval, dueAt - MAX_LATENESS);
-      await sleep(dueAt - readClock());
-      while (this.#paused && !signal.aborted) {
-        await new Promise((resolve) => { this.#notifyControls = () => resolve(undefined); });
-        dueAt = readClock();
-      }
-    }
-    if (!signal.aborted) this.#previous = { timestamp, dueAt };
   }
 }

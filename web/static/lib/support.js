@@ -1,10 +1,15 @@
-import { getWorkerScript } from './hosting.js';
+import { getWorkerScript, getWorkletScript } from './hosting.js';
 import { TuvaloError } from './protocol.js';
 
 /** @type {Record<string, string>} */
-const blobURLsByWorkerName = {};
+const blobURLsByScriptName = {};
 
-/** Throws an error that names the cause if this page lacks a WebCodecs class. @param {'VideoDecoder' | 'VideoEncoder'} className */
+/** @param {string} name @param {URL | string} script is a URL, or the source. */
+function getScriptURL(name, script) {
+  return script instanceof URL ? script : blobURLsByScriptName[name] ??= URL.createObjectURL(new Blob([script], { type: 'text/javascript' }));
+}
+
+/** Throws an error that names the cause if this page lacks a WebCodecs class. @param {'VideoDecoder' | 'VideoEncoder' | 'AudioEncoder'} className */
 export function requireWebCodecs(className) {
   if (className in globalThis) return;
   throw new TuvaloError('unsupported_browser', isSecureContext
@@ -14,9 +19,12 @@ export function requireWebCodecs(className) {
 
 /** A worker's script must have the page's origin. A blob has it, and may import from any origin. @param {'player' | 'timer'} name */
 export function createWorker(name) {
-  const script = getWorkerScript(name);
-  const url = script instanceof URL ? script : blobURLsByWorkerName[name] ??= URL.createObjectURL(new Blob([script], { type: 'text/javascript' }));
-  return new Worker(url, { type: 'module', name: `tuvalo-${name}` });
+  return new Worker(getScriptURL(name, getWorkerScript(name)), { type: 'module', name: `tuvalo-${name}` });
+}
+
+/** Returns the URL of capture-worklet.js. */
+export function getWorkletURL() {
+  return getScriptURL('capture', getWorkletScript());
 }
 
 /** @param {string | undefined} message is that of the worker's error event, and undefined if a module did not load. */

@@ -4,6 +4,7 @@ import { toTuvaloError } from '../lib/protocol.js';
 import { CanvasPublisher, startFrameTimer } from '../publisher.js';
 import { createElement, getElement, showMetrics } from './dom.js';
 import { createGame } from './example-game.js';
+import { createGameSound } from './example-sound.js';
 import { formatBitrate, formatCount, formatNumber } from './format.js';
 import { fetchJSON, requestedMatch, setMatchLinks, setQueryParameters, showBanner, showError } from './site.js';
 import { getToken } from './token.js';
@@ -12,7 +13,9 @@ const METRICS_INTERVAL_MS = 250;
 
 const canvas = getElement('game', HTMLCanvasElement);
 const matchInput = getElement('match', HTMLInputElement);
-const drawGame = createGame(canvas);
+/** @type {ReturnType<typeof createGameSound> | undefined} */
+let sound;
+const drawGame = createGame(canvas, (index, pan) => sound?.playNote(index, pan));
 /** @type {CanvasPublisher | undefined} */
 let publisher;
 /** @type {'idle' | 'live' | 'saving'} */
@@ -71,6 +74,7 @@ function showFailure(error) {
 function showStatistics() {
   const statistics = publisher?.statistics;
   showMetrics(getElement('metrics'), {
+    'Pictures': statistics && formatNumber(statistics.pictureCount),
     'Frames encoded': statistics && formatNumber(statistics.frameCount),
     'Frames saved': statistics && formatNumber(statistics.savedCount),
     'Target bitrate': statistics && formatBitrate(statistics.targetKbps),
@@ -128,7 +132,7 @@ function showSaveError(reason) {
 async function startMatch(match) {
   showBanner('');
   showStatus('Connecting…');
-  publisher = new CanvasPublisher(canvas, { match, token: getToken });
+  publisher = new CanvasPublisher(canvas, { match, token: getToken, audio: sound?.mixer });
   publisher.addEventListener('error', ({ detail }) => showFailure(detail));
   publisher.addEventListener('saveerror', ({ detail: { reason } }) => showSaveError(reason));
   publisher.addEventListener('connectionerror', ({ detail: { reason } }) => {
@@ -175,6 +179,7 @@ matchInput.oninput = () => {
 };
 getElement('form').onsubmit = (event) => {
   event.preventDefault();
+  if ('AudioEncoder' in globalThis) sound ??= createGameSound();
   if (checkMatchID()) requestStart(matchInput.value.trim()).catch(showFailure);
 };
 getElement('finish').onclick = () => finishMatch().catch(showFailure);

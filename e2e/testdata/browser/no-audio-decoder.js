@@ -1,0 +1,3 @@
+// Makes a worker lack AudioDecoder.
+
+delete self.AudioDecoder;

@@ -1,0 +1,60 @@
+import { AudioClock } from './audio-clock.js';
+import { resumeOnGesture } from './autoplay.js';
+import { readClock } from './clock.js';
+import { OPUS_SAMPLE_RATE } from './opus.js';
+import { SECOND, TuvaloError } from './protocol.js';
+import { getWorkletURL } from './support.js';
+
+/**
+ * @typedef {AudioNode | MediaStreamTrack} AudioSource
+ *
+ * @typedef {object} AudioCapture
+ * @property {BaseAudioContext} context
+ * @property {(channels: import('./audio-clock.js').Channels, capturedAt: number) => void} handleBlock Set by the owner.
+ */
+
+/** @param {AudioSource} source @param {AbortSignal} signal @returns {AudioNode} */
+function createSourceNode(source, signal) {
+  if (globalThis.AudioNode && source instanceof AudioNode && source.context instanceof AudioContext && source.numberOfOutputs > 0) return source;
+  if (!(globalThis.MediaStreamTrack && source instanceof MediaStreamTrack && source.kind === 'audio')) {
+    throw new TuvaloError('bad_request', `audio ${source} must be an audio MediaStreamTrack, or an AudioNode of an AudioContext that has an output`);
+  }
+  const context = new AudioContext({ sampleRate: OPUS_SAMPLE_RATE });
+  resumeOnGesture(context, signal);
+  signal.addEventListener('abort', () => context.close());
+  return context.createMediaStreamSource(new MediaStream([source]));
+}
+
+/**
+ * Reads `source` in stereo until `signal` is aborted. The times are those at which its context rendered each block, on this thread's clock.
+ * @param {AudioSource} source @param {AbortSignal} signal @returns {Promise<AudioCapture>}
+ */
+export async function startAudioCapture(source, signal) {
+  signal.throwIfAborted();
+  const sourceNode = createSourceNode(source, signal);
+  const { context } = sourceNode;
+  const url = getWorkletURL();
+  await context.audioWorklet.addModule(url).catch(({ message }) => {
+    throw new TuvaloError('worker_failed', `the audio worklet ${url} did not load; a Content-Security-Policy needs it in script-src: ${message}`);
+  });
+  signal.throwIfAborted();
+  const node = new AudioWorkletNode(context, 'tuvalo-capture', { numberOfOutputs: 0, channelCount: 2, channelCountMode: 'explicit' });
+  /** @type {AudioCapture} */
+  const capture = { context, handleBlock() {} };
+  let clock = new AudioClock();
+  context.addEventListener('statechange', () => { clock = new AudioClock(); }, { signal });
+  node.port.onmessage = ({ data: { channels, startIndex } }) => {
+    capture.handleBlock(channels, clock.estimateOrigin(readClock(), context.currentTime) + startIndex * SECOND / context.sampleRate);
+  };
+  sourceNode.connect(node);
+  signal.addEventListener('abort', () => {
+    node.port.onmessage = null;
+    node.port.postMessage('close');
+    try {
+      sourceNode.disconnect(node);
+    } catch {
+      // The page has already disconnected its node.
+    }
+  });
+  return capture;
+}

@@ -1,0 +1,70 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { PacketEncoder } from '../static/lib/audio-encoder.js';
+import { MILLISECOND, SECOND } from '../static/lib/protocol.js';
+
+globalThis.AudioData = class {
+  constructor(fields) { Object.assign(this, fields); }
+  close() {}
+};
+
+/** Its packets hold their last sample. As in browsers, their timestamps are of no use. */
+class MockEncoder extends EventTarget {
+  static isBroken = false;
+  samples = [];
+  constructor(callbacks) { Object.assign(super(), callbacks); }
+  configure() {}
+  close() {}
+  encode({ data, numberOfFrames }) {
+    if (MockEncoder.isBroken) throw new Error('no memory');
+    for (this.samples.push(...data.subarray(0, numberOfFrames)); this.samples.length >= 960;) {
+      const sample = this.samples.splice(0, 960).pop();
+      this.output({ byteLength: 1, copyTo: (payload) => payload.fill(sample) });
+    }
+  }
+}
+globalThis.AudioEncoder = MockEncoder;
+
+function startEncoder(state) {
+  const result = { capture: { context: { sampleRate: 48_000, state } }, frames: [], problems: [] };
+  MockEncoder.isBroken = false;
+  result.encoder = new PacketEncoder(result.capture, 48, {
+    handleFrame: (frame) => result.frames.push(frame), handleProblem: (reason) => result.problems.push(reason),
+  });
+  result.encoder.advanceTime(0, 0);
+  result.captureBlocks = (startMs, count, sample) => {
+    for (let index = 0; index < count; index++) result.capture.handleBlock([new Float32Array(960).fill(sample)], (startMs + 20 * index) * MILLISECOND);
+  };
+  result.findTimestamp = (sample) => result.frames.find(({ payload }) => payload[0] === sample).timestamp;
+  return result;
+}
+
+test('packets keep their capture time, less the priming, across gaps and a replaced encoder', () => {
+  const { captureBlocks, findTimestamp, frames } = startEncoder('running');
+  captureBlocks(0, 10, 1);
+  captureBlocks(500, 10, 2);
+  assert.equal(frames.length, 34); // the gap is filled, and the first packet precedes timestamp 0
+  captureBlocks(60_000, 10, 3);
+  MockEncoder.isBroken = true;
+  captureBlocks(60_200, 1, 4);
+  MockEncoder.isBroken = false;
+  captureBlocks(60_220, 10, 5);
+  assert.deepEqual([1, 2, 3, 5].map(findTimestamp), [13_500, 493_500, 59_993_500, 60_213_500]);
+});
+
+test('a suspended context gives silence, and is reported', () => {
+  const { encoder, capture, captureBlocks, findTimestamp, frames, problems } = startEncoder('suspended');
+  for (let now = 0; now <= 3 * SECOND; now += 50 * MILLISECOND) encoder.advanceTime(now, 0);
+  assert.equal(frames.length, 146);
+  capture.context.state = 'running';
+  encoder.advanceTime(3 * SECOND, 0);
+  captureBlocks(3000, 2, 1);
+  assert.deepEqual([findTimestamp(1), problems], [2_993_500, ['the AudioContext is suspended', '']]);
+});
+
+test('an encoder that keeps failing is reported once', () => {
+  const { captureBlocks, problems } = startEncoder('running');
+  MockEncoder.isBroken = true;
+  captureBlocks(0, 10, 1);
+  assert.deepEqual(problems, ['AudioEncoder failed 5 times in a row: no memory']);
+});

@@ -1,0 +1,24 @@
+// Codecs that output what they are given. A block's samples are the timestamp of its packet.
+
+globalThis.EncodedAudioChunk = globalThis.EncodedVideoChunk = class {
+  constructor(fields) { Object.assign(this, fields); }
+};
+
+/** Returns a decoder class that outputs `convertChunk(chunk)`, and appends its configurations to `configs`. */
+export function createDecoderClass(convertChunk, configs = []) {
+  return class extends EventTarget {
+    static isConfigSupported = async () => ({ supported: true });
+    constructor({ output }) {
+      super();
+      this.decode = (chunk) => queueMicrotask(output.bind(undefined, { ...convertChunk(chunk), close() {} }));
+    }
+
+    configure(config) { configs.push(config); }
+    close() {}
+    async flush() {}
+  };
+}
+
+export function convertAudioChunk({ timestamp }) {
+  return { sampleRate: 48_000, numberOfChannels: 1, numberOfFrames: 960, copyTo: (samples) => samples.fill(timestamp) };
+}
