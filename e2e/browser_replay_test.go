@@ -47,6 +47,7 @@ func TestBrowserPlaysAndSeeksHLSAndMP4(t *testing.T) {
 
 	duration = 20 * time.Second // without the pause between the epochs
 	browser.runScript(`const { default: Hls } = await import('/hls.js');
+		Object.defineProperty(navigator, 'onLine', {value: true}); // with only loopback, hls.js would wait for a network
 		window.hls = new Hls({maxMaxBufferLength: 2, maxBufferLength: 2});
 		hls.on(Hls.Events.FRAG_LOADED, (event, { frag }) => { window.segmentURL = frag.url; });
 		hls.on(Hls.Events.ERROR, (event, { fatal, details }) => { if (fatal) window.errorCode = details; });

@@ -57,6 +57,8 @@ type Segment struct {
 	End   Microseconds `json:"end_us"`
 	// Dependent is true if the segment continues the previous one's GOP. Any other starts with a keyframe.
 	Dependent bool `json:"dependent,omitempty"`
+	// EndsRun is true if a gap, a long pause or the end of the recording follows, so that End is an estimate.
+	EndsRun bool `json:"-"`
 	// Lost is true if the frames are lost. A request for the segment fails with CodeDataLoss.
 	Lost bool `json:"lost,omitempty"`
 }

@@ -46,6 +46,8 @@ type trackRun struct {
 	trackID    uint32
 	startTicks int64
 	entries    []mp4.Sample
+	// isKeptIfEmpty is for Shaka Player, which takes a segment's first decode time for that of its video.
+	isKeptIfEmpty bool
 }
 
 func (r *trackRun) addVideo(kind protocol.FrameKind, size uint32, duration, presentationOffset time.Duration) {
@@ -81,15 +83,20 @@ func GetFragmentHeaderSize(start time.Duration, sampleCount int) int {
 	return fragmentBaseSize + int(getRunSize(start.Microseconds(), int64(sampleCount)))
 }
 
-// encodeFragmentHeader returns what precedes the data of runs, which follows in their order. It omits empty runs.
+// encodeFragmentHeader returns what precedes the data of runs, which follows in their order. Only the first
+// run may be kept if it is empty.
 func encodeFragmentHeader(sequenceNumber uint32, runs ...trackRun) ([]byte, error) {
 	var trackIDs []uint32
 	for _, run := range runs {
-		if len(run.entries) > 0 {
+		if len(run.entries) > 0 || run.isKeptIfEmpty {
 			trackIDs = append(trackIDs, run.trackID)
 		}
 	}
 	fragment, err := mp4.CreateMultiTrackFragment(sequenceNumber, trackIDs)
+	if err == nil && runs[0].isKeptIfEmpty && len(runs[0].entries) == 0 {
+		fragment.Moof.Traf.Tfdt.SetBaseMediaDecodeTime(uint64(runs[0].startTicks))
+		err = fragment.Moof.Traf.AddChild(mp4.CreateTrun(1))
+	}
 	for _, run := range runs {
 		for index := 0; index < len(run.entries) && err == nil; index++ {
 			err = fragment.AddSampleToTrack(run.entries[index], run.trackID, uint64(run.startTicks))

@@ -42,6 +42,9 @@ type Segment struct {
 	Samples       []Sample
 	// The last video sample lasts until End.
 	Start, End time.Duration
+	// Players join the two sides of a discontinuity, and stall or never end if that leaves a hole in a track.
+	// With IsFirst, the first picture is presented from its decode time on. With IsLast, the audio lasts as long as the video.
+	IsFirst, IsLast bool
 	// Audio is the format of the audio track. With nil, the segment omits audio samples.
 	Audio *AudioFormat
 	// EarlierSamples precede Samples without a gap, and tell where the previous segment's audio ends.
@@ -90,7 +93,7 @@ func (s *Segment) LayOut() (layout *SegmentLayout, err error) {
 }
 
 func (s *Segment) listVideo(placeSample func(index int)) trackRun {
-	run := trackRun{trackID: videoTrackID}
+	run := trackRun{trackID: videoTrackID, startTicks: s.Start.Microseconds(), isKeptIfEmpty: true}
 	var previous *Sample
 	addPrevious := func(end time.Duration) {
 		if previous != nil {
@@ -108,6 +111,9 @@ func (s *Segment) listVideo(placeSample func(index int)) trackRun {
 		}
 	}
 	addPrevious(s.End)
+	if s.IsFirst && len(run.entries) > 0 {
+		run.entries[0].CompositionTimeOffset = min(run.entries[0].CompositionTimeOffset, 0)
+	}
 	return run
 }
 
@@ -115,58 +121,70 @@ func (s *Segment) listVideo(placeSample func(index int)) trackRun {
 // the track for interrupted at a boundary that follows the end of the last packet by over protocol.MaxTrackSkew.
 // The earlier segment then fills up to that boundary. Otherwise the next packet's segment fills the hole.
 func (s *Segment) listAudio(placeSample func(index int), placeSilence func()) trackRun {
-	timeline := audioTimeline{AudioFormat: s.Audio, endTicks: s.Audio.convertToTicks(s.Start)}
-	continuesAt := func(endTicks int64, boundary time.Duration) bool {
-		return endTicks >= s.Audio.convertToTicks(boundary-protocol.MaxTrackSkew)
-	}
-	endTicks, hasPacket := s.findAudioEnd(s.EarlierSamples)
-	if hasPacket = hasPacket && continuesAt(endTicks, s.Start); hasPacket {
-		timeline.endTicks = endTicks
-	}
-	run := trackRun{trackID: audioTrackID, startTicks: timeline.endTicks}
+	startTicks, isPlaying := s.findAudioStart()
+	timeline := audioTimeline{AudioFormat: s.Audio, endTicks: startTicks}
+	run, silenceTicks := trackRun{trackID: audioTrackID, startTicks: startTicks}, s.Audio.silenceTicks
 	addSilence := func(count int64) {
-		run.addAudio(count, len(s.Audio.silence), s.Audio.silenceTicks)
+		run.addAudio(count, len(s.Audio.silence), silenceTicks)
 		for range count {
 			placeSilence()
 		}
 	}
 	for index := range s.Samples {
 		sample := &s.Samples[index]
-		if sample.Kind != protocol.Audio {
+		ticks := s.Audio.convertToTicks(sample.Timestamp)
+		if sample.Kind != protocol.Audio || ticks < 0 || !isPlaying && ticks+silenceTicks < startTicks {
 			continue
 		}
 		if len(run.entries) == 0 { // the fragment can begin at any time, so its first packet is exact
-			startTicks := max(s.Audio.convertToTicks(sample.Timestamp), 0)
-			silenceCount := max(startTicks-timeline.endTicks+s.Audio.silenceTicks/2, 0) / s.Audio.silenceTicks
-			silenceCount = min(silenceCount, startTicks/s.Audio.silenceTicks)
+			silenceCount := min(max(ticks-timeline.endTicks+silenceTicks/2, 0), ticks) / silenceTicks
 			addSilence(silenceCount)
-			timeline.endTicks, run.startTicks = startTicks, startTicks-silenceCount*s.Audio.silenceTicks
+			timeline.endTicks, run.startTicks = ticks, ticks-silenceCount*silenceTicks
 		}
-		silenceCount, ticks := timeline.addPacket(sample)
-		if addSilence(silenceCount); ticks > 0 {
-			run.addAudio(1, int(sample.Size), ticks)
+		silenceCount, packetTicks := timeline.addPacket(sample)
+		if addSilence(silenceCount); packetTicks > 0 {
+			run.addAudio(1, int(sample.Size), packetTicks)
 			placeSample(index)
 		}
-		hasPacket = true
+		isPlaying = true
 	}
-	if !hasPacket || !continuesAt(timeline.endTicks, s.End) {
-		if !hasPacket { // on one grid, so that consecutive silent segments neither overlap nor leave a hole
-			timeline.endTicks -= timeline.endTicks % s.Audio.silenceTicks
-			run.startTicks = timeline.endTicks
-		}
+	if s.IsLast {
+		addSilence(timeline.addSilence(s.findPresentationEnd()))
+	} else if !isPlaying || !s.isAudioPlayingAt(timeline.endTicks, s.End) {
 		addSilence(timeline.addSilence(s.End))
 	}
 	return run
 }
 
-// findAudioEnd returns when the last audio packet of samples ends.
-func (s *Segment) findAudioEnd(samples []Sample) (ticks int64, isFound bool) {
-	for _, sample := range slices.Backward(samples) {
+func (s *Segment) isAudioPlayingAt(endTicks int64, boundary time.Duration) bool {
+	return endTicks >= s.Audio.convertToTicks(boundary-protocol.MaxTrackSkew)
+}
+
+// findAudioStart returns where the previous segment's audio ends. isPlaying is true if a published packet ends there.
+func (s *Segment) findAudioStart() (ticks int64, isPlaying bool) {
+	for _, sample := range slices.Backward(s.EarlierSamples) {
 		if sample.Kind == protocol.Audio {
-			return max(s.Audio.convertToTicks(sample.Timestamp)+s.Audio.getPacketTicks(&sample), 0), true
+			ticks = s.Audio.convertToTicks(sample.Timestamp) + s.Audio.getPacketTicks(&sample)
+			if s.isAudioPlayingAt(ticks, s.Start) {
+				return max(ticks, 0), true
+			}
+			break
 		}
 	}
-	return 0, false
+	// All silent segments use one grid, so that they neither overlap nor leave a hole.
+	ticks = max(s.Audio.convertToTicks(s.Start), 0)
+	return ticks - ticks%s.Audio.silenceTicks, false
+}
+
+// findPresentationEnd returns when the picture ends that is presented last.
+func (s *Segment) findPresentationEnd() time.Duration {
+	lastDecoded, lastPresented := s.Start, s.Start
+	for _, sample := range s.Samples {
+		if sample.Kind.IsVideo() {
+			lastDecoded, lastPresented = sample.Timestamp, max(lastPresented, sample.Timestamp+sample.PresentationOffset)
+		}
+	}
+	return s.End + min(lastPresented-lastDecoded, protocol.MaxTrackSkew)
 }
 
 // NewBuffer returns BufferSize bytes, which lack only the data of the samples.

@@ -72,7 +72,7 @@ func (r *recording) loadFragment(p *plan, segment *protocol.Segment, form packag
 	}
 	defer s.loads.Release(1)
 	s.loadCount.Inc()
-	return latest.newestPlan.packageSegment(s.ctx, p.getEpoch(segment.Epoch), segment, form.shift, audio)
+	return latest.newestPlan.packageSegment(s.ctx, p.getEpoch(segment.Epoch), segment, form, audio)
 }
 
 // getAudioFormat returns nil if that form of the epoch's segments has no audio track.
@@ -85,23 +85,24 @@ func (p *plan) getAudioFormat(epoch uint32, form packaging) (*isobmff.AudioForma
 
 // packageSegment holds at most one batch of frames that is not counted in the cache's budget.
 func (p *plan) packageSegment(
-	ctx context.Context, epoch *plannedEpoch, segment *protocol.Segment, shift time.Duration, audio *isobmff.AudioFormat,
+	ctx context.Context, epoch *plannedEpoch, segment *protocol.Segment, form packaging, audio *isobmff.AudioFormat,
 ) (*fragment, error) {
 	batch, _, err := p.readBatch(ctx, segment.GetFirstFrame(), segment.Last, largeBatchSize)
 	if err != nil {
 		return nil, err
 	}
-	samples, err := p.describeSamples(ctx, epoch, segment, batch)
+	samples, err := p.describeSamples(ctx, epoch, segment, batch, audio != nil)
 	if err != nil {
 		return nil, err
 	}
 	for index := range samples {
-		samples[index].Timestamp += epoch.shift - shift
+		samples[index].Timestamp += epoch.shift - form.shift
 	}
 	earlierCount := len(samples) - int(segment.Last-segment.First) - 1
 	described := isobmff.Segment{
-		FirstSequence: segment.First, Start: segment.Start.Duration() - shift, End: segment.End.Duration() - shift,
-		EarlierSamples: samples[:earlierCount], Samples: samples[earlierCount:], Audio: audio,
+		FirstSequence: segment.First, Start: segment.Start.Duration() - form.shift, End: segment.End.Duration() - form.shift,
+		EarlierSamples: samples[:earlierCount], Samples: samples[earlierCount:],
+		Audio: audio, IsFirst: form.isFirst, IsLast: form.isLast,
 	}
 	layout, err := described.LayOut()
 	if err != nil {
@@ -138,14 +139,14 @@ func checkSampleSize(id protocol.FrameID, data []byte, indexedSize uint32) error
 	return nil
 }
 
-// describeSamples returns the samples of segment, after its isobmff.Segment.EarlierSamples.
+// describeSamples returns the samples of segment and, with addsEarlier, its isobmff.Segment.EarlierSamples before them.
 // It asks the archive's index about those outside firstBatch.
 func (p *plan) describeSamples(
-	ctx context.Context, epoch *plannedEpoch, segment *protocol.Segment, firstBatch []record.Record,
+	ctx context.Context, epoch *plannedEpoch, segment *protocol.Segment, firstBatch []record.Record, addsEarlier bool,
 ) (samples []isobmff.Sample, err error) {
 	config := &epoch.Descriptor.Config
 	unread := record.Range{First: segment.First + uint32(len(firstBatch)), Last: segment.Last}
-	if config.HasAudio() {
+	if addsEarlier {
 		run := epoch.Frames[slices.IndexFunc(epoch.Frames, func(run record.Range) bool { return run.Last >= segment.First })]
 		unread.First, firstBatch = segment.First-min(segment.First-run.First, earlierFrameCount), nil
 	}
@@ -199,9 +200,12 @@ func (l *listing) findResource(name string, id protocol.FrameID) (resource liste
 	if name == segment.Name {
 		return listedResource{segment: segment}, true
 	}
-	shift := findShift(l.index.Segments[:position+1])
+	previous, shift := &protocol.Segment{}, findShift(l.index.Segments[:position+1])
+	if position > 0 {
+		previous = &l.index.Segments[position-1]
+	}
 	for _, addsAudio := range []bool{false, true} {
-		form := chooseTracks(l.index.Configs, addsAudio).choosePackaging(segment.Epoch, shift)
+		form := chooseTracks(l.index.Configs, addsAudio).choosePackaging(previous, segment, shift)
 		isInitialization := name == form.formatInitializationName(segment) && !segment.Dependent
 		if !segment.Lost && (isInitialization || name == form.formatName(segment.Name)) {
 			return listedResource{segment, form, isInitialization}, true

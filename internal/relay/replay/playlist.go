@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ type packaging struct {
 	// silenceEpoch gives one that has none a silent track in the format of that other epoch.
 	isMuted      bool
 	silenceEpoch uint32
+	// These are the fields of isobmff.Segment, and false where they would change no byte.
+	isFirst, isLast bool
 }
 
 // formatName returns the name of the resource that differs by p from the one with baseName.
@@ -36,12 +39,18 @@ func (p packaging) formatName(baseName string) string {
 	} else if p.silenceEpoch != 0 {
 		name += fmt.Sprintf("-silent%d", p.silenceEpoch)
 	}
+	if p.isFirst {
+		name += "-first"
+	}
+	if p.isLast {
+		name += "-last"
+	}
 	return name + "." + extension
 }
 
 // formatInitializationName names the initialization segment after the keyframe from which it is derived.
 func (p packaging) formatInitializationName(segment *protocol.Segment) string {
-	p.shift = 0
+	p.shift, p.isFirst, p.isLast = 0, false, false
 	return p.formatName(fmt.Sprintf("%d-%d-init.mp4", segment.Epoch, segment.First))
 }
 
@@ -62,14 +71,21 @@ func chooseTracks(configs []protocol.StreamConfig, addsAudio bool) playlistTrack
 	return tracks
 }
 
-func (t playlistTracks) choosePackaging(epoch uint32, shift time.Duration) packaging {
-	index, isFound := slices.BinarySearchFunc(t.configs, epoch, func(config protocol.StreamConfig, epoch uint32) int {
-		return int(config.Epoch) - int(epoch)
-	})
-	if isFound && t.configs[index].HasAudio() {
-		return packaging{shift: shift, isMuted: t.audioEpoch == 0}
+// choosePackaging returns the form of segment. previous is the zero Segment for a playlist's first.
+func (t playlistTracks) choosePackaging(previous, segment *protocol.Segment, shift time.Duration) packaging {
+	var config protocol.StreamConfig
+	compareEpoch := func(config protocol.StreamConfig, epoch uint32) int { return cmp.Compare(config.Epoch, epoch) }
+	if index, isFound := slices.BinarySearchFunc(t.configs, segment.Epoch, compareEpoch); isFound {
+		config = t.configs[index]
 	}
-	return packaging{shift: shift, silenceEpoch: t.audioEpoch}
+	form := packaging{
+		shift: shift, isMuted: config.HasAudio() && t.audioEpoch == 0,
+		isFirst: config.ReorderDepth > 0 && !isContinuous(previous, segment), isLast: segment.EndsRun && t.audioEpoch != 0,
+	}
+	if !config.HasAudio() {
+		form.silenceEpoch = t.audioEpoch
+	}
+	return form
 }
 
 // isContinuous reports whether a playlist has no discontinuity between two segments.
@@ -99,7 +115,7 @@ func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, isComple
 		} else if shift = 0; previous.Epoch != 0 {
 			playlist = append(playlist, "#EXT-X-DISCONTINUITY\n"...)
 		}
-		form := tracks.choosePackaging(segment.Epoch, shift)
+		form := tracks.choosePackaging(&previous, &segment, shift)
 		if segment.Epoch != initializedEpoch && !segment.Lost {
 			playlist = fmt.Appendf(playlist, "#EXT-X-MAP:URI=%q\n", form.formatInitializationName(&segment))
 			initializedEpoch = segment.Epoch

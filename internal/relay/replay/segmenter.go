@@ -115,7 +115,7 @@ func (s *segmenter) cutRun(epoch *plannedEpoch, keyframes []record.Keyframe, las
 	if isFinal {
 		lastTimestamp, end := run.estimateEnd(last)
 		count := len(s.index.Segments)
-		run.cutBefore(last+1, min(end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), end)
+		run.cutBefore(last+1, min(end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), unbounded)
 		if len(s.index.Segments) > count {
 			s.lastTimestamps[s.index.Segments[count].Name] = lastTimestamp + epoch.shift
 		}
@@ -145,14 +145,14 @@ func (r *runCutter) estimateEnd(last uint32) (lastTimestamp, end time.Duration) 
 	return lastTimestamp, isobmff.EstimateEnd(r.start, lastTimestamp, int(last-r.first)+1)
 }
 
-// cutBefore adds a segment that lasts until end, unless it would be empty.
+// cutBefore adds a segment that lasts until end, unless it would be empty. nextStart is unbounded after the last frame.
 func (r *runCutter) cutBefore(next uint32, end, nextStart time.Duration) {
 	if next > r.first {
 		end = max(end, r.start+time.Microsecond) // video can lag behind the audio frame that starts a segment
 		r.addSegment(protocol.Segment{
 			Epoch: r.epoch.Epoch, First: r.first, Last: next - 1,
 			Start: protocol.ToMicroseconds(r.start + r.epoch.shift), End: protocol.ToMicroseconds(end + r.epoch.shift),
-			Dependent: !r.isKeyframe(r.first),
+			Dependent: !r.isKeyframe(r.first), EndsRun: end != nextStart,
 		})
 	}
 	r.first, r.start = next, nextStart
