@@ -7,16 +7,24 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-// maxAudioHold is how long after the previous write a viewer's audio waits for video, with which it costs no
-// write of its own. It is shorter than the driver's heartbeat timer, so audio replaces the heartbeats.
-const maxAudioHold = protocol.HeartbeatInterval - 15*time.Millisecond
-
-// Audio that is older than maxLiveAudioAge is part of a backlog, as after a failover.
-const maxLiveAudioAge = 300 * time.Millisecond
+// journal/audio-delivery.md has the measurements behind these constants.
+const (
+	// maxAudioHold is how long after the previous write a viewer's audio waits for video, with which it costs no
+	// write of its own. It is shorter than the driver's heartbeat timer, so audio replaces the heartbeats.
+	maxAudioHold = protocol.HeartbeatInterval - 15*time.Millisecond
+	// Audio that is older than maxLiveAudioAge is part of a backlog, as after a failover.
+	maxLiveAudioAge = 300 * time.Millisecond
+	// The window of audio allows a queue of audioQueueTime, which exceeds that of a weak link's video.
+	audioQueueTime = 400 * time.Millisecond
+	// A video frame that would be late at optimisticRateRatio times the link's rate only probes the
+	// link, with one chunk in each probeInterval.
+	optimisticRateRatio = 1.5
+	probeInterval       = 3 * time.Second
+)
 
 // audioSelector is a subscriber's position in the audio track. A viewer's audio precedes its video, also between the
-// chunks of a frame, and is exempt from the window, so video gets the rest of the link. A child relay gets both tracks
-// in the order of their sequences. journal/audio-delivery.md has the measurements.
+// chunks of a frame, and has a larger window, so video gets the rest of the link. A child relay gets both tracks
+// in the order of their sequences.
 type audioSelector struct {
 	isEnabled bool
 	// index is the ring index of the next frame to consider.
@@ -39,7 +47,7 @@ func (s *Subscriber) selectAudioFrame(now time.Duration, snapshot *ring.Snapshot
 		case !s.isNew(frame):
 		case video != nil && s.followsVideo(now, frame, video):
 			return nil
-		case s.precedesJoin(frame):
+		case s.precedesJoin(now, frame):
 		case !s.isAudioLate(now, frame):
 			return frame
 		case s.drops != nil:
@@ -62,16 +70,17 @@ func (s *Subscriber) followsVideo(now time.Duration, frame, video *ring.Frame) b
 	return frame.Epoch > video.Epoch || isCached || isBacklog
 }
 
-// precedesJoin reports whether an audio frame is from before a viewer's first picture, or
-// from before its subscription if it has no picture yet.
-func (s *Subscriber) precedesJoin(frame *ring.Frame) bool {
+// precedesJoin reports whether an audio frame is from before a viewer's first picture. Without a picture, a
+// backlog would only compete with the keyframe, unless the link is known to be too slow for that.
+func (s *Subscriber) precedesJoin(now time.Duration, frame *ring.Frame) bool {
 	switch {
-	case s.relay || s.cursor.Audio.Epoch > 0:
+	case s.relay:
 		return false
 	case s.cursor.Epoch > 0:
-		return frame.Timestamp < s.cursor.Timestamp.Duration()
+		return s.cursor.Audio.Epoch == 0 && frame.Timestamp < s.cursor.Timestamp.Duration()
 	}
-	return frame.CaptureTime < s.startTime
+	isFirst := s.link.sentBytes == 0 && s.state != stateReduced || s.cursor.Audio.Epoch == 0
+	return isFirst && (frame.CaptureTime < s.startTime || now-frame.AppendTime > maxLiveAudioAge)
 }
 
 // isAudioLate drops a viewer's frame without waiting for its expiry, at which the next one would be late too.
@@ -85,7 +94,18 @@ func (s *Subscriber) awaitsAck(now time.Duration, frame *ring.Frame) bool {
 	if s.relay {
 		return !s.hasWindow(now, false)
 	}
-	return s.mustDrain(now) || s.mayBeFast() && s.link.countBytesInFlight() > 0 && !s.arrivesInTime(now, frame)
+	link := &s.link
+	window := max(s.getWindow(true), link.rate*(link.getResponseTime()+audioQueueTime).Seconds())
+	return link.countBytesInFlight() > 0 &&
+		(s.mustDrain(now) || s.followsProbe() ||
+			float64(s.countQueuedBytes()) >= window || s.mayBeFast() && !s.arrivesInTime(now, frame))
+}
+
+// followsProbe reports whether audio would queue behind video that may take an unmeasured link any time.
+func (s *Subscriber) followsProbe() bool {
+	link := &s.link
+	isRateUnknown := s.state != stateFull && (!link.hasRateSample() || link.isRateOutdated())
+	return isRateUnknown && link.hasVideoInFlight() && link.countBytesInFlight() > minWindow/2
 }
 
 // sendAudioFrame sends frame, unless it has to wait. hasVideo says whether a video chunk could follow it.
@@ -101,4 +121,13 @@ func (s *Subscriber) sendAudioFrame(now time.Duration, frame *ring.Frame, hasVid
 	}
 	s.audio.index++
 	return s.sendChunk(now, frame, 0), true
+}
+
+// onlyDelaysAudio reports whether the next chunk of a video frame would neither yield a picture nor a needed rate sample.
+func (s *Subscriber) onlyDelaysAudio(now time.Duration, frame *ring.Frame) bool {
+	link := &s.link
+	if s.audio.byteRate == 0 || s.relay || s.mayBeFast() || now-link.sampleTime > probeInterval && !link.hasVideoInFlight() {
+		return false
+	}
+	return now+divideByRate(s.countRemainingBytes(frame), optimisticRateRatio*link.rate) > s.getExpiryTime(frame)
 }

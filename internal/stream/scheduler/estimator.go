@@ -89,6 +89,14 @@ type estimator struct {
 	remeasureTime time.Duration
 
 	sentBytes, ackedBytes uint64
+	// videoEndOffset is sentBytes after the latest video chunk.
+	videoEndOffset uint64
+	// videoStartTime is when video was last sent while none was in flight.
+	videoStartTime time.Duration
+	// sampleTime is the arrival time of the latest bytes that measured the rate, or distantPast.
+	sampleTime time.Duration
+	// isAudioTimely is true if the latest acknowledgement was for audio that found no queue.
+	isAudioTimely bool
 	// byteSum and busySeconds are exponentially decayed sums over the samples.
 	byteSum, busySeconds float64
 	// least is the shortest recent sample. Another last came close to it at leastTime.
@@ -110,7 +118,7 @@ func newEstimator(handshakeRoundTrip time.Duration) estimator {
 	return estimator{
 		rate: minByteRate, roundTrip: min(limit, maxInitialRoundTrip), roundTripLimit: limit,
 		least: roundTripSample{duration: protocol.MaxFrameAge}, leastTime: distantPast, lastArrival: distantPast,
-		remeasureTime: distantPast,
+		remeasureTime: distantPast, sampleTime: distantPast,
 	}
 }
 
@@ -134,6 +142,10 @@ func getMinSampleSize(streamRate float64) int {
 
 func (e *estimator) isRateOutdated() bool { return e.smallWriteTime > maxRateAge }
 
+func (e *estimator) hasRateSample() bool { return e.sampleTime != distantPast }
+
+func (e *estimator) hasVideoInFlight() bool { return e.ackedBytes < e.videoEndOffset }
+
 func (e *estimator) getLowerRate() float64 { return lowerBoundRatio * e.rate }
 
 func (e *estimator) countBytesInFlight() int { return int(e.sentBytes - e.ackedBytes) }
@@ -144,6 +156,11 @@ func (e *estimator) getOldestSendTime(now time.Duration) time.Duration {
 		return now
 	}
 	return e.log.getWrite(0).sendTime
+}
+
+// wasIdle reports whether the write at now found nothing in flight, or only audio without a queue.
+func (e *estimator) wasIdle(now time.Duration) bool {
+	return e.getOldestSendTime(now) == now || e.isAudioTimely && (!e.hasVideoInFlight() || e.videoStartTime == now)
 }
 
 // getFlightStart returns the earliest arrival time of the oldest byte in flight.
@@ -182,16 +199,22 @@ func (e *estimator) getResponseTime() time.Duration {
 	return e.least.duration
 }
 
-func (e *estimator) recordSend(now time.Duration, byteCount int) {
+func (e *estimator) recordSend(now time.Duration, byteCount int, isVideo bool) {
 	if e.sentBytes == e.ackedBytes {
 		e.idleOffset = e.sentBytes
 	}
-	e.sentBytes += uint64(byteCount)
-	e.log.appendWrite(now, e.sentBytes)
+	if isVideo && !e.hasVideoInFlight() {
+		e.videoStartTime = now
+	}
+	e.log.appendWrite(now, e.sentBytes, e.sentBytes+uint64(byteCount), isVideo)
+	if e.sentBytes += uint64(byteCount); isVideo {
+		e.videoEndOffset = e.sentBytes
+	}
 }
 
 // addSample takes an acknowledgement of new bytes, and returns for how long they were the oldest in flight.
-func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate float64) (flightTime time.Duration) {
+// Audio alone is too small to measure the rate, unless it is a backlog or has waited in a long queue.
+func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate, audioRate float64) (flightTime time.Duration, isRateSample bool) {
 	readDelay := e.updateClockOffset(now, ack.ReceiveTime+max(ack.Delay, 0))
 	last, lastStart := e.log.findWrite(ack.ByteCount)
 	arrival := max(ack.ReceiveTime+e.clockOffset, last.sendTime)
@@ -201,18 +224,33 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 	isUnqueued := lastStart == e.idleOffset && lastStart >= e.ackedBytes
 	e.compareWithLeast(sample, streamRate)
 	e.updateRoundTrip(now, sample, isUnqueued)
+	hasVideo := e.log.hasVideoBefore(ack.ByteCount)
+	if e.isAudioTimely = false; !hasVideo && sample.byteCount < minWindow {
+		e.raiseRoundTrip(streamRate)
+		queueTime := sample.duration - e.roundTrip - divideByRate(sample.byteCount, e.rate)
+		if e.isAudioTimely = queueTime < maxSmallWriteDelay; e.isAudioTimely {
+			// A rate that is too low for the audio drops frames, after which no sample could correct it.
+			e.rate = max(e.rate, min(e.rate+float64(ack.ByteCount-e.ackedBytes), audioRate/lowerBoundRatio))
+		}
+		if queueTime < maxSampleDelay {
+			retention := getRetention(rateMemory+e.extraMemory, arrival-previousArrival)
+			e.byteSum, e.busySeconds = retention*e.byteSum, retention*e.busySeconds
+			e.removeAcknowledged(ack.ByteCount, arrival)
+			return 0, false
+		}
+	}
 
 	byteCount, busyTime := e.measureTransfer(ack.ByteCount, previousArrival, arrival)
 	delay := busyTime - divideByRate(byteCount, e.rate)
 	outage := max(delay-maxSampleDelay-e.recoveryTime, 0)
-	if e.ackedBytes == 0 {
+	if !e.hasRateSample() {
 		previousArrival, e.periodTime = arrival-busyTime, now
 		if e.rate < streamRate { // nothing is known about the link, so no delay is unexpected
 			delay, outage = 0, 0
 		}
 	}
 	minRate := minByteRate
-	if e.log.findLargestWrite(ack.ByteCount) < getMinSampleSize(streamRate) {
+	if hasVideo && e.log.findLargestWrite(ack.ByteCount) < getMinSampleSize(streamRate) {
 		if e.smallWriteTime += arrival - previousArrival; sample.duration < e.roundTrip+maxSmallWriteDelay {
 			minRate = e.rate
 		}
@@ -231,9 +269,14 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate fl
 	delay = min(max(delay, 0)+readDelay, maxSampleDelay)
 	e.jitter = delay + scaleDuration(e.jitter-delay, getRetention(jitterMemory, elapsed))
 
-	e.log.removeWrites(ack.ByteCount)
-	e.ackedBytes, e.lastArrival = ack.ByteCount, arrival
-	return flightTime
+	e.sampleTime = arrival
+	e.removeAcknowledged(ack.ByteCount, arrival)
+	return flightTime, true
+}
+
+func (e *estimator) removeAcknowledged(offset uint64, arrival time.Duration) {
+	e.log.removeWrites(offset)
+	e.ackedBytes, e.lastArrival = offset, arrival
 }
 
 // updateRates derives the rates from the sums, to which a sample of byteCount bytes before endOffset was added.
@@ -244,6 +287,11 @@ func (e *estimator) updateRates(now time.Duration, endOffset uint64, byteCount i
 	if float64(endOffset-e.periodOffset) > streamRate*burstTime.Seconds() || now-e.periodTime > maxPeriodTime {
 		e.sustainedRate, e.periodRate, e.periodOffset, e.periodTime = e.periodRate, e.rate, endOffset, now
 	}
+	e.raiseRoundTrip(streamRate)
+}
+
+// raiseRoundTrip derives the round trip from the least sample.
+func (e *estimator) raiseRoundTrip(streamRate float64) {
 	// A later dip of the rate says nothing about the transfer time of the least sample. A link that keeps
 	// up delivers at the stream's rate whatever its own, so from there on the rate is an understatement.
 	transferTime := divideByRate(e.least.byteCount, max(e.getLowerRate(), e.sustainedRate, e.rate*min(e.rate/streamRate, 2)))

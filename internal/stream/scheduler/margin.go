@@ -68,7 +68,7 @@ func (s *Subscriber) getMargin(now time.Duration, frame *ring.Frame) (margin tim
 	case s.state == stateFull && now-link.remeasureTime > remeasureMarginTime:
 		// Only a slowdown can make the prediction wrong, so no margin may cost a frame.
 		return 0, byteRate
-	case s.state == stateProbing && s.started && s.slowTime > keepUpLag && link.getOldestSendTime(now) == now:
+	case s.state == stateProbing && s.started && s.slowTime > keepUpLag && link.wasIdle(now):
 		// The link is idle, and only this write can show that a stall has ended.
 		return link.jitter + byteMargin/2 + min(link.roundTrip, maxSlack+link.recoveryTime), byteRate
 	case isNeeded && link.sustainedRate > link.getLowerRate():

@@ -27,7 +27,7 @@ func (r *receipt) isPresented(viewer *conditions) bool {
 // countLate counts the frames received after 2 s that scenarios/README.md does not excuse. For a viewer that
 // ignores Deadline, it omits those after a slowdown or a packet loss, or before the first acknowledgement (BP2).
 func (o *outcome) countLate(viewer *conditions) (count int) {
-	for _, frame := range o.receipts {
+	for _, frame := range slices.Concat(o.receipts, o.audioReceipts) {
 		start := frame.CaptureTime - time.Second
 		slowdownDelay := viewer.link.GetSlowdownDelay(start, frame.arrivalTime)
 		isExcused := !viewer.obeysDeadlines && (frame.beforeFirstAck || frame.lossTime >= start || slowdownDelay > 0)
@@ -52,6 +52,21 @@ func (o *outcome) countMissed(stream *recordedStream, viewer *conditions) int {
 	return count
 }
 
+// countAudio counts the audio frames captured from start until the horizon, and those of them that the viewer did not present.
+func (o *outcome) countAudio(stream *recordedStream, viewer *conditions, start time.Duration) (count, missedCount int) {
+	if stream.audioKbps == 0 {
+		return 0, 0
+	}
+	count = int((roundUp(stream.getHorizon(), audioFrameInterval) - roundUp(start, audioFrameInterval)) / audioFrameInterval)
+	missedCount = count
+	for _, frame := range o.audioReceipts {
+		if start <= frame.CaptureTime && frame.CaptureTime < stream.getHorizon() && frame.isPresented(viewer) {
+			missedCount--
+		}
+	}
+	return count, missedCount
+}
+
 // countMissedAtEnd counts those of the stream's last frameCount frames that the viewer did not receive.
 func (o *outcome) countMissedAtEnd(stream *recordedStream, frameCount int) int {
 	first := slices.IndexFunc(o.receipts, func(frame receipt) bool { return int(frame.Sequence) > len(stream.frames)-frameCount })
@@ -71,6 +86,8 @@ type groupResult struct {
 	falseStrugglingCount, resetCount     int
 	sentBytes, writeCount, ackCount      int
 	transportStateCount                  int
+	audioCount, missedAudioCount         int
+	audioAges                            []time.Duration
 	measuredTime, connectedTime          time.Duration
 	ages, longestFreezes, firstFrames    []time.Duration
 }
@@ -95,6 +112,13 @@ func (g *groupResult) addViewer(stream *recordedStream, viewer *conditions, resu
 			if frame.Kind.IsBase() {
 				g.presented.BaseFrames++
 			}
+		}
+	}
+	audioCount, missedAudioCount := result.countAudio(stream, viewer, start)
+	g.audioCount, g.missedAudioCount = g.audioCount+audioCount, g.missedAudioCount+missedAudioCount
+	for _, frame := range result.audioReceipts {
+		if start <= frame.CaptureTime {
+			g.audioAges = append(g.audioAges, frame.getAge()-viewer.link.RTT/2)
 		}
 	}
 	g.longestFreezes = append(g.longestFreezes, longestFreeze)
@@ -125,6 +149,8 @@ func (g *groupResult) computeMetrics() map[string]float64 {
 		"frame_efficiency":    divide(g.presented.AllFrames, g.optimal.AllFrames),
 		"stale_arrival_ratio": divide(g.staleCount, g.receivedCount),
 		"mean_fps":            float64(g.presented.AllFrames) / g.measuredTime.Seconds(),
+		"audio_missed_ratio":  divide(g.missedAudioCount, g.audioCount),
+		"audio_age_p99_ms":    getQuantileMillis(g.audioAges, 0.99),
 		"reconnect_count":     float64(g.resetCount),
 		"late":                float64(g.lateCount),
 		"frames_missed":       float64(g.missedCount),

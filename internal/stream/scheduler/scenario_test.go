@@ -105,6 +105,7 @@ func BenchmarkLinks(b *testing.B) {
 	columns := []string{
 		"base_efficiency", "frame_efficiency", "mean_fps", "stale_arrival_ratio", "late", "frames_missed",
 		"frame_age_p50_ms", "frame_age_p99_ms", "freeze_p50_ms", "freeze_max_ms", "first_frame_p99_ms", "sent_kbps", "writes/s", "acks/s", "tcp_states/s",
+		"audio_missed_ratio", "audio_age_p99_ms",
 	}
 	for name, path := range map[string]string{"tuned": weakLinksPath, "untuned": untunedLinksPath} {
 		for _, environment := range environments {

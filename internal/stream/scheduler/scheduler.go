@@ -86,11 +86,9 @@ type Subscriber struct {
 	// startTime is that of Init or the latest Resume.
 	startTime     time.Duration
 	writeInterval time.Duration
-	// videoEndOffset is link.sentBytes after the latest video chunk.
-	videoEndOffset uint64
-	audio          audioSelector
-	link           estimator
-	transport      transportEstimate
+	audio         audioSelector
+	link          estimator
+	transport     transportEstimate
 
 	// delivery is what the subscriber was last told.
 	delivery protocol.Delivery
@@ -143,7 +141,9 @@ func (s *Subscriber) HandleAck(now time.Duration, ack protocol.Ack) error {
 			ack.ByteCount, link.ackedBytes, link.sentBytes)
 	}
 	if ack.ByteCount > link.ackedBytes {
-		s.updateSlowTime(link.addSample(now, ack, s.streamRate))
+		if flightTime, isRateSample := link.addSample(now, ack, s.streamRate, s.audio.byteRate); isRateSample {
+			s.updateSlowTime(flightTime)
+		}
 	}
 	return nil
 }
@@ -158,12 +158,15 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 		ok = !s.isKeyframeDue(now, snapshot) && s.canSendChunk(now, frame)
 	}
 	if audio := s.selectAudioFrame(now, snapshot, frame); audio != nil {
-		return s.sendAudioFrame(now, audio, ok)
-	} else if !ok {
+		if send, isSent := s.sendAudioFrame(now, audio, ok); isSent || s.relay || !s.followsProbe() {
+			return send, isSent
+		}
+	}
+	if !ok {
 		return Send{}, false
 	}
 	send = s.sendChunk(now, frame, s.chunkIndex)
-	if s.chunkIndex, s.videoEndOffset = s.chunkIndex+1, s.link.sentBytes; send.Complete {
+	if s.chunkIndex++; send.Complete {
 		s.index, s.chunkIndex = s.index+1, 0
 		s.started, s.referenceLost, s.sheddingGOP, s.keyframeLost = true, false, false, false
 		s.history.sent[frame.Kind]++
@@ -179,7 +182,7 @@ func (s *Subscriber) sendChunk(now time.Duration, frame *ring.Frame, chunkIndex 
 		send.NeedsDeadline = s.needsDeadline(now, frame)
 		s.cursor.Advance(&frame.FrameHeader)
 	}
-	s.link.recordSend(now, messageBytes)
+	s.link.recordSend(now, messageBytes, frame.Kind.IsVideo())
 	if frame.Epoch != s.configEpoch {
 		send.Config, s.configEpoch = frame.Config, frame.Epoch
 	}

@@ -43,7 +43,7 @@ func (f *fixture) startEpoch(epoch uint32, timestamp time.Duration) {
 func (f *fixture) appendFrames(kinds string, age time.Duration) {
 	for _, symbol := range kinds {
 		frame := protocol.Frame{Payload: f.payload[:80_000], FrameHeader: protocol.FrameHeader{
-			FrameID:   protocol.FrameID{Epoch: f.last.Epoch, Sequence: f.last.Sequence + 1},
+			FrameID:   protocol.FrameID{Epoch: f.last.Epoch, Sequence: f.last.GetNewest().Sequence + 1},
 			Timestamp: f.last.Timestamp.Duration() + frameInterval.Truncate(time.Microsecond), CaptureTime: f.now - age,
 		}}
 		if symbol != 'K' {

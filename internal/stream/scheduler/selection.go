@@ -36,7 +36,7 @@ func (s *Subscriber) updateStreamRate(snapshot *ring.Snapshot) {
 	if s.audio.isEnabled {
 		s.audio.byteRate = snapshot.AudioByteRate
 	}
-	if s.streamRate = snapshot.ByteRate + s.audio.byteRate; s.link.sentBytes == 0 {
+	if s.streamRate = snapshot.ByteRate + s.audio.byteRate; s.link.videoEndOffset == 0 && !s.link.hasRateSample() {
 		s.assumeInitialState()
 	}
 }
@@ -89,7 +89,7 @@ func (s *Subscriber) findDropReason(now time.Duration, snapshot *ring.Snapshot, 
 // old GOP only if that yields more T0 frames before the following keyframe is due.
 func (s *Subscriber) shouldSkipToKeyframe(now time.Duration, snapshot *ring.Snapshot, frame *ring.Frame) bool {
 	switch {
-	case s.link.ackedBytes > 0 && !s.arrivesInTime(now, frame):
+	case s.link.hasRateSample() && !s.arrivesInTime(now, frame):
 		return true
 	case s.chunkIndex > 0 || s.isJoining():
 		return s.chunkIndex == 0

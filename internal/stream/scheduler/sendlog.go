@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math"
 	"time"
 
 	"tuvalo.example/spectator/protocol"
@@ -13,6 +14,8 @@ const sendLogSize = 32
 type write struct {
 	endOffset uint64
 	sendTime  time.Duration
+	// videoOffset is where the write's first video byte begins, or math.MaxUint64.
+	videoOffset uint64
 }
 
 // sendLog is a fixed-size queue of the writes that are not wholly acknowledged.
@@ -30,15 +33,29 @@ type sendLog struct {
 
 func (l *sendLog) getWrite(index int) *write { return &l.writes[uint(l.head+index)%sendLogSize] }
 
-// appendWrite records that the bytes up to endOffset were sent at now. A full log extends its
+// appendWrite records that the bytes from startOffset to endOffset were sent at now. A full log extends its
 // newest write, whose earlier sendTime cannot make the round trip look shorter than it is.
-func (l *sendLog) appendWrite(now time.Duration, endOffset uint64) {
+func (l *sendLog) appendWrite(now time.Duration, startOffset, endOffset uint64, isVideo bool) {
 	if l.length == 0 || l.length < sendLogSize && l.getWrite(l.length-1).sendTime != now {
-		l.getWrite(l.length).sendTime = now
+		*l.getWrite(l.length) = write{sendTime: now, videoOffset: math.MaxUint64}
 		l.length++
 		l.heartbeatCount, l.lastSendTime = l.countHeartbeats(now), now
 	}
-	l.getWrite(l.length - 1).endOffset = endOffset
+	newest := l.getWrite(l.length - 1)
+	if newest.endOffset = endOffset; isVideo {
+		newest.videoOffset = min(newest.videoOffset, startOffset)
+	}
+}
+
+// hasVideoBefore reports whether a write in the log has video before offset.
+func (l *sendLog) hasVideoBefore(offset uint64) bool {
+	for index, start := 0, l.startOffset; start < offset; index++ {
+		sent := l.getWrite(index)
+		if start = sent.endOffset; sent.videoOffset < offset {
+			return true
+		}
+	}
+	return false
 }
 
 // findWrite returns the write that holds the byte before offset, and where it begins.

@@ -76,7 +76,8 @@ type receipt struct {
 
 // outcome is what one simulated viewer and its driver observed.
 type outcome struct {
-	receipts []receipt
+	// receipts has the video frames, each with its number in recordedStream.videoNumbers as its sequence.
+	receipts, audioReceipts []receipt
 	// err is the first malformed, undecodable or reordered frame, or refused acknowledgement.
 	err                 error
 	sentBytes           int
@@ -161,7 +162,7 @@ func roundUp(instant, period time.Duration) time.Duration {
 // runConnection returns end, or the earlier time at which the driver reset the connection.
 func (s *simulation) runConnection(now, end time.Duration) time.Duration {
 	options := s.options
-	options.Cursor, options.Drops = s.cursor, &s.drops
+	options.Cursor, options.Drops, options.Audio = s.cursor, &s.drops, s.stream.audioKbps > 0
 	options.HandshakeRoundTrip = cmp.Or(options.HandshakeRoundTrip, s.drawHandshakeRoundTrip(now))
 	s.subscriber.Init(now, options)
 	s.subscriber.SetPreviousRate(s.getResumeKbps())
@@ -254,8 +255,8 @@ func (s *simulation) getDriverWakeTime() time.Duration {
 	switch {
 	case s.options.WriteInterval > 0 && s.lastOutputTime-s.subscriber.startTime > protocol.MaxFrameAge:
 		return s.lastOutputTime + s.options.WriteInterval
-	case s.appendCount < len(s.stream.appendTimes) && !s.subscriber.WaitsForAck():
-		return min(s.wakeTime, s.statusTime, s.stream.appendTimes[s.appendCount])
+	case !s.subscriber.WaitsForAck():
+		return min(s.wakeTime, s.statusTime, s.stream.findVideoAppendTime(s.appendCount))
 	}
 	return min(s.wakeTime, s.statusTime)
 }
@@ -390,17 +391,27 @@ func (s *simulation) receiveMessage(now time.Duration) {
 	default:
 		s.closeTime = Never
 		s.cursor.Advance(&chunk.FrameHeader)
-		s.receipts = append(s.receipts, receipt{
+		s.recordReceipt(now, receipt{
 			FrameHeader: chunk.FrameHeader, arrivalTime: now, beforeFirstAck: received.sendTime < s.firstAckTime,
 			lossTime: max(s.path.GetLossTime(), s.reversePath.GetLossTime()),
 		})
-		s.traceReceipt(now)
 	}
-	s.chunkOffset = chunk.Offset + uint32(len(chunk.Data))
+	if chunk.Kind.IsVideo() {
+		s.chunkOffset = chunk.Offset + uint32(len(chunk.Data))
+	}
 	s.pendingAck = protocol.Ack{ByteCount: s.pendingAck.ByteCount + uint64(len(received.chunk)), ReceiveTime: now + viewerClockOffset}
 	if s.ackTime = s.lastAckTime + s.viewerAckSpacing; now >= s.ackTime {
 		s.sendAck(now)
 	}
+}
+
+func (s *simulation) recordReceipt(now time.Duration, frame receipt) {
+	if s.traceReceipt(now, &frame); !frame.Kind.IsVideo() {
+		s.audioReceipts = append(s.audioReceipts, frame)
+		return
+	}
+	frame.Sequence = s.stream.videoNumbers[frame.Sequence]
+	s.receipts = append(s.receipts, frame)
 }
 
 func (s *simulation) sendAck(now time.Duration) {

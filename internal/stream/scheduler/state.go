@@ -68,7 +68,7 @@ func (s *Subscriber) assumeInitialState() {
 	case 0 < previousRate && previousRate < s.streamRate:
 		s.state, link.rate, s.slowTime = stateReduced, max(previousRate, minByteRate), maxSlowTime
 	default:
-		s.state, link.rate = stateProbing, initialRateRatio*s.streamRate
+		s.state, link.rate = stateProbing, initialRateRatio*s.streamRate+s.audio.byteRate
 	}
 }
 

@@ -67,7 +67,7 @@ type Status struct {
 // subscriber that is not paused, after reading its acknowledgements.
 func (s *Subscriber) PollStatus(now time.Duration, snapshot *ring.Snapshot) Status {
 	link, previous := &s.link, s.delivery
-	if byteRate := s.getRateRatio() * s.streamRate; link.ackedBytes > 0 {
+	if byteRate := s.getRateRatio() * s.streamRate; link.hasRateSample() {
 		s.meanRate = byteRate + meanRateRetention*(cmp.Or(s.meanRate, byteRate)-byteRate)
 	}
 	s.delivery = protocol.Delivery{
@@ -114,7 +114,7 @@ func (s *Subscriber) selectReportedRate() (rateKbps int) {
 	// The next connection trusts a fast rate.
 	isProvenFast := lowerBoundRatio*min(s.meanRate, s.link.rate) > s.streamRate && s.hasOutlastedBurst()
 	switch {
-	case s.link.ackedBytes == 0 || s.relay:
+	case !s.link.hasRateSample() || s.relay:
 		return s.delivery.LinkKbps
 	case !s.mayBeFast() || s.transport.hasShortQueue && s.meanRate < s.streamRate:
 		byteRate = min(s.meanRate, lowerBoundRatio*s.streamRate)
@@ -138,7 +138,7 @@ func (s *Subscriber) NeedsKeyframe(now time.Duration, snapshot *ring.Snapshot) b
 		return false
 	}
 	newest := snapshot.Frames[len(snapshot.Frames)-1]
-	if s.link.ackedBytes < s.videoEndOffset || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
+	if s.link.hasVideoInFlight() || snapshot.IsCatchingUp || now-newest.AppendTime > maxLiveEdgeAge {
 		return false
 	}
 	interval, gopDuration := snapshot.KeyframeInterval, newest.CaptureTime-snapshot.GOPStart

@@ -34,8 +34,8 @@ func (s *simulation) traceSend(now time.Duration, send Send) {
 		len(send.Data), send.Complete, (now - send.Frame.CaptureTime).Milliseconds(), s.subscriber.link.sentBytes)
 }
 
-func (s *simulation) traceReceipt(now time.Duration) {
-	if frame := &s.receipts[len(s.receipts)-1]; s.trace != nil {
+func (s *simulation) traceReceipt(now time.Duration, frame *receipt) {
+	if s.trace != nil {
 		fmt.Fprintf(s.trace, "%6d receive %d age=%d\n", now.Milliseconds(), frame.Sequence, frame.getAge().Milliseconds())
 	}
 }

@@ -90,7 +90,7 @@ func (s *Subscriber) NeedsTransportState(now time.Duration) bool {
 		return true
 	case s.link.countBytesInFlight() == 0:
 		return false
-	case s.transport.pacingRate > 0 || s.link.ackedBytes == 0:
+	case s.transport.pacingRate > 0 || !s.link.hasRateSample():
 		return true
 	}
 	isOverdue := now > s.link.predictOldestArrival(now)+s.getAckInterval()

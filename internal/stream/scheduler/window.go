@@ -35,19 +35,23 @@ const (
 func (s *Subscriber) canSendChunk(now time.Duration, frame *ring.Frame) bool {
 	link := &s.link
 	if s.chunkIndex < frame.ChunkCount-1 {
+		if s.onlyDelaysAudio(now, frame) {
+			return false
+		}
 		// An idle link gets two chunks, because the sample of one cannot distinguish a low rate from a long round trip.
-		wasIdle := link.ackedBytes > 0 && link.getOldestSendTime(now) == now
+		// Audio measures the round trip itself, and would wait behind both.
+		wasIdle := link.hasRateSample() && s.audio.byteRate == 0 && link.getOldestSendTime(now) == now
 		isInFirstPair := wasIdle && link.countBytesInFlight() <= frame.ChunkSize
 		return isInFirstPair || s.hasWindow(now, frame.Kind == protocol.Keyframe)
 	}
-	isSampleOld := now-link.lastArrival > max(recentRoundTrips*link.getResponseTime(), fullQueueTime)
+	isSampleOld := now-link.sampleTime > max(recentRoundTrips*link.getResponseTime(), fullQueueTime)
 	isRateProven := s.state == stateFull && (s.relay || s.hasOutlastedBurst())
 	switch {
-	case s.relay && s.state == stateFull && link.getOldestSendTime(now) == now && link.countBytesInFlight() < minCatchUpWindow:
+	case s.relay && s.state == stateFull && link.wasIdle(now) && link.countBytesInFlight() < minCatchUpWindow:
 		return true // a late frame harms no relay, and only samples of several frames can correct the estimate
 	case !s.relay && s.awaitsRateSample(frame):
 		return false
-	case s.isJoining() && link.countBytesInFlight() > 0 && isSampleOld:
+	case s.isJoining() && link.hasVideoInFlight() && isSampleOld:
 		return false // a joiner is owed every frame after its first, so that one waits for a recent sample
 	case !isRateProven && !s.hasCatchUpWindow() && !s.survivesBurstEnd(now, frame):
 		return false
@@ -83,6 +87,8 @@ func (s *Subscriber) hasWindow(now time.Duration, isProbe bool) bool {
 		return true
 	case s.mustDrain(now):
 		return false
+	case link.isAudioTimely && !link.hasVideoInFlight():
+		return true // as on an idle link, because only video can correct a rate that is too low
 	}
 	return float64(s.countQueuedBytes()) < s.getWindow(isProbe)
 }
@@ -117,7 +123,7 @@ func (s *Subscriber) getWindow(isProbe bool) float64 {
 
 func (s *Subscriber) getMinWindow() float64 {
 	link := &s.link
-	if link.ackedBytes == 0 {
+	if !link.hasRateSample() {
 		return minWindow
 	}
 	flightTime := link.getResponseTime() + minWindowQueueTime

@@ -67,7 +67,8 @@ func (w *world) issueGrant() (protocol.Grant, error) {
 
 func (w *world) planNextEpoch(current cluster.Assignment) (cluster.Assignment, error) {
 	evidence := grant.Evidence{
-		ArchivedTimestamp: w.lastSaved.Timestamp, ArchivesAnswered: true, GrantAge: w.now - w.grantedAt, GrantAgeKnown: true,
+		ArchivedTimestamp: max(w.lastSaved.Timestamp, w.lastSaved.Audio.Timestamp).Duration(),
+		ArchivesAnswered:  true, GrantAge: w.now - w.grantedAt, GrantAgeKnown: true,
 	}
 	for _, id := range current.Origins {
 		probe := grant.OriginEvidence{ID: id, Live: !w.processes[id].dead}
@@ -92,14 +93,14 @@ func (w *world) saveFrames(ids []protocol.FrameID) bool {
 		return false
 	}
 	for _, id := range ids {
-		if id.Compare(w.lastSaved.FrameID) <= 0 {
+		if id.Compare(w.lastSaved.GetNewest()) <= 0 {
 			continue
 		}
 		frame := w.getEncodedFrame(id)
-		if w.lastSaved.Epoch != 0 && frame.Timestamp <= w.lastSaved.Timestamp {
-			w.reportViolation(violationDuplicateEncode, "saved frame %v does not follow the timestamp of %v", id, w.lastSaved.FrameID)
+		if !w.lastSaved.Precedes(&frame.FrameHeader) {
+			w.reportViolation(violationDuplicateEncode, "saved frame %v does not follow the timestamp of %v", id, w.lastSaved)
 		}
-		w.lastSaved = frame.FrameHeader
+		w.lastSaved.Advance(&frame.FrameHeader)
 	}
 	return true
 }

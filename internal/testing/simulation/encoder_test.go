@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/session/publication"
+	"tuvalo.example/spectator/internal/testing/framepattern"
 	"tuvalo.example/spectator/protocol"
 )
 
 const (
-	frameRate         = 30
-	keyframeSizeRatio = 8
-	stillFrameSize    = 30
+	frameRate          = 30
+	keyframeSizeRatio  = 8
+	stillFrameSize     = 30
+	audioFrameInterval = 20 * time.Millisecond
 	// grantRetryInterval is how often an encoder without a grant competes for the match.
 	grantRetryInterval = 300 * time.Millisecond
 )
@@ -33,6 +35,10 @@ type streamShape struct {
 	declaredGOPMillis *int
 	// stillInterval, if not 0, is the frame interval of a still picture, whose delta frames have stillFrameSize.
 	stillInterval time.Duration
+	// audioKbps, if not 0, adds an audio track, which has no encode delay.
+	audioKbps int
+	// hasBFrames replaces L1T2 with the pattern of framepattern.GetReorderedFrame.
+	hasBFrames bool
 }
 
 // encoder emits L1T2 frames through the real publication.Session.
@@ -74,10 +80,27 @@ func (e *encoder) startSession(grant protocol.Grant) {
 	if w.declaredGOPMillis != nil {
 		stream.KeyframeIntervalMillis = *w.declaredGOPMillis
 	}
+	if w.audioKbps > 0 {
+		stream.Audio = protocol.AudioConfig{Codec: "opus", SampleRate: 48_000, ChannelCount: 2, BitrateKbps: w.audioKbps}
+		e.repeatAction(audioFrameInterval, e.encodeAudio)
+	}
+	if w.hasBFrames {
+		stream.ReorderDepth = framepattern.ReorderDepth
+	}
 	e.session = publication.New(publication.Config{Grant: grant, Stream: stream, Seed: w.random.Uint64()}, &e.connector, e)
 	e.machine, e.afterEvent, e.startedAt, e.targetKbps = e.session, e.tickMachine, w.now, w.bitrateKbps
 	w.encoders[grant.Epoch] = e
 	e.repeatAction(cmp.Or(w.stillInterval, time.Second/frameRate), e.encodeFrame)
+}
+
+func (e *encoder) encodeAudio() {
+	if w := e.world; len(e.frames) > 0 {
+		size := w.audioKbps * int(audioFrameInterval.Milliseconds()) / 8
+		e.writeFrame(protocol.Frame{
+			FrameHeader: protocol.FrameHeader{Kind: protocol.Audio, Timestamp: w.now - e.startedAt, CaptureTime: e.readClock()},
+			Payload:     payloadSource[w.random.IntN(len(payloadSource)-size):][:size],
+		})
+	}
 }
 
 func (e *encoder) encodeFrame() {
@@ -90,9 +113,12 @@ func (e *encoder) encodeFrame() {
 		w.logEvent("%s encodes an extra keyframe", e.id)
 		e.extraKeyframeAt, e.gopIndex = w.now, 0
 	}
-	kind, sizeRatio := protocol.T0, 1.2
+	kind, sizeRatio, offset := protocol.T0, 1.2, time.Duration(0)
 	if e.gopIndex == 0 {
 		kind, sizeRatio = protocol.Keyframe, keyframeSizeRatio
+	} else if w.hasBFrames {
+		frame := framepattern.GetReorderedFrame(e.gopIndex)
+		kind, sizeRatio, offset = frame.Kind, frame.SizeRatio, time.Duration(frame.OffsetFrameCount)*time.Second/frameRate
 	} else if e.gopIndex%2 == 1 {
 		kind, sizeRatio = protocol.T1, 0.8
 	}
@@ -102,8 +128,10 @@ func (e *encoder) encodeFrame() {
 		size = stillFrameSize
 	}
 	frame := protocol.Frame{
-		FrameHeader: protocol.FrameHeader{Kind: kind, Timestamp: w.now - e.startedAt, CaptureTime: e.readClock()},
-		Payload:     payloadSource[w.random.IntN(len(payloadSource)-size):][:size],
+		FrameHeader: protocol.FrameHeader{
+			Kind: kind, Timestamp: w.now - e.startedAt, PresentationOffset: offset, CaptureTime: e.readClock(),
+		},
+		Payload: payloadSource[w.random.IntN(len(payloadSource)-size):][:size],
 	}
 	e.forceKeyframe, e.gopIndex = false, (e.gopIndex+1)%w.gopLength
 	if w.encodeDelay == 0 {

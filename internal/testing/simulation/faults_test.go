@@ -50,7 +50,13 @@ func runSeeds(count int, run func(seed uint64)) {
 	_ = group.Wait() // no task returns an error
 }
 
-func TestFaultSchedules(t *testing.T) {
+func TestFaultSchedules(t *testing.T) { checkFaultSchedules(t, 0, getSeedCount()) }
+
+func TestFaultSchedulesWithAudio(t *testing.T) {
+	checkFaultSchedules(t, firstAudioSeed, max(getSeedCount()/8, defaultSeedCount))
+}
+
+func checkFaultSchedules(t *testing.T, firstSeed uint64, count int) {
 	// A run's live heap is tiny, so the default pacing would collect continuously.
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var mutex sync.Mutex
@@ -70,8 +76,8 @@ func TestFaultSchedules(t *testing.T) {
 		runSeed(uint64(*singleSeed), t.Logf)
 		return
 	}
-	runSeeds(getSeedCount(), func(seed uint64) { runSeed(seed, nil) })
-	t.Logf("totals of %d seeds: %v", getSeedCount(), totals)
+	runSeeds(count, func(index uint64) { runSeed(firstSeed+index, nil) })
+	t.Logf("totals of %d seeds: %v", count, totals)
 	for _, name := range []string{"frames checked", "extra keyframes", "bitrate decreases", "encoder replacements"} {
 		if totals[name] == 0 {
 			t.Errorf("the schedules produced no %s", name)

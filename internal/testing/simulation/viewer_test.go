@@ -31,6 +31,7 @@ type viewer struct {
 	isFast  bool
 	// isMarginal marks the slowest link that counts as fast, with an RTT of up to 400 ms.
 	isMarginal bool
+	takesAudio bool
 	assembler  protocol.Assembler
 
 	// candidateIDs are the relays of the first ticket.
@@ -44,14 +45,18 @@ type viewer struct {
 	presentedAt time.Duration
 	// longestFreeze includes the time in which no encoder captured a frame.
 	longestFreeze time.Duration
-	first, last   protocol.FrameHeader
+	// first and last are video frames.
+	first, last, lastAudio protocol.FrameHeader
 	// received maps each frame that arrived to whether it was presented.
 	received map[protocol.FrameID]bool
 }
 
 func (w *world) startViewer(index int) {
-	v, bitrate := &viewer{isFast: index >= w.weakViewerCount}, float64(w.bitrateKbps)
-	config := subscription.Config{Timing: subscription.ViewerTiming, Seed: w.random.Uint64()}
+	v, bitrate := &viewer{isFast: index >= w.weakViewerCount}, float64(w.bitrateKbps+w.audioKbps)
+	config := subscription.Config{
+		Timing: subscription.ViewerTiming, Seed: w.random.Uint64(), AcceptsReordering: w.hasBFrames,
+		Audio: w.audioKbps > 0 && index != w.viewerCount-2, // one viewer declares no tracks
+	}
 	access := tcplink.Config{Seed: w.random.Uint64()}
 	switch queue := w.drawDuration(100*time.Millisecond, 500*time.Millisecond); {
 	case index == w.viewerCount-1:
@@ -80,7 +85,7 @@ func (w *world) startViewer(index int) {
 // connectViewer starts v behind the link access, on the relay that index selects.
 func (w *world) connectViewer(v *viewer, index int, config subscription.Config, access tcplink.Config) {
 	id := fmt.Sprint("viewer-", index)
-	v.received = map[protocol.FrameID]bool{}
+	v.received, v.takesAudio = map[protocol.FrameID]bool{}, config.Audio
 	v.process = w.startProcess(id, roleViewer, access.Profile.RTT/2)
 	v.accessLink = tcplink.New(access)
 	v.uplink = v.accessLink.NewReverse()
@@ -149,26 +154,34 @@ func (v *viewer) HandleChunk(now time.Duration, chunk *protocol.Chunk) error {
 
 func (v *viewer) checkFrame(frame *protocol.Frame, presented bool) {
 	w, encoded := v.world, v.world.getEncodedFrame(frame.FrameID)
-	if !bytes.Equal(frame.Payload, encoded.Payload) || frame.Timestamp != encoded.Timestamp {
+	if !bytes.Equal(frame.Payload, encoded.Payload) || frame.Timestamp != encoded.Timestamp ||
+		frame.PresentationOffset != encoded.PresentationOffset {
 		w.reportViolation(violationCorrupt, "%s got frame %v altered", v.id, frame.FrameID)
 	}
 	_, hasReference := v.received[protocol.FrameID{Epoch: frame.Epoch, Sequence: encoded.Reference}]
-	if encoded.Kind != protocol.Keyframe && !hasReference || frame.Epoch != v.configEpoch {
+	if encoded.Kind.HasReference() && !hasReference || frame.Epoch != v.configEpoch {
 		w.reportViolation(violationUndecodable, "%s got frame %v without frame %d or the codec configuration", v.id, frame.FrameID, encoded.Reference)
 	}
-	switch {
-	case len(v.received) == 0:
+	last, highestEpoch := &v.last, max(v.last.Epoch, v.lastAudio.Epoch)
+	if !frame.Kind.IsVideo() {
+		last = &v.lastAudio
+	} else if last.Epoch == 0 {
 		v.first = encoded.FrameHeader
-	case frame.Timestamp <= v.last.Timestamp:
-		w.reportViolation(violationOutOfOrder, "%s got frame %v after %v", v.id, frame.FrameID, v.last.FrameID)
-	case frame.Epoch < v.last.Epoch:
-		w.reportViolation(violationDuplicateEncode, "%s got epoch %d after %d", v.id, frame.Epoch, v.last.Epoch)
+	}
+	switch {
+	case !frame.Kind.IsVideo() && !v.takesAudio:
+		w.reportViolation(violationProtocol, "%s got audio that it did not subscribe to", v.id)
+	case last.Epoch > 0 && frame.Timestamp <= last.Timestamp:
+		w.reportViolation(violationOutOfOrder, "%s got frame %v after %v", v.id, frame.FrameID, last.FrameID)
+	case frame.Epoch < highestEpoch:
+		w.reportViolation(violationDuplicateEncode, "%s got epoch %d after %d", v.id, frame.Epoch, highestEpoch)
 	}
 	if presented {
-		w.checkFrameAge(v.id+" presented", frame.FrameID)
-		v.checkFreeze(encoded)
+		if w.checkFrameAge(v.id+" presented", frame.FrameID); frame.Kind.IsVideo() {
+			v.checkFreeze(encoded)
+		}
 	}
-	v.last, v.received[frame.FrameID] = encoded.FrameHeader, presented
+	*last, v.received[frame.FrameID] = encoded.FrameHeader, presented
 }
 
 // checkFreeze does not count the time in which no encoder captured a frame.
@@ -181,7 +194,7 @@ func (v *viewer) checkFreeze(next *protocol.Frame) {
 	if v.isExempt(next.CaptureTime) {
 		limit = faultExemption
 	}
-	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && len(v.received) > 0 && freeze > limit {
+	if freeze := w.now - max(v.presentedAt, next.CaptureTime); v.isFast && w.hasIsolatedFaults && v.last.Epoch > 0 && freeze > limit {
 		w.reportViolation(violationFreeze, "%s (RTT %v) waited %v for frame %v", v.id, 2*v.delay, freeze, next.FrameID)
 	}
 	if v.presentedAt > 0 {
@@ -201,7 +214,7 @@ func (w *world) checkFrameAge(action string, id protocol.FrameID) {
 // origin before their encoder was replaced.
 func (v *viewer) checkCompleteness(start time.Duration) {
 	w := v.world
-	if len(v.received) > 0 {
+	if v.first.Epoch > 0 {
 		start = max(start, min(v.first.CaptureTime, w.now-finalPeriod))
 	}
 	for _, assignment := range w.assignments {
@@ -209,9 +222,19 @@ func (v *viewer) checkCompleteness(start time.Duration) {
 		if successor := w.encoders[assignment.Epoch+1]; successor != nil {
 			end = min(end, successor.startedAt-w.encoders[assignment.Epoch].delay-w.maxNodeDelay)
 		}
-		previousMissIndex := -frameRate
-		for index, frame := range frames {
+		index, previousMissIndex := 0, -frameRate // of the video frames
+		for _, frame := range frames {
+			if frame.Kind.IsVideo() {
+				index++
+			} else if !v.takesAudio {
+				continue
+			}
 			if frame.CaptureTime < start || frame.CaptureTime >= end || v.received[frame.FrameID] || v.isExempt(frame.CaptureTime) {
+				continue
+			}
+			if !frame.Kind.IsVideo() {
+				w.reportViolation(violationAudioLoss, "%s (RTT %v) missed audio frame %v, captured at %v",
+					v.id, 2*v.delay, frame.FrameID, frame.CaptureTime)
 				continue
 			}
 			if !v.isMarginal || index-previousMissIndex < frameRate {

@@ -22,6 +22,8 @@ const (
 	recoveryPeriod = 10 * time.Second
 	// finalPeriod ends every run. Its first second must reach every fast viewer.
 	finalPeriod = time.Second + protocol.MaxFrameAge
+	// From firstAudioSeed on, a match has audio, and may have B-frames.
+	firstAudioSeed = 1_000_000
 )
 
 type violation string
@@ -32,6 +34,7 @@ const (
 	violationOutOfOrder      violation = "out_of_order"
 	violationLate            violation = "late"
 	violationFastFrameLoss   violation = "fast_frame_loss"
+	violationAudioLoss       violation = "audio_loss" // of a fast viewer
 	violationBitrateDecrease violation = "bitrate_decrease"
 	violationDuplicateEncode violation = "duplicate_encode"
 	violationKeyframeSpacing violation = "keyframe_spacing"
@@ -94,7 +97,7 @@ type world struct {
 	assignments []cluster.Assignment
 	grantedAt   time.Duration
 	sealedEpoch uint32
-	lastSaved   protocol.FrameHeader
+	lastSaved   protocol.Cursor
 
 	violations map[violation]string // the first example of each
 	totals     map[string]int
@@ -106,6 +109,10 @@ type world struct {
 func runWorld(seed uint64, injected defect, logf func(string, ...any)) *world {
 	w := newWorld(seed)
 	w.defect, w.logf = injected, logf
+	if seed >= firstAudioSeed {
+		w.audioKbps, w.hasBFrames = drawItem(w.random, 32, 48, 128), w.random.IntN(2) == 0
+		w.logEvent("audio of %d kbit/s; B-frames: %t", w.audioKbps, w.hasBFrames)
+	}
 	w.logEvent("%d kbit/s, GOP of %d frames, fan-out %d, node delay up to %v", w.bitrateKbps, w.gopLength, w.relayFanout, w.maxNodeDelay)
 	w.startCluster()
 	var completeFrom, quietAt time.Duration
