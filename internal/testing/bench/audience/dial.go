@@ -62,7 +62,7 @@ func (w *worker) dialTCP(ctx context.Context, plan *population.Viewer, address s
 	if plan.Group.KernelLink {
 		return w.kernelLinks[plan.ID].Dial(ctx, address)
 	}
-	limits := getQueueLimits(&plan.Link, plan.Match.Group.BitrateKbps)
+	limits := getQueueLimits(&plan.Link, plan.Match.Group.GetTotalKbps())
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
 		return controlSocket(raw, func(descriptor int) error { return configureSocket(descriptor, limits) })
 	}}

@@ -25,6 +25,14 @@ func (i *frameInspector) inspectChunk(message []byte) (receipt checker.Receipt, 
 	if err != nil {
 		return checker.Receipt{Defect: "is a malformed chunk: " + err.Error()}, true
 	}
+	if !chunk.Kind.IsVideo() { // it may come between the chunks of the frame in progress
+		audio := frameInspector{matchHash: i.matchHash}
+		return audio.addChunk(&chunk)
+	}
+	return i.addChunk(&chunk)
+}
+
+func (i *frameInspector) addChunk(chunk *protocol.Chunk) (receipt checker.Receipt, complete bool) {
 	if chunk.Offset == 0 {
 		i.header, i.size, i.hash, i.defect = chunk.FrameHeader, 0, 0, ""
 	} else if chunk.Offset != i.size || chunk.FrameHeader != i.header {

@@ -21,7 +21,7 @@ func (w *worker) startDelayLines(viewers []*population.Viewer) (lines []*kernell
 		path := kernellink.NewLink(kernellink.Config{Profile: viewer.Link, LossPercent: viewer.Group.LossPercent, Seed: viewer.Seed})
 		kind := path.AggregatesSegments()
 		if w.kernelLinks[viewer.ID], linksByKind[kind] = path, append(linksByKind[kind], path); viewer.Session == 0 {
-			packetRateByKind[kind] += path.EstimatePacketRate(viewer.Match.Group.BitrateKbps)
+			packetRateByKind[kind] += path.EstimatePacketRate(viewer.Match.Group.GetTotalKbps())
 		}
 	}
 	for kind, links := range linksByKind {

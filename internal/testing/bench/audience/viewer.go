@@ -84,7 +84,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	}
 	v := &viewer{
 		loop: l, plan: plan, recorder: checker.NewRecorder(plan, &l.result, l.digests),
-		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile, plan.Match.Group.BitrateKbps),
+		link: link.Link{Profile: profile}, limits: getQueueLimits(&profile, plan.Match.Group.GetTotalKbps()),
 		now: plan.GetArrivalTime(), ticketAt: ticketAt, kernelLink: l.kernelLinks[plan.ID],
 		sessionAt: link.Never, readAt: link.Never, spamAt: link.Never, stallAt: link.Never,
 	}
@@ -94,6 +94,7 @@ func newViewer(l *loop, plan *population.Viewer) *viewer {
 	}
 	v.session = subscription.New(subscription.Config{
 		Timing: subscription.ViewerTiming, Seed: plan.Seed, Waits: plan.Match.Group.Scheduled,
+		Audio:                   plan.Match.Group.AudioKbps > 0,
 		ResetDecoderOnReconnect: plan.Group.Behavior == scenario.BehaviorNoResume,
 	}, v, v)
 	return v

@@ -5,10 +5,10 @@ import (
 )
 
 const (
-	// recentFrameCount fingerprints per epoch cover 17 s. A copy that arrives later
+	// recentFrameCount fingerprints per epoch cover 19 s of video and audio. A copy that arrives later
 	// than that is not compared with earlier copies, and is never presented.
-	recentFrameCount = 512
-	// maxSequence, 38 hours of frames, and maxEpochCount bound the memory that
+	recentFrameCount = 1536
+	// maxSequence, 14 hours of frames, and maxEpochCount bound the memory that
 	// corrupt identifiers can claim.
 	maxSequence   = 1 << 22
 	maxEpochCount = 256

@@ -41,7 +41,7 @@ func (j *judge) listEncoderProblems(match *scenario.Match) (problems []encoderPr
 	uplink := j.population.GetUplink(match)
 	for start := time.Duration(0); start < match.End; {
 		rateKbps, end := uplink.GetRate(start)
-		if rateKbps < population.FastRateRatio*float64(match.Group.BitrateKbps) {
+		if rateKbps < population.FastRateRatio*float64(match.Group.GetTotalKbps()) {
 			problems = append(problems, encoderProblem{interval{start, end}, true})
 		}
 		start = end

@@ -109,6 +109,7 @@ func (j *judge) judgeViewers() {
 		}
 		match.viewers = append(match.viewers, viewer)
 		j.checkLoss(match, viewer, record)
+		j.countAudio(match, viewer, record)
 		if viewer.IsSampled() {
 			samples = append(samples, efficiencySample{viewer: viewer, record: record})
 		}
@@ -174,6 +175,7 @@ func (j *judge) reportViewerGroups() {
 			FirstFrameMaxMs:   counters.FirstFrame.GetQuantileMs(1),
 			FirstFrameP99Ms:   counters.FirstFrame.GetQuantileMs(0.99),
 
+			GapRatio:               divide(counters.GapTime.Seconds(), counters.MediaTime.Seconds()),
 			OtherSiteFrameRatio:    divide(float64(counters.OtherSiteFrames), float64(counters.FramesReceived)),
 			ConnectionAttemptCount: counters.AttemptCount, ReconnectCount: counters.ReconnectCount,
 			Errors: counters.Errors, LongestFreeze: counters.LongestFreeze, ReconnectExamples: counters.ReconnectExamples,
@@ -198,7 +200,7 @@ func (j *judge) reportMatchGroups() {
 			if match.Group.Name != group.Name {
 				continue
 			}
-			report.FramesEncoded += len(match.captureTimes)
+			report.FramesEncoded += len(match.captureTimes) + len(match.audioCaptureTimes)
 			report.FramesSaved += match.summary.SavedCount
 			report.FramesReplayed += match.summary.ReplayedCount
 			report.ExtraKeyframes += match.summary.ExtraKeyframeCount

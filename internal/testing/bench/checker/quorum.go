@@ -46,23 +46,23 @@ func (j *judge) listReplicaSets(summary *MatchSummary) (sets []replicaSet) {
 // checkQuorum counts the frames that none of the replica sets between their capture and acknowledgement can have saved.
 func (j *judge) checkQuorum(match *timeline) {
 	sets := j.listReplicaSets(match.summary)
-	index := -1
 	for _, epoch := range match.summary.Epochs {
-		for offset, delay := range epoch.SaveDelays {
-			index++
-			capturedAt := match.captureTimes[index]
-			saving := interval{capturedAt, capturedAt + time.Duration(delay)*saveDelayUnit}
-			wasInUse := func(set replicaSet) bool { return set.start <= saving.end && saving.start <= set.end }
-			coversSaving := func(outage interval) bool { return outage.start <= saving.start && saving.end <= outage.end }
-			hadQuorum := func(set replicaSet) bool { return wasInUse(set) && !slices.ContainsFunc(set.outages, coversSaving) }
-			if delay == 0 || slices.ContainsFunc(sets, hadQuorum) {
-				continue
+		for _, track := range []*TrackSummary{&epoch.TrackSummary, &epoch.Audio} {
+			for index, capturedAt := range track.appendCaptureTimes(nil) {
+				delay := track.SaveDelays[index]
+				saving := interval{capturedAt, capturedAt + time.Duration(delay)*saveDelayUnit}
+				wasInUse := func(set replicaSet) bool { return set.start <= saving.end && saving.start <= set.end }
+				coversSaving := func(outage interval) bool { return outage.start <= saving.start && saving.end <= outage.end }
+				hadQuorum := func(set replicaSet) bool { return wasInUse(set) && !slices.ContainsFunc(set.outages, coversSaving) }
+				if delay == 0 || slices.ContainsFunc(sets, hadQuorum) {
+					continue
+				}
+				j.merged.Findings.add(SavedWithoutQuorum, 1, func() Example {
+					return Example{AtSeconds: capturedAt.Seconds(), Match: match.ID, Detail: fmt.Sprintf(
+						"frame %d of its track in epoch %d was acknowledged by %v, but archives %v had no quorum since its capture",
+						index+1, epoch.Epoch, saving.end, sets[slices.IndexFunc(sets, wasInUse)].archives)}
+				})
 			}
-			j.merged.Findings.add(SavedWithoutQuorum, 1, func() Example {
-				return Example{AtSeconds: capturedAt.Seconds(), Match: match.ID, Detail: fmt.Sprintf(
-					"frame %d of epoch %d was acknowledged by %v, but archives %v had no quorum since its capture",
-					offset+1, epoch.Epoch, saving.end, sets[slices.IndexFunc(sets, wasInUse)].archives)}
-			})
 		}
 	}
 }

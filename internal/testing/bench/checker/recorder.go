@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/internal/testing/bench/population"
 	"tuvalo.example/spectator/protocol"
 )
@@ -21,6 +22,8 @@ const (
 	referenceHistory = 16
 	// admissionPeriod is the time after its first admission in which shedding a viewer revokes it.
 	admissionPeriod = 2 * time.Second
+	// maxPictureGap is the longest time between two presented timestamps that gap_ratio does not count.
+	maxPictureGap = 500 * time.Millisecond
 )
 
 // Receipt is one frame received whole, before any client-side filter.
@@ -49,13 +52,14 @@ type Recorder struct {
 	isFast    bool
 	relayAges *Histogram // of the current relay; nil unless isFast
 
-	connection   Connection
-	hasAnswer    bool
-	isConnected  bool
-	previous     Frame
-	highestEpoch uint32
-	references   [referenceHistory]protocol.FrameID // newest first
+	connection              Connection
+	hasAnswer               bool
+	isConnected             bool
+	previous, previousAudio Frame
+	highestEpoch            uint32
+	references              [referenceHistory]protocol.FrameID // newest first
 	presentation
+	audio audioPresentation
 }
 
 // presentation describes the frames that a viewer has presented since its admission.
@@ -66,6 +70,8 @@ type presentation struct {
 	countAfterWarmup              int
 	discardedCount                int // frames received since lastPresented
 	longestFreeze                 interval
+	// lastTimestamp is that of lastPresented. gapTime is the part of mediaTime in gaps of over maxPictureGap.
+	lastTimestamp, mediaTime, gapTime time.Duration
 }
 
 // NewRecorder returns a recorder that adds to result, whose Groups must already
@@ -126,6 +132,7 @@ func (r *Recorder) RecordShed(now time.Duration) {
 	if record := &r.record; record.isAdmitted() && now-record.getAdmissionTime() <= admissionPeriod {
 		record.RevokedCount = len(record.Connections)
 		record.First, record.PresentedCount, record.Gaps, r.presentation = protocol.FrameID{}, 0, nil, presentation{}
+		r.audio = audioPresentation{}
 	}
 }
 
@@ -134,10 +141,11 @@ func (r *Recorder) RecordDecoderReset() { clear(r.references[:]) }
 
 // RecordFrame checks and counts one receipt.
 func (r *Recorder) RecordFrame(receipt *Receipt) {
-	r.counters.FramesReceived++
-	r.counters.BytesReceived += int64(receipt.Size)
-	if receipt.IsFromOtherSite {
-		r.counters.OtherSiteFrames++
+	isAudio := receipt.Kind == protocol.Audio
+	if r.counters.BytesReceived += int64(receipt.Size); !isAudio {
+		if r.counters.FramesReceived++; receipt.IsFromOtherSite {
+			r.counters.OtherSiteFrames++
+		}
 	}
 	if receipt.Defect != "" || !r.digests.addFrame(r.viewer.Match.Index, &receipt.Frame) {
 		r.addViolation(Corrupt, receipt, cmp.Or(receipt.Defect, "differs from another viewer's copy"))
@@ -146,6 +154,10 @@ func (r *Recorder) RecordFrame(receipt *Receipt) {
 		}
 	}
 	r.checkStructure(receipt)
+	if isAudio {
+		r.recordAudio(receipt)
+		return
+	}
 	r.checkAge(receipt)
 	if receipt.Presented {
 		r.recordPresentation(receipt)
@@ -159,14 +171,18 @@ func (r *Recorder) checkStructure(receipt *Receipt) {
 	if receipt.Reference != 0 && !slices.Contains(r.references[:], reference) {
 		r.addViolation(Undecodable, receipt, fmt.Sprintf("references frame %d; the last base frame received is %v", receipt.Reference, r.references[0]))
 	}
-	if r.previous.Epoch != 0 && receipt.Timestamp <= r.previous.Timestamp {
-		r.addViolation(OutOfOrder, receipt, fmt.Sprintf("has timestamp %v after frame %v with %v", receipt.Timestamp, r.previous.FrameID, r.previous.Timestamp))
+	previous := &r.previous
+	if receipt.Kind == protocol.Audio {
+		previous = &r.previousAudio
+	}
+	if previous.Epoch != 0 && receipt.Timestamp <= previous.Timestamp {
+		r.addViolation(OutOfOrder, receipt, fmt.Sprintf("has timestamp %v after frame %v with %v", receipt.Timestamp, previous.FrameID, previous.Timestamp))
 	}
 	if receipt.Epoch < r.highestEpoch {
 		r.addViolation(DuplicateEncode, receipt, fmt.Sprintf("follows epoch %d", r.highestEpoch))
 	}
-	r.previous, r.highestEpoch = receipt.Frame, max(r.highestEpoch, receipt.Epoch)
-	if receipt.Kind != protocol.T1 {
+	*previous, r.highestEpoch = receipt.Frame, max(r.highestEpoch, receipt.Epoch)
+	if receipt.Kind == protocol.Keyframe || receipt.Kind == protocol.T0 {
 		copy(r.references[1:], r.references[:])
 		r.references[0] = receipt.FrameID
 	}
@@ -190,19 +206,36 @@ func (r *Recorder) recordPresentation(receipt *Receipt) {
 	if r.lastPresented.Epoch == 0 {
 		r.RecordAnswer(receipt.ArrivedAt)
 		r.record.First, r.firstPresentedAt = receipt.FrameID, receipt.ArrivedAt
+		r.startAudioCount(receipt.CapturedAt)
 	} else {
 		r.recordFreeze(receipt.ArrivedAt)
-		if receipt.Epoch != r.lastPresented.Epoch || receipt.Sequence != r.lastPresented.Sequence+1 {
+		r.recordMediaTime(receipt.Timestamp - r.lastTimestamp)
+		if !r.followsLastPresented(receipt) {
 			r.recordGap(receipt.FrameID, receipt.ArrivedAt)
 		}
 	}
 	r.lastPresented, r.presentedAt = receipt.FrameID, receipt.ArrivedAt
-	r.lastCapturedAt, r.discardedCount = receipt.CapturedAt, 0
+	r.lastCapturedAt, r.lastTimestamp, r.discardedCount = receipt.CapturedAt, receipt.Timestamp, 0
 	if receipt.CapturedAt < getLossHorizon(r.viewer) {
 		r.record.PresentedCount++
 	}
 	if receipt.ArrivedAt >= r.viewer.Warmup {
 		r.countAfterWarmup++
+	}
+}
+
+// followsLastPresented reports whether the encoder emitted no picture between the two. Audio takes
+// the sequences in between, so a match that has any is judged by its constant frame rate.
+func (r *Recorder) followsLastPresented(receipt *Receipt) bool {
+	isNextPicture := r.viewer.Match.Group.AudioKbps > 0 && receipt.Timestamp-r.lastTimestamp < synthetic.GetFrameTime(2)-time.Millisecond
+	return receipt.Epoch == r.lastPresented.Epoch && (receipt.Sequence == r.lastPresented.Sequence+1 || isNextPicture)
+}
+
+// recordMediaTime takes the time from the last presented timestamp to the next, and counts it up to the loss horizon.
+func (r *Recorder) recordMediaTime(step time.Duration) {
+	counted := max(min(step, getLossHorizon(r.viewer)-r.lastCapturedAt), 0)
+	if r.mediaTime += counted; step > maxPictureGap {
+		r.gapTime += counted
 	}
 }
 
@@ -231,6 +264,10 @@ func (r *Recorder) Finish() {
 	if record.isAdmitted() && record.getAdmissionTime() < viewer.JoinAt {
 		record.WasRefusedBeforeStart = false
 	}
+	if r.lastPresented.Epoch == 0 && record.isAdmitted() {
+		r.startAudioCount(max(record.getAdmissionTime(), viewer.JoinAt) + firstFrameTimeout)
+	}
+	record.HasAudioStart, record.AudioStart, record.AudioPresentedCount = r.audio.hasStart, r.audio.start, r.audio.count
 	switch {
 	case record.IsRefused:
 		r.counters.RefusedCount++
@@ -253,6 +290,8 @@ func (r *Recorder) finishPresentation() {
 	r.counters.FirstFrame.Add(r.firstPresentedAt - r.viewer.JoinAt)
 	r.counters.FramesPresented += r.countAfterWarmup
 	r.recordFreeze(r.viewer.LeaveAt)
+	r.recordMediaTime(getLossHorizon(r.viewer) - r.lastCapturedAt)
+	r.counters.MediaTime, r.counters.GapTime = r.counters.MediaTime+r.mediaTime, r.counters.GapTime+r.gapTime
 	if r.lastCapturedAt < getLossHorizon(r.viewer) {
 		r.recordGap(protocol.FrameID{}, r.viewer.LeaveAt)
 	}

@@ -49,6 +49,8 @@ type GroupCounters struct {
 	FramesPresented      int
 	WatchTime            time.Duration
 	FrameAge, FirstFrame Histogram
+	// GapTime is the part of MediaTime in gaps between pictures.
+	MediaTime, GapTime time.Duration
 	// MaxAnswerTime is the longest time from a join to the first frame or notice of a full service.
 	MaxAnswerTime time.Duration
 	// Freeze holds each viewer's longest freeze, and LongestFreeze describes its maximum.
@@ -66,6 +68,10 @@ type ViewerRecord struct {
 	First protocol.FrameID
 	// PresentedCount covers frames captured until 2 s before the viewer left.
 	PresentedCount int
+	// AudioPresentedCount covers the audio frames captured from AudioStart until then.
+	AudioPresentedCount int
+	AudioStart          time.Duration
+	HasAudioStart       bool // false for a viewer that was never admitted
 	// Gaps lists the frames not presented after First. Only fast and sampled viewers have it.
 	Gaps []Gap
 	// LateReceipts are those that only a fault of the viewer's relay can excuse.
@@ -156,6 +162,8 @@ func (g *GroupCounters) merge(other *GroupCounters) {
 	g.FramesPresented += other.FramesPresented
 	g.MaxAnswerTime = max(g.MaxAnswerTime, other.MaxAnswerTime)
 	g.WatchTime += other.WatchTime
+	g.MediaTime += other.MediaTime
+	g.GapTime += other.GapTime
 	g.FrameAge.Merge(&other.FrameAge)
 	g.FirstFrame.Merge(&other.FirstFrame)
 	if other.Freeze.Max > g.Freeze.Max {

@@ -23,26 +23,45 @@ type MatchSummary struct {
 	Epochs            []EpochSummary // in ascending order
 	Targets           []Target
 
-	EncodedBytes                                  int64
+	EncodedBytes                                  int64 // of the video
 	SavedCount, ReplayedCount, ExtraKeyframeCount int
 	SaveLatency, SaveLatencyOutsideFaults         Histogram
 	Findings                                      Findings
 }
 
-// EpochSummary has one element per frame in each slice, from sequence 1.
-type EpochSummary struct {
-	Epoch uint32
+// TrackSummary has one element per frame of one track of an epoch in each slice.
+type TrackSummary struct {
 	// CaptureDeltasMs are the differences between capture times in whole
 	// milliseconds; the first counts from run time 0.
 	CaptureDeltasMs []int32
-	// Fingerprints holds the low 16 bits of each fingerprint, as two bytes.
-	Fingerprints []byte
 	// SaveDelays count saveDelayUnit from capture to acknowledgement, rounded up.
 	// 0 means never acknowledged.
 	SaveDelays []uint32
-	// KeyframeSequences has one element per keyframe.
-	KeyframeSequences []uint32
-	// Kinds and Sizes are set only if a sampled viewer watches the match.
+}
+
+// appendCaptureTimes appends the frames' capture times, truncated to milliseconds.
+func (t *TrackSummary) appendCaptureTimes(captureTimes []time.Duration) []time.Duration {
+	var capturedAt time.Duration
+	for _, deltaMs := range t.CaptureDeltasMs {
+		capturedAt += time.Duration(deltaMs) * time.Millisecond
+		captureTimes = append(captureTimes, capturedAt)
+	}
+	return captureTimes
+}
+
+// EpochSummary describes the frames of one epoch.
+type EpochSummary struct {
+	Epoch uint32
+	// TrackSummary is the video.
+	TrackSummary
+	Audio TrackSummary
+	// IsAudio has one element per frame of any track, from sequence 1.
+	IsAudio []bool
+	// Fingerprints holds the low 16 bits of the fingerprint of each of those frames, as two bytes.
+	Fingerprints []byte
+	// KeyframeIndexes has the index of each keyframe among the epoch's video frames.
+	KeyframeIndexes []int
+	// Kinds and Sizes describe the video frames. They are set only if a sampled viewer watches the match.
 	Kinds []protocol.FrameKind
 	Sizes []uint32
 }
@@ -115,25 +134,31 @@ func (s *Summarizer) Summarize(log *MatchLog) (MatchSummary, error) {
 
 func (s *Summarizer) appendFrames(summary *MatchSummary, frames []loggedFrame) error {
 	var epoch *EpochSummary
-	var previousMs int64
+	var previousVideoMs, previousAudioMs int64
 	for _, frame := range frames {
 		if epoch == nil || epoch.Epoch != frame.Epoch {
 			summary.Epochs = append(summary.Epochs, EpochSummary{Epoch: frame.Epoch})
-			epoch, previousMs = &summary.Epochs[len(summary.Epochs)-1], 0
+			epoch, previousVideoMs, previousAudioMs = &summary.Epochs[len(summary.Epochs)-1], 0, 0
 		}
-		if expected := len(epoch.SaveDelays) + 1; int(frame.Sequence) != expected {
+		if expected := len(epoch.IsAudio) + 1; int(frame.Sequence) != expected {
 			return fmt.Errorf("encoder log of match %s lacks frame %d of epoch %d", summary.Match, expected, frame.Epoch)
 		}
 		fingerprint := frame.getFingerprint()
 		epoch.Fingerprints = append(epoch.Fingerprints, byte(fingerprint), byte(fingerprint>>8))
-		epoch.CaptureDeltasMs = append(epoch.CaptureDeltasMs, int32(frame.CapturedAt.Milliseconds()-previousMs))
-		previousMs = frame.CapturedAt.Milliseconds()
-		if frame.Kind == protocol.Keyframe {
-			epoch.KeyframeSequences = append(epoch.KeyframeSequences, frame.Sequence)
+		epoch.IsAudio = append(epoch.IsAudio, frame.Kind == protocol.Audio)
+		track, previousMs := &epoch.Audio, &previousAudioMs
+		if frame.Kind != protocol.Audio {
+			track, previousMs = &epoch.TrackSummary, &previousVideoMs
+			summary.EncodedBytes += int64(frame.Size)
+			if frame.Kind == protocol.Keyframe {
+				epoch.KeyframeIndexes = append(epoch.KeyframeIndexes, len(epoch.CaptureDeltasMs))
+			}
+			if s.sampledMatches[summary.Match] {
+				epoch.Kinds, epoch.Sizes = append(epoch.Kinds, frame.Kind), append(epoch.Sizes, frame.Size)
+			}
 		}
-		if s.sampledMatches[summary.Match] {
-			epoch.Kinds, epoch.Sizes = append(epoch.Kinds, frame.Kind), append(epoch.Sizes, frame.Size)
-		}
+		track.CaptureDeltasMs = append(track.CaptureDeltasMs, int32(frame.CapturedAt.Milliseconds()-*previousMs))
+		*previousMs = frame.CapturedAt.Milliseconds()
 		var saveDelay uint32
 		if frame.saved {
 			latency := max(frame.savedAt-frame.CapturedAt, 0)
@@ -141,8 +166,7 @@ func (s *Summarizer) appendFrames(summary *MatchSummary, frames []loggedFrame) e
 			summary.SavedCount++
 			s.addSaveLatency(summary, frame.CapturedAt, latency)
 		}
-		epoch.SaveDelays = append(epoch.SaveDelays, saveDelay)
-		summary.EncodedBytes += int64(frame.Size)
+		track.SaveDelays = append(track.SaveDelays, saveDelay)
 	}
 	return nil
 }
@@ -158,10 +182,15 @@ func searchFrame(frames []loggedFrame, id protocol.FrameID) (index int, found bo
 }
 
 func (m *MatchSummary) checkTimestamps(frames []loggedFrame) {
-	byTimestamp := make(map[time.Duration]*loggedFrame, len(frames))
+	type trackTime struct {
+		isAudio   bool
+		timestamp time.Duration
+	}
+	byTimestamp := make(map[trackTime]*loggedFrame, len(frames))
 	for index := range frames {
 		frame := &frames[index]
-		other := byTimestamp[frame.Timestamp]
+		key := trackTime{frame.Kind == protocol.Audio, frame.Timestamp}
+		other := byTimestamp[key]
 		if index > 0 && frames[index-1].FrameID == frame.FrameID {
 			other = &frames[index-1] // two encoders were granted one epoch
 		}
@@ -169,7 +198,7 @@ func (m *MatchSummary) checkTimestamps(frames []loggedFrame) {
 			m.addViolation(DuplicateEncode, frame.CapturedAt, "frame %v at timestamp %v and frame %v at timestamp %v have different payloads",
 				other.FrameID, other.Timestamp, frame.FrameID, frame.Timestamp)
 		}
-		byTimestamp[frame.Timestamp] = frame
+		byTimestamp[key] = frame
 	}
 }
 

@@ -17,12 +17,15 @@ const (
 	majorityWindow = 5 * time.Second
 )
 
-// timeline numbers a match's encoded frames from 0, across epochs.
+// timeline numbers a match's encoded video frames from 0, across epochs.
 type timeline struct {
 	*scenario.Match
-	summary      *MatchSummary
-	captureTimes []time.Duration // truncated to milliseconds
-	viewers      []*population.Viewer
+	summary           *MatchSummary
+	captureTimes      []time.Duration // truncated to milliseconds
+	audioCaptureTimes []time.Duration // likewise
+	// videoCounts holds, by epoch and sequence, the number of the epoch's video frames up to that sequence.
+	videoCounts [][]int32
+	viewers     []*population.Viewer
 	// encoderProblems can exempt frames of every viewer from fast_frame_loss.
 	encoderProblems []encoderProblem
 	// keyframeIndexes and epochStartIndexes are ascending.
@@ -33,25 +36,29 @@ func newTimeline(match *scenario.Match, summary *MatchSummary) *timeline {
 	t := &timeline{Match: match, summary: summary}
 	for _, epoch := range summary.Epochs {
 		t.epochStartIndexes = append(t.epochStartIndexes, len(t.captureTimes))
-		for _, sequence := range epoch.KeyframeSequences {
-			t.keyframeIndexes = append(t.keyframeIndexes, len(t.captureTimes)+int(sequence)-1)
+		for _, index := range epoch.KeyframeIndexes {
+			t.keyframeIndexes = append(t.keyframeIndexes, len(t.captureTimes)+index)
 		}
-		var capturedAt time.Duration
-		for _, deltaMs := range epoch.CaptureDeltasMs {
-			capturedAt += time.Duration(deltaMs) * time.Millisecond
-			t.captureTimes = append(t.captureTimes, capturedAt)
+		t.captureTimes = epoch.appendCaptureTimes(t.captureTimes)
+		t.audioCaptureTimes = epoch.Audio.appendCaptureTimes(t.audioCaptureTimes)
+		counts := make([]int32, len(epoch.IsAudio)+1)
+		for index, isAudio := range epoch.IsAudio {
+			if counts[index+1] = counts[index]; !isAudio {
+				counts[index+1]++
+			}
 		}
+		t.videoCounts = append(t.videoCounts, counts)
 	}
 	return t
 }
 
 // countThrough returns the number of encoded frames up to and including id.
 func (t *timeline) countThrough(id protocol.FrameID) (count int) {
-	for _, epoch := range t.summary.Epochs {
+	for index, epoch := range t.summary.Epochs {
 		if epoch.Epoch < id.Epoch {
 			count += len(epoch.CaptureDeltasMs)
 		} else if epoch.Epoch == id.Epoch {
-			count += min(int(id.Sequence), len(epoch.CaptureDeltasMs))
+			count += int(t.videoCounts[index][min(int(id.Sequence), len(epoch.IsAudio))])
 		}
 	}
 	return count
@@ -59,7 +66,11 @@ func (t *timeline) countThrough(id protocol.FrameID) (count int) {
 
 // countBefore returns the number of frames captured before instant.
 func (t *timeline) countBefore(instant time.Duration) int {
-	return sort.Search(len(t.captureTimes), func(index int) bool { return t.captureTimes[index] >= instant })
+	return countTimesBefore(t.captureTimes, instant)
+}
+
+func countTimesBefore(times []time.Duration, instant time.Duration) int {
+	return sort.Search(len(times), func(index int) bool { return times[index] >= instant })
 }
 
 // findKeyframe returns the index of the first keyframe captured from instant on, or the number of frames.

@@ -40,6 +40,12 @@ type ViewerGroupReport struct {
 	// ModelGap is set for a group with kernel_link: the larger absolute difference of
 	// the two efficiencies from those of the same viewers on the simulated link.
 	ModelGap *float64 `json:"model_gap"`
+	// GapRatio is the share of the viewers' media time in gaps of over 500 ms between presented pictures.
+	GapRatio float64 `json:"gap_ratio"`
+	// AudioMissedRatio is AudioFramesMissed over AudioFramesExpected, or 0 without audio.
+	AudioMissedRatio    float64 `json:"audio_missed_ratio"`
+	AudioFramesExpected int     `json:"audio_frames_expected"`
+	AudioFramesMissed   int     `json:"audio_frames_missed"`
 	// OtherSiteFrameRatio is the share of FramesReceived that came from relays outside the viewer's site.
 	OtherSiteFrameRatio float64 `json:"other_site_frame_ratio"`
 

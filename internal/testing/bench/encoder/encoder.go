@@ -99,14 +99,14 @@ func (e *matchEncoder) logSave(saved protocol.Saved) {
 func (e *matchEncoder) publishMatch(ctx context.Context) (err error) {
 	group := e.match.Group
 	e.source, err = synthetic.NewEncoder(synthetic.Config{
-		Match: e.match.ID, Seed: uint64(e.Seed), BitrateKbps: group.BitrateKbps,
+		Match: e.match.ID, Seed: uint64(e.Seed), BitrateKbps: group.BitrateKbps, AudioKbps: group.AudioKbps,
 		KeyframeInterval: group.KeyframeInterval, KeyframeSizeRatio: group.KeyframeSizeRatio, FrameSizeCV: group.FrameSizeCV,
 	})
 	if err != nil {
 		return err
 	}
 	if group.Scheduled && e.Clock.Now() < e.match.Start-connectLead {
-		if err := e.Client.ScheduleMatch(ctx, e.match.ID, protocol.Schedule{BitrateKbps: group.BitrateKbps}); err != nil {
+		if err := e.Client.ScheduleMatch(ctx, e.match.ID, protocol.Schedule{BitrateKbps: group.GetTotalKbps()}); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/internal/testing/bench/checker"
 	"tuvalo.example/spectator/internal/testing/bench/runclock"
 	"tuvalo.example/spectator/protocol"
@@ -37,9 +36,8 @@ type frameWriter interface {
 type frameSchedule struct {
 	encoder *matchEncoder
 	output  frameWriter
-	// The next frame is the one with index since start, and is due at dueAt.
+	// start is the run time of the epoch's first frame, plus the stalls since. The next frame is due at dueAt.
 	start, dueAt time.Duration
-	index        int
 	result       chan<- error // nil once it has the result
 }
 
@@ -119,12 +117,11 @@ func (l *frameLoop) captureFrame(s *frameSchedule) {
 		addEvent(l.log, &l.log.pending.Others, event{
 			MatchIndex: e.match.Index, Stall: Stall{MatchGroup: e.match.Group.Name, From: s.dueAt, Until: now},
 		})
-		s.start, s.index = now, 0
+		s.start += now - s.dueAt
 	}
-	s.index++
-	s.dueAt = s.start + synthetic.GetFrameTime(s.index)
 	e.source.SetStill(now < e.match.Group.StillUntil)
 	frame := e.source.Encode(now)
+	s.dueAt = s.start + e.source.GetNextFrameTime()
 	addEvent(l.log, &l.log.pending.Frames, frameEvent{
 		MatchIndex: e.match.Index, Frame: checker.DescribeFrame(&frame.FrameHeader, frame.Payload, now), IsExtraKeyframe: frame.ExtraKeyframe,
 	})

@@ -57,7 +57,7 @@ type Viewer struct {
 // IsFast reports whether the viewer is promised 29 of every 30 frames.
 func (v *Viewer) IsFast() bool {
 	return v.Group.Behavior != scenario.BehaviorStalled &&
-		v.Link.MinRateKbps() >= FastRateRatio*float64(v.Match.Group.BitrateKbps)
+		v.Link.MinRateKbps() >= FastRateRatio*float64(v.Match.Group.GetTotalKbps())
 }
 
 // IsStruggling reports whether the viewer is stalled or on a slow link at instant,
@@ -70,7 +70,7 @@ func (v *Viewer) IsStruggling(instant time.Duration) (struggling bool, until tim
 		}
 		until = min(until, v.JoinAt+StallDelay)
 	}
-	return rate < strugglingRateRatio*float64(v.Match.Group.BitrateKbps), until
+	return rate < strugglingRateRatio*float64(v.Match.Group.GetTotalKbps()), until
 }
 
 // GetArrivalTime returns when the viewer asks for its first ticket.

@@ -91,8 +91,10 @@ type MatchGroup struct {
 	KeyframeInterval  time.Duration `yaml:"keyframe_interval"`
 	KeyframeSizeRatio float64       `yaml:"keyframe_size_ratio"`
 	FrameSizeCV       float64       `yaml:"frame_size_cv"`
-	StartAt           time.Duration `yaml:"start_at"`
-	StartSpread       time.Duration `yaml:"start_spread"`
+	// AudioKbps is the bitrate of an audio track beside BitrateKbps, or 0 for none.
+	AudioKbps   int           `yaml:"audio_kbps"`
+	StartAt     time.Duration `yaml:"start_at"`
+	StartSpread time.Duration `yaml:"start_spread"`
 	// Scheduled creates the matches at the start of the run, and lets their viewers wait on relays.
 	Scheduled bool `yaml:"scheduled"`
 	// Duration is 0 for the rest of the run. ListMatches resolves it.
@@ -104,6 +106,9 @@ type MatchGroup struct {
 	// UplinkLossPercent of the packets on Uplink are dropped in each direction.
 	UplinkLossPercent float64 `yaml:"uplink_loss_percent"`
 }
+
+// GetTotalKbps returns the configured bitrate of all tracks.
+func (g *MatchGroup) GetTotalKbps() int { return g.BitrateKbps + g.AudioKbps }
 
 // Range is a number, or the interval from which each viewer draws one.
 type Range struct{ Low, High float64 }

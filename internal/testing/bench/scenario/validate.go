@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tuvalo.example/spectator/internal/media/synthetic"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -118,6 +119,9 @@ func (v *validator) validateMatches() {
 		v.require(err == nil, path+".name", "is the prefix of its match IDs: %v", err)
 		requireBetween(v, path+".count", group.Count, 1, maxMatchCount)
 		requireBetween(v, path+".bitrate_kbps", group.BitrateKbps, minBitrateKbps, maxBitrateKbps)
+		if group.AudioKbps != 0 {
+			requireBetween(v, path+".audio_kbps", group.AudioKbps, synthetic.MinAudioKbps, synthetic.MaxAudioKbps)
+		}
 		requireBetween(v, path+".keyframe_interval", group.KeyframeInterval, minGOPDuration, maxDuration)
 		requireBetween(v, path+".keyframe_size_ratio", group.KeyframeSizeRatio, 1, 100)
 		requireBetween(v, path+".frame_size_cv", group.FrameSizeCV, 0, 2)
