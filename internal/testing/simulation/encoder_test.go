@@ -114,12 +114,13 @@ func (e *encoder) encodeFrame() {
 		e.extraKeyframeAt, e.gopIndex = w.now, 0
 	}
 	kind, sizeRatio, offset := protocol.T0, 1.2, time.Duration(0)
-	if e.gopIndex == 0 {
+	switch {
+	case e.gopIndex == 0:
 		kind, sizeRatio = protocol.Keyframe, keyframeSizeRatio
-	} else if w.hasBFrames {
+	case w.hasBFrames:
 		frame := framepattern.GetReorderedFrame(e.gopIndex)
 		kind, sizeRatio, offset = frame.Kind, frame.SizeRatio, time.Duration(frame.OffsetFrameCount)*time.Second/frameRate
-	} else if e.gopIndex%2 == 1 {
+	case e.gopIndex%2 == 1:
 		kind, sizeRatio = protocol.T1, 0.8
 	}
 	gopBytes := float64(e.targetKbps) * 1000 / 8 * float64(w.gopLength) / frameRate
