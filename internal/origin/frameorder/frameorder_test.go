@@ -11,11 +11,16 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
-func drawEpoch(t *rapid.T) []record.Outline {
+var (
+	videoKinds = []protocol.FrameKind{protocol.Keyframe, protocol.T0, protocol.T1}
+	allKinds   = append(slices.Clone(videoKinds), protocol.Audio)
+)
+
+func drawEpoch(t *rapid.T, kinds []protocol.FrameKind) []record.Outline {
 	frames, baseSequence := []record.Outline{{Sequence: 1}}, uint32(1)
-	for index, kind := range rapid.SliceOfN(rapid.Uint8Max(uint8(protocol.T1)), 1, 12).Draw(t, "kinds") {
-		frame := record.Outline{Sequence: uint32(index + 2), Kind: protocol.FrameKind(kind), Timestamp: protocol.Microseconds(index + 1)}
-		if frame.Kind != protocol.Keyframe {
+	for index, kind := range rapid.SliceOfN(rapid.SampledFrom(kinds), 1, 12).Draw(t, "kinds") {
+		frame := record.Outline{Sequence: uint32(index + 2), Kind: kind, Timestamp: protocol.Microseconds(index + 1)}
+		if frame.Kind.HasReference() {
 			frame.Reference = baseSequence
 		}
 		if frames = append(frames, frame); frame.Kind.IsBase() {
@@ -35,7 +40,7 @@ func addInRandomOrder(t *rapid.T, frames []record.Outline) (err error) {
 
 func TestValidFramesAreAcceptedInAnyOrderAndTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		if err := addInRandomOrder(t, slices.Repeat(drawEpoch(t), 2)); err != nil {
+		if err := addInRandomOrder(t, slices.Repeat(drawEpoch(t, allKinds), 2)); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -43,7 +48,7 @@ func TestValidFramesAreAcceptedInAnyOrderAndTwice(t *testing.T) {
 
 func TestOneInvalidFrameIsDetectedInAnyOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		frames := drawEpoch(t)
+		frames := drawEpoch(t, videoKinds)
 		frame := &frames[rapid.IntRange(1, len(frames)-1).Draw(t, "index")]
 		if reference := rapid.Uint32Range(1, frame.Sequence-1).Draw(t, "reference"); frame.Reference != 0 && reference != frame.Reference {
 			frame.Reference = reference
@@ -52,6 +57,29 @@ func TestOneInvalidFrameIsDetectedInAnyOrder(t *testing.T) {
 		}
 		if addInRandomOrder(t, frames) == nil {
 			t.Fatalf("%+v was accepted", *frame)
+		}
+	})
+}
+
+func TestOneInvalidFrameAmongAudioIsDetectedInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		frames := drawEpoch(t, allKinds)
+		index := rapid.IntRange(1, len(frames)-1).Draw(t, "index")
+		frame, earlier := &frames[index], frames[rapid.IntRange(0, index-1).Draw(t, "earlier")]
+		switch {
+		case frame.Kind.HasReference() && frame.Reference != earlier.Sequence:
+			frame.Reference = earlier.Sequence
+		case frame.Kind.IsVideo() == earlier.Kind.IsVideo():
+			frame.Timestamp = earlier.Timestamp
+		default: // the other track is too far ahead
+			for other := range frames {
+				if frames[other].Kind.IsVideo() == earlier.Kind.IsVideo() {
+					frames[other].Timestamp += protocol.ToMicroseconds(2 * protocol.MaxTrackSkew)
+				}
+			}
+		}
+		if addInRandomOrder(t, frames) == nil {
+			t.Fatalf("%+v was accepted in %+v", *frame, frames)
 		}
 	})
 }
