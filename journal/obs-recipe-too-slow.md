@@ -11,5 +11,6 @@ and it discarded that backlog. `tuvalo publish` saw only a pipe that closed betw
 | libvpx's default threads | 684 | 39 s |
 | `-threads 1` | 751 | 15 s |
 
-**Fix.** The recipe has `-threads 1`. Any transcoder can still be too slow, and `tuvalo publish` cannot see the frames that never reach it. It
+**Fix.** The first recipe now copies OBS's stream, which [B-frames](input-b-frames.md) allow, and the VP8 recipe has `-threads 1`.
+Any transcoder can still be too slow, and `tuvalo publish` cannot see the frames that never reach it. It
 therefore warns when an input falls over 2 s behind real time (`TestInputThatIsSlowerThanRealTimeGetsAWarning`).

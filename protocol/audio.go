@@ -68,7 +68,8 @@ var audioCodecPattern = regexp.MustCompile(`^(opus|mp4a\.40\.[0-9]{1,2})$`)
 // IsOpus reports whether the codec is Opus. Any other valid codec is AAC.
 func (c *AudioConfig) IsOpus() bool { return c.Codec == "opus" }
 
-func (c *AudioConfig) validate() error {
+// Validate returns an *Error unless c can describe a track.
+func (c *AudioConfig) Validate() error {
 	switch {
 	case !audioCodecPattern.MatchString(c.Codec):
 		return Errorf(CodeBadRequest, "audio codec %.80q must be \"opus\" or \"mp4a.40.N\"", c.Codec)

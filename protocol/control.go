@@ -159,7 +159,7 @@ func (c *StreamConfig) Validate() error {
 		return Errorf(CodeBadRequest, "reorder_depth %d must be between 0 and %d", c.ReorderDepth, MaxReorderDepth)
 	}
 	if c.HasAudio() {
-		if err := c.Audio.validate(); err != nil {
+		if err := c.Audio.Validate(); err != nil {
 			return err
 		}
 	}

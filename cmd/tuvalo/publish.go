@@ -24,8 +24,9 @@ func init() {
 type publishCommand struct {
 	clientFlags
 	Match       string        `required:"" placeholder:"ID" help:"Match to create or continue."`
-	Input       string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, or - for standard input. Default: the synthetic encoder."`
+	Input       string        `placeholder:"FILE" help:"Video file with H.264, VP8, VP9 or AV1, and optionally AAC or Opus, or - for standard input. Default: the synthetic encoder."`
 	FrameRate   float64       `placeholder:"FPS" help:"Replace the timing of --input with this frame rate. Default: its timestamps, or else its declared rate, or else 30."`
+	NoAudio     bool          `help:"Publish --input without its sound."`
 	Duration    time.Duration `help:"End the match after this much video. Default: at the end of a file, or on SIGINT or SIGTERM."`
 	KeepOpen    bool          `help:"Never end the match, so that another publish can continue it. End it with 'tuvalo end'."`
 	EndAtEOF    bool          `name:"end-at-eof" help:"End the match at the end of a pipe too, even after a crash."`
@@ -33,6 +34,7 @@ type publishCommand struct {
 	AckLog      string        `placeholder:"FILE" help:"Write a JSON line for each frame, save acknowledgement and gap."`
 
 	BitrateKbps      *int           `placeholder:"2500" help:"Bitrate of the synthetic encoder, 150 to 8000."`
+	AudioKbps        int            `placeholder:"KBPS" help:"Give the synthetic encoder an Opus track with this bitrate, 32 to 320."`
 	KeyframeInterval *time.Duration `placeholder:"2s" help:"Keyframe interval of the synthetic encoder."`
 	Seed             uint64         `help:"Seed of the synthetic encoder."`
 }
@@ -59,11 +61,11 @@ func (c *publishCommand) checkFlags() error {
 		return fmt.Errorf("--duration %v must not be negative", c.Duration)
 	case c.SaveTimeout <= 0:
 		return fmt.Errorf("--save-timeout %v must be positive", c.SaveTimeout)
-	case c.Input != "" && (c.BitrateKbps != nil || c.KeyframeInterval != nil || c.Seed != 0):
-		return errors.New("--bitrate-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; " +
+	case c.Input != "" && (c.BitrateKbps != nil || c.AudioKbps != 0 || c.KeyframeInterval != nil || c.Seed != 0):
+		return errors.New("--bitrate-kbps, --audio-kbps, --keyframe-interval and --seed apply only to the synthetic encoder; " +
 			"--input is never re-encoded")
-	case c.Input == "" && (c.FrameRate != 0 || c.EndAtEOF):
-		return errors.New("--frame-rate and --end-at-eof apply only to --input")
+	case c.Input == "" && (c.FrameRate != 0 || c.NoAudio || c.EndAtEOF):
+		return errors.New("--frame-rate, --no-audio and --end-at-eof apply only to --input")
 	case c.KeepOpen && c.EndAtEOF:
 		return errors.New("--keep-open and --end-at-eof exclude each other")
 	}
@@ -73,11 +75,11 @@ func (c *publishCommand) checkFlags() error {
 func (c *publishCommand) openSource(ctx context.Context) (source.Source, error) {
 	if c.Input != "" {
 		return source.OpenFile(ctx, c.Input, source.InputOptions{
-			FrameRate: c.FrameRate, EndsAtEOF: c.EndAtEOF, OnWarning: printWarning,
+			FrameRate: c.FrameRate, OmitsAudio: c.NoAudio, EndsAtEOF: c.EndAtEOF, OnWarning: printWarning,
 		})
 	}
 	config := synthetic.DefaultConfig(c.Match)
-	config.Seed = c.Seed
+	config.Seed, config.AudioKbps = c.Seed, c.AudioKbps
 	if c.BitrateKbps != nil {
 		config.BitrateKbps = *c.BitrateKbps
 	}
@@ -146,12 +148,12 @@ func (c *publishCommand) publishEpoch(
 	}
 	defer log.closeEpoch()
 	defer publisher.Close()
-	fmt.Printf("publishing match %s, epoch %d: %s %dx%d\n",
-		c.Match, publisher.Grant().Epoch, options.Config.Codec, options.Config.Width, options.Config.Height)
+	fmt.Printf("publishing match %s, epoch %d: %s\n", c.Match, publisher.Grant().Epoch, describeTracks(&options.Config))
 	copyErr, keepsOpen := c.copyFrames(ctx, publisher, frames, log), c.KeepOpen
 	isRecorded := func() bool { return !publisher.Grant().Unrecorded || log.hasSavedFrames() }
 	warnOfPostponement := sync.OnceFunc(func() {
-		printWarning("the new color space, aspect ratio or rotation applies once the frames are saved and a coordinator answers")
+		printWarning("the new color space, aspect ratio, rotation or audio format applies " +
+			"once the frames are saved and a coordinator answers")
 	})
 	for errors.Is(copyErr, source.ErrConfigChanged) && !gate.canCloseEpoch(ctx, isRecorded()) && frames.PostponeConfigChange() {
 		warnOfPostponement()
@@ -190,6 +192,14 @@ func (c *publishCommand) publishEpoch(
 		finishErr = nil // both report the publisher's final error
 	}
 	return errors.Join(copyErr, finishErr)
+}
+
+func describeTracks(config *protocol.StreamConfig) string {
+	description := fmt.Sprintf("%s %dx%d", config.Codec, config.Width, config.Height)
+	if config.HasAudio() {
+		description += fmt.Sprintf(", %s %d Hz", config.Audio.Codec, config.Audio.SampleRate)
+	}
+	return description
 }
 
 // newGrantContext outlasts a signal by --save-timeout if that signal must end the match, which needs the grant.

@@ -41,7 +41,8 @@ func (l *ackLog) recordFrame(frame *protocol.Frame) {
 		l.writeLine(map[string]any{
 			"event": "frame", "epoch": frame.Epoch, "sequence": frame.Sequence, "reference": frame.Reference,
 			"kind": frame.Kind.String(), "timestamp_us": frame.Timestamp.Microseconds(),
-			"size": len(frame.Payload), "sha256": fmt.Sprintf("%x", sha256.Sum256(frame.Payload)),
+			"presentation_offset_us": frame.PresentationOffset.Microseconds(),
+			"size":                   len(frame.Payload), "sha256": fmt.Sprintf("%x", sha256.Sum256(frame.Payload)),
 		})
 	}
 }

@@ -4,21 +4,20 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/media/codec"
 	"tuvalo.example/spectator/internal/testing/mediatest"
 )
 
-const flvHeader = "FLV\x01\x01\x00\x00\x00\x09\x00\x00\x00\x00"
+const flvHeader = mediatest.FLVHeader
 
 func encodeUint24(value int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(value))[1:] }
 
 func buildFLVTag(milliseconds int, body []byte) []byte {
-	tag := slices.Concat([]byte{9}, encodeUint24(len(body)), encodeUint24(milliseconds), make([]byte, 4), body)
-	return binary.BigEndian.AppendUint32(tag, uint32(len(tag)))
+	return mediatest.AppendFLVTag(nil, mediatest.FLVVideo, time.Duration(milliseconds)*time.Millisecond, string(body))
 }
 
 // rewriteFLV replaces the body of each H.264 tag with the bodies that rewrite returns. data follows the

@@ -17,6 +17,9 @@ const (
 
 	keyframeAdvice = "encode a keyframe at least every 2s (ffmpeg -g 60 at 30 fps; in OBS, Keyframe Interval 2 s)"
 	recoveryAdvice = "turn off intra refresh and open GOPs (ffmpeg -x264-params intra-refresh=0:open-gop=0)"
+
+	slowJoinWarning = "joins are slow, because the keyframe interval (GOP) exceeds 2s " +
+		"and a new viewer waits for the next keyframe; " + keyframeAdvice
 )
 
 var errNotJoinable = fmt.Errorf("%w: the H.264 stream has recovery points in place of keyframes (IDR), "+
@@ -49,8 +52,7 @@ func (m *gopMonitor) addPicture(p *picture, timestamp time.Duration, warn func(m
 		warn("joins are slow, because a new viewer waits for a keyframe (IDR) " +
 			"and cannot use a recovery point; " + recoveryAdvice)
 	case m.skippedCount == 0 || m.keyframeCount == 0:
-		warn("joins are slow, because the keyframe interval (GOP) exceeds 2s " +
-			"and a new viewer waits for the next keyframe; " + keyframeAdvice)
+		warn(slowJoinWarning)
 	}
 	if !isDelta {
 		if m.keyframeCount++; m.keyframeCount == 1 {

@@ -239,7 +239,6 @@ func TestInvalidInput(t *testing.T) {
 
 func TestUnsupportedInputNamesTheOptionToChange(t *testing.T) {
 	for options, advice := range map[string]string{
-		"-c:v libx264 -f h264":                                   "-bf 0",
 		x264Options + "-intra-refresh 1":                         "intra-refresh=0",
 		x264Options + "-bf 1 -x264-params open-gop=1:b-bias=-90": "open-gop=0",
 		x264Options + "-f avi":                                   "AVI container; repackage it",
@@ -258,6 +257,7 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(buildIVF(f, time.Second, 2*time.Second))
 	const h264 = x264Options + "-bsf:v filter_units=remove_types=6 "
 	for _, options := range []string{
+		h264 + "-bf 2 -x264-params b-adapt=0", h264 + "-bf 2 -x264-params b-adapt=0 -f flv",
 		h264, h264 + "-f mpegts", h264 + "-f flv", h264 + "-f matroska", h264 + "-f mp4 -g 2 -movflags frag_keyframe", twoLayerVP9, av1Options + "-f ivf",
 	} {
 		f.Add(mediatest.EncodePattern(f, 4, "-s 16x16 "+options))
@@ -268,6 +268,13 @@ func FuzzReadFrames(f *testing.F) {
 	f.Add(setEditList(f, remuxToFile(f, mediatest.EncodePattern(f, 4, "-s 16x16 -g 2 "+h264), "-c copy -aspect 2 -f mp4"), [2]int64{50, 60}))
 	f.Add(bytes.Repeat(remuxToFile(f, mediatest.EncodePattern(f, 2, "-s 16x16 "+h264), "-c copy -movflags faststart -f mp4"), 2))
 	f.Add(buildMatroska(f, element{"Video": element{"Projection": element{"ProjectionPoseRoll": 90.0}}}, buildIVF(f)[32+12:]))
+	f.Add(buildEnhancedFLVAudio())
+	for _, format := range []string{"mp4 -movflags faststart", "mp4 -movflags frag_keyframe", "matroska", "mpegts"} {
+		for _, encoder := range []string{"aac", "libopus"} {
+			f.Add(encodeBeep(f, "-t 0.1 -s 16x16 -bsf:v filter_units=remove_types=6 -b:a 8k -c:a "+encoder+" -f "+format))
+		}
+	}
+	f.Add(mediatest.BuildFLV(mediatest.ListFLVTags(time.Second / 5)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		// A pipe reveals less damage if its data arrives late.
 		frames, warnings, err := readAllFrames(struct{ io.Reader }{bytes.NewReader(content)})
@@ -284,10 +291,15 @@ func FuzzReadFrames(f *testing.F) {
 		if !slices.EqualFunc(frames, streamed, areFramesEqual) {
 			t.Fatal("the frames of a file depend on the size of reads")
 		}
+		frames, _, _ = readWithOptions(bytes.NewReader(content), ReadOptions{})
+		latest := map[bool]time.Duration{false: -1, true: -1} // by IsVideo
 		for index, frame := range frames {
-			if len(frame.Payload) == 0 || index == 0 && frame.Kind != protocol.Keyframe || index > 0 && frame.Timestamp <= frames[index-1].Timestamp {
+			if len(frame.Payload) == 0 || index == 0 && frame.Kind != protocol.Keyframe || frame.Timestamp <= latest[frame.Kind.IsVideo()] ||
+				frame.PresentationOffset != 0 && frame.Config.ReorderDepth == 0 || getPresentationTime(frame) < 0 ||
+				frame.Kind == protocol.Audio && (len(frame.Payload) > protocol.MaxAudioFrameSize || frame.Config.Audio.Validate() != nil) {
 				t.Fatalf("frame %d is invalid: %+v", index, frame)
 			}
+			latest[frame.Kind.IsVideo()] = frame.Timestamp
 		}
 	})
 }

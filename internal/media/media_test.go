@@ -28,11 +28,11 @@ var twoLayerVP9 = strings.Replace(mediatest.TwoLayerVP8, "libvpx", "libvpx-vp9",
 
 var vp8Config = protocol.StreamConfig{Codec: "vp8", Width: 16, Height: 16}
 
-// readAllFrames returns the frames and warnings before the first error. It omits the
-// warnings that intact input gets too: those of an audio track and of an unproven end.
+// readAllFrames returns the frames and warnings before the first error. It omits the audio, and
+// the warning of an unproven end, which intact input gets too.
 func readAllFrames(input io.Reader) (frames []Frame, warnings string, err error) {
-	frames, warnings, err = readWithOptions(input, ReadOptions{})
-	return frames, strings.NewReplacer(unprovenEndWarning+"\n", "", "the input's audio track is not published\n", "").Replace(warnings), err
+	frames, warnings, err = readWithOptions(input, ReadOptions{OmitsAudio: true})
+	return frames, strings.Replace(warnings, unprovenEndWarning+"\n", "", 1), err
 }
 
 func readWithOptions(input io.Reader, options ReadOptions) (frames []Frame, warnings string, err error) {

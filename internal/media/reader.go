@@ -25,25 +25,28 @@ const (
 
 var errUnprovenEnd = errors.New("the pipe was closed, and the format does not show whether the last frame is complete")
 
-// Frame is one encoded picture.
+// Frame is one encoded picture or audio packet.
 type Frame struct {
 	// Kind is T1 only if no later picture depends on the frame.
 	Kind protocol.FrameKind
-	// Timestamp starts at 0 and strictly increases, in whole microseconds.
+	// Timestamp is 0 in the first frame, a keyframe, and strictly increases within each track, in whole microseconds.
 	Timestamp time.Duration
+	// PresentationOffset is the presentation time minus Timestamp, which is the decode time.
+	PresentationOffset time.Duration
 	// IsDiscontinuous is true if the input's timestamps have restarted or jumped since the previous
 	// frame, so that Timestamp may omit the time between the two.
 	IsDiscontinuous bool
 	// Payload belongs to the receiver.
 	Payload []byte
-	// Config describes the latest keyframe.
+	// Config describes the latest keyframe and the latest audio format. In an audio frame it has only the latter.
 	Config protocol.StreamConfig
 }
 
 // ReadOptions configures ReadFrames.
 type ReadOptions struct {
-	// FrameRate replaces the input's timestamps unless it is 0.
-	FrameRate float64
+	// FrameRate replaces the input's timestamps unless it is 0, which also omits the audio.
+	FrameRate  float64
+	OmitsAudio bool
 	// MayBeCut is true if the end of the input may be a crash of its writer. A last frame
 	// whose end the format does not prove is then skipped.
 	MayBeCut bool
@@ -53,7 +56,8 @@ type ReadOptions struct {
 }
 
 // ReadFrames passes on the decodable frames of a file or a pipe, in bounded memory, and returns
-// nil at its end. It skips to the next keyframe at the start and after damaged data.
+// nil at its end. It skips to the next keyframe at the start and after damaged data. The tracks
+// are interleaved about as the input has them.
 func ReadFrames(input io.Reader, options ReadOptions) error {
 	if options.FrameRate != 0 && !isValidFrameRate(options.FrameRate) {
 		return fmt.Errorf("frame rate %v must be between 1 and %d", options.FrameRate, protocol.MaxFrameRate)
@@ -61,9 +65,12 @@ func ReadFrames(input io.Reader, options ReadOptions) error {
 	r := &reader{
 		ReadOptions: options, nominalFrameRate: defaultFrameRate, skipReason: startSkipReason, warnings: map[string]bool{},
 	}
-	err := container.ReadPackets(input, r.receivePacket, r.warnOnce)
+	err := container.ReadPackets(input, container.Options{OmitsAudio: options.OmitsAudio, OnWarning: r.warnOnce}, r.receivePacket)
 	if !r.hasFailed {
 		err = cmp.Or(r.emitPictures(true), err)
+	}
+	if !r.hasFailed {
+		err = cmp.Or(r.emitAudio(true), err)
 	}
 	switch {
 	case err != nil && r.emittedCount > 0:
@@ -93,6 +100,7 @@ type reader struct {
 	codec                     codec.Name
 	parser                    codec.Parser
 	config                    protocol.StreamConfig
+	audioConfig               protocol.AudioConfig
 	nominalFrameRate          float64 // for frames without a timestamp
 	frameCount, keyframeCount int
 	// skipReason says why frames are skipped until the next keyframe, or is empty.
@@ -100,14 +108,22 @@ type reader struct {
 	skippedCount        int
 	followsOmittedFrame bool
 
-	// pending has the pictures that wait for the timeline.
+	// pending has the pictures that wait for their times, in decode order.
 	pending      []*picture
 	pendingBytes int
-	timeline     timeline.Timeline
+	pendingAudio []Frame
+	currentGOP   *gopTimes
+	reorder      reorderBuffer
+	// submitted has the pictures in the timeline, and submittedSeconds is the latest timestamp that it got.
+	submitted              []*picture
+	submittedSeconds       float64
+	timeline               timeline.Timeline
+	mappedCount            int
+	latestPresentationTime time.Duration
+	decodeClock            decodeClock
 
-	// These fields describe the pictures that have their timestamps.
+	// These fields describe the pictures that have their times.
 	emittedCount    int
-	latestTimestamp time.Duration
 	limiter         RateLimiter
 	gops            gopMonitor
 	isDiscontinuous bool // for the next Frame
@@ -119,10 +135,13 @@ func (r *reader) receivePacket(packet container.Packet) error {
 		r.totalWait += time.Since(r.readStart)
 	}
 	defer func() { r.readStart = time.Now() }()
-	return r.handlePacket(packet)
+	if packet.Audio != nil {
+		return r.handleAudio(&packet)
+	}
+	return r.handleVideo(packet)
 }
 
-func (r *reader) handlePacket(packet container.Packet) error {
+func (r *reader) handleVideo(packet container.Packet) error {
 	if packet.Codec != r.codec && packet.Codec != "" {
 		r.codec, r.parser = packet.Codec, codec.NewParser(packet.Codec)
 		r.skipReason = cmp.Or(r.skipReason, "the codec changes")
@@ -135,9 +154,12 @@ func (r *reader) handlePacket(packet container.Packet) error {
 	if err == nil && len(packet.Data) > 0 {
 		frame, err = r.parser.ParseFrame(packet.Data)
 	}
+	if err == nil && r.skipReason == "" && !r.followsOmittedFrame && !packet.IsOmitted {
+		err = r.reorder.checkPicture(&frame)
+	}
 	switch {
 	case packet.IsOmitted: // it was parsed for its parameter sets
-		r.followsOmittedFrame = true
+		r.followsOmittedFrame = r.followsOmittedFrame || frame.Kind != protocol.T1
 		return nil
 	// After a whole GOP without it, an unsupported feature is taken for damage until it recurs.
 	case errors.Is(err, codec.ErrUnsupported) && (r.keyframeCount < 2 || r.skipReason == err.Error()):
@@ -169,7 +191,7 @@ func (r *reader) handlePacket(packet container.Packet) error {
 	} else if packet.IsEndUnproven {
 		r.warnOnce(unprovenEndWarning)
 	}
-	return r.addPicture(&picture{Frame: frame, config: r.config, skipReason: r.skipReason}, &packet)
+	return r.addPicture(&picture{Frame: frame, config: r.config, skipReason: r.skipReason, input: packet.Input})
 }
 
 func (r *reader) startGOP(sequence codec.Sequence, track container.Track) error {
@@ -180,7 +202,7 @@ func (r *reader) startGOP(sequence codec.Sequence, track container.Track) error 
 	}
 	r.config = protocol.StreamConfig{
 		Codec: sequence.Codec, Width: sequence.Width, Height: sequence.Height,
-		ColorSpace: codec.ResolveColorSpace(sequence.Color, track.Color), Display: track.Display,
+		ColorSpace: codec.ResolveColorSpace(sequence.Color, track.Color), Display: track.Display, Audio: r.audioConfig,
 	}
 	if aspect := track.Display.PixelAspect; aspect[0] == aspect[1] && !sequence.IsAnamorphic {
 		r.config.Display.PixelAspect = [2]uint16{} // it would change nothing

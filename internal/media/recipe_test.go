@@ -20,9 +20,9 @@ func TestDocumentedOBSCommands(t *testing.T) {
 	commands := regexp.MustCompile(`(?m)^ffmpeg (.*) \| tuvalo publish`).FindAllStringSubmatch(manual, -1)
 	ffmpeg := testenv.RequireProgram(t, "ffmpeg")
 	for index, test := range []struct {
-		obsOptions, matrix string
-		countByKind        [3]int
-	}{{"", "smpte170m", [3]int{2, 58, 60}}, {"-tune zerolatency -g 60", "bt709", [3]int{2, 118, 0}}} {
+		matrix      string
+		countByKind [3]int
+	}{{"bt709", [3]int{1, 60, 59}}, {"smpte170m", [3]int{2, 58, 60}}} {
 		listener := testenv.Must(net.Listen("tcp", "127.0.0.1:0"))(t)
 		testenv.RequireNoError(t, listener.Close())
 		newCommand := func(arguments string) *exec.Cmd {
@@ -34,17 +34,20 @@ func TestDocumentedOBSCommands(t *testing.T) {
 		testenv.RequireNoError(t, receiver.Start())
 		testenv.WaitUntil(t, time.Minute, func() error {
 			return newCommand("-f lavfi -i color=0x20c040:s=64x64:r=30:d=4,format=rgb24 -f lavfi -i sine=d=4 -vf scale=out_color_matrix=bt709 -colorspace bt709 " +
-				"-pix_fmt yuv420p -c:v libx264 -preset veryfast " + test.obsOptions + " -c:a aac -f flv rtmp://" + documentedAddress + "/live").Run()
+				"-pix_fmt yuv420p -c:v libx264 -preset veryfast -b:v 2500k -maxrate 2500k -bufsize 2500k -nal-hrd cbr -c:a aac -f flv rtmp://" + documentedAddress + "/live").Run()
 		})
 		testenv.RequireNoError(t, receiver.Wait())
 
-		frames, warnings, err := readAllFrames(&output)
+		frames, audio, warnings := readTracks(t, &output)
+		if index == 0 { // OBS's default keyframe interval is 250 frames
+			warnings = strings.TrimPrefix(warnings, slowJoinWarning+"\n")
+		}
 		var countByKind [3]int
 		for _, frame := range frames[:min(len(frames), 120)] { // ffmpeg may add a frame to align with the audio
 			countByKind[frame.Kind]++
 		}
-		if err != nil || warnings != "" || countByKind != test.countByKind {
-			t.Fatalf("command %d: counts by kind %v, warnings %q, error %v; expected %v", index, countByKind, warnings, err, test.countByKind)
+		if warnings != "" || len(audio) < 170 || countByKind != test.countByKind {
+			t.Fatalf("command %d: counts by kind %v, %d audio packets, warnings %q; expected %v", index, countByKind, len(audio), warnings, test.countByKind)
 		}
 		pixel := mediatest.RunFFmpeg(t, writeAllFrames(t, frames[0].Config, frames[:1]), "-i - -pix_fmt rgb24 -f rawvideo -")[:3]
 		if matrix := frames[0].Config.ColorSpace.Matrix; matrix != test.matrix || pixel[1] < 0xc0-4 || pixel[1] > 0xc0+4 {

@@ -63,17 +63,13 @@ func TestTrackChoice(t *testing.T) {
 	}
 }
 
-func TestEveryIgnoredTrackGetsAWarning(t *testing.T) {
+func TestIgnoredSubtitlesGetAWarning(t *testing.T) {
 	t.Parallel()
 	h264 := mediatest.EncodePattern(t, 10, smallX264Options+"-f nut")
 	subtitles := "-f srt -i " + writeFile(t, []byte("1\n00:00:00,000 --> 00:00:00,200\nGoal\n"))
-	const audio = "-f lavfi -i sine=d=0.3 -c:a libmp3lame "
-	for options, expected := range map[string]string{
-		audio + "-f mp4": "audio", audio + "-f matroska": "audio", audio + "-f flv": "audio", audio + "-f mpegts": "audio",
-		subtitles + " -c:s mov_text -f mp4": "subtitle", subtitles + " -f matroska": "subtitle",
-	} {
+	for _, options := range []string{subtitles + " -c:s mov_text -f mp4", subtitles + " -f matroska"} {
 		frames, warnings, err := readWithOptions(bytes.NewReader(remuxToFile(t, h264, options+" -c:v copy")), ReadOptions{})
-		if err != nil || len(frames) != 10 || !strings.Contains(warnings, expected+" track is not published") {
+		if err != nil || len(frames) != 10 || !strings.Contains(warnings, "subtitle track is not published") {
 			t.Errorf("%s: read %d frames, warnings %q, error %v", options, len(frames), warnings, err)
 		}
 	}

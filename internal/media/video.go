@@ -1,11 +1,11 @@
 package media
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"tuvalo.example/spectator/internal/media/codec"
-	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/media/timeline"
 	"tuvalo.example/spectator/protocol"
 )
@@ -16,44 +16,106 @@ const maxPendingCount, maxPendingBytes = 2000, 32 << 20
 const repeatWarning = "frames share a timestamp, so their times are estimated; " +
 	"if the frame rate is constant, pass --frame-rate"
 
-// picture is a parsed video frame that may still wait for its timestamp.
+// picture is a parsed video frame that may still wait for its times.
 type picture struct {
 	codec.Frame
 	config protocol.StreamConfig
 	// skipReason says why the picture is not published, or is empty.
 	skipReason string
+	// input and nominalStep are the arguments for the timeline.
+	input       timeline.Input
+	nominalStep float64
+
+	gop                      *gopTimes
+	presentationTime         time.Duration // valid if hasTime
+	hasTime, isDiscontinuous bool
 }
 
-// addPicture queues a picture in decode order, and passes on those whose timestamps are known.
-func (r *reader) addPicture(added *picture, packet *container.Packet) error {
-	input, step := packet.Input, 1/r.nominalFrameRate
-	switch {
-	case added.IsHidden: // encoders give it the timestamp of a neighbor
-		input.HasTimestamp, step = false, 0
-	case r.FrameRate != 0:
-		input.HasTimestamp, step = false, 1/r.FrameRate
+// addPicture queues a picture in decode order, and passes on those whose times are known.
+func (r *reader) addPicture(added *picture) error {
+	added.nominalStep = 1 / cmp.Or(r.FrameRate, r.nominalFrameRate)
+	added.input.HasTimestamp = added.input.HasTimestamp && r.FrameRate == 0
+	if added.Kind == protocol.Keyframe {
+		r.currentGOP = new(gopTimes)
 	}
+	added.gop = r.currentGOP
 	r.pending, r.pendingBytes = append(r.pending, added), r.pendingBytes+len(added.Payload)
-	r.timeline.AddVideo(input, r.totalWait.Seconds(), step)
+	if added.skipReason == "" {
+		r.submitPictures(r.reorder.addPicture(added))
+	} else {
+		r.submitPictures(append(r.reorder.releaseAll(), added))
+	}
 	return r.emitPictures(false)
 }
 
-// emitPictures passes on the pictures whose timestamps are known, or all of them if isEnd is true.
-func (r *reader) emitPictures(isEnd bool) error {
-	for {
-		output, isReady := r.timeline.MapVideo(isEnd || len(r.pending) > maxPendingCount || r.pendingBytes > maxPendingBytes)
-		if !isReady {
-			return nil
+// submitPictures gives the timeline pictures in presentation order, which skipped ones may violate.
+func (r *reader) submitPictures(pictures []*picture) {
+	for _, p := range pictures {
+		step := p.input.Seconds - r.submittedSeconds
+		isUnordered := p.skipReason != "" && p.input.HasTimestamp && step < 0 && step > -maxReorderSeconds
+		if isUnordered || p.IsHidden { // encoders give the latter the timestamp of a neighbor
+			p.input.HasTimestamp, p.nominalStep = false, 0
+		} else if p.input.HasTimestamp {
+			r.submittedSeconds = p.input.Seconds
 		}
-		oldest := r.pending[0]
-		r.pending[0] = nil
-		r.pending, r.pendingBytes = r.pending[1:], r.pendingBytes-len(oldest.Payload)
-		r.reportReplacement(output)
-		if err := r.emitPicture(oldest, output); err != nil {
-			r.hasFailed = true
+		r.timeline.AddVideo(p.input, r.totalWait.Seconds(), p.nominalStep)
+		r.submitted = append(r.submitted, p)
+	}
+}
+
+// emitPictures passes on the pictures whose times are known, or all of them if isEnd is true.
+func (r *reader) emitPictures(isEnd bool) error {
+	for hasProgress := true; hasProgress; {
+		isForced := isEnd || len(r.pending) > maxPendingCount || r.pendingBytes > maxPendingBytes
+		if isForced && len(r.submitted) == 0 {
+			r.submitPictures(r.reorder.releaseAll())
+		}
+		hasProgress = r.mapPicture(isForced)
+		for len(r.pending) > 0 && r.hasTimes(r.pending[0]) {
+			oldest := r.pending[0]
+			r.pending[0] = nil
+			r.pending, r.pendingBytes = r.pending[1:], r.pendingBytes-len(oldest.Payload)
+			if err := r.emitPicture(oldest); err != nil {
+				r.hasFailed = true
+				return err
+			}
+		}
+		if err := r.emitAudio(false); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// mapPicture reports whether the timeline had the time of the next picture in presentation order.
+func (r *reader) mapPicture(isForced bool) (isMapped bool) {
+	output, isMapped := r.timeline.MapVideo(isForced)
+	if !isMapped {
+		return false
+	}
+	p, presentationTime := r.submitted[0], convertSeconds(output.Seconds)
+	if r.mappedCount > 0 {
+		presentationTime = max(presentationTime, r.latestPresentationTime+time.Microsecond)
+	}
+	r.submitted[0] = nil
+	r.submitted, r.mappedCount, r.latestPresentationTime = r.submitted[1:], r.mappedCount+1, presentationTime
+	p.presentationTime, p.hasTime, p.isDiscontinuous = presentationTime, true, output.IsDiscontinuous
+	if p.skipReason == "" {
+		*p.gop = append(*p.gop, presentationTime)
+	}
+	r.reportReplacement(output)
+	return true
+}
+
+// hasTimes reports whether the oldest pending picture can be passed on. A reference picture leaves the
+// reorder buffer only after its B-frames, so it does not wait for that while the timestamps are regular.
+func (r *reader) hasTimes(p *picture) bool {
+	hasDecodeTime := p.skipReason != "" || p.Kind == protocol.Keyframe || len(*p.gop) > 0
+	if !p.hasTime && hasDecodeTime && r.reorder.isPredictable(p) {
+		seconds, isRegular := r.timeline.PredictVideo(p.input, maxReorderSeconds)
+		p.presentationTime, p.hasTime = convertSeconds(seconds), isRegular
+	}
+	return p.hasTime && hasDecodeTime
 }
 
 func (r *reader) reportReplacement(output timeline.Output) {
@@ -62,7 +124,7 @@ func (r *reader) reportReplacement(output timeline.Output) {
 	}
 	if output.ReplacementStep != 0 {
 		r.OnWarning(fmt.Sprintf("frame %d: replaced a timestamp step of %.3fs with %.3fs",
-			r.emittedCount+1, output.ReplacedStep, output.ReplacementStep))
+			r.mappedCount, output.ReplacedStep, output.ReplacementStep))
 	}
 }
 
@@ -70,12 +132,12 @@ func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
 }
 
-func (r *reader) emitPicture(p *picture, output timeline.Output) error {
-	timestamp := convertSeconds(output.Seconds)
-	if r.emittedCount > 0 {
-		timestamp = max(timestamp, r.latestTimestamp+time.Microsecond)
+func (r *reader) emitPicture(p *picture) error {
+	timestamp := p.presentationTime
+	if p.skipReason == "" {
+		timestamp = r.decodeClock.takeTime(p)
 	}
-	r.latestTimestamp, r.isDiscontinuous = timestamp, r.isDiscontinuous || output.IsDiscontinuous
+	r.isDiscontinuous = r.isDiscontinuous || p.isDiscontinuous
 	if r.limiter.ReserveFrame(timestamp, len(p.Payload)) > 0 {
 		return errRateExceeded
 	}
@@ -85,7 +147,7 @@ func (r *reader) emitPicture(p *picture, output timeline.Output) error {
 	if p.skipReason == "" {
 		frame := Frame{
 			Kind: p.Kind, Timestamp: timestamp - r.gops.firstTimestamp, Payload: p.Payload, Config: p.config,
-			IsDiscontinuous: r.isDiscontinuous,
+			PresentationOffset: p.presentationTime - timestamp, IsDiscontinuous: r.isDiscontinuous,
 		}
 		r.isDiscontinuous = false
 		if err := r.OnFrame(frame); err != nil {

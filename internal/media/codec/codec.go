@@ -28,12 +28,16 @@ type Frame struct {
 	// Kind is T1 only if no later picture depends on the frame.
 	Kind protocol.FrameKind
 	// Payload is the packet with the headers that a viewer lacks who joined at the
-	// latest keyframe. It is nil if the packet has only headers.
+	// latest keyframe, and without filler. It is nil if the packet has only headers.
 	Payload []byte
 	// IsHidden is true for a reference frame that is not displayed.
 	IsHidden bool
 	// IsRecoveryPoint is true if the encoder offers the frame for joining in place of a keyframe.
 	IsRecoveryPoint bool
+	// Order sorts the frames from one keyframe to the next by presentation. It is 0 if that is their decode order.
+	Order int
+	// IsBidirectional is true for an H.264 B-frame.
+	IsBidirectional bool
 	// Sequence is set in a keyframe.
 	Sequence Sequence
 }
@@ -48,6 +52,9 @@ type Sequence struct {
 	IsAnamorphic bool
 	// FrameRate is 0 if the bitstream has none.
 	FrameRate float64
+	// ReorderDepth is that of protocol.StreamConfig. Unless CanReorder is false, it may be unknown or wrong.
+	ReorderDepth               int
+	CanReorder, IsDepthUnknown bool
 }
 
 // Parser follows one stream. A packet is an access unit in Annex B form for H.264, a

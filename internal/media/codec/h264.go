@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/Eyevinn/mp4ff/avc"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	maxSPSID, maxPPSID = 31, 255
+	maxSPSID, maxPPSID            = 31, 255
+	maxOrderBits, baselineProfile = 16, 66
 	// maxParameterSetSize bounds the stored sets. Real ones have under 1 kB.
 	maxParameterSetSize = 8192
 )
@@ -25,9 +27,10 @@ const (
 var ErrUnknownParameterSet = errors.New("H.264 slice precedes its SPS or PPS")
 
 type h264Parser struct {
-	sequenceSets [maxSPSID + 1]parameterSet
-	pictureSets  [maxPPSID + 1]parameterSet
-	frameNumber  uint // frame_num of the latest reference slice
+	sequenceSets   [maxSPSID + 1]parameterSet
+	pictureSets    [maxPPSID + 1]parameterSet
+	frameNumber    uint // frame_num of the latest reference slice
+	referenceOrder int  // its picture order count
 }
 
 // parameterSet is the latest SPS or PPS with one ID.
@@ -52,6 +55,10 @@ func (a *accessUnit) markAsBase() { a.Kind = min(a.Kind, protocol.T0) }
 
 func (p *h264Parser) ParseFrame(packet []byte) (Frame, error) {
 	units := slices.DeleteFunc(avc.ExtractNalusFromByteStream(packet), func(unit []byte) bool { return len(unit) == 0 })
+	if isFiller := func(unit []byte) bool { return nal.GetType(unit) == nal.TypeFiller }; slices.ContainsFunc(units, isFiller) {
+		units = slices.DeleteFunc(units, isFiller)
+		packet = nal.JoinUnits(units)
+	}
 	firstSlice := slices.IndexFunc(units, nal.IsSlice)
 	picture := &accessUnit{Frame: Frame{Kind: protocol.T1}, hasSlice: firstSlice >= 0}
 	if picture.hasSlice && nal.GetType(units[firstSlice]) == nal.TypeIDRSlice {
@@ -163,10 +170,11 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 	if unit[0]&referenceMask != 0 {
 		p.frameNumber = frameNumber
 	}
+	picture.IsBidirectional = picture.IsBidirectional || sliceType%sliceTypeCount == avc.SLICE_B
 	switch {
-	case sliceType%sliceTypeCount == avc.SLICE_B:
-		return fmt.Errorf("%w: the H.264 stream has B-frames; "+
-			"encode it without them (ffmpeg -bf 0; in OBS, tune zerolatency or 0 B-frames)", ErrUnsupported)
+	case picture.IsBidirectional && sps.PicOrderCntType == 1:
+		return fmt.Errorf("%w: the H.264 stream has B-frames with pic_order_cnt_type 1; "+
+			"encode it again (ffmpeg -c:v libx264)", ErrUnsupported)
 	case !sps.FrameMbsOnlyFlag && fields.ReadFlag():
 		return fmt.Errorf("%w: the H.264 stream has interlaced field pictures; "+
 			"deinterlace it (ffmpeg -vf yadif)", ErrUnsupported)
@@ -176,9 +184,16 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 			frameNumber, previousNumber)
 	}
 	if picture.Kind == protocol.Keyframe {
-		picture.Sequence = describeSPS(sps)
+		picture.Sequence, p.referenceOrder = describeSPS(sps), 0
+		fields.ReadExpGolomb() // idr_pic_id
+	}
+	if sps.PicOrderCntType == 0 { // by section 8.2.1.1, the count is the nearest one with these low bits
+		orderBits := int(min(sps.Log2MaxPicOrderCntLsbMinus4, maxOrderBits-4)) + 4
+		unusedBits := strconv.IntSize - orderBits
+		picture.Order = p.referenceOrder - (p.referenceOrder-int(fields.Read(orderBits)))<<unusedBits>>unusedBits
 	}
 	if unit[0]&referenceMask != 0 {
+		p.referenceOrder = picture.Order
 		picture.markAsBase()
 	}
 	if !pictureSet.isDelivered || !sequenceSet.isDelivered {
@@ -194,7 +209,12 @@ func (p *h264Parser) parseSlice(picture *accessUnit, unit []byte) error {
 func describeSPS(sps *avc.SPS) Sequence {
 	codecString := strings.ToLower(avc.CodecString("avc1", sps))
 	sequence := Sequence{Codec: codecString, Width: int(sps.Width), Height: int(sps.Height)}
+	sequence.CanReorder = sps.PicOrderCntType == 0 && sps.Profile != baselineProfile
+	sequence.IsDepthUnknown = sequence.CanReorder
 	if vui := sps.VUI; vui != nil {
+		if sequence.CanReorder && vui.BitstreamRestrictionFlag {
+			sequence.ReorderDepth, sequence.IsDepthUnknown = int(min(vui.MaxNumReorderFrames, protocol.MaxReorderDepth)), false
+		}
 		sequence.IsAnamorphic = vui.SampleAspectRatioWidth != vui.SampleAspectRatioHeight
 		sequence.Color.FullRange = vui.VideoFullRangeFlag
 		if vui.ColourDescriptionFlag {

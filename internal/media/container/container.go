@@ -1,4 +1,4 @@
-// Package container extracts one video track of MP4, Matroska, WebM, MPEG-TS,
+// Package container extracts one video and one audio track of MP4, Matroska, WebM, MPEG-TS,
 // FLV, IVF and H.264 Annex B input. It reads a pipe no further than the next packet needs.
 package container
 
@@ -15,15 +15,15 @@ import (
 )
 
 const (
-	remuxAdvice    = "repackage it (ffmpeg -i FILE -c:v copy -an -f matroska -)"
-	encodeAdvice   = "encode H.264, VP8, VP9 or AV1 (ffmpeg -i FILE -c:v libx264 -bf 0 -g 60 -an -f flv -)"
-	reencodeAdvice = "encode it again (ffmpeg -i FILE -c:v libx264 -bf 0 -g 60 -an -f flv -)"
+	remuxAdvice    = "repackage it (ffmpeg -i FILE -c copy -f matroska -)"
+	encodeAdvice   = "encode H.264, VP8, VP9 or AV1 (ffmpeg -i FILE -c:v libx264 -g 60 -c:a aac -f flv -)"
+	reencodeAdvice = "encode it again (ffmpeg -i FILE -c:v libx264 -g 60 -c:a aac -f flv -)"
 
 	// maxElementSize is that of the largest FLV tag. It also bounds a Matroska block.
 	maxElementSize = 16 << 20
 )
 
-var errEncrypted = fmt.Errorf("%w: the video is encrypted; publish a decrypted copy", codec.ErrUnsupported)
+var errEncrypted = fmt.Errorf("%w: the track is encrypted; publish a decrypted copy", codec.ErrUnsupported)
 
 // ErrEditStart is why frames are skipped if one that IsOmitted precedes them in their GOP.
 var ErrEditStart = errors.New("the MP4 edit list removes the keyframe before them; to publish them, " + reencodeAdvice)
@@ -32,10 +32,12 @@ var ErrEditStart = errors.New("the MP4 edit list removes the keyframe before the
 var ErrFrameTooLarge = fmt.Errorf("%w: frame size exceeds the limit of %d bytes; "+
 	"limit the bitrate (ffmpeg -maxrate 16M -bufsize 16M)", codec.ErrUnsupported, protocol.MaxFrameSize)
 
-// Packet is the input of a codec.Parser. Headers that a container stores apart from
+// Packet is the input of a codec.Parser, or an audio packet. Headers that a container stores apart from
 // the frames are a packet too.
 type Packet struct {
 	Track
+	// Audio is set in the packets of the audio track, which have no Track.
+	Audio *codec.AudioFormat
 	// Data belongs to the receiver, and may be empty.
 	Data []byte
 	// Input has the frame's presentation time, which may repeat or jump.
@@ -56,12 +58,20 @@ func newTimestamp(seconds float64, timeBase int) timeline.Input {
 // packetHandler stops a demuxer by returning an error.
 type packetHandler = func(Packet) error
 
+// Options configures ReadPackets.
+type Options struct {
+	// OmitsAudio ignores all audio, without a warning.
+	OmitsAudio bool
+	// OnWarning may get a message repeatedly.
+	OnWarning func(message string)
+}
+
 // stream is the input of a demuxer.
 type stream struct {
 	*bufio.Reader
+	Options
 	unbuffered io.Reader
 	isFile     bool
-	warn       func(message string)
 }
 
 type demuxer func(input stream, handle packetHandler) error
@@ -112,9 +122,9 @@ func newCodecError(description string) error {
 var ErrTruncated = errors.New("input is truncated")
 
 // ReadPackets identifies the format of input and passes each packet to handle. It returns
-// nil at the end of input, and any error of handle unchanged. It may repeat a message to warn.
-func ReadPackets(input io.Reader, handle func(Packet) error, warn func(message string)) error {
-	buffered := stream{bufio.NewReaderSize(input, 2*maxSyncOffset), input, canSeek(input), warn}
+// nil at the end of input, and any error of handle unchanged.
+func ReadPackets(input io.Reader, options Options, handle func(Packet) error) error {
+	buffered := stream{bufio.NewReaderSize(input, 2*maxSyncOffset), options, input, canSeek(input)}
 	prefix, err := buffered.Peek(signatureSize)
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):

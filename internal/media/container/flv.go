@@ -40,10 +40,11 @@ type flvDemuxer struct {
 	trackIDs []uint8
 	trackID  uint8
 	hasTrack bool
+	audio    flvAudio
 }
 
-// flvVideo is one track's part of a video tag.
-type flvVideo struct {
+// flvPart is one track's part of a tag.
+type flvPart struct {
 	trackID, packetType uint8
 	codecTag            string // as in an MP4 sample entry, or a description
 	data                []byte
@@ -87,21 +88,23 @@ func (d *flvDemuxer) readTag() error {
 	case !isFLVHeader(header):
 		return errFLVDamage
 	case bytes.HasPrefix(header, []byte(flvSignature)):
-		d.timeBase, d.trackIDs, d.hasTrack = d.timeBase+1, nil, false
+		d.timeBase, d.trackIDs, d.hasTrack, d.audio = d.timeBase+1, nil, false, flvAudio{}
 		_, err := d.input.Discard(int(header[8]) + flvTrailerSize)
 		return err
 	}
 	size := flvTagHeaderSize + readUint(header[1:4])
+	milliseconds := int(int32(readUint(header[4:7]) | int(header[7])<<24))
 	tag, err := d.peekTag(size)
 	switch {
 	case err != nil:
 	case tag[0] == flvTagVideo|flvEncryptionFlag:
 		err = errEncrypted
 	case tag[0] == flvTagAudio:
-		d.input.warnOfIgnoredTrack("audio")
+		err = d.handleAudioTag(tag[flvTagHeaderSize:size], milliseconds)
+	case tag[0] == flvTagAudio|flvEncryptionFlag:
+		d.input.warnOfUnusableAudio(errors.New("it is encrypted"))
 	case tag[0] == flvTagVideo:
-		milliseconds := int32(readUint(tag[4:7]) | int(tag[7])<<24)
-		err = d.handleVideoTag(tag[flvTagHeaderSize:size], int(milliseconds))
+		err = d.handleVideoTag(tag[flvTagHeaderSize:size], milliseconds)
 	}
 	if err == nil {
 		_, err = d.input.Discard(size + flvTrailerSize)
@@ -162,23 +165,29 @@ func (d *flvDemuxer) handleVideoTag(body []byte, milliseconds int) error {
 	return nil
 }
 
-func splitFLVVideo(body []byte) (parts []flvVideo, err error) {
+func splitFLVVideo(body []byte) ([]flvPart, error) {
 	const enhancedFlag = 0x80
 	fields := bits.NewFixedSliceReader(body[1:])
-	isCommand, part := body[0]>>4&7 == flvFrameCommand, flvVideo{packetType: body[0] & 0x0f}
+	isCommand := body[0]>>4&7 == flvFrameCommand
 	switch codecID := body[0] & 0x0f; {
 	case isCommand:
 		return nil, nil
 	case body[0]&enhancedFlag == 0 && codecID != flvCodecAVC:
-		return []flvVideo{{packetType: flvPacketFrames, codecTag: fmt.Sprint(codecID)}}, nil
+		return []flvPart{{packetType: flvPacketFrames, codecTag: fmt.Sprint(codecID)}}, nil
 	case body[0]&enhancedFlag == 0:
-		part.codecTag, part.packetType = "avc1", fields.ReadUint8()
+		part := flvPart{codecTag: "avc1", packetType: fields.ReadUint8()}
 		if part.packetType != flvPacketFrames {
 			fields.ReadUint24() // an unused composition offset
 		}
 		part.data = fields.RemainingBytes()
-		return []flvVideo{part}, fields.AccError()
+		return []flvPart{part}, fields.AccError()
 	}
+	return splitEnhancedTag(body, flvPacketMultitrack)
+}
+
+// splitEnhancedTag takes audio or video, which differ in their packet type for several tracks.
+func splitEnhancedTag(body []byte, multitrackType uint8) (parts []flvPart, err error) {
+	fields, part := bits.NewFixedSliceReader(body[1:]), flvPart{packetType: body[0] & 0x0f}
 	for part.packetType == flvPacketModifier && fields.AccError() == nil {
 		size := int(fields.ReadUint8()) + 1
 		if size == 256 {
@@ -187,7 +196,7 @@ func splitFLVVideo(body []byte) (parts []flvVideo, err error) {
 		fields.ReadBytes(size) // the only modifier refines the timestamp by under a millisecond
 		part.packetType = fields.ReadUint8() & 0x0f
 	}
-	isMultitrack, layout := part.packetType == flvPacketMultitrack, uint8(flvOneTrack)
+	isMultitrack, layout := part.packetType == multitrackType, uint8(flvOneTrack)
 	if isMultitrack {
 		field := fields.ReadUint8()
 		layout, part.packetType = field>>4, field&0x0f
@@ -209,7 +218,7 @@ func splitFLVVideo(body []byte) (parts []flvVideo, err error) {
 	return parts, fields.AccError()
 }
 
-func (d *flvDemuxer) handleVideo(part flvVideo, milliseconds int) error {
+func (d *flvDemuxer) handleVideo(part flvPart, milliseconds int) error {
 	track := Track{Codec: mp4Codecs[part.codecTag]}
 	hasFrame := part.packetType == flvPacketFrames || part.packetType == flvPacketFramesWithoutOffset
 	if !hasFrame && part.packetType != flvPacketConfiguration {

@@ -47,6 +47,7 @@ type matroskaDemuxer struct {
 	timeBase         int
 	timestampScale   uint64
 	video            *matroskaVideoTrack // nil before the list of tracks
+	audio            *matroskaAudioTrack
 	trackNumbers     map[uint64]bool
 	clusterTimestamp uint64
 	// clusterRemainder counts the cluster's unread bytes. It is 0 outside one, or unknownElementSize.
@@ -216,6 +217,11 @@ func (d *matroskaDemuxer) readDescription(size int) error {
 	if err != nil {
 		return err
 	}
+	if d.audio = chooseMatroskaAudio(d.input, element.Tracks.TrackEntry); d.audio != nil {
+		if err := d.handle(Packet{Audio: d.audio.format}); err != nil {
+			return err
+		}
+	}
 	return d.handle(d.video.headers)
 }
 
@@ -265,13 +271,16 @@ func (d *matroskaDemuxer) readClusterChild(id, size int) error {
 }
 
 func (d *matroskaDemuxer) handleBlock(block ebml.Block) error {
-	if block.TrackNumber != d.video.number {
+	convertSample := d.video.convertSample
+	if d.audio != nil && block.TrackNumber == d.audio.number {
+		convertSample = d.audio.convertSample
+	} else if block.TrackNumber != d.video.number {
 		return nil
 	}
 	ticks := float64(d.clusterTimestamp) + float64(block.Timecode)
 	seconds := ticks * float64(d.timestampScale) / float64(time.Second)
 	for index, sample := range block.Data {
-		packet := d.video.convertSample(sample, newTimestamp(seconds, d.timeBase))
+		packet := convertSample(sample, newTimestamp(seconds, d.timeBase))
 		packet.HasTimestamp = index == 0 // laced frames share one timestamp
 		if err := d.handle(packet); err != nil {
 			return err

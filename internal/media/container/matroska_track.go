@@ -10,18 +10,20 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+const matroskaVideoType, matroskaAudioType, matroskaSubtitleType = 1, 2, 17
+
 var matroskaCodecs = map[string]codec.Name{
 	"V_MPEG4/ISO/AVC": codec.H264, "V_VP8": codec.VP8, "V_VP9": codec.VP9, "V_AV1": codec.AV1,
 }
 
 // matroskaTrack is a TrackEntry element. A number whose default is not 0 is a slice, for getValue.
 type matroskaTrack struct {
-	TrackNumber, TrackType   uint64
-	FlagEnabled, FlagDefault []uint64
-	CodecID                  string
-	CodecPrivate             []byte
-	Video                    matroskaVideo
-	ContentEncodings         struct{ ContentEncoding []matroskaEncoding }
+	TrackNumber, TrackType, CodecDelay uint64
+	FlagEnabled, FlagDefault           []uint64
+	CodecID                            string
+	CodecPrivate                       []byte
+	Video                              matroskaVideo
+	ContentEncodings                   struct{ ContentEncoding []matroskaEncoding }
 }
 
 type matroskaVideo struct {
@@ -54,7 +56,7 @@ func getValue(values []uint64, defaultValue uint64) uint64 {
 	return values[0]
 }
 
-// matroskaVideoTrack is the track that is published.
+// matroskaVideoTrack is the video track that is published.
 type matroskaVideoTrack struct {
 	number  uint64
 	headers Packet
@@ -65,18 +67,19 @@ type matroskaVideoTrack struct {
 }
 
 func chooseMatroskaTrack(input stream, entries []matroskaTrack) (*matroskaVideoTrack, error) {
-	const videoTrackType, fullRange, compressionType, headerStripping = 1, 2, 0, 3
+	const fullRange = 2
 	for _, entry := range entries {
-		if entry.TrackType != videoTrackType {
-			input.warnOfIgnoredTrack(map[uint64]string{2: "audio", 17: "subtitle"}[entry.TrackType])
+		if entry.TrackType != matroskaVideoType && entry.TrackType != matroskaAudioType {
+			input.warnOfIgnoredTrack(entry.TrackType == matroskaSubtitleType)
 		}
 	}
-	entries = slices.DeleteFunc(entries, func(entry matroskaTrack) bool { return entry.TrackType != videoTrackType })
+	isOther := func(entry matroskaTrack) bool { return entry.TrackType != matroskaVideoType }
+	entries = slices.DeleteFunc(slices.Clone(entries), isOther)
 	var candidates []videoTrack
 	for _, entry := range entries {
 		candidates = append(candidates, videoTrack{
 			codec: matroskaCodecs[entry.CodecID], description: fmt.Sprintf("the Matroska codec %.80q", entry.CodecID),
-			isSecondary: getValue(entry.FlagEnabled, 1) == 0 || getValue(entry.FlagDefault, 1) == 0,
+			isSecondary: entry.isSecondary(),
 		})
 	}
 	index, err := input.chooseTrack(candidates)
@@ -94,16 +97,26 @@ func chooseMatroskaTrack(input stream, entries []matroskaTrack) (*matroskaVideoT
 		number: entry.TrackNumber, headers: convertConfiguration(track, entry.CodecPrivate),
 		isAnnexB: len(entry.CodecPrivate) == 0,
 	}
-	for _, encoding := range entry.ContentEncodings.ContentEncoding {
+	video.strippedPrefix, err = entry.getStrippedPrefix()
+	return video, err
+}
+
+func (t *matroskaTrack) isSecondary() bool {
+	return getValue(t.FlagEnabled, 1) == 0 || getValue(t.FlagDefault, 1) == 0
+}
+
+func (t *matroskaTrack) getStrippedPrefix() (prefix []byte, err error) {
+	const compressionType, headerStripping = 0, 3
+	for _, encoding := range t.ContentEncodings.ContentEncoding {
 		switch {
 		case encoding.ContentEncodingType != compressionType:
 			return nil, errEncrypted
 		case encoding.ContentCompression.ContentCompAlgo != headerStripping:
 			return nil, fmt.Errorf("%w: found a compressed Matroska track; %s", codec.ErrUnsupported, remuxAdvice)
 		}
-		video.strippedPrefix = encoding.ContentCompression.ContentCompSettings
+		prefix = encoding.ContentCompression.ContentCompSettings
 	}
-	return video, nil
+	return prefix, nil
 }
 
 func (v *matroskaVideo) getDisplay(input stream) (display protocol.Display) {
@@ -116,7 +129,7 @@ func (v *matroskaVideo) getDisplay(input stream) (display protocol.Display) {
 	}
 	width, height := v.PixelWidth-v.PixelCropLeft-v.PixelCropRight, v.PixelHeight-v.PixelCropTop-v.PixelCropBottom
 	if width != v.PixelWidth || height != v.PixelHeight {
-		input.warn(cropWarning)
+		input.OnWarning(cropWarning)
 	}
 	if v.DisplayUnit != unknownUnit {
 		displayWidth, displayHeight := getValue(v.DisplayWidth, width), getValue(v.DisplayHeight, height)

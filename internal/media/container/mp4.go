@@ -1,7 +1,6 @@
 package container
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,19 +32,12 @@ type mp4Demuxer struct {
 	// fileStart is where the latest of several concatenated files begins. Its index counts offsets from there.
 	fileStart uint64
 
-	movie    *mp4.MoovBox
-	video    *mp4.TrakBox
-	track    Track
-	timeBase int         // counts the moov boxes
-	edits    []mp4Edit   // from the current one
-	runs     []sampleRun // indexed and not yet read
-	ticks    uint64      // the decoding time after the last indexed sample
-}
+	// samplesEnd is the highest offset after a sample that was read.
+	samplesEnd uint64
 
-// sampleRun holds samples that are adjacent in the file.
-type sampleRun struct {
-	offset, ticks uint64
-	samples       []mp4.Sample
+	movie        *mp4.MoovBox
+	video, audio *mp4Track // audio may be nil
+	timeBase     int       // counts the moov boxes
 }
 
 // readMP4 reads plain and fragmented files, also concatenated ones.
@@ -160,54 +152,36 @@ func (d *mp4Demuxer) indexMovie(movie *mp4.MoovBox) (err error) {
 	if movie.Mvhd == nil {
 		return errors.New("the MP4 index is corrupt: it lacks the movie header")
 	}
-	d.video, err = chooseMP4Track(d.input, movie)
-	if err != nil {
+	video := &mp4Track{}
+	if video.box, err = chooseMP4Track(d.input, movie); err != nil {
 		return err
 	}
-	d.edits, err = listMP4Edits(movie, d.video)
-	if err != nil {
+	if video.headers, err = describeMP4Track(d.input, movie.Mvhd, video.box); err != nil {
 		return err
 	}
-	headers, err := describeMP4Track(d.input, movie.Mvhd, d.video)
-	if err != nil {
+	if err := video.indexMovie(movie, d.fileStart); err != nil {
 		return err
 	}
-	d.movie, d.track, d.timeBase = movie, headers.Track, d.timeBase+1
-	if err := d.handle(headers); err != nil {
-		return err
+	d.movie, d.video, d.audio, d.timeBase = movie, video, chooseMP4Audio(d.input, movie), d.timeBase+1
+	if d.audio != nil {
+		if err := d.audio.indexMovie(movie, d.fileStart); err != nil {
+			d.input.warnOfUnusableAudio(err)
+			d.audio = nil
+		} else if err := d.handle(d.audio.headers); err != nil {
+			return err
+		}
 	}
-	return d.indexSamples(d.video.Mdia.Minf.Stbl)
+	return d.handle(video.headers)
 }
 
-func (d *mp4Demuxer) indexSamples(table *mp4.StblBox) error {
-	sampleCount := table.Stsz.GetNrSamples()
-	if sampleCount == 0 {
-		return nil
-	} else if sampleCount > maxSampleCount {
-		return fmt.Errorf("the MP4 has %d frames; the limit is %d", sampleCount, maxSampleCount)
-	}
-	offsets, offsetErr := make([]int32, sampleCount), error(nil)
-	if table.Ctts != nil {
-		offsets, offsetErr = table.Ctts.CompositionTimeOffsets(sampleCount)
-	}
-	durations, durationErr := table.Stts.SampleDurations(sampleCount)
-	chunks, chunkErr := d.video.GetRangesForSampleInterval(1, sampleCount)
-	if err := errors.Join(offsetErr, durationErr, chunkErr); err != nil {
-		return fmt.Errorf("the MP4 index is corrupt: %w", err)
-	}
-	index := 0
-	d.ticks = 0
-	for _, chunk := range chunks {
-		var samples []mp4.Sample
-		for size := uint64(0); size < chunk.Size && index < len(durations); index++ {
-			samples = append(samples, mp4.Sample{
-				Dur: durations[index], Size: table.Stsz.GetSampleSize(index + 1), CompositionTimeOffset: offsets[index],
-			})
-			size += uint64(samples[len(samples)-1].Size)
+// findTrack returns the published track with trackID, or else one that is never read.
+func (d *mp4Demuxer) findTrack(trackID uint32) *mp4Track {
+	for _, track := range []*mp4Track{d.video, d.audio} {
+		if track != nil && track.box.Tkhd.TrackID == trackID {
+			return track
 		}
-		d.addRun(d.fileStart+chunk.Offset, samples)
 	}
-	return nil
+	return &mp4Track{}
 }
 
 // indexFragment computes the data offsets by ISO/IEC 14496-12 sections 8.8.7 and 8.8.8.
@@ -225,9 +199,9 @@ func (d *mp4Demuxer) indexFragment(start uint64, fragment *mp4.MoofBox) error {
 		case track.Tfhd.DefaultBaseIfMoof():
 			offset = start
 		}
-		baseOffset, isVideo := offset, track.Tfhd.TrackID == d.video.Tkhd.TrackID
-		if isVideo && track.Tfdt != nil {
-			d.ticks = track.Tfdt.BaseMediaDecodeTime()
+		baseOffset, indexed := offset, d.findTrack(track.Tfhd.TrackID)
+		if track.Tfdt != nil {
+			indexed.ticks = track.Tfdt.BaseMediaDecodeTime()
 		}
 		defaults, _ := d.movie.Mvex.GetTrex(track.Tfhd.TrackID)
 		for _, run := range track.Truns {
@@ -235,57 +209,9 @@ func (d *mp4Demuxer) indexFragment(start uint64, fragment *mp4.MoofBox) error {
 			if run.HasDataOffset() {
 				offset = baseOffset + uint64(run.DataOffset)
 			}
-			if isVideo {
-				d.addRun(offset, run.Samples)
-			}
+			indexed.addRun(offset, run.Samples)
 			offset += run.SizeOfData()
 		}
 	}
 	return nil
-}
-
-func (d *mp4Demuxer) addRun(offset uint64, samples []mp4.Sample) {
-	d.runs = append(d.runs, sampleRun{offset: offset, ticks: d.ticks, samples: samples})
-	for _, sample := range samples {
-		d.ticks += uint64(sample.Dur)
-	}
-}
-
-// readSamples holds each packet back until the next is read, because damage to the end of a frame
-// shows only there. That delays no live frame: a muxer has all the samples when it writes their index.
-func (d *mp4Demuxer) readSamples() error {
-	var previous Packet
-	for _, run := range d.runs {
-		err := d.seek(run.offset)
-		for _, sample := range run.samples {
-			var data []byte
-			if err == nil {
-				data, err = readFrameData(d, sample.Size)
-			}
-			if err != nil {
-				return cmp.Or(d.handle(previous), err)
-			}
-			packet := d.applyEdits(data, int64(run.ticks)+int64(sample.CompositionTimeOffset))
-			if previous.Data != nil {
-				previous.Damage = cmp.Or(previous.Damage, packet.Damage)
-			}
-			if err := d.handle(previous); err != nil {
-				return err
-			}
-			previous, run.ticks = packet, run.ticks+uint64(sample.Dur)
-		}
-	}
-	d.runs = nil
-	return d.handle(previous)
-}
-
-// applyEdits returns the packet for a sample with the composition time ticks.
-func (d *mp4Demuxer) applyEdits(data []byte, ticks int64) Packet {
-	for len(d.edits) > 1 && ticks >= d.edits[1].startTicks {
-		d.edits = d.edits[1:]
-	}
-	edit, timescale := d.edits[0], float64(d.video.Mdia.Mdhd.Timescale)
-	packet := convertSample(d.track, data, newTimestamp(edit.seconds+float64(ticks-edit.startTicks)/timescale, d.timeBase))
-	packet.IsOmitted = ticks < edit.startTicks || ticks >= edit.endTicks
-	return packet
 }

@@ -15,24 +15,23 @@ var trailingBoxNames = []string{"mdat", "free", "skip", "wide", "junk", "pnot", 
 // readPlainFile reads the samples of an unfragmented file whose moov box ends at boxOffset. If hasNextFile
 // is true, the input is at the ftyp or moov box of a concatenated file, which begins at fileStart.
 func (d *mp4Demuxer) readPlainFile(boxOffset uint64) (hasNextFile bool, err error) {
-	if len(d.runs) > 0 { // a pipe cannot return to the header of the mdat box
-		boxOffset = d.skipBoxes(boxOffset, d.runs[0].offset)
+	if d.video.hasSamples() { // a pipe cannot return to the header of the mdat box
+		boxOffset = d.skipBoxes(boxOffset, min(d.video.getNextOffset(), d.audio.getNextOffset()))
 	}
 	if err := d.readSamples(); err != nil {
 		return false, err
 	}
-	samplesEnd := d.offset
 	if d.input.isFile {
-		boxOffset = d.skipBoxes(boxOffset, samplesEnd)
+		boxOffset = d.skipBoxes(boxOffset, d.samplesEnd)
 	}
-	fileEnd := max(boxOffset, samplesEnd)
+	fileEnd := max(boxOffset, d.samplesEnd)
 	boxesEnd := d.skipBoxes(fileEnd, math.MaxInt64)
 	if d.offset != boxesEnd { // the input ends within a box that holds no frame
 		return false, nil
 	}
 	name := d.skipToNextFile()
 	if d.offset > boxesEnd {
-		d.input.warn(fmt.Sprintf("ignored %d bytes at offset %d, which are no MP4 box", d.offset-boxesEnd, boxesEnd))
+		d.input.OnWarning(fmt.Sprintf("ignored %d bytes at offset %d, which are no MP4 box", d.offset-boxesEnd, boxesEnd))
 	}
 	if d.fileStart = d.offset; name == "moov" && d.offset == boxesEnd {
 		d.fileStart = fileEnd // without an ftyp box, the skipped boxes hold the next file's frames

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/Eyevinn/mp4ff/mp4"
 
@@ -15,38 +16,48 @@ var mp4Codecs = map[string]codec.Name{
 	"avc1": codec.H264, "avc3": codec.H264, "vp08": codec.VP8, "vp09": codec.VP9, "av01": codec.AV1,
 }
 
-var mp4TrackKinds = map[string]string{"soun": "audio", "sbtl": "subtitle", "subt": "subtitle", "text": "subtitle"}
+const mp4EnabledFlag = 1
 
-func isVideoTrack(track *mp4.TrakBox) bool {
-	media := track.Mdia
-	return track.Tkhd != nil && media != nil && media.Hdlr != nil && media.Hdlr.HandlerType == "vide" &&
-		media.Mdhd != nil && media.Mdhd.Timescale != 0 && media.Minf != nil && media.Minf.Stbl != nil
+func getHandlerType(track *mp4.TrakBox) string {
+	if track.Mdia == nil || track.Mdia.Hdlr == nil {
+		return ""
+	}
+	return track.Mdia.Hdlr.HandlerType
 }
 
-// chooseMP4Track returns a track that has a sample table.
+// hasSampleTable takes a track that has a handler type.
+func hasSampleTable(track *mp4.TrakBox) bool {
+	media := track.Mdia
+	if track.Tkhd == nil || media.Mdhd == nil || media.Mdhd.Timescale == 0 || media.Minf == nil || media.Minf.Stbl == nil {
+		return false
+	}
+	table := media.Minf.Stbl
+	return table.Stsd != nil && len(table.Stsd.Children) > 0 && table.Stsz != nil && table.Stts != nil
+}
+
+// chooseMP4Track returns a video track that has a sample table.
 func chooseMP4Track(input stream, movie *mp4.MoovBox) (*mp4.TrakBox, error) {
-	const enabledFlag = 1
 	var tracks []*mp4.TrakBox
 	var candidates []videoTrack
 	for _, track := range movie.Traks {
-		if !isVideoTrack(track) {
-			if track.Mdia != nil && track.Mdia.Hdlr != nil && track.Mdia.Hdlr.HandlerType != "tmcd" { // a start time
-				input.warnOfIgnoredTrack(mp4TrackKinds[track.Mdia.Hdlr.HandlerType])
-			}
+		switch handlerType := getHandlerType(track); {
+		case handlerType == "soun" || handlerType == "tmcd": // the latter only labels the first frame
 			continue
+		case handlerType != "vide":
+			input.warnOfIgnoredTrack(slices.Contains([]string{"sbtl", "subt", "text"}, handlerType))
+			continue
+		case !hasSampleTable(track):
+			return nil, errors.New("the MP4 index is corrupt: a video track lacks a sample table")
 		}
 		tracks = append(tracks, track)
 		table := track.Mdia.Minf.Stbl
-		if table.Stsd == nil || len(table.Stsd.Children) == 0 || table.Stsz == nil || table.Stts == nil {
-			return nil, errors.New("the MP4 index is corrupt: a video track lacks a sample table")
-		}
 		tag := table.Stsd.Children[0].Type()
 		if tag == "encv" {
 			return nil, errEncrypted
 		}
 		candidates = append(candidates, videoTrack{
 			codec: mp4Codecs[tag], description: fmt.Sprintf("the MP4 codec %q", tag),
-			isSecondary: track.Tkhd.Flags&enabledFlag == 0,
+			isSecondary: track.Tkhd.Flags&mp4EnabledFlag == 0,
 			isStill:     movie.Mvex == nil && table.Stsz.GetNrSamples() <= 1,
 		})
 	}
@@ -85,7 +96,7 @@ func describeMP4Track(input stream, movie *mp4.MvhdBox, track *mp4.TrakBox) (Pac
 			isWhole := uint64(box.CleanApertureWidthN) == uint64(entry.Width)*uint64(box.CleanApertureWidthD) &&
 				uint64(box.CleanApertureHeightN) == uint64(entry.Height)*uint64(box.CleanApertureHeightD)
 			if !isWhole {
-				input.warn(cropWarning)
+				input.OnWarning(cropWarning)
 			}
 		}
 	}
@@ -157,7 +168,8 @@ func listMP4Edits(movie *mp4.MoovBox, track *mp4.TrakBox) (edits []mp4Edit, err 
 		edits = append(edits, edit)
 	}
 	if len(edits) == 0 {
-		edits = []mp4Edit{{startTicks: math.MinInt32, endTicks: math.MaxInt64}}
+		seconds += math.MinInt32 / float64(track.Mdia.Mdhd.Timescale) // a composition time may be negative
+		edits = []mp4Edit{{startTicks: math.MinInt32, endTicks: math.MaxInt64, seconds: seconds}}
 	}
 	return edits, nil
 }

@@ -27,6 +27,8 @@ const (
 	// 5 s at 60 frames per second, or after this many transport packets, which is 19 MB.
 	maxProbedPESCount    = 300
 	maxProbedPacketCount = 100_000
+	// maxAudioWaitCount is the number of PES packets of video for which the search waits for listed audio.
+	maxAudioWaitCount = 45
 )
 
 // transportStrides are the distances of packets: plain, with M2TS timestamps, and with DVB parity.
@@ -69,6 +71,15 @@ type transportPacket struct {
 	syncLossCount int
 }
 
+func (p *transportPacket) isDuplicateOf(previous *transportPacket) bool {
+	return p.counter == previous.counter && bytes.Equal(p.payload, previous.payload)
+}
+
+// follows reports whether no packet is missing between previous and p.
+func (p *transportPacket) follows(previous *transportPacket) bool {
+	return (p.isDiscontinuous || p.counter == (previous.counter+1)&0x0f) && p.syncLossCount == previous.syncLossCount
+}
+
 // parseTransportPacket returns false for a packet that is marked or recognizable as corrupt.
 func parseTransportPacket(data []byte) (packet transportPacket, isValid bool) {
 	const errorFlag, startFlag, scramblingMask, adaptationFlag, payloadFlag = 0x80, 0x40, 0xc0, 0x20, 0x10
@@ -104,6 +115,7 @@ type transportDemuxer struct {
 	tables        programTables
 	clock         transportClock
 	video         pesAssembler
+	audio         *audioAssembler // nil without an audio track
 	syncLossCount int
 
 	// probe is nil once videoPID is chosen.
@@ -192,9 +204,11 @@ func (d *transportDemuxer) addPacket(data []byte) error {
 
 // handleTable searches for the video again if the tables no longer list it.
 func (d *transportDemuxer) handleTable() error {
-	d.tables.warnOfOtherStreams(d.input)
 	wasListed := d.isListed
 	d.clockPID, d.isListed = d.tables.findClockPID(d.videoPID)
+	if d.probe == nil && d.isListed {
+		d.chooseAudio(d.videoPID)
+	}
 	if d.probe != nil || d.isListed || !wasListed {
 		return nil
 	}
@@ -206,10 +220,13 @@ func (d *transportDemuxer) routePacket(packet transportPacket) error {
 	if packet.isDiscontinuous && (packet.pid == d.videoPID || d.isListed && packet.pid == d.clockPID) {
 		d.clock.timeBase++
 	}
-	if packet.pid != d.videoPID {
-		return nil
+	switch {
+	case packet.pid == d.videoPID:
+		return d.video.addPacket(packet)
+	case d.audio != nil && packet.pid == d.audio.pid:
+		return d.routeAudio(packet)
 	}
-	return d.video.addPacket(packet)
+	return nil
 }
 
 // addPacket reports whether the probe has reached a limit.
@@ -253,6 +270,14 @@ func (d *transportDemuxer) chooseVideo(isFinal bool) error {
 	index, err := d.input.chooseTrack(tracks)
 	if err != nil {
 		return err
+	}
+	// The audio's first packet declares its format, which should be known before the match starts.
+	d.chooseAudio(pids[index])
+	if !isFinal && d.audio != nil && d.probe.pesCounts[d.audio.pid] == 0 && d.probe.pesCounts[pids[index]] < maxAudioWaitCount {
+		return nil
+	}
+	if !isComplete && len(d.probe.pesCounts) > len(pids) && d.audio == nil {
+		d.input.warnOfUnusableAudio(errors.New("no MPEG-TS table describes it"))
 	}
 	packets := d.probe.packets
 	d.videoPID, d.probe = pids[index], nil

@@ -17,7 +17,7 @@ const (
 
 var errPacketLoss = errors.New("MPEG-TS packets are missing or damaged")
 
-// pesHeader has the fields of ITU-T H.222.0 section 2.4.3.6 that a video stream needs.
+// pesHeader has the fields of ITU-T H.222.0 section 2.4.3.6 that a stream needs.
 type pesHeader struct {
 	isValid, hasTimestamp bool
 	size                  int
@@ -99,12 +99,11 @@ func (a *pesAssembler) addPacket(packet transportPacket) error {
 		return nil
 	case packet.isScrambled:
 		return errEncrypted
-	case packet.counter == a.previous.counter && bytes.Equal(packet.payload, a.previous.payload):
+	case packet.isDuplicateOf(&a.previous):
 		return nil // a permitted duplicate
 	}
-	isConsecutive := a.isCounterFree || packet.counter == (a.previous.counter+1)&0x0f
-	isLoss := !isConsecutive || packet.syncLossCount != a.previous.syncLossCount ||
-		packet.isStart && a.remainingSize > 0
+	packet.isDiscontinuous = a.isCounterFree
+	isLoss := !packet.follows(&a.previous) || packet.isStart && a.remainingSize > 0
 	if isLoss && a.previous.payload != nil {
 		if err := a.interrupt(packet.syncLossCount); err != nil {
 			return err

@@ -3,6 +3,7 @@ package container
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -101,20 +102,28 @@ func (t *programTables) listVideoTracks() (pids []uint16, tracks []videoTrack, i
 	return pids, tracks, isComplete
 }
 
-// warnOfOtherStreams warns of each stream that is not video.
-func (t *programTables) warnOfOtherStreams(input stream) {
+// listAudioTracks returns the audio streams of all programs. Only those beside videoPID can be published.
+// It warns of streams that are neither audio nor video.
+func (t *programTables) listAudioTracks(input stream, videoPID uint16) (pids []uint16, tracks []audioTrack) {
+	isVideo := func(entry *astits.PMTElementaryStream) bool { return entry.ElementaryPID == videoPID }
 	for _, program := range t.programs {
 		if program.table == nil {
 			continue
 		}
+		isVideoProgram := slices.ContainsFunc(program.table.ElementaryStreams, isVideo)
 		for _, entry := range program.table.ElementaryStreams {
-			if entry.StreamType.IsAudio() {
-				input.warnOfIgnoredTrack("audio")
+			track, isAudio := describeTransportAudio(entry)
+			if !isVideoProgram {
+				track.err = errors.New("it belongs to another MPEG-TS program than the video")
+			}
+			if isAudio {
+				pids, tracks = append(pids, entry.ElementaryPID), append(tracks, track)
 			} else if !entry.StreamType.IsVideo() {
-				input.warnOfIgnoredTrack("")
+				input.warnOfIgnoredTrack(false)
 			}
 		}
 	}
+	return pids, tracks
 }
 
 // findClockPID returns the PCR_PID of the program that lists videoPID as H.264.

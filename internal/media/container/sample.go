@@ -16,17 +16,10 @@ import (
 // MP4, Matroska and FLV store configuration records and samples alike.
 
 var errLengthSize = fmt.Errorf("%w: the H.264 units have lengths of fewer than 4 bytes; "+
-	"repackage it (ffmpeg -i FILE -c:v copy -an -f mpegts -)", codec.ErrUnsupported)
-
-func joinUnits(units [][]byte) (data []byte) {
-	for _, unit := range units {
-		data = append(append(data, nal.StartCode...), unit...)
-	}
-	return data
-}
+	"repackage it (ffmpeg -i FILE -c copy -f mpegts -)", codec.ErrUnsupported)
 
 func joinParameterSets(record avc.DecConfRec) []byte {
-	return joinUnits(slices.Concat(record.SPSnalus, record.PPSnalus))
+	return nal.JoinUnits(slices.Concat(record.SPSnalus, record.PPSnalus))
 }
 
 // convertConfiguration returns the packet with the headers of a decoder configuration record.
@@ -51,7 +44,7 @@ func convertSample(track Track, sample []byte, timestamp timeline.Input) Packet 
 	packet := Packet{Track: track, Data: sample, Input: timestamp}
 	if track.Codec == codec.H264 && len(sample) > 0 {
 		units, err := avc.GetNalusFromSample(sample)
-		packet.Data = joinUnits(units)
+		packet.Data = nal.JoinUnits(units)
 		if err != nil || slices.ContainsFunc(units, func(unit []byte) bool { return len(unit) == 0 }) {
 			packet.Data, packet.Damage = sample, errors.New("the lengths of a frame's H.264 units are corrupt")
 		}

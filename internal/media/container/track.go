@@ -1,7 +1,6 @@
 package container
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -54,13 +53,17 @@ func (s stream) chooseTrack(tracks []videoTrack) (int, error) {
 }
 
 func (s stream) warnOfOtherTracks(publishedIndex int) {
-	s.warn(fmt.Sprintf("the input has several video tracks, and only track %d, counted from 0, is published; "+
-		"to publish track N, extract it (ffmpeg -i FILE -map 0:v:N -c copy -f matroska -)", publishedIndex))
+	s.OnWarning(fmt.Sprintf("the input has several video tracks, and only track %d, counted from 0, is published; "+
+		"to publish track N, extract it (ffmpeg -i FILE -map 0:v:N -map 0:a? -c copy -f matroska -)", publishedIndex))
 }
 
-// warnOfIgnoredTrack takes "audio", "subtitle", or "" for any other kind of track.
-func (s stream) warnOfIgnoredTrack(kind string) {
-	s.warn(fmt.Sprintf("the input's %s track is not published", cmp.Or(kind, "data")))
+// warnOfIgnoredTrack reports a track that is neither video nor audio.
+func (s stream) warnOfIgnoredTrack(isSubtitle bool) {
+	if isSubtitle {
+		s.OnWarning("the input's subtitle track is not published")
+	} else {
+		s.OnWarning("the input's data track is not published")
+	}
 }
 
 // newPixelAspect returns width:height in lowest terms, approximated if those exceed
@@ -89,7 +92,7 @@ func (s stream) findOrientation(matrix [4]float64) protocol.Display {
 			return display
 		}
 	}
-	s.warn("the container's rotation is not a multiple of 90 degrees, and viewers see the video as stored; " +
+	s.OnWarning("the container's rotation is not a multiple of 90 degrees, and viewers see the video as stored; " +
 		reencodeAdvice)
 	return protocol.Display{}
 }

@@ -18,6 +18,7 @@ const (
 	TypeSPS       = 7
 	TypePPS       = 8
 	TypeDelimiter = 9
+	TypeFiller    = 12
 )
 
 // GetType returns the type of unit, which must not be empty.
@@ -26,6 +27,14 @@ func GetType(unit []byte) byte { return unit[0] & 0x1f }
 // IsSlice reports whether unit holds picture data.
 func IsSlice(unit []byte) bool {
 	return len(unit) > 0 && TypeSlice <= GetType(unit) && GetType(unit) <= TypeIDRSlice
+}
+
+// JoinUnits returns units in Annex B form.
+func JoinUnits(units [][]byte) (data []byte) {
+	for _, unit := range units {
+		data = append(append(data, StartCode...), unit...)
+	}
+	return data
 }
 
 // AppendEscaped appends data with emulation prevention bytes. buffer must not end

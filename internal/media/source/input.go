@@ -21,9 +21,6 @@ import (
 )
 
 const (
-	// The queue must hold the startup burst of a live source.
-	maxQueuedFrames = 1800
-	maxQueuedBytes  = 64 << 20
 	// probeTimeout exceeds the time in which the pacer recognizes a live source whose bursts last up to a second.
 	probeTimeout = windowCount*time.Second + windowDuration
 	// An input that pauses after at most maxEarlyStartBacklog of video starts before it is classified. If it
@@ -42,9 +39,9 @@ func (e *InputError) Error() string { return e.Name + ": " + e.Err.Error() }
 
 func (e *InputError) Unwrap() error { return e.Err }
 
-// ErrConfigChanged is the cause of the InputError before a keyframe with another codec,
-// color space or protocol.Display. The Source can then be copied to a new publisher.
-var ErrConfigChanged = errors.New("the codec, the color space, the aspect ratio or the rotation changed")
+// ErrConfigChanged is the cause of the InputError before a keyframe with another codec, color space,
+// protocol.Display or audio format, or a greater reorder depth. The Source can then be copied to a new publisher.
+var ErrConfigChanged = errors.New("the format of the video or the audio changed")
 
 // ErrPipeClosed is the cause of the InputError at the end of an input that is not a regular file.
 // The program that wrote it may have finished or crashed, and nothing in the data tells which.
@@ -60,23 +57,25 @@ type inputSource struct {
 	limiter     media.RateLimiter // keeps a backlog within the origin's limits
 	stopReading context.CancelFunc
 	// arrived and taken signal changes by the reading and by the sending goroutine.
-	arrived, taken           chan struct{}
-	burstWarning, lagWarning sync.Once
+	arrived, taken chan struct{}
+	burstWarning   sync.Once
 	// The sending goroutine owns these.
 	epochStart, previousEpochStart media.Frame
 	isChangePostponed              bool
+	filter                         trackFilter
+	warnings                       []string
 
-	mutex       sync.Mutex
-	queue       []media.Frame
-	queuedBytes int
-	pacer       pacer
-	readErr     error // follows the queue; its cause is io.EOF or ErrPipeClosed at the end of the input
+	mutex   sync.Mutex
+	queue   frameQueue
+	pacer   pacer
+	readErr error // follows the queue; its cause is io.EOF or ErrPipeClosed at the end of the input
 }
 
 // InputOptions configures OpenFile.
 type InputOptions struct {
 	// FrameRate replaces the input's timestamps unless it is 0.
-	FrameRate float64
+	FrameRate  float64
+	OmitsAudio bool
 	// EndsAtEOF is true if the end of a pipe is the intended end of the input.
 	EndsAtEOF bool
 	OnWarning func(message string)
@@ -125,7 +124,7 @@ func openInput(ctx context.Context, name string, input io.ReadCloser, options In
 	go func() {
 		endErr := getEndError(input)
 		err := media.ReadFrames(input, media.ReadOptions{
-			FrameRate: options.FrameRate, OnWarning: s.onWarning,
+			FrameRate: options.FrameRate, OmitsAudio: options.OmitsAudio, OnWarning: s.onWarning,
 			MayBeCut: errors.Is(endErr, ErrPipeClosed) && !options.EndsAtEOF,
 			OnFrame:  func(frame media.Frame) error { return s.enqueueFrame(readCtx, frame) },
 		})
@@ -165,14 +164,10 @@ func (s *inputSource) waitUntil(
 	return ctx.Err()
 }
 
-func (s *inputSource) isQueueFull() bool {
-	return len(s.queue) >= maxQueuedFrames || s.queuedBytes >= maxQueuedBytes
-}
-
 // enqueueFrame returns when the queue has room for another frame.
 func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error {
 	s.mutex.Lock()
-	s.queue, s.queuedBytes = append(s.queue, frame), s.queuedBytes+len(frame.Payload)
+	s.queue.addFrame(frame)
 	if frame.IsDiscontinuous {
 		s.pacer.observeDiscontinuity(time.Since(s.openedAt), frame.Timestamp)
 	}
@@ -180,10 +175,10 @@ func (s *inputSource) enqueueFrame(ctx context.Context, frame media.Frame) error
 	s.mutex.Unlock()
 	wait.Notify(s.arrived)
 	return s.waitUntil(ctx, s.taken, func(now time.Duration) time.Duration {
-		if !s.isQueueFull() {
+		if !s.queue.isFull() {
 			return now
 		}
-		s.pacer.observeFullQueue(now, s.queue[0].Timestamp)
+		s.pacer.observeFullQueue(now, s.queue.getOldest().Timestamp)
 		return noDeadline
 	})
 }
@@ -194,34 +189,24 @@ func (s *inputSource) probeInput(ctx context.Context) error {
 	var frameCount int
 	var arrivalTime time.Duration // of the latest frame
 	err := s.waitUntil(ctx, s.arrived, func(now time.Duration) time.Duration {
-		if len(s.queue) == 0 || errors.Is(s.readErr, codec.ErrUnsupported) {
+		if s.queue.isEmpty() || errors.Is(s.readErr, codec.ErrUnsupported) {
 			inputErr = s.readErr // any other error is returned after the frames before it
 		} else {
-			s.selectEpochStart()
+			s.epochStart = s.queue.describeKeyframe()
 			deadline = min(deadline, now+probeTimeout)
 		}
-		if s.readErr != nil || s.isQueueFull() || s.pacer.isLive {
+		if s.readErr != nil || s.queue.isFull() || s.pacer.isLive {
 			return now
 		}
-		if len(s.queue) > frameCount {
-			frameCount, arrivalTime = len(s.queue), now
+		if len(s.queue.video) > frameCount {
+			frameCount, arrivalTime = len(s.queue.video), now
 		}
-		if frameCount > 0 && s.queue[frameCount-1].Timestamp <= maxEarlyStartBacklog {
+		if frameCount > 0 && s.queue.video[frameCount-1].Timestamp <= maxEarlyStartBacklog {
 			return min(deadline, arrivalTime+windowDuration)
 		}
 		return deadline
 	})
 	return cmp.Or(err, inputErr)
-}
-
-// selectEpochStart starts the next epoch at the oldest queued frame, which is a keyframe. The mutex is held.
-func (s *inputSource) selectEpochStart() {
-	first, later := s.queue[0], s.queue[1:]
-	isKeyframe := func(frame media.Frame) bool { return frame.Kind == protocol.Keyframe }
-	if index := slices.IndexFunc(later, isKeyframe); index >= 0 {
-		first.Config.KeyframeIntervalMillis = int(min(later[index].Timestamp-first.Timestamp, time.Hour).Milliseconds())
-	}
-	s.epochStart = first
 }
 
 func (s *inputSource) GetOptions() client.PublishOptions {
@@ -245,55 +230,79 @@ func (s *inputSource) waitForFrame(ctx context.Context, endTimestamp time.Durati
 	var frame client.EncodedFrame
 	var inputErr error
 	err := s.waitUntil(ctx, s.arrived, func(now time.Duration) time.Duration {
-		switch {
-		case len(s.queue) == 0 && s.readErr == nil:
-			return noDeadline
-		case len(s.queue) == 0:
-			inputErr = s.readErr
-		case s.queue[0].Timestamp >= endTimestamp:
+		s.skipFrames()
+		if s.queue.isEmpty() {
+			if inputErr = s.readErr; inputErr == nil {
+				return noDeadline
+			}
+			return now
+		}
+		switch oldest := s.queue.getOldest(); {
+		case oldest.Timestamp >= endTimestamp:
 			inputErr = io.EOF
-		case s.queue[0].Kind == protocol.Keyframe && !s.isChangePostponed && !canDecoderFollow(s.epochStart.Config, s.queue[0].Config):
-			s.previousEpochStart = s.epochStart
-			s.selectEpochStart()
+		case oldest.Kind == protocol.Keyframe && !s.isChangePostponed &&
+			!canDecoderFollow(s.epochStart.Config, s.queue.describeKeyframe().Config):
+			s.previousEpochStart, s.epochStart = s.epochStart, s.queue.describeKeyframe()
 			inputErr = &InputError{s.name, ErrConfigChanged}
 		default:
-			sendTime, captureTime := s.pacer.scheduleFrame(now, s.queue[0].Timestamp)
+			sendTime, captureTime := s.pacer.scheduleFrame(now, oldest.Timestamp)
 			if sendTime > now {
 				return sendTime
 			}
-			frame, s.isChangePostponed = s.dequeueFrame(captureTime), false
+			frame = s.dequeueFrame(captureTime)
 		}
 		return now
 	})
 	err = cmp.Or(err, inputErr)
-	if err != nil {
-		return frame, err
+	if err == nil && frame.Kind.IsVideo() { // the origin admits a whole queue of audio at once
+		time.Sleep(s.limiter.ReserveFrame(time.Since(s.openedAt), len(frame.Payload)))
 	}
-	time.Sleep(s.limiter.ReserveFrame(time.Since(s.openedAt), len(frame.Payload)))
-	return frame, nil
+	return frame, err
+}
+
+// skipFrames removes the oldest frames while they cannot be sent. The mutex is held.
+func (s *inputSource) skipFrames() {
+	for !s.queue.isEmpty() {
+		warning := s.filter.findSkipReason(s.queue.getOldest(), &s.epochStart)
+		if warning == "" {
+			return
+		}
+		s.warnOnce(warning)
+		s.queue.removeOldest()
+		wait.Notify(s.taken)
+	}
+}
+
+// warnOnce belongs to the sending goroutine.
+func (s *inputSource) warnOnce(message string) {
+	if !slices.Contains(s.warnings, message) {
+		s.warnings = append(s.warnings, message)
+		s.onWarning(message)
+	}
 }
 
 // canDecoderFollow is true for a new size, profile or level, which a decoder takes from the bitstream.
 func canDecoderFollow(announced, current protocol.StreamConfig) bool {
-	return hasSameCodec(announced, current) && current.ColorSpace == announced.ColorSpace &&
-		current.Display == announced.Display
+	return canCarryFrames(announced, current) && current.ColorSpace == announced.ColorSpace &&
+		current.Display == announced.Display && current.Audio == announced.Audio
 }
 
-func hasSameCodec(a, b protocol.StreamConfig) bool {
-	return codec.FindName(a.Codec) == codec.FindName(b.Codec)
+// canCarryFrames reports whether an epoch with the announced configuration can have the current frames at all.
+func canCarryFrames(announced, current protocol.StreamConfig) bool {
+	return codec.FindName(announced.Codec) == codec.FindName(current.Codec) && current.ReorderDepth <= announced.ReorderDepth
 }
 
 func (s *inputSource) PostponeConfigChange() bool {
-	if s.isChangePostponed = hasSameCodec(s.previousEpochStart.Config, s.epochStart.Config); s.isChangePostponed {
+	if s.isChangePostponed = canCarryFrames(s.previousEpochStart.Config, s.epochStart.Config); s.isChangePostponed {
 		s.epochStart = s.previousEpochStart
 	}
 	return s.isChangePostponed
 }
 
 func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFrame {
-	frame := s.queue[0]
-	s.queue[0] = media.Frame{}
-	s.queue, s.queuedBytes = s.queue[1:], s.queuedBytes-len(frame.Payload)
+	frame := s.queue.removeOldest()
+	s.filter.highestTimestamp = max(s.filter.highestTimestamp, frame.Timestamp)
+	s.isChangePostponed = s.isChangePostponed && !frame.Kind.IsVideo()
 	wait.Notify(s.taken)
 	if s.pacer.burstDuration > maxCountedWait {
 		s.burstWarning.Do(func() {
@@ -304,14 +313,11 @@ func (s *inputSource) dequeueFrame(captureTime time.Duration) client.EncodedFram
 		})
 	}
 	if s.pacer.measureLag() > protocol.MaxFrameAge {
-		s.lagWarning.Do(func() {
-			s.onWarning(fmt.Sprintf("the input has fallen over %v behind real time, so viewers see slow motion, "+
-				"and a live source may discard frames; give its encoder more CPU time, or a smaller picture",
-				protocol.MaxFrameAge))
-		})
+		s.warnOnce("the input has fallen over 2s behind real time, so viewers see slow motion, " +
+			"and a live source may discard frames; give its encoder more CPU time, or a smaller picture")
 	}
 	return client.EncodedFrame{
 		Kind: frame.Kind, Timestamp: frame.Timestamp - s.epochStart.Timestamp,
-		CapturedAt: s.openedAt.Add(captureTime), Payload: frame.Payload,
+		PresentationOffset: frame.PresentationOffset, CapturedAt: s.openedAt.Add(captureTime), Payload: frame.Payload,
 	}
 }

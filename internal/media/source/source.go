@@ -27,7 +27,7 @@ type Source interface {
 	// GetOptions returns the stream's configuration and its encoder callbacks.
 	GetOptions() client.PublishOptions
 	// PostponeConfigChange may follow ErrConfigChanged. It lets the same publisher continue until the
-	// next keyframe, and returns false if that is impossible, because the codec has changed.
+	// next keyframe, and returns false if that is impossible, because the codec or the reorder depth has changed.
 	PostponeConfigChange() bool
 	Close()
 

@@ -81,8 +81,8 @@ func TestTruncatedFileWithLongGOP(t *testing.T) {
 	})
 }
 
-func TestBFramesAreRefusedBeforePublishing(t *testing.T) {
-	_, err := openContent(t.Context(), t, mediatest.EncodePattern(t, 10, "-c:v libx264 -f h264"), nil)
+func TestUnsupportedInputIsRefusedBeforePublishing(t *testing.T) {
+	_, err := openContent(t.Context(), t, mediatest.EncodePattern(t, 70, "-c:v libx264 -bf 0 -g 30 -intra-refresh 1 -f h264"), func(string) {})
 	if !errors.Is(err, codec.ErrUnsupported) {
 		t.Errorf("error is %v, expected ErrUnsupported", err)
 	}

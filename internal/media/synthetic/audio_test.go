@@ -2,11 +2,8 @@ package synthetic
 
 import (
 	"bytes"
-	"encoding/binary"
 	"testing"
 	"time"
-
-	"github.com/at-wat/ebml-go"
 
 	"tuvalo.example/spectator/internal/testing/mediatest"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -44,31 +41,25 @@ func TestAudioSharesTheSequencesAndLeavesTheVideoUnchanged(t *testing.T) {
 }
 
 func TestAudioDecodesToABeepEachSecond(t *testing.T) {
-	type element = map[string]any
-	const head = "OpusHead\x01\x01\x00\x00\x80\xbb\x00\x00\x00\x00\x00"
 	for _, kbps := range []int{MinAudioKbps, 104, MaxAudioKbps} {
 		encoder := newTestEncoder(t, func(c *Config) { c.BitrateKbps, c.AudioKbps = MinBitrateKbps, kbps })
-		content := bytes.NewBufferString("\x1a\x45\xdf\xa3\x87\x42\x82\x84webm\x18\x53\x80\x67\xff")
-		track := element{"TrackNumber": uint64(1), "TrackType": uint64(2), "CodecID": "A_OPUS", "CodecPrivate": []byte(head)}
-		testenv.RequireNoError(t, ebml.Marshal(&element{"Tracks": element{"TrackEntry": track}}, content))
-		content.WriteString("\x1f\x43\xb6\x75\xff\xe7\x81\x00")
+		var packets [][]byte
 		for encoder.GetNextFrameTime() < 3*time.Second {
 			if frame := encoder.Encode(0); frame.Kind == protocol.Audio {
-				block := ebml.Block{TrackNumber: 1, Timecode: int16(frame.Elapsed.Milliseconds()), Data: [][]byte{frame.Payload}}
-				testenv.RequireNoError(t, ebml.Marshal(&element{"SimpleBlock": block}, content))
+				packets = append(packets, bytes.Clone(frame.Payload))
 			}
 		}
 		for _, decoder := range []string{"libopus", "opus"} {
-			samples := mediatest.RunFFmpeg(t, content.Bytes(), "-c:a "+decoder+" -i - -ar 48000 -f s16le -")
+			samples := mediatest.DecodeAudio(t, decoder, encoder.StreamConfig().Audio, packets)
 			var peaks [30]int16 // of each 100 ms, after its first 25 ms
-			for index := range len(samples) / 2 {
+			for index, sample := range samples {
 				if index%4800 >= 1200 {
-					peaks[index/4800] = max(peaks[index/4800], int16(binary.LittleEndian.Uint16(samples[2*index:])))
+					peaks[index/4800] = max(peaks[index/4800], sample)
 				}
 			}
 			for index, peak := range peaks {
 				if isBeep := index%10 == 0; isBeep != (peak > 4000) || !isBeep && peak > 100 {
-					t.Fatalf("%d kbit/s with %s: the peaks of %d samples are %v", kbps, decoder, len(samples)/2, peaks)
+					t.Fatalf("%d kbit/s with %s: the peaks of %d samples are %v", kbps, decoder, len(samples), peaks)
 				}
 			}
 		}

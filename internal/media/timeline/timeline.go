@@ -4,6 +4,7 @@
 // There is one rule. A step of the input is kept if it agrees with a reference clock, and is otherwise
 // replaced by that clock's step, which changes the offset of all later timestamps. The reference is the
 // arrival time of a live input, and otherwise the median frame interval of the neighboring frames.
+// Audio takes the offset of the video.
 // journal/timeline-rule.md has the measurements.
 package timeline
 
@@ -66,6 +67,8 @@ type Timeline struct {
 	seconds, offset float64
 	// minLatency is the lowest latency of any group.
 	minLatency float64
+
+	audio audioTrack
 }
 
 type pendingFrame struct {
@@ -151,6 +154,14 @@ func (t *Timeline) MapVideo(isForced bool) (output Output, isReady bool) {
 	return output, true
 }
 
+// PredictVideo returns the time that a later frame gets if all steps until then are kept. isRegular
+// is false if the frame is not within maxLead after the latest one, or a step is still in doubt.
+func (t *Timeline) PredictVideo(input Input, maxLead float64) (seconds float64, isRegular bool) {
+	seconds = input.Seconds + t.offset
+	return seconds, input.HasTimestamp && t.hasOffset && len(t.pending) == 0 &&
+		input.TimeBase == t.groups[t.current].TimeBase && seconds > t.seconds+maxTick && seconds <= t.seconds+maxLead
+}
+
 func (t *Timeline) enterGroup(output float64) {
 	switch {
 	case !t.hasOffset:
@@ -197,7 +208,10 @@ func (t *Timeline) mapTimestamp(frame *pendingFrame, isForced bool) (output Outp
 // isRegular reports whether the step to frame needs no comparison with a reference.
 func (t *Timeline) isRegular(frame *pendingFrame) bool {
 	current := &t.groups[t.current]
-	return !frame.isRepeat && !current.hasRepeats && current.isPlausible() && current.step <= tolerance
+	if !current.isPlausible() {
+		return t.isPauseWithAudio(frame)
+	}
+	return !current.hasRepeats && current.step <= tolerance
 }
 
 // isPlausible reports whether the step is one that a correct clock can make.
