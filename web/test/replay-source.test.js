@@ -4,7 +4,7 @@ import { SECOND } from '../static/lib/protocol.js';
 import { RecordingClient } from '../static/lib/recording.js';
 import { ReplaySource } from '../static/lib/replay-source.js';
 import { encodeBox, encodeIntegers } from './boxes.js';
-import { createDecoderClass } from './codec-mocks.js';
+import { convertAudioChunk, createDecoderClass } from './codec-mocks.js';
 import { installFakeClock } from './fake-clock.js';
 
 const QUORUM_ERROR = { code: 'unavailable', message: 'too few archive nodes answered' };
@@ -20,14 +20,14 @@ function createIndex(segmentCount, fields, lostSecond) {
   return { complete: false, configs: [{ epoch: 1, codec: 'vp09.00.10.08' }], last_timestamp_us: (segmentCount - 1) * SECOND, segments, ...fields };
 }
 
-function encodeSegment(second) {
+function encodeSegment(second, trackID) {
   return encodeBox('moof', encodeBox('mfhd', encodeIntegers(0, second + 1)), encodeBox('traf',
-    encodeBox('tfhd', encodeIntegers(0, 1)), encodeBox('tfdt', encodeIntegers(0, second * SECOND)), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
+    encodeBox('tfhd', encodeIntegers(0, trackID)), encodeBox('tfdt', encodeIntegers(0, second * (trackID === 1 ? SECOND : 48_000))), encodeBox('trun', encodeIntegers(0xf01, 1, 0, SECOND, 1, 0, 0))));
 }
 
 /** Each key of `indexes` is the host of a relay. The test may set the result's `indexes`, `downHosts`, `truncatingHost` and `foreignHost`. */
 function startReplay(t, indexes) {
-  const replay = { ...installFakeClock(t), indexes, downHosts: [], requestedHosts: new Set(), seconds: [], error: undefined };
+  const replay = { ...installFakeClock(t), indexes, downHosts: [], requestedHosts: new Set(), seconds: [], audioSeconds: [], error: undefined };
   t.mock.method(globalThis, 'fetch', async (url) => {
     const { host, pathname, searchParams } = new URL(url);
     replay.requestedHosts.add(host);
@@ -35,14 +35,17 @@ function startReplay(t, indexes) {
     if (host === 'coordinator') return Response.json({ incarnation: 'a', urls: Object.keys(indexes).map((relay) => `http://${relay}/`) });
     if (host === replay.foreignHost) return Response.json({});
     const index = replay.indexes[host];
+    const second = Number(pathname.slice(1));
     const segments = index.segments.slice(Number(searchParams.get('after') || -1) + 1);
     const response = pathname === '/index.json' ? Response.json({ ...index, segments }) : new Response(
-      host === replay.truncatingHost ? new Uint8Array(8) : encodeSegment(Number(pathname.slice(1))));
+      host === replay.truncatingHost ? new Uint8Array(8) : encodeSegment(second, index.segments.find(({ name }) => name === String(second))?.hasOnlyAudio ? 2 : 1));
     return Object.defineProperty(response, 'url', { value: url });
   });
   replay.source = new ReplaySource({ coordinators: ['http://coordinator'], match: 'final' }, {
     fetchToken: async () => '',
     countBytes() {},
+    discardAudio() {},
+    playAudio: ({ channels }) => replay.audioSeconds.push(channels[0][0] / SECOND),
     presentPicture: ({ timestamp }) => replay.seconds.push(timestamp / SECOND),
     finish: (error) => { replay.error = error; },
   });
@@ -238,3 +241,29 @@ for (const [fault, faultCount] of [['stall', 1], ['EncodingError', 2], ['QuotaEx
     assert.deepEqual([replay.error, replay.seconds, replay.source.getStatus().decoderErrorCount], [undefined, [0, 1, 2, 3, 4], faultCount]);
   });
 }
+
+/** Only the first two of its 30 segments have a picture. */
+function startReplayWithTrailingSound(t) {
+  globalThis.AudioDecoder = createDecoderClass(convertAudioChunk);
+  const index = createIndex(30, { complete: true });
+  index.configs[0].audio = { codec: 'opus', sample_rate: 48_000, channel_count: 1 };
+  for (const segment of index.segments.slice(2)) Object.assign(segment, { dependent: true, hasOnlyAudio: true });
+  return startReplay(t, { relay: index });
+}
+
+test('segments with only sound are played, and downloaded as they are needed', async (t) => {
+  const replay = startReplayWithTrailingSound(t);
+  replay.source.setControls({ paused: false, audioLeadTime: 0 });
+  await replay.waitUntil(() => replay.audioSeconds.includes(10));
+  assert.ok(fetch.mock.callCount() < 20);
+  assert.equal(replay.source.getStatus().state, 'playing');
+  await replay.waitForEnd();
+  assert.deepEqual([replay.error, replay.seconds, replay.audioSeconds.length], [undefined, [0, 1], 28]);
+});
+
+test('a seek into the sound after the last picture shows that picture', async (t) => {
+  const replay = startReplayWithTrailingSound(t);
+  replay.source.seek(20 * SECOND);
+  await replay.waitForEnd();
+  assert.deepEqual([replay.error, replay.seconds], [undefined, [1]]);
+});

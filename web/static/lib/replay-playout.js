@@ -92,13 +92,29 @@ export class ReplayPlayout {
     }
     if (signal.aborted) return;
     this.activeAt = readClock();
-    this.#packets.splice(0, this.#findPacketIndex(timestamp - AUDIO_PREROLL));
+    this.#discardPackets(timestamp);
+  }
+
+  /**
+   * Passes the time before `timestamp`, which has no picture. Returns whether its sound was played, and not skipped.
+   * @param {number} timestamp @param {AbortSignal} signal
+   */
+  async playAudioUntil(timestamp, signal) {
+    const isAudible = this.hasStarted && this.#getAudioLeadTime() !== undefined;
+    if (isAudible && timestamp > this.#getTimestamp()) await this.waitUntilDue(timestamp, signal);
+    if (!signal.aborted) this.#discardPackets(timestamp);
+    return isAudible && !signal.aborted;
   }
 
   /** Resolves when the sound that follows the last picture has been played. @param {AbortSignal} signal */
   async drain(signal) {
-    const timestamp = this.#packets.at(-1)?.frame.timestamp ?? -Infinity;
-    if (this.#getAudioLeadTime() !== undefined && timestamp > this.#getTimestamp()) await this.waitUntilDue(timestamp, signal);
+    const packet = this.#packets.at(-1);
+    if (packet) await this.playAudioUntil(packet.frame.timestamp, signal);
+  }
+
+  /** @param {number} timestamp */
+  #discardPackets(timestamp) {
+    this.#packets.splice(0, this.#findPacketIndex(timestamp - AUDIO_PREROLL));
   }
 
   /** Resolves to true if a change of the clock or `signal` ends it early. @param {number} duration @param {AbortSignal} signal */

@@ -50,6 +50,10 @@ export class ReplaySource {
   #presentation = Promise.resolve();
   /** The decoder's faults at one position. */
   #faults = { position: -1, count: 0 };
+  /** The latest picture before the position, until one is presented. @type {{picture: VideoFrame, header: FrameHeader} | undefined} */
+  #precedingPicture;
+  /** The highest presentation time that has entered the decoder since it was restarted. */
+  #decodedTimestamp = 0;
   /** Since the latest seek. */
   #skippedGOPCount = 0;
 
@@ -113,6 +117,8 @@ export class ReplaySource {
     this.#playback.abort();
     this.#playback = new AbortController();
     this.#decoder.reset();
+    this.#decodedTimestamp = 0;
+    this.#setPrecedingPicture(undefined);
     this.#presentation = Promise.resolve();
     const { signal } = this.#playback;
     this.#repeatUntilDone(() => this.#playToEnd(signal), signal);
@@ -212,6 +218,7 @@ export class ReplaySource {
         await this.#playSegments(signal);
         await this.#decoder.flush();
         await this.#presentation;
+        await this.#presentPrecedingPicture(signal);
         await this.#playout.drain(signal);
         signal.throwIfAborted();
       } while (await this.#fetchContinuation(signal));
@@ -254,8 +261,18 @@ export class ReplaySource {
       if (!this.#playout.hasStarted && frames.length > 0 && timeline.endsRun(index)) {
         this.#position = Math.min(this.#position, Math.max(...frames.map(getPresentationTime)));
       }
-      await this.#decodeFrames(frames, signal);
+      if (frames.length > 0) await this.#decodeFrames(frames, signal);
+      else if (!segments[index].lost) await this.#playAudioUntil(segments[index].start_us, signal);
     }
+  }
+
+  /** Paces the segments that have only sound, so that they are not all downloaded at once. @param {number} timestamp @param {AbortSignal} signal */
+  async #playAudioUntil(timestamp, signal) {
+    await this.#presentation;
+    signal.throwIfAborted();
+    if (!await this.#playout.playAudioUntil(timestamp, signal)) return;
+    this.#position = Math.max(this.#position, timestamp);
+    this.#state = 'playing';
   }
 
   /**
@@ -287,8 +304,24 @@ export class ReplaySource {
       this.#codec = config.codec;
       this.#detail = '';
       this.#output.countBytes(frame.payload.length);
+      this.#decodedTimestamp = Math.max(this.#decodedTimestamp, getPresentationTime(frame));
       this.#decoder.decodeFrame(frame, config);
     }
+  }
+
+  /** @param {{picture: VideoFrame, header: FrameHeader} | undefined} entry */
+  #setPrecedingPicture(entry) {
+    this.#precedingPicture?.picture.close();
+    this.#precedingPicture = entry;
+  }
+
+  /** A seek into the sound that follows the last picture shows that picture. @param {AbortSignal} signal */
+  async #presentPrecedingPicture(signal) {
+    const entry = this.#precedingPicture;
+    if (!entry || signal.aborted || this.#playout.hasStarted || this.#decodedTimestamp >= this.#position) return;
+    this.#precedingPicture = undefined;
+    await this.#playout.waitUntilDue(this.#position, signal);
+    this.#output.presentPicture(entry.picture, entry.header);
   }
 
   /**
@@ -296,12 +329,16 @@ export class ReplaySource {
    * @param {VideoFrame} picture @param {FrameHeader} header @param {AbortSignal} signal
    */
   async #presentWhenDue(picture, header, signal) {
-    const isReferenceOnly = header.timestamp < this.#position;
-    if (!isReferenceOnly && !signal.aborted) await this.#playout.waitUntilDue(header.timestamp, signal);
-    if (isReferenceOnly || signal.aborted) {
+    if (!signal.aborted && header.timestamp < this.#position) {
+      this.#setPrecedingPicture({ picture, header });
+      return;
+    }
+    if (!signal.aborted) await this.#playout.waitUntilDue(header.timestamp, signal);
+    if (signal.aborted) {
       picture.close();
       return;
     }
+    this.#setPrecedingPicture(undefined);
     this.#position = header.timestamp + 1;
     this.#state = 'playing';
     this.#decoder.setPaused(this.#playout.paused);

@@ -42,7 +42,7 @@ export class VolumeControls {
   unmuteAtFirstClick() {
     const player = this.#player;
     if (player.state !== 'playing' || !(this.#wasBlocked || (player.audioState === 'muted' && !this.#hasChosen))) return false;
-    player.muted = false;
+    player.muted = this.#wasBlocked = false;
     return true;
   }
 
@@ -78,6 +78,7 @@ export class VolumeControls {
     const player = this.#player;
     player.muted = !player.muted && !this.#wasBlocked && player.volume > 0;
     if (!player.muted) player.volume ||= 1;
+    this.#wasBlocked = false;
     this.#markActive();
   }
 }
