@@ -82,7 +82,7 @@ func TestBrowserPagesWorkOnAPhoneWithTokens(t *testing.T) {
 	m.waitForText("matches", longMatch)
 	clickElement(".card")
 	m.waitUntil("window.player?.state === 'ended'")
-	m.runScript("player.pause(); const position = player.shadowRoot.querySelector('input'); position.value = 0.2; position.dispatchEvent(new Event('change'))")
+	m.runScript("player.pause(); const position = player.shadowRoot.querySelector('[part=position]'); position.value = 0.2; position.dispatchEvent(new Event('change'))")
 	m.waitUntil("player.state === 'paused' && player.currentTime >= 0.2 && player.currentTime < player.statistics.endSeconds")
 
 	const markup = `<img id="injected" src="/icon.svg">`
