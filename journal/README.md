@@ -119,6 +119,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 - [The first OBS recipe lost frames and reported success](obs-recipe-too-slow.md)
 - [One rule for an input's timestamps](timeline-rule.md)
+- [Sound from files and pipes](input-audio.md)
+- [B-frames from files and pipes](input-b-frames.md)
 
 ## Browsers
 
@@ -128,6 +130,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Browsers' delays after failed WebSockets](websocket-delays.md)
 - [Ending a browser's broadcast during an outage](browser-publisher-end.md)
 - [Codecs that stall, fail or are reclaimed](codec-supervision.md)
+- [Sound in the browser](browser-sound.md)
 
 ## Operations and security
 
