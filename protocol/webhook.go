@@ -34,6 +34,6 @@ type EventData struct {
 	MissingFrameCount int `json:"missing_frame_count,omitempty"`
 }
 
-// MatchVersionHeader, in the answer to the deletion of a match, has the EventData.Version of that deletion.
+// MatchVersionHeader has the EventData.Version of a deletion, in the answer to it.
 // An event with a lower one was already in transit.
 const MatchVersionHeader = "Tuvalo-Match-Version"
