@@ -54,3 +54,19 @@ the whole epoch is refused, because the digest does not say which frame differs.
 The fixture of `6194cdb` found two faults that no other test had. A lost tail was reported as two frames, because that release stores one placeholder frame beside the tail.
 And the playlist of an interrupted match stopped at its gap: only an origin raised the floor, and that match had none. The coordinator now raises it over the gaps that
 lie more than 7,200 frames before the last, which no encoder still buffers. That release also closed a gap after 64 MiB of later frames. Such a gap now stays open until the encoder returns or `tuvalo end`.
+
+## Cost
+
+`BenchmarkSave` was broken on `6194cdb`: its frames had no timestamps, and its node that discarded writes took each segment for truncated. With both corrected on both
+versions, it runs one origin and two nodes in one process, with 2,000 matches for 5 s, on four cores of a machine whose disk other programs were using. The runs alternated.
+
+| Load | Version | Cores | p99 of the save latency in ms |
+|---|---|---|---|
+| 14,000 frames of 10,400 bytes per second | `6194cdb` | 1.44, 1.19, 1.18 | 82, 86, 263 |
+| | Ledgers | 1.74, 1.50, 1.91 | 162, 159, 249 |
+| 60,000 frames of 1,000 bytes per second | `6194cdb` | 1.46, 1.23, 1.33 | 222, 86, 150 |
+| | Ledgers | 1.81, 1.67, 1.87 | 155, 133, 139 |
+
+The shared disk makes the latencies inconclusive. The CPU cost is real, 0.3 to 0.7 cores. In one profile of the second load, the content checksums took 7% of all samples,
+parsing the longer starts 4%, and the repair that 2,000 starts request at least 4%. The last two happen once per match, so a run of 5 s overstates them.
+The benchmark's matches have no record, so `6194cdb` ran no repair at all.

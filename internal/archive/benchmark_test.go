@@ -11,14 +11,13 @@ import (
 
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/origin/replicator"
-	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
 // BenchmarkSave measures the time from a frame's scheduled Append until OnSaved, over
-// loopback without TLS. One node writes to the real disk, one discards its writes and
-// one is absent, so every frame waits for the disk. One operation is one frame.
+// loopback without TLS. Two nodes write to the real disk and
+// one is absent, so every frame waits for both. One operation is one frame.
 func BenchmarkSave(b *testing.B) {
 	b.Run("60000x1000B", func(b *testing.B) { measureSaving(b, 60_000, 1000) })
 	b.Run("14000x10400B", func(b *testing.B) { measureSaving(b, 14_000, 10_400) })
@@ -26,12 +25,11 @@ func BenchmarkSave(b *testing.B) {
 
 func measureSaving(b *testing.B, frameRate, frameSize int) {
 	const matchCount = 2000
-	c, discardingDisk := startCluster(b, Config{}), archivetest.NewDisk()
-	discardingDisk.DiscardWrites.Store(true)
-	c.startServer(environment{id: "disk", directory: b.TempDir()}, nil)
-	c.startServer(environment{id: "discard", directory: archivetest.Directory, fileSystem: discardingDisk}, discardingDisk)
-	archives := []string{"disk", "discard", "absent"}
-	members := []cluster.Member{c.nodes["disk"].store.GetMember(), c.nodes["discard"].store.GetMember(), {Node: "absent"}}
+	c := startCluster(b, Config{})
+	c.startServer(environment{id: "first", directory: b.TempDir()}, nil)
+	c.startServer(environment{id: "second", directory: b.TempDir()}, nil)
+	archives := []string{"first", "second", "absent"}
+	members := []cluster.Member{c.nodes["first"].store.GetMember(), c.nodes["second"].store.GetMember(), {Node: "absent"}}
 	testenv.WaitUntil(b, testTimeout, func() error { return c.replicator.CheckQuorum(archives) })
 
 	start, startCPU := time.Now(), readCPUTime(b)
@@ -53,8 +51,9 @@ func measureSaving(b *testing.B, frameRate, frameSize int) {
 	for index := 0; b.Loop(); index++ {
 		time.Sleep(time.Until(getDueTime(index)))
 		frame.Epoch, frame.Sequence, frame.Kind = 1, uint32(index/matchCount+1), protocol.T0
+		frame.Reference, frame.Timestamp = frame.Sequence-1, time.Duration(frame.Sequence)*time.Second/30
 		if frame.Sequence%60 == 1 {
-			frame.Kind = protocol.Keyframe
+			frame.Kind, frame.Reference = protocol.Keyframe, 0
 		}
 		writers[index%matchCount].Append(&frame)
 	}
