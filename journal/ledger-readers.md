@@ -34,3 +34,6 @@ and which frames a later decision could still omit.
 
 **A mistake.** The MP4 layout of an old match was chosen by an empty list of disks in its record. New records have no such list, so every finished match got the old layout, and a download that
 began while it was live was corrupt. `TestDownloadOfALiveMatchResumesWhileItGrowsAndAfterItHasEnded` found it.
+
+**Under load.** A model-written checker published four matches at 220 frames per second through archive outages that outlasted the publishers' buffers, with restarts and pauses of origins.
+It compared replays, playlists and MP4 files with the confirmed frames. Ten seeds with 164 faults and 407,727 saved frames gave no violation. The four in which all three archive nodes were away had gaps.

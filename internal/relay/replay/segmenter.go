@@ -86,7 +86,7 @@ func (s *segmenter) cutEpoch(epoch *plannedEpoch) (isSettled bool) {
 	return isSettled
 }
 
-// findLastBelowLimit returns run.First-1 if a seal excludes the whole run.
+// findLastBelowLimit returns run.First-1 if a seal of segment format 1 or 2 excludes the whole run.
 func (s *segmenter) findLastBelowLimit(epoch *plannedEpoch, run record.Range) uint32 {
 	if epoch.LastTimestamp.Duration() < epoch.limit {
 		return run.Last

@@ -40,7 +40,7 @@ func (p *plan) findStart(ctx context.Context) error {
 	return nil
 }
 
-// findReplayedKeyframe is findKeyframe without the keyframes that a seal excludes.
+// findReplayedKeyframe is findKeyframe without the keyframes that the decision excludes.
 func (p *plan) findReplayedKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp time.Duration) (uint32, error) {
 	for {
 		keyframe, err := p.findKeyframe(ctx, epoch, timestamp)
