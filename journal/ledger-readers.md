@@ -36,4 +36,4 @@ and which frames a later decision could still omit.
 began while it was live was corrupt. `TestDownloadOfALiveMatchResumesWhileItGrowsAndAfterItHasEnded` found it.
 
 **Under load.** A model-written checker published four matches at 220 frames per second through archive outages that outlasted the publishers' buffers, with restarts and pauses of origins.
-It compared replays, playlists and MP4 files with the confirmed frames. Ten seeds with 164 faults and 407,727 saved frames gave no violation. The four in which all three archive nodes were away had gaps.
+It compared replays, playlists and MP4 files with the confirmed frames. Ten seeds with 164 faults and 407,729 saved frames gave no violation. The four in which all three archive nodes were away had gaps.
