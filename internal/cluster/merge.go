@@ -14,9 +14,9 @@ import (
 func MergeRecords(first, second MatchRecord) MatchRecord {
 	merged, other := first, second
 	if cmp.Or(
-		compareBools(second.State == protocol.MatchDeleted, first.State == protocol.MatchDeleted),
+		CompareBools(second.State == protocol.MatchDeleted, first.State == protocol.MatchDeleted),
 		cmp.Compare(second.Epoch, first.Epoch),
-		compareBools(second.IsFinished(), first.IsFinished()),
+		CompareBools(second.IsFinished(), first.IsFinished()),
 		cmp.Compare(second.RecordVersion, first.RecordVersion),
 	) > 0 {
 		merged, other = second, first
@@ -27,7 +27,7 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 	}
 	if cmp.Or(
 		cmp.Compare(other.Decision.Through.Epoch, merged.Decision.Through.Epoch),
-		compareBools(other.Decision.IsFinal(), merged.Decision.IsFinal()),
+		CompareBools(other.Decision.IsFinal(), merged.Decision.IsFinal()),
 		other.Decision.Through.Compare(merged.Decision.Through),
 	) > 0 {
 		merged.Decision = other.Decision
@@ -69,8 +69,8 @@ func SplitRecords(records []MatchRecord, maxCount, maxSize int) iter.Seq[[]Match
 	}
 }
 
-// compareBools orders false before true.
-func compareBools(a, b bool) int {
+// CompareBools orders false before true.
+func CompareBools(a, b bool) int {
 	switch {
 	case a == b:
 		return 0

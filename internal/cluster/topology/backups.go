@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"tuvalo.example/spectator/internal/cluster"
 )
 
 const (
@@ -91,18 +93,7 @@ func (p *sitePlacer) chooseStandby(backups []backup, neededRoom float64) int {
 }
 
 func compareRisk(a, b backup) int {
-	return cmp.Or(compareFlags(a.isSuspect, b.isSuspect), compareFlags(a.isNear, b.isNear))
-}
-
-// compareFlags sorts false first.
-func compareFlags(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
+	return cmp.Or(cluster.CompareBools(a.isSuspect, b.isSuspect), cluster.CompareBools(a.isNear, b.isNear))
 }
 
 func (p *sitePlacer) addStandby(first, standby int) {

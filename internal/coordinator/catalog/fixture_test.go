@@ -176,6 +176,10 @@ func (f *fixture) saveEpoch(key cluster.MatchKey, epoch uint32, set cluster.Repl
 		record.NewMarker(record.TypeFrame, key, protocol.FrameID{Epoch: epoch, Sequence: 1}))
 }
 
+func (f *fixture) getSummary(node string, key cluster.MatchKey) record.Summary {
+	return testenv.Must(f.ListReplicas(f.t.Context(), node, []cluster.MatchKey{key}))(f.t)[0].Summary
+}
+
 func (f *fixture) findMatch(key cluster.MatchKey) store.Match {
 	return testenv.Must(f.Store.FindMatches(f.t.Context(), key))(f.t)[0]
 }

@@ -59,7 +59,7 @@ func TestRebuildRecoversWholeRecordsAndSchedules(t *testing.T) {
 	played := f.interruptMatch(f.startMatch(f.putMatch(newStoredSchedule("played", "title"))), firstTime.Add(time.Hour))
 	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.putMatch(newStoredSchedule("cancelled", ""))))
 	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.startMatch(f.putMatch(newStoredSchedule("deleted", "")))))
-
+	f.flushCopies() // DeleteMatch waits for only two nodes
 	f.startEtcd(largeQuota)
 	f.setDownNodes("a1")
 	f.requireImport("played ended", "scheduled scheduled")
@@ -92,13 +92,13 @@ func TestNodeThatMissedTheStartOfAScheduleDoesNotRestoreIt(t *testing.T) {
 	f := newFixture(t, largeQuota)
 	schedule := f.putMatch(newStoredSchedule("final", ""))
 	key := schedule.Key().FormatScheduleKey()
-	copied := f.summaries[f.listScheduleNodes(schedule.Key())[0]][key]
+	copied := f.getSummary(f.listScheduleNodes(schedule.Key())[0], key)
 	testenv.RequireNoError(t, f.DeleteMatch(t.Context(), f.startMatch(schedule)))
-	for _, held := range f.summaries { // the coordinator crashed before it sent the tombstones
-		held[key] = copied
+	for node := range f.summaries { // the coordinator crashed before it sent the tombstones
+		testenv.RequireNoError(t, f.withNode(node, func(held map[cluster.MatchKey]record.Summary) { held[key] = copied }))
 	}
 	f.startEtcd(largeQuota)
-	if f.requireImport(); !f.summaries["a0"][key].Deleted {
+	if f.requireImport(); !f.getSummary("a0", key).Deleted {
 		t.Error("the copy of the schedule was not retired")
 	}
 }
@@ -223,7 +223,7 @@ func TestReconciliationCopiesARecordToANodeThatMissedIt(t *testing.T) {
 	match = f.interruptMatch(match, firstTime)
 	f.setDownNodes()
 	f.requireImport("final ended")
-	if held := f.summaries["a0"][match.Key()].Record; !isEqual(held, &match.MatchRecord) {
+	if held := f.getSummary("a0", match.Key()).Record; !isEqual(held, &match.MatchRecord) {
 		t.Errorf("a0 holds %+v, expected %+v", held, match.MatchRecord)
 	}
 }
