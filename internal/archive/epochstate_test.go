@@ -3,6 +3,11 @@ package archive
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 func TestEpochContinuesInMidGOPIfOnlyOneVoterHoldsTheSavedFrames(t *testing.T) {
@@ -45,5 +50,29 @@ func TestEncoderThatOutlivesARestoreRevealsItsLostFrames(t *testing.T) {
 			c.openWriter(w.assignment, 25).appendFrames(31, 35).waitForState("[{31 35}]")
 			c.requireReplay("m", expected)
 		})
+	}
+}
+
+// The audio runs first ahead of the video, and then behind it.
+func TestStateOfAnEpochWithSoundHasItsLastKeyframeAndBothTracks(t *testing.T) {
+	a := startCluster(t, Config{}).nodes["a"]
+	descriptor := &record.Descriptor{Config: testConfig}
+	descriptor.Config.Audio = protocol.AudioConfig{Codec: "opus", SampleRate: 48000, ChannelCount: 2}
+	start := record.NewEpoch("m", 1, descriptor)
+	records := []record.Record{start}
+	for index, milliseconds := range []time.Duration{0, 1500, 1000, 3000, 2000, 6000} {
+		frame := record.NewMarker(record.TypeFrame, "m", protocol.FrameID{Epoch: 1, Sequence: uint32(index + 1)})
+		if frame.Timestamp = milliseconds * time.Millisecond; index == 1 || index >= 4 {
+			frame.Kind = protocol.Audio
+		}
+		records = append(records, frame)
+	}
+	testenv.RequireNoError(t, a.store.Merge(t.Context(), records...))
+	for savedThrough, expected := range map[uint32][2]uint32{2: {1, 1}, 3: {3, 2}, 5: {4, 4}, 6: {4, 4}} {
+		start.Sequence = savedThrough + 1
+		state := a.readEpochState(t.Context(), &start)
+		if actual := [2]uint32{state.Keyframe, state.Boundaries[1].Sequence}; actual != expected {
+			t.Errorf("through frame %d, the keyframe and the other track's last frame are %v; expected %v", savedThrough, actual, expected)
+		}
 	}
 }

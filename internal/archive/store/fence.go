@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
@@ -19,15 +20,25 @@ func (s *Store) MergeMatches(ctx context.Context, matches []cluster.MatchRecord)
 		}
 		err = s.Merge(ctx, markers...)
 	}
-	if err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		for index := range matches {
-			if key := matches[index].Key(); matches[index].State != protocol.MatchDeleted {
-				s.unsyncedLedgers[key], _ = s.unsyncedLedgers[key].Merge(matches[index].Ledgers)
-			}
+	for index := 0; index < len(matches) && err != nil; index++ {
+		if readError := s.fenceInMemory(&matches[index]); readError != nil {
+			return errors.Join(err, readError)
 		}
 	}
+	return err
+}
+
+// fenceInMemory keeps nothing for a match whose ledgers the disk has, or in which no process can vote.
+func (s *Store) fenceInMemory(match *cluster.MatchRecord) error {
+	if match.State == protocol.MatchDeleted || match.HasOnlyLegacyLedger() {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := match.Key()
+	s.unsyncedLedgers[key], _ = s.unsyncedLedgers[key].Merge(match.Ledgers)
+	durable, err := s.readSummary(key)
+	s.releaseLedgerMemory(key, &durable)
 	return err
 }
 
