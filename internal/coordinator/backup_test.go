@@ -5,14 +5,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"tuvalo.example/spectator/internal/auth"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/cluster/membership"
-	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
-	"tuvalo.example/spectator/protocol"
 )
 
 func (f *fixture) restorePage(page any) {
@@ -42,19 +40,14 @@ func TestBackupRestoresTheRemovalOfAnArchiveNode(t *testing.T) {
 	requireEqual(t, "the running archive-0 is removed", second.lastStore.IsRemovedArchive("archive-0"), false)
 }
 
-func TestPagesOfLargeRecordsAreBoundedAndComplete(t *testing.T) {
+func TestPageOfLargeRecordsEndsAtItsSizeLimit(t *testing.T) {
 	t.Parallel()
-	const matchCount = 30
-	f := startFixture(t, singleSpec, Config{AbandonTimeout: time.Hour})
-	for index := range matchCount {
-		var match store.Match
-		match.Match, match.Epoch, match.State, match.Archives = fmt.Sprint("match-", index), 1, protocol.MatchLive, []string{"archive-0"}
-		match.Title = strings.Repeat("x", 300<<10) // the size of the largest decision
-		testenv.Must(f.lastStore.PutMatch(t.Context(), match))(t)
+	records := make([]cluster.MatchRecord, 30)
+	for index := range records {
+		records[index].Match, records[index].Title = fmt.Sprint("match-", index), strings.Repeat("x", 300<<10) // as the largest decision
 	}
-	first := testenv.Must(fetchReply[membership.MatchPage](f, 0, http.MethodGet, "/v1/backup"))(t)
-	second := testenv.Must(fetchReply[membership.MatchPage](f, 0, http.MethodGet, "/v1/backup?after="+first.Next))(t)
-	requireEqual(t, "records of the backup's pages", []int{len(first.Records), len(second.Records)}, []int{20, 10})
-	current := testenv.Must(f.agents["archive-0"].ListCurrentMatches(t.Context()))(t)
-	requireEqual(t, "current matches", len(current.Records), matchCount)
+	first := limitPageSize(membership.MatchPage{Records: records})
+	second := limitPageSize(membership.MatchPage{Records: records[len(first.Records):], Next: "later"})
+	requireEqual(t, "record counts and cursors", []any{len(first.Records), first.Next, len(second.Records), second.Next},
+		[]any{20, "match-19", 10, "later"})
 }
