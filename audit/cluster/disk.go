@@ -19,6 +19,9 @@ const (
 	recordHeaderSize  = 31
 )
 
+// optionalFieldSizes maps each flag in a record's kind to the size of the field that it announces.
+var optionalFieldSizes = map[byte]int{0x80: 4, 0x40: 8}
+
 // WipeDisk empties a stopped node's disk.
 func (n *Node) WipeDisk() { panicOnError(os.RemoveAll(n.dataDirectory)) }
 
@@ -90,12 +93,18 @@ func parseFrameRecord(entry []byte) (match string, frame record.StoredFrame) {
 	if len(entry) < recordHeaderSize || entry[8] != 1 {
 		return "", frame
 	}
-	size, payloadOffset := int(binary.BigEndian.Uint32(entry[4:])), recordHeaderSize+int(entry[10])
+	matchOffset := recordHeaderSize
+	for flag, fieldSize := range optionalFieldSizes {
+		if entry[9]&flag != 0 {
+			matchOffset += fieldSize
+		}
+	}
+	size, payloadOffset := int(binary.BigEndian.Uint32(entry[4:])), matchOffset+int(entry[10])
 	if size > len(entry) || size < payloadOffset {
 		return "", frame
 	}
 	frame.Epoch, frame.Sequence = binary.BigEndian.Uint32(entry[11:]), binary.BigEndian.Uint32(entry[15:])
 	frame.Checksum = crc32.ChecksumIEEE(entry[payloadOffset:size])
-	id, _, _ := bytes.Cut(entry[recordHeaderSize:payloadOffset], []byte("@"))
+	id, _, _ := bytes.Cut(entry[matchOffset:payloadOffset], []byte("@"))
 	return string(id), frame
 }
