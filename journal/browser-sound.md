@@ -30,3 +30,33 @@ Probed in Chromium 156 and Firefox 153 before the design.
   The offset is computed from arrival times, so a slow decoder still pushes back on the relay and does not enlarge the buffer.
 - **Muted players** decode no sound and keep the old pacer.
 - **Replay rates** use WSOLA with hops of 20 ms. A buffer source's `playbackRate` would change the pitch.
+- **B-frames** use `PlayoutClock` even without sound, because frames arrive in decode order and must be drawn by presentation time.
+  `ReorderBuffer` releases a picture once no earlier one can follow, or once more than `reorder_depth` wait. A first version took the lowest
+  offset so far as the bound, and lost a picture in the first GOP of a stream with negative offsets. Such streams now use only the depth.
+
+## Measurements
+
+Headless browsers played into a PulseAudio null sink, whose monitor was recorded. Each value is the time from the drawing of a
+flash to its beep in that recording, in ms. The target is 16, because a picture reaches the screen at the next refresh.
+These are single runs, on four cores that also ran the cluster. A failover is a pause of the viewer's relay.
+
+| Source | Viewer | Case | Beats | Lowest, median, highest |
+|---|---|---|---|---|
+| Chromium, `AudioNode` | Chromium | Live, then a failover | 9, 9 | 12, 19, 24 and 16, 23, 29 |
+| | | Replay after a seek, then after a pause | 6, 5 | 19, 22, 23 and 1, 9, 14 |
+| Firefox, `AudioNode` | Firefox | Live, then a failover | 10, 10 | -1, 2, 8 and -2, 2, 8 |
+| Chromium and Firefox, a track | Chromium | Live | 11, 12 | 10, 27, 34 and 9, 19, 27 |
+| File, AAC at 44.1 kHz | Chromium | Live | 8 | 12, 12, 16 |
+| File, Opus | Firefox | Live | 8 | 8, 10, 10 |
+| File, AAC and B-frames at 600 kbit/s | Firefox | Live, then a failover | 8, 6 | 3, 11, 13 and 7, 10, 13 |
+| | | Replay at rates 1, 2 and 0.5 | 5, 9, 3 | 9, 18, 29 and -23, -3, 15 and -27, -21, -19 |
+| | Chromium | Live, then a replay | 8, 5 | 21, 32, 45 and 4, 18, 42 |
+| | | The link falls to 350 kbit/s | 20 | -105, 18, 60; the two beyond 45 came first, while the delay rose |
+| | | Then to 120 kbit/s, for 12 s | 6 | 16, 20, 26; 11 beeps were heard |
+
+**Drift.** No run lasted an hour. Instead, libfaketime made the publisher's audio device 1,000 ppm fast and the viewer's 1,000 ppm slow
+(the recording showed 923 to 1,191) for ten minutes. That is 600 ms on each side, where an hour at 100 ppm is 360 ms. From Chromium to
+Firefox, the medians of the four periods were 16, 15, 17 and 16 ms. Of 590 beats, 6 were beyond 45 ms, with the extremes -74 and 96.
+Other browser tests shared the cores for most of that run. A unit test covers a whole hour on simulated clocks.
+
+**Cost.** On loopback, the delay with sound on was 0.13 to 0.32 s without B-frames, and 0.44 s after a failover.
