@@ -106,6 +106,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 - [Replay as segments from relays](replay-segments.md)
 - [Playlists that strict players accept, and passes that end](replay-playlists.md)
+- [Declaring the formats that the frames have](export-metadata.md)
+- [Sound and B-frames in HLS and MP4](export-sound.md)
 - [Downloads that are slow, resumed or long](replay-downloads.md)
 - [Giving replays only the remainder](replay-capacity.md)
 

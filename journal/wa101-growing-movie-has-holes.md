@@ -20,4 +20,20 @@ Playback did not stop in that run, before or after the fix.
 
 **What remains.** A resumed download keeps the estimate of the frame at which its first part ended. That frame's duration was unknown when it was served, and no later box
 can amend it. Omitting the frame would omit a saved one, and refusing the file would stop downloads during every pause.
-`TestKnownBugWA101ResumedMovieHasAHoleAtItsResumeOffset` is expected to fail.
+
+## The two histories
+
+A download ends with the frame at 4 s. In one history the next frame has the timestamp 4.033 s, and in the other 6 s. The relay has the same frames in both
+when it serves the duration, and `curl -C -` never asks for those bytes again. These attempts to refute that failed:
+
+| Attempt | Why it fails |
+|---|---|
+| Start the next fragment at the estimated end, with the pause as its composition offset | The presentation times still have the hole, and they are what Firefox buffers |
+| Add a sample that covers the pause | It needs a picture, so an encoder, and it would move the bytes of existing recordings |
+| Give the last frame a long duration | Every growing file would declare a wrong length, and overlap its next frame |
+| Refuse a range that starts after a corrected duration | With a variable frame rate that is nearly every resumed download, which then fails instead of having every frame |
+
+These are arguments from the format; none was tried in a browser.
+
+**Safe default.** The resumed file has every frame with its exact timestamp. With `If-Range` the client gets the whole file, which has no hole.
+`TestDownloadThatEndedInAPauseResumesWithEveryFrameAndWithoutAHoleIfValidated` checks both.

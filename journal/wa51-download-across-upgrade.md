@@ -25,4 +25,14 @@ and repair adds a bound at once to each such match that is unfinished.
 
 **What remains, and why no fix is possible.** A match that is unfinished at any time during the upgrade has downloads of both layouts, because the old one cannot grow.
 Two requests with the same offset then need different bytes. Refusing both would stop every player that seeks.
-`TestKnownBugWA51DownloadOfAnUnfinishedMatchThatResumesWithANewURLIsCorrupt` is expected to fail.
+
+## The safe default
+
+The two histories are a download that began before the upgrade and one that began after it. Both continue with the same request to the unsigned path.
+Its redirect now marks a range without `If-Range`, unless a `<video>` sent it. For such a match the relay then answers with the whole file, so curl reports an
+error instead of writing a corrupt file. Ranges of a signed URL are served, because those of `3c65ee8` have expired. The code for those URL tokens is deleted.
+
+`TestUnvalidatedRangeOfAMatchWithTwoLayoutsGetsTheWholeFile` and `TestRedirectMarksARangeThatMayResumeAnotherFile` test the two halves.
+
+**Later upgrades.** Refusing such ranges after every change of the file would stop ffmpeg from seeking in all older matches. The rule is instead that no release moves
+a byte of an existing recording's file. [The corrections of its metadata](export-metadata.md) obey it, and `TestReleasedDataOpensWhole` compares every other byte with `6194cdb`.

@@ -24,5 +24,6 @@ ffmpeg decoded an export's gray of 16 as 0, and its green of 192 as 232.
 
 **Cost.** With VP8, a 720p frame takes 11 ms of the page's thread instead of under 1 ms, on a busy machine without a GPU. H.264, the default, is unchanged.
 
-**Still open.** Earlier recordings, and VP8 files with another color space, would need a second encode. [The manual](../docs/media.md#writing-a-file) says how to correct them.
-`TestKnownBugWA95ExportOfVP8LacksItsColorSpace` is expected to fail.
+**Safe default.** Earlier recordings, and VP8 files with another color space, would need a second encode. A full-range BT.709 stream and a limited-range BT.601
+stream with the same samples give the same IVF file. `tuvalo watch` and `tuvalo replay` print the ffmpeg options that convert it, and the `recording` resource has them
+in a header. `TestOutputSaysWhatItsFormatCannotHold` checks the warning.

@@ -58,7 +58,9 @@ type Segment struct {
 	// Dependent is true if the segment continues the previous one's GOP. Any other starts with a keyframe.
 	Dependent bool `json:"dependent,omitempty"`
 	// EndsRun is true if a gap, a long pause or the end of the recording follows, so that End is an estimate.
-	EndsRun bool `json:"-"`
+	// ReorderDelay is how long after End its B-frames are then still presented. Only playlists use the two.
+	EndsRun      bool         `json:"-"`
+	ReorderDelay Microseconds `json:"-"`
 	// Lost is true if the frames are lost. A request for the segment fails with CodeDataLoss.
 	Lost bool `json:"lost,omitempty"`
 }

@@ -16,6 +16,8 @@ type interleavedScan struct {
 	splitCount uint32
 	// end is that of the segment. Without a split, it is an estimate, and lastTimestamp the highest of the frames.
 	end, nextStart, lastTimestamp time.Duration
+	// reorderDelay is the time from the last picture's decoding to the last presentation, without a split.
+	reorderDelay time.Duration
 }
 
 // scanSamples splits before a video frame if it can, so that the picture before it has its exact duration.
@@ -23,7 +25,7 @@ type interleavedScan struct {
 func scanSamples(samples []isobmff.Sample, start time.Duration) interleavedScan {
 	var videoCount int
 	var beforeVideo interleavedScan
-	firstVideoTimestamp, lastVideoTimestamp, lastTimestamp := start, start, start
+	firstVideoTimestamp, lastVideoTimestamp, lastTimestamp, lastPresentation := start, start, start, start
 	for index, sample := range samples {
 		elapsed := sample.Timestamp - start
 		split := interleavedScan{splitCount: uint32(index), end: sample.Timestamp, nextStart: sample.Timestamp}
@@ -39,6 +41,7 @@ func scanSamples(samples []isobmff.Sample, start time.Duration) interleavedScan 
 		if !sample.Kind.IsVideo() {
 			continue
 		}
+		lastPresentation = max(lastPresentation, sample.Timestamp+sample.PresentationOffset)
 		if videoCount++; videoCount == 1 {
 			firstVideoTimestamp = sample.Timestamp
 		}
@@ -51,7 +54,7 @@ func scanSamples(samples []isobmff.Sample, start time.Duration) interleavedScan 
 	if end <= lastTimestamp {
 		end = lastTimestamp + usualPacketDuration
 	}
-	return interleavedScan{end: end, lastTimestamp: lastTimestamp}
+	return interleavedScan{end: end, lastTimestamp: lastTimestamp, reorderDelay: lastPresentation - lastVideoTimestamp}
 }
 
 // splitInterleaved is splitThrough for an epoch with audio. It reads no index in the usual case.

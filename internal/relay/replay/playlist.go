@@ -121,6 +121,7 @@ func formatPlaylist(tracks playlistTracks, segments []protocol.Segment, isComple
 			initializedEpoch = segment.Epoch
 		}
 		duration := (segment.End - segment.Start).Duration()
+		duration = max(duration, min(duration+segment.ReorderDelay.Duration(), hls.MaxSegmentDuration))
 		if segment.Lost {
 			duration, form = time.Second, packaging{} // players request no empty segment
 		}

@@ -16,7 +16,7 @@ type frameIndex interface {
 	// listKeyframes returns at least the keyframes among the frames of epoch, in order.
 	listKeyframes(epoch *record.EpochSummary) []record.Keyframe
 	getTimestamp(id protocol.FrameID) time.Duration
-	// scanRange returns scanSamples for frames of an epoch with audio.
+	// scanRange returns scanSamples for frames of an epoch with audio or B-frames.
 	scanRange(epoch uint32, sequences record.Range, start time.Duration) interleavedScan
 }
 
@@ -113,11 +113,11 @@ func (s *segmenter) cutRun(epoch *plannedEpoch, keyframes []record.Keyframe, las
 	}
 	run.splitThrough(last, epoch.LastTimestamp.Duration())
 	if isFinal {
-		lastTimestamp, end := run.estimateEnd(last)
-		count := len(s.index.Segments)
-		run.cutBefore(last+1, min(end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), unbounded)
+		tail, count := run.scanTail(last), len(s.index.Segments)
+		run.cutBefore(last+1, min(tail.end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), unbounded)
 		if len(s.index.Segments) > count {
-			s.lastTimestamps[s.index.Segments[count].Name] = lastTimestamp + epoch.shift
+			s.index.Segments[count].ReorderDelay = protocol.ToMicroseconds(tail.reorderDelay)
+			s.lastTimestamps[s.index.Segments[count].Name] = tail.lastTimestamp + epoch.shift
 		}
 	}
 }
@@ -135,14 +135,13 @@ func (r *runCutter) isKeyframe(sequence uint32) bool {
 	return len(record.SelectKeyframes(r.keyframes, record.Range{First: sequence, Last: sequence})) > 0
 }
 
-// estimateEnd returns the highest timestamp of the remaining frames through last, and when they end.
-func (r *runCutter) estimateEnd(last uint32) (lastTimestamp, end time.Duration) {
-	if r.epoch.Descriptor.Config.HasAudio() {
-		scan := r.frames.scanRange(r.epoch.Epoch, record.Range{First: r.first, Last: last}, r.start)
-		return scan.lastTimestamp, scan.end
+// scanTail describes the remaining frames through last, which need no further split.
+func (r *runCutter) scanTail(last uint32) interleavedScan {
+	if config := &r.epoch.Descriptor.Config; config.HasAudio() || config.ReorderDepth > 0 {
+		return r.frames.scanRange(r.epoch.Epoch, record.Range{First: r.first, Last: last}, r.start)
 	}
-	lastTimestamp = r.getTimestamp(r.epoch, last)
-	return lastTimestamp, isobmff.EstimateEnd(r.start, lastTimestamp, int(last-r.first)+1)
+	lastTimestamp := r.getTimestamp(r.epoch, last)
+	return interleavedScan{end: isobmff.EstimateEnd(r.start, lastTimestamp, int(last-r.first)+1), lastTimestamp: lastTimestamp}
 }
 
 // cutBefore adds a segment that lasts until end, unless it would be empty. nextStart is unbounded after the last frame.

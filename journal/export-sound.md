@@ -1,0 +1,48 @@
+# Sound and B-frames in HLS and MP4
+
+Both tracks share one sequence space, so a segment stays a range of sequences, and a file one fragment for each frame.
+
+## Holes and drift
+
+A player decodes an audio track without gaps and takes its clock from the samples. A long sample duration, which covers a gap in the video,
+would therefore put the sound ahead for the rest of the file. So would an audio clock that differs from the timestamps: 100 ppm are 360 ms in an hour.
+
+The file's track is made gapless instead. Silent packets, which are a few constant bytes, fill each hole, and a packet is omitted once the track is
+20 ms ahead. Edit lists were rejected because a growing file cannot extend one. Opus declares no pre-skip, which the timestamps already reflect.
+
+ffmpeg measured the distance between a flash and its beep, with the samples of files played back to back:
+
+| Export | Largest error |
+|---|---|
+| MP4 from a relay or a command, with holes, a pause of three minutes and epochs without sound | 10 ms |
+| MP4 after an hour with a drift of 100 ppm either way | 17 ms |
+| MP4 after a pause of 1,000 hours, which is shortened to 35 minutes in both tracks | 2.5 ms |
+| HLS with the same pauses and epochs | 0.5 ms |
+| One segment with a hole of 1 s | 20 ms |
+
+A segment is packaged without the state of earlier ones. Its first packet has its exact timestamp, and correcting a drift between segments is left to the player.
+
+## One set of tracks
+
+A muxed `SourceBuffer` and ffmpeg both need the same tracks after every discontinuity, and a live playlist cannot change its past.
+A separate audio rendition would solve that too, but it doubles the requests, needs a group for each relay, and leaves `media.m3u8` silent.
+So a playlist has the tracks of its first epoch, epochs without sound get silence, and `?audio=true` serves the remaining case.
+In a file whose header has no audio track, later audio is in `free` boxes, which only the final index refers to. No earlier byte moves.
+
+## What the players needed
+
+ffmpeg accepted the first version. The browsers did not:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Chromium's own player stalled at the end of an epoch | With B-frames the sound ended two frames before the pictures | The last segment's sound is padded |
+| hls.js never fired `ended` | It aligns decode times, so the first presentation offset left a hole of 67 ms | The first picture is shown from its decode time on |
+| Shaka Player made a match of 16 s last 25 s | It read the audio's decode time in a segment without pictures as the video's | That segment has an empty video run |
+| Shaka Player cut two pictures at a discontinuity | `EXTINF` ended at the last decode time | It includes the reordering delay |
+
+Negative composition offsets would also close the hole of 67 ms. They were not tried, because they change every segment of the epoch.
+
+## Cutting segments
+
+The existing binary search needs timestamps that rise with the sequence. An epoch with audio instead scans the sample index, but only for a GOP of over
+8.45 s or 2,048 frames, and for the last segment of a run. It cuts before a video frame, whose time is then the exact end of the previous picture.
