@@ -54,7 +54,7 @@ func (s stream) chooseTrack(tracks []videoTrack) (int, error) {
 
 func (s stream) warnOfOtherTracks(publishedIndex int) {
 	s.OnWarning(fmt.Sprintf("the input has several video tracks, and only track %d, counted from 0, is published; "+
-		"to publish track N, extract it (ffmpeg -i FILE -map 0:v:N -map 0:a? -c copy -f matroska -)", publishedIndex))
+		"to publish track N, extract it (ffmpeg -i FILE -map 0:v:N -map '0:a?' -c copy -f matroska -)", publishedIndex))
 }
 
 // warnOfIgnoredTrack reports a track that is neither video nor audio.
