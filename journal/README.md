@@ -20,6 +20,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Which frames a weak link gets](weak-link-policy.md)
 - [Backpressure from acknowledgements or from the kernel](acknowledgements-or-kernel-signals.md)
 - [Chunked or whole frames](chunked-or-whole-frames.md)
+- [One sequence space for all tracks](track-sequences.md)
+- [Sending audio beside video](audio-delivery.md)
 - [Frame age without synchronized clocks](clock-bounds.md)
 - [What a new connection knows about its link](connection-start.md)
 - [Telling a delay from a slow link](delay-or-slow-link.md)
@@ -316,7 +318,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA200 (open): A replacement and its predecessor count as two copies of a listed frame](wa200-replacement-counts-twice.md)
 - [WA201 (open): The loss record of a repaired frame prevents the seal of a gap](wa201-repaired-frame-prevents-gap-seal.md)
 - [WA202 (open): A relay keeps its listing after the loss of all disks](wa202-listing-outlives-all-disks.md)
-- [WA163 (open): After a rollback of etcd, a new waiting viewer is told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
+- [WA163: After a rollback of etcd, a new waiting viewer was told that the match has ended](wa163-waiting-viewer-after-a-rollback.md)
 
 ## Bugs: crashes, hangs and outages
 

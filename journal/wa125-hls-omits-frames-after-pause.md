@@ -46,3 +46,6 @@ which was clamped to 0 and then looked like a hole to fill.
 `TestPlaylistRemovesALongPauseWithinAGOP`, `TestExportsKeepSoundAndBFramesInSync` and `TestChromiumPlaysEveryPictureOfTheExports` are new.
 
 **Cost.** Such a playlist is shorter than the match, and a relay caches its later segments in both forms.
+
+**Publishers.** The Go and JavaScript libraries ask their encoder for a keyframe once it has emitted no video for 5 s, outside the keyframe budget. They ask during the pause, so that the first
+frame after it is the keyframe; asking at that frame would leave a few dependent frames behind the pause. A jump of 5 s in the timestamps causes a request too. `publisher_pause.txt` tests it.

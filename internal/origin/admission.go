@@ -20,6 +20,7 @@ const (
 	connectionCost  = 150 * time.Microsecond
 	activeMatchCost = 700 * time.Microsecond
 	subscriberCost  = 200 * time.Microsecond
+	audioTrackCost  = 500 * time.Microsecond
 	kilobitCost     = 400 * time.Nanosecond
 	// assumedBitrateKbps applies to a stream that declares no bitrate.
 	assumedBitrateKbps = 2500
@@ -90,15 +91,19 @@ func newCapacity(coreCount, maxMatchCount int, registerer prometheus.Registerer)
 	return c
 }
 
-func getMatchCost(bitrateKbps int) time.Duration {
-	return activeMatchCost + time.Duration(cmp.Or(bitrateKbps, assumedBitrateKbps))*kilobitCost
+func getMatchCost(config *protocol.StreamConfig) time.Duration {
+	cost := activeMatchCost + time.Duration(cmp.Or(config.GetTotalBitrateKbps(), assumedBitrateKbps))*kilobitCost
+	if config.HasAudio() {
+		cost += audioTrackCost
+	}
+	return cost
 }
 
 func (c *capacity) addCost(cost time.Duration) { c.encoderCost.Add(int64(cost)) }
 
-func (c *capacity) addActiveMatches(count, bitrateKbps int) {
+func (c *capacity) addActiveMatches(count int, config *protocol.StreamConfig) {
 	c.activeCount.Add(int64(count))
-	c.addCost(time.Duration(count) * getMatchCost(bitrateKbps))
+	c.addCost(time.Duration(count) * getMatchCost(config))
 }
 
 // addSample must be called every ingest.TickInterval. delay is how overdue the next poll of the
@@ -138,13 +143,13 @@ type reservation struct {
 	mayBeNewMatch bool
 }
 
-func (c *capacity) admitConnection(isNewMatch bool, bitrateKbps int) (*reservation, error) {
+func (c *capacity) admitConnection(isNewMatch bool, config *protocol.StreamConfig) (*reservation, error) {
 	if err := c.checkCapacity(isNewMatch); err != nil {
 		return nil, err
 	}
 	r := &reservation{capacity: c}
 	if isNewMatch {
-		r.matchCost = getMatchCost(bitrateKbps)
+		r.matchCost = getMatchCost(config)
 	}
 	c.addCost(connectionCost + r.matchCost)
 	return r, nil

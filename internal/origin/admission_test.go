@@ -20,7 +20,7 @@ func newTestAdmission(coreCount int) *capacity {
 func admitUntilFull(a *capacity, isNewMatch bool, bitrateKbps int) (count int) {
 	for ; a.checkCapacity(isNewMatch) == nil; count++ {
 		a.addCost(2 * connectionCost)
-		a.addActiveMatches(1, bitrateKbps)
+		a.addActiveMatches(1, &protocol.StreamConfig{BitrateKbps: bitrateKbps})
 	}
 	return count
 }
@@ -33,7 +33,7 @@ func TestNewMatchesLeaveRoomForFailovers(t *testing.T) {
 		if newCount < expectedCount || runningCount < newCount*45/100 {
 			t.Errorf("%d kbit/s: admitted %d new and %d running matches", bitrateKbps, newCount, runningCount)
 		}
-		a.addActiveMatches(-runningCount-1, bitrateKbps)
+		a.addActiveMatches(-runningCount-1, &protocol.StreamConfig{BitrateKbps: bitrateKbps})
 		a.addCost(2 * connectionCost * time.Duration(-runningCount-1))
 		if count := admitUntilFull(a, true, bitrateKbps); count != 1 {
 			t.Errorf("%d kbit/s: admitted %d matches after one ended", bitrateKbps, count)
@@ -45,7 +45,7 @@ func TestBurstOfNewMatchesCountsBeforeTheyActivate(t *testing.T) {
 	a := newTestAdmission(1)
 	var accepted []*reservation
 	for range 1000 {
-		if r, err := a.admitConnection(true, 2500); err == nil {
+		if r, err := a.admitConnection(true, &protocol.StreamConfig{BitrateKbps: 2500}); err == nil {
 			accepted = append(accepted, r)
 		}
 	}
@@ -63,7 +63,7 @@ func TestBurstOfNewMatchesCountsBeforeTheyActivate(t *testing.T) {
 	for _, r := range accepted {
 		r.releaseConnection()
 	}
-	if expected := time.Duration(runningCount) * (2*connectionCost + getMatchCost(2500)); a.encoderCost.Load() != int64(expected) {
+	if expected := time.Duration(runningCount) * (2*connectionCost + getMatchCost(&protocol.StreamConfig{BitrateKbps: 2500})); a.encoderCost.Load() != int64(expected) {
 		t.Errorf("encoderCost = %v; expected %v", time.Duration(a.encoderCost.Load()), expected)
 	}
 }
@@ -122,5 +122,14 @@ func TestFenceTableIsBoundedAndReportsItsLoss(t *testing.T) {
 	table.addEpoch("last", 2)
 	if epoch, isComplete := table.getEpoch("last"); epoch != 2 || isComplete || len(table.epochs) != 1 {
 		t.Errorf("epoch = %d, isComplete = %v with %d entries; expected 2, false and 1", epoch, isComplete, len(table.epochs))
+	}
+}
+
+func TestAudioAddsToTheCostOfAMatch(t *testing.T) {
+	config := protocol.StreamConfig{BitrateKbps: 2500}
+	videoCost := getMatchCost(&config)
+	config.Audio = protocol.AudioConfig{Codec: "opus", BitrateKbps: 48}
+	if addedCost := getMatchCost(&config) - videoCost; addedCost != audioTrackCost+48*kilobitCost {
+		t.Errorf("audio adds %v; expected the cost of its frames and of its bitrate", addedCost)
 	}
 }

@@ -58,7 +58,7 @@ func (o *origin) runEncoder(ctx context.Context, peer *encoderPeer) error {
 	if err != nil {
 		return err
 	}
-	reserved, err := o.capacity.admitConnection(publish.Starting && peer.assignment.Epoch == 1, publish.Config.BitrateKbps)
+	reserved, err := o.capacity.admitConnection(publish.Starting && peer.assignment.Epoch == 1, &publish.Config)
 	if err != nil {
 		return err
 	}

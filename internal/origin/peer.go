@@ -161,7 +161,7 @@ func (p *encoderPeer) updateReplicaSet(set cluster.ReplicaSet) {
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
-	p.origin.capacity.addActiveMatches(1, p.config.BitrateKbps)
+	p.origin.capacity.addActiveMatches(1, &p.config)
 	p.isActive, p.savedThrough = true, savedThrough
 	p.openWriter()
 }
@@ -212,7 +212,7 @@ func (p *encoderPeer) AbandonFrames(through uint32) {
 }
 
 func (p *encoderPeer) StopSaving() {
-	p.origin.capacity.addActiveMatches(-1, p.config.BitrateKbps)
+	p.origin.capacity.addActiveMatches(-1, &p.config)
 	if p.cancelFinish != nil {
 		p.cancelFinish()
 	}
