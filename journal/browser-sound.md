@@ -45,7 +45,7 @@ These are single runs, on four cores that also ran the cluster. A failover is a 
 | Chromium, `AudioNode` | Chromium | Live, then a failover | 9, 9 | 12, 19, 24 and 16, 23, 29 |
 | | | Replay after a seek, then after a pause | 6, 5 | 19, 22, 23 and 1, 9, 14 |
 | Firefox, `AudioNode` | Firefox | Live, then a failover | 10, 10 | -1, 2, 8 and -2, 2, 8 |
-| Chromium and Firefox, a track | Chromium | Live | 11, 12 | 10, 27, 34 and 9, 19, 27 |
+| Chromium and Firefox, a track | Chromium | Live | 11, 12 | 6, 20, 25 and 9, 19, 27 |
 | File, AAC at 44.1 kHz | Chromium | Live | 8 | 12, 12, 16 |
 | File, Opus | Firefox | Live | 8 | 8, 10, 10 |
 | File, AAC and B-frames at 600 kbit/s | Firefox | Live, then a failover | 8, 6 | 3, 11, 13 and 7, 10, 13 |
@@ -53,6 +53,11 @@ These are single runs, on four cores that also ran the cluster. A failover is a 
 | | Chromium | Live, then a replay | 8, 5 | 21, 32, 45 and 4, 18, 42 |
 | | | The link falls to 350 kbit/s | 20 | -105, 18, 60; the two beyond 45 came first, while the delay rose |
 | | | Then to 120 kbit/s, for 12 s | 6 | 16, 20, 26; 11 beeps were heard |
+
+**Tracks.** In Chromium, a continuous track was 30 ms later than a node (a median of 49 ms), so the publisher subtracts twice its context's
+`baseLatency`, which is 0 in Firefox. Beeps that started at an idle `MediaStreamAudioDestinationNode` had clicks. The first guess, a mismatch of
+sample rates, was wrong: they remained at equal rates, and ended once a silent source kept that node active. At rate 2, a replay of such a
+recording, made before the correction, had 2 of 12 beats at 47 ms. One run at rate 2 beside other browsers had a beat at -141 ms.
 
 **Drift.** No run lasted an hour. Instead, libfaketime made the publisher's audio device 1,000 ppm fast and the viewer's 1,000 ppm slow
 (the recording showed 923 to 1,191) for ten minutes. That is 600 ms on each side, where an hour at 100 ppm is 360 ms. From Chromium to

@@ -24,12 +24,17 @@ AudioNode.prototype.connect = function connectProbe(target, ...indexes) {
 Object.assign(window, {
   flashTimesMs,
 
-  async publishBeats(coordinatorURL, options, { usesTrack = false } = {}) {
+  /** It publishes a track, and the publish page's game an AudioNode. */
+  async publishBeats(coordinatorURL, options) {
     const { CanvasPublisher, startFrameTimer } = await import(`${coordinatorURL}/publisher.js`);
     const picture = new OffscreenCanvas(320, 192).getContext('2d');
     const context = new AudioContext();
-    const mixer = usesTrack ? context.createMediaStreamDestination() : context.createGain();
-    const publisher = new CanvasPublisher(picture.canvas, { ...options, audio: usesTrack ? mixer.stream.getTracks()[0] : mixer });
+    const mixer = context.createMediaStreamDestination();
+    // Chromium's track stops while its destination has no input, and clicks when it starts again.
+    const silence = new ConstantSourceNode(context, { offset: 0 });
+    silence.connect(mixer);
+    silence.start();
+    const publisher = new CanvasPublisher(picture.canvas, { ...options, audio: mixer.stream.getTracks()[0] });
     await publisher.start();
     window.publisher = publisher;
     let beatAtMs = performance.now();

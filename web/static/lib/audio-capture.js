@@ -1,7 +1,6 @@
 import { AudioClock } from './audio-clock.js';
 import { resumeOnGesture } from './autoplay.js';
 import { readClock } from './clock.js';
-import { OPUS_SAMPLE_RATE } from './opus.js';
 import { SECOND, TuvaloError } from './protocol.js';
 import { getWorkletURL } from './support.js';
 
@@ -19,7 +18,7 @@ function createSourceNode(source, signal) {
   if (!(globalThis.MediaStreamTrack && source instanceof MediaStreamTrack && source.kind === 'audio')) {
     throw new TuvaloError('bad_request', `audio ${source} must be an audio MediaStreamTrack, or an AudioNode of an AudioContext that has an output`);
   }
-  const context = new AudioContext({ sampleRate: OPUS_SAMPLE_RATE });
+  const context = new AudioContext();
   resumeOnGesture(context, signal);
   signal.addEventListener('abort', () => context.close());
   return context.createMediaStreamSource(new MediaStream([source]));
@@ -41,10 +40,13 @@ export async function startAudioCapture(source, signal) {
   const node = new AudioWorkletNode(context, 'tuvalo-capture', { numberOfOutputs: 0, channelCount: 2, channelCountMode: 'explicit' });
   /** @type {AudioCapture} */
   const capture = { context, handleBlock() {} };
+  // A track's samples wait for about one buffer of their producer and one of this context.
+  const inputDelay = sourceNode === source ? 0 : 2 * /** @type {AudioContext} */ (context).baseLatency * SECOND;
   let clock = new AudioClock();
   context.addEventListener('statechange', () => { clock = new AudioClock(); }, { signal });
   node.port.onmessage = ({ data: { channels, startIndex } }) => {
-    capture.handleBlock(channels, clock.estimateOrigin(readClock(), context.currentTime) + startIndex * SECOND / context.sampleRate);
+    const origin = clock.estimateOrigin(readClock(), context.currentTime);
+    capture.handleBlock(channels, origin + startIndex * SECOND / context.sampleRate - inputDelay);
   };
   sourceNode.connect(node);
   signal.addEventListener('abort', () => {
