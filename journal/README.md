@@ -20,6 +20,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Which frames a weak link gets](weak-link-policy.md)
 - [Backpressure from acknowledgements or from the kernel](acknowledgements-or-kernel-signals.md)
 - [Chunked or whole frames](chunked-or-whole-frames.md)
+- [One sequence space for all tracks](track-sequences.md)
+- [Sending audio beside video](audio-delivery.md)
 - [Frame age without synchronized clocks](clock-bounds.md)
 - [What a new connection knows about its link](connection-start.md)
 - [Telling a delay from a slow link](delay-or-slow-link.md)
@@ -112,6 +114,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 - [Replay as segments from relays](replay-segments.md)
 - [Playlists that strict players accept, and passes that end](replay-playlists.md)
+- [Declaring the formats that the frames have](export-metadata.md)
+- [Sound and B-frames in HLS and MP4](export-sound.md)
 - [Downloads that are slow, resumed or long](replay-downloads.md)
 - [Giving replays only the remainder](replay-capacity.md)
 
@@ -306,7 +310,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA188: An input that ends within a frame can publish a broken last picture](wa188-input-ends-within-a-frame.md)
 - [WA128: A replay in the browser skipped undecodable GOPs and reported its end](wa128-replay-ends-without-pictures.md)
 - [WA125: HLS players omitted the frames after a long pause](wa125-hls-omits-frames-after-pause.md)
-- [BP83 (open): A live playlist's target duration rises after a long pause](bp83-target-duration-rises.md)
+- [BP83: A live playlist's target duration rises after a long pause](bp83-target-duration-rises.md)
 - [WA145: A proxy's redirect or page counted as the success of a change](wa145-proxy-answer-as-success.md)
 - [WA115: `match.saved` was sent for a recording with lost frames](wa115-saved-webhook-despite-loss.md)
 - [WA116: A replaced archive process proved the absence of frames](wa116-replaced-process-proves-absence.md)

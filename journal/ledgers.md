@@ -39,7 +39,7 @@ no longer shuts the old encoder out, because another ledger of its epoch can fol
 **A node that was not heard gets a slot without a process.** It has cast no vote, so any disk of it counts as original. Counting it as an *answer* was tried on paper, and is wrong: with the voters A and B, the proofs
 {A} and {B} would not overlap, and a relay that reaches only B would miss the successor.
 
-**All tracks share an epoch's sequences,** so a decision has no ranges per track. [Sound](audio-track.md) has that comparison.
+**All tracks share an epoch's sequences,** so a decision has no ranges per track. [Sound](track-sequences.md) has that comparison.
 
 ## The model
 

@@ -164,7 +164,7 @@ func (p *encoderPeer) updateReplicaSet(learned cluster.ReplicaSet) {
 }
 
 func (p *encoderPeer) StartSaving(savedThrough uint32) {
-	p.origin.capacity.addActiveMatches(1, p.config.BitrateKbps)
+	p.origin.capacity.addActiveMatches(1, &p.config)
 	p.isActive, p.savedThrough = true, savedThrough
 	p.openWriter()
 }
@@ -214,7 +214,7 @@ func (p *encoderPeer) AbandonFrames(through uint32) {
 }
 
 func (p *encoderPeer) StopSaving() {
-	p.origin.capacity.addActiveMatches(-1, p.config.BitrateKbps)
+	p.origin.capacity.addActiveMatches(-1, &p.config)
 	if p.cancelFinish != nil {
 		p.cancelFinish()
 	}
