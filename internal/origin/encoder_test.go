@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -70,5 +71,21 @@ func TestBackfillOfFramesThatTheOriginHasIsRateLimited(t *testing.T) {
 		limiter := newConnectionLimiter(func(uint32) bool { return false })
 		batch := frameBatch{isBackfill: true, frameCount: protocol.MaxResendFrameCount, frameSize: 1}
 		testenv.RequireCode(t, batch.chargeFrames(limiter, 1, 1), protocol.CodeRateLimited)
+	})
+}
+
+func TestAudioHasItsOwnFrameRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newEncoderLimiter()
+		video := &protocol.Chunk{FrameSize: 1, Data: []byte{1}}
+		audio := &protocol.Chunk{FrameHeader: protocol.FrameHeader{Kind: protocol.Audio}, FrameSize: 1, Data: []byte{1}}
+		for range protocol.MaxResendFrameCount {
+			testenv.RequireNoError(t, errors.Join(limiter.chargeMessage(video), limiter.chargeMessage(audio)))
+		}
+		var err error
+		for count := 0; count < protocol.MaxResendFrameCount && err == nil; count++ {
+			err = limiter.chargeMessage(audio)
+		}
+		testenv.RequireErrorContains(t, err, "110 audio frames per second")
 	})
 }
