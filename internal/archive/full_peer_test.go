@@ -54,7 +54,6 @@ func TestNewDiskVotesAlthoughAPeerCanStoreNoFence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startWithFullNode(t)
-			c.hideNode("d")
 			prepare(c)
 			c.nodes["b"].stop()
 			c.startNode("b", archivetest.NewDisk())
