@@ -30,6 +30,7 @@ decisions, replica sets and `keep` each have their own order. A copy with the sa
 
 - The first merge interrupted every live record without origins, as the rebuild of segment format 1 must. That also hit records that etcd already had.
 - Marking every empty `starts_at` of an old backup as unknown would have reopened [WA176](wa176-restore-of-a-cleared-start.md).
+- A schedule's tombstone was taken for its cancellation, so a played match whose nodes were down was restored as deleted. That now needs the answers of all nodes but one.
 - Pages of records were bounded only by their count. With inline decisions, 5,000 records can exceed the 64 MiB of a response, so pages now end at 6 MiB.
 
 ## Cost

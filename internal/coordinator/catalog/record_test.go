@@ -227,3 +227,17 @@ func TestReconciliationCopiesARecordToANodeThatMissedIt(t *testing.T) {
 		t.Errorf("a0 holds %+v, expected %+v", held, match.MatchRecord)
 	}
 }
+
+func TestRetiredScheduleIsNotDeletedWhileItsBroadcastMayBeOnNodesThatAreDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	schedule := f.putMatch(newStoredSchedule("final", ""))
+	f.startMatch(schedule)
+	testenv.RequireNoError(t, f.StoreTombstones(t.Context(), "a3", []cluster.MatchKey{schedule.Key().FormatScheduleKey()}))
+	f.startEtcd(largeQuota)
+	f.setDownNodes(holderIDs...)
+	f.restoreMatches(schedule.MatchRecord)
+	f.requireImport("final scheduled")
+	f.setDownNodes()
+	f.requireImport("final live")
+}

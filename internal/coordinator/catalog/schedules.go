@@ -171,10 +171,21 @@ func (b *importBatch) resolveSchedule(key cluster.MatchKey, match *store.Match, 
 			match.MatchRecord = cluster.MergeRecords(match.MatchRecord, *held)
 		}
 	}
-	if match.Match, match.Incarnation = previous.Match, previous.Incarnation; isRetired {
+	if match.Match, match.Incarnation = previous.Match, previous.Incarnation; isRetired && b.rulesOutBroadcasts() {
 		match.MarkDeleted(time.Now().UTC())
 	}
 	return isChanged || !isEqual(&match.MatchRecord, &previous) || hasDivergedCopy(&match.MatchRecord, replicas)
+}
+
+// rulesOutBroadcasts reports whether the nodes that have not answered are too few to hold a broadcast alone.
+// Only then does the tombstone of a schedule without a broadcast mean that it was cancelled.
+func (b *importBatch) rulesOutBroadcasts() bool {
+	silent, answered := b.listArchiveIDs(isPresent), b.listAnsweredNodes()
+	for _, report := range b.ListArchives() {
+		silent = append(silent, report.ID)
+	}
+	slices.Sort(silent)
+	return len(slices.DeleteFunc(slices.Compact(silent), func(node string) bool { return slices.Contains(answered, node) })) < nodeapi.Quorum
 }
 
 func (b *importBatch) checkNodesAnswered(key cluster.MatchKey) error {
