@@ -47,7 +47,8 @@ by the frames in flight, which costs readers one more round trip. Saving never w
 - Forgetting the loser and copying the winner leaves a stale digest after a crash, because recovery takes the winner for a duplicate. Recovery now compares the checksums of duplicates.
 
 **What remains.** A copy that lacks some decided frames cannot be checked against the decision's digest while no other node answers. If no copy matches the digest,
-the whole epoch is refused, because the digest does not say which frame differs.
+the whole epoch is refused, because the digest does not say which frame differs. A relay whose answering nodes all fail during a replay continues from a holder
+that it has not compared, so it can serve a losing version that repair has not replaced yet.
 
 ## Released data
 
