@@ -41,6 +41,20 @@ On real processes, 600 fast viewers of one relay core used 3.85, 4.17 and 4.05 s
 The capacity of a saturated relay was not measured. An origin with 200 matches of 150 kbit/s used 4.2 and 4.2 s without audio, and 6.1 and 5.5 s with it. Admission therefore adds 500 µs per second for a track,
 which is scaled from that ratio and was not measured at saturation.
 
+`main_job` ran three times without audio and with 48 kbit/s, alternately, on 32 cores of a shared host. Its load is fixed at about three quarters of the capacity, so this is no capacity search.
+
+| In the order of the runs | Without audio | With audio |
+|---|---|---|
+| Relays, CPU seconds | 161.9, 156.8, 162.1 | 157.2, 167.6, 163.6 |
+| Origins, CPU seconds | 45.0, 43.7, 45.4 | 47.8, 48.9, 50.0 |
+| Fast viewers' frame age p99, ms | 244, 77, 124 | 78, 89, 212 |
+| Fast viewers' missed frames | 123, 0, 0 | 0, 0, 50 |
+| Phones' frame efficiency, against an optimum that ignores audio | 0.739, 0.782, 0.772 | 0.750, 0.736, 0.707 |
+| Phones' missed audio; their links are down 14% of the time | | 7.8%, 7.9%, 8.2% |
+| Time that the virtual CPUs waited for the host, s | 114, 23, 77 | 17, 20, 60 |
+
+The two runs that lost frames had the longest waits of their column. That fits BP7, but was not traced.
+
 ## Still open
 
 - A client that ignores Deadline can get late audio on a link below about twice the audio's rate: 8 of 360 viewers of the steady-link property did. Clients that obey it got none.

@@ -41,6 +41,19 @@ no longer shuts the old encoder out, because another ledger of its epoch can fol
 
 **All tracks share an epoch's sequences,** so a decision has no ranges per track. [Sound](track-sequences.md) has that comparison.
 
+## Cost in normal operation
+
+Saving needs no coordinator and no further round trip. `main_job` ran three times on each commit, alternately, on 32 cores of a shared host. All six runs were valid, met every expectation, and saved every frame.
+
+| In the order of the runs | `6194cdb` | With ledgers and tracks |
+|---|---|---|
+| Save latency p99, ms | 14.6, 14.6, 21.3 | 14.2, 15.8, 14.5 |
+| Archive nodes, CPU seconds | 58.1, 53.3, 56.5 | 52.4, 55.8, 56.3 |
+| Origins, CPU seconds | 44.6, 44.5, 46.7 | 42.9, 45.7, 46.9 |
+| Coordinator, CPU seconds | 3.8, 3.7, 4.3 | 4.1, 4.4, 4.5 |
+| Relays, CPU seconds | 159.7, 160.5, 172.4 | 150.9, 165.6, 168.8 |
+| Time that the virtual CPUs waited for the host, s | 25, 6, 326 | 2, 49, 17 |
+
 ## The model
 
 `go test ./internal/testing/ledgermodel -exhaustive -timeout 1h -v` enumerates every state for one frame ID, with unbounded restarts and any order of messages. It needs about 20 GB.

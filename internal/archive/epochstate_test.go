@@ -60,9 +60,9 @@ func TestStateOfAnEpochWithSoundHasItsLastKeyframeAndBothTracks(t *testing.T) {
 	descriptor.Config.Audio = protocol.AudioConfig{Codec: "opus", SampleRate: 48000, ChannelCount: 2}
 	start := record.NewEpoch("m", 1, descriptor)
 	records := []record.Record{start}
-	for index, milliseconds := range []time.Duration{0, 1500, 1000, 3000, 2000, 6000} {
+	for index, milliseconds := range []int{0, 1500, 1000, 3000, 2000, 6000} {
 		frame := record.NewMarker(record.TypeFrame, "m", protocol.FrameID{Epoch: 1, Sequence: uint32(index + 1)})
-		if frame.Timestamp = milliseconds * time.Millisecond; index == 1 || index >= 4 {
+		if frame.Timestamp = time.Duration(milliseconds) * time.Millisecond; index == 1 || index >= 4 {
 			frame.Kind = protocol.Audio
 		}
 		records = append(records, frame)
