@@ -83,16 +83,21 @@ func (s *Store) locateBlock(match cluster.MatchKey, id protocol.FrameID) (*block
 			*current = found
 		}
 	}
-	s.mutex.RLock()
-	for _, state := range s.listStates(match) {
-		for _, found := range state.locations {
-			addLocation(match, found)
-		}
-	}
-	s.mutex.RUnlock()
+	s.visitRecentLocations(match, addLocation)
 	startKey := newMatchKey(prefixFrames, match, id.Epoch, block)
 	endKey := newMatchKey(prefixFrames, match, id.Epoch, block+1)
 	return locations, s.index.visitLocations(startKey, endKey, addLocation)
+}
+
+// visitRecentLocations visits the locations that no checkpoint has written to the index yet.
+func (s *Store) visitRecentLocations(match cluster.MatchKey, visit func(cluster.MatchKey, location)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, state := range s.listStates(match) {
+		for _, found := range state.locations {
+			visit(match, found)
+		}
+	}
 }
 
 // ReadFrames calls visit with the verified encoding of each frame of ranges, in

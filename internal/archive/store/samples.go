@@ -96,18 +96,13 @@ func (s *Store) ListSamples(
 // ListPayloadSizes returns the size of each frame of sequences, or 0 for one that the node lacks.
 func (s *Store) ListPayloadSizes(match cluster.MatchKey, epoch uint32, sequences record.Range) ([]int, error) {
 	sizes := make([]int, sequences.Last-sequences.First+1)
-	var locations *blockLocations
-	for index := range sizes {
-		id := protocol.FrameID{Epoch: epoch, Sequence: sequences.First + uint32(index)}
-		if index == 0 || id.Sequence%blockFrameCount == 0 {
-			var err error
-			locations, err = s.locateBlock(match, id)
-			if err != nil {
-				return nil, err
-			}
+	addSize := func(_ cluster.MatchKey, found location) {
+		if found.Epoch == epoch && sequences.First <= found.Sequence && found.Sequence <= sequences.Last {
+			sizes[found.Sequence-sequences.First] = max(int(found.size)-record.HeaderSize-int(found.optionalSize)-len(match), 0)
 		}
-		found := locations[id.Sequence%blockFrameCount]
-		sizes[index] = max(int(found.size)-record.HeaderSize-int(found.optionalSize)-len(match), 0)
 	}
-	return sizes, nil
+	s.visitRecentLocations(match, addSize)
+	startKey := newMatchKey(prefixFrames, match, epoch, sequences.First/blockFrameCount)
+	endKey := newMatchKey(prefixFrames, match, epoch, sequences.Last/blockFrameCount+1)
+	return sizes, s.index.visitLocations(startKey, endKey, addSize)
 }
