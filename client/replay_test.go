@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -50,4 +52,36 @@ func FuzzReplayReader(f *testing.F) {
 			t.Fatalf("read %d frames from %d bytes", frameCount, len(body))
 		}
 	})
+}
+
+func TestReplayWithAudioResumesAtItsLastPictureWithoutADuplicate(t *testing.T) {
+	headers := []protocol.FrameHeader{
+		{Kind: protocol.Keyframe, Timestamp: time.Second}, {Kind: protocol.Audio, Timestamp: 1500 * time.Millisecond},
+		{Kind: protocol.T0, Reference: 1, Timestamp: 1100 * time.Millisecond}, {Kind: protocol.Audio, Timestamp: 1520 * time.Millisecond},
+	}
+	openBody := func(frameCount int) io.ReadCloser {
+		body := protocol.AppendPrefixed(nil, &protocol.ReplayInfo{})
+		for index, header := range headers[:frameCount] {
+			header.Epoch, header.Sequence = 1, uint32(index+1)
+			body = protocol.AppendPrefixed(body, &protocol.Chunk{FrameHeader: header, FrameSize: 1, Data: []byte{1}})
+		}
+		if frameCount == len(headers) {
+			body = protocol.AppendPrefixed(body, &protocol.ReplayEnd{FrameCount: frameCount})
+		}
+		return io.NopCloser(bytes.NewReader(body))
+	}
+	var starts []time.Duration
+	reader := newReplayReader(openBody(2), nil)
+	reader.relayCount, reader.openBody = 1, func(from time.Duration) (io.ReadCloser, error) {
+		starts = append(starts, from)
+		return openBody(2 + len(starts)), nil
+	}
+	var sequences []uint32
+	frame, err := reader.ReadFrame()
+	for ; err == nil; frame, err = reader.ReadFrame() {
+		sequences = append(sequences, frame.Sequence)
+	}
+	if actual := fmt.Sprint(sequences, starts, err); actual != "[1 2 3 4] [1s 1.1s] EOF" {
+		t.Errorf("the sequences, the starts of the later bodies and the result are %s", actual)
+	}
 }

@@ -17,6 +17,7 @@ ffmpeg measured the distance between a flash and its beep, with the samples of f
 | MP4 from a relay or a command, with holes, a pause of three minutes and epochs without sound | 10 ms |
 | MP4 after an hour with a drift of 100 ppm either way | 17 ms |
 | MP4 after a pause of 1,000 hours, which is shortened to 35 minutes in both tracks | 2.5 ms |
+| MP4 of 45 epochs of 80 s, with AAC and B-frames, through a cluster | 20 ms, and 0.5 ms as HLS |
 | HLS with the same pauses and epochs | 0.5 ms |
 | One segment with a hole of 1 s | 20 ms |
 
@@ -39,6 +40,9 @@ ffmpeg accepted the first version. The browsers did not:
 | hls.js never fired `ended` | It aligns decode times, so the first presentation offset left a hole of 67 ms | The first picture is shown from its decode time on |
 | Shaka Player made a match of 16 s last 25 s | It read the audio's decode time in a segment without pictures as the video's | That segment has an empty video run |
 | Shaka Player cut two pictures at a discontinuity | `EXTINF` ended at the last decode time | It includes the reordering delay |
+
+Firefox still stalls, in hls.js and Shaka Player, if only the sound continues for over 10 s. The last picture ends with its segment, because a live
+playlist does not know when the next comes, and Firefox does not cross the hole. Holding that segment back would stop the live sound in every player.
 
 Negative composition offsets would also close the hole of 67 ms. They were not tried, because they change every segment of the epoch.
 

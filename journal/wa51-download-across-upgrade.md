@@ -34,5 +34,9 @@ error instead of writing a corrupt file. Ranges of a signed URL are served, beca
 
 `TestUnvalidatedRangeOfAMatchWithTwoLayoutsGetsTheWholeFile` and `TestRedirectMarksARangeThatMayResumeAnotherFile` test the two halves.
 
+**A match that ends after a direct upgrade.** Nothing writes a capture bound any more, so a match that was unfinished on `3c65ee8` and ends in the same epoch
+looks as if it had finished there. Its layout then changed at its end. A URL that was signed before the end now keeps the growing file's layout.
+A range from the unsigned path is served only if the old manifest has the time of the encoder's End. `TestDownloadResumesInItsLayoutAfterALegacyMatchHasEnded` covers both.
+
 **Later upgrades.** Refusing such ranges after every change of the file would stop ffmpeg from seeking in all older matches. The rule is instead that no release moves
 a byte of an existing recording's file. [The corrections of its metadata](export-metadata.md) obey it, and `TestReleasedDataOpensWhole` compares every other byte with `6194cdb`.

@@ -6,8 +6,10 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -52,5 +54,33 @@ func TestUnvalidatedRangeOfAMatchWithTwoLayoutsGetsTheWholeFile(t *testing.T) {
 	}
 	if signed := c.fetchMovie("", "Range", "bytes=100-"); !bytes.Equal(signed.Body.Bytes(), whole[100:]) {
 		t.Errorf("a range of a signed URL has status %d and %d of %d bytes", signed.Code, signed.Body.Len(), len(whole))
+	}
+}
+
+// The match was interrupted on release 3c65ee8, and its encoder ends it after the upgrade.
+func TestDownloadResumesInItsLayoutAfterALegacyMatchHasEnded(t *testing.T) {
+	c := startWithLegacyKeyframes(t, record.Manifest{})
+	unfinished := c.getMatch("m")
+	first := c.requireMovieFrames(unfinished, "recording.mp4", 3)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 3})
+	c.recordEnd(3)
+	dataOffset := bytes.Index(first, []byte("moof"))
+	whole := c.startRelayWithToken(c.getMatch("m"), unfinished, time.Now().Add(time.Hour))("recording.mp4").Body.Bytes()
+	if len(whole) < len(first) || !bytes.Equal(whole[dataOffset:len(first)], first[dataOffset:]) {
+		t.Error("the URL of the growing file has another layout after the end")
+	}
+	if resumed := c.fetchMovie("?"+protocol.UnvalidatedRangeParameter+"=true", "Range", "bytes=100-"); resumed.Code != http.StatusOK {
+		t.Errorf("a range from the unsigned path has status %d; expected the whole file", resumed.Code)
+	}
+}
+
+func TestDownloadOfAMatchThatProvablyFinishedBeforeTheUpgradeResumes(t *testing.T) {
+	c := startWithLegacyKeyframes(t, record.Manifest{})
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 3})
+	c.recordEnd(3)
+	stored := testenv.Must(c.nodes["a"].store.GetSummary("m"))(t)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { match.EndedAt = stored.Manifest.EndedAt })
+	if resumed := c.fetchMovie("?"+protocol.UnvalidatedRangeParameter+"=true", "Range", "bytes=100-"); resumed.Code != http.StatusPartialContent {
+		t.Errorf("a range from the unsigned path has status %d", resumed.Code)
 	}
 }

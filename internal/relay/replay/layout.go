@@ -167,9 +167,10 @@ func (s *Service) fetchSampledSegments(p *plan, segments []protocol.Segment) ([]
 		queries.Go(func() error {
 			sequences := record.Range{First: segments[first].First, Last: segments[end-1].Last}
 			samples, err := s.fetchSamples(ctx, p, segments[first].Epoch, sequences)
+			isH264 := codec.FindName(p.getConfig(segments[first].Epoch).Codec) == codec.H264
 			for index := range samples {
 				samples[index].Timestamp += p.getEpoch(segments[first].Epoch).shift
-				if samples[index].Size == 0 && samples[index].Kind.IsVideo() && codec.FindName(p.getConfig(segments[first].Epoch).Codec) == codec.H264 {
+				if samples[index].Size == 0 && samples[index].Kind.IsVideo() && isH264 {
 					err = isobmff.ErrNoStartCode
 				}
 			}

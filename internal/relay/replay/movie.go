@@ -164,7 +164,7 @@ func (e *exchange) serveMovie() error {
 	if err := view.checkGrowingTracks(segments); err != nil && !isWhole {
 		return err
 	}
-	digest, format := xxhash.New(), view.chooseMovieFormat(isWhole)
+	digest, format := xxhash.New(), e.chooseMovieFormat(view.listing, isWhole)
 	for _, segment := range segments {
 		_, _ = digest.WriteString(segment.Name) // a hash never fails
 	}
@@ -181,7 +181,7 @@ func (e *exchange) serveMovie() error {
 	setFileName(e.writer, e.match+media.MP4Extension)
 	// For several ranges, http.ServeContent would read in a goroutine that outlives it.
 	// RFC 9110 lets a server ignore them.
-	if strings.Contains(e.request.Header.Get("Range"), ",") || format != formatLeadingIndex && e.mayResumeLeadingIndex(view.plan) {
+	if strings.Contains(e.request.Header.Get("Range"), ",") || e.mayResumeOtherLayout(view.plan, format) {
 		e.request.Header.Del("Range")
 	}
 	reader := &movieReader{movie: layout, ctx: ctx, source: e.recording, plan: view.plan}
@@ -206,16 +206,20 @@ func (l *listing) checkGrowingTracks(segments []protocol.Segment) error {
 	return nil
 }
 
-// mayResumeLeadingIndex reports whether the request may continue a download in formatLeadingIndex. It has a new
-// URL and no validator, so only the whole file is a safe answer.
-func (e *exchange) mayResumeLeadingIndex(p *plan) bool {
-	return p.union.BeganOnEarlierRelease() && e.request.URL.Query().Has(protocol.UnvalidatedRangeParameter)
+// mayResumeOtherLayout reports whether the request may continue a download whose bytes were at other offsets.
+// It has a new URL and no validator, so only the whole file is a safe answer.
+func (e *exchange) mayResumeOtherLayout(p *plan, format movieFormat) bool {
+	// Only releases without ledgers wrote manifests. Without this proof, the match may have ended after the upgrade.
+	hadEndedBeforeUpgrade := p.match.LastSequence != 0 && p.match.EndedAt.Equal(p.union.Manifest.EndedAt)
+	hasOneLayout := !p.union.BeganOnEarlierRelease() || format == formatLeadingIndex && hadEndedBeforeUpgrade
+	return !hasOneLayout && e.request.URL.Query().Has(protocol.UnvalidatedRangeParameter)
 }
 
-// chooseMovieFormat keeps the layout of release 3c65ee8 for the matches that had finished on it.
-func (l *listing) chooseMovieFormat(isWhole bool) movieFormat {
+// chooseMovieFormat keeps the layout of release 3c65ee8 for the matches that may have finished on it.
+// A URL that was signed before the end has served the growing file, and so keeps that layout.
+func (e *exchange) chooseMovieFormat(l *listing, isWhole bool) movieFormat {
 	switch {
-	case l.index.Complete && l.plan.union.FinishedOnEarlierRelease():
+	case l.index.Complete && e.wasSignedAfterEnd && l.plan.union.FinishedOnEarlierRelease():
 		return formatLeadingIndex
 	case isWhole:
 		return formatWhole

@@ -107,6 +107,7 @@ type exchange struct {
 	writer                  http.ResponseWriter
 	request                 *http.Request
 	expiresAt, captureLimit time.Time // see auth.URLToken
+	wasSignedAfterEnd       bool
 }
 
 func (s *Service) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -131,7 +132,7 @@ func (s *Service) serveRequest(w http.ResponseWriter, request *http.Request) err
 	}
 	e := &exchange{
 		recording: s.getRecording(signed, urlToken.Match), writer: w, request: request,
-		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit,
+		expiresAt: urlToken.ExpiresAt, captureLimit: urlToken.CaptureLimit, wasSignedAfterEnd: urlToken.Match.IsFinished(),
 	}
 	switch name {
 	case "media.m3u8":
