@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ const (
 	opusSilentFrame  = "\xff\xfe"
 	// opusRollDistance, in packets of 20 ms, is the pre-roll of 80 ms that RFC 7845 recommends after a seek.
 	opusRollDistance = -4
+	// maxSilenceSize is twice the size of a silent packet with eight channels.
+	maxSilenceSize = 64
 )
 
 // AudioFormat is what a track needs of a protocol.AudioConfig. It is immutable.
@@ -31,8 +34,9 @@ type AudioFormat struct {
 	config protocol.AudioConfig
 	// timescale is the track's ticks per second.
 	timescale int64
-	// opus is nil for AAC.
+	// One of opus and aac is nil.
 	opus *mp4.DopsBox
+	aac  *aac.AudioSpecificConfig
 	// silence is a packet that lasts silenceTicks, as every AAC packet does.
 	silence      []byte
 	silenceTicks int64
@@ -49,11 +53,24 @@ func NewAudioFormat(config protocol.StreamConfig) (format *AudioFormat, err erro
 	} else {
 		err = format.parseAAC()
 	}
+	if err == nil {
+		err = format.checkSilence()
+	}
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeBadFrame,
 			"the audio description of epoch %d is not valid %s: %v", config.Epoch, config.Audio.Codec, err)
 	}
 	return format, nil
+}
+
+// checkSilence bounds the memory for a second of silence, which a publisher causes without sending a byte.
+func (f *AudioFormat) checkSilence() error {
+	if f.silenceTicks*protocol.MaxAudioFrameRate < f.timescale {
+		return fmt.Errorf("its sampling frequency implies over %d packets per second", protocol.MaxAudioFrameRate)
+	} else if len(f.silence) > maxSilenceSize {
+		return errors.New("it declares more streams or elements than eight channels need")
+	}
+	return nil
 }
 
 // parseOpus reads an OpusHead (RFC 7845, section 5.1). It declares no pre-skip, which timestamps already reflect.
@@ -91,8 +108,10 @@ func (f *AudioFormat) parseAAC() error {
 		return fmt.Errorf("object type %d with channel configuration %d at %d Hz is not supported",
 			parsed.ObjectType, parsed.ChannelConfiguration, parsed.SamplingFrequency)
 	}
-	f.timescale, f.silence = int64(f.config.SampleRate), encodeAACSilence(elements)
-	f.silenceTicks = max(int64(parsed.CoreSamplesPerFrame())*f.timescale/int64(parsed.SamplingFrequency), 1)
+	// ffmpeg appends a sync extension that denies SBR. Other encoders, and ADTS, describe the same packets without it.
+	parsed.SyncExtensionPresent = parsed.SyncExtensionPresent && parsed.SBRPresentFlag
+	f.aac, f.timescale, f.silence = parsed, int64(f.config.SampleRate), encodeAACSilence(elements)
+	f.silenceTicks = int64(parsed.CoreSamplesPerFrame()) * f.timescale / int64(parsed.SamplingFrequency)
 	return nil
 }
 
@@ -155,7 +174,7 @@ func encodeAACSilence(elements []aacElement) []byte {
 // canContinue reports whether a track of format f can hold the packets of other.
 func (f *AudioFormat) canContinue(other *AudioFormat) bool {
 	if f.opus == nil || other.opus == nil {
-		return f.opus == other.opus && f.timescale == other.timescale && f.config.Description == other.config.Description
+		return f.timescale == other.timescale && reflect.DeepEqual(f.aac, other.aac)
 	}
 	// A mono decoder would mix stereo down, whereas a stereo decoder takes mono packets.
 	return f.opus.OutputChannelCount >= other.opus.OutputChannelCount && f.opus.OutputGain == other.opus.OutputGain &&
