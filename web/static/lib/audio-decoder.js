@@ -1,4 +1,5 @@
 import { CodecSupervisor } from './codec-supervisor.js';
+import { downmixChannels } from './downmix.js';
 import { OPUS_SAMPLE_RATE } from './opus.js';
 
 /**
@@ -83,7 +84,7 @@ export class PacketDecoder {
     if (playAt !== undefined && numberOfFrames > 0) {
       const channels = Array.from({ length: numberOfChannels }, () => new Float32Array(numberOfFrames));
       channels.forEach((samples, planeIndex) => data.copyTo(samples, { planeIndex, format: 'f32-planar' }));
-      this.#handleBlock({ channels, sampleRate, playAt });
+      this.#handleBlock({ channels: downmixChannels(channels, this.status?.codec), sampleRate, playAt });
     }
     data.close();
   }
