@@ -104,6 +104,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Slow origins and slow archive nodes](slow-saving.md)
 - [A disk that another program has filled](full-disk.md)
 - [One procedure for every change of a recording](ledger-procedure.md)
+- [Match records are compressed in etcd](record-compression.md)
 - [Origins and relays under ledgers](ledger-readers.md)
 - [The archive node's side of ledgers](ledger-storage.md)
 - [Ledgers, and one decision on each recording](ledgers.md)

@@ -285,7 +285,7 @@ func (s *Store) putMatch(ctx context.Context, match Match, operations []clientv3
 		return Match{}, err
 	}
 	match.isImported = false
-	value, err := json.Marshal(match)
+	value, err := encodeRecord(&match)
 	if err != nil {
 		return Match{}, err
 	}
@@ -371,7 +371,7 @@ func (s *Store) DeleteNode(ctx context.Context, node Node) error {
 }
 
 func decodeValue(pair *mvccpb.KeyValue, record any) error {
-	if err := json.Unmarshal(pair.Value, record); err != nil {
+	if err := decodeRecord(pair.Value, record); err != nil {
 		return fmt.Errorf("decode etcd key %q: %w", pair.Key, err)
 	}
 	return nil

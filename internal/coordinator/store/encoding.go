@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// A match record is stored as JSON, which is mostly field names. Zstandard with a dictionary of them shrinks the
+// database and the raft log in memory to a third. See journal/record-compression.md.
+
+// maxCompressedRecordSize bounds the memory of the codecs. A larger record is mostly packed ranges, and stays plain.
+const maxCompressedRecordSize = 8 << 10
+
+// recordDictionary is part of the stored format, and must never change. Another one needs another ID.
+const (
+	recordDictionaryID = 1
+	recordDictionary   = `"title":"","starts_at":"","keep_version":1,"scheduled_kbps":2500,"state":"scheduled","state":"deleted",` +
+		`"retiring_archives":["archive-"],"retired_archives":["archive-"],"archives_version":1,"abandoned":true,"closing_epoch":1,` +
+		`"ledgers":{"open":[{"epoch":1,"number":1,"nonce":,"members":[{"node":"archive-1","process":"","disk":""},` +
+		`{"node":"archive-2","process":"","disk":""}],"floor":{"epoch":1,"sequence":0}},{"epoch":1,"number":2,"nonce":,` +
+		`"members":[{"node":"archive-1"},{"node":"archive-2"},{"node":"archive-3"}],"floor":{"epoch":1,"sequence":0}}],` +
+		`"floor":{"epoch":1,"sequence":0}},"incarnation":"","origin_instances":[],"record_version":1,"state":"live",` +
+		`{"match":"","epoch":1,"timestamp_base_us":0,"origins":["origin-1","origin-2"],` +
+		`"archives":["archive-1","archive-2","archive-3"],"ledgers":{"decided_through":{"epoch":1,"number":2,"nonce":},` +
+		`"floor":{"epoch":4294967295,"sequence":4294967295}},"incarnation":"","nonce":,"record_version":3,` +
+		`"decision":{"through":{"epoch":1,"number":2,"nonce":},"floor":{"epoch":4294967295,"sequence":4294967295},` +
+		`"epochs":[{"epoch":1,"frames":"","last_timestamp_us":,"digest":""}]},"state":"ended","started_at":"20Z","ended_at":"20` +
+		`Z","last_sequence":,"duration_us":,"request_id":"","end_mark":{"ended_at":"20Z","uptime_ns":}}`
+)
+
+// Neither constructor fails with these options, and both results are safe for concurrent use.
+var (
+	recordEncoder, _ = zstd.NewWriter(nil,
+		zstd.WithEncoderDictRaw(recordDictionaryID, []byte(recordDictionary)), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*maxCompressedRecordSize), zstd.WithLowerEncoderMem(true))
+	recordDecoder, _ = zstd.NewReader(nil,
+		zstd.WithDecoderDictRaw(recordDictionaryID, []byte(recordDictionary)), zstd.WithDecoderMaxMemory(2*maxCompressedRecordSize))
+)
+
+func encodeRecord(match *Match) ([]byte, error) {
+	value, err := json.Marshal(match)
+	if err != nil || len(value) > maxCompressedRecordSize {
+		return value, err
+	}
+	return recordEncoder.EncodeAll(value, nil), nil
+}
+
+// decodeRecord also accepts plain JSON.
+func decodeRecord(value []byte, record any) (err error) {
+	if !bytes.HasPrefix(value, []byte("{")) {
+		value, err = recordDecoder.DecodeAll(value, nil)
+	}
+	return errors.Join(err, json.Unmarshal(value, record))
+}
