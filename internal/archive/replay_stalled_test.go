@@ -60,9 +60,9 @@ func startWithLegacyKeyframes(t *testing.T, manifest record.Manifest) *testClust
 	c.storeRecords(stored)
 	c.updateMatch("m", func(match *cluster.MatchRecord) {
 		match.Epoch, match.Archives = 1, nodeIDs
+		match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, manifest.EndedAt
 		match.AddLegacyLedger()
 	})
-	c.recordInterruption("m")
 	return c
 }
 

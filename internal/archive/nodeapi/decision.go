@@ -29,7 +29,7 @@ func ProposeDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.De
 			continue
 		}
 		// The decision activates the last ledger, so a reader of this one must be able to find a successor.
-		if !isFinal && countAnswers(ledger, replicas).informedCount < Quorum {
+		if !isFinal && countAnswers(match, ledger, replicas).informedCount < Quorum {
 			builder.addError(fmt.Errorf("fewer than %d nodes of ledger %d are fenced", Quorum, ledger.Number))
 		}
 		builder.addLedger(index)
@@ -105,7 +105,7 @@ func (b *decisionBuilder) addAbsentNodes(nodes []string, subject string) {
 // addLedger adds the open ledger at index. isComplete says that the answers hold every frame that it could have accepted.
 func (b *decisionBuilder) addLedger(index int) (isComplete bool) {
 	ledger := b.match.Ledgers.Open[index]
-	answers, epochs := countAnswers(ledger, b.replicas), b.listEpochs(index)
+	answers, epochs := countAnswers(b.match, ledger, b.replicas), b.listEpochs(index)
 	isComplete = !ledger.IsClosing()
 	for _, epoch := range epochs {
 		last, isBounded := b.findLastSequence(ledger.LedgerID, epoch)

@@ -123,6 +123,8 @@ type Replica struct {
 	IsStarting bool `json:"starting,omitempty"`
 	// HasLegacyVotes says that the disk holds every vote that the node cast on the match in segment formats 1 and 2.
 	HasLegacyVotes bool `json:"has_legacy_votes,omitempty"`
+	// IsManifestOnly says that only Summary.Manifest shows HasLegacyVotes, which is then wrong if the match has continued.
+	IsManifestOnly bool `json:"manifest_only,omitempty"`
 	// Resumed is that of the latest ledger in which this process has voted on a fresh frame, if the match had earlier ones.
 	Resumed Resumption `json:"resumed,omitzero"`
 	// IsUnsynced says that the disk could not store a record on RecordsPath. The process then only fences, in memory.

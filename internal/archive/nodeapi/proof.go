@@ -38,7 +38,7 @@ type ledgerAnswers struct {
 	absentNodes []string
 }
 
-func countAnswers(ledger cluster.Ledger, replicas []Replica) (answers ledgerAnswers) {
+func countAnswers(match *cluster.MatchRecord, ledger cluster.Ledger, replicas []Replica) (answers ledgerAnswers) {
 	for _, member := range ledger.Members {
 		replica := FindReplica(replicas, member.Node)
 		if replica.knowsLedger(ledger.LedgerID) {
@@ -51,11 +51,22 @@ func countAnswers(ledger cluster.Ledger, replicas []Replica) (answers ledgerAnsw
 		if ledger.IsVoter(replica.Node, replica.Process) {
 			answers.voterCount++
 		}
-		if isLegacy := ledger.LedgerID == cluster.LegacyLedgerID; isLegacy && replica.HasLegacyVotes || !isLegacy && member.HasVotesOn(replica.Disk) {
+		isLegacy := ledger.LedgerID == cluster.LegacyLedgerID
+		if isLegacy && replica.provesLegacyVotes(match, replicas) || !isLegacy && member.HasVotesOn(replica.Disk) {
 			answers.originalDiskCount++
 		}
 	}
 	return answers
+}
+
+// provesLegacyVotes is HasLegacyVotes, unless the disk may be a backup from an interruption after which match continued.
+func (r *Replica) provesLegacyVotes(match *cluster.MatchRecord, replicas []Replica) bool {
+	if !r.IsManifestOnly || r.Summary.HasEnd() {
+		return r.HasLegacyVotes
+	}
+	manifest := &r.Summary.Manifest
+	hasLaterFrame := func(other Replica) bool { return other.Summary.GetLastFrame().Compare(manifest.LastFrame) > 0 }
+	return !match.EndedAt.IsZero() && !match.EndedAt.After(manifest.EndedAt) && !slices.ContainsFunc(replicas, hasLaterFrame)
 }
 
 // provesAbsence reports whether a frame that none of the answers names was never saved in ledger. Two voters overlap

@@ -128,6 +128,11 @@ func (r *round) reconcileMatch(ctx context.Context, match *cluster.MatchRecord, 
 		return err
 	}
 	plan := r.newPlan(match, own, peers)
+	if plan.match.Decision.Through == (cluster.LedgerID{}) && plan.union.HasLegacyRecords() && !plan.held.HasLegacyRecords() {
+		if err := r.Store.DistrustLegacyCopy(key); err != nil {
+			return err
+		}
+	}
 	markers, ends := plan.listMissingMarkers()
 	if err := r.Store.Merge(ctx, markers...); err != nil || plan.union.Deleted {
 		return err

@@ -81,13 +81,17 @@ func (x *index) commitBatch(batch *pebble.Batch, storedChange int64) error {
 	return runIndexWrite(func() error { return batch.Commit(pebble.Sync) })
 }
 
-// writeIdentity uses a counted batch, so that loadCheckpoint detects its loss.
 func (x *index) writeIdentity(current identity) error {
+	return x.commitJSON([]byte{prefixIdentity}, current)
+}
+
+// commitJSON uses a counted batch, so that loadCheckpoint detects its loss.
+func (x *index) commitJSON(key []byte, value any) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	batch := x.database.NewBatch()
 	defer batch.Close()
-	if err := writeJSON(batch, []byte{prefixIdentity}, current, nil); err != nil {
+	if err := writeJSON(batch, key, value, nil); err != nil {
 		return err
 	}
 	return x.commitBatch(batch, 0)

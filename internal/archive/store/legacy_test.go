@@ -55,6 +55,7 @@ func TestLegacyVotesFollowTheTrustOfTheEarlierRelease(t *testing.T) {
 		"original":           {original, "", true},
 		"restarted":          {original, `{"limit":1}`, true},
 		"emptied":            {original, `{"limit":0}`, false},
+		"trusted_end":        {original, `{"limit":1,"trusted_end":{"epoch":1,"sequence":5}}`, false},
 		"without_a_trace":    {record.Manifest{}, "", false},
 		"not_named":          {record.Manifest{ReplicaSet: cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}}, "", false},
 		"copying":            {added, "", false},
@@ -69,6 +70,14 @@ func TestLegacyVotesFollowTheTrustOfTheEarlierRelease(t *testing.T) {
 	}
 	s.cutPower().requireLegacyVotes("original", true)
 	s.cutPower(cluster.LogEnd{Disk: s.GetMember().Disk, Segment: 9}).requireLegacyVotes("original", false)
+}
+
+func TestCopiedManifestDoesNotHideThatTheDiskLackedAMatch(t *testing.T) {
+	s := openLegacyStore(t)
+	testenv.RequireNoError(t, s.DistrustLegacyCopy("a"))
+	s.mergeFrames("a", 1, 5)
+	s.storeManifest("a", 5, 5)
+	s.cutPower().requireLegacyVotes("a", false)
 }
 
 func TestRebuiltIndexHasTheLegacyVotesOnlyOfMatchesThatHadEnded(t *testing.T) {

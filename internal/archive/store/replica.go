@@ -15,7 +15,7 @@ func (s *Store) GetReplica(match cluster.MatchKey) (replica nodeapi.Replica, err
 	s.mutex.RUnlock()
 	replica.LastFrames = replica.Summary.TakeIndexTimes()
 	if err == nil && !replica.IsStarting {
-		replica.HasLegacyVotes, err = s.hasLegacyVotes(match, &replica.Summary)
+		err = s.setLegacyVotes(match, &replica)
 	}
 	return replica, err
 }

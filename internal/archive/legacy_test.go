@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
+)
+
+// Each node starts on the segments of a release without ledgers, whose manifest has an interruption after frame 5.
+func TestLegacyBackupsProveTheEndOnlyOfAMatchThatHasNotContinued(t *testing.T) {
+	t.Parallel()
+	const lostAfter5, lostAfter10 = "map[1:[{1 5}]] [{1 6 6 lost}] data_loss", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss"
+	interruptedAt := time.Unix(1_800_000_000, 0)
+	for name, test := range map[string]struct {
+		lastByNode map[string]uint32
+		// recordedEnd is the EndedAt of the coordinators' record, which is live without one.
+		recordedEnd time.Time
+		expected    string
+	}{
+		"not_continued":      {map[string]uint32{"a": 5, "b": 5, "c": 5}, interruptedAt, "map[1:[{1 5}]] [] complete"},
+		"one_later_backup":   {map[string]uint32{"a": 5, "b": 5, "c": 10}, interruptedAt, lostAfter10},
+		"two_later_backups":  {map[string]uint32{"a": 5, "b": 10, "c": 10}, interruptedAt, lostAfter10},
+		"later_interruption": {map[string]uint32{"a": 5, "b": 5, "c": 5}, interruptedAt.Add(time.Hour), lostAfter5},
+		"live_record":        {map[string]uint32{"a": 5, "b": 5, "c": 5}, time.Time{}, lostAfter5},
+		"two_empty_disks":    {map[string]uint32{"c": 5}, interruptedAt, lostAfter5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			c.isDriverPaused.Store(true)
+			c.arePeersCut.Store(len(test.lastByNode) == len(nodeIDs))
+			set := cluster.ReplicaSet{Archives: nodeIDs}
+			start := &record.Descriptor{Config: testConfig, ReplicaSet: set}
+			start.Config.Epoch = 1
+			manifest := record.Manifest{
+				ReplicaSet: set, EndedAt: interruptedAt, LastFrame: protocol.FrameID{Epoch: 1, Sequence: 5}, FrameCount: 5,
+			}
+			for id, last := range test.lastByNode {
+				testenv.RequireNoError(t, c.nodes[id].store.Merge(t.Context(), record.NewEpoch("m", 1, start), record.NewManifest("m", manifest)))
+				c.storeFrames(1, last, id)
+			}
+			c.updateMatch("m", func(match *cluster.MatchRecord) {
+				match.State, match.Epoch, match.ReplicaSet = protocol.MatchLive, 1, set
+				if match.AddLegacyLedger(); !test.recordedEnd.IsZero() {
+					match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, test.recordedEnd
+				}
+			})
+			c.waitForRepair("m", 5, nodeIDs...)
+			c.waitForSummary(func(held *record.Summary) bool { return held.Record != nil }, nodeIDs...)
+			c.requireReplay("m", test.expected)
+			c.arePeersCut.Store(false)
+			c.isDriverPaused.Store(false)
+			c.waitForDecision("m", nodeIDs...)
+			c.waitForReplay("m", test.expected)
+		})
+	}
+}
