@@ -178,6 +178,7 @@ func (f *secureFixture) testHTTPEndpoints(t *testing.T) {
 			})
 		})
 	}
+	testenv.RequireNoError(t, f.Client.DeleteMatch(t.Context(), "obsolete"))
 }
 
 func (f *secureFixture) testRelayEndpoint(t *testing.T) {

@@ -110,6 +110,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Ledgers, and one decision on each recording](ledgers.md)
 - [One match record](match-record.md)
 - [An unanswered copy is unknown](unanswered-copies.md)
+- [An audit of the tests that ledgers have changed](ledger-test-audit.md)
 
 ## Replay
 

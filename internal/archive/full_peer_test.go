@@ -54,6 +54,7 @@ func TestNewDiskVotesAlthoughAPeerCanStoreNoFence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startWithFullNode(t)
+			c.nodes["d"].isCutFromCatalog.Store(true)
 			prepare(c)
 			c.nodes["b"].stop()
 			c.startNode("b", archivetest.NewDisk())

@@ -327,10 +327,17 @@ func TestH264FrameWithoutAStartCodeIsNotPackaged(t *testing.T) {
 
 func TestMatchWithoutRecordsHasNoCompleteIndex(t *testing.T) {
 	c := startCluster(t, Config{})
+	c.isCatalogDown.Store(true)
+	c.isDriverPaused.Store(true)
 	c.grantEpoch("m", 0)
-	c.waitForDecision("m", nodeIDs...)
 	c.isLookupDown.Store(true)
 	recording := testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
+	_, err := recording.GetIndex(t.Context(), "")
+	testenv.RequireCode(t, err, protocol.CodeUnavailable)
+	c.isCatalogDown.Store(false)
+	c.waitForDecision("m", nodeIDs...)
+	c.startRelay(64<<20, unlimitedCapacity{})
+	recording = testenv.Must(c.client.OpenRecording(t.Context(), "m"))(t)
 	if index := testenv.Must(recording.GetIndex(t.Context(), ""))(t); index.Complete {
 		t.Errorf("the index of a live match is %+v", index)
 	}

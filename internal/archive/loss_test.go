@@ -109,6 +109,33 @@ func TestReaderWithAnOutdatedRecordFollowsAReplacement(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 30}]] [] unavailable") // a and b are no quorum any more
 }
 
+// requireRecoveredReplay also requires the warning that only restarted nodes prove the contents of match m.
+func (c *testCluster) requireRecoveredReplay(expected string) {
+	c.t.Helper()
+	c.requireReplay("m", expected)
+	reader := testenv.Must(c.client.Replay(c.t.Context(), "m", client.ReplayOptions{}))(c.t)
+	defer reader.Close()
+	if !reader.Info().Recovered {
+		c.t.Errorf("the replay has %+v; expected it to be recovered", reader.Info())
+	}
+}
+
+func TestZeroedLastCommitOfEveryCopyIsALossOrARecoveredReplay(t *testing.T) {
+	c := startWithoutRepair(t, 4)
+	c.waitForDecision("m", nodeIDs...)
+	c.storeFrames(5, 5, nodeIDs...)
+	c.cutPower(nodeIDs...)
+	for _, node := range c.nodes {
+		eraseFrame(t, node.disk, "m", 5)
+	}
+	c.restorePower(nodeIDs...)
+	c.waitForDecision("m", nodeIDs...)
+	// Any later sync before the power loss proves the commit.
+	if c.formatReplay("m", client.ReplayOptions{}) != "map[1:[{1 4}]] [{1 5 5 lost}] data_loss" {
+		c.requireRecoveredReplay("map[1:[{1 4}]] [] complete")
+	}
+}
+
 // The last commit may have reached no disk, or it was confirmed and every copy was erased.
 func TestErasedLastCommitIsARecoveredReplayUntilTheEncoderShowsTheLoss(t *testing.T) {
 	c := startCluster(t, Config{})
@@ -125,12 +152,7 @@ func TestErasedLastCommitIsARecoveredReplayUntilTheEncoderShowsTheLoss(t *testin
 		c.startNode(id, snapshot)
 	}
 	c.waitForDecision("m", nodeIDs...)
-	c.requireReplay("m", "map[1:[{1 4}]] [] complete")
-	reader := testenv.Must(c.client.Replay(t.Context(), "m", client.ReplayOptions{}))(t)
-	defer reader.Close()
-	if !reader.Info().Recovered {
-		t.Errorf("the replay has %+v; expected it to be recovered", reader.Info())
-	}
+	c.requireRecoveredReplay("map[1:[{1 4}]] [] complete")
 	c.openWriter(w.assignment, 5).appendFrames(6, 20).waitForState("[{11 20}]").finishMatch(20)
 	c.waitForDecision("m", nodeIDs...)
 	c.requireReplay("m", "map[1:[{1 4} {11 20}]] [{1 5 10 lost}] data_loss")

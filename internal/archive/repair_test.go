@@ -145,6 +145,17 @@ func TestNodeThatMissedARecordGetsItFromAPeerOrFromItsSweep(t *testing.T) {
 	}
 }
 
+func TestNodeWhoseSyncIsSlowAtTheEndStoresTheFinalRecordWithoutASweep(t *testing.T) {
+	c := startCluster(t, Config{SweepInterval: time.Hour})
+	w := c.startEpoch("m", 0).appendFrames(1, 5)
+	c.waitForRepair("m", 5, nodeIDs...)
+	syncMutex := &c.nodes["a"].disk.SyncMutex
+	syncMutex.Lock()
+	time.AfterFunc(observationPeriod, syncMutex.Unlock)
+	w.finishMatch(5)
+	c.waitForDecision("m", nodeIDs...)
+}
+
 func TestRepairCopiesNoFrameThatADecisionExcludes(t *testing.T) {
 	c := startWithoutRepair(t, 10)
 	reveal := c.hideNode("c")

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/replication"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/internal/origin/replicator"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 )
@@ -87,7 +87,7 @@ func TestSavedFramesSurviveAnyCrashDuringAReplacement(t *testing.T) {
 				c.requireReplay("m", sparseReplay)
 				c.isDriverPaused.Store(false)
 				c.arePeersCut.Store(false)
-				c.openWriter(c.waitForDecision("m").Assignment, 50).appendFrames(51, 60).waitForState("[{51 60}]")
+				c.openWriter(c.getMatch("m").Assignment, 50).appendFrames(51, 60).waitForState("[{51 60}]")
 				c.requireReplay("m", "map[1:[{1 15} {21 30} {41 60}]] [{1 16 20} {1 31 40}] complete")
 			})
 		}
@@ -126,20 +126,45 @@ func TestReplacementNeedsEveryHolderAfterALostDisk(t *testing.T) {
 
 // Only a and its replacement d have frames 26 to 45, and the fence reaches only b and c.
 func TestReplacementAndItsPredecessorAreNoQuorum(t *testing.T) {
-	c := startWithoutRepair(t, 25)
+	t.Parallel()
+	for voter, hasNextLedger := range map[string]bool{"a": false, "d": true} {
+		t.Run("voter="+voter, func(t *testing.T) {
+			c := startWithoutRepair(t, 25)
+			c.startNode("d", archivetest.NewDisk())
+			c.isDriverPaused.Store(true)
+			if c.replaceNode("m", "a", "d"); hasNextLedger {
+				c.decideReplacement()
+			}
+			c.storeFrames(26, 45, "a")
+			c.storeFrames(1, 45, "d")
+			c.requireLastListedFrame(20)
+			revealPredecessor, revealReplacement := c.hideNode("a"), c.hideNode("d")
+			c.isDriverPaused.Store(false)
+			testenv.Must(c.fenceEpoch("m"))(t)
+			c.grantEpoch("m", time.Minute)
+			c.waitForDecision("m", "b", "c")
+			revealPredecessor()
+			revealReplacement()
+			c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
+		})
+	}
+}
+
+func TestSavingContinuesThroughAReplacementWhileAnotherNodeIsDown(t *testing.T) {
+	c := startCluster(t, Config{})
 	c.startNode("d", archivetest.NewDisk())
+	w := c.startEpoch("m", 0).appendFrames(1, 10)
+	c.waitForRepair("m", 10, "a", "c")
+	c.cutPower("b")
+	w.MergeReplicaSet(replacementSet) // no ledger names d yet
+	w.appendFrames(11, 20).waitForState("[{1 20}]")
+	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
 	c.replaceNode("m", "a", "d")
-	c.waitForDecision("m", "a", "b", "c", "d")
-	c.storeFrames(26, 45, "a")
-	c.storeFrames(1, 45, "d")
-	c.requireLastListedFrame(20)
-	revealPredecessor, revealReplacement := c.hideNode("a"), c.hideNode("d")
-	testenv.Must(c.fenceEpoch("m"))(t)
-	c.grantEpoch("m", time.Minute)
-	c.waitForDecision("m", "b", "c")
-	revealPredecessor()
-	revealReplacement()
-	c.waitForReplay("m", "map[1:[{1 25}]] [] complete")
+	w.appendFrames(21, 30).waitForState("[{1 30}]")
+	c.waitForDecision("m", "c", "d")
+	c.cutPower("a")
+	w.appendFrames(31, 40).waitForState("[{1 40}]")
+	c.requireReplay("m", "map[1:[{1 40}]] [] complete")
 }
 
 func TestPredecessorFillsTheVacancyOfARemovedNode(t *testing.T) {
@@ -228,11 +253,16 @@ func TestPredecessorVotesUntilTheNextLedgerHasAQuorum(t *testing.T) {
 	time.Sleep(observationPeriod)
 	w.appendFrames(11, 20).waitForState("[{1 20}]")
 	testenv.WaitUntil(t, testTimeout, w.CheckQuorum)
+	waitForFastNodes := func(expected int) {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			if actual := c.replicator.CountFastNodes(replicator.ListCurrentNodes(c.getMatch("m").ReplicaSet), false); actual != expected {
+				return fmt.Errorf("%d nodes of the match are fast; expected %d", actual, expected)
+			}
+			return nil
+		})
+	}
+	waitForFastNodes(2)
 	c.cutPower("a")
-	testenv.WaitUntil(t, testTimeout, func() error {
-		if w.CheckQuorum() == nil {
-			return errors.New("c alone is a quorum")
-		}
-		return nil
-	})
+	waitForFastNodes(1)
+	testenv.RequireErrorContains(t, w.CheckQuorum(), "1 of 3 are available")
 }

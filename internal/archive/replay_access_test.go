@@ -137,3 +137,21 @@ func TestURLTokenReachesEarlierFramesAfterACrashThatFollowsItsLimit(t *testing.T
 		})
 	}
 }
+
+func TestURLTokenReachesEarlierFramesOfALiveEpochAfterACrashThatFollowsItsLimit(t *testing.T) {
+	c := startCluster(t, Config{})
+	w := c.startEpoch("m", 0).appendFrames(1, 25).waitForState("[{1 25}]")
+	c.waitForRepair("m", 25, nodeIDs...)
+	limit := time.Now().Truncate(time.Second).Add(time.Second)
+	time.Sleep(time.Until(limit) + time.Millisecond)
+	w.appendFrames(26, 30).waitForState("[{1 30}]").Close()
+	c.waitForRepair("m", 30, nodeIDs...)
+	c.cutPower(nodeIDs...)
+	c.restorePower(nodeIDs...)
+	fetchResource := c.startLimitedRelay(c.getMatch("m"), limit)
+	for name, expected := range map[string]int{"replay?from=1s&to=1500ms": http.StatusOK, "replay": http.StatusUnauthorized} {
+		if response := fetchResource(name); response.Code != expected {
+			t.Errorf("%s has status %d; expected %d", name, response.Code, expected)
+		}
+	}
+}

@@ -153,6 +153,10 @@ func (c *testCluster) copySegments(id string) *archivetest.Disk {
 
 func (c *testCluster) copyFiles(id string) *archivetest.Disk { return c.nodes[id].disk.CopyFiles() }
 
+func (c *testCluster) copyBlocks(id string) *archivetest.Disk {
+	return c.nodes[id].disk.CloneAfterPowerLoss(nil)
+}
+
 func TestSegmentsAloneProveTheEndOfAMatchThatHasNotContinued(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.interruptMatch("interrupted")
@@ -181,6 +185,7 @@ func TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue(t *testing.T) {
 		"one_later_backup":  {(*testCluster).copySegments, []string{"c"}, false},
 		"two_later_backups": {(*testCluster).copySegments, []string{"b", "c"}, false},
 		"with_indexes":      {(*testCluster).copyFiles, []string{"c"}, false},
+		"block_snapshots":   {(*testCluster).copyBlocks, []string{"c"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, Config{})
@@ -202,7 +207,11 @@ func TestRestoredNodesDenyNoFrameOfAMatchThatAnotherSawContinue(t *testing.T) {
 				c.startNode(id, backups[id])
 			}
 			c.waitForRepair("m", 10, nodeIDs...)
-			c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
+			if name == "block_snapshots" { // they equal three power losses
+				c.requireRecoveredReplay("map[1:[{1 10}]] [] complete")
+			} else {
+				c.requireReplay("m", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss")
+			}
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -226,5 +227,36 @@ func runRandomFaults(t *testing.T, random *rand.Rand) {
 	c.restorePower(nodeIDs[random.IntN(2):][:2]...)
 	for _, w := range writers {
 		c.requireReplay(w.assignment.Match, fmt.Sprintf("map[1:[{1 %d}]] [] complete", last.Load()))
+	}
+}
+
+// Node a returns with an empty disk while b is down. The encoder then sends frame 20 fresh, which bounds the first ledger.
+func TestEmptyDiskSavesFreshFramesOnlyIfAPeerHasEveryEarlierOne(t *testing.T) {
+	t.Parallel()
+	for lastOnC, expected := range map[uint32]struct{ saved, replay string }{
+		15: {"[{1 20}]", "map[1:[{1 20}]] [] complete"},
+		10: {"[{1 15}]", "map[1:[{1 10}]] [] unavailable"},
+	} {
+		t.Run(fmt.Sprint("last_on_c=", lastOnC), func(t *testing.T) {
+			c := startCluster(t, Config{})
+			w := c.startEpoch("m", 0).appendFrames(1, lastOnC)
+			c.waitForRepair("m", lastOnC, nodeIDs...)
+			if lastOnC < 15 {
+				c.cutPower("c")
+			}
+			w.appendFrames(lastOnC+1, 15).waitForState("[{1 15}]")
+			c.cutPower("a", "b")
+			c.startNode("a", archivetest.NewDisk())
+			if lastOnC < 15 {
+				c.restorePower("c")
+			}
+			w.appendFrames(16, 19)
+			c.waitForSummary(func(held *record.Summary) bool { return held.GetLastFrame().Sequence == 19 }, "a", "c")
+			w.appendFrames(20, 20).waitForState(expected.saved).requireUnchangedState(expected.saved)
+			c.waitForReplay("m", expected.replay)
+			c.restorePower("b")
+			w.waitForState("[{1 20}]")
+			c.waitForReplay("m", "map[1:[{1 20}]] [] complete")
+		})
 	}
 }

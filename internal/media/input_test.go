@@ -61,9 +61,11 @@ func TestContainersKeepPicturesAndTimestamps(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			content := remuxWithAudio(t, test.content, test.options)
-			frames, warnings, err := readAllFrames(bytes.NewReader(content))
+			frames, warnings, err := readWithOptions(bytes.NewReader(content), ReadOptions{OmitsAudio: true})
 			if strings.Contains(test.options, "frag_every_frame") { // ffmpeg repeats one timestamp there
 				warnings = strings.TrimPrefix(warnings, repeatWarning+"\n")
+			} else if strings.Contains(test.options, "mpegts") { // the last packet may be full
+				warnings = strings.TrimPrefix(warnings, unprovenEndWarning+"\n")
 			}
 			if err != nil || warnings != "" || len(frames) != 60 {
 				t.Fatalf("read %d frames, warnings %q, error %v", len(frames), warnings, err)
