@@ -41,7 +41,7 @@ func TestLiveMatchAdoptsArchiveNodesThatStartLater(t *testing.T) {
 
 	d.waitForReplay("evicted", fmt.Sprint(protocol.MaxResendFrameCount, " frames, gaps [{1 1 20 false}], EOF"))
 
-	// An origin that has not learned of the adoption reports the End without saving it.
+	// Only the coordinators learn of this End, as when a publish request finds it on an origin that has not saved it.
 	d.waitForReplay("unmarked", "10 frames, gaps [], EOF")
 	match, _, err := d.originRuntime.Membership.LookupMatch(t.Context(), "unmarked")
 	testenv.RequireNoError(t, err)

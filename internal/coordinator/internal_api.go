@@ -117,7 +117,13 @@ func (s *server) handleEndMatch(request *http.Request, match string) (any, error
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.endMatch(request.Context(), match, body.Key, body.FrameID)
+	return nil, s.updateIncarnation(request.Context(), match, body.Key, func(match *store.Match) error {
+		// The check shares the End's compare-and-swap, so no adoption can come between them.
+		if body.IsUnrecorded && len(match.Archives) > 0 && body.Epoch >= match.Epoch && match.State != protocol.MatchDeleted {
+			return protocol.Errorf(protocol.CodeStaleRevision, "match %q has adopted archive nodes", match.Match)
+		}
+		return applyEnd(match, body.FrameID)
+	})
 }
 
 // handleVerifyEpoch writes the record unchanged. A grant in progress, which may have fenced

@@ -57,16 +57,18 @@ func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (
 }
 
 func (s *server) endMatch(ctx context.Context, id string, key cluster.MatchKey, last protocol.FrameID) error {
-	return s.updateIncarnation(ctx, id, key, func(match *store.Match) error {
-		if err := checkEpoch(match, last.Epoch); err != nil {
-			return err
-		}
-		if !mayHaveEncoder(match) {
-			return errUnchanged
-		}
-		match.MarkEnded(last)
-		return nil
-	})
+	return s.updateIncarnation(ctx, id, key, func(match *store.Match) error { return applyEnd(match, last) })
+}
+
+func applyEnd(match *store.Match, last protocol.FrameID) error {
+	if err := checkEpoch(match, last.Epoch); err != nil {
+		return err
+	}
+	if !mayHaveEncoder(match) {
+		return errUnchanged
+	}
+	match.MarkEnded(last)
+	return nil
 }
 
 func checkEpoch(match *store.Match, epoch uint32) error {

@@ -132,6 +132,17 @@ func TestNewEpochReplacesOnlyDeadOrigins(t *testing.T) {
 	requireEqual(t, "each epoch has its own nonce", before.Nonce != 0 && after.Nonce != before.Nonce, true)
 }
 
+func TestUnsavedEndDoesNotEndAMatchWithArchiveNodes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, singleSpec, Config{})
+	f.startMatch(0, "a")
+	origin, key := f.agents["origin-0"], f.getRecord(0, "a").Key()
+	testenv.RequireCode(t, origin.EndUnrecordedMatch(t.Context(), key, lastFrame), protocol.CodeStaleRevision)
+	requireEqual(t, "state", f.getRecord(0, "a").State, protocol.MatchLive)
+	testenv.RequireNoError(t, origin.EndMatch(t.Context(), key, lastFrame))
+	testenv.RequireCode(t, origin.EndUnrecordedMatch(t.Context(), key, lastFrame), protocol.CodeStaleRevision)
+}
+
 func TestMatchLifeCycleSurvivesRestart(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, singleSpec, Config{})

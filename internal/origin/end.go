@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	// endDeliveryTimeout exceeds the time that an encoder takes to leave an origin that no root hears.
 	endDeliveryTimeout = time.Second
 )
+
+// errAdopted makes the encoder repeat its End on a new connection, which learns the archive nodes and asks for the backfill.
+var errAdopted = protocol.Errorf(protocol.CodeUnavailable, "the match has archive nodes now; connect again to save its frames")
 
 func (p *encoderPeer) FinishMatch(end protocol.End) {
 	end.Interrupted = false // an encoder's End is final
@@ -58,14 +62,14 @@ func (p *encoderPeer) commitEnd(ctx context.Context, writer *replicator.Writer, 
 	}
 	if writer != nil {
 		if err := writer.Finish(ctx, end.Last); isRetryable(err) {
-			_, _ = p.origin.ends.reportEnd(p.key, last) // a node may have it, and the encoder repeats it elsewhere
+			_, _ = p.origin.ends.reportEnd(p.key, last, true) // a node may have it, and the encoder repeats it elsewhere
 			return err
 		} else if err != nil {
 			p.origin.ends.removeEnd(p.key, last)
 			return err
 		}
 	}
-	finalResult, err := p.origin.ends.reportEnd(p.key, last)
+	finalResult, err := p.origin.ends.reportEnd(p.key, last, writer != nil)
 	if err != nil {
 		return err
 	}
@@ -136,12 +140,14 @@ func waitForSubscribersToLeave(ctx context.Context, stream interface{ Subscriber
 // endReporter keeps each accepted End until a coordinator has answered it. No match
 // starts without coordinators, which bounds its size. It is safe for concurrent use.
 type endReporter struct {
-	ctx      context.Context // ends the retries
-	endMatch func(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error
+	ctx                          context.Context // ends the retries
+	endMatch, endUnrecordedMatch endFunc
 
 	mutex sync.Mutex
 	ends  map[cluster.MatchKey]unansweredEnd // guarded by mutex
 }
+
+type endFunc func(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error
 
 type unansweredEnd struct {
 	last protocol.FrameID
@@ -176,28 +182,37 @@ func (r *endReporter) getEnd(match cluster.MatchKey) unansweredEnd {
 	return r.ends[match]
 }
 
-// reportEnd makes one attempt, and fails only if the coordinators know a higher epoch.
+// reportEnd makes one attempt, and fails only with errAdopted, or if the coordinators know a higher epoch.
 // Otherwise attempts continue in the background until finalResult has their answer.
-func (r *endReporter) reportEnd(match cluster.MatchKey, last protocol.FrameID) (finalResult <-chan error, err error) {
-	if err = r.sendEnd(match, last); isReplaced(err) {
+func (r *endReporter) reportEnd(
+	match cluster.MatchKey, last protocol.FrameID, isRecorded bool,
+) (finalResult <-chan error, err error) {
+	endMatch := r.endUnrecordedMatch
+	if isRecorded {
+		endMatch = r.endMatch
+	}
+	if err = r.sendEnd(endMatch, match, last); isReplaced(err) || errors.Is(err, errAdopted) {
 		return nil, err
 	}
 	result := make(chan error, 1)
 	go func(err error) {
-		for isRetryable(err) && wait.Sleep(r.ctx, coordinatorRetryInterval) == nil {
-			err = r.sendEnd(match, last)
+		for isRetryable(err) && !errors.Is(err, errAdopted) && wait.Sleep(r.ctx, coordinatorRetryInterval) == nil {
+			err = r.sendEnd(endMatch, match, last)
 		}
 		result <- err
 	}(err)
 	return result, nil
 }
 
-func (r *endReporter) sendEnd(match cluster.MatchKey, last protocol.FrameID) error {
+func (r *endReporter) sendEnd(endMatch endFunc, match cluster.MatchKey, last protocol.FrameID) error {
 	ctx, cancel := context.WithTimeout(r.ctx, endAttemptTimeout)
 	defer cancel()
-	err := r.endMatch(ctx, match, last)
+	err := endMatch(ctx, match, last)
 	if !isRetryable(err) {
 		r.removeEnd(match, last)
+	}
+	if err != nil && protocol.AsError(err).Code == protocol.CodeStaleRevision {
+		return errAdopted
 	}
 	return err
 }

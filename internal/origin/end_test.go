@@ -116,12 +116,38 @@ func TestEndIsKeptUntilACoordinatorAnswers(t *testing.T) {
 			return nil
 		}}
 		reporter.addEnd("final", protocol.FrameID{Epoch: 3})
-		finalResult := testenv.Must(reporter.reportEnd("final", protocol.FrameID{Epoch: 3}))(t)
+		finalResult := testenv.Must(reporter.reportEnd("final", protocol.FrameID{Epoch: 3}, true))(t)
 		if time.Sleep(time.Hour); reporter.getEnd("final").last.Epoch != 3 || len(finalResult) > 0 {
 			t.Error("the End was discarded during the outage")
 		}
 		if testenv.RequireNoError(t, <-finalResult); reporter.getEnd("final").last.Epoch != 0 {
 			t.Error("the End was kept after it was recorded")
+		}
+	})
+}
+
+func TestUnsavedEndIsRefusedOnceTheMatchHasArchiveNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var outageEnd time.Time
+		ends := &endReporter{ctx: t.Context(), endUnrecordedMatch: func(context.Context, cluster.MatchKey, protocol.FrameID) error {
+			if time.Now().Before(outageEnd) {
+				return protocol.Errorf(protocol.CodeUnavailable, "no quorum")
+			}
+			return protocol.Errorf(protocol.CodeStaleRevision, "adopted")
+		}}
+		// The match has no stream, so an End that reached its viewers would panic.
+		peer := &encoderPeer{
+			origin: &origin{ends: ends}, match: &match{state: ingest.NewMatch("origin-0", nil)},
+			key: "final", assignment: cluster.Assignment{Match: "final", Epoch: 1},
+		}
+		last := protocol.FrameID{Epoch: 1, Sequence: 7}
+		testenv.RequireCode(t, peer.commitEnd(t.Context(), nil, protocol.End{Last: last}), protocol.CodeUnavailable)
+
+		outageEnd = time.Now().Add(time.Minute)
+		ends.addEnd("final", last)
+		testenv.RequireCode(t, <-testenv.Must(ends.reportEnd("final", last, false))(t), protocol.CodeUnavailable)
+		if held := ends.getEnd("final").last; held.Epoch != 0 {
+			t.Errorf("the origin holds the refused End %v", held)
 		}
 	})
 }

@@ -86,7 +86,7 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	go o.capacity.cores.Run(serving)
-	o.ends = &endReporter{ctx: serving, endMatch: o.Membership.EndMatch}
+	o.ends = &endReporter{ctx: serving, endMatch: o.Membership.EndMatch, endUnrecordedMatch: o.Membership.EndUnrecordedMatch}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET "+protocol.PublishPath, func(writer http.ResponseWriter, request *http.Request) {
 		o.serveEncoder(serving, writer, request)

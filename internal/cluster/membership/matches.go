@@ -65,7 +65,16 @@ func (a *Agent) findCurrentReply(ctx context.Context, match string, fallback Mat
 // EndMatch marks match as ended. It is idempotent, and fails with
 // CodeEncoderReplaced if the match has an epoch above that of the last frame.
 func (a *Agent) EndMatch(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error {
-	return a.callAny(ctx, http.MethodPost, formatMatchPath(match.Name())+"/end", &EndRequest{Key: match, FrameID: last}, nil)
+	return a.sendEnd(ctx, &EndRequest{Key: match, FrameID: last})
+}
+
+// EndUnrecordedMatch is EndMatch, but fails with CodeStaleRevision if match has archive nodes.
+func (a *Agent) EndUnrecordedMatch(ctx context.Context, match cluster.MatchKey, last protocol.FrameID) error {
+	return a.sendEnd(ctx, &EndRequest{Key: match, FrameID: last, IsUnrecorded: true})
+}
+
+func (a *Agent) sendEnd(ctx context.Context, request *EndRequest) error {
+	return a.callAny(ctx, http.MethodPost, formatMatchPath(request.Key.Name())+"/end", request, nil)
 }
 
 // VerifyEpoch fails with CodeEncoderReplaced if match has an epoch above epoch. After

@@ -83,6 +83,8 @@ type MatchReply struct {
 type EndRequest struct {
 	Key              cluster.MatchKey `json:"key"`
 	protocol.FrameID                  // the last frame
+	// IsUnrecorded says that the origin knows no archive nodes of the match, and has saved nothing.
+	IsUnrecorded bool `json:"unrecorded,omitempty"`
 }
 
 // VerifyRequest is the body of POST MatchesPath/{match}/verify.
