@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -33,8 +34,7 @@ func startWithConflict(t *testing.T) *testCluster {
 
 func TestOneNodeReplaysNoUnconfirmedVersionOfAFrame(t *testing.T) {
 	c := startWithConflict(t)
-	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 5})
-	c.waitForDecision("m", nodeIDs...)
+	c.endAndDecide(5, nodeIDs...)
 	c.hideNode("b")
 	reveal := c.hideNode("c")
 	c.requireReplay("m", "map[] [] unavailable")
@@ -59,8 +59,7 @@ func TestRepairReplacesAnUnconfirmedVersionOfAFrame(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startWithConflict(t)
 			if hasEnded {
-				c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 5})
-				c.waitForDecision("m", nodeIDs...)
+				c.endAndDecide(5, nodeIDs...)
 				c.cutPower("c") // the decision's digest suffices
 			}
 			c.arePeersCut.Store(false)
@@ -95,4 +94,76 @@ func TestCopyOfAnUnconfirmedVersionIsNoVote(t *testing.T) {
 	c.requireReplay("m", "map[1:[{1 1}]] [] unavailable")
 	reveal()
 	c.waitForReplay("m", "map[1:[{1 5}]] [] complete")
+}
+
+// endAndDecide ends match m with frame last, and waits for the decision on ids.
+func (c *testCluster) endAndDecide(last uint32, ids ...string) {
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: last})
+	c.waitForDecision("m", ids...)
+}
+
+func TestPartialCopyAloneReplaysNoUnconfirmedVersion(t *testing.T) {
+	c := startWithConflict(t)
+	c.storeFrames(6, 8, "b", "c")
+	c.endAndDecide(8, nodeIDs...)
+	c.hideNode("b")
+	reveal := c.hideNode("c")
+	c.requireReplay("m", "map[] [] unavailable")
+	reveal()
+	c.requireReplay("m", "map[1:[{1 8}]] [] complete")
+}
+
+// No copy is complete, and the two that answer share no differing frame.
+func TestPartialCopiesAreCheckedTogetherAgainstTheDecision(t *testing.T) {
+	c := startWithConflict(t)
+	c.storeFrames(6, 8, "b", "c")
+	c.endAndDecide(8, nodeIDs...)
+	c.startNode("d", archivetest.NewDisk())
+	c.storeFrames(3, 8, "d")
+	c.addHolder("m", "d")
+	c.hideNode("b")
+	reveal := c.hideNode("c")
+	c.requireReplay("m", "map[] [] unavailable")
+	reveal()
+	c.requireReplay("m", "map[1:[{1 8}]] [] complete")
+}
+
+func TestFallbackNodeMustShowTheDigestOfTheComparedCopies(t *testing.T) {
+	t.Parallel()
+	for name, hasEnded := range map[string]bool{"live": false, "ended": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithConflict(t)
+			if hasEnded {
+				c.endAndDecide(5, nodeIDs...)
+			}
+			readAfterFailures := func(fallback string) (frameCount int, err error) {
+				reveal := c.hideNode(fallback)
+				found := c.coordinatorNodes.QueryRecording(t.Context(), new(c.getMatch("m")))
+				reveal()
+				for _, replica := range found.Replicas {
+					defer c.hideNode(replica.Node)()
+				}
+				query := nodeapi.FramesQuery{Match: "m", Epoch: 1, Range: record.Range{First: 1, Last: 5}, MaxBytes: 1 << 20}
+				frames, err := c.coordinatorNodes.ReadBatch(t.Context(), append(found.Replicas, found.ListFallbacks()...), query)
+				return len(frames), err
+			}
+			_, err := readAfterFailures("a")
+			testenv.RequireErrorContains(t, err, "has the digest")
+			testenv.RequireNoError(t, c.nodes["a"].store.ReplaceFrames(t.Context(),
+				record.Record{Type: record.TypeFrame, Match: "m", Frame: archivetest.NewFrame("m", 1, 2)}))
+			if frameCount, err := readAfterFailures("a"); frameCount == 0 || err != nil {
+				t.Errorf("read %d frames from the repaired node, with the error %v", frameCount, err)
+			}
+		})
+	}
+}
+
+func TestLossOfBothConfirmedVersionsCostsOnlyThatFrame(t *testing.T) {
+	c := startWithConflict(t)
+	c.endAndDecide(5, nodeIDs...)
+	for _, id := range []string{"b", "c"} {
+		c.cutPower(id)
+		c.startNode(id, archivetest.NewDisk())
+	}
+	c.requireReplay("m", "map[1:[{1 1} {3 5}]] [{1 2 2 lost}] data_loss")
 }

@@ -17,13 +17,17 @@ import (
 func (c *Client) ExcludeConflicts(ctx context.Context, match *cluster.MatchRecord, replicas []Replica) []Replica {
 	replicas = slices.Clone(replicas)
 	for _, epoch := range MergeSummaries(replicas).Epochs {
-		compared := newComparison(c, match, replicas, epoch.Epoch)
-		if compared.hasConflict(ctx) {
-			compared.excludeLosers(ctx)
+		// A node that fails may have been the only one that was compared with the decision.
+		for previousCount := -1; len(replicas) != previousCount; {
+			previousCount = len(replicas)
+			compared := newComparison(c, match, replicas, epoch.Epoch)
+			if compared.hasConflict(ctx) {
+				compared.excludeLosers(ctx)
+			}
+			replicas = slices.DeleteFunc(replicas, func(replica Replica) bool {
+				return slices.ContainsFunc(compared.copies, func(held *epochCopy) bool { return held.err != nil && held.node == replica.Node })
+			})
 		}
-		replicas = slices.DeleteFunc(replicas, func(replica Replica) bool {
-			return slices.ContainsFunc(compared.copies, func(held *epochCopy) bool { return held.err != nil && held.node == replica.Node })
-		})
 	}
 	return replicas
 }
@@ -38,23 +42,37 @@ func (c *Client) SetDigests(ctx context.Context, key cluster.MatchKey, decision 
 			continue
 		}
 		copies := listCopies(replicas, decided.Epoch)
-		if exact := slices.IndexFunc(copies, func(held *epochCopy) bool { return slices.Equal(held.frames, decided.Frames) }); exact >= 0 {
-			copies = copies[exact : exact+1]
+		parts := splitFrames(decided.Frames, copies)
+		if parts == nil {
+			continue
 		}
-		digest, remaining := record.EmptyDigest, decided.Frames
-		for _, held := range copies {
-			if part := remaining.Intersect(held.frames); len(part) > 0 {
-				if held.fetchDigests(ctx, c, key, []record.RangeSet{part}); held.err != nil {
-					return held.err
-				}
-				digest, remaining = digest+held.digests[0]-record.EmptyDigest, remaining.Subtract(part)
+		digest := record.EmptyDigest
+		for index, held := range copies {
+			if held.fetchDigests(ctx, c, key, parts[index:index+1]); held.err != nil {
+				return held.err
 			}
+			digest += held.digests[0] - record.EmptyDigest
 		}
-		if len(remaining) == 0 {
-			decided.Digest = digest
-		}
+		decided.Digest = digest
 	}
 	return nil
+}
+
+// splitFrames returns, for each of copies, the part of frames that it contributes to their digest. It prefers a copy
+// with exactly those frames, whose digest needs no request. The result is nil if copies lack one of frames.
+func splitFrames(frames record.RangeSet, copies []*epochCopy) []record.RangeSet {
+	parts := make([]record.RangeSet, len(copies))
+	if exact := slices.IndexFunc(copies, func(held *epochCopy) bool { return slices.Equal(held.frames, frames) }); exact >= 0 {
+		parts[exact] = frames
+		return parts
+	}
+	for index, held := range copies {
+		parts[index], frames = frames.Intersect(held.frames), frames.Subtract(held.frames)
+	}
+	if len(frames) > 0 {
+		return nil
+	}
+	return parts
 }
 
 // ListRelevantFrames returns the sequences of epoch that decision includes, or that a later decision can include.
@@ -143,30 +161,37 @@ func (c *comparison) visitConcurrently(visit func(*epochCopy)) {
 	calls.Wait()
 }
 
-// hasConflict compares the digests of the frames that each pair of copies shares, and those of the decided frames.
+// hasConflict compares the digests of the frames that each pair of copies shares, and that of the decided frames if
+// the copies hold them all.
 func (c *comparison) hasConflict(ctx context.Context) bool {
+	var decidedParts []record.RangeSet
+	if c.decided.Digest != 0 {
+		decidedParts = splitFrames(c.decided.Frames, c.copies)
+	}
 	c.visitConcurrently(func(held *epochCopy) {
 		sets := make([]record.RangeSet, len(c.copies)) // the copy's own index stands for the decision
 		for index, other := range c.copies {
-			if other == held && c.decided.Digest != 0 && len(c.decided.Frames.Subtract(held.frames)) == 0 {
-				sets[index] = c.decided.Frames
+			if other == held && decidedParts != nil {
+				sets[index] = decidedParts[index]
 			} else if other.digest != held.digest {
 				sets[index] = held.frames.Intersect(other.frames).Intersect(c.relevant)
 			}
 		}
 		held.fetchDigests(ctx, c.client, c.match.Key(), sets)
 	})
+	if slices.ContainsFunc(c.copies, func(held *epochCopy) bool { return held.err != nil }) {
+		return false // ExcludeConflicts repeats the comparison
+	}
+	digest := record.EmptyDigest
 	for index, held := range c.copies {
+		digest += held.digests[index] - record.EmptyDigest
 		for otherIndex, other := range c.copies {
-			switch {
-			case held.err != nil || other.err != nil:
-			case other == held && held.digests[index] != record.EmptyDigest && held.digests[index] != c.decided.Digest,
-				held.digests[otherIndex] != other.digests[index]:
+			if held.digests[otherIndex] != other.digests[index] {
 				return true
 			}
 		}
 	}
-	return false
+	return decidedParts != nil && digest != c.decided.Digest
 }
 
 // excludeLosers compares the checksum of every frame, and changes the summaries of the copies.
@@ -207,25 +232,62 @@ func (c *comparison) findWinners(copies []*epochCopy) map[uint32]uint32 {
 	if c.decided.Digest == 0 {
 		return winners
 	}
-	candidates := []map[uint32]uint32{winners}
-	for _, held := range copies {
-		candidates = append(candidates, held.checksums)
+	candidates := listCandidates(copies, winners, c.decided.Frames)
+	if len(candidates) == 0 {
+		return winners
 	}
-	isRefuted := false
-	for _, candidate := range candidates {
-		digest := computeDigest(candidate, c.decided.Frames)
-		if digest == c.decided.Digest {
-			for sequence := range c.decided.Frames.All() {
-				winners[sequence] = candidate[sequence]
-			}
-			return winners
-		}
-		isRefuted = isRefuted || digest != 0
-	}
-	if isRefuted { // the digest does not tell which frame differs
-		maps.DeleteFunc(winners, func(sequence, _ uint32) bool { return c.decided.Frames.Contains(sequence) })
-	}
+	saved := findDecidedChecksums(candidates, c.decided)
+	maps.DeleteFunc(winners, func(sequence, _ uint32) bool { return c.decided.Frames.Contains(sequence) })
+	maps.Copy(winners, saved)
 	return winners
+}
+
+// listCandidates returns the checksums that frames may have: those of each copy, and winners, completed by the other
+// copies. It returns none if copies lack one of frames.
+func listCandidates(copies []*epochCopy, winners map[uint32]uint32, frames record.RangeSet) (candidates []map[uint32]uint32) {
+	completed := map[uint32]uint32{}
+	for _, held := range copies {
+		maps.Copy(completed, held.checksums)
+	}
+	maps.Copy(completed, winners)
+	maps.DeleteFunc(completed, func(sequence, _ uint32) bool { return !frames.Contains(sequence) })
+	if uint64(len(completed)) < record.CountFrames(frames) {
+		return nil
+	}
+	candidates = append(candidates, completed)
+	for _, held := range copies {
+		candidate := maps.Clone(completed)
+		for sequence := range frames.Intersect(held.frames).All() {
+			candidate[sequence] = held.checksums[sequence]
+		}
+		candidates = append(candidates, candidate)
+	}
+	return candidates
+}
+
+// findDecidedChecksums returns the checksums that give the digest of decided, if one of candidates differs from them
+// in at most one frame. Otherwise the digest does not tell which frames differ, and the result is nil.
+func findDecidedChecksums(candidates []map[uint32]uint32, decided cluster.DecidedEpoch) map[uint32]uint32 {
+	differences := make([]uint64, len(candidates))
+	for index, candidate := range candidates {
+		differences[index] = decided.Digest - record.EmptyDigest
+		for sequence, checksum := range candidate {
+			differences[index] -= record.HashFrame(sequence, checksum)
+		}
+		if differences[index] == 0 {
+			return candidate
+		}
+	}
+	for index, candidate := range candidates {
+		for sequence := range decided.Frames.All() {
+			hash := differences[index] + record.HashFrame(sequence, candidate[sequence])
+			if hashedSequence, checksum := record.InvertHash(hash); hashedSequence == sequence {
+				candidate[sequence] = checksum
+				return candidate
+			}
+		}
+	}
+	return nil
 }
 
 // isWinner reports whether the frame with checksum is the only content of its sequence that can have been saved.
@@ -249,17 +311,4 @@ func (c *comparison) isWinner(copies []*epochCopy, sequence, checksum uint32) bo
 	}
 	// Repair copies unsaved frames too, so a majority counts only among all holders.
 	return len(ListAbsentHolders(c.match, c.replicas)) == 0 && 2*len(nodesByChecksum[checksum]) > holderCount
-}
-
-// computeDigest returns 0 if checksums lack one of frames.
-func computeDigest(checksums map[uint32]uint32, frames record.RangeSet) uint64 {
-	digest := record.EmptyDigest
-	for sequence := range frames.All() {
-		checksum, isHeld := checksums[sequence]
-		if !isHeld {
-			return 0
-		}
-		digest += record.HashFrame(sequence, checksum)
-	}
-	return digest
 }

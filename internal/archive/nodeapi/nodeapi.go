@@ -133,6 +133,8 @@ type Replica struct {
 	IsRemoved bool `json:"-"`
 	// LastFrames says when the origin received the last frame of each epoch.
 	LastFrames []record.CaptureBound `json:"last_frames,omitempty"`
+	// IsUncompared marks a result of Recording.ListFallbacks.
+	IsUncompared bool `json:"-"`
 	// IsOmitted is the only field of the answer to a query with OmitLarge if the summary is large.
 	IsOmitted bool `json:"omitted,omitempty"`
 }

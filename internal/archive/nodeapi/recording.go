@@ -17,7 +17,7 @@ const maxInFlightDuration = time.Second
 type Recording struct {
 	// Match is the result of MergeRecord.
 	Match cluster.MatchRecord
-	// Replicas are the answers after ExcludeConflicts.
+	// Replicas are the answers after ExcludeConflicts and excludeUnverified.
 	Replicas []Replica
 	// IsDeleted is true if one of them has a tombstone.
 	IsDeleted bool
@@ -68,6 +68,7 @@ func (c *Client) QueryRecording(ctx context.Context, match *cluster.MatchRecord)
 	if !recording.IsDeleted {
 		recording.Replicas = c.ExcludeConflicts(ctx, &recording.Match, replicas)
 		recording.Decision, recording.Err = ReadDecision(&recording.Match, recording.Replicas)
+		recording.excludeUnverified()
 	}
 	if recording.Err != nil {
 		recording.Err = errors.Join(recording.Err, errors.Join(failures...))

@@ -141,7 +141,12 @@ func readFromAny[T any](
 	}
 	var failures []error
 	for _, node := range slices.Concat(preferred, slow, penalized) {
-		result, err := read(node, query.limitTo(new(FindReplica(replicas, node))))
+		var result []T
+		source := FindReplica(replicas, node)
+		err := c.VerifyCopy(ctx, query.Match, &source, query.Epoch)
+		if err == nil {
+			result, err = read(node, query.limitTo(&source))
+		}
 		if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 			c.failureTimes.Store(node, readFailure{clock.Now(), len(result) > 0})
 		}

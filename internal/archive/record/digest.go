@@ -14,3 +14,11 @@ func HashFrame(sequence, checksum uint32) uint64 {
 	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
 	return hash ^ hash>>31
 }
+
+// InvertHash returns the arguments for which HashFrame returns hash.
+func InvertHash(hash uint64) (sequence, checksum uint32) {
+	hash = (hash ^ hash>>31 ^ hash>>62) * 0x319642b2d24d8ec3 // the inverses of the factors, modulo 2^64
+	hash = (hash ^ hash>>27 ^ hash>>54) * 0x96de1b173f119089
+	hash ^= hash>>30 ^ hash>>60
+	return uint32(hash >> 32), uint32(hash)
+}

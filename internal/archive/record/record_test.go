@@ -162,3 +162,11 @@ func TestEmptyEpochWithASealIsNoSignOfAnAbsentSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestHashOfAFrameCanBeInverted(t *testing.T) {
+	for _, expected := range [][2]uint32{{0, 0}, {1, 2}, {108_000, 0xdeadbeef}, {math.MaxUint32, math.MaxUint32}} {
+		if sequence, checksum := InvertHash(HashFrame(expected[0], expected[1])); [2]uint32{sequence, checksum} != expected {
+			t.Errorf("the inverse is %d and %d; expected %v", sequence, checksum, expected)
+		}
+	}
+}

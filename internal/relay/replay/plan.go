@@ -30,7 +30,7 @@ type plan struct {
 	needsMovieSegments bool
 	// finishedAt is zero unless coordinators know that the match has ended for good.
 	finishedAt time.Time
-	// The first answerCount of sources have answered. The others are assumed to hold union.
+	// The first answerCount of sources have answered. The others are fallbacks.
 	sources     []nodeapi.Replica
 	answerCount int
 	// hasQuorum is true if so many nodes have answered that one of them would have a confirmed deletion.
@@ -91,11 +91,7 @@ func (s *Service) createPlan(
 	if err := p.findStart(ctx); err != nil {
 		return nil, err
 	}
-	for _, node := range match.ListHolders() { // a node that was slower to answer is still a fallback
-		if !slices.ContainsFunc(p.sources, func(source nodeapi.Replica) bool { return source.Node == node }) {
-			p.sources = append(p.sources, nodeapi.Replica{Node: node, Summary: p.union})
-		}
-	}
+	p.sources = append(p.sources, found.ListFallbacks()...) // a node that was slower to answer can still be read
 	return p, nil
 }
 

@@ -39,3 +39,26 @@ func TestStartIsNotTakenFromALaggingNodeAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestStartIsNotTakenFromAFallbackWithAnotherDigest(t *testing.T) {
+	for digest, expectsError := range map[int]bool{7: false, 8: true} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == nodeapi.DigestsPath {
+				fmt.Fprintf(w, "[%d]", digest)
+			} else {
+				fmt.Fprint(w, 241)
+			}
+		}))
+		defer server.Close()
+		view := &cluster.View{Nodes: map[string]cluster.Node{"fallback": {ID: "fallback", InternalURL: server.URL}}}
+		epoch := record.EpochSummary{Epoch: 1, Frames: cluster.NewRangeSet(1, 300), Digest: 7}
+		summary := record.Summary{Epochs: []record.EpochSummary{epoch}}
+		p := &plan{
+			nodes:   nodeapi.NewClient(func() *cluster.View { return view }, nil),
+			sources: []nodeapi.Replica{{Node: "failed", Summary: summary}, {Node: "fallback", Summary: summary, IsUncompared: true}},
+		}
+		if keyframe, err := p.findKeyframe(t.Context(), &plannedEpoch{EpochSummary: epoch}, time.Second); (err != nil) != expectsError {
+			t.Errorf("digest %d: the start is frame %d, with error %v", digest, keyframe, err)
+		}
+	}
+}

@@ -70,14 +70,19 @@ func (p *plan) findKeyframe(ctx context.Context, epoch *plannedEpoch, timestamp 
 	var failures []error
 	var keyframe uint32
 	unsearched := epoch.Frames
-	for _, call := range calls {
-		response := <-call
+	for index, source := range p.sources {
+		held := source.Summary.GetEpoch(epoch.Epoch).Frames
+		if len(held) == 0 || source.IsUncompared && unsearched.GetLast() <= keyframe {
+			continue
+		}
+		response := <-calls[index]
+		if response.Err == nil {
+			response.Err = p.nodes.VerifyCopy(ctx, p.key, &source, epoch.Epoch)
+		}
 		if response.Err != nil {
 			failures = append(failures, response.Err)
 			continue
 		}
-		source := nodeapi.FindReplica(p.sources, response.Node)
-		held := source.Summary.GetEpoch(epoch.Epoch).Frames
 		if epoch.Frames.Contains(response.Body) && response.Body < held.GetLast() && !held.Contains(response.Body) {
 			failures = append(failures, fmt.Errorf("%s: its version of frame %d may have lost a conflict", source.Node, response.Body))
 			continue
