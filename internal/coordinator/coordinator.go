@@ -176,7 +176,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 	s.driver = s.newDriver()
 	s.fencer, s.auditor = s.driver, s.newAuditor()
 	s.catalog = catalog.New(catalog.Config{
-		Nodes: catalog.RemoteNodes{Client: s.archiveClient},
+		Nodes: catalog.RemoteNodes{Client: s.archiveClient, Sender: s.driver.Sender},
 		Store: s.store, ListArchives: s.listArchiveReports, DeletedRecordLimit: cluster.DeletedRecordLimit, Logger: s.logger,
 	})
 	if sender != nil {

@@ -21,7 +21,6 @@ const (
 	copyInterval = 100 * time.Millisecond
 	// maxQueuedCopies bounds the memory for one node. A reconciliation finds the copies that were dropped.
 	maxQueuedCopies = 50_000
-	maxBatchBytes   = nodeapi.MaxRequestSize / 2
 )
 
 // copyQueue holds the latest record of each key that one archive node has yet to store.
@@ -99,9 +98,10 @@ func (c *Catalog) startCopies(ctx context.Context, requests *sync.WaitGroup) {
 	}
 }
 
+// sendBatches submits few records at a time, because fences share the sender.
 func (c *Catalog) sendBatches(ctx context.Context, node string, records []cluster.MatchRecord) (unsent []cluster.MatchRecord) {
 	unsent = records
-	for batch := range cluster.SplitRecords(records, nodeapi.MaxBatchSize, maxBatchBytes) {
+	for batch := range slices.Chunk(records, nodeapi.MaxBatchSize) {
 		if _, err := c.storeCopies(ctx, node, batch); err != nil {
 			c.Logger.Debug("cannot copy match records to an archive node yet", "archive", node, "error", err)
 			break

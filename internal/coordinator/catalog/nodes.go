@@ -10,9 +10,10 @@ import (
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/coordinator/replication"
 )
 
-// NodeClient calls one archive node. keys has at most nodeapi.MaxBatchSize elements.
+// NodeClient calls one archive node. keys and records have at most nodeapi.MaxBatchSize elements.
 type NodeClient interface {
 	ListInventory(ctx context.Context, node string, query nodeapi.InventoryQuery) (nodeapi.InventoryPage, error)
 	// ListReplicas returns one replica for each key.
@@ -24,7 +25,10 @@ type NodeClient interface {
 }
 
 // RemoteNodes is the NodeClient of a real cluster.
-type RemoteNodes struct{ *nodeapi.Client }
+type RemoteNodes struct {
+	*nodeapi.Client
+	Sender *replication.Sender
+}
 
 // ListReplicas implements NodeClient.
 func (n RemoteNodes) ListReplicas(ctx context.Context, node string, keys []cluster.MatchKey) ([]nodeapi.Replica, error) {
@@ -37,11 +41,24 @@ func (n RemoteNodes) ListReplicas(ctx context.Context, node string, keys []clust
 
 // StoreRecords implements NodeClient.
 func (n RemoteNodes) StoreRecords(ctx context.Context, node string, records []cluster.MatchRecord) ([]nodeapi.Replica, error) {
-	response := <-nodeapi.CallNodes[[]nodeapi.Replica](ctx, n.Client, []string{node}, nodeapi.RecordsPath, records)
-	if slices.ContainsFunc(response.Body, func(replica nodeapi.Replica) bool { return replica.IsUnsynced }) {
-		return nil, fmt.Errorf("%s: its disk accepts no write", node)
+	calls := make([]<-chan nodeapi.Response[nodeapi.Replica], len(records))
+	for index := range records {
+		calls[index] = n.Sender.StoreRecord([]string{node}, &records[index])
 	}
-	return response.Body, response.Err
+	replicas := make([]nodeapi.Replica, len(records))
+	for index, call := range calls {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case response := <-call:
+			if replicas[index] = response.Body; response.Err != nil {
+				return nil, response.Err
+			} else if response.Body.IsUnsynced {
+				return nil, fmt.Errorf("%s: its disk accepts no write", node)
+			}
+		}
+	}
+	return replicas, nil
 }
 
 // StoreTombstones implements NodeClient.
