@@ -26,5 +26,14 @@ frames, so every skipped GOP ends the replay with `decode_failed`.
 **Codec string.** The publisher declared the requested string, `avc1.42e01f`, for any size. It now reads the profile and level from the
 SPS of its probe frame: `avc1.42c01e` at 360p in Chromium.
 
-**Not done.** A replacement continues the same epoch. If a software encoder converts colors with another matrix than the hardware
-encoder did, the declared color space is wrong from then on. No hardware encoder was available to see whether that happens.
+**Colors after a replacement.** A replacement continues the epoch, whose declared color space was measured on the first encoder. Another
+implementation may convert a canvas with another matrix.
+
+| Option | Result |
+|---|---|
+| Start a new epoch | Rejected. It needs a coordinator, and all frames saved |
+| Convert every later picture in JavaScript | Correct, but one fault then costs about 11 ms per 720p frame for the rest of the match |
+| Convert from the fault on, measure the replacement with a second instance, and stop converting if it has the declared color space | Chosen |
+
+Only mocks have exercised an encoder with another matrix, because no hardware encoder was available. A browser that hides a canvas's
+pixels from scripts cannot convert them, and keeps the replacement's conversion.

@@ -1,6 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { CanvasEncoder, openCanvasEncoder } from '../static/lib/canvas-encoder.js';
+import { readClock } from '../static/lib/clock.js';
+import { PROBE_COLOR } from '../static/lib/color-matrix.js';
 import { FrameKind, MILLISECOND } from '../static/lib/protocol.js';
 import { CanvasPublisher } from '../static/publisher.js';
 import { installFakeClock } from './fake-clock.js';
@@ -12,12 +14,12 @@ globalThis.OffscreenCanvas = class {
   getContext = () => ({ fillRect() {}, drawImage() {}, getImageData: () => ({ data: [0, 0, 0, 0] }) });
 };
 globalThis.VideoFrame = class {
-  constructor(_canvas, { timestamp }) { this.timestamp = timestamp; }
+  constructor(_source, options) { Object.assign(this, options); }
   close() {}
 };
 
 /** Returns the encoders that are created from now on. Firefox's emits a keyframe after each `configure`. */
-function installVideoEncoder({ restartsAtConfigure = false, isBroken = () => false } = {}) {
+function installVideoEncoder({ restartsAtConfigure = false, isBroken = () => false, getMetadata = () => undefined } = {}) {
   const encoders = [];
   globalThis.VideoEncoder = class extends EventTarget {
     static isConfigSupported = async () => ({ supported: true });
@@ -33,12 +35,14 @@ function installVideoEncoder({ restartsAtConfigure = false, isBroken = () => fal
       this.needsKeyframe ||= restartsAtConfigure;
     }
 
-    encode({ timestamp }, { keyFrame }) {
+    encode({ timestamp, colorSpace }, { keyFrame }) {
+      this.inputMatrix = colorSpace?.matrix;
       if (isBroken(this)) throw new Error('the hardware encoder is in use');
       if (this.encodeQueueSize) return;
       const type = keyFrame || this.needsKeyframe ? 'key' : 'delta';
       this.needsKeyframe = false;
-      queueMicrotask(() => this.output({ type, timestamp, byteLength: LEVEL_32_SPS.length, copyTo: (target) => target.set(LEVEL_32_SPS) }));
+      const chunk = { type, timestamp, byteLength: LEVEL_32_SPS.length, copyTo: (target) => target.set(LEVEL_32_SPS) };
+      queueMicrotask(() => this.output(chunk, getMetadata(this)));
     }
 
     flush() { return this.encodeQueueSize ? new Promise(() => {}) : Promise.resolve(); }
@@ -114,3 +118,26 @@ test('a stalled encoder is replaced at a keyframe, and its flush ends', async (t
   encoder.flush().then(() => { isFlushed = true; });
   await waitUntil(() => isFlushed, 3000);
 });
+
+for (const [replacementMatrix, expected] of [['bt470bg', 'smpte170m'], ['smpte170m', undefined]]) {
+  test(`a replacement encoder that converts with ${replacementMatrix} keeps the declared matrix`, async (t) => {
+    const { advanceTime } = installFakeClock(t);
+    const context = { fillRect() {}, drawImage() {}, getImageData: () => ({ data: Uint8ClampedArray.of(...PROBE_COLOR, 255), width: 1, height: 1 }) };
+    const { OffscreenCanvas } = globalThis;
+    globalThis.OffscreenCanvas = class { getContext = () => context; };
+    t.after(() => Object.assign(globalThis, { OffscreenCanvas }));
+    const encoders = installVideoEncoder({
+      isBroken: (instance) => instance === encoders[1], // the one after the probe's
+      getMetadata: (instance) => ({ decoderConfig: { colorSpace: { matrix: instance === encoders[0] ? 'smpte170m' : replacementMatrix } } }),
+    });
+    const { encoder } = await openCanvasEncoder(SETTINGS, { handleFrame() {} }, new AbortController().signal);
+    const inputMatrices = [];
+    for (let step = 0; step < 3; step++) {
+      encoder.captureFrame(readClock(), {});
+      inputMatrices.push(encoders[2]?.inputMatrix);
+      await advanceTime(100);
+    }
+    encoder.close();
+    assert.deepEqual(inputMatrices, [undefined, 'smpte170m', expected]);
+  });
+}

@@ -1,14 +1,14 @@
-import { BT601_COLOR_SPACE, convertToBT601 } from './bt601.js';
 import { readClock } from './clock.js';
 import { CodecSupervisor } from './codec-supervisor.js';
 import { PROBE_COLOR, canReadImageData, measureMatrix } from './color-matrix.js';
 import { readCodecString } from './h264.js';
+import { BT601_COLOR_SPACE, LUMA_WEIGHTS, convertToI420 } from './i420.js';
 import { MIN_KEYFRAME_SPACING } from './keyframe-limiter.js';
 import { FrameKind, MILLISECOND, SECOND, TuvaloError } from './protocol.js';
 import { requireWebCodecs } from './support.js';
 
 /**
- * @import {Frame} from './protocol.js'
+ * @import {ColorSpace, Frame} from './protocol.js'
  *
  * @typedef {object} EncoderSettings
  * @property {string} [codec] A WebCodecs codec string. The default is H.264, or VP8 if that is unsupported.
@@ -92,8 +92,13 @@ export class CanvasEncoder {
   #handler;
   /** Every picture is copied here, because an encoder's color space depends on the kind of canvas that it reads. */
   #context;
-  /** VP8 and its IVF files cannot declare a color space. Without readable pixels, the browser converts them as for any codec. */
-  #needsBT601;
+  /** The one that the match declares, if pictures can be converted to it. @type {ColorSpace | undefined} */
+  #colorSpace;
+  /** Whether pictures are converted to `#colorSpace` here, and not by the encoder. */
+  #convertsColors = false;
+  /** Whether the encoder is a replacement whose conversion has yet to be measured. */
+  #needsColorCheck = false;
+  #settings;
   #frameInterval;
   #keyframeInterval;
   /** @type {CodecSupervisor<VideoEncoder>} */
@@ -115,7 +120,10 @@ export class CanvasEncoder {
   constructor(config, settings, handler) {
     this.#config = config;
     this.#handler = handler;
-    this.#needsBT601 = config.codec === 'vp8' && canReadImageData();
+    this.#settings = settings;
+    // VP8 and its IVF files cannot declare a color space. Without readable pixels, the browser converts them as for any codec.
+    this.#convertsColors = config.codec === 'vp8' && canReadImageData();
+    if (this.#convertsColors) this.#colorSpace = BT601_COLOR_SPACE;
     this.#context = this.#createContext();
     this.#encoder = new CodecSupervisor('VideoEncoder', {
       handleOutput: (chunk, metadata) => {
@@ -124,6 +132,8 @@ export class CanvasEncoder {
       },
       // The next capture starts another encoder, with a keyframe. The context may have been lost with the GPU process.
       handleFault: () => {
+        // The replacement may be another implementation, with another matrix.
+        if (this.#colorSpace && config.codec !== 'vp8') this.#convertsColors = this.#needsColorCheck = true;
         this.#context = this.#createContext();
         if (!this.#probe) this.#nextFrameAt = readClock() + RESTART_DELAY_STEP * (this.#encoder.consecutiveFaultCount - 1);
       },
@@ -154,12 +164,25 @@ export class CanvasEncoder {
     // Browsers report the requested H.264 level, also when the SPS has a higher one.
     const reportedCodec = decoderConfig?.codec ?? this.#config.codec;
     const codec = (reportedCodec.startsWith('avc') && readCodecString(copyPayload(keyframe))) || reportedCodec;
-    if (this.#needsBT601) return { codec, color_space: BT601_COLOR_SPACE };
+    if (this.#convertsColors) return { codec, color_space: this.#colorSpace };
     const { primaries, transfer, matrix, fullRange } = decoderConfig?.colorSpace ?? {};
     if (!matrix) return { codec };
-    const colorSpace = { primaries, transfer, matrix, full_range: fullRange };
-    const config = this.#encoder.applyAcceleration(this.#config);
-    return { codec, color_space: { ...colorSpace, matrix: await measureMatrix(config, colorSpace, keyframe) } };
+    const reported = { primaries, transfer, matrix, full_range: fullRange };
+    const colorSpace = { ...reported, matrix: await measureMatrix(this.#encoder.applyAcceleration(this.#config), reported, keyframe) };
+    if (`${colorSpace.matrix}` in LUMA_WEIGHTS && canReadImageData()) this.#colorSpace = colorSpace;
+    return { codec, color_space: colorSpace };
+  }
+
+  /** Leaves the conversion to a replacement encoder again if that has the declared color space, because it is faster. */
+  async #checkReplacementColors() {
+    this.#needsColorCheck = false;
+    const { faultCount } = this.#encoder;
+    const probed = new CanvasEncoder(this.#encoder.applyAcceleration(this.#config), this.#settings, this.#handler);
+    const format = await probed.probeFormat().catch(() => undefined);
+    const isEqual = JSON.stringify(format?.color_space) === JSON.stringify(this.#colorSpace);
+    if (!isEqual || probed.#encoder.faultCount > 0 || this.#encoder.faultCount > faultCount) return;
+    this.#convertsColors = false;
+    this.#context = this.#createContext();
   }
 
   /** Returns false if no frame is due or the encoder is busy. @param {number} now @param {HTMLCanvasElement | OffscreenCanvas} canvas */
@@ -211,8 +234,8 @@ export class CanvasEncoder {
   /** @param {number} timestamp @param {VideoEncoderEncodeOptions} options */
   #encodePicture(timestamp, options) {
     return this.#encoder.submitInput((encoder) => {
-      const picture = this.#needsBT601
-        ? convertToBT601(this.#context.getImageData(0, 0, this.#config.width, this.#config.height), timestamp)
+      const picture = this.#convertsColors && this.#colorSpace
+        ? convertToI420(this.#context.getImageData(0, 0, this.#config.width, this.#config.height), this.#colorSpace, timestamp)
         : new VideoFrame(this.#context.canvas, { timestamp, alpha: 'discard' });
       try {
         encoder.encode(picture, options);
@@ -224,12 +247,13 @@ export class CanvasEncoder {
 
   #createContext() {
     const canvas = new OffscreenCanvas(this.#config.width, this.#config.height);
-    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: this.#needsBT601 }));
+    const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext('2d', { willReadFrequently: this.#convertsColors }));
     return Object.assign(context, { globalCompositeOperation: 'copy', imageSmoothingQuality: 'medium' });
   }
 
   /** @param {EncodedVideoChunk} chunk @param {EncodedVideoChunkMetadata & {svc?: {temporalLayerId?: number}}} [metadata] */
   #handleOutput(chunk, metadata) {
+    if (this.#needsColorCheck) void this.#checkReplacementColors();
     if (chunk.type !== 'key' && chunk.timestamp === this.#extraKeyframeTimestamp) this.#extraKeyframeTimestamp = -Infinity;
     // A frame without a layer ID may be a reference, so it is T0.
     const deltaKind = metadata?.svc?.temporalLayerId === 1 ? FrameKind.T1 : FrameKind.T0;

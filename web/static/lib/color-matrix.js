@@ -1,11 +1,11 @@
 // Measures the matrix with which an encoder converts a canvas. Firefox reports BT.709 and uses BT.601.
 
+import { LUMA_WEIGHTS } from './i420.js';
+
 /** @import {ColorSpace} from './protocol.js' */
 
 /** Each matrix converts it differently, and no wrong matrix clips it. */
 export const PROBE_COLOR = [60, 180, 60];
-/** The weights of red and blue in the luma. */
-const LUMA_WEIGHTS = { bt709: [0.2126, 0.0722], smpte170m: [0.299, 0.114] };
 /** The largest sum of channel errors between two pictures of one color. The two matrices differ by over twice that. */
 const MAX_COLOR_DISTANCE = 12;
 /** A decoder that takes longer must not delay the match. */
