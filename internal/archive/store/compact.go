@@ -7,7 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
@@ -59,16 +62,23 @@ type indexedSegment struct {
 	segmentUsage
 }
 
-func (s *Store) listSegments(isSelected func(segmentUsage) bool) (segments []indexedSegment, err error) {
-	err = s.index.visitKeys([]byte{prefixSegment}, []byte{prefixSegment + 1}, func(key, value []byte) error {
-		segment := indexedSegment{id: binary.BigEndian.Uint32(key[1:])}
-		err := json.Unmarshal(value, &segment.segmentUsage)
-		if isSelected(segment.segmentUsage) {
-			segments = append(segments, segment)
-		}
-		return err
-	})
-	return segments, err
+func (s *Store) listSegments(isSelected func(segmentUsage) bool) ([]indexedSegment, error) {
+	segments, err := s.listSegmentPage(0, math.MaxInt)
+	return slices.DeleteFunc(segments, func(segment indexedSegment) bool { return !isSelected(segment.segmentUsage) }), err
+}
+
+// listSegmentPage returns at most limit segments from firstID on, in order.
+func (s *Store) listSegmentPage(firstID uint32, limit int) (segments []indexedSegment, err error) {
+	iterator, err := s.index.database.NewIter(&pebble.IterOptions{LowerBound: newSegmentKey(firstID), UpperBound: []byte{prefixSegment + 1}})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid() && err == nil && len(segments) < limit; iterator.Next() {
+		segment := indexedSegment{id: binary.BigEndian.Uint32(iterator.Key()[1:])}
+		err = json.Unmarshal(iterator.Value(), &segment.segmentUsage)
+		segments = append(segments, segment)
+	}
+	return segments, errors.Join(err, iterator.Close())
 }
 
 // countDeletions makes the index reflect all durable tombstones.
@@ -93,10 +103,7 @@ func (s *Store) Reclaim(ctx context.Context) error {
 		return err
 	}
 	defer s.growBallast()
-	s.fileCheckLimiter.Do(func() {
-		segments, _ := s.listSegments(func(segmentUsage) bool { return true }) // the next check repeats it
-		s.checkSegmentFiles(append(segments, s.listActiveSegments()...))
-	})
+	s.fileCheckLimiter.Do(s.checkNextFiles)
 	if err := s.countDeletions(ctx); err != nil {
 		return err
 	}

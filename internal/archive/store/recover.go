@@ -36,21 +36,21 @@ func (s *Store) recoverState() (err error) {
 	if err != nil {
 		return err
 	}
-	if count := s.checkSegmentFiles(segments); count > maxAbsentSegmentCount {
-		s.index.fail(fmt.Errorf("%w: %d of its segments are absent or truncated", errCorruptIndex, count))
-		return context.Cause(s.index.health)
-	}
-	return s.recoverSegments(segments)
-}
-
-func (s *Store) recoverSegments(segments []indexedSegment) error {
-	isIndexed := map[uint32]bool{}
-	for _, segment := range segments {
-		isIndexed[segment.id] = true
-	}
 	ids, err := s.segments.listIDs()
 	if err != nil {
 		return err
+	}
+	if count := s.checkSegmentFiles(s.selectCheckedAtStart(segments, ids)); count > maxAbsentSegmentCount {
+		s.index.fail(fmt.Errorf("%w: %d of its segments are absent or truncated", errCorruptIndex, count))
+		return context.Cause(s.index.health)
+	}
+	return s.recoverSegments(segments, ids)
+}
+
+func (s *Store) recoverSegments(segments []indexedSegment, ids []uint32) (err error) {
+	isIndexed := map[uint32]bool{}
+	for _, segment := range segments {
+		isIndexed[segment.id] = true
 	}
 	s.hasSegmentIDGap = len(ids) > 0 && int(ids[len(ids)-1]) != len(ids)
 	indexed := s.index.end

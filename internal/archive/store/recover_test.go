@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -62,6 +63,25 @@ func TestFramesOfAnAbsentSegmentAreForgottenWithoutAScrub(t *testing.T) {
 		testenv.RequireNoError(t, errors.Join(s.rotateSegment(t.Context()), s.disk.Remove(firstSegmentPath)))
 		s.saveFrames(4, 9, "a")
 		findDamage(s).requireFrames("a", 9, 1, 2, 3)
+	}
+}
+
+func TestStartChecksOnlyTheNewestFilesAndACycleFindsTheOthers(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	for sequence := uint32(1); sequence <= 6; sequence++ { // each in the segment with that ID
+		s.saveFrames(sequence, sequence, "a")
+		testenv.RequireNoError(t, s.rotateSegment(t.Context()))
+	}
+	testenv.RequireNoError(t, errors.Join(s.closeOnce(), s.disk.Remove(firstSegmentPath)))
+	s.disk.WriteFile(t, s.segments.getPath(4), nil)
+	s.disk.WriteFile(t, s.segments.getPath(6), nil)
+	options := newOptions(s.disk)
+	options.fileCheckCount = 2
+	s = openStoreWithOptions(t, options)
+	for _, expected := range []string{"[{2 5}]", "[{2 5}]", "[{2 3} {5 5}]"} {
+		requireEqual(t, "frames", fmt.Sprint(s.listFrames("a")), expected)
+		s.checkNextFiles()
+		testenv.RequireNoError(t, s.rewriteSuspectSegments(t.Context()))
 	}
 }
 

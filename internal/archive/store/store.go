@@ -78,6 +78,8 @@ type Options struct {
 	OnCorruption func(match cluster.MatchKey)
 	// OnCommit is called with the latency of the oldest record of each commit.
 	OnCommit func(latency time.Duration)
+
+	fileCheckCount int // tests lower it
 }
 
 // Store is safe for concurrent use, except that nothing may be called during or
@@ -129,6 +131,7 @@ type Store struct {
 	// suspects holds the segments that are absent or truncated, or that a start could not sync or read.
 	suspects         sync.Map // uint32 -> struct{}
 	fileCheckLimiter rate.Sometimes
+	nextCheckedID    uint32 // guarded by fileCheckLimiter
 
 	// isServing is true while a write of the index may wait for space. A start or a stop must not.
 	isServing    atomic.Bool
@@ -150,6 +153,7 @@ func Open(options Options) (*Store, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.fileCheckCount = cmp.Or(options.fileCheckCount, defaultFileCheckCount)
 	s, err := openOnce(options)
 	if isIndexCorrupt(err) {
 		options.Logger.Error("cannot use the archive index", "error", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
@@ -15,8 +16,9 @@ import (
 // without waiting for a scrub: its readable records are copied, and its other frames are forgotten.
 
 const (
-	// fileCheckInterval bounds how long the frames of a file that vanishes still count as held.
-	fileCheckInterval = 10 * time.Second
+	// A node checks defaultFileCheckCount files at its start and in each fileCheckInterval, which is 512 GiB of segments.
+	fileCheckInterval     = 10 * time.Second
+	defaultFileCheckCount = 4096
 	// Above maxAbsentSegmentCount a start rebuilds the index, because each absent segment costs a pass over it.
 	maxAbsentSegmentCount = 16
 )
@@ -31,6 +33,25 @@ func (s *Store) checkSegmentFiles(segments []indexedSegment) (suspectCount int) 
 		}
 	}
 	return suspectCount
+}
+
+// selectCheckedAtStart returns the newest of segments, and those that listedIDs lacks. checkNextFiles covers the others.
+func (s *Store) selectCheckedAtStart(segments []indexedSegment, listedIDs []uint32) (selected []indexedSegment) {
+	for index, segment := range segments {
+		if _, isListed := slices.BinarySearch(listedIDs, segment.id); !isListed || len(segments)-index <= s.options.fileCheckCount {
+			selected = append(selected, segment)
+		}
+	}
+	return selected
+}
+
+// checkNextFiles checks the active segments, and continues the cycle through the indexed ones.
+func (s *Store) checkNextFiles() {
+	segments, _ := s.listSegmentPage(s.nextCheckedID, s.options.fileCheckCount) // the next cycle repeats it
+	if s.nextCheckedID = 0; len(segments) == s.options.fileCheckCount {
+		s.nextCheckedID = segments[len(segments)-1].id + 1
+	}
+	s.checkSegmentFiles(append(segments, s.listActiveSegments()...))
 }
 
 // listActiveSegments returns the segments that have records after the last checkpoint.
