@@ -46,9 +46,19 @@ by the frames in flight, which costs readers one more round trip. Saving never w
   A majority counts only once all holders have answered (`TestCopyOfAnUnconfirmedVersionIsNoVote`).
 - Forgetting the loser and copying the winner leaves a stale digest after a crash, because recovery takes the winner for a duplicate. Recovery now compares the checksums of duplicates.
 
-**What remains.** A copy that lacks some decided frames cannot be checked against the decision's digest while no other node answers. If no copy matches the digest,
-the whole epoch is refused, because the digest does not say which frame differs. A relay whose answering nodes all fail during a replay continues from a holder
-that it has not compared, so it can serve a losing version that repair has not replaced yet.
+**Copies that nothing had compared.** The first version checked only complete copies against the decision, and left four cases.
+
+| Case | Fix | Test |
+|---|---|---|
+| A relay continued from a holder that had not answered | That node first shows the digest of the decision, or of the largest compared copy. It costs one round trip per batch, and only then | `TestFallbackNodeMustShowTheDigestOfTheComparedCopies` |
+| Two partial copies shared no differing frame | The digests of their parts are added | `TestPartialCopiesAreCheckedTogetherAgainstTheDecision` |
+| A partial copy answered alone | It is `unavailable` until the answers hold every decided frame, or all holders have answered. That gives up the replay of a prefix while two nodes are down | `TestPartialCopyAloneReplaysNoUnconfirmedVersion` |
+| No copy matched the digest, so the whole epoch was refused | The hash is a bijection. If one frame differs, the difference of the digests plus that frame's hash inverts to its sequence. Any other frame passes that test with a probability of 2^-32 | `TestLossOfBothConfirmedVersionsCostsOnlyThatFrame` |
+
+Sixteen digests of prefixes in each decision would keep most of that replay, but add about 1.5 GB to etcd at 8.64 million matches, by arithmetic.
+
+**What remains** needs a faulty encoder and the loss of both disks with the saved version. If several frames differ, the digest cannot say which, and the epoch counts as lost.
+If the last copy is also partial, nothing can check it, and it is served with the `data_loss` of its absent frames. Refusing it would discard the surviving frames of every correct encoder.
 
 ## Released data
 

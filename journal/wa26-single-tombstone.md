@@ -33,3 +33,18 @@ replay it. Refusing in both cases would hide every recording whose other two nod
 Both histories now answer `unavailable`, until a second holder answers, an operator removes the silent ones, or a backup restores the match. That gives up the
 replay from one node after a loss of etcd, and no recording. `TestRebuiltRecordIsUnavailableUntilTwoHoldersHaveAnswered` and
 `TestRemovalOfAHolderConfirmsARebuiltRecord` cover it, and [the match record](match-record.md) has the alternatives.
+
+## A record that predates the deletion
+
+A backup or an old disk of the coordinators can bring back the record of a deleted match while both nodes with its tombstone are down. The match is then
+listed, and a third node that has missed the tombstone replays it, until one of the two returns. No rule can tell these histories apart:
+
+| | Deleted | Not deleted |
+|---|---|---|
+| Before the fault | The record is copied, and the match is then deleted on `a` and `b` | The record is copied, and nothing changes |
+| The fault | `a` and `b` stop, and the coordinators return to the copy | The same |
+| What can be read | The old record, and `c` with its frames | The same bytes |
+
+For an old disk, the right column is also an ordinary restart of the coordinators while two archive nodes are down. Hiding the match would
+then hide every recording of those nodes, although one complete copy must replay. A restore could hide its matches, but it is the operator's
+way to make those of a rebuild available, and its purpose is to list what the backup has. Listing destroys nothing, and the deletion takes effect again with the first tombstone.
