@@ -85,6 +85,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	a.idleTimes = map[*store.LiveMatch]time.Duration{}
 	hasQuorum, publishing := s.store.HasQuorum(), table.listPublishingMatches()
 	saving := a.listSavingMatches(ctx, publishing)
+	var expired []store.Match
 	for _, live := range s.store.ListLiveMatches() {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
@@ -97,13 +98,14 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 				if a.unfinished[match.Key()] {
 					match.BackupKey = "" // the event is no repetition
 				}
-				s.abandonMatch(ctx, match)
+				expired = append(expired, match)
 			}
 		}
 		if live.Record.BackupKey == "" {
 			delete(publishing, live.Record.Key())
 		}
 	}
+	s.endOrAbandonMatches(ctx, expired)
 	if !hasQuorum {
 		return
 	}
@@ -134,6 +136,26 @@ func (t *nodeTable) selectPublishingMatches(isSelected func(cluster.MatchLoad) b
 
 func (t *nodeTable) isHeardOnlyByPeers(id string) bool {
 	return t.reports[id].Live && !t.isolated && !isReportCurrent(t.reports[id])
+}
+
+// endOrAbandonMatches interrupts those of matches of which no answering archive node holds an End, and ends the others.
+func (s *server) endOrAbandonMatches(ctx context.Context, matches []store.Match) {
+	if len(matches) == 0 {
+		return
+	}
+	assignments := make([]cluster.Assignment, len(matches))
+	for index := range matches {
+		assignments[index] = matches[index].Assignment
+	}
+	search, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	lastFrames := s.fencer.FindEndedMatches(search, assignments)
+	s.recordEnds(ctx, assignments, lastFrames)
+	for _, match := range matches {
+		if _, hasEnded := lastFrames[match.Match]; !hasEnded {
+			s.abandonMatch(ctx, match)
+		}
+	}
 }
 
 func (s *server) abandonMatch(ctx context.Context, match store.Match) {

@@ -8,6 +8,7 @@ import (
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/grant"
 	"tuvalo.example/spectator/internal/node/clock"
+	"tuvalo.example/spectator/protocol"
 )
 
 // recordArchivedEnds ends the live matches whose End reached the archive but no
@@ -26,10 +27,14 @@ func (s *server) recordArchivedEnds(ctx context.Context) {
 			idle = append(idle, live.Record.Assignment)
 		}
 	}
+	s.recordEnds(ctx, idle, s.fencer.FindEndedMatches(ctx, idle))
+}
+
+// recordEnds ends those of matches that lastFrames, a result of FindEndedMatches, names.
+func (s *server) recordEnds(ctx context.Context, matches []cluster.Assignment, lastFrames map[string]protocol.FrameID) {
 	var group errgroup.Group
 	group.SetLimit(backgroundWriteConcurrency)
-	lastFrames := s.fencer.FindEndedMatches(ctx, idle)
-	for _, match := range idle {
+	for _, match := range matches {
 		if last, hasEnded := lastFrames[match.Match]; hasEnded {
 			group.Go(func() error { return s.endMatch(ctx, match.Match, match.Key(), last) })
 		}

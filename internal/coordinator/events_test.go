@@ -59,9 +59,7 @@ func TestRestoredRecordCausesOnlyAMarkedInterruptionUntilItHasAnEncoder(t *testi
 	f.restorePage(page)
 	f.waitForCondition("no match is live", func() bool { return len(f.listMatchIDs(0, "")) == 0 })
 	testenv.RequireNoError(t, f.agents["origin-0"].EndMatch(t.Context(), f.getRecord(0, "running").Key(), lastFrame))
-	// The sweep can interrupt "ended" before its End is found.
-	events := slices.DeleteFunc(f.listPendingEvents(), func(event string) bool { return event == "ended match.interrupted restored" })
-	requireEqual(t, "events", events, []string{
+	requireEqual(t, "events", f.listPendingEvents(), []string{
 		"idle match.interrupted restored", "running match.interrupted restored", "running match.ended", "running match.saved",
 	})
 }

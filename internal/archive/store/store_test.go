@@ -279,11 +279,31 @@ func TestListMatchesPagesThroughTheIndexAndTheTables(t *testing.T) {
 }
 
 func TestFramesBehindTheStartOfAnotherGrantAreNotStored(t *testing.T) {
-	s := openStore(t, archivetest.NewDisk())
-	start, conflicting := record.NewEpoch("a", 1, &record.Descriptor{Nonce: 1}), record.NewEpoch("a", 1, &record.Descriptor{Nonce: 2})
-	for range 2 { // the first time, both starts usually share a commit
-		testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &start, func(error) {}))
-		requireErrorIs(t, s.submitRecords(conflicting, newFrameRecord("a", 1)), ErrFenced)
+	for _, sharesCommit := range []bool{true, false} {
+		s := openStore(t, archivetest.NewDisk())
+		match := s.appendLedger(cluster.MatchRecord{Assignment: cluster.Assignment{Match: "a", Epoch: 1, Nonce: 1}})
+		start, conflictingSource, results := newStartRecord(match), s.NewSource(), make(chan error, 2)
+		match.Nonce = 2
+		// The committer calls onResult, so it takes no further batch while that blocks.
+		isBlocked, resume := make(chan struct{}), make(chan struct{})
+		blockCommitter := func(error) {
+			close(isBlocked)
+			<-resume
+		}
+		first := start
+		if sharesCommit {
+			first = newFrameRecord("other", 1)
+		}
+		testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &first, blockCommitter))
+		if <-isBlocked; sharesCommit {
+			testenv.RequireNoError(t, s.NewSource().Submit(t.Context(), &start, func(error) {}))
+		}
+		for _, refused := range []record.Record{newStartRecord(match), newFrameRecord("a", 1)} {
+			testenv.RequireNoError(t, conflictingSource.Submit(t.Context(), &refused, func(err error) { results <- err }))
+		}
+		close(resume)
+		requireErrorIs(t, <-results, ErrFenced)
+		requireErrorIs(t, <-results, ErrFenced)
 		requireEqual(t, "frames", s.listFrames("a"), nil)
 	}
 }
