@@ -12,3 +12,15 @@ this lookup and the End counts as later than the End, and the publisher is told 
 **Rerun.** In `storage/end_after_adoption_saves_nothing.py` and its control, all four publishers exited with 0.
 
 **Cost.** One lookup for each End without archive nodes.
+
+## The remaining race
+
+**Found.** One run of the script replayed no frame for two of four matches, and 35 further runs passed.
+
+**Wrong guess.** The lookup can fail, read a lagging cache or precede the adoption, and the End was then confirmed with nothing saved. That was a real
+fault, but not this one. The End now says that it is unrecorded, and the coordinator refuses it in the same compare-and-swap if the match has nodes. The encoder
+reconnects and backfills. `TestUnsavedEndDoesNotEndAMatchWithArchiveNodes` and `TestUnsavedEndIsRefusedOnceTheMatchHasArchiveNodes` cover both sides.
+
+**Cause.** The script started all nodes at once, so their one-second heartbeats had the same phase. With random phases, 2 of 24 runs showed the symptom.
+The script had counted an `unavailable` as zero frames. A relay learns of new archive nodes with its next heartbeat, and was asked before that.
+Two seconds later every frame replayed. The relay's error blamed a missing codec configuration, and now names the nodes that did not answer.

@@ -25,6 +25,7 @@ func TestURLTokenReachesNoFrameCapturedAfterItsLimit(t *testing.T) {
 	time.Sleep(time.Until(limit))
 	w.appendFrames(26, 45).waitForState("[{1 45}]")
 	c.startEpoch("m", 5*time.Second).appendFrames(1, 25).finishMatch(25)
+	c.waitForDecision("m") // or a node could have a later record than the one that startRelay changes
 
 	// Each relay starts after the limit, so it has not seen when the frames arrived.
 	startRelay := func(limit, endedAt time.Time) func(name string) *httptest.ResponseRecorder {

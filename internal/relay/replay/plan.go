@@ -83,7 +83,7 @@ func (s *Service) createPlan(
 		p.info.State = protocol.MatchEnded
 	}
 	if err := p.planEpochs(); err != nil {
-		return nil, err
+		return nil, cmp.Or(p.quorumError, err) // the former says why nodes did not answer
 	}
 	if len(p.epochs) == 0 && p.quorumError != nil {
 		return nil, p.quorumError
