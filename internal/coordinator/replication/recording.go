@@ -56,6 +56,7 @@ func (a *Auditor) DescribeRecording(ctx context.Context, key cluster.MatchKey) (
 }
 
 // countMissingFrames includes the stored frames between a gap and the next keyframe, which no replay has.
+// Like a replay, it finds no gap after the last decodable frame of an epoch without an End.
 func (a *Auditor) countMissingFrames(
 	ctx context.Context, node string, match *cluster.MatchRecord, epoch uint32, frames record.RangeSet,
 ) (count int, err error) {
@@ -63,17 +64,18 @@ func (a *Auditor) countMissingFrames(
 	if len(frames) > 0 && frames[len(frames)-1].First > 1 {
 		keyframes, err = a.Nodes.ListKeyframes(ctx, node, nodeapi.KeyframeQuery{Match: match.Key(), Epoch: epoch, RequiredFrames: frames})
 	}
-	if count = int(frames.GetLast()); epoch == match.Epoch {
-		count = max(count, int(match.LastSequence))
-	}
+	var replayedCount, last uint32
 	for _, run := range frames {
 		if run.First == 1 {
-			count -= int(run.Last)
+			replayedCount, last = run.Last, run.Last
 		} else if selected := record.SelectKeyframes(keyframes, run); len(selected) > 0 {
-			count -= int(run.Last - selected[0].Sequence + 1)
+			replayedCount, last = replayedCount+run.Last-selected[0].Sequence+1, run.Last
 		}
 	}
-	return count, err
+	if epoch == match.Epoch {
+		last = max(last, match.LastSequence)
+	}
+	return int(last - replayedCount), err
 }
 
 func (a *Auditor) findRecordedMatch(ctx context.Context, key cluster.MatchKey) (cluster.MatchRecord, error) {

@@ -79,6 +79,17 @@ func TestFramesBetweenAGapAndTheNextKeyframeCountAsMissing(t *testing.T) {
 	}
 }
 
+func TestUndecodableTailOfAnEpochWithoutAnEndIsNoGap(t *testing.T) {
+	frames := record.RangeSet{{First: 1, Last: 2}, {First: 5, Last: 7}}
+	auditor, match := newAuditorOfEndedMatch(t, cluster.DecidedEpoch{Frames: frames}, func(*nodeapi.Replica) {})
+	for lastEpoch, expected := range map[uint32]int{1: 7, 2: 0} {
+		match.Epoch = lastEpoch
+		if count, err := auditor.countMissingFrames(t.Context(), "a", &match.MatchRecord, 1, frames); count != expected || err != nil {
+			t.Errorf("with an End in epoch %d, epoch 1 has %d missing frames and error %v; expected %d", lastEpoch, count, err, expected)
+		}
+	}
+}
+
 func TestRecordingWithLostFramesIsNotDescribedAsSaved(t *testing.T) {
 	for name, lost := range map[string]cluster.DecidedEpoch{
 		"tail":  {Frames: cluster.NewRangeSet(1, 9), HasLostTail: true},
