@@ -21,3 +21,7 @@ in the coordinator's directory would differ in both too. Only the operator knows
 keeps in memory and sends with each heartbeat. Coordinators refuse an ID that they lack, and a restore adds those that they are refusing. A node that is started
 has no ID and joins, because whoever starts it has chosen its coordinators. Until the restore, running matches continue as they do without coordinators.
 `TestEmptyCoordinatorRefusesRunningNodesUntilARestore` fails without this.
+
+**A wrong guess.** Refusing the nodes seemed to make the coordinators idle. It made them take the cluster for one without archive nodes: they answered `unknown_match` for
+running matches, and once an origin had restarted they granted those IDs again, unrecorded. While an archive node is
+refused, and for 3.5 s afterwards, a match that has not started in etcd and a backup are now `unavailable` (`TestEmptyCoordinatorDeniesAndStartsNoMatchWhileItRefusesAnArchiveNode`).

@@ -62,6 +62,9 @@ func (s *server) checkCatalogComplete(ctx context.Context) error {
 	if !s.store.HasQuorum() {
 		return store.ErrNoQuorum
 	}
+	if err := s.refusedInstallations.checkArchivesAdmitted(); err != nil {
+		return err
+	}
 	if len(s.catalog.ListUncomparedNodes()) >= nodeapi.Quorum && len(s.catalog.ListPendingNodes()) > 0 {
 		_ = s.catalog.ImportMatches(ctx) // a node that fails stays uncompared
 	}

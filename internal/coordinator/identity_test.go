@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/testing/testenv"
+	"tuvalo.example/spectator/protocol"
 )
 
 // runtimeNode is a node without credentials or --cluster-id, whose role does nothing.
@@ -30,10 +33,10 @@ func (n *runtimeNode) Write(logLine []byte) (int, error) {
 	return len(logLine), nil
 }
 
-func (f *fixture) startRuntimeNode(coordinatorURLs []string) *runtimeNode {
+func (f *fixture) startRuntimeNode(role cluster.Role, coordinatorURLs []string) *runtimeNode {
 	const anyPort = "127.0.0.1:0"
 	n, config := &runtimeNode{}, node.Config{ID: "extra", Coordinators: coordinatorURLs, PublicListen: anyPort, InternalListen: anyPort, AdminListen: anyPort}
-	n.Runtime = testenv.Must(node.New(cluster.RoleRelay, config, slog.New(slog.NewTextHandler(n, nil))))(f.t)
+	n.Runtime = testenv.Must(node.New(role, config, slog.New(slog.NewTextHandler(n, nil))))(f.t)
 	var group sync.WaitGroup
 	group.Go(func() { _ = n.Run(f.t.Context(), func(ctx context.Context) error { <-ctx.Done(); return nil }) })
 	f.t.Cleanup(group.Wait)
@@ -67,7 +70,7 @@ func TestNodeDoesNotJoinAnotherClusterAtItsCoordinatorsAddress(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, identitySpec, Config{})
 			f.restartCoordinators(coordinatorCounts.own, false)
-			n := f.startRuntimeNode(f.internalURLs)
+			n := f.startRuntimeNode(cluster.RoleRelay, f.internalURLs)
 			f.restartCoordinators(coordinatorCounts.foreign, false)
 			f.waitForCondition("the other cluster has answered the node", func() bool { return n.wasRefused.Load() || f.findNodeStatus("extra").Live })
 			requireEqual(t, "the node in the other cluster", f.findNodeStatus("extra").ID, "")
@@ -80,7 +83,7 @@ func TestNodeKeepsItsClusterThroughGrowthAndALossOfAllCoordinatorDisks(t *testin
 	t.Parallel()
 	f := startFixture(t, identitySpec, Config{})
 	f.restartCoordinators(1, false)
-	n, firstGrant := f.startRuntimeNode(f.internalURLs), f.startMatch(0, "first")
+	n, firstGrant := f.startRuntimeNode(cluster.RoleRelay, f.internalURLs), f.startMatch(0, "first")
 	for _, keepsData := range []bool{true, false} {
 		f.restartCoordinators(3, keepsData)
 		f.waitForCondition("the node has joined again", func() bool {
@@ -101,11 +104,38 @@ func TestNodeKeepsItsClusterThroughGrowthAndALossOfAllCoordinatorDisks(t *testin
 func TestEmptyCoordinatorRefusesRunningNodesUntilARestore(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1}, Config{})
-	n := f.startRuntimeNode(f.internalURLs)
+	n := f.startRuntimeNode(cluster.RoleRelay, f.internalURLs)
 	f.restartCoordinators(1, false)
 	f.waitForQuorum(0, true)
 	f.waitForCondition("the coordinator has answered the node", func() bool { return n.wasRefused.Load() || f.findNodeStatus("extra").Live })
 	requireEqual(t, "the node before the restore", f.findNodeStatus("extra").ID, "")
 	f.restorePage(membership.MatchPage{})
 	requireEqual(t, "the node is live after the restore", f.findNodeStatus("extra").Live, true)
+}
+
+func TestEmptyCoordinatorDeniesAndStartsNoMatchWhileItRefusesAnArchiveNode(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 1, Origins: 1, Relays: 1}, Config{})
+	f.startRuntimeNode(cluster.RoleArchive, f.internalURLs)
+	f.restartCoordinators(1, false)
+	f.waitForQuorum(0, true)
+	f.waitForCondition("the startup is over", func() bool { return !f.getStatus(0).Incomplete })
+	attemptCount := 0
+	for _, request := range []struct{ method, pathFormat string }{
+		{http.MethodGet, "/v1/matches/match-%d"},
+		{http.MethodPost, "/v1/matches/match-%d/publish"},
+		{http.MethodPost, "/v1/matches/match-%d/schedule"},
+		{http.MethodGet, "/v1/backup?after=match-%d"},
+	} {
+		f.waitForCondition(request.pathFormat+" asks for a restore", func() bool {
+			attemptCount++
+			err := f.callAPI(0, request.method, fmt.Sprintf(request.pathFormat, attemptCount), nil)
+			return err != nil && protocol.AsError(err).Code == protocol.CodeUnavailable && strings.Contains(err.Error(), "tuvalo restore")
+		})
+	}
+	f.restorePage(membership.MatchPage{})
+	f.waitForCondition("an absent match is unknown after the restore", func() bool {
+		err := f.callAPI(0, http.MethodGet, "/v1/matches/absent", nil)
+		return err != nil && protocol.AsError(err).Code == protocol.CodeUnknownMatch
+	})
 }

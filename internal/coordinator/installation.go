@@ -27,11 +27,16 @@ const (
 type refusedInstallations struct {
 	mutex     sync.Mutex
 	refusedAt map[string]time.Duration
+	// archiveExpiresAt is the clock reading until which a refused archive node counts as running and unregistered.
+	archiveExpiresAt time.Duration
 }
 
-func (r *refusedInstallations) addRefusal(id string) {
+func (r *refusedInstallations) addRefusal(id string, role cluster.Role) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if role == cluster.RoleArchive {
+		r.archiveExpiresAt = clock.Now() + membership.LivenessTimeout
+	}
 	if r.deleteExpired(); len(id) <= maxInstallationLength && len(r.refusedAt) < maxRefusedInstallations {
 		r.refusedAt[id] = clock.Now()
 	}
@@ -49,6 +54,19 @@ func (r *refusedInstallations) listRecent() []string {
 	return slices.Collect(maps.Keys(r.refusedAt))
 }
 
+// checkArchivesAdmitted returns an error while an archive node is refused, or has had no time to register since.
+// No import can reach such a node, so a match that etcd lacks may exist.
+func (r *refusedInstallations) checkArchivesAdmitted() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if clock.Now() >= r.archiveExpiresAt {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnavailable,
+		"running archive nodes belong to cluster data that the coordinators do not have, and may hold further matches; "+
+			"run 'tuvalo restore', or stop those nodes if they belong to another cluster")
+}
+
 // createInstallation gives new data an ID. Concurrent coordinators can each add one, and all are valid.
 func (s *server) createInstallation(ctx context.Context) {
 	if s.runtime.IsIdentifiedByAddresses && s.store.HasQuorum() && len(s.store.ListInstallations()) == 0 {
@@ -64,7 +82,7 @@ func (s *server) checkInstallation(heartbeat *membership.Heartbeat) (string, err
 	known := s.store.ListInstallations()
 	switch id := heartbeat.Installation; {
 	case id != "" && !slices.Contains(known, id):
-		s.refusedInstallations.addRefusal(id)
+		s.refusedInstallations.addRefusal(id, heartbeat.Role)
 		return "", protocol.Errorf(protocol.CodeUnavailable,
 			"node %.80q belongs to cluster data that this coordinator does not have; if the coordinators have lost "+
 				"their data, run 'tuvalo restore', and otherwise give each cluster a --cluster-id", heartbeat.ID)

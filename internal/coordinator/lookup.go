@@ -66,10 +66,20 @@ func (s *server) getCachedRecord(id string, check recordCheck) (record cluster.M
 	return live.Record.MatchRecord, true
 }
 
+// lookUpRecord fails for a match that has not started, if a refused archive node may know better.
+func (s *server) lookUpRecord(ctx context.Context, id string) (catalog.Lookup, error) {
+	refusal := s.refusedInstallations.checkArchivesAdmitted() // before the read, which a registration could follow
+	lookup, err := s.catalog.LookUpMatch(ctx, id)
+	if err == nil && lookup.Epoch == 0 {
+		err = refusal
+	}
+	return lookup, err
+}
+
 // lookUpMatch also doubts that a match has not started while archive nodes may still register.
 func (s *server) lookUpMatch(ctx context.Context, id string) (catalog.Lookup, error) {
 	hasHeardEveryNode := s.nodes.Load().hasHeardEveryNode() // before the read, which an import could follow
-	lookup, err := s.catalog.LookUpMatch(ctx, id)
+	lookup, err := s.lookUpRecord(ctx, id)
 	if !hasHeardEveryNode && lookup.Epoch == 0 {
 		lookup.Doubt = errStarting
 	}

@@ -64,7 +64,7 @@ func (s *server) acquireEpoch(ctx context.Context, id, requestID, keyID string, 
 	var firstEpoch uint32
 	for attempt := 0; ; attempt++ {
 		table := s.nodes.Load() // before the read, which an import could follow
-		lookup, err := s.catalog.LookUpMatch(ctx, id)
+		lookup, err := s.lookUpRecord(ctx, id)
 		match := lookup.Match
 		if attempt == 0 {
 			firstEpoch = match.Epoch
