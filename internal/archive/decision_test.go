@@ -203,3 +203,78 @@ func TestDecisionRecordsAnEndThatTheFenceFinds(t *testing.T) {
 		t.Errorf("the record is %+v; expected a final one with the End after frame 10 and a duration", match)
 	}
 }
+
+// The origin learns of a decision from a coordinator, and etcd loses it before any node has stored it.
+func TestDecisionThatOnlyAnOriginHasHeardOfIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for _, isFinal := range []bool{false, true} {
+		t.Run(fmt.Sprint("final=", isFinal), func(t *testing.T) {
+			c := startWithoutRepair(t, 10)
+			earlier := c.getMatch("m")
+			c.isSweepDown.Store(true)
+			if isFinal {
+				end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})
+				testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end))
+			}
+			lost := c.planDelayedDecision()
+			c.isOriginIsolated = true
+			w := c.openWriter(lost.Assignment, 10)
+			c.waitForSummary(func(held *record.Summary) bool { return held.Ledgers.DecidedThrough == lost.Decision.Through }, nodeIDs...)
+			w.Close()
+			c.restoreRecord(earlier)
+			c.recordEnd(10)
+			c.isDriverPaused.Store(false)
+			if match := c.waitForDecision("m", nodeIDs...); !match.Decision.IsFinal() {
+				t.Errorf("the record is %+v; expected a final decision", match)
+			}
+			c.requireReplay("m", "map[1:[{1 10}]] [] complete")
+		})
+	}
+}
+
+// Only b knows that the match has continued: c was down, and a has returned on a snapshot. The relay has only a URL token.
+func TestOutdatedNodesDoNotProveThatAnInterruptedMatchHasNotContinued(t *testing.T) {
+	t.Parallel()
+	for _, hasEnded := range []bool{false, true} {
+		t.Run(fmt.Sprint("ended=", hasEnded), func(t *testing.T) {
+			c := startCluster(t, Config{})
+			c.interruptMatch("m")
+			snapshot := c.nodes["a"].disk.CloneAfterPowerLoss(nil)
+			c.cutPower("c")
+			w := c.openWriter(c.recordResumption("m"), 5).appendFrames(6, 20)
+			if hasEnded {
+				w.finishMatch(20)
+			}
+			w.waitForState("[{6 20}]").Close()
+			c.waitForDecision("m", "a", "b")
+			c.isDriverPaused.Store(true)
+			c.isCatalogDown.Store(true)
+			c.isLookupDown.Store(true)
+			c.cutPower("a")
+			c.hideNode("b")
+			c.startNode("a", snapshot)
+			c.restorePower("c")
+			c.requireReplay("m", "unavailable")
+		})
+	}
+}
+
+// Every disk returns without its last commit, but the origin has confirmed that commit and is still running.
+func TestOriginThatOutlivesARollbackRevealsItsLostFrames(t *testing.T) {
+	c := startWithoutRepair(t, 14)
+	c.arePeersCut.Store(false)
+	w := c.openWriter(c.getMatch("m").Assignment, 14).appendFrames(15, 15).waitForState("[{15 15}]")
+	c.waitForRepair("m", 15, nodeIDs...)
+	snapshots := map[string]*archivetest.Disk{}
+	for id, node := range c.nodes {
+		snapshots[id] = node.disk.CloneAfterPowerLoss(nil)
+	}
+	w.appendFrames(16, 20).waitForState("[{15 20}]")
+	c.cutPower(nodeIDs...)
+	for id, snapshot := range snapshots {
+		c.startNode(id, snapshot)
+	}
+	w.appendFrames(21, 30).finishMatch(30)
+	c.waitForDecision("m", nodeIDs...)
+	c.requireReplay("m", "map[1:[{1 15} {21 30}]] [{1 16 20 lost}] data_loss")
+}

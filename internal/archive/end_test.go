@@ -103,6 +103,7 @@ func TestEndOnOneNodeCompletesNoListingOfALiveMatch(t *testing.T) {
 	c.nodes["b"].delay.Store(int64(50 * time.Millisecond)) // so that c is among the first two answers
 	c.requireLastListedFrame(20)
 
+	c.storeFrames(26, 45, "a") // an End follows its frames
 	testenv.RequireNoError(t, c.nodes["a"].store.Merge(t.Context(), end))
 	c.startRelay(64<<20, unlimitedCapacity{})
 	c.requireLastListedFrame(45)
@@ -124,4 +125,37 @@ func TestLaterEpochReplacesACompleteListing(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// Only c has the unsaved frames 16 to 20, so a decision without its answer makes a gap of them.
+func TestEndCompletesNoListingWithAFrameThatTheDecisionCanOmit(t *testing.T) {
+	c := startWithoutRepair(t, 15)
+	c.storeFrames(16, 20, "c")
+	c.storeFrames(21, 30, nodeIDs...)
+	c.isDriverPaused.Store(true)
+	c.isSweepDown.Store(true)
+	c.storeEnd(protocol.FrameID{Epoch: 1, Sequence: 30})
+	reveal := c.hideNode("b")
+	c.requireNoSegmentAfter(15)
+	reveal()
+	c.hideNode("c")
+	c.isDriverPaused.Store(false)
+	c.requireReplay("m", "map[1:[{1 15} {21 30}]] [{1 16 20}] complete")
+}
+
+// The origin has crashed after a and c had confirmed the End, and before a coordinator heard of it.
+func TestDecisionOnALedgerKeepsItsEndOnAQuorum(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	end := record.NewMarker(record.TypeEnd, "m", protocol.FrameID{Epoch: 1, Sequence: 10})
+	testenv.RequireNoError(t, c.nodes["c"].store.Merge(t.Context(), end))
+	c.cutPower("a")
+	c.startNode("a", archivetest.NewDisk())
+	c.waitForSummary(func(held *record.Summary) bool { return held.Ledgers.GetLast().Number == 2 }, nodeIDs...)
+	time.Sleep(observationPeriod)
+	reveal := c.hideNode("c")
+	_, err := c.fenceEpoch("m")
+	testenv.RequireErrorContains(t, err, "the answer of c is needed")
+	reveal()
+	_, err = c.fenceEpoch("m")
+	testenv.RequireCode(t, err, protocol.CodeMatchEnded)
 }

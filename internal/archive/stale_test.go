@@ -163,3 +163,40 @@ func TestKeepOverridesChangesThatItsRecordLacks(t *testing.T) {
 		t.Errorf("keep_version = %d, expected 3, which exceeds that of the nodes", match.KeepVersion)
 	}
 }
+
+// Origins forget an End once a coordinator has recorded it, so a restored one can grant another epoch during an archive outage.
+func TestEpochOfARestoredCoordinatorDoesNotUndoADecidedEnd(t *testing.T) {
+	t.Parallel()
+	d := startDeploymentWithoutArchives(t, Config{}, time.Hour)
+	d.addInitialArchives()
+	encoder := d.publishMatch("final")
+	image := d.copyCoordinatorDisk()
+	testenv.RequireNoError(t, encoder.Finish(t.Context()))
+	var match cluster.MatchRecord
+	d.waitForCall(http.MethodGet, "/v1/matches/final/assignment", &match)
+	for _, a := range d.archives {
+		testenv.WaitUntil(t, testTimeout, func() error {
+			if held, err := a.server.store.GetSummary(match.Key()); err != nil || !held.GetDecision().IsFinal() {
+				return cmp.Or(err, fmt.Errorf("%s has no final decision", a.id))
+			}
+			return nil
+		})
+	}
+	for _, a := range d.archives {
+		d.stopNode(a.id)
+	}
+	d.restoreCoordinatorDisk(image)
+	d.waitForStartupToEnd()
+	d.publishMatch("final")
+	for _, a := range d.archives {
+		d.startArchive(a)
+	}
+	testenv.WaitUntil(t, testTimeout, func() error {
+		var current cluster.MatchRecord
+		if err := d.callAPI(http.MethodGet, "/v1/matches/final/assignment", &current); err != nil || !current.IsFinished() {
+			return cmp.Or(err, fmt.Errorf("the record is %+v; expected a finished match", current))
+		}
+		return nil
+	})
+	d.requireWholeRecording(encoder)
+}

@@ -94,6 +94,12 @@ func (s LedgerSet) GetLast() Ledger {
 // IsEmpty reports whether the match has never had a ledger.
 func (s LedgerSet) IsEmpty() bool { return s.GetLast().LedgerID == LedgerID{} }
 
+// HasOnlyLegacyVotes reports whether the legacy ledger is open, and only closing ones follow it.
+func (s LedgerSet) HasOnlyLegacyVotes() bool {
+	return len(s.Open) > 0 && s.Open[0].LedgerID == LegacyLedgerID &&
+		!slices.ContainsFunc(s.Open[1:], func(ledger Ledger) bool { return !ledger.IsClosing() })
+}
+
 // Append returns s with a successor of its ledgers. epoch must be at least that of the last, and nonce must be random.
 // To make a gap final, raise s.Floor first.
 func (s LedgerSet) Append(epoch, nonce uint32, members []Member) LedgerSet {

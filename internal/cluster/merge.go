@@ -11,10 +11,12 @@ import (
 
 // MergeRecords combines two copies of the record of one match key, from etcd, an archive node or a backup. It keeps every
 // ledger and the later decision, and undoes no deletion, epoch or End. Otherwise the higher RecordVersion counts, or else first.
+// A final decision voids a later epoch, which only a coordinator that had lost the End can have granted.
 func MergeRecords(first, second MatchRecord) MatchRecord {
 	merged, other := first, second
 	if cmp.Or(
 		CompareBools(second.State == protocol.MatchDeleted, first.State == protocol.MatchDeleted),
+		CompareBools(second.Decision.IsFinal(), first.Decision.IsFinal()),
 		cmp.Compare(second.Epoch, first.Epoch),
 		CompareBools(second.IsFinished(), first.IsFinished()),
 		cmp.Compare(second.RecordVersion, first.RecordVersion),
@@ -26,7 +28,6 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 		merged.ReplicaSet = other.ReplicaSet
 	}
 	if cmp.Or(
-		cmp.Compare(other.Decision.Through.Epoch, merged.Decision.Through.Epoch),
 		CompareBools(other.Decision.IsFinal(), merged.Decision.IsFinal()),
 		other.Decision.Through.Compare(merged.Decision.Through),
 	) > 0 {

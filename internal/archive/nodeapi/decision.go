@@ -44,7 +44,7 @@ func ProposeDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.De
 
 // ReadDecision returns the decision of match, extended by what replicas hold of its open ledgers. After an error, another
 // node may hold further saved frames above match.Decision.Floor. match must be a result of MergeRecord.
-// The result keeps that floor, unless it is final because a confirmed End follows a frame for every sequence above it.
+// The result keeps that floor, unless it is final because a confirmed End follows a confirmed frame for every sequence above it.
 func ReadDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decision, error) {
 	if match.Decision.IsFinal() {
 		return match.Decision, nil
@@ -59,7 +59,11 @@ func ReadDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decis
 			isComplete = builder.addLedger(index) && isComplete
 		}
 	}
-	if isComplete && builder.hasEnd && builder.err == nil {
+	hasUnconfirmedFrames := func(epoch cluster.DecidedEpoch) bool {
+		return len(epoch.Frames.Subtract(ListConfirmedFrames(match, replicas, epoch.Epoch))) > 0
+	}
+	if isComplete && builder.hasEnd && builder.err == nil &&
+		(match.Ledgers.HasOnlyLegacyVotes() || !slices.ContainsFunc(builder.next.Epochs, hasUnconfirmedFrames)) {
 		builder.next.Floor = cluster.FinalFloor
 	}
 	return builder.finish(builder.hasEnd)

@@ -3,6 +3,7 @@ package nodeapi
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -182,7 +183,9 @@ func TestReadDecisionOfOpenLedger(t *testing.T) {
 		"one voter":              {[]answer{holds("a1", "1-5")}, "unavailable"},
 		"an End on one node":     {[]answer{holds("a1", "1-5", withEnd(5))}, "unavailable"},
 		"an End on one of two":   {[]answer{holds("a1", "1-5", withEnd(5)), holds("b1", "1-5")}, "[{1 5}]"},
-		"an End on two nodes":    {[]answer{holds("a2", "1-5", withEnd(5)), holds("b2", "1-5", withEnd(5))}, "[{1 5}] final"},
+		"an End on two nodes":    {[]answer{holds("a2", "1-5", withEnd(5)), holds("b2", "1-5", withEnd(5))}, "[{1 5}]"},
+		"an End on two voters":   {[]answer{holds("a1", "1-5", withEnd(5)), holds("b1", "1-5", withEnd(5))}, "[{1 5}] final"},
+		"a frame on one voter":   {[]answer{holds("a1", "1-5", withEnd(5)), holds("b1", "1-2 4-5", withEnd(5))}, "[{1 5}]"},
 		"an End after a gap":     {[]answer{holds("a1", "1-2 4-5", withEnd(5)), holds("b1", "4-5", withEnd(5))}, "[{1 2} {4 5}]"},
 		"a resumption within it": {[]answer{holds("a1", "1-5", withResumption(3))}, "unavailable"},
 	} {
@@ -218,13 +221,17 @@ func TestFrameBelowDecidedFloorStaysExcluded(t *testing.T) {
 }
 
 func TestDecisionWithMostGapsFitsInEtcd(t *testing.T) {
-	const etcdRequestLimit = 1536 << 10
 	epoch := cluster.DecidedEpoch{Epoch: 1}
 	for index := range uint32(record.MaxRangeCount) {
 		first := index*(protocol.MaxSequence/record.MaxRangeCount) + 1
 		epoch.Frames = epoch.Frames.Add(record.Range{First: first, Last: first + 40_000})
 	}
-	encoded, err := json.Marshal(cluster.Decision{Epochs: []cluster.DecidedEpoch{epoch}})
+	requireFitInEtcd(t, cluster.Decision{Epochs: []cluster.DecidedEpoch{epoch}})
+}
+
+func requireFitInEtcd(t *testing.T, decision cluster.Decision) {
+	const etcdRequestLimit = 1536 << 10
+	encoded, err := json.Marshal(decision)
 	// One transaction writes the record of a live match twice.
 	if t.Logf("%d bytes", len(encoded)); err != nil || 2*len(encoded) > etcdRequestLimit {
 		t.Errorf("the decision has %d bytes and the error %v; expected at most %d", len(encoded), err, etcdRequestLimit/2)
@@ -245,4 +252,18 @@ func TestFloorOfForkedLedgerHidesNoSavedFrame(t *testing.T) {
 	if actual, expected := formatDecision(ReadDecision(match, listReplicas(match, answers))), "[{1 5}]"; actual != expected {
 		t.Errorf("decision = %s, expected %s", actual, expected)
 	}
+}
+
+func TestDecisionWithMostEpochsFitsInEtcd(t *testing.T) {
+	var held record.Summary
+	var decision cluster.Decision
+	frames, next := cluster.NewRangeSet(1, 100_000), record.Record{Type: record.TypeFrame}
+	for next.FrameID = (protocol.FrameID{Epoch: 1, Sequence: 1}); !held.ExceedsRangeLimit(&next); next.Epoch++ {
+		held.Epochs = append(held.Epochs, record.EpochSummary{Epoch: next.Epoch, Frames: frames})
+		decision.SetEpoch(cluster.DecidedEpoch{Epoch: next.Epoch, Frames: frames, LastTimestamp: 1 << 53, Digest: math.MaxUint64})
+	}
+	if len(decision.Epochs) < 5000 {
+		t.Errorf("a node accepts %d epochs; expected at least 5000", len(decision.Epochs))
+	}
+	requireFitInEtcd(t, decision)
 }

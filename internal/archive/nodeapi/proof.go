@@ -19,11 +19,20 @@ type Resumption struct {
 // The caller must also ask every holder of the result that it has not asked yet.
 func MergeRecord(match cluster.MatchRecord, replicas []Replica) cluster.MatchRecord {
 	for index := range replicas {
-		summary := &replicas[index].Summary
-		if summary.Record != nil {
-			match = cluster.MergeRecords(match, *summary.Record)
+		if stored := replicas[index].Summary.Record; stored != nil {
+			match = cluster.MergeRecords(match, *stored)
 		}
-		match.Ledgers, _ = match.Ledgers.Merge(summary.Ledgers)
+	}
+	for index := range replicas {
+		// An origin passes on that a ledger is decided, but not the decision, which etcd may have lost. The ledger
+		// stays open until a record has that decision, so that coordinators can make it again.
+		reported := replicas[index].Summary.Ledgers
+		if slices.ContainsFunc(match.Ledgers.Open, func(ledger cluster.Ledger) bool { return ledger.LedgerID == reported.DecidedThrough }) {
+			if reported.DecidedThrough = (cluster.LedgerID{}); reported.Floor == cluster.FinalFloor {
+				continue
+			}
+		}
+		match.Ledgers, _ = match.Ledgers.Merge(reported)
 	}
 	return match
 }
@@ -79,7 +88,8 @@ func (a ledgerAnswers) provesAbsence(ledger cluster.Ledger) bool {
 }
 
 func (r *Replica) knowsLedger(id cluster.LedgerID) bool {
-	return r.IsRemoved || r.Node != "" && r.Summary.Ledgers.GetLast().Compare(id) >= 0
+	known := r.Summary.Ledgers // a final floor fences every ledger
+	return r.IsRemoved || r.Node != "" && (known.GetLast().Compare(id) >= 0 || known.Floor == cluster.FinalFloor)
 }
 
 // ListUnfencedVoters returns those of replicas that vote in the last ledger of match, and have stored it.
@@ -99,6 +109,16 @@ func ListReplicatedFrames(replicas []Replica, epoch uint32) (replicated record.R
 		replicated, seen = replicated.Union(seen.Intersect(held)), seen.Union(held)
 	}
 	return replicated
+}
+
+// ListConfirmedFrames returns the sequences of epoch that are in every later decision, if a node holds them.
+func ListConfirmedFrames(match *cluster.MatchRecord, replicas []Replica, epoch uint32) record.RangeSet {
+	confirmed := match.Decision.GetEpoch(epoch).ListEligible()
+	if epoch == match.Ledgers.GetLast().Epoch {
+		accepted := cluster.ListAboveFloor(epoch, match.Ledgers.Floor)
+		confirmed = confirmed.Union(ListReplicatedFrames(ListUnfencedVoters(match, replicas), epoch).Intersect(accepted))
+	}
+	return confirmed
 }
 
 // FindConfirmedEnd returns the last frame of match if no later epoch can overrule its End: the coordinators have recorded

@@ -54,7 +54,8 @@ func (c *Client) QueryRecording(ctx context.Context, match *cluster.MatchRecord)
 				replicas = append(replicas, response.Body[0])
 				recording = newRecording(match, replicas)
 			}
-			if timeout = nil; recording.IsDeleted || recording.isSufficient() && recording.Decision.IsFinal() && !mayConflict(&recording) {
+			if timeout = nil; recording.IsDeleted ||
+				recording.isSufficient() && recording.Decision.IsFinal() && !recording.NeedsCurrentRecord() && !mayConflict(&recording) {
 				isWaiting = false
 			} else if recording.isSufficient() && !mayConflict(&recording) {
 				timeout = time.After(c.StragglerTimeout)
@@ -97,7 +98,7 @@ func newRecording(match *cluster.MatchRecord, replicas []Replica) Recording {
 
 // isSufficient reports whether the recording needs no further answer. One node alone may have missed a tombstone.
 func (r *Recording) isSufficient() bool {
-	if r.Err != nil || r.CountArchiveAnswers() < Quorum {
+	if r.Err != nil || r.countArchiveAnswers() < Quorum {
 		return false
 	}
 	union := MergeSummaries(r.Replicas)
@@ -110,9 +111,19 @@ func (r *Recording) isSufficient() bool {
 	})
 }
 
-// CountArchiveAnswers returns how many of Match.Archives have answered. A confirmed deletion
+// NeedsCurrentRecord reports whether only a coordinator can rule out a later state of the match. One node may have missed
+// a deletion. A closing ledger names no processes, so two of its nodes may lack its successor if one has an old disk.
+func (r *Recording) NeedsCurrentRecord() bool {
+	hasEnd := func(replica Replica) bool { return replica.Summary.GetEpoch(r.Match.Epoch).Ended }
+	if r.Match.Ledgers.GetLast().IsClosing() && !r.Match.Decision.IsFinal() && (!r.Match.IsFinished() || !slices.ContainsFunc(r.Replicas, hasEnd)) {
+		return r.countArchiveAnswers() < len(r.Match.Archives)
+	}
+	return r.countArchiveAnswers() < min(Quorum, len(r.Match.Archives))
+}
+
+// countArchiveAnswers returns how many of Match.Archives have answered. A confirmed deletion
 // has reached one of any Quorum of these, but maybe no node that has left.
-func (r *Recording) CountArchiveAnswers() (count int) {
+func (r *Recording) countArchiveAnswers() (count int) {
 	for _, replica := range r.Replicas {
 		if slices.Contains(r.Match.Archives, replica.Node) {
 			count++

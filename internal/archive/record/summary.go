@@ -268,8 +268,11 @@ func (s *Summary) Merge(other *Summary) {
 }
 
 // MaxRangeCount bounds the runs of consecutive frames that publishers may leave in one match.
-// It keeps a summary well within the size limit of a response.
+// It keeps a summary well within the size limit of a response, and a decision within that of a write to etcd.
 const MaxRangeCount = 50_000
+
+// EpochRangeCount is how many runs the first one of each further epoch counts for. That is its size in a decision.
+const EpochRangeCount = 10
 
 // ExceedsRangeLimit reports whether candidate is a frame that would begin a run beyond MaxRangeCount.
 func (s *Summary) ExceedsRangeLimit(candidate *Record) bool {
@@ -277,9 +280,11 @@ func (s *Summary) ExceedsRangeLimit(candidate *Record) bool {
 	if candidate.Type != TypeFrame || frames.Contains(candidate.Sequence-1) || frames.Contains(candidate.Sequence) {
 		return false
 	}
-	rangeCount := 0
+	rangeCount := 1 - EpochRangeCount
 	for index := range s.Epochs {
-		rangeCount += len(s.Epochs[index].Frames)
+		if count := len(s.Epochs[index].Frames); count > 0 {
+			rangeCount += count - 1 + EpochRangeCount
+		}
 	}
 	return rangeCount >= MaxRangeCount
 }

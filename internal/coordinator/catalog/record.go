@@ -84,7 +84,7 @@ func hasDivergedCopy(match *cluster.MatchRecord, replicas []nodeapi.Replica) boo
 
 // mergeEpochs adds the grants of which the nodes have learned only from an origin.
 func mergeEpochs(match *cluster.MatchRecord, union *record.Summary) {
-	if epoch := max(union.GetLastEpoch(), match.Ledgers.GetLast().Epoch, 1); epoch > match.Epoch {
+	if epoch := max(union.GetLastEpoch(), match.Ledgers.GetLast().Epoch, 1); epoch > match.Epoch && !match.Decision.IsFinal() {
 		match.Epoch, match.State, match.OriginInstances = epoch, protocol.MatchLive, nil
 		match.Abandoned, match.EndedAt, match.LastSequence, match.Duration = false, time.Time{}, 0, 0
 		for _, held := range union.Epochs {

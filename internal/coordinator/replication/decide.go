@@ -67,8 +67,11 @@ func closeUnfillableGaps(match *cluster.MatchRecord) {
 // waitForCopies keeps decision unchanged, because a new proposal for a live match would have further frames in flight.
 // Each fence also asks the nodes to repair the match.
 func (d *Driver) waitForCopies(ctx context.Context, match *store.Match, decision *cluster.Decision, replicas []nodeapi.Replica) error {
+	// Only a final decision records an End. After any other, fences look for it on the nodes of the last ledger alone.
+	needsEnd := !match.Ledgers.GetLast().IsClosing() && new(nodeapi.MergeSummaries(replicas)).GetEpoch(match.Epoch).Ended
 	hasCopies := func(replicas []nodeapi.Replica) bool {
-		return nodeapi.HasQuorumCopies(&match.Decision, decision, replicas)
+		_, hasEnd := nodeapi.FindConfirmedEnd(&match.MatchRecord, replicas)
+		return (hasEnd || !needsEnd) && nodeapi.HasQuorumCopies(&match.Decision, decision, replicas)
 	}
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()

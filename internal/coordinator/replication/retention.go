@@ -86,7 +86,7 @@ func (m *matchCopies) isRecordCurrent() bool {
 		return replica.IsStarting || replica.Summary.Record == nil && !replica.HasLegacyVotes
 	})
 	return len(informed) >= nodeapi.Quorum && !m.isOutdated && !m.union.HasContinued(m.MatchRecord) &&
-		m.union.Manifest.KeepVersion <= m.KeepVersion && m.union.GetLastEpoch() <= m.Epoch
+		m.union.Manifest.KeepVersion <= m.KeepVersion && (m.union.GetLastEpoch() <= m.Epoch || m.Decision.IsFinal())
 }
 
 // sortOldest orders the ends by uptime. An imported end has only its wall-clock time, by which it is merged among them.

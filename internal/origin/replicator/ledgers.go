@@ -63,6 +63,7 @@ func (w *Writer) mergeReplicaSet(learned cluster.ReplicaSet) {
 	if !keepsVotes {
 		clear(w.informedDisks)
 		clear(w.states)
+		w.declareSavedFrames()
 	}
 	w.isActive = merged.Ledgers.IsActive(w.informedDisks)
 	w.updateReplicas(keepsVotes)

@@ -103,8 +103,8 @@ func (r *replica) handleVerdict(now time.Duration, subject *entry, verdict nodea
 		w.refusePublisher(frameorder.NewConflictError(subject.sequence))
 	case verdict == nodeapi.VerdictTooManyGaps:
 		w.refusePublisher(protocol.Errorf(protocol.CodeBadRequest,
-			"the match has reached the limit of %d gaps and epochs at frame %d; start another match",
-			record.MaxRangeCount, subject.sequence))
+			"the match has reached the limit of %d gaps, of which an epoch counts for %d, at frame %d; start another match",
+			record.MaxRangeCount, record.EpochRangeCount, subject.sequence))
 	case subject.recordType == record.TypeEpoch:
 		r.handleStoredStart(now, verdict, state)
 	case verdict == nodeapi.VerdictFinalGap && w.isFinal() && subject.recordType == record.TypeFrame:

@@ -81,8 +81,23 @@ func (w *Writer) checkSavedThrough() error {
 	return nil
 }
 
-// prependLoss makes a quorum store the loss of sequences before any later frame is saved. Only
-// the publisher knows of the frames that were saved after a backup.
+// declareSavedFrames names the last saved frames in a loss record, if fewer than a quorum of the processes that could
+// vote on them are still voters. The others may have returned without their last commits, which no node can tell.
+func (w *Writer) declareSavedFrames() {
+	last, remainingCount := w.set.Ledgers.GetLast(), 0
+	for _, member := range w.lastSavedLedger.Members {
+		if last.IsVoter(member.Node, member.Process) {
+			remainingCount++
+		}
+	}
+	if w.lastSaved.Last > 0 && remainingCount < nodeapi.Quorum && !last.IsClosing() {
+		w.prependLoss(w.lastSaved)
+		w.lastSaved = record.Range{}
+	}
+}
+
+// prependLoss makes a quorum store, before any later frame is saved, that sequences are lost if no node holds them.
+// Only the publisher and its origin know of the frames that were saved after a backup.
 func (w *Writer) prependLoss(sequences record.Range) {
 	loss := newEntry(record.NewLoss(w.assignment.Key(), w.assignment.Epoch, sequences))
 	w.unsaved = slices.Insert(w.unsaved, 0, loss)

@@ -74,6 +74,9 @@ type Writer struct {
 	newestSequence uint32
 	sequencer      *Sequencer
 	history        frameorder.History
+	// lastSaved is the last run of saved frames that no loss record names, and lastSavedLedger has saved its last frame.
+	lastSaved       record.Range
+	lastSavedLedger cluster.Ledger
 	// set merges the grant's replica set with all that the writer has learned since.
 	set cluster.ReplicaSet
 	// informedDisks has, by node, the disks that have stored the last ledger. isActive is the result of IsActive for them.
@@ -306,6 +309,10 @@ func (w *Writer) releaseSaved(now time.Duration) {
 
 func (w *Writer) reportSaved() {
 	for _, sequences := range w.sequencer.TakeSaved() {
+		if w.lastSaved.Last == 0 || sequences.First > w.lastSaved.Last+1 {
+			w.lastSaved.First = sequences.First
+		}
+		w.lastSaved.Last, w.lastSavedLedger = sequences.Last, w.set.Ledgers.GetLast()
 		if w.hooks.OnSaved != nil {
 			w.replicator.queueHook(func() {
 				w.hooks.OnSaved(protocol.Saved{Epoch: w.assignment.Epoch, First: sequences.First, Last: sequences.Last})

@@ -52,7 +52,7 @@ func newContents(found *nodeapi.Recording) contents {
 			readError = fmt.Errorf("only %v can have frame %d of epoch %d", absentHolders, unheld[0].First, epoch.Epoch)
 		}
 		if !isSettled {
-			unconfirmed = unconfirmed.Union(epoch.Frames.Subtract(listConfirmed(match, voters, epoch.Epoch)))
+			unconfirmed = unconfirmed.Union(epoch.Frames.Subtract(nodeapi.ListConfirmedFrames(match, replicas, epoch.Epoch)))
 		}
 		if len(unconfirmed) > 0 {
 			c.unconfirmed[epoch.Epoch] = unconfirmed
@@ -88,22 +88,10 @@ func (c *contents) addEpoch(decided cluster.DecidedEpoch, held *record.EpochSumm
 	return &c.union.Epochs[len(c.union.Epochs)-1]
 }
 
-// listConfirmed returns the sequences of epoch that are in every later decision, if a node holds them.
-func listConfirmed(match *cluster.MatchRecord, voters []nodeapi.Replica, epoch uint32) record.RangeSet {
-	confirmed := match.Decision.GetEpoch(epoch).ListEligible()
-	if epoch == match.Ledgers.GetLast().Epoch {
-		accepted := cluster.ListAboveFloor(epoch, match.Ledgers.Floor)
-		confirmed = confirmed.Union(nodeapi.ListReplicatedFrames(voters, epoch).Intersect(accepted))
-	}
-	return confirmed
-}
-
 // findLegacyFloor returns the floor of the first decision on a match that only releases without ledgers have saved.
 // Nothing can vote on it and its proof needs every node, so that decision equals each successful ReadDecision.
 func findLegacyFloor(match *cluster.MatchRecord, stored *record.Summary) (floor protocol.FrameID, isLegacy bool) {
-	open := match.Ledgers.Open
-	if len(open) == 0 || open[0].LedgerID != cluster.LegacyLedgerID ||
-		slices.ContainsFunc(open[1:], func(ledger cluster.Ledger) bool { return !ledger.IsClosing() }) {
+	if !match.Ledgers.HasOnlyLegacyVotes() {
 		return floor, false
 	} else if match.IsFinished() {
 		return cluster.FinalFloor, true

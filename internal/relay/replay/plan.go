@@ -33,8 +33,8 @@ type plan struct {
 	// The first answerCount of sources have answered. The others are fallbacks.
 	sources     []nodeapi.Replica
 	answerCount int
-	// hasQuorum is true if so many nodes have answered that one of them would have a confirmed deletion.
-	hasQuorum bool
+	// needsCurrentRecord is nodeapi.Recording.NeedsCurrentRecord.
+	needsCurrentRecord bool
 	// checkExistence is set for a stream. It returns an error once the match may have been deleted.
 	checkExistence func(context.Context) error
 	// lossError describes the first lost frames that the replay has passed.
@@ -68,11 +68,11 @@ func (s *Service) createPlan(
 		contents:      newContents(&found),
 		sources:       found.Replicas,
 		answerCount:   len(found.Replicas),
-		hasQuorum:     found.CountArchiveAnswers() >= min(nodeapi.Quorum, len(match.Archives)),
 		firstSequence: 1,
 		isInterrupted: match.Abandoned,
 		isStalled:     isStalled,
 	}
+	p.needsCurrentRecord = found.NeedsCurrentRecord()
 	p.lastEpoch = max(match.Epoch, match.Ledgers.GetLast().Epoch, p.union.GetLastEpoch(), 1) // a URL token may omit the epoch
 	if match.IsFinished() {
 		p.finishedAt = match.EndedAt

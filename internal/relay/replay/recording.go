@@ -179,10 +179,10 @@ func (r *recording) createPlan(ctx context.Context, requested interval, maxAge t
 	if !isCurrent && (err != nil || planned.quorumError != nil) {
 		return r.createPlan(ctx, requested, 0)
 	}
-	if err != nil || planned.hasQuorum {
+	if err != nil || !planned.needsCurrentRecord {
 		return planned, err
 	}
-	confirmed, err := r.confirmRecord(ctx) // one archive node may have missed a deletion or a decision
+	confirmed, err := r.confirmRecord(ctx)
 	if err != nil || confirmed.RecordVersion <= planned.match.RecordVersion {
 		return planned, err
 	}

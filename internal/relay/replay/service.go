@@ -156,7 +156,9 @@ func (e *exchange) serveStream(respond func(context.Context, http.ResponseWriter
 		return err
 	}
 	ctx := e.request.Context()
-	planned, err := e.createDecidedPlan(ctx, requested, 0, func(p *plan) bool { return p.quorumError != nil })
+	planned, err := e.createDecidedPlan(ctx, requested, 0, func(p *plan) bool {
+		return p.quorumError != nil || p.match.IsFinished() && p.floor != cluster.FinalFloor
+	})
 	if err == nil {
 		err = e.checkStreamAccess(planned)
 	}
