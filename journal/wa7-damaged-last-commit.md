@@ -27,3 +27,5 @@ loss. A second sync for the marker would not help against damage that covers the
 
 **Outcome.** A decision that only restarted nodes have proven is marked `recovered`, which a replay reports and `tuvalo replay` prints as a warning. An encoder that
 returns with a higher `saved_through` turns the gap into `data_loss`. `TestErasedLastCommitIsARecoveredReplayUntilTheEncoderShowsTheLoss` checks both.
+
+An origin that outlives the fault can tell the two executions apart, which [the review](ledger-review.md) found. It now names its last saved frames in a loss record.

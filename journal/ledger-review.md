@@ -1,0 +1,58 @@
+# A review of ledgers, and of the bugs that have no fix
+
+Model-written, by a model that wrote none of [the change](ledgers.md). It read the protocol's code for histories that break a guarantee, and began with what the
+model of states omits: migration, resumption, closing ledgers and liveness. It also tried to refute the 16 verdicts "impossible" and "ambiguous".
+
+## Finds
+
+Each test failed before its fix.
+
+| History | Result | Fix | Test |
+|---|---|---|---|
+| One node alone holds unsaved frames that fill a gap. A relay asks it after the End and before the decision, which is then made without it | A complete playlist lost a segment | A reader's result is final only if each frame is decided or on two unfenced voters. A frame stream of an ended match waits up to 2 s for the decision | `TestEndCompletesNoListingWithAFrameThatTheDecisionCanOmit` |
+| All disks return without their last commit, and the origin keeps running | The replay was `complete` without confirmed frames. Only a new writer checked `saved_through` | A writer names its last saved frames in a loss record once two of their voters have changed | `TestOriginThatOutlivesARollbackRevealsItsLostFrames` |
+| An interrupted match continues while one node is down. A second returns on a snapshot, and the third and the coordinators are unreachable | The two outdated nodes proved the closing ledger, and the replay was `complete` without the later frames | That proof needs all nodes, or a coordinator's record | `TestOutdatedNodesDoNotProveThatAnInterruptedMatchHasNotContinued` |
+| Two nodes confirm an End that no coordinator hears of. One loses its disk, the ledger is decided, and the other becomes unreachable | A takeover found no End. The decision had waited for copies of frames only | It also waits until two nodes of the last ledger hold the End | `TestDecisionOnALedgerKeepsItsEndOnAQuorum` |
+| etcd returns to before an End, and grants an epoch on the origins' proof while the archive is down | The merge preferred the later epoch. The ended match stayed live, with a final decision that let it save nothing | A final decision precedes the epoch in the merge | `TestEpochOfARestoredCoordinatorDoesNotUndoADecidedEnd` |
+| An origin tells the nodes that a ledger is decided, and etcd loses that decision before a node has stored it | Everybody waited for that decision for good, so the match was never decided or replayed | A ledger that a record has as open stays open until a record has its decision, so it is decided again | `TestDecisionThatOnlyAnOriginHasHeardOfIsMadeAgain` |
+| An encoder restarts thousands of times | The limit allowed 50,000 epochs, whose decision has up to 5.2 MB. etcd refuses a record from about 8,000 on, so that match could never be decided again | An epoch counts for ten gaps, so the publisher is refused after 5,000 | `TestDecisionWithMostEpochsFitsInEtcd` |
+
+Rejected: repeating the whole check of `saved_through` at each change of ledgers. It reads frames on every node for each live match, and can ask for a keyframe after an ordinary restart.
+The loss record costs one small write, and only if two voters change between two saved frames.
+
+Two tests changed with the first fix. One had completed a listing with frames on one node, and now copies them first. In the other, an End on two restarted nodes is no longer final before the decision.
+
+The third fix costs availability. An interrupted match is `unavailable` while one of its nodes and all coordinators are down.
+
+## What remains
+
+These come from reading, and no test shows them.
+
+- If two nodes miss a final decision, etcd then loses it, and a later epoch saves frames while the third node is down, that decision hides those frames when it returns.
+- A lost decision is not made again if the import hears only a node that knows of it from an origin and has missed the fence.
+- A match of an earlier release with over 8,000 epochs gets no decision. Readers derive its contents from the old records.
+- After an origin's failover, the first frame that the encoder sends again closes the earlier ledger. With one lost disk, one lagging node and one absent node, frames that were
+  listed but whose confirmation the encoder missed are then undecided until it sends them or that node returns.
+- A frame that only one node received, and that becomes corrupt there, counts as lost although it was never saved. Repair copies loss records, so an answer does not say whose it is.
+
+## The verdicts
+
+Each has a test of its safe default, both histories in its journal file, and a row in the [fault model](../docs/guarantees.md#fault-model). The attempts other than WA7's are arguments, not runs.
+
+| ID | Attempt | Verdict |
+|---|---|---|
+| WA7 | The origin knows what it has confirmed | Refuted while that origin runs, and fixed above. It holds if the origin and the encoder stop too. The row had also omitted restores that overwrite files |
+| LD10 | The origins know the last frame that they sent | It holds once one of them has restarted. While both run, they could bound the tail, which is not built. The error is on the safe side |
+| WA124 | The frames on both sides of the gap are in adjacent segments | It holds. Repair writes frames in any order, so any absent segment can have them |
+| WA26 | Require three tombstones | It holds. One crash would stop all deletions. The row lacked the case of a restored record |
+| LD13 | Ask the archive nodes before serving | It holds for what only etcd stores. The rest already returns from them |
+| WA32 | Remember the delivered events | It holds. That memory is in the etcd that was lost |
+| WA46 | Ask the origins | It holds. The partition can include them |
+| WA33 | Let the deletion wait for the receiver | It holds. A receiver that is down would stop deletions, and a proxy can still deliver a copy |
+| LD2 | Require a revision for every change | Possible, but it breaks each simple script, and no other request destroys a saved frame. The row lacked the cancellation of a `keep` |
+| LD19 | Compare the archive's match keys with etcd | It holds. Both kinds of empty coordinator know none |
+| WA51 | Infer the layout from the offset | It holds. A download can stop at any byte. The row applied to every upgrade, and the rule only to `3c65ee8` |
+| WA101 | See its file | It holds. The bytes are sent before the next frame exists |
+| WA80, WA98 | Count the sound between the repeats | It holds for silent files. With interleaved sound the information exists, and is not used. The row now says so |
+| WA188 | Parse the slice data to its last macroblock | The information exists, but needs an entropy decoder. The row now says so |
+| WA95 | Set VP8's `color_space` bit | It holds. Its other value is reserved |
