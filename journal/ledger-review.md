@@ -15,7 +15,8 @@ Each test failed before its fix.
 | Two nodes confirm an End that no coordinator hears of. One loses its disk, the ledger is decided, and the other becomes unreachable | A takeover found no End. The decision had waited for copies of frames only | It also waits until two nodes of the last ledger hold the End | `TestDecisionOnALedgerKeepsItsEndOnAQuorum` |
 | etcd returns to before an End, and grants an epoch on the origins' proof while the archive is down | The merge preferred the later epoch. The ended match stayed live, with a final decision that let it save nothing | A final decision precedes the epoch in the merge | `TestEpochOfARestoredCoordinatorDoesNotUndoADecidedEnd` |
 | An origin tells the nodes that a ledger is decided, and etcd loses that decision before a node has stored it | Everybody waited for that decision for good, so the match was never decided or replayed | A ledger that a record has as open stays open until a record has its decision, so it is decided again | `TestDecisionThatOnlyAnOriginHasHeardOfIsMadeAgain` |
-| An encoder restarts thousands of times | The limit allowed 50,000 epochs, whose decision has up to 5.2 MB. etcd refuses a record from about 8,000 on, so that match could never be decided again | An epoch counts for ten gaps, so the publisher is refused after 5,000 | `TestDecisionWithMostEpochsFitsInEtcd` |
+| `6194cdb` grants a match, and is stopped before a node stores a record of it | After the upgrade no disk counted as original, so every replay of that match ended with `data_loss`. Real processes showed it too | If no node has an old record, the disks that the old grant names count | `TestLegacyMatchWithoutRecordsHasNoLossOnItsFirstDisks` |
+| An encoder restarts thousands of times | The limit allowed 50,000 epochs, whose decision has up to 5.2 MB. That exceeds both a write to etcd and a record of an archive node, so the match could not be decided again. The test checks the size only | An epoch counts for ten gaps, so the publisher is refused after 5,000 | `TestDecisionWithMostEpochsFitsInEtcd` |
 
 Rejected: repeating the whole check of `saved_through` at each change of ledgers. It reads frames on every node for each live match, and can ask for a keyframe after an ordinary restart.
 The loss record costs one small write, and only if two voters change between two saved frames.
@@ -30,7 +31,7 @@ These come from reading, and no test shows them.
 
 - If two nodes miss a final decision, etcd then loses it, and a later epoch saves frames while the third node is down, that decision hides those frames when it returns.
 - A lost decision is not made again if the import hears only a node that knows of it from an origin and has missed the fence.
-- A match of an earlier release with over 8,000 epochs gets no decision. Readers derive its contents from the old records.
+- A match of an earlier release with far over 5,000 epochs can get no decision. Readers derive its contents from the old records.
 - After an origin's failover, the first frame that the encoder sends again closes the earlier ledger. With one lost disk, one lagging node and one absent node, frames that were
   listed but whose confirmation the encoder missed are then undecided until it sends them or that node returns.
 - A frame that only one node received, and that becomes corrupt there, counts as lost although it was never saved. Repair copies loss records, so an answer does not say whose it is.

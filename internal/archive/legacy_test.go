@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
@@ -55,6 +58,31 @@ func TestLegacyBackupsProveTheEndOnlyOfAMatchThatHasNotContinued(t *testing.T) {
 			c.isDriverPaused.Store(false)
 			c.waitForDecision("m", nodeIDs...)
 			c.waitForReplay("m", test.expected)
+		})
+	}
+}
+
+// A release without ledgers has granted the first epoch, and was stopped before any node stored a record of it.
+func TestLegacyMatchWithoutRecordsHasNoLossOnItsFirstDisks(t *testing.T) {
+	t.Parallel()
+	for emptiedCount, expected := range []string{"[] complete", "[] complete", "[{1 1 1 lost}] data_loss"} {
+		t.Run(fmt.Sprint("emptied=", emptiedCount), func(t *testing.T) {
+			c := startCluster(t, Config{})
+			var disks []any
+			for index, id := range nodeIDs {
+				if disks = append(disks, c.nodes[id].store.GetMember().Disk[:8]); index < emptiedCount {
+					c.cutPower(id)
+					c.startNode(id, archivetest.NewDisk())
+				}
+			}
+			c.updateMatch("m", func(match *cluster.MatchRecord) {
+				const format = `{"state":"live","epoch":1,"archives":["a","b","c"],"archive_disks":[%q,%q,%q]}`
+				testenv.RequireNoError(t, json.Unmarshal(fmt.Appendf(nil, format, disks...), match))
+				match.AddLegacyLedger()
+			})
+			c.waitForDecision("m", nodeIDs...)
+			c.startEpoch("m", 0).appendFrames(1, 5).finishMatch(5)
+			c.requireReplay("m", "map[2:[{1 5}]] "+expected)
 		})
 	}
 }

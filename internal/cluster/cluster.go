@@ -86,6 +86,9 @@ type MatchRecord struct {
 	StartsAt time.Time `json:"starts_at,omitzero"`
 	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.
 	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
+	// LegacyDisks holds prefixes of the disk IDs that Archives had when a release without ledgers started the match.
+	// The first decision clears it.
+	LegacyDisks []string `json:"archive_disks,omitempty"`
 	// LastSequence is the frame that the encoder's End named, or 0 without one.
 	LastSequence uint32 `json:"last_sequence,omitempty"`
 	// Abandoned marks a match that ended because its encoder did not return. It

@@ -86,7 +86,7 @@ func ListAboveFloor(epoch uint32, floor protocol.FrameID) RangeSet {
 
 // ApplyDecision records decision, and drops the ledgers that it covers.
 func (m *MatchRecord) ApplyDecision(decision Decision) {
-	m.Decision = decision
+	m.Decision, m.LegacyDisks = decision, nil
 	m.Ledgers, _ = m.Ledgers.Merge(LedgerSet{DecidedThrough: decision.Through, Floor: decision.Floor})
 }
 

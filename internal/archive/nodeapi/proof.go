@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"slices"
+	"strings"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
@@ -69,8 +70,11 @@ func countAnswers(match *cluster.MatchRecord, ledger cluster.Ledger, replicas []
 }
 
 // provesLegacyVotes is HasLegacyVotes, unless the disk may be a backup from an interruption after which match continued.
+// If the match began just before the upgrade, so that no node has a record of it, the disks that it began with count.
 func (r *Replica) provesLegacyVotes(match *cluster.MatchRecord, replicas []Replica) bool {
-	if !r.IsManifestOnly || r.Summary.HasEnd() {
+	if !slices.ContainsFunc(replicas, func(other Replica) bool { return other.Summary.HasLegacyRecords() }) {
+		return r.HasLegacyVotes || slices.ContainsFunc(match.LegacyDisks, func(prefix string) bool { return strings.HasPrefix(r.Disk, prefix) })
+	} else if !r.IsManifestOnly || r.Summary.HasEnd() {
 		return r.HasLegacyVotes
 	}
 	manifest := &r.Summary.Manifest
