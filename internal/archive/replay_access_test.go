@@ -149,6 +149,7 @@ func TestURLTokenReachesEarlierFramesOfALiveEpochAfterACrashThatFollowsItsLimit(
 	c.waitForRepair("m", 30, nodeIDs...)
 	c.cutPower(nodeIDs...)
 	c.restorePower(nodeIDs...)
+	c.waitForDecision("m", nodeIDs...) // the limit applies to segments, and restarted nodes list none before it
 	fetchResource := c.startLimitedRelay(c.getMatch("m"), limit)
 	for name, expected := range map[string]int{"replay?from=1s&to=1500ms": http.StatusOK, "replay": http.StatusUnauthorized} {
 		if response := fetchResource(name); response.Code != expected {
