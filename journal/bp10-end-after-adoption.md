@@ -23,4 +23,6 @@ reconnects and backfills. `TestUnsavedEndDoesNotEndAMatchWithArchiveNodes` and `
 
 **Cause.** The script started all nodes at once, so their one-second heartbeats had the same phase. With random phases, 2 of 24 runs showed the symptom.
 The script had counted an `unavailable` as zero frames. A relay learns of new archive nodes with its next heartbeat, and was asked before that.
-Two seconds later every frame replayed. The relay's error blamed a missing codec configuration, and now names the nodes that did not answer.
+Its view had no archive node in each of three further failures, and two seconds later every frame replayed. Its error wrongly blamed a missing codec configuration.
+
+**Fix.** A relay that knows none of a recording's nodes waits up to 1.5 s for them, once (`TestRequestWaitsForTheHeartbeatThatNamesNewArchiveNodes`).

@@ -12,6 +12,8 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+var errUnknownNodes = newPublicError("this relay knows no running archive node of the match")
+
 // plan is what a match contained when its replay began.
 type plan struct {
 	service   *Service
@@ -55,7 +57,11 @@ type plannedEpoch struct {
 func (s *Service) createPlan(
 	ctx context.Context, nodes *nodeapi.Client, match *cluster.MatchRecord, requested interval,
 ) (*plan, error) {
-	isStalled := match.Stalled
+	isStalled, members := match.Stalled, s.View().Nodes
+	isMember := func(node string) bool { return members[node].ID != "" }
+	if holders := match.ListHolders(); len(holders) > 0 && !slices.ContainsFunc(holders, isMember) {
+		return nil, errUnknownNodes
+	}
 	found := nodes.QueryRecording(ctx, match)
 	match = &found.Match
 	p := &plan{

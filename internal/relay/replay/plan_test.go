@@ -1,15 +1,20 @@
 package replay
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/netio/httpapi"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -61,4 +66,27 @@ func TestStartIsNotTakenFromAFallbackWithAnotherDigest(t *testing.T) {
 			t.Errorf("digest %d: the start is frame %d, with error %v", digest, keyframe, err)
 		}
 	}
+}
+
+func TestRequestWaitsForTheHeartbeatThatNamesNewArchiveNodes(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(w, http.StatusOK, []nodeapi.Replica{{Node: "new", Summary: record.Summary{Deleted: true}}})
+	}))
+	defer server.Close()
+	match := cluster.MatchRecord{State: protocol.MatchLive}
+	match.Match, match.Epoch, match.Archives = "m", 1, []string{"new"}
+	var viewCount atomic.Int64
+	service := NewService(Config{
+		CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		LookupMatch: func(context.Context, string) (cluster.MatchRecord, error) { return match, nil },
+		View: func() *cluster.View {
+			if viewCount.Add(1) == 1 {
+				return &cluster.View{}
+			}
+			return &cluster.View{Nodes: map[string]cluster.Node{"new": {ID: "new", InternalURL: server.URL}}}
+		},
+	})
+	defer service.Close()
+	_, err := service.getRecording("", match).createDecidedPlan(t.Context(), interval{to: unbounded}, 0, nil)
+	testenv.RequireCode(t, err, protocol.CodeUnknownMatch) // the node's answer
 }

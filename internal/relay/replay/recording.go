@@ -1,7 +1,9 @@
 package replay
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -27,6 +29,8 @@ const (
 	confirmationTimeout = 5 * time.Second
 	// decisionTimeout is how long requests wait for the decision on a fenced ledger.
 	decisionTimeout = 2 * time.Second
+	// nodeTimeout covers the heartbeat with which a relay learns of new archive nodes.
+	nodeTimeout = 1500 * time.Millisecond
 
 	maxRecordingCount    = 2048
 	recordingIdleTimeout = time.Minute
@@ -65,6 +69,7 @@ type recording struct {
 	// See mayAwaitDecision.
 	awaitedLedger    cluster.LedgerID
 	decisionDeadline time.Duration
+	nodeDeadline     time.Duration // see mayAwaitNodes
 }
 
 // getRecording returns the recording of the match that urlToken describes.
@@ -152,11 +157,22 @@ func (r *recording) createDecidedPlan(
 	ctx context.Context, requested interval, maxAge time.Duration, needsDecision func(*plan) bool,
 ) (*plan, error) {
 	planned, err := r.createPlan(ctx, requested, maxAge)
+	for errors.Is(err, errUnknownNodes) && r.mayAwaitNodes() && wait.Sleep(ctx, minSnapshotAge) == nil {
+		planned, err = r.createPlan(ctx, requested, maxRecordAge)
+	}
 	for err == nil && planned.match.NeedsDecision() && needsDecision(planned) &&
 		r.mayAwaitDecision(planned.match.Ledgers.GetLast().LedgerID) && wait.Sleep(ctx, minSnapshotAge) == nil {
 		planned, err = r.createPlan(ctx, requested, 0)
 	}
 	return planned, err
+}
+
+// mayAwaitNodes is true for nodeTimeout after its first call, so nodes that never register delay requests only once.
+func (r *recording) mayAwaitNodes() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.nodeDeadline = cmp.Or(r.nodeDeadline, clock.Now()+nodeTimeout)
+	return clock.Now() < r.nodeDeadline
 }
 
 // mayAwaitDecision is true for decisionTimeout after its first call with successor, so an outage delays requests only once.
