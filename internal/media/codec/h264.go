@@ -60,6 +60,9 @@ func (p *h264Parser) ParseFrame(packet []byte) (Frame, error) {
 		packet = nal.JoinUnits(units)
 	}
 	firstSlice := slices.IndexFunc(units, nal.IsSlice)
+	if moveSEIAfterSPS(units[:max(firstSlice, 0)]) {
+		packet = nal.JoinUnits(units)
+	}
 	picture := &accessUnit{Frame: Frame{Kind: protocol.T1}, hasSlice: firstSlice >= 0}
 	if picture.hasSlice && nal.GetType(units[firstSlice]) == nal.TypeIDRSlice {
 		picture.Kind = protocol.Keyframe
@@ -78,6 +81,20 @@ func (p *h264Parser) ParseFrame(packet []byte) (Frame, error) {
 		picture.Payload = insertParameterSets(packet, units[:firstSlice], picture.missingSets)
 	}
 	return picture.Frame, nil
+}
+
+// moveSEIAfterSPS reports whether it has reordered leadingUnits. ffmpeg converts MP4 and FLV to Annex B with the
+// SEI first, and Chromium's decoder fails on a buffering period, which CBR streams have, before its SPS.
+func moveSEIAfterSPS(leadingUnits [][]byte) (isReordered bool) {
+	isSEI := func(unit []byte) bool { return nal.GetType(unit) == nal.TypeSEI }
+	isSPS := func(unit []byte) bool { return nal.GetType(unit) == nal.TypeSPS }
+	firstSEI := slices.IndexFunc(leadingUnits, isSEI)
+	if firstSEI < 0 || !slices.ContainsFunc(leadingUnits[firstSEI:], isSPS) {
+		return false
+	}
+	messages := slices.DeleteFunc(slices.Clone(leadingUnits), func(unit []byte) bool { return !isSEI(unit) })
+	copy(leadingUnits[len(slices.DeleteFunc(leadingUnits, isSEI)):], messages)
+	return true
 }
 
 // insertParameterSets puts sets after the delimiter and the parameter sets among leadingUnits.
