@@ -56,3 +56,23 @@ test('the SPS of a reordered stream is not rewritten', () => {
   });
   assert.deepEqual(areUnchanged, [false, true]);
 });
+
+test('the pictures that a decoder holds at the end of an epoch are output', async () => {
+  globalThis.VideoDecoder = class extends EventTarget {
+    static isConfigSupported = async () => ({ supported: true });
+    constructor({ output }) {
+      super();
+      const heldPictures = [];
+      this.configure = () => heldPictures.splice(0);
+      this.decode = ({ timestamp }) => heldPictures.push({ timestamp, close() {} });
+      this.flush = async () => heldPictures.splice(0).forEach((picture) => queueMicrotask(() => output(picture)));
+    }
+  };
+  const timestamps = [];
+  const decoder = new FrameDecoder({ handlePicture: ({ timestamp }) => timestamps.push(timestamp) });
+  for (const epoch of [1, 2]) {
+    decoder.decodeFrame({ kind: FrameKind.KEYFRAME, timestamp: 10 * epoch, presentation_offset: 2 }, { epoch, codec: 'vp8', reorder_depth: 2 });
+  }
+  await decoder.flush();
+  assert.deepEqual(timestamps, [12, 22]);
+});

@@ -138,6 +138,7 @@ export class FrameDecoder {
     // Without optimizeForLatency, Chromium holds back one H.264 picture.
     const config = { codec, codedWidth: width, codedHeight: height, colorSpace: convertColorSpace(colorSpace), optimizeForLatency: true };
     this.#epoch = epoch;
+    this.#decoder.flush(); // Firefox's `configure` discards the pictures that wait for their B-frames
     this.#decoder.configure(config);
     VideoDecoder.isConfigSupported(config).then(({ supported }) => {
       if (supported) return;
