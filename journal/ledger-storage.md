@@ -81,3 +81,19 @@ versions, it runs one origin and two nodes in one process, with 2,000 matches fo
 The shared disk makes the latencies inconclusive. The CPU cost is real, 0.3 to 0.7 cores. In one profile of the second load, the content checksums took 7% of all samples,
 parsing the longer starts 4%, and the repair that 2,000 starts request at least 4%. The last two happen once per match, so a run of 5 s overstates them.
 The benchmark's matches have no record, so `6194cdb` ran no repair at all.
+
+A profile of the second load over 17 s shows no single cause. The content checksum took 3.7% of all samples, the second check of each vote 3.2%, and storing the checksum 2.1%.
+Each is part of the design, so the code is unchanged.
+
+## Checking segment files
+
+A start, and a check every 10 s, read the size of every segment file. Both now cover 4,096 files, and the periodic one continues in a cycle. A start finds
+absent files in the directory's listing. These are four alternating runs with 70,000 empty segments on tmpfs, on four cores of an overloaded machine:
+
+| Files checked | Opening the store in ms | One periodic check in ms |
+|---|---|---|
+| All | 631, 615, 583, 529 | 508, 504, 486, 536 |
+| 4,096 | 283, 332, 306, 337 | 28, 29, 24, 21 |
+
+The rest of a start still grows with the stored bytes, by about 0.3 s for these 8.5 TiB. It lists the directory, and sums the index's segment sizes to detect a damaged index.
+A cold disk was not measured.

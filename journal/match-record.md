@@ -15,7 +15,7 @@ The options below were compared by reasoning, not by measurement.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| How does a change reach the nodes? | A queue in the writing coordinator, which retries while the node is live. The comparison finds what a crash drops | An outbox in etcd, which costs two more writes for each change |
+| How does a change reach the nodes? | A queue in the writing coordinator, which retries while the node is live, and shares the batches of the driver's sender. The comparison finds what a crash drops | An outbox in etcd, which costs two more writes for each change |
 | Where is a schedule stored? | On any three nodes, under a key that never has frames | In `Archives`, which would make audits, routes and the doubts of lookups treat it as a recording. Under its own key, whose tombstone would delete a broadcast of `3c65ee8` |
 | What is a match that one node shows? | A hidden record in etcd, with the nodes that have answered | No record. Another coordinator, or a later comparison without the first node, would then answer `unknown_match` for good |
 | How is a schedule's deleted broadcast found? | One prefix query for each schedule, when a node or etcd has restarted | Listing tombstones, whose number grows with all deleted matches |
