@@ -333,7 +333,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [WA171: A range of `recording.mp4` omitted the frames of a restarted encoder](wa171-estimated-end-overlaps-later-frames.md)
 - [WA172: A seek in the web player could end in the previous epoch](wa172-seek-uses-estimated-end.md)
 - [WA173: The manual was wrong about a video restore after a decommission](wa173-restore-after-decommission.md)
-- [WA199 (open): Restored copies with their indexes omit saved frames without an error](wa199-restored-indexes-omit-frames.md)
+- [WA199: Restored copies with their indexes omitted saved frames without an error](wa199-restored-indexes-omit-frames.md)
 - [WA200: A replacement and its predecessor count as two copies of a listed frame](wa200-replacement-counts-twice.md)
 - [WA201: The loss record of a repaired frame prevents the seal of a gap](wa201-repaired-frame-prevents-gap-seal.md)
 - [WA202: A relay kept its listing after the loss of all disks](wa202-listing-outlives-all-disks.md)

@@ -1,4 +1,4 @@
-# WA199 (open): Restored copies with their indexes omit saved frames without an error
+# WA199: Restored copies with their indexes omitted saved frames without an error
 
 **Found by** an independent model tester, on the attempt at [WA162](wa162-match-resumes-before-rebuild.md). The directories of the coordinator and of two archive nodes were copied during an interruption,
 with `index/`, and that of the third node after the match had resumed. All started on those copies later. The replay succeeded with 120 of 180 saved frames (`copy_restore.py directory_etcd_index`).
