@@ -60,3 +60,9 @@ The two runs that lost frames had the longest waits of their column. That fits B
 - A client that ignores Deadline can get late audio on a link below about twice the audio's rate: 8 of 360 viewers of the steady-link property did. Clients that obey it got none.
 - In 6 of 3,000 runs with arbitrary link rates, pauses and route changes, a viewer with audio still dropped frames 25 s after its link had recovered. None of 1,800 did without audio. The one that was traced was recovering slowly.
 - With x264's pattern, 6 nearby joiners with packet loss and 3 viewers of other properties had a violation, against none with L1T2. They were not traced.
+
+## Audio that lags behind the video
+
+A viewer's audio starts at its first picture. The rule compared each packet with the viewer's *current* video cursor, so if the encoder's audio lagged by more than a frame
+interval, every packet was dropped until a burst happened to deliver one first. With a lag of 60 ms, viewers on real processes had no sound for 1 s to a whole epoch. The rule now keeps
+the first picture (`TestAudioThatLagsBehindTheVideoStartsAtTheFirstPicture`).

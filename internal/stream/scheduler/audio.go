@@ -32,6 +32,9 @@ type audioSelector struct {
 	wakeTime time.Duration
 	// byteRate is the latest Snapshot.AudioByteRate.
 	byteRate float64
+	// firstPicture is the first video cursor since the last resumption, or zero. The current one would
+	// stay ahead of an audio track that lags behind the video.
+	firstPicture protocol.Cursor
 }
 
 // selectAudioFrame advances to the next audio frame that is not dropped, and returns it if it precedes
@@ -40,6 +43,9 @@ func (s *Subscriber) selectAudioFrame(now time.Duration, snapshot *ring.Snapshot
 	a := &s.audio
 	if a.wakeTime = Never; !a.isEnabled {
 		return nil
+	}
+	if a.firstPicture.Epoch == 0 {
+		a.firstPicture = s.cursor
 	}
 	for a.index = max(a.index, snapshot.Audio.FirstIndex); a.index < snapshot.Audio.EndIndex(); a.index++ {
 		frame := snapshot.Audio.GetFrame(a.index)
@@ -77,7 +83,7 @@ func (s *Subscriber) precedesJoin(now time.Duration, frame *ring.Frame) bool {
 	case s.relay:
 		return false
 	case s.cursor.Epoch > 0:
-		return s.cursor.Audio.Epoch == 0 && frame.Timestamp < s.cursor.Timestamp.Duration()
+		return s.cursor.Audio.Epoch == 0 && frame.Timestamp < s.audio.firstPicture.Timestamp.Duration()
 	}
 	isFirst := s.link.sentBytes == 0 && s.state != stateReduced || s.cursor.Audio.Epoch == 0
 	return isFirst && (frame.CaptureTime < s.startTime || now-frame.AppendTime > maxLiveAudioAge)

@@ -121,6 +121,7 @@ func (s *Subscriber) Resume(now time.Duration, cursor protocol.Cursor) {
 		cursor.Audio = s.cursor.Audio // the later frames were already sent
 	}
 	s.cursor.Audio, s.audio.index, s.audio.wakeTime = cursor.Audio, 0, Never
+	s.audio.firstPicture = protocol.Cursor{}
 	if cursor.Compare(s.cursor.FrameID) >= 0 || s.link.sentBytes == 0 {
 		s.cursor = cursor
 	} else if cursor.Epoch != s.cursor.Epoch || cursor.BaseSequence != s.cursor.BaseSequence {
