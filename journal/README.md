@@ -115,6 +115,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 ## Replay
 
+- [An independent check of sound and B-frames](sound-check.md)
 - [Replay as segments from relays](replay-segments.md)
 - [Playlists that strict players accept, and passes that end](replay-playlists.md)
 - [Declaring the formats that the frames have](export-metadata.md)
