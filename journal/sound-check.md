@@ -48,7 +48,7 @@ For exports, a publisher sent an hour as one epoch, with a new connection for ea
 | Match | MP4 file | Layout | Download | Relay, after each | `tuvalo replay` |
 |---|---|---|---|---|---|
 | An hour, silent | 241 MB | 0.1 s | 2.9 to 4.0 s | 90 and 366 MiB | 2.1 to 2.2 s, 65 MiB |
-| An hour with AAC (two runs) | 336 MB | 0.2 s | 6.7 s | 120 and 507 MiB | 3.7 to 4.3 s, 80 MiB |
+| An hour with AAC | 336 MB | 0.2 s | 6.3 to 6.7 s | 120 and 507 MiB | 3.7 to 4.3 s, 80 MiB |
 | Six minutes with AAC (one run) | 34 MB | 0.04 s | 0.7 s | 65 and 102 MiB | 0.6 s, 58 MiB |
 
 A wrong guess: downloads of 15 to 32 s suggested a quadratic cost, but those runs shared their cores with other tests.
@@ -60,4 +60,4 @@ A wrong guess: downloads of 15 to 32 s suggested a quadratic cost, but those run
   acknowledged frame for over 200 ms, which is the specified reason to move. Its viewer missed no more frames than the others.
 - With fragments of 2 s, live viewers miss about 3.5 s near the start, while the input is recognized as live. The recording is whole, and the released publisher loses more.
 - A viewer who waits for the OBS recipe's start has a delay of 1.5 s, because ffmpeg's first frames are that old. After about 15 s the player skips to 0.25 s, and two beats were up to 230 ms apart.
-- When a link becomes too slow for video, the player's delay rises to 1.5 s in steps. Those gaps took about 1 s of the sound, although every packet arrived.
+- When a link becomes too slow for video, the player's delay rises to 1.5 s in steps. Those gaps took about 1 s of the sound, and one flash came 0.3 s after its beep.
