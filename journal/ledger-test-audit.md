@@ -2,7 +2,7 @@
 
 Model-written, by a model that wrote none of the change. [Ledgers](ledgers.md), 40 fixes of wrong answers, sound and B-frames changed many tests at once,
 and no test may become weaker. The audit read the diff from `6194cdb` of every existing test, fixture, scenario and checker.
-119 Go test functions no longer exist under their names, and 48 of them were expected failures. No JavaScript test and no scenario was deleted.
+119 Go test functions no longer exist under their names, and 48 of them were expected failures. One JavaScript test has moved, and no scenario was deleted.
 
 ## One regression
 
@@ -52,7 +52,7 @@ The cost is that WA162 remains for an old match without its first decision: if i
 | WA39, WA201 | `TestReturningNodeFillsNoDecidedGap` | Same, and the gap is not listed before its decision | Fails |
 | WA40 | `TestMatchThatStartsInAnArchiveOutageGetsOnlyHeardVoters` | Same | Fails |
 | WA46 | `TestTicketFromAStaleSnapshotIsMarked`, `viewer_stale_ticket.txt` | The same snapshot; default | Fails |
-| WA51 | `TestUnvalidatedRangeOfAMatchWithTwoLayoutsGetsTheWholeFile` | The same match; default | |
+| WA51 | `TestUnvalidatedRangeOfAMatchWithTwoLayoutsGetsTheWholeFile` | The same match; default | Fails |
 | WA57 | `TestURLTokenReachesEarlierFramesOfALiveEpochAfterACrashThatFollowsItsLimit` | Restored | Fails |
 | WA66 | `TestOriginSendsTheEndOnlyAfterItsFramesHaveAQuorum`, `TestLossOfTheOnlyEndAfterAnotherRestartIsNoDataLoss` | The first shows that it cannot occur | Fails |
 | WA80 | `TestStoppedClockKeepsTheDurationOfAFileWithALowFrameRate` | Same; default | |
@@ -95,13 +95,17 @@ The cost is that WA162 remains for an old match without its first decision: if i
 | `TestContainersKeepPicturesAndTimestamps` | MPEG-TS may warn of an unproven end, and one MP4 of a repeated timestamp | Both warnings are true |
 | `TestRemovedArchiveIsReplacedInEveryMatch`, `TestRemovalCountsNoCopyOnARemovedNode` | The refusal is `unavailable` | Their nodes never answer. `TestUnansweredCopyIsUnknown` has both refusals |
 | The six tests of the vote among clocks, and the wrong clocks of `TestOperatorSequences` and the retention tests | The first are deleted, and the others offset a reading that nothing uses | Only a coordinator's clock counts now. Unit tests give it offsets, but no test runs a cluster with a wrong one |
+| `TestURLTokenReachesEarlierFramesOfALiveEpochAfterACrashThatFollowsItsLimit`, `TestURLTokenReachesNoFrameCapturedAfterItsLimit` | They wait for the decision | Restarted nodes list no segment before it |
+| `TestEndOnOneNodeCompletesNoListingOfALiveMatch` | The second End follows its frames | An origin sends an End only after they have a quorum |
 | HG50, BP46 | The old triggers had removals without a disk, and behave as before | A removal that `6194cdb` has stored names none |
 
 The other deleted tests were renamed or ported as strictly, or belonged to trust levels, seals or mixed releases. The checker of the bench, the simulation and the audit keep every
 check; with sound they apply it to each track. `TestReleasedDataOpensWhole` is stricter.
 
-## Still open
+## An epoch that is granted twice
 
-One deleted table case, an epoch that is granted twice, was run as a schedule. etcd and two nodes return to backups from before epoch 2, the epoch is granted again while the third node
-is down, and that node returns with more frames of the first grant. The replay then has frames of both encoders in one epoch, with a timestamp that decreases, before it ends with
-`data_loss`. `6194cdb` does the same. Both grants have saved frames under the same IDs, so a fix needs a rule for which one to keep, and none was built.
+One deleted table case was run as a schedule. etcd and two nodes return to backups from before epoch 2, the epoch is granted again while the third node
+is down, and that node returns with more frames of the first grant. The replay had frames of both encoders in one epoch, with a timestamp that decreased, as on `6194cdb`.
+
+Both grants have saved frames under the same IDs, so one must lose. Readers and decisions now keep the grant of the most answers, and report the other's further frames as lost.
+Repair copies nothing between grants, so the node with the losing one keeps it and gets no copy of that epoch. The test is `TestFramesOfTwoGrantsOfAnEpochAreNotMixed`.

@@ -7,6 +7,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/archive/record"
+	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -166,4 +167,34 @@ func TestLossOfBothConfirmedVersionsCostsOnlyThatFrame(t *testing.T) {
 		c.startNode(id, archivetest.NewDisk())
 	}
 	c.requireReplay("m", "map[1:[{1 1} {3 5}]] [{1 2 2 lost}] data_loss")
+}
+
+// etcd, a and b return to backups from before epoch 2, which is granted again while c is down. formatReplay fails
+// the test at frame 11 of the first grant, whose timestamp is below that of frame 10 of the second.
+func TestFramesOfTwoGrantsOfAnEpochAreNotMixed(t *testing.T) {
+	c := startCluster(t, Config{})
+	restored, backupOfA, backupOfB := c.interruptMatch("m"), c.copySegments("a"), c.copySegments("b")
+	startGrant := func(nonce uint32, timestampBase time.Duration, last uint32) *testWriter {
+		c.updateMatch("m", func(match *cluster.MatchRecord) { match.Nonce = nonce })
+		return c.startEpoch("m", timestampBase).appendFrames(1, last).waitForState(fmt.Sprintf("[{1 %d}]", last))
+	}
+	w := startGrant(7, time.Second, 20)
+	c.waitForSummary(func(held *record.Summary) bool { return record.CountFrames(held.GetEpoch(2).Frames) == 20 }, "c")
+	w.Close()
+	c.cutPower(nodeIDs...)
+	c.restoreRecord(restored)
+	c.startNode("a", backupOfA)
+	c.startNode("b", backupOfB)
+	startGrant(8, 2*time.Second, 10).Close()
+	c.waitForDecision("m", "a", "b")
+	c.restorePower("c")
+	c.waitForDecision("m", nodeIDs...)
+	c.waitForReplay("m", "map[1:[{1 5}] 2:[{1 10}]] [{2 11 21 lost}] data_loss")
+	time.Sleep(observationPeriod) // for repair
+	for id, expectedCount := range map[string]uint64{"a": 10, "b": 10, "c": 20} {
+		held := new(testenv.Must(c.nodes[id].store.GetSummary("m"))(t)).GetEpoch(2)
+		if record.CountFrames(held.Frames) != expectedCount {
+			t.Errorf("%s holds the frames %v of epoch 2", id, held.Frames)
+		}
+	}
 }

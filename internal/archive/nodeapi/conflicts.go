@@ -15,7 +15,7 @@ import (
 // content they do not show becomes Undeniable. It omits a replica whose node fails to answer for its checksums.
 // It sends no request if the replicas have equal frames and digests. match must be a result of MergeRecord.
 func (c *Client) ExcludeConflicts(ctx context.Context, match *cluster.MatchRecord, replicas []Replica) []Replica {
-	replicas = slices.Clone(replicas)
+	replicas = ExcludeOtherGrants(match, replicas, &record.Summary{})
 	for _, epoch := range MergeSummaries(replicas).Epochs {
 		// A node that fails may have been the only one that was compared with the decision.
 		for previousCount := -1; len(replicas) != previousCount; {

@@ -25,7 +25,7 @@ type plan struct {
 }
 
 func (r *Repairer) newPlan(match *cluster.MatchRecord, own nodeapi.Replica, peers []nodeapi.Replica) *plan {
-	p := &plan{replicas: append([]nodeapi.Replica{own}, peers...)}
+	p := &plan{replicas: nodeapi.ExcludeOtherGrants(match, append([]nodeapi.Replica{own}, peers...), &own.Summary)}
 	p.match, p.held, p.union = nodeapi.MergeRecord(*match, p.replicas), &p.replicas[0].Summary, nodeapi.MergeSummaries(p.replicas)
 	p.needsDecidedFrames = slices.Contains(p.match.Archives, r.Node)
 	return p
