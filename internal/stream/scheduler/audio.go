@@ -114,6 +114,11 @@ func (s *Subscriber) followsProbe() bool {
 	return isRateUnknown && link.hasVideoInFlight() && link.countBytesInFlight() > minWindow/2
 }
 
+// mayOvertakeAudio reports whether video may leave while audio waits, because only video can correct the rate.
+func (s *Subscriber) mayOvertakeAudio() bool {
+	return !s.relay && (s.followsProbe() || s.mayBeFast() && !s.link.hasVideoInFlight())
+}
+
 // sendAudioFrame sends frame, unless it has to wait. hasVideo says whether a video chunk could follow it.
 func (s *Subscriber) sendAudioFrame(now time.Duration, frame *ring.Frame, hasVideo bool) (send Send, ok bool) {
 	previousTime := s.link.log.lastSendTime

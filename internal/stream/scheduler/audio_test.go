@@ -152,3 +152,19 @@ func TestAudioWithoutVideoWaitsForTheNextHeartbeat(t *testing.T) {
 	f.now = f.WakeTime()
 	f.requireDelivery(t, "1.2", "1.3")
 }
+
+// On a distant link, acknowledgements can keep ending with the audio at the start of a write.
+func TestDistantViewersWithAudioRecoverFromAnOutage(t *testing.T) {
+	t.Parallel()
+	options := streamOptions{duration: 35 * time.Second, bitrateKbps: 2000, audioKbps: 48, keyframeInterval: 2 * time.Second}
+	viewers := audience{options, 4, 50, func(g generator, _ *recordedStream) conditions {
+		steps := []link.Step{{Duration: g.drawMillis(4000, 8000), RateKbps: g.drawLogUniform(10, 1000)}, {Duration: time.Hour, RateKbps: 20_000}}
+		return conditions{
+			seed: g.Uint64(), link: link.Profile{RTT: g.drawMillis(220, 320), Queue: time.Second, Steps: steps},
+			driverTick: 10 * millisecond, extraDelay: g.drawMillis(0, 100), extraDelayTime: g.drawMillis(0, 8000),
+		}
+	}}
+	if count := viewers.countViolations(t, findRecoveryViolation); count > 0 {
+		t.Errorf("%d viewers did not recover; expected 0", count)
+	}
+}

@@ -46,6 +46,8 @@ const (
 	// interval makes any link appear always busy. The handshake's tolerance includes a chunk's transfer.
 	roundTripTolerance = 25 * time.Millisecond
 	handshakeTolerance = 40 * time.Millisecond
+	// One audio sample raises the round trip by at most roundTripStep.
+	roundTripStep = time.Millisecond
 	// The handshake is only an upper bound of a round trip above maxInitialRoundTrip: it may
 	// have waited for a busy host, or behind an earlier connection's bytes.
 	maxInitialRoundTrip = 100 * time.Millisecond
@@ -224,10 +226,13 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate, a
 	isUnqueued := lastStart == e.idleOffset && lastStart >= e.ackedBytes
 	e.compareWithLeast(sample, streamRate)
 	e.updateRoundTrip(now, sample, isUnqueued)
-	hasVideo := e.log.hasVideoBefore(ack.ByteCount)
+	hasVideo, endsWithAudio := e.log.hasVideoBefore(ack.ByteCount), ack.ByteCount <= last.videoOffset
+	if endsWithAudio {
+		e.followRoundTrip(sample)
+	}
 	if e.isAudioTimely = false; !hasVideo && sample.byteCount < minWindow {
 		e.raiseRoundTrip(streamRate)
-		queueTime := sample.duration - e.roundTrip - divideByRate(sample.byteCount, e.rate)
+		queueTime := e.getQueueDelay(sample)
 		if e.isAudioTimely = queueTime < maxSmallWriteDelay; e.isAudioTimely {
 			// A rate that is too low for the audio drops frames, after which no sample could correct it.
 			e.rate = max(e.rate, min(e.rate+float64(ack.ByteCount-e.ackedBytes), audioRate/lowerBoundRatio))
@@ -241,6 +246,10 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate, a
 	}
 
 	byteCount, busyTime := e.measureTransfer(ack.ByteCount, previousArrival, arrival)
+	if hasVideo && endsWithAudio && e.getQueueDelay(sample) < sampleNoise {
+		// The acknowledgement ends with audio that found no queue, so the video arrived at an unknown earlier time.
+		busyTime = min(busyTime, divideByRate(byteCount, e.rate))
+	}
 	delay := busyTime - divideByRate(byteCount, e.rate)
 	outage := max(delay-maxSampleDelay-e.recoveryTime, 0)
 	if !e.hasRateSample() {
@@ -272,6 +281,20 @@ func (e *estimator) addSample(now time.Duration, ack protocol.Ack, streamRate, a
 	e.sampleTime = arrival
 	e.removeAcknowledged(ack.ByteCount, arrival)
 	return flightTime, true
+}
+
+// followRoundTrip moves the round trip toward an audio sample that confirms the least one. A route that has
+// become slightly longer would otherwise look like a queue forever. A shorter sample undoes it at once.
+func (e *estimator) followRoundTrip(sample roundTripSample) {
+	if e.getQueueDelay(sample) > roundTripStep && sample.duration < e.least.duration+roundTripTolerance {
+		e.roundTrip += roundTripStep
+		e.roundTripLimit = max(e.roundTripLimit, e.roundTrip)
+	}
+}
+
+// getQueueDelay returns the part of sample that neither the round trip nor its own bytes explain.
+func (e *estimator) getQueueDelay(sample roundTripSample) time.Duration {
+	return sample.duration - e.roundTrip - divideByRate(sample.byteCount, e.rate)
 }
 
 func (e *estimator) removeAcknowledged(offset uint64, arrival time.Duration) {

@@ -159,7 +159,7 @@ func (s *Subscriber) Next(now time.Duration, snapshot *ring.Snapshot) (send Send
 		ok = !s.isKeyframeDue(now, snapshot) && s.canSendChunk(now, frame)
 	}
 	if audio := s.selectAudioFrame(now, snapshot, frame); audio != nil {
-		if send, isSent := s.sendAudioFrame(now, audio, ok); isSent || s.relay || !s.followsProbe() {
+		if send, isSent := s.sendAudioFrame(now, audio, ok); isSent || !s.mayOvertakeAudio() {
 			return send, isSent
 		}
 	}
