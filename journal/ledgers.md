@@ -41,7 +41,7 @@ no longer shuts the old encoder out, because another ledger of its epoch can fol
 
 **All tracks share an epoch's sequences,** so a decision has no ranges per track. [Sound](track-sequences.md) has that comparison.
 
-## Cost in normal operation
+## Cost in latency and availability
 
 Saving needs no coordinator and no further round trip. `main_job` ran three times on each commit, alternately, on 32 cores of a shared host. All six runs were valid, met every expectation, and saved every frame.
 
@@ -53,6 +53,30 @@ Saving needs no coordinator and no further round trip. `main_job` ran three time
 | Coordinator, CPU seconds | 3.8, 3.7, 4.3 | 4.1, 4.4, 4.5 |
 | Relays, CPU seconds | 159.7, 160.5, 172.4 | 150.9, 165.6, 168.8 |
 | Time that the virtual CPUs waited for the host, s | 25, 6, 326 | 2, 49, 17 |
+
+`experiments/ledger-costs` measures availability. It runs three coordinators, three archive nodes, two origins, two relays and 20 encoders at 2,500 kbit/s on loopback, all from the given program:
+
+```sh
+go run ./experiments/ledger-costs PATH/TO/tuvalo
+```
+
+It ran three times on each commit, alternately, on 32 cores of a shared host. A pause is a match's longest interval between two `Saved` messages in the 7 s after the event, so it is at least the frame interval.
+Each entry is the median / the worst of the 20 matches, in ms.
+
+| In the order of the runs | `6194cdb` | With ledgers and tracks (`e72ea19`) |
+|---|---|---|
+| Pause without a fault | 121 / 153, 40 / 42, 41 / 46 | 40 / 42, 40 / 46, 41 / 43 |
+| Pause at a SIGKILL of one archive node | 40 / 42, 40 / 42, 40 / 42 | 40 / 42, 43 / 47, 40 / 42 |
+| Pause at its restart, 7 s later | 42 / 53, 40 / 45, 39 / 42 | 41 / 45, 44 / 53, 41 / 47 |
+| Pause at a SIGKILL and immediate restart of the other two | 234 / 256, 229 / 252, 243 / 259 | 382 / 417, 442 / 452, 376 / 402 |
+| From the encoder's exit after its End to `#EXT-X-ENDLIST`, after those faults | 28 / 50, 20 / 27, 32 / 42 | 127 / 141, 144 / 160, 43 / 144 |
+| From a SIGKILL of the encoder to the first saved frame of a new one, started at once | 133 / 157, 149 / 200, 139 / 163 | 151 / 181, 198 / 234, 143 / 161 |
+| From the new encoder's exit to `#EXT-X-ENDLIST` | 26 / 39, 33 / 47, 27 / 38 | 130 / 135, 134 / 150, 122 / 133 |
+| Frames published, all of them saved | 18,644, 18,628, 18,860 | 18,614, 18,665, 18,584 |
+| Time that the virtual CPUs waited for the host, s | 1.0, 2.5, 16.2 | 0.9, 16.3, 0.2 |
+
+The loss or restart of one node pauses neither version. With ledgers, a restart of two pauses saving about 150 ms longer, and a playlist ends about 100 ms later. A new encoder's median is 12 ms later, and the ranges overlap.
+The frame counts omit the killed encoders. The runs have a small archive, no network delay and healthy coordinators, and the new encoder starts before the match counts as interrupted.
 
 ## The model
 
