@@ -108,6 +108,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Origins and relays under ledgers](ledger-readers.md)
 - [The archive node's side of ledgers](ledger-storage.md)
 - [Ledgers, and one decision on each recording](ledgers.md)
+- [Checking recorded histories after ledgers and audio](ledger-record-check.md)
 - [A review of ledgers, and of the bugs that have no fix](ledger-review.md)
 - [One match record](match-record.md)
 - [An unanswered copy is unknown](unanswered-copies.md)
