@@ -63,7 +63,7 @@ go run ./experiments/ledger-costs PATH/TO/tuvalo
 It ran three times on each commit, alternately, on 32 cores of a shared host. A pause is a match's longest interval between two `Saved` messages in the 7 s after the event, so it is at least the frame interval.
 Each entry is the median / the worst of the 20 matches, in ms.
 
-| In the order of the runs | `6194cdb` | With ledgers and tracks (`e72ea19`) |
+| In the order of the runs | `6194cdb` | With ledgers and tracks |
 |---|---|---|
 | Pause without a fault | 121 / 153, 40 / 42, 41 / 46 | 40 / 42, 40 / 46, 41 / 43 |
 | Pause at a SIGKILL of one archive node | 40 / 42, 40 / 42, 40 / 42 | 40 / 42, 43 / 47, 40 / 42 |
