@@ -45,6 +45,7 @@ data, which publishers now remove, and one did not expect its fenced connection 
 | 7102 | Running matches were `unknown_match`, and their IDs were granted again without archive nodes | [Empty coordinators that refused the archive nodes](ld19-shared-coordinator-address.md) took them for absent |
 | 7101, 8012, 8013 | A viewer had no sound for 1 s to a whole epoch | [Audio that lags behind the video](audio-delivery.md#audio-that-lags-behind-the-video) |
 | 7101 | `match.saved` counted 43 missing frames, and the replay had no gap | It counted the undecodable tail of an epoch without an End. `TestUndecodableTailOfAnEpochWithoutAnEndIsNoGap` |
+| 5634181 | An index was `complete` with a lost segment for one refresh, although no frame was lost | Two answers were from before the decision, and a delayed third brought it. The relay now asks again. `TestAnswersFromBeforeADecisionShowNoLossOfItsFrames` |
 
 ## Wrong guesses and open cases
 
@@ -53,3 +54,5 @@ data, which publishers now remove, and one did not expect its fenced connection 
 - **A coordinator without a quorum can describe a resumed match as interrupted** (seed 7103), because its cache now holds undecided matches. It could already describe an ended one as live.
 - **Seven viewers learned of an end over 9 s late** (seed 7101), up to 21 s, during overlapping faults of coordinators and archive nodes. Some waited for a quorum. For a cancelled schedule the cause was not established.
 - **A paused origin died of SIGHUP** in two separate clusters (seeds 8011 and 8013), both paused when their launching shell exited. That suggests the kernel's signal to an orphaned process group, but was not reproduced.
+- **Seeds 5634182 and 5634183 have three open findings.** The last segment of an interrupted match's index got another end when the encoder returned, with the same frames. A viewer missed 38 frames while two
+  archive nodes were killed, which was not traced. A deleted match lost `kept` with the coordinators' data.

@@ -66,6 +66,11 @@ func (c *Client) QueryRecording(ctx context.Context, match *cluster.MatchRecord)
 			failures, isWaiting = append(failures, ctx.Err()), false
 		}
 	}
+	// An answer from before a decision does not show that its node lacks the decided frames.
+	hasNewDecision := recording.Match.Decision.Through != match.Decision.Through
+	if hasNewDecision && !recording.IsDeleted && ctx.Err() == nil && len(failures) == 0 && recording.lacksDecidedFrames() {
+		return c.QueryRecording(ctx, &recording.Match)
+	}
 	if !recording.IsDeleted {
 		recording.Replicas = c.ExcludeConflicts(ctx, &recording.Match, replicas)
 		recording.Decision, recording.Err = ReadDecision(&recording.Match, recording.Replicas)
@@ -94,6 +99,13 @@ func newRecording(match *cluster.MatchRecord, replicas []Replica) Recording {
 	}
 	r.Decision, r.Err = ReadDecision(&r.Match, replicas)
 	return r
+}
+
+func (r *Recording) lacksDecidedFrames() bool {
+	union := MergeSummaries(r.Replicas)
+	return slices.ContainsFunc(r.Match.Decision.Epochs, func(epoch cluster.DecidedEpoch) bool {
+		return len(epoch.Frames.Subtract(union.GetEpoch(epoch.Epoch).Frames)) > 0
+	})
 }
 
 // isSufficient reports whether the recording needs no further answer. One node alone may have missed a tombstone.
