@@ -23,6 +23,9 @@ The loss record costs one small write, and only if two voters change between two
 
 Two tests changed with the first fix. One had completed a listing with frames on one node, and now copies them first. In the other, an End on two restarted nodes is no longer final before the decision.
 
+The first fix at first made an ended match `unavailable` between its fence and its decision, which `TestReplaysNeedNoCoordinatorOnceTheyHaveAURL` hit by pausing the coordinator then.
+Frames that two voters held at the fence now count too. A node reports whether it has copied a frame since (`TestEndedMatchIsFinalBetweenItsFenceAndItsDecision`). The model of states does not cover this rule.
+
 The third fix costs availability. An interrupted match is `unavailable` while one of its nodes and all coordinators are down.
 
 ## What remains

@@ -60,7 +60,8 @@ func ReadDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decis
 		}
 	}
 	hasUnconfirmedFrames := func(epoch cluster.DecidedEpoch) bool {
-		return len(epoch.Frames.Subtract(ListConfirmedFrames(match, replicas, epoch.Epoch))) > 0
+		confirmed := ListConfirmedFrames(match, replicas, epoch.Epoch).Union(listFramesAtClosing(match, replicas, epoch.Epoch))
+		return len(epoch.Frames.Subtract(confirmed)) > 0
 	}
 	if isComplete && builder.hasEnd && builder.err == nil &&
 		(match.Ledgers.HasOnlyLegacyVotes() || !slices.ContainsFunc(builder.next.Epochs, hasUnconfirmedFrames)) {

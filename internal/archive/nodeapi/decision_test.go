@@ -267,3 +267,23 @@ func TestDecisionWithMostEpochsFitsInEtcd(t *testing.T) {
 	}
 	requireFitInEtcd(t, decision)
 }
+
+func TestEndedMatchIsFinalBetweenItsFenceAndItsDecision(t *testing.T) {
+	hasLateCopies := func(replica *Replica, _ *record.EpochSummary) { replica.HasLateCopies = true }
+	for name, test := range map[string]struct {
+		second   answer
+		expected string
+	}{
+		"two voters":                    {holds("b1", "1-5"), "[{1 5}] final"},
+		"a voter that lacks a frame":    {holds("b1", "1-4"), "[{1 5}]"},
+		"a copy that follows the fence": {holds("b1", "1-5", hasLateCopies), "[{1 5}]"},
+		"a restarted node":              {holds("b2", "1-5"), "[{1 5}]"},
+	} {
+		match := newMatch("a1 b1 c1", "a b c")
+		match.State, match.LastSequence = protocol.MatchEnded, 5
+		replicas := listReplicas(match, []answer{holds("a1", "1-5", withEnd(5)), test.second})
+		if actual := formatDecision(ReadDecision(match, replicas)); actual != test.expected {
+			t.Errorf("%s: decision = %s, expected %s", name, actual, test.expected)
+		}
+	}
+}

@@ -125,6 +125,19 @@ func ListConfirmedFrames(match *cluster.MatchRecord, replicas []Replica, epoch u
 	return confirmed
 }
 
+// listFramesAtClosing returns the frames of epoch that two voters held when the last ledger of match, a closing one, fenced them.
+// Every proof for their ledger includes one of these voters, so the pending decision has those frames.
+func listFramesAtClosing(match *cluster.MatchRecord, replicas []Replica, epoch uint32) record.RangeSet {
+	open := match.Ledgers.Open
+	if len(open) < 2 || !match.Ledgers.GetLast().IsClosing() || open[len(open)-2].Epoch != epoch {
+		return nil
+	}
+	voters := slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool {
+		return replica.HasLateCopies || !open[len(open)-2].IsVoter(replica.Node, replica.Process)
+	})
+	return ListReplicatedFrames(voters, epoch).Intersect(cluster.ListAboveFloor(epoch, match.Ledgers.Floor))
+}
+
 // FindConfirmedEnd returns the last frame of match if no later epoch can overrule its End: the coordinators have recorded
 // it, or a Quorum of the last ledger's nodes holds it, so that every fence finds it. match must be a result of MergeRecord.
 func FindConfirmedEnd(match *cluster.MatchRecord, replicas []Replica) (last protocol.FrameID, isConfirmed bool) {

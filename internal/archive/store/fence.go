@@ -59,4 +59,16 @@ func (s *Store) releaseLedgerMemory(match cluster.MatchKey, durable *record.Summ
 	if durable.Deleted || durable.GetDecision().Through.Compare(s.resumptions[match].Ledger) >= 0 {
 		delete(s.resumptions, match)
 	}
+	if durable.Deleted || len(s.getLedgers(match, durable).Open) < 2 {
+		delete(s.lateCopies, match)
+	}
+}
+
+// noteCopiedFrame follows the indexing of a frame that repair has copied. It requires the write lock.
+func (s *Store) noteCopiedFrame(match cluster.MatchKey) {
+	if state := s.active.matches[match]; state != nil {
+		if known := s.getLedgers(match, &state.summary); len(known.Open) > 1 && known.GetLast().IsClosing() {
+			s.lateCopies[match] = true
+		}
+	}
 }

@@ -12,6 +12,7 @@ func (s *Store) GetReplica(match cluster.MatchKey) (replica nodeapi.Replica, err
 	s.mutex.RLock()
 	replica.Summary, err = s.readSummary(match)
 	replica.Summary.Ledgers, replica.Resumed = s.getLedgers(match, &replica.Summary), s.resumptions[match]
+	replica.HasLateCopies = s.lateCopies[match]
 	s.mutex.RUnlock()
 	replica.LastFrames = replica.Summary.TakeIndexTimes()
 	if err == nil && !replica.IsStarting {

@@ -108,6 +108,8 @@ type Store struct {
 	// unsyncedLedgers holds those that the disk could not store.
 	unsyncedLedgers map[cluster.MatchKey]cluster.LedgerSet
 	resumptions     map[cluster.MatchKey]nodeapi.Resumption
+	// lateCopies holds the matches with nodeapi.Replica.HasLateCopies.
+	lateCopies map[cluster.MatchKey]bool
 
 	// hasSegmentIDGap is true if a segment was compacted or lost before Open.
 	hasSegmentIDGap bool
@@ -169,6 +171,7 @@ func openOnce(options Options) (*Store, error) {
 		queueCapacity: semaphore.NewWeighted(maxQueuedBytes), queueReady: make(chan struct{}, 1),
 		throttle:        rate.NewLimiter(congestedBytesPerSecond, throttleBurstBytes),
 		unsyncedLedgers: map[cluster.MatchKey]cluster.LedgerSet{}, resumptions: map[cluster.MatchKey]nodeapi.Resumption{},
+		lateCopies:       map[cluster.MatchKey]bool{},
 		fileCheckLimiter: rate.Sometimes{Interval: fileCheckInterval},
 	}
 	s.committer.store = s
