@@ -116,6 +116,9 @@ func buildCommand(name string) (string, error) {
 		return "", err
 	}
 	outputDirectory := filepath.Join(root, "bin", "test")
+	if IsRaceEnabled() { // An uninstrumented test can run at the same time.
+		outputDirectory = filepath.Join(outputDirectory, "race")
+	}
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return "", err
 	}
