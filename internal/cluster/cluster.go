@@ -84,6 +84,10 @@ type MatchRecord struct {
 	// Title and StartsAt come from the match's protocol.Schedule.
 	Title    string    `json:"title,omitempty"`
 	StartsAt time.Time `json:"starts_at,omitzero"`
+	// ScheduledDelay is the spectator delay of the schedule. From the start on, the key has it.
+	ScheduledDelay protocol.Milliseconds `json:"scheduled_delay_ms,omitempty"`
+	// ReleasedEnd equals EndedAt once the spectator delay has passed since then. See IsEndWithheld.
+	ReleasedEnd time.Time `json:"released_end,omitzero"`
 	// IsStartsAtUnknown marks a record that was rebuilt from nodes that held no copy of it.
 	IsStartsAtUnknown bool `json:"starts_at_unknown,omitempty"`
 	// LegacyDisks holds prefixes of the disk IDs that Archives had when a release without ledgers started the match.

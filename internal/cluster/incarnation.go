@@ -22,6 +22,7 @@ const randomLength = 10
 //
 // Its form is ID@CREATED-RANDOM, with the Unix time in milliseconds in base 36. The key
 // of a match in segment format 1 is its ID. A scheduled match adds +STARTED-RANDOM when it starts.
+// A started match with a spectator delay ends with ~MILLISECONDS.
 type MatchKey string
 
 // NewMatchKey returns a key that no other match has. It does not rely on createdAt for that.

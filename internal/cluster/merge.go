@@ -35,6 +35,9 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 		// Without a later voting ledger, merged has only repeated the end that other has decided.
 		hasVoters := slices.ContainsFunc(ledgers.Open, func(ledger Ledger) bool { return !ledger.IsClosing() })
 		if !hasVoters && other.State == protocol.MatchEnded && merged.State == other.State && merged.Abandoned == other.Abandoned {
+			if !merged.EndedAt.Equal(other.EndedAt) {
+				merged.ReleasedEnd = other.ReleasedEnd
+			}
 			merged.EndedAt, merged.Duration = other.EndedAt, other.Duration
 		}
 	}
