@@ -32,9 +32,11 @@ func TestHiddenRecordChangesOnlyAtTheRelease(t *testing.T) {
 	}
 	endedAt := time.Unix(1_800_000_000, 0)
 	for name, change := range map[string]func(*MatchRecord){
-		"stalled":            func(m *MatchRecord) { m.Stalled = true },
-		"next epoch":         func(m *MatchRecord) { m.Epoch, m.Nonce, m.TimestampBase, m.Origins = 2, 8, 5000, []string{"b", "a"} },
-		"ended":              func(m *MatchRecord) { m.State, m.EndedAt, m.LastSequence, m.Duration = protocol.MatchEnded, endedAt, 9, 300 },
+		"stalled":    func(m *MatchRecord) { m.Stalled = true },
+		"next epoch": func(m *MatchRecord) { m.Epoch, m.Nonce, m.TimestampBase, m.Origins = 2, 8, 5000, []string{"b", "a"} },
+		"ended": func(m *MatchRecord) {
+			m.State, m.EndedAt, m.LastSequence, m.Duration = protocol.MatchEnded, endedAt, 9, 300
+		},
 		"ended without time": func(m *MatchRecord) { m.State = protocol.MatchEnded },
 		"interrupted":        func(m *MatchRecord) { m.State, m.EndedAt, m.Abandoned = protocol.MatchEnded, endedAt, true },
 		"ended after a released interruption": func(m *MatchRecord) {
