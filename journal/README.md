@@ -143,6 +143,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 
 ## Operations and security
 
+- [Removing a viewer](revocation.md)
 - [Credentials](credentials.md)
 - [Telling clusters without credentials apart](cluster-identity.md)
 - [Cluster health and what viewers get](cluster-health.md)

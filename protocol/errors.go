@@ -17,6 +17,7 @@ const (
 	CodeUnsupportedVersion ErrorCode = "unsupported_version" // Subprotocol, or a capability that the match needs, was not offered
 	CodeUnauthorized       ErrorCode = "unauthorized"        // missing, invalid or expired credential
 	CodeForbidden          ErrorCode = "forbidden"           // credential for another scope or match
+	CodeRevoked            ErrorCode = "revoked"             // an operator has removed the viewer
 	CodeUnknownMatch       ErrorCode = "unknown_match"
 	CodeMatchEnded         ErrorCode = "match_ended"
 	CodeEncoderActive      ErrorCode = "encoder_active"   // another encoder is publishing the match
@@ -38,6 +39,7 @@ const (
 var httpStatusByCode = map[ErrorCode]int{
 	CodeUnauthorized:    http.StatusUnauthorized,
 	CodeForbidden:       http.StatusForbidden,
+	CodeRevoked:         http.StatusForbidden,
 	CodeUnknownMatch:    http.StatusNotFound,
 	CodeMatchEnded:      http.StatusGone,
 	CodeDataLoss:        http.StatusGone,

@@ -17,6 +17,7 @@ type tokenCommand struct {
 	TokenKey string        `default:"tuvalo-credentials/token.key" help:"Private key from 'tuvalo credentials'."`
 	Scope    []string      `required:"" help:"One or more of watch, replay, publish, metrics and admin."`
 	Match    string        `required:"" placeholder:"ID" help:"Match ID, or '*' for all matches and the cluster itself."`
+	Subject  string        `placeholder:"ID" help:"The viewer's ID, by which 'tuvalo revoke' removes the viewer."`
 	Site     string        `placeholder:"NAME" help:"Site whose relays the viewer should use."`
 	TTL      time.Duration `default:"1h" help:"Time until the token expires."`
 }
@@ -29,7 +30,8 @@ func (c *tokenCommand) Run(context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--token-key: %w", err)
 	}
-	token, err := minter.MintForSite(auth.Scope(strings.Join(c.Scope, " ")), c.Match, c.Site, c.TTL)
+	viewer := auth.Viewer{Subject: c.Subject, Site: c.Site}
+	token, err := minter.MintForViewer(auth.Scope(strings.Join(c.Scope, " ")), c.Match, viewer, c.TTL)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ type tokenClaims struct {
 func (c *tokenClaims) UnmarshalJSON(data []byte) error {
 	var values map[string]json.RawMessage
 	err := json.Unmarshal(data, &values)
-	var expiresAt, notBefore json.Number
+	var expiresAt, notBefore, numericSubject json.Number
 	var site string
 	for name, target := range map[string]any{
 		"scope": &c.Scope, "match": &c.Match, "aud": &c.Audience, "exp": &expiresAt, "nbf": &notBefore,
@@ -36,6 +36,9 @@ func (c *tokenClaims) UnmarshalJSON(data []byte) error {
 	}
 	if json.Unmarshal(values["site"], &site) == nil {
 		c.Site = site
+	}
+	if json.Unmarshal(values["sub"], &c.Subject) != nil && json.Unmarshal(values["sub"], &numericSubject) == nil {
+		c.Subject = numericSubject.String() // many backends number their users
 	}
 	c.ExpiresAt, c.NotBefore = convertUnixTime(expiresAt), convertUnixTime(notBefore)
 	return err

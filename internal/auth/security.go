@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 )
 
 // InternalServerName is in every node certificate. Nodes verify it in place of the
@@ -33,6 +34,7 @@ type Security struct {
 	publicCertificate *reloader[*tls.Certificate]
 	tokenKeys         *reloader[[]tokenKey]
 	tokenAudience     string
+	getRevocations    func() *revocation.List // nil on a node that serves no viewers
 
 	assignmentPublicKey  ed25519.PublicKey
 	assignmentPrivateKey ed25519.PrivateKey // nil except on coordinators

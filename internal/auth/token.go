@@ -13,6 +13,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -56,7 +57,8 @@ type VerifiedToken struct {
 	KeyID     string
 	ExpiresAt time.Time
 	// Site is the viewer's site, or empty. It is a preference and restricts nothing.
-	Site string
+	Site    string
+	Subject revocation.SubjectHash
 }
 
 // AuthorizeToken is VerifyToken for an action that any of scopes permits.
@@ -80,7 +82,13 @@ func (s *Security) AuthorizeToken(token, match string, scopes ...Scope) (Verifie
 	if match = cmp.Or(match, AnyMatch); claims.Match != AnyMatch && claims.Match != match {
 		return VerifiedToken{}, protocol.Errorf(protocol.CodeForbidden, "token has match %.100q, but %.100q is required", claims.Match, match)
 	}
-	verified := VerifiedToken{KeyID: keyID, ExpiresAt: claims.ExpiresAt.Time}
+	verified := VerifiedToken{KeyID: keyID, ExpiresAt: claims.ExpiresAt.Time, Subject: revocation.HashSubject(claims.Subject)}
+	// A revocation stops only viewing, so that an operator cannot lose the means to lift it.
+	if !slices.ContainsFunc(scopes, func(scope Scope) bool { return scope != ScopeWatch && scope != ScopeReplay }) {
+		if err := s.CheckSubject(verified.Subject); err != nil {
+			return VerifiedToken{}, err
+		}
+	}
 	site, _ := claims.Site.(string)
 	if protocol.ValidateSite(site) == nil {
 		verified.Site = site
@@ -153,12 +161,18 @@ func LoadMinterKey(path string) (*Minter, error) {
 
 // Mint returns a token for scope on match, or on AnyMatch, that expires after ttl.
 func (m *Minter) Mint(scope Scope, match string, ttl time.Duration) (string, error) {
-	return m.MintForSite(scope, match, "", ttl)
+	return m.MintForViewer(scope, match, Viewer{}, ttl)
 }
 
-// MintForSite is Mint with a site claim, unless site is empty.
-func (m *Minter) MintForSite(scope Scope, match, site string, ttl time.Duration) (string, error) {
-	if err := protocol.ValidateSite(site); err != nil {
+// Viewer holds the optional claims of a token.
+type Viewer struct{ Subject, Site string }
+
+// MintForViewer is Mint with the claims of viewer that are not empty.
+func (m *Minter) MintForViewer(scope Scope, match string, viewer Viewer, ttl time.Duration) (string, error) {
+	if err := protocol.ValidateSite(viewer.Site); err != nil {
+		return "", err
+	}
+	if err := protocol.ValidateSubject(viewer.Subject); err != nil && viewer.Subject != "" {
 		return "", err
 	}
 	for name := range strings.SplitSeq(string(scope), " ") {
@@ -172,9 +186,9 @@ func (m *Minter) MintForSite(scope Scope, match, site string, ttl time.Duration)
 		}
 	}
 	claims := tokenClaims{Scope: string(scope), Match: match}
-	if site != "" {
-		claims.Site = site
+	if viewer.Site != "" {
+		claims.Site = viewer.Site
 	}
-	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(ttl))
+	claims.Subject, claims.ExpiresAt = viewer.Subject, jwt.NewNumericDate(time.Now().Add(ttl))
 	return jwt.NewWithClaims(jwt.SigningMethodES256, claims).SignedString(m.key.get())
 }

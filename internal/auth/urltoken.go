@@ -6,6 +6,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -30,7 +31,7 @@ type replayClaims struct {
 }
 
 // SignURLToken returns the part of a URL that permits replaying one incarnation of a match.
-// It omits whatever changes while the match is live, so that viewers share it.
+// It omits whatever changes while the match is live, so that viewers without a subject share it.
 func (s *Security) SignURLToken(
 	match *cluster.MatchRecord, token VerifiedToken, now time.Time,
 ) (urlToken string, expiresAt time.Time, err error) {
@@ -38,7 +39,7 @@ func (s *Security) SignURLToken(
 	claims := assignmentClaims{Purpose: purposeReplay}
 	claims.Match, claims.Incarnation, claims.ReplicaSet = match.Match, match.Incarnation, match.ReplicaSet
 	claims.Ledgers = cluster.LedgerSet{}
-	claims.ExpiresAt = jwt.NewNumericDate(expiresAt)
+	claims.Subject, claims.ExpiresAt = string(token.Subject), jwt.NewNumericDate(expiresAt)
 	captureLimit := token.ExpiresAt.Add(captureGrace).Truncate(capturePeriod)
 	if match.IsFinished() {
 		claims.IsFinished, claims.Epoch, claims.LastSequence = true, match.Epoch, match.LastSequence
@@ -56,6 +57,7 @@ type URLToken struct {
 	ExpiresAt time.Time
 	// CaptureLimit, unless zero, is the time after which captured frames are not permitted.
 	CaptureLimit time.Time
+	Subject      revocation.SubjectHash
 }
 
 // GetURLTokenMatch returns the match for which a coordinator signed urlToken. It ignores the expiry,
@@ -79,7 +81,10 @@ func (s *Security) VerifyURLToken(urlToken string, now time.Time) (URLToken, err
 			"the URL expired at %s, and this node's clock reads %s; ask a coordinator for another",
 			claims.ExpiresAt.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	verified := URLToken{ExpiresAt: claims.ExpiresAt.Time}
+	verified := URLToken{ExpiresAt: claims.ExpiresAt.Time, Subject: revocation.SubjectHash(claims.Subject)}
+	if err := s.CheckSubject(verified.Subject); err != nil {
+		return URLToken{}, err
+	}
 	verified.Match = cluster.MatchRecord{
 		Assignment:   claims.Assignment,
 		State:        protocol.MatchLive,

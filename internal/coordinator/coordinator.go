@@ -114,7 +114,8 @@ type server struct {
 
 	refusedInstallations refusedInstallations
 
-	refreshMutex sync.Mutex // serializes refreshNodes
+	refreshMutex    sync.Mutex // serializes refreshNodes
+	revocationMutex sync.Mutex // keeps this coordinator's changes of revocations from conflicting
 
 	issuer    *joins.Issuer
 	snapshots *snapshot.Log
@@ -172,6 +173,7 @@ func newServer(runtime *node.Runtime, config Config) (*server, error) {
 		s.driver.Wake()
 	}
 	s.store = store.New(storeConfig)
+	s.security.SetRevocationSource(s.store.GetRevocations)
 	s.archiveClient = nodeapi.NewClient(func() *cluster.View { return &s.nodes.Load().archiveView }, runtime.Security.InternalClientTLS(cluster.RoleArchive))
 	s.driver = s.newDriver()
 	s.fencer, s.auditor = s.driver, s.newAuditor()

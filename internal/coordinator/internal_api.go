@@ -88,6 +88,7 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 	reply, err := s.registry.HandleHeartbeat(clock.Now(), &heartbeat)
 	reply.Identities, reply.Installation = s.runtime.Identities.ListIdentities(), installation
 	reply.MissingTokenKeys = s.keyUsage.listMissingKeys(time.Now(), s.security.ListTokenKeys(), heartbeat.Role, heartbeat.TokenKeys)
+	reply.Revocations = s.findRevocationUpdate(request.Context(), &heartbeat)
 	return reply, err
 }
 

@@ -70,6 +70,9 @@ func (s *server) newPublicHandler() http.Handler {
 		mux.Handle("GET /v1/matches/{match}/"+name, s.publicServer.Deprioritize(s.requireScope(s.newReplayHandler(respond), auth.ScopeReplay)))
 	}
 	handle("GET /v1/status", func(*http.Request, string) (any, error) { return s.getStatus(), nil }, auth.ScopeAdmin)
+	handle("GET "+protocol.RevocationsPath, s.handleListRevocations, auth.ScopeAdmin)
+	handle("POST "+protocol.RevocationsPath, s.handleRevoke, auth.ScopeAdmin)
+	handle("DELETE "+protocol.RevocationsPath, s.handleLiftRevocation, auth.ScopeAdmin)
 	handle("GET /v1/backup", s.handleBackup, auth.ScopeAdmin)
 	handle("POST /v1/restore", s.handleRestore, auth.ScopeAdmin)
 	handle("POST /v1/nodes/{id}/drain", func(request *http.Request, _ string) (any, error) {

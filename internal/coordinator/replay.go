@@ -30,10 +30,14 @@ func validateReplayURL(address string) error {
 func (s *server) issueReplayTicket(
 	match *cluster.MatchRecord, token auth.VerifiedToken, site string,
 ) (protocol.ReplayTicket, error) {
-	urlToken, expiresAt, err := s.security.SignURLToken(match, token, time.Now())
+	now := time.Now()
+	urlToken, expiresAt, err := s.security.SignURLToken(match, token, now)
 	ticket := protocol.ReplayTicket{Match: match.Match, Incarnation: string(match.Key()), ExpiresAt: expiresAt}
-	if s.config.ReplayURL != "" {
-		ticket.URLs = append(ticket.URLs, strings.TrimRight(s.config.ReplayURL, "/")+protocol.RecordingPath+urlToken+"/")
+	if s.config.ReplayURL != "" && err == nil {
+		var sharedToken string
+		token.Subject = "" // a cache would store the recording once for each viewer
+		sharedToken, _, err = s.security.SignURLToken(match, token, now)
+		ticket.URLs = append(ticket.URLs, strings.TrimRight(s.config.ReplayURL, "/")+protocol.RecordingPath+sharedToken+"/")
 	}
 	// A relay that lacks a token key can still verify a URL token.
 	table := s.nodes.Load()

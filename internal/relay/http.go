@@ -33,12 +33,14 @@ func (r *relay) startHTTP(ctx context.Context, cacheMiB uint32) (stop func()) {
 		},
 	})
 	api, mux := gateway.New(r.Runtime, listener.WaitForTurn, r.Engine.HasJoinBacklog), http.NewServeMux()
-	mux.Handle(protocol.RecordingPath, service)
+	replays := &replayTracker{security: r.Security, abortRequest: listener.AbortRequest}
+	mux.Handle(protocol.RecordingPath, replays.trackRequests(service))
 	mux.Handle("/", api)
 	r.getSnapshotRoute, api.OnPeerAvailable = api.GetRoute, r.Engine.AnnouncePeer
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { api.FollowSnapshots(ctx) })
+	tasks.Go(func() { r.enforceRevocations(ctx, replays) })
 	tasks.Go(func() { _ = r.ServePublicHTTP(ctx, mux, nil, listener) }) // only the server closes this listener
 	return func() {
 		cancel()

@@ -13,6 +13,7 @@ import (
 
 	"tuvalo.example/spectator/internal/auth"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/fanout"
@@ -44,6 +45,7 @@ type relay struct {
 // Run serves until ctx ends, then moves its subscribers to other relays and returns.
 func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err error) {
 	r := new(relay)
+	nodeRuntime.Security.SetRevocationSource(nodeRuntime.Membership.GetRevocations)
 	if r.Host, err = streamhost.New(nodeRuntime, config.Fanout, lingerPeriod, r.createMatch); err != nil {
 		return err
 	}
@@ -73,15 +75,16 @@ func Run(ctx context.Context, nodeRuntime *node.Runtime, config Config) (err err
 	return nil
 }
 
-func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) error {
-	if err := r.Security.VerifyToken(subscribe.Token, auth.ScopeWatch, subscribe.Match); err != nil {
-		return err
+func (r *relay) authorizeViewer(subscribe *protocol.Subscribe) (revocation.SubjectHash, error) {
+	token, err := r.Security.AuthorizeToken(subscribe.Token, subscribe.Match, auth.ScopeWatch)
+	if err != nil {
+		return "", err
 	}
 	if r.Membership.View().Nodes[subscribe.Relay].Role != cluster.RoleRelay {
 		subscribe.Relay = "" // so that clients cannot add to the controller's accounts
 	}
-	_, err := r.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
-	return err
+	_, err = r.VerifyAssignment(auth.PurposeRoute, subscribe.Route, subscribe.Match)
+	return token.Subject, err
 }
 
 func (r *relay) admitSubscriber(subscribe *protocol.Subscribe, _ *protocol.Accept) (*fanout.Stream, error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/netio/httpapi"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -77,6 +78,9 @@ type Agent struct {
 	drainRequested chan struct{}
 	drainOnce      sync.Once
 
+	revocations        atomic.Pointer[revocation.List]
+	revocationsChanged chan struct{}
+
 	hasReply atomic.Bool
 	// firstResults receives the result of the first heartbeat to each coordinator.
 	firstResults chan error
@@ -99,7 +103,7 @@ func New(config Config) *Agent {
 		self: config.Self, instance: rand.Uint64() | 1, createdAt: clock.Now(), logger: config.Logger, listTokenKeys: config.ListTokenKeys,
 		heartbeatClient: NewHTTPClient(config.TLS), callClient: NewHTTPClient(config.TLS),
 		drainRequested: make(chan struct{}), merger: newMerger(len(config.Coordinators)),
-		firstResults:      make(chan error, len(config.Coordinators)),
+		firstResults: make(chan error, len(config.Coordinators)), revocationsChanged: make(chan struct{}, 1),
 		replacementErrors: make(chan error, 1), identities: config.Identities, isStarting: config.IsStarting,
 	}
 	agent.heartbeatClient.Transport = versionCheckingTransport{agent.heartbeatClient.Transport.(*http.Transport)}
@@ -247,6 +251,8 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	if a.listTokenKeys != nil {
 		heartbeat.TokenKeys = a.listTokenKeys()
 	}
+	revocations := a.revocations.Load()
+	heartbeat.RevocationVersion = revocations.GetVersion()
 	address := a.self.Cluster.AddToURL(link.url + HeartbeatPath)
 	err := httpapi.CallJSON(ctx, a.heartbeatClient, http.MethodPost, address, &heartbeat, &reply)
 	a.setMissingKeys(link, reply.MissingTokenKeys)
@@ -256,6 +262,7 @@ func (a *Agent) sendHeartbeat(ctx context.Context, index int, status cluster.Nod
 	}
 	a.identities.JoinCluster(reply.Identities)
 	a.identities.JoinInstallation(reply.Installation)
+	a.applyRevocations(revocations, reply.Revocations)
 	a.hasReply.Store(true)
 	if reply.DrainRequested {
 		a.drainOnce.Do(func() { close(a.drainRequested) })

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -52,6 +53,8 @@ type Heartbeat struct {
 	JoinedCluster cluster.Identity `json:"joined_cluster,omitempty"`
 	// Installation is the last HeartbeatReply.Installation that this process received.
 	Installation string `json:"installation,omitempty"`
+	// RevocationVersion is that of the sender's revocation.List, or empty if it has none.
+	RevocationVersion string `json:"revocation_version,omitempty"`
 }
 
 // HeartbeatReply answers a Heartbeat.
@@ -69,6 +72,8 @@ type HeartbeatReply struct {
 	Identities []cluster.Identity `json:"identities,omitempty"`
 	// Installation identifies the coordinators' data in a cluster without credentials and --cluster-id.
 	Installation string `json:"installation,omitempty"`
+	// Revocations updates a relay's list from Heartbeat.RevocationVersion.
+	Revocations *revocation.Update `json:"revocations,omitempty"`
 }
 
 // MatchReply answers GET MatchesPath/{match}.

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/protocol"
 )
@@ -41,12 +42,13 @@ type Cache struct {
 	sorted        map[protocol.MatchState][]*LiveMatch // nil after a change
 	nodes         map[string]Node
 	installations []string
+	revocations   revocationCache
 	// createdScheduleCount is the version of scheduleCounterKey.
 	createdScheduleCount int64
 }
 
 func newCache(prefix string) *Cache {
-	return &Cache{prefix: prefix, matches: map[string]*LiveMatch{}, nodes: map[string]Node{}}
+	return &Cache{prefix: prefix, matches: map[string]*LiveMatch{}, nodes: map[string]Node{}, revocations: newRevocationCache()}
 }
 
 // IsLoaded reports whether the cache was ever filled, from etcd or from a snapshot.
@@ -127,6 +129,7 @@ func (c *Cache) replaceAll(revision int64, pairs []*mvccpb.KeyValue) error {
 	}
 	c.loaded, c.revision, c.matches, c.sorted, c.nodes = true, revision, replacement.matches, nil, replacement.nodes
 	c.createdScheduleCount, c.installations = replacement.createdScheduleCount, replacement.installations
+	c.revocations = replacement.revocations
 	return nil
 }
 
@@ -188,6 +191,8 @@ func (c *Cache) putPair(pair *mvccpb.KeyValue) error {
 			return err
 		}
 		c.putNode(node)
+	default:
+		return c.revocations.putPair(strings.TrimPrefix(key, c.prefix), pair)
 	}
 	return nil
 }
@@ -214,5 +219,7 @@ func (c *Cache) deleteKey(key string) {
 		c.sorted = nil
 	} else if id, ok := strings.CutPrefix(key, c.prefix+nodePrefix); ok {
 		delete(c.nodes, id)
+	} else if subject, ok := strings.CutPrefix(key, c.prefix+revokedSubjectPrefix); ok {
+		delete(c.revocations.stored, revocation.SubjectHash(subject))
 	}
 }

@@ -23,7 +23,12 @@ type RefusalGuard struct {
 
 // ReadRefusalGuard returns the value of Match.Guard for the copies of the request with requestName.
 func (s *Store) ReadRefusalGuard(ctx context.Context, match *Match, requestName string) (RefusalGuard, error) {
-	index := crc32.ChecksumIEEE(fmt.Appendln(nil, match.Key(), requestName)) % refusalKeyCount
+	return s.ReadGuard(ctx, string(match.Key()), requestName)
+}
+
+// ReadGuard returns the guard of the requests with requestName for resource.
+func (s *Store) ReadGuard(ctx context.Context, resource, requestName string) (RefusalGuard, error) {
+	index := crc32.ChecksumIEEE(fmt.Appendln(nil, resource, requestName)) % refusalKeyCount
 	guard := RefusalGuard{Key: fmt.Sprint(s.config.Prefix, refusalPrefix, index)}
 	response, err := s.executeOperation(ctx, clientv3.OpGet(guard.Key))
 	if err == nil && len(response.Get().Kvs) > 0 {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"time"
+
+	"tuvalo.example/spectator/internal/cluster/revocation"
 )
 
 // snapshotInterval bounds how far the snapshot lags behind the cache.
@@ -15,9 +17,10 @@ const snapshotInterval = time.Second
 // snapshot lets a coordinator that restarts without a quorum issue tickets. It is
 // not synced: etcd replaces it as soon as there is a quorum.
 type snapshot struct {
-	Matches       []Match         `json:"matches"`
-	Nodes         map[string]Node `json:"nodes"`
-	Installations []string        `json:"installations,omitempty"`
+	Matches       []Match          `json:"matches"`
+	Nodes         map[string]Node  `json:"nodes"`
+	Installations []string         `json:"installations,omitempty"`
+	Revocations   *revocation.List `json:"revocations,omitempty"`
 }
 
 // readSnapshot must be called before the cache is shared.
@@ -37,12 +40,15 @@ func (c *Cache) readSnapshot(path string) error {
 		c.putMatch(match)
 	}
 	maps.Copy(c.nodes, saved.Nodes)
+	if saved.Revocations != nil {
+		c.revocations.current.List = *saved.Revocations
+	}
 	c.loaded, c.installations = true, saved.Installations
 	return nil
 }
 
 func (c *Cache) writeSnapshot(path string) error {
-	saved := snapshot{Nodes: c.ListNodes(), Installations: c.ListInstallations()}
+	saved := snapshot{Nodes: c.ListNodes(), Installations: c.ListInstallations(), Revocations: c.GetRevocations()}
 	for _, match := range c.ListCachedMatches() {
 		saved.Matches = append(saved.Matches, match.Record)
 	}

@@ -26,6 +26,8 @@ var matchChangePattern = regexp.MustCompile(`^(POST /v1/matches/[^/]+/(schedule|
 
 var nodeChangePattern = regexp.MustCompile(`^(POST /v1/nodes/[^/]+/(drain|decommission)|DELETE /v1/nodes/[^/]+(/decommission)?)$`)
 
+var revocationChangePattern = regexp.MustCompile(`^(POST|DELETE) /v1/revocations$`)
+
 var destructiveChangePattern = regexp.MustCompile(`^DELETE /v1/(matches/[^/]+(/keep)?|nodes/[^/]+)$`)
 
 // RequireSenderRevision keeps SendToAny from supplying the revision of a request that can destroy a recording.
@@ -45,7 +47,9 @@ func (r *Request) getRevision() string {
 // needsRevision reports whether a late copy of r could undo a later request.
 func (r *Request) needsRevision() bool {
 	endpoint := r.Method + " " + r.getDecodedPath()
-	return (matchChangePattern.MatchString(endpoint) || nodeChangePattern.MatchString(endpoint)) && r.getRevision() == ""
+	isChange := matchChangePattern.MatchString(endpoint) || nodeChangePattern.MatchString(endpoint) ||
+		revocationChangePattern.MatchString(endpoint)
+	return isChange && r.getRevision() == ""
 }
 
 func (r *Request) setRevision(revision string) {

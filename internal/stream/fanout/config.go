@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/protocol"
 )
@@ -57,6 +58,8 @@ type Environment struct {
 	CoreCount float64
 	// DeviceMbps is the speed of the device through which subscribers connect, or 0.
 	DeviceMbps int
+	// CheckSubject says why a subject that ListenerConfig.Authorize has returned may no longer watch. It must not block.
+	CheckSubject func(revocation.SubjectHash) error
 }
 
 // Kind says who connects to a listener.
@@ -78,7 +81,7 @@ type ListenerConfig struct {
 	CheckRequest func(host, origin string) error
 	// Authorize, if not nil, checks a subscriber's credentials before Admit, and enables
 	// standby connections. Without it a standby is an ordinary paused subscriber.
-	Authorize func(*protocol.Subscribe) error
+	Authorize func(*protocol.Subscribe) (revocation.SubjectHash, error)
 	// Admit returns a subscriber's stream. It may set Accept.Encoder. For a standby it
 	// runs in an event loop, at Resume and without the token, and must not wait for I/O.
 	// The errors of both functions are sent to the client through protocol.AsError.

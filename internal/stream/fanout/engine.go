@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/node"
 	"tuvalo.example/spectator/internal/node/admission"
 	"tuvalo.example/spectator/internal/node/clock"
@@ -40,6 +41,7 @@ type Engine struct {
 	nodeID          string
 	logger          *slog.Logger
 	readClock       func() time.Duration
+	checkSubject    func(revocation.SubjectHash) error
 	descriptorLimit int
 	pool            loopPool
 	workspaces      []*workspace
@@ -107,7 +109,7 @@ func newEngine(config Config, environment Environment, coreCount int, readClock 
 	config.applyDefaults()
 	descriptorLimit := node.GetDescriptorLimit()
 	e := &Engine{
-		viewingMetrics: newViewingMetrics(environment.Metrics),
+		viewingMetrics: newViewingMetrics(environment.Metrics), checkSubject: environment.CheckSubject,
 
 		config: config, nodeID: environment.NodeID, logger: cmp.Or(environment.Logger, slog.New(slog.DiscardHandler)),
 		readClock: readClock, descriptorLimit: descriptorLimit, probeDue: make(chan struct{}, 1),

@@ -12,12 +12,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/stream/overload"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -51,6 +53,7 @@ type fixture struct {
 	clientTLS        *tls.Config
 	keyframeRequests chan keyframeRequest
 	reports          chan *protocol.Report
+	revocations      atomic.Pointer[revocation.List]
 	testSource
 }
 
@@ -71,7 +74,11 @@ func newFixture(t *testing.T, config Config, secure bool) *fixture {
 		keyframeRequests: make(chan keyframeRequest, 1000), reports: make(chan *protocol.Report, 10),
 	}
 	var err error
-	f.engine, err = New(config, Environment{NodeID: "relay-0", Metrics: f.registry})
+	f.revocations.Store(new(revocation.List))
+	checkSubject := func(subject revocation.SubjectHash) error {
+		return f.revocations.Load().CheckSubject(subject, time.Now())
+	}
+	f.engine, err = New(config, Environment{NodeID: "relay-0", Metrics: f.registry, CheckSubject: checkSubject})
 	testenv.RequireNoError(t, err)
 	f.stream = f.engine.NewStream(testMatch, StreamHooks{
 		OnKeyframeRequest: func(after protocol.FrameID, urgent bool) { f.keyframeRequests <- keyframeRequest{after, urgent} },
@@ -110,11 +117,11 @@ func checkTestOrigin(_, origin string) error {
 	return nil
 }
 
-func checkTestToken(subscribe *protocol.Subscribe) error {
+func checkTestToken(subscribe *protocol.Subscribe) (revocation.SubjectHash, error) {
 	if subscribe.Token == "expired" {
-		return protocol.Errorf(protocol.CodeUnauthorized, "the token has expired")
+		return "", protocol.Errorf(protocol.CodeUnauthorized, "the token has expired")
 	}
-	return nil
+	return revocation.HashSubject(subscribe.Token), nil
 }
 
 func (e *Engine) findTestStream(subscribe *protocol.Subscribe, _ *protocol.Accept) (*Stream, error) {

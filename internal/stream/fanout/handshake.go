@@ -193,7 +193,8 @@ func (h *handshake) startSession(subscribe *protocol.Subscribe, accept *protocol
 		return protocol.Errorf(protocol.CodeUnavailable, "node %s is draining", h.engine.nodeID)
 	}
 	if authorize := h.config.Authorize; authorize != nil {
-		if err := authorize(subscribe); err != nil {
+		var err error
+		if h.session.subject, err = authorize(subscribe); err != nil {
 			return err
 		}
 		if subscribe.Standby && subscribe.Paused {

@@ -126,6 +126,9 @@ func (l *HTTPListener) WaitForTurn(ctx context.Context) error {
 	return nil
 }
 
+// AbortRequest resets the connection of the request that has ctx, and discards its unsent bytes.
+func (l *HTTPListener) AbortRequest(ctx context.Context) { node.GetConnection(ctx).(*httpConn).abort() }
+
 // WaitForCPU returns when the CPU time that sending byteCount bytes would take is spare.
 func (l *HTTPListener) WaitForCPU(ctx context.Context, byteCount int) error {
 	for ; byteCount > 0; byteCount -= replayChunkSize {

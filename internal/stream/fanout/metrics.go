@@ -25,10 +25,13 @@ const (
 	closedMemory                         // it was slow while socket memory was scarce
 	closedUnavailable                    // the stream closed, or a resumption did not fit
 	closedShed                           // it was among the newest viewers of an overloaded node
+	closedRevoked                        // an operator revoked its token's subject
 	closeReasonCount
 )
 
-var closeReasonLabels = [closeReasonCount]string{"peer", "bad_input", "rate_limited", "stalled", "expired", "memory", "unavailable", "shed"}
+var closeReasonLabels = [closeReasonCount]string{
+	"peer", "bad_input", "rate_limited", "stalled", "expired", "memory", "unavailable", "shed", "revoked",
+}
 
 // deliveryClass separates the subscribers whose frames should be fresh from those
 // whose frames are old by design.

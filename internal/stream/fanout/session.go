@@ -8,6 +8,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/time/rate"
 
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/netio/rawsocket"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/stream/overload"
@@ -45,6 +46,8 @@ type session struct {
 	caughtUp bool
 	// outputTruncated is true if the last run stopped at maxWriteSize.
 	outputTruncated bool
+	// isSubjectRevoked makes the next run close the session. See revocation.go.
+	isSubjectRevoked bool
 	// takesAudio and acceptsReordering are what Subscribe has declared.
 	takesAudio, acceptsReordering bool
 	class                         deliveryClass
@@ -79,6 +82,7 @@ type session struct {
 	reservedRate int64
 	uplink       uplinkUse
 	closeReason  closeReason
+	subject      revocation.SubjectHash
 }
 
 func newSession(engine *Engine, kind Kind, connection net.Conn) *session {
@@ -143,6 +147,9 @@ func (s *session) run(now time.Duration, w *workspace, events rawsocket.Readines
 	defer s.recordUplinkUse(now, s.socket.getOutputOffset())
 	s.nextSendTime, s.outputTruncated = scheduler.Never, false
 	s.enforceFrameDeadline(now)
+	if s.isSubjectRevoked {
+		s.closeIfRevoked(now)
+	}
 	if s.phase <= phasePaused && s.reservation.IsRevoked() {
 		s.shed(now)
 	}

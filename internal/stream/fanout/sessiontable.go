@@ -145,6 +145,7 @@ func (t *sessionTable) addSession(now time.Duration, s *session) slotIndex {
 	t.slots[index] = slot{session: s, schedule: schedule{wakeTime: scheduler.Never, priority: getPriority(s)}}
 	t.joinGroup(index, s.stream)
 	t.addEvents(now, index, 0)
+	t.checkSubject(now, index)
 	return index
 }
 

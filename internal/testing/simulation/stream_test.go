@@ -8,6 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"tuvalo.example/spectator/internal/cluster/revocation"
 	"tuvalo.example/spectator/internal/netio/wsframe"
 	"tuvalo.example/spectator/internal/stream/fanout"
 	"tuvalo.example/spectator/internal/stream/scheduler"
@@ -75,7 +76,7 @@ func (s *stream) addSubscriber(connection *socket, subscribe []byte, admit func(
 	if connection.peer.owner.role == roleRelay {
 		s.childSockets = append(s.childSockets, connection)
 	} else if s.world.defect != defectIgnoreReferences {
-		listener.Kind, listener.Authorize = fanout.Viewers, func(*protocol.Subscribe) error { return nil }
+		listener.Kind, listener.Authorize = fanout.Viewers, func(*protocol.Subscribe) (revocation.SubjectHash, error) { return "", nil }
 	}
 	receive := s.engine.Accept(serverSocket{connection}, listener, connection.acceptedAt, encodeClientFrame(subscribe))
 	connection.onMessage = func(data []byte) { receive(encodeClientFrame(data)) }

@@ -19,7 +19,7 @@ const AUDIENCE_PATH = /\/(watch|replay-ticket)(\?|$)/;
 /** Any other code is that of a proxy, and says nothing about the other servers. */
 const SERVER_ERROR_CODES = [
   'bad_request', 'bad_frame', 'bad_ack', 'unsupported_version', 'unauthorized', 'forbidden', 'unknown_match', 'match_ended',
-  'encoder_active', 'encoder_replaced', 'rate_limited', 'overloaded', 'unavailable', 'data_loss',
+  'encoder_active', 'encoder_replaced', 'rate_limited', 'overloaded', 'unavailable', 'data_loss', 'revoked',
 ];
 /** How many revisions one conditional request tries. */
 const MAX_REVISION_COUNT = 4;

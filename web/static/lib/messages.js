@@ -47,6 +47,7 @@ const ERROR_MESSAGES = {
   data_loss: { text: 'Part of this recording is lost.', action: 'restart' },
   unauthorized: { text: 'Your access is missing or has expired. Sign in again, or ask for a new link.', action: 'retry' },
   forbidden: { text: 'You do not have access to this. Ask the organizer for a link.', action: 'retry' },
+  revoked: { text: 'The organizer has removed you from the audience.' },
   unavailable: { text: 'The service cannot be reached. Check your connection.', action: 'retry' },
   overloaded: { text: 'The service is busy. Wait a moment.', action: 'retry' },
   unsupported_browser: { text: 'Video needs an https address and a current version of Chrome, Edge, Firefox or Safari.' },
