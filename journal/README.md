@@ -111,6 +111,8 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Checking recorded histories after ledgers and audio](ledger-record-check.md)
 - [A review of ledgers, and of the bugs that have no fix](ledger-review.md)
 - [One match record](match-record.md)
+- [Answers of a coordinator without a quorum](stale-answers.md)
+- [The last segment of an interrupted match](provisional-segments.md)
 - [An unanswered copy is unknown](unanswered-copies.md)
 - [An audit of the tests that ledgers have changed](ledger-test-audit.md)
 

@@ -51,8 +51,8 @@ data, which publishers now remove, and one did not expect its fenced connection 
 
 - **Sixteen clusters shared ten cores and one disk,** so etcd timed out without a fault. Seeds 7101 to 7107 violate rules with a time limit, and cannot judge those. The missing audio passed for overload too, until it recurred with the data in memory.
 - **The checker was wrong five times.** Each correction follows a documented rule or the packager's intent: audio before the end of a long pause, a replaced segment of an interrupted match, the reference listing of a deleted match, a reused ID, and a stale cache.
-- **A coordinator without a quorum can describe a resumed match as interrupted** (seed 7103), because its cache now holds undecided matches. It could already describe an ended one as live.
-- **Seven viewers learned of an end over 9 s late** (seed 7101), up to 21 s, during overlapping faults of coordinators and archive nodes. Some waited for a quorum. For a cancelled schedule the cause was not established.
+- **A coordinator without a quorum can describe a resumed match as interrupted** (seed 7103), because its cache now holds undecided matches. It could already describe an ended one as live. [Fixed](stale-answers.md).
+- **Seven viewers learned of an end over 9 s late** (seed 7101), up to 21 s, during overlapping faults of coordinators and archive nodes. They had [three causes](stale-answers.md#problem).
 - **A paused origin died of SIGHUP** in two separate clusters (seeds 8011 and 8013), both paused when their launching shell exited. That suggests the kernel's signal to an orphaned process group, but was not reproduced.
-- **Seeds 5634182 and 5634183 have three open findings.** The last segment of an interrupted match's index got another end when the encoder returned, with the same frames. A viewer missed 38 frames while two
-  archive nodes were killed, which was not traced. A deleted match lost `kept` with the coordinators' data.
+- **Seeds 5634182 and 5634183 had three findings.** [The last segment of an interrupted match's index](provisional-segments.md) got another end when the encoder returned. A deleted match
+  [lost `kept`](match-record.md#kept-after-a-loss-of-etcd) with the coordinators' data. A viewer missed 38 frames while two archive nodes were killed, which was not traced.

@@ -44,3 +44,16 @@ After a loss of etcd, a match of which only one node runs is `unavailable`.
 |---|---|---|
 | Rebuild | 6.5, 6.0 and 6.3 s | 6.5, 5.7 and 5.7 s |
 | Comparison without a difference | 4.8, 4.0 and 4.1 s | 5.3, 5.3 and 5.0 s |
+
+## `kept` after a loss of etcd
+
+In seed 5634183 of [the recorded histories](ledger-record-check.md), a deleted match lost `kept`. Only a log line of that run remains. It shows the title of a schedule, no `started_at`, and an `ended_at` at the time of the restore,
+which is what a backup's schedule and its broadcast's tombstone give. The run had no retention, so a request had deleted the match, and only fields were wrong: `kept`, the invented `ended_at`, and potentially the epoch and the title.
+
+A tombstone has no fields, and giving it the record would keep every deleted match's title on the archive nodes for good. So a deleted match is never `kept`, an unknown end is omitted, and a record that
+learned of its deletion from a tombstone is `stale` (`TestDeletedMatchThatIsRebuiltFromItsTombstoneStatesNoUnknownFact`).
+
+Reading the code for that case showed another, in which retention could delete a kept recording. A cancellation reaches etcd and one node, and is answered with `unavailable`. etcd is lost while that node is down.
+A new keep finds the match kept, and succeeds without a change. Then the node returns with the higher version. Now each keep raises the version above the next cancellation's, and a cancellation is written only once two nodes hold
+the version that it cancels, so no higher one can exist unseen. That costs a second round to the archive nodes. `TestUnconfirmedCancellationDoesNotUndoALaterKeep` and
+`TestOnlyAKeepTakesEffectWithoutAQuorumOfArchiveNodes` fail without it.

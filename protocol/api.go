@@ -25,8 +25,8 @@ type Ticket struct {
 	// Full is true if no relay has room for a new viewer. A viewer without a picture
 	// then dials none of them, and asks for another ticket after a backoff.
 	Full bool `json:"full,omitempty"`
-	// Stale is true if the issuer has not heard from a coordinator recently, so that the ID may now name
-	// another match. A viewer renews such a ticket while no frame arrives.
+	// Stale is true if the issuer has not heard from a quorum of coordinators recently, so that the match may have
+	// ended, or the ID may name another. A viewer renews such a ticket while no frame arrives.
 	Stale bool `json:"stale,omitempty"`
 	// State is MatchScheduled or MatchInterrupted if the viewer has to wait, and otherwise empty.
 	State MatchState `json:"state,omitempty"`
@@ -100,8 +100,10 @@ type MatchInfo struct {
 	Abandoned bool `json:"abandoned,omitempty"`
 	// Duration is the length of an ended match's recording, or 0 while that is unknown.
 	Duration Microseconds `json:"duration_us,omitempty"`
-	// Kept marks a match that retention does not delete.
+	// Kept marks a match that retention does not delete. A deleted match is never kept.
 	Kept bool `json:"kept,omitempty"`
+	// Stale marks the last description that the server knows. The match may have changed since.
+	Stale bool `json:"stale,omitempty"`
 	// Quality is nil if no relay has measured a viewer recently.
 	Quality *Quality `json:"quality,omitempty"`
 }
@@ -111,4 +113,10 @@ type MatchList struct {
 	Matches []MatchInfo `json:"matches"`
 	// Next is the value of after for the next page, or empty on the last page.
 	Next string `json:"next,omitempty"`
+	// Stale is MatchInfo.Stale for the whole page, which may also lack matches.
+	Stale bool `json:"stale,omitempty"`
 }
+
+// StaleHeader is in a coordinator's stale answer, which another coordinator may be able to correct.
+// A client sends its next request to another server.
+const StaleHeader = "Tuvalo-Stale"

@@ -61,6 +61,8 @@ type Segment struct {
 	// ReorderDelay is how long after End its B-frames are then still presented. Only playlists use the two.
 	EndsRun      bool         `json:"-"`
 	ReorderDelay Microseconds `json:"-"`
+	// Provisional is true if the encoder of an interrupted match may return and replace the segment.
+	Provisional bool `json:"provisional,omitempty"`
 	// Lost is true if the frames are lost. A request for the segment fails with CodeDataLoss.
 	Lost bool `json:"lost,omitempty"`
 }

@@ -102,8 +102,10 @@ type MatchRecord struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Duration is the length of an ended match's recording, or 0 until an audit has measured it.
 	Duration protocol.Microseconds `json:"duration_us,omitempty"`
-	// KeepVersion counts the changes of IsKept, so the higher of two values is the later.
+	// KeepVersion increases with each request that sets or clears IsKept, so the higher of two values is the later.
 	KeepVersion uint32 `json:"keep_version,omitempty"`
+	// IsDeletionImported marks a deleted record whose other fields may be older than the deletion. A tombstone has none.
+	IsDeletionImported bool `json:"deletion_imported,omitempty"`
 }
 
 // IsKept reports whether an operator has exempted the match from retention.
@@ -113,7 +115,8 @@ func (m *MatchRecord) IsKept() bool { return m.KeepVersion%2 == 1 }
 func (m *MatchRecord) Describe() protocol.MatchInfo {
 	info := protocol.MatchInfo{
 		Match: m.Match, State: m.State, Abandoned: m.Abandoned, Epoch: m.Epoch, Title: m.Title,
-		StartsAt: m.StartsAt, StartedAt: m.StartedAt, EndedAt: m.EndedAt, Kept: m.IsKept(),
+		StartsAt: m.StartsAt, StartedAt: m.StartedAt, EndedAt: m.EndedAt,
+		Kept: m.IsKept() && m.State != protocol.MatchDeleted, Stale: m.IsDeletionImported,
 	}
 	if m.State == protocol.MatchEnded {
 		info.Duration = m.Duration

@@ -93,13 +93,17 @@ func (s *server) handleHeartbeat(request *http.Request, _ string) (any, error) {
 }
 
 func (s *server) handleLookupMatch(request *http.Request, match string) (any, error) {
-	record, err := s.findMatch(request.Context(), match, acceptRecord)
+	find := s.findCurrentMatch
+	if s.store.IsCacheCurrent() {
+		find = s.findMatch
+	}
+	record, err := find(request.Context(), match, acceptRecord)
 	if err != nil {
 		return nil, err
 	}
-	record.Stalled = s.isStalled(&record)
+	record.Stalled = s.isStalled(&record.MatchRecord)
 	route, err := s.signRoute(record.Assignment)
-	return membership.MatchReply{Record: record, Route: route, MayBeStale: !s.store.HasQuorum()}, err
+	return membership.MatchReply{Record: record.MatchRecord, Route: route, MayBeStale: record.isFallback}, err
 }
 
 func (s *server) handleEndMatch(request *http.Request, match string) (any, error) {

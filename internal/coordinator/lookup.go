@@ -31,36 +31,47 @@ type recordCheck func(*cluster.MatchRecord) error
 
 func acceptRecord(*cluster.MatchRecord) error { return nil }
 
+// foundRecord is a record that lets a request proceed.
+type foundRecord struct {
+	cluster.MatchRecord
+	// IsStale is true if no quorum has confirmed the record, or archive nodes may know a later one.
+	IsStale bool `json:"stale,omitempty"`
+	// isFallback is true if the record is from the cache, because etcd has not answered.
+	isFallback bool
+}
+
 // findMatch returns a record of id that passes check. A cached one needs no quorum.
-func (s *server) findMatch(ctx context.Context, id string, check recordCheck) (cluster.MatchRecord, error) {
+func (s *server) findMatch(ctx context.Context, id string, check recordCheck) (foundRecord, error) {
+	isStale := !s.store.IsCacheCurrent() // before the read, which a confirmation could follow
 	if record, isUsable := s.getCachedRecord(id, check); isUsable {
-		return record, nil
+		return foundRecord{MatchRecord: record, IsStale: isStale}, nil
 	}
 	return s.findCurrentMatch(ctx, id, check)
 }
 
 // findCurrentMatch is findMatch without the cache's lag, while there is a quorum.
-func (s *server) findCurrentMatch(ctx context.Context, id string, check recordCheck) (cluster.MatchRecord, error) {
+func (s *server) findCurrentMatch(ctx context.Context, id string, check recordCheck) (foundRecord, error) {
 	lookup, err := s.lookUpMatch(ctx, id)
 	if err != nil {
 		if record, isUsable := s.getCachedRecord(id, check); isUsable {
-			return record, nil
+			return foundRecord{MatchRecord: record, IsStale: true, isFallback: true}, nil
 		}
-		return cluster.MatchRecord{}, err
+		return foundRecord{}, err
 	}
 	refusal := newUnknownMatchError(id)
 	if lookup.Revision != 0 {
 		refusal = check(&lookup.MatchRecord)
 	}
 	if refusal != nil {
-		return cluster.MatchRecord{}, cmp.Or(lookup.Doubt, refusal)
+		return foundRecord{}, cmp.Or(lookup.Doubt, refusal)
 	}
-	return lookup.MatchRecord, nil
+	return foundRecord{MatchRecord: lookup.MatchRecord, IsStale: lookup.Doubt != nil}, nil
 }
 
+// getCachedRecord returns no interruption. Relays end their viewers at one, and the match may have continued.
 func (s *server) getCachedRecord(id string, check recordCheck) (record cluster.MatchRecord, isUsable bool) {
 	live := s.store.GetLiveMatch(id)
-	if live == nil || check(&live.Record.MatchRecord) != nil {
+	if live == nil || live.Record.Abandoned || check(&live.Record.MatchRecord) != nil {
 		return record, false
 	}
 	return live.Record.MatchRecord, true

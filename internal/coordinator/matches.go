@@ -44,7 +44,7 @@ func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
-	match, err := s.describeSignedMatch(record)
+	match, err := s.describeSignedMatch(record.MatchRecord)
 	if err != nil {
 		return protocol.Ticket{}, err
 	}
@@ -53,6 +53,7 @@ func (s *server) issueTicket(ctx context.Context, request joins.TicketRequest) (
 	if err == nil {
 		s.metrics.tickets.Inc()
 	}
+	ticket.Stale = record.IsStale
 	return ticket, err
 }
 
@@ -100,10 +101,15 @@ func (s *server) listCachedMatches(request joins.ListRequest) (protocol.MatchLis
 	if !s.store.IsLoaded() {
 		return protocol.MatchList{}, store.ErrNoQuorum
 	}
+	isStale := !s.store.IsCacheCurrent()
 	matches := s.store.ListMatches(request.State)
-	return request.SelectPage(len(matches), func(index int) protocol.MatchInfo {
-		return s.describeMatch(matches[index].Record.MatchRecord)
-	}), nil
+	list := request.SelectPage(len(matches), func(index int) protocol.MatchInfo {
+		info := s.describeMatch(matches[index].Record.MatchRecord)
+		info.Stale = isStale
+		return info
+	})
+	list.Stale = isStale
+	return list, nil
 }
 
 // listStoredMatches reads pages of growing size. It returns fewer than limit

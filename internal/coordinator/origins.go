@@ -27,7 +27,7 @@ func (s *server) handleListOrigins(request *http.Request, id string) (any, error
 	record, err := s.findMatch(ctx, id, acceptRecord)
 	if live := s.store.GetLiveMatch(id); live != nil && request.URL.Query().Get("grant_id") == formatGrantID(live.Record.Assignment) {
 		if origin := s.chooseReplacementOrigin(live.Record.Assignment, getVerifiedToken(request).KeyID); origin != "" {
-			record = s.addOrigin(ctx, live.Record, origin)
+			record.MatchRecord = s.addOrigin(ctx, live.Record, origin)
 		}
 	}
 	return protocol.OriginList{

@@ -28,8 +28,22 @@ func (h jsonHandler) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	case body == nil:
 		w.WriteHeader(http.StatusNoContent)
 	default:
+		if stale, isStale := body.(staleBody); isStale {
+			w.Header().Set(protocol.StaleHeader, "true")
+			body = stale.body
+		}
 		httpapi.WriteJSON(w, http.StatusOK, body)
 	}
+}
+
+type staleBody struct{ body any }
+
+// addStaleHeader returns the result of a jsonHandler whose response has body and, if isStale, protocol.StaleHeader.
+func addStaleHeader(body any, isStale bool) any {
+	if isStale {
+		return staleBody{body}
+	}
+	return body
 }
 
 // newPublicHandler serves the API of docs/http-api.md.
@@ -45,14 +59,17 @@ func (s *server) newPublicHandler() http.Handler {
 	handleViewers(joins.ListEndpoint, s.handleListMatches)
 	handleViewers(joins.MatchEndpoint, func(request *http.Request, match string) (any, error) {
 		record, err := s.findCurrentMatch(request.Context(), match, acceptRecord)
-		return s.describeMatch(record), err
+		info := s.describeMatch(record.MatchRecord)
+		info.Stale = info.Stale || record.IsStale
+		return addStaleHeader(info, record.IsStale), err
 	})
 	handleViewers(joins.TicketEndpoint, func(request *http.Request, _ string) (any, error) {
 		ticketRequest, err := joins.ParseTicketRequest(request, getVerifiedToken(request))
 		if err != nil {
 			return nil, err
 		}
-		return s.issueTicket(request.Context(), ticketRequest)
+		ticket, err := s.issueTicket(request.Context(), ticketRequest)
+		return addStaleHeader(ticket, ticket.Stale), err
 	})
 	mux.Handle("DELETE /v1/matches/{match}",
 		s.requireScope(httpapi.GuardHandler(http.HandlerFunc(s.handleDeleteMatch), checkClientConnected), auth.ScopeAdmin))
@@ -61,7 +78,8 @@ func (s *server) newPublicHandler() http.Handler {
 	handle("POST /v1/matches/{match}/end", s.handleForcedEnd, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/origins", s.handleListOrigins, auth.ScopePublish)
 	handle("GET /v1/matches/{match}/assignment", func(request *http.Request, match string) (any, error) {
-		return s.findCurrentMatch(request.Context(), match, acceptRecord)
+		record, err := s.findCurrentMatch(request.Context(), match, acceptRecord)
+		return addStaleHeader(record, record.IsStale), err
 	}, auth.ScopeAdmin)
 	for name, respond := range map[string]replayResponder{
 		"replay-ticket": writeReplayTicket, "index.m3u8": s.newPlaylistResponder(),
@@ -126,7 +144,8 @@ func (s *server) handleListMatches(request *http.Request, _ string) (any, error)
 	}
 	switch state, after, limit := list.State, list.After, list.Limit; state {
 	case protocol.MatchLive, protocol.MatchScheduled:
-		return s.listCachedMatches(list)
+		page, err := s.listCachedMatches(list)
+		return addStaleHeader(page, page.Stale), err
 	case protocol.MatchInterrupted, protocol.MatchEnded, protocol.MatchDeleted:
 		return s.listStoredMatches(request.Context(), after, limit, state)
 	case "all":

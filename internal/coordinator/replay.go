@@ -73,11 +73,11 @@ func (s *server) newReplayHandler(respond replayResponder) http.Handler {
 			site, err = joins.ParseSite(request, getVerifiedToken(request))
 		}
 		if err == nil {
-			ticket, err = s.issueReplayTicket(&match, getVerifiedToken(request), site)
+			ticket, err = s.issueReplayTicket(&match.MatchRecord, getVerifiedToken(request), site)
 		}
 		if err == nil {
 			w.Header().Set("Cache-Control", "no-store")
-			err = respond(w, request, issuedReplay{match, ticket})
+			err = respond(w, request, issuedReplay{match.MatchRecord, ticket})
 		}
 		if err != nil {
 			httpapi.WriteError(w, err)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -29,6 +30,51 @@ func TestCoordinatorWithoutAQuorumDoesNotSayThatAMatchHasNotStarted(t *testing.T
 	testenv.RequireCode(t, err, protocol.CodeUnavailable)
 	testenv.RequireCode(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/watch", nil), protocol.CodeUnavailable)
 	testenv.RequireNoError(t, f.callAPI(0, http.MethodPost, "/v1/matches/final/watch?wait=true", nil))
+}
+
+func TestCoordinatorWithoutAQuorumMarksItsAnswersAsStale(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, localcluster.Spec{Coordinators: 3, Origins: 2, Relays: 1, Archives: 3}, Config{AbandonTimeout: time.Hour})
+	f.startMatch(2, "live")
+	f.startMatch(2, "interrupted")
+	testenv.WaitUntil(t, testTimeout, func() error {
+		match, err := f.lastStore.GetMatch(t.Context(), "interrupted")
+		if err == nil {
+			match.State, match.Abandoned = protocol.MatchEnded, true
+			// This ledger is never decided, which keeps the match in the cache.
+			match.Ledgers = match.Ledgers.Append(match.Epoch, 1, []cluster.Member{{Node: match.Archives[0], Process: "silent"}})
+			_, err = f.lastStore.PutMatch(t.Context(), match)
+		}
+		return err
+	})
+	waitForMarks := func(expected bool) {
+		for path, method := range map[string]string{
+			"": http.MethodGet, "/live": http.MethodGet, "/live/assignment": http.MethodGet, "/live/watch": http.MethodPost,
+		} {
+			f.waitForCondition(fmt.Sprintf("the answer for %q has stale %t", path, expected), func() bool {
+				request := httpapi.Request{Client: f.httpClient, Method: method, Path: "/v1/matches" + path, Token: f.adminToken}
+				servers := httpapi.ServerList{URLs: []string{f.coordinators[2].PublicURL}}
+				response, err := servers.SendToAny(t.Context(), request) //nolint:bodyclose // ReadResponse closes it
+				var body struct{ Stale bool }
+				return err == nil && httpapi.ReadResponse(response, &body) == nil &&
+					body.Stale == expected && (response.Header.Get(protocol.StaleHeader) != "") == expected
+			})
+		}
+	}
+	waitForMarks(false)
+	f.stopNodes("coordinator-0", "coordinator-1")
+	f.waitForQuorum(2, false)
+	waitForMarks(true)
+	list := testenv.Must(fetchReply[protocol.MatchList](f, 2, http.MethodGet, "/v1/matches"))(t)
+	requireEqual(t, "stale of a listed match", list.Matches[0].Stale, true)
+
+	// The other coordinators could have resumed this match.
+	requireEqual(t, "cached interruption", f.lastStore.GetLiveMatch("interrupted").Record.Abandoned, true)
+	testenv.RequireCode(t, f.callAPI(2, http.MethodGet, "/v1/matches/interrupted", nil), protocol.CodeUnavailable)
+	_, _, err := f.agents["relay-0"].LookupMatch(t.Context(), "interrupted")
+	if err == nil {
+		t.Error("a relay has got the record of the interrupted match")
+	}
 }
 
 func TestRestartedCoordinatorDoubtsNothingThatItsPeersHaveCompared(t *testing.T) {

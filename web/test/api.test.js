@@ -21,6 +21,16 @@ test('requests move to the next coordinator until one gives a final answer', asy
   assert.deepEqual(hosts, ['down', 'proxy', 'up', 'up']);
 });
 
+test('the request after a stale answer goes to another coordinator', async (t) => {
+  t.mock.method(Math, 'random', () => 0);
+  t.mock.method(globalThis, 'fetch', async (url) => {
+    const { host } = new URL(url);
+    return Response.json(host, { headers: host === 'stale' ? { 'Tuvalo-Stale': 'true' } : {} });
+  });
+  const client = new CoordinatorClient(['http://stale', 'http://current']);
+  for (const expected of ['stale', 'current', 'current']) assert.equal(await client.fetchJSON('GET', '/', ''), expected);
+});
+
 test('a second coordinator is asked while the first is silent', async (t) => {
   const pendingResponses = [];
   t.mock.method(globalThis, 'fetch', () => new Promise((resolve) => {

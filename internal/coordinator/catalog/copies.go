@@ -152,7 +152,7 @@ func (c *Catalog) storeOnQuorum(ctx context.Context, nodes []string, match clust
 	for index := 0; index-len(failures) < min(nodeapi.Quorum, len(nodes)); index++ {
 		if index == len(nodes) {
 			return nil, protocol.Errorf(protocol.CodeUnavailable,
-				"the change is in force, but too few archive nodes have stored it yet (%v)", errors.Join(failures...))
+				"too few archive nodes have stored the change, which may still be in force; repeat it (%v)", errors.Join(failures...))
 		}
 		if response := <-responses; response.Err != nil {
 			failures = append(failures, response.Err)

@@ -30,7 +30,7 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 	}
 	previous, union := *match, nodeapi.MergeSummaries(replicas)
 	if match.Epoch == 0 { // the cancellation of a schedule says nothing of its broadcasts
-		match.State, match.EndedAt = protocol.MatchScheduled, time.Time{}
+		match.State, match.EndedAt, match.IsDeletionImported = protocol.MatchScheduled, time.Time{}, false
 	}
 	if saved != nil {
 		match.MatchRecord = cluster.MergeRecords(match.MatchRecord, *saved)
@@ -40,7 +40,7 @@ func mergeCopies(match *store.Match, saved *cluster.MatchRecord, replicas []node
 	recordedEpoch := match.Epoch
 	mergeEpochs(&match.MatchRecord, &union)
 	if union.Deleted {
-		match.MarkDeleted(time.Now().UTC())
+		match.ImportDeletion()
 		return true
 	}
 	addHolders(&match.MatchRecord, replicas)

@@ -241,3 +241,21 @@ func TestRetiredScheduleIsNotDeletedWhileItsBroadcastMayBeOnNodesThatAreDown(t *
 	f.setDownNodes()
 	f.requireImport("final live")
 }
+
+// Since the backup, the match may have been played, continued, kept or released. Its tombstone says none of that.
+func TestDeletedMatchThatIsRebuiltFromItsTombstoneStatesNoUnknownFact(t *testing.T) {
+	t.Parallel()
+	scheduled, interrupted := newSchedule("scheduled"), newSchedule("interrupted")
+	interrupted.State, interrupted.Abandoned, interrupted.EndedAt = protocol.MatchEnded, true, firstTime
+	interrupted.Epoch, interrupted.Archives, interrupted.KeepVersion = 1, holderIDs, 1
+	f := newFixture(t, largeQuota)
+	f.restoreMatches(interrupted)
+	for _, saved := range []cluster.MatchRecord{scheduled, interrupted} {
+		f.addRecords(holderIDs, record.Record{Type: record.TypeTombstone, Match: saved.Key()})
+		f.restoreMatches(saved)
+		info := new(f.findMatch(saved.Key())).Describe()
+		if info.State != protocol.MatchDeleted || !info.Stale || info.Kept || !info.EndedAt.IsZero() {
+			t.Errorf("description = %+v, expected a deleted and stale one without kept and ended_at", info)
+		}
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -172,7 +171,7 @@ func (b *importBatch) resolveSchedule(key cluster.MatchKey, match *store.Match, 
 		}
 	}
 	if match.Match, match.Incarnation = previous.Match, previous.Incarnation; isRetired && b.rulesOutBroadcasts() {
-		match.MarkDeleted(time.Now().UTC())
+		match.ImportDeletion()
 	}
 	return isChanged || !isEqual(&match.MatchRecord, &previous) || hasDivergedCopy(&match.MatchRecord, replicas)
 }

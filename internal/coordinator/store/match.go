@@ -65,6 +65,15 @@ func (m *Match) MarkDeleted(now time.Time) {
 	}
 }
 
+// ImportDeletion is MarkDeleted for a tombstone, which says neither when the match ended nor what else had changed.
+func (m *Match) ImportDeletion() {
+	if !m.IsFinal() { // an encoder may have continued an interrupted match
+		m.EndedAt = time.Time{}
+	}
+	m.MarkDeleted(time.Time{})
+	m.IsDeletionImported = true
+}
+
 // MarkEnded records the End of m, whose last frame is last. A restored record can have an older epoch.
 func (m *Match) MarkEnded(last protocol.FrameID) {
 	m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, false, time.Now().UTC()

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/node/clock"
 	"tuvalo.example/spectator/internal/node/wait"
 	"tuvalo.example/spectator/protocol"
 )
@@ -35,6 +36,7 @@ const (
 	// requestTimeout covers one leader election.
 	requestTimeout      = 2500 * time.Millisecond
 	quorumCheckInterval = 500 * time.Millisecond
+	maxCacheAge         = 3 * quorumCheckInterval
 	spaceCheckInterval  = time.Second
 	retryInterval       = 100 * time.Millisecond
 )
@@ -92,8 +94,10 @@ type Store struct {
 	*Cache
 	config    Config
 	hasQuorum atomic.Bool
-	loadCount atomic.Uint64
-	isFull    atomic.Bool
+	// currentUntil is maxCacheAge after the clock reading at which the last successful linearizable read began.
+	currentUntil atomic.Int64
+	loadCount    atomic.Uint64
+	isFull       atomic.Bool
 
 	clientMutex sync.RWMutex // read-locked during a request
 	client      *clientv3.Client
@@ -110,6 +114,24 @@ func New(config Config) *Store {
 
 // HasQuorum reports whether the last periodic linearizable read succeeded.
 func (s *Store) HasQuorum() bool { return s.hasQuorum.Load() }
+
+// IsCacheCurrent reports whether a quorum has confirmed the cache within maxCacheAge. Unlike HasQuorum, it does
+// not wait for a read to time out, and is false after a pause of this process.
+func (s *Store) IsCacheCurrent() bool {
+	return s.HasQuorum() && clock.Now() < time.Duration(s.currentUntil.Load())
+}
+
+// confirmCache reads the key of the cached prefix, or with options its range, and extends IsCacheCurrent if that succeeds.
+func (s *Store) confirmCache(
+	ctx context.Context, client *clientv3.Client, options ...clientv3.OpOption,
+) (*clientv3.GetResponse, error) {
+	startedAt := clock.Now()
+	response, err := client.Get(ctx, s.config.Prefix+currentPrefix, options...)
+	if err == nil {
+		s.currentUntil.Store(int64(startedAt + maxCacheAge))
+	}
+	return response, err
+}
 
 // LoadCount increases whenever the store connects to etcd, which may then have older contents.
 func (s *Store) LoadCount() uint64 { return s.loadCount.Load() }
@@ -149,7 +171,7 @@ func (s *Store) followChanges(ctx context.Context, client *clientv3.Client) erro
 	prefix := s.config.Prefix + currentPrefix
 	loadContext, cancelLoad := context.WithTimeout(ctx, 2*requestTimeout)
 	defer cancelLoad()
-	response, err := client.Get(loadContext, prefix, clientv3.WithPrefix())
+	response, err := s.confirmCache(loadContext, client, clientv3.WithPrefix())
 	if err != nil {
 		return err
 	}
@@ -184,7 +206,7 @@ func (s *Store) monitorQuorum(ctx context.Context, client *clientv3.Client) {
 		case <-time.After(interval):
 		}
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := client.Get(readContext, s.config.Prefix+currentPrefix)
+		_, err := s.confirmCache(readContext, client)
 		cancel()
 		if s.hasQuorum.Swap(err == nil) != (err == nil) && ctx.Err() == nil {
 			s.config.Logger.Warn("etcd quorum changed", "has_quorum", err == nil, "error", err)

@@ -80,6 +80,14 @@ type attemptResult struct {
 	isHandshakeReset bool
 }
 
+// getPreferredIndex moves on from a coordinator without a quorum, which would repeat its stale answer.
+func (r *attemptResult) getPreferredIndex() int {
+	if r.err == nil && r.response.Header.Get(protocol.StaleHeader) != "" {
+		return r.index + 1
+	}
+	return r.index
+}
+
 // SendToAny returns the first success, unfollowed redirect or final error from any server.
 // request must be idempotent, because several attempts may be in progress at once. A change to a match gets a
 // precondition, because an abandoned attempt can still arrive after the call has returned.
@@ -117,7 +125,7 @@ func (l *ServerList) sendAttempts(ctx context.Context, request Request) (*http.R
 		case result = <-results:
 		}
 		if result.err == nil || !protocol.AsError(result.err).IsRetryable() && !isForeign(result.err) {
-			l.preferred.Store(int64(result.index))
+			l.preferred.Store(int64(result.getPreferredIndex() % len(l.URLs)))
 			if !isStale(result.err) || request.getRevision() == protocol.UnknownRevision {
 				return result.response, result.err
 			}

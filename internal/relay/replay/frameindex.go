@@ -37,16 +37,23 @@ type indexedScan struct {
 	last uint32
 }
 
+// newArchiveIndex returns an empty index that reads from the nodes of p.
+func newArchiveIndex(ctx context.Context, p *plan) *archiveIndex {
+	return &archiveIndex{
+		epochs: map[uint32]*indexedEpoch{}, timestamps: map[protocol.FrameID]time.Duration{}, ctx: ctx, plan: p,
+	}
+}
+
 func (x *archiveIndex) ensureEpoch(epoch uint32) *indexedEpoch {
 	x.epochs[epoch] = cmp.Or(x.epochs[epoch], &indexedEpoch{scans: map[uint32]indexedScan{}})
 	return x.epochs[epoch]
 }
 
 func (x *archiveIndex) buildListing(ctx context.Context, p *plan) (*listing, error) {
-	x.ctx, x.plan, x.err = ctx, p, nil
 	if x.epochs == nil {
-		x.epochs, x.timestamps = map[uint32]*indexedEpoch{}, map[protocol.FrameID]time.Duration{}
+		*x = *newArchiveIndex(ctx, p)
 	}
+	x.ctx, x.plan, x.err = ctx, p, nil
 	built := newListing(p, x)
 	built.captureBounds = x.listCaptureBounds()
 	return built, x.err

@@ -58,6 +58,9 @@ func newListing(p *plan, frames frameIndex) *listing {
 	if p.isInterrupted && !isComplete && l.index.Error == nil {
 		l.index = cutSegments(saved, frames, true, l.lastTimestamps)
 		l.index.Complete, l.index.Interrupted = false, true
+		for index := len(l.settled); index < len(l.index.Segments); index++ {
+			l.index.Segments[index].Provisional = true
+		}
 	}
 	l.index.Stalled = p.isStalled && l.lacksOnlyLastGOP()
 	if p.needsMovieSegments && l.lacksOnlyLastGOP() {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tuvalo.example/spectator/internal/node/clock"
@@ -53,6 +54,21 @@ func (l *listing) findResource(name string, id protocol.FrameID) (resource liste
 	return resource, false
 }
 
+// findProvisionalResource returns the segment with name if it is a listed one with an estimated end. The index of an
+// interrupted match has listed that, if the match continued right after it.
+func (l *listing) findProvisionalResource(frames frameIndex, name string, id protocol.FrameID) (listedResource, bool) {
+	position, isFound := findSegment(l.index.Segments, id)
+	if !isFound {
+		return listedResource{}, false
+	}
+	listed := &l.index.Segments[position]
+	if listed.Lost || !strings.HasPrefix(name, listed.Name[:strings.LastIndexByte(listed.Name, '-')+1]) {
+		return listedResource{}, false
+	}
+	provisional := cutAsTail(l.plan, frames, listed)
+	return listedResource{segment: &provisional}, provisional.Name == name
+}
+
 func (e *exchange) findListedResource(name string) (view *snapshot, resource listedResource, err error) {
 	id, err := parseSegmentName(name)
 	if err != nil {
@@ -72,14 +88,21 @@ func (e *exchange) findListedResource(name string) (view *snapshot, resource lis
 		if err != nil {
 			return nil, resource, err
 		}
-		if resource, isFound := view.findResource(name, id); isFound {
+		resource, isFound := view.findResource(name, id)
+		if !isFound {
+			frames := newArchiveIndex(e.request.Context(), view.plan)
+			if resource, isFound = view.findProvisionalResource(frames, name, id); frames.err != nil {
+				return nil, resource, frames.err
+			}
+		}
+		if isFound {
 			return view, resource, e.checkAccess(view, protocol.FrameID{Epoch: id.Epoch, Sequence: resource.segment.Last})
 		}
 	}
 	return nil, resource, newPublicError("match %s has no segment %.80q now; load its playlist again", e.match, name)
 }
 
-// serveSegment serves only what is listed, so no viewer can fill the cache with other ranges.
+// serveSegment serves only the frames of a listed segment, so no viewer can fill the cache with other ranges.
 func (e *exchange) serveSegment(name string) error {
 	view, resource, err := e.findListedResource(name)
 	if err != nil {

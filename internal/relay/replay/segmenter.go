@@ -116,13 +116,21 @@ func (s *segmenter) cutRun(epoch *plannedEpoch, keyframes []record.Keyframe, las
 	}
 	run.splitThrough(last, epoch.LastTimestamp.Duration())
 	if isFinal {
-		tail, count := run.scanTail(last), len(s.index.Segments)
-		run.cutBefore(last+1, min(tail.end, run.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), unbounded)
-		if len(s.index.Segments) > count {
-			s.index.Segments[count].ReorderDelay = protocol.ToMicroseconds(tail.reorderDelay)
-			s.lastTimestamps[s.index.Segments[count].Name] = tail.lastTimestamp + epoch.shift
-		}
+		run.cutTail(last)
 	}
+}
+
+// cutAsTail returns segment as an index listed it while no frame followed it.
+func cutAsTail(p *plan, frames frameIndex, segment *protocol.Segment) protocol.Segment {
+	epoch := p.getEpoch(segment.Epoch)
+	run := runCutter{
+		segmenter: &segmenter{plan: p, frames: frames, lastTimestamps: map[string]time.Duration{}},
+		epoch:     epoch, first: segment.First, start: segment.Start.Duration() - epoch.shift,
+	}
+	run.cutTail(segment.Last)
+	tail := run.index.Segments[0]
+	tail.Dependent = segment.Dependent
+	return tail
 }
 
 // runCutter cuts consecutive frames. The next segment begins with the frame first, at the timestamp start.
@@ -136,6 +144,16 @@ type runCutter struct {
 
 func (r *runCutter) isKeyframe(sequence uint32) bool {
 	return len(record.SelectKeyframes(r.keyframes, record.Range{First: sequence, Last: sequence})) > 0
+}
+
+// cutTail adds the remaining frames through last as a segment with an estimated end.
+func (r *runCutter) cutTail(last uint32) {
+	tail, count := r.scanTail(last), len(r.index.Segments)
+	r.cutBefore(last+1, min(tail.end, r.start+hls.MaxSegmentDuration+isobmff.DefaultFrameDuration), unbounded)
+	if len(r.index.Segments) > count {
+		r.index.Segments[count].ReorderDelay = protocol.ToMicroseconds(tail.reorderDelay)
+		r.lastTimestamps[r.index.Segments[count].Name] = tail.lastTimestamp + r.epoch.shift
+	}
 }
 
 // scanTail describes the remaining frames through last, which need no further split.

@@ -130,6 +130,8 @@ export class CoordinatorClient {
       let answer;
       try {
         answer = await this.#fetchFromAny(method, path, token, attempts.signal);
+        // A coordinator without a quorum would repeat its stale answer.
+        if (answer.response.headers.has('Tuvalo-Stale')) this.#preferredIndex = (answer.index + 1) % this.#urls.length;
         return await readResponse(answer.response);
       } catch (cause) {
         signal?.throwIfAborted();
