@@ -93,7 +93,8 @@ type Descriptor struct {
 	cluster.ReplicaSet
 	Origins []string `json:"origins,omitempty"`
 	Nonce   uint32   `json:"nonce,omitempty"`
-	// HadLedgers stands for Ledgers in a Summary, which merges those apart. Releases without ledgers set neither.
+	// HadLedgers is true if the release that wrote the epoch has ledgers. Ledgers cannot show that: it is empty if
+	// the match began without an archive quorum, and in a Summary, which merges the ledgers apart.
 	HadLedgers bool `json:"had_ledgers,omitempty"`
 	// AddedArchives and Disks are as in a Manifest.
 	AddedArchives []string `json:"added_archives,omitempty"`

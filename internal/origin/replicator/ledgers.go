@@ -74,7 +74,7 @@ func (w *Writer) mergeReplicaSet(learned cluster.ReplicaSet) {
 func (w *Writer) updateReplicas(keepsVotes bool) {
 	w.start = record.NewEpoch(w.assignment.Key(), w.assignment.Epoch, &record.Descriptor{
 		Config: w.config, TimestampBase: w.assignment.TimestampBase, ReplicaSet: w.set,
-		Origins: w.assignment.Origins, Nonce: w.assignment.Nonce,
+		Origins: w.assignment.Origins, Nonce: w.assignment.Nonce, HadLedgers: true,
 	})
 	current := ListCurrentNodes(w.set)
 	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(current, w.set.Ledgers.ListNodes()))))
