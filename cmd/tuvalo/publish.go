@@ -1,19 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"time"
 
 	"tuvalo.example/spectator/client"
-	"tuvalo.example/spectator/internal/media/container"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/media/synthetic"
-	"tuvalo.example/spectator/internal/node/wait"
+	"tuvalo.example/spectator/internal/publish"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -95,154 +92,27 @@ func (c *publishCommand) publishFrames(ctx context.Context, frames source.Source
 		return err
 	}
 	defer clusterClient.Close()
-	for err = source.ErrConfigChanged; errors.Is(err, source.ErrConfigChanged); {
-		err = c.publishEpoch(ctx, clusterClient, frames, log)
+	session := &publish.Session{
+		Client: clusterClient, Match: c.Match, Source: frames,
+		Options:  client.PublishOptions{OnSaved: log.recordSaved, OnGap: log.recordGap},
+		Duration: c.Duration, SaveTimeout: c.SaveTimeout, KeepsOpen: c.KeepOpen, EndsAtEOF: c.EndAtEOF,
+		OnEpoch: func(grant protocol.Grant, config *protocol.StreamConfig) {
+			fmt.Printf("publishing match %s, epoch %d: %s\n", c.Match, grant.Epoch, publish.DescribeTracks(config))
+		},
+		OnFrame: log.recordFrame, OnWarning: printWarning, OnNotice: func(message string) { fmt.Fprintln(os.Stderr, message) },
 	}
-	if log.frameCount > 0 || err == nil {
-		fmt.Printf("published %d frames, saved %d\n", log.frameCount, log.savedCount)
+	err = session.Run(ctx)
+	if session.IsLeftOpen() {
+		fmt.Printf("match %s stays open; publish it again, or end it with: tuvalo end --match %[1]s\n", c.Match)
 	}
-	if err == nil && log.savedCount < log.frameCount {
-		return fmt.Errorf("%d frames were not saved", log.frameCount-log.savedCount)
+	frameCount, savedCount := session.CountFrames()
+	if frameCount > 0 || err == nil {
+		fmt.Printf("published %d frames, saved %d\n", frameCount, savedCount)
+	}
+	if err == nil && savedCount < frameCount {
+		return fmt.Errorf("%d frames were not saved", frameCount-savedCount)
 	}
 	return err
-}
-
-// publishEpoch waits for saving even after a signal or an error. It leaves the match open
-// after a source.InputError, at the end of a pipe, and with --keep-open.
-func (c *publishCommand) publishEpoch(
-	ctx context.Context, clusterClient *client.Client, frames source.Source, log *ackLog,
-) error {
-	options := frames.GetOptions()
-	options.OnSaved, options.OnGap = log.recordSaved, log.recordGap
-	gate := &epochGate{checkQuorum: func() error { return checkQuorum(ctx, clusterClient, c.Match) }, log: log}
-	options.OnSaveError = func(reason string) {
-		gate.isSavingStopped.Store(reason != "")
-		if reason == "" {
-			fmt.Fprintln(os.Stderr, "saving has resumed")
-		} else {
-			printWarning("frames are live but not being saved: " + reason)
-		}
-	}
-	options.OnOrigin = func(node string) { fmt.Fprintf(os.Stderr, "the active origin is %s\n", node) }
-	options.OnConnectionError = func(reason string) {
-		if reason == "" {
-			fmt.Fprintln(os.Stderr, "frames reach an origin again")
-		} else {
-			printWarning("no frame reaches an origin; reconnecting: " + reason)
-		}
-	}
-	var publisher *client.Publisher
-	var err error
-	if log.frameCount == 0 {
-		publisher, err = clusterClient.Publish(ctx, c.Match, options)
-	} else {
-		grantCtx, cancel := c.newGrantContext(ctx)
-		defer cancel()
-		publisher, err = requestNextEpoch(grantCtx, clusterClient, c.Match, options)
-		if err != nil {
-			err = fmt.Errorf("%w; this command has not ended match %s", err, c.Match)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	defer log.closeEpoch()
-	defer publisher.Close()
-	fmt.Printf("publishing match %s, epoch %d: %s\n", c.Match, publisher.Grant().Epoch, describeTracks(&options.Config))
-	copyErr, keepsOpen := c.copyFrames(ctx, publisher, frames, log), c.KeepOpen
-	isRecorded := func() bool { return !publisher.Grant().Unrecorded || log.hasSavedFrames() }
-	warnOfPostponement := sync.OnceFunc(func() {
-		printWarning("the new color space, aspect ratio, rotation or audio format applies " +
-			"once the frames are saved and a coordinator answers")
-	})
-	for errors.Is(copyErr, source.ErrConfigChanged) && !gate.canCloseEpoch(ctx, isRecorded()) && frames.PostponeConfigChange() {
-		warnOfPostponement()
-		copyErr = c.copyFrames(ctx, publisher, frames, log)
-	}
-	_, isInputError := errors.AsType[*source.InputError](copyErr)
-	if errors.Is(copyErr, source.ErrPipeClosed) {
-		if keepsOpen = !c.EndAtEOF; !errors.Is(copyErr, container.ErrTruncated) {
-			copyErr = nil
-		}
-		isInputError = keepsOpen && copyErr != nil
-	}
-
-	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.SaveTimeout)
-	defer cancel()
-	if (isInputError || keepsOpen && copyErr == nil) && isRecorded() {
-		log.waitForAcknowledgements(finishCtx)
-	}
-	if errors.Is(copyErr, source.ErrConfigChanged) && ctx.Err() != nil {
-		copyErr, isInputError = nil, false // no epoch follows a signal
-	}
-	if isInputError {
-		return fmt.Errorf("%w; match %s has not ended, so publishing it again continues it", copyErr, c.Match)
-	}
-	if keepsOpen {
-		if copyErr == nil {
-			fmt.Printf("match %s stays open; publish it again, or end it with: tuvalo end --match %[1]s\n", c.Match)
-		}
-		return copyErr
-	}
-	finishErr := publisher.Finish(finishCtx)
-	switch {
-	case errors.Is(finishErr, context.DeadlineExceeded):
-		finishErr = fmt.Errorf("the match was not saved within --save-timeout %v: %w", c.SaveTimeout, finishErr)
-	case errors.Is(copyErr, finishErr):
-		finishErr = nil // both report the publisher's final error
-	}
-	return errors.Join(copyErr, finishErr)
-}
-
-func describeTracks(config *protocol.StreamConfig) string {
-	description := fmt.Sprintf("%s %dx%d", config.Codec, config.Width, config.Height)
-	if config.HasAudio() {
-		description += fmt.Sprintf(", %s %d Hz", config.Audio.Codec, config.Audio.SampleRate)
-	}
-	return description
-}
-
-// newGrantContext outlasts a signal by --save-timeout if that signal must end the match, which needs the grant.
-func (c *publishCommand) newGrantContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	if c.KeepOpen {
-		return context.WithCancel(ctx)
-	}
-	grantCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() {
-		_ = wait.Sleep(grantCtx, c.SaveTimeout) // it ends early once the grant is no longer needed
-		cancel()
-	})
-	return grantCtx, func() {
-		stop()
-		cancel()
-	}
-}
-
-// copyFrames also stops when publisher fails while the input has no frame, and warns of such a stall.
-func (c *publishCommand) copyFrames(
-	ctx context.Context, publisher *client.Publisher, frames source.Source, log *ackLog,
-) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-publisher.Done():
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	stallTimer := time.AfterFunc(protocol.StallTimeout, func() {
-		printWarning(fmt.Sprintf("no frame for %v: match %s is stalled, and another encoder can take it over",
-			protocol.StallTimeout, c.Match))
-	})
-	defer stallTimer.Stop()
-	err := source.CopyFrames(ctx, publisher, frames, c.Duration, func(frame *protocol.Frame) {
-		if !stallTimer.Reset(protocol.StallTimeout) {
-			fmt.Fprintln(os.Stderr, "the input has frames again")
-		}
-		log.recordFrame(frame)
-	})
-	return cmp.Or(publisher.Err(), err)
 }
 
 func printWarning(message string) { fmt.Fprintln(os.Stderr, "warning:", message) }

@@ -2,26 +2,21 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"tuvalo.example/spectator/protocol"
 )
 
-// ackLog counts published and saved frames, and writes the --ack-log file. Lines
-// are unbuffered, so the file survives a crash of the process.
+// ackLog writes the --ack-log file. Lines are unbuffered, so the file survives a crash of the process.
 type ackLog struct {
-	file       *os.File // nil without --ack-log
-	frameCount int      // owned by the goroutine that writes frames
+	file *os.File // nil without --ack-log
 
-	mutex                sync.Mutex
-	savedCount, gapCount int
-	writeErr             error
+	mutex    sync.Mutex
+	writeErr error
 }
 
 func createAckLog(path string) (*ackLog, error) {
@@ -36,7 +31,6 @@ func createAckLog(path string) (*ackLog, error) {
 }
 
 func (l *ackLog) recordFrame(frame *protocol.Frame) {
-	l.frameCount++
 	if l.file != nil {
 		l.writeLine(map[string]any{
 			"event": "frame", "epoch": frame.Epoch, "sequence": frame.Sequence, "reference": frame.Reference,
@@ -48,41 +42,11 @@ func (l *ackLog) recordFrame(frame *protocol.Frame) {
 }
 
 func (l *ackLog) recordSaved(saved protocol.Saved) {
-	l.mutex.Lock()
-	l.savedCount += int(saved.Last-saved.First) + 1
-	l.mutex.Unlock()
 	l.writeLine(map[string]any{"event": "saved", "epoch": saved.Epoch, "first": saved.First, "last": saved.Last})
 }
 
 func (l *ackLog) recordGap(first, last uint32) {
-	l.mutex.Lock()
-	l.gapCount += int(last-first) + 1
-	l.mutex.Unlock()
 	l.writeLine(map[string]any{"event": "gap", "first": first, "last": last})
-}
-
-func (l *ackLog) hasSavedFrames() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.savedCount > 0
-}
-
-// waitForAcknowledgements returns true when every frame is saved or in a gap, or false when ctx ends.
-func (l *ackLog) waitForAcknowledgements(ctx context.Context) (isComplete bool) {
-	const pollInterval = 10 * time.Millisecond
-	for ; !isComplete && ctx.Err() == nil; time.Sleep(pollInterval) {
-		l.mutex.Lock()
-		isComplete = l.savedCount+l.gapCount >= l.frameCount
-		l.mutex.Unlock()
-	}
-	return isComplete
-}
-
-// closeEpoch stops waiting for the frames that a closed publisher has left unacknowledged.
-func (l *ackLog) closeEpoch() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.gapCount = l.frameCount - l.savedCount
 }
 
 func (l *ackLog) writeLine(fields map[string]any) {

@@ -1,4 +1,4 @@
-package main
+package publish
 
 import (
 	"errors"
@@ -30,7 +30,7 @@ func newTestGate(t *testing.T, handlers ...http.HandlerFunc) *epochGate {
 func TestEpochGateHoldsFewKeyframes(t *testing.T) {
 	for name, isQuorumAnswered := range map[string]bool{"silent coordinators": false, "slow saving": true} {
 		synctest.Test(t, func(t *testing.T) {
-			gate := &epochGate{log: &ackLog{frameCount: 1}, checkQuorum: func() error {
+			gate := &epochGate{counter: &frameCounter{frameCount: 1}, checkQuorum: func() error {
 				if !isQuorumAnswered {
 					<-t.Context().Done()
 				}

@@ -1,4 +1,4 @@
-package main
+package publish
 
 import (
 	"context"
@@ -15,16 +15,16 @@ const (
 	// epochChangeTimeout is the longest that a keyframe waits for the conditions of a new epoch.
 	epochChangeTimeout                 = protocol.MaxFrameAge / 2
 	minChangeBackoff, maxChangeBackoff = 10 * time.Second, time.Minute
-	// ownConnectionTimeout exceeds the time for which an origin takes a closed connection for an active encoder.
-	ownConnectionTimeout = 2 * protocol.StallTimeout
-	grantRetryInterval   = 100 * time.Millisecond
+	// TakeoverTimeout exceeds the time for which an origin takes a closed or hung connection for an active encoder.
+	TakeoverTimeout    = 2 * protocol.StallTimeout
+	grantRetryInterval = 100 * time.Millisecond
 )
 
 // epochGate decides whether an epoch can close now. Closing it discards its unsaved
 // frames, and stops the video until a coordinator grants the next one.
 type epochGate struct {
 	checkQuorum func() error
-	log         *ackLog
+	counter     *frameCounter
 	// isSavingStopped is set by the publisher's callback.
 	isSavingStopped atomic.Bool
 	// A wait that times out has frozen the video, so the next one is ever later.
@@ -50,7 +50,7 @@ func (g *epochGate) canCloseEpoch(ctx context.Context, isRecorded bool) bool {
 	select {
 	case <-ctx.Done(): // the request continues, so that the client finds a coordinator for the next one
 	case err := <-wait.StartCall(g.checkQuorum):
-		if err != nil || !isRecorded || g.log.waitForAcknowledgements(ctx) {
+		if err != nil || !isRecorded || g.counter.waitForAcknowledgements(ctx) {
 			return err == nil
 		}
 	}
@@ -63,19 +63,17 @@ func checkQuorum(ctx context.Context, clusterClient *client.Client, match string
 	return clusterClient.Call(ctx, http.MethodGet, "/v1/matches/"+match+"/origins?require_quorum", match, nil)
 }
 
-// requestNextEpoch is Publish for a command that has just closed its own epoch. It waits through
+// requestNextEpoch is Publish for an encoder that has just closed its own epoch. It waits through
 // outages, and until the origins have noticed the closed connection.
-func requestNextEpoch(
-	ctx context.Context, clusterClient *client.Client, match string, options client.PublishOptions,
-) (*client.Publisher, error) {
+func (s *Session) requestNextEpoch(ctx context.Context, options client.PublishOptions) (*client.Publisher, error) {
 	for closedAt := time.Now(); ; {
-		publisher, err := clusterClient.Publish(ctx, match, options)
+		publisher, err := s.Client.Publish(ctx, s.Match, options)
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return publisher, err
-		case protocol.AsError(err).Code == protocol.CodeEncoderActive && time.Since(closedAt) < ownConnectionTimeout:
+		case protocol.AsError(err).Code == protocol.CodeEncoderActive && time.Since(closedAt) < TakeoverTimeout:
 		case protocol.AsError(err).IsRetryable():
-			printWarning("cannot start the next epoch; retrying: " + err.Error())
+			s.OnWarning("cannot start the next epoch; retrying: " + err.Error())
 		default:
 			return nil, err
 		}
