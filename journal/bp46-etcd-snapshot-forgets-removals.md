@@ -12,3 +12,7 @@ Neither etcd nor a running node would show that.
 disk revokes it. One that rejoined with the removed disk is refused, as its operator had asked, and its frames return under a new `--id`.
 
 **Test.** `TestRemovalAppliesOnlyToItsDisk`.
+
+**Removals of `6194cdb`.** Their tombstones name no disk. The upgrade adds it from etcd, but not if etcd is restored first. Such a removal now applies to a node that is down, that no match names,
+and whose ID is not known to be reused. The two histories remain: the node is the removed one, or it has rejoined unseen. In the second, its next heartbeat revokes the removal, whichever disk it has.
+Until then the matches that only such nodes hold are `unknown_match`. `TestRemovalWithoutADiskAppliesToASnapshotUntilTheNodeReturns` fails without that.

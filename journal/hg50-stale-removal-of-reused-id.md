@@ -40,3 +40,6 @@ With one reused ID, the import could wait until every other node has answered. T
 The two histories differ in the node's disk, which removals and backups now name. A removal applies only to that disk. If the backup predates the reuse too, the
 removal is imported, and the node's first heartbeat from another disk revokes it. `TestRemovalAppliesOnlyToItsDisk` and
 `TestImportedRemovalIsRevokedByAHeartbeatFromAnotherDisk` fail without that.
+
+A removal that `6194cdb` stored names no disk, so any heartbeat revokes it once it was imported. That now also holds if `6194cdb` itself imported it, which its record shows by having neither an address nor
+an operator's change (`TestRemovalThatTheEarlierReleaseHasImportedIsRevokedByAHeartbeat`). If the removed node itself returns, it is admitted too, as it is by any cluster that has lost the removal.

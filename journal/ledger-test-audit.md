@@ -97,7 +97,7 @@ The cost is that WA162 remains for an old match without its first decision: if i
 | The six tests of the vote among clocks, and the wrong clocks of `TestOperatorSequences` and the retention tests | The first are deleted, and the others offset a reading that nothing uses | Only a coordinator's clock counts now. Unit tests give it offsets, but no test runs a cluster with a wrong one |
 | `TestURLTokenReachesEarlierFramesOfALiveEpochAfterACrashThatFollowsItsLimit`, `TestURLTokenReachesNoFrameCapturedAfterItsLimit` | They wait for the decision | Restarted nodes list no segment before it |
 | `TestEndOnOneNodeCompletesNoListingOfALiveMatch` | The second End follows its frames | An origin sends an End only after they have a quorum |
-| HG50, BP46 | The old triggers had removals without a disk, and behave as before | A removal that `6194cdb` has stored names none |
+| HG50, BP46 | The old triggers had removals without a disk, which the first fix missed | [Fixed since](bp46-etcd-snapshot-forgets-removals.md) |
 
 The other deleted tests were renamed or ported as strictly, or belonged to trust levels, seals or mixed releases. The checker of the bench, the simulation and the audit keep every
 check; with sound they apply it to each track. `TestReleasedDataOpensWhole` is stricter.

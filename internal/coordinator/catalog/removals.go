@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"tuvalo.example/spectator/internal/archive/nodeapi"
 	"tuvalo.example/spectator/internal/cluster"
@@ -17,11 +18,13 @@ func formatRemovalKey(node string) cluster.MatchKey {
 	return cluster.MatchKey(cluster.FormatKeyPrefix(node) + "removed")
 }
 
+func formatDiskKeyPrefix(node string) string { return string(formatRemovalKey(node)) + "-" }
+
 // newDiskKeyFormatter returns formatRemovalKey for the disk that storedNodes names, if it names one.
 func newDiskKeyFormatter(storedNodes map[string]store.Node) func(string) cluster.MatchKey {
 	return func(node string) cluster.MatchKey {
 		if disk := new(storedNodes[node]).GetDisk(); disk != "" {
-			return formatRemovalKey(node) + cluster.MatchKey("-"+disk)
+			return cluster.MatchKey(formatDiskKeyPrefix(node) + disk)
 		}
 		return formatRemovalKey(node)
 	}
@@ -96,11 +99,14 @@ func (c *Catalog) storeReusedIDs(ctx context.Context) error {
 func (c *Catalog) importRemovals(ctx context.Context) error {
 	batch := importBatch{Catalog: c, nodes: c.listComparisons(), nodeTimeout: nodeapi.ResponseTimeout}
 	storedNodes, disks := c.Store.ListNodes(), map[string]string{}
-	for id, stored := range storedNodes {
-		disks[id] = stored.GetDisk()
-	}
 	ids := c.listArchiveIDs(func(stored store.Node) bool { return c.isRemovable(stored, stored.GetDisk()) })
-	ids = batch.filterByTombstone(ctx, ids, newDiskKeyFormatter(storedNodes))
+	ids = slices.DeleteFunc(batch.filterByTombstone(ctx, ids, formatRemovalKey), func(id string) bool {
+		storedDisk, removedDisks := new(storedNodes[id]).GetDisk(), batch.listRemovedDisks(ctx, id)
+		if len(removedDisks) > 0 { // a removal of release 6194cdb names none
+			disks[id] = storedDisk
+		}
+		return disks[id] != "" && !slices.Contains(removedDisks, storedDisk)
+	})
 	reusedIDs := batch.filterByTombstone(ctx, ids, formatReuseKey)
 	ids = slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(reusedIDs, id) })
 	if batch.nodeError != nil {
@@ -114,7 +120,21 @@ func (c *Catalog) importRemovals(ctx context.Context) error {
 		}
 		ids = slices.DeleteFunc(ids, func(id string) bool { return disks[id] == "" && holders[id] })
 	}
-	return c.applyRemovals(ctx, ids, disks)
+	return c.applyRemovals(ctx, ids, disks, func(stored store.Node) bool {
+		return stored.GetDisk() == new(storedNodes[stored.ID]).GetDisk() && c.isRemovable(stored, stored.GetDisk())
+	})
+}
+
+// listRemovedDisks returns the disks that the removal tombstones of id name on any node of b.
+func (b *importBatch) listRemovedDisks(ctx context.Context, id string) (disks []string) {
+	query := nodeapi.InventoryQuery{Prefix: formatDiskKeyPrefix(id)}
+	listPage := func(node string) (nodeapi.InventoryPage, error) { return b.Nodes.ListInventory(ctx, node, query) }
+	for _, page := range callNodes(b, listPage) {
+		for _, entry := range page.Entries {
+			disks = append(disks, strings.TrimPrefix(string(entry.Match), query.Prefix))
+		}
+	}
+	return disks
 }
 
 func (c *Catalog) listAllHolders(ctx context.Context) (map[string]bool, error) {
@@ -144,7 +164,9 @@ func (c *Catalog) RestoreRemovals(ctx context.Context, ids []string, disks map[s
 	if err := c.RegisterNodes(ctx, reusedIDs, nil); err != nil {
 		return err
 	}
-	return c.applyRemovals(ctx, slices.DeleteFunc(ids, func(id string) bool { return slices.Contains(reusedIDs, id) }), disks)
+	return c.applyRemovals(ctx, ids, disks, func(stored store.Node) bool {
+		return !slices.Contains(reusedIDs, stored.ID) && c.isRemovable(stored, disks[stored.ID])
+	})
 }
 
 // isRemovable reports whether a removal of disk applies to stored. If either disk is unknown,
@@ -164,14 +186,18 @@ func (c *Catalog) isRemovable(stored store.Node, disk string) bool {
 	return stored.InternalURL == "" && report.InternalURL == ""
 }
 
-func (c *Catalog) applyRemovals(ctx context.Context, ids []string, disks map[string]string) error {
+// applyRemovals removes those of ids whose current records isSelected accepts. disks has the disks that the removals name.
+func (c *Catalog) applyRemovals(
+	ctx context.Context, ids []string, disks map[string]string, isSelected func(store.Node) bool,
+) error {
 	storedNodes := c.Store.ListNodes()
 	for _, id := range ids {
 		stored := storedNodes[id]
-		if stored.ID = id; !c.isRemovable(stored, disks[id]) {
+		if stored.ID = id; !isSelected(stored) {
 			continue
 		}
 		stored.Role, stored.Removed, stored.IsRemovalImported, stored.BackupDisk = cluster.RoleArchive, true, true, disks[id]
+		stored.IsRemovedDiskUnknown = disks[id] == ""
 		if err := c.Store.PutNode(ctx, stored); err != nil {
 			return err
 		}
@@ -180,17 +206,20 @@ func (c *Catalog) applyRemovals(ctx context.Context, ids []string, disks map[str
 }
 
 // CheckNodeAdmitted returns an error if the sender of a heartbeat was removed. It revokes an imported removal
-// if the node has another disk, because its ID was then reused while no running node knew that.
+// unless that names the node's disk, because its ID may have been reused while no running node knew that.
 func (c *Catalog) CheckNodeAdmitted(ctx context.Context, status *cluster.NodeStatus) error {
 	if !c.Store.IsRemovedArchive(status.ID) {
 		return nil
 	}
 	stored, health := c.Store.ListNodes()[status.ID], status.Load.Archive
-	if !stored.IsRemovalImported || health == nil || health.LogEnd.Disk == "" || health.LogEnd.Disk == stored.GetDisk() {
+	if !stored.HasImportedRemoval() || health == nil || health.LogEnd.Disk == "" || health.LogEnd.Disk == stored.GetDisk() {
 		return protocol.Errorf(protocol.CodeForbidden,
 			"archive node %q was removed; start it with a new --id and an empty --data-dir", status.ID)
 	}
-	stored.Removed, stored.IsRemovalImported, stored.BackupDisk, stored.LogEnd = false, false, "", health.LogEnd
+	stored.Removed, stored.IsRemovalImported, stored.IsRemovedDiskUnknown, stored.BackupDisk = false, false, false, ""
+	if stored.LogEnd.Disk != health.LogEnd.Disk { // or else the stored end may reveal a rollback
+		stored.LogEnd = health.LogEnd
+	}
 	return c.Store.PutNode(ctx, stored)
 }
 

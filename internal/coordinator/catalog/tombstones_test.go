@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
 	"tuvalo.example/spectator/internal/coordinator/store"
 	"tuvalo.example/spectator/internal/testing/testenv"
@@ -90,24 +91,68 @@ func TestRemovalAppliesOnlyToItsDisk(t *testing.T) {
 	}
 }
 
+// sendHeartbeat reports disk as that of node a4.
+func (f *fixture) sendHeartbeat(disk string) error {
+	status := cluster.NodeStatus{Node: cluster.Node{ID: "a4"}}
+	status.Load.Archive = &cluster.ArchiveHealth{LogEnd: cluster.LogEnd{Disk: disk}}
+	return f.CheckNodeAdmitted(f.t.Context(), &status)
+}
+
+// The snapshot may predate the removal, or follow a reuse of the ID that no running node knows of.
+func TestRemovalWithoutADiskAppliesToASnapshotUntilTheNodeReturns(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	f.storeOldRemovals("a4", "a5")
+	logEnd := cluster.LogEnd{Disk: "disk", Offset: 100}
+	for _, id := range []string{"a4", "a5"} {
+		node := cluster.Node{ID: id, Role: cluster.RoleArchive, InternalURL: "http://" + id + ".invalid"}
+		testenv.RequireNoError(t, f.Store.PutNode(t.Context(), store.Node{Node: node, LogEnd: logEnd}))
+	}
+	key := cluster.NewMatchKey("final", firstTime)
+	f.addRecords([]string{"a0", "a1"}, record.NewEpoch(key, 1, &record.Descriptor{
+		ReplicaSet: cluster.ReplicaSet{Archives: []string{"a0", "a1", "a5"}},
+	}))
+	for range 2 { // the second pass stores the imported removal's tombstones
+		testenv.RequireNoError(t, f.syncTombstones(t.Context()))
+	}
+	if removed := f.listArchiveIDs(isRemoved); !slices.Equal(removed, []string{"a4"}) {
+		t.Errorf("removed nodes = %v, expected only a4, which holds no match", removed)
+	}
+	batch := importBatch{Catalog: f.Catalog, nodes: f.listComparisons()}
+	if disks := batch.listRemovedDisks(t.Context(), "a4"); len(disks) > 0 {
+		t.Errorf("tombstones name the disks %v, which may never have been removed", disks)
+	}
+	testenv.RequireNoError(t, f.sendHeartbeat("disk"))
+	if stored := f.Store.ListNodes()["a4"]; stored.Removed || stored.LogEnd != logEnd {
+		t.Errorf("after its heartbeat, a4 is %+v; expected it to be present with log end %+v", stored, logEnd)
+	}
+}
+
+func TestRemovalThatTheEarlierReleaseHasImportedIsRevokedByAHeartbeat(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, largeQuota)
+	stored := store.Node{Node: cluster.Node{ID: "a4", Role: cluster.RoleArchive}, Removed: true, ChangeID: "of an operator"}
+	testenv.RequireNoError(t, f.Store.PutNode(t.Context(), stored))
+	testenv.RequireCode(t, f.sendHeartbeat("disk"), protocol.CodeForbidden)
+	stored = f.Store.ListNodes()["a4"]
+	stored.ChangeID = ""
+	testenv.RequireNoError(t, f.Store.PutNode(t.Context(), stored))
+	testenv.RequireNoError(t, f.sendHeartbeat("disk"))
+}
+
 // The backup predates the reuse of the ID, and no running node knows of that.
 func TestImportedRemovalIsRevokedByAHeartbeatFromAnotherDisk(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, largeQuota)
 	testenv.RequireNoError(t, f.RestoreRemovals(t.Context(), []string{"a4"}, map[string]string{"a4": "old"}))
-	sendHeartbeat := func(disk string) error {
-		status := cluster.NodeStatus{Node: cluster.Node{ID: "a4"}}
-		status.Load.Archive = &cluster.ArchiveHealth{LogEnd: cluster.LogEnd{Disk: disk}}
-		return f.CheckNodeAdmitted(t.Context(), &status)
-	}
-	testenv.RequireCode(t, sendHeartbeat(""), protocol.CodeForbidden)
-	testenv.RequireCode(t, sendHeartbeat("old"), protocol.CodeForbidden)
-	testenv.RequireNoError(t, sendHeartbeat("new"))
+	testenv.RequireCode(t, f.sendHeartbeat(""), protocol.CodeForbidden)
+	testenv.RequireCode(t, f.sendHeartbeat("old"), protocol.CodeForbidden)
+	testenv.RequireNoError(t, f.sendHeartbeat("new"))
 	stored := f.Store.ListNodes()["a4"]
 	if stored.Removed {
 		t.Error("a4 is still removed")
 	}
 	stored.Removed = true // by an operator
 	testenv.RequireNoError(t, f.Store.PutNode(t.Context(), stored))
-	testenv.RequireCode(t, sendHeartbeat("third"), protocol.CodeForbidden)
+	testenv.RequireCode(t, f.sendHeartbeat("third"), protocol.CodeForbidden)
 }

@@ -57,6 +57,8 @@ type Node struct {
 	Removed bool `json:"removed,omitempty"`
 	// IsRemovalImported says that Removed comes from a tombstone or a backup. It then holds only for the node's disk.
 	IsRemovalImported bool `json:"removal_imported,omitempty"`
+	// IsRemovedDiskUnknown says that the imported removal names no disk, so it may be that of an earlier node with this ID.
+	IsRemovedDiskUnknown bool `json:"removed_disk_unknown,omitempty"`
 	// BackupDisk is the disk that a backup names for the node.
 	BackupDisk string `json:"backup_disk,omitempty"`
 	// Decommissioning is true while the matches of an archive node move to other nodes.
@@ -71,8 +73,18 @@ type Node struct {
 	Revision int64 `json:"-"`
 }
 
-// GetDisk returns the last known disk of an archive node, or "".
-func (n *Node) GetDisk() string { return cmp.Or(n.LogEnd.Disk, n.BackupDisk) }
+// GetDisk returns the last known disk of an archive node, which for a removed one is the removed disk, or "".
+func (n *Node) GetDisk() string {
+	if n.IsRemovedDiskUnknown {
+		return ""
+	}
+	return cmp.Or(n.LogEnd.Disk, n.BackupDisk)
+}
+
+// HasImportedRemoval is IsRemovalImported, also for a record of release 6194cdb, whose import stored only the ID.
+func (n *Node) HasImportedRemoval() bool {
+	return n.IsRemovalImported || n.Removed && n.InternalURL == "" && n.ChangeID == "" && n.GetDisk() == ""
+}
 
 // Config configures a Store.
 type Config struct {
