@@ -23,6 +23,15 @@ ffmpeg measured the distance between a flash and its beep, with the samples of f
 
 A segment is packaged without the state of earlier ones. Its first packet has its exact timestamp, and correcting a drift between segments is left to the player.
 
+## Long packets
+
+An AAC packet at 8 kHz lasts 128 ms, so whole packets of silence left the sound up to 64 ms off, from the file's start and after each hole. An edit list would correct only the start, and
+a shorter sample duration nothing, for the reason above. A picture can have any time, so the pictures now follow the sound once the two are over 30 ms apart. Opus, and AAC from 22.05 kHz on, never get that far.
+The shift changes by a third of the time that passes, and only after the last presentation time in the file, so B-frames keep their order and no earlier byte changes.
+
+In `TestMP4KeepsSyncWithAACAt8kHz`, ffmpeg measured errors of 60 and 62 ms without the shift. With it, they are at most 0.5 ms, and 4.5 ms with B-frames. No browser was measured.
+A segment has no shift, because its end is the next one's start. Its first packet is exact, so only the rest of a segment with a hole can be off.
+
 ## One set of tracks
 
 A muxed `SourceBuffer` and ffmpeg both need the same tracks after every discontinuity, and a live playlist cannot change its past.

@@ -57,6 +57,6 @@ Each has a test of its safe default, both histories in its journal file, and a r
 | LD19 | Compare the archive's match keys with etcd | It holds. Both kinds of empty coordinator know none |
 | WA51 | Infer the layout from the offset | It holds. A download can stop at any byte. The row applied to every upgrade, and the rule only to `3c65ee8` |
 | WA101 | See its file | It holds. The bytes are sent before the next frame exists |
-| WA80, WA98 | Count the sound between the repeats | It holds for silent files. With interleaved sound the information exists, and is not used. The row now says so |
+| WA80, WA98 | Count the sound between the repeats | It holds. This review took the information to exist, but [muxers remove it](wa80-stopped-clock-at-low-frame-rate.md#sound-as-a-reference) |
 | WA188 | Parse the slice data to its last macroblock | The information exists, but needs an entropy decoder. The row now says so |
 | WA95 | Set VP8's `color_space` bit | It holds. Its other value is reserved |

@@ -25,7 +25,7 @@ second, mostly of 10 to 150 ms, and beats up to 181 ms late. The browser results
 | A replay in Firefox lacked the last two pictures of each epoch with B-frames: 89 of 93 | Its `configure` discards held pictures unless a flush precedes it | `decoder.test.js` |
 | MP4 would have refused a restart from FLV to MPEG-TS with the same AAC. Found by reading | It compared the bytes of the descriptions, and ffmpeg's has a sync extension | `TestAACTrackContinuesWithAnEquivalentDescription` |
 
-The manual now also says that ffmpeg holds a live pipe's video for up to 10 s while the sound is absent, and that AAC at 8 kHz was 61 ms late in MP4, which exceeds the 45 ms.
+The manual now also says that ffmpeg holds a live pipe's video for up to 10 s while the sound is absent. AAC at 8 kHz was 61 ms late in MP4, which exceeds the 45 ms, and is [fixed](export-sound.md#long-packets).
 
 ## Results
 

@@ -15,3 +15,5 @@ Such a rule would therefore discard the valid last frame of about one input in 2
 The two histories remain: the last frame is whole, or it was cut. If a pipe closes without `--end-at-eof`, its writer may have crashed, so that frame is skipped with a warning
 unless stuffing or a PES length proves its end. In a file, and with `--end-at-eof`, it is published with a warning, which every Annex B file therefore gets.
 `TestLastFrameWhoseEndIsUnprovenIsSkippedOrReported` replaces the expected failure.
+
+Only the slice data could show that the last macroblock is present. Of the project's libraries, mp4ff 0.64 and mediacommon 2.11 parse H.264 as far as slice headers, and neither has a CAVLC or CABAC decoder. The verdict stands.

@@ -24,3 +24,9 @@ with one burst of 25 frames, which must not be stretched (`TestOneBurstAfterASti
 
 The [timeline rule](timeline-rule.md) takes such repeats in a file for a stopped clock, and warns. The other history with the same timestamps, one burst after a still picture,
 is then stretched. A live input tells the two apart by their arrival. `TestStoppedClockKeepsTheDurationOfAFileWithALowFrameRate` replaces the expected failure.
+
+## Sound as a reference
+
+Counting the sound between the repeats seemed to tell the two histories apart, and was rejected after a measurement. Muxers order packets by their timestamps, not by their capture. ffmpeg wrote a video clock that stopped for 5 s,
+in which about 215 audio packets were captured. Between the repeats, FLV and Matroska had 1 of them and MPEG-TS 15. That is the order of a burst, so absent sound proves nothing. Present sound could only confirm a stop, which is already
+the default unless a long pause is near, and containers that store each track in chunks put sound within a burst too.

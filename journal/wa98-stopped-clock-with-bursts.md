@@ -28,3 +28,4 @@ With one burst a second, a stop of 5 s at 30 frames/s has the same timestamps as
 
 The [timeline rule](timeline-rule.md) takes the repeats for a stopped clock, and warns. The other history with the same timestamps, a moment at over twice the frame rate, is then stretched.
 `TestStoppedClockKeepsTheDurationOfAnInputWithBursts` now has bursts of 30 frames, and replaces the expected failure.
+[The sound](wa80-stopped-clock-at-low-frame-rate.md#sound-as-a-reference) does not tell the two apart.

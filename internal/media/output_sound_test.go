@@ -59,6 +59,25 @@ func TestMP4KeepsSoundAndBFramesInSyncAcrossGapsAndEpochs(t *testing.T) {
 	}
 }
 
+// Each packet lasts 128 ms, so silence can fill neither the start of the track nor the pause exactly.
+func TestMP4KeepsSyncWithAACAt8kHz(t *testing.T) {
+	testenv.RequireLongTests(t)
+	sound := mediatest.AAC
+	sound.Config.SampleRate = 8000
+	for videoOptions, secondStart := range map[string]time.Duration{"-bf 0": 2620 * time.Millisecond, "-bf 3": 2565 * time.Millisecond} {
+		t.Run(videoOptions, func(t *testing.T) {
+			t.Parallel()
+			clip := mediatest.EncodeClip(t, 2, videoOptions, sound)
+			for _, path := range writeMovieFiles(t, placeClip(clip, 0), placeClip(clip, secondStart)) {
+				mediatest.RequireSync(t, "-i "+path, 4)
+				if actual := mediatest.DecodeInput(t, "-i "+path+" -an"); !slices.Equal(actual, slices.Repeat(clip.Pictures, 2)) {
+					t.Errorf("the %d pictures of %s differ from the source's", len(actual), path)
+				}
+			}
+		})
+	}
+}
+
 // The first and last seconds have pictures. The sound's clock is off by 100 ppm, which is 360 ms in the hour.
 func TestMP4KeepsSyncForAnHourOfADriftingAudioClock(t *testing.T) {
 	testenv.RequireLongTests(t)

@@ -55,6 +55,7 @@ type Movie struct {
 	videoTimestamps []time.Duration
 	offsets         []int32
 	keyframeNumbers []uint32
+	shift           videoShift
 
 	audio        trackIndex
 	timeline     audioTimeline
@@ -116,16 +117,17 @@ func (m *Movie) StartEpoch(config protocol.StreamConfig) error {
 
 // AddSample appends a sample, and returns its slot.
 func (m *Movie) AddSample(sample *Sample) (Slot, error) {
-	slot := Slot{
-		Offset: m.size, Size: sample.Size, Kind: sample.Kind, offsetTicks: int32(sample.PresentationOffset.Microseconds()),
-		audioTicks: m.timeline.endTicks,
-	}
-	timestamp := m.advanceTime(sample.Timestamp)
-	if slot.Timestamp = timestamp; !m.Framing.declaresAudio {
-		slot.Timestamp = sample.Timestamp - m.start // a fragment's decode time needs no limit on a pause
-	}
+	slot := Slot{Offset: m.size, Size: sample.Size, Kind: sample.Kind, audioTicks: m.timeline.endTicks}
+	timestamp, offset := m.advanceTime(sample.Timestamp), sample.PresentationOffset
 	if err := m.alignAudio(&slot, *sample, timestamp); err != nil || slot.IsOmitted {
 		return slot, err
+	}
+	if sample.Kind != protocol.Audio {
+		timestamp, offset = m.shift.shiftPicture(timestamp, offset)
+	}
+	slot.Timestamp, slot.offsetTicks = timestamp, int32(offset.Microseconds())
+	if !m.Framing.declaresAudio { // such fragments need neither a shift nor a limit on a pause
+		slot.Timestamp, slot.offsetTicks = sample.Timestamp-m.start, int32(sample.PresentationOffset.Microseconds())
 	}
 	headerSize, silenceSize := m.Framing.getPrefixSizes(&slot)
 	slot.PrefixSize = uint32(headerSize + silenceSize)
@@ -141,7 +143,7 @@ func (m *Movie) AddSample(sample *Sample) (Slot, error) {
 	}
 	m.meter.AddSample(sample)
 	m.video.addData(1, sample.Size, dataOffset, sample.Kind == protocol.Keyframe)
-	m.videoTimestamps, m.offsets = append(m.videoTimestamps, timestamp), append(m.offsets, slot.offsetTicks)
+	m.videoTimestamps, m.offsets = append(m.videoTimestamps, timestamp), append(m.offsets, int32(offset.Microseconds()))
 	if sample.Kind == protocol.Keyframe {
 		m.keyframeNumbers = append(m.keyframeNumbers, uint32(len(m.videoTimestamps)))
 	}
@@ -172,7 +174,10 @@ func (m *Movie) alignAudio(slot *Slot, sample Sample, timestamp time.Duration) e
 	switch sample.Timestamp = timestamp; {
 	case sample.Kind == protocol.Audio:
 		silenceCount, packetTicks = m.timeline.addPacket(&sample)
-		slot.IsOmitted = packetTicks == 0
+		if slot.IsOmitted = packetTicks == 0; !slot.IsOmitted {
+			delayTicks := m.timeline.endTicks - packetTicks - m.timeline.convertToTicks(timestamp)
+			m.shift.followAudio(time.Duration(delayTicks) * time.Second / time.Duration(m.timeline.timescale))
+		}
 	case len(m.videoTimestamps) > 0 && timestamp-m.videoTimestamps[len(m.videoTimestamps)-1] > maxSampleDuration:
 		return protocol.Errorf(protocol.CodeBadRequest,
 			"the sound continues for over %v without a picture, which an MP4 file cannot hold; export each part with from and to",
