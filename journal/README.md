@@ -110,6 +110,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Ledgers, and one decision on each recording](ledgers.md)
 - [Checking recorded histories after ledgers and audio](ledger-record-check.md)
 - [A review of ledgers, and of the bugs that have no fix](ledger-review.md)
+- [The remaining cases of ledgers](ledger-remainders.md)
 - [One match record](match-record.md)
 - [Answers of a coordinator without a quorum](stale-answers.md)
 - [The last segment of an interrupted match](provisional-segments.md)

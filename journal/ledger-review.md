@@ -24,20 +24,18 @@ The loss record costs one small write, and only if two voters change between two
 Two tests changed with the first fix. One had completed a listing with frames on one node, and now copies them first. In the other, an End on two restarted nodes is no longer final before the decision.
 
 The first fix at first made an ended match `unavailable` between its fence and its decision, which `TestReplaysNeedNoCoordinatorOnceTheyHaveAURL` hit by pausing the coordinator then.
-Frames that two voters held at the fence now count too. A node reports whether it has copied a frame since (`TestEndedMatchIsFinalBetweenItsFenceAndItsDecision`). The model of states does not cover this rule.
+Frames that two voters held at the fence now count too. A node reports whether it has copied a frame since (`TestEndedMatchIsFinalBetweenItsFenceAndItsDecision`). [The second review](ledger-remainders.md) corrected this rule, and added it to the model of states.
 
 The third fix costs availability. An interrupted match is `unavailable` while one of its nodes and all coordinators are down.
 
 ## What remains
 
-These come from reading, and no test shows them.
+This review named five further cases from reading. [A second one](ledger-remainders.md) showed each with a test, and fixed it. What is left of them:
 
-- If two nodes miss a final decision, etcd then loses it, and a later epoch saves frames while the third node is down, that decision hides those frames when it returns.
-- A lost decision is not made again if the import hears only a node that knows of it from an origin and has missed the fence.
-- A match of an earlier release with far over 5,000 epochs can get no decision. Readers derive its contents from the old records.
-- After an origin's failover, the first frame that the encoder sends again closes the earlier ledger. With one lost disk, one lagging node and one absent node, frames that were
-  listed but whose confirmation the encoder missed are then undecided until it sends them or that node returns.
-- A frame that only one node received, and that becomes corrupt there, counts as lost although it was never saved. Repair copies loss records, so an answer does not say whose it is.
+- A recording that has ended gains the frames of an epoch that coordinators granted after they had lost that End. Both were confirmed, so the frames are kept.
+- A corrupt frame that was never saved still counts as lost unless its node answers, together with two voters that never held it.
+- A publisher that omits `sent_through` keeps the case of the frame that is sent again. This project's clients send it.
+- The node with the losing grant of an epoch that was granted twice gets no copy of that epoch, so the match stays under-replicated until that node is replaced.
 
 ## The verdicts
 
@@ -46,7 +44,7 @@ Each has a test of its safe default, both histories in its journal file, and a r
 | ID | Attempt | Verdict |
 |---|---|---|
 | WA7 | The origin knows what it has confirmed | Refuted while that origin runs, and fixed above. It holds if the origin and the encoder stop too. The row had also omitted restores that overwrite files |
-| LD10 | The origins know the last frame that they sent | It holds once one of them has restarted. While both run, they could bound the tail, which is not built. The error is on the safe side |
+| LD10 | The origins know the last frame that they sent | It holds once one of them has restarted. While all run, they could bound the tail, which is [not built](ledger-remainders.md#what-was-not-built). The error is on the safe side |
 | WA124 | The frames on both sides of the gap are in adjacent segments | It holds. Repair writes frames in any order, so any absent segment can have them |
 | WA26 | Require three tombstones | It holds. One crash would stop all deletions. The row lacked the case of a restored record |
 | LD13 | Ask the archive nodes before serving | It holds for what only etcd stores. The rest already returns from them |

@@ -13,6 +13,7 @@ therefore replayed as `complete` without their later saved frames, where `6194cd
 An answer now says when only its manifest vouches for it, and the proof then checks the record and the other answers. Repair marks a match before it copies the first old record of it.
 `TestLegacyBackupsProveTheEndOnlyOfAMatchThatHasNotContinued` has six schedules, and four of them fail without the fix.
 The cost is that WA162 remains for an old match without its first decision: if it resumes while two indexes are rebuilt, its replay can end with `data_loss`.
+[A later fix](ledger-remainders.md) covers the matches that were interrupted at the upgrade.
 
 ## What was restored
 

@@ -89,6 +89,7 @@ Without the flag, it runs the searches that take seconds. It checks that no deci
 | 3, 2 | The same, with fences in memory | 372,934 |
 | 3, 2 | The same, for an End that any two unfenced processes hold (decisions only) | 50,482 |
 | 3, 2 | The same, with two payloads (decisions only) | 745,380 |
+| 3, 2 | The same, for frames that two voters held at their fence (decisions only) | 152,915 |
 | 3, 2 | Two wipes | 192,994 |
 | 3, 2 | A second process on an empty disk | 270,730 |
 | 3, 2 | A second process on an undetected copy (decisions only) | 507,475 |
@@ -99,7 +100,7 @@ Without the flag, it runs the searches that take seconds. It checks that no deci
 | 4, 2 | A wipe or a rollback, with two payloads (decisions only) | 36,384,374 |
 | 4, 3 | etcd loses one given replacement, without restarts (decisions only) | 2,562,437 |
 
-Removing any of nine rules gives a counterexample. Two limits remain, and are in the [fault model](../docs/guarantees.md#fault-model): two undetected rollbacks omit a saved frame, and a second process on a copied disk allows one stale read.
+Removing any of eleven rules gives a counterexample. Two limits remain, and are in the [fault model](../docs/guarantees.md#fault-model): two undetected rollbacks omit a saved frame, and a second process on a copied disk allows one stale read.
 The model omits migration, resumption, closing ledgers and liveness. A search of three ledgers on four nodes with a free choice of members did not finish in 100 s, and was narrowed to the last row.
 
 ## Wrong guesses

@@ -20,3 +20,4 @@ Both replays succeeded without 60 saved frames, where they had ended with `data_
 
 [Ledgers](ledger-procedure.md) fixed it. The interruption has decided the old ledger, and the new one names the rebuilt disks.
 `TestMatchThatResumesBeforeTwoIndexesAreRebuiltLosesNothing` replaces the expected failure.
+[A later fix](ledger-remainders.md) covers an interrupted match of an earlier release, and the fault model has the rest.

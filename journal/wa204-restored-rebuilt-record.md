@@ -8,5 +8,6 @@
 
 **Fix.** Archive nodes store the [whole record](match-record.md), so a rebuild has `starts_at`. For older data, `starts_at_unknown` is part of the record, and so of backups.
 A backup of an earlier release cannot say whether an empty value was cleared. It counts as cleared, or an older backup would return it, as in [WA176](wa176-restore-of-a-cleared-start.md).
+The [fault model](../docs/guarantees.md#fault-model) states that.
 
 **Tests.** `TestRebuildRecoversWholeRecordsAndSchedules` and `TestBackupOfARebuiltRecordStillLacksItsScheduledStart`.

@@ -257,6 +257,8 @@ type Publish struct {
 type Activate struct {
 	// SavedThrough is the Last of the newest Saved message from any origin.
 	SavedThrough uint32 `json:"saved_through"`
+	// SentThrough is at least the highest sequence that any origin has been sent.
+	SentThrough uint32 `json:"sent_through,omitempty"`
 	// TargetKbps is the encoder's current target bitrate.
 	TargetKbps int `json:"target_kbps,omitempty"`
 	// HasKeyframeBudget is true if the publisher limits the bytes of requested keyframes

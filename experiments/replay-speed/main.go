@@ -99,7 +99,7 @@ func storeMatch(ctx context.Context, c *localcluster.Cluster, adminClient *clien
 	config.BitrateKbps = *bitrateKbps
 	encoder := must(synthetic.NewEncoder(config))
 	var savedThrough atomic.Uint32
-	writer := origin.Open(record.Assignment, must(source.NewSynthetic(config)).GetOptions().Config, 0,
+	writer := origin.Open(record.Assignment, must(source.NewSynthetic(config)).GetOptions().Config, 0, 0,
 		replicator.Hooks{OnSaved: func(saved protocol.Saved) { savedThrough.Store(saved.Last) }})
 	const frameRate, maxUnsavedCount = 30, 2000
 	var last protocol.FrameID

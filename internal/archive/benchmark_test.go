@@ -41,7 +41,7 @@ func measureSaving(b *testing.B, frameRate, frameSize int) {
 	for match := range writers {
 		assignment := cluster.Assignment{Match: fmt.Sprint("match-", match), Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: archives}}
 		assignment.Ledgers = assignment.Ledgers.Append(1, 0, members)
-		writers[match] = c.replicator.Open(assignment, testConfig, 0, replicator.Hooks{OnSaved: func(saved protocol.Saved) {
+		writers[match] = c.replicator.Open(assignment, testConfig, 0, 0, replicator.Hooks{OnSaved: func(saved protocol.Saved) {
 			for sequence := saved.First; sequence <= saved.Last; sequence++ {
 				latencies = append(latencies, time.Since(getDueTime(int(sequence-1)*matchCount+match)))
 			}

@@ -88,11 +88,20 @@ func (c *testCluster) IsRemovedArchive(id string) bool {
 func (c *testCluster) importAnswers(ctx context.Context, match store.Match, replicas []nodeapi.Replica) error {
 	match.MatchRecord = nodeapi.MergeRecord(match.MatchRecord, replicas)
 	union := nodeapi.MergeSummaries(replicas)
-	if match.Epoch = max(match.Epoch, union.GetLastEpoch(), match.Ledgers.GetLast().Epoch); union.Deleted {
+	if !match.Decision.IsFinal() {
+		match.Epoch = max(match.Epoch, union.GetLastEpoch(), match.Ledgers.GetLast().Epoch)
+	}
+	if union.Deleted {
 		match.State = protocol.MatchDeleted
 	}
 	_, err := c.PutMatch(ctx, match)
 	return err
+}
+
+// importFrom merges the answer of one node into the record of match m. It works while the driver is paused.
+func (c *testCluster) importFrom(id string) {
+	answer := testenv.Must(c.nodes[id].store.GetReplica("m"))(c.t)
+	c.updateMatch("m", func(match *cluster.MatchRecord) { *match = nodeapi.MergeRecord(*match, []nodeapi.Replica{answer}) })
 }
 
 // listArchiveReports hears the latest process of each node, unless it has stopped or isCutFromCatalog.
@@ -247,6 +256,23 @@ func (c *testCluster) waitForDecision(id string, ids ...string) (match cluster.M
 		return nil
 	})
 	return match
+}
+
+// waitForCopies is waitForDecision, and also waits until each of ids holds the decided frames.
+func (c *testCluster) waitForCopies(id string, ids ...string) {
+	c.t.Helper()
+	match := c.waitForDecision(id, ids...)
+	for _, node := range ids {
+		testenv.WaitUntil(c.t, testTimeout, func() error {
+			held, err := c.nodes[node].store.GetSummary(match.Key())
+			for _, epoch := range match.Decision.Epochs {
+				if absent := epoch.Frames.Subtract(held.GetEpoch(epoch.Epoch).Frames); len(absent) > 0 {
+					return fmt.Errorf("%s lacks the frames %v of epoch %d", node, absent, epoch.Epoch)
+				}
+			}
+			return err
+		})
+	}
 }
 
 // nodeCatalog is the catalog as one archive process reaches it.

@@ -55,6 +55,8 @@ type testCluster struct {
 	isDriverPaused atomic.Bool
 	// isOriginIsolated keeps later writers from reporting to the coordinators and from asking them.
 	isOriginIsolated bool
+	// sentThrough is the protocol.Activate.SentThrough of later writers.
+	sentThrough uint32
 	// runningNodes maps an ID to its *testNode. The keys of the other two are IDs and *testWriter.
 	runningNodes, removedNodes, reportingWriters sync.Map
 	// isLookupDown cuts the relay from the coordinators, and arePeersCut the nodes from each other.

@@ -197,4 +197,10 @@ func TestFramesOfTwoGrantsOfAnEpochAreNotMixed(t *testing.T) {
 			t.Errorf("%s holds the frames %v of epoch 2", id, held.Frames)
 		}
 	}
+
+	// In a later epoch, the record no longer names the grant. One answer has each.
+	c.startEpoch("m", time.Minute).appendFrames(1, 5).finishMatch(5)
+	c.waitForDecision("m", nodeIDs...)
+	c.cutPower("a")
+	c.requireReplay("m", "map[1:[{1 5}] 2:[{1 10}] 3:[{1 5}]] [{2 11 21 lost}] data_loss")
 }

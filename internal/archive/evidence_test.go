@@ -22,6 +22,7 @@ import (
 func (c *testCluster) saveOnTwoNodes() (snapshot *archivetest.Disk) {
 	w := c.startEpoch("m", 0).appendFrames(1, 10)
 	c.waitForRepair("m", 10, nodeIDs...)
+	c.waitForDecision("m", nodeIDs...) // until they have the record
 	c.cutPower("c")
 	w.appendFrames(11, 20).waitForState("[{1 20}]")
 	snapshot = c.nodes["a"].disk.CloneAfterPowerLoss(nil)
@@ -258,4 +259,23 @@ func TestFirstLedgerWaitsUntilItsArchiveNodesHaveListedTheirMatches(t *testing.T
 	testenv.RequireErrorContains(t, checkLedger(), "no ledger")
 	d.isListingDown.Store(false)
 	testenv.WaitUntil(t, testTimeout, checkLedger)
+}
+
+// Frames 11 to 20 are on a and b, so a playlist has them, but the encoder has missed their confirmation. It fails over
+// and sends one of them again, while a has lost its disk and b is down.
+func TestFrameThatAnEncoderSendsAgainClosesNoLedger(t *testing.T) {
+	c := startWithoutRepair(t, 10)
+	c.storeFrames(11, 20, "a", "b")
+	c.cutPower("a", "b")
+	c.startNode("a", archivetest.NewDisk())
+	c.arePeersCut.Store(false)
+	c.waitForRepair("m", 10, "a")
+	c.sentThrough = 20
+	w := c.openWriter(c.getMatch("m").Assignment, 10)
+	c.waitForSummary(func(held *record.Summary) bool { return len(held.Ledgers.Open) == 2 }, "a", "c")
+	w.appendFrames(11, 11)
+	c.waitForRepair("m", 11, "a", "c")
+	c.requireReplay("m", "map[1:[{1 11}]] [] unavailable")
+	w.appendFrames(12, 21).waitForState("[{11 21}]")
+	c.waitForReplay("m", "map[1:[{1 21}]] [] complete")
 }

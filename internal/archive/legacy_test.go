@@ -13,14 +13,35 @@ import (
 	"tuvalo.example/spectator/protocol"
 )
 
+// storeLegacyMatch gives nodes the records of a release without ledgers, whose manifest has an interruption after frame 5.
+// recordedEnd is the EndedAt of the coordinators' record, which is live without one.
+func (c *testCluster) storeLegacyMatch(lastByNode map[string]uint32, interruptedAt, recordedEnd time.Time) {
+	set := cluster.ReplicaSet{Archives: nodeIDs}
+	start := &record.Descriptor{Config: testConfig, ReplicaSet: set}
+	start.Config.Epoch = 1
+	manifest := record.Manifest{
+		ReplicaSet: set, EndedAt: interruptedAt, LastFrame: protocol.FrameID{Epoch: 1, Sequence: 5}, FrameCount: 5,
+	}
+	for id, last := range lastByNode {
+		testenv.RequireNoError(c.t, c.nodes[id].store.Merge(c.t.Context(), record.NewEpoch("m", 1, start), record.NewManifest("m", manifest)))
+		c.storeFrames(1, last, id)
+	}
+	c.updateMatch("m", func(match *cluster.MatchRecord) {
+		match.State, match.Epoch, match.ReplicaSet = protocol.MatchLive, 1, set
+		if match.AddLegacyLedger(); !recordedEnd.IsZero() {
+			match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, recordedEnd
+			match.NoteLegacyInterruption()
+		}
+	})
+}
+
 // Each node starts on the segments of a release without ledgers, whose manifest has an interruption after frame 5.
 func TestLegacyBackupsProveTheEndOnlyOfAMatchThatHasNotContinued(t *testing.T) {
 	t.Parallel()
 	const lostAfter5, lostAfter10 = "map[1:[{1 5}]] [{1 6 6 lost}] data_loss", "map[1:[{1 10}]] [{1 11 11 lost}] data_loss"
 	interruptedAt := time.Unix(1_800_000_000, 0)
 	for name, test := range map[string]struct {
-		lastByNode map[string]uint32
-		// recordedEnd is the EndedAt of the coordinators' record, which is live without one.
+		lastByNode  map[string]uint32
 		recordedEnd time.Time
 		expected    string
 	}{
@@ -35,22 +56,7 @@ func TestLegacyBackupsProveTheEndOnlyOfAMatchThatHasNotContinued(t *testing.T) {
 			c := startCluster(t, Config{})
 			c.isDriverPaused.Store(true)
 			c.arePeersCut.Store(len(test.lastByNode) == len(nodeIDs))
-			set := cluster.ReplicaSet{Archives: nodeIDs}
-			start := &record.Descriptor{Config: testConfig, ReplicaSet: set}
-			start.Config.Epoch = 1
-			manifest := record.Manifest{
-				ReplicaSet: set, EndedAt: interruptedAt, LastFrame: protocol.FrameID{Epoch: 1, Sequence: 5}, FrameCount: 5,
-			}
-			for id, last := range test.lastByNode {
-				testenv.RequireNoError(t, c.nodes[id].store.Merge(t.Context(), record.NewEpoch("m", 1, start), record.NewManifest("m", manifest)))
-				c.storeFrames(1, last, id)
-			}
-			c.updateMatch("m", func(match *cluster.MatchRecord) {
-				match.State, match.Epoch, match.ReplicaSet = protocol.MatchLive, 1, set
-				if match.AddLegacyLedger(); !test.recordedEnd.IsZero() {
-					match.State, match.Abandoned, match.EndedAt = protocol.MatchEnded, true, test.recordedEnd
-				}
-			})
+			c.storeLegacyMatch(test.lastByNode, interruptedAt, test.recordedEnd)
 			c.waitForRepair("m", 5, nodeIDs...)
 			c.waitForSummary(func(held *record.Summary) bool { return held.Record != nil }, nodeIDs...)
 			c.requireReplay("m", test.expected)
@@ -83,6 +89,28 @@ func TestLegacyMatchWithoutRecordsHasNoLossOnItsFirstDisks(t *testing.T) {
 			c.waitForDecision("m", nodeIDs...)
 			c.startEpoch("m", 0).appendFrames(1, 5).finishMatch(5)
 			c.requireReplay("m", "map[2:[{1 5}]] "+expected)
+		})
+	}
+}
+
+// The nodes have rebuilt their indexes, and a new encoder saves frames before the first decision on the old ones.
+func TestLegacyMatchThatResumesBeforeItsFirstDecisionLosesNothing(t *testing.T) {
+	t.Parallel()
+	interruptedAt := time.Unix(1_800_000_000, 0)
+	for expected, recordedEnd := range map[string]time.Time{
+		"[] complete": interruptedAt, "[{1 6 6 lost}] data_loss": interruptedAt.Add(time.Hour),
+	} {
+		t.Run(expected, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			c.isDriverPaused.Store(true)
+			c.arePeersCut.Store(true)
+			c.storeLegacyMatch(map[string]uint32{"a": 5, "b": 5, "c": 5}, interruptedAt, recordedEnd)
+			c.startEpoch("m", time.Second).appendFrames(1, 5).waitForState("[{1 5}]").Close()
+			c.waitForSummary(func(held *record.Summary) bool { return held.GetLastFrame().Epoch == 2 }, "a", "b")
+			c.arePeersCut.Store(false)
+			c.isDriverPaused.Store(false)
+			c.waitForDecision("m", nodeIDs...)
+			c.requireReplay("m", "map[1:[{1 5}] 2:[{1 5}]] "+expected)
 		})
 	}
 }

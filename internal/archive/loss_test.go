@@ -2,11 +2,15 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tuvalo.example/spectator/client"
+	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/testing/archivetest"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -17,6 +21,7 @@ func TestFramesOfTwoLostDisksAreReportedAsLost(t *testing.T) {
 	c.startEpoch("intact", 0).appendFrames(1, 10).waitForState("[{1 10}]")
 	last := testenv.Must(c.fenceEpoch("intact"))(t).Duration()
 	c.startEpoch("intact", last+time.Second).appendFrames(1, 5).finishMatch(5)
+	c.waitForCopies("intact", nodeIDs...)
 	ended, live := c.startEpoch("ended", 0).appendFrames(1, 10), c.startEpoch("live", 0).appendFrames(1, 10)
 	c.waitForRepair("ended", 10, nodeIDs...)
 	c.waitForRepair("live", 10, nodeIDs...)
@@ -177,7 +182,7 @@ func TestDamageOnOneNodeMarksNoGapOfAnotherMatchAsLost(t *testing.T) {
 	c.startEpoch("other", 0).appendFrames(1, 10)
 	c.waitForRepair("other", 10, nodeIDs...)
 	w.appendFrames(21, 30).finishMatch(30)
-	c.waitForFrameOnDisk("a", "m", 30, true)
+	c.waitForCopies("m", nodeIDs...) // before the decision, a new disk and one voter prove no gap
 	c.killNode(t, "a")
 	c.nodes["a"].disk.FlipBit(t, archivetest.NewFrame("other", 1, 5).Payload, 0)
 	c.restorePower("a")
@@ -185,4 +190,25 @@ func TestDamageOnOneNodeMarksNoGapOfAnotherMatchAsLost(t *testing.T) {
 	c.waitForRepair("m", 5, "a")
 	c.cutPower("b")
 	c.requireReplay("m", "map[1:[{1 5} {21 30}]] [{1 6 20}] complete")
+}
+
+// Only c has received frame 11, which then becomes corrupt. Repair gives the others its loss record.
+func TestCorruptFrameThatTwoVotersNeverHeldIsNoLoss(t *testing.T) {
+	t.Parallel()
+	for expected, holders := range map[string][]string{"[] complete": {"c"}, "[{1 11 11 lost}] data_loss": {"b", "c"}} {
+		t.Run(fmt.Sprint(holders), func(t *testing.T) {
+			c := startWithoutRepair(t, 10)
+			c.storeFrames(11, 11, holders...)
+			for _, id := range holders {
+				c.nodes[id].disk.FlipBit(t, archivetest.NewFrame("m", 1, 11).Payload, 0)
+				testenv.RequireNoError(t, c.nodes[id].store.Scrub(t.Context(), rate.Inf))
+			}
+			c.arePeersCut.Store(false)
+			c.nodes["a"].repairer.Request("m")
+			c.waitForSummary(func(held *record.Summary) bool { return held.HasLostFrames() }, "a")
+			c.recordInterruption("m")
+			c.waitForDecision("m", nodeIDs...)
+			c.requireReplay("m", "map[1:[{1 10}]] "+expected)
+		})
+	}
 }

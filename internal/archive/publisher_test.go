@@ -43,7 +43,7 @@ func (c *testCluster) startEpoch(match string, timestampBase time.Duration) *tes
 
 func (c *testCluster) openWriter(assignment cluster.Assignment, savedThrough uint32) *testWriter {
 	w := &testWriter{cluster: c, assignment: assignment}
-	w.Writer = c.replicator.Open(assignment, testConfig, savedThrough, replicator.Hooks{
+	w.Writer = c.replicator.Open(assignment, testConfig, savedThrough, c.sentThrough, replicator.Hooks{
 		OnSaved: func(saved protocol.Saved) {
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
@@ -107,6 +107,22 @@ func (w *testWriter) waitForState(expected string) *testWriter {
 	w.cluster.t.Helper()
 	testenv.WaitUntil(w.cluster.t, testTimeout, func() error { return w.checkState(expected) })
 	return w
+}
+
+// waitForVoters waits until the writer has the last ledger, and the running processes of ids vote in it.
+func (w *testWriter) waitForVoters(ids ...string) {
+	w.cluster.t.Helper()
+	testenv.WaitUntil(w.cluster.t, testTimeout, func() error {
+		var load cluster.MatchLoad
+		w.Describe(&load)
+		last := w.cluster.getMatch(w.assignment.Match).Ledgers.GetLast()
+		for _, id := range ids {
+			if load.Ledger != last.LedgerID || !last.IsVoter(id, w.cluster.nodes[id].store.GetMember().Process) {
+				return fmt.Errorf("the writer has ledger %v; expected %+v with the voter %s", load.Ledger, last, id)
+			}
+		}
+		return nil
+	})
 }
 
 func (w *testWriter) requireUnchangedState(expected string) {

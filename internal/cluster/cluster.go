@@ -93,6 +93,9 @@ type MatchRecord struct {
 	// LegacyDisks holds prefixes of the disk IDs that Archives had when a release without ledgers started the match.
 	// The first decision clears it.
 	LegacyDisks []string `json:"archive_disks,omitempty"`
+	// LegacyInterruptedAt is the EndedAt with which such a release left the match, also once it has resumed.
+	// The first decision clears it.
+	LegacyInterruptedAt time.Time `json:"legacy_interrupted_at,omitzero"`
 	// LastSequence is the frame that the encoder's End named, or 0 without one.
 	LastSequence uint32 `json:"last_sequence,omitempty"`
 	// Abandoned marks a match that ended because its encoder did not return. It

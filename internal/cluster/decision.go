@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tuvalo.example/spectator/protocol"
 )
@@ -13,15 +14,19 @@ type Decision struct {
 	// Floor is the frame up to which no later decision adds anything. Below it, a frame that Epochs omits is a gap.
 	Floor protocol.FrameID `json:"floor"`
 	// Epochs is in increasing order, and omits the epochs that have neither frames nor losses.
-	Epochs []DecidedEpoch `json:"epochs,omitempty"`
+	Epochs DecidedEpochs `json:"epochs,omitempty"`
 	// IsRecovered is true if the recording has a gap or no End, and only restarted nodes have shown that
 	// nothing else was saved. A rollback of two disks would then have gone unnoticed.
 	IsRecovered bool `json:"recovered,omitempty"`
+	// EpochAfterEnd, unless 0, is the last epoch that coordinators have granted while they had lost this final decision.
+	EpochAfterEnd uint32 `json:"epoch_after_end,omitempty"`
 }
 
 // DecidedEpoch is one epoch of a Decision. All tracks share its sequences.
 type DecidedEpoch struct {
 	Epoch uint32 `json:"epoch"`
+	// Nonce is that of the grant that Frames belong to. It is 0 if they were saved without ledgers.
+	Nonce uint32 `json:"nonce,omitempty"`
 	// Frames were on two nodes when they were decided.
 	Frames RangeSet `json:"frames,omitempty"`
 	// Lost may have been saved, and were on no node. They belong to the recording if they return.
@@ -86,8 +91,20 @@ func ListAboveFloor(epoch uint32, floor protocol.FrameID) RangeSet {
 
 // ApplyDecision records decision, and drops the ledgers that it covers.
 func (m *MatchRecord) ApplyDecision(decision Decision) {
-	m.Decision, m.LegacyDisks = decision, nil
+	m.Decision, m.LegacyDisks, m.LegacyInterruptedAt = decision, nil, time.Time{}
 	m.Ledgers, _ = m.Ledgers.Merge(LedgerSet{DecidedThrough: decision.Through, Floor: decision.Floor})
+}
+
+// AddEpochAfterEnd does nothing unless later follows the epoch of a final decision. Its ledgers can no longer be decided, but
+// nodes that had missed that decision may have saved its frames. They become Lost, and so count wherever they are found.
+func (m *MatchRecord) AddEpochAfterEnd(later DecidedEpoch) {
+	if !m.Decision.IsFinal() || later.Epoch <= m.Epoch || m.State == protocol.MatchDeleted {
+		return
+	}
+	epoch := m.Decision.GetEpoch(later.Epoch)
+	epoch.Lost, epoch.HasLostTail = epoch.Lost.Union(later.Frames).Union(later.Lost), epoch.HasLostTail || later.HasLostTail
+	m.Decision.EpochAfterEnd, m.Decision.Epochs = max(m.Decision.EpochAfterEnd, later.Epoch), slices.Clone(m.Decision.Epochs)
+	m.Decision.SetEpoch(epoch)
 }
 
 // NeedsDecision reports whether the match has a fenced ledger without a decision, or has ended without a final one.

@@ -130,6 +130,19 @@ func (s LedgerSet) Merge(other LedgerSet) (merged LedgerSet, isChanged bool) {
 	return merged, merged.DecidedThrough != s.DecidedThrough || merged.Floor != s.Floor || !slices.EqualFunc(merged.Open, s.Open, isEqual)
 }
 
+// MergeReport is Merge for a set whose decision is unknown, and may be lost with etcd's data. A ledger
+// that s knows then stays open, and no floor becomes final, so that coordinators can make the decision again.
+func (s LedgerSet) MergeReport(reported LedgerSet) LedgerSet {
+	isDecided := func(ledger Ledger) bool { return ledger.LedgerID == reported.DecidedThrough }
+	if reported.DecidedThrough.Compare(s.DecidedThrough) <= 0 || slices.ContainsFunc(s.Open, isDecided) {
+		if reported.DecidedThrough = (LedgerID{}); reported.Floor == FinalFloor {
+			return s
+		}
+	}
+	merged, _ := s.Merge(reported)
+	return merged
+}
+
 // ListNodes returns the nodes of the open ledgers, in order and once each.
 func (s LedgerSet) ListNodes() (nodes []string) {
 	for _, ledger := range s.Open {
@@ -170,6 +183,13 @@ func newLegacyLedger(nodes []string) Ledger {
 func (r *ReplicaSet) AddLegacyLedger() {
 	if r.Ledgers.IsEmpty() && len(r.Archives) > 0 {
 		r.Ledgers.Open = []Ledger{newLegacyLedger(r.ListHolders())}
+	}
+}
+
+// NoteLegacyInterruption sets LegacyInterruptedAt. It must precede the change that resumes the match.
+func (m *MatchRecord) NoteLegacyInterruption() {
+	if m.Abandoned && m.HasOnlyLegacyLedger() {
+		m.LegacyInterruptedAt = m.EndedAt
 	}
 }
 

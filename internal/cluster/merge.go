@@ -11,7 +11,7 @@ import (
 
 // MergeRecords combines two copies of the record of one match key, from etcd, an archive node or a backup. It keeps every
 // ledger and the later decision, and undoes no deletion, epoch or End. Otherwise the higher RecordVersion counts, or else first.
-// A final decision voids a later epoch, which only a coordinator that had lost the End can have granted.
+// A final decision ends a later epoch, which only a coordinator that had lost the End can have granted, but keeps its frames.
 func MergeRecords(first, second MatchRecord) MatchRecord {
 	merged, other := first, second
 	if cmp.Or(
@@ -23,7 +23,7 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 	) > 0 {
 		merged, other = second, first
 	}
-	ledgers, _ := merged.Ledgers.Merge(other.Ledgers)
+	ledgers := mergeLedgers(&merged, &other)
 	if other.Version > merged.Version || len(merged.Archives) == 0 {
 		merged.ReplicaSet = other.ReplicaSet
 	}
@@ -41,6 +41,10 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 			merged.EndedAt, merged.Duration = other.EndedAt, other.Duration
 		}
 	}
+	merged.AddEpochAfterEnd(DecidedEpoch{Epoch: max(other.Epoch, other.Decision.EpochAfterEnd)})
+	for _, epoch := range other.Decision.Epochs {
+		merged.AddEpochAfterEnd(epoch)
+	}
 	if merged.IsStartsAtUnknown {
 		merged.StartsAt, merged.IsStartsAtUnknown = other.StartsAt, other.IsStartsAtUnknown
 		merged.Title = cmp.Or(merged.Title, other.Title)
@@ -49,6 +53,24 @@ func MergeRecords(first, second MatchRecord) MatchRecord {
 	merged.RecordVersion = max(merged.RecordVersion, other.RecordVersion)
 	merged.KeepVersion = max(merged.KeepVersion, other.KeepVersion)
 	return merged
+}
+
+// mergeLedgers takes those of a record for a report if it lacks their decision, as after an import from one node.
+func mergeLedgers(first, second *MatchRecord) LedgerSet {
+	if first.Ledgers.DecidedThrough.Compare(second.Ledgers.DecidedThrough) > 0 {
+		first, second = second, first
+	}
+	if second.lacksDecision() {
+		return first.Ledgers.MergeReport(second.Ledgers)
+	} else if first.lacksDecision() {
+		return second.Ledgers.MergeReport(first.Ledgers)
+	}
+	merged, _ := first.Ledgers.Merge(second.Ledgers)
+	return merged
+}
+
+func (m *MatchRecord) lacksDecision() bool {
+	return m.Ledgers.DecidedThrough != m.Decision.Through && !m.Decision.IsFinal()
 }
 
 // HasOnlyLegacyLedger reports whether no release with ledgers has continued, closed or decided the match.

@@ -29,11 +29,18 @@ type abandonSweeper struct {
 	unfinished map[cluster.MatchKey]bool
 }
 
+// listOpenMatches returns the matches that end if they have no encoder.
+func (a *abandonSweeper) listOpenMatches() []*store.LiveMatch {
+	return slices.DeleteFunc(a.server.store.ListStartedMatches(), func(cached *store.LiveMatch) bool {
+		return cached.Record.State != protocol.MatchLive && !cached.Record.IsSavingUnderAlias()
+	})
+}
+
 // listSavingMatches returns the live matches that are not in publishing, but have got a frame on an archive
 // node since the last call. The coordinators may be partitioned from their origins.
 func (a *abandonSweeper) listSavingMatches(ctx context.Context, publishing map[cluster.MatchKey]bool) map[cluster.MatchKey]bool {
 	var unreported []cluster.MatchRecord
-	for _, live := range a.server.store.ListLiveMatches() {
+	for _, live := range a.listOpenMatches() {
 		if !publishing[live.Record.Key()] && a.server.store.HasQuorum() {
 			unreported = append(unreported, live.Record.MatchRecord)
 		}
@@ -86,7 +93,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 	hasQuorum, publishing := s.store.HasQuorum(), table.listPublishingMatches()
 	saving := a.listSavingMatches(ctx, publishing)
 	var expired []store.Match
-	for _, live := range s.store.ListLiveMatches() {
+	for _, live := range a.listOpenMatches() {
 		// An origin that only other coordinators hear leaves the decision to them.
 		unheard := slices.ContainsFunc(live.Record.Origins, func(id string) bool { return table.isHeardOnlyByPeers(id) })
 		if !publishing[live.Record.Key()] && !saving[live.Record.Key()] && !unheard && !live.Record.Ending {
@@ -101,7 +108,7 @@ func (a *abandonSweeper) sweepMatches(ctx context.Context) {
 				expired = append(expired, match)
 			}
 		}
-		if live.Record.BackupKey == "" {
+		if live.Record.BackupKey == "" && !live.Record.IsRenamed() {
 			delete(publishing, live.Record.Key())
 		}
 	}
@@ -177,12 +184,12 @@ func (s *server) reviveMatch(ctx context.Context, key cluster.MatchKey) {
 		match.BackupKey = ""
 		if match.IsRenamed() { // it cannot be live, but retention must not count from before its last frame
 			match.EndedAt = time.Now().UTC()
-			return nil
+		} else {
+			match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)
+			match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
 		}
-		match.RevokedEnd = cmp.Or(match.EndedAt, match.RevokedEnd)
-		match.State, match.Abandoned, match.EndedAt, match.RevivedEpoch = protocol.MatchLive, false, time.Time{}, match.Epoch
 		match.Duration = 0
-		if !match.EndRequested && match.Ledgers.GetLast().IsClosing() {
+		if !match.EndRequested && (match.Ledgers.GetLast().IsClosing() || match.IsRenamed() && match.HasOnlyLegacyLedger()) {
 			match.ClosingEpoch = 0
 			replication.ListProcesses(clock.Now(), s.listArchiveReports()).OpenLedger(&match.MatchRecord)
 		}

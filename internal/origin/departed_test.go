@@ -35,7 +35,7 @@ func (*bitratePeer) CheckArchive() error               { return nil }
 func (*bitratePeer) CheckVotes() error                 { return nil }
 func (*bitratePeer) IsSavingSlow() bool                { return false }
 func (*bitratePeer) HasLostPacket() bool               { return false }
-func (*bitratePeer) StartSaving(uint32)                {}
+func (*bitratePeer) StartSaving(_, _ uint32)           {}
 func (*bitratePeer) FindMissing() (record.Range, bool) { return record.Range{}, true }
 
 func (p *bitratePeer) Send(message protocol.Message) {

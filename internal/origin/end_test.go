@@ -99,7 +99,7 @@ func TestProbeReadsAnEndBeforeAnyArchiveNodeHasIt(t *testing.T) {
 		origin: &origin{ends: ends}, match: &match{state: ingest.NewMatch("origin-0", nil)}, key: "final", assignment: assignment,
 	}
 	last := protocol.FrameID{Epoch: 1, Sequence: 7}
-	err := peer.commitEnd(ctx, saver.Open(assignment, protocol.StreamConfig{}, 0, replicator.Hooks{}), protocol.End{Last: last})
+	err := peer.commitEnd(ctx, saver.Open(assignment, protocol.StreamConfig{}, 0, 0, replicator.Hooks{}), protocol.End{Last: last})
 	testenv.RequireErrorContains(t, err, context.Canceled.Error())
 	if actual := []protocol.FrameID{<-probed, <-reported}; actual[0] != last || actual[1] != last {
 		t.Errorf("the probe and the coordinator got %v; expected %v", actual, last)

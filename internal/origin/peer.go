@@ -46,8 +46,9 @@ type encoderPeer struct {
 	refreshAt     time.Duration // of the next check of the replica set
 	lookupAt      time.Duration // the earliest lookup for a slow or unavailable node
 	hasLostPacket bool
-	isActive      bool   // between StartSaving and StopSaving
-	savedThrough  uint32 // the argument of StartSaving
+	isActive      bool // between StartSaving and StopSaving
+	// savedThrough and sentThrough are the arguments of StartSaving.
+	savedThrough, sentThrough uint32
 }
 
 func (p *encoderPeer) HasLostPacket() bool { return p.hasLostPacket }
@@ -163,15 +164,15 @@ func (p *encoderPeer) updateReplicaSet(learned cluster.ReplicaSet) {
 	}
 }
 
-func (p *encoderPeer) StartSaving(savedThrough uint32) {
+func (p *encoderPeer) StartSaving(savedThrough, sentThrough uint32) {
 	p.origin.capacity.addActiveMatches(1, &p.config)
-	p.isActive, p.savedThrough = true, savedThrough
+	p.isActive, p.savedThrough, p.sentThrough = true, savedThrough, sentThrough
 	p.openWriter()
 }
 
 func (p *encoderPeer) openWriter() {
 	if len(p.assignment.Archives) > 0 {
-		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, replicator.Hooks{
+		p.writer = p.origin.replicator.Open(p.assignment, p.config, p.savedThrough, p.sentThrough, replicator.Hooks{
 			OnSaved: p.reportSaved,
 			OnReplicaSet: func(set cluster.ReplicaSet) {
 				p.match.withState(func(time.Duration, *ingest.Match) { p.updateReplicaSet(set) })

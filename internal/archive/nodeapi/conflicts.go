@@ -216,6 +216,7 @@ func (c *comparison) excludeLosers(ctx context.Context) {
 			}
 		}
 		epoch.Frames, epoch.Undeniable = epoch.Frames.Subtract(losers), epoch.Undeniable.Union(undecidable)
+		epoch.Unreadable = epoch.Unreadable.Union(undecidable)
 	}
 }
 

@@ -47,7 +47,7 @@ func ProposeDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.De
 // The result keeps that floor, unless it is final because a confirmed End follows a confirmed frame for every sequence above it.
 func ReadDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decision, error) {
 	if match.Decision.IsFinal() {
-		return match.Decision, nil
+		return readFinalDecision(match, replicas)
 	}
 	builder := newDecisionBuilder(match, replicas)
 	if len(match.Ledgers.Open) == 0 {
@@ -70,6 +70,23 @@ func ReadDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decis
 	return builder.finish(builder.hasEnd)
 }
 
+// readFinalDecision needs no answer, unless an epoch has followed the End. Each frame that it has saved
+// is then on one of any Quorum of nodes that no longer vote, so MergeRecord has added it to the decision.
+func readFinalDecision(match *cluster.MatchRecord, replicas []Replica) (cluster.Decision, error) {
+	decision, fencedCount := match.Decision, 0
+	for _, node := range match.Archives {
+		if replica := FindReplica(replicas, node); replica.IsRemoved || replica.Summary.Ledgers.Floor == cluster.FinalFloor {
+			fencedCount++
+		}
+	}
+	if decision.EpochAfterEnd == 0 || fencedCount >= Quorum {
+		return decision, nil
+	}
+	decision.Floor = protocol.FrameID{Epoch: match.Epoch + 1}
+	return decision, fmt.Errorf("epoch %d was granted after the End, and %d of archive nodes %v show that they no longer save it; %d are required",
+		decision.EpochAfterEnd, fencedCount, match.Archives, Quorum)
+}
+
 // HasQuorumCopies reports whether two of replicas hold each frame that next adds to previous.
 func HasQuorumCopies(previous, next *cluster.Decision, replicas []Replica) bool {
 	return !slices.ContainsFunc(next.Epochs, func(epoch cluster.DecidedEpoch) bool {
@@ -87,6 +104,8 @@ type decisionBuilder struct {
 	end    protocol.FrameID
 	hasEnd bool
 	next   cluster.Decision
+	// timestampLimits holds, by epoch, the lowest limit of its seals and of the later ones. It is nil until it is needed.
+	timestampLimits map[uint32]protocol.Microseconds
 	// err is the first reason why another answer could change next.
 	err error
 }
@@ -124,7 +143,7 @@ func (b *decisionBuilder) addLedger(index int) (isComplete bool) {
 		b.next.IsRecovered = true
 	}
 	for _, epoch := range epochs {
-		b.addEpoch(ledger.LedgerID, epoch, !isProven && len(answers.absentNodes) == 0)
+		b.addEpoch(ledger, epoch, !isProven && len(answers.absentNodes) == 0)
 	}
 	b.next.Through = ledger.LedgerID
 	return isComplete
@@ -177,15 +196,19 @@ func (b *decisionBuilder) listAbsent(epoch, last uint32) record.RangeSet {
 }
 
 // addEpoch adds the frames of epoch that the answers hold. If isLost, the nodes that could prove an absence are gone.
-func (b *decisionBuilder) addEpoch(id cluster.LedgerID, epoch uint32, isLost bool) {
-	decided, held := b.next.GetEpoch(epoch), b.union.GetEpoch(epoch)
+func (b *decisionBuilder) addEpoch(ledger cluster.Ledger, epoch uint32, isLost bool) {
+	id, decided, held := ledger.LedgerID, b.next.GetEpoch(epoch), b.union.GetEpoch(epoch)
 	undecided := cluster.ListAboveFloor(epoch, b.match.Decision.Floor)
 	if added := held.RemoveUnacknowledged(held.Frames).Intersect(undecided).Subtract(decided.Frames); len(added) > 0 {
 		decided.Frames, decided.Digest = decided.Frames.Union(added), 0
 		decided.LastTimestamp = max(decided.LastTimestamp, held.LastTimestamp)
 		decided.TimestampLimit = b.findTimestampLimit(&held)
+		if held.Descriptor != nil && id != cluster.LegacyLedgerID {
+			decided.Nonce = held.Descriptor.Nonce
+		}
 	}
 	unreadable := held.RemoveUnacknowledged(held.Undeniable).Intersect(undecided).Subtract(decided.Frames).Subtract(decided.Lost)
+	unreadable = unreadable.Subtract(listUnsavedCorruptFrames(ledger, b.replicas, epoch))
 	if next := held.Frames.GetLast() + 1; held.HasUnboundedLoss() && unreadable.GetLast() == next { // it stands for the tail
 		unreadable = unreadable.Subtract(cluster.NewRangeSet(next, next))
 	}
@@ -208,13 +231,19 @@ func (b *decisionBuilder) addEpoch(id cluster.LedgerID, epoch uint32, isLost boo
 }
 
 // findTimestampLimit returns the limit of the seals that exclude a stored frame of held, or 0.
-func (b *decisionBuilder) findTimestampLimit(held *record.EpochSummary) (limit protocol.Microseconds) {
-	for _, later := range b.union.Epochs {
-		if later.Epoch >= held.Epoch && later.TimestampLimit != 0 && later.TimestampLimit <= held.LastTimestamp && !held.HasUnboundedLoss() {
-			limit = min(cmp.Or(limit, later.TimestampLimit), later.TimestampLimit)
+func (b *decisionBuilder) findTimestampLimit(held *record.EpochSummary) protocol.Microseconds {
+	if b.timestampLimits == nil {
+		b.timestampLimits = map[uint32]protocol.Microseconds{}
+		var limit protocol.Microseconds
+		for _, epoch := range slices.Backward(b.union.Epochs) {
+			limit = min(cmp.Or(limit, epoch.TimestampLimit), cmp.Or(epoch.TimestampLimit, limit))
+			b.timestampLimits[epoch.Epoch] = limit
 		}
 	}
-	return limit
+	if limit := b.timestampLimits[held.Epoch]; limit <= held.LastTimestamp && !held.HasUnboundedLoss() {
+		return limit
+	}
+	return 0
 }
 
 func (b *decisionBuilder) finish(hasEnd bool) (cluster.Decision, error) {

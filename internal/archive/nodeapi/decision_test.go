@@ -4,11 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
 )
 
@@ -260,7 +263,9 @@ func TestDecisionWithMostEpochsFitsInEtcd(t *testing.T) {
 	frames, next := cluster.NewRangeSet(1, 100_000), record.Record{Type: record.TypeFrame}
 	for next.FrameID = (protocol.FrameID{Epoch: 1, Sequence: 1}); !held.ExceedsRangeLimit(&next); next.Epoch++ {
 		held.Epochs = append(held.Epochs, record.EpochSummary{Epoch: next.Epoch, Frames: frames})
-		decision.SetEpoch(cluster.DecidedEpoch{Epoch: next.Epoch, Frames: frames, LastTimestamp: 1 << 53, Digest: math.MaxUint64})
+		decision.SetEpoch(cluster.DecidedEpoch{
+			Epoch: next.Epoch, Nonce: math.MaxUint32, Frames: frames, LastTimestamp: 1 << 53, Digest: math.MaxUint64,
+		})
 	}
 	if len(decision.Epochs) < 5000 {
 		t.Errorf("a node accepts %d epochs; expected at least 5000", len(decision.Epochs))
@@ -270,14 +275,19 @@ func TestDecisionWithMostEpochsFitsInEtcd(t *testing.T) {
 
 func TestEndedMatchIsFinalBetweenItsFenceAndItsDecision(t *testing.T) {
 	hasLateCopies := func(replica *Replica, _ *record.EpochSummary) { replica.HasLateCopies = true }
+	knowsOfDecision := func(replica *Replica, _ *record.EpochSummary) { // it no longer notes late copies
+		known := &replica.Summary.Ledgers
+		*known, _ = known.Merge(cluster.LedgerSet{DecidedThrough: known.Open[0].LedgerID})
+	}
 	for name, test := range map[string]struct {
 		second   answer
 		expected string
 	}{
-		"two voters":                    {holds("b1", "1-5"), "[{1 5}] final"},
-		"a voter that lacks a frame":    {holds("b1", "1-4"), "[{1 5}]"},
-		"a copy that follows the fence": {holds("b1", "1-5", hasLateCopies), "[{1 5}]"},
-		"a restarted node":              {holds("b2", "1-5"), "[{1 5}]"},
+		"two voters":                         {holds("b1", "1-5"), "[{1 5}] final"},
+		"a voter that lacks a frame":         {holds("b1", "1-4"), "[{1 5}]"},
+		"a copy that follows the fence":      {holds("b1", "1-5", hasLateCopies), "[{1 5}]"},
+		"a voter that knows of the decision": {holds("b1", "1-5", knowsOfDecision), "[{1 5}]"},
+		"a restarted node":                   {holds("b2", "1-5"), "[{1 5}]"},
 	} {
 		match := newMatch("a1 b1 c1", "a b c")
 		match.State, match.LastSequence = protocol.MatchEnded, 5
@@ -285,5 +295,31 @@ func TestEndedMatchIsFinalBetweenItsFenceAndItsDecision(t *testing.T) {
 		if actual := formatDecision(ReadDecision(match, replicas)); actual != test.expected {
 			t.Errorf("%s: decision = %s, expected %s", name, actual, test.expected)
 		}
+	}
+}
+
+// Release 6194cdb allowed one epoch for each of record.MaxRangeCount runs of frames.
+func TestDecisionOnTheMostEpochsOfAnEarlierReleaseFitsInEtcd(t *testing.T) {
+	match, random := newMatch(), rand.New(rand.NewPCG(1, 2))
+	match.Epoch = record.MaxRangeCount
+	match.AddLegacyLedger()
+	match.Ledgers = match.Ledgers.Append(match.Epoch, 7, listMembers("a b c"))
+	held, timestamp := record.Summary{Ledgers: match.Ledgers}, protocol.Microseconds(0)
+	for epoch := range match.Epoch {
+		timestamp += protocol.Microseconds(random.IntN(600_000_000) + 1)
+		held.Epochs = append(held.Epochs, record.EpochSummary{
+			Epoch: epoch + 1, Frames: cluster.NewRangeSet(1, random.Uint32N(18_000)+1), LastTimestamp: timestamp, TimestampLimit: timestamp + 1,
+		})
+	}
+	var replicas []Replica
+	for _, node := range match.Archives {
+		replicas = append(replicas, Replica{Node: node, Summary: held, HasLegacyVotes: true})
+	}
+	decision := testenv.Must(ProposeDecision(match, replicas))(t)
+	requireFitInEtcd(t, decision)
+	var decoded cluster.Decision
+	testenv.RequireNoError(t, json.Unmarshal(testenv.Must(json.Marshal(decision))(t), &decoded))
+	if len(decoded.Epochs) != record.MaxRangeCount || !reflect.DeepEqual(decoded, decision) {
+		t.Errorf("the decoded decision has %d epochs, and differs from the encoded one", len(decoded.Epochs))
 	}
 }

@@ -25,15 +25,11 @@ func MergeRecord(match cluster.MatchRecord, replicas []Replica) cluster.MatchRec
 		}
 	}
 	for index := range replicas {
-		// An origin passes on that a ledger is decided, but not the decision, which etcd may have lost. The ledger
-		// stays open until a record has that decision, so that coordinators can make it again.
-		reported := replicas[index].Summary.Ledgers
-		if slices.ContainsFunc(match.Ledgers.Open, func(ledger cluster.Ledger) bool { return ledger.LedgerID == reported.DecidedThrough }) {
-			if reported.DecidedThrough = (cluster.LedgerID{}); reported.Floor == cluster.FinalFloor {
-				continue
-			}
+		held := &replicas[index].Summary
+		match.Ledgers = match.Ledgers.MergeReport(held.Ledgers) // an origin passes on no decision
+		for _, epoch := range held.Epochs {
+			match.AddEpochAfterEnd(cluster.DecidedEpoch{Epoch: epoch.Epoch, Frames: epoch.Frames, Lost: epoch.Undeniable})
 		}
-		match.Ledgers, _ = match.Ledgers.Merge(reported)
 	}
 	return match
 }
@@ -77,9 +73,14 @@ func (r *Replica) provesLegacyVotes(match *cluster.MatchRecord, replicas []Repli
 	} else if !r.IsManifestOnly || r.Summary.HasEnd() {
 		return r.HasLegacyVotes
 	}
-	manifest := &r.Summary.Manifest
-	hasLaterFrame := func(other Replica) bool { return other.Summary.GetLastFrame().Compare(manifest.LastFrame) > 0 }
-	return !match.EndedAt.IsZero() && !match.EndedAt.After(manifest.EndedAt) && !slices.ContainsFunc(replicas, hasLaterFrame)
+	manifest, endedAt := &r.Summary.Manifest, match.EndedAt
+	if !match.LegacyInterruptedAt.IsZero() && (!match.HasOnlyLegacyLedger() || endedAt.IsZero()) {
+		endedAt = match.LegacyInterruptedAt
+	}
+	hasLaterFrame := func(other Replica) bool {
+		return other.Summary.OmitLaterEpochs().GetLastFrame().Compare(manifest.LastFrame) > 0
+	}
+	return !endedAt.IsZero() && !endedAt.After(manifest.EndedAt) && !slices.ContainsFunc(replicas, hasLaterFrame)
 }
 
 // provesAbsence reports whether a frame that none of the answers names was never saved in ledger. Two voters overlap
@@ -94,6 +95,23 @@ func (a ledgerAnswers) provesAbsence(ledger cluster.Ledger) bool {
 func (r *Replica) knowsLedger(id cluster.LedgerID) bool {
 	known := r.Summary.Ledgers // a final floor fences every ledger
 	return r.IsRemoved || r.Node != "" && (known.GetLast().Compare(id) >= 0 || known.Floor == cluster.FinalFloor)
+}
+
+// listUnsavedCorruptFrames returns the frames of epoch that an answering node could not read, and that a Quorum of the voters
+// of ledger has never held. It omits those of any other loss record, because an origin writes one for frames that were saved.
+func listUnsavedCorruptFrames(ledger cluster.Ledger, replicas []Replica, epoch uint32) (unsaved record.RangeSet) {
+	var corrupt, absentOnce record.RangeSet
+	for index := range replicas {
+		corrupt = corrupt.Union(replicas[index].Summary.GetEpoch(epoch).Unreadable)
+	}
+	for index := range replicas {
+		if replica := &replicas[index]; ledger.IsVoter(replica.Node, replica.Process) {
+			held := replica.Summary.GetEpoch(epoch)
+			absent := corrupt.Subtract(held.Frames).Subtract(held.Unreadable)
+			unsaved, absentOnce = unsaved.Union(absentOnce.Intersect(absent)), absentOnce.Union(absent)
+		}
+	}
+	return unsaved
 }
 
 // ListUnfencedVoters returns those of replicas that vote in the last ledger of match, and have stored it.
@@ -132,8 +150,10 @@ func listFramesAtClosing(match *cluster.MatchRecord, replicas []Replica, epoch u
 	if len(open) < 2 || !match.Ledgers.GetLast().IsClosing() || open[len(open)-2].Epoch != epoch {
 		return nil
 	}
+	fenced := open[len(open)-2]
 	voters := slices.DeleteFunc(slices.Clone(replicas), func(replica Replica) bool {
-		return replica.HasLateCopies || !open[len(open)-2].IsVoter(replica.Node, replica.Process)
+		isTracking := replica.Summary.Ledgers.DecidedThrough.Compare(fenced.LedgerID) < 0
+		return replica.HasLateCopies || !isTracking || !fenced.IsVoter(replica.Node, replica.Process)
 	})
 	return ListReplicatedFrames(voters, epoch).Intersect(cluster.ListAboveFloor(epoch, match.Ledgers.Floor))
 }

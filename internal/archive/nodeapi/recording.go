@@ -8,6 +8,7 @@ import (
 
 	"tuvalo.example/spectator/internal/archive/record"
 	"tuvalo.example/spectator/internal/cluster"
+	"tuvalo.example/spectator/protocol"
 )
 
 // maxInFlightDuration is how far the copies of a live match differ while its frames arrive.
@@ -66,9 +67,7 @@ func (c *Client) QueryRecording(ctx context.Context, match *cluster.MatchRecord)
 			failures, isWaiting = append(failures, ctx.Err()), false
 		}
 	}
-	// An answer from before a decision does not show that its node lacks the decided frames.
-	hasNewDecision := recording.Match.Decision.Through != match.Decision.Through
-	if hasNewDecision && !recording.IsDeleted && ctx.Err() == nil && len(failures) == 0 && recording.lacksDecidedFrames() {
+	if !recording.IsDeleted && (recording.mayPredateDecision(match) || recording.mayPredateEnd(match)) {
 		return c.QueryRecording(ctx, &recording.Match)
 	}
 	if !recording.IsDeleted {
@@ -101,11 +100,24 @@ func newRecording(match *cluster.MatchRecord, replicas []Replica) Recording {
 	return r
 }
 
-func (r *Recording) lacksDecidedFrames() bool {
+// mayPredateDecision reports whether decided frames would count as lost, although the answers may be older than their
+// decision. queried is the record from before the requests.
+func (r *Recording) mayPredateDecision(queried *cluster.MatchRecord) bool {
+	if r.Match.Decision.Through == queried.Decision.Through || len(ListAbsentHolders(&r.Match, r.Replicas)) > 0 {
+		return false
+	}
 	union := MergeSummaries(r.Replicas)
 	return slices.ContainsFunc(r.Match.Decision.Epochs, func(epoch cluster.DecidedEpoch) bool {
 		return len(epoch.Frames.Subtract(union.GetEpoch(epoch.Epoch).Frames)) > 0
 	})
+}
+
+// mayPredateEnd reports whether one answer has brought the end of the match, and another may lack the frames before it.
+func (r *Recording) mayPredateEnd(queried *cluster.MatchRecord) bool {
+	last := r.Match.Ledgers.GetLast().LedgerID
+	return r.Match.State == protocol.MatchEnded && r.Err == nil && !r.Decision.IsFinal() &&
+		last.Compare(queried.Ledgers.GetLast().LedgerID) > 0 &&
+		slices.ContainsFunc(r.Replicas, func(replica Replica) bool { return !replica.knowsLedger(last) })
 }
 
 // isSufficient reports whether the recording needs no further answer. One node alone may have missed a tombstone.

@@ -15,6 +15,15 @@ func NewLoss(match cluster.MatchKey, epoch uint32, sequences Range) Record {
 	return marker
 }
 
+// AddUnreadable records that the node of s cannot read the frame id.
+func (s *Summary) AddUnreadable(id protocol.FrameID) {
+	sequences := Range{First: id.Sequence, Last: id.Sequence}
+	if s.Add(new(NewLoss("", id.Epoch, sequences))); !s.Deleted {
+		epoch := s.EnsureEpoch(id.Epoch)
+		epoch.Unreadable = epoch.Unreadable.Union(RangeSet{sequences})
+	}
+}
+
 // NewTailLoss returns a record of TypeLoss that sets TailLossVersion and names the sequences from 1 to last.
 func NewTailLoss(match cluster.MatchKey, epoch, version, last uint32) Record {
 	marker := NewLoss(match, epoch, Range{First: 1, Last: last})

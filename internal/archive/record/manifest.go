@@ -115,6 +115,15 @@ func (s *Summary) HasManifestFrames() bool {
 	return !s.Manifest.EndedAt.IsZero() && s.GetLastFrame() == s.Manifest.LastFrame && s.countFrames() >= s.Manifest.FrameCount
 }
 
+// OmitLaterEpochs returns a view of s without the epochs after the manifest's LastFrame that began with ledgers.
+func (s *Summary) OmitLaterEpochs() *Summary {
+	view := *s
+	view.Epochs = slices.DeleteFunc(slices.Clone(s.Epochs), func(epoch EpochSummary) bool {
+		return epoch.Epoch > s.Manifest.LastFrame.Epoch && epoch.Descriptor != nil && epoch.Descriptor.HadLedgers
+	})
+	return &view
+}
+
 func (s *Summary) hasDescriptor(isMatching func(*Descriptor) bool) bool {
 	return slices.ContainsFunc(s.Epochs, func(epoch EpochSummary) bool { return epoch.Descriptor != nil && isMatching(epoch.Descriptor) })
 }

@@ -40,6 +40,8 @@ type EpochSummary struct {
 	EndSequence    uint32                `json:"end_sequence,omitempty"`
 	// Undeniable holds the sequences that records of TypeLoss name.
 	Undeniable RangeSet `json:"undeniable,omitempty"`
+	// Unreadable holds the frames that one node has held and could not read. It is immutable. Add and Merge do not set it.
+	Unreadable RangeSet `json:"unreadable,omitempty"`
 	// SequenceLimit is the lowest nonzero sequence of the epoch's seals, or 0. No frame from it on was acknowledged.
 	SequenceLimit uint32 `json:"sequence_limit,omitempty"`
 	// IndexedAt is the Keyframe.IndexedAt of the last frame. It is 0 outside a store, so that equal copies are equal.
@@ -299,7 +301,7 @@ func (s *Summary) EstimateSize() (byteCount int) {
 		byteCount += epochSize/3 + rangeSize*(len(epoch.Frames)+len(epoch.Lost))
 	}
 	for _, epoch := range s.Epochs {
-		byteCount += epochSize + rangeSize*(len(epoch.Frames)+len(epoch.Undeniable)+len(epoch.Gaps)+len(epoch.FencedFrames))
+		byteCount += epochSize + rangeSize*(len(epoch.Frames)+len(epoch.Undeniable)+len(epoch.Unreadable)+len(epoch.Gaps)+len(epoch.FencedFrames))
 	}
 	return byteCount
 }

@@ -265,9 +265,6 @@ func (c *committer) indexBatch(batch []submission) {
 		next := &batch[index]
 		if next.offset != 0 {
 			next.err = c.store.indexRecord(&next.record, position{c.segment.id, next.offset}, time.Now(), next.operation == operationReplace)
-			if next.record.Type == record.TypeFrame && (next.operation == operationMerge || next.operation == operationReplace) {
-				c.store.noteCopiedFrame(next.record.Match)
-			}
 		}
 		if next.start != nil {
 			c.store.castVote(next)

@@ -64,11 +64,9 @@ func (s *Store) releaseLedgerMemory(match cluster.MatchKey, durable *record.Summ
 	}
 }
 
-// noteCopiedFrame follows the indexing of a frame that repair has copied. It requires the write lock.
-func (s *Store) noteCopiedFrame(match cluster.MatchKey) {
-	if state := s.active.matches[match]; state != nil {
-		if known := s.getLedgers(match, &state.summary); len(known.Open) > 1 && known.GetLast().IsClosing() {
-			s.lateCopies[match] = true
-		}
+// noteAddedFrame takes each new frame, also one of an origin that a fence has overtaken. It requires the write lock.
+func (s *Store) noteAddedFrame(match cluster.MatchKey, durable *record.Summary) {
+	if known := s.getLedgers(match, durable); len(known.Open) > 1 && known.GetLast().IsClosing() {
+		s.lateCopies[match] = true
 	}
 }

@@ -69,5 +69,5 @@ func (s *Store) DistrustLegacyCopy(match cluster.MatchKey) error {
 // hasManifestFrames reports whether the match had ended with the frames that the disk holds. A manifest
 // of release 3c65ee8 does not count them. If a segment is absent, any gap may then be its frames.
 func (s *Store) hasManifestFrames(held *record.Summary) bool {
-	return held.HasManifestFrames() && (held.Manifest.FrameCount > 0 || !s.hasSegmentIDGap || !held.HasUnprovenGap())
+	return held.OmitLaterEpochs().HasManifestFrames() && (held.Manifest.FrameCount > 0 || !s.hasSegmentIDGap || !held.HasUnprovenGap())
 }

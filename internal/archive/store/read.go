@@ -212,7 +212,7 @@ func (s *Store) forgetFrame(match cluster.MatchKey, unreadable location, cause e
 	if err := s.removeFrame(match, state, id); err != nil {
 		return err
 	}
-	state.summary.Add(new(record.NewLoss(match, id.Epoch, record.Range{First: id.Sequence, Last: id.Sequence})))
+	state.summary.AddUnreadable(id)
 	state.summary.FrameBytes -= separatorSize + int64(unreadable.size)
 	s.options.Logger.Error("stored frame is unreadable", "match", match, "epoch", id.Epoch, "sequence", id.Sequence, "error", cause)
 	if s.options.OnCorruption != nil {

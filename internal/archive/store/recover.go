@@ -156,7 +156,6 @@ func (s *Store) markFrameAsLost(id uint32, damage byteRange) bool {
 	if held.Contains(frame.Sequence) || !held.Contains(frame.Sequence-1) {
 		return false
 	}
-	lost := record.Range{First: frame.Sequence, Last: frame.Sequence}
-	summary.Add(new(record.NewLoss(frame.Match, frame.Epoch, lost)))
+	summary.AddUnreadable(frame.FrameID)
 	return true
 }

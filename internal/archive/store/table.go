@@ -89,6 +89,7 @@ func (s *Store) indexRecord(durable *record.Record, start position, writtenAt ti
 	if durable.Type == record.TypeFrame {
 		if !state.summary.Contains(durable) {
 			state.summary.FrameBytes += separatorSize + size
+			s.noteAddedFrame(durable.Match, &state.summary)
 			state.addSample(&durable.Frame)
 			state.addChecksum(durable.FrameID, durable.ComputeContentChecksum())
 			if durable.ReceivedAt != 0 {

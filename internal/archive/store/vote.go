@@ -43,8 +43,8 @@ type epochStart struct {
 	isFenced bool
 	// reported holds the ledgers that the origin knows.
 	reported cluster.LedgerSet
-	// freshSequence is the first that the origin had not received at the start, or 0 once a frame has reached it.
-	// The encoder may have left that origin after sending the earlier ones.
+	// freshSequence is the first that the origin had not received at the start, and that the encoder had sent to no
+	// origin before this one. It is 0 once a frame has reached it. The encoder may have left after sending the earlier ones.
 	freshSequence uint32
 	usedAt        time.Duration
 }

@@ -89,12 +89,7 @@ func TestAnswerThatShowsAFenceHasEveryFrameWithAVote(t *testing.T) {
 		}
 		release := sync.OnceFunc(s.disk.SyncMutex.Unlock)
 		if isDiskHung {
-			testenv.WaitUntil(t, time.Minute, func() error {
-				if s.CheckProgress() == nil {
-					return errors.New("the commit does not count as stalled yet")
-				}
-				return nil
-			})
+			s.waitForStalledCommit()
 		} else {
 			release()
 		}
@@ -167,5 +162,30 @@ func TestConnectionForgetsTheStartsOfIdleMatches(t *testing.T) {
 		requireErrorIs(t, s.submitTo(source, newFrameRecord("a", 1)), ErrNotVoter)
 		testenv.RequireNoError(t, s.submitTo(source, newStartRecord(match)))
 		testenv.RequireNoError(t, s.submitTo(source, newFrameRecord("a", 1)))
+	})
+}
+
+// The sync of the frame hangs, so that an answer shows the fence without it.
+func TestFrameThatAClosingLedgerOvertakesIsALateCopy(t *testing.T) {
+	s := openStore(t, archivetest.NewDisk())
+	match, source := s.startMatch()
+	result := make(chan error, 1)
+	s.disk.SyncMutex.Lock()
+	testenv.RequireNoError(t, source.Submit(t.Context(), new(newFrameRecord("a", 1)), func(err error) { result <- err }))
+	s.waitForStalledCommit()
+	match.Ledgers = match.Ledgers.Append(1, 0, []cluster.Member{{Node: "self"}})
+	_ = s.MergeMatches(t.Context(), []cluster.MatchRecord{match}) // it fails in memory
+	s.disk.SyncMutex.Unlock()
+	requireErrorIs(t, <-result, ErrNotVoter)
+	answer := testenv.Must(s.GetReplica("a"))(t)
+	requireEqual(t, "HasLateCopies", answer.HasLateCopies, answer.Summary.GetLastFrame().Sequence == 1)
+}
+
+func (s *testStore) waitForStalledCommit() {
+	testenv.WaitUntil(s.t, time.Minute, func() error {
+		if s.CheckProgress() == nil {
+			return errors.New("the commit does not count as stalled yet")
+		}
+		return nil
 	})
 }

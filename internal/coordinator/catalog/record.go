@@ -87,6 +87,7 @@ func mergeEpochs(match *cluster.MatchRecord, union *record.Summary) {
 	if epoch := max(union.GetLastEpoch(), match.Ledgers.GetLast().Epoch, 1); epoch > match.Epoch && !match.Decision.IsFinal() {
 		match.Epoch, match.State, match.OriginInstances = epoch, protocol.MatchLive, nil
 		match.Abandoned, match.EndedAt, match.LastSequence, match.Duration = false, time.Time{}, 0, 0
+		match.LegacyInterruptedAt = time.Time{}
 		for _, held := range union.Epochs {
 			if start := held.Descriptor; start != nil {
 				match.TimestampBase, match.Origins, match.Nonce = start.TimestampBase, start.Origins, start.Nonce

@@ -30,6 +30,7 @@ func newMatchCopies(match *cluster.MatchRecord, replicas []nodeapi.Replica, remo
 	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica nodeapi.Replica) bool { return removed[replica.Node] })
 	replicas = append(replicas, listRemovedReplicas(match, func(node string) bool { return removed[node] })...)
 	merged := nodeapi.MergeRecord(*match, replicas)
+	replicas = nodeapi.ExcludeOtherGrants(&merged, replicas, &record.Summary{})
 	m := &matchCopies{
 		MatchRecord: match, replicas: replicas, union: nodeapi.MergeSummaries(replicas),
 		isOutdated: isRecordOutdated(match, &merged), hasAllAnswers: len(nodeapi.ListAbsentHolders(&merged, replicas)) == 0,

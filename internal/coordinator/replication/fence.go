@@ -67,7 +67,8 @@ func (d *Driver) importAnswers(ctx context.Context, match store.Match, replicas 
 // isRecordOutdated reports whether merged, a result of nodeapi.MergeRecord, has a change that stored lacks.
 func isRecordOutdated(stored, merged *cluster.MatchRecord) bool {
 	_, hasNewLedgers := stored.Ledgers.Merge(merged.Ledgers)
-	return hasNewLedgers || merged.Decision.Through != stored.Decision.Through || merged.Version != stored.Version ||
+	return hasNewLedgers || merged.Ledgers.DecidedThrough != stored.Ledgers.DecidedThrough ||
+		merged.Decision.Through != stored.Decision.Through || merged.Version != stored.Version ||
 		merged.Epoch != stored.Epoch || merged.IsFinished() != stored.IsFinished() || merged.KeepVersion != stored.KeepVersion
 }
 

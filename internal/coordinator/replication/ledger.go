@@ -82,7 +82,7 @@ func planLedger(match *store.Match, input ledgerInput) (isChanged bool) {
 	switch {
 	case len(match.Archives) == 0 || match.Decision.IsFinal() || last.Epoch > match.Epoch: // an import raises the epoch
 		return false
-	case match.State != protocol.MatchLive || match.Ending || match.EndRequested,
+	case match.State != protocol.MatchLive && !match.IsSavingUnderAlias() || match.Ending || match.EndRequested,
 		match.ClosingEpoch == match.Epoch && !input.hasEncoder:
 		return match.CloseLedger()
 	}

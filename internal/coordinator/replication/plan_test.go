@@ -196,3 +196,14 @@ func TestDecommissionNamesTheVoterWithAStorageError(t *testing.T) {
 		}
 	}
 }
+
+func TestFramesOfAnotherGrantAreNoCopy(t *testing.T) {
+	held := newTestCopies("m", cluster.ReplicaSet{Archives: []string{"a", "b", "c"}}, "a:voter:5 b:voter:5 c:voter:9")
+	for index, nonce := range []uint32{8, 8, 7} {
+		held.replicas[index].Summary.Epochs[0].Descriptor = &record.Descriptor{Nonce: nonce}
+	}
+	copies := newMatchCopies(held.MatchRecord, held.replicas, nil)
+	if copies.isComplete("c") || copies.countComplete() != 2 {
+		t.Errorf("c is complete: %v, of %d nodes; expected only a and b", copies.isComplete("c"), copies.countComplete())
+	}
+}

@@ -47,7 +47,12 @@ type Match struct {
 // isCached excludes the ended matches of earlier releases, of which there can be millions, until they get a closing ledger.
 func (m *Match) isCached() bool {
 	return m.IsConfirmed() && (m.State == protocol.MatchLive || m.State == protocol.MatchScheduled || m.EndRequested ||
-		m.NeedsDecision() && !m.HasOnlyLegacyLedger())
+		m.NeedsDecision() && !m.HasOnlyLegacyLedger() || m.IsSavingUnderAlias())
+}
+
+// IsSavingUnderAlias reports whether the match is interrupted only because of its alias, and has a ledger for its encoder.
+func (m *Match) IsSavingUnderAlias() bool {
+	return m.Abandoned && m.IsRenamed() && !m.Ledgers.GetLast().IsClosing() && !m.HasOnlyLegacyLedger()
 }
 
 // IsConfirmed reports whether the record may be listed, served and changed. See AnsweredNodes.
@@ -102,7 +107,7 @@ func (m *Match) prepareWrite() {
 		m.State, m.Abandoned, m.EndedAt = protocol.MatchEnded, true, time.Now().UTC()
 	}
 	// An import can leave a voting ledger last. The audit closes legacy ledgers, at its own rate.
-	if m.State == protocol.MatchEnded && !m.Ledgers.GetLast().IsClosing() && !m.HasOnlyLegacyLedger() {
+	if m.State == protocol.MatchEnded && !m.Ledgers.GetLast().IsClosing() && !m.HasOnlyLegacyLedger() && !m.IsSavingUnderAlias() {
 		m.CloseLedger()
 	}
 	m.EndRequested = m.EndRequested && !m.IsFinal()
@@ -114,6 +119,7 @@ func (m *Match) completeDecoding() {
 	if m.RecordVersion == 0 {
 		m.AddLegacyLedger()
 	}
+	m.NoteLegacyInterruption()
 	if m.State == protocol.MatchEnded && m.EndMark.EndedAt.IsZero() {
 		m.EndMark.EndedAt = m.EndedAt
 	}

@@ -50,7 +50,7 @@ func (e *Encoder) activate(now time.Duration, message *protocol.Activate) {
 		}
 		e.bitrate = feedback.NewBitrateController(configured, current)
 	}
-	e.peer.StartSaving(message.SavedThrough)
+	e.peer.StartSaving(message.SavedThrough, message.SentThrough)
 }
 
 func (e *Encoder) deactivate() {

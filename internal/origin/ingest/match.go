@@ -38,8 +38,8 @@ type Peer interface {
 	// IsSavingSlow reports whether fewer than a quorum of archive nodes keep up, or before StartSaving
 	// whether that was so recently. It has no meaning while CheckArchive fails.
 	IsSavingSlow() bool
-	// StartSaving prepares to save the frames after savedThrough.
-	StartSaving(savedThrough uint32)
+	// StartSaving prepares to save the frames after savedThrough. Another origin may have saved those up to sentThrough.
+	StartSaving(savedThrough, sentThrough uint32)
 	// SaveFrame takes ownership of frame, and later sends Saved.
 	SaveFrame(frame *protocol.Frame)
 	// FindMissing returns the first range of sequences that SaveFrame has not taken, or zero if

@@ -30,7 +30,7 @@ func (*recorder) LastSendTime() time.Duration              { return 0 }
 func (*recorder) CheckArchive() error                      { return nil }
 func (*recorder) IsSavingSlow() bool                       { return false }
 func (*recorder) HasLostPacket() bool                      { return false }
-func (*recorder) StartSaving(uint32)                       {}
+func (*recorder) StartSaving(_, _ uint32)                  {}
 func (*recorder) StopSaving()                              {}
 func (r *recorder) FinishMatch(protocol.End)               { r.isFinished = true }
 func (r *recorder) AbandonFrames(through uint32)           { r.missing.First = through + 1 }

@@ -12,7 +12,7 @@ import (
 func TestEpochThatStartsBeforeItsFirstLedgerIsNoLegacyRecord(t *testing.T) {
 	assignment := cluster.Assignment{Match: "outage", Epoch: 1}
 	assignment.Archives = []string{"a", "b", "c"}
-	writer := startScriptedWriter(t, 0).replicator.Open(assignment, protocol.StreamConfig{}, 0, Hooks{})
+	writer := startScriptedWriter(t, 0).replicator.Open(assignment, protocol.StreamConfig{}, 0, 0, Hooks{})
 	var summary record.Summary
 	if summary.Add(&writer.start); summary.GetEpoch(1).Descriptor == nil || summary.HasLegacyRecords() {
 		t.Errorf("the stored descriptor is %+v; expected one with HadLedgers", summary.GetEpoch(1).Descriptor)

@@ -38,7 +38,7 @@ func TestLinkWithoutVerdictsIsReportedAndReplaced(t *testing.T) {
 	}
 	r := New(Config{View: func() *cluster.View { return view }})
 	t.Cleanup(r.Close)
-	r.Open(cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: archives}}, protocol.StreamConfig{}, 0, Hooks{})
+	r.Open(cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: cluster.ReplicaSet{Archives: archives}}, protocol.StreamConfig{}, 0, 0, Hooks{})
 	wasReported := false
 	testenv.WaitUntil(t, time.Minute, func() error {
 		err := r.CheckQuorum(archives)

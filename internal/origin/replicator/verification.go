@@ -11,7 +11,7 @@ import (
 // verification checks a publisher against the frames that earlier writers, also of other origins,
 // have saved. No frame is saved before a quorum of each open ledger has answered, which holds them all.
 type verification struct {
-	savedThrough uint32
+	savedThrough, sentThrough uint32
 	// states holds the answers by node. One is nil if the node gave none. The map is nil once the writer is verified.
 	states map[string]*nodeapi.EpochState
 }
@@ -21,7 +21,7 @@ func (v *verification) isVerified() bool { return v.states == nil }
 // getStart returns the entry that precedes the writer's others on a connection.
 func (w *Writer) getStart() *entry {
 	start := w.start
-	start.Reference = w.newestSequence + 1
+	start.Reference = max(w.newestSequence, w.sentThrough) + 1 // the first frame that no earlier ledger can have
 	if !w.isVerified() {
 		start.Sequence = w.savedThrough + 1 // asks for the node's state
 	}

@@ -92,14 +92,16 @@ type Writer struct {
 }
 
 // Open returns a writer for the frames after savedThrough, which an earlier
-// writer of the epoch has reported saved.
-func (r *Replicator) Open(assignment cluster.Assignment, config protocol.StreamConfig, savedThrough uint32, hooks Hooks) *Writer {
+// writer of the epoch has reported saved. Earlier writers may have received the frames up to sentThrough.
+func (r *Replicator) Open(
+	assignment cluster.Assignment, config protocol.StreamConfig, savedThrough, sentThrough uint32, hooks Hooks,
+) *Writer {
 	config.Epoch = assignment.Epoch
 	w := &Writer{
 		replicator: r, assignment: assignment, config: config, hooks: hooks, done: make(chan struct{}),
 		flushed: make(chan struct{}), set: assignment.ReplicaSet, informedDisks: map[string]string{},
 		sequencer:    NewSequencer(savedThrough),
-		verification: verification{savedThrough: savedThrough, states: map[string]*nodeapi.EpochState{}},
+		verification: verification{savedThrough: savedThrough, sentThrough: sentThrough, states: map[string]*nodeapi.EpochState{}},
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -40,7 +40,7 @@ func startScriptedWriter(t *testing.T, savedThrough uint32) *scriptedWriter {
 	r.registerMetrics()
 	w := &scriptedWriter{t: t, ledgers: cluster.LedgerSet{}.Append(1, 0, parseMembers("a1 b1 c1"))}
 	set := cluster.ReplicaSet{Archives: []string{"a", "b", "c"}, Ledgers: w.ledgers}
-	w.Writer = r.Open(cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: set}, protocol.StreamConfig{}, savedThrough, Hooks{
+	w.Writer = r.Open(cluster.Assignment{Match: "m", Epoch: 1, ReplicaSet: set}, protocol.StreamConfig{}, savedThrough, savedThrough, Hooks{
 		OnSaved:   func(saved protocol.Saved) { w.saved = w.saved.Add(record.Range{First: saved.First, Last: saved.Last}) },
 		OnFenced:  func() { w.result = " fenced" },
 		OnRefused: func(err error) { w.result = " " + string(protocol.AsError(err).Code) },

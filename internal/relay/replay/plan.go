@@ -80,6 +80,7 @@ func (s *Service) createPlan(
 	}
 	p.needsCurrentRecord = found.NeedsCurrentRecord()
 	p.lastEpoch = max(match.Epoch, match.Ledgers.GetLast().Epoch, p.union.GetLastEpoch(), 1) // a URL token may omit the epoch
+	p.lastEpoch = max(p.lastEpoch, match.Decision.EpochAfterEnd)
 	if match.IsFinished() {
 		p.finishedAt = match.EndedAt
 	}

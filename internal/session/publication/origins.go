@@ -123,6 +123,8 @@ func (s *Session) activate(now time.Duration, link *originLink) {
 	s.active, s.sender = link, newSender(now, link, &s.buffer, s.getReceivedSequence())
 	s.hasSentEnd, s.takenThrough = false, s.savedThrough
 	link.activationCount, link.receipt.MissingFirst = link.activationCount+1, 0
-	link.send(&protocol.Activate{SavedThrough: s.savedThrough, TargetKbps: s.targetKbps, HasKeyframeBudget: true})
+	link.send(&protocol.Activate{
+		SavedThrough: s.savedThrough, SentThrough: s.newest.Sequence, TargetKbps: s.targetKbps, HasKeyframeBudget: true,
+	})
 	s.handler.HandleActivate(link.endpoint)
 }

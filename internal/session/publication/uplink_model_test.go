@@ -221,7 +221,7 @@ func (s *modelSocket) Send(message protocol.Message) {
 	s.down.writeMessage(s.sentAt, protocol.Append(nil, message))
 }
 
-func (s *modelSocket) StartSaving(savedThrough uint32) { s.Open(savedThrough, s.Send) }
-func (s *modelSocket) LastSendTime() time.Duration     { return s.sentAt }
-func (s *modelSocket) Refuse(error)                    { s.isRefused = true }
-func (s *modelSocket) FinishMatch(end protocol.End)    { s.Send(&end) }
+func (s *modelSocket) StartSaving(savedThrough, _ uint32) { s.Open(savedThrough, s.Send) }
+func (s *modelSocket) LastSendTime() time.Duration        { return s.sentAt }
+func (s *modelSocket) Refuse(error)                       { s.isRefused = true }
+func (s *modelSocket) FinishMatch(end protocol.End)       { s.Send(&end) }

@@ -24,6 +24,7 @@ func TestLedgerProtocol(t *testing.T) {
 		"a second process":         {config: Config{Faults: "d", ChecksReads: true}},
 		"an End":                   {config: Config{Faults: "wr", IsEnd: true}},
 		"a fence in memory":        {config: Config{Faults: "wr", ChecksReads: true, FencesInMemory: true}},
+		"a listing at the closing": {config: Config{Faults: "wr", ListsAtClosing: true}},
 		"a start without a record": {config: Config{Faults: "wr", ChecksReads: true, StartsWithoutRecord: true}},
 
 		"a clone":                        {config: Config{Faults: "c"}, isLarge: true},
@@ -33,6 +34,7 @@ func TestLedgerProtocol(t *testing.T) {
 		"a replacement":                  {config: Config{Faults: "wr", NodeCount: 4, ChecksReads: true, FencesInMemory: true}, isLarge: true},
 		"a replacement and an End":       {config: Config{Faults: "wr", NodeCount: 4, IsEnd: true}, isLarge: true},
 		"a replacement and two payloads": {config: Config{Faults: "wr", NodeCount: 4, VersionCount: 2}, isLarge: true},
+		"a listing at a fence in memory": {config: Config{Faults: "wr", ListsAtClosing: true, FencesInMemory: true}, isLarge: true},
 		"a replacement that etcd loses":  {config: configureFork(""), isLarge: true},
 
 		// The limits of the fault model.
@@ -41,6 +43,8 @@ func TestLedgerProtocol(t *testing.T) {
 
 		// Each rule is needed.
 		"count-fenced":          {config: Config{Mutation: "count-fenced"}, expected: ViolationDecision},
+		"count-late-copy":       {config: Config{Mutation: "count-late-copy", ListsAtClosing: true}, expected: ViolationDecision},
+		"count-after-decision":  {config: Config{Mutation: "count-after-decision", ListsAtClosing: true}, expected: ViolationDecision},
 		"no-floor":              {config: Config{Mutation: "no-floor"}, expected: ViolationDecision},
 		"no-activation":         {config: Config{Mutation: "no-activation", NodeCount: 4, ChecksReads: true}, expected: ViolationReplay},
 		"any-two-disks":         {config: Config{Mutation: "any-two-disks", Faults: "r", ChecksReads: true}, expected: ViolationReplay},

@@ -29,6 +29,8 @@ type Config struct {
 	ChecksReads bool
 	// IsEnd makes the record an End, which readers accept from any two unfenced processes of a ledger's nodes.
 	IsEnd bool
+	// ListsAtClosing lets a relay list a frame that two voters held at their fence. It needs a LedgerLimit of 2.
+	ListsAtClosing bool
 	// FencesInMemory lets a process learn a ledger without storing it.
 	FencesInMemory bool
 	// StartsWithoutRecord lets a process answer before it has merged the coordinators' record.

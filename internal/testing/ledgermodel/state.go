@@ -30,6 +30,8 @@ type process struct {
 	known, stored ledgerMask
 	// voterIn and diskIn hold the ledgers that name this process, and its disk ID.
 	voterIn, diskIn ledgerMask
+	// hasLateCopy says that a voter has stored the frame after its fence. It is cleared by hasHeardOfDecision.
+	hasLateCopy, hasHeardOfDecision bool
 }
 
 // answers is what the coordinator has collected for its current record.
@@ -72,6 +74,13 @@ func countBits(mask uint8) int { return bits.OnesCount8(mask) }
 
 func hasBit(mask uint8, index int) bool { return mask>>index&1 == 1 }
 
+func encodeBool(value bool) uint64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
 func (s *state) getNodeBit(processIndex int) nodeMask {
 	if processIndex == cloneIndex {
 		return 1 << (s.clonedNode - 1)
@@ -94,7 +103,8 @@ func (s *state) findLast(set ledgerMask) int {
 // hash is equal for states that differ only by a permutation of the nodes. It is never 0.
 func (s *state) hash() uint64 {
 	encodeProcess := func(p process) uint64 {
-		return uint64(p.version) | uint64(p.known)<<2 | uint64(p.stored)<<5 | uint64(p.voterIn)<<8 | uint64(p.diskIn)<<11 | 1<<14
+		return uint64(p.version) | uint64(p.known)<<2 | uint64(p.stored)<<5 | uint64(p.voterIn)<<8 | uint64(p.diskIn)<<11 |
+			encodeBool(p.hasLateCopy)<<14 | encodeBool(p.hasHeardOfDecision)<<15 | 1<<16
 	}
 	encodeRecord := func(r matchRecord) uint64 {
 		if r.isFinal {
@@ -117,7 +127,7 @@ func (s *state) hash() uint64 {
 	for node := range maxNodeCount {
 		signature := encodeProcess(s.processes[node])
 		if int(s.clonedNode) == node+1 {
-			signature |= encodeProcess(s.processes[cloneIndex]) << 15
+			signature |= encodeProcess(s.processes[cloneIndex]) << 17
 		}
 		for _, mask := range masks {
 			signature = signature<<1 | uint64(mask>>node&1)

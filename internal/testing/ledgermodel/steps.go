@@ -42,7 +42,13 @@ func (c *Config) visitMessages(s *state, index int, emit visitor) {
 	for version := uint8(1); current.version == 0 && int(version) <= c.VersionCount; version++ {
 		next := *s
 		next.processes[index].version = version
+		next.processes[index].hasLateCopy = c.ListsAtClosing && current.known != 1 && !current.hasHeardOfDecision
 		emit(next, "store-version-"+string('0'+version), index)
+	}
+	if c.ListsAtClosing && s.record.decided != 0 && current.known == s.record.known {
+		next := *s
+		next.processes[index].hasLateCopy, next.processes[index].hasHeardOfDecision = false, true
+		emit(next, "hear-of-decision", index)
 	}
 	for set := ledgerMask(1); set < 1<<s.ledgerCount; set += 2 {
 		isPrefix := set&(set+1) == 0
@@ -175,7 +181,7 @@ func (c *Config) visitNodeFaults(s *state, node int, emit visitor) {
 	original := s.processes[node]
 	start := func(next state, started process, step string) {
 		if c.Mutation != "restart-keeps-vote" {
-			started.voterIn = 0
+			started.voterIn, started.hasLateCopy = 0, false
 		}
 		if started.known = started.stored; !c.StartsWithoutRecord {
 			started.known |= s.record.known
@@ -215,7 +221,7 @@ func (c *Config) recordVotes(s *state) {
 			if hasBit(p.known&p.diskIn, ledger) && ledger != last && c.checksActivation() {
 				s.informed[p.known][ledger] |= nodeBit
 			}
-			isUnfenced := ledger == last || c.Mutation == "count-fenced"
+			isUnfenced := ledger == last || c.Mutation == "count-fenced" || c.ListsAtClosing && c.showsFrameAtFence(p)
 			isAboveFloor := s.withFloor&p.known == 0 || c.Mutation == "no-floor"
 			isCounted := hasBit(p.voterIn, ledger) || c.IsEnd && s.members[ledger]&nodeBit != 0
 			if p.version != 0 && isCounted && isUnfenced && isAboveFloor {
@@ -231,6 +237,11 @@ func (c *Config) recordVotes(s *state) {
 			saturateQuorum(&s.informed[set][ledger])
 		}
 	}
+}
+
+// showsFrameAtFence reports whether a relay takes the frame of a fenced voter for one that it held at the fence.
+func (c *Config) showsFrameAtFence(p process) bool {
+	return (!p.hasLateCopy || c.Mutation == "count-late-copy") && (!p.hasHeardOfDecision || c.Mutation == "count-after-decision")
 }
 
 func (c *Config) checksActivation() bool { return c.ChecksReads || c.hasFault(FaultEtcd) }

@@ -180,10 +180,10 @@ func (p *encoderPeer) SaveFrame(frame *protocol.Frame) {
 	p.unsaved = p.unsaved[:0]
 }
 
-func (p *encoderPeer) LastSendTime() time.Duration     { return p.sentAt }
-func (p *encoderPeer) StartSaving(savedThrough uint32) { p.Open(savedThrough, p.Send) }
-func (p *encoderPeer) FinishMatch(protocol.End)        {}
-func (p *encoderPeer) StopSaving()                     { p.unsaved = nil }
+func (p *encoderPeer) LastSendTime() time.Duration        { return p.sentAt }
+func (p *encoderPeer) StartSaving(savedThrough, _ uint32) { p.Open(savedThrough, p.Send) }
+func (p *encoderPeer) FinishMatch(protocol.End)           {}
+func (p *encoderPeer) StopSaving()                        { p.unsaved = nil }
 
 // formatRoute stands in for a signature. The simulation has one match, so the epoch identifies an assignment.
 func formatRoute(assignment cluster.Assignment) string { return strconv.Itoa(int(assignment.Epoch)) }

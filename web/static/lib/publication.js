@@ -373,7 +373,8 @@ export class Publication {
     link.receipt.missing_first = 0;
     this.#hasSentEnd = false;
     this.#takenThrough = this.#savedThrough;
-    link.send({ type: 'Activate', saved_through: this.#savedThrough, target_kbps: this.targetKbps, has_keyframe_budget: true });
+    const progress = { saved_through: this.#savedThrough, sent_through: this.#newest.sequence || undefined };
+    link.send({ type: 'Activate', ...progress, target_kbps: this.targetKbps, has_keyframe_budget: true });
     this.#handler.handleEvent('origin', { node: link.endpoint.node });
   }
 
