@@ -187,7 +187,10 @@ func TestFramesOfTwoGrantsOfAnEpochAreNotMixed(t *testing.T) {
 	c.startNode("b", backupOfB)
 	startGrant(8, 2*time.Second, 10).Close()
 	c.waitForDecision("m", "a", "b")
+	c.isDriverPaused.Store(true) // or a and b could decide past the first grant's ledger, whose tail is lost
 	c.restorePower("c")
+	c.importFrom("c")
+	c.isDriverPaused.Store(false)
 	c.waitForDecision("m", nodeIDs...)
 	c.waitForReplay("m", "map[1:[{1 5}] 2:[{1 10}]] [{2 11 21 lost}] data_loss")
 	time.Sleep(observationPeriod) // for repair

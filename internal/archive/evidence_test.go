@@ -183,6 +183,7 @@ func TestRestoredSnapshotCastsNoVoteOnAFencedEpoch(t *testing.T) {
 			c.isCatalogDown.Store(!hasCatalog)
 			c.startNode("a", snapshot)
 			c.restorePower("c")
+			c.isOriginIsolated = true // only the nodes may fence it
 			w = c.openWriter(w.assignment, 10).appendFrames(11, 20)
 			if !hasCatalog {
 				c.waitForQuorumError("a: upgrade to " + nodeapi.AppendProtocol + " returned HTTP status 503")

@@ -22,24 +22,37 @@ func (c *testCluster) waitForFrameOnDisk(node, match string, sequence uint32, is
 	})
 }
 
+// After the decision, the digest cannot verify a part of the frames, so the replay does not begin.
 func TestRestoredSnapshotDoesNotReportSavedFramesAsAbsent(t *testing.T) {
-	c := startCluster(t, Config{})
-	w := c.startEpoch("m", 0).appendFrames(1, 10)
-	c.waitForRepair("m", 10, nodeIDs...)
-	snapshot := c.nodes["a"].disk.CloneAfterPowerLoss(nil)
-	c.cutPower("c")
-	w.appendFrames(11, 30).finishMatch(30)
-	c.cutPower("a", "b")
-	c.startNode("a", snapshot)
-	c.restorePower("c")
-	time.Sleep(observationPeriod) // copying from each other must not make them prove an absence
-	c.requireReplay("m", "map[1:[{1 10}]] [] unavailable")
-	c.requireRange("m", 0, 450*time.Millisecond, "map[1:[{1 5}]] [] complete")
-	c.restorePower("b")
-	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
-	c.waitForRepair("m", 30, "a")
-	c.cutPower("b", "c")
-	c.requireReplay("m", "map[1:[{1 30}]] [] complete")
+	t.Parallel()
+	for isDecided, expected := range map[bool][2]string{
+		false: {"map[1:[{1 10}]] [] unavailable", "map[1:[{1 5}]] [] complete"},
+		true:  {"map[] [] unavailable", "map[] [] unavailable"},
+	} {
+		t.Run(fmt.Sprint("decided=", isDecided), func(t *testing.T) {
+			c := startCluster(t, Config{})
+			w := c.startEpoch("m", 0).appendFrames(1, 10)
+			c.waitForRepair("m", 10, nodeIDs...)
+			snapshot := c.nodes["a"].disk.CloneAfterPowerLoss(nil)
+			c.cutPower("c")
+			c.isDriverPaused.Store(!isDecided)
+			if w.appendFrames(11, 30).finishMatch(30); isDecided {
+				c.waitForDecision("m", "a", "b")
+			}
+			c.cutPower("a", "b")
+			c.isDriverPaused.Store(false)
+			c.startNode("a", snapshot)
+			c.restorePower("c")
+			time.Sleep(observationPeriod) // copying from each other must not make them prove an absence
+			c.requireReplay("m", expected[0])
+			c.requireRange("m", 0, 450*time.Millisecond, expected[1])
+			c.restorePower("b")
+			c.requireReplay("m", "map[1:[{1 30}]] [] complete")
+			c.waitForRepair("m", 30, "a")
+			c.cutPower("b", "c")
+			c.requireReplay("m", "map[1:[{1 30}]] [] complete")
+		})
+	}
 }
 
 func TestReplacementNodeCopiesAMatchBeforeItProvesAbsence(t *testing.T) {

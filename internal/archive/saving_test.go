@@ -250,7 +250,7 @@ func TestEmptyDiskSavesFreshFramesOnlyIfAPeerHasEveryEarlierOne(t *testing.T) {
 			if lastOnC < 15 {
 				c.restorePower("c")
 			}
-			w.appendFrames(16, 19)
+			w.appendFrames(16, 19).waitForVoters("a", "c") // repair can also bring these frames to a
 			c.waitForSummary(func(held *record.Summary) bool { return held.GetLastFrame().Sequence == 19 }, "a", "c")
 			w.appendFrames(20, 20).waitForState(expected.saved).requireUnchangedState(expected.saved)
 			c.waitForReplay("m", expected.replay)
