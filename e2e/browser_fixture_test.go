@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +16,7 @@ import (
 	"tuvalo.example/spectator/internal/localcluster"
 	"tuvalo.example/spectator/internal/media/source"
 	"tuvalo.example/spectator/internal/media/synthetic"
+	"tuvalo.example/spectator/internal/testing/browser"
 	"tuvalo.example/spectator/internal/testing/testcluster"
 	"tuvalo.example/spectator/internal/testing/testenv"
 	"tuvalo.example/spectator/protocol"
@@ -30,14 +30,7 @@ type browserTab struct {
 }
 
 func startBrowser(t *testing.T, options ...chromedp.ExecAllocatorOption) *browserTab {
-	defaults := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(testenv.RequireProgram(t, "chromium")), chromedp.DisableGPU, chromedp.WSURLReadTimeout(testcluster.Timeout),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		// The first two are chromedp's. The others preload the address bar's pages, which takes seconds of CPU time.
-		chromedp.Flag("disable-features", "Translate,BlinkGenPropertyTrees,WebUIOmniboxPopup,WebUIOmniboxAimPopup"),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium refuses to start as root with its sandbox
-		chromedp.IgnoreCertErrors, // a test cluster has its own certificate authority
-	)
+	defaults := append(browser.GetChromiumOptions(testenv.RequireProgram(t, "chromium")), chromedp.WSURLReadTimeout(testcluster.Timeout))
 	allocator, cancel := chromedp.NewExecAllocator(context.Background(), append(defaults, options...)...)
 	t.Cleanup(cancel)
 	return (&browserTab{t: t, ctx: allocator}).openTab()

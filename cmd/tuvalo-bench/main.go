@@ -21,6 +21,8 @@ type commandLine struct {
 	Shard    shardCommand    `cmd:"" help:"Run this host's part of a scenario that spans several hosts."`
 	Merge    mergeCommand    `cmd:"" help:"Judge a run by the shard files of all its hosts."`
 	Capacity capacityCommand `cmd:"" help:"Find the most viewers per relay core with which a scenario passes."`
+	Playback playbackCommand `cmd:"" help:"Measure what Chromium's player shows on slow and jittery links."`
+	Visit    visitCommand    `cmd:"" hidden:"" help:"Run one playback trial for a parent tuvalo-bench process."`
 	Trial    trialCommand    `cmd:"" hidden:"" help:"Run one capacity trial for a parent tuvalo-bench process."`
 	Worker   workerCommand   `cmd:"" hidden:"" help:"Run one job for a parent tuvalo-bench process."`
 }

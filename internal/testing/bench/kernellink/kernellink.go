@@ -38,7 +38,10 @@ type Config struct {
 	IsUplink bool
 	// LossPercent of the packets are dropped in each direction.
 	LossPercent float64
-	Seed        uint64
+	// Jitter makes the bottleneck's direction deliver in bursts, as a radio link does. A packet that finds no
+	// other waiting is held for a uniformly random time of up to Jitter, and later ones leave with it.
+	Jitter time.Duration
+	Seed   uint64
 }
 
 // Link is the link that all connections of one client share. It carries packets once it
@@ -50,8 +53,9 @@ type Link struct {
 	line                          *Line
 	address                       netip.Addr // the client's
 
-	// The goroutine of the Line owns bottleneck and random.
+	// The goroutine of the Line owns bottleneck, burstTime and random.
 	bottleneck link.Link
+	burstTime  time.Duration // the arrival of the latest burst of Config.Jitter
 	random     *rand.Rand
 
 	mutex sync.Mutex // guards flows and their fields
@@ -87,12 +91,22 @@ func (l *Link) schedulePacket(now time.Duration, payloadSize int, isFromClient b
 	if size := (payloadSize + packetOverhead) * segmentSize / mtu; isFromClient != l.config.IsUplink {
 		arrivesAt = l.bottleneck.SendUp(now)
 	} else if l.bottleneck.GetBacklog(now)+size <= l.queueBytes {
-		arrivesAt = l.bottleneck.SendDown(now, size)
+		arrivesAt = l.addJitter(l.bottleneck.SendDown(now, size))
 	}
 	if arrivesAt < link.Never && l.config.LossPercent > 0 && 100*l.random.Float64() < l.config.LossPercent {
 		return link.Never
 	}
 	return min(arrivesAt, link.Never)
+}
+
+func (l *Link) addJitter(arrivesAt time.Duration) time.Duration {
+	if l.config.Jitter == 0 {
+		return arrivesAt
+	}
+	if arrivesAt > l.burstTime {
+		l.burstTime = arrivesAt + time.Duration(l.random.Int64N(int64(l.config.Jitter)))
+	}
+	return l.burstTime
 }
 
 // Detour sends part of a running node's traffic over a link.

@@ -166,3 +166,23 @@ func FuzzRoutePacket(f *testing.F) {
 		}
 	})
 }
+
+func TestJitterDelaysPacketsInOrderAndInBursts(t *testing.T) {
+	const jitter, interval, packetCount = 300 * time.Millisecond, 20 * time.Millisecond, 1000
+	config := Config{Profile: link.NewConstant(segmentKbps, 0, time.Second)}
+	steady := NewLink(config)
+	config.Jitter = jitter
+	jittery := NewLink(config)
+	var arrivals, delays []time.Duration
+	for now := time.Duration(0); len(arrivals) < packetCount; now += interval {
+		arrivesAt := jittery.schedulePacket(now, segmentSize, false)
+		arrivals, delays = append(arrivals, arrivesAt), append(delays, arrivesAt-steady.schedulePacket(now, segmentSize, false))
+	}
+	lowest, highest := slices.Min(delays), slices.Max(delays)
+	if lowest < 0 || lowest > jitter/10 || highest > jitter || highest < jitter*9/10 {
+		t.Errorf("the added delays are %v to %v; expected them to span 0 to %v", lowest, highest, jitter)
+	}
+	if !slices.IsSorted(arrivals) || len(slices.Compact(arrivals)) > packetCount/4 {
+		t.Error("the packets did not arrive in order and in bursts")
+	}
+}

@@ -64,7 +64,7 @@ func RunShard(ctx context.Context, source *scenario.Scenario, layout *Layout, op
 			return nil, err
 		}
 	}
-	if err := options.applyDefaults(); err != nil {
+	if err := options.ApplyDefaults(); err != nil {
 		return nil, err
 	}
 	if layout == nil && needsNamespaces(source) && !network.IsIsolated() {
@@ -96,7 +96,8 @@ func (o *Options) GetHostSettings() map[string]string {
 	return deploy.GetHostSettings()
 }
 
-func (o *Options) applyDefaults() (err error) {
+// ApplyDefaults fills in the programs and Progress, and fails if Binary does not exist.
+func (o *Options) ApplyDefaults() (err error) {
 	if o.Progress == nil {
 		o.Progress = io.Discard
 	}
@@ -123,7 +124,7 @@ func GetOutputPath(jobPath string) string { return jobPath + ".output" }
 // RunIsolated runs a subcommand of tuvalo-bench in an empty network namespace. Its argument is
 // a gob file with work, and it writes an Output to the GetOutputPath of that file.
 func RunIsolated[Output any](ctx context.Context, options Options, subcommand string, work any) (*Output, error) {
-	if err := options.applyDefaults(); err != nil {
+	if err := options.ApplyDefaults(); err != nil {
 		return nil, err
 	}
 	directory, err := os.MkdirTemp(options.DataDirectory, "tuvalo-bench-")
