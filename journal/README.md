@@ -143,6 +143,7 @@ The Python scripts that entries name are the testers' reproductions on real proc
 - [Ending a browser's broadcast during an outage](browser-publisher-end.md)
 - [Codecs that stall, fail or are reclaimed](codec-supervision.md)
 - [Sound in the browser](browser-sound.md)
+- [The playout buffer](playout-buffer.md)
 
 ## Operations and security
 

@@ -17,6 +17,8 @@ Probed in Chromium 156 and Firefox 153 before the design.
 
 ## Choices
 
+[The playout buffer](playout-buffer.md) has since replaced the rules for the live delay and for muted players.
+
 - **Output.** `script-src` governs an AudioWorklet, so one in the player would break the documented policy of every embedding page.
   The player schedules one buffer source for each packet instead, at whole sample positions, in a context of the stream's own rate.
   A busy page can make a block late; the lead time then grows by that delay, up to 300 ms.

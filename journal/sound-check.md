@@ -59,5 +59,10 @@ A wrong guess: downloads of 15 to 32 s suggested a quadratic cost, but those run
 - A live fragmented MP4 changed origin in 1 of 12 publishes while the CPU was saturated, and in 0 of 24 otherwise. The standby had reported that the relays lacked an
   acknowledged frame for over 200 ms, which is the specified reason to move. Its viewer missed no more frames than the others.
 - With fragments of 2 s, live viewers miss about 3.5 s near the start, while the input is recognized as live. The recording is whole, and the released publisher loses more.
-- A viewer who waits for the OBS recipe's start has a delay of 1.5 s, because ffmpeg's first frames are that old. After about 15 s the player skips to 0.25 s, and two beats were up to 230 ms apart.
-- When a link becomes too slow for video, the player's delay rises to 1.5 s in steps. Those gaps took about 1 s of the sound, and one flash came 0.3 s after its beep.
+
+## Observed and fixed later
+
+[One playout clock](playout-buffer.md) now changes its speed instead of jumping.
+
+- A viewer who waited for the OBS recipe's start had a delay of 1.5 s, because ffmpeg's first frames are that old. After about 15 s the player skipped to 0.25 s, and two beats were up to 230 ms apart.
+- When a link became too slow for video, the player's delay rose to 1.5 s in steps. Those gaps took about 1 s of the sound, and one flash came 0.3 s after its beep.

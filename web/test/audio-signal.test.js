@@ -1,9 +1,8 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { AudioClock, SampleAligner } from '../static/lib/audio-clock.js';
-import { PlayoutClock } from '../static/lib/playout-clock.js';
 import { MILLISECOND, SECOND } from '../static/lib/protocol.js';
-import { TimeStretcher } from '../static/lib/time-stretcher.js';
+import { STRETCH_LEAD_TIME, TimeStretcher } from '../static/lib/time-stretcher.js';
 
 const TONE_HZ = 440;
 
@@ -57,26 +56,33 @@ test('a late target leaves a gap, and an early one drops the block', () => {
 
 for (const rate of [0.25, 0.75, 1.5, 2]) {
   test(`rate ${rate} keeps the pitch, and gives contiguous blocks`, () => {
-    const stretcher = new TimeStretcher(rate);
+    const stretcher = new TimeStretcher();
     const blocks = Array.from({ length: 100 }, (_, index) => stretcher.stretchBlock({
       channels: [createTone(index * 960, 960, 48_000)], sampleRate: 48_000, playAt: index * 20 * MILLISECOND / rate,
-    })).flat();
+    }, rate)).flat();
     blocks.forEach(({ playAt }, index) => assert.equal(Math.round(playAt), index * 20 * MILLISECOND));
     assert.ok(blocks.length >= 97 / rate);
     checkTone(blocks.flatMap(({ channels }) => [...channels[0]]), 48_000);
   });
 }
 
-test('the playout delay rises at once, is capped, and returns', () => {
-  const clock = new PlayoutClock();
-  let timestamp = 0;
-  const receiveFrames = (seconds, ageMs) => {
-    for (const end = timestamp + seconds * SECOND; timestamp < end; timestamp += 20 * MILLISECOND) {
-      clock.observeFrame(timestamp + ageMs * MILLISECOND, { epoch: 1, timestamp, capture_time: timestamp }, 0);
-    }
-    return Math.round(clock.getOffset(1) / MILLISECOND);
-  };
-  assert.deepEqual([receiveFrames(1, 50), receiveFrames(0.02, 250), receiveFrames(100, 50)], [80, 280, 80]);
-  assert.deepEqual([receiveFrames(0.02, 1900), receiveFrames(5, 50), receiveFrames(15, 50)], [1500, 1500, 80]);
-  assert.equal(clock.getOffset(2), -Infinity);
+test('a rate that changes with every block gives contiguous blocks without a click, and on time', () => {
+  const stretcher = new TimeStretcher();
+  const blocks = [];
+  for (let [index, playAt] = [0, 0]; index < 300; index++) {
+    const rate = [1, 0.67, 0.9, 1, 1.18, 1.003][Math.floor(index / 7) % 6];
+    blocks.push(...stretcher.stretchBlock({ channels: [createTone(index * 1024, 1024, 48_000)], sampleRate: 48_000, playAt }, rate));
+    playAt += 1024 * SECOND / 48_000 / rate;
+    assert.ok(Math.abs(playAt - blocks.length * 20 * MILLISECOND) < 2 * STRETCH_LEAD_TIME);
+  }
+  blocks.forEach(({ playAt }, index) => assert.equal(playAt, index * 20 * MILLISECOND));
+  checkTone(blocks.flatMap(({ channels }) => [...channels[0]]), 48_000);
+});
+
+test('rate 1 changes no sample, also with timestamps in whole milliseconds', () => {
+  const stretcher = new TimeStretcher();
+  const samples = Array.from({ length: 100 }, (_, index) => stretcher.stretchBlock({
+    channels: [createTone(index * 1024, 1024, 44_100)], sampleRate: 44_100, playAt: Math.round(index * 1024 / 44.1) * MILLISECOND,
+  }, 1)).flat().flatMap(({ channels }) => [...channels[0]]);
+  assert.deepEqual(samples, [...createTone(0, 116 * 882, 44_100)]);
 });

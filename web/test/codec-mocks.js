@@ -1,4 +1,4 @@
-// Codecs that output what they are given. A block's samples are the timestamp of its packet.
+// Codecs that output what they are given. Each sample of a block is its own timestamp.
 
 globalThis.EncodedAudioChunk = globalThis.EncodedVideoChunk = class {
   constructor(fields) { Object.assign(this, fields); }
@@ -20,5 +20,6 @@ export function createDecoderClass(convertChunk, configs = []) {
 }
 
 export function convertAudioChunk({ timestamp }) {
-  return { sampleRate: 48_000, numberOfChannels: 1, numberOfFrames: 960, copyTo: (samples) => samples.fill(timestamp) };
+  const copyTo = (samples) => samples.forEach((_, index) => { samples[index] = timestamp + index * 1e6 / 48_000; });
+  return { sampleRate: 48_000, numberOfChannels: 1, numberOfFrames: 960, copyTo };
 }

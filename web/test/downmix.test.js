@@ -6,7 +6,7 @@ import { createDecoderClass } from './codec-mocks.js';
 /** Returns the sides, such as "LR", on which the player outputs the decoder's channel at `channelIndex`. */
 function findAudibleSides(codec, numberOfChannels, channelIndex) {
   const copyTo = (samples, { planeIndex }) => samples.fill(Number(planeIndex === channelIndex));
-  globalThis.AudioDecoder = createDecoderClass(() => ({ sampleRate: 48_000, numberOfChannels, numberOfFrames: 2, copyTo }));
+  globalThis.AudioDecoder = createDecoderClass(() => ({ sampleRate: 48_000, numberOfChannels, numberOfFrames: 960, copyTo }));
   return new Promise((resolve) => {
     const decoder = new PacketDecoder(({ channels }) => {
       decoder.reset();

@@ -1,14 +1,12 @@
-// Behaviour that the Go client does not have: pausing, deferred acknowledgements and pacing.
+// Behaviour that the Go client does not have: pausing and deferred acknowledgements.
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { FramePacer } from '../static/lib/pacer.js';
-import { MILLISECOND, SECOND, encodeMessage } from '../static/lib/protocol.js';
+import { SECOND, encodeMessage } from '../static/lib/protocol.js';
 import { Subscription } from '../static/lib/subscription.js';
 
 const KEYFRAME = { type: 'Chunk', kind: 0, epoch: 1, sequence: 1, reference: 0, timestamp: 5, capture_time: 0, frame_size: 2, offset: 0, data: [1, 2] };
 const CURSOR = { epoch: 1, sequence: 1, base_sequence: 1, timestamp_us: 5 };
-const FRAME_INTERVAL = 33 * MILLISECOND;
 
 /** Returns a subscription to relay "a", without a standby, that has received KEYFRAME and not consumed it. */
 function startSubscription() {
@@ -63,28 +61,4 @@ test('a repeated or undecodable frame fails the connection and never reaches the
     subscription.handleMessage(0, 'a', encodeMessage(chunk));
     assert.deepEqual([effects, consumers.length], [['close a'], 1]);
   }
-});
-
-/** Returns the age at which each of 300 frames leaves a pacer. */
-function measurePacedAges(getArrivalTime) {
-  const pacer = new FramePacer();
-  const ages = [];
-  for (let now = 0, index = 0; ages.length < 300; now += MILLISECOND) {
-    for (; getArrivalTime(index) <= now; index++) pacer.addFrame(now, index * FRAME_INTERVAL, index);
-    for (const frame of pacer.takeDueFrames(now)) {
-      assert.equal(frame, ages.length);
-      ages.push(now - frame * FRAME_INTERVAL);
-    }
-  }
-  return ages;
-}
-
-test('the pacer adds no delay without jitter, also soon after a join', () => {
-  assert.deepEqual(new Set(measurePacedAges((index) => index * FRAME_INTERVAL)), new Set([0]));
-  assert.deepEqual(new Set(measurePacedAges((index) => Math.max(index * FRAME_INTERVAL, SECOND)).slice(120)), new Set([0]));
-});
-
-test('the pacer spreads bursts of three frames evenly', () => {
-  const ages = measurePacedAges((index) => (index - index % 3 + 2) * FRAME_INTERVAL);
-  assert.deepEqual(new Set(ages), new Set([2 * FRAME_INTERVAL]));
 });

@@ -1,6 +1,7 @@
 import { CodecSupervisor } from './codec-supervisor.js';
 import { downmixChannels } from './downmix.js';
 import { OPUS_SAMPLE_RATE } from './opus.js';
+import { TimeStretcher } from './time-stretcher.js';
 
 /**
  * @import {AudioBlock, SourceStatus} from './player-types.js'
@@ -33,9 +34,10 @@ export class PacketDecoder {
   /**
    * The times of the packets inside the decoder, which outputs one block for each. Its own timestamps are
    * no use, because Chromium counts them from the first packet and ignores gaps.
-   * @type {(number | undefined)[]}
+   * @type {{playAt?: number, rate: number}[]}
    */
   #playTimes = [];
+  #stretcher = new TimeStretcher();
 
   /** @param {(block: AudioBlock) => void} handleBlock */
   constructor(handleBlock) {
@@ -58,13 +60,16 @@ export class PacketDecoder {
     this.status = audio && { codec: audio.codec, sampleRate: createDecoderConfig(audio).sampleRate, hasFailed: !globalThis.AudioDecoder };
   }
 
-  /** @param {Frame} frame @param {number} [playAt] is undefined for a packet that only primes the decoder. */
-  decodeFrame({ timestamp, payload }, playAt) {
+  /**
+   * @param {Frame} frame @param {number} [playAt] is undefined for a packet that only primes the decoder.
+   * @param {number} rate is the speed at which to play it.
+   */
+  decodeFrame({ timestamp, payload }, playAt, rate = 1) {
     const audio = this.#config?.audio;
     if (!audio || this.status?.hasFailed || this.#playTimes.length >= MAX_PENDING_COUNT) return;
     if (!this.#decoder.isRunning) this.#decoder.configure(createDecoderConfig(audio));
     this.#decoder.submitInput((decoder) => {
-      this.#playTimes.push(playAt);
+      this.#playTimes.push({ playAt, rate });
       decoder.decode(new EncodedAudioChunk({ type: 'key', timestamp, data: payload }));
     });
   }
@@ -73,18 +78,20 @@ export class PacketDecoder {
   reset() {
     this.#decoder.close();
     this.#playTimes = [];
+    this.#stretcher = new TimeStretcher();
   }
 
   /** @param {AudioData} data */
   #handleOutput(data) {
-    const playAt = this.#playTimes.shift();
+    const { playAt, rate = 1 } = this.#playTimes.shift() ?? {};
     const { sampleRate, numberOfChannels, numberOfFrames } = data;
     // HE-AAC may be declared with the rate of its core, which is half of the output's.
     if (this.status) this.status.sampleRate = sampleRate;
     if (playAt !== undefined && numberOfFrames > 0) {
       const channels = Array.from({ length: numberOfChannels }, () => new Float32Array(numberOfFrames));
       channels.forEach((samples, planeIndex) => data.copyTo(samples, { planeIndex, format: 'f32-planar' }));
-      this.#handleBlock({ channels: downmixChannels(channels, this.status?.codec), sampleRate, playAt });
+      const block = { channels: downmixChannels(channels, this.status?.codec), sampleRate, playAt };
+      for (const stretchedBlock of this.#stretcher.stretchBlock(block, rate)) this.#handleBlock(stretchedBlock);
     }
     data.close();
   }

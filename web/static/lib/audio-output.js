@@ -5,13 +5,16 @@ import { AudioClock, SampleAligner } from './audio-clock.js';
 import { resumeOnGesture } from './autoplay.js';
 import { readClock } from './clock.js';
 import { MILLISECOND, SECOND } from './protocol.js';
+import { SlidingMaximum } from './sliding-maximum.js';
 
 /** @import {AudioBlock} from './player-types.js' */
 
-/** Covers the decoding of a packet, its message to the page, and one callback of the audio device. */
-const SCHEDULING_MARGIN = 40 * MILLISECOND;
-/** The most that a busy page adds to the margin. */
+/** Covers the decoding of a packet and one callback of the audio device. */
+const SCHEDULING_MARGIN = 30 * MILLISECOND;
+/** The margin grows by the longest wait of a block for the page in the last PAGE_DELAY_WINDOW, within these bounds. */
+const MIN_PAGE_DELAY = 10 * MILLISECOND;
 const MAX_PAGE_DELAY = 300 * MILLISECOND;
+const PAGE_DELAY_WINDOW = 10 * SECOND;
 /** A change of the volume approaches its target with this time constant, in seconds, so that it does not click. */
 const VOLUME_TIME_CONSTANT = 0.01;
 
@@ -24,8 +27,7 @@ export class AudioOutput {
   #aligner;
   /** @type {Set<AudioBufferSourceNode>} */
   #sources = new Set();
-  /** The longest wait for the page that has made a block late. */
-  #pageDelay = 0;
+  #pageDelay = new SlidingMaximum();
   #lifetime = new AbortController();
 
   /** @param {number} sampleRate @param {number} volume @param {() => void} handleStateChange */
@@ -47,7 +49,8 @@ export class AudioOutput {
   /** How long before its time a block must be decoded. Undefined while the browser does not let the context run. */
   get leadTime() {
     if (this.#context.state !== 'running') return undefined;
-    return Math.round(this.#getLatencySeconds() * SECOND) + SCHEDULING_MARGIN + this.#pageDelay;
+    const pageDelay = Math.min(Math.max(this.#pageDelay.value, MIN_PAGE_DELAY), MAX_PAGE_DELAY);
+    return Math.round(this.#getLatencySeconds() * SECOND) + SCHEDULING_MARGIN + pageDelay;
   }
 
   /** @param {number} volume */
@@ -60,14 +63,12 @@ export class AudioOutput {
     const context = this.#context;
     if (context.state !== 'running') return;
     const now = readClock();
+    this.#pageDelay.addValue(now, now - postedAt, PAGE_DELAY_WINDOW);
     const origin = this.#clock.estimateOrigin(now, context.currentTime);
     const block = this.#aligner.alignBlock(channels, ((playAt - origin) / SECOND - this.#getLatencySeconds()) * this.sampleRate);
     if (!block) return;
     const startSeconds = block.startIndex / this.sampleRate;
-    if (startSeconds < context.currentTime) {
-      this.#pageDelay = Math.min(Math.max(this.#pageDelay, now - postedAt), MAX_PAGE_DELAY);
-      return;
-    }
+    if (startSeconds < context.currentTime) return;
     const buffer = context.createBuffer(block.channels.length, block.channels[0].length, this.sampleRate);
     block.channels.forEach((samples, channel) => buffer.copyToChannel(samples, channel));
     const source = new AudioBufferSourceNode(context, { buffer });

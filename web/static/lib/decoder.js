@@ -6,7 +6,9 @@ import { ReorderBuffer } from './reorder-buffer.js';
 /**
  * @import {Bytes, ColorSpace, FrameHeader, StreamConfig} from './protocol.js'
  *
- * @typedef {FrameHeader & {playoutOffset?: number}} PictureHeader A picture's `timestamp` is its presentation time.
+ * @typedef {FrameHeader & {playout?: {clock: import('./playout-clock.js').PlayoutClock, decodeOrigin: number}}} PictureHeader
+ *   A picture's `timestamp` is its presentation time. `decodeOrigin` is the time at which a live frame entered the
+ *   decoder, minus its decode time.
  *
  * @typedef {object} DecoderHandler
  * @property {(picture: VideoFrame, header: PictureHeader) => void} handlePicture Takes ownership of `picture`.

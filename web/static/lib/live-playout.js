@@ -2,12 +2,14 @@ import { PacketDecoder } from './audio-decoder.js';
 import { readClock } from './clock.js';
 import { FrameDecoder } from './decoder.js';
 import { DueQueue } from './due-queue.js';
-import { DRAW_LEAD_TIME, FramePacer } from './pacer.js';
-import { PlayoutClock } from './playout-clock.js';
-import { MILLISECOND } from './protocol.js';
+import { DELAY_RESERVE, DRAW_LEAD_TIME, MAX_DELAY, PlayoutClock, WINDOW_DURATION } from './playout-clock.js';
+import { MILLISECOND, getPresentationTime } from './protocol.js';
+import { SlidingMaximum } from './sliding-maximum.js';
+import { STRETCH_LEAD_TIME } from './time-stretcher.js';
 
 /**
- * @import {Frame, FrameHeader, StreamConfig, TuvaloError} from './protocol.js'
+ * @import {PictureHeader} from './decoder.js'
+ * @import {Frame, FrameHeader, StreamConfig} from './protocol.js'
  * @import {Controls, SourceOutput} from './player-types.js'
  *
  * @typedef {object} PlayoutHandler
@@ -15,42 +17,51 @@ import { MILLISECOND } from './protocol.js';
  * @property {() => void} requestKeyframe
  */
 
-/** A frame enters the decoder this long before its timestamp is due. A hardware decoder has few pictures to lend. */
-const DECODE_LEAD_TIME = 45 * MILLISECOND;
-/** Without the frames that a weak viewer lacks, a reordering decoder outputs a picture one frame interval later. */
-const REORDER_LEAD_TIME = 40 * MILLISECOND;
+/** A frame enters the decoder this much earlier than the measured decoding time requires. */
+const DECODE_MARGIN = 30 * MILLISECOND;
+/** A decoder that takes longer has a backlog. */
+const MAX_STEADY_DECODE_TIME = 200 * MILLISECOND;
+/** No frame is decoded while this many pictures wait for their time. A hardware decoder has few pictures to lend. */
+const MAX_WAITING_PICTURE_COUNT = 4;
+/** A picture that is ready more than this after its sound is not drawn. */
+const MAX_PICTURE_LAG = 20 * MILLISECOND;
+/** Sound leaves for the page this long before its lead time, if it has arrived. The clock cannot change within it. */
+const AUDIO_LOOKAHEAD = 100 * MILLISECOND;
+/** A longer interval of two packets is taken for a gap in the track. */
+const MAX_PACKET_DURATION = 130 * MILLISECOND;
+/** Containers round a packet's timestamp by less than this. */
+const TIMESTAMP_TOLERANCE = 2 * MILLISECOND;
 
-/**
- * Decodes the frames of a live match, and outputs them on time. Video that is silent and in presentation order is only
- * paced, for the lowest delay. Otherwise one PlayoutClock schedules both tracks.
- */
+/** Buffers and decodes the frames of a live match, and outputs both tracks by one PlayoutClock. */
 export class LivePlayout {
   videoDecoder;
   audioDecoder;
 
   #output;
   #handler;
-  /** @type {FramePacer<() => void>} */
-  #pacer = new FramePacer();
-  #pacerTimer = 0;
+  #epoch = 0;
   #clock = new PlayoutClock();
+  #packets = new DueQueue();
   #frames = new DueQueue();
   #pictures = new DueQueue();
+  #decodeTime = new SlidingMaximum();
+  #previousDecodeTime = 0;
   /** Undefined while no sound can be heard. @type {number | undefined} */
   #audioLeadTime;
   #paused = false;
-  /** A frame that was captured earlier is a relay's backlog, and says nothing about the link. */
-  #joinedAt = readClock();
+  /** The first arrival. A frame that was captured earlier is a relay's backlog, and says nothing about the link. */
+  #joinedAt = Infinity;
+  #hasPicture = false;
+  #packetTimestamp = -Infinity;
+  /** The end of the sound that has been output. */
+  #soundEnd = { timestamp: -Infinity, time: -Infinity };
 
   /** @param {SourceOutput} output @param {PlayoutHandler} handler */
   constructor(output, handler) {
     this.#output = output;
     this.#handler = handler;
     this.videoDecoder = new FrameDecoder({
-      handlePicture: (picture, header) => {
-        const dueAt = header.timestamp + (header.playoutOffset ?? -Infinity) - DRAW_LEAD_TIME;
-        this.#pictures.addTask(dueAt, () => this.#paused && header.playoutOffset !== undefined ? picture.close() : handler.handlePicture(picture, header));
-      },
+      handlePicture: (picture, header) => this.#schedulePicture(picture, header),
       handleFailure: output.finish,
     }, { flushesWhenIdle: true });
     this.audioDecoder = new PacketDecoder((block) => output.playAudio(block));
@@ -58,63 +69,138 @@ export class LivePlayout {
 
   /** @param {Controls} controls */
   setControls({ paused, audioLeadTime }) {
-    if (this.#paused && !paused) this.#joinedAt = readClock();
     if (!this.#paused && paused && this.#audioLeadTime !== undefined) this.#output.discardAudio();
+    if (this.#paused && !paused) [this.#clock, this.#joinedAt] = [new PlayoutClock(), Infinity];
     this.#paused = paused;
     this.#audioLeadTime = paused ? undefined : audioLeadTime;
-    if (paused) this.#frames.flush();
-    if (this.#audioLeadTime === undefined) this.audioDecoder.reset();
+    if (paused) for (const queue of [this.#packets, this.#pictures, this.#frames]) queue.flush();
+    if (this.#audioLeadTime !== undefined) return;
+    this.audioDecoder.reset();
+    this.#soundEnd = { timestamp: -Infinity, time: -Infinity };
   }
 
   /** @param {number} now @param {Frame} frame @param {StreamConfig} config */
   addAudioFrame(now, frame, config) {
-    this.audioDecoder.setConfig(config);
+    const { timestamp } = frame;
+    const clock = this.#acceptFrame(now, config);
+    const duration = timestamp - this.#packetTimestamp <= MAX_PACKET_DURATION ? timestamp - this.#packetTimestamp : 0;
+    this.#packetTimestamp = timestamp;
+    // The pictures of a backlog are drawn as they arrive, so it has no sound.
+    if (this.#paused || frame.capture_time < this.#joinedAt) return;
     const leadTime = this.#getAudioLeadTime();
-    if (leadTime === undefined) return;
-    const playAt = frame.timestamp + this.#updateOffset(now, frame, leadTime);
-    this.audioDecoder.decodeFrame(frame, playAt > now ? playAt : undefined);
+    if (leadTime !== undefined) {
+      const neededTime = now + leadTime + STRETCH_LEAD_TIME;
+      clock.observeFrame(now, timestamp, { neededTime, latestTime: frame.capture_time + MAX_DELAY });
+      if (clock.getTime(timestamp) < now + leadTime) {
+        // On a link that has slowed down, the next packets are later still.
+        if (this.#soundEnd.time > -Infinity) clock.startRecovery(timestamp);
+        clock.postponeTimestamp(timestamp, neededTime);
+      }
+    }
+    const getDueTime = () => clock.getTime(timestamp) - (this.#getAudioLeadTime() ?? 0) - STRETCH_LEAD_TIME - AUDIO_LOOKAHEAD;
+    this.#packets.addTask(getDueTime, () => this.#decodePacket(clock, frame, config, duration));
+    this.#runDueTasks();
   }
 
   /**
-   * Takes a video frame at its arrival, and returns the function that plays it once the decoder has capacity.
-   * @param {number} arrivedAt @param {Frame} frame @param {StreamConfig} config
+   * Takes a video frame at its arrival, and returns the function that queues it once the decoder has capacity.
+   * @param {number} now @param {Frame} frame @param {StreamConfig} config
+   * @param {boolean} isLinkSlow says whether the relay is dropping frames.
    */
-  scheduleVideoFrame(arrivedAt, frame, config) {
-    this.audioDecoder.setConfig(config);
-    const leadTime = DECODE_LEAD_TIME + (config.reorder_depth ? REORDER_LEAD_TIME : 0);
-    const usesClock = config.reorder_depth || this.#getAudioLeadTime() !== undefined;
-    const playoutOffset = usesClock ? this.#updateOffset(arrivedAt, frame, leadTime) : undefined;
-    const decodeFrame = () => this.videoDecoder.decodeFrame({ ...frame, playoutOffset }, config) || this.#handler.requestKeyframe();
-    return (/** @type {number} */ now) => {
-      if (playoutOffset === undefined) this.#pacer.addFrame(now, frame.capture_time, decodeFrame);
-      this.#releasePacedFrames(playoutOffset === undefined ? now : Infinity);
-      if (playoutOffset !== undefined) this.#frames.addTask(frame.timestamp + playoutOffset - leadTime, decodeFrame);
+  scheduleVideoFrame(now, frame, config, isLinkSlow) {
+    const { timestamp } = frame;
+    const clock = this.#acceptFrame(now, config);
+    if (frame.capture_time >= this.#joinedAt) this.#observeVideoFrame(now, frame, isLinkSlow);
+    const getDueTime = () => {
+      if (this.#paused) return -Infinity;
+      if (this.#pictures.size >= MAX_WAITING_PICTURE_COUNT) return Infinity;
+      return this.#hasPicture ? clock.getTime(timestamp) - this.#getVideoLeadTime() - DECODE_MARGIN : -Infinity;
+    };
+    return () => {
+      this.#frames.addTask(getDueTime, () => {
+        const playout = { clock, decodeOrigin: readClock() - timestamp };
+        if (!this.videoDecoder.decodeFrame({ ...frame, playout }, config)) this.#handler.requestKeyframe();
+      });
+      this.#runDueTasks();
     };
   }
 
-  /** Resolves when every picture has been output. */
+  /** Resolves when every picture and all sound have been output. */
   async drain() {
-    this.#releasePacedFrames(Infinity);
     await this.#frames.waitUntilDrained();
     await this.videoDecoder.flush();
     await this.#pictures.waitUntilDrained();
+    await this.#packets.waitUntilDrained();
+  }
+
+  /** Returns the clock of the frame's epoch. @param {number} now @param {StreamConfig} config */
+  #acceptFrame(now, config) {
+    this.#joinedAt = Math.min(this.#joinedAt, now);
+    if (config.epoch !== this.#epoch) [this.#epoch, this.#clock] = [config.epoch, new PlayoutClock(this.#clock.endTime)];
+    if (this.#packets.size === 0) this.audioDecoder.setConfig(config);
+    return this.#clock;
+  }
+
+  /** @param {number} now @param {Frame} frame @param {boolean} isLinkSlow */
+  #observeVideoFrame(now, frame, isLinkSlow) {
+    // Without sound, a later picture can be drawn when it arrives, so a fast link keeps the reserve after an outage.
+    const keepsReserve = !isLinkSlow && this.#getAudioLeadTime() === undefined;
+    const neededTime = Math.min(now + this.#getVideoLeadTime(), keepsReserve ? frame.capture_time + MAX_DELAY - DELAY_RESERVE : Infinity);
+    const isSoundPlaying = this.#soundEnd.time > now;
+    // A slow decoder needs time for the frames that the buffer has hidden from the relay.
+    const backlogTime = isSoundPlaying ? 0 : Math.max(this.#decodeTime.value - MAX_STEADY_DECODE_TIME, 0);
+    const latestTime = frame.capture_time + MAX_DELAY - backlogTime - (getPresentationTime(frame) - frame.timestamp);
+    this.#clock.observeFrame(now, frame.timestamp, { neededTime, latestTime });
+    if (!isSoundPlaying) this.#clock.postponeTimestamp(frame.timestamp, neededTime);
+  }
+
+  #runDueTasks() {
+    for (const queue of [this.#packets, this.#pictures, this.#frames]) queue.runDueTasks();
   }
 
   #getAudioLeadTime() {
     return this.audioDecoder.status?.hasFailed === false ? this.#audioLeadTime : undefined;
   }
 
-  /** Returns what to add to the frame's timestamp for its local time. @param {number} now @param {Frame} frame @param {number} leadTime */
-  #updateOffset(now, frame, leadTime) {
-    if (frame.capture_time >= this.#joinedAt) this.#clock.observeFrame(now, frame, leadTime);
-    return this.#clock.getOffset(frame.epoch);
+  #getVideoLeadTime() {
+    return Math.max(this.#decodeTime.value, 0) + DRAW_LEAD_TIME;
   }
 
-  /** @param {number} now */
-  #releasePacedFrames(now) {
-    for (const decodeFrame of this.#pacer.takeDueFrames(now)) this.#frames.addTask(-Infinity, decodeFrame);
-    clearTimeout(this.#pacerTimer);
-    const waitMs = Math.ceil((this.#pacer.getDeadline() - now) / MILLISECOND);
-    if (Number.isFinite(waitMs)) this.#pacerTimer = setTimeout(() => this.#releasePacedFrames(readClock()), waitMs);
+  /** @param {PlayoutClock} clock @param {Frame} frame @param {StreamConfig} config @param {number} duration is 0 if unknown. */
+  #decodePacket(clock, frame, config, duration) {
+    this.audioDecoder.setConfig(config);
+    if (this.#getAudioLeadTime() === undefined) return;
+    const playAt = clock.getTime(frame.timestamp);
+    if (playAt <= readClock()) {
+      this.audioDecoder.decodeFrame(frame);
+      return;
+    }
+    const length = Math.max(duration - TIMESTAMP_TOLERANCE, 1);
+    this.#soundEnd = { timestamp: frame.timestamp + length, time: clock.getTime(frame.timestamp + length) };
+    clock.commitTimestamp(this.#soundEnd.timestamp);
+    this.audioDecoder.decodeFrame(frame, playAt, length / (this.#soundEnd.time - playAt));
+  }
+
+  /** One slow picture does not count, so that a stall of the host does not raise the delay. @param {number} decodeTime */
+  #recordDecodeTime(decodeTime) {
+    this.#decodeTime.addValue(readClock(), Math.min(decodeTime, this.#previousDecodeTime), WINDOW_DURATION);
+    this.#previousDecodeTime = decodeTime;
+  }
+
+  /** @param {VideoFrame} picture @param {PictureHeader} header */
+  #schedulePicture(picture, header) {
+    const { clock, decodeOrigin } = /** @type {NonNullable<PictureHeader['playout']>} */ (header.playout);
+    const { timestamp } = header;
+    // The first picture fills an empty screen at once, and has waited for the decoder's start.
+    const isFirst = !this.#hasPicture;
+    this.#hasPicture = true;
+    if (!isFirst) this.#recordDecodeTime(readClock() - decodeOrigin - timestamp);
+    this.#pictures.addTask(() => isFirst || this.#paused ? -Infinity : clock.getTime(timestamp) - DRAW_LEAD_TIME, () => {
+      const hasMissedSound = timestamp <= this.#soundEnd.timestamp && readClock() > clock.getTime(timestamp) + MAX_PICTURE_LAG;
+      if (!isFirst && (this.#paused || hasMissedSound)) picture.close();
+      else this.#handler.handlePicture(picture, header);
+      if (!isFirst) clock.commitTimestamp(timestamp);
+      this.#frames.runDueTasks();
+    });
   }
 }

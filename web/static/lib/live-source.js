@@ -163,14 +163,13 @@ export class LiveSource {
       this.#playout.addAudioFrame(readClock(), frame, config);
       return;
     }
-    const playFrame = frame && this.#playout.scheduleVideoFrame(readClock(), frame, config);
+    const queueFrame = frame && this.#playout.scheduleVideoFrame(readClock(), frame, config, this.#subscription.level !== 'full');
     this.#decodeQueue = this.#decodeQueue.then(async () => {
       await this.#output.waitForPage();
       await this.#playout.videoDecoder.waitForCapacity();
-      const now = readClock();
-      markConsumed(now);
+      markConsumed(readClock());
       this.#driver.run((tickAt) => this.#subscription.tick(tickAt));
-      playFrame?.(now);
+      queueFrame?.();
     });
   }
 

@@ -1,8 +1,7 @@
 import { PacketDecoder } from './audio-decoder.js';
 import { readClock } from './clock.js';
-import { DRAW_LEAD_TIME } from './pacer.js';
+import { DRAW_LEAD_TIME } from './playout-clock.js';
 import { MILLISECOND, SECOND } from './protocol.js';
-import { TimeStretcher } from './time-stretcher.js';
 
 /**
  * @import {Frame, StreamConfig} from './protocol.js'
@@ -33,7 +32,6 @@ export class ReplayPlayout {
   /** In the order of their timestamps, from shortly before the latest picture. @type {{frame: Frame, config: StreamConfig}[]} */
   #packets = [];
   #decodedTimestamp = -Infinity;
-  #stretcher = new TimeStretcher(1);
   #audioTimer = 0;
   #notifyChange = () => {};
 
@@ -42,7 +40,7 @@ export class ReplayPlayout {
     this.#output = output;
     this.audioDecoder = new PacketDecoder((block) => {
       this.activeAt = readClock();
-      for (const stretchedBlock of this.#stretcher.stretchBlock(block)) output.playAudio(stretchedBlock);
+      output.playAudio(block);
     });
   }
 
@@ -169,7 +167,6 @@ export class ReplayPlayout {
     if (this.#decodedTimestamp > -Infinity) this.#output.discardAudio();
     this.#decodedTimestamp = -Infinity;
     this.audioDecoder.reset();
-    this.#stretcher = new TimeStretcher(this.#controls.playbackRate);
     this.#decodeDuePackets();
   }
 
@@ -184,7 +181,7 @@ export class ReplayPlayout {
       const playAt = this.#getDueTime(frame.timestamp) + DRAW_LEAD_TIME;
       if (playAt > horizon) break;
       this.audioDecoder.setConfig(config);
-      this.audioDecoder.decodeFrame(frame, frame.timestamp >= position ? playAt : undefined);
+      this.audioDecoder.decodeFrame(frame, frame.timestamp >= position ? playAt : undefined, this.#controls.playbackRate);
       this.#decodedTimestamp = frame.timestamp;
     }
     this.#audioTimer = setTimeout(() => this.#decodeDuePackets(), AUDIO_INTERVAL_MS);

@@ -1,6 +1,6 @@
 // Changes the speed of sound and keeps its pitch, by waveform-similarity overlap-add (WSOLA).
 
-import { SECOND } from './protocol.js';
+import { MILLISECOND, SECOND } from './protocol.js';
 
 /** @import {AudioBlock} from './player-types.js' */
 
@@ -10,43 +10,58 @@ const SEARCH_SECONDS = 0.007;
 /** The search compares every fourth sample, at every second offset. */
 const SAMPLE_STRIDE = 4;
 const OFFSET_STRIDE = 2;
+/** A block that is further than this from the end of the previous one starts new sound. */
+const MAX_TIMING_ERROR = 25 * MILLISECOND;
+/** The output lags the input by up to this. */
+export const STRETCH_LEAD_TIME = (HOP_SECONDS + SEARCH_SECONDS) * SECOND;
 
+/** Its rate may change with every block. At rate 1 it outputs the samples unchanged. */
 export class TimeStretcher {
-  #rate;
   /** The input that may still be needed. Every index below counts from its start. @type {AudioBlock['channels']} */
   #input = [];
-  /** Where the next hop would start without a search. */
-  #nominalIndex = 0;
   /** Where the previous hop's waveform continues. */
   #continuationIndex = 0;
+  #inputEndTime = -Infinity;
+  #outputEndTime = 0;
 
-  /** @param {number} rate */
-  constructor(rate) {
-    this.#rate = rate;
-  }
-
-  /** Returns the blocks that `block` completes. Its `playAt` is that of its first sample. @param {AudioBlock} block @returns {AudioBlock[]} */
-  stretchBlock(block) {
-    if (this.#rate === 1) return [block];
-    const { sampleRate } = block;
-    const blockIndex = this.#appendInput(block.channels);
+  /**
+   * Returns the contiguous blocks that `block` completes. Its `playAt` is that of its first sample.
+   * @param {AudioBlock} block @param {number} rate @returns {AudioBlock[]}
+   */
+  stretchBlock({ channels, sampleRate, playAt }, rate) {
+    if (Math.abs(playAt - this.#inputEndTime) > MAX_TIMING_ERROR) [this.#input, this.#continuationIndex, this.#outputEndTime] = [[], 0, playAt];
+    this.#inputEndTime = playAt + channels[0].length * SECOND / sampleRate / rate;
+    const blockIndex = this.#appendInput(channels);
     const [hopLength, searchLength] = [HOP_SECONDS, SEARCH_SECONDS].map((seconds) => Math.round(seconds * sampleRate));
     const blocks = [];
-    while (Math.max(this.#nominalIndex + searchLength + 1, this.#continuationIndex) + hopLength <= this.#input[0].length) {
-      const startIndex = this.#findSimilarIndex(hopLength, searchLength);
-      const channels = this.#input.map((samples) => samples.slice(startIndex, startIndex + hopLength).map((sample, index) => {
-        const previous = samples[this.#continuationIndex + index];
-        return previous + (sample - previous) * index / hopLength;
-      }));
-      blocks.push({ channels, sampleRate, playAt: block.playAt + (this.#nominalIndex - blockIndex) * SECOND / sampleRate / this.#rate });
+    for (;;) {
+      // The hop would start here without a search.
+      const nominalIndex = Math.max(Math.round(blockIndex + (this.#outputEndTime - playAt) * rate * sampleRate / SECOND), 0);
+      const needsSplice = Math.abs(nominalIndex - this.#continuationIndex) > searchLength;
+      if (Math.max(needsSplice ? nominalIndex + searchLength : 0, this.#continuationIndex) + hopLength > this.#input[0].length) {
+        this.#discardInput(Math.min(nominalIndex - searchLength, this.#continuationIndex));
+        return blocks;
+      }
+      const startIndex = needsSplice ? this.#findSimilarIndex(nominalIndex, hopLength, searchLength) : this.#continuationIndex;
+      blocks.push({ channels: this.#crossfadeHop(startIndex, hopLength), sampleRate, playAt: this.#outputEndTime });
       this.#continuationIndex = startIndex + hopLength;
-      this.#nominalIndex += hopLength * this.#rate;
+      this.#outputEndTime += hopLength * SECOND / sampleRate;
     }
-    const usedLength = Math.max(Math.min(Math.floor(this.#nominalIndex) - searchLength, this.#continuationIndex), 0);
-    this.#input = this.#input.map((samples) => samples.subarray(usedLength));
-    this.#nominalIndex -= usedLength;
-    this.#continuationIndex -= usedLength;
-    return blocks;
+  }
+
+  /** Fades from the continuation to the samples at `startIndex`. @param {number} startIndex @param {number} hopLength */
+  #crossfadeHop(startIndex, hopLength) {
+    return this.#input.map((samples) => samples.slice(startIndex, startIndex + hopLength).map((sample, index) => {
+      const previous = samples[this.#continuationIndex + index];
+      return previous + (sample - previous) * index / hopLength;
+    }));
+  }
+
+  /** @param {number} length */
+  #discardInput(length) {
+    if (length <= 0) return;
+    this.#input = this.#input.map((samples) => samples.subarray(length));
+    this.#continuationIndex -= length;
   }
 
   /** Returns the index of the first new sample. @param {AudioBlock['channels']} channels */
@@ -61,10 +76,12 @@ export class TimeStretcher {
     return length;
   }
 
-  /** Returns the start near the nominal one whose waveform best matches the continuation. @param {number} hopLength @param {number} searchLength */
-  #findSimilarIndex(hopLength, searchLength) {
+  /**
+   * Returns the start near `center` whose waveform best matches the continuation.
+   * @param {number} center @param {number} hopLength @param {number} searchLength
+   */
+  #findSimilarIndex(center, hopLength, searchLength) {
     const [samples] = this.#input;
-    const center = Math.round(this.#nominalIndex);
     let best = { index: center, similarity: 0 };
     for (let index = Math.max(center - searchLength, 0); index <= center + searchLength; index += OFFSET_STRIDE) {
       let [correlation, energy] = [0, Number.EPSILON];
